@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/rig"
+	"tidepool.example/tidepool/internal/plaintext"
 )
 
 func runCheck(args []string, stdout, stderr io.Writer) error {
@@ -31,7 +32,7 @@ func runCheck(args []string, stdout, stderr io.Writer) error {
 	var faults []rig.Fault
 	if *faultLog != "" {
 		parse := func(text string) ([]rig.Fault, error) { return rig.ParseFaults(text, histories[0].Setup.Machines) }
-		if faults, err = parseFile(*faultLog, parse); err != nil {
+		if faults, err = plaintext.Load(*faultLog, rig.MaxListBytes, parse); err != nil {
 			return err
 		}
 	}

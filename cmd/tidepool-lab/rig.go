@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/rig"
+	"tidepool.example/tidepool/internal/plaintext"
 )
 
 func runRig(args []string, stdout, stderr io.Writer) error {
@@ -48,7 +49,7 @@ func runRig(args []string, stdout, stderr io.Writer) error {
 	if *timesOnly {
 		return nil
 	}
-	if cfg.Hosts, err = parseFile(*hosts, rig.ParseHosts); err != nil {
+	if cfg.Hosts, err = plaintext.Load(*hosts, rig.MaxListBytes, rig.ParseHosts); err != nil {
 		return err
 	}
 	cfg.Machines = len(cfg.Hosts)
@@ -86,15 +87,4 @@ func playMachine(cfg *rig.Config) (_ *rig.History, err error) {
 		err = errors.New("interrupted before the end of the run")
 	}
 	return history, err
-}
-
-func parseFile[T any](path string, parse func(text string) (T, error)) (parsed T, err error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return parsed, err
-	}
-	if parsed, err = parse(string(text)); err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
-	}
-	return parsed, err
 }

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"errors"
 	"flag"
 	"os"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
 
 	"tidepool.example/tidepool/internal/mesh"
 )
@@ -91,5 +94,23 @@ func TestManualNamesEveryCommandAndOption(t *testing.T) {
 				t.Errorf("docs/cli.md lacks %s (%s)", text, c.name)
 			}
 		}
+	}
+}
+
+// Windows PowerShell writes what it redirects as UTF-16.
+func TestKeyFilesMayBeUTF16(t *testing.T) {
+	t.Chdir(t.TempDir())
+	signingKey := mesh.NewSigningKey()
+	for name, text := range map[string]string{"mesh.key": mesh.NewKey().Base64() + "\r\n", "signing.key": string(signingKey.Encode())} {
+		wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+		if err := errors.Join(err, os.WriteFile(name, []byte(wide), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if key, err := readSigningKey("signing.key"); err != nil || !key.Signer().Equal(signingKey.Signer()) {
+		t.Errorf("the signing key was not read back: %v", err)
+	}
+	if out, _ := tidepool(t, "key", "install", "mesh.key", "--data", "nowhere"); !strings.Contains(out, "needs the token") {
+		t.Errorf("key install stopped before it looked for the node: %s", out)
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/plaintext"
 	"tidepool.example/tidepool/internal/store"
 )
 
@@ -78,7 +79,7 @@ func explainRefusal(r *api.Refusal) string {
 // printJSON writes one line, so that a stream of values can be appended to a file.
 func printJSON(w io.Writer, value any) error { return json.NewEncoder(w).Encode(value) }
 
-// readInput reads a file, or standard input for "-".
+// readInput reads a text file, or standard input for "-".
 func readInput(env Env, path string) ([]byte, error) {
 	source := env.Stdin
 	if path != "-" {
@@ -89,11 +90,11 @@ func readInput(env Env, path string) ([]byte, error) {
 		defer file.Close()
 		source = file
 	}
-	data, err := io.ReadAll(io.LimitReader(source, mesh.MaxFileBytes+1))
-	if len(data) > mesh.MaxFileBytes {
-		return nil, fmt.Errorf("%s is over %d bytes", path, mesh.MaxFileBytes)
+	text, err := plaintext.Read(source, mesh.MaxFileBytes)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return data, err
+	return []byte(text), nil
 }
 
 // listFlag collects comma-separated values from one or more uses of a flag.

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"time"
 
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/plaintext"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/tally"
 )
@@ -123,11 +123,13 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 }
 
 func readSigningKey(path string) (mesh.SigningKey, error) {
-	text, err := os.ReadFile(path)
+	key, err := plaintext.Load(path, mesh.MaxFileBytes, func(text string) (mesh.SigningKey, error) {
+		return mesh.ParseSigningKey([]byte(text))
+	})
 	if err != nil {
 		return mesh.SigningKey{}, fmt.Errorf("the signing key (see --signing-key): %w", err)
 	}
-	return mesh.ParseSigningKey(text)
+	return key, nil
 }
 
 // schedule is a revision's number and first epoch; zero means not given.

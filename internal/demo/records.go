@@ -20,8 +20,9 @@ func openRecords(path string) (source, error) {
 		questions, err := mesh.ParseQuestions([]byte(generatedQuestions))
 		return source{questions, DefaultNodes, generate}, err
 	}
-	questions, rows, err := recordcsv.Load(path)
-	return source{questions, len(rows), func(node int) mesh.Record { return rows[node%len(rows)] }}, err
+	table, err := recordcsv.Load(path)
+	rows := table.Records
+	return source{table.Questions, len(rows), func(node int) mesh.Record { return rows[node%len(rows)] }}, err
 }
 
 const generatedQuestions = `

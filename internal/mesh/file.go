@@ -6,9 +6,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
-	"io"
 	"net"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -48,28 +46,19 @@ func (f *File) Keys() []Key { return append([]Key{f.Key}, f.AcceptKeys...) }
 
 // Load reads and parses the mesh file at path.
 func Load(path string) (*File, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	f, err := parse(file, readFile)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return f, nil
+	return plaintext.Load(path, MaxFileBytes, func(text string) (*File, error) { return readTOML(text, readFile) })
 }
 
 // Parse reads a mesh file. An error gives the line and the cause.
-func Parse(data []byte) (*File, error) { return parse(bytes.NewReader(data), readFile) }
+func Parse(data []byte) (*File, error) { return parse(data, readFile) }
 
 // ParseQuestions reads only the fields and models of a mesh file, whose other keys may be left out.
 func ParseQuestions(data []byte) (*Questions, error) {
-	return parse(bytes.NewReader(data), func(t table) (*Questions, error) { return readQuestions(t.only(fileKeys...)) })
+	return parse(data, func(t table) (*Questions, error) { return readQuestions(t.only(fileKeys...)) })
 }
 
-func parse[T any](r io.Reader, read func(table) (T, error)) (result T, err error) {
-	text, err := plaintext.Read(r, MaxFileBytes)
+func parse[T any](data []byte, read func(table) (T, error)) (result T, err error) {
+	text, err := plaintext.Read(bytes.NewReader(data), MaxFileBytes)
 	if err != nil {
 		return result, err
 	}

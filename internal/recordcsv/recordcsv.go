@@ -4,10 +4,7 @@
 package recordcsv
 
 import (
-	"fmt"
-	"io"
 	"math"
-	"os"
 	"slices"
 	"strconv"
 
@@ -25,38 +22,28 @@ const (
 // bins is how many bins of about equal size a derived histogram has.
 const bins = 8
 
-// Load reads the file at path.
-func Load(path string) (*mesh.Questions, []mesh.Record, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer file.Close()
-	q, records, err := Read(file)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return q, records, nil
+// Table is a record for each row, and questions with a field for each column. Every number field has a
+// histogram. The first category with several values also breaks the numbers down and is the class of a model.
+type Table struct {
+	Questions *mesh.Questions
+	Records   []mesh.Record
 }
 
-// Read returns a record for each row, and questions with a field for each column. Every number field gets a
-// histogram. The first category with several values also breaks the numbers down and is the class of a model.
-func Read(r io.Reader) (*mesh.Questions, []mesh.Record, error) {
-	text, err := plaintext.Read(r, MaxBytes)
-	if err != nil {
-		return nil, nil, err
-	}
+// Load reads the file at path.
+func Load(path string) (Table, error) { return plaintext.Load(path, MaxBytes, parse) }
+
+func parse(text string) (Table, error) {
 	columns, err := readColumns(text)
 	if err != nil {
-		return nil, nil, err
+		return Table{}, err
 	}
 	if err := checkDecimalMarks(columns); err != nil {
-		return nil, nil, err
+		return Table{}, err
 	}
 	fields, values := make([]*mesh.Field, len(columns)), make([][]*mesh.Value, len(columns))
 	for i, c := range columns {
 		if fields[i], values[i], err = c.read(); err != nil {
-			return nil, nil, err
+			return Table{}, err
 		}
 		if fields[i].Kind == mesh.KindNumber {
 			describe(fields[i], values[i])
@@ -64,9 +51,9 @@ func Read(r io.Reader) (*mesh.Questions, []mesh.Record, error) {
 	}
 	q, err := ask(slices.Clone(fields))
 	if err != nil {
-		return nil, nil, err
+		return Table{}, err
 	}
-	return q, transpose(fields, values), nil
+	return Table{q, transpose(fields, values)}, nil
 }
 
 func transpose(fields []*mesh.Field, columns [][]*mesh.Value) []mesh.Record {

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/plaintext"
 )
 
 const (
@@ -39,6 +42,16 @@ bins.uplink_mbps = [18, 940]
 
 func replaced(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(sample) }
 
+// read is Load without the file.
+func read(text string) (*mesh.Questions, []mesh.Record, error) {
+	text, err := plaintext.Read(strings.NewReader(text), MaxBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	table, err := parse(text)
+	return table.Questions, table.Records, err
+}
+
 func TestSameTableWrittenDifferently(t *testing.T) {
 	for name, text := range map[string]string{
 		"plain":            sample,
@@ -58,7 +71,7 @@ func TestSameTableWrittenDifferently(t *testing.T) {
 		"long header":      replaced("region", "region"+strings.Repeat(",", 16384)),
 		"placeholders":     replaced(",0,", "N/A,0,", "7,,", "7,-,"),
 	} {
-		q, records, err := Read(strings.NewReader(text))
+		q, records, err := read(text)
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 			continue
@@ -96,7 +109,7 @@ func TestAmbiguityNamesTheLineAndTheCause(t *testing.T) {
 		ids.String():                                "line 202: router0: a column of text may have at most 200 different values",
 		"a\n" + strings.Repeat("1\n", MaxRecords+1): "more than the limit of 500000 records",
 	} {
-		if _, _, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, _, err := read(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.80q: got %v, want %s", text, err, want)
 		}
 	}
@@ -108,7 +121,7 @@ func TestTablesWithoutAModel(t *testing.T) {
 		"Title\nx\n1\n":          `[{"x":1}]`,
 		"link\n4G\n5G\nNA\n4g\n": `[{"link":"4G"},{"link":"5G"},{"link":"NA"},{"link":"4G"}]`,
 	} {
-		q, records, err := Read(strings.NewReader(text))
+		q, records, err := read(text)
 		if got, _ := json.Marshal(records); err != nil || string(got) != want || len(q.Models) != 0 {
 			t.Errorf("%q: got %s, %v", text, got, err)
 		}
@@ -119,7 +132,7 @@ func FuzzRead(f *testing.F) {
 	f.Add(sample)
 	f.Add("Title\n" + replaced(",", ";", ".", ","))
 	f.Fuzz(func(t *testing.T, text string) {
-		q, records, err := Read(strings.NewReader(text))
+		q, records, err := read(text)
 		if err != nil {
 			return
 		}

@@ -12,6 +12,9 @@ import (
 // DefaultPort is a machine's first port unless the host list gives another.
 const DefaultPort = 10_000
 
+// MaxListBytes is the size limit of a host list or a fault log.
+const MaxListBytes = 16 << 20
+
 // Host is one machine. Its nodes take one port each from FirstPort up:
 // UDP for peers, and TCP on loopback for HTTP.
 type Host struct {
@@ -53,7 +56,7 @@ func parseHost(word string) (Host, error) {
 
 // eachLine passes on the words of each line that has any, and adds the line's number to an error.
 func eachLine(text string, use func(words []string) error) error {
-	for i, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+	for i, line := range strings.Split(text, "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if words := strings.Fields(line); len(words) > 0 {
 			if err := use(words); err != nil {

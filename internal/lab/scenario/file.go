@@ -9,7 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
+
+	"tidepool.example/tidepool/internal/plaintext"
 )
 
 // File is a scenario as written. Its times are in epoch lengths.
@@ -50,30 +51,23 @@ type Churn struct {
 
 // Limits on a file, so that a typing mistake is refused instead of exhausting memory.
 const (
-	MaxNodes   = 16_000_000 // the simulator numbers nodes within 10.0.0.0/8
-	MaxEpochs  = 100_000
-	MaxRegions = 250
-	maxRepeat  = 10_000
-	maxDelayMs = 3_600_000
+	MaxNodes     = 16_000_000 // the simulator numbers nodes within 10.0.0.0/8
+	MaxEpochs    = 100_000
+	MaxRegions   = 250
+	maxRepeat    = 10_000
+	maxDelayMs   = 3_600_000
+	maxFileBytes = 64 << 20
 )
 
 // Load reads and validates a scenario file.
 func Load(path string) (File, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return File{}, err
-	}
-	f, err := Parse(text)
-	if err != nil {
-		return File{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return f, nil
+	return plaintext.Load(path, maxFileBytes, func(text string) (File, error) { return Parse([]byte(text)) })
 }
 
 // Parse reads and validates a scenario. An unknown key is an error.
 func Parse(text []byte) (File, error) {
 	var f File
-	if err := decodeStrictly(bytes.TrimPrefix(text, []byte("\ufeff")), &f); err != nil {
+	if err := decodeStrictly(text, &f); err != nil {
 		return File{}, err
 	}
 	return f, f.Validate()
