@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"tidepool.example/tidepool/internal/mesh"
 )
 
@@ -120,7 +122,7 @@ func checkDecimalMarks(columns []column) error {
 	return nil
 }
 
-// readCategory merges values that differ only in letter case, under their commonest spelling.
+// readCategory merges values that differ only in letter case or width, under their commonest spelling.
 // Only an empty cell is missing here: "NA" and "none" can be real values.
 func (c column) readCategory() (*mesh.Field, []*mesh.Value, error) {
 	uses, spellings := make(map[string]int), make(map[string]string)
@@ -132,7 +134,7 @@ func (c column) readCategory() (*mesh.Field, []*mesh.Value, error) {
 			return nil, nil, c.errorAt(at, "%w", err)
 		}
 		uses[at.text]++
-		if key := strings.ToLower(at.text); uses[at.text] > uses[spellings[key]] {
+		if key := fold(at.text); uses[at.text] > uses[spellings[key]] {
 			spellings[key] = at.text
 		}
 		if len(spellings) > maxValues {
@@ -142,8 +144,10 @@ func (c column) readCategory() (*mesh.Field, []*mesh.Value, error) {
 	values := make([]*mesh.Value, len(c.cells))
 	for i, at := range c.cells {
 		if at.text != "" {
-			values[i] = new(mesh.Category(spellings[strings.ToLower(at.text)]))
+			values[i] = new(mesh.Category(spellings[fold(at.text)]))
 		}
 	}
 	return &mesh.Field{Name: c.name, Kind: mesh.KindCategory, Values: slices.Sorted(maps.Values(spellings))}, values, nil
 }
+
+func fold(text string) string { return strings.ToLower(norm.NFKC.String(text)) }

@@ -63,6 +63,7 @@ func TestSameTableWrittenDifferently(t *testing.T) {
 		"declared":         "sep=:\n" + replaced(",", ":"),
 		"spaces":           replaced(",", " ,\u00a0", "\n", " \n"),
 		"letter case":      replaced("uplink_mbps", "Uplink (Mbps)", "region", "REGION", "0.01,north", "0.01,North"),
+		"wide letters":     replaced("0.01,north", "0.01,ｎｏｒｔｈ"),
 		"empty rows":       "\n,,\n" + replaced("\n", "\n\n , ,\n"),
 		"ruler":            replaced("region\n", "region\n---,-,\n"),
 		"title":            "Lines, March\n\nMeasured in 2027,,\n" + sample,
@@ -100,6 +101,7 @@ func TestAmbiguityNamesTheLineAndTheCause(t *testing.T) {
 		replaced("940.25", "1e999"):                 "line 4: uplink_mbps: 1e999 is beyond the limit",
 		replaced("940.25", `"1,200"`):               `line 4: uplink_mbps: "1,200" has a comma, but "18.5" on line 2 has a point`,
 		replaced("south", `"south`):                 "line 3: ",
+		sample + "965.75,0.012,Total\n":             `line 6: region: "Total" looks like a summary of the rows above`,
 		sample + sample:                             "line 6: this row repeats the header",
 		"a;b\n1,200;x\n7;y\n":                       `line 2: a: the comma in "1,200" could mark decimals or thousands; write 1,2000 or 1200`,
 		"a;b\n1.200;0,5\n7;0,25\n":                  `line 2: a: the point in "1.200" could mark decimals or thousands`,
@@ -117,9 +119,11 @@ func TestAmbiguityNamesTheLineAndTheCause(t *testing.T) {
 
 func TestTablesWithoutAModel(t *testing.T) {
 	for text, want := range map[string]string{
-		"x\n-1.5\n2\n":           `[{"x":-1.5},{"x":2}]`,
-		"Title\nx\n1\n":          `[{"x":1}]`,
-		"link\n4G\n5G\nNA\n4g\n": `[{"link":"4G"},{"link":"5G"},{"link":"NA"},{"link":"4G"}]`,
+		"x\n-1.5\n2\n":                         `[{"x":-1.5},{"x":2}]`,
+		"re\u0301gion\nZürich\nZu\u0308rich\n": `[{"région":"Zürich"},{"région":"Zürich"}]`,
+		"outage,x\ntotal,1\ntotal,1\n":         `[{"outage":"total","x":1},{"outage":"total","x":1}]`,
+		"Title\nx\n1\n":                        `[{"x":1}]`,
+		"link\n4G\n5G\nNA\n4g\n":               `[{"link":"4G"},{"link":"5G"},{"link":"NA"},{"link":"4G"}]`,
 	} {
 		q, records, err := read(text)
 		if got, _ := json.Marshal(records); err != nil || string(got) != want || len(q.Models) != 0 {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // column is one field's cells, top to bottom.
@@ -64,7 +66,22 @@ func readColumns(text string) ([]column, error) {
 			columns[i].cells = append(columns[i].cells, cell{r.line, r.cells[i]})
 		}
 	}
-	return slices.DeleteFunc(columns, func(c column) bool { return c.name == "" }), nil
+	columns = slices.DeleteFunc(columns, func(c column) bool { return c.name == "" })
+	return columns, checkLastRow(columns)
+}
+
+// checkLastRow refuses a spreadsheet's row of totals, which would pass for a router. Its
+// label is told from a category's value by standing in no other row.
+func checkLastRow(columns []column) error {
+	labels := []string{"total", "totals", "grand total", "sum", "average", "mean"}
+	for _, c := range columns {
+		above, last := c.cells[:len(c.cells)-1], c.cells[len(c.cells)-1]
+		if len(columns) > 1 && slices.Contains(labels, strings.TrimSuffix(strings.ToLower(last.text), ":")) &&
+			!slices.ContainsFunc(above, func(at cell) bool { return strings.EqualFold(at.text, last.text) }) {
+			return c.errorAt(last, "%q looks like a summary of the rows above; remove the row, or move it up if it is a router", last.text)
+		}
+	}
+	return nil
 }
 
 // findSeparator obeys a spreadsheet's "sep=" line, which it blanks. Otherwise it picks the separator that
@@ -92,7 +109,8 @@ func findSeparator(text string) (rune, string) {
 	return best, text
 }
 
-// readRows returns the rows up to the first error, without those that are empty or only dashes, and with spaces tidied.
+// readRows returns the rows up to the first error, without those that are empty or only dashes.
+// It tidies spaces, and composes accents, which some systems store apart from their letters.
 func readRows(text string, separator rune, limit int) ([]row, error) {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
@@ -109,7 +127,7 @@ func readRows(text string, separator rune, limit int) ([]row, error) {
 			return rows, err
 		}
 		for i := range cells {
-			cells[i] = strings.Join(strings.Fields(cells[i]), " ")
+			cells[i] = norm.NFC.String(strings.Join(strings.Fields(cells[i]), " "))
 		}
 		line, _ := reader.FieldPos(0)
 		if strings.Trim(strings.Join(cells, ""), "-–—=") != "" {
