@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -25,7 +26,7 @@ type table struct {
 func readTOML[T any](text string, read func(table) (T, error)) (result T, err error) {
 	root := table{fault: new(error)}
 	if err := toml.Unmarshal([]byte(text), &root.values); err != nil {
-		return result, syntaxError(err)
+		return result, syntaxError(text, err)
 	}
 	value, err := read(root)
 	if err = first(*root.fault, err); err == nil {
@@ -40,13 +41,26 @@ func readTOML[T any](text string, read func(table) (T, error)) (result T, err er
 }
 
 // syntaxError leaves out the line's text, which may hold a mesh key.
-func syntaxError(err error) error {
+func syntaxError(text string, err error) error {
 	cause := strings.TrimPrefix(err.Error(), "toml: ")
 	if fault, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := fault.Position()
+		line, column := fault.Position()
+		if r := runeAt(text, line, column); r >= utf8.RuneSelf { // the library would name only its first byte
+			cause = fmt.Sprintf("the character %#U cannot stand here; use plain spaces and quotes", r)
+		}
 		return fmt.Errorf(`line %d: %s (lines look like name = "text", [table] or # comment)`, line, cause)
 	}
 	return errors.New(cause)
+}
+
+// runeAt returns the character at a line and a byte of it, both from 1, or 0 if there is none.
+func runeAt(text string, line, column int) rune {
+	lines := strings.Split(text, "\n")
+	if line > len(lines) || column > len(lines[line-1]) {
+		return 0
+	}
+	r, _ := utf8.DecodeRuneInString(lines[line-1][column-1:])
+	return r
 }
 
 // lineOf returns the first line that declares the longest part of path, or 0.
