@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 )
 
 // Event is one entry of a file's events.
@@ -90,7 +92,7 @@ var grammars = map[Verb]grammar{
 func (e Event) validate(regions int) error {
 	g, known := grammars[e.Do]
 	if !known {
-		return errors.New("unknown kind of event")
+		return fmt.Errorf("unknown verb; do must be one of %v", slices.Sorted(maps.Keys(grammars)))
 	}
 	return errors.Join(
 		within("at", e.At, 0, MaxEpochs),

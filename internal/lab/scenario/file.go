@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 
 	"tidepool.example/tidepool/internal/plaintext"
 )
@@ -71,18 +70,6 @@ func Parse(text []byte) (File, error) {
 		return File{}, err
 	}
 	return f, f.Validate()
-}
-
-func decodeStrictly(text []byte, into any) error {
-	d := json.NewDecoder(bytes.NewReader(text))
-	d.DisallowUnknownFields()
-	if err := d.Decode(into); err != nil {
-		return err
-	}
-	if _, err := d.Token(); !errors.Is(err, io.EOF) {
-		return errors.New("text follows the JSON object")
-	}
-	return nil
 }
 
 // Validate reports everything that is wrong with the file.
