@@ -1,5 +1,7 @@
 // Command tidepool-lab plays fault scenarios against Tidepool and grades the answers.
 // It is a program of its own so that the router's stays small.
+//
+// Each command has a file of its name. The other files hold what several share.
 package main
 
 import (

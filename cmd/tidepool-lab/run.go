@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"os/signal"
 	"runtime"
 	"syscall"
 	"time"
@@ -28,14 +27,10 @@ const (
 func runReal(args []string, stdout, stderr io.Writer) error {
 	flags := newFlags("run FILE", stderr)
 	source := addScenarioFlags(flags, 10*time.Second)
-	cfg := addMachineFlags(flags, 30, stderr)
+	cfg := addMachineFlags(flags, stderr)
 	flags.StringVar(&cfg.HistoryPath, "history", "", "keep the history in this new `file`, for check")
 	asJSON := flags.Bool("json", false, "print the summary as one JSON object")
-	operands, err := parseFlags(flags, args, 1, 1)
-	if err != nil {
-		return err
-	}
-	plan, err := source.plan(operands[0])
+	_, plan, err := source.parse(args)
 	if err != nil {
 		return err
 	}
@@ -83,7 +78,7 @@ func runIsolated(args []string, stdout, stderr io.Writer) error {
 	if err != nil {
 		return err
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := untilInterrupt()
 	defer stop()
 	cmd := exec.CommandContext(ctx, self, args...)
 	cmd.Stdout, cmd.Stderr = stdout, stderr

@@ -28,6 +28,16 @@ func addScenarioFlags(flags *flag.FlagSet, epoch time.Duration) *scenarioFlags {
 	return s
 }
 
+// parse reads the command line of a command whose one operand is a scenario, and expands that.
+func (s *scenarioFlags) parse(args []string) (name string, plan *scenario.Plan, err error) {
+	operands, err := parseFlags(s.flags, args, 1, 1)
+	if err != nil {
+		return "", nil, err
+	}
+	plan, err = s.plan(operands[0])
+	return operands[0], plan, err
+}
+
 // plan expands a scenario file, or swarm:SEED, with the options applied.
 func (s *scenarioFlags) plan(name string) (*scenario.Plan, error) {
 	f, err := loadScenario(name)

@@ -9,7 +9,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"runtime/debug"
 	"runtime/pprof"
 	"strconv"
 	"strings"
@@ -17,7 +16,6 @@ import (
 
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/lab/sim"
-	"tidepool.example/tidepool/internal/protocol"
 )
 
 // nodesPerMebibyte is about how many simulated nodes fit, garbage included.
@@ -31,11 +29,7 @@ func runSim(args []string, stdout, stderr io.Writer) error {
 	profile := flags.String("cpu-profile", "", "write a CPU profile to this `file`")
 	sabotage := addSabotageFlag(flags)
 	trace := addTraceFlags(flags)
-	operands, err := parseFlags(flags, args, 1, 1)
-	if err != nil {
-		return err
-	}
-	plan, err := source.plan(operands[0])
+	name, plan, err := source.parse(args)
 	if err != nil {
 		return err
 	}
@@ -60,7 +54,7 @@ func runSim(args []string, stdout, stderr io.Writer) error {
 		err = errors.Join(printReport(stdout, &report, *asJSON), report.Verdict(plan.File))
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nreplay: %s", err, replayCommand(operands[0], plan, sabotage))
+		return fmt.Errorf("%w\nreplay: %s", err, replayCommand(name, plan, sabotage))
 	}
 	return nil
 }
@@ -72,19 +66,6 @@ func replayCommand(name string, plan *scenario.Plan, sabotage *sabotageFlag) str
 	f := plan.File
 	return fmt.Sprintf("tidepool-lab sim %s --nodes %d --epochs %d --epoch %v --seed %d%s",
 		name, f.Nodes, f.Epochs, plan.Epoch, f.Seed, sabotage.option())
-}
-
-// tuneCollector spends memory on speed in small runs and speed on memory in large ones, unless GOGC is set.
-func tuneCollector(nodes int) {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
-	switch {
-	case nodes > 1_000_000:
-		debug.SetGCPercent(25)
-	case nodes <= 10_000:
-		debug.SetGCPercent(800)
-	}
 }
 
 func startProfile(path string) (stop func(), err error) {
@@ -99,35 +80,6 @@ func startProfile(path string) (stop func(), err error) {
 		pprof.StopCPUProfile()
 		file.Close()
 	}, pprof.StartCPUProfile(file)
-}
-
-// sabotageFlag names a rule of the protocol to break.
-type sabotageFlag struct {
-	name string
-	rule protocol.Sabotage
-}
-
-func addSabotageFlag(flags *flag.FlagSet) *sabotageFlag {
-	rules := map[string]protocol.Sabotage{
-		"recovery": protocol.SabotageRecovery, "doubt": protocol.SabotageDoubt, "entry": protocol.SabotageEntry,
-	}
-	s := &sabotageFlag{}
-	flags.Func("sabotage", "break a `rule` on purpose, to see the checks fail: recovery, doubt or entry", func(name string) error {
-		rule, known := rules[name]
-		if !known {
-			return errors.New("it must be recovery, doubt or entry")
-		}
-		s.name, s.rule = name, rule
-		return nil
-	})
-	return s
-}
-
-func (s *sabotageFlag) option() string {
-	if s.name == "" {
-		return ""
-	}
-	return " --sabotage " + s.name
 }
 
 // addTraceFlags returns a function that gives the trace asked for, or nil.

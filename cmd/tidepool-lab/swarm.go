@@ -51,7 +51,7 @@ func runSwarm(args []string, stdout, stderr io.Writer) error {
 	if *asJSON {
 		err = errors.Join(err, printJSON(stdout, summary))
 	} else {
-		printSummary(stdout, summary, *examples, fmt.Sprintf("--epoch %v%s", options.Epoch, sabotage.option()))
+		printSwarm(stdout, summary, *examples, fmt.Sprintf("--epoch %v%s", options.Epoch, sabotage.option()))
 	}
 	if summary.FailedScenarios > 0 {
 		err = errors.Join(err, fmt.Errorf("%d of %d scenarios failed", summary.FailedScenarios, summary.Scenarios))
@@ -70,7 +70,7 @@ func dumpScenario(ctx context.Context, out io.Writer, options swarm.Options, shr
 	return err
 }
 
-func printSummary(w io.Writer, s *swarm.Summary, examples int, replayOptions string) {
+func printSwarm(w io.Writer, s *swarm.Summary, examples int, replayOptions string) {
 	fmt.Fprintf(w, "%d scenarios, %d epochs, %d answers: %d wrong, %.1f%% answered\n",
 		s.Scenarios, s.EpochsChecked, s.AnswersChecked, s.Wrong, 100*s.AnsweredShare)
 	for _, kind := range slices.Sorted(maps.Keys(s.Failures)) {
