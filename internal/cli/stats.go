@@ -9,6 +9,7 @@ import (
 
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/sleep"
 )
 
 // pollEvery is how often --wait and --watch ask once an answer is due.
@@ -74,7 +75,7 @@ func (s *stats) wait(ctx context.Context) (*api.Answer, error) {
 			fmt.Fprintf(s.env.Stderr, "Waiting: %v\n", explainFailure(err))
 		}
 		last = err
-		pause(ctx, pollEvery)
+		sleep.For(ctx, pollEvery)
 	}
 }
 
@@ -102,7 +103,7 @@ func (s *stats) watch(ctx context.Context) error {
 			}
 			s.separate(err)
 		}
-		pause(ctx, next)
+		sleep.For(ctx, next)
 	}
 }
 
@@ -138,11 +139,4 @@ func (s *stats) print(ctx context.Context, answer *api.Answer, err error) error 
 		return err
 	}
 	return printAnswer(s.env.Stdout, answer, questions, ranks, s.all)
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

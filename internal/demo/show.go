@@ -13,6 +13,7 @@ import (
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/sleep"
 )
 
 const (
@@ -100,15 +101,15 @@ func (s *show) explain(wait time.Duration) {
 // between two epochs' ends, so that it is never in doubt whom an epoch covers.
 func (s *show) showEpoch(ctx context.Context, epoch protocol.EpochID) error {
 	end := epoch.End(s.Epoch)
-	if err := sleepUntil(ctx, end.Add(-s.Epoch/4)); err != nil {
-		return err
+	if !sleep.Until(ctx, end.Add(-s.Epoch/4)) {
+		return ctx.Err()
 	}
 	replaced, err := s.churn(end)
 	if err != nil {
 		return err
 	}
-	if err := sleepUntil(ctx, end.Add(s.Epoch/8)); err != nil {
-		return err
+	if !sleep.Until(ctx, end.Add(s.Epoch/8)) {
+		return ctx.Err()
 	}
 	patience := s.Epoch / 2
 	if s.Churn > 0 {

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"tidepool.example/tidepool/internal/sleep"
 )
 
 // askers is how many nodes are asked at once.
@@ -37,16 +39,8 @@ func survey(ctx context.Context, members []member, path string, deadline time.Ti
 			})
 		}
 		wg.Wait()
-		if members = again; len(members) == 0 || sleepUntil(ctx, time.Now().Add(100*time.Millisecond)) != nil {
+		if members = again; len(members) == 0 || !sleep.For(ctx, 100*time.Millisecond) {
 			return
 		}
 	}
-}
-
-func sleepUntil(ctx context.Context, t time.Time) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(t)):
-	}
-	return ctx.Err()
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"tidepool.example/tidepool/internal/sleep"
 	"tidepool.example/tidepool/internal/store"
 )
 
@@ -34,7 +35,7 @@ func (k *keeper) restoreImage(ctx context.Context, index int) error {
 		if _, err := os.Stat(k.imagePath(index)); !errors.Is(err, fs.ErrNotExist) {
 			return os.CopyFS(k.dir, os.DirFS(k.imagePath(index)))
 		}
-		rest(ctx, k.tick())
+		sleep.For(ctx, k.tick())
 	}
 	return ctx.Err()
 }

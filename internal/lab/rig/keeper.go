@@ -14,6 +14,7 @@ import (
 	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/sleep"
 	"tidepool.example/tidepool/internal/store"
 )
 
@@ -77,7 +78,7 @@ func (k *keeper) revive(ctx context.Context) error {
 		return nil
 	}
 	// Routers that boot together would not also share a core.
-	rest(ctx, k.phase(k.Epoch/10))
+	sleep.For(ctx, k.phase(k.Epoch/10))
 	return k.launch(fleet.Node{}, scenario.OwnDisk)
 }
 
@@ -179,7 +180,7 @@ func (k *keeper) ended(how scenario.Action) {
 // setRecord keeps trying for an epoch, since a node that has only just started is not listening yet.
 func (k *keeper) setRecord(ctx context.Context, step scenario.Step) error {
 	err := errors.New("the node is down")
-	for giveUp := k.now() + k.Epoch; k.process != nil && k.now() < giveUp; rest(ctx, k.tick()) {
+	for giveUp := k.now() + k.Epoch; k.process != nil && k.now() < giveUp; sleep.For(ctx, k.tick()) {
 		if err = k.putRecord(ctx, step.Record); err == nil {
 			k.held = k.log.Played
 			k.noteNow(scenario.SetRecord)

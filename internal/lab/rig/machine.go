@@ -23,6 +23,7 @@ import (
 	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/sleep"
 )
 
 // Config is one machine's part in a run.
@@ -234,7 +235,7 @@ func (m *machine) keepSaved(ctx context.Context) error {
 		if err := m.save(); err != nil {
 			return err
 		}
-		rest(ctx, m.tick()) // lets a burst of events share one save
+		sleep.For(ctx, m.tick()) // lets a burst of events share one save
 		select {
 		case <-ctx.Done():
 			return nil
@@ -276,12 +277,4 @@ func (m *machine) save() error {
 		return err
 	}
 	return errors.Join(folder.Sync(), folder.Close())
-}
-
-// rest waits for d or the end of ctx.
-func rest(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }
