@@ -40,12 +40,12 @@ type network struct {
 	mu      sync.Mutex
 	rng     *rand.Rand
 	sockets []*socket // nil while a node is down
-	cuts    map[int]*scenario.Cut
+	cuts    *scenario.Links
 }
 
 func newNetwork(plan *scenario.Plan) *network {
 	return &network{
-		Network: plan.File.Network, rng: rand.New(rand.NewPCG(plan.File.Seed, 1)), cuts: map[int]*scenario.Cut{},
+		Network: plan.File.Network, rng: rand.New(rand.NewPCG(plan.File.Seed, 1)), cuts: scenario.NewLinks(plan),
 		sent: make([]atomic.Int64, len(plan.Records)), sockets: make([]*socket, len(plan.Records)),
 	}
 }
@@ -63,13 +63,11 @@ func (n *network) open(node int) *socket {
 	return s
 }
 
-// setCut begins a cut, or ends it if cut is nil.
-func (n *network) setCut(index int, cut *scenario.Cut) {
+// apply begins or ends a cut.
+func (n *network) apply(step scenario.Step) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.cuts[index] = cut; cut == nil {
-		delete(n.cuts, index)
-	}
+	n.cuts.Apply(step)
 }
 
 // route finds the socket at an address, or nil. The caller holds mu.
@@ -80,10 +78,8 @@ func (n *network) route(from *socket, address string) *socket {
 	}
 	b := addr.Addr().As4()
 	to := int(b[1])<<16 | int(b[2])<<8 | int(b[3])
-	for _, cut := range n.cuts {
-		if cut.Blocks(from.node, to) {
-			return nil
-		}
+	if n.cuts.Blocks(from.node, to) {
+		return nil
 	}
 	return n.sockets[to]
 }

@@ -160,10 +160,8 @@ func (r *run) apply(step scenario.Step) error {
 	case step.Do == scenario.SetRecord:
 		r.history.SetRecord(step.Node, step.At, step.Record)
 		a.record.Store(&step.Record)
-	case step.Do == scenario.BeginCut:
-		r.net.setCut(step.Index, &r.plan.Cuts[step.Index])
-	case step.Do == scenario.EndCut:
-		r.net.setCut(step.Index, nil)
+	case step.Do == scenario.BeginCut, step.Do == scenario.EndCut:
+		r.net.apply(step)
 	default:
 		return errors.New("only kill, restart, restart_empty_disk, join, set_record and partitions can be played on Serf")
 	}

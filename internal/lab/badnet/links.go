@@ -7,9 +7,6 @@ import (
 	"tidepool.example/tidepool/internal/lab/scenario"
 )
 
-// dialBackTime is how long a dial-out-only router lets replies in, as a NAT does.
-const dialBackTime = 2 * time.Minute
-
 // links keeps the simulator's model of the network in step with the clock, for several goroutines.
 type links struct {
 	mu    sync.Mutex
@@ -50,5 +47,5 @@ func (l *links) admits(from, to int, now time.Duration) bool {
 	defer l.mu.Unlock()
 	l.advance(now)
 	at, dialed := l.dialed[[2]int{to, from}]
-	return !l.model.Blocks(from, to) && (!l.model.DialsOutOnly(to) || dialed && now-at <= dialBackTime)
+	return !l.model.Blocks(from, to) && (!l.model.DialsOutOnly(to) || dialed && now-at <= scenario.DialBackTime)
 }

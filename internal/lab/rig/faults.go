@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"tidepool.example/tidepool/internal/lab/scenario"
 )
 
 // Fault is something done to whole machines from outside. It took effect on
@@ -86,13 +88,8 @@ func parseGroups(words []string, machines int) ([][]int, error) {
 	groups, named := make([][]int, len(words)), map[int]bool{}
 	for i, word := range words {
 		for part := range strings.SplitSeq(word, ",") {
-			low, high, isRange := strings.Cut(part, "-")
-			if !isRange {
-				high = low
-			}
-			first, errFirst := strconv.Atoi(low)
-			last, errLast := strconv.Atoi(high)
-			if errFirst != nil || errLast != nil || first > last || last >= machines {
+			first, last, err := scenario.ParseRange(part)
+			if err != nil || last >= machines {
 				return nil, fmt.Errorf("%q is not a machine or a range within 0-%d", part, machines-1)
 			}
 			for machine := first; machine <= last; machine++ {

@@ -11,6 +11,9 @@ const leastDelay = 100 * time.Microsecond
 // MaxCopies is the most copies of one packet that arrive: itself, a duplicate and a replay.
 const MaxCopies = 3
 
+// DialBackTime is how long a node that only dials out lets replies in, as a NAT does.
+const DialBackTime = 2 * time.Minute
+
 // Links is the network at one moment of a plan. Only Apply changes it.
 type Links struct {
 	plan          *Plan
@@ -64,7 +67,7 @@ func (l *Links) Blocks(from, to int) bool {
 	return false
 }
 
-// DialsOutOnly reports whether a node takes packets only from peers that it has lately sent to.
+// DialsOutOnly reports whether a node takes packets only from peers that it sent to within DialBackTime.
 // Carry leaves that to the caller, who knows what the node has sent.
 func (l *Links) DialsOutOnly(node int) bool {
 	return slices.ContainsFunc(l.conditions, func(i int) bool {

@@ -63,7 +63,7 @@ func ParseSelector(text string) (Selector, error) {
 		s.first, err = strconv.Atoi(rest)
 	case prefix == "machine":
 		s.kind = selectMachines
-		s.first, s.last, err = parseRange(rest)
+		s.first, s.last, err = ParseRange(rest)
 	case prefix == "random" && strings.HasSuffix(rest, "%"):
 		s.kind = selectShare
 		s.share, err = strconv.ParseFloat(strings.TrimSuffix(rest, "%"), 64)
@@ -73,7 +73,7 @@ func ParseSelector(text string) (Selector, error) {
 		s.first, err = strconv.Atoi(rest)
 	default:
 		s.kind = selectRange
-		s.first, s.last, err = parseRange(text)
+		s.first, s.last, err = ParseRange(text)
 	}
 	if err != nil || within("", s.first, 0, MaxNodes) != nil || within("", s.share, 0, 1000) != nil {
 		return Selector{}, fmt.Errorf("nodes is %q; write 7, 0-19, random:10%%, random:3, region:3, machine:2, outliers or one of %v", text, Aims())
@@ -81,7 +81,8 @@ func ParseSelector(text string) (Selector, error) {
 	return s, nil
 }
 
-func parseRange(text string) (first, last int, err error) {
+// ParseRange reads the numbers of nodes or machines, as 7 or 0-19.
+func ParseRange(text string) (first, last int, err error) {
 	from, to, isRange := strings.Cut(text, "-")
 	if first, err = strconv.Atoi(from); err != nil || !isRange {
 		return first, first, err
