@@ -92,7 +92,7 @@ func (a *agent) ask(epoch int64) error {
 		return err
 	}
 	table := baseline.Table{Regions: r.plan.Regions()}
-	totals := make([]float64, table.Slots())
+	totals := make([]float64, table.Cells())
 	for response := range query.ResponseCh() {
 		table.Add(totals, decodeRecord(response.Payload))
 	}
@@ -124,8 +124,8 @@ func decodeRecord(b []byte) scenario.Record {
 // appendTotals writes an answer without loss. Receivers share the asker's decoded copy, so that the
 // answers kept for the checker do not count as Serf's memory.
 func appendTotals(b []byte, table baseline.Table, totals []float64) []byte {
-	for slot, total := range totals {
-		if table.IsCount(slot) {
+	for cell, total := range totals {
+		if table.IsCount(cell) {
 			b = binary.AppendUvarint(b, uint64(total))
 		} else {
 			b = binary.BigEndian.AppendUint64(b, math.Float64bits(total))

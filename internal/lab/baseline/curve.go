@@ -52,7 +52,7 @@ func (m Method) Converge(ctx context.Context, f scenario.File, options sim.Optio
 	g := m.gossip(plan)
 	g.watch = &watch{
 		epoch: protocol.EpochID(sim.Origin(epoch).Add(epoch).UnixNano() / int64(epoch/2)),
-		table: g.table, truth: make([]float64, g.table.Slots()), rounds: make([]Round, m.Rounds),
+		table: g.table, truth: make([]float64, g.table.Cells()), rounds: make([]Round, m.Rounds),
 	}
 	for _, record := range plan.Records {
 		g.table.Add(g.watch.truth, record)

@@ -93,7 +93,7 @@ func (n *node) begin(now time.Duration) {
 	if n.watch != nil && n.current != n.watch.epoch {
 		return
 	}
-	vector, tokens := make([]float64, n.table.Slots()), make([]token, n.Counts)
+	vector, tokens := make([]float64, n.table.Cells()), make([]token, n.Counts)
 	enters := n.started <= n.end-n.epoch
 	if enters {
 		n.table.Add(vector, n.record)
@@ -132,7 +132,7 @@ func (n *node) serve() {
 	if n.watch != nil {
 		return
 	}
-	if vector, ok := totals(make([]float64, 0, n.table.Slots()), n.parts); ok {
+	if vector, ok := totals(make([]float64, 0, n.table.Cells()), n.parts); ok {
 		n.host.Serve(n.table.Answer(int64(n.current), vector))
 	}
 }

@@ -83,7 +83,7 @@ func TestConvergeFindsTheRoundsAndTheirCost(t *testing.T) {
 	if !ok || curve.Rounds[rounds-1].NodesOff == 0 || curve.Rounds[rounds].Mean > 0.01 {
 		t.Errorf("needs %d rounds (%v), but the errors are %v", rounds, ok, curve.Rounds)
 	}
-	// 279 slots, the second part's weight, one token, and two datagrams' headers.
+	// 279 cells, the second part's weight, one token, and two datagrams' headers.
 	if want := 280.0*8 + 12 + 2*(6+61); math.Abs(curve.BytesPerRound-want) > 0.01 {
 		t.Errorf("a round costs %g bytes, want %g", curve.BytesPerRound, want)
 	}

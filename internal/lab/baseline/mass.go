@@ -10,8 +10,8 @@ import (
 
 const (
 	headerBytes = 1 + 1 + 4 // kind, part, epoch
-	slotBytes   = 8
-	tokenBytes  = 4 + slotBytes
+	cellBytes   = 8
+	tokenBytes  = 4 + cellBytes
 	// noRank belongs to a node that sits an epoch out, and loses to every other.
 	noRank = math.MaxUint32
 )
@@ -26,8 +26,8 @@ type token struct {
 // mass is as much of a node's vector as fits one datagram. Each part has a weight of its own and is
 // mixed as a separate instance, so losing one datagram does not spoil another.
 type mass struct {
-	// slots[0] is the weight.
-	slots  []float64
+	// cells[0] is the weight.
+	cells  []float64
 	tokens []token
 }
 
@@ -35,16 +35,16 @@ type mass struct {
 func split(vector []float64, tokens []token) []mass {
 	var parts []mass
 	for rest := vector[1:]; len(rest) > 0; tokens = nil {
-		room := min(len(rest), (protocol.MaxPayload-headerBytes-len(tokens)*tokenBytes)/slotBytes-1)
-		parts = append(parts, mass{slots: slices.Concat(vector[:1], rest[:room]), tokens: tokens})
+		room := min(len(rest), (protocol.MaxPayload-headerBytes-len(tokens)*tokenBytes)/cellBytes-1)
+		parts = append(parts, mass{cells: slices.Concat(vector[:1], rest[:room]), tokens: tokens})
 		rest = rest[room:]
 	}
 	return parts
 }
 
 func (m mass) halve() {
-	for i := range m.slots {
-		m.slots[i] /= 2
+	for i := range m.cells {
+		m.cells[i] /= 2
 	}
 	for i := range m.tokens {
 		m.tokens[i].share /= 2
@@ -52,7 +52,7 @@ func (m mass) halve() {
 }
 
 func (m mass) appendTo(b []byte) []byte {
-	for _, v := range m.slots {
+	for _, v := range m.cells {
 		b = binary.BigEndian.AppendUint64(b, math.Float64bits(v))
 	}
 	for _, t := range m.tokens {
@@ -65,9 +65,9 @@ func (m mass) appendTo(b []byte) []byte {
 // absorb adds a part of the same shape, as appendTo wrote it.
 func (m mass) absorb(b []byte) {
 	float := func(b []byte) float64 { return math.Float64frombits(binary.BigEndian.Uint64(b)) }
-	for i := range m.slots {
-		m.slots[i] += float(b)
-		b = b[slotBytes:]
+	for i := range m.cells {
+		m.cells[i] += float(b)
+		b = b[cellBytes:]
 	}
 	for i := range m.tokens {
 		switch mine, rank := &m.tokens[i], binary.BigEndian.Uint32(b); {
@@ -84,7 +84,7 @@ func (m mass) absorb(b []byte) {
 func (m mass) count() float64 {
 	counts := make([]float64, len(m.tokens))
 	for i, t := range m.tokens {
-		counts[i] = m.slots[0] / t.share
+		counts[i] = m.cells[0] / t.share
 	}
 	slices.Sort(counts)
 	kept := counts[len(counts)/3 : len(counts)-len(counts)/3]
@@ -100,9 +100,9 @@ func totals(vector []float64, parts []mass) (_ []float64, ok bool) {
 	count := parts[0].count()
 	vector, ok = append(vector, count), true
 	for _, m := range parts {
-		ok = ok && m.slots[0] > 0
-		for _, v := range m.slots[1:] {
-			vector = append(vector, v/m.slots[0]*count)
+		ok = ok && m.cells[0] > 0
+		for _, v := range m.cells[1:] {
+			vector = append(vector, v/m.cells[0]*count)
 		}
 	}
 	return vector, ok

@@ -22,60 +22,48 @@ var fields = [...]field{
 
 const (
 	bins = 8
-	// Each field has three slots: how many nodes have it, their sum, and the sum of their squares.
-	momentSlots = 3
-	// firstRegionSlot follows the weight and the moments.
-	firstRegionSlot = 1 + len(fields)*momentSlots
+	// Each field has three cells: how many nodes have it, their sum, and the sum of their squares.
+	momentCells = 3
+	// firstRegionCell follows the weight and the moments.
+	firstRegionCell = 1 + len(fields)*momentCells
 )
 
 // Table lays the reference mesh out as one dense vector of sums, as the textbook protocols carry it:
 // the weight, each field's moments, a count for each region, and the model's cells.
 type Table struct{ Regions int }
 
-// Slots is the length of the vector.
-func (t Table) Slots() int { return t.cell(t.Regions, 0, 0) }
+// Cells is the length of the vector.
+func (t Table) Cells() int { return t.modelCell(t.Regions, 0, 0) }
 
-// CoreSlots is how many slots precede the model's cells.
-func (t Table) CoreSlots() int { return firstRegionSlot + t.Regions }
+// coreCells is how many cells precede the model's cells.
+func (t Table) coreCells() int { return firstRegionCell + t.Regions }
 
-// IsCount reports whether a slot's true total is a whole number.
-func (t Table) IsCount(slot int) bool {
-	return slot == 0 || slot >= firstRegionSlot || (slot-1)%momentSlots == 0
+// IsCount reports whether a cell's true total is a whole number.
+func (t Table) IsCount(cell int) bool {
+	return cell == 0 || cell >= firstRegionCell || (cell-1)%momentCells == 0
 }
 
-// RegionOf is the region whose nodes alone add to a slot, or scenario.NoRegion if every node does.
-func (t Table) RegionOf(slot int) int {
-	switch {
-	case slot < firstRegionSlot:
-		return scenario.NoRegion
-	case slot < t.CoreSlots():
-		return slot - firstRegionSlot
-	default:
-		return (slot - t.CoreSlots()) / (len(fields) * bins)
-	}
-}
-
-func (t Table) cell(region, field, bin int) int {
-	return t.CoreSlots() + (region*len(fields)+field)*bins + bin
+func (t Table) modelCell(region, field, bin int) int {
+	return t.coreCells() + (region*len(fields)+field)*bins + bin
 }
 
 // Add adds one node's record to a vector.
 func (t Table) Add(sums []float64, r scenario.Record) {
 	sums[0]++
 	if r.Region != scenario.NoRegion {
-		sums[firstRegionSlot+r.Region]++
+		sums[firstRegionCell+r.Region]++
 	}
 	for i, f := range fields {
 		v := f.of(r)
 		if math.IsNaN(v) {
 			continue
 		}
-		moments := sums[1+i*momentSlots:]
+		moments := sums[1+i*momentCells:]
 		moments[0]++
 		moments[1] += v
 		moments[2] += v * v
 		if r.Region != scenario.NoRegion {
-			sums[t.cell(r.Region, i, sort.Search(len(f.edges), func(e int) bool { return v < f.edges[e] }))]++
+			sums[t.modelCell(r.Region, i, sort.Search(len(f.edges), func(e int) bool { return v < f.edges[e] }))]++
 		}
 	}
 }
@@ -88,7 +76,7 @@ func (t Table) Answer(epoch int64, totals []float64) *check.Answer {
 	a := &check.Answer{Epoch: check.Epoch{ID: epoch}, Count: count(totals[0]), Fields: map[string]check.Field{}}
 	model := check.Model{ClassCounts: map[string]check.Number{}, FeatureCounts: map[string]map[string][]check.Number{}}
 	for i, f := range fields {
-		moments := totals[1+i*momentSlots:]
+		moments := totals[1+i*momentCells:]
 		var figures check.Field
 		if moments[0] > 0 {
 			mean := moments[1] / moments[0]
@@ -100,14 +88,14 @@ func (t Table) Answer(epoch int64, totals []float64) *check.Answer {
 		for region := range t.Regions {
 			row := make([]check.Number, bins)
 			for bin := range row {
-				row[bin] = count(totals[t.cell(region, i, bin)])
+				row[bin] = count(totals[t.modelCell(region, i, bin)])
 			}
 			model.FeatureCounts[f.name][scenario.RegionName(region)] = row
 		}
 	}
 	placed := t.placed(totals)
 	regions := check.Field{Fractions: map[string]check.Number{}}
-	for region, members := range totals[firstRegionSlot:t.CoreSlots()] {
+	for region, members := range totals[firstRegionCell:t.coreCells()] {
 		model.ClassCounts[scenario.RegionName(region)] = count(members)
 		if placed > 0 {
 			regions.Fractions[scenario.RegionName(region)] = check.Estimate(members/placed, check.MeanTolerance)
@@ -120,7 +108,7 @@ func (t Table) Answer(epoch int64, totals []float64) *check.Answer {
 
 // placed is the number of nodes that have a region.
 func (t Table) placed(totals []float64) (nodes float64) {
-	for _, members := range totals[firstRegionSlot:t.CoreSlots()] {
+	for _, members := range totals[firstRegionCell:t.coreCells()] {
 		nodes += members
 	}
 	return nodes
@@ -140,12 +128,12 @@ func (t Table) miss(totals, truth []float64) check.Errors {
 	}
 	e := check.Errors{Count: relative(totals[0], truth[0])}
 	for i := range fields {
-		n := 1 + i*momentSlots
+		n := 1 + i*momentCells
 		e.Mean = max(e.Mean, relative(totals[n+1]/totals[n], truth[n+1]/truth[n]))
 	}
 	placed, trulyPlaced := t.placed(totals), t.placed(truth)
-	for slot := firstRegionSlot; slot < t.CoreSlots(); slot++ {
-		e.Fraction = max(e.Fraction, relative(totals[slot]/placed, truth[slot]/trulyPlaced))
+	for cell := firstRegionCell; cell < t.coreCells(); cell++ {
+		e.Fraction = max(e.Fraction, relative(totals[cell]/placed, truth[cell]/trulyPlaced))
 	}
 	return e
 }
