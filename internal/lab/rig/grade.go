@@ -118,14 +118,14 @@ func (p *play) observe(grader *check.Grader, h *History, known map[string]*check
 		return fmt.Errorf("machine %d: %w", h.Machine, err)
 	}
 	var seen []check.Sighting
-	for slot, log := range h.Nodes {
+	for local, log := range h.Nodes {
 		seen = seen[:0]
 		for _, s := range log.Sightings {
 			seen = append(seen, check.Sighting{
 				Answer: answers[s.Answer], First: time.Duration(s.First) * p.tick(), Last: time.Duration(s.Last) * p.tick(),
 			})
 		}
-		grader.Observe(p.nodeAt(h.Machine, slot), seen)
+		grader.Observe(p.nodeAt(h.Machine, local), seen)
 	}
 	return nil
 }

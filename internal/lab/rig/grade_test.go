@@ -46,8 +46,8 @@ func (s *staged) serve(first, last float64, kind string, machines []int, without
 		for _, machine := range machines {
 			h, tick := s.histories[machine], int(end*ticksPerEpoch)
 			place := h.Answers.add(answer)
-			for slot := range h.Nodes {
-				h.Nodes[slot].Sightings.note(place, tick+12, tick+13)
+			for local := range h.Nodes {
+				h.Nodes[local].Sightings.note(place, tick+12, tick+13)
 			}
 		}
 	}
@@ -106,8 +106,8 @@ func TestPowerLossTakesNodesOutUntilTheyResume(t *testing.T) {
 		s := stage(``)
 		h := s.histories[3]
 		h.Resumed = []time.Duration{s.plan.Time(3.3)}
-		for slot := range h.Nodes {
-			h.Nodes[slot].Events = append(h.Nodes[slot].Events, event{At: millisOf(h.Resumed[0]), Joining: 1})
+		for local := range h.Nodes {
+			h.Nodes[local].Events = append(h.Nodes[local].Events, event{At: millisOf(h.Resumed[0]), Joining: 1})
 		}
 		s.serve(0, 3, check.Whole, all)
 		s.serve(3.5, firstBack-0.5, check.Partition, three)

@@ -22,7 +22,7 @@ type History struct {
 	Finished bool          `json:"finished"`
 	// Resumed lists when the machine took the run up again after losing its processes.
 	Resumed []time.Duration `json:"resumed_ns,omitempty"`
-	// Nodes holds the machine's nodes by slot.
+	// Nodes holds the machine's nodes by local number.
 	Nodes   []nodeLog `json:"nodes"`
 	Answers shelf     `json:"answers"`
 	Usage   usage     `json:"usage"`
@@ -131,11 +131,11 @@ func decodeHistory(text []byte, fileBytes int) (*History, error) {
 // fits reports whether the history's nodes are those of the scripts, as it must be before it is used with them.
 func (h *History) fits(scripts map[int][]scenario.Step, nodes int) error {
 	misfit := fmt.Errorf("the history of machine %d does not fit its scenario; was it written by another version?", h.Machine)
-	if len(h.Nodes) != h.Setup.slots(h.Machine, nodes) {
+	if len(h.Nodes) != h.Setup.countOn(h.Machine, nodes) {
 		return misfit
 	}
-	for slot, log := range h.Nodes {
-		steps := len(scripts[h.Setup.nodeAt(h.Machine, slot)])
+	for local, log := range h.Nodes {
+		steps := len(scripts[h.Setup.nodeAt(h.Machine, local)])
 		if log.Played < 0 || log.Played > steps {
 			return misfit
 		}

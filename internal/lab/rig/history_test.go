@@ -70,13 +70,13 @@ func TestTwentyEpochsOf200NodesFitIn50KBAndComeBackExactly(t *testing.T) {
 		answer.Epoch.ID, answer.Scope = int64(60_000_000+i), check.Scope{Kind: check.Whole, Side: "9f31c2e07a5d4b18"}
 		want = append(want, answer)
 		place := h.Answers.add(answer)
-		for slot := range h.Nodes {
-			first := 60*i + 12 + slot%4 + 4*rng.IntN(3)
-			h.Nodes[slot].Sightings = append(h.Nodes[slot].Sightings, sighting{place, first + 1, first + 52 + 4*rng.IntN(2)})
+		for local := range h.Nodes {
+			first := 60*i + 12 + local%4 + 4*rng.IntN(3)
+			h.Nodes[local].Sightings = append(h.Nodes[local].Sightings, sighting{place, first + 1, first + 52 + 4*rng.IntN(2)})
 		}
 	}
-	for slot := range h.Nodes {
-		h.Nodes[slot].Events = []event{{At: millis(-200_000 + 300*slot + rng.IntN(50)), Disk: scenario.EmptyDisk, Joining: millis(rng.IntN(2000))}}
+	for local := range h.Nodes {
+		h.Nodes[local].Events = []event{{At: millis(-200_000 + 300*local + rng.IntN(50)), Disk: scenario.EmptyDisk, Joining: millis(rng.IntN(2000))}}
 	}
 	got := reloaded(h)
 	if t.Log(got.fileBytes, "bytes"); got.fileBytes > 50_000 {

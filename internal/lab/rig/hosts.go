@@ -67,23 +67,23 @@ func eachLine(text string, use func(words []string) error) error {
 	return nil
 }
 
-func (h Host) at(name string, slot int) string {
-	return net.JoinHostPort(name, strconv.Itoa(h.FirstPort+slot))
+func (h Host) at(name string, local int) string {
+	return net.JoinHostPort(name, strconv.Itoa(h.FirstPort+local))
 }
 
-func (h Host) peerAddr(slot int) string { return h.at(h.Name, slot) }
-func (h Host) httpAddr(slot int) string { return h.at("127.0.0.1", slot) }
+func (h Host) peerAddr(local int) string { return h.at(h.Name, local) }
+func (h Host) httpAddr(local int) string { return h.at("127.0.0.1", local) }
 
 // listenAddr is on every interface, since the name that others use for a machine need not
 // be an address of its own. A rehearsal on loopback stays on loopback.
-func (h Host) listenAddr(slot int) string {
+func (h Host) listenAddr(local int) string {
 	addr, err := netip.ParseAddr(h.Name)
 	switch {
 	case err == nil && addr.IsLoopback():
-		return h.peerAddr(slot)
+		return h.peerAddr(local)
 	case err == nil && addr.Is6():
-		return h.at("::", slot)
+		return h.at("::", local)
 	default:
-		return h.at("0.0.0.0", slot)
+		return h.at("0.0.0.0", local)
 	}
 }

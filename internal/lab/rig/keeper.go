@@ -43,10 +43,10 @@ type keeper struct {
 }
 
 func newKeeper(m *machine, node int, script []scenario.Step) *keeper {
-	slot := m.slotOf(node)
+	local := m.localOf(node)
 	return &keeper{
-		machine: m, node: node, script: script, log: &m.history.Nodes[slot], dir: m.path("node-%d", node),
-		client: api.Client{Addr: m.host(node).httpAddr(slot), HTTP: m.http},
+		machine: m, node: node, script: script, log: &m.history.Nodes[local], dir: m.path("node-%d", node),
+		client: api.Client{Addr: m.host(node).httpAddr(local), HTTP: m.http},
 	}
 }
 
@@ -131,7 +131,7 @@ func (k *keeper) start(ctx context.Context, step scenario.Step) error {
 
 func (k *keeper) launch(n fleet.Node, disk scenario.Disk) error {
 	n.Mesh, n.Dir, n.HTTP = k.meshPath(), k.dir, k.client.Addr
-	n.Listen = k.host(k.node).listenAddr(k.slotOf(k.node))
+	n.Listen = k.host(k.node).listenAddr(k.localOf(k.node))
 	n.Env = []string{daemon.ClockFaultVariable + "=" + k.clockPath()}
 	before := k.now()
 	process, err := k.fleet.Start(n)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,7 +22,6 @@ import (
 	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/sleep"
 )
 
 // Config is one machine's part in a run.
@@ -54,8 +52,6 @@ const (
 	maxTroubles = 8
 	// troubleChars leaves room for the cause of a crash and keeps the history small.
 	troubleChars = 1500
-	// savesPerEpoch bounds the sightings that a power cut loses. Events are saved as they happen.
-	savesPerEpoch = 4
 )
 
 // machine plays one machine's nodes. Each has a goroutine of its own, a keeper.
@@ -122,8 +118,8 @@ func newMachine(cfg Config) (*machine, []*keeper, error) {
 		return nil, nil, err
 	}
 	var keepers []*keeper
-	for slot := range m.history.Nodes {
-		node := m.nodeAt(cfg.Index, slot)
+	for local := range m.history.Nodes {
+		node := m.nodeAt(cfg.Index, local)
 		keepers = append(keepers, newKeeper(m, node, scripts[node]))
 	}
 	m.plan.Steps = nil // most belong to other machines
@@ -131,11 +127,11 @@ func newMachine(cfg Config) (*machine, []*keeper, error) {
 }
 
 func (m *machine) validate() error {
-	switch slots := m.slots(0, len(m.plan.Records)); {
+	switch count := m.countOn(0, len(m.plan.Records)); {
 	case len(m.cfg.Hosts) != m.Machines || m.cfg.Index < 0 || m.cfg.Index >= m.Machines:
 		return fmt.Errorf("the index is %d; the host list has places 0 to %d", m.cfg.Index, len(m.cfg.Hosts)-1)
-	case m.cfg.Hosts[m.cfg.Index].FirstPort+slots-1 > math.MaxUint16:
-		return fmt.Errorf("%d nodes do not fit in the ports from %d up", slots, m.cfg.Hosts[m.cfg.Index].FirstPort)
+	case m.cfg.Hosts[m.cfg.Index].FirstPort+count-1 > math.MaxUint16:
+		return fmt.Errorf("%d nodes do not fit in the ports from %d up", count, m.cfg.Hosts[m.cfg.Index].FirstPort)
 	case m.cfg.PollsPerEpoch < 4 || m.cfg.PollsPerEpoch > 1000:
 		return fmt.Errorf("%d polls an epoch; it must be from 4 to 1000", m.cfg.PollsPerEpoch)
 	}
@@ -183,7 +179,7 @@ func (m *machine) host(node int) Host { return m.cfg.Hosts[m.machineOf(node)] }
 // have been cut off or destroyed, so once faults may have begun a neighbour on this one is added.
 func (m *machine) contacts(start scenario.Step) []string {
 	var addrs []string
-	add := func(node int) { addrs = append(addrs, m.host(node).peerAddr(m.slotOf(node))) }
+	add := func(node int) { addrs = append(addrs, m.host(node).peerAddr(m.localOf(node))) }
 	for _, node := range start.Contacts {
 		add(node)
 	}
@@ -192,8 +188,8 @@ func (m *machine) contacts(start scenario.Step) []string {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, slot := range rand.Perm(len(m.history.Nodes)) {
-		if node := m.nodeAt(m.cfg.Index, slot); m.joined[node] {
+	for _, local := range rand.Perm(len(m.history.Nodes)) {
+		if node := m.nodeAt(m.cfg.Index, local); m.joined[node] {
 			add(node)
 			break
 		}
@@ -208,13 +204,6 @@ func (m *machine) edit(change func(h *History)) {
 	change(m.history)
 }
 
-func (m *machine) saveSoon() {
-	select {
-	case m.changed <- struct{}{}:
-	default:
-	}
-}
-
 func (m *machine) trouble(node int, err error) {
 	m.cfg.Log.Error("trouble", "node", node, "error", err)
 	m.edit(func(h *History) {
@@ -222,59 +211,4 @@ func (m *machine) trouble(node int, err error) {
 			h.Troubles = append(h.Troubles, fmt.Sprintf("node %d at %.3f: %.*s", node, m.lengths(m.now()), troubleChars, err))
 		}
 	})
-}
-
-func (p *play) lengths(t time.Duration) float64 { return float64(t) / float64(p.Epoch) }
-
-// keepSaved saves the history and logs progress until ctx ends.
-func (m *machine) keepSaved(ctx context.Context) error {
-	saving, progress := time.NewTicker(m.Epoch/savesPerEpoch), time.NewTicker(m.Epoch)
-	defer saving.Stop()
-	defer progress.Stop()
-	for {
-		if err := m.save(); err != nil {
-			return err
-		}
-		sleep.For(ctx, m.tick()) // lets a burst of events share one save
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-progress.C:
-			m.logProgress()
-		case <-saving.C:
-		case <-m.changed:
-		}
-	}
-}
-
-func (m *machine) logProgress() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	attrs := []any{"at", fmt.Sprintf("%.1f/%d", m.lengths(m.now()), m.Scenario.Epochs+1), "joined_here", len(m.joined)}
-	if newest := m.history.Answers.values; newest != nil {
-		attrs = append(attrs, "newest_count", decode(newest[0]), "answers", len(m.history.Answers.Answers))
-	}
-	m.cfg.Log.Info("playing", attrs...)
-}
-
-func (m *machine) save() error {
-	var text []byte
-	var err error
-	m.edit(func(h *History) {
-		if h.Until = m.now(); m.cfg.HistoryPath != "" {
-			text, err = json.Marshal(h)
-		}
-	})
-	if text == nil {
-		return err
-	}
-	dir := filepath.Dir(m.cfg.HistoryPath)
-	if err := renameio.WriteFile(m.cfg.HistoryPath, compress(text), 0o644, renameio.WithTempDir(dir)); err != nil {
-		return fmt.Errorf("saving the history: %w", err)
-	}
-	folder, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }

@@ -3,6 +3,19 @@
 // Every machine expands the same scenario to the same plan, plays the steps of its own
 // nodes against the wall clock, queries them, and keeps a History. Machines never talk
 // to each other. Grade puts the histories and a log of outside faults before the checker.
+//
+// Playing:
+//
+//	machine.go  Play starts a keeper for each node; saving.go keeps the history on disk
+//	keeper.go   plays one node's steps on its process; watch.go polls it between them
+//	history.go  what was done and seen, with shelf.go, sightings.go and usage.go
+//
+// Grading:
+//
+//	faults.go     reads the log of faults from outside
+//	fate.go       matches that log with each machine's history
+//	biography.go  tells the checker what happened to each node
+//	grade.go      shows the checker what each node served, and sums up
 package rig
 
 import (
@@ -49,15 +62,18 @@ func (s Setup) digest() [sha256.Size]byte {
 	return sha256.Sum256(text)
 }
 
-// Nodes are dealt to machines like cards, so a node's earlier seeds are mostly on other
+// Nodes are dealt to machines like cards, so a node's first contacts are mostly on other
 // machines, and each machine launches its nodes evenly over the ramp.
+// A node's local number is its place among those of its machine.
 func (s Setup) machineOf(node int) int { return node % s.Machines }
-func (s Setup) slotOf(node int) int    { return node / s.Machines }
+func (s Setup) localOf(node int) int   { return node / s.Machines }
 
-func (s Setup) nodeAt(machine, slot int) int { return slot*s.Machines + machine }
+func (s Setup) nodeAt(machine, local int) int { return local*s.Machines + machine }
 
-// slots is how many of the first count nodes a machine has.
-func (s Setup) slots(machine, count int) int { return (count - machine + s.Machines - 1) / s.Machines }
+// countOn is how many of the first count nodes a machine has.
+func (s Setup) countOn(machine, count int) int {
+	return (count - machine + s.Machines - 1) / s.Machines
+}
 
 // play is a Setup with its scenario expanded.
 type play struct {
@@ -85,6 +101,8 @@ func newPlay(s Setup) (*play, error) {
 
 // now reads the wall clock, which is all that the machines share.
 func (p *play) now() time.Duration { return time.Since(p.origin) }
+
+func (p *play) lengths(t time.Duration) float64 { return float64(t) / float64(p.Epoch) }
 
 // scripts lists, for each node of the chosen machines, its steps in order. The first is its launch.
 func (p *play) scripts(chosen func(machine int) bool) map[int][]scenario.Step {

@@ -35,7 +35,7 @@ func (k *keeper) watchUntil(ctx context.Context, until time.Duration) {
 
 // phase spreads the machine's nodes evenly over a period.
 func (k *keeper) phase(period time.Duration) time.Duration {
-	return period * time.Duration(k.slotOf(k.node)) / time.Duration(len(k.history.Nodes))
+	return period * time.Duration(k.localOf(k.node)) / time.Duration(len(k.history.Nodes))
 }
 
 func (k *keeper) untilPoll() time.Duration {

@@ -27,7 +27,7 @@ type biography struct {
 func (p *play) events(f fate, node int, script []scenario.Step) []event {
 	var log nodeLog
 	if f.history != nil {
-		log = f.history.Nodes[p.slotOf(node)]
+		log = f.history.Nodes[p.localOf(node)]
 	}
 	events := slices.Clone(log.Events)
 	if f.lost == scenario.Forever {
