@@ -1,9 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"io"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
+	"text/tabwriter"
 
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/tally"
@@ -58,4 +63,26 @@ func formatBytes(n float64) string {
 		n /= 1000
 	}
 	return fmt.Sprintf("%.1f GB", n)
+}
+
+func newTable(w io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0) }
+
+// sortedKeys orders names as people do: "r2" before "r10", "5" before "25".
+func sortedKeys[V any](m map[string]V) []string {
+	split := func(s string) (string, float64) {
+		for i := range s {
+			if s[i] < '0' || s[i] > '9' {
+				continue
+			}
+			if n, err := strconv.ParseFloat(s[i:], 64); err == nil {
+				return s[:i], n
+			}
+		}
+		return s, 0
+	}
+	return slices.SortedFunc(maps.Keys(m), func(a, b string) int {
+		aText, aNumber := split(a)
+		bText, bNumber := split(b)
+		return cmp.Or(cmp.Compare(aText, bText), cmp.Compare(aNumber, bNumber), cmp.Compare(a, b))
+	})
 }

@@ -91,13 +91,13 @@ func Run(ctx context.Context, o Options, out io.Writer) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	t, err := newTown(o, dir, records)
+	l, err := newLocalMesh(o, dir, records)
 	if err != nil {
 		return err
 	}
 	defer fmt.Fprintln(out, "\nAll nodes have stopped.")
-	defer t.fleet.Close()
-	err = (&show{Options: o, town: t, out: out}).run(ctx)
+	defer l.fleet.Close()
+	err = (&show{Options: o, localMesh: l, out: out}).run(ctx)
 	if errors.Is(err, context.Canceled) {
 		return nil
 	}

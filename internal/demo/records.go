@@ -4,8 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"tidepool.example/tidepool/internal/demo/recordcsv"
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/recordcsv"
 )
 
 // source gives each node that starts its record.

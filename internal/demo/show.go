@@ -25,7 +25,7 @@ const (
 // show is what the user sees.
 type show struct {
 	Options
-	*town
+	*localMesh
 	out io.Writer
 	// owed is the part of a node that churn has yet to replace.
 	owed float64

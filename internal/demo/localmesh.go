@@ -22,8 +22,8 @@ type member struct {
 	started time.Time
 }
 
-// town is the demo's nodes. The first never crashes, so the address that the user is given keeps working.
-type town struct {
+// localMesh is the demo's nodes. The first never crashes, so the address that the user is given keeps working.
+type localMesh struct {
 	source
 	fleet    *fleet.Fleet
 	dir      string
@@ -34,68 +34,68 @@ type town struct {
 	meshPath string
 }
 
-func newTown(o Options, dir string, records source) (*town, error) {
+func newLocalMesh(o Options, dir string, records source) (*localMesh, error) {
 	file := mesh.File{Name: "demo", Key: mesh.NewKey(), Epoch: o.Epoch, Revision: &mesh.Revision{Questions: records.questions}}
 	path := filepath.Join(dir, "mesh.toml")
 	if err := os.WriteFile(path, file.Text(), 0o600); err != nil {
 		return nil, err
 	}
-	return &town{source: records, fleet: fleet.New(o.Program), dir: dir, meshPath: path}, nil
+	return &localMesh{source: records, fleet: fleet.New(o.Program), dir: dir, meshPath: path}, nil
 }
 
-// start adds a node that joins through some of the first contacts running nodes.
-func (t *town) start(contacts int) error {
-	addr, err := t.address()
+// start adds a node that joins through some of the oldest running nodes, as many as candidates.
+func (l *localMesh) start(candidates int) error {
+	addr, err := l.address()
 	if err != nil {
 		return err
 	}
-	record := t.record(t.started)
+	record := l.record(l.started)
 	text, err := record.MarshalJSON()
 	if err != nil {
 		return err
 	}
 	node := fleet.Node{
-		Mesh: t.meshPath, Dir: filepath.Join(t.dir, fmt.Sprint("node-", t.started)),
+		Mesh: l.meshPath, Dir: filepath.Join(l.dir, fmt.Sprint("node-", l.started)),
 		Listen: addr, HTTP: addr, Record: string(text),
 	}
-	for _, i := range rand.Perm(contacts)[:min(contacts, contactsPerNode)] {
-		node.Join = append(node.Join, t.running[i].Node.Listen)
+	for _, i := range rand.Perm(candidates)[:min(candidates, contactsPerNode)] {
+		node.Join = append(node.Join, l.running[i].Node.Listen)
 	}
-	process, err := t.fleet.Start(node)
+	process, err := l.fleet.Start(node)
 	if err != nil {
 		return err
 	}
-	t.started++
-	t.running = append(t.running, member{process, record, time.Now()})
+	l.started++
+	l.running = append(l.running, member{process, record, time.Now()})
 	return nil
 }
 
 // address reuses those of crashed nodes in the end, so that churn can go on for ever.
-func (t *town) address() (string, error) {
-	if len(t.spare) <= MaxNodes {
-		return t.ports.Next()
+func (l *localMesh) address() (string, error) {
+	if len(l.spare) <= MaxNodes {
+		return l.ports.Next()
 	}
-	addr := t.spare[0]
-	t.spare = t.spare[1:]
+	addr := l.spare[0]
+	l.spare = l.spare[1:]
 	return addr, nil
 }
 
 // replace crashes some nodes and starts as many new ones.
-func (t *town) replace(count int) error {
-	count = min(count, len(t.running)-1)
+func (l *localMesh) replace(count int) error {
+	count = min(count, len(l.running)-1)
 	for range count {
-		i := 1 + rand.IntN(len(t.running)-1)
-		victim := t.running[i]
+		i := 1 + rand.IntN(len(l.running)-1)
+		victim := l.running[i]
 		victim.Kill()
 		<-victim.Done()
-		t.running, t.spare = slices.Delete(t.running, i, i+1), append(t.spare, victim.Node.Listen)
+		l.running, l.spare = slices.Delete(l.running, i, i+1), append(l.spare, victim.Node.Listen)
 		if err := os.RemoveAll(victim.Node.Dir); err != nil {
 			return err
 		}
 	}
-	survivors := len(t.running)
+	survivors := len(l.running)
 	for range count {
-		if err := t.start(survivors); err != nil {
+		if err := l.start(survivors); err != nil {
 			return err
 		}
 	}
@@ -103,8 +103,8 @@ func (t *town) replace(count int) error {
 }
 
 // dropEnded forgets the nodes that ended without the demo's doing, and says how each did.
-func (t *town) dropEnded() (how []error) {
-	t.running = slices.DeleteFunc(t.running, func(m member) bool {
+func (l *localMesh) dropEnded() (how []error) {
+	l.running = slices.DeleteFunc(l.running, func(m member) bool {
 		select {
 		case <-m.Done():
 			err := m.Wait()

@@ -1,21 +1,14 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
-	"strconv"
-	"text/tabwriter"
 	"time"
 
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/tally"
 )
-
-func newTable(w io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0) }
 
 func describeHeading(h api.Heading) string {
 	scope := "the whole mesh"
@@ -124,24 +117,4 @@ func printBreakdowns(t io.Writer, f tally.FieldFigures) {
 			fmt.Fprintln(t)
 		}
 	}
-}
-
-// sortedKeys orders names as people do: "r2" before "r10", "5" before "25".
-func sortedKeys[V any](m map[string]V) []string {
-	split := func(s string) (string, float64) {
-		for i := range s {
-			if s[i] < '0' || s[i] > '9' {
-				continue
-			}
-			if n, err := strconv.ParseFloat(s[i:], 64); err == nil {
-				return s[:i], n
-			}
-		}
-		return s, 0
-	}
-	return slices.SortedFunc(maps.Keys(m), func(a, b string) int {
-		aText, aNumber := split(a)
-		bText, bNumber := split(b)
-		return cmp.Or(cmp.Compare(aText, bText), cmp.Compare(aNumber, bNumber), cmp.Compare(a, b))
-	})
 }
