@@ -43,6 +43,7 @@ func (c clock) wall() (t time.Time, ok bool) {
 type watchdog struct {
 	period  time.Duration
 	lastRan protocol.Instant
+	stalls  uint64
 }
 
 // lost returns for how long the process may have been stopped before now, or 0 if it was on time.
@@ -53,5 +54,6 @@ func (w *watchdog) lost(now protocol.Instant) time.Duration {
 	if gap <= 2*w.period {
 		return 0
 	}
+	w.stalls++
 	return gap
 }

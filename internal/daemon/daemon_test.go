@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -21,7 +22,7 @@ func run(t testing.TB, cfg Config) *Daemon {
 	if cfg.Mesh, err = mesh.Parse(text); err != nil {
 		t.Fatal(err)
 	}
-	cfg.Dir, cfg.Listen, cfg.HTTP, cfg.Log = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", slog.New(slog.DiscardHandler)
+	cfg.Dir, cfg.Listen, cfg.HTTP, cfg.Log = t.TempDir(), cmp.Or(cfg.Listen, "127.0.0.1:0"), "127.0.0.1:0", slog.New(slog.DiscardHandler)
 	d, err := Open(cfg)
 	if err != nil {
 		t.Fatal(err)
@@ -72,6 +73,23 @@ func TestNodeWithAnUnresolvedContactDoesNotFoundAMesh(t *testing.T) {
 	await(t, d, "ran for two epochs", func(s api.Status) bool { return s.UptimeSeconds > 2*s.EpochSeconds })
 	if result, _ := d.Latest(); result != nil {
 		t.Error("a node that never reached its contact counts itself as the mesh")
+	}
+	if s := d.Status(); hasProblem("cannot_send")(s) || s.Traffic.SendErrors > 0 {
+		t.Errorf("it blames the system for the missing address: %+v", s)
+	}
+}
+
+func TestCountersOfSendErrorsStallsAndWritesMove(t *testing.T) {
+	d := run(t, Config{Join: []string{"[::1]:7440"}}) // not the socket's family
+	await(t, d, "counted a refused send", func(s api.Status) bool { return s.Traffic.SendErrors > 0 })
+	await(t, d, "counted writing the token and --join", func(s api.Status) bool { return s.FlashWrites == 2 })
+
+	before := d.Status().Stalls
+	d.mu.Lock()
+	time.Sleep(3 * d.watchdog.period)
+	d.mu.Unlock()
+	if d.Status().Stalls == before {
+		t.Error("a stall was not counted")
 	}
 }
 

@@ -27,6 +27,8 @@ func (d *Daemon) Status() api.Status {
 		Contacts:           health.Contacts,
 		RoundTripSeconds:   health.RoundTrip.Seconds(),
 		Traffic:            d.wire.traffic,
+		Stalls:             d.watchdog.stalls,
+		FlashWrites:        d.store.Writes(),
 		Rejected: map[string]uint64{
 			"junk":            d.wire.junk,
 			"wrong_key":       d.wire.wrongKey,

@@ -36,9 +36,13 @@ type sighting struct {
 func (s sighting) after(t protocol.Instant) bool { return s.from.IsValid() && s.at > t }
 
 func (w *wire) send(to netip.AddrPort, payload []byte) {
+	if to.Port() == 0 {
+		return // a contact whose name has not resolved
+	}
 	datagram := w.box.Seal(w.out[:0], payload)
 	if err := w.socket.send(to, datagram); err != nil {
 		w.sendErr = fmt.Errorf("sending to %s: %w", to, err)
+		w.traffic.SendErrors++
 		return
 	}
 	w.sendErr = nil
