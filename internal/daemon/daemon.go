@@ -72,6 +72,9 @@ type Daemon struct {
 	drained    int              // datagrams read since the timer fell due
 	linked     bool             // has had a peer
 	unresolved error
+	// malformed is the protocol's count as of the last Status, and malformedAt when that last grew.
+	malformed   uint64
+	malformedAt protocol.Instant
 }
 
 // Open takes the data folder and the ports. Run must follow, to release them.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/api"
+	"tidepool.example/tidepool/internal/envelope"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/store"
 )
@@ -31,6 +32,7 @@ func (d *Daemon) Status() api.Status {
 		FlashWrites:        d.store.Writes(),
 		Rejected: map[string]uint64{
 			"junk":            d.wire.junk,
+			"other_format":    d.wire.otherFormat,
 			"wrong_key":       d.wire.wrongKey,
 			"replayed":        d.wire.replayed,
 			"malformed":       health.Malformed,
@@ -49,6 +51,7 @@ func (d *Daemon) Status() api.Status {
 	}
 	var found problems
 	d.diagnoseKeys(&found, now, health)
+	d.diagnoseFormat(&found, now, health)
 	d.diagnoseNetwork(&found, now, health)
 	d.diagnoseAnswers(&found, now, health)
 	d.diagnoseRouter(&found, health, meshTime)
@@ -89,10 +92,26 @@ func (d *Daemon) diagnoseKeys(found *problems, now protocol.Instant, health prot
 	}
 }
 
+// diagnoseFormat reports peers that run a program which this one cannot understand.
+func (d *Daemon) diagnoseFormat(found *problems, now protocol.Instant, health protocol.Status) {
+	recently := now - 2*d.cfg.Mesh.Epoch
+	if f := d.wire.foreign; f.repeated && f.after(recently) {
+		found.add("other_format", "%s sends packet format %d and this node speaks format %d, so neither counts the other; "+
+			"bring both to one version", f.from, f.format, envelope.Format)
+	}
+	if health.Malformed > d.malformed {
+		d.malformed, d.malformedAt = health.Malformed, now
+	}
+	if d.malformed > 0 && d.malformedAt > recently {
+		found.add("malformed", "a peer that holds the key sends messages that this node cannot use; "+
+			"compare the routers' versions, and the signers in their mesh files")
+	}
+}
+
 func (d *Daemon) diagnoseNetwork(found *problems, now protocol.Instant, health protocol.Status) {
 	if isolated(health) && now > d.cfg.Mesh.Epoch/2 {
 		found.add("no_peers", "no contact answers. Either none is reachable over UDP, or this node has the wrong key "+
-			"(it uses %s), mesh name or epoch length, to which peers stay silent", d.keys.Keys[0])
+			"(it uses %s), mesh name, epoch length or packet format, to which peers stay silent", d.keys.Keys[0])
 	}
 	if d.unresolved != nil {
 		found.add("unresolved_contact", "%v", d.unresolved)

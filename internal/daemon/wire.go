@@ -17,8 +17,8 @@ type wire struct {
 	box     *envelope.Box
 	out, in [protocol.MaxDatagram]byte
 
-	traffic                  api.Traffic
-	junk, wrongKey, replayed uint64
+	traffic                               api.Traffic
+	junk, otherFormat, wrongKey, replayed uint64
 	// sendErr is why the latest send failed, or nil if it did not.
 	sendErr error
 	// addressed is a ring of the latest destinations. An unreadable datagram
@@ -26,6 +26,7 @@ type wire struct {
 	addressed [32]netip.AddrPort
 	// unreadable is the latest datagram sealed under a key that this node lacks; unreadablePeer the latest from a peer.
 	unreadable, unreadablePeer sighting
+	foreign                    foreign
 }
 
 type sighting struct {
@@ -34,6 +35,16 @@ type sighting struct {
 }
 
 func (s sighting) after(t protocol.Instant) bool { return s.from.IsValid() && s.at > t }
+
+// foreign follows datagrams that claim another packet format. The claim cannot be authenticated and
+// one random datagram in 18 makes it, so it is believed only when repeated by a source that sends no junk.
+type foreign struct {
+	sighting
+	format   int
+	repeated bool
+}
+
+func (f *foreign) note(s sighting, format int) { *f = foreign{s, format, format == f.format} }
 
 func (w *wire) send(to netip.AddrPort, payload []byte) {
 	if to.Port() == 0 {
@@ -66,8 +77,14 @@ func (w *wire) open(now protocol.Instant, from netip.AddrPort, datagram []byte) 
 		if slices.Contains(w.addressed[:], from) {
 			w.unreadablePeer = w.unreadable
 		}
+	case errors.Is(err, envelope.ErrOtherFormat):
+		w.otherFormat++
+		w.foreign.note(sighting{from, now}, envelope.FormatOf(datagram))
 	default:
 		w.junk++
+		if from == w.foreign.from {
+			w.foreign = foreign{}
+		}
 	}
 	return sender, payload, err == nil
 }

@@ -24,16 +24,22 @@ import (
 	"tidepool.example/tidepool/internal/protocol"
 )
 
+// Format is the number of the packet format that this program speaks.
+const Format = 1
+
 const (
-	version     = 0xd1 // version 1; the high half makes stray text and zeros count as junk
+	// mark is the high half of the first byte in every format. It makes stray text and zeros count as junk.
+	mark        = 0xd0
+	version     = mark | Format
 	headerBytes = protocol.EnvelopeBytes - chacha20poly1305.Overhead
 )
 
 // The reasons for which Open rejects a datagram.
 var (
-	ErrJunk     = errors.New("not a datagram of this Tidepool version")
-	ErrWrongKey = errors.New("sealed under another key, mesh name or epoch length")
-	ErrReplayed = errors.New("received before")
+	ErrJunk        = errors.New("not a Tidepool datagram")
+	ErrOtherFormat = errors.New("in another packet format")
+	ErrWrongKey    = errors.New("sealed under another key, mesh name or epoch length")
+	ErrReplayed    = errors.New("received before")
 )
 
 // A Box seals and opens one process's datagrams. It is not safe for concurrent use.
@@ -98,9 +104,20 @@ func (b *Box) Seal(dst, payload []byte) []byte {
 	return b.ciphers[0].Seal(dst, b.nonce[:], payload, nil)
 }
 
+// FormatOf returns the packet format that a datagram claims, or 0 if it does not look like Tidepool's.
+func FormatOf(datagram []byte) int {
+	if len(datagram) <= chacha20poly1305.Overhead || len(datagram) > protocol.MaxDatagram || datagram[0]&0xf0 != mark {
+		return 0
+	}
+	return int(datagram[0] - mark)
+}
+
 // Open appends a datagram's payload to dst, which must not overlap it, and names its sender.
 func (b *Box) Open(dst, datagram []byte) (protocol.NodeID, []byte, error) {
-	if len(datagram) <= protocol.EnvelopeBytes || len(datagram) > protocol.MaxDatagram || datagram[0] != version {
+	switch format := FormatOf(datagram); {
+	case format != 0 && format != Format:
+		return 0, nil, ErrOtherFormat
+	case format == 0 || len(datagram) <= protocol.EnvelopeBytes:
 		return 0, nil, ErrJunk
 	}
 	copy(b.nonce[:], datagram[:headerBytes])

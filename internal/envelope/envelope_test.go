@@ -51,6 +51,16 @@ func TestOtherMeshesCannotRead(t *testing.T) {
 	}
 }
 
+func TestAnotherFormatIsToldFromJunk(t *testing.T) {
+	datagram := box(keyA).Seal(nil, []byte("hi"))
+	for first, want := range map[byte]error{0xd2: ErrOtherFormat, 0xdf: ErrOtherFormat, 0xd0: ErrJunk, 0x02: ErrJunk, 'G': ErrJunk} {
+		datagram[0] = first
+		if _, _, err := box(keyA).Open(nil, datagram); !errors.Is(err, want) {
+			t.Errorf("first byte %#x: %v", first, err)
+		}
+	}
+}
+
 func TestEveryBitIsAuthenticatedAndForgeriesDoNotBlockTheOriginal(t *testing.T) {
 	datagram, receiver := box(keyA).Seal(nil, []byte("hi")), box(keyA)
 	for bit := range 8 * len(datagram) {

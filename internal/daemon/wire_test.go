@@ -1,0 +1,62 @@
+package daemon
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"testing"
+
+	"tidepool.example/tidepool/internal/api"
+	"tidepool.example/tidepool/internal/envelope"
+	"tidepool.example/tidepool/internal/mesh"
+)
+
+// sendTo sends datagrams to a node from one address.
+func sendTo(t *testing.T, d *Daemon, datagrams ...[]byte) {
+	t.Helper()
+	conn, err := net.Dial("udp", d.wire.socket.local.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	for _, datagram := range datagrams {
+		if _, err := conn.Write(datagram); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestStatusNamesAnotherFormatWhileItLasts(t *testing.T) {
+	t.Parallel()
+	d := run(t, Config{})
+	formatTwo := bytes.Repeat([]byte{0xd2}, 60)
+	member := envelope.NewBox(d.cfg.Mesh.Name, d.cfg.Mesh.Epoch, d.cfg.Mesh.Keys())
+	sendTo(t, d, formatTwo, formatTwo, member.Seal(nil, []byte("no kind of message")))
+	await(t, d, "named the envelope's format", hasProblem("other_format"))
+	await(t, d, "named the message's", hasProblem("malformed"))
+	if rejected := d.Status().Rejected; rejected["other_format"] != 2 || rejected["malformed"] != 1 || rejected["junk"] != 0 {
+		t.Errorf("rejected %v", rejected)
+	}
+	await(t, d, "dropped both problems", func(s api.Status) bool { return len(s.Problems) == 0 })
+}
+
+func TestRandomJunkIsRarelyTakenForAnotherFormat(t *testing.T) {
+	w := wire{box: envelope.NewBox("m", 1, []mesh.Key{{1}})}
+	rng, datagram, believed := rand.NewChaCha8([32]byte{}), make([]byte, 60), 0
+	for range 100_000 {
+		_, _ = rng.Read(datagram)
+		if w.open(0, netip.MustParseAddrPort("127.0.0.1:1"), datagram); w.foreign.repeated {
+			believed++
+		}
+	}
+	if w.otherFormat < 5000 || believed > 50 { // 14 in 256 claim one, and 14 in 256² repeat it
+		t.Errorf("%d claims, %d believed", w.otherFormat, believed)
+	}
+}
+
+func TestEmptyAndOversizedDatagramsAreJunk(t *testing.T) {
+	d := run(t, Config{})
+	sendTo(t, d, nil, bytes.Repeat([]byte{0xd1}, 9000))
+	await(t, d, "counted both", func(s api.Status) bool { return s.Rejected["junk"] == 2 })
+}
