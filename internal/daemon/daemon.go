@@ -113,6 +113,7 @@ func (d *Daemon) open() (err error) {
 	saved, _ := store.Load[envelope.Keyring](d.store, store.Keys)
 	d.keys = saved.Resume(file.Keys())
 	d.wire.box = envelope.NewBox(file.Name, file.Epoch, d.keys.Keys)
+	d.wire.sources.keepFor = file.Epoch / 4
 	if err := d.listen(); err != nil {
 		return err
 	}
@@ -148,7 +149,7 @@ func (d *Daemon) loadState() []*mesh.Revision {
 }
 
 func (d *Daemon) listen() (err error) {
-	if d.wire.socket, err = listenUDP(d.cfg.Listen); err != nil {
+	if d.wire.socket, err = listenUDP("udp", d.cfg.Listen); err != nil {
 		return fmt.Errorf("the port for peers: %w", err)
 	}
 	if d.http, err = net.Listen("tcp", d.cfg.HTTP); err != nil {

@@ -47,11 +47,9 @@ func (d *Daemon) loop(ctx context.Context) {
 	})
 	defer stop()
 	buffer := make([]byte, protocol.MaxDatagram+1) // one more, to tell an oversized datagram
-	d.step(nil, netip.AddrPort{})
+	d.step(arrival{})
 	for ctx.Err() == nil {
-		// An error is the deadline or a passing one, such as a report of an earlier send's fate.
-		datagram, from, _ := d.wire.socket.read(buffer)
-		d.step(datagram, from)
+		d.step(d.wire.socket.read(buffer))
 		d.turnstile.loopRan()
 	}
 	now := d.enter()
@@ -59,13 +57,13 @@ func (d *Daemon) loop(ctx context.Context) {
 	d.node.Leave(now)
 }
 
-// step handles one wake of the loop; datagram is nil if none came.
-func (d *Daemon) step(datagram []byte, from netip.AddrPort) {
+// step handles one wake of the loop.
+func (d *Daemon) step(a arrival) {
 	now := d.enter()
 	defer d.mu.Unlock()
-	if datagram != nil {
-		if sender, payload, ok := d.wire.open(now, from, datagram); ok {
-			d.node.Receive(now, from, sender, payload)
+	if a.datagram != nil {
+		if sender, payload, ok := d.wire.open(now, a); ok {
+			d.node.Receive(now, d.wire.origin(a, sender), sender, payload)
 			if !d.linked && len(d.node.Status(now).Links) > 0 {
 				d.linked = true
 				d.nudgeKeeper() // to save the first contact
@@ -88,7 +86,7 @@ func (d *Daemon) step(datagram []byte, from netip.AddrPort) {
 // host is the Daemon as the protocol sees it. Its methods run under the lock.
 type host struct{ *Daemon }
 
-func (h host) Send(to netip.AddrPort, payload []byte) { h.wire.send(to, payload) }
+func (h host) Send(to netip.AddrPort, payload []byte) { h.wire.send(h.watchdog.lastRan, to, payload) }
 
 func (h host) Wall() (time.Time, bool) { return h.clock.wall() }
 

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
@@ -8,20 +9,31 @@ import (
 	"time"
 )
 
-// receiveBufferBytes holds a pass's burst while the process waits for a busy CPU.
-// The kernel may grant less, and only uses what is queued.
-const receiveBufferBytes = 1 << 20
+// bufferBytes is asked for in each direction. Coming in, it holds a pass's burst while the process waits for a busy
+// CPU. Going out, datagrams to dead neighbours count against it for seconds while ARP tries, and once it is full
+// none leaves for the living. The kernel may grant less, and only uses what is queued.
+const bufferBytes = 1 << 20
 
 // socket is the node's one UDP socket. Addresses go in and out unmapped,
 // so an IPv4 peer has one spelling whichever family the socket has.
 type socket struct {
-	conn  *net.UDPConn
-	raw   syscall.RawConn
-	local netip.AddrPort
+	conn    *net.UDPConn
+	raw     syscall.RawConn
+	local   netip.AddrPort
+	control [64]byte // read's scratch space, for one control message
 }
 
-func listenUDP(address string) (*socket, error) {
-	packetConn, err := net.ListenPacket("udp", address)
+// arrival is a datagram and its addresses. The zero value means that none came.
+type arrival struct {
+	datagram []byte
+	from     netip.AddrPort
+	to       netip.Addr // zero unless the socket is on a wildcard address
+}
+
+// listenUDP takes a network as net.ListenPacket does. With "udp" any wildcard,
+// 0.0.0.0 too, gives one socket for both families, unless the kernel lacks IPv6.
+func listenUDP(network, address string) (*socket, error) {
+	packetConn, err := net.ListenPacket(network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -31,24 +43,31 @@ func listenUDP(address string) (*socket, error) {
 		conn.Close()
 		return nil, err
 	}
-	_ = conn.SetReadBuffer(receiveBufferBytes) // the default works, with more loss in bursts
-	return &socket{conn: conn, raw: raw, local: unmapped(conn.LocalAddr().(*net.UDPAddr).AddrPort())}, nil
+	s := &socket{conn: conn, raw: raw, local: unmapped(conn.LocalAddr().(*net.UDPAddr).AddrPort())}
+	// The defaults work too: with more loss in bursts, and with the kernel's choice of source.
+	_, _ = conn.SetReadBuffer(bufferBytes), conn.SetWriteBuffer(bufferBytes)
+	if s.local.Addr().IsUnspecified() {
+		_ = raw.Control(func(fd uintptr) { _ = askForDestinations(int(fd), s.ipv4()) })
+	}
+	return s, nil
 }
+
+func (s *socket) ipv4() bool { return s.local.Addr().Is4() }
 
 func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
 
 // reaches reports whether the socket's family allows sending to addr.
 func (s *socket) reaches(addr netip.Addr) bool {
-	return s.local.Addr() == netip.IPv6Unspecified() || s.local.Addr().Is4() == addr.Is4()
+	return s.local.Addr() == netip.IPv6Unspecified() || s.ipv4() == addr.Is4()
 }
 
 // read waits for a datagram until the time last given to wakeIn.
-func (s *socket) read(buffer []byte) ([]byte, netip.AddrPort, error) {
-	n, from, err := s.conn.ReadFromUDPAddrPort(buffer)
+func (s *socket) read(buffer []byte) arrival {
+	n, controlBytes, _, from, err := s.conn.ReadMsgUDPAddrPort(buffer, s.control[:])
 	if err != nil {
-		return nil, from, err
+		return arrival{} // the deadline, or a passing error such as a report of an earlier send's fate
 	}
-	return buffer[:n], unmapped(from), nil
+	return arrival{buffer[:n], unmapped(from), destinationIn(s.control[:controlBytes], s.ipv4())}
 }
 
 // wakeIn ends the current or next read after d.
@@ -68,21 +87,24 @@ func (s *socket) pending() (queued bool) {
 
 // send never waits. net.UDPConn would block on a full send buffer, as behind a dead
 // radio link, and hold up the whole node; a dropped datagram is ordinary loss.
-func (s *socket) send(to netip.AddrPort, datagram []byte) error {
+// If from is zero or no longer this router's, the kernel picks the source.
+func (s *socket) send(from netip.Addr, to netip.AddrPort, datagram []byte) error {
 	if !to.IsValid() || !s.reaches(to.Addr()) {
 		return fmt.Errorf("a socket on %s cannot reach that address family", s.local)
 	}
 	var target syscall.Sockaddr
-	if s.local.Addr().Is4() {
+	if s.ipv4() {
 		target = &syscall.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
 	} else {
 		target = &syscall.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
 	}
 	var sendErr error
-	if err := s.raw.Control(func(fd uintptr) { sendErr = syscall.Sendto(int(fd), datagram, 0, target) }); err != nil {
-		return err
-	}
-	return sendErr
+	err := s.raw.Control(func(fd uintptr) {
+		if !from.IsValid() || syscall.Sendmsg(int(fd), datagram, sentFrom(from, s.ipv4()), target, 0) != nil {
+			sendErr = syscall.Sendto(int(fd), datagram, 0, target)
+		}
+	})
+	return cmp.Or(err, sendErr)
 }
 
 // wireBytes is a datagram's size with its IP and UDP headers.

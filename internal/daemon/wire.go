@@ -15,6 +15,7 @@ import (
 type wire struct {
 	socket  *socket
 	box     *envelope.Box
+	sources sources
 	out, in [protocol.MaxDatagram]byte
 
 	traffic                               api.Traffic
@@ -46,12 +47,12 @@ type foreign struct {
 
 func (f *foreign) note(s sighting, format int) { *f = foreign{s, format, format == f.format} }
 
-func (w *wire) send(to netip.AddrPort, payload []byte) {
+func (w *wire) send(now protocol.Instant, to netip.AddrPort, payload []byte) {
 	if to.Port() == 0 {
 		return // a contact whose name has not resolved
 	}
 	datagram := w.box.Seal(w.out[:0], payload)
-	if err := w.socket.send(to, datagram); err != nil {
+	if err := w.socket.send(w.sources.toward(to, now), to, datagram); err != nil {
 		w.sendErr = fmt.Errorf("sending to %s: %w", to, err)
 		w.traffic.SendErrors++
 		return
@@ -63,12 +64,16 @@ func (w *wire) send(to netip.AddrPort, payload []byte) {
 }
 
 // open returns a datagram's payload, valid until the next call. A rejected datagram is never answered.
-func (w *wire) open(now protocol.Instant, from netip.AddrPort, datagram []byte) (protocol.NodeID, []byte, bool) {
+func (w *wire) open(now protocol.Instant, a arrival) (protocol.NodeID, []byte, bool) {
+	from, datagram := a.from, a.datagram
 	sender, payload, err := w.box.Open(w.in[:0], datagram)
 	switch {
 	case err == nil:
 		w.traffic.ReceivedPackets++
 		w.traffic.ReceivedBytes += wireBytes(from, datagram)
+		if a.to.IsValid() {
+			w.sources.note(sighting{from, now}, a.to)
+		}
 	case errors.Is(err, envelope.ErrReplayed):
 		w.replayed++
 	case errors.Is(err, envelope.ErrWrongKey):
@@ -87,4 +92,14 @@ func (w *wire) open(now protocol.Instant, from netip.AddrPort, datagram []byte) 
 		}
 	}
 	return sender, payload, err == nil
+}
+
+// origin is the address that the protocol should take a datagram to come from. A node recognises itself among its
+// contacts by hearing itself from one, but what it sends to 127.0.1.1 or a secondary address comes from the primary.
+func (w *wire) origin(a arrival, sender protocol.NodeID) netip.AddrPort {
+	dialed := netip.AddrPortFrom(a.to, w.socket.local.Port())
+	if sender == w.box.ID() && slices.Contains(w.addressed[:], dialed) {
+		return dialed
+	}
+	return a.from
 }

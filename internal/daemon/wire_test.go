@@ -46,7 +46,7 @@ func TestRandomJunkIsRarelyTakenForAnotherFormat(t *testing.T) {
 	rng, datagram, believed := rand.NewChaCha8([32]byte{}), make([]byte, 60), 0
 	for range 100_000 {
 		_, _ = rng.Read(datagram)
-		if w.open(0, netip.MustParseAddrPort("127.0.0.1:1"), datagram); w.foreign.repeated {
+		if w.open(0, arrival{datagram: datagram, from: netip.MustParseAddrPort("127.0.0.1:1")}); w.foreign.repeated {
 			believed++
 		}
 	}
