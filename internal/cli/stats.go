@@ -71,7 +71,7 @@ func (s *stats) wait(ctx context.Context) (*api.Answer, error) {
 			return nil, last
 		case !refused && !nobodyListens(err):
 			return answer, err
-		case last == nil:
+		case last == nil || nobodyListens(last) != nobodyListens(err): // once, and again when the node comes up or goes
 			fmt.Fprintf(s.env.Stderr, "Waiting: %v\n", explainFailure(err))
 		}
 		last = err
