@@ -76,7 +76,7 @@ func printPreview(w io.Writer, current, revised *mesh.Questions, status api.Stat
 	passes := month.Seconds() / (status.EpochSeconds / 2)
 	extra := passes * (balanceBytesPerPass(revised, routers) - balanceBytesPerPass(current, routers))
 	fmt.Fprintf(w, "Numbers kept: %d, then %d.\n", current.Numbers(), revised.Numbers())
-	fmt.Fprintf(w, "Traffic a month: this router sends %s at its rate so far, and would send about %s with %d routers.\n",
+	fmt.Fprintf(w, "Traffic a month: this router sends %s at its rate so far, and would send about %s in a mesh of %d.\n",
 		formatBytes(sent), formatBytes(max(0, sent+extra)), routers)
 }
 

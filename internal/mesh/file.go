@@ -108,7 +108,7 @@ func parseContact(text string) (string, error) {
 	host, port, err := net.SplitHostPort(text)
 	number, portErr := strconv.ParseUint(port, 10, 16)
 	if err != nil || portErr != nil || number == 0 || host == "" || strings.ContainsAny(host, " ,;/") {
-		return "", fmt.Errorf(`is %s, not HOST:PORT as in "10.0.0.1:7946" or "[fd00::1]:7946"`, brief(text))
+		return "", fmt.Errorf(`is %s, not HOST:PORT as in "10.0.0.1:7440" or "[fd00::1]:7440"`, brief(text))
 	}
 	return text, nil
 }
