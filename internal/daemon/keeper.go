@@ -43,7 +43,8 @@ func (d *Daemon) nudgeKeeper() {
 	}
 }
 
-// retryWrites writes the token and the record again if the disk refused them. A failure stays among the faults.
+// retryWrites writes the token, the record and the keys in use again if the disk refused them. That also
+// takes back a refused change whose file was in place when its sync failed. A failure stays among the faults.
 func (d *Daemon) retryWrites() {
 	d.changing.Lock()
 	defer d.changing.Unlock()
@@ -54,6 +55,8 @@ func (d *Daemon) retryWrites() {
 			_ = d.store.SaveToken(d.token)
 		case fault.File == store.Record:
 			_ = d.store.Save(store.Record, mesh.StoredRecord(d.record))
+		case fault.File == store.Keys:
+			_ = d.store.Save(store.Keys, d.keys)
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -29,7 +31,7 @@ type Found uint8
 const (
 	Intact  Found = iota
 	Absent        // never written
-	Damaged       // set aside, on this start or an earlier one, and not written since
+	Damaged       // unreadable now, or set aside at an earlier start and not written since
 )
 
 // Load reads a file's JSON. Unless it is Intact, the value is T's zero.
@@ -56,7 +58,8 @@ func Load[T any](s *Store, f File) (T, Found) {
 }
 
 // Save replaces a file with value's JSON. After nil it survives a power cut;
-// after a power cut in the middle the file is wholly old or wholly new.
+// after a power cut in the middle the file is wholly old or wholly new. So it is after
+// an error: if only the last sync failed, the new file is in place though it may not last.
 func (s *Store) Save(f File, value any) error {
 	raw, err := encode(value)
 	if err != nil {
@@ -103,7 +106,12 @@ func readFile(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, maxFileBytes))
 }
 
+// setAside renames a file that could not be loaded, unless the cause says nothing of its content and may pass.
 func (s *Store) setAside(f File, cause error) {
+	if isAny(cause, syscall.EACCES, syscall.EIO, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM) {
+		s.noteDamage(f, fmt.Errorf("%s could not be read (%w) and stays until it is next written", s.path(f), cause))
+		return
+	}
 	aside := s.path(f) + asideSuffix
 	outcome := "was set aside as " + aside
 	if err := os.Rename(s.path(f), aside); err != nil {
@@ -133,13 +141,26 @@ func (s *Store) write(f File, raw []byte) error {
 }
 
 func (s *Store) replace(f File, raw []byte) error {
-	if s.lock == nil {
-		return errors.New("the disk had no room for the data folder or was read-only at start")
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.claim(); err != nil {
+		return err
 	}
-	err := renameio.WriteFile(s.path(f), raw, 0o600, renameio.WithTempDir(s.dir))
+	if slices.ContainsFunc(s.Faults(), func(fault Fault) bool { return fault.File == f && fault.Damaged }) {
+		_ = os.Rename(s.path(f), s.path(f)+asideSuffix) // if setAside left it; what was never read is not overwritten
+	}
+	// This file is private. renameio.WriteFile would copy the old one's mode, however open.
+	pending, err := renameio.NewPendingFile(s.path(f), renameio.WithTempDir(s.dir), renameio.WithPermissions(0o600))
 	if err != nil {
 		return err
 	}
+	defer func() { _ = pending.Cleanup() }() // else a leftover, for the next start
+	if _, err := pending.Write(raw); err != nil {
+		return err
+	}
+	if err := pending.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
 	// renameio syncs the data but not the folder, without which a power cut can undo the rename.
-	return s.lock.Sync()
+	return s.sync()
 }

@@ -1,14 +1,13 @@
 // Package store keeps a node's data folder: its token, record, saved state and installed keys.
 //
 // Nobody is there to mend a router's disk, so a Store opens whatever it finds. A damaged file is
-// set aside, a failed write leaves the old file in place, and both show up in Faults. Nothing here
+// set aside, a failed write leaves a whole file in place, and both show up in Faults. Nothing here
 // identifies a node, so a folder may be wiped, rolled back or cloned.
 package store
 
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -39,10 +38,13 @@ type Fault struct {
 
 // A Store is an open data folder. Different files may be used from different goroutines.
 type Store struct {
-	dir  string
-	lock *os.File // nil if the disk would not even hold the folder
+	dir string
 
-	mu     sync.Mutex
+	writing    sync.Mutex // held through each write; guards the next two
+	lock       *os.File   // nil while the disk will not even hold the folder
+	pathSynced bool
+
+	mu     sync.Mutex // never held while waiting for the disk
 	faults map[File]Fault
 	writes uint64
 }
@@ -50,13 +52,26 @@ type Store struct {
 // Open creates the folder if need be and locks it against a second node.
 func Open(dir string) (*Store, error) {
 	s := &Store{dir: dir, faults: map[File]Fault{}}
-	if err := makeDir(dir); err != nil {
-		if diskFailed(err) {
-			return s, nil // each write will fail and be reported
-		}
+	lock, err := lockDir(dir)
+	switch {
+	case diskFailed(err):
+		return s, nil // each write tries again, and reports its failure
+	case err != nil:
+		return nil, err
+	}
+	s.lock = lock
+	s.removeLeftovers()
+	return s, nil
+}
+
+// lockDir locks the folder itself, which needs no write and so works on a full or read-only disk.
+func lockDir(dir string) (*os.File, error) {
+	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
+		return nil, fmt.Errorf("data folder: %s is not a folder", dir)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
-	// Locking the folder itself needs no write, so it works on a full or read-only disk.
 	lock, err := os.Open(dir)
 	if err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
@@ -68,39 +83,62 @@ func Open(dir string) (*Store, error) {
 		}
 		return nil, fmt.Errorf("locking data folder %s: %w", dir, err)
 	}
-	s.lock = lock
-	s.removeLeftovers()
-	return s, nil
+	return lock, nil
 }
 
-// makeDir is os.MkdirAll, but syncs each new folder's parent: a record is only as durable as its path.
-func makeDir(dir string) error {
-	info, err := os.Stat(dir)
-	switch {
-	case err == nil && !info.IsDir():
-		return fmt.Errorf("%s is not a folder", dir)
-	case !errors.Is(err, fs.ErrNotExist):
-		return err
+// claim makes the folder that the disk refused at start, if it did.
+func (s *Store) claim() error {
+	if s.lock != nil {
+		return nil
 	}
-	parentDir := filepath.Dir(filepath.Clean(dir))
-	if err := makeDir(parentDir); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	parent, err := os.Open(parentDir)
+	lock, err := lockDir(s.dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	if names, _ := lock.Readdirnames(1); len(names) > 0 {
+		_ = lock.Close() // as on a disk mounted late: the node has not read these, and must not replace them
+		return errors.New("the data folder appeared with files in it after the node started; restart the node")
+	}
+	s.lock = lock
+	return nil
+}
+
+// sync makes a rename in the folder last. The first time it does the same for the folder's path, which
+// may be just as new: an init script's mkdir syncs nothing, and an overlay makes its copy at the first write.
+func (s *Store) sync() error {
+	if err := s.lock.Sync(); err != nil || s.pathSynced {
+		return err
+	}
+	dir, err := filepath.Abs(s.dir)
+	if err != nil {
+		return err
+	}
+	if dir, err = filepath.EvalSymlinks(dir); err != nil {
+		return err
+	}
+	for dir != filepath.Dir(dir) {
+		dir = filepath.Dir(dir)
+		parent, err := os.Open(dir)
+		if err == nil {
+			err = errors.Join(parent.Sync(), parent.Close())
+		}
+		// A folder that the node may not read, or on a read-only root, holds nothing new.
+		if diskFailed(err) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+	}
+	s.pathSynced = true
+	return nil
 }
 
 // diskFailed tells a disk's fault, which a node must outlive, from a mistake in its command line.
 func diskFailed(err error) bool {
-	var errno syscall.Errno
-	return errors.As(err, &errno) &&
-		slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, syscall.EIO}, errno)
+	return isAny(err, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, syscall.EIO)
+}
+
+func isAny(err error, errnos ...syscall.Errno) bool {
+	errno, ok := errors.AsType[syscall.Errno](err)
+	return ok && slices.Contains(errnos, errno)
 }
 
 // removeLeftovers deletes the temporary files of writes that a crash cut short.
@@ -117,6 +155,8 @@ func (s *Store) removeLeftovers() {
 
 // Close releases the folder.
 func (s *Store) Close() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
 	if s.lock == nil {
 		return nil
 	}

@@ -123,6 +123,16 @@ func TestTruncatedTokenIsReplaced(t *testing.T) {
 	}
 }
 
+func TestRewrittenFileIsPrivateAgain(t *testing.T) {
+	s := open(t, t.TempDir())
+	must(t, s.Save(Keys, record{}))
+	must(t, os.Chmod(s.path(Keys), 0o644))
+	must(t, s.Save(Keys, record{}))
+	if info, err := os.Stat(s.path(Keys)); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("got %v, %v", info.Mode(), err)
+	}
+}
+
 func TestOnlyLeftoversAreRemoved(t *testing.T) {
 	dir := t.TempDir()
 	for _, name := range []string{".record8812345", ".recordings", "notes"} {
