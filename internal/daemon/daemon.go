@@ -13,8 +13,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os/signal"
 	"slices"
 	"sync"
+	"syscall"
 
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/envelope"
@@ -185,6 +187,7 @@ func (d *Daemon) close() {
 // Run takes part in the mesh until ctx ends, then leaves politely. It fails only if a listener does.
 func (d *Daemon) Run(ctx context.Context) error {
 	defer d.close()
+	signal.Ignore(syscall.SIGPIPE) // or Go ends the process at its first log line after the log's reader has gone
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	d.cfg.Log.Info("started", "mesh", d.cfg.Mesh.Name, "listen", d.wire.socket.local.String(),
