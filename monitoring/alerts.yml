@@ -23,8 +23,9 @@ groups:
             A quarter or more of the region's routers have left {{ $labels.mesh }} in the last 30 minutes.
             They are down, or cut off from every node that Prometheus scrapes.
 
+      # A refusal leaves a gap in the series, which must not end the alert in the middle of a cut.
       - alert: TidepoolPartition
-        expr: tidepool_answer_partition == 1
+        expr: last_over_time(tidepool_answer_partition[10m]) == 1
         labels:
           severity: warning
         annotations:

@@ -45,3 +45,13 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidepoolNodeDown",instance="router"}', value: 1}
           - {labels: '{alertname="TidepoolNodeProblem",instance="other"}', value: 1}
+
+  - name: a partition lasts through refusals and ends with the first whole answer
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_answer_partition{instance="cut",mesh="m"}', values: 1x4 stale _ _ 1x2}
+      - {series: 'tidepool_answer_partition{instance="healed",mesh="m"}', values: 1x4 stale 0x4}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidepoolPartition",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="cut"}', value: 1}]
