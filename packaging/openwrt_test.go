@@ -16,7 +16,11 @@ func TestInitScriptTurnsSettingsIntoCommands(t *testing.T) {
 		"no page and no host": {nil, []string{node}},
 		"network down":        {[]string{"uci_page_network=guest", "uci_page_port=7442"}, []string{node}},
 		"page": {
-			[]string{"uci_page_network=lan", "uci_page_port=7442"},
+			[]string{"uci_page_network=lan", "uci_page_port=8080"},
+			[]string{node + " --http-read-only :8080 --http-read-only-device br-lan"},
+		},
+		"page with no port": {
+			[]string{"uci_page_network=lan"},
 			[]string{node + " --http-read-only :7442 --http-read-only-device br-lan"},
 		},
 		"peers": {

@@ -5,7 +5,7 @@ IPKG_INSTROOT=$(dirname "$0")
 config_get() {
 	case $# in
 	2) printenv "uci_$1_$2" ;;
-	3) export "$1=$(config_get "$2" "$3")" ;;
+	*) export "$1=$(config_get "$2" "$3" || echo "${4-}")" ;;
 	esac
 }
 procd_open_instance() { param_user=root; }
