@@ -88,6 +88,8 @@ func (a *answer) disagreement(t truth) string {
 		case f.refused:
 		case !f.holds(want.value):
 			return fmt.Sprintf("%s is in [%v, %v], but the truth is %v", path, f.low, f.high, want.value)
+		case want.kind == kindPercentile && countBetween(want.edges, f.low, f.high) > 1:
+			return fmt.Sprintf("%s is [%v, %v], over two bins wide", path, f.low, f.high)
 		case !f.tight(want.kind):
 			return fmt.Sprintf("%s is %v, too far from an end of [%v, %v]", path, f.value, f.low, f.high)
 		case want.value == 0 && f.value != 0 && want.kind != kindPercentile:
@@ -95,11 +97,41 @@ func (a *answer) disagreement(t truth) string {
 		}
 	}
 	for path, f := range a.figures {
-		if _, exists := t[path]; !exists && !f.refused && !a.emptyBinOfUnsureGroup(path) {
+		if _, exists := t[path]; !exists && (!f.refused || a.ofEmptyField(path)) && !a.emptyBinOfUnsureGroup(path) {
 			return path + " is served, but there is no such figure"
 		}
 	}
 	return ""
+}
+
+// ofEmptyField reports whether a figure belongs to a field whose count is served as exactly 0.
+func (a *answer) ofEmptyField(path string) bool {
+	count, served := a.figures[fieldPath.FindString(path)+"count"]
+	return served && count == figure{}
+}
+
+var fieldPath = regexp.MustCompile(`^/fields/\w+/`)
+
+// sameFigures compares as text, because a percentile's value is NaN.
+func (a *answer) sameFigures(b *answer) bool {
+	return a == b || fmt.Sprint(a.figures) == fmt.Sprint(b.figures)
+}
+
+// summary says what an answer claims, and which tags it surely counts.
+func (a *answer) summary() string {
+	var tags []string
+	for i := 0; ; i++ {
+		f, served := a.figures[fmt.Sprint("/fields/tag/counts/t", i)]
+		if !served {
+			count := a.figures["/count"]
+			return fmt.Sprintf("%s of %v to %v, side %.4s, tags %v", a.Scope.Kind, count.low, count.high, a.Scope.Side, tags)
+		}
+		if f.refused {
+			tags = append(tags, fmt.Sprint(i, "?"))
+		} else if f.low > 0 {
+			tags = append(tags, fmt.Sprint(i))
+		}
+	}
 }
 
 // emptyBinOfUnsureGroup reports whether a figure is an exact 0 for a bin of a region whose own count

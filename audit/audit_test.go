@@ -5,6 +5,7 @@ package audit
 import (
 	"context"
 	"flag"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strconv"
@@ -18,8 +19,11 @@ import (
 )
 
 var (
-	full = flag.Bool("full", false, "play every scenario, not only the compact one")
-	seed = flag.Uint64("seed", 7001, "decides records, contacts, queries and the random scenarios")
+	full  = flag.Bool("full", false, "play every scenario, not only the compact one")
+	seed  = flag.Uint64("seed", 7001, "decides records, contacts, queries and the random scenarios")
+	fresh = flag.Bool("fresh", false, "draw the seed at random, and print it")
+	given = flag.String("program", "", "the absolute path of a tidepool to audit, instead of building one")
+	older = flag.String("old", "", "the absolute path of an older tidepool; with -full, adds a rolling upgrade from it")
 )
 
 type scenario struct {
@@ -29,6 +33,7 @@ type scenario struct {
 	play   func(*mesh)
 }
 
+// A scenario's seed depends on its place, so new ones go at the end.
 var scenarios = []scenario{
 	{"compact", 16, 6 * time.Second, compact},
 	{"outlier", 24, 6 * time.Second, outlierDeaths},
@@ -42,13 +47,36 @@ var scenarios = []scenario{
 	{"random", 30, 6 * time.Second, random},
 	{"extremes", 12, 6 * time.Second, extremes},
 	{"crashes", 30, 6 * time.Second, crashes},
+	{"flap-one", 24, 6 * time.Second, flapping(1, 1, false)},
+	{"flap-few", 16, 6 * time.Second, flapping(2, 5, false)},
+	{"flap-even", 10, 6 * time.Second, flapping(5, 5, false)},
+	{"flap-paused", 12, 6 * time.Second, flapping(1, 6, true)},
+	{"labels-4", 4, 6 * time.Second, overlappingFaults},
+	{"labels-6", 6, 6 * time.Second, overlappingFaults},
+	{"labels-9", 9, 6 * time.Second, overlappingFaults},
+	{"labels-16", 16, 6 * time.Second, overlappingFaults},
+	{"labels-40", 40, 6 * time.Second, overlappingFaults},
+	{"cut-by-cut", 10, 6 * time.Second, cutByCut},
+	{"start-in-cut", 14, 6 * time.Second, startsInCuts},
+	{"moves", 9, 6 * time.Second, addressChanges},
+	{"long-cut", 105, 10 * time.Second, longCut},
+	{"storage", 8, 6 * time.Second, storage},
+	{"interfaces", 14, 6 * time.Second, interfaces},
+	{"flap-barely", 12, 6 * time.Second, barelyTooLong},
 }
 
 func TestPromises(t *testing.T) {
 	testenv.NeedRoot(t)
 	testenv.NeedProgram(t, "ip")
 	testenv.NeedProgram(t, "nft")
-	program := testenv.Tidepool(t)
+	program := *given
+	if program == "" {
+		program = testenv.Tidepool(t)
+	}
+	if *fresh {
+		*seed = rand.Uint64N(1e9)
+	}
+	t.Logf("-seed %d", *seed)
 	raisePriority(t)
 	chosen := scenarios[:1]
 	if *full {
@@ -60,6 +88,10 @@ func TestPromises(t *testing.T) {
 		playing.Go(func() {
 			t.Run(s.name, func(t *testing.T) { s.audit(t, program, *seed*100+uint64(i)) })
 		})
+	}
+	if *full && *older != "" {
+		upgrade := scenario{"upgrade", 16, 6 * time.Second, upgradeTo(program)}
+		t.Run(upgrade.name, func(t *testing.T) { upgrade.audit(t, *older, *seed*100+99) })
 	}
 	playing.Wait()
 }

@@ -37,6 +37,7 @@ func (m *mesh) call(ctx context.Context, r *run, method, path, token, body strin
 	}
 	text := unique.Make(string(reply))
 	x.to, x.status, x.body = m.now(), resp.StatusCode, text.Value()
+	x.age, x.retryAfter = resp.Header.Get("Tidepool-Age"), resp.Header.Get("Retry-After")
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.texts[text], m.exchanges = true, append(m.exchanges, x)
@@ -58,6 +59,7 @@ func (m *mesh) query(ctx context.Context, r *run, rng *rand.Rand) {
 		if path != statsPath {
 			_, _ = m.call(ctx, r, http.MethodGet, path, "", "")
 		}
+		m.watchFlash(r.node)
 		select {
 		case <-ctx.Done():
 			return
@@ -67,7 +69,9 @@ func (m *mesh) query(ctx context.Context, r *run, rng *rand.Rand) {
 }
 
 func (m *mesh) token(node int) string {
-	text, err := os.ReadFile(filepath.Join(m.dataDir(node), "token"))
+	var text []byte
+	var err error
+	m.net.inside(func() { text, err = os.ReadFile(filepath.Join(m.dataDir(node), "token")) }) // it may be on a mounted disk
 	must(m.t, err)
 	return strings.TrimSpace(string(text))
 }

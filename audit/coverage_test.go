@@ -45,25 +45,53 @@ func (h *history) failsJointly(r *run, end float64) bool {
 	return fails(r) && slices.ContainsFunc(h.runs, func(other *run) bool { return other != r && fails(other) })
 }
 
-// views lists the nodes whose side's answer a process may serve: its own, and the largest side's
-// unless it was really cut off from that. A cut that is over counts only from the process's start.
+// views lists a node of each side whose answer a process may serve: its own, and a main side's
+// unless it was really cut off from that.
 func (h *history) views(r *run, epoch span, at float64) []int {
-	var felt []span
-	for _, c := range h.apart(r.node, 0, epoch) {
+	views := []int{r.node}
+	for _, other := range h.nodes(at) {
+		if slices.ContainsFunc(views, func(view int) bool { return len(h.apart(view, other, epoch)) == 0 }) {
+			continue
+		}
+		cuts := h.apart(r.node, other, epoch)
+		if !slices.ContainsFunc(cuts, func(c *cut) bool { return !h.onMainSide(c, other) }) && epoch.overlap(h.felt(r, cuts, at)) <= shortAbsence {
+			views = append(views, other)
+		}
+	}
+	return views
+}
+
+// onMainSide reports whether a node is on side 0 of a cut, or on one with at least half of the running nodes.
+func (h *history) onMainSide(c *cut, node int) bool {
+	running := h.runningAt(c.began.from)
+	all := len(running)
+	return c.side[node] == 0 || 2*len(slices.DeleteFunc(running, func(r *run) bool { return c.divides(r.node, node) })) >= all
+}
+
+// felt lists when cuts held for a process. One that is over counts only from the process's start if
+// that was after the heal, or if the router hardly ran in the cut. A restart does not change its side.
+func (h *history) felt(r *run, cuts []*cut, at float64) (felt []span) {
+	for _, c := range cuts {
 		s := c.surely()
-		if s.to < at {
+		if s.to < at && (r.began.to > s.to-edgeBlur || h.uptime(r.node, s) <= shortAbsence) {
 			s.from = max(s.from, r.began.to)
 		}
 		felt = append(felt, s)
 	}
-	if len(felt) > 0 && epoch.overlap(felt) <= shortAbsence {
-		return []int{r.node, 0}
-	}
-	return []int{r.node}
+	return felt
 }
 
 // reading is one set of whole nodes, each with one record.
 type reading map[*run]record
+
+func (r reading) String() string {
+	var nodes []int
+	for covered := range r {
+		nodes = append(nodes, covered.node)
+	}
+	slices.Sort(nodes)
+	return fmt.Sprint(nodes)
+}
 
 // explain finds a reading that gives all of an answer's figures at once, or says why the last one tried does not.
 func explain(a *answer, q *questions, candidates []candidate) (found reading, why string) {

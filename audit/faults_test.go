@@ -3,12 +3,15 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 )
 
@@ -16,10 +19,12 @@ func (m *mesh) kill(nodes ...int)  { m.stop(syscall.SIGKILL, nodes) }
 func (m *mesh) leave(nodes ...int) { m.stop(syscall.SIGTERM, nodes) }
 
 // pause freezes nodes until a moment.
-func (m *mesh) pause(until float64, nodes ...int) {
+func (m *mesh) pause(until float64, nodes ...int) { m.pauseDuring(func() { m.at(until) }, nodes...) }
+
+func (m *mesh) pauseDuring(wait func(), nodes ...int) {
 	began := m.timed(fmt.Sprint("pause ", nodes), func() { m.signal(syscall.SIGSTOP, nodes) })
 	began.to += edgeBlur / 10 // a signal takes a moment to stop every thread
-	m.at(until)
+	wait()
 	ended := m.timed(fmt.Sprint("resume ", nodes), func() { m.signal(syscall.SIGCONT, nodes) })
 	for _, node := range nodes {
 		m.running[node].pauses = append(m.running[node].pauses, spell{began, ended})
@@ -53,12 +58,38 @@ func (m *mesh) beginCut(what, rules string, sides ...[]int) {
 		}
 	}
 	c.spell = spell{m.timed(fmt.Sprint(what, " ", sides), func() { m.net.nft(rules) }), never}
+	m.rules[c] = rules
 	m.cuts = append(m.cuts, c)
 }
 
-func (m *mesh) letPacketsFlow()   { m.net.nft("flush chain ip audit cut") }
-func (m *mesh) heal()             { m.healBy(m.letPacketsFlow) }
-func (m *mesh) healBy(act func()) { m.cuts[len(m.cuts)-1].ended = m.timed("heal", act) }
+func (m *mesh) lastCut() *cut     { return m.cuts[len(m.cuts)-1] }
+func (m *mesh) heal()             { m.healCut(m.lastCut()) }
+func (m *mesh) healBy(act func()) { m.lastCut().ended = m.timed("heal", act) }
+
+func (m *mesh) healCut(c *cut) {
+	c.ended = m.timed(fmt.Sprintf("heal the cut of %.3f", c.began.from), func() { m.letPacketsFlow(c) })
+}
+
+// letPacketsFlow lifts one cut's rules. The others hold throughout, since a script is one transaction.
+func (m *mesh) letPacketsFlow(c *cut) {
+	delete(m.rules, c)
+	m.net.nft("flush chain ip audit cut\n" + strings.Join(slices.Collect(maps.Values(m.rules)), ""))
+}
+
+// move gives stopped nodes new addresses on the same side of every cut.
+func (m *mesh) move(nodes ...int) {
+	m.t.Logf("move %v", nodes)
+	for _, node := range nodes {
+		m.moves[node]++
+	}
+}
+
+// strand notes that running nodes know the address of no one on their side of the last cut.
+func (m *mesh) strand(nodes ...int) {
+	for _, node := range nodes {
+		m.running[node].strandedBy = m.lastCut()
+	}
+}
 
 // lose drops a share of all packets from now on.
 func (m *mesh) lose(share float64) {
@@ -75,10 +106,11 @@ func (m *mesh) lose(share float64) {
 type image struct {
 	files  map[string][]byte
 	record record
+	origin string
 }
 
 func (m *mesh) imageOf(node int) image {
-	img := image{map[string][]byte{}, m.disks[node]}
+	img := image{map[string][]byte{}, m.disks[node], fmt.Sprintf("node %d at %.3f", node, m.now())}
 	for _, name := range []string{"record", "token", "state", "keys"} {
 		if data, err := os.ReadFile(filepath.Join(m.dataDir(node), name)); !os.IsNotExist(err) {
 			must(m.t, err)
@@ -90,13 +122,14 @@ func (m *mesh) imageOf(node int) image {
 
 // flash replaces the disks of stopped nodes. The zero image is an empty disk.
 func (m *mesh) flash(img image, nodes ...int) {
-	m.t.Logf("flash %v with %v", nodes, img.record)
+	m.t.Logf("flash %v with the disk of %s", nodes, cmp.Or(img.origin, "no one"))
 	for _, node := range nodes {
 		must(m.t, os.RemoveAll(m.dataDir(node)))
 		must(m.t, os.Mkdir(m.dataDir(node), 0o700))
 		for name, data := range img.files {
 			must(m.t, os.WriteFile(filepath.Join(m.dataDir(node), name), data, 0o600))
 		}
+		m.forgetFlashWrites(node)
 		m.disks[node] = img.record
 	}
 }
@@ -145,15 +178,21 @@ func (m *mesh) planRotation() rotation {
 }
 
 // startStranger starts a node that asks to join with other credentials. The history does not know
-// it, so an answer that counts it is wrong. The result checks that it has been told nothing.
+// it, so an answer that counts it is wrong. The result checks that it has been told nothing, and stops it.
 func (m *mesh) startStranger(node int, head string) (check func()) {
-	file := m.writeFile(fmt.Sprintf("stranger%d.toml", node), head+m.revisions[0].toml())
+	return m.startWithFile(node, head+m.revisions[0].toml())
+}
+
+func (m *mesh) startWithFile(node int, text string) (check func()) {
+	file := m.writeFile(fmt.Sprintf("stranger%d.toml", node), text)
 	cmd := m.spawn(node, file, append(m.joinOption(node), "--record", toJSON(m.drawRecord(node)))...)
-	m.t.Cleanup(func() {
+	stop := sync.OnceFunc(func() {
 		must(m.t, cmd.Process.Kill())
 		_ = cmd.Wait() // it was killed
 	})
+	m.t.Cleanup(stop)
 	return func() {
+		defer stop()
 		if o := m.net.run("", m.program, "stats", "--http", httpAddr(node)); o.exit != 3 {
 			m.t.Errorf("stranger %d: stats gave %+v, want exit code 3", node, o)
 		}

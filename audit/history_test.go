@@ -50,6 +50,8 @@ type run struct {
 	crashed bool
 	pauses  []spell
 	records []heldRecord
+	// strandedBy is a cut in which the process knows no address on its side, so it may refuse.
+	strandedBy *cut
 }
 
 type heldRecord struct {
@@ -75,7 +77,7 @@ func (r *run) pausedIn(s span) bool {
 	return slices.ContainsFunc(r.pauses, func(p spell) bool { return p.possibly().touches(s) })
 }
 
-// cut divides the mesh. Nodes that it does not list are on side 0, the largest, with node 0.
+// cut divides the mesh. Nodes that it does not list are on side 0, with node 0. Cuts may overlap.
 type cut struct {
 	spell
 	side map[int]int
@@ -99,6 +101,7 @@ type exchange struct {
 	run                         *run
 	method, path, request, body string
 	status                      int
+	age, retryAfter             string // headers
 }
 
 // history is all that the audit did and heard.
@@ -135,6 +138,33 @@ func (h *history) apart(a, b int, s span) (cuts []*cut) {
 	return cuts
 }
 
+// nodes lists each node that had started by a moment.
+func (h *history) nodes(by float64) (nodes []int) {
+	for _, r := range h.runs {
+		if r.began.from <= by {
+			nodes = append(nodes, r.node)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// runningAt lists the processes that may have been running at a moment.
+func (h *history) runningAt(at float64) []*run {
+	return slices.DeleteFunc(slices.Clone(h.runs), func(r *run) bool { return !r.possibly().contains(instant(at)) })
+}
+
+// uptime is how much of a span a node surely ran for, in all its processes.
+func (h *history) uptime(node int, s span) float64 {
+	var up []span
+	for _, r := range h.runs {
+		if r.node == node {
+			up = append(up, r.surely())
+		}
+	}
+	return s.overlap(up)
+}
+
 // undisturbed reports whether a process ran, and was in reach of a node, for all of a span.
 func (h *history) undisturbed(r *run, from int, s span) bool {
 	return r.surely().contains(s) && !r.pausedIn(s) && len(h.apart(r.node, from, s)) == 0 && !slices.ContainsFunc(h.stalls, s.touches)
@@ -150,7 +180,8 @@ func (h *history) calm(node int, end float64) bool {
 		}
 	}
 	for _, c := range h.cuts {
-		oneOther := len(c.side) == 1 && c.side[node] == 0 && c.ended.from-c.began.to > 1.0/6
+		oneOther := len(c.side) == 1 && c.side[node] == 0 && c.ended.from-c.began.to > 1.0/6 &&
+			!slices.ContainsFunc(h.cuts, func(o *cut) bool { return o != c && o.surely().touches(c.surely()) })
 		if harmless := oneOther && !c.began.touches(instant(end).widen(1.0/10)); !harmless {
 			events = append(events, c.began, span{c.ended.from, c.lingering().to})
 		}

@@ -27,11 +27,18 @@ type verdict struct {
 	answers  map[served]reading // nil for one that no reading explains
 	wrong    map[served]bool
 	heard    map[*run][]sighting
-	owed     int // pairs of a calm epoch and a node
+	// first is when each process had first served each epoch.
+	first map[runEpoch]float64
+	owed  int // pairs of a calm epoch and a node
 
 	parsed    map[string]*answer
 	explained map[string]explanation
 	reported  map[string]bool
+}
+
+type runEpoch struct {
+	run *run
+	id  int64
 }
 
 type explanation struct {
@@ -49,6 +56,7 @@ func judge(h *history) *verdict {
 	v := &verdict{
 		history: h, findings: map[string][]string{}, answers: map[served]reading{}, wrong: map[served]bool{},
 		heard: map[*run][]sighting{}, parsed: map[string]*answer{}, explained: map[string]explanation{}, reported: map[string]bool{},
+		first: map[runEpoch]float64{},
 	}
 	for _, x := range h.exchanges {
 		for _, p := range x.run.pauses {
@@ -67,6 +75,7 @@ func judge(h *history) *verdict {
 	v.checkSides()
 	v.checkOneIDForEachSide()
 	v.checkAnswered()
+	v.checkOrder()
 	return v
 }
 
@@ -80,7 +89,7 @@ func (v *verdict) find(check string, r *run, at float64, format string, args ...
 
 func (v *verdict) convict(check string, s served, at float64, format string, args ...any) {
 	v.wrong[s] = true
-	v.find(check, s.run, at, "the epoch ending at %v: %s", v.epoch(s.answer.Epoch.ID).to, fmt.Sprintf(format, args...))
+	v.find(check, s.run, at, "the epoch ending at %v (%s): %s", v.epoch(s.answer.Epoch.ID).to, s.answer.summary(), fmt.Sprintf(format, args...))
 }
 
 // checkRecord compares the fields that every revision allows.
@@ -101,6 +110,9 @@ func (v *verdict) checkRecord(x exchange) {
 
 func (v *verdict) checkStats(x exchange) {
 	newest := x.path == statsPath
+	if x.status != http.StatusOK && !newest {
+		v.checkRemembered(x)
+	}
 	if x.status == http.StatusNotFound && !newest {
 		return
 	}
@@ -117,6 +129,9 @@ func (v *verdict) checkStats(x exchange) {
 		v.heard[x.run] = append(v.heard[x.run], sighting{x.span, a})
 	}
 	if x.status == http.StatusServiceUnavailable && a.Status == "not_converged" && a.Reason != "" && len(a.figures) == 0 {
+		if x.retryAfter == "" || !v.namesItsEpoch(x, a) {
+			v.find("form", x.run, x.to, "%s was refused with Retry-After %q and %.300s", x.path, x.retryAfter, x.body)
+		}
 		return
 	}
 	if !v.wellFormed(x, a) {
@@ -129,24 +144,32 @@ func (v *verdict) checkStats(x exchange) {
 		v.checkFresh(s, x.span)
 		v.checkRevision(s, x.to)
 	}
+	if _, before := v.first[runEpoch{x.run, a.Epoch.ID}]; !before {
+		v.first[runEpoch{x.run, a.Epoch.ID}] = x.to
+	}
+	v.checkAge(x, a)
 	if newest {
 		v.checkNewest(s, x.span)
 	}
 }
 
 func (v *verdict) wellFormed(x exchange, a *answer) bool {
-	return x.status == http.StatusOK && a.Status == "ok" && !a.figures["/count"].refused &&
-		a.Epoch.End.UnixNano() == a.Epoch.ID*int64(v.length/2) && a.Epoch.End.Sub(a.Epoch.Start) == v.length &&
+	return x.status == http.StatusOK && a.Status == "ok" && !a.figures["/count"].refused && v.namesItsEpoch(x, a) &&
 		(a.Scope.Kind == "whole" || a.Scope.Kind == "partition") && a.Scope.Side != "" &&
-		a.Revision >= 0 && a.Revision < len(v.revisions) &&
+		a.Revision >= 0 && a.Revision < len(v.revisions)
+}
+
+func (v *verdict) namesItsEpoch(x exchange, a *answer) bool {
+	return a.Epoch.End.UnixNano() == a.Epoch.ID*int64(v.length/2) && a.Epoch.End.Sub(a.Epoch.Start) == v.length &&
 		(x.path == statsPath || x.path == fmt.Sprint(statsPath, "?epoch=", a.Epoch.ID))
 }
 
 func (v *verdict) checkCoverage(s served, at float64) reading {
-	epoch, why := v.epoch(s.answer.Epoch.ID), ""
+	epoch, whys := v.epoch(s.answer.Epoch.ID), []string{}
 	for _, view := range v.views(s.run, epoch, at) {
 		e := v.explainOnce(s.answer, v.candidates(epoch, view))
-		if why = e.why; why != "" {
+		if e.why != "" {
+			whys = append(whys, fmt.Sprintf("for the side of node %d, %s", view, e.why))
 			continue
 		}
 		if reason := v.whyPartition(epoch, view, e.covered, at); reason != "" && s.answer.Scope.Kind == "whole" {
@@ -154,7 +177,7 @@ func (v *verdict) checkCoverage(s served, at float64) reading {
 		}
 		return e.covered
 	}
-	v.convict("figures", s, at, "%s", why)
+	v.convict("figures", s, at, "%s", strings.Join(whys, " | "))
 	return nil
 }
 
@@ -184,6 +207,28 @@ func (v *verdict) checkFresh(s served, asked span) {
 			v.convict("afresh", s, asked.to, "the process has reached no one since it started")
 		}
 	}
+	if !v.couldHaveHeard(s.run, epoch.to, asked.to) {
+		v.convict("afresh", s, asked.to, "no chain of running processes leads here from that epoch")
+	}
+}
+
+// couldHaveHeard reports whether word could have passed, in memory alone, from an epoch's end to a process by some moment.
+func (h *history) couldHaveHeard(r *run, end, by float64) bool {
+	reached := []*run{r}
+	for i := 0; i < len(reached); i++ {
+		p := reached[i]
+		if p.began.from <= end+edgeBlur {
+			return true
+		}
+		for _, other := range h.runs {
+			both := span{max(p.began.from, other.began.from), min(p.ended.to, other.ended.to, by)}
+			parts := func(c *cut) bool { return c.divides(p.node, other.node) && c.surely().contains(both) }
+			if both.from <= both.to && !slices.Contains(reached, other) && !slices.ContainsFunc(h.cuts, parts) {
+				reached = append(reached, other)
+			}
+		}
+	}
+	return false
 }
 
 // checkRevision holds a node to a revision once it has been in reach of it for two epochs.
@@ -208,6 +253,8 @@ func (v *verdict) checkNewest(s served, asked span) {
 	}
 	if s.answer.Scope.Kind == "partition" && v.mustBeWhole(asked) {
 		v.convict("whole", s, asked.from, "it says partition, with no cut or outage for two epochs")
+	} else if s.answer.Scope.Kind == "partition" && v.missesFew(s.run.node, asked) {
+		v.convict("few-missing", s, asked.from, "it says partition, but is a majority that has missed under three nodes or 2%% for two epochs")
 	}
 	covered := v.answers[s]
 	if covered == nil {
@@ -238,6 +285,9 @@ func (v *verdict) checkSides() {
 	for k, group := range groups {
 		epoch := v.epoch(k.epoch)
 		for _, s := range group {
+			if !s.answer.sameFigures(group[0].answer) {
+				v.convict("sides", s, epoch.to, "node %d has the same side id and other figures", group[0].run.node)
+			}
 			for _, c := range v.cuts {
 				across := func(o served) bool {
 					felt := span{max(c.began.to, s.run.began.to, o.run.began.to), c.ended.from}
@@ -253,18 +303,14 @@ func (v *verdict) checkSides() {
 
 // checkOneIDForEachSide compares the processes that an answer covers: those that served the epoch must agree.
 func (v *verdict) checkOneIDForEachSide() {
-	type key struct {
-		epoch int64
-		run   *run
-	}
-	ids := map[key]string{}
+	ids := map[runEpoch]string{}
 	for s := range v.answers {
-		ids[key{s.answer.Epoch.ID, s.run}] = s.answer.Scope.Side
+		ids[runEpoch{s.run, s.answer.Epoch.ID}] = s.answer.Scope.Side
 	}
 	for s, covered := range v.answers {
 		epoch := v.epoch(s.answer.Epoch.ID)
 		for other := range covered {
-			id, has := ids[key{s.answer.Epoch.ID, other}]
+			id, has := ids[runEpoch{other, s.answer.Epoch.ID}]
 			if has && id != s.answer.Scope.Side && v.undisturbed(other, s.run.node, span{epoch.from, epoch.to + 0.5}) {
 				v.convict("sides", s, epoch.to, "a node on its side has another side id")
 			}
@@ -277,7 +323,8 @@ func (v *verdict) checkOneIDForEachSide() {
 func (v *verdict) checkAnswered() {
 	for _, r := range v.runs {
 		for end := 1.0; end+1 < r.ended.from; end += 0.5 {
-			if !v.calm(r.node, end) || !v.undisturbed(r, r.node, span{end - 1, end + 1}) {
+			stranded := r.strandedBy != nil && r.strandedBy.lingering().touches(span{end - 1, end})
+			if stranded || !v.calm(r.node, end) || !v.undisturbed(r, r.node, span{end - 1, end + 1}) {
 				continue
 			}
 			v.owed++

@@ -9,9 +9,11 @@ import (
 
 func mustBeLabeled(missing, of int) bool { return missing >= 3 && 50*missing >= of }
 
-// established lists the processes that the mesh must have counted by a moment.
+// established lists the processes, running at a moment, of the routers that the mesh must have counted by then.
 func (h *history) established(at float64) []*run {
-	return slices.DeleteFunc(slices.Clone(h.runs), func(r *run) bool { return r.began.to > at-2 || r.ended.to < at })
+	return slices.DeleteFunc(h.runningAt(at), func(r *run) bool {
+		return !slices.ContainsFunc(h.runs, func(p *run) bool { return p.node == r.node && p.began.to <= min(at, p.ended.to)-2 })
+	})
 }
 
 func (r reading) covers(node int) bool {
@@ -36,22 +38,62 @@ func (h *history) whyPartition(epoch span, view int, covered reading, at float64
 			return fmt.Sprintf("it lacks %d of %d nodes, cut off at %.3f", missing, len(before), c.began.from)
 		}
 	}
-	for _, first := range h.runs {
-		start := first.ended.from
-		if start > epoch.to || slices.ContainsFunc(h.accepted, span{start, at}.touches) {
+	losses := h.losses(epoch, view, covered, at)
+	for _, first := range losses {
+		if slices.ContainsFunc(h.accepted, span{first.when.from, at}.touches) {
 			continue
 		}
-		before, missing := h.established(start), 0
-		for _, r := range before {
-			if r.crashed && r.ended.to < min(start+1, epoch.to) && h.downtime(r).to > at && !covered.covers(r.node) {
-				missing++
-			}
-		}
-		if mustBeLabeled(missing, len(before)) {
-			return fmt.Sprintf("it lacks %d of %d nodes, lost at %.3f", missing, len(before), start)
+		missing := nodesOf(losses, func(l loss) bool { return span{first.when.from, first.when.from + 1}.contains(l.when) })
+		if before := len(h.established(first.when.from)); mustBeLabeled(len(missing), before) {
+			return fmt.Sprintf("it lacks %v of %d nodes, lost within an epoch of %.3f", missing, before, first.when.from)
 		}
 	}
+	missing := nodesOf(losses, func(l loss) bool { return l.cutOff && h.uptime(l.node, epoch) >= 1 })
+	if all := len(h.runningAt(epoch.to)); 2*len(missing) > all || mustBeLabeled(len(missing), all) {
+		return fmt.Sprintf("it lacks %v of %d nodes, which run behind several cuts", missing, all)
+	}
 	return ""
+}
+
+// loss is an established router that a side has lost.
+type loss struct {
+	node   int
+	when   span
+	cutOff bool
+}
+
+// losses lists what an answer lacks because of a cut in its epoch, or a crash or a pause that still lasts.
+func (h *history) losses(epoch span, view int, covered reading, at float64) (losses []loss) {
+	for _, r := range h.runs {
+		lose := func(when span, cutOff bool) {
+			if when.to < epoch.to && !covered.covers(r.node) && slices.Contains(h.established(when.from), r) {
+				losses = append(losses, loss{r.node, when, cutOff})
+			}
+		}
+		if r.crashed && h.downtime(r).to > at {
+			lose(r.ended, false)
+		}
+		for _, p := range r.pauses {
+			if p.ended.from > at {
+				lose(p.began, false)
+			}
+		}
+		for _, c := range h.cuts {
+			if c.divides(r.node, view) && c.surely().touches(epoch) {
+				lose(c.began, true)
+			}
+		}
+	}
+	return losses
+}
+
+func nodesOf(losses []loss, keep func(loss) bool) (nodes []int) {
+	for _, l := range losses {
+		if keep(l) && !slices.Contains(nodes, l.node) {
+			nodes = append(nodes, l.node)
+		}
+	}
+	return nodes
 }
 
 // downtime runs from a process's end until its node starts again or is declared gone.
@@ -96,4 +138,17 @@ func (h *history) mustBeWhole(asked span) bool {
 		}
 	}
 	return !slices.ContainsFunc(h.stalls, recent.touches)
+}
+
+// missesFew reports whether a node is in a majority that has too few absent to be labeled. Any
+// router that has ever run counts as absent unless it was in reach for the two epochs before a request.
+func (h *history) missesFew(view int, asked span) bool {
+	present := 0
+	for _, r := range h.runs {
+		if h.undisturbed(r, view, span{asked.from - 2, asked.to}) {
+			present++
+		}
+	}
+	all := len(h.nodes(asked.to))
+	return 2*present > all && !mustBeLabeled(all-present, all)
 }

@@ -34,7 +34,7 @@ type process struct {
 }
 
 // mesh plays faults on real processes and writes the history. Only the test's goroutine uses it,
-// except that mu guards the exchanges and the texts.
+// except that mu guards the exchanges and the fields below it.
 type mesh struct {
 	history
 	t        *testing.T
@@ -49,9 +49,14 @@ type mesh struct {
 	running map[int]*process
 	disks   map[int]record // the record that each node that has ever started has on disk
 	env     map[int][]string
+	options map[int][]string // more for the node command
+	moves   map[int]int      // how often each node has changed its address
+	rules   map[*cut]string  // of the cuts that drop packets now
 
 	mu    sync.Mutex
 	texts map[unique.Handle[string]]bool // keeps one copy of each reply
+	// stateWrites holds the dates that each node's state file has been seen with, since its disk was last replaced.
+	stateWrites map[int]map[time.Time]bool
 }
 
 // newMesh starts nodes shortly before time 0.
@@ -60,6 +65,7 @@ func newMesh(t *testing.T, program string, nodes int, length time.Duration, seed
 		t: t, dir: t.TempDir(), net: newNetwork(t), rng: rand.New(rand.NewPCG(seed, 0)), program: program,
 		queryGap: max(length/24, time.Duration(nodes)*8*time.Millisecond),
 		running:  map[int]*process{}, disks: map[int]record{}, env: map[int][]string{}, texts: map[unique.Handle[string]]bool{},
+		options: map[int][]string{}, stateWrites: map[int]map[time.Time]bool{}, moves: map[int]int{}, rules: map[*cut]string{},
 	}
 	m.client = &http.Client{Transport: &http.Transport{DialContext: m.net.dial}}
 	t.Cleanup(m.stopAll)
@@ -87,6 +93,10 @@ func sequence(from, to int) (nodes []int) {
 func (m *mesh) path(name string) string { return filepath.Join(m.dir, name) }
 func (m *mesh) dataDir(node int) string { return m.path(fmt.Sprint("node", node)) }
 func (m *mesh) live() []int             { return slices.Sorted(maps.Keys(m.running)) }
+
+func (m *mesh) peerAddr(node int) string {
+	return fmt.Sprintf("%s:%d", peerIP(node, m.moves[node]), peerPort)
+}
 
 func (m *mesh) writeFile(name, text string) string {
 	must(m.t, os.WriteFile(m.path(name), []byte(text), 0o600))
@@ -128,13 +138,19 @@ func (m *mesh) drawRecord(node int) record {
 
 // start runs nodes from whatever their disks hold. One with a disk gets no contact, and a first
 // record that it must ignore.
-func (m *mesh) start(nodes ...int) {
-	m.timed(fmt.Sprint("start ", nodes), func() {
+func (m *mesh) start(nodes ...int) { m.startWith(nil, nodes...) }
+
+// startWith gives the nodes a --join option of the scenario's choice, unless it is nil.
+func (m *mesh) startWith(join []string, nodes ...int) {
+	m.timed(strings.TrimSpace(fmt.Sprint("start ", nodes, " ", strings.Join(join, " "))), func() {
 		for _, node := range nodes {
 			first := m.drawRecord(node)
-			args := []string{"--record", toJSON(first)}
+			args := slices.Concat([]string{"--record", toJSON(first)}, join, m.options[node])
 			if m.disks[node] == nil {
-				m.disks[node], args = first, append(args, m.joinOption(node)...)
+				m.disks[node] = first
+				if join == nil {
+					args = append(args, m.joinOption(node)...)
+				}
 			}
 			m.launch(node, args)
 		}
@@ -143,11 +159,18 @@ func (m *mesh) start(nodes ...int) {
 
 // joinOption names up to two running nodes on the same side.
 func (m *mesh) joinOption(node int) []string {
+	return m.joinThrough(m.neighbours(node))
+}
+
+// neighbours lists the running nodes on a node's side.
+func (m *mesh) neighbours(node int) []int {
+	return slices.DeleteFunc(m.live(), func(other int) bool { return len(m.apart(node, other, instant(m.now()))) > 0 })
+}
+
+func (m *mesh) joinThrough(nodes []int) []string {
 	var contacts []string
-	for _, other := range m.live() {
-		if len(m.apart(node, other, instant(m.now()))) == 0 {
-			contacts = append(contacts, peerAddr(other))
-		}
+	for _, node := range nodes {
+		contacts = append(contacts, m.peerAddr(node))
 	}
 	if len(contacts) == 0 {
 		return nil
@@ -161,7 +184,7 @@ func (m *mesh) spawn(node int, meshFile string, args ...string) *exec.Cmd {
 	must(m.t, err)
 	defer log.Close()
 	cmd := exec.Command(m.program, append([]string{
-		"node", "--mesh", meshFile, "--data", m.dataDir(node), "--listen", peerAddr(node), "--http", httpAddr(node),
+		"node", "--mesh", meshFile, "--data", m.dataDir(node), "--listen", m.peerAddr(node), "--http", httpAddr(node),
 	}, args...)...)
 	cmd.Stderr, cmd.Env = log, append(os.Environ(), m.env[node]...)
 	m.net.start(cmd)
@@ -209,7 +232,8 @@ func (m *mesh) stop(sig syscall.Signal, nodes []int) {
 		p.stopQuery()
 		p.ended, p.crashed = ended, sig == syscall.SIGKILL
 		delete(m.running, node)
-		if state := p.cmd.ProcessState; state.Exited() == p.crashed || state.ExitCode() > 0 {
+		state := p.cmd.ProcessState
+		if status := state.Sys().(syscall.WaitStatus); p.crashed && status.Signal() != sig || !p.crashed && !state.Success() {
 			m.t.Errorf("node %d was %v, and ended with %v", node, sig, state)
 		}
 	}

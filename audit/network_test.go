@@ -22,8 +22,9 @@ const (
 	udpHeader  = 8
 )
 
-func peerIP(node int) string   { return fmt.Sprintf("198.18.%d.%d", node/200, node%200+1) }
-func peerAddr(node int) string { return fmt.Sprintf("%s:%d", peerIP(node), peerPort) }
+// peerIP has the node in its last byte, so a cut holds however often the node has moved.
+func peerIP(node, moves int) string { return fmt.Sprintf("198.18.%d.%d", moves, node+1) }
+
 func httpAddr(node int) string { return fmt.Sprintf("127.0.0.1:%d", 20000+node) }
 
 // network is a namespace with nothing but a loopback device, which holds every node's address.
@@ -120,11 +121,11 @@ func dropRule(from, to []int) string {
 	set := func(nodes []int) string {
 		var ips []string
 		for _, node := range nodes {
-			ips = append(ips, peerIP(node))
+			ips = append(ips, peerIP(node, 0))
 		}
 		return "{" + strings.Join(ips, ",") + "}"
 	}
-	return fmt.Sprintf("add rule ip audit cut ip saddr %s ip daddr %s drop\n", set(from), set(to))
+	return fmt.Sprintf("add rule ip audit cut ip saddr & 255.255.0.255 == %s ip daddr & 255.255.0.255 == %s drop\n", set(from), set(to))
 }
 
 func (n *network) lose(share float64) {

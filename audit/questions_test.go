@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // record maps a field to a float64 or a string. A missing field has no key.
@@ -44,6 +45,7 @@ type questions struct {
 	numbers    map[string]numberField
 	categories map[string][]string
 	bins       map[string][]float64
+	maxAge     map[string]time.Duration
 }
 
 func names(prefix string, count int) []string {
@@ -99,6 +101,9 @@ func (q *questions) toml() string {
 	var b strings.Builder
 	for name, f := range q.numbers {
 		fmt.Fprintf(&b, "[fields.%s]\ntype = \"number\"\nmin = %v\nmax = %v\n", name, f.min, f.max)
+		if age, has := q.maxAge[name]; has {
+			fmt.Fprintf(&b, "max_age = \"%v\"\n", age)
+		}
 		if f.edges != nil {
 			fmt.Fprintf(&b, "histogram = %s\npercentiles = [10, 90]\nplausible_max = %d\nby = [\"region\"]\n", toJSON(f.edges), plausibleMax)
 		}

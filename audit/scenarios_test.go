@@ -142,7 +142,7 @@ func changesWhileCut(m *mesh) {
 	m.kill(5, 18)
 	m.start(5, 18)
 	m.at(11.3)
-	m.letPacketsFlow() // the keys still divide the sides
+	m.letPacketsFlow(m.lastCut()) // the keys still divide the sides
 	m.at(14.2)
 	m.expect(http.StatusOK, `"partition"`, 20, http.MethodGet, "/v1/status", "", "")
 	m.healBy(func() { keys.install(minority); keys.use(minority) })
