@@ -115,7 +115,7 @@ func (d *Daemon) open() (err error) {
 	saved, _ := store.Load[envelope.Keyring](d.store, store.Keys)
 	d.keys = saved.Resume(file.Keys())
 	d.wire.box = envelope.NewBox(file.Name, file.Epoch, d.keys.Keys)
-	d.wire.sources.keepFor = file.Epoch / 4
+	d.wire.sources.epoch = file.Epoch
 	if err := d.listen(); err != nil {
 		return err
 	}

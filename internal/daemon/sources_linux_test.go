@@ -61,7 +61,7 @@ func TestSocketSendsFromAGivenAddressWhileTheRouterHasIt(t *testing.T) {
 }
 
 func TestSourcesExpireAndKeepTheLatestPeers(t *testing.T) {
-	s, local := sources{keepFor: 1000}, netip.MustParseAddr("127.0.0.9")
+	s, local := sources{epoch: 8000}, netip.MustParseAddr("127.0.0.9")
 	peer := func(port int) netip.AddrPort { return netip.AddrPortFrom(local, uint16(port)) }
 	for i := range 500 {
 		s.note(sighting{peer(2 + i), time.Duration(i)}, local)
@@ -72,7 +72,10 @@ func TestSourcesExpireAndKeepTheLatestPeers(t *testing.T) {
 	if len(s.entries) != maxSources || s.toward(peer(1), 500) != local || s.toward(peer(2), 500).IsValid() {
 		t.Errorf("kept %+v", s.entries)
 	}
-	if s.toward(peer(1), 1500).IsValid() {
+	if first, second := s.toward(peer(1), 2000), s.toward(peer(1), 2000); first.IsValid() || second != local {
+		t.Errorf("a silent peer is sent to from %v and then %v", first, second)
+	}
+	if s.toward(peer(1), 5000).IsValid() || s.toward(peer(1), 5000).IsValid() {
 		t.Error("an address is still used for a peer that has stopped sending to it")
 	}
 }
