@@ -27,7 +27,7 @@ A firewalled peer needs every datagram from the address that it dialed, not only
 for each of 64 recent peers. The first version used it until the peer had been silent for E/4. Twelve routers with two
 addresses each then had the route to all the dialed ones withdrawn at once, and two epochs counted 11: a wrong answer that the release, which
 never used those addresses, does not give. Now the remembered address and the kernel's take turns once a beat is overdue.
-In 14 runs, four with half the routers on the release, every count was 12, and the event cost up to three answers. With one of
+In 14 runs, four with half the routers on the release, every count was 12, and the event cost each router up to about three answers. With one of
 the twelve behind a stateful firewall and 1.9% loss, all 624 answers of two runs counted 12; on the release that router never got an answer.
 
 ## Files

@@ -75,7 +75,7 @@ func TestSourcesExpireAndKeepTheLatestPeers(t *testing.T) {
 	if first, second := s.toward(peer(1), 2000), s.toward(peer(1), 2000); first.IsValid() || second != local {
 		t.Errorf("a silent peer is sent to from %v and then %v", first, second)
 	}
-	if s.toward(peer(1), 5000).IsValid() || s.toward(peer(1), 5000).IsValid() {
+	if first, second := s.toward(peer(1), 5000), s.toward(peer(1), 5000); first.IsValid() || second.IsValid() {
 		t.Error("an address is still used for a peer that has stopped sending to it")
 	}
 }
