@@ -114,7 +114,7 @@ var fieldPath = regexp.MustCompile(`^/fields/\w+/`)
 
 // sameFigures compares as text, because a percentile's value is NaN.
 func (a *answer) sameFigures(b *answer) bool {
-	return a == b || fmt.Sprint(a.figures) == fmt.Sprint(b.figures)
+	return fmt.Sprint(a.figures) == fmt.Sprint(b.figures)
 }
 
 // summary says what an answer claims, and which tags it surely counts.

@@ -63,6 +63,9 @@ var scenarios = []scenario{
 	{"storage", 8, 6 * time.Second, storage},
 	{"interfaces", 14, 6 * time.Second, interfaces},
 	{"flap-barely", 12, 6 * time.Second, barelyTooLong},
+	{"slow-links", 16, 12 * time.Second, slowLinks},
+	{"blackouts", 10, 6 * time.Second, blackouts},
+	{"wide", 8, 6 * time.Second, wide},
 }
 
 func TestPromises(t *testing.T) {
@@ -161,8 +164,20 @@ func checkTheJudge(t *testing.T, truthful history) {
 				h.exchanges[i].from++
 				h.exchanges[i].to++
 			}
-		}, []string{"expiry", "on-time", "two-epochs"}},
+		}, []string{"expiry", "on-time", "two-epochs", "age"}},
 		{"each answer said whole", func(h *history) { h.replaceInReplies(`"partition"`, `"whole"`) }, []string{"unlabeled"}},
+		{"the cut took only two nodes", func(h *history) {
+			h.cuts = []*cut{{h.cuts[0].spell, map[int]int{11: 1, 12: 1}}}
+		}, []string{"few-missing"}},
+		{"no node ran before the restarts", editRuns(func(r *run) { r.began.from = max(r.began.from, 5.15) }), []string{"afresh"}},
+		{"every other answer was a refusal", func(h *history) {
+			refusal := h.exchanges[0]
+			for i := 0; i < len(h.exchanges); i += 2 {
+				if x := &h.exchanges[i]; strings.HasPrefix(x.path, statsPath) {
+					x.status, x.body = refusal.status, refusal.body
+				}
+			}
+		}, []string{"newest", "by-id", "form"}},
 	} {
 		h := truthful.clone()
 		lie.tell(h)

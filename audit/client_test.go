@@ -88,7 +88,7 @@ func (m *mesh) expect(status int, mention string, node int, method, path, token,
 
 // write sends a change after which the node must hold a record.
 func (m *mesh) write(node int, method, body string, after record) {
-	since := m.timed(fmt.Sprintf("%s node %d %s", method, node, body), func() {
+	since := m.timed(fmt.Sprintf("%s node %d %.200s", method, node, body), func() {
 		m.expect(http.StatusOK, "", node, method, recordPath, m.token(node), body)
 	})
 	r := m.running[node].run

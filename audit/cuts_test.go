@@ -126,6 +126,32 @@ func cutByCut(m *mesh) {
 	m.wait(3.5, 3.5)
 }
 
+// blackouts restarts every router at once while sides are labeled, so only their disks can keep the label.
+func blackouts(m *mesh) {
+	m.lose(0.019)
+	blackout := func() {
+		everyone := m.live()
+		m.kill(everyone...)
+		m.wait(0, 0.6)
+		m.start(everyone...)
+		m.wait(3, 3.5)
+	}
+	m.at(3)
+	for _, after := range []float64{2.5, 0.7, 0.1} {
+		m.cutOff(m.minority(3, 5))
+		m.wait(after, after+0.3)
+		blackout()
+		m.heal()
+		m.wait(3.3, 3.8)
+	}
+	lost := m.minority(3, 3)
+	m.kill(lost...)
+	m.wait(2, 2.5)
+	blackout()
+	m.start(lost...)
+	m.wait(3.5, 3.5)
+}
+
 // startsInCuts starts routers on both sides of a cut shortly before it heals, from each kind of disk.
 func startsInCuts(m *mesh) {
 	m.lose(0.019)

@@ -27,6 +27,7 @@ func interfaces(m *mesh) {
 		checkPrediction(m, node, id, records)
 	}
 	checkMetrics(m, records)
+	checkHistory(m, id, records)
 	checkCommands(m, id)
 	checkSilence(m, joiner+2)
 	m.checkPrivate(m.dataDir(0))
@@ -152,6 +153,38 @@ func checkMetrics(m *mesh, records []record) {
 	}
 	if text := scrape(len(records) + 1); !strings.Contains(text, `tidepool_converged{mesh="audit"} 0`) || strings.Contains(text, "\ntidepool_nodes") {
 		m.t.Errorf("a node with no answer has the metrics %s", text)
+	}
+}
+
+// checkHistory compares one epoch's point with the truth.
+func checkHistory(m *mesh, id int64, records []record) {
+	type point struct {
+		Epoch int64
+		Scope string
+		Count bounds
+		Means []struct {
+			Field string
+			Mean  bounds
+		}
+	}
+	var reply struct{ Points []point }
+	m.decode(&reply, 0, http.MethodGet, "/v1/history", "")
+	// Short epochs are thinned, so any point up to that epoch will do.
+	points := slices.DeleteFunc(reply.Points, func(p point) bool { return p.Epoch > id || p.Epoch < m.epochID(1) })
+	if len(points) == 0 {
+		m.t.Error("the history has no point")
+	}
+	for _, p := range points {
+		right := p.Scope == "whole" && p.Count.holds(float64(len(records))) && len(p.Means) > 0
+		for _, served := range p.Means {
+			if values := column(records, served.Field); len(values) > 0 {
+				mean, _ := moments(values)
+				right = right && served.Mean.holds(mean)
+			}
+		}
+		if !right {
+			m.t.Errorf("the history has the point %+v", p)
+		}
 	}
 }
 

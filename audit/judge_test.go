@@ -26,7 +26,9 @@ type verdict struct {
 	findings map[string][]string
 	answers  map[served]reading // nil for one that no reading explains
 	wrong    map[served]bool
-	heard    map[*run][]sighting
+	// adopted holds the side that a process speaks for in an epoch that began before it did.
+	adopted map[served]int
+	heard   map[*run][]sighting
 	// first is when each process had first served each epoch.
 	first map[runEpoch]float64
 	owed  int // pairs of a calm epoch and a node
@@ -56,7 +58,7 @@ func judge(h *history) *verdict {
 	v := &verdict{
 		history: h, findings: map[string][]string{}, answers: map[served]reading{}, wrong: map[served]bool{},
 		heard: map[*run][]sighting{}, parsed: map[string]*answer{}, explained: map[string]explanation{}, reported: map[string]bool{},
-		first: map[runEpoch]float64{},
+		first: map[runEpoch]float64{}, adopted: map[served]int{},
 	}
 	for _, x := range h.exchanges {
 		for _, p := range x.run.pauses {
@@ -175,6 +177,9 @@ func (v *verdict) checkCoverage(s served, at float64) reading {
 		if reason := v.whyPartition(epoch, view, e.covered, at); reason != "" && s.answer.Scope.Kind == "whole" {
 			v.convict("unlabeled", s, at, "it says whole, but %s", reason)
 		}
+		if s.run.began.from > epoch.from {
+			v.adopted[s] = view
+		}
 		return e.covered
 	}
 	v.convict("figures", s, at, "%s", strings.Join(whys, " | "))
@@ -260,12 +265,16 @@ func (v *verdict) checkNewest(s served, asked span) {
 	if covered == nil {
 		return
 	}
+	view, adopted := v.adopted[s]
+	if !adopted {
+		view = s.run.node
+	}
 	for _, r := range v.runs {
 		_, in := covered[r]
 		if in && r.ended.to < asked.from-2 {
 			v.convict("two-epochs", s, asked.from, "node %d is still in", r.node)
 		}
-		if !in && v.undisturbed(r, s.run.node, span{asked.from - 2, asked.to}.widen(jointBlur)) {
+		if !in && v.undisturbed(r, view, span{asked.from - 2, asked.to}.widen(jointBlur)) {
 			v.convict("two-epochs", s, asked.from, "node %d is not yet in", r.node)
 		}
 	}
@@ -285,9 +294,6 @@ func (v *verdict) checkSides() {
 	for k, group := range groups {
 		epoch := v.epoch(k.epoch)
 		for _, s := range group {
-			if !s.answer.sameFigures(group[0].answer) {
-				v.convict("sides", s, epoch.to, "node %d has the same side id and other figures", group[0].run.node)
-			}
 			for _, c := range v.cuts {
 				across := func(o served) bool {
 					felt := span{max(c.began.to, s.run.began.to, o.run.began.to), c.ended.from}
@@ -303,16 +309,19 @@ func (v *verdict) checkSides() {
 
 // checkOneIDForEachSide compares the processes that an answer covers: those that served the epoch must agree.
 func (v *verdict) checkOneIDForEachSide() {
-	ids := map[runEpoch]string{}
+	theirs := map[runEpoch]*answer{}
 	for s := range v.answers {
-		ids[runEpoch{s.run, s.answer.Epoch.ID}] = s.answer.Scope.Side
+		theirs[runEpoch{s.run, s.answer.Epoch.ID}] = s.answer
 	}
 	for s, covered := range v.answers {
 		epoch := v.epoch(s.answer.Epoch.ID)
 		for other := range covered {
-			id, has := ids[runEpoch{other, s.answer.Epoch.ID}]
-			if has && id != s.answer.Scope.Side && v.undisturbed(other, s.run.node, span{epoch.from, epoch.to + 0.5}) {
+			switch a := theirs[runEpoch{other, s.answer.Epoch.ID}]; {
+			case a == nil || a == s.answer || !v.undisturbed(other, s.run.node, span{epoch.from, epoch.to + 0.5}):
+			case a.Scope.Side != s.answer.Scope.Side:
 				v.convict("sides", s, epoch.to, "a node on its side has another side id")
+			case !a.sameFigures(s.answer):
+				v.convict("sides", s, epoch.to, "a node on its side has other figures")
 			}
 		}
 	}

@@ -3,11 +3,13 @@
 package audit
 
 import (
+	"maps"
 	"math"
 	"net/http"
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 // compact is a little of everything: the outlier's deaths, each kind of disk, a pause, and a
@@ -261,6 +263,35 @@ func extremes(m *mesh) {
 		}
 	}
 	m.at(8.6)
+}
+
+// wide revises the questions to over 2,000 numbers, and fills enough of them to need many datagrams.
+func wide(m *mesh) {
+	m.lose(0.019)
+	edges := make([]float64, 60)
+	for i := range edges {
+		edges[i] = float64(1 + i*i)
+	}
+	q, fields := m.revisions[0].withNumber("uplink_mbps", numberField{0, 1e7, edges}), names("f", 250)
+	for _, name := range fields {
+		q = q.withNumber(name, numberField{0, 1, nil})
+	}
+	m.at(1.2)
+	m.revise(0, q, 4)
+	m.at(4.2)
+	for _, node := range m.live() {
+		r := maps.Clone(m.disks[node])
+		for _, name := range fields {
+			r[name] = m.rng.Float64()
+		}
+		m.put(node, r)
+	}
+	m.at(8.04)
+	m.kill(outlier)
+	m.at(9.2)
+	m.stop(syscall.SIGINT, []int{2})
+	m.start(outlier, 2)
+	m.at(13.1)
 }
 
 // crashes kills ever more nodes at once at each moment of a pass, and then keeps one in a crash loop.
