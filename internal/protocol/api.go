@@ -80,6 +80,8 @@ const (
 type Saved struct {
 	Contacts []Contact `json:"contacts"`
 	Standing Standing  `json:"standing"`
+	// Roster lists the members of a small mesh, as on the wire.
+	Roster []byte `json:"roster,omitempty"`
 }
 
 // Contact is an address at which a member was once known to run.

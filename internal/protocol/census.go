@@ -10,17 +10,17 @@ type census struct {
 	// Stakes of nodes that were counted last time in a whole mesh, of those counted
 	// in a partition, and of those that have been restarted or away since.
 	whole, parted, back float64
-	before              standing // the best that any of them knew
-	// Whether any node still misses a peer that it has lost, and whether any has found all of its own again.
-	missing, reunited bool
-	forgive           bool // an operator has written off the missing
+	before              standing  // the best that any of them knew
+	forgive             bool      // an operator has written off the missing
+	call                *rollCall // nil in a large mesh
 }
 
 func (k *census) code(c *codec) {
 	codeVarint(c, &k.present)
 	codeShare(c, &k.whole)
 	unusual := k.parted != 0 || k.back != 0 || k.newcomers != 0 || k.shaken != 0
-	codeFlags(c, &k.forgive, &k.missing, &k.reunited, &unusual)
+	called, set, unset := k.call != nil, true, false // two bits are reserved
+	codeFlags(c, &k.forgive, &set, &unset, &unusual, &called)
 	if unusual {
 		codeVarint(c, &k.newcomers)
 		codeVarint(c, &k.shaken)
@@ -29,6 +29,12 @@ func (k *census) code(c *codec) {
 	}
 	k.before.code(c)
 	c.require(k.whole >= 0 && k.parted >= 0 && k.back >= 0)
+	if called {
+		if c.reading {
+			k.call = new(rollCall)
+		}
+		k.call.code(c)
+	}
 }
 
 func (k *census) add(other census) {
@@ -39,8 +45,7 @@ func (k *census) add(other census) {
 	k.parted += other.parted
 	k.back += other.back
 	k.forgive = k.forgive || other.forgive
-	k.missing = k.missing || other.missing
-	k.reunited = k.reunited || other.reunited
+	k.call = k.call.plus(other.call)
 	a, b := &k.before, other.before
 	if b.outranks(a) {
 		*a, b = b, *a
@@ -51,15 +56,17 @@ func (k *census) add(other census) {
 	}
 }
 
-// census is the node's own part of an epoch's.
-func (n *Node) census(e EpochID) census {
+// census is the node's own part of the pass's.
+func (p *pass) census() census {
+	n := p.node
 	k := n.standing.census(n.tenure)
-	k.forgive = n.forgive
-	k.missing, k.reunited = len(n.lost) > 0, len(n.lost) == 0 && n.hasLost
-	if !n.veteran && n.born > n.epochStart(e) {
+	k.forgive, k.call = n.forgive, p.rollCall()
+	k.back += n.reclaimed
+	p.outcome.forgave, p.outcome.reclaimed = n.forgive, n.reclaimed > 0
+	if !n.veteran && n.born > n.epochStart(p.epoch) {
 		k.newcomers = 1
 	}
-	if shaken, alone := n.history.spells(e); shaken && !alone {
+	if n.history.cutIn(p.epoch) == cutWithOthers {
 		k.shaken = 1
 	}
 	return k

@@ -148,7 +148,7 @@ func (p *pass) stepDeposit() bool {
 	if !slices.Contains(at.receipts[:at.guardians.count], false) {
 		at.trying, p.phase = false, phaseOpen
 		p.announce()
-		if n.pingSpell(vigilBurst) {
+		if n.pingOutages(thriftyBurst) {
 			p.foldAfter = n.now + n.timeout()
 		}
 		return true

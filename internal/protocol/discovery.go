@@ -45,6 +45,9 @@ type knock struct {
 	identity
 	wantPage, wantKin bool
 	after             address // where the page starts
+	// A recall may say which process was lost at the address, and its stake.
+	lost  uint32
+	stake float64
 }
 
 func (m *knock) code(c *codec) {
@@ -52,6 +55,11 @@ func (m *knock) code(c *codec) {
 	codeFlags(c, &m.wantPage, &m.wantKin)
 	if m.wantPage {
 		m.after.code(c)
+	}
+	if c.more(m.stake > 0) {
+		code32(c, &m.lost)
+		codeShare(c, &m.stake)
+		c.require(m.stake >= 0 && m.stake <= 1)
 	}
 }
 
@@ -63,6 +71,7 @@ type welcome struct {
 	side                  uint32    // the label of the last whole slot
 	links                 uint8     // how many of contacts are the sender's links
 	contacts              []contact // links, kin, then any page
+	you                   name      // the knocker, in a small mesh
 }
 
 func (m *welcome) code(c *codec) {
@@ -80,10 +89,15 @@ func (m *welcome) code(c *codec) {
 	for i := range m.contacts {
 		m.contacts[i].code(c)
 	}
+	if c.more(m.you != 0) {
+		code32(c, &m.you)
+	}
 }
 
-func (n *Node) knock(to address, why purpose) {
-	m := knock{identity: identity{n.questionsTag(), n.kin, why, n.stamp()}, after: n.walk.cursor}
+func (n *Node) knock(to address, why purpose) { n.knockWith(to, why, knock{}) }
+
+func (n *Node) knockWith(to address, why purpose, m knock) {
+	m.identity, m.after = identity{n.questionsTag(), n.kin, why, n.stamp()}, n.walk.cursor
 	if why == knockToWalk || why == knockToSwap {
 		m.wantPage = n.lacksContacts()
 		m.wantKin = n.countKin() < keptKin && !n.small()
@@ -105,8 +119,8 @@ func (n *Node) onKnock(from origin, m *knock) {
 	i, known := n.contacts.find(from.addr)
 	known = known && n.contacts[i].held == longHeld
 	if n.compatible(m.questions) {
-		if m.purpose == knockToRecall {
-			n.recalled()
+		if m.purpose == knockToRecall && m.lost != uint32(n.id) {
+			n.recalled(m.stake)
 		}
 		if n.linkTo(from.id) == nil && m.purpose != knockToRecall {
 			n.dialable = true
@@ -126,6 +140,9 @@ func (n *Node) onKnock(from origin, m *knock) {
 		contacts: make([]contact, 0, welcomeLinks+welcomeKin),
 	}
 	reply.wall, reply.hasWall = n.wall()
+	if n.size <= smallMesh {
+		reply.you = nameOf(from.addr)
+	}
 	if m.purpose != knockForTime {
 		reply.contacts = n.appendLinks(reply.contacts, from.id)
 		reply.links = uint8(len(reply.contacts))
@@ -169,12 +186,15 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 	prompt := rtt < max(n.schedule.part(100), 3*n.rtt.least)
 	n.answered()
 	if m.known && n.now-n.born < n.schedule.part(4) {
-		n.recalled()
+		n.recalled(0)
 	}
 	// Half the round trip is the most that the sample can be off by.
 	if middle := meshTime(n.now - rtt/2); !n.clock.synced || prompt {
 		n.sampleClock(clockSample{from.id, m.mesh - middle, m.wall - middle, m.synced, m.hasWall})
 		n.keepTime()
+	}
+	if m.you != 0 && (prompt || !n.listing.told) {
+		n.listing.rename(m.you)
 	}
 	if m.purpose == knockForTime {
 		return

@@ -22,6 +22,8 @@ const (
 	seedProbes = 8
 	// recentSlots is how long a lost link is retried even though nothing seems cut.
 	recentSlots = 16
+	// recallSlots is how often it is retried during a cut: in time to clear the label within 2E, should it return with no disk.
+	recallSlots = 6
 )
 
 // walk is a random walk over the links. It samples peers evenly, which copied
@@ -160,8 +162,10 @@ func (n *Node) oneIn(count uint32) bool { return n.rand.Uint32N(max(n.size, 1)) 
 
 func (n *Node) probeLost() {
 	cut := n.standing.partition()
-	for _, l := range n.lost[max(len(n.lost)-ownLinks, 0):] {
-		if age := n.flood.slot - l.slot; age < recentSlots && (age&(age-1) == 0 || !n.thrifty()) || cut && (n.flood.slot%(2*slotsPerPass) == 0 || n.small()) {
+	for i, l := range n.lost {
+		age, newest := n.flood.slot-l.slot, i >= len(n.lost)-ownLinks
+		if newest && (age < recentSlots && (age&(age-1) == 0 || !n.thrifty()) || cut && n.small()) ||
+			cut && (newest || l.id != 0) && age%recallSlots == 0 {
 			n.recall(l)
 		}
 	}
@@ -185,7 +189,7 @@ func (n *Node) recall(l lostPeer) {
 	if l.novice {
 		n.knock(l.addr, knockToProbe)
 	} else {
-		n.knock(l.addr, knockToRecall)
+		n.knockWith(l.addr, knockToRecall, knock{lost: uint32(l.id), stake: float64(l.stake)})
 	}
 }
 

@@ -215,7 +215,7 @@ func (n *Node) onBeat(from origin, m *beat) {
 	// A flood that arrives spares the vigil a ping. A peer that has to ask may not be hearing this node.
 	if m.ask && before != noLabel {
 		n.hurryVigil(n.timeout())
-	} else if n.vigil.tries == 0 && before == noLabel && f.label != noLabel {
+	} else if n.vigil.round == 0 && before == noLabel && f.label != noLabel {
 		n.restVigil()
 	}
 	if m.questions != n.questions && !l.revised {

@@ -154,6 +154,9 @@ func (p *pass) collect(parent NodeID, depth int, into *sum) {
 func (p *pass) adopt(w *ward, into *sum) {
 	p.adopted++
 	into.addBalance(w.balance, w.doubt || !w.placed)
+	if p.rosterBase != 0 {
+		into.census.call = into.census.call.plus(&rollCall{sighted: []name{nameOf(w.addr)}})
+	}
 }
 
 func (p *pass) stepFold(peersResolved bool) {
@@ -166,9 +169,9 @@ func (p *pass) stepFold(peersResolved bool) {
 		!n.reached(p.start+n.schedule.lateAfter()+2*n.timeout()) || !n.reached(p.foldAfter) {
 		return
 	}
+	p.settleOutages()
 	p.judgeEntry()
-	s := sum{census: n.census(p.epoch)}
-	p.outcome.forgave = n.forgive
+	s := sum{census: p.census()}
 	s.addBalance(p.entered(), p.entry == entryDoubt)
 	for i := range p.peers {
 		s.addBalance(p.peers[i].doubt, true)
@@ -176,4 +179,14 @@ func (p *pass) stepFold(peersResolved bool) {
 	p.collect(n.id, 0, &s)
 	p.report, p.phase = p.total(&s), phaseFolded
 	_, p.acked = seatOf(p.place.parent) // a seat's balance is mixed, not reported
+}
+
+// settleOutages takes a dark peer's place in this wave for proof of a cut, since its reply would come too late.
+func (p *pass) settleOutages() {
+	for i := range p.peers {
+		q := &p.peers[i]
+		if o := p.node.outageOf(q.id); o != nil && !q.dead && (q.phase == phaseOpen || q.phase == phaseFolded) && o.confirmed < q.placedAt {
+			p.node.proveCut(o, false)
+		}
+	}
 }

@@ -8,8 +8,8 @@ import (
 
 const (
 	fragmentBytes = MaxPayload - 16
-	// maxFragments fits a result that holds two balances of the largest size.
-	maxFragments = 48
+	// maxFragments fits a result that holds two balances of the largest size, and a full roster.
+	maxFragments = 80
 	// maxAssemblies allows every link to send a long message at once. The oldest is dropped first.
 	maxAssemblies = maxLinks
 )

@@ -31,16 +31,25 @@ func scramble(x uint64) uint64 {
 	return x ^ x>>31
 }
 
+// cutKind is what the vigil has proved. Of two cuts, the greater kind counts.
+type cutKind uint8
+
+const (
+	cutNone       cutKind = iota
+	cutAlone              // the node reached nobody for long, so the epoch need not cover it
+	cutBriefly            // all its links were dark, so it alone is in doubt
+	cutWithOthers         // others were on its side, and not all of them need have noticed
+)
+
 // slotRecord is what a node saw in one slot.
 type slotRecord struct {
 	slot     uint32
-	label    uint32  // 0 if it saw none
-	share    float32 // of the side that the node believed itself on
-	partial  bool    // the node was not running for all of it
-	shaken   bool    // some of its links were cut, and came back
-	alone    bool    // and nobody else could be reached meanwhile
-	isolated bool    // it was left with no link
-	cutOff   bool    // for the whole slot, and no contact answered either
+	label    uint32 // 0 if it saw none
+	parted   bool   // the node believed itself in a partition
+	partial  bool   // the node was not running for all of it
+	cut      cutKind
+	isolated bool // it was left with no link
+	cutOff   bool // for the whole slot, and no contact answered either
 }
 
 type history [historySlots]slotRecord
@@ -82,53 +91,54 @@ func (h *history) cutOff(e EpochID) bool {
 	return false
 }
 
-func (h *history) markSpell(since, until slotID, alone bool) {
-	for slot := since; slot <= until; slot++ {
-		r := h.at(slot)
-		r.alone = alone && (r.alone || !r.shaken)
-		r.shaken = true
+// markCut notes a cut in the slots that are still on record. One that is proved over several links is judged by the first.
+func (h *history) markCut(since, until slotID, kind cutKind) {
+	for slot := max(since, until-historySlots+1); slot <= until; slot++ {
+		if r := h.at(slot); r.cut != cutAlone || kind != cutBriefly {
+			r.cut = max(r.cut, kind)
+		}
 	}
 }
 
-// spells reports whether the vigil saw a cut in any slot that touches an epoch,
-// and whether the node was alone in every such cut.
-func (h *history) spells(e EpochID) (shaken, alone bool) {
-	alone = true
+// cutIn is what the vigil saw in the slots that touch an epoch.
+func (h *history) cutIn(e EpochID) (kind cutKind) {
 	for slot := slotID(e-2) * slotsPerPass; slot <= slotID(e)*slotsPerPass; slot++ {
-		if r := h[uint64(slot)%historySlots]; r.slot == uint32(slot) && r.shaken {
-			shaken, alone = true, alone && r.alone
+		if r := h[uint64(slot)%historySlots]; r.slot == uint32(slot) {
+			kind = max(kind, r.cut)
 		}
 	}
-	return shaken, shaken && alone
+	return kind
 }
 
 // blemished reports whether the node may have been apart from most others so far in an epoch.
 func (h *history) blemished(e EpochID) bool {
 	for _, r := range h.of(e) {
-		if r.isolated || r.shaken {
+		if r.isolated || r.cut != cutNone {
 			return true
 		}
 	}
 	return false
 }
 
-// agrees reports whether a result is of the node's side: whether every slot
-// that it saw in full had the result's label. If it missed some, it must not have
-// been in a partition other than the result's.
-func (h *history) agrees(e EpochID, with *labels, share float64) bool {
-	var missed, parted bool
-	for i, r := range h.of(e) {
-		if !r.partial && r.label != with[i] {
+// agrees reports whether a result is of the node's side.
+func (n *Node) agrees(o *outcome) bool {
+	m, matched := o.message, false
+	for i, r := range n.history.of(o.epoch) {
+		if !r.partial && r.label != m.labels[i] {
 			return false
 		}
-		missed = missed || r.partial
-		parted = parted || r.share > 0 && r.share < float32(share)
+		matched = matched || r.label == m.labels[i] && r.label != 0
 	}
-	shaken, _ := h.spells(e)
-	if last := h.at(slotID(e) * slotsPerPass); last.isolated && !last.partial {
-		parted = true // it may have started behind a cut, too late for any label
+	if n.history.cutIn(o.epoch) != cutNone {
+		return false
 	}
-	return !shaken && (!missed || !parted)
+	if n.born <= n.epochStart(o.epoch) {
+		return true
+	}
+	// A node that started later cannot tell where it would have been. It may take a majority's
+	// answer, if it reached that side so soon that it cannot have started deep inside a cut.
+	majority := m.standing.Share > 0.5 && (!m.lacking || 2*m.sure.Weight() > uint64(m.present))
+	return majority && (matched || o.reachedAt-n.born < n.schedule.part(5))
 }
 
 // closeSlot records the slot that is ending.
@@ -139,17 +149,15 @@ func (n *Node) closeSlot() {
 	if f.label != noLabel {
 		r.label = uint32(scramble(uint64(f.label))) | 1
 	}
-	r.partial = n.born > f.start || n.stalledSince(f.start) >= n.schedule.part(16)
-	r.share = float32(n.standing.Share)
+	r.partial, r.parted = n.born > f.start, n.standing.partition()
 	if !f.heard {
-		r.partial = r.partial && (n.now-n.born < n.schedule.part(32) || n.stalledSince(f.start) > 0)
 		r.isolated = true
 		r.cutOff = n.search.exhausted || !n.joined
 	}
 }
 
 func (n *Node) lastSide() uint32 {
-	if r := n.history.at(n.flood.slot - 1); !r.partial {
+	if r := n.history.at(n.flood.slot - 1); !r.partial && n.stalledSince(n.flood.start-n.schedule.part(8)) < n.schedule.part(16) {
 		return r.label
 	}
 	return 0
@@ -201,11 +209,13 @@ const (
 func (n *Node) entryInto(e EpochID, w wave) entry {
 	own := n.history.labels(e)
 	same := own.digest() == w.history
-	shaken, alone := n.history.spells(e)
+	cut, stalled := n.history.cutIn(e), n.stalledSince(n.epochStart(e))
+	// The labels miss the end of a long cut early in the epoch, which a pause could bring over the limit.
+	healing := stalled > n.schedule.part(16) && n.history.of(e)[0].parted
 	switch {
-	case n.sabotage == SabotageEntry, same && !shaken:
+	case n.sabotage == SabotageEntry, same && cut == cutNone && !healing:
 		return entrySure
-	case alone, !same && (w.steady && n.history.cutOff(e) && !n.thrifty() || n.stalledSince(n.epochStart(e)) >= n.frozen()):
+	case cut == cutAlone, !same && (w.steady && n.history.cutOff(e) && !n.thrifty() || stalled >= n.frozen()):
 		return entryOut
 	default:
 		return entryDoubt

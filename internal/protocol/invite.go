@@ -2,12 +2,13 @@ package protocol
 
 // invite makes a link of the leader a mixer.
 type invite struct {
-	pass      passTag
-	questions uint32
-	wave      wave
-	labels    labels
-	count     uint8
-	seats     [maxSeats]origin // the leader first, with no address
+	pass       passTag
+	questions  uint32
+	wave       wave
+	labels     labels
+	count      uint8
+	seats      [maxSeats]origin // the leader first, with no address
+	rosterBase uint32
 }
 
 func (m *invite) code(c *codec) {
@@ -22,12 +23,15 @@ func (m *invite) code(c *codec) {
 		code64(c, &m.seats[i].id)
 		m.seats[i].addr.code(c)
 	}
+	if c.more(m.rosterBase != 0) {
+		code32(c, &m.rosterBase)
+	}
 }
 
 // lead starts a wave, with links that anyone can reach as the other mixers.
 func (p *pass) lead() {
 	n := p.node
-	m := invite{labels: n.history.labels(p.epoch), count: 1}
+	m := invite{labels: n.history.labels(p.epoch), count: 1, rosterBase: n.rosterBase()}
 	m.wave = wave{id: scramble(uint64(n.flood.rank)) | 1, history: m.labels.digest(), steady: n.steady(p.epoch)}
 	m.seats[0].id = n.id
 	for i := range n.links {
@@ -40,7 +44,7 @@ func (p *pass) lead() {
 }
 
 func (p *pass) takeSeat(m *invite, own uint8) {
-	p.join(m.wave)
+	p.join(m.wave, m.rosterBase)
 	p.mixer = &mixer{seat: own, labels: m.labels}
 	for _, o := range m.seats[:m.count] {
 		p.mixer.seats = append(p.mixer.seats, seat{origin: o, invited: own != 0, watch: p.node.rest(p.node.timeout())})
@@ -78,7 +82,7 @@ func (p *pass) stepInvites() {
 		if s.invited || p.node.poll(&s.invite, linkPatience) != retry {
 			continue
 		}
-		msg := invite{pass: p.tag(), questions: uint32(p.revision.Digest), wave: p.wave, labels: m.labels, count: uint8(len(m.seats))}
+		msg := invite{pass: p.tag(), questions: uint32(p.revision.Digest), wave: p.wave, rosterBase: p.rosterBase, labels: m.labels, count: uint8(len(m.seats))}
 		for j := range m.seats {
 			msg.seats[j] = m.seats[j].origin
 		}

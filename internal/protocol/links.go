@@ -32,7 +32,8 @@ type link struct {
 type lostPeer struct {
 	origin
 	slot   slotID
-	novice bool // it was never counted
+	stake  float32 // that it held; 0 if unknown
+	novice bool    // it was never counted
 }
 
 func (n *Node) linkTo(id NodeID) *link {
@@ -108,7 +109,10 @@ func (n *Node) loseLink(id NodeID) {
 	if l == nil {
 		return
 	}
-	n.remember(lostPeer{l.origin, n.flood.slot, !l.member})
+	n.remember(lostPeer{l.origin, n.flood.slot, float32(n.standing.Stake), !l.member})
+	if !n.thrifty() && n.outageOf(id) == nil {
+		n.openOutage(l.origin, n.now-n.silence()).solitary = n.outages.solitude.lasts()
+	}
 	n.removeLink(id)
 	n.pass.lose(id)
 	if len(n.links) == 0 {
@@ -120,9 +124,9 @@ func (n *Node) loseLink(id NodeID) {
 // over, so that churn on this side cannot push the far side out.
 func (n *Node) remember(l lostPeer) {
 	if len(n.lost) >= maxLost && n.standing.partition() {
-		n.lost = slices.Delete(n.lost, maxLost-maxLinks, maxLost-maxLinks+1)
+		n.lost = slices.Delete(n.lost, maxLost-ownLinks, maxLost-ownLinks+1)
 	}
-	n.lost, n.hasLost = appendBounded(n.lost, l, maxLost), true
+	n.lost = appendBounded(n.lost, l, maxLost)
 }
 
 // releaseOldest gives up the oldest of the node's own picks.

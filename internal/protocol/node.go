@@ -26,16 +26,17 @@ type Node struct {
 	rtt            roundTrip
 	unanswered     uint32 // requests sent since anyone last replied
 	retryRate      float32
+	pingLoss       float32
 
 	links      []link
 	flood      flood
 	vigil      vigil
+	outages    outages
 	search     search
 	knocksPaid Instant // when the ration of knocks will be full again
 	walk       walk
 	contacts   contacts
 	lost       []lostPeer
-	hasLost    bool
 	seeds      []seed
 	self       address // as far as it is known
 	joined     bool
@@ -50,7 +51,9 @@ type Node struct {
 	size        uint32 // of this side, by the last result; 0 if unknown
 	standing    standing
 	tenure      tenure
-	veteran     bool // it was a member before this run
+	veteran     bool    // it was a member before this run
+	reclaimed   float64 // a stake from before its disk was lost, to be handed in once
+	listing     listing
 	forgive     bool
 
 	record    mesh.Record
@@ -110,12 +113,13 @@ func (n *Node) restore(saved Saved) {
 		}
 	}
 	n.joined = len(n.contacts) > 0
-	n.veteran, n.hasLost = n.joined, len(n.lost) > 0
+	n.veteran = n.joined
+	n.listing.restore(saved.Roster)
 }
 
 // Saved returns what the node wants back after a restart.
 func (n *Node) Saved() Saved {
-	saved := Saved{Standing: n.standing.Standing, Contacts: make([]Contact, 0, len(n.lost)+len(n.contacts))}
+	saved := Saved{Standing: n.standing.Standing, Roster: n.listing.save(), Contacts: make([]Contact, 0, len(n.lost)+len(n.contacts))}
 	if n.tenure == tenureNone {
 		saved.Standing.Stake = 0
 	}
@@ -153,6 +157,7 @@ func (n *Node) Receive(now Instant, from netip.AddrPort, sender NodeID, payload 
 		n.onOwnPacket(addressOf(from))
 	} else {
 		n.dispatch(origin{sender, addressOf(from)}, payload)
+		n.noteSign(origin{sender, addressOf(from)})
 	}
 	n.step()
 }
@@ -161,6 +166,7 @@ func (n *Node) Receive(now Instant, from netip.AddrPort, sender NodeID, payload 
 func (n *Node) Stalled(now Instant, d time.Duration) {
 	n.stalls = slices.DeleteFunc(n.stalls, func(s stall) bool { return now-s.to > 2*time.Duration(n.schedule) })
 	n.stalls = appendBounded(n.stalls, stall{now - d, now}, maxStalls)
+	n.vigil.due = max(n.vigil.due, now+minRetryGap) // replies may be waiting
 	n.Tick(now)
 }
 

@@ -41,19 +41,20 @@ type pass struct {
 	solo     bool // cut off from everyone: the pass is this node's alone
 	late     bool // past lateAfter with no place
 
-	wave      wave // zero until the first offer or invitation
-	entry     entry
-	peers     []peer
-	stuckAt   Instant // since when there has seemed to be no way in; 0 if there may be
-	foldAfter Instant
-	place     place
-	wards     []ward
-	report    *report // set once folded
-	push      watch   // of report to the parent
-	acked     bool
-	adopted   int
-	mixer     *mixer
-	outcome   *outcome
+	wave       wave   // zero until the first offer or invitation
+	rosterBase uint32 // the digest of the leader's roster; 0 if the pass has no roll call
+	entry      entry
+	peers      []peer
+	stuckAt    Instant // since when there has seemed to be no way in; 0 if there may be
+	foldAfter  Instant
+	place      place
+	wards      []ward
+	report     *report // set once folded
+	push       watch   // of report to the parent
+	acked      bool
+	adopted    int
+	mixer      *mixer
+	outcome    *outcome
 }
 
 func (p *pass) tag() passTag { return passTag(p.epoch) }
@@ -115,8 +116,7 @@ func (p *pass) excused() bool {
 		}
 	}
 	slot := slotID(p.epoch) * slotsPerPass
-	_, alone := n.history.spells(p.epoch)
-	return alone || !n.thrifty() && n.history.at(slot-1).cutOff
+	return n.history.cutIn(p.epoch) == cutAlone || !n.thrifty() && n.history.at(slot-1).cutOff
 }
 
 // sitOut leaves the node's record out of the pass.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,7 @@ type resultMessage struct {
 	damaged     bool
 	lacking     bool
 	sure, doubt tally.Balance
+	listed      listed
 }
 
 func (m *resultMessage) code(c *codec) {
@@ -35,23 +37,30 @@ func (m *resultMessage) code(c *codec) {
 	codeFlags(c, &m.lacking, &m.damaged, &m.vouched)
 	codeBytes(c, &m.sure)
 	codeBytes(c, &m.doubt)
+	if c.more(m.listed.digest != 0) {
+		m.listed.code(c)
+	}
 }
 
 // outcome is what a node knows of one epoch.
 type outcome struct {
-	epoch    EpochID
-	reason   Reason // why there is nothing to serve
-	expected bool   // the node was there for the pass, so it serves only the result of a wave that reached it
-	wave     uint64 // that wave
-	counted  bool   // in that wave's census
-	forgave  bool   // it told that wave of an operator's word
-	alarmed  bool
-	message  *resultMessage
-	result   *Result
-	took     time.Duration
-	serveAt  Instant
-	expires  Instant
-	shared   bool // the hold is over
+	epoch     EpochID
+	reason    Reason // why there is nothing to serve
+	expected  bool   // the node was there for the pass, so it serves only the result of a wave that reached it
+	wave      uint64 // that wave
+	counted   bool   // in that wave's census
+	forgave   bool   // it told that wave of an operator's word
+	reclaimed bool   // and of a stake that it had lost with its disk
+	name      name   // that it gave in the roll call
+	roster    *roster
+	reachedAt Instant // when a wave or the result first reached it
+	alarmed   bool
+	message   *resultMessage
+	result    *Result
+	took      time.Duration
+	serveAt   Instant
+	expires   Instant
+	shared    bool // the hold is over
 }
 
 func (o *outcome) refuse(why Reason) {
@@ -99,13 +108,25 @@ func (p *pass) conclude(total *report) {
 	if k := total.census; k.shaken > k.present/1000 {
 		total = &report{doubt: p.layout.Sum(total.sure, total.doubt), census: k}
 	}
-	after := total.census.settle(p.epoch, p.node.schedule)
-	p.node.takeResult(p.epoch, &resultMessage{
+	k := &total.census
+	if k.call != nil && k.call.needsBase && !k.call.hasBase {
+		p.raise(ReasonGap) // the roster that most nodes hold died with the leader
+		return
+	}
+	v := k.judge(p.epoch, p.node.schedule)
+	m := &resultMessage{
 		pass: p.tag(), wave: p.wave.id, questions: uint32(p.revision.Digest), labels: p.mixer.labels,
-		present: total.census.present, standing: after,
+		present: k.present, standing: v.standing,
 		vouched: p.phase == phaseFolded && p.place.parent == seatParent(p.mixer.seat),
-		damaged: total.census.damaged(), lacking: total.census.lacking(total.sure.Weight(), &after), sure: total.sure, doubt: total.doubt,
-	})
+		damaged: k.damaged(), lacking: v.lacking(total.sure.Weight()), sure: total.sure, doubt: total.doubt,
+	}
+	if v.roster != nil {
+		m.listed = listed{v.roster.digest, v.roster}
+		if v.roster.digest == p.rosterBase && !k.call.differs {
+			m.listed.roster = nil
+		}
+	}
+	p.node.takeResult(p.epoch, m)
 }
 
 func (n *Node) onResult(from origin, m *resultMessage) {
@@ -129,7 +150,7 @@ func (n *Node) takeResult(e EpochID, m *resultMessage) {
 	}
 	start := n.passStart(e)
 	fetched := n.pull.epoch == e && !m.vouched // from a peer that has seen the hold out
-	o.message, o.took = m, n.now-start
+	o.message, o.took, o.reachedAt = m, n.now-start, cmp.Or(o.reachedAt, n.now)
 	o.serveAt = start + n.hold()
 	if !fetched {
 		o.serveAt = max(o.serveAt, n.now+2*n.timeout()) // an alarm may be just behind
@@ -200,7 +221,7 @@ func (n *Node) considerPull(from address, epochByte uint8) {
 func (n *Node) shareResult(to address, tag passTag) {
 	if o := n.newestShared(); o != nil && passTag(o.epoch) == tag {
 		m := *o.message
-		m.vouched = false
+		m.vouched, m.listed.roster = false, o.roster
 		n.send(to, kindResult, m.code)
 	}
 }

@@ -40,12 +40,15 @@ func (n *Node) serve(o *outcome) {
 		if o.forgave && o.counted {
 			n.forgive = false
 		}
+		if o.reclaimed && o.counted {
+			n.reclaimed = 0
+		}
 	}
+	n.listing.adoptRoster(o)
 	switch {
 	case len(m.sure)+len(m.doubt) == 0:
 		o.reason = ReasonStarting
-	case o.expected && (o.wave != m.wave || m.damaged && !m.vouched), n.frozenOut(o.epoch),
-		!n.history.agrees(o.epoch, &m.labels, n.leastShare(m)):
+	case o.expected && (o.wave != m.wave || m.damaged && !m.vouched), n.frozenOut(o.epoch), !n.agrees(o):
 		o.reason = ReasonApart
 	case !tally.LayoutOf(o.result.Revision.Questions).Counted(m.sure, m.doubt):
 		o.reason = ReasonDoubt
@@ -55,15 +58,6 @@ func (n *Node) serve(o *outcome) {
 			n.host.Serving(o.result)
 		}
 	}
-}
-
-// leastShare is the least share that the node may have had in an epoch it saw only
-// part of. A restarted one may have been on any side of a partition.
-func (n *Node) leastShare(m *resultMessage) float64 {
-	if n.veteran {
-		return 1
-	}
-	return m.standing.Share
 }
 
 // newestShared is the newest unexpired result that the node can pass on.

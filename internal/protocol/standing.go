@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -79,14 +80,53 @@ func notable(missing, of, present float64) bool {
 	return missing > 0 && missing >= present || missing >= cutNodes && missing*(1+tolerance) >= cutShare*of
 }
 
-// settle works out the side's standing after a pass.
+// finding is what a pass finds out about its side.
+type finding struct {
+	standing standing
+	roster   *roster // nil in a large mesh
+	// members were there before the epoch began and are now; left have gone lately.
+	members, left float64
+}
+
+// judge goes by the names if the mesh has a roster, and by the stakes otherwise.
+func (k *census) judge(e EpochID, s schedule) finding {
+	f := finding{standing: k.settle(e, s), members: float64(k.present) - float64(k.newcomers)}
+	f.left = math.Ceil(f.standing.lately)
+	if k.call == nil || k.call.named != k.present {
+		return f
+	}
+	call := *k.call
+	if call.roster != nil && call.roster.epoch+staleRoster < k.before.epoch {
+		call.roster = nil
+	}
+	if call.roster == nil && f.standing.partition() {
+		return f // only a whole mesh can begin one
+	}
+	var lack loss
+	f.roster, lack = call.settle(e, s, k.forgive)
+	f.standing = standing{Standing: Standing{Share: 1}, epoch: e, lately: lack.nodes, writtenOff: uint32(lack.nodes)}
+	if lack.notable() {
+		f.standing = standing{Standing: Standing{Share: max(1-lack.share, 1/(lack.nodes+1)), Since: cmp.Or(k.before.Since, e)}}
+		if f.standing.Share < k.before.Share*(1-tolerance) {
+			f.standing.Since = e
+		}
+	}
+	f.standing.divide(e, k.present)
+	f.members, f.left = max(f.members, f.roster.veterans()), lack.nodes
+	return f
+}
+
+// divide hands out the stakes of a pass.
+func (s *standing) divide(e EpochID, present uint32) {
+	s.Share = float64(float32(s.Share)) // as the others will read it
+	s.Stake, s.epoch = s.Share/float64(max(present, 1)), e
+}
+
+// settle works out the side's standing from the stakes.
 func (k *census) settle(e EpochID, s schedule) standing {
 	after := k.ledger(e)
 	majority := after.Share > 0.5*(1+tolerance)
-	// The ledger cannot tell who came back, and may be a few nodes off. When all who were lost answer, it yields.
-	// A loss in this very pass may not have cost anyone a link yet.
-	reunited := k.reunited && !k.missing && k.before.partition() && after.Share >= k.before.Share
-	if k.forgive || reunited || k.before.Share == 0 || after.Share >= 1 || majority && s.end(e)-s.end(after.Since) >= meshTime(majorityMemory) {
+	if k.forgive || k.before.Share == 0 || after.Share >= 1 || majority && s.end(e)-s.end(after.Since) >= meshTime(majorityMemory) {
 		after.Share, after.Since = 1, 0
 	}
 	if after.lately == 0 {
@@ -96,8 +136,7 @@ func (k *census) settle(e EpochID, s schedule) standing {
 	if majority && after.quiet == writeOffPasses {
 		after.writtenOff = 0
 	}
-	after.Share = float64(float32(after.Share)) // as the others will read it
-	after.Stake, after.epoch = after.Share/float64(max(k.present, 1)), e
+	after.divide(e, k.present)
 	return after
 }
 
@@ -128,8 +167,9 @@ func (k *census) ledger(e EpochID) standing {
 	case lost > 0 && notable(left+lately, size+lately, present) && lost+lately >= churnShare*size:
 		after.Share, after.Since = max(held*size/(size+lately), leastShare), e
 		owed -= lately
-	case lost > 0 && before.partition() && before.Stake >= churnShare:
-		after.Share, after.lately = max(held, leastShare), fading // in so small a mesh one node is more than churn, and may be behind another cut
+	case lost >= 0 && before.partition() && !notable(k.nodes(1-before.Share), k.nodes(1), present):
+		after.Share, after.lately = 1, lost // the few that had left in a troubled pass were churn after all
+		owed += lost + k.nodes(1-before.Share)
 	case lost >= 0:
 		owed, after.lately = owed+lost, lost+fading
 	case notable(k.nodes(1-held)+lately, k.nodes(1), present):
@@ -149,17 +189,19 @@ func (k *census) ledger(e EpochID) standing {
 // lacking reports whether an answer that covers only so many nodes must be
 // labelled although the side is whole: because members that are present now
 // were cut off or down for part of its epoch, on top of any that left lately.
-func (k *census) lacking(covered uint64, after *standing) bool {
-	members := float64(k.present) - float64(k.newcomers)
-	absent, left := members-float64(covered), math.Ceil(after.lately)
-	return absent > 0 && notable(absent+left, members+left, float64(covered))
+func (f *finding) lacking(covered uint64) bool {
+	absent := f.members - float64(covered)
+	return absent > 0 && notable(absent+f.left, f.members+f.left, float64(covered))
 }
 
-// recalled notes that peers know this address as a member's. If the node holds
-// no stake then its disk is lost or stale, and it takes up the one it had.
-func (n *Node) recalled() {
-	if n.tenure == tenureNone {
+// recalled notes that peers know this address as a member's. If the node has never been
+// one then its disk is lost, and it takes up the stake that it had, if the peer knows it.
+func (n *Node) recalled(stake float64) {
+	switch {
+	case n.tenure == tenureNone:
 		n.tenure, n.veteran = tenureBack, true
+	case !n.veteran && stake > 0:
+		n.reclaimed, n.veteran = stake, true // it has been counted as a joiner meanwhile
 	}
 }
 
@@ -167,8 +209,7 @@ func (n *Node) recalled() {
 func (n *Node) adoptStanding(s standing, counted bool) {
 	if s.partition() && !n.standing.partition() && len(n.contacts) > 0 {
 		// Contacts turn over, so some from before the cut are set aside to find the far side by.
-		n.hasLost = true
-		recent := n.lost[max(len(n.lost)-maxLinks, 0):]
+		recent := slices.DeleteFunc(n.lost[max(len(n.lost)-maxLinks, 0):], func(l lostPeer) bool { return n.flood.slot-l.slot > 2*recentSlots })
 		n.lost = nil
 		for range min(maxLost-maxLinks, len(n.contacts)) {
 			if k := n.contacts[n.rand.IntN(len(n.contacts))]; k.held == longHeld && n.linkAt(k.addr) == nil {

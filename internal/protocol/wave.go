@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ type peer struct {
 	origin
 	watch     watch
 	phase     phase
+	placedAt  Instant // when it was first heard to have a place
 	heard     bool
 	dead      bool
 	alarmed   bool
@@ -47,16 +49,18 @@ type offer struct {
 	alarm     Reason
 	questions uint32
 
-	wave      wave      // if placed
-	attempt   uint8     // if placed: the deposit that succeeded
-	guardians guardians // if open: the sender's nearest two
-	balance   tally.Balance
+	wave       wave      // if placed
+	attempt    uint8     // if placed: the deposit that succeeded
+	guardians  guardians // if open: the sender's nearest two
+	balance    tally.Balance
+	rosterBase uint32 // if placed, in a small mesh
 }
 
 func (m *offer) code(c *codec) {
 	code32(c, &m.pass)
 	codeByte(c, &m.phase)
-	codeFlags(c, &m.ask, &m.entering, &m.alarmed, &m.holds)
+	called := m.rosterBase != 0
+	codeFlags(c, &m.ask, &m.entering, &m.alarmed, &m.holds, &called)
 	if m.alarmed {
 		codeByte(c, &m.alarm)
 		c.require(m.alarm > ReasonNone && m.alarm < reasonCount)
@@ -70,6 +74,9 @@ func (m *offer) code(c *codec) {
 		m.guardians.code(c, guardianCount-1)
 	default:
 		codeBytes(c, &m.balance)
+	}
+	if called {
+		code32(c, &m.rosterBase)
 	}
 }
 
@@ -108,7 +115,7 @@ func (p *pass) sendOffer(to *peer, ask bool) {
 	m := offer{
 		pass: p.tag(), phase: p.phase, ask: ask, entering: p.own != nil,
 		alarmed: p.alarm != ReasonNone, alarm: p.alarm, questions: uint32(p.revision.Digest),
-		wave: p.wave, attempt: p.place.attempt, holds: to.noted && p.placed(),
+		wave: p.wave, rosterBase: p.rosterBase, attempt: p.place.attempt, holds: to.noted && p.placed(),
 	}
 	switch {
 	case p.solo:
@@ -227,9 +234,9 @@ func (p *pass) hear(q *peer, m *offer) {
 		if l := p.node.linkTo(q.id); l != nil {
 			l.member = true
 		}
-		q.doubt = nil
+		q.doubt, q.placedAt = nil, cmp.Or(q.placedAt, p.node.now)
 		q.guardians = m.guardians.under(q.addr)
-		p.join(m.wave)
+		p.join(m.wave, m.rosterBase)
 		p.wardPlaced(q.id, m.attempt)
 	default:
 		q.noted = q.noted || m.phase == phaseAside && p.phase != phaseFolded
@@ -242,13 +249,14 @@ func (p *pass) hear(q *peer, m *offer) {
 }
 
 // join enters the first wave to arrive. A second one means that neither covers the side.
-func (p *pass) join(w wave) {
+func (p *pass) join(w wave, rosterBase uint32) {
 	switch {
 	case p.wave == w:
 	case p.wave.id != 0:
 		p.raise(ReasonStraggler)
 	default:
-		p.wave = w
+		p.wave, p.rosterBase = w, rosterBase
+		p.outcome.reachedAt = p.node.now
 		p.judgeEntry()
 	}
 }

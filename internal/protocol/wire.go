@@ -33,6 +33,14 @@ func (c *codec) take(size int) []byte {
 // allowed, so that a later version can append fields.
 func (c *codec) ok() bool { return !c.bad }
 
+// more reports whether a message has an optional last part, which a writer says and a reader finds.
+func (c *codec) more(has bool) bool {
+	if c.reading {
+		return len(c.buf) > 0
+	}
+	return has
+}
+
 // require marks a payload being read as malformed unless it meets a condition.
 func (c *codec) require(condition bool) { c.bad = c.bad || !condition }
 
@@ -122,6 +130,28 @@ func codeCount(c *codec, count *uint8, limit uint8) {
 	codeByte(c, count)
 	c.require(*count <= limit)
 	*count = min(*count, limit)
+}
+
+// codeList carries a list of at most limit items.
+func codeList[T any](c *codec, list *[]T, limit uint32, code func(*T)) {
+	count := uint32(len(*list))
+	codeVarint(c, &count)
+	if c.reading {
+		c.require(count <= limit)
+		*list = make([]T, min(count, limit))
+	}
+	for i := range *list {
+		code(&(*list)[i])
+	}
+}
+
+// codeNear carries an epoch that is usually close to another.
+func codeNear(c *codec, v *EpochID, base EpochID) {
+	offset := int64(*v - base)
+	zigzag := uint64(offset<<1 ^ offset>>63)
+	if codeVarint(c, &zigzag); c.reading {
+		*v = base + EpochID(int64(zigzag>>1)^-int64(zigzag&1))
+	}
 }
 
 // address is a netip.AddrPort in 18 bytes and no pointer: a node holds hundreds.

@@ -1,0 +1,227 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// outageSlots is how long a dark link is watched. The labels show a longer cut.
+	outageSlots = 2 * slotsPerPass
+	// aloneTries in a row all fail once in 70,000 times at 60% loss.
+	aloneTries = 64
+)
+
+// outage is a peer that has gone dark. If the same process answers again, and was
+// neither frozen nor merely slow, the network was cut between the two.
+type outage struct {
+	origin
+	slot      slotID
+	first     Instant // when the first ping that failed was sent
+	confirmed Instant
+	last      Instant // and the last that is known to have failed
+	asked     Instant
+	mine      bool // it was one of the node's own picks
+	telling   bool // it needs no second to show a cut
+	solitary  bool // every other link was dark too
+}
+
+// outages holds those that are not over yet, whether or not they are still links.
+type outages struct {
+	open        []outage
+	solitude    solitude
+	proved      slotID  // when one last ended that was not telling
+	queuedUntil Instant // until then the vigil allows for queues
+}
+
+// solitude is a time in which all links were dark and nobody else answered.
+type solitude struct {
+	from, until Instant // until is 0 while it lasts
+	tries       int     // that went to the dark links meanwhile
+}
+
+func (s *solitude) lasts() bool { return s.tries > 0 && s.until == 0 }
+
+func (n *Node) latelySolitary() bool {
+	s := &n.outages.solitude
+	return s.lasts() || s.tries > 0 && n.now-s.until < n.schedule.part(16)
+}
+
+func (n *Node) outageOf(id NodeID) *outage {
+	for i := range n.outages.open {
+		if o := &n.outages.open[i]; o.id == id {
+			return o
+		}
+	}
+	return nil
+}
+
+// openOutages ends a check whose dark links have had all their pings.
+func (n *Node) openOutages() {
+	v := &n.vigil
+	if !n.darkEnough() {
+		return
+	}
+	solitary := len(v.dark) == v.tried
+	if s := &n.outages.solitude; solitary && !s.lasts() {
+		*s = solitude{from: v.began, tries: len(v.dark) * v.pings}
+	}
+	for _, peer := range v.dark {
+		n.openOutage(peer, v.began).solitary = solitary
+	}
+}
+
+func (n *Node) openOutage(peer origin, since Instant) *outage {
+	if o := n.outageOf(peer.id); o != nil {
+		return o
+	}
+	l := n.linkTo(peer.id)
+	n.outages.open = appendBounded(n.outages.open, outage{
+		origin: peer, slot: n.schedule.slotAt(n.meshAt(since)), first: since, confirmed: n.now, last: max(since, n.now-n.vigilTimeout()),
+		mine: l != nil && l.mine, telling: n.telling(peer.id),
+	}, maxLinks+ownLinks)
+	return n.outageOf(peer.id)
+}
+
+// answered notes a reply from anyone.
+func (n *Node) answered() {
+	n.unanswered = 0
+	if s := &n.outages.solitude; s.lasts() {
+		s.until = n.now
+		n.pingOutages(1)
+	}
+}
+
+// asked notes a request that should get a reply.
+func (n *Node) asked(to address) {
+	n.unanswered++
+	if s := &n.outages.solitude; s.lasts() && slices.ContainsFunc(n.outages.open, func(o outage) bool { return o.addr == to }) {
+		s.tries++
+	}
+}
+
+func (n *Node) pingOutage(o *outage, times int) {
+	if n.now-o.asked > n.timeout() {
+		o.last = max(o.last, o.asked)
+	}
+	o.asked = n.now
+	for range times {
+		n.ping(o.addr)
+	}
+}
+
+// pingOutages asks whether the dark peers are back, and reports whether there are any.
+func (n *Node) pingOutages(times int) bool {
+	for i := range n.outages.open {
+		n.pingOutage(&n.outages.open[i], times)
+	}
+	return len(n.outages.open) > 0
+}
+
+// probeOutages runs with each check of the vigil.
+func (n *Node) probeOutages() {
+	all := &n.outages
+	all.open = slices.DeleteFunc(all.open, func(o outage) bool { return n.flood.slot-o.slot > outageSlots || n.flood.slot < o.slot-1 })
+	switch {
+	case len(all.open) == 0:
+		all.open = nil
+	case n.thrifty():
+		n.pingOutage(&all.open[n.rand.IntN(len(all.open))], 1)
+	default:
+		n.pingOutages(1)
+	}
+}
+
+// noteSign follows up any packet from a dark peer.
+func (n *Node) noteSign(from origin) {
+	o := n.outageOf(from.id)
+	switch {
+	case o == nil:
+	case o.addr != from.addr && !o.solitary:
+		n.closeOutage(from.id) // it had moved, and would know of a cut itself
+	case n.now-o.asked > n.timeout():
+		o.addr = from.addr
+		n.pingOutage(o, 2)
+	}
+}
+
+func (n *Node) closeOutage(id NodeID) {
+	n.outages.open = slices.DeleteFunc(n.outages.open, func(o outage) bool { return o.id == id })
+}
+
+// endOutage judges a dark peer's reply.
+func (n *Node) endOutage(from origin, m *ping) {
+	i := slices.IndexFunc(n.outages.open, func(o outage) bool { return o.id == from.id || o.addr == from.addr })
+	sent := n.now - n.since(m.sent)
+	if i < 0 || sent < n.outages.open[i].first-stampUnit {
+		return
+	}
+	o := n.outages.open[i]
+	n.closeOutage(o.id)
+	if o.id != from.id {
+		return // it has been restarted
+	}
+	n.relink(from, o.mine)
+	frozen := time.Duration(m.frozen) * n.schedule.part(frozenUnits)
+	switch dark := min(min(o.last, sent)-o.first, n.schedule.part(2)); {
+	case sent < o.confirmed-n.retryGap()/2 && n.now > o.confirmed:
+		if !m.stalled { // a reply to one of the pings that seemed lost shows a queue
+			n.outages.queuedUntil = n.now + time.Duration(n.schedule)
+		}
+	case m.stalled && (m.frozen == 0 || frozen >= dark*3/4):
+	default:
+		n.proveCut(&o, m.solitary)
+	}
+	if len(n.outages.open) > 0 && n.now-n.outages.open[0].asked > n.timeout() {
+		n.pingOutage(&n.outages.open[0], 1)
+	}
+}
+
+// proveCut books an outage that nothing but a cut explains.
+func (n *Node) proveCut(o *outage, peerSolitary bool) {
+	second := n.flood.slot-n.outages.proved <= 1
+	if !o.telling {
+		n.outages.proved = n.flood.slot
+	}
+	switch {
+	case o.solitary && n.wasAlone():
+		n.history.markCut(o.slot, n.flood.slot, cutAlone)
+	case o.solitary:
+		n.history.markCut(o.slot, n.flood.slot, cutBriefly)
+	case peerSolitary: // it answers for itself
+	case o.telling || second:
+		n.history.markCut(o.slot, n.flood.slot, cutWithOthers)
+	}
+}
+
+// relink brings back a link that a cut has cost. Otherwise the sides would be left
+// with few links between them, and a second cut along the same line could go unseen.
+func (n *Node) relink(peer origin, mine bool) {
+	if n.linkTo(peer.id) != nil || !n.hasRoomFor(peer.id) {
+		return
+	}
+	l := n.addLink(peer)
+	l.mine, l.bridgeUntil = mine, n.flood.slot+youngSlots
+	n.found(peer)
+	n.sendBeat(l, true)
+	if n.shortOfLinks() < 0 {
+		n.releaseOldest()
+	}
+}
+
+// longAway is how long a node must have reached nobody to leave itself out. An overload
+// can look like a shorter cut, and in a large mesh it costs nothing to be in doubt instead.
+func (n *Node) longAway() time.Duration {
+	if n.thrifty() {
+		return n.schedule.part(3)
+	}
+	return n.schedule.part(6)
+}
+
+// wasAlone reports whether the cut that has just ended was of this node by itself:
+// no heavy loss explains it, and nobody answered until the dark links did.
+func (n *Node) wasAlone() bool {
+	s := &n.outages.solitude
+	away := s.until - s.from + n.schedule.part(thriftyChecks) // it takes up to that long to notice
+	return s.tries >= aloneTries && away >= n.longAway() && n.now-s.until < 3*n.timeout()
+}
