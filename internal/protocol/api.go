@@ -82,6 +82,8 @@ type Saved struct {
 	Standing Standing  `json:"standing"`
 	// Roster lists the members of a small mesh, as on the wire.
 	Roster []byte `json:"roster,omitempty"`
+	// Founder is set while the node is still to begin the mesh.
+	Founder bool `json:"founder,omitempty"`
 }
 
 // Contact is an address at which a member was once known to run.

@@ -1,6 +1,9 @@
 package protocol
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // census adds up the standings of the nodes in a pass, entering or not.
 type census struct {
@@ -10,17 +13,21 @@ type census struct {
 	// Stakes of nodes that were counted last time in a whole mesh, of those counted
 	// in a partition, and of those that have been restarted or away since.
 	whole, parted, back float64
-	before              standing  // the best that any of them knew
-	forgive             bool      // an operator has written off the missing
-	call                *rollCall // nil in a large mesh
+	before              standing // the best that any of them knew
+	forgive             bool     // an operator has written off the missing
+	// adrift is set if no node has been counted before, or may begin a mesh. Then rootless is set if
+	// they may have a mesh elsewhere: their contacts do not all lead back to each other.
+	adrift, rootless bool
+	bereft           uint32    // lost several links during the pass
+	call             *rollCall // nil in a large mesh
 }
 
 func (k *census) code(c *codec) {
 	codeVarint(c, &k.present)
 	codeShare(c, &k.whole)
 	unusual := k.parted != 0 || k.back != 0 || k.newcomers != 0 || k.shaken != 0
-	called, set, unset := k.call != nil, true, false // two bits are reserved
-	codeFlags(c, &k.forgive, &set, &unset, &unusual, &called)
+	called, struck, set, unset := k.call != nil, k.bereft != 0, true, false // two bits are reserved
+	codeFlags(c, &k.forgive, &set, &unset, &unusual, &called, &k.adrift, &k.rootless, &struck)
 	if unusual {
 		codeVarint(c, &k.newcomers)
 		codeVarint(c, &k.shaken)
@@ -29,6 +36,9 @@ func (k *census) code(c *codec) {
 	}
 	k.before.code(c)
 	c.require(k.whole >= 0 && k.parted >= 0 && k.back >= 0)
+	if struck {
+		codeVarint(c, &k.bereft)
+	}
 	if called {
 		if c.reading {
 			k.call = new(rollCall)
@@ -38,7 +48,12 @@ func (k *census) code(c *codec) {
 }
 
 func (k *census) add(other census) {
+	if other.present > 0 {
+		k.adrift = other.adrift && (k.adrift || k.present == 0)
+	}
+	k.rootless = k.rootless || other.rootless
 	k.present += other.present
+	k.bereft += other.bereft
 	k.newcomers += other.newcomers
 	k.shaken += other.shaken
 	k.whole += other.whole
@@ -65,6 +80,12 @@ func (p *pass) census() census {
 	p.outcome.forgave, p.outcome.reclaimed = n.forgive, n.reclaimed > 0
 	if !n.veteran && n.born > n.epochStart(p.epoch) {
 		k.newcomers = 1
+	}
+	k.adrift = n.standing.Share == 0 || n.tenure == tenureNone
+	k.adrift = k.adrift && !n.forgive && (!n.founder || n.sawMesh)
+	k.rootless = k.adrift && (n.sawMesh || !slices.ContainsFunc(n.seeds, func(s seed) bool { return s.answered }))
+	if p.bereaved >= 2 {
+		k.bereft = 1
 	}
 	if n.history.cutIn(p.epoch) == cutWithOthers {
 		k.shaken = 1
@@ -95,4 +116,20 @@ func (k *census) nodes(part float64) float64 {
 func (k *census) damaged() bool {
 	left := k.nodes(k.before.Share - k.whole - k.parted)
 	return left >= max(2, float64(k.present)/500)
+}
+
+// flaw is why the pass cannot stand for its side, if there is such a reason.
+func (k *census) flaw() Reason {
+	switch {
+	case k.present == 0: // only a live node that has folded vouches for its neighbours
+		return ReasonGap
+	case k.adrift && k.rootless: // joiners by themselves know too few others to find their side
+		return ReasonNotJoined
+	case k.bereft > k.present/50: // survivors may be stranded, and another fault could keep their alarm out
+		return ReasonGap
+	case k.call != nil && k.call.needsBase && !k.call.hasBase: // the roster died with the leader
+		return ReasonGap
+	default:
+		return ReasonNone
+	}
 }

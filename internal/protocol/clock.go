@@ -78,7 +78,7 @@ func (n *Node) steerClock() {
 	c.offset = meshes[len(meshes)/2]
 	// One wall clock among peers that have none may be anything, so it does not rule them.
 	if 2*len(walls) > len(c.samples)+1 {
-		quarter := (len(walls) - 1) / 4
+		quarter := (len(walls) + 1) / 4
 		c.offset = min(max(c.offset, walls[quarter]), walls[len(walls)-1-quarter])
 	}
 	c.offset = max(c.offset, unsetClock-meshTime(n.now))

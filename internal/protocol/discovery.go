@@ -67,16 +67,17 @@ type welcome struct {
 	identity
 	room, synced, hasWall bool
 	known                 bool // the knocker's address has long been a contact
+	member                bool // the sender has been counted
 	mesh, wall            meshTime
 	side                  uint32    // the label of the last whole slot
 	links                 uint8     // how many of contacts are the sender's links
 	contacts              []contact // links, kin, then any page
-	you                   name      // the knocker, in a small mesh
+	you                   address   // the knocker, in a small mesh
 }
 
 func (m *welcome) code(c *codec) {
 	m.identity.code(c)
-	codeFlags(c, &m.room, &m.synced, &m.hasWall, &m.known)
+	codeFlags(c, &m.room, &m.synced, &m.hasWall, &m.known, &m.member)
 	code64(c, &m.mesh)
 	code64(c, &m.wall)
 	code32(c, &m.side)
@@ -89,8 +90,8 @@ func (m *welcome) code(c *codec) {
 	for i := range m.contacts {
 		m.contacts[i].code(c)
 	}
-	if c.more(m.you != 0) {
-		code32(c, &m.you)
+	if c.more(m.you.port != 0) {
+		m.you.code(c)
 	}
 }
 
@@ -102,6 +103,7 @@ func (n *Node) knockWith(to address, why purpose, m knock) {
 		m.wantPage = n.lacksContacts()
 		m.wantKin = n.countKin() < keptKin && !n.small()
 	}
+	m.wantPage = m.wantPage || !n.joined
 	if why != knockToGreet {
 		n.asked(to)
 	}
@@ -135,13 +137,14 @@ func (n *Node) onKnock(from origin, m *knock) {
 		room:     n.hasRoomFor(from.id),
 		synced:   n.clock.synced,
 		known:    known,
+		member:   n.tenure != tenureNone && n.standing.Share > 0,
 		mesh:     n.meshNow(),
 		side:     n.lastSide(),
 		contacts: make([]contact, 0, welcomeLinks+welcomeKin),
 	}
 	reply.wall, reply.hasWall = n.wall()
 	if n.size <= smallMesh {
-		reply.you = nameOf(from.addr)
+		reply.you = from.addr
 	}
 	if m.purpose != knockForTime {
 		reply.contacts = n.appendLinks(reply.contacts, from.id)
@@ -185,6 +188,7 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 	n.timeReply(m.sent)
 	prompt := rtt < max(n.schedule.part(100), 3*n.rtt.least)
 	n.answered()
+	n.sawMesh = n.sawMesh || m.member
 	if m.known && n.now-n.born < n.schedule.part(4) {
 		n.recalled(0)
 	}
@@ -193,8 +197,8 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 		n.sampleClock(clockSample{from.id, m.mesh - middle, m.wall - middle, m.synced, m.hasWall})
 		n.keepTime()
 	}
-	if m.you != 0 && (prompt || !n.listing.told) {
-		n.listing.rename(m.you)
+	if m.you.port != 0 && (prompt || !n.listing.told) {
+		n.rename(m.you)
 	}
 	if m.purpose == knockForTime {
 		return

@@ -3,6 +3,7 @@ package protocol
 import (
 	"net/netip"
 	"slices"
+	"time"
 )
 
 const (
@@ -20,6 +21,10 @@ const (
 	meshProbes = 2000
 	cutProbes  = 200
 	seedProbes = 8
+	// echoes go to its own address in each slot that a node spends alone.
+	echoes = 3
+	// greetEpochs pass between two greetings of a node that keeps moving.
+	greetEpochs = 2
 	// recentSlots is how long a lost link is retried even though nothing seems cut.
 	recentSlots = 16
 	// recallSlots is how often it is retried during a cut: in time to clear the label within 2E, should it return with no disk.
@@ -59,7 +64,8 @@ func (n *Node) walkOn(m *welcome) {
 
 // onOwnPacket notes that an address leads back to this node.
 func (n *Node) onOwnPacket(from address) {
-	n.self = from
+	n.self, n.listing.echoAt = from, n.now
+	n.founder = n.founder || slices.ContainsFunc(n.seeds, func(s seed) bool { return s.addr == from })
 	n.forget(from)
 	n.seeds = slices.DeleteFunc(n.seeds, func(s seed) bool { return s.addr == from })
 }
@@ -132,6 +138,11 @@ func (n *Node) explore() {
 		n.knock(n.anyPeer(), knockToWalk)
 	}
 	n.greet()
+	if len(n.links) == 0 {
+		for range echoes {
+			n.send(n.listing.addr, kindPing, (&ping{}).code)
+		}
+	}
 	n.probeLost()
 	n.probeSeeds()
 	probes := 0
@@ -203,12 +214,12 @@ func (n *Node) probeSeeds() {
 	}
 }
 
-// greet makes a new member of a small mesh known to all the others, once.
+// greet makes a new member of a small mesh known to all the others, and again if it moves.
 func (n *Node) greet() {
-	if n.greeted || !n.small() || n.walk.steps > 3 {
+	if n.greeted || !n.small() || n.walk.steps > 3 || n.now < n.nextGreeting {
 		return
 	}
-	n.greeted = true
+	n.greeted, n.nextGreeting = true, n.now+greetEpochs*time.Duration(n.schedule)
 	for _, k := range n.contacts {
 		n.knock(k.addr, knockToGreet)
 	}

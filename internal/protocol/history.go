@@ -102,8 +102,10 @@ func (h *history) markCut(since, until slotID, kind cutKind) {
 
 // cutIn is what the vigil saw in the slots that touch an epoch.
 func (h *history) cutIn(e EpochID) (kind cutKind) {
-	for slot := slotID(e-2) * slotsPerPass; slot <= slotID(e)*slotsPerPass; slot++ {
-		if r := h[uint64(slot)%historySlots]; r.slot == uint32(slot) {
+	first := slotID(e-2) * slotsPerPass
+	for slot := first; slot <= slotID(e)*slotsPerPass; slot++ {
+		// Most of the first slot is before the epoch, so it excuses no one.
+		if r := h[uint64(slot)%historySlots]; r.slot == uint32(slot) && (slot > first || r.cut != cutAlone) {
 			kind = max(kind, r.cut)
 		}
 	}
@@ -148,6 +150,10 @@ func (n *Node) closeSlot() {
 	r.label = 0
 	if f.label != noLabel {
 		r.label = uint32(scramble(uint64(f.label))) | 1
+	}
+	// Across a one-way cut a node hears the label of a side that it is not on.
+	if f.label != f.rank && n.outages.solitude.between(f.start, n.now) >= n.schedule.part(16) {
+		r.label = 0
 	}
 	r.partial, r.parted = n.born > f.start, n.standing.partition()
 	if !f.heard {

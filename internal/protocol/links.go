@@ -115,6 +115,7 @@ func (n *Node) loseLink(id NodeID) {
 	}
 	n.removeLink(id)
 	n.pass.lose(id)
+	n.pass.bereaved++
 	if len(n.links) == 0 {
 		n.history.at(n.flood.slot).isolated = true
 	}

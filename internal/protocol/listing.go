@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -11,23 +10,47 @@ const maxFormerNames = 3
 // listing is a node's roster, and its own line in it.
 type listing struct {
 	roster *roster
-	name   name   // 0 until a peer or the disk has told it
-	former []name // that it may still be listed under
-	told   bool   // by a peer
+	addr   address // at which peers see it; zero until one of them or the disk has said
+	former []name  // that it may still be listed under
+	told   bool    // by a peer
+	moved  bool    // since the whole mesh was last there to learn of it
+	echoAt Instant // when a packet sent to addr last came back
 }
 
-// rename takes the name under which a peer sees the node.
-func (l *listing) rename(to name) {
-	if !l.told && l.roster != nil {
-		if _, listed := l.roster.find(to); listed {
-			l.name = to // the disk may be a copy of another member's
-		}
+func (n *Node) name() name {
+	if n.listing.addr.port == 0 {
+		return name(n.id) | 1
 	}
-	l.told = true
-	if l.name != to && l.name != 0 && !slices.Contains(l.former, l.name) {
-		l.former = appendBounded(l.former, l.name, maxFormerNames)
+	return nameOf(n.listing.addr)
+}
+
+// rename takes the address at which a peer sees the node. Of an IPv4 and an IPv6 one, the first stays.
+func (n *Node) rename(to address) {
+	l, was := &n.listing, n.name()
+	if l.told && (to == l.addr || to.addrPort().Addr().Is4() != l.addr.addrPort().Addr().Is4()) {
+		return
 	}
-	l.name = to
+	listed := false
+	if l.roster != nil {
+		_, listed = l.roster.find(nameOf(to))
+	}
+	switch {
+	case to == l.addr:
+	case listed && !l.told:
+		l.former = nil // the disk is a copy of another member's
+	case l.roster != nil || n.lastPass.Epoch != 0:
+		l.former = appendBounded(slices.DeleteFunc(l.former, func(f name) bool { return f == was }), was, maxFormerNames)
+		l.moved = l.addr.port != 0
+		n.greeted = n.greeted && !l.moved
+	}
+	l.addr, l.told = to, true
+}
+
+// findable reports whether members that are cut off with this node know where to look for it.
+// Two that have both moved would each take itself for all of their side.
+func (n *Node) findable() bool {
+	l := &n.listing
+	return l.addr.port == 0 || !l.moved && l.echoAt != 0 && n.now-l.echoAt < n.schedule.part(2)
 }
 
 // rosterBase is what a leader tells its wave: its roster's digest, or 0 if the mesh is too large for one.
@@ -44,9 +67,8 @@ func (p *pass) rollCall() *rollCall {
 		return nil
 	}
 	l := &p.node.listing
-	l.name = cmp.Or(l.name, name(p.node.id)|1)
-	p.outcome.name = l.name
-	k := &rollCall{named: 1, names: []name{l.name}, former: union(l.former, nil)}
+	p.outcome.name = p.node.name()
+	k := &rollCall{named: 1, names: []name{p.outcome.name}, former: union(l.former, nil), losses: p.node.datedLosses(p.epoch)}
 	switch isBase := l.roster.sum() == p.rosterBase; {
 	case isBase && p.mixer == nil:
 		k.needsBase = l.roster != nil
@@ -59,6 +81,20 @@ func (p *pass) rollCall() *rollCall {
 		}
 	}
 	return k
+}
+
+// datedLosses says when the node lost its links, if so many passes have failed that the roster cannot tell.
+func (n *Node) datedLosses(e EpochID) (losses []datedLoss) {
+	r := n.listing.roster
+	if r == nil || e-r.epoch <= lossPasses {
+		return nil
+	}
+	for _, l := range n.lost {
+		if since := n.schedule.passAt(n.schedule.slotStart(l.slot)) + 1; l.id != 0 && since >= r.epoch {
+			losses = append(losses, datedLoss{nameOf(l.addr), since})
+		}
+	}
+	return latest(losses, nil)
 }
 
 // listed is the roster in a result.
@@ -77,8 +113,8 @@ func (m *listed) code(c *codec) {
 }
 
 // adoptRoster takes over a result's roster. What the node knows besides is kept unless its pass has heard it.
-func (l *listing) adoptRoster(o *outcome) {
-	m := o.message
+func (n *Node) adoptRoster(o *outcome) {
+	l, m := &n.listing, o.message
 	next := m.listed.roster
 	switch {
 	case m.listed.digest == 0:
@@ -93,8 +129,8 @@ func (l *listing) adoptRoster(o *outcome) {
 		return
 	}
 	l.roster = next
-	if o.name == l.name {
-		l.former = nil
+	if o.name == n.name() {
+		l.former, l.moved = nil, l.moved && m.standing.partition()
 	}
 }
 
@@ -117,6 +153,7 @@ func (l *listing) restore(saved []byte) {
 }
 
 func (l *listing) code(c *codec) {
-	code32(c, &l.name)
+	l.addr.code(c)
+	codeList(c, &l.former, maxFormerNames, func(who *name) { code32(c, who) })
 	codeRoster(c, &l.roster)
 }

@@ -105,8 +105,8 @@ func (p *pass) sendHalf(to address, id shareID) {
 
 func (n *Node) onHalf(from origin, m *half) {
 	p := n.passFor(m.pass)
-	if p == nil || p.mixer == nil || m.wave != uint32(p.wave.id) {
-		return
+	if p == nil || p.mixer == nil || m.wave != uint32(p.wave.id) || m.done && n.outageOf(from.id) != nil {
+		return // a mixer that cannot hear this one may have given up its side
 	}
 	for i := range p.mixer.seats {
 		if s := &p.mixer.seats[i]; s.id == from.id {

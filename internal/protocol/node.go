@@ -28,22 +28,26 @@ type Node struct {
 	retryRate      float32
 	pingLoss       float32
 
-	links      []link
-	flood      flood
-	vigil      vigil
-	outages    outages
-	search     search
-	knocksPaid Instant // when the ration of knocks will be full again
-	walk       walk
-	contacts   contacts
-	lost       []lostPeer
-	seeds      []seed
-	self       address // as far as it is known
-	joined     bool
-	dialable   bool
-	greeted    bool
+	links        []link
+	flood        flood
+	vigil        vigil
+	outages      outages
+	search       search
+	knocksPaid   Instant // when the ration of knocks will be full again
+	walk         walk
+	contacts     contacts
+	lost         []lostPeer
+	seeds        []seed
+	self         address // as far as it is known
+	joined       bool
+	dialable     bool
+	nextGreeting Instant
+	founder      bool // it had nobody to join, or was told to join itself
+	sawMesh      bool // a peer has said that it has been counted
+	greeted      bool
 
 	pass        *pass
+	courier     courier
 	pull        pull
 	outcomes    []*outcome
 	keepResults int
@@ -52,6 +56,7 @@ type Node struct {
 	standing    standing
 	tenure      tenure
 	veteran     bool    // it was a member before this run
+	stakeless   bool    // it started without a stake, and has not been reminded of one
 	reclaimed   float64 // a stake from before its disk was lost, to be handed in once
 	listing     listing
 	forgive     bool
@@ -113,13 +118,14 @@ func (n *Node) restore(saved Saved) {
 		}
 	}
 	n.joined = len(n.contacts) > 0
-	n.veteran = n.joined
+	n.veteran, n.stakeless = n.joined, n.tenure == tenureNone
+	n.founder = saved.Founder
 	n.listing.restore(saved.Roster)
 }
 
 // Saved returns what the node wants back after a restart.
 func (n *Node) Saved() Saved {
-	saved := Saved{Standing: n.standing.Standing, Roster: n.listing.save(), Contacts: make([]Contact, 0, len(n.lost)+len(n.contacts))}
+	saved := Saved{Standing: n.standing.Standing, Roster: n.listing.save(), Founder: n.founder && n.tenure == tenureNone, Contacts: make([]Contact, 0, len(n.lost)+len(n.contacts))}
 	if n.tenure == tenureNone {
 		saved.Standing.Stake = 0
 	}
@@ -222,7 +228,7 @@ func (n *Node) keepTime() {
 // step does all that is due and finds the next timer.
 func (n *Node) step() {
 	if !n.joined && len(n.seeds) == 0 {
-		n.joined, n.clock.synced = true, true // with no one to join, the node founds a mesh
+		n.joined, n.founder, n.clock.synced = true, true, true // with no one to join, the node founds a mesh
 	}
 	n.next = min(n.instant(n.schedule.slotStart(n.flood.slot+1)), n.passStart(n.pass.epoch+1))
 	n.stepFlood()

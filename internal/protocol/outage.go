@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -41,6 +42,14 @@ type solitude struct {
 }
 
 func (s *solitude) lasts() bool { return s.tries > 0 && s.until == 0 }
+
+// between is how much of the solitude lies between an instant and now.
+func (s *solitude) between(from, now Instant) time.Duration {
+	if s.tries == 0 {
+		return 0
+	}
+	return max(cmp.Or(s.until, now)-max(s.from, from), 0)
+}
 
 func (n *Node) latelySolitary() bool {
 	s := &n.outages.solitude

@@ -52,6 +52,7 @@ type pass struct {
 	report     *report // set once folded
 	push       watch   // of report to the parent
 	acked      bool
+	bereaved   int // links that fell silent during the pass
 	adopted    int
 	mixer      *mixer
 	outcome    *outcome

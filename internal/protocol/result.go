@@ -99,8 +99,8 @@ func (n *Node) outcomeFor(e EpochID) *outcome {
 
 // conclude turns the mixers' total into the result.
 func (p *pass) conclude(total *report) {
-	if total.census.present == 0 {
-		p.raise(ReasonGap) // only a live node that has folded vouches for its neighbours
+	if why := total.census.flaw(); why != ReasonNone {
+		p.raise(why)
 		return
 	}
 	// A node whose links all lie on its own side may have missed a short cut. On a
@@ -109,10 +109,6 @@ func (p *pass) conclude(total *report) {
 		total = &report{doubt: p.layout.Sum(total.sure, total.doubt), census: k}
 	}
 	k := &total.census
-	if k.call != nil && k.call.needsBase && !k.call.hasBase {
-		p.raise(ReasonGap) // the roster that most nodes hold died with the leader
-		return
-	}
 	v := k.judge(p.epoch, p.node.schedule)
 	m := &resultMessage{
 		pass: p.tag(), wave: p.wave.id, questions: uint32(p.revision.Digest), labels: p.mixer.labels,
@@ -130,11 +126,42 @@ func (p *pass) conclude(total *report) {
 }
 
 func (n *Node) onResult(from origin, m *resultMessage) {
+	// Across a one-way cut comes the result of a side that took this one for dead.
+	if c := &n.courier; m.damaged && n.pull.from != from.addr && (c.id != from.id || c.pass != m.pass || !c.hears) {
+		if c.id != from.id || c.pass != m.pass {
+			*c = courier{id: from.id, pass: m.pass, since: n.now}
+		}
+		c.waiting = m.clone()
+		n.ping(from.addr)
+		return
+	}
 	n.send(from.addr, kindAck, (&ack{m.pass, kindResult}).code)
 	if back := n.pass.tag() - m.pass; back <= 1 {
-		kept := *m
-		kept.sure, kept.doubt = slices.Clone(m.sure), slices.Clone(m.doubt)
-		n.takeResult(n.pass.epoch-EpochID(back), &kept)
+		n.takeResult(n.pass.epoch-EpochID(back), m.clone())
+	}
+}
+
+func (m *resultMessage) clone() *resultMessage {
+	kept := *m
+	kept.sure, kept.doubt = slices.Clone(m.sure), slices.Clone(m.doubt)
+	return &kept
+}
+
+// courier is the peer that has brought a result of a damaged pass, which waits until the peer proves that it hears this node.
+type courier struct {
+	id      NodeID
+	pass    passTag
+	since   Instant
+	hears   bool
+	waiting *resultMessage
+}
+
+// trustCourier follows up a peer's reply to a ping.
+func (n *Node) trustCourier(from origin, sent stamp) {
+	if c := &n.courier; c.waiting != nil && c.id == from.id && n.since(sent) <= n.now-c.since+stampUnit {
+		m := c.waiting
+		c.hears, c.waiting = true, nil
+		n.onResult(from, m)
 	}
 }
 

@@ -19,8 +19,9 @@ const (
 type rollCall struct {
 	named   uint32 // nodes that gave their names; the call is void unless all did
 	names   []name
-	former  []name // that some of them may still be listed under
-	sighted []name // of peers that are alive or covered, but made no report
+	former  []name      // that some of them may still be listed under
+	sighted []name      // of peers that are alive or covered, but made no report
+	losses  []datedLoss // by name
 	// A roster travels only with the mixers and with nodes whose own is not the leader's.
 	roster             *roster
 	needsBase, hasBase bool
@@ -35,6 +36,7 @@ func (k *rollCall) code(c *codec) {
 		codeList(c, names, smallMesh, func(who *name) { code32(c, who) })
 		c.require(slices.IsSorted(*names))
 	}
+	codeList(c, &k.losses, smallMesh, func(l *datedLoss) { code32(c, &l.name); codeVarint(c, &l.since) })
 	if hasRoster {
 		codeRoster(c, &k.roster)
 	}
@@ -44,6 +46,20 @@ func union(a, b []name) []name {
 	all := slices.Concat(a, b)
 	slices.Sort(all)
 	return slices.Compact(all)
+}
+
+// datedLoss is the first pass that a member would have missed, by the word of one of its links.
+type datedLoss struct {
+	name  name
+	since EpochID
+}
+
+// latest keeps the last date of each name.
+func latest(a, b []datedLoss) []datedLoss {
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(x, y datedLoss) int { return cmp.Or(cmp.Compare(x.name, y.name), cmp.Compare(y.since, x.since)) })
+	all = slices.CompactFunc(all, func(x, y datedLoss) bool { return x.name == y.name })
+	return all[:min(len(all), smallMesh)]
 }
 
 func includes(names []name, who name) bool {
@@ -59,6 +75,7 @@ func (k *rollCall) plus(other *rollCall) *rollCall {
 	sum := &rollCall{
 		named: k.named + other.named,
 		names: union(k.names, other.names), former: union(k.former, other.former), sighted: union(k.sighted, other.sighted),
+		losses:    latest(k.losses, other.losses),
 		roster:    k.roster.merge(other.roster),
 		needsBase: k.needsBase || other.needsBase, hasBase: k.hasBase || other.hasBase, differs: k.differs || other.differs,
 	}
@@ -118,7 +135,11 @@ func writeOff(m *member) { *m = member{name: m.name, state: gone, seen: m.seen} 
 func (k *rollCall) settle(e EpochID, s schedule, forgive bool) (*roster, loss) {
 	before := cmp.Or(k.roster, &roster{epoch: e, born: e})
 	r := k.mark(before, e)
-	r.sortLosses(min(before.epoch, e))
+	previous := min(before.epoch, e)
+	if r.backdate(k.losses) {
+		previous = e - 1
+	}
+	r.sortLosses(previous)
 	if r.weigh(isMissing).share*(1+tolerance) < 0.5 {
 		r.each(func(m *member) bool { return isMissing(m) && s.end(e)-s.end(m.since) >= meshTime(majorityMemory) }, writeOff)
 	}
@@ -166,6 +187,33 @@ func (k *rollCall) mark(before *roster, e EpochID) *roster {
 	return r
 }
 
+// backdate tells churn from an outage after several failed passes, whose losses are all found
+// at once. If no three passes in a row can have lost enough, each loss gets its own date.
+func (r *roster) backdate(losses []datedLoss) (done bool) {
+	dates := map[name]EpochID{}
+	for _, l := range losses {
+		dates[l.name] = min(l.since, r.epoch)
+	}
+	for _, last := range dates {
+		together := func(m *member) bool {
+			date, dated := dates[m.name]
+			if m.since != r.epoch {
+				date, dated = m.since, true
+			}
+			return isAbsent(m) && (!dated || date <= last && date >= last-lossPasses)
+		}
+		if r.weigh(together).notable() {
+			return false
+		}
+	}
+	r.each(func(m *member) bool { return isAbsent(m) && m.since == r.epoch && dates[m.name] != 0 }, func(m *member) {
+		m.since = dates[m.name]
+		m.until = m.since + loss{1, 1 / float64(max(m.of, 1))}.passes()
+		m.since = min(m.since, r.epoch-1)
+	})
+	return len(dates) > 0
+}
+
 // sortLosses decides which of the lost are missing, and how long the others stay in mind.
 func (r *roster) sortLosses(previous EpochID) {
 	e := r.epoch
@@ -180,7 +228,8 @@ func (r *roster) sortLosses(previous EpochID) {
 	switch {
 	case now.notable() && !r.weigh(earlier).beyondChurn():
 		r.each(fresh, miss)
-	case now.nodes > 0 && r.weigh(recent).notable():
+	case now.nodes > 0 && r.weigh(recent).notable(),
+		now.beyondChurn() && r.weigh(func(m *member) bool { return isLost(m) && m.since > previous-lossPasses }).notable():
 		r.each(recent, miss)
 	case now.beyondChurn() && !cut.notable() && cut.nodes > 0 && (loss{cut.nodes + now.nodes, cut.share + now.share}).notable():
 		r.each(fresh, miss) // another side had seen some of the missing since

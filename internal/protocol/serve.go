@@ -44,12 +44,14 @@ func (n *Node) serve(o *outcome) {
 			n.reclaimed = 0
 		}
 	}
-	n.listing.adoptRoster(o)
+	n.adoptRoster(o)
 	switch {
 	case len(m.sure)+len(m.doubt) == 0:
 		o.reason = ReasonStarting
 	case o.expected && (o.wave != m.wave || m.damaged && !m.vouched), n.frozenOut(o.epoch), !n.agrees(o):
 		o.reason = ReasonApart
+	case m.present == 1 && m.standing.partition() && !n.findable():
+		o.reason = ReasonSearching
 	case !tally.LayoutOf(o.result.Revision.Questions).Counted(m.sure, m.doubt):
 		o.reason = ReasonDoubt
 	default:

@@ -194,15 +194,20 @@ func (f *finding) lacking(covered uint64) bool {
 	return absent > 0 && notable(absent+f.left, f.members+f.left, float64(covered))
 }
 
-// recalled notes that peers know this address as a member's. If the node has never been
-// one then its disk is lost, and it takes up the stake that it had, if the peer knows it.
+// recalled notes that peers know this address as a member's. If the node started without a stake
+// then its disk is lost or stale, and it takes up the one that it had, or else an average one.
 func (n *Node) recalled(stake float64) {
 	switch {
-	case n.tenure == tenureNone:
-		n.tenure, n.veteran = tenureBack, true
-	case !n.veteran && stake > 0:
-		n.reclaimed, n.veteran = stake, true // it has been counted as a joiner meanwhile
+	case !n.stakeless:
+		return
+	case stake > 0:
+		n.reclaimed = stake
+	case n.tenure == tenureNone && !n.pass.placed():
+		n.tenure = tenureBack
+	default:
+		return // it is being counted as a joiner, and only the old stake can make up for that
 	}
+	n.stakeless, n.veteran = false, true
 }
 
 // adoptStanding takes over a result's standing. A node has a stake once it has been counted.

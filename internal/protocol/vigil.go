@@ -86,6 +86,7 @@ func (n *Node) onPing(from origin, m *ping) {
 		}
 	}
 	n.endOutage(from, m)
+	n.trustCourier(from, m.sent)
 }
 
 func (n *Node) restVigil() {
