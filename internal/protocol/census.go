@@ -19,6 +19,7 @@ type census struct {
 	// they may have a mesh elsewhere: their contacts do not all lead back to each other.
 	adrift, rootless bool
 	bereft           uint32    // lost several links during the pass
+	unpaid           uint32    // reported to the last pass for the first time, and never got its result
 	call             *rollCall // nil in a large mesh
 }
 
@@ -26,8 +27,8 @@ func (k *census) code(c *codec) {
 	codeVarint(c, &k.present)
 	codeShare(c, &k.whole)
 	unusual := k.parted != 0 || k.back != 0 || k.newcomers != 0 || k.shaken != 0
-	called, struck, set, unset := k.call != nil, k.bereft != 0, true, false // two bits are reserved
-	codeFlags(c, &k.forgive, &set, &unset, &unusual, &called, &k.adrift, &k.rootless, &struck)
+	called, rare, set, unset := k.call != nil, k.bereft != 0 || k.unpaid != 0, true, false // two bits are reserved
+	codeFlags(c, &k.forgive, &set, &unset, &unusual, &called, &k.adrift, &k.rootless, &rare)
 	if unusual {
 		codeVarint(c, &k.newcomers)
 		codeVarint(c, &k.shaken)
@@ -36,8 +37,9 @@ func (k *census) code(c *codec) {
 	}
 	k.before.code(c)
 	c.require(k.whole >= 0 && k.parted >= 0 && k.back >= 0)
-	if struck {
+	if rare {
 		codeVarint(c, &k.bereft)
+		codeVarint(c, &k.unpaid)
 	}
 	if called {
 		if c.reading {
@@ -54,6 +56,7 @@ func (k *census) add(other census) {
 	k.rootless = k.rootless || other.rootless
 	k.present += other.present
 	k.bereft += other.bereft
+	k.unpaid += other.unpaid
 	k.newcomers += other.newcomers
 	k.shaken += other.shaken
 	k.whole += other.whole
@@ -81,8 +84,12 @@ func (p *pass) census() census {
 	if !n.veteran && n.born > n.epochStart(p.epoch) {
 		k.newcomers = 1
 	}
-	k.adrift = n.standing.Share == 0 || n.tenure == tenureNone
-	k.adrift = k.adrift && !n.forgive && (!n.founder || n.sawMesh)
+	known := n.standing.Share > 0 && (n.tenure != tenureNone || n.greeted || n.size > smallMesh)
+	k.adrift = !known && !n.forgive && (!n.founder || n.sawMesh)
+	if n.tenure == tenureNone && n.lastPlaced == p.epoch-1 && !n.veteran {
+		k.unpaid = 1
+	}
+	n.lastPlaced = p.epoch
 	k.rootless = k.adrift && (n.sawMesh || !slices.ContainsFunc(n.seeds, func(s seed) bool { return s.answered }))
 	if p.bereaved >= 2 {
 		k.bereft = 1

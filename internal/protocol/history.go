@@ -138,9 +138,10 @@ func (n *Node) agrees(o *outcome) bool {
 		return true
 	}
 	// A node that started later cannot tell where it would have been. It may take a majority's
-	// answer, if it reached that side so soon that it cannot have started deep inside a cut.
+	// answer, if it reached that side so soon that it cannot have started deep inside a cut,
+	// and has seen no sign of being on another.
 	majority := m.standing.Share > 0.5 && (!m.lacking || 2*m.sure.Weight() > uint64(m.present))
-	return majority && (matched || o.reachedAt-n.born < n.schedule.part(5))
+	return majority && (n.apartAt == 0 || n.apartAt < n.epochStart(o.epoch)) && (matched || o.reachedAt-n.born < n.schedule.part(5))
 }
 
 // closeSlot records the slot that is ending.
@@ -158,7 +159,7 @@ func (n *Node) closeSlot() {
 	r.partial, r.parted = n.born > f.start, n.standing.partition()
 	if !f.heard {
 		r.isolated = true
-		r.cutOff = n.search.exhausted || !n.joined
+		r.cutOff = n.search.exhausted && n.unanswered >= aloneTries || !n.joined
 	}
 }
 

@@ -56,6 +56,8 @@ type Node struct {
 	standing    standing
 	tenure      tenure
 	veteran     bool    // it was a member before this run
+	lastPlaced  EpochID // the last pass that it reported to
+	apartAt     Instant // when it last knew itself in a minority, or had started and reached nobody
 	stakeless   bool    // it started without a stake, and has not been reminded of one
 	reclaimed   float64 // a stake from before its disk was lost, to be handed in once
 	listing     listing
@@ -229,6 +231,9 @@ func (n *Node) keepTime() {
 func (n *Node) step() {
 	if !n.joined && len(n.seeds) == 0 {
 		n.joined, n.founder, n.clock.synced = true, true, true // with no one to join, the node founds a mesh
+	}
+	if n.standing.partition() && n.standing.Share <= 0.5 || n.veteran && n.rtt.mean == 0 && n.now-n.born > n.schedule.part(30) {
+		n.apartAt = n.now + 1
 	}
 	n.next = min(n.instant(n.schedule.slotStart(n.flood.slot+1)), n.passStart(n.pass.epoch+1))
 	n.stepFlood()

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
@@ -157,6 +158,8 @@ func (p *pass) step() {
 		p.stepFold(resolved)
 	case p.phase == phaseAside && resolved && p.own != nil && !p.held():
 		p.raise(ReasonStraggler) // nothing else can stop a result that lacks this node
+	case p.phase == phaseAside && slices.ContainsFunc(p.peers, func(q peer) bool { return q.dead && q.stranded() }):
+		p.raise(ReasonStraggler) // it may have left its balance with no one but this node
 	}
 	if p.phase == phaseFolded {
 		p.stepReport()

@@ -103,13 +103,15 @@ func (p *pass) conclude(total *report) {
 		p.raise(why)
 		return
 	}
-	// A node whose links all lie on its own side may have missed a short cut. On a
-	// side of under one in a thousand there are none such; on a larger one, no node is sure.
-	if k := total.census; k.shaken > k.present/1000 {
-		total = &report{doubt: p.layout.Sum(total.sure, total.doubt), census: k}
-	}
 	k := &total.census
 	v := k.judge(p.epoch, p.node.schedule)
+	// A node whose links all lie on its own side may have missed a short cut. On a
+	// side of under one in a thousand there are none such; on a larger one, no node is sure.
+	// Nor may a total be served whose label hangs on those in doubt.
+	sure, doubt := total.sure.Weight(), total.doubt.Weight()
+	if k.shaken > k.present/1000 || !k.before.partition() && !v.standing.partition() && v.lacking(sure) != v.lacking(sure+doubt) {
+		total = &report{doubt: p.layout.Sum(total.sure, total.doubt)}
+	}
 	m := &resultMessage{
 		pass: p.tag(), wave: p.wave.id, questions: uint32(p.revision.Digest), labels: p.mixer.labels,
 		present: k.present, standing: v.standing,

@@ -13,8 +13,8 @@ const maxRevisions = 6
 
 // questionsTag lets a knock tell whether two nodes can ever agree on what is asked.
 type questionsTag struct {
-	digest uint16
-	signed bool // holds a signed revision, which gossip will reconcile
+	digest uint16 // of the revision in force
+	signed bool   // so gossip can hand it to a peer whose file asks something else
 }
 
 func (m *questionsTag) code(c *codec) {
@@ -23,11 +23,13 @@ func (m *questionsTag) code(c *codec) {
 }
 
 func (n *Node) questionsTag() questionsTag {
-	return questionsTag{n.questions, n.newest().Number > 0}
+	r := n.current()[0]
+	return questionsTag{uint16(scramble(r.Digest)), r.Number > 0}
 }
 
 func (n *Node) compatible(peer questionsTag) bool {
-	return peer.signed || n.questionsTag().signed || peer.digest == n.questions
+	own := n.questionsTag()
+	return peer.signed || own.signed || peer.digest == own.digest
 }
 
 // newest relies on n.revisions being sorted so that each supersedes those before it.

@@ -183,6 +183,12 @@ func (k *rollCall) mark(before *roster, e EpochID) *roster {
 			r.members = append(r.members, member{name: who, seen: e, joined: e})
 		}
 	}
+	// A joiner may have come and gone while the passes failed.
+	for _, l := range k.losses {
+		if _, listed := before.find(l.name); !listed && l.since > before.epoch+lossPasses && !includes(k.names, l.name) && !includes(k.former, l.name) && !includes(k.sighted, l.name) {
+			r.members = append(r.members, member{name: l.name, state: absent, of: size, since: e, seen: min(l.since, e) - 1})
+		}
+	}
 	slices.SortFunc(r.members, func(a, b member) int { return cmp.Compare(a.name, b.name) })
 	return r
 }

@@ -147,6 +147,9 @@ func (k *census) ledger(e EpochID) standing {
 	if before.Share == 1 && k.whole > k.parted {
 		stayed, back = k.whole, k.back+k.parted // a whole mesh had written off any sliver
 	}
+	if before.epoch == e-1 {
+		stayed += min(float64(k.unpaid)*before.Stake, max(before.Share-stayed, 0))
+	}
 	size := k.nodes(before.Share)
 	left, returned := k.nodes(before.Share-stayed), k.nodes(back)
 	repaid := min(float64(before.writtenOff), returned)

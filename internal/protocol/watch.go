@@ -106,9 +106,12 @@ func (n *Node) timeReply(sent stamp) {
 		return
 	}
 	n.rtt.newest = n.now - rtt + stampUnit
+	if n.rtt.mean > 0 {
+		rtt = min(rtt, 4*n.timeout()) // the peer may have been frozen
+	}
 	n.rtt.add(rtt)
 	n.rtt.least = min(cmp.Or(n.rtt.least, rtt), rtt+1)
-	n.rtt.peak = max(n.rtt.peak, min(rtt, 4*n.timeout()))
+	n.rtt.peak = max(n.rtt.peak, rtt)
 }
 
 // age lets old extremes fade, once a pass.

@@ -38,6 +38,9 @@ type peer struct {
 	doubt     tally.Balance // its balance, if it was late for a place
 }
 
+// stranded reports whether the neighbour has shown its balance and still has no place.
+func (q *peer) stranded() bool { return q.phase == phasePending && len(q.doubt) > 0 }
+
 // offer tells a neighbour how far the sender is. In phaseOpen it offers a place as its child.
 type offer struct {
 	pass      passTag
@@ -148,7 +151,7 @@ func (p *pass) awaits(q *peer) bool {
 	case p.alarm != ReasonNone || !q.heard:
 		return true
 	case p.phase == phaseAside:
-		return q.phase == phaseOpen && !q.holds
+		return q.phase == phaseOpen && !q.holds || q.stranded()
 	default:
 		return q.phase == phasePending
 	}
