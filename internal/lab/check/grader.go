@@ -176,6 +176,9 @@ func (g *Grader) checkRecovery(node int, l *life) {
 	if slices.ContainsFunc(g.advances, func(a advance) bool { return a.at <= calm.To+h.Slack && a.end+h.Epoch >= calm.To }) {
 		return
 	}
+	if l.moved && h.stranded(calm) {
+		return
+	}
 	if g.report.Unrecovered++; g.report.Unrecovered == 1 {
 		id := h.epochEndingAt(calm.To - h.Epoch/2)
 		g.report.Findings = append(g.report.Findings, Finding{

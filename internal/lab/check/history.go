@@ -56,6 +56,7 @@ type life struct {
 	runs    []run
 	records []heldRecord
 	mishaps *mishaps // nil for most nodes
+	moved   bool
 }
 
 // run is one process.
@@ -178,6 +179,20 @@ func (l *life) runAt(at time.Duration) *run {
 func (h *History) Hamper(node int, during scenario.Span) {
 	m := h.mishaps(node)
 	m.hampered = append(m.hampered, during)
+}
+
+// Move notes that a router got a new address.
+func (h *History) Move(node int) { h.life(node).moved = true }
+
+// stranded reports whether all who run through a time have moved. They may have no
+// way to find each other, and must then refuse rather than each answer for itself.
+func (h *History) stranded(during span) bool {
+	for node := range h.nodes {
+		if l := &h.nodes[node]; !l.moved && l.upThrough(during) && !anyTouches(l.hampered(), during) {
+			return false
+		}
+	}
+	return true
 }
 
 // SpoilClock notes that a router's clock is wrong from a moment on.

@@ -19,8 +19,11 @@ func (h *Host) boot() {
 	s := h.shard
 	h.id = h.rng.Next() | 1
 	h.startedAt, h.heardAt = s.now, scenario.Forever
+	if h.disk == nil {
+		h.rootedAt = scenario.Forever
+	}
 	if len(h.seeds) == 0 && h.disk == nil {
-		h.heardAt = s.now // a founder waits for no one
+		h.heardAt, h.rootedAt = s.now, s.now // a founder waits for no one
 	}
 	h.clock.rebase(s.now, h.rng.UpTo(maxUptime))
 	h.process = s.protocol.Start(Boot{Node: int(h.index), ID: h.id, Record: h.record, Seeds: h.seeds, Disk: h.disk}, h, h.monotonic())
@@ -40,8 +43,9 @@ func (h *Host) halt() {
 	s := h.shard
 	h.stopServing()
 	// No protocol can count a node before a packet of its has got through, so a start that the
-	// network held up for longer than the blur counts from then.
-	if heard := min(h.heardAt, s.now) - s.plan.Epoch/30; heard > h.startedAt {
+	// network held up for longer than the blur counts from then. Joiners that have
+	// only ever heard from each other have not got through.
+	if heard := min(max(h.heardAt, h.rootedAt), s.now) - s.plan.Epoch/30; heard > h.startedAt {
 		s.history.Hamper(int(h.index), scenario.Span{From: h.startedAt, To: heard})
 	}
 	h.process, h.pause = nil, nil

@@ -110,7 +110,7 @@ func (w *world) report() Report {
 			h.halt()
 		}
 	}
-	w.history.Cuts = w.plan.Separations()
+	w.history.Cuts = append(w.plan.Separations(), w.islands...)
 	grader := check.NewGrader(w.history)
 	for node := range w.hosts {
 		grader.Observe(node, w.hosts[node].sightings)

@@ -79,11 +79,13 @@ type Host struct {
 	id              uint64
 	sentBytes       uint64
 	heardAt         time.Duration // the first packet since startedAt, or Forever
-	pause           *pause
-	index           int32
-	sequence        uint32 // orders its packets that arrive at one instant
-	port            uint16
-	unborn          bool
+	// rootedAt is when the router first heard from one that has been part of the mesh, or Forever.
+	rootedAt time.Duration
+	pause    *pause
+	index    int32
+	sequence uint32 // orders its packets that arrive at one instant
+	port     uint16
+	unborn   bool
 
 	startedAt time.Duration
 	record    scenario.Record
@@ -105,6 +107,7 @@ func (h *Host) Wall() (t time.Time, ok bool) {
 // Serve reports that the process has begun to serve an answer.
 func (h *Host) Serve(a *check.Answer) {
 	now := h.shard.now
+	h.rootedAt = min(h.rootedAt, now)
 	if h.shard.trace != nil {
 		h.tracef("serves epoch %d: %s %s, count %v", a.Epoch.ID, a.Scope.Kind, a.Scope.Side, a.Count)
 	}

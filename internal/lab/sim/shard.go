@@ -155,6 +155,9 @@ func (h *Host) deliver(p *packet) {
 	if p.from != h.index {
 		h.heardAt = min(h.heardAt, h.shard.now)
 	}
+	if p.rooted {
+		h.rootedAt = min(h.rootedAt, h.shard.now)
+	}
 	h.process.Receive(h.monotonic(), addressOf(p.from, p.fromPort), p.sender, p.payload)
 	h.shard.pool.recycle(p)
 	h.rearm()

@@ -30,6 +30,7 @@ func (w *world) apply(step scenario.Step) {
 		w.links.Apply(step)
 	case scenario.ChangeAddress:
 		h.port++
+		w.history.Move(step.Node)
 	case scenario.StepClock, scenario.SpeedClock, scenario.UnsetClock:
 		w.spoilClock(h, step)
 	case scenario.Aimed:

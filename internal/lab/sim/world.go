@@ -50,6 +50,7 @@ type world struct {
 	cores    int
 	round    int
 	steps    []scenario.Step // those still to come
+	islands  []scenario.Cut  // of sides that blocked pairs have split further
 	images   map[int]image
 	rng      scenario.Stream
 	trace    *Trace
@@ -182,6 +183,7 @@ func (w *world) advance(to time.Duration) error {
 			return s.failure
 		}
 	}
+	w.noteIslands(to)
 	return w.measure(to)
 }
 
