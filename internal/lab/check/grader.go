@@ -176,7 +176,7 @@ func (g *Grader) checkRecovery(node int, l *life) {
 	if slices.ContainsFunc(g.advances, func(a advance) bool { return a.at <= calm.To+h.Slack && a.end+h.Epoch >= calm.To }) {
 		return
 	}
-	if l.moved && h.stranded(calm) {
+	if l.moved && h.stranded(calm) || h.offClock(node, calm.To) {
 		return
 	}
 	if g.report.Unrecovered++; g.report.Unrecovered == 1 {
