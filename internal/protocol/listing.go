@@ -27,7 +27,7 @@ func (n *Node) name() name {
 // rename takes the address at which a peer sees the node. Of an IPv4 and an IPv6 one, the first stays.
 func (n *Node) rename(to address) {
 	l, was := &n.listing, n.name()
-	if l.told && (to == l.addr || to.addrPort().Addr().Is4() != l.addr.addrPort().Addr().Is4()) {
+	if l.told && (to == l.addr || to.is4() != l.addr.is4()) {
 		return
 	}
 	listed := false
@@ -83,14 +83,17 @@ func (p *pass) rollCall() *rollCall {
 	return k
 }
 
-// datedLosses says when the node lost its links, if so many passes have failed that the roster cannot tell.
+// datedLosses says when the node lost its links, where the roster cannot tell:
+// if several passes have failed, or the link had joined since the last that did not.
 func (n *Node) datedLosses(e EpochID) (losses []datedLoss) {
 	r := n.listing.roster
-	if r == nil || e-r.epoch <= lossPasses {
+	if r == nil {
 		return nil
 	}
 	for _, l := range n.lost {
-		if since := n.schedule.passAt(n.schedule.slotStart(l.slot)) + 1; l.id != 0 && since >= r.epoch {
+		_, listed := r.find(nameOf(l.addr))
+		since := n.schedule.passAt(n.schedule.slotStart(l.slot)) + 1
+		if l.id != 0 && since >= r.epoch && l.addr.is4() == n.listing.addr.is4() && (e-r.epoch > lossPasses || !listed && since > r.epoch) {
 			losses = append(losses, datedLoss{nameOf(l.addr), since})
 		}
 	}

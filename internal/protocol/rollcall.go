@@ -136,7 +136,7 @@ func (k *rollCall) settle(e EpochID, s schedule, forgive bool) (*roster, loss) {
 	before := cmp.Or(k.roster, &roster{epoch: e, born: e})
 	r := k.mark(before, e)
 	previous := min(before.epoch, e)
-	if r.backdate(k.losses) {
+	if e-previous > lossPasses && r.backdate(k.losses) {
 		previous = e - 1
 	}
 	r.sortLosses(previous)
@@ -183,9 +183,9 @@ func (k *rollCall) mark(before *roster, e EpochID) *roster {
 			r.members = append(r.members, member{name: who, seen: e, joined: e})
 		}
 	}
-	// A joiner may have come and gone while the passes failed.
+	// A joiner may have come and gone since the last pass.
 	for _, l := range k.losses {
-		if _, listed := before.find(l.name); !listed && l.since > before.epoch+lossPasses && !includes(k.names, l.name) && !includes(k.former, l.name) && !includes(k.sighted, l.name) {
+		if _, listed := before.find(l.name); !listed && l.since > before.epoch && !includes(k.names, l.name) && !includes(k.former, l.name) && !includes(k.sighted, l.name) {
 			r.members = append(r.members, member{name: l.name, state: absent, of: size, since: e, seen: min(l.since, e) - 1})
 		}
 	}

@@ -166,10 +166,12 @@ func (a address) addrPort() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom16(a.ip).Unmap(), a.port)
 }
 
+func (a address) is4() bool { return netip.AddrFrom16(a.ip).Is4In6() }
+
 func (a *address) code(c *codec) {
 	const mappedPrefix = 12
 	size := uint8(len(a.ip))
-	if netip.AddrFrom16(a.ip).Is4In6() {
+	if a.is4() {
 		size -= mappedPrefix
 	}
 	codeByte(c, &size)
