@@ -66,6 +66,7 @@ var scenarios = []scenario{
 	{"slow-links", 16, 12 * time.Second, slowLinks},
 	{"blackouts", 10, 6 * time.Second, blackouts},
 	{"wide", 8, 6 * time.Second, wide},
+	{"flap-locked", 8, 6 * time.Second, lockedFlapping},
 }
 
 func TestPromises(t *testing.T) {
@@ -141,6 +142,11 @@ func checkTheJudge(t *testing.T, truthful history) {
 				edit(r)
 			}
 		}
+	}
+	vague := truthful.clone()
+	vague.stalls = []span{{-1, never.to}}
+	if found := judge(vague).findings["figures"]; len(found) > len(judge(truthful.clone()).findings["figures"]) {
+		t.Errorf("with every node blurred, the search lost readings that exist: %s", found[0])
 	}
 	for _, lie := range []struct {
 		what   string

@@ -34,6 +34,8 @@ func (h *history) candidates(epoch span, view int) (list []candidate) {
 		sure := h.undisturbed(r, view, epoch.widen(edgeBlur)) && !h.failsJointly(r, epoch.to)
 		list = append(list, candidate{r, r.recordsIn(instant(epoch.to).widen(edgeBlur)), !sure})
 	}
+	// The search varies the last ones first, and a tag cannot tell which record counted.
+	slices.SortStableFunc(list, func(a, b candidate) int { return len(a.records) - len(b.records) })
 	return list
 }
 
@@ -108,7 +110,7 @@ func explain(a *answer, q *questions, candidates []candidate) (found reading, wh
 			return why == ""
 		}
 		c := rest[0]
-		for _, r := range a.plausible(c) {
+		for _, r := range a.plausible(c, chosen, rest[1:]) {
 			if chosen[c.run] = r; r == nil {
 				delete(chosen, c.run)
 			}
@@ -116,6 +118,7 @@ func explain(a *answer, q *questions, candidates []candidate) (found reading, wh
 				return true
 			}
 		}
+		delete(chosen, c.run)
 		return false
 	}
 	if search(candidates) {
@@ -125,13 +128,27 @@ func explain(a *answer, q *questions, candidates []candidate) (found reading, wh
 }
 
 // plausible lists a candidate's records, and nil for leaving it out, as far as its tag's count allows.
-func (a *answer) plausible(c candidate) []record {
-	tag, served := a.figures[fmt.Sprint("/fields/tag/counts/", c.records[0]["tag"])]
+// Clones share a tag, so that depends on the choices made and those still to make.
+func (a *answer) plausible(c candidate, chosen reading, later []candidate) []record {
+	name, before, after := c.records[0]["tag"], 0.0, 0.0
+	for _, held := range chosen {
+		if held["tag"] == name {
+			before++
+		}
+	}
+	for _, other := range later {
+		if other.records[0]["tag"] == name {
+			after++
+		}
+	}
+	tag, served := a.figures[fmt.Sprint("/fields/tag/counts/", name)]
 	switch known := served && !tag.refused; {
 	case !c.optional:
 		return c.records
-	case known && tag.high < 1:
+	case known && tag.high < before+1:
 		return []record{nil}
+	case known && tag.low > before+after:
+		return c.records
 	default:
 		return append(slices.Clone(c.records), nil)
 	}

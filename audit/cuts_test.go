@@ -57,6 +57,24 @@ func flapping(least, most int, pauses bool) func(*mesh) {
 	}
 }
 
+// lockedFlapping cuts at the same moment of each slot, so that a check made once a slot may miss
+// every cut. The rounds sweep that moment across the slot.
+func lockedFlapping(m *mesh) {
+	m.lose(0.019)
+	const slot, phases = 1.0 / 8, 13
+	for round := range 2 * phases {
+		side, direction := m.minority(1, 1+round%4), m.rng.IntN(3)
+		length, phase := []float64{0.04, 0.06}[round/phases], slot*(float64(round%phases)+m.rng.Float64())/phases
+		for i := range 8 {
+			m.at(2.5 + 2*float64(round) + phase + slot*float64(i))
+			m.directions()[direction](side)
+			m.at(m.now() + length)
+			m.heal()
+		}
+	}
+	m.wait(3.5, 3.5)
+}
+
 // barelyTooLong keeps one router away for just over E/4 of an otherwise quiet epoch. The pieces are uneven,
 // and in some rounds each has another direction or other companions, or is a pause.
 func barelyTooLong(m *mesh) {

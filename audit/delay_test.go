@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -48,7 +49,9 @@ func (n *network) carry(delays func() []time.Duration) {
 // and then has crashes, a cut and a flapping link.
 func slowLinks(m *mesh) {
 	rng := rand.New(rand.NewPCG(m.rng.Uint64(), 0))
+	var carried atomic.Bool
 	m.net.carry(func() []time.Duration {
+		carried.Store(true)
 		draw := func(most time.Duration) time.Duration {
 			return 10*time.Millisecond + time.Duration(rng.Int64N(int64(most)))
 		}
@@ -81,4 +84,7 @@ func slowLinks(m *mesh) {
 		m.wait(0.1, 0.15)
 	}
 	m.wait(3.3, 3.3)
+	if !carried.Load() {
+		m.t.Error("no packet was delayed")
+	}
 }
