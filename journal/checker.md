@@ -42,3 +42,31 @@ from coverage and expiry, and both are checked.
 The first swarm, of 10,009 epochs on the first protocol that compiled, had 66 other failing scenarios of 789: flapping
 cuts whose pieces were each under E/4, partition labels that were missing, and labels that never cleared after a reboot wave.
 The benchmark at 200 nodes had shown none of this.
+
+## Five excuses, reviewed
+
+Late swarm failures led to five changes that each made the checker ask less. A model that had not written them reviewed them.
+It played each scenario once and graded it with every rule on and off, on two samples: seeds 1 to 3,169, and the 2,009 seeds
+from 3,001 to 50,301 that have at most 12 nodes and mix moves, wrong clocks or joins with other faults.
+
+| Rule | Applies, in each sample | Fails without it | Verdict |
+| --- | --- | --- | --- |
+| Islands are a cut | 2, 0 | 0, 0; seeds 8584, 11597, 18430 and 29109 do | Kept |
+| Joiners that met only joiners | 2, 15 | 0, 7 | Given an end |
+| All routers have moved | 8, 88 as first written; 6, 58 now | 4, 20 | Narrowed |
+| A side cannot miss who joined behind a cut | 1, 7 | 0, 0 | Removed |
+| No recovery under wrong clocks | 4, 18 | 0, 1 | Replaced |
+
+- **Islands.** The old checker wanted two routers with no path between them to count each other. The new cut also forbids it.
+- **Joiners.** A router whose only contacts never reached the mesh has not joined. But the excuse depended on what the protocol
+  sent, so one that stopped calling a working seed would have been excused for good. It now ends once a way in has stood open,
+  which happened in neither sample. The old demand was not quite impossible: in seed 29356 the joiner in the middle could have
+  passed its seed on before it died.
+- **Moves.** A lone survivor that has moved cannot tell itself from one of two that have, and two must not each count 1. The first
+  rule excused any mesh whose routers had all moved at some time, even epochs apart. Now an address that a peer had time to learn is no excuse.
+- **Joined behind a cut.** Seed 11941, which prompted it, passes without it, and it changed no grade. It also judged a whole side
+  by its lowest-numbered member, running or not. The case may be real, but it can come back with a seed that shows it.
+- **Clocks.** In seed 21968 both nodes did recover, under ids an hour off. Only the id was too much to ask, so the answer is asked for again.
+
+The stricter rules failed no further seed. On the 980 scenarios of up to 50 nodes among seeds 1 to 1,095, broken recovery, doubt and entry
+were caught in 41, 50 and 980 scenarios, with the same numbers of wrong answers before the five changes, with them, and now.

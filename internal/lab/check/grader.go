@@ -84,7 +84,7 @@ func (g *Grader) Observe(node int, sightings []Sighting) {
 	slices.SortFunc(g.advances, func(a, b advance) int { return cmp.Compare(a.at, b.at) })
 	g.ages.addAges(l, g.advances, span{From: h.Epoch, To: h.watchedUntil(node)})
 	g.countAnswered(l, h.watchedUntil(node))
-	g.checkRecovery(node, l)
+	g.checkRecovery(node, sightings)
 }
 
 func (g *Grader) notesOn(a *Answer) *answerNotes {
@@ -165,26 +165,4 @@ func (g *Grader) countAnswered(l *life, until time.Duration) {
 			g.fullPairs++
 		}
 	}
-}
-
-func (g *Grader) checkRecovery(node int, l *life) {
-	h := g.history
-	calm := span{From: h.Calm, To: h.Calm + 2*h.Epoch}
-	if h.Calm == 0 || calm.To > h.watchedUntil(node) || !l.upThrough(calm) || anyTouches(l.hampered(), span{From: calm.From + h.Epoch, To: calm.To}) {
-		return
-	}
-	if slices.ContainsFunc(g.advances, func(a advance) bool { return a.at <= calm.To+h.Slack && a.end+h.Epoch >= calm.To }) {
-		return
-	}
-	if l.moved && h.stranded(calm) || h.offClock(node, calm.To) {
-		return
-	}
-	if g.report.Unrecovered++; g.report.Unrecovered == 1 {
-		id := h.epochEndingAt(calm.To - h.Epoch/2)
-		g.report.Findings = append(g.report.Findings, Finding{
-			Kind: KindUnrecovered, Epoch: id, End: h.lengths(h.window(id).To), Node: node,
-			Detail: fmt.Sprintf("no complete answer at %.4g, two epochs after the last fault", h.lengths(calm.To)),
-		})
-	}
-	g.report.Findings[0].Nodes = g.report.Unrecovered
 }

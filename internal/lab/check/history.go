@@ -34,6 +34,8 @@ type History struct {
 	nodes []life
 	// Both hold, by node, since when.
 	badClocks, unwatched map[int]time.Duration
+	// moves holds, by node, when its address changed.
+	moves map[int][]time.Duration
 }
 
 // NewHistory starts an empty history for a plan. Its cuts are as planned.
@@ -56,7 +58,6 @@ type life struct {
 	runs    []run
 	records []heldRecord
 	mishaps *mishaps // nil for most nodes
-	moved   bool
 }
 
 // run is one process.
@@ -182,17 +183,11 @@ func (h *History) Hamper(node int, during scenario.Span) {
 }
 
 // Move notes that a router got a new address.
-func (h *History) Move(node int) { h.life(node).moved = true }
-
-// stranded reports whether all who run through a time have moved. They may have no
-// way to find each other, and must then refuse rather than each answer for itself.
-func (h *History) stranded(during span) bool {
-	for node := range h.nodes {
-		if l := &h.nodes[node]; !l.moved && l.upThrough(during) && !anyTouches(l.hampered(), during) {
-			return false
-		}
+func (h *History) Move(node int, at time.Duration) {
+	if h.moves == nil {
+		h.moves = map[int][]time.Duration{}
 	}
-	return true
+	h.moves[node] = append(h.moves[node], at)
 }
 
 // SpoilClock notes that a router's clock is wrong from a moment on.

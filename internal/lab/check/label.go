@@ -131,7 +131,7 @@ func (e *epoch) countAcross(c cut, view *side) (far, sure int) {
 		if !e.established(e.nodes[node].runAt(c.From), c.From) {
 			continue
 		}
-		if c.SideOf(node) != c.SideOf(view.member) && e.couldKnow(view.member, node, c.From) {
+		if c.SideOf(node) != c.SideOf(view.member) {
 			far++
 		}
 		if e.presences[node] == in {
@@ -139,29 +139,6 @@ func (e *epoch) countAcross(c cut, view *side) (far, sure int) {
 		}
 	}
 	return far, sure
-}
-
-// couldKnow reports whether one node's side can have counted another by a moment. It cannot
-// if the other first joined behind a cut, and cuts have not left the two an epoch together since.
-func (h *History) couldKnow(knower, node int, by time.Duration) bool {
-	var apart []span
-	for i := range h.Cuts {
-		if c := &h.Cuts[i]; c.SideOf(knower) != c.SideOf(node) && c.From < by {
-			apart = append(apart, c.Span)
-		}
-	}
-	since := h.nodes[node].runs[0].From
-	if !anyTouches(apart, span{From: since, To: since}) {
-		return true
-	}
-	slices.SortFunc(apart, func(a, b span) int { return cmp.Compare(a.From, b.From) })
-	for _, s := range append(apart, span{From: by, To: by}) {
-		if s.From-since >= h.Epoch {
-			return true
-		}
-		since = max(since, s.To)
-	}
-	return false
 }
 
 // remembers reports whether a side has a member that knew the mesh at a moment and has kept its disk since.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -67,9 +68,9 @@ func (p *pingProcess) Tick(now time.Duration) {
 func (p *pingProcess) NextTick() time.Duration                  { return p.next }
 func (p *pingProcess) SetRecord(time.Duration, scenario.Record) { panic("no records here") }
 
-func twoNodes(t *testing.T, events string) *scenario.Plan {
+func smallPlan(t *testing.T, nodes int, events string) *scenario.Plan {
 	t.Helper()
-	f, err := scenario.Parse([]byte(`{"nodes": 2, "epochs": 9, "records": {"uplink": {"dist": "lognormal"}},
+	f, err := scenario.Parse([]byte(`{"nodes": ` + strconv.Itoa(nodes) + `, "epochs": 9, "records": {"uplink": {"dist": "lognormal"}},
 		"network": {"delay_ms": 10}, "events": [` + events + `]}`))
 	if err != nil {
 		t.Fatal(err)
@@ -84,7 +85,7 @@ func twoNodes(t *testing.T, events string) *scenario.Plan {
 func ping(t *testing.T, events string) (*pinger, Report) {
 	t.Helper()
 	p := &pinger{}
-	report, err := Run(t.Context(), twoNodes(t, events), p, Options{})
+	report, err := Run(t.Context(), smallPlan(t, 2, events), p, Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -132,7 +133,7 @@ func TestTrafficIncludesHeadersAndCountsOnlyTimeUp(t *testing.T) {
 }
 
 func TestAPanicNamesItsNodeAndMoment(t *testing.T) {
-	_, err := Run(t.Context(), twoNodes(t, `{"at": 2, "do": "set_record", "nodes": 1}`), &pinger{}, Options{})
+	_, err := Run(t.Context(), smallPlan(t, 2, `{"at": 2, "do": "set_record", "nodes": 1}`), &pinger{}, Options{})
 	if p, ok := errors.AsType[*PanicError](err); !ok || p.Node != 1 || p.At != 2 {
 		t.Errorf("got %v", err)
 	}

@@ -18,7 +18,7 @@ type pause struct {
 func (h *Host) boot() {
 	s := h.shard
 	h.id = h.rng.Next() | 1
-	h.startedAt, h.heardAt = s.now, scenario.Forever
+	h.startedAt, h.heardAt, h.stray = s.now, scenario.Forever, nil
 	if h.disk == nil {
 		h.rootedAt = scenario.Forever
 	}

@@ -25,7 +25,7 @@ func TestAMachineWorksOffItsQueueAndDropsTheRest(t *testing.T) {
 
 func pingOnMachines(t *testing.T, machines scenario.Machines) (*pinger, []MachineLoad) {
 	t.Helper()
-	p, plan := &pinger{}, twoNodes(t, ``)
+	p, plan := &pinger{}, smallPlan(t, 2, ``)
 	plan.File.Machines = machines
 	report, err := Run(t.Context(), plan, p, Options{})
 	if err != nil {

@@ -11,12 +11,8 @@ import (
 	"tidepool.example/tidepool/internal/protocol"
 )
 
-const (
-	// overheadBytes is what encryption, UDP and IPv4 add to a payload.
-	overheadBytes = protocol.EnvelopeBytes + 8 + 20
-	// dialBackTime is how long a dial-out-only router lets replies in, as a NAT does.
-	dialBackTime = 120 * time.Second
-)
+// overheadBytes is what encryption, UDP and IPv4 add to a payload.
+const overheadBytes = protocol.EnvelopeBytes + 8 + 20
 
 type packet struct {
 	payload          []byte
@@ -70,7 +66,7 @@ func (h *Host) Send(to netip.AddrPort, payload []byte) {
 	if h.dialed != nil {
 		h.dialed[target] = s.now
 	}
-	p := packet{payload: payload, sender: h.id, from: h.index, to: target, fromPort: h.port, toPort: to.Port(), rooted: h.rootedAt < scenario.Forever}
+	p := packet{payload: payload, sender: h.id, from: h.index, to: target, fromPort: h.port, toPort: to.Port(), rooted: h.rooted()}
 	delays := s.links.Carry(&h.rng, int(h.index), int(target), make([]time.Duration, 0, scenario.MaxCopies))
 	if s.trace != nil {
 		h.tracef("sends %s to %d, %d bytes, delayed by %v", s.kindName(payload[0]), target, len(payload), slices.Clone(delays))
@@ -89,7 +85,7 @@ func (h *Host) admits(p *packet) bool {
 	}
 	if s.links.DialsOutOnly(int(h.index)) {
 		at, dialed := h.dialed[p.from]
-		return dialed && s.now-at <= dialBackTime
+		return dialed && s.now-at <= scenario.DialBackTime
 	}
 	return true
 }

@@ -81,6 +81,7 @@ type Host struct {
 	heardAt         time.Duration // the first packet since startedAt, or Forever
 	// rootedAt is when the router first heard from one that has been part of the mesh, or Forever.
 	rootedAt time.Duration
+	stray    *stray // nil unless it has heard only from other joiners
 	pause    *pause
 	index    int32
 	sequence uint32 // orders its packets that arrive at one instant

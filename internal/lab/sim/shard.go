@@ -152,12 +152,7 @@ func (h *Host) deliver(p *packet) {
 	if h.shard.trace != nil {
 		h.tracef("gets %s from %d", h.shard.kindName(p.payload[0]), p.from)
 	}
-	if p.from != h.index {
-		h.heardAt = min(h.heardAt, h.shard.now)
-	}
-	if p.rooted {
-		h.rootedAt = min(h.rootedAt, h.shard.now)
-	}
+	h.noteSender(p)
 	h.process.Receive(h.monotonic(), addressOf(p.from, p.fromPort), p.sender, p.payload)
 	h.shard.pool.recycle(p)
 	h.rearm()

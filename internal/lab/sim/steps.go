@@ -30,7 +30,7 @@ func (w *world) apply(step scenario.Step) {
 		w.links.Apply(step)
 	case scenario.ChangeAddress:
 		h.port++
-		w.history.Move(step.Node)
+		w.history.Move(step.Node, step.At)
 	case scenario.StepClock, scenario.SpeedClock, scenario.UnsetClock:
 		w.spoilClock(h, step)
 	case scenario.Aimed:
@@ -78,11 +78,7 @@ func (w *world) start(h *Host, step scenario.Step) {
 
 // withWorkingContact adds a live contact if faults that the plan could not foresee have left none.
 func (w *world) withWorkingContact(h *Host, contacts []int) []int {
-	works := func(node int) bool {
-		c := &w.hosts[node]
-		return c.process != nil && c.pause == nil && c.heardAt < scenario.Forever &&
-			!w.links.DialsOutOnly(node) && !w.links.Blocks(int(h.index), node) && !w.links.Blocks(node, int(h.index))
-	}
+	works := func(node int) bool { return w.canServeAsContact(node, h) }
 	if slices.ContainsFunc(contacts, works) {
 		return contacts
 	}
@@ -93,6 +89,12 @@ func (w *world) withWorkingContact(h *Host, contacts []int) []int {
 		}
 	}
 	return contacts
+}
+
+func (w *world) canServeAsContact(node int, joiner *Host) bool {
+	c, from := &w.hosts[node], int(joiner.index)
+	return c.process != nil && c.pause == nil && c.heardAt < scenario.Forever &&
+		!w.links.DialsOutOnly(node) && !w.links.Blocks(from, node) && !w.links.Blocks(node, from)
 }
 
 func (w *world) addressesOf(nodes []int) []netip.AddrPort {

@@ -60,7 +60,11 @@ type world struct {
 
 // Run plays a plan and grades it. A wrong answer is not an error: see check.Report.Verdict.
 func Run(ctx context.Context, plan *scenario.Plan, protocol Protocol, options Options) (Report, error) {
-	w := newWorld(plan, protocol, options)
+	return newWorld(plan, protocol, options).run(ctx, options.Progress)
+}
+
+func (w *world) run(ctx context.Context, progress func(done float64)) (Report, error) {
+	plan := w.plan
 	start := -plan.Time(warmUp)
 	for now := start; now < plan.Length(); {
 		if err := ctx.Err(); err != nil {
@@ -70,8 +74,8 @@ func Run(ctx context.Context, plan *scenario.Plan, protocol Protocol, options Op
 		if err := w.advance(next); err != nil {
 			return Report{}, err
 		}
-		if now = next; options.Progress != nil {
-			options.Progress(float64(now-start) / float64(plan.Length()-start))
+		if now = next; progress != nil {
+			progress(float64(now-start) / float64(plan.Length()-start))
 		}
 	}
 	return w.report(), nil
@@ -184,6 +188,7 @@ func (w *world) advance(to time.Duration) error {
 		}
 	}
 	w.noteIslands(to)
+	w.rootIdlers(to)
 	return w.measure(to)
 }
 

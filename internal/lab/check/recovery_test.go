@@ -1,0 +1,83 @@
+package check
+
+import "testing"
+
+// excused reports whether node 0 passes with these sightings, when the faults were over at 5.
+func (f *fixture) excused(sightings ...Sighting) bool {
+	f.Calm = at(5)
+	g := NewGrader(f.History)
+	g.Observe(0, sightings)
+	return g.Report().Unrecovered == 0
+}
+
+// In each case node 0 of three serves nothing.
+func TestOnlyAMoverThatNoOneCanFindMayKeepRefusing(t *testing.T) {
+	const never = -1.0
+	for name, c := range map[string]struct {
+		moves, stops [3]float64
+		cutUntil     float64 // of node 0, from time 0
+		want         bool
+	}{
+		"a lone survivor":                      {[3]float64{never, never, never}, [3]float64{never, 1, 1}, 0, false},
+		"a lone survivor that then moves":      {[3]float64{2, never, never}, [3]float64{never, 1, 1}, 0, true},
+		"one whose move all had time to learn": {[3]float64{2, never, never}, [3]float64{never, 3.1, 3.1}, 0, false},
+		"one whose move a peer may have lost":  {[3]float64{2, never, never}, [3]float64{never, 3.1, 2.9}, 0, true},
+		"all move at once":                     {[3]float64{2, 2, 2}, [3]float64{never, never, never}, 0, true},
+		"one stays where it was":               {[3]float64{4.9, 4.9, never}, [3]float64{never, never, never}, 0, false},
+		"it stays where it was itself":         {[3]float64{never, 2, 2}, [3]float64{never, never, never}, 0, false},
+		"a peer moves an epoch later":          {[3]float64{2, 3.1, never}, [3]float64{never, never, 1}, 0, false},
+		"a peer moved an epoch earlier":        {[3]float64{3.1, 2, never}, [3]float64{never, never, 1}, 0, false},
+		"a peer moves too soon after":          {[3]float64{2, 2.9, never}, [3]float64{never, never, 1}, 0, true},
+		"a cut hides the earlier move":         {[3]float64{2, 3.1, never}, [3]float64{never, never, 1}, 4, true},
+		"a third lives to introduce two":       {[3]float64{2, 2, never}, [3]float64{never, never, 3.1}, 0, false},
+		"the third dies too soon":              {[3]float64{2, 2, never}, [3]float64{never, never, 2.9}, 0, true},
+	} {
+		f := newFixture(3)
+		for node := range 3 {
+			if c.moves[node] != never {
+				f.Move(node, at(c.moves[node]))
+			}
+			if c.stops[node] != never {
+				f.Stop(node, at(c.stops[node]))
+			}
+		}
+		if c.cutUntil > 0 {
+			f.cut(1, 0, c.cutUntil)
+		}
+		if got := f.excused(); got != c.want {
+			t.Errorf("%s: excused is %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestWrongClocksExcuseTheIDButNotTheAnswer(t *testing.T) {
+	spoiled := func(clocks int) *fixture {
+		f := newFixture(4)
+		for node := range clocks {
+			f.SpoilClock(node, at(1))
+		}
+		return f
+	}
+	offBy := func(lengths, served float64) Sighting {
+		return Sighting{Answer: answerOf(6.5+lengths, Whole, newFixture(4).records), First: at(served), Last: at(served)}
+	}
+	incomplete := offBy(-60, 6.6)
+	incomplete.Answer.changeField("loss", func(f *Field) { f.Mean = Number{} })
+	for name, c := range map[string]struct {
+		clocks    int
+		sightings []Sighting
+		want      bool
+	}{
+		"half of the clocks are behind": {2, []Sighting{offBy(-60, 6.6)}, true},
+		"half of the clocks are ahead":  {2, []Sighting{offBy(60, 6.6)}, true},
+		"fewer than half are wrong":     {1, []Sighting{offBy(-60, 6.6)}, false},
+		"no answer":                     {2, nil, false},
+		"an answer over an epoch old":   {2, []Sighting{offBy(-60, 5.9)}, false},
+		"an answer after the deadline":  {2, []Sighting{offBy(-60, 7.1)}, false},
+		"an answer without a mean":      {2, []Sighting{incomplete}, false},
+	} {
+		if got := spoiled(c.clocks).excused(c.sightings...); got != c.want {
+			t.Errorf("%s: excused is %v, want %v", name, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"net/netip"
+	"reflect"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/lab/scenario"
+)
+
+// callers has each node send to those listed for it, once a second from time 0. It never serves.
+type callers map[int32][]int32
+
+type caller struct {
+	host  *Host
+	peers []int32
+	next  time.Duration
+}
+
+func (c callers) Kinds() []string { return []string{"call"} }
+
+func (c callers) Start(_ Boot, host *Host, now time.Duration) Process {
+	return &caller{host, c[host.index], now}
+}
+
+func (c *caller) Tick(now time.Duration) {
+	if c.next = now + time.Second; c.host.shard.now < 0 {
+		return
+	}
+	for _, peer := range c.peers {
+		c.host.Send(addressOf(peer, firstPort), []byte{0})
+	}
+}
+
+func (c *caller) Receive(time.Duration, netip.AddrPort, uint64, []byte) {}
+func (c *caller) NextTick() time.Duration                               { return c.next }
+func (c *caller) SetRecord(time.Duration, scenario.Record)              {}
+
+func smallWorld(t *testing.T, nodes int, events string, protocol Protocol) *world {
+	t.Helper()
+	return newWorld(smallPlan(t, nodes, events), protocol, Options{})
+}
+
+func playOut(t *testing.T, w *world) Report {
+	t.Helper()
+	report, err := w.run(t.Context(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+// Nodes 0 to 2 are cut off from nodes 3 and 4, from 1 to 4.
+func TestBlockedPairsAreACutOnlyWhereTheyLeaveNoPath(t *testing.T) {
+	const cut = `{"at": 1, "do": "partition", "nodes": "0-2", "for": 3}, `
+	island := func(from, to int, sides ...int32) []scenario.Cut {
+		return []scenario.Cut{{Span: scenario.Span{From: time.Duration(from) * time.Minute, To: time.Duration(to) * time.Minute}, Side: sides}}
+	}
+	block := func(nodes string) string {
+		return `{"at": 2, "do": "block_pairs", "nodes": "` + nodes + `", "value": 1, "for": 4}`
+	}
+	for name, c := range map[string]struct {
+		events string
+		want   []scenario.Cut
+	}{
+		"a side of two, until the heal": {block("3-4"), island(2, 4, 0, 0, 0, 0, 1)},
+		"a pair with a go-between":      {block("0-1"), nil},
+		"a pair across the cut":         {block("2-3"), nil},
+		"the go-between dies":           {block("0-1") + `, {"at": 3, "do": "kill", "nodes": 2}`, island(3, 4, 0, 1, 0, 0, 0)},
+		"one of the two dies":           {block("3-4") + `, {"at": 3, "do": "kill", "nodes": 4}`, island(2, 3, 0, 0, 0, 0, 1)},
+	} {
+		w := smallWorld(t, 5, cut+c.events, callers{})
+		if playOut(t, w); !reflect.DeepEqual(w.islands, c.want) {
+			t.Errorf("%s: got %v, want %v", name, w.islands, c.want)
+		}
+	}
+}
+
+// Node 0 founds the mesh, and node 2 joins through node 1. Since nothing is served,
+// every running node that has no excuse counts as unrecovered.
+func TestAJoinerIsExcusedOnlyWhileItHasNoRoadToTheMesh(t *testing.T) {
+	amongThemselves := callers{1: {2}, 2: {1}}
+	for name, c := range map[string]struct {
+		calls  callers
+		seed   int32 // of node 1
+		events string
+		want   int
+	}{
+		"two that know only each other": {amongThemselves, 2, ``, 1},
+		"one of them hears the founder": {callers{0: {1}, 1: {2}, 2: {1}}, 2, ``, 3},
+		"one ignores a working seed":    {amongThemselves, 0, ``, 3},
+		"the seed is cut off":           {amongThemselves, 0, `{"at": 0, "do": "partition", "nodes": 0}`, 1},
+		"the seed has moved":            {amongThemselves, 0, `{"at": 0, "do": "change_address", "nodes": 0}`, 0}, // and is stranded itself
+		"the seed lasts one epoch end":  {amongThemselves, 0, `{"at": 0.9, "do": "kill", "nodes": 0}`, 0},
+		"the seed lasts two epoch ends": {amongThemselves, 0, `{"at": 1.1, "do": "kill", "nodes": 0}`, 2},
+	} {
+		w := smallWorld(t, 3, c.events, c.calls)
+		w.history.Calm = 5 * time.Minute
+		w.hosts[1].seeds, w.hosts[2].seeds = []netip.AddrPort{addressOf(c.seed, firstPort)}, w.addressesOf([]int{1})
+		if got := playOut(t, w).Unrecovered; got != c.want {
+			t.Errorf("%s: %d nodes have no excuse, want %d", name, got, c.want)
+		}
+	}
+}
