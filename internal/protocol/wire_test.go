@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/hex"
 	"net/netip"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -40,6 +42,71 @@ func TestWireFormatIsFixed(t *testing.T) {
 	} {
 		if got := hex.EncodeToString(tc.got); got != tc.want {
 			t.Errorf("%v is\n%s, want\n%s", KindOf(tc.got), got, tc.want)
+		}
+	}
+}
+
+func zeros(count int) string { return strings.Repeat("00", count) }
+
+// Each new part follows all that earlier programs read, and only a flag that they ignore announces it.
+func TestAppendedFieldsAreFixed(t *testing.T) {
+	v4 := addressOf(testAddr(7))
+	list := (&roster{epoch: 100, born: 1, wholeAt: 90, members: []member{
+		{name: 3}, {name: 5, joined: 100}, {name: 7, state: absent, of: 9, since: 99, until: 102, seen: 98},
+		{name: 9, state: missing, of: 9, since: 91, seen: 90}, {name: 11, state: gone, seen: 95},
+	}}).sealed()
+	const listHex = "64" + "01" + "5a" + "05" + "0000000300" + "000000052000" + "000000075d01040309" + "0000000956111309" + "0000000b1309"
+	call := &rollCall{
+		named: 2, names: []name{3, 5}, former: []name{7}, sighted: []name{9}, losses: []datedLoss{{11, 96}},
+		roster: list, hasBase: true, differs: true,
+	}
+	for what, tc := range map[string]struct {
+		message   interface{ code(*codec) }
+		base, end string
+	}{
+		"knock":   {&knock{lost: 1, stake: 0.5}, zeros(10), "00000001" + "3f000000"},
+		"welcome": {&welcome{member: true, you: v4}, zeros(9) + "10" + zeros(22), "047f0000010007"},
+		"ping":    {&ping{sent: 1, reply: true, stalled: true, solitary: true, frozen: 9}, "00000001" + "0f", "09"},
+		"invite":  {&invite{wave: wave{id: 1}, count: 2, seats: [maxSeats]origin{1: {3, v4}}, rosterBase: 6}, zeros(15) + "01" + zeros(33) + "02" + "0000000000000003" + "047f0000010007", "00000006"},
+		"offer":   {&offer{pass: 1, balance: []byte{9}, rosterBase: 6}, "00000001" + "00" + "10" + "00000000" + "0109", "00000006"},
+		"rare census": {
+			&census{present: 2, adrift: true, rootless: true, bereft: 3, unpaid: 4},
+			"02" + "00000000" + "e2" + zeros(16), "03" + "04",
+		},
+		"roll call": {
+			&census{present: 2, call: call},
+			"02" + "00000000" + "12" + zeros(16),
+			"02" + "0d" + "020000000300000005" + "0100000007" + "0100000009" + "010000000b60" + listHex,
+		},
+		"digest": {&resultMessage{listed: listed{digest: list.digest}}, zeros(64), "9787a492" + "00"},
+		"roster": {&resultMessage{listed: listed{list.digest, list}}, zeros(64), "9787a492" + "01" + listHex},
+	} {
+		want := tc.base + tc.end
+		payload := encode(0, tc.message.code)
+		if got := hex.EncodeToString(payload[1:]); got != want {
+			t.Errorf("%s is\n%s, want\n%s", what, got, want)
+		}
+		read := reflect.New(reflect.TypeOf(tc.message).Elem()).Interface().(interface{ code(*codec) })
+		if !decode(payload, read.code) || !bytes.Equal(encode(0, read.code), payload) {
+			t.Errorf("%s was read as %+v", what, read)
+		}
+	}
+}
+
+// These are whole messages of programs that know none of the appended fields.
+func TestEarlierMessagesAreRead(t *testing.T) {
+	n, _ := newTestNode(t, 100)
+	for _, message := range []string{
+		"00" + zeros(10), "01" + zeros(32), "0f" + "00000001" + "03", "0b" + zeros(64),
+		"04" + zeros(15) + "01" + zeros(33) + "02" + "0000000000000003" + "047f0000010007",
+		"09" + zeros(5) + "04" + "0000" + "02" + zeros(4) + "06" + zeros(16),
+	} {
+		payload, err := hex.DecodeString(message)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if n.Receive(0, testAddr(2), 101, payload); n.malformed != 0 {
+			t.Fatalf("%v was taken for malformed", KindOf(payload))
 		}
 	}
 }
