@@ -35,6 +35,9 @@ func (v *verdict) report(t *testing.T) {
 	t.Logf("by epoch: its end, the nodes that answered, and how many processes served what%s", &table)
 	t.Logf("total: %d replies, %d answers with %d figures in %d epochs, %d wrong; answered %d of %d, of which %d owed; %d machine stalls",
 		len(v.exchanges), len(v.answers), figures, len(ends), len(v.wrong), answered, eligible, v.owed, len(v.stalls))
+	if len(v.stalls) > 0 {
+		t.Logf("the machine stood still during %.3f", v.stalls)
+	}
 	if v.owed == 0 {
 		t.Error("no epoch was calm, so refusing everything would have passed")
 	}
