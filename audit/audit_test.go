@@ -33,7 +33,7 @@ type scenario struct {
 	play   func(*mesh)
 }
 
-// A scenario's seed depends on its place, so new ones go at the end.
+// A scenario's seed depends on its place, so new ones go at the end of the later ones.
 var scenarios = []scenario{
 	{"compact", 16, 6 * time.Second, compact},
 	{"outlier", 24, 6 * time.Second, outlierDeaths},
@@ -47,26 +47,33 @@ var scenarios = []scenario{
 	{"random", 30, 6 * time.Second, random},
 	{"extremes", 12, 6 * time.Second, extremes},
 	{"crashes", 30, 6 * time.Second, crashes},
-	{"flap-one", 24, 6 * time.Second, flapping(1, 1, false)},
-	{"flap-few", 16, 6 * time.Second, flapping(2, 5, false)},
-	{"flap-even", 10, 6 * time.Second, flapping(5, 5, false)},
-	{"flap-paused", 12, 6 * time.Second, flapping(1, 6, true)},
-	{"labels-4", 4, 6 * time.Second, overlappingFaults},
-	{"labels-6", 6, 6 * time.Second, overlappingFaults},
-	{"labels-9", 9, 6 * time.Second, overlappingFaults},
-	{"labels-16", 16, 6 * time.Second, overlappingFaults},
-	{"labels-40", 40, 6 * time.Second, overlappingFaults},
-	{"cut-by-cut", 10, 6 * time.Second, cutByCut},
-	{"start-in-cut", 14, 6 * time.Second, startsInCuts},
-	{"moves", 9, 6 * time.Second, addressChanges},
-	{"long-cut", 105, 10 * time.Second, longCut},
-	{"storage", 8, 6 * time.Second, storage},
-	{"interfaces", 14, 6 * time.Second, interfaces},
-	{"flap-barely", 12, 6 * time.Second, barelyTooLong},
-	{"slow-links", 16, 12 * time.Second, slowLinks},
-	{"blackouts", 10, 6 * time.Second, blackouts},
-	{"wide", 8, 6 * time.Second, wide},
-	{"flap-locked", 8, 6 * time.Second, lockedFlapping},
+}
+
+// later scenarios start as the others end, since starved nodes blur what the judge can demand.
+var later = []struct {
+	scenario
+	after time.Duration
+}{
+	{scenario{"flap-one", 24, 6 * time.Second, flapping(1, 1, false)}, 140 * time.Second},
+	{scenario{"flap-few", 16, 6 * time.Second, flapping(2, 5, false)}, 140 * time.Second},
+	{scenario{"flap-even", 10, 6 * time.Second, flapping(5, 5, false)}, 140 * time.Second},
+	{scenario{"flap-paused", 12, 6 * time.Second, flapping(1, 6, true)}, 140 * time.Second},
+	{scenario{"labels-4", 4, 6 * time.Second, overlappingFaults}, 165 * time.Second},
+	{scenario{"labels-6", 6, 6 * time.Second, overlappingFaults}, 165 * time.Second},
+	{scenario{"labels-9", 9, 6 * time.Second, overlappingFaults}, 165 * time.Second},
+	{scenario{"labels-16", 16, 6 * time.Second, overlappingFaults}, 165 * time.Second},
+	{scenario{"labels-40", 40, 6 * time.Second, overlappingFaults}, 165 * time.Second},
+	{scenario{"cut-by-cut", 10, 6 * time.Second, cutByCut}, 225 * time.Second},
+	{scenario{"start-in-cut", 14, 6 * time.Second, startsInCuts}, 140 * time.Second},
+	{scenario{"moves", 9, 6 * time.Second, addressChanges}, 225 * time.Second},
+	{scenario{"long-cut", 105, 10 * time.Second, longCut}, 200 * time.Second},
+	{scenario{"storage", 8, 6 * time.Second, storage}, 285 * time.Second},
+	{scenario{"interfaces", 14, 6 * time.Second, interfaces}, 285 * time.Second},
+	{scenario{"flap-barely", 12, 6 * time.Second, barelyTooLong}, 140 * time.Second},
+	{scenario{"slow-links", 16, 12 * time.Second, slowLinks}, 225 * time.Second},
+	{scenario{"blackouts", 10, 6 * time.Second, blackouts}, 285 * time.Second},
+	{scenario{"wide", 8, 6 * time.Second, wide}, 285 * time.Second},
+	{scenario{"flap-locked", 8, 6 * time.Second, lockedFlapping}, 140 * time.Second},
 }
 
 func TestPromises(t *testing.T) {
@@ -82,20 +89,30 @@ func TestPromises(t *testing.T) {
 	}
 	t.Logf("-seed %d", *seed)
 	raisePriority(t)
-	chosen := scenarios[:1]
-	if *full {
-		chosen = scenarios
-	}
-	// Scenarios mostly wait, so all play at once, whatever the number of cores.
+	// Scenarios mostly wait, so many play at once, whatever the number of cores.
 	var playing sync.WaitGroup
-	for i, s := range chosen {
+	play := func(s scenario, program string, place int, after time.Duration) {
 		playing.Go(func() {
-			t.Run(s.name, func(t *testing.T) { s.audit(t, program, *seed*100+uint64(i)) })
+			if picked := strings.Contains(flag.Lookup("test.run").Value.String(), "/"); !picked {
+				time.Sleep(after)
+			}
+			t.Run(s.name, func(t *testing.T) { s.audit(t, program, *seed*100+uint64(place)) })
 		})
 	}
+	for i, s := range scenarios {
+		if *full || i == 0 {
+			play(s, program, i, 0)
+		}
+	}
+	for i, s := range later {
+		// Epochs of one length end together, and every mesh would need the cores at the same moments.
+		s.length -= time.Duration(i+1) * 2 * time.Millisecond
+		if *full {
+			play(s.scenario, program, len(scenarios)+i, s.after)
+		}
+	}
 	if *full && *older != "" {
-		upgrade := scenario{"upgrade", 16, 6 * time.Second, upgradeTo(program)}
-		t.Run(upgrade.name, func(t *testing.T) { upgrade.audit(t, *older, *seed*100+99) })
+		play(scenario{"upgrade", 16, 6 * time.Second, upgradeTo(program)}, *older, 99, 285*time.Second)
 	}
 	playing.Wait()
 }

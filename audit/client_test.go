@@ -3,17 +3,20 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
-	"unique"
 )
+
+// buffers keeps thousands of large replies a second from the garbage collector, whose work would starve the nodes.
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // call makes one request and records it with its reply.
 func (m *mesh) call(ctx context.Context, r *run, method, path, token, body string) (exchange, error) {
@@ -31,16 +34,21 @@ func (m *mesh) call(ctx context.Context, r *run, method, path, token, body strin
 		return x, err
 	}
 	defer resp.Body.Close()
-	reply, err := io.ReadAll(resp.Body)
-	if err != nil {
+	reply := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(reply)
+	reply.Reset()
+	if _, err := reply.ReadFrom(resp.Body); err != nil {
 		return x, err
 	}
-	text := unique.Make(string(reply))
-	x.to, x.status, x.body = m.now(), resp.StatusCode, text.Value()
+	x.to, x.status = m.now(), resp.StatusCode
 	x.age, x.retryAfter = resp.Header.Get("Tidepool-Age"), resp.Header.Get("Retry-After")
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.texts[text], m.exchanges = true, append(m.exchanges, x)
+	if x.body = m.texts[string(reply.Bytes())]; x.body == "" {
+		x.body = reply.String()
+		m.texts[x.body] = x.body
+	}
+	m.exchanges = append(m.exchanges, x)
 	return x, nil
 }
 

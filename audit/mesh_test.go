@@ -19,7 +19,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-	"unique"
 )
 
 const (
@@ -54,7 +53,7 @@ type mesh struct {
 	rules   map[*cut]string  // of the cuts that drop packets now
 
 	mu    sync.Mutex
-	texts map[unique.Handle[string]]bool // keeps one copy of each reply
+	texts map[string]string // keeps one copy of each reply
 	// stateWrites holds the dates that each node's state file has been seen with, since its disk was last replaced.
 	stateWrites map[int]map[time.Time]bool
 }
@@ -64,7 +63,7 @@ func newMesh(t *testing.T, program string, nodes int, length time.Duration, seed
 	m := &mesh{
 		t: t, dir: t.TempDir(), net: newNetwork(t), rng: rand.New(rand.NewPCG(seed, 0)), program: program,
 		queryGap: max(length/24, time.Duration(nodes)*8*time.Millisecond),
-		running:  map[int]*process{}, disks: map[int]record{}, env: map[int][]string{}, texts: map[unique.Handle[string]]bool{},
+		running:  map[int]*process{}, disks: map[int]record{}, env: map[int][]string{}, texts: map[string]string{},
 		options: map[int][]string{}, stateWrites: map[int]map[time.Time]bool{}, moves: map[int]int{}, rules: map[*cut]string{},
 	}
 	m.client = &http.Client{Transport: &http.Transport{DialContext: m.net.dial}}
