@@ -138,6 +138,11 @@ func (h *history) apart(a, b int, s span) (cuts []*cut) {
 	return cuts
 }
 
+// cutChanges reports whether any cut began or ended in a span.
+func (h *history) cutChanges(s span) bool {
+	return slices.ContainsFunc(h.cuts, func(c *cut) bool { return c.began.touches(s) || c.ended.touches(s) })
+}
+
 // nodes lists each node that had started by a moment.
 func (h *history) nodes(by float64) (nodes []int) {
 	for _, r := range h.runs {

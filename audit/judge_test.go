@@ -320,7 +320,8 @@ func (v *verdict) checkOneIDForEachSide() {
 			case a == nil || a == s.answer || !v.undisturbed(other, s.run.node, span{epoch.from, epoch.to + 0.5}):
 			case a.Scope.Side != s.answer.Scope.Side:
 				v.convict("sides", s, epoch.to, "a node on its side has another side id")
-			case !a.sameFigures(s.answer):
+			case !v.cutChanges(span{epoch.from, epoch.to + 0.5}) && !a.sameFigures(s.answer):
+				// A cut that interrupts a pass can leave neighbours with different bounds, all true.
 				v.convict("sides", s, epoch.to, "a node on its side has other figures")
 			}
 		}
