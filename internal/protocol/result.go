@@ -110,7 +110,7 @@ func (p *pass) conclude(total *report) {
 	// Nor may a total be served whose label hangs on those in doubt.
 	sure, doubt := total.sure.Weight(), total.doubt.Weight()
 	if k.shaken > k.present/1000 || !k.before.partition() && !v.standing.partition() && v.lacking(sure) != v.lacking(sure+doubt) {
-		total = &report{doubt: p.layout.Sum(total.sure, total.doubt)}
+		total = &report{doubt: p.layout.Sum(total.sure, total.doubt), census: *k}
 	}
 	m := &resultMessage{
 		pass: p.tag(), wave: p.wave.id, questions: uint32(p.revision.Digest), labels: p.mixer.labels,
