@@ -59,6 +59,12 @@ func (k *census) add(other census) {
 	k.unpaid += other.unpaid
 	k.newcomers += other.newcomers
 	k.shaken += other.shaken
+	switch {
+	case k.before.dwarfs(&other.before) && k.before.outranks(&other.before):
+		other.restake(k.before.Stake)
+	case other.before.dwarfs(&k.before) && other.before.outranks(&k.before):
+		k.restake(other.before.Stake)
+	}
 	k.whole += other.whole
 	k.parted += other.parted
 	k.back += other.back
@@ -72,6 +78,12 @@ func (k *census) add(other census) {
 		// When sides meet, what any of them has lately written off is still missing.
 		a.lately, a.writtenOff = max(a.lately, b.lately), max(a.writtenOff, uint32(math.Ceil(b.lately)))
 	}
+}
+
+// restake gives each node the stake of a larger mesh in place of its own.
+func (k *census) restake(stake float64) {
+	k.whole *= stake / k.before.Stake
+	k.back *= stake / k.before.Stake
 }
 
 // census is the node's own part of the pass's.
@@ -90,7 +102,7 @@ func (p *pass) census() census {
 		k.unpaid = 1
 	}
 	n.lastPlaced = p.epoch
-	k.rootless = k.adrift && (n.sawMesh || !slices.ContainsFunc(n.seeds, func(s seed) bool { return s.answered }))
+	k.rootless = k.adrift && (n.sawMesh || !slices.ContainsFunc(n.seeds, n.inTouch))
 	if p.bereaved >= 2 {
 		k.bereft = 1
 	}

@@ -114,7 +114,7 @@ func (n *Node) lacksContacts() bool {
 	if n.size == 0 {
 		return len(n.contacts) < largeMeshContacts
 	}
-	return len(n.contacts) < min(n.contactLimit(), int(n.size)-1)
+	return n.listing.pages > 0 || len(n.contacts) < min(n.contactLimit(), int(n.size)-1)
 }
 
 func (n *Node) onKnock(from origin, m *knock) {
@@ -204,7 +204,9 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 		return
 	}
 	for i := range n.seeds {
-		n.seeds[i].answered = n.seeds[i].answered || n.seeds[i].addr == from.addr
+		if s := &n.seeds[i]; s.addr == from.addr {
+			s.answered, s.heardAt = true, n.now
+		}
 	}
 	n.learn(contact{addr: from.addr, kin: m.kin})
 	for _, k := range m.contacts {

@@ -44,6 +44,11 @@ type walk struct {
 type seed struct {
 	addr     address
 	answered bool
+	heardAt  Instant
+}
+
+func (n *Node) inTouch(s seed) bool {
+	return n.linkAt(s.addr) != nil || s.answered && n.now-s.heardAt < n.schedule.part(3)
 }
 
 func (n *Node) walkOn(m *welcome) {
@@ -128,6 +133,11 @@ func (n *Node) takeStep() address {
 
 // explore runs once a slot, at a quiet moment: it renews links and looks for other sides.
 func (n *Node) explore() {
+	if l := &n.listing; l.pages > 0 {
+		if l.pages--; l.roster == nil || n.knowsRoster() {
+			l.pages = 0
+		}
+	}
 	quiet := n.flood.slot%slotsPerPass == slotsPerPass-2 // farthest from a pass
 	switch {
 	case n.now-n.born < youngSlots*n.schedule.part(8) && n.flood.slot%slotsPerPass >= 2:

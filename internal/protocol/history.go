@@ -134,8 +134,9 @@ func (n *Node) agrees(o *outcome) bool {
 	if n.history.cutIn(o.epoch) != cutNone {
 		return false
 	}
-	if n.born <= n.epochStart(o.epoch) {
-		return true
+	if start := n.epochStart(o.epoch); n.born <= start {
+		// A frozen node on a minority may have slept through the signs of its cut.
+		return n.stalledSince(start) < n.schedule.part(16) || m.standing.Share <= 0.5 || n.apartAt <= max(start, 0)
 	}
 	// A node that started later cannot tell where it would have been. It may take a majority's
 	// answer, if it reached that side so soon that it cannot have started deep inside a cut,

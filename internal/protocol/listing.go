@@ -7,14 +7,23 @@ import (
 // maxFormerNames is how many renamings a node can be ahead of the roster.
 const maxFormerNames = 3
 
+// maxPages of contacts cover a full list.
+const maxPages = smallMeshContacts/pageContacts + 1
+
+// fewUnfound is the size up to which a minority needs a member that all can find. A larger one
+// without is what remains of an old side, whose members have all been replaced.
+const fewUnfound = 8
+
 // listing is a node's roster, and its own line in it.
 type listing struct {
-	roster *roster
-	addr   address // at which peers see it; zero until one of them or the disk has said
-	former []name  // that it may still be listed under
-	told   bool    // by a peer
-	moved  bool    // since the whole mesh was last there to learn of it
-	echoAt Instant // when a packet sent to addr last came back
+	roster   *roster
+	addr     address // at which peers see it; zero until one of them or the disk has said
+	former   []name  // that it may still be listed under
+	told     bool    // by a peer
+	moved    bool    // since the whole mesh was last there to learn of it
+	outsider bool    // it has never been counted on a majority
+	pages    uint8   // of contacts that it may still fetch to find the members that it does not know
+	echoAt   Instant // when a packet sent to addr last came back
 }
 
 func (n *Node) name() name {
@@ -30,14 +39,8 @@ func (n *Node) rename(to address) {
 	if l.told && (to == l.addr || to.is4() != l.addr.is4()) {
 		return
 	}
-	listed := false
-	if l.roster != nil {
-		_, listed = l.roster.find(nameOf(to))
-	}
 	switch {
-	case to == l.addr:
-	case listed && !l.told:
-		l.former = nil // the disk is a copy of another member's
+	case to == l.addr, l.disown(!l.told, to):
 	case l.roster != nil || n.lastPass.Epoch != 0:
 		l.former = appendBounded(slices.DeleteFunc(l.former, func(f name) bool { return f == was }), was, maxFormerNames)
 		l.moved = l.addr.port != 0
@@ -46,11 +49,22 @@ func (n *Node) rename(to address) {
 	l.addr, l.told = to, true
 }
 
-// findable reports whether members that are cut off with this node know where to look for it.
-// Two that have both moved would each take itself for all of their side.
+// findable reports whether all who are cut off with this node know where to look for it. A side
+// of routers that have moved, or have joined a minority, may be one of several that cannot find each other.
 func (n *Node) findable() bool {
 	l := &n.listing
-	return l.addr.port == 0 || !l.moved && l.echoAt != 0 && n.now-l.echoAt < n.schedule.part(2)
+	stayed := len(n.links) > 0 || l.addr.port == 0 || l.echoAt != 0 && n.now-l.echoAt < n.schedule.part(2)
+	return stayed && !l.moved && !l.outsider
+}
+
+// knowsRoster reports whether every attending member is a contact.
+func (n *Node) knowsRoster() bool {
+	names := make([]name, 0, len(n.contacts)+1)
+	for _, k := range n.contacts {
+		names = append(names, nameOf(k.addr))
+	}
+	names = union(names, []name{n.name()})
+	return n.listing.roster.weigh(func(m *member) bool { return m.state == attending && !includes(names, m.name) }).nodes == 0
 }
 
 // rosterBase is what a leader tells its wave: its roster's digest, or 0 if the mesh is too large for one.
@@ -67,8 +81,11 @@ func (p *pass) rollCall() *rollCall {
 		return nil
 	}
 	l := &p.node.listing
+	if l.roster != nil && l.roster.epoch > p.epoch {
+		l.roster = l.roster.redated(p.epoch)
+	}
 	p.outcome.name = p.node.name()
-	k := &rollCall{named: 1, names: []name{p.outcome.name}, former: union(l.former, nil), losses: p.node.datedLosses(p.epoch)}
+	k := &rollCall{named: 1, names: []name{p.outcome.name}, former: union(l.former, nil), losses: p.node.datedLosses(p.epoch), findable: p.node.findable()}
 	switch isBase := l.roster.sum() == p.rosterBase; {
 	case isBase && p.mixer == nil:
 		k.needsBase = l.roster != nil
@@ -87,8 +104,8 @@ func (p *pass) rollCall() *rollCall {
 // if several passes have failed, or the link had joined since the last that did not.
 func (n *Node) datedLosses(e EpochID) (losses []datedLoss) {
 	r := n.listing.roster
-	if r == nil {
-		return nil
+	if r == nil || n.stalledSince(n.passStart(r.epoch)) > n.frozen() {
+		return nil // a node that was frozen lost its links long after they went
 	}
 	for _, l := range n.lost {
 		_, listed := r.find(nameOf(l.addr))
@@ -105,14 +122,17 @@ type listed struct {
 	digest uint32 // 0 if the side has none
 	// roster is left out when it is the one that every node of the pass holds already.
 	roster *roster
+	// unfound says that the side is a few routers that may not have found all of themselves.
+	unfound bool
 }
 
 func (m *listed) code(c *codec) {
 	code32(c, &m.digest)
 	full := m.roster != nil
-	if codeFlags(c, &full); full {
+	if codeFlags(c, &full, &m.unfound); full {
 		codeRoster(c, &m.roster)
 	}
+	c.require(m.digest > noRoster && (!full || m.roster.digest == m.digest))
 }
 
 // adoptRoster takes over a result's roster. What the node knows besides is kept unless its pass has heard it.
@@ -121,20 +141,39 @@ func (n *Node) adoptRoster(o *outcome) {
 	next := m.listed.roster
 	switch {
 	case m.listed.digest == 0:
-		l.roster = nil
+		if !m.standing.partition() {
+			*l = listing{addr: l.addr, told: l.told}
+		}
 		return
 	case next == nil && l.roster.sum() == m.listed.digest:
 		next = l.roster.carriedTo(o.epoch, !m.standing.partition())
+	case next != nil:
+		l.pages = maxPages
 	}
 	o.roster = next
+	l.outsider = (l.outsider || l.roster == nil && n.stakeless) && (m.standing.Share <= 0.5 || !o.counted && l.outsider)
 	if heard := o.name != 0 && m.vouched && next != nil; !heard {
 		l.roster = l.roster.merge(next)
+		l.disown(n.lastPlaced == 0 && l.told, l.addr)
 		return
 	}
 	l.roster = next
 	if o.name == n.name() {
 		l.former, l.moved = nil, l.moved && m.standing.partition()
 	}
+}
+
+// disown drops the names that came with the disk, if the node has just started and the roster
+// lists its address already. The disk is then a copy of another member's.
+func (l *listing) disown(starting bool, at address) bool {
+	if !starting || l.roster == nil {
+		return false
+	}
+	i, listed := l.roster.find(nameOf(at))
+	if listed = listed && !isGone(&l.roster.members[i]); listed {
+		l.former, l.moved = nil, false
+	}
+	return listed
 }
 
 func (l *listing) save() []byte {
@@ -156,7 +195,7 @@ func (l *listing) restore(saved []byte) {
 }
 
 func (l *listing) code(c *codec) {
-	l.addr.code(c)
+	codeFlags(c, &l.moved, &l.outsider)
 	codeList(c, &l.former, maxFormerNames, func(who *name) { code32(c, who) })
 	codeRoster(c, &l.roster)
 }

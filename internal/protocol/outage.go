@@ -32,6 +32,7 @@ type outages struct {
 	open        []outage
 	solitude    solitude
 	proved      slotID  // when one last ended that was not telling
+	provedAt    Instant // and when any did
 	queuedUntil Instant // until then the vigil allows for queues
 }
 
@@ -188,6 +189,7 @@ func (n *Node) endOutage(from origin, m *ping) {
 
 // proveCut books an outage that nothing but a cut explains.
 func (n *Node) proveCut(o *outage, peerSolitary bool) {
+	n.outages.provedAt = n.now
 	second := n.flood.slot-n.outages.proved <= 1
 	if !o.telling {
 		n.outages.proved = n.flood.slot

@@ -119,7 +119,7 @@ func (p *pass) conclude(total *report) {
 		damaged: k.damaged(), lacking: v.lacking(total.sure.Weight()), sure: total.sure, doubt: total.doubt,
 	}
 	if v.roster != nil {
-		m.listed = listed{v.roster.digest, v.roster}
+		m.listed = listed{v.roster.digest, v.roster, !k.call.findable && k.present <= fewUnfound && v.standing.Share <= 0.5}
 		if v.roster.digest == p.rosterBase && !k.call.differs {
 			m.listed.roster = nil
 		}
@@ -206,6 +206,12 @@ func (p *pass) noteWave() {
 func (p *pass) stepResult() {
 	if p.outcome.message == nil {
 		return
+	}
+	if p.outcome.message.damaged && p.node.outages.provedAt > max(p.start, 0) {
+		p.raise(ReasonStraggler) // those given up for dead may only have been cut off, with neighbours that no one else knew of
+		if p.outcome.message == nil {
+			return
+		}
 	}
 	for i := range p.wards {
 		if w := &p.wards[i]; w.used {

@@ -2,17 +2,7 @@ package protocol
 
 import (
 	"cmp"
-	"math"
 	"slices"
-)
-
-const (
-	// lossPasses is how far back a loss is added to the newest one: an outage within one epoch can span three passes.
-	lossPasses = 2
-	// maxAbsentPasses bounds how long a loss too small for the label is kept in mind.
-	maxAbsentPasses = 64
-	// staleRoster passes behind the side's standing, a roster is from before the mesh outgrew it.
-	staleRoster = 64
 )
 
 // rollCall collects the names in a pass of a small mesh, and the rosters to check them against. It is immutable.
@@ -25,13 +15,14 @@ type rollCall struct {
 	// A roster travels only with the mixers and with nodes whose own is not the leader's.
 	roster             *roster
 	needsBase, hasBase bool
+	findable           bool // some node is
 	differs            bool // some node holds another, or none
 }
 
 func (k *rollCall) code(c *codec) {
 	codeVarint(c, &k.named)
 	hasRoster := k.roster != nil
-	codeFlags(c, &hasRoster, &k.needsBase, &k.hasBase, &k.differs)
+	codeFlags(c, &hasRoster, &k.needsBase, &k.hasBase, &k.differs, &k.findable)
 	for _, names := range [...]*[]name{&k.names, &k.former, &k.sighted} {
 		codeList(c, names, smallMesh, func(who *name) { code32(c, who) })
 		c.require(slices.IsSorted(*names))
@@ -78,6 +69,7 @@ func (k *rollCall) plus(other *rollCall) *rollCall {
 		losses:    latest(k.losses, other.losses),
 		roster:    k.roster.merge(other.roster),
 		needsBase: k.needsBase || other.needsBase, hasBase: k.hasBase || other.hasBase, differs: k.differs || other.differs,
+		findable: k.findable || other.findable,
 	}
 	if max(len(sum.names), len(sum.former), len(sum.sighted)) > smallMesh {
 		return nil
@@ -85,98 +77,27 @@ func (k *rollCall) plus(other *rollCall) *rollCall {
 	return sum
 }
 
-// loss is some lost members and their part of the mesh.
-type loss struct{ nodes, share float64 }
-
-func (l loss) notable() bool {
-	share := l.share * (1 + tolerance)
-	return share >= 0.5 || l.nodes >= cutNodes && share >= cutShare
-}
-
-func (l loss) beyondChurn() bool { return l.share*(1+tolerance) >= churnShare }
-
-// passes is how long a loss stays in mind: until ordinary churn would have taken as many.
-func (l loss) passes() EpochID {
-	if !l.beyondChurn() {
-		return lossPasses
-	}
-	return min(lossPasses+EpochID(math.Ceil(2*l.share/churnShare)), maxAbsentPasses)
-}
-
-func (r *roster) weigh(chosen func(*member) bool) (l loss) {
-	for i := range r.members {
-		if m := &r.members[i]; chosen(m) {
-			l.nodes++
-			l.share += 1 / float64(max(m.of, 1))
-		}
-	}
-	return l
-}
-
-func (r *roster) each(chosen func(*member) bool, change func(*member)) {
-	for i := range r.members {
-		if m := &r.members[i]; chosen(m) {
-			change(m)
-		}
-	}
-}
-
-func isAbsent(m *member) bool  { return m.state == absent }
-func isMissing(m *member) bool { return m.state == missing }
-func isLost(m *member) bool    { return m.state == absent || m.state == missing }
-func isGone(m *member) bool    { return m.state == gone }
-
-// isMissed also holds for one that is back for the first time, as it may be in a short lull of a cut.
-func isMissed(m *member) bool { return m.state == missing || m.state == attending && m.of != 0 }
-
-func writeOff(m *member) { *m = member{name: m.name, state: gone, seen: m.seen} }
-
 // settle works out the roster after a pass, and what the side lacks.
 func (k *rollCall) settle(e EpochID, s schedule, forgive bool) (*roster, loss) {
 	before := cmp.Or(k.roster, &roster{epoch: e, born: e})
-	r := k.mark(before, e)
-	previous := min(before.epoch, e)
+	r, previous := k.mark(before, e), before.epoch
 	if e-previous > lossPasses && r.backdate(k.losses) {
 		previous = e - 1
 	}
 	r.sortLosses(previous)
-	if r.weigh(isMissing).share*(1+tolerance) < 0.5 {
-		r.each(func(m *member) bool { return isMissing(m) && s.end(e)-s.end(m.since) >= meshTime(majorityMemory) }, writeOff)
-	}
-	r.each(func(m *member) bool { return isAbsent(m) && m.until < e || forgive && isLost(m) }, writeOff)
-	lack := r.weigh(isLost)
-	if !lack.notable() {
-		r.wholeAt, r.members = e, slices.DeleteFunc(r.members, func(m member) bool { return isGone(&m) })
-	}
+	lack := r.writeOff(s, forgive)
 	r.trim()
 	return r.sealed(), lack
 }
 
+func (k *rollCall) answered(who name) bool { return includes(k.names, who) || includes(k.sighted, who) }
+
 // mark notes who has answered the call.
 func (k *rollCall) mark(before *roster, e EpochID) *roster {
-	// Mesh time may have gone back.
-	r := &roster{epoch: e, born: min(before.born, e), wholeAt: min(before.wholeAt, e)}
+	r := &roster{epoch: e, born: before.born, wholeAt: before.wholeAt}
 	size := uint32(before.weigh(func(m *member) bool { return m.state == attending || isMissing(m) }).nodes)
 	for i := range before.members {
-		m := before.dated(i)
-		m.seen, m.since, m.until = min(m.seen, e), min(m.since, e), min(m.until, e+maxAbsentPasses)
-		if m.joined < e-1 || m.joined > e {
-			m.joined = 0
-		}
-		switch {
-		case includes(k.former, m.name) && !includes(k.names, m.name):
-			m = member{name: m.name, state: gone, seen: e}
-		case includes(k.names, m.name), includes(k.sighted, m.name):
-			if m.state != missing {
-				m.of, m.since = 0, 0
-			}
-			m.state, m.seen, m.until = attending, e, 0
-		case m.state == attending && m.of != 0:
-			m.state = missing
-		case m.state == attending:
-			m.state, m.of, m.since = absent, size, e
-		}
-		r.members = append(r.members, m)
+		r.members = append(r.members, k.marked(before.dated(i), r, size))
 	}
 	for _, who := range k.names {
 		if _, listed := before.find(who); !listed {
@@ -185,71 +106,35 @@ func (k *rollCall) mark(before *roster, e EpochID) *roster {
 	}
 	// A joiner may have come and gone since the last pass.
 	for _, l := range k.losses {
-		if _, listed := before.find(l.name); !listed && l.since > before.epoch && !includes(k.names, l.name) && !includes(k.former, l.name) && !includes(k.sighted, l.name) {
-			r.members = append(r.members, member{name: l.name, state: absent, of: size, since: e, seen: min(l.since, e) - 1})
+		if _, listed := before.find(l.name); !listed && l.since > before.epoch && !k.answered(l.name) && !includes(k.former, l.name) {
+			of := max(size, uint32(len(r.members))) + 1
+			r.members = append(r.members, member{name: l.name, state: absent, of: of, since: e, seen: min(l.since, e) - 1})
 		}
 	}
-	slices.SortFunc(r.members, func(a, b member) int { return cmp.Compare(a.name, b.name) })
+	slices.SortFunc(r.members, byName)
 	return r
 }
 
-// backdate tells churn from an outage after several failed passes, whose losses are all found
-// at once. If no three passes in a row can have lost enough, each loss gets its own date.
-func (r *roster) backdate(losses []datedLoss) (done bool) {
-	dates := map[name]EpochID{}
-	for _, l := range losses {
-		dates[l.name] = min(l.since, r.epoch)
+// marked is a member's line in the next roster.
+func (k *rollCall) marked(m member, next *roster, size uint32) member {
+	e := next.epoch
+	if m.joined < e-1 && m.joined <= next.wholeAt {
+		m.joined = 0
 	}
-	for _, last := range dates {
-		together := func(m *member) bool {
-			date, dated := dates[m.name]
-			if m.since != r.epoch {
-				date, dated = m.since, true
-			}
-			return isAbsent(m) && (!dated || date <= last && date >= last-lossPasses)
-		}
-		if r.weigh(together).notable() {
-			return false
-		}
-	}
-	r.each(func(m *member) bool { return isAbsent(m) && m.since == r.epoch && dates[m.name] != 0 }, func(m *member) {
-		m.since = dates[m.name]
-		m.until = m.since + loss{1, 1 / float64(max(m.of, 1))}.passes()
-		m.since = min(m.since, r.epoch-1)
-	})
-	return len(dates) > 0
-}
-
-// sortLosses decides which of the lost are missing, and how long the others stay in mind.
-func (r *roster) sortLosses(previous EpochID) {
-	e := r.epoch
-	fresh := func(m *member) bool { return isAbsent(m) && m.since == e }
-	recent := func(m *member) bool { return isAbsent(m) && m.since > previous-lossPasses }
-	earlier := func(m *member) bool { return recent(m) && !fresh(m) }
-	miss := func(m *member) { m.state, m.until = missing, 0 }
-	keep := func(l loss) func(*member) {
-		return func(m *member) { m.state, m.until = absent, max(m.until, e+l.passes()) }
-	}
-	now, cut := r.weigh(fresh), r.weigh(isMissed)
 	switch {
-	case now.notable() && !r.weigh(earlier).beyondChurn():
-		r.each(fresh, miss)
-	case now.nodes > 0 && r.weigh(recent).notable(),
-		now.beyondChurn() && r.weigh(func(m *member) bool { return isLost(m) && m.since > previous-lossPasses }).notable():
-		r.each(recent, miss)
-	case now.beyondChurn() && !cut.notable() && cut.nodes > 0 && (loss{cut.nodes + now.nodes, cut.share + now.share}).notable():
-		r.each(fresh, miss) // another side had seen some of the missing since
-	case now.nodes > 0 && now.beyondChurn() && r.weigh(isLost).notable():
-		r.each(isAbsent, keep(now))
-	default:
-		r.each(fresh, keep(now))
+	case includes(k.former, m.name) && !includes(k.names, m.name):
+		return member{name: m.name, state: gone, seen: e}
+	case k.answered(m.name):
+		if isMissing(&m) {
+			m.until = e + 1 // the next epoch may lack it too
+		} else if !isBack(&m) || m.until < e {
+			m.of, m.since, m.until = 0, 0, 0
+		}
+		m.state, m.seen = attending, e
+	case isBack(&m):
+		m.state, m.until = missing, 0
+	case m.state == attending:
+		m.state, m.of, m.since = absent, size, e
 	}
-	if !r.weigh(isMissed).notable() {
-		r.each(isMissing, keep(r.weigh(isMissing)))
-	}
-}
-
-// veterans counts the attending members that were listed before the epoch began.
-func (r *roster) veterans() float64 {
-	return r.weigh(func(m *member) bool { return m.state == attending && m.joined == 0 }).nodes
+	return m
 }

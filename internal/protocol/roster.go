@@ -6,8 +6,12 @@ import (
 	"slices"
 )
 
-// maxRoster leaves a full small mesh as much room again for those who have left.
-const maxRoster = 2 * smallMesh
+const (
+	// maxRoster leaves a full small mesh as much room again for those who have left.
+	maxRoster = 2 * smallMesh
+	// A roster that is half of staleRoster passes behind another is no live side's, but an old disk's.
+	staleRoster = 64
+)
 
 // name stands for the address at which peers see a router. Unlike anything on its disk, that outlasts a wipe and is not cloned.
 type name uint32
@@ -31,12 +35,12 @@ type member struct {
 	name  name
 	state attendance
 	// of is how many members the mesh had when this one was lost. An attending member
-	// keeps it, and since, for the pass in which it comes back.
+	// keeps it, and since, for two passes after it comes back.
 	of     uint32
 	since  EpochID // the pass that found it lost
-	until  EpochID // the last pass in which it may be absent and not gone
+	until  EpochID // the last pass in which it counts as absent, or as just back
 	seen   EpochID // the last pass that it attended; 0 for the roster's own
-	joined EpochID // the first pass that it attended; 0 once no epoch can lack it for that
+	joined EpochID // the first pass that it attended; 0 once that no longer matters
 }
 
 // roster lists the members of a small mesh, so that the partition label rests on
@@ -75,6 +79,8 @@ func (r *roster) sealed() *roster {
 	return r
 }
 
+func byName(a, b member) int { return cmp.Compare(a.name, b.name) }
+
 func (r *roster) find(who name) (int, bool) {
 	return slices.BinarySearchFunc(r.members, who, func(m member, who name) int { return cmp.Compare(m.name, who) })
 }
@@ -94,7 +100,7 @@ func (r *roster) merge(other *roster) *roster {
 	if r.epoch < other.epoch {
 		r, other = other, r
 	}
-	if r.digest == other.digest {
+	if r.digest == other.digest || other.epoch+staleRoster/2 < r.epoch {
 		return r
 	}
 	both := roster{epoch: r.epoch, born: min(r.born, other.born), wholeAt: max(r.wholeAt, other.wholeAt)}
@@ -109,26 +115,52 @@ func (r *roster) merge(other *roster) *roster {
 
 // appendUnsettled appends the members that another roster has not written off and forgotten.
 func (r *roster) appendUnsettled(to []member, other *roster) []member {
+	// A few routers that have lost their disks may take themselves for a whole mesh.
+	trusted := len(other.members)*maxDilution >= len(r.members)
 	for i := range r.members {
 		m := r.dated(i)
-		if _, listed := other.find(m.name); listed || m.seen < other.born || m.seen >= other.wholeAt {
+		if _, listed := other.find(m.name); listed || !trusted || m.seen < other.born || m.seen >= other.wholeAt {
 			to = append(to, m)
 		}
 	}
 	return to
 }
 
-// trim forgets what does not fit: those who are gone first, and the longest unseen.
+// trim forgets what does not fit: first those who came and went during a cut, of whom no other side knows.
 func (r *roster) trim() {
 	if len(r.members) <= maxRoster {
 		return
 	}
 	rank := func(m member) attendance { return max(m.state, missing) }
 	slices.SortStableFunc(r.members, func(a, b member) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.seen, a.seen))
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.joined, b.joined), cmp.Compare(b.seen, a.seen))
 	})
 	r.members = r.members[:maxRoster]
-	slices.SortFunc(r.members, func(a, b member) int { return cmp.Compare(a.name, b.name) })
+	slices.SortFunc(r.members, byName)
+}
+
+// redated is a roster from before mesh time went back, made so old that any live one outranks it.
+func (r *roster) redated(now EpochID) *roster {
+	earlier := *r
+	earlier.members = slices.Clone(r.members)
+	shift := func(dates ...*EpochID) {
+		for _, date := range dates {
+			if *date != 0 {
+				*date += now - staleRoster - r.epoch
+			}
+		}
+	}
+	shift(&earlier.epoch, &earlier.born, &earlier.wholeAt)
+	for i := range earlier.members {
+		m := &earlier.members[i]
+		shift(&m.since, &m.until, &m.seen, &m.joined)
+	}
+	return earlier.sealed()
+}
+
+// knows reports whether the roster lists at least half of so many members by these names.
+func (r *roster) knows(names []name, members float64) bool {
+	return 2*r.weigh(func(m *member) bool { return includes(names, m.name) }).nodes >= members
 }
 
 // carriedTo is the roster after a pass that changed no member.

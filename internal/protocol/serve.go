@@ -50,7 +50,7 @@ func (n *Node) serve(o *outcome) {
 		o.reason = ReasonStarting
 	case o.expected && (o.wave != m.wave || m.damaged && !m.vouched), n.frozenOut(o.epoch), !n.agrees(o):
 		o.reason = ReasonApart
-	case m.present == 1 && m.standing.partition() && !n.findable():
+	case m.listed.unfound:
 		o.reason = ReasonSearching
 	case !tally.LayoutOf(o.result.Revision.Questions).Counted(m.sure, m.doubt):
 		o.reason = ReasonDoubt

@@ -69,10 +69,19 @@ func (s *standing) outranks(other *standing) bool {
 	if s.epoch > other.epoch+2 || other.epoch > s.epoch+2 {
 		return s.epoch > other.epoch
 	}
+	if s.dwarfs(other) || other.dwarfs(s) {
+		return s.dwarfs(other)
+	}
 	return cmp.Or(
 		cmp.Compare(s.Share, other.Share), cmp.Compare(s.epoch, other.epoch),
 		cmp.Compare(s.Since, other.Since), cmp.Compare(other.Stake, s.Stake),
 	) > 0
+}
+
+// dwarfs reports whether another standing is of a mesh so much smaller, and yet whole, that it is a
+// different one: begun by routers that had lost their disks, or remembered from long ago.
+func (s *standing) dwarfs(other *standing) bool {
+	return other.Share == 1 && s.Stake > 0 && other.Stake > maxDilution*s.Stake/s.Share
 }
 
 // notable reports whether the nodes missing from so many are too many for churn, or leave no majority.
@@ -86,6 +95,7 @@ type finding struct {
 	roster   *roster // nil in a large mesh
 	// members were there before the epoch began and are now; left have gone lately.
 	members, left float64
+	back          loss // of the members, those that were missing a pass or two ago
 }
 
 // judge goes by the names if the mesh has a roster, and by the stakes otherwise.
@@ -96,23 +106,23 @@ func (k *census) judge(e EpochID, s schedule) finding {
 		return f
 	}
 	call := *k.call
-	if call.roster != nil && call.roster.epoch+staleRoster < k.before.epoch {
-		call.roster = nil
+	if r := call.roster; r != nil && (r.epoch+staleRoster < min(k.before.epoch, e) || f.standing.partition() && !r.knows(call.names, f.members/maxDilution)) {
+		call.roster = nil // it is from before the mesh outgrew it, or of another that took itself for whole
 	}
-	if call.roster == nil && f.standing.partition() {
-		return f // only a whole mesh can begin one
+	if call.roster == nil && (f.standing.partition() || f.left > 0) {
+		return f // only a mesh that lacks no one can begin one
 	}
 	var lack loss
 	f.roster, lack = call.settle(e, s, k.forgive)
-	f.standing = standing{Standing: Standing{Share: 1}, epoch: e, lately: lack.nodes, writtenOff: uint32(lack.nodes)}
-	if lack.notable() {
-		f.standing = standing{Standing: Standing{Share: max(1-lack.share, 1/(lack.nodes+1)), Since: cmp.Or(k.before.Since, e)}}
-		if f.standing.Share < k.before.Share*(1-tolerance) {
-			f.standing.Since = e
-		}
+	f.members, f.left, f.back = max(f.members, f.roster.veterans()), f.roster.left(), f.roster.weigh(isBack)
+	// The stakes go on, in case the side outgrows its roster.
+	switch {
+	case !lack.notable():
+		f.standing = standing{Standing: Standing{Share: 1}, lately: lack.nodes, writtenOff: uint32(lack.nodes)}
+	case !f.standing.partition():
+		f.standing = standing{Standing: Standing{Share: max(1-lack.share, 1/(lack.nodes+1)), Since: e}}
 	}
 	f.standing.divide(e, k.present)
-	f.members, f.left = max(f.members, f.roster.veterans()), lack.nodes
 	return f
 }
 
@@ -170,7 +180,7 @@ func (k *census) ledger(e EpochID) standing {
 	case lost > 0 && notable(left+lately, size+lately, present) && lost+lately >= churnShare*size:
 		after.Share, after.Since = max(held*size/(size+lately), leastShare), e
 		owed -= lately
-	case lost >= 0 && before.partition() && !notable(k.nodes(1-before.Share), k.nodes(1), present):
+	case lost >= 0 && before.partition() && !(loss{k.nodes(1 - before.Share), 1 - before.Share}).notable():
 		after.Share, after.lately = 1, lost // the few that had left in a troubled pass were churn after all
 		owed += lost + k.nodes(1-before.Share)
 	case lost >= 0:
@@ -194,7 +204,8 @@ func (k *census) ledger(e EpochID) standing {
 // were cut off or down for part of its epoch, on top of any that left lately.
 func (f *finding) lacking(covered uint64) bool {
 	absent := f.members - float64(covered)
-	return absent > 0 && notable(absent+f.left, f.members+f.left, float64(covered))
+	return absent > 0 && (notable(absent+f.left, f.members+f.left, float64(covered)) ||
+		f.back.notable() && absent >= min(f.back.nodes, cutNodes))
 }
 
 // recalled notes that peers know this address as a member's. If the node started without a stake

@@ -137,8 +137,10 @@ func codeList[T any](c *codec, list *[]T, limit uint32, code func(*T)) {
 	count := uint32(len(*list))
 	codeVarint(c, &count)
 	if c.reading {
-		c.require(count <= limit)
-		*list = make([]T, min(count, limit))
+		if c.require(count <= limit && int(count) <= len(c.buf)); c.bad {
+			return
+		}
+		*list = make([]T, count)
 	}
 	for i := range *list {
 		code(&(*list)[i])

@@ -1,0 +1,175 @@
+package protocol
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// lossPasses is how far back a loss is added to a later one: an outage within one epoch can span three passes.
+	lossPasses = 2
+	// maxAbsentPasses bounds how long a loss too small for the label counts toward it.
+	maxAbsentPasses = 64
+	// gonePasses is how long a whole mesh goes on listing a member that it last saw.
+	gonePasses = 8
+)
+
+// loss is some lost members and their part of the mesh.
+type loss struct{ nodes, share float64 }
+
+func (l loss) notable() bool {
+	share := l.share * (1 + tolerance)
+	return share >= 0.5 || l.nodes >= cutNodes && share >= cutShare
+}
+
+func (l loss) beyondChurn() bool { return l.share*(1+tolerance) >= churnShare }
+
+// passes is how long a loss stays in mind: until ordinary churn would have taken as many.
+func (l loss) passes() EpochID {
+	if !l.beyondChurn() {
+		return lossPasses
+	}
+	return min(lossPasses+EpochID(math.Ceil(2*l.share/churnShare)), maxAbsentPasses)
+}
+
+func (r *roster) weigh(chosen func(*member) bool) (l loss) {
+	for i := range r.members {
+		if m := &r.members[i]; chosen(m) {
+			l.nodes++
+			l.share += 1 / float64(max(m.of, 1))
+		}
+	}
+	return l
+}
+
+func (r *roster) each(chosen func(*member) bool, change func(*member)) {
+	for i := range r.members {
+		if m := &r.members[i]; chosen(m) {
+			change(m)
+		}
+	}
+}
+
+func isAbsent(m *member) bool  { return m.state == absent }
+func isMissing(m *member) bool { return m.state == missing }
+func isLost(m *member) bool    { return m.state == absent || m.state == missing }
+func isGone(m *member) bool    { return m.state == gone }
+
+// isBack holds for two passes after a missing member returns, which may be in a short lull of a cut.
+func isBack(m *member) bool   { return m.state == attending && m.of != 0 }
+func isMissed(m *member) bool { return isMissing(m) || isBack(m) }
+
+// isChurn holds for a loss that has not been put down to a cut, but still could be.
+func isChurn(m *member) bool { return isAbsent(m) || isGone(m) && m.of != 0 }
+
+func lostIn(first, last EpochID, which func(*member) bool) func(*member) bool {
+	return func(m *member) bool { return m.since >= first && m.since <= last && which(m) }
+}
+
+func miss(m *member) { m.state, m.until = missing, 0 }
+
+// backdate tells churn from an outage after several failed passes, whose losses are all found
+// at once. If no three passes in a row can have lost enough, each loss gets its own date.
+func (r *roster) backdate(losses []datedLoss) (done bool) {
+	dates := map[name]EpochID{}
+	for _, l := range losses {
+		dates[l.name] = min(l.since, r.epoch)
+	}
+	for _, last := range dates {
+		together := func(m *member) bool {
+			date, dated := dates[m.name]
+			if m.since != r.epoch {
+				date, dated = m.since, true
+			}
+			return isAbsent(m) && (!dated || date <= last && date >= last-lossPasses)
+		}
+		if r.weigh(together).notable() {
+			return false
+		}
+	}
+	r.each(func(m *member) bool { return isAbsent(m) && m.since == r.epoch && dates[m.name] != 0 }, func(m *member) {
+		m.since = dates[m.name]
+		m.until = m.since + loss{1, 1 / float64(max(m.of, 1))}.passes()
+		m.since = min(m.since, r.epoch-1)
+	})
+	return len(dates) > 0
+}
+
+// sortLosses decides which of the lost are missing, and how long the others count toward the label.
+func (r *roster) sortLosses(previous EpochID) {
+	e := r.epoch
+	fresh := lostIn(e, e, isAbsent)
+	now := r.weigh(fresh)
+	if now.notable() {
+		r.each(fresh, miss)
+	}
+	r.findOutage(previous-lossPasses+1, e)
+	// Sides that meet may each have lost too few for the label, at the same time.
+	var dates []EpochID
+	r.each(isChurn, func(m *member) { dates = append(dates, m.since) })
+	slices.Sort(dates)
+	for _, date := range slices.Compact(dates) {
+		for last := date; last <= date+lossPasses; last++ {
+			r.findOutage(last-lossPasses, last)
+		}
+	}
+	cut := r.weigh(isMissing)
+	switch {
+	case cut.notable():
+	case cut.nodes > 0 && now.beyondChurn() && r.weigh(isLost).notable():
+		r.each(fresh, miss) // another side has seen some of the missing since this one did
+	case now.beyondChurn() && r.weigh(isAbsent).notable():
+		// Those already absent may be behind the same cut as the new ones.
+		r.each(isAbsent, func(m *member) { m.until = max(m.until, min(e, m.since+now.passes())+now.passes()) })
+	}
+	r.each(fresh, func(m *member) { m.until = e + now.passes() })
+	if !r.weigh(isMissed).notable() {
+		left := r.weigh(isMissing)
+		r.each(isMissing, func(m *member) { m.state, m.until = absent, e+left.passes() })
+	}
+}
+
+// findOutage takes the losses of a few passes for missing if they are notable together.
+// Ordinary churn at the edge of a cut is left alone for as long as the label does not need it.
+func (r *roster) findOutage(first, last EpochID) {
+	churn := lostIn(first, last, isChurn)
+	all := r.weigh(lostIn(first, last, func(m *member) bool { return isChurn(m) || isMissing(m) }))
+	if all.notable() && (r.weigh(churn).beyondChurn() || !r.weigh(isMissing).notable()) {
+		r.each(churn, miss)
+	}
+}
+
+// writeOff gives up on those whose time is over, and returns what the side still lacks.
+func (r *roster) writeOff(s schedule, forgive bool) loss {
+	e, cut := r.epoch, r.weigh(isMissing)
+	majority := cut.share*(1+tolerance) < 0.5 && cut.nodes < r.weigh(func(m *member) bool { return m.state == attending }).nodes
+	for i := range r.members {
+		switch m := &r.members[i]; {
+		case forgive && m.state != attending, majority && isMissing(m) && s.end(e)-s.end(m.since) >= meshTime(majorityMemory):
+			*m = member{name: m.name, state: gone, seen: m.seen}
+		case isAbsent(m) && m.until < e:
+			m.state, m.until = gone, 0
+		}
+	}
+	lack := r.weigh(isLost)
+	if !lack.notable() {
+		r.wholeAt = e
+		r.members = slices.DeleteFunc(r.members, func(m member) bool { return isGone(&m) && m.seen < e-gonePasses })
+	}
+	return lack
+}
+
+// veterans counts the attending members that were listed before the epoch began.
+func (r *roster) veterans() float64 {
+	return r.weigh(func(m *member) bool { return m.state == attending && m.joined < r.epoch-1 }).nodes
+}
+
+// left counts the members that an answer lacks for having been lost. After a loss
+// of several at once, those written off in the last few passes count too.
+func (r *roster) left() float64 {
+	e := r.epoch
+	if sudden := r.weigh(lostIn(e-1, e, isChurn)); sudden.nodes >= 2 && sudden.beyondChurn() {
+		return r.weigh(func(m *member) bool { return isLost(m) || isChurn(m) && m.since >= e-gonePasses }).nodes
+	}
+	return r.weigh(isLost).nodes
+}
