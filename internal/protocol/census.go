@@ -47,6 +47,9 @@ func (k *census) code(c *codec) {
 		}
 		k.call.code(c)
 	}
+	if c.more(k.before.faded != 0) {
+		codeVarint(c, &k.before.faded)
+	}
 }
 
 func (k *census) add(other census) {
@@ -142,7 +145,7 @@ func (k *census) flaw() Reason {
 	switch {
 	case k.present == 0: // only a live node that has folded vouches for its neighbours
 		return ReasonGap
-	case k.adrift && k.rootless: // joiners by themselves know too few others to find their side
+	case k.adrift && (k.rootless || k.present == 1): // joiners by themselves know too few others to find their side
 		return ReasonNotJoined
 	case k.bereft > k.present/50: // survivors may be stranded, and another fault could keep their alarm out
 		return ReasonGap

@@ -194,7 +194,8 @@ func (n *Node) onBeat(from origin, m *beat) {
 	}
 	l := n.addLink(from)
 	n.noteRetries(l)
-	l.addr, l.theirs, l.dialable = from.addr, m.wanted, m.dialable
+	l.follow(from.addr)
+	l.theirs, l.dialable = m.wanted, m.dialable
 	l.watch = n.rest(n.timeout())
 	f.heard = true
 	// A slow peer's neighbours must be patient too, and theirs a little.
@@ -204,6 +205,10 @@ func (n *Node) onBeat(from origin, m *beat) {
 	case uint16(f.slot):
 		l.heard, l.label = true, min(l.label, m.label)
 		n.hearLabel(m.label)
+		// Across a one-way cut this side hears the other's label, and must not end the slot with it.
+		if m.label == f.label && m.label != noLabel && m.label > 0 && n.deaf(from.id) && n.now-f.start < n.schedule.part(10) {
+			n.lowerLabel(m.label - 1)
+		}
 	case uint16(f.slot - 1):
 	default:
 		l.watch = n.rest(n.schedule.part(16))

@@ -77,7 +77,7 @@ func TestHealAfterChurnOnBothSides(t *testing.T) {
 
 func TestThreeWayCutHealsInAnyOrder(t *testing.T) {
 	for last := range 3 {
-		for _, sizes := range [][]int{{10, 10}, {20, 20}} {
+		for _, sizes := range [][]int{{10, 10}, {20, 20}, {3, 25}} {
 			t.Run(fmt.Sprint(last, sizes), func(t *testing.T) {
 				w := newTown(t, 1, longEpoch)
 				sides := w.found(60).split(sizes...)
@@ -257,7 +257,7 @@ func TestGrowthPastTheRosterAndBack(t *testing.T) {
 }
 
 func TestMeshTimeGoingBackKeepsTheLabel(t *testing.T) {
-	for _, back := range []time.Duration{longEpoch, time.Hour} {
+	for _, back := range []time.Duration{longEpoch, time.Hour, 1000 * day} {
 		t.Run(back.String(), func(t *testing.T) {
 			w := newTown(t, 1, longEpoch)
 			s := w.found(40)

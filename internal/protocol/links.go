@@ -25,6 +25,7 @@ type link struct {
 	heard       bool   // in this slot
 	dialable    bool   // strangers can reach the peer
 	member      bool   // the peer has had a place in a pass
+	moved       bool   // the peer has changed address
 	revised     bool   // revisions were sent to it in this slot
 }
 
@@ -33,7 +34,8 @@ type lostPeer struct {
 	origin
 	slot   slotID
 	stake  float32 // that it held; 0 if unknown
-	novice bool    // it was never counted
+	moved  bool
+	novice bool // it was never counted
 }
 
 func (n *Node) linkTo(id NodeID) *link {
@@ -53,6 +55,8 @@ func (n *Node) linkAt(a address) *link {
 	}
 	return nil
 }
+
+func (l *link) follow(to address) { l.addr, l.moved = to, l.moved || to != l.addr }
 
 func (n *Node) wants(l *link) bool { return l.mine || l.bridgeUntil > n.flood.slot }
 
@@ -109,13 +113,15 @@ func (n *Node) loseLink(id NodeID) {
 	if l == nil {
 		return
 	}
-	n.remember(lostPeer{l.origin, n.flood.slot, float32(n.standing.Stake), !l.member})
-	if !n.thrifty() && n.outageOf(id) == nil {
+	n.remember(lostPeer{l.origin, n.flood.slot, float32(n.standing.Stake), l.moved, !l.member})
+	if !n.frugal() && n.outageOf(id) == nil {
 		n.openOutage(l.origin, n.now-n.silence()).solitary = n.outages.solitude.lasts()
 	}
 	n.removeLink(id)
 	n.pass.lose(id)
-	n.pass.bereaved++
+	if q := n.pass.peer(id); q != nil && q.flooded {
+		n.pass.bereaved++
+	}
 	if len(n.links) == 0 {
 		n.history.at(n.flood.slot).isolated = true
 	}

@@ -10,8 +10,8 @@ const maxFormerNames = 3
 // maxPages of contacts cover a full list.
 const maxPages = smallMeshContacts/pageContacts + 1
 
-// fewUnfound is the size up to which a minority needs a member that all can find. A larger one
-// without is what remains of an old side, whose members have all been replaced.
+// fewUnfound is the size up to which a side that lacks someone needs a member that all can find.
+// The members of a larger one all move only over a long time, and should not refuse for ever.
 const fewUnfound = 8
 
 // listing is a node's roster, and its own line in it.
@@ -19,10 +19,11 @@ type listing struct {
 	roster   *roster
 	addr     address // at which peers see it; zero until one of them or the disk has said
 	former   []name  // that it may still be listed under
+	reported name    // in the last roll call
 	told     bool    // by a peer
-	moved    bool    // since the whole mesh was last there to learn of it
-	outsider bool    // it has never been counted on a majority
+	moved    bool    // since every member was last there to learn of it
 	pages    uint8   // of contacts that it may still fetch to find the members that it does not know
+	outsider bool    // some have been missing ever since it joined, and may not have heard of it
 	echoAt   Instant // when a packet sent to addr last came back
 }
 
@@ -41,8 +42,11 @@ func (n *Node) rename(to address) {
 	}
 	switch {
 	case to == l.addr, l.disown(!l.told, to):
-	case l.roster != nil || n.lastPass.Epoch != 0:
-		l.former = appendBounded(slices.DeleteFunc(l.former, func(f name) bool { return f == was }), was, maxFormerNames)
+	default:
+		// Behind some NATs every peer sees another address, and most are never reported.
+		if was == l.reported || l.lists(was) {
+			l.former = appendBounded(slices.DeleteFunc(l.former, func(f name) bool { return f == was }), was, maxFormerNames)
+		}
 		l.moved = l.addr.port != 0
 		n.greeted = n.greeted && !l.moved
 	}
@@ -50,7 +54,7 @@ func (n *Node) rename(to address) {
 }
 
 // findable reports whether all who are cut off with this node know where to look for it. A side
-// of routers that have moved, or have joined a minority, may be one of several that cannot find each other.
+// of routers that have all moved, or joined during a cut, may be one of several that cannot find each other.
 func (n *Node) findable() bool {
 	l := &n.listing
 	stayed := len(n.links) > 0 || l.addr.port == 0 || l.echoAt != 0 && n.now-l.echoAt < n.schedule.part(2)
@@ -85,7 +89,9 @@ func (p *pass) rollCall() *rollCall {
 		l.roster = l.roster.redated(p.epoch)
 	}
 	p.outcome.name = p.node.name()
+	l.reported = p.outcome.name
 	k := &rollCall{named: 1, names: []name{p.outcome.name}, former: union(l.former, nil), losses: p.node.datedLosses(p.epoch), findable: p.node.findable()}
+	k.unlisted = l.roster == nil && p.node.tenure == tenureHeld && p.node.standing.partition()
 	switch isBase := l.roster.sum() == p.rosterBase; {
 	case isBase && p.mixer == nil:
 		k.needsBase = l.roster != nil
@@ -110,7 +116,7 @@ func (n *Node) datedLosses(e EpochID) (losses []datedLoss) {
 	for _, l := range n.lost {
 		_, listed := r.find(nameOf(l.addr))
 		since := n.schedule.passAt(n.schedule.slotStart(l.slot)) + 1
-		if l.id != 0 && since >= r.epoch && l.addr.is4() == n.listing.addr.is4() && (e-r.epoch > lossPasses || !listed && since > r.epoch) {
+		if l.id != 0 && !l.moved && since >= r.epoch && l.addr.is4() == n.listing.addr.is4() && (e-r.epoch > lossPasses || !listed && since > r.epoch) {
 			losses = append(losses, datedLoss{nameOf(l.addr), since})
 		}
 	}
@@ -141,17 +147,16 @@ func (n *Node) adoptRoster(o *outcome) {
 	next := m.listed.roster
 	switch {
 	case m.listed.digest == 0:
-		if !m.standing.partition() {
-			*l = listing{addr: l.addr, told: l.told}
-		}
+		*l = listing{addr: l.addr, told: l.told, echoAt: l.echoAt}
 		return
-	case next == nil && l.roster.sum() == m.listed.digest:
+	case next == nil && l.roster != nil && l.roster.sum() == m.listed.digest:
 		next = l.roster.carriedTo(o.epoch, !m.standing.partition())
 	case next != nil:
 		l.pages = maxPages
 	}
 	o.roster = next
-	l.outsider = (l.outsider || l.roster == nil && n.stakeless) && (m.standing.Share <= 0.5 || !o.counted && l.outsider)
+	complete := !m.standing.partition() && m.standing.lately == 0
+	l.outsider = (l.outsider || l.roster == nil && n.stakeless) && !(o.counted && complete)
 	if heard := o.name != 0 && m.vouched && next != nil; !heard {
 		l.roster = l.roster.merge(next)
 		l.disown(n.lastPlaced == 0 && l.told, l.addr)
@@ -159,21 +164,26 @@ func (n *Node) adoptRoster(o *outcome) {
 	}
 	l.roster = next
 	if o.name == n.name() {
-		l.former, l.moved = nil, l.moved && m.standing.partition()
+		l.former, l.moved = nil, l.moved && !complete
 	}
 }
 
 // disown drops the names that came with the disk, if the node has just started and the roster
 // lists its address already. The disk is then a copy of another member's.
 func (l *listing) disown(starting bool, at address) bool {
-	if !starting || l.roster == nil {
-		return false
-	}
-	i, listed := l.roster.find(nameOf(at))
-	if listed = listed && !isGone(&l.roster.members[i]); listed {
+	copied := starting && l.lists(nameOf(at))
+	if copied {
 		l.former, l.moved = nil, false
 	}
-	return listed
+	return copied
+}
+
+func (l *listing) lists(who name) bool {
+	if l.roster == nil {
+		return false
+	}
+	i, listed := l.roster.find(who)
+	return listed && !isGone(&l.roster.members[i])
 }
 
 func (l *listing) save() []byte {

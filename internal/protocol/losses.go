@@ -17,6 +17,10 @@ const (
 // loss is some lost members and their part of the mesh.
 type loss struct{ nodes, share float64 }
 
+func (m *member) loss() loss { return loss{1, 1 / float64(max(m.of, 1))} }
+
+func (l loss) plus(more loss) loss { return loss{l.nodes + more.nodes, l.share + more.share} }
+
 func (l loss) notable() bool {
 	share := l.share * (1 + tolerance)
 	return share >= 0.5 || l.nodes >= cutNodes && share >= cutShare
@@ -35,8 +39,7 @@ func (l loss) passes() EpochID {
 func (r *roster) weigh(chosen func(*member) bool) (l loss) {
 	for i := range r.members {
 		if m := &r.members[i]; chosen(m) {
-			l.nodes++
-			l.share += 1 / float64(max(m.of, 1))
+			l = l.plus(m.loss())
 		}
 	}
 	return l
@@ -55,7 +58,7 @@ func isMissing(m *member) bool { return m.state == missing }
 func isLost(m *member) bool    { return m.state == absent || m.state == missing }
 func isGone(m *member) bool    { return m.state == gone }
 
-// isBack holds for two passes after a missing member returns, which may be in a short lull of a cut.
+// isBack holds in the pass in which a missing member returns, which may be a short lull of a cut.
 func isBack(m *member) bool   { return m.state == attending && m.of != 0 }
 func isMissed(m *member) bool { return isMissing(m) || isBack(m) }
 
@@ -88,9 +91,7 @@ func (r *roster) backdate(losses []datedLoss) (done bool) {
 		}
 	}
 	r.each(func(m *member) bool { return isAbsent(m) && m.since == r.epoch && dates[m.name] != 0 }, func(m *member) {
-		m.since = dates[m.name]
-		m.until = m.since + loss{1, 1 / float64(max(m.of, 1))}.passes()
-		m.since = min(m.since, r.epoch-1)
+		m.since = min(dates[m.name], r.epoch-1)
 	})
 	return len(dates) > 0
 }
@@ -113,19 +114,11 @@ func (r *roster) sortLosses(previous EpochID) {
 			r.findOutage(last-lossPasses, last)
 		}
 	}
-	cut := r.weigh(isMissing)
-	switch {
-	case cut.notable():
-	case cut.nodes > 0 && now.beyondChurn() && r.weigh(isLost).notable():
+	if cut := r.weigh(isMissing); cut.nodes > 0 && !cut.notable() && now.beyondChurn() && r.weigh(isLost).notable() {
 		r.each(fresh, miss) // another side has seen some of the missing since this one did
-	case now.beyondChurn() && r.weigh(isAbsent).notable():
-		// Those already absent may be behind the same cut as the new ones.
-		r.each(isAbsent, func(m *member) { m.until = max(m.until, min(e, m.since+now.passes())+now.passes()) })
 	}
-	r.each(fresh, func(m *member) { m.until = e + now.passes() })
 	if !r.weigh(isMissed).notable() {
-		left := r.weigh(isMissing)
-		r.each(isMissing, func(m *member) { m.state, m.until = absent, e+left.passes() })
+		r.each(isMissing, func(m *member) { m.state, m.until = absent, e+m.loss().passes() })
 	}
 }
 
@@ -143,11 +136,13 @@ func (r *roster) findOutage(first, last EpochID) {
 func (r *roster) writeOff(s schedule, forgive bool) loss {
 	e, cut := r.epoch, r.weigh(isMissing)
 	majority := cut.share*(1+tolerance) < 0.5 && cut.nodes < r.weigh(func(m *member) bool { return m.state == attending }).nodes
+	together := map[EpochID]loss{}
+	r.each(isAbsent, func(m *member) { together[m.since] = together[m.since].plus(m.loss()) })
 	for i := range r.members {
 		switch m := &r.members[i]; {
 		case forgive && m.state != attending, majority && isMissing(m) && s.end(e)-s.end(m.since) >= meshTime(majorityMemory):
 			*m = member{name: m.name, state: gone, seen: m.seen}
-		case isAbsent(m) && m.until < e:
+		case isAbsent(m) && m.until < e && m.since+together[m.since].passes() < e:
 			m.state, m.until = gone, 0
 		}
 	}
@@ -164,12 +159,19 @@ func (r *roster) veterans() float64 {
 	return r.weigh(func(m *member) bool { return m.state == attending && m.joined < r.epoch-1 }).nodes
 }
 
-// left counts the members that an answer lacks for having been lost. After a loss
-// of several at once, those written off in the last few passes count too.
-func (r *roster) left() float64 {
+// left counts the members that an epoch lacks for having been lost. Those lost long ago count only in a
+// tiny mesh, after a label, or after a loss of several at once: they may be behind the same fault.
+func (r *roster) left(healing bool) float64 {
 	e := r.epoch
-	if sudden := r.weigh(lostIn(e-1, e, isChurn)); sudden.nodes >= 2 && sudden.beyondChurn() {
-		return r.weigh(func(m *member) bool { return isLost(m) || isChurn(m) && m.since >= e-gonePasses }).nodes
-	}
-	return r.weigh(isLost).nodes
+	sudden := r.weigh(lostIn(e-1, e, isChurn))
+	return r.weigh(func(m *member) bool {
+		switch {
+		case m.joined >= e-1 || m.state == attending:
+			return false
+		case sudden.nodes >= 2 && sudden.beyondChurn():
+			return isLost(m) || isChurn(m) && m.since >= e-gonePasses
+		default:
+			return isLost(m) && (healing || m.since >= e-lossPasses || m.loss().beyondChurn())
+		}
+	}).nodes
 }

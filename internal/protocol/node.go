@@ -26,6 +26,7 @@ type Node struct {
 	rtt            roundTrip
 	unanswered     uint32 // requests sent since anyone last replied
 	retryRate      float32
+	pingsPaid      Instant // when the reserve of pings will be full again
 	pingLoss       float32
 
 	links        []link
@@ -197,6 +198,7 @@ func (n *Node) Leave(now Instant) {
 func (n *Node) SetRecord(now Instant, r mesh.Record) {
 	n.advance(now)
 	n.record = r
+	n.pass.updateRecord()
 	n.refreshQuestions()
 	n.step()
 }

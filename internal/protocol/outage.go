@@ -21,6 +21,7 @@ type outage struct {
 	first     Instant // when the first ping that failed was sent
 	confirmed Instant
 	last      Instant // and the last that is known to have failed
+	signed    Instant // when a packet of its first arrived all the same
 	asked     Instant
 	mine      bool // it was one of the node's own picks
 	telling   bool // it needs no second to show a cut
@@ -77,7 +78,12 @@ func (n *Node) openOutages() {
 		*s = solitude{from: v.began, tries: len(v.dark) * v.pings}
 	}
 	for _, peer := range v.dark {
-		n.openOutage(peer, v.began).solitary = solitary
+		n.openOutage(peer, v.began)
+	}
+	for i := range n.links {
+		if o := n.outageOf(n.links[i].id); o != nil && solitary {
+			o.solitary = true
+		}
 	}
 }
 
@@ -116,7 +122,7 @@ func (n *Node) pingOutage(o *outage, times int) {
 	}
 	o.asked = n.now
 	for range times {
-		n.ping(o.addr)
+		n.pingAbout(o.addr, n.now-o.first)
 	}
 }
 
@@ -135,7 +141,7 @@ func (n *Node) probeOutages() {
 	switch {
 	case len(all.open) == 0:
 		all.open = nil
-	case n.thrifty():
+	case n.frugal():
 		n.pingOutage(&all.open[n.rand.IntN(len(all.open))], 1)
 	default:
 		n.pingOutages(1)
@@ -147,12 +153,20 @@ func (n *Node) noteSign(from origin) {
 	o := n.outageOf(from.id)
 	switch {
 	case o == nil:
-	case o.addr != from.addr && !o.solitary:
+	case o.addr != from.addr:
 		n.closeOutage(from.id) // it had moved, and would know of a cut itself
-	case n.now-o.asked > n.timeout():
-		o.addr = from.addr
+		n.outages.solitude.tries = min(n.outages.solitude.tries, 1)
+		n.answered()
+	case o.signed == 0 || n.now-o.asked > n.timeout():
+		o.signed = cmp.Or(o.signed, n.now)
 		n.pingOutage(o, 2)
 	}
+}
+
+// deaf reports whether a peer has been sending for a while, and still does not answer.
+func (n *Node) deaf(id NodeID) bool {
+	o := n.outageOf(id)
+	return o != nil && o.signed != 0 && n.now-o.signed > 2*n.timeout()
 }
 
 func (n *Node) closeOutage(id NodeID) {
@@ -168,8 +182,8 @@ func (n *Node) endOutage(from origin, m *ping) {
 	}
 	o := n.outages.open[i]
 	n.closeOutage(o.id)
-	if o.id != from.id {
-		return // it has been restarted
+	if o.origin != from {
+		return // it has been restarted, or has moved
 	}
 	n.relink(from, o.mine)
 	frozen := time.Duration(m.frozen) * n.schedule.part(frozenUnits)

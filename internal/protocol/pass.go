@@ -53,7 +53,7 @@ type pass struct {
 	report     *report // set once folded
 	push       watch   // of report to the parent
 	acked      bool
-	bereaved   int // links that fell silent during the pass
+	bereaved   int // links that have fallen silent since the last flood
 	adopted    int
 	mixer      *mixer
 	outcome    *outcome
@@ -81,10 +81,19 @@ func (n *Node) beginPass(e EpochID) {
 	}
 	p.peers = make([]peer, 0, len(n.links))
 	for i := range n.links {
-		p.meet(n.links[i].origin)
+		if q := p.meet(n.links[i].origin); q != nil {
+			q.flooded = n.links[i].heard
+		}
 	}
 	if p.solo || onTime && n.elected() {
 		p.lead()
+	}
+}
+
+// updateRecord takes a record that is set before the wave has come, in case this node's clock is ahead.
+func (p *pass) updateRecord() {
+	if n := p.node; p.own != nil && p.wave.id == 0 && n.now < p.start+n.schedule.passLead() {
+		p.own = p.layout.Of(n.record, p.epoch.End(time.Duration(n.schedule)))
 	}
 }
 

@@ -34,9 +34,13 @@ func (m *resultMessage) code(c *codec) {
 	}
 	codeVarint(c, &m.present)
 	m.standing.code(c)
-	codeFlags(c, &m.lacking, &m.damaged, &m.vouched)
+	faded := m.standing.faded != 0
+	codeFlags(c, &m.lacking, &m.damaged, &m.vouched, &faded)
 	codeBytes(c, &m.sure)
 	codeBytes(c, &m.doubt)
+	if faded {
+		codeVarint(c, &m.standing.faded)
+	}
 	if c.more(m.listed.digest != 0) {
 		m.listed.code(c)
 	}
@@ -119,7 +123,7 @@ func (p *pass) conclude(total *report) {
 		damaged: k.damaged(), lacking: v.lacking(total.sure.Weight()), sure: total.sure, doubt: total.doubt,
 	}
 	if v.roster != nil {
-		m.listed = listed{v.roster.digest, v.roster, !k.call.findable && k.present <= fewUnfound && v.standing.Share <= 0.5}
+		m.listed = listed{v.roster.digest, v.roster, !k.call.findable && k.present <= fewUnfound && v.roster.weigh(isLost).nodes > 0}
 		if v.roster.digest == p.rosterBase && !k.call.differs {
 			m.listed.roster = nil
 		}

@@ -15,6 +15,7 @@ type rollCall struct {
 	// A roster travels only with the mixers and with nodes whose own is not the leader's.
 	roster             *roster
 	needsBase, hasBase bool
+	unlisted           bool // some node comes from a side that has no roster
 	findable           bool // some node is
 	differs            bool // some node holds another, or none
 }
@@ -22,7 +23,7 @@ type rollCall struct {
 func (k *rollCall) code(c *codec) {
 	codeVarint(c, &k.named)
 	hasRoster := k.roster != nil
-	codeFlags(c, &hasRoster, &k.needsBase, &k.hasBase, &k.differs, &k.findable)
+	codeFlags(c, &hasRoster, &k.needsBase, &k.hasBase, &k.differs, &k.findable, &k.unlisted)
 	for _, names := range [...]*[]name{&k.names, &k.former, &k.sighted} {
 		codeList(c, names, smallMesh, func(who *name) { code32(c, who) })
 		c.require(slices.IsSorted(*names))
@@ -69,7 +70,7 @@ func (k *rollCall) plus(other *rollCall) *rollCall {
 		losses:    latest(k.losses, other.losses),
 		roster:    k.roster.merge(other.roster),
 		needsBase: k.needsBase || other.needsBase, hasBase: k.hasBase || other.hasBase, differs: k.differs || other.differs,
-		findable: k.findable || other.findable,
+		findable: k.findable || other.findable, unlisted: k.unlisted || other.unlisted,
 	}
 	if max(len(sum.names), len(sum.former), len(sum.sighted)) > smallMesh {
 		return nil
@@ -108,7 +109,7 @@ func (k *rollCall) mark(before *roster, e EpochID) *roster {
 	for _, l := range k.losses {
 		if _, listed := before.find(l.name); !listed && l.since > before.epoch && !k.answered(l.name) && !includes(k.former, l.name) {
 			of := max(size, uint32(len(r.members))) + 1
-			r.members = append(r.members, member{name: l.name, state: absent, of: of, since: e, seen: min(l.since, e) - 1})
+			r.members = append(r.members, member{name: l.name, state: absent, joined: e, of: of, since: e, seen: min(l.since, e) - 1})
 		}
 	}
 	slices.SortFunc(r.members, byName)
@@ -126,11 +127,9 @@ func (k *rollCall) marked(m member, next *roster, size uint32) member {
 		return member{name: m.name, state: gone, seen: e}
 	case k.answered(m.name):
 		if isMissing(&m) {
-			m.until = e + 1 // the next epoch may lack it too
-		} else if !isBack(&m) || m.until < e {
-			m.of, m.since, m.until = 0, 0, 0
+			return member{name: m.name, of: m.of, since: m.since, seen: e, joined: m.joined}
 		}
-		m.state, m.seen = attending, e
+		return member{name: m.name, seen: e, joined: m.joined}
 	case isBack(&m):
 		m.state, m.until = missing, 0
 	case m.state == attending:

@@ -35,10 +35,10 @@ type member struct {
 	name  name
 	state attendance
 	// of is how many members the mesh had when this one was lost. An attending member
-	// keeps it, and since, for two passes after it comes back.
+	// keeps it, and since, in the pass in which it comes back.
 	of     uint32
 	since  EpochID // the pass that found it lost
-	until  EpochID // the last pass in which it counts as absent, or as just back
+	until  EpochID // it is absent and not gone at least until then
 	seen   EpochID // the last pass that it attended; 0 for the roster's own
 	joined EpochID // the first pass that it attended; 0 once that no longer matters
 }
@@ -116,7 +116,7 @@ func (r *roster) merge(other *roster) *roster {
 // appendUnsettled appends the members that another roster has not written off and forgotten.
 func (r *roster) appendUnsettled(to []member, other *roster) []member {
 	// A few routers that have lost their disks may take themselves for a whole mesh.
-	trusted := len(other.members)*maxDilution >= len(r.members)
+	trusted := float64(len(other.members)*maxDilution) >= r.weigh(isMissing).nodes
 	for i := range r.members {
 		m := r.dated(i)
 		if _, listed := other.find(m.name); listed || !trusted || m.seen < other.born || m.seen >= other.wholeAt {
@@ -131,9 +131,8 @@ func (r *roster) trim() {
 	if len(r.members) <= maxRoster {
 		return
 	}
-	rank := func(m member) attendance { return max(m.state, missing) }
 	slices.SortStableFunc(r.members, func(a, b member) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.joined, b.joined), cmp.Compare(b.seen, a.seen))
+		return cmp.Or(cmp.Compare(a.state, b.state), cmp.Compare(a.joined, b.joined), cmp.Compare(b.seen, a.seen))
 	})
 	r.members = r.members[:maxRoster]
 	slices.SortFunc(r.members, byName)

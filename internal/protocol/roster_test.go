@@ -221,7 +221,7 @@ func FuzzRollCall(f *testing.F) {
 		v := total.judge(w.epoch+EpochID(later), schedule(w.length))
 		m := resultMessage{standing: v.standing}
 		if v.roster != nil {
-			m.listed = listed{v.roster.digest, v.roster}
+			m.listed = listed{digest: v.roster.digest, roster: v.roster}
 		}
 		if !decode(encode(kindResult, m.code), new(resultMessage).code) {
 			t.Fatalf("the verdict %+v with %+v cannot be read", v, v.roster)

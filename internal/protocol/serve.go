@@ -51,7 +51,7 @@ func (n *Node) serve(o *outcome) {
 	case o.expected && (o.wave != m.wave || m.damaged && !m.vouched), n.frozenOut(o.epoch), !n.agrees(o):
 		o.reason = ReasonApart
 	case m.listed.unfound:
-		o.reason = ReasonSearching
+		o.reason = ReasonUnfound
 	case !tally.LayoutOf(o.result.Revision.Questions).Counted(m.sure, m.doubt):
 		o.reason = ReasonDoubt
 	default:

@@ -39,7 +39,8 @@ type standing struct {
 	// lately of those left faster than churn explains, or in the last pass. They count
 	// toward the next loss, so that one that is spread over several passes is seen whole.
 	lately float64
-	quiet  uint8 // passes since the last write-off
+	faded  uint32 // from lately in the last pass; they count once more, since an epoch can span three passes
+	quiet  uint8  // passes since the last write-off
 }
 
 // tenure is a node's claim to a stake.
@@ -95,35 +96,46 @@ type finding struct {
 	roster   *roster // nil in a large mesh
 	// members were there before the epoch began and are now; left have gone lately.
 	members, left float64
-	back          loss // of the members, those that were missing a pass or two ago
+	// healing is set for two passes after a label, whose epochs may lack those who have come back.
+	healing, wasMinority bool
 }
 
 // judge goes by the names if the mesh has a roster, and by the stakes otherwise.
 func (k *census) judge(e EpochID, s schedule) finding {
 	f := finding{standing: k.settle(e, s), members: float64(k.present) - float64(k.newcomers)}
 	f.left = math.Ceil(f.standing.lately)
-	if k.call == nil || k.call.named != k.present {
-		return f
+	f.healing = !k.forgive && (k.before.partition() || k.before.Since == e-1)
+	f.wasMinority = k.before.Share <= 0.5
+	if k.call != nil && k.call.named == k.present {
+		k.callRoll(&f, e, s)
 	}
-	call := *k.call
-	if r := call.roster; r != nil && (r.epoch+staleRoster < min(k.before.epoch, e) || f.standing.partition() && !r.knows(call.names, f.members/maxDilution)) {
-		call.roster = nil // it is from before the mesh outgrew it, or of another that took itself for whole
+	if !f.standing.partition() && k.before.partition() {
+		f.standing.Since = e
 	}
-	if call.roster == nil && (f.standing.partition() || f.left > 0) {
-		return f // only a mesh that lacks no one can begin one
+	return f
+}
+
+// callRoll overrules the stakes by the roster, unless it knows less of the side than they do.
+func (k *census) callRoll(f *finding, e EpochID, s schedule) {
+	call, cut := *k.call, f.standing.partition()
+	// The mesh may have outgrown it, and a side that had none cannot say who has left it.
+	if r := call.roster; r != nil && (r.epoch+staleRoster < min(k.before.epoch, e) || call.unlisted && !cut) {
+		call.roster = nil
 	}
-	var lack loss
-	f.roster, lack = call.settle(e, s, k.forgive)
-	f.members, f.left, f.back = max(f.members, f.roster.veterans()), f.roster.left(), f.roster.weigh(isBack)
-	// The stakes go on, in case the side outgrows its roster.
+	r, lack := call.settle(e, s, k.forgive)
+	// The stakes remember losses from before a mesh shrank into a roster.
+	older := e-r.born <= lossPasses+1 && k.before.lately > 0 && k.present > smallMesh/2
 	switch {
-	case !lack.notable():
-		f.standing = standing{Standing: Standing{Share: 1}, lately: lack.nodes, writtenOff: uint32(lack.nodes)}
-	case !f.standing.partition():
+	case lack.notable() && !cut:
 		f.standing = standing{Standing: Standing{Share: max(1-lack.share, 1/(lack.nodes+1)), Since: e}}
+	case lack.notable(), older && !cut: // the stakes go on, in case the side outgrows its roster
+	case cut && (older || call.roster == nil || !call.roster.knows(union(call.names, call.former), f.members/maxDilution)):
+		return // only a whole mesh can begin a roster; a few routers may have taken themselves for one
+	default:
+		f.standing = standing{Standing: Standing{Share: 1}, lately: lack.nodes, writtenOff: uint32(lack.nodes)}
 	}
 	f.standing.divide(e, k.present)
-	return f
+	f.roster, f.members, f.left = r, max(f.members, r.veterans()), r.left(f.healing)
 }
 
 // divide hands out the stakes of a pass.
@@ -169,7 +181,7 @@ func (k *census) ledger(e EpochID) standing {
 	held := (stayed + back) * size / max(size+repaid, 1)
 	lost := k.nodes(before.Share-stayed-back) + repaid
 	owed := float64(before.writtenOff) - repaid
-	lately := min(math.Ceil(before.lately), owed)
+	lately := min(math.Ceil(before.lately)+float64(before.faded), owed)
 	fading := max(min(before.lately, owed)-churnShare*size, 0)
 
 	after := standing{Standing: Standing{Share: before.Share, Since: before.Since}}
@@ -184,6 +196,7 @@ func (k *census) ledger(e EpochID) standing {
 		after.Share, after.lately = 1, lost // the few that had left in a troubled pass were churn after all
 		owed += lost + k.nodes(1-before.Share)
 	case lost >= 0:
+		after.faded = uint32(min(before.lately, owed) - fading)
 		owed, after.lately = owed+lost, lost+fading
 	case notable(k.nodes(1-held)+lately, k.nodes(1), present):
 		after.Share = max(held-lately*before.Stake, before.Share)
@@ -205,7 +218,7 @@ func (k *census) ledger(e EpochID) standing {
 func (f *finding) lacking(covered uint64) bool {
 	absent := f.members - float64(covered)
 	return absent > 0 && (notable(absent+f.left, f.members+f.left, float64(covered)) ||
-		f.back.notable() && absent >= min(f.back.nodes, cutNodes))
+		f.healing && absent >= churnShare*f.members && (absent >= cutNodes || f.wasMinority))
 }
 
 // recalled notes that peers know this address as a member's. If the node started without a stake

@@ -148,6 +148,9 @@ func (w *town) replace(s side) { s[w.rand.IntN(len(s))] = w.joiners(1)[0] }
 func (w *town) churn(d time.Duration, hourly float64, check func(labelled []bool), sides ...side) {
 	w.tb.Helper()
 	due := make([]float64, len(sides))
+	for i := range due {
+		due[i] = float64(i) / float64(len(sides)) // losses on all sides in one pass would be an outage
+	}
 	for range w.passesIn(d) {
 		for i, s := range sides {
 			for due[i] += hourly * float64(len(s)) * w.length.Hours() / 2; due[i] >= 1; due[i]-- {

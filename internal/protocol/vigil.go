@@ -17,6 +17,11 @@ const (
 	// A large mesh's check has thriftyRounds of thriftyBurst.
 	thriftyRounds = 3
 	thriftyBurst  = 2
+	// One frugal check in hastyChecks does not wait for slow replies. In a large mesh a few nodes see a cut for all.
+	hastyChecks = 1<<30
+	// A node turns frugal when it has used up pingReserve, which fills at pingsPerEpoch.
+	pingReserve   = 200
+	pingsPerEpoch = 200
 	// rescueKnocks go to contacts when nearly all links are dark.
 	rescueKnocks = 8
 )
@@ -27,6 +32,8 @@ const (
 type vigil struct {
 	due    Instant
 	began  Instant
+	frugal bool
+	hasty  bool
 	round  uint8
 	target NodeID
 	dark   []origin // links that have not answered, of so many tried
@@ -40,10 +47,16 @@ type ping struct {
 	// A reply tells what may explain its sender's silence.
 	stalled  bool
 	solitary bool  // none of its own links answered lately
-	frozen   uint8 // for how much of the last half epoch, in frozenUnits of an epoch
+	frozen   uint8 // for how long, in frozenUnits of an epoch; in a request, how far to look back
 }
 
 const frozenUnits = 400
+
+// inFrozenUnits rounds a time of up to half an epoch upward.
+func (n *Node) inFrozenUnits(d time.Duration) uint8 {
+	unit := n.schedule.part(frozenUnits)
+	return uint8((min(d, n.schedule.part(2)) + unit - 1) / unit)
+}
 
 func (m *ping) code(c *codec) {
 	code32(c, &m.sent)
@@ -54,22 +67,27 @@ func (m *ping) code(c *codec) {
 	}
 }
 
-func (n *Node) ping(to address) {
+func (n *Node) ping(to address) { n.pingAbout(to, 0) }
+
+// pingAbout also asks for how much of a time up to now the peer was frozen.
+func (n *Node) pingAbout(to address, silence time.Duration) {
 	n.asked(to)
-	n.send(to, kindPing, (&ping{sent: n.stamp()}).code)
+	n.pingsPaid = min(max(n.pingsPaid, n.now)+n.schedule.part(pingsPerEpoch), n.now+2*pingReserve*n.schedule.part(pingsPerEpoch))
+	n.send(to, kindPing, (&ping{sent: n.stamp(), frozen: n.inFrozenUnits(silence)}).code)
 }
 
 func (n *Node) onPing(from origin, m *ping) {
 	if l := n.linkTo(from.id); l != nil && l.addr != from.addr {
-		l.addr = from.addr
+		l.follow(from.addr)
 		n.pass.meet(from)
 	}
 	if !m.reply {
-		frozen := n.stalledSince(n.now - n.schedule.part(2))
-		reply := ping{sent: m.sent, reply: true, stalled: frozen > 0, solitary: n.latelySolitary()}
-		if reply.stalled {
-			reply.frozen = uint8(frozen/n.schedule.part(frozenUnits)) + 1
+		window := n.schedule.part(2)
+		if m.frozen != 0 {
+			window = time.Duration(m.frozen)*n.schedule.part(frozenUnits) + n.timeout()
 		}
+		frozen := n.inFrozenUnits(n.stalledSince(n.now - window))
+		reply := ping{sent: m.sent, reply: true, stalled: frozen > 0, frozen: frozen, solitary: n.latelySolitary()}
 		n.send(from.addr, kindPing, reply.code)
 		return
 	}
@@ -89,12 +107,16 @@ func (n *Node) onPing(from origin, m *ping) {
 	n.trustCourier(from, m.sent)
 }
 
+// frugal reports whether the vigil must save packets: in a large mesh, or where its own bursts may be what
+// keeps a queue full. It then looks less often, waits longer, and takes one dark link for churn.
+func (n *Node) frugal() bool { return n.thrifty() || n.vigil.frugal }
+
 func (n *Node) restVigil() {
-	gap := n.schedule.part(vigilChecks)
-	if n.thrifty() {
-		gap = n.schedule.part(thriftyChecks)
+	n.vigil = vigil{frugal: n.now < n.outages.queuedUntil || n.pingsPaid-n.now > pingReserve*n.schedule.part(pingsPerEpoch)}
+	n.vigil.due = n.now + n.schedule.part(vigilChecks)
+	if n.frugal() {
+		n.vigil.due, n.vigil.hasty = n.now+n.schedule.part(thriftyChecks), n.rand.IntN(hastyChecks) == 0
 	}
-	n.vigil = vigil{due: n.now + gap}
 }
 
 // hurryVigil brings the next check forward.
@@ -104,13 +126,14 @@ func (n *Node) hurryVigil(in time.Duration) {
 	}
 }
 
-// vigilTimeout spaces the rounds of a check. A few slow replies must not stretch it past a short
-// cut, so it follows the fast ones, unless that has lately taken a queue for an outage.
+// vigilTimeout spaces the rounds of a check. A few slow replies must not stretch it past a short cut, so it
+// follows the fast ones. A frugal node waits out a burst that overflows a shared queue, if it has just seen one.
 func (n *Node) vigilTimeout() time.Duration {
-	if n.thrifty() || n.now < n.outages.queuedUntil {
-		return n.timeout()
+	timeout, usual := n.timeout(), n.rtt.least
+	if n.frugal() && !n.vigil.hasty {
+		timeout, usual = timeout+n.rtt.peak, 2*max(n.rtt.mean, n.rtt.lately[0], n.rtt.lately[1])
 	}
-	return min(n.timeout(), max(n.schedule.part(150), 2*n.rtt.least, 2*minRetryGap))
+	return min(timeout, max(n.schedule.part(150), 2*usual, 2*minRetryGap))
 }
 
 func (n *Node) stepVigil() {
@@ -118,9 +141,9 @@ func (n *Node) stepVigil() {
 	if !n.reached(v.due) {
 		return
 	}
-	// In a large mesh one lost packet is not worth asking everyone, and the rounds must outlast a burst that overflows a shared queue.
+	// In a large mesh one lost packet is not worth asking everyone.
 	single, rounds := uint8(1), uint8(2)
-	if n.thrifty() {
+	if n.frugal() {
 		single, rounds = 2, 1+thriftyRounds
 	}
 	v.round++
@@ -135,20 +158,20 @@ func (n *Node) stepVigil() {
 	case v.round == single+1:
 		n.widenCheck()
 	case v.round <= single+rounds:
-		if n.thrifty() {
-			v.due += n.rtt.peak
-			n.rescue(v.round == single+2)
+		if n.frugal() {
+			n.rescue(v.round == single+2 && len(v.dark) >= max(v.tried-1, 2))
 		}
 		n.pingDark(n.burst())
 	default:
 		n.openOutages()
+		n.rescue(!n.frugal() && n.outages.solitude.lasts())
 		n.restVigil()
 	}
 	n.wake(v.due)
 }
 
 func (n *Node) burst() int {
-	if n.thrifty() {
+	if n.frugal() {
 		return thriftyBurst + int(lossFactor*n.retryRate/2)
 	}
 	return min(max(int(math.Log(falseAlarm)/-math.Log(min(float64(n.pingLoss), 0.9))), leastBurst), mostBurst)
@@ -159,28 +182,34 @@ func (n *Node) notePing(lost float32) { n.pingLoss += (lost - n.pingLoss) / 16 }
 
 func (n *Node) startCheck() {
 	n.probeOutages()
-	if len(n.links) == 0 {
+	lit := n.litLinks()
+	if len(lit) == 0 {
+		n.rescue(!n.frugal() && n.outages.solitude.lasts())
 		n.restVigil()
 		return
 	}
-	l := &n.links[n.rand.IntN(len(n.links))]
-	n.vigil.target, n.vigil.began = l.id, n.now
-	n.ping(l.addr)
+	peer := lit[n.rand.IntN(len(lit))]
+	n.vigil.target, n.vigil.began = peer.id, n.now
+	n.ping(peer.addr)
+}
+
+// litLinks lists the links that are not known to be dark already.
+func (n *Node) litLinks() []origin {
+	lit := make([]origin, 0, len(n.links))
+	for i := range n.links {
+		if l := &n.links[i]; n.outageOf(l.id) == nil {
+			lit = append(lit, l.origin)
+		}
+	}
+	return lit
 }
 
 func (n *Node) widenCheck() {
 	v := &n.vigil
-	if n.outages.solitude.lasts() && len(n.outages.open) >= len(n.links) {
-		n.restVigil() // nothing more is to be learnt until somebody answers
-		return
-	}
-	for i := range n.links {
-		v.dark = append(v.dark, n.links[i].origin)
-	}
+	v.dark, v.target = n.litLinks(), 0
 	v.tried = len(v.dark)
-	v.target = 0
 	n.notePing(1)
-	if n.thrifty() {
+	if n.frugal() {
 		n.pingDark(1)
 	} else {
 		n.pingDark(2)
@@ -189,7 +218,7 @@ func (n *Node) widenCheck() {
 
 // rescue looks for this side's flood while the links are dark. Giving up on them first would take too long for the slot.
 func (n *Node) rescue(now bool) {
-	if v := &n.vigil; now && len(v.dark) >= max(v.tried-1, 2) && len(n.contacts) > 0 && n.affordKnocks(rescueKnocks) {
+	if now && len(n.contacts) > 0 && n.affordKnocks(rescueKnocks) {
 		for range rescueKnocks {
 			n.knock(n.contacts[n.rand.IntN(len(n.contacts))].addr, knockToRescue)
 		}
@@ -206,7 +235,7 @@ func (n *Node) darkEnough() bool {
 // telling reports whether an outage of one link shows a cut by itself.
 func (n *Node) telling(id NodeID) bool {
 	l := n.linkTo(id)
-	return !n.thrifty() || l != nil && l.bridgeUntil > n.flood.slot+youngSlots
+	return !n.frugal() || l != nil && l.bridgeUntil > n.flood.slot+youngSlots
 }
 
 // pingDark pings the links that have not answered, and ends the check if they are too few to be a cut.

@@ -75,8 +75,9 @@ type roundTrip struct {
 	mean, deviation time.Duration
 	// peak is the slowest recent reply. Nodes are all busy at once, so the mean says little of a flood or a pass.
 	peak   time.Duration
-	least  time.Duration // the fastest recent reply
-	newest Instant       // when the latest request to be answered was sent
+	lately [2]time.Duration // the node's own slowest, in this pass and the last
+	least  time.Duration    // the fastest recent reply
+	newest Instant          // when the latest request to be answered was sent
 }
 
 func (r *roundTrip) add(sample time.Duration) {
@@ -110,12 +111,15 @@ func (n *Node) timeReply(sent stamp) {
 		rtt = min(rtt, 4*n.timeout()) // the peer may have been frozen
 	}
 	n.rtt.add(rtt)
+	n.rtt.lately[0] = max(n.rtt.lately[0], rtt)
 	n.rtt.least = min(cmp.Or(n.rtt.least, rtt), rtt+1)
 	n.rtt.peak = max(n.rtt.peak, rtt)
 }
 
 // age lets old extremes fade, once a pass.
-func (r *roundTrip) age() { r.peak, r.least = r.peak*7/8, min(r.least*5/4, r.mean) }
+func (r *roundTrip) age() {
+	r.peak, r.least, r.lately = r.peak*7/8, min(r.least*5/4, r.mean), [2]time.Duration{0, r.lately[0]}
+}
 
 func (r *roundTrip) bound() time.Duration {
 	return max(r.mean+max(4*r.deviation, r.mean/2), r.peak*5/4)

@@ -28,6 +28,7 @@ type peer struct {
 	watch     watch
 	phase     phase
 	placedAt  Instant // when it was first heard to have a place
+	flooded   bool    // it was heard in the flood before the pass
 	heard     bool
 	dead      bool
 	alarmed   bool

@@ -79,7 +79,7 @@ func TestAppendedFieldsAreFixed(t *testing.T) {
 			"02" + "0d" + "020000000300000005" + "0100000007" + "0100000009" + "010000000b60" + listHex,
 		},
 		"digest": {&resultMessage{listed: listed{digest: list.digest}}, zeros(64), "9787a492" + "00"},
-		"roster": {&resultMessage{listed: listed{list.digest, list}}, zeros(64), "9787a492" + "01" + listHex},
+		"roster": {&resultMessage{listed: listed{digest: list.digest, roster: list}}, zeros(64), "9787a492" + "01" + listHex},
 	} {
 		want := tc.base + tc.end
 		payload := encode(0, tc.message.code)
