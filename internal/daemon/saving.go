@@ -67,7 +67,7 @@ func (s *saver) urgency(current state) (urgency store.Urgency, due bool) {
 		len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0:
 		return store.ForRevision, true
 	case stakeMoved(was, is) && (was.Stake == 0 || !stakeMoved(s.previous, is)),
-		len(current.Roster) > 0 && (len(s.onDisk.Roster) == 0 || current.Address != s.onDisk.Address):
+		len(current.Roster) > 0 && (len(s.onDisk.Roster) == 0 || current.Address != s.onDisk.Address || current.Badge != s.onDisk.Badge):
 		return store.ForStake, true
 	default:
 		return store.ForContacts, s.damaged || halfNew(s.onDisk.Contacts, current.Contacts)

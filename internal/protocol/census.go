@@ -106,7 +106,7 @@ func (p *pass) census() census {
 	}
 	n.lastPlaced = p.epoch
 	k.rootless = k.adrift && (n.sawMesh || !slices.ContainsFunc(n.seeds, n.inTouch))
-	if p.bereaved >= 2 {
+	if p.bereaved >= 2 && !n.outages.solitude.since(p.start) { // one that lost them all has found its own way in
 		k.bereft = 1
 	}
 	if n.history.cutIn(p.epoch) == cutWithOthers {
@@ -140,6 +140,9 @@ func (k *census) damaged() bool {
 	return left >= max(2, float64(k.present)/500)
 }
 
+// called reports whether every node has answered the roll call.
+func (k *census) called() bool { return k.call != nil && k.call.named == k.present }
+
 // flaw is why the pass cannot stand for its side, if there is such a reason.
 func (k *census) flaw() Reason {
 	switch {
@@ -149,7 +152,7 @@ func (k *census) flaw() Reason {
 		return ReasonNotJoined
 	case k.bereft > k.present/50: // survivors may be stranded, and another fault could keep their alarm out
 		return ReasonGap
-	case k.call != nil && k.call.needsBase && !k.call.hasBase: // the roster died with the leader
+	case k.called() && k.call.needsBase && !k.call.hasBase: // the roster died with the leader
 		return ReasonGap
 	default:
 		return ReasonNone

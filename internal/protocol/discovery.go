@@ -73,6 +73,7 @@ type welcome struct {
 	links                 uint8     // how many of contacts are the sender's links
 	contacts              []contact // links, kin, then any page
 	you                   address   // the knocker, in a small mesh
+	badge                 Badge     // and then the sender's own
 }
 
 func (m *welcome) code(c *codec) {
@@ -92,6 +93,7 @@ func (m *welcome) code(c *codec) {
 	}
 	if c.more(m.you.port != 0) {
 		m.you.code(c)
+		code32(c, &m.badge)
 	}
 }
 
@@ -144,7 +146,7 @@ func (n *Node) onKnock(from origin, m *knock) {
 	}
 	reply.wall, reply.hasWall = n.wall()
 	if n.size <= smallMesh {
-		reply.you = from.addr
+		reply.you, reply.badge = from.addr, n.listing.badge
 	}
 	if m.purpose != knockForTime {
 		reply.contacts = n.appendLinks(reply.contacts, from.id)
@@ -217,6 +219,9 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 	}
 	n.walkOn(m)
 	n.considerLink(from, m)
+	if l := n.linkTo(from.id); l != nil {
+		l.badge = m.badge
+	}
 }
 
 func (n *Node) considerLink(peer origin, m *welcome) {

@@ -194,8 +194,7 @@ func (n *Node) onBeat(from origin, m *beat) {
 	}
 	l := n.addLink(from)
 	n.noteRetries(l)
-	l.follow(from.addr)
-	l.theirs, l.dialable = m.wanted, m.dialable
+	l.addr, l.theirs, l.dialable = from.addr, m.wanted, m.dialable
 	l.watch = n.rest(n.timeout())
 	f.heard = true
 	// A slow peer's neighbours must be patient too, and theirs a little.

@@ -135,8 +135,8 @@ func (n *Node) agrees(o *outcome) bool {
 		return false
 	}
 	if start := n.epochStart(o.epoch); n.born <= start {
-		// A frozen node on a minority may have slept through the signs of its cut.
-		return n.stalledSince(start) < n.schedule.part(16) || m.standing.Share <= 0.5 || n.apartAt <= max(start, 0)
+		// A frozen node may have slept through the signs of a cut that others have left out.
+		return n.stalledSince(start) < n.schedule.part(16) || !m.lacking && (m.standing.Share <= 0.5 || n.apartAt <= max(start, 0))
 	}
 	// A node that started later cannot tell where it would have been. It may take a majority's
 	// answer, if it reached that side so soon that it cannot have started deep inside a cut,
@@ -155,7 +155,7 @@ func (n *Node) closeSlot() {
 	}
 	// Across a one-way cut a node hears the label of a side that it is not on.
 	if f.label != f.rank && n.outages.solitude.between(f.start, n.now) >= n.schedule.part(16) {
-		r.label = 0
+		r.label = uint32(scramble(uint64(n.id))) | 1
 	}
 	r.partial, r.parted = n.born > f.start, n.standing.partition()
 	if !f.heard {

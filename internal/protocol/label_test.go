@@ -223,7 +223,7 @@ func TestMovesAreNotLosses(t *testing.T) {
 			w.expect("whole", 4, false, s)
 			sides := s.split(10)
 			w.expect("cut", 2, true, sides...)
-			for range 2 * maxFormerNames {
+			for range 6 {
 				moveAll(sides[1])
 				w.expect("cut", 1, true, sides...)
 			}

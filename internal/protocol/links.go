@@ -25,7 +25,7 @@ type link struct {
 	heard       bool   // in this slot
 	dialable    bool   // strangers can reach the peer
 	member      bool   // the peer has had a place in a pass
-	moved       bool   // the peer has changed address
+	badge       Badge  // if the peer has said
 	revised     bool   // revisions were sent to it in this slot
 }
 
@@ -34,7 +34,7 @@ type lostPeer struct {
 	origin
 	slot   slotID
 	stake  float32 // that it held; 0 if unknown
-	moved  bool
+	badge  Badge
 	novice bool // it was never counted
 }
 
@@ -55,8 +55,6 @@ func (n *Node) linkAt(a address) *link {
 	}
 	return nil
 }
-
-func (l *link) follow(to address) { l.addr, l.moved = to, l.moved || to != l.addr }
 
 func (n *Node) wants(l *link) bool { return l.mine || l.bridgeUntil > n.flood.slot }
 
@@ -113,7 +111,7 @@ func (n *Node) loseLink(id NodeID) {
 	if l == nil {
 		return
 	}
-	n.remember(lostPeer{l.origin, n.flood.slot, float32(n.standing.Stake), l.moved, !l.member})
+	n.remember(lostPeer{l.origin, n.flood.slot, float32(n.standing.Stake), l.badge, !l.member})
 	if !n.frugal() && n.outageOf(id) == nil {
 		n.openOutage(l.origin, n.now-n.silence()).solitary = n.outages.solitude.lasts()
 	}

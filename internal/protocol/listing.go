@@ -4,9 +4,6 @@ import (
 	"slices"
 )
 
-// maxFormerNames is how many renamings a node can be ahead of the roster.
-const maxFormerNames = 3
-
 // maxPages of contacts cover a full list.
 const maxPages = smallMeshContacts/pageContacts + 1
 
@@ -18,8 +15,7 @@ const fewUnfound = 8
 type listing struct {
 	roster   *roster
 	addr     address // at which peers see it; zero until one of them or the disk has said
-	former   []name  // that it may still be listed under
-	reported name    // in the last roll call
+	badge    Badge
 	told     bool    // by a peer
 	moved    bool    // since every member was last there to learn of it
 	pages    uint8   // of contacts that it may still fetch to find the members that it does not know
@@ -36,21 +32,30 @@ func (n *Node) name() name {
 
 // rename takes the address at which a peer sees the node. Of an IPv4 and an IPv6 one, the first stays.
 func (n *Node) rename(to address) {
-	l, was := &n.listing, n.name()
-	if l.told && (to == l.addr || to.is4() != l.addr.is4()) {
+	l := &n.listing
+	if l.told && to.is4() != l.addr.is4() {
 		return
 	}
-	switch {
-	case to == l.addr, l.disown(!l.told, to):
-	default:
-		// Behind some NATs every peer sees another address, and most are never reported.
-		if was == l.reported || l.lists(was) {
-			l.former = appendBounded(slices.DeleteFunc(l.former, func(f name) bool { return f == was }), was, maxFormerNames)
-		}
-		l.moved = l.addr.port != 0
-		n.greeted = n.greeted && !l.moved
+	if to != l.addr && l.addr.port != 0 {
+		l.moved, n.greeted = true, false
 	}
 	l.addr, l.told = to, true
+}
+
+func (n *Node) drawBadge() { n.listing.badge = Badge(n.rand.Uint32()) | 1 }
+
+// claims is what the node must say of itself: nothing, if it is listed as it is.
+func (n *Node) claims() []claim {
+	l := &n.listing
+	if l.roster != nil {
+		if i, listed := l.roster.find(n.name()); listed && l.roster.members[i].badge == l.badge && l.roster.members[i].state == attending {
+			if first := slices.IndexFunc(l.roster.members, func(m member) bool { return m.state == attending && m.badge == l.badge }); first == i {
+				return nil
+			}
+			n.drawBadge() // its disk is a copy of another member's
+		}
+	}
+	return []claim{{name: n.name(), badge: l.badge}}
 }
 
 // findable reports whether all who are cut off with this node know where to look for it. A side
@@ -89,8 +94,7 @@ func (p *pass) rollCall() *rollCall {
 		l.roster = l.roster.redated(p.epoch)
 	}
 	p.outcome.name = p.node.name()
-	l.reported = p.outcome.name
-	k := &rollCall{named: 1, names: []name{p.outcome.name}, former: union(l.former, nil), losses: p.node.datedLosses(p.epoch), findable: p.node.findable()}
+	k := &rollCall{named: 1, names: []name{p.outcome.name}, claims: p.node.claims(), losses: p.node.datedLosses(p.epoch), findable: p.node.findable()}
 	k.unlisted = l.roster == nil && p.node.tenure == tenureHeld && p.node.standing.partition()
 	switch isBase := l.roster.sum() == p.rosterBase; {
 	case isBase && p.mixer == nil:
@@ -108,7 +112,7 @@ func (p *pass) rollCall() *rollCall {
 
 // datedLosses says when the node lost its links, where the roster cannot tell:
 // if several passes have failed, or the link had joined since the last that did not.
-func (n *Node) datedLosses(e EpochID) (losses []datedLoss) {
+func (n *Node) datedLosses(e EpochID) (losses []claim) {
 	r := n.listing.roster
 	if r == nil || n.stalledSince(n.passStart(r.epoch)) > n.frozen() {
 		return nil // a node that was frozen lost its links long after they went
@@ -116,8 +120,8 @@ func (n *Node) datedLosses(e EpochID) (losses []datedLoss) {
 	for _, l := range n.lost {
 		_, listed := r.find(nameOf(l.addr))
 		since := n.schedule.passAt(n.schedule.slotStart(l.slot)) + 1
-		if l.id != 0 && !l.moved && since >= r.epoch && l.addr.is4() == n.listing.addr.is4() && (e-r.epoch > lossPasses || !listed && since > r.epoch) {
-			losses = append(losses, datedLoss{nameOf(l.addr), since})
+		if l.id != 0 && since >= r.epoch && (e-r.epoch > lossPasses || !listed && since > r.epoch) {
+			losses = append(losses, claim{nameOf(l.addr), l.badge, since})
 		}
 	}
 	return latest(losses, nil)
@@ -147,7 +151,7 @@ func (n *Node) adoptRoster(o *outcome) {
 	next := m.listed.roster
 	switch {
 	case m.listed.digest == 0:
-		*l = listing{addr: l.addr, told: l.told, echoAt: l.echoAt}
+		*l = listing{addr: l.addr, badge: l.badge, told: l.told, echoAt: l.echoAt}
 		return
 	case next == nil && l.roster != nil && l.roster.sum() == m.listed.digest:
 		next = l.roster.carriedTo(o.epoch, !m.standing.partition())
@@ -159,31 +163,12 @@ func (n *Node) adoptRoster(o *outcome) {
 	l.outsider = (l.outsider || l.roster == nil && n.stakeless) && !(o.counted && complete)
 	if heard := o.name != 0 && m.vouched && next != nil; !heard {
 		l.roster = l.roster.merge(next)
-		l.disown(n.lastPlaced == 0 && l.told, l.addr)
 		return
 	}
 	l.roster = next
 	if o.name == n.name() {
-		l.former, l.moved = nil, l.moved && !complete
+		l.moved = l.moved && !complete
 	}
-}
-
-// disown drops the names that came with the disk, if the node has just started and the roster
-// lists its address already. The disk is then a copy of another member's.
-func (l *listing) disown(starting bool, at address) bool {
-	copied := starting && l.lists(nameOf(at))
-	if copied {
-		l.former, l.moved = nil, false
-	}
-	return copied
-}
-
-func (l *listing) lists(who name) bool {
-	if l.roster == nil {
-		return false
-	}
-	i, listed := l.roster.find(who)
-	return listed && !isGone(&l.roster.members[i])
 }
 
 func (l *listing) save() []byte {
@@ -206,6 +191,5 @@ func (l *listing) restore(saved []byte) {
 
 func (l *listing) code(c *codec) {
 	codeFlags(c, &l.moved, &l.outsider)
-	codeList(c, &l.former, maxFormerNames, func(who *name) { code32(c, who) })
 	codeRoster(c, &l.roster)
 }

@@ -73,7 +73,7 @@ func miss(m *member) { m.state, m.until = missing, 0 }
 
 // backdate tells churn from an outage after several failed passes, whose losses are all found
 // at once. If no three passes in a row can have lost enough, each loss gets its own date.
-func (r *roster) backdate(losses []datedLoss) (done bool) {
+func (r *roster) backdate(losses []claim) (done bool) {
 	dates := map[name]EpochID{}
 	for _, l := range losses {
 		dates[l.name] = min(l.since, r.epoch)
@@ -159,19 +159,12 @@ func (r *roster) veterans() float64 {
 	return r.weigh(func(m *member) bool { return m.state == attending && m.joined < r.epoch-1 }).nodes
 }
 
-// left counts the members that an epoch lacks for having been lost. Those lost long ago count only in a
-// tiny mesh, after a label, or after a loss of several at once: they may be behind the same fault.
-func (r *roster) left(healing bool) float64 {
+// left counts the members that an epoch lacks for having been lost. After a loss of
+// several at once, those written off in the last few passes count too: it may be one fault.
+func (r *roster) left() float64 {
 	e := r.epoch
 	sudden := r.weigh(lostIn(e-1, e, isChurn))
 	return r.weigh(func(m *member) bool {
-		switch {
-		case m.joined >= e-1 || m.state == attending:
-			return false
-		case sudden.nodes >= 2 && sudden.beyondChurn():
-			return isLost(m) || isChurn(m) && m.since >= e-gonePasses
-		default:
-			return isLost(m) && (healing || m.since >= e-lossPasses || m.loss().beyondChurn())
-		}
+		return m.joined < e-1 && (isLost(m) || sudden.nodes >= 2 && sudden.beyondChurn() && isChurn(m) && m.since >= e-gonePasses)
 	}).nodes
 }

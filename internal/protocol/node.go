@@ -124,6 +124,9 @@ func (n *Node) restore(saved Saved) {
 	n.veteran, n.stakeless = n.joined, n.tenure == tenureNone
 	n.founder = saved.Founder
 	n.listing.restore(saved.Roster)
+	if n.listing.badge = saved.Badge; saved.Badge == 0 {
+		n.drawBadge()
+	}
 	if saved.Address.IsValid() {
 		n.listing.addr = addressOf(saved.Address)
 		n.learn(contact{addr: n.listing.addr}) // another member's, if the disk is a copy
@@ -132,7 +135,7 @@ func (n *Node) restore(saved Saved) {
 
 // Saved returns what the node wants back after a restart.
 func (n *Node) Saved() Saved {
-	saved := Saved{Standing: n.standing.Standing, Roster: n.listing.save(), Founder: n.founder && n.tenure == tenureNone, Contacts: make([]Contact, 0, len(n.lost)+len(n.contacts))}
+	saved := Saved{Standing: n.standing.Standing, Roster: n.listing.save(), Badge: n.listing.badge, Founder: n.founder && n.tenure == tenureNone, Contacts: make([]Contact, 0, len(n.lost)+len(n.contacts))}
 	if n.listing.addr.port != 0 {
 		saved.Address = n.listing.addr.addrPort()
 	}

@@ -45,6 +45,8 @@ type solitude struct {
 
 func (s *solitude) lasts() bool { return s.tries > 0 && s.until == 0 }
 
+func (s *solitude) since(t Instant) bool { return s.tries > 0 && (s.until == 0 || s.until > t) }
+
 // between is how much of the solitude lies between an instant and now.
 func (s *solitude) between(from, now Instant) time.Duration {
 	if s.tries == 0 {
@@ -187,12 +189,12 @@ func (n *Node) endOutage(from origin, m *ping) {
 	}
 	n.relink(from, o.mine)
 	frozen := time.Duration(m.frozen) * n.schedule.part(frozenUnits)
-	switch dark := min(min(o.last, sent)-o.first, n.schedule.part(2)); {
+	switch dark := min(o.last, sent) - o.first; {
 	case sent < o.confirmed-n.retryGap()/2 && n.now > o.confirmed:
 		if !m.stalled { // a reply to one of the pings that seemed lost shows a queue
 			n.outages.queuedUntil = n.now + time.Duration(n.schedule)
 		}
-	case m.stalled && (m.frozen == 0 || frozen >= dark*3/4):
+	case m.stalled && (m.frozen == 0 || frozen >= min(dark*3/4, n.schedule.part(5))):
 	default:
 		n.proveCut(&o, m.solitary)
 	}
@@ -203,8 +205,10 @@ func (n *Node) endOutage(from origin, m *ping) {
 
 // proveCut books an outage that nothing but a cut explains.
 func (n *Node) proveCut(o *outage, peerSolitary bool) {
-	n.outages.provedAt = n.now
 	second := n.flood.slot-n.outages.proved <= 1
+	if !n.thrifty() || o.telling || second && !peerSolitary {
+		n.outages.provedAt = n.now
+	}
 	if !o.telling {
 		n.outages.proved = n.flood.slot
 	}

@@ -9,9 +9,9 @@ import (
 type rollCall struct {
 	named   uint32 // nodes that gave their names; the call is void unless all did
 	names   []name
-	former  []name      // that some of them may still be listed under
-	sighted []name      // of peers that are alive or covered, but made no report
-	losses  []datedLoss // by name
+	claims  []claim // of those that are not listed with their badge, by name
+	sighted []name  // of peers that are alive or covered, but made no report
+	losses  []claim // by name
 	// A roster travels only with the mixers and with nodes whose own is not the leader's.
 	roster             *roster
 	needsBase, hasBase bool
@@ -24,11 +24,13 @@ func (k *rollCall) code(c *codec) {
 	codeVarint(c, &k.named)
 	hasRoster := k.roster != nil
 	codeFlags(c, &hasRoster, &k.needsBase, &k.hasBase, &k.differs, &k.findable, &k.unlisted)
-	for _, names := range [...]*[]name{&k.names, &k.former, &k.sighted} {
+	for _, names := range [...]*[]name{&k.names, &k.sighted} {
 		codeList(c, names, smallMesh, func(who *name) { code32(c, who) })
 		c.require(slices.IsSorted(*names))
 	}
-	codeList(c, &k.losses, smallMesh, func(l *datedLoss) { code32(c, &l.name); codeVarint(c, &l.since) })
+	for _, claims := range [...]*[]claim{&k.claims, &k.losses} {
+		codeList(c, claims, smallMesh, func(x *claim) { x.code(c) })
+	}
 	if hasRoster {
 		codeRoster(c, &k.roster)
 	}
@@ -40,17 +42,26 @@ func union(a, b []name) []name {
 	return slices.Compact(all)
 }
 
-// datedLoss is the first pass that a member would have missed, by the word of one of its links.
-type datedLoss struct {
+// claim is what a node says of itself, or of a link that it has lost.
+type claim struct {
 	name  name
-	since EpochID
+	badge Badge
+	since EpochID // the first pass that a lost one would have missed
+}
+
+func (x *claim) code(c *codec) {
+	code32(c, &x.name)
+	code32(c, &x.badge)
+	codeVarint(c, &x.since)
 }
 
 // latest keeps the last date of each name.
-func latest(a, b []datedLoss) []datedLoss {
+func latest(a, b []claim) []claim {
 	all := slices.Concat(a, b)
-	slices.SortFunc(all, func(x, y datedLoss) int { return cmp.Or(cmp.Compare(x.name, y.name), cmp.Compare(y.since, x.since)) })
-	all = slices.CompactFunc(all, func(x, y datedLoss) bool { return x.name == y.name })
+	slices.SortFunc(all, func(x, y claim) int {
+		return cmp.Or(cmp.Compare(x.name, y.name), cmp.Compare(y.since, x.since), cmp.Compare(y.badge, x.badge))
+	})
+	all = slices.CompactFunc(all, func(x, y claim) bool { return x.name == y.name })
 	return all[:min(len(all), smallMesh)]
 }
 
@@ -66,13 +77,13 @@ func (k *rollCall) plus(other *rollCall) *rollCall {
 	}
 	sum := &rollCall{
 		named: k.named + other.named,
-		names: union(k.names, other.names), former: union(k.former, other.former), sighted: union(k.sighted, other.sighted),
+		names: union(k.names, other.names), claims: latest(k.claims, other.claims), sighted: union(k.sighted, other.sighted),
 		losses:    latest(k.losses, other.losses),
 		roster:    k.roster.merge(other.roster),
 		needsBase: k.needsBase || other.needsBase, hasBase: k.hasBase || other.hasBase, differs: k.differs || other.differs,
 		findable: k.findable || other.findable, unlisted: k.unlisted || other.unlisted,
 	}
-	if max(len(sum.names), len(sum.former), len(sum.sighted)) > smallMesh {
+	if max(len(sum.names), len(sum.sighted)) > smallMesh {
 		return nil
 	}
 	return sum
@@ -97,6 +108,9 @@ func (k *rollCall) answered(who name) bool { return includes(k.names, who) || in
 func (k *rollCall) mark(before *roster, e EpochID) *roster {
 	r := &roster{epoch: e, born: before.born, wholeAt: before.wholeAt}
 	size := uint32(before.weigh(func(m *member) bool { return m.state == attending || isMissing(m) }).nodes)
+	if size < 1/churnShare {
+		size += uint32(before.weigh(isAbsent).nodes) // they count toward the label for long, so toward the size too
+	}
 	for i := range before.members {
 		r.members = append(r.members, k.marked(before.dated(i), r, size))
 	}
@@ -105,15 +119,47 @@ func (k *rollCall) mark(before *roster, e EpochID) *roster {
 			r.members = append(r.members, member{name: who, seen: e, joined: e})
 		}
 	}
-	// A joiner may have come and gone since the last pass.
-	for _, l := range k.losses {
-		if _, listed := before.find(l.name); !listed && l.since > before.epoch && !k.answered(l.name) && !includes(k.former, l.name) {
-			of := max(size, uint32(len(r.members))) + 1
-			r.members = append(r.members, member{name: l.name, state: absent, joined: e, of: of, since: e, seen: min(l.since, e) - 1})
+	slices.SortFunc(r.members, byName)
+	for _, x := range k.claims {
+		if i, listed := r.find(x.name); listed {
+			r.members[i].badge = x.badge
+		}
+		if !before.lists(x.name) {
+			r.retire(x.badge)
 		}
 	}
-	slices.SortFunc(r.members, byName)
+	// A joiner may have come and gone since the last pass.
+	for _, x := range k.losses {
+		i, listed := r.find(x.name)
+		if !listed && x.badge != 0 && x.since > before.epoch && !k.answered(x.name) && r.weigh(wearing(x.badge)).nodes == 0 {
+			of := max(size, uint32(len(r.members))) + 1
+			r.members = slices.Insert(r.members, i, member{name: x.name, badge: x.badge, state: absent, joined: e, of: of, since: e, seen: min(x.since, e) - 1})
+		}
+	}
 	return r
+}
+
+func wearing(b Badge) func(*member) bool { return func(m *member) bool { return m.badge == b } }
+
+// retire ends the line of a router that has turned up under another name: the last seen of those with its badge that are not here.
+func (r *roster) retire(b Badge) {
+	var old *member
+	r.each(wearing(b), func(m *member) {
+		if (isLost(m) || isChurn(m)) && (old == nil || m.seen > old.seen) {
+			old = m
+		}
+	})
+	if old != nil && b != 0 {
+		*old = member{name: old.name, state: gone, seen: r.epoch}
+	}
+}
+
+// knows reports whether the roster has a line for at least so many of those who answered.
+func (k *rollCall) knows(count float64) bool {
+	moved := func(m *member) bool {
+		return slices.ContainsFunc(k.claims, func(x claim) bool { return x.badge == m.badge })
+	}
+	return k.roster != nil && k.roster.weigh(func(m *member) bool { return includes(k.names, m.name) || moved(m) }).nodes >= count
 }
 
 // marked is a member's line in the next roster.
@@ -123,13 +169,11 @@ func (k *rollCall) marked(m member, next *roster, size uint32) member {
 		m.joined = 0
 	}
 	switch {
-	case includes(k.former, m.name) && !includes(k.names, m.name):
-		return member{name: m.name, state: gone, seen: e}
 	case k.answered(m.name):
 		if isMissing(&m) {
-			return member{name: m.name, of: m.of, since: m.since, seen: e, joined: m.joined}
+			return member{name: m.name, badge: m.badge, of: m.of, since: m.since, seen: e, joined: m.joined}
 		}
-		return member{name: m.name, seen: e, joined: m.joined}
+		return member{name: m.name, badge: m.badge, seen: e, joined: m.joined}
 	case isBack(&m):
 		m.state, m.until = missing, 0
 	case m.state == attending:

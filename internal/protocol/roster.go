@@ -20,6 +20,10 @@ func nameOf(a address) name {
 	return name(scramble(uint64(crc32.ChecksumIEEE(a.ip[:]))<<16|uint64(a.port))) | 1
 }
 
+// Badge is a random number that a router keeps on its disk, by which the roster follows it to a new address.
+// Copies of a disk share one for a while, so it counts only when the address is new. Zero means unknown.
+type Badge uint32
+
 // attendance is what a side knows of a member. Between two views of the same age, the greater wins.
 type attendance uint8
 
@@ -33,6 +37,7 @@ const (
 // member is one line of a roster.
 type member struct {
 	name  name
+	badge Badge
 	state attendance
 	// of is how many members the mesh had when this one was lost. An attending member
 	// keeps it, and since, in the pass in which it comes back.
@@ -71,7 +76,7 @@ func (r *roster) sealed() *roster {
 		if m.state == attending && m.seen == r.epoch {
 			m.seen = 0
 		}
-		for _, x := range [...]EpochID{EpochID(m.name)<<32 | EpochID(m.of)<<2 | EpochID(m.state), m.since, m.until, m.seen, m.joined} {
+		for _, x := range [...]EpochID{EpochID(m.name)<<32 | EpochID(m.of)<<2 | EpochID(m.state), EpochID(m.badge), m.since, m.until, m.seen, m.joined} {
 			h = scramble(h ^ uint64(x))
 		}
 	}
@@ -157,9 +162,10 @@ func (r *roster) redated(now EpochID) *roster {
 	return earlier.sealed()
 }
 
-// knows reports whether the roster lists at least half of so many members by these names.
-func (r *roster) knows(names []name, members float64) bool {
-	return 2*r.weigh(func(m *member) bool { return includes(names, m.name) }).nodes >= members
+// lists reports whether a name is a member's, attending or not.
+func (r *roster) lists(who name) bool {
+	i, listed := r.find(who)
+	return listed && !isGone(&r.members[i])
 }
 
 // carriedTo is the roster after a pass that changed no member.
@@ -190,9 +196,10 @@ func codeRoster(c *codec, p **roster) {
 	}
 }
 
-// code takes five bytes for a member with nothing unusual about it.
+// code takes nine bytes for a member with nothing unusual about it.
 func (m *member) code(c *codec, epoch EpochID) {
 	code32(c, &m.name)
+	code32(c, &m.badge)
 	dates := [...]*EpochID{&m.since, &m.until, &m.seen, &m.joined}
 	lost, written := m.state&1 != 0, m.state&2 != 0
 	has := [...]bool{m.since != 0, m.until != 0, m.seen != 0, m.joined != 0, m.of != 0}

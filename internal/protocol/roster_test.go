@@ -137,7 +137,7 @@ func TestSavedSurvivesItsFile(t *testing.T) {
 	if got, want := restarted.Saved(), n.Saved(); !reflect.DeepEqual(got, want) {
 		t.Errorf("saved %+v, and after a restart %+v", want, got)
 	}
-	if restarted.name() != n.name() || !slices.Equal(restarted.listing.former, n.listing.former) || restarted.listing.roster.sum() != n.listing.roster.sum() {
+	if restarted.name() != n.name() || restarted.listing.badge != n.listing.badge || restarted.listing.roster.sum() != n.listing.roster.sum() {
 		t.Errorf("listing %+v came back as %+v", n.listing, restarted.listing)
 	}
 }
@@ -206,8 +206,8 @@ func FuzzRollCall(f *testing.F) {
 	own := w.fold(sides[0])
 	for i, r := range rosters[len(rosters)-3:] {
 		k := rollCall{
-			named: 1, names: []name{sides[i][0].name()}, former: []name{3}, sighted: []name{5},
-			losses: []datedLoss{{sides[i][1].name(), w.epoch + 1}}, roster: r,
+			named: 1, names: []name{sides[i][0].name()}, claims: []claim{{name: 3, badge: 4}}, sighted: []name{5},
+			losses: []claim{{sides[i][1].name(), 6, w.epoch + 1}}, roster: r,
 		}
 		f.Add(encode(kindReport, k.code)[1:], int16(4*i))
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"tidepool.example/tidepool/internal/tally"
 )
@@ -56,16 +57,21 @@ func (n *Node) serve(o *outcome) {
 		o.reason = ReasonDoubt
 	default:
 		o.reason = ReasonNone
-		if n.now < o.expires {
+		if n.fresh(o, n.now) {
 			n.host.Serving(o.result)
 		}
 	}
 }
 
+// fresh reports whether a result is unexpired, both by the clock that it came by and by any correction since.
+func (n *Node) fresh(o *outcome, now Instant) bool {
+	return now < o.expires && now < n.epochStart(o.epoch)+2*time.Duration(n.schedule)
+}
+
 // newestShared is the newest unexpired result that the node can pass on.
 func (n *Node) newestShared() *outcome {
 	for _, o := range slices.Backward(n.outcomes) {
-		if o.shared && n.now < o.expires {
+		if o.shared && n.fresh(o, n.now) {
 			return o
 		}
 	}
@@ -75,7 +81,7 @@ func (n *Node) newestShared() *outcome {
 // Latest returns the newest unexpired result, or nil and why there is none.
 func (n *Node) Latest(now Instant) (*Result, Refusal) {
 	for _, o := range slices.Backward(n.outcomes) {
-		if o.reason == ReasonNone && now < o.expires {
+		if o.reason == ReasonNone && n.fresh(o, now) {
 			return o.result, Refusal{}
 		}
 	}

@@ -106,7 +106,7 @@ func (k *census) judge(e EpochID, s schedule) finding {
 	f.left = math.Ceil(f.standing.lately)
 	f.healing = !k.forgive && (k.before.partition() || k.before.Since == e-1)
 	f.wasMinority = k.before.Share <= 0.5
-	if k.call != nil && k.call.named == k.present {
+	if k.called() {
 		k.callRoll(&f, e, s)
 	}
 	if !f.standing.partition() && k.before.partition() {
@@ -129,13 +129,13 @@ func (k *census) callRoll(f *finding, e EpochID, s schedule) {
 	case lack.notable() && !cut:
 		f.standing = standing{Standing: Standing{Share: max(1-lack.share, 1/(lack.nodes+1)), Since: e}}
 	case lack.notable(), older && !cut: // the stakes go on, in case the side outgrows its roster
-	case cut && (older || call.roster == nil || !call.roster.knows(union(call.names, call.former), f.members/maxDilution)):
+	case cut && (older || !call.knows(f.members/(2*maxDilution))):
 		return // only a whole mesh can begin a roster; a few routers may have taken themselves for one
 	default:
 		f.standing = standing{Standing: Standing{Share: 1}, lately: lack.nodes, writtenOff: uint32(lack.nodes)}
 	}
 	f.standing.divide(e, k.present)
-	f.roster, f.members, f.left = r, max(f.members, r.veterans()), r.left(f.healing)
+	f.roster, f.members, f.left = r, max(f.members, r.veterans()), r.left()
 }
 
 // divide hands out the stakes of a pass.

@@ -17,8 +17,9 @@ const (
 	// A large mesh's check has thriftyRounds of thriftyBurst.
 	thriftyRounds = 3
 	thriftyBurst  = 2
-	// One frugal check in hastyChecks does not wait for slow replies. In a large mesh a few nodes see a cut for all.
-	hastyChecks = 1<<30
+	// In a large mesh one check in hastyChecks allows only for slow replies that the node has just
+	// seen itself. Timeouts stay long for minutes after a spell of delay, and a few nodes see a cut for all.
+	hastyChecks = 16
 	// A node turns frugal when it has used up pingReserve, which fills at pingsPerEpoch.
 	pingReserve   = 200
 	pingsPerEpoch = 200
@@ -78,7 +79,7 @@ func (n *Node) pingAbout(to address, silence time.Duration) {
 
 func (n *Node) onPing(from origin, m *ping) {
 	if l := n.linkTo(from.id); l != nil && l.addr != from.addr {
-		l.follow(from.addr)
+		l.addr = from.addr
 		n.pass.meet(from)
 	}
 	if !m.reply {
@@ -126,12 +127,15 @@ func (n *Node) hurryVigil(in time.Duration) {
 	}
 }
 
-// vigilTimeout spaces the rounds of a check. A few slow replies must not stretch it past a short cut, so it
-// follows the fast ones. A frugal node waits out a burst that overflows a shared queue, if it has just seen one.
+// vigilTimeout spaces the rounds of a check. A few slow replies must not stretch it past a short cut, so it follows
+// the fast ones. A frugal node must outlast a burst that overflows a shared queue, and follows the slow ones.
 func (n *Node) vigilTimeout() time.Duration {
 	timeout, usual := n.timeout(), n.rtt.least
-	if n.frugal() && !n.vigil.hasty {
-		timeout, usual = timeout+n.rtt.peak, 2*max(n.rtt.mean, n.rtt.lately[0], n.rtt.lately[1])
+	if n.frugal() {
+		timeout, usual = timeout+n.rtt.peak/2, 2*max(n.rtt.mean, n.rtt.lately[0], n.rtt.lately[1])
+	}
+	if n.thrifty() && !n.vigil.hasty {
+		return timeout
 	}
 	return min(timeout, max(n.schedule.part(150), 2*usual, 2*minRetryGap))
 }

@@ -52,12 +52,13 @@ func zeros(count int) string { return strings.Repeat("00", count) }
 func TestAppendedFieldsAreFixed(t *testing.T) {
 	v4 := addressOf(testAddr(7))
 	list := (&roster{epoch: 100, born: 1, wholeAt: 90, members: []member{
-		{name: 3}, {name: 5, joined: 100}, {name: 7, state: absent, of: 9, since: 99, until: 102, seen: 98},
+		{name: 3, badge: 4}, {name: 5, joined: 100}, {name: 7, state: absent, of: 9, since: 99, until: 102, seen: 98},
 		{name: 9, state: missing, of: 9, since: 91, seen: 90}, {name: 11, state: gone, seen: 95},
 	}}).sealed()
-	const listHex = "64" + "01" + "5a" + "05" + "0000000300" + "000000052000" + "000000075d01040309" + "0000000956111309" + "0000000b1309"
+	listHex := "64" + "01" + "5a" + "05" + "00000003" + "00000004" + "00" + "00000005" + zeros(4) + "2000" +
+		"00000007" + zeros(4) + "5d01040309" + "00000009" + zeros(4) + "56111309" + "0000000b" + zeros(4) + "1309"
 	call := &rollCall{
-		named: 2, names: []name{3, 5}, former: []name{7}, sighted: []name{9}, losses: []datedLoss{{11, 96}},
+		named: 2, names: []name{3, 5}, claims: []claim{{name: 7, badge: 8}}, sighted: []name{9}, losses: []claim{{11, 12, 96}},
 		roster: list, hasBase: true, differs: true,
 	}
 	for what, tc := range map[string]struct {
@@ -65,7 +66,7 @@ func TestAppendedFieldsAreFixed(t *testing.T) {
 		base, end string
 	}{
 		"knock":   {&knock{lost: 1, stake: 0.5}, zeros(10), "00000001" + "3f000000"},
-		"welcome": {&welcome{member: true, you: v4}, zeros(9) + "10" + zeros(22), "047f0000010007"},
+		"welcome": {&welcome{member: true, you: v4, badge: 9}, zeros(9) + "10" + zeros(22), "047f0000010007" + "00000009"},
 		"ping":    {&ping{sent: 1, reply: true, stalled: true, solitary: true, frozen: 9}, "00000001" + "0f", "09"},
 		"invite":  {&invite{wave: wave{id: 1}, count: 2, seats: [maxSeats]origin{1: {3, v4}}, rosterBase: 6}, zeros(15) + "01" + zeros(33) + "02" + "0000000000000003" + "047f0000010007", "00000006"},
 		"offer":   {&offer{pass: 1, balance: []byte{9}, rosterBase: 6}, "00000001" + "00" + "10" + "00000000" + "0109", "00000006"},
@@ -76,10 +77,11 @@ func TestAppendedFieldsAreFixed(t *testing.T) {
 		"roll call": {
 			&census{present: 2, call: call},
 			"02" + "00000000" + "12" + zeros(16),
-			"02" + "0d" + "020000000300000005" + "0100000007" + "0100000009" + "010000000b60" + listHex,
+			"02" + "0d" + "020000000300000005" + "0100000009" + "01000000070000000800" + "010000000b0000000c60" + listHex,
 		},
-		"digest": {&resultMessage{listed: listed{digest: list.digest}}, zeros(64), "9787a492" + "00"},
-		"roster": {&resultMessage{listed: listed{digest: list.digest, roster: list}}, zeros(64), "9787a492" + "01" + listHex},
+		"faded census": {&census{before: standing{faded: 5}}, zeros(5) + "02" + zeros(16), "05"},
+		"digest":       {&resultMessage{listed: listed{digest: list.digest}}, zeros(64), "b9cae6c7" + "00"},
+		"roster":       {&resultMessage{listed: listed{digest: list.digest, roster: list}}, zeros(64), "b9cae6c7" + "01" + listHex},
 	} {
 		want := tc.base + tc.end
 		payload := encode(0, tc.message.code)
