@@ -127,40 +127,20 @@ func (n *Node) datedLosses(e EpochID) (losses []claim) {
 	return latest(losses, nil)
 }
 
-// listed is the roster in a result.
-type listed struct {
-	digest uint32 // 0 if the side has none
-	// roster is left out when it is the one that every node of the pass holds already.
-	roster *roster
-	// unfound says that the side is a few routers that may not have found all of themselves.
-	unfound bool
-}
-
-func (m *listed) code(c *codec) {
-	code32(c, &m.digest)
-	full := m.roster != nil
-	if codeFlags(c, &full, &m.unfound); full {
-		codeRoster(c, &m.roster)
-	}
-	c.require(m.digest > noRoster && (!full || m.roster.digest == m.digest))
-}
-
 // adoptRoster takes over a result's roster. What the node knows besides is kept unless its pass has heard it.
 func (n *Node) adoptRoster(o *outcome) {
 	l, m := &n.listing, o.message
-	next := m.listed.roster
-	switch {
-	case m.listed.digest == 0:
+	if m.listed.digest == 0 {
 		*l = listing{addr: l.addr, badge: l.badge, told: l.told, echoAt: l.echoAt}
 		return
-	case next == nil && l.roster != nil && l.roster.sum() == m.listed.digest:
-		next = l.roster.carriedTo(o.epoch, !m.standing.partition())
-	case next != nil:
+	}
+	if m.listed.digest != l.roster.sum() {
 		l.pages = maxPages
 	}
+	next := m.listed.after(l.roster, o.epoch, !m.standing.partition())
 	o.roster = next
 	complete := !m.standing.partition() && m.standing.lately == 0
-	l.outsider = (l.outsider || l.roster == nil && n.stakeless) && !(o.counted && complete)
+	l.outsider = (l.outsider || l.roster == nil && n.stakeless) && (!o.counted || !complete)
 	if heard := o.name != 0 && m.vouched && next != nil; !heard {
 		l.roster = l.roster.merge(next)
 		return

@@ -123,9 +123,10 @@ func (p *pass) conclude(total *report) {
 		damaged: k.damaged(), lacking: v.lacking(total.sure.Weight()), sure: total.sure, doubt: total.doubt,
 	}
 	if v.roster != nil {
-		m.listed = listed{v.roster.digest, v.roster, !k.call.findable && k.present <= fewUnfound && v.roster.weigh(isLost).nodes > 0}
-		if v.roster.digest == p.rosterBase && !k.call.differs {
-			m.listed.roster = nil
+		unfound := !k.call.findable && k.present <= fewUnfound && v.roster.weigh(isLost).nodes > 0
+		m.listed = listed{digest: v.roster.digest, roster: v.roster, unfound: unfound}
+		if before := k.call.roster; before != nil && !k.call.differs {
+			m.listed.shorten(before)
 		}
 	}
 	p.node.takeResult(p.epoch, m)
@@ -260,7 +261,10 @@ func (n *Node) considerPull(from address, epochByte uint8) {
 func (n *Node) shareResult(to address, tag passTag) {
 	if o := n.newestShared(); o != nil && passTag(o.epoch) == tag {
 		m := *o.message
-		m.vouched, m.listed.roster = false, o.roster
+		m.vouched = false
+		if o.roster != nil {
+			m.listed = listed{digest: m.listed.digest, roster: o.roster, unfound: m.listed.unfound}
+		}
 		n.send(to, kindResult, m.code)
 	}
 }

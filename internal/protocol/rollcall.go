@@ -24,16 +24,19 @@ func (k *rollCall) code(c *codec) {
 	codeVarint(c, &k.named)
 	hasRoster := k.roster != nil
 	codeFlags(c, &hasRoster, &k.needsBase, &k.hasBase, &k.differs, &k.findable, &k.unlisted)
-	for _, names := range [...]*[]name{&k.names, &k.sighted} {
-		codeList(c, names, smallMesh, func(who *name) { code32(c, who) })
-		c.require(slices.IsSorted(*names))
-	}
+	codeNames(c, &k.names, smallMesh)
+	codeNames(c, &k.sighted, smallMesh)
 	for _, claims := range [...]*[]claim{&k.claims, &k.losses} {
 		codeList(c, claims, smallMesh, func(x *claim) { x.code(c) })
 	}
 	if hasRoster {
 		codeRoster(c, &k.roster)
 	}
+}
+
+func codeNames(c *codec, names *[]name, limit uint32) {
+	codeList(c, names, limit, func(who *name) { code32(c, who) })
+	c.require(slices.IsSorted(*names))
 }
 
 func union(a, b []name) []name {
@@ -178,6 +181,8 @@ func (k *rollCall) marked(m member, next *roster, size uint32) member {
 		m.state, m.until = missing, 0
 	case m.state == attending:
 		m.state, m.of, m.since = absent, size, e
+	case isAbsent(&m) && m.since < e-lossPasses && size > 2*m.of:
+		m.of = size // the mesh has outgrown the loss
 	}
 	return m
 }

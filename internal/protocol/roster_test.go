@@ -98,6 +98,24 @@ func TestRosterOfACalmMeshDoesNotTravel(t *testing.T) {
 	}
 }
 
+func TestAChangeTravelsAsTheLinesThatDiffer(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	s := w.found(200)[1:]
+	for range 2 * gonePasses {
+		w.epoch++
+		m := w.passOn(s)
+		if m.listed.roster != nil || m.listed.changed != nil && len(m.listed.changed.members) > 1 {
+			t.Fatalf("the loss of one member is sent as %+v", m.listed)
+		}
+		if got := s[0].listing.roster.sum(); got != m.listed.digest {
+			t.Fatalf("a node holds roster %x, want %x", got, m.listed.digest)
+		}
+	}
+	if got := len(s[0].listing.roster.members); got != len(s) {
+		t.Errorf("the roster lists %d, want %d", got, len(s))
+	}
+}
+
 func TestRosterStaysBounded(t *testing.T) {
 	w := newTown(t, 1, usualEpoch)
 	sides := w.found(smallMesh).split(smallMesh / 2)

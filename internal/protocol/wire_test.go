@@ -80,8 +80,12 @@ func TestAppendedFieldsAreFixed(t *testing.T) {
 			"02" + "0d" + "020000000300000005" + "0100000009" + "01000000070000000800" + "010000000b0000000c60" + listHex,
 		},
 		"faded census": {&census{before: standing{faded: 5}}, zeros(5) + "02" + zeros(16), "05"},
-		"digest":       {&resultMessage{listed: listed{digest: list.digest}}, zeros(64), "b9cae6c7" + "00"},
-		"roster":       {&resultMessage{listed: listed{digest: list.digest, roster: list}}, zeros(64), "b9cae6c7" + "01" + listHex},
+		"patch": {
+			&resultMessage{listed: listed{digest: 6, changed: list, dropped: []name{13}}},
+			zeros(64), "00000006" + "04" + listHex + "010000000d",
+		},
+		"digest": {&resultMessage{listed: listed{digest: list.digest}}, zeros(64), "b9cae6c7" + "00"},
+		"roster": {&resultMessage{listed: listed{digest: list.digest, roster: list}}, zeros(64), "b9cae6c7" + "01" + listHex},
 	} {
 		want := tc.base + tc.end
 		payload := encode(0, tc.message.code)
