@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"tidepool.example/tidepool/internal/sleep"
 )
 
 const (
@@ -132,7 +134,7 @@ func (d *Daemon) resolveSeeds(ctx context.Context, all seeds) {
 			d.exit(now)
 		}
 		for range 80 { // ten epochs
-			if !sleep(ctx, d.cfg.Mesh.Epoch/8) {
+			if !sleep.For(ctx, d.cfg.Mesh.Epoch/8) {
 				return
 			}
 			if d.needsSeeds() {
@@ -146,14 +148,4 @@ func (d *Daemon) needsSeeds() bool {
 	now := d.enter()
 	defer d.exit(now)
 	return len(d.node.Status(now).Links) == 0 || partitioned(d.node.Saved().Standing)
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -127,7 +127,6 @@ type Role struct {
 	Leader, Mixer bool
 	Guardians     []netip.AddrPort // nearest first; empty until it has a place in the tree
 	Children      int
-	Folded        bool
 }
 
 // Status is a node's health.

@@ -69,7 +69,7 @@ type welcome struct {
 	known                 bool // the knocker's address has long been a contact
 	member                bool // the sender has been counted
 	mesh, wall            meshTime
-	side                  uint32    // the label of the last whole slot
+	side                  uint32    // the winner of the last whole slot
 	links                 uint8     // how many of contacts are the sender's links
 	contacts              []contact // links, kin, then any page
 	you                   address   // the knocker, in a small mesh

@@ -1,21 +1,37 @@
 // Package protocol is Tidepool's peer protocol: a state machine with no
 // sockets, clock or goroutines. The daemon and the simulator both drive a Node,
-// one call at a time, and ask NextTick after each. docs/protocol.md has the
-// argument for why answers are right.
+// one call at a time, and ask NextTick after each. A payload enters at
+// Node.Receive, and dispatch.go hands it to the handler of its kind.
+// docs/protocol.md has the argument for why answers are right.
 //
-// Three layers build on each other.
+// Four layers build on each other.
 //
-// Links (links.go, discovery.go, search.go, contacts.go, clock.go) keep each
-// node tied to a few random peers and to mesh time.
+// Links tie each node to a few random peers and to mesh time:
 //
-// Floods (flood.go, history.go) cross the links eight times an epoch. Nodes
-// that saw the same floods were connected, which decides who an epoch covers.
+//	links.go, discovery.go  a knock and its welcome make a link
+//	explore.go, search.go   walks renew links, and searches replace the lost
+//	contacts.go, clock.go   where else to knock, and what time it is
+//	watch.go, relay.go      when to retry, by which way, and when to give up
+//
+// Floods and the vigil prove who was connected with whom:
+//
+//	flood.go             the lowest rank crosses the links eight times an epoch
+//	vigil.go, outage.go  pings between floods find the shorter cuts
+//	history.go           both decide whether an epoch covers the node
 //
 // A pass (pass.go) computes one epoch's answer:
 //
-//	wave.go     offers spread from the mixers; no node folds until its neighbours have a place
-//	deposit.go  a node takes a place in the tree by leaving its balance with three guardians
-//	fold.go     balances add up toward the mixers, and guardians adopt those of the dead
-//	mix.go      the mixers exchange halves until all hold the same balance
-//	result.go   the result comes down the tree and is served
+//	invite.go            the leader seats the mixers
+//	wave.go              offers spread from them; no node folds until its neighbours have a place
+//	deposit.go           a node takes a place in the tree by leaving its balance with three guardians
+//	fold.go, report.go   the guardians add balances up toward the mixers, and adopt those of the dead
+//	mix.go               the mixers exchange halves until all hold the same balance
+//	result.go, serve.go  the result comes down the tree and is served
+//
+// The census (census.go) travels with the pass and decides the partition label:
+//
+//	standing.go              by stakes, in a mesh of any size
+//	roster.go, losses.go     by name in a small mesh, and which losses are a cut
+//	listing.go, rollcall.go  a node's own line, and the names on their way up
+//	listed.go                the roster on its way down
 package protocol

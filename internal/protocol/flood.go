@@ -6,16 +6,16 @@ import (
 	"time"
 )
 
-// label is the lowest rank that a node has heard of in a slot.
-type label uint64
+// rank is a node's lot in a flood. The lowest that a node has heard of in a slot is its winner.
+type rank uint64
 
 const (
-	noLabel label = math.MaxUint64
+	noWinner rank = math.MaxUint64
 	// The top bits of a rank mark a node that should lead only if no better one can.
-	unproven  label = 1 << 62 // it has not run for the whole epoch
-	blemished label = 1 << 61 // it has been cut off or frozen in it
-	hidden    label = 1 << 60 // no stranger has reached it
-	luck            = hidden - 1
+	unproven  rank = 1 << 62 // it has not run for the whole epoch
+	blemished rank = 1 << 61 // it has been cut off or frozen in it
+	hidden    rank = 1 << 60 // no stranger has reached it
+	luck           = hidden - 1
 	// electionSlot is the slot of each four in which ranks are drawn afresh.
 	electionSlot = 2
 	peakUnits    = 4096
@@ -30,8 +30,8 @@ const (
 type flood struct {
 	slot      slotID
 	start     Instant
-	rank      label
-	label     label
+	rank      rank
+	winner    rank
 	candidacy Instant // when to start a flood if none has come
 	exploreAt Instant
 	heard     bool
@@ -42,7 +42,7 @@ type flood struct {
 
 type beat struct {
 	slot      uint16
-	label     label
+	winner    rank
 	questions uint16 // a digest of the revisions that the sender holds
 	result    uint8  // the newest epoch whose result it can pass on
 	slowest   uint8  // the sender's slowest recent reply, in peakUnits of an epoch
@@ -54,7 +54,7 @@ type beat struct {
 
 func (m *beat) code(c *codec) {
 	code16(c, &m.slot)
-	code64(c, &m.label)
+	code64(c, &m.winner)
 	code16(c, &m.questions)
 	codeByte(c, &m.result)
 	codeByte(c, &m.slowest)
@@ -69,7 +69,7 @@ func (n *Node) floodTimeout() time.Duration {
 func (n *Node) beginSlot(slot slotID) {
 	old, won := n.flood, n.elected() || len(n.links) == 0 && n.search.exhausted
 	n.closeSlot()
-	f := flood{slot: slot, start: n.instant(n.schedule.slotStart(slot)), rank: old.rank, label: noLabel}
+	f := flood{slot: slot, start: n.instant(n.schedule.slotStart(slot)), rank: old.rank, winner: noWinner}
 	// The last winner starts at once; the others stand in if it does not.
 	wait := n.floodTimeout()
 	if slot%slotsPerPass == electionSlot || slot != old.slot+1 {
@@ -89,7 +89,7 @@ func (n *Node) beginSlot(slot slotID) {
 			n.dropLink(l.origin)
 			continue
 		}
-		l.label, l.heard, l.revised = noLabel, false, false
+		l.winner, l.heard, l.revised = noWinner, false, false
 		l.watch.due = max(f.start, n.now) + n.floodTimeout()
 	}
 	n.steerClock()
@@ -97,30 +97,30 @@ func (n *Node) beginSlot(slot slotID) {
 }
 
 // drawRank favours nodes whose history can be the measure of the next epoch.
-func (n *Node) drawRank(slot slotID) label {
-	rank, next := label(n.rand.Uint64())&luck, slot.epoch()+1
+func (n *Node) drawRank(slot slotID) rank {
+	lot, next := rank(n.rand.Uint64())&luck, slot.epoch()+1
 	if !n.ranThrough(next) {
-		rank |= unproven
+		lot |= unproven
 	}
 	if !n.steady(next) {
-		rank |= blemished
+		lot |= blemished
 	}
 	if !n.dialable {
-		rank |= hidden
+		lot |= hidden
 	}
-	return rank
+	return lot
 }
 
 // candidacyDelay doubles the number of candidates with each step of delay,
 // starting from about one in four meshes of the last known size.
-func (n *Node) candidacyDelay(rank label) time.Duration {
+func (n *Node) candidacyDelay(lot rank) time.Duration {
 	size := float64(n.size)
 	if size == 0 {
 		size = unknownSize
 	}
-	place := float64(rank&luck) / float64(luck) * size * 4
+	place := float64(lot&luck) / float64(luck) * size * 4
 	step := max(n.rtt.mean, n.schedule.part(1000))
-	if rank > luck {
+	if lot > luck {
 		place = max(place, 1) * 16
 	}
 	_, doublings := math.Frexp(max(place, 0.5))
@@ -129,18 +129,18 @@ func (n *Node) candidacyDelay(rank label) time.Duration {
 
 // elected reports whether the node's rank has won the slot so far, and not just for want of hearing another.
 func (n *Node) elected() bool {
-	rank := n.flood.rank
-	return n.flood.label == rank && slices.ContainsFunc(n.links, func(l link) bool { return l.label == rank })
+	own := n.flood.rank
+	return n.flood.winner == own && slices.ContainsFunc(n.links, func(l link) bool { return l.winner == own })
 }
 
 func (n *Node) stepFlood() {
 	f := &n.flood
-	if f.label == noLabel && n.reached(f.candidacy) {
-		n.lowerLabel(f.rank)
+	if f.winner == noWinner && n.reached(f.candidacy) {
+		n.lowerWinner(f.rank)
 	}
 	for i := len(n.links) - 1; i >= 0; i-- {
 		l := &n.links[i]
-		if l.heard && l.label <= f.label {
+		if l.heard && l.winner <= f.winner {
 			continue
 		}
 		switch n.poll(&l.watch, linkPatience) {
@@ -161,8 +161,8 @@ func (n *Node) stepFlood() {
 	}
 }
 
-func (n *Node) lowerLabel(to label) {
-	n.flood.label = to
+func (n *Node) lowerWinner(to rank) {
+	n.flood.winner = to
 	for i := range n.links {
 		n.sendBeat(&n.links[i], false)
 	}
@@ -170,7 +170,7 @@ func (n *Node) lowerLabel(to label) {
 
 func (n *Node) sendBeat(l *link, ask bool) {
 	m := beat{
-		slot: uint16(n.flood.slot), label: n.flood.label, questions: n.questions,
+		slot: uint16(n.flood.slot), winner: n.flood.winner, questions: n.questions,
 		slowest: uint8(min(n.rtt.peak/n.schedule.part(peakUnits), math.MaxUint8)),
 		ask:     ask, wanted: n.wants(l), dialable: n.dialable,
 	}
@@ -199,27 +199,27 @@ func (n *Node) onBeat(from origin, m *beat) {
 	f.heard = true
 	// A slow peer's neighbours must be patient too, and theirs a little.
 	n.rtt.peak = max(n.rtt.peak, time.Duration(m.slowest)*n.schedule.part(peakUnits)*3/4)
-	before := f.label
+	before := f.winner
 	switch m.slot {
 	case uint16(f.slot):
-		l.heard, l.label = true, min(l.label, m.label)
-		n.hearLabel(m.label)
-		// Across a one-way cut this side hears the other's label, and must not end the slot with it.
-		if m.label == f.label && m.label != noLabel && m.label > 0 && n.deaf(from.id) && n.now-f.start < n.schedule.part(10) {
-			n.lowerLabel(m.label - 1)
+		l.heard, l.winner = true, min(l.winner, m.winner)
+		n.hearWinner(m.winner)
+		// Across a one-way cut this side hears the other's winner, and must not end the slot with it.
+		if m.winner == f.winner && m.winner != noWinner && m.winner > 0 && n.deaf(from.id) && n.now-f.start < n.schedule.part(10) {
+			n.lowerWinner(m.winner - 1)
 		}
 	case uint16(f.slot - 1):
 	default:
 		l.watch = n.rest(n.schedule.part(16))
 		n.compareClocks()
 	}
-	if m.ask && f.label == before {
+	if m.ask && f.winner == before {
 		n.sendBeat(l, false)
 	}
 	// A flood that arrives spares the vigil a ping. A peer that has to ask may not be hearing this node.
-	if m.ask && before != noLabel {
+	if m.ask && before != noWinner {
 		n.hurryVigil(n.timeout())
-	} else if n.vigil.round == 0 && before == noLabel && f.label != noLabel {
+	} else if n.vigil.round == 0 && before == noWinner && f.winner != noWinner {
 		n.restVigil()
 	}
 	if m.questions != n.questions && !l.revised {
@@ -231,16 +231,16 @@ func (n *Node) onBeat(from origin, m *beat) {
 	}
 }
 
-func (n *Node) hearLabel(heard label) {
+func (n *Node) hearWinner(heard rank) {
 	f := &n.flood
-	if heard >= f.label {
+	if heard >= f.winner {
 		return
 	}
 	// A rank that came late in the slot might reach only some nodes before it ends.
 	if n.now-f.start < n.schedule.part(12) {
 		heard = min(heard, f.rank)
 	}
-	n.lowerLabel(heard)
+	n.lowerWinner(heard)
 }
 
 // noteRetries tracks how often a live link needs many tries, as a sign of heavy loss.

@@ -11,11 +11,11 @@ const (
 	maxStalls = 128
 )
 
-// labels are the outcomes of an epoch's floods, oldest first. Nodes with the
-// same labels were connected in every one of those slots.
-type labels [epochSlots]uint32
+// winners are the outcomes of an epoch's floods, oldest first. Nodes with the
+// same winners were connected in every one of those slots.
+type winners [epochSlots]uint32
 
-func (l *labels) digest() uint32 {
+func (l *winners) digest() uint32 {
 	var h uint64
 	for _, x := range l {
 		h = scramble(h ^ uint64(x))
@@ -44,7 +44,7 @@ const (
 // slotRecord is what a node saw in one slot.
 type slotRecord struct {
 	slot     uint32
-	label    uint32 // 0 if it saw none
+	winner   uint32 // 0 if it saw none
 	parted   bool   // the node believed itself in a partition
 	partial  bool   // the node was not running for all of it
 	cut      cutKind
@@ -75,9 +75,9 @@ func (h *history) of(e EpochID) (records [epochSlots]slotRecord) {
 	return records
 }
 
-func (h *history) labels(e EpochID) (l labels) {
+func (h *history) winners(e EpochID) (l winners) {
 	for i, r := range h.of(e) {
-		l[i] = r.label
+		l[i] = r.winner
 	}
 	return l
 }
@@ -126,10 +126,10 @@ func (h *history) blemished(e EpochID) bool {
 func (n *Node) agrees(o *outcome) bool {
 	m, matched := o.message, false
 	for i, r := range n.history.of(o.epoch) {
-		if !r.partial && r.label != m.labels[i] {
+		if !r.partial && r.winner != m.winners[i] {
 			return false
 		}
-		matched = matched || r.label == m.labels[i] && r.label != 0
+		matched = matched || r.winner == m.winners[i] && r.winner != 0
 	}
 	if n.history.cutIn(o.epoch) != cutNone {
 		return false
@@ -149,13 +149,13 @@ func (n *Node) agrees(o *outcome) bool {
 func (n *Node) closeSlot() {
 	f := &n.flood
 	r := n.history.at(f.slot)
-	r.label = 0
-	if f.label != noLabel {
-		r.label = uint32(scramble(uint64(f.label))) | 1
+	r.winner = 0
+	if f.winner != noWinner {
+		r.winner = uint32(scramble(uint64(f.winner))) | 1
 	}
-	// Across a one-way cut a node hears the label of a side that it is not on.
-	if f.label != f.rank && n.outages.solitude.between(f.start, n.now) >= n.schedule.part(16) {
-		r.label = uint32(scramble(uint64(n.id))) | 1
+	// Across a one-way cut a node hears the winner of a side that it is not on.
+	if f.winner != f.rank && n.outages.solitude.between(f.start, n.now) >= n.schedule.part(16) {
+		r.winner = uint32(scramble(uint64(n.id))) | 1
 	}
 	r.partial, r.parted = n.born > f.start, n.standing.partition()
 	if !f.heard {
@@ -166,7 +166,7 @@ func (n *Node) closeSlot() {
 
 func (n *Node) lastSide() uint32 {
 	if r := n.history.at(n.flood.slot - 1); !r.partial && n.stalledSince(n.flood.start-n.schedule.part(8)) < n.schedule.part(16) {
-		return r.label
+		return r.winner
 	}
 	return 0
 }
@@ -215,10 +215,10 @@ const (
 // node that knows why they differ stays out. Any other may have been on another
 // side or merely unlucky, and the bounds must cover both.
 func (n *Node) entryInto(e EpochID, w wave) entry {
-	own := n.history.labels(e)
+	own := n.history.winners(e)
 	same := own.digest() == w.history
 	cut, stalled := n.history.cutIn(e), n.stalledSince(n.epochStart(e))
-	// The labels miss the end of a long cut early in the epoch, which a pause could bring over the limit.
+	// The winners miss the end of a long cut early in the epoch, which a pause could bring over the limit.
 	healing := stalled > n.schedule.part(16) && n.history.of(e)[0].parted
 	switch {
 	case n.sabotage == SabotageEntry, same && cut == cutNone && !healing:

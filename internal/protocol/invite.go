@@ -5,7 +5,7 @@ type invite struct {
 	pass       passTag
 	questions  uint32
 	wave       wave
-	labels     labels
+	winners    winners
 	count      uint8
 	seats      [maxSeats]origin // the leader first, with no address
 	rosterBase uint32
@@ -15,8 +15,8 @@ func (m *invite) code(c *codec) {
 	code32(c, &m.pass)
 	code32(c, &m.questions)
 	m.wave.code(c)
-	for i := range m.labels {
-		code32(c, &m.labels[i])
+	for i := range m.winners {
+		code32(c, &m.winners[i])
 	}
 	codeCount(c, &m.count, maxSeats)
 	for i := uint8(1); i < m.count; i++ {
@@ -31,8 +31,8 @@ func (m *invite) code(c *codec) {
 // lead starts a wave, with links that anyone can reach as the other mixers.
 func (p *pass) lead() {
 	n := p.node
-	m := invite{labels: n.history.labels(p.epoch), count: 1, rosterBase: n.rosterBase()}
-	m.wave = wave{id: scramble(uint64(n.flood.rank)) | 1, history: m.labels.digest(), steady: n.steady(p.epoch)}
+	m := invite{winners: n.history.winners(p.epoch), count: 1, rosterBase: n.rosterBase()}
+	m.wave = wave{id: scramble(uint64(n.flood.rank)) | 1, history: m.winners.digest(), steady: n.steady(p.epoch)}
 	m.seats[0].id = n.id
 	for i := range n.links {
 		if l := &n.links[i]; l.heard && (l.dialable || l.mine) && m.count < maxSeats {
@@ -45,7 +45,7 @@ func (p *pass) lead() {
 
 func (p *pass) takeSeat(m *invite, own uint8) {
 	p.join(m.wave, m.rosterBase)
-	p.mixer = &mixer{seat: own, labels: m.labels}
+	p.mixer = &mixer{seat: own, winners: m.winners}
 	for _, o := range m.seats[:m.count] {
 		p.mixer.seats = append(p.mixer.seats, seat{origin: o, invited: own != 0, watch: p.node.rest(p.node.timeout())})
 	}
@@ -82,7 +82,7 @@ func (p *pass) stepInvites() {
 		if s.invited || p.node.poll(&s.invite, linkPatience) != retry {
 			continue
 		}
-		msg := invite{pass: p.tag(), questions: uint32(p.revision.Digest), wave: p.wave, rosterBase: p.rosterBase, labels: m.labels, count: uint8(len(m.seats))}
+		msg := invite{pass: p.tag(), questions: uint32(p.revision.Digest), wave: p.wave, rosterBase: p.rosterBase, winners: m.winners, count: uint8(len(m.seats))}
 		for j := range m.seats {
 			msg.seats[j] = m.seats[j].origin
 		}

@@ -18,7 +18,7 @@ const (
 type link struct {
 	origin
 	watch       watch
-	label       label  // the lowest the peer has sent in this slot
+	winner      rank   // the lowest the peer has sent in this slot
 	bridgeUntil slotID // wanted until then, beyond ownLinks
 	mine        bool   // this node picked it
 	theirs      bool   // the peer wants it
@@ -80,7 +80,7 @@ func (n *Node) addLink(peer origin) *link {
 	}
 	n.joined = true
 	n.search.sawStranger()
-	n.links = append(n.links, link{origin: peer, label: noLabel})
+	n.links = append(n.links, link{origin: peer, winner: noWinner})
 	n.pass.meet(peer)
 	return &n.links[len(n.links)-1]
 }

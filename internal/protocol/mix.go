@@ -19,13 +19,13 @@ const (
 // random one, every mixer holds the exact mean after the last round, and the
 // unit is then the number of seats: the balance reads as the mesh's total.
 //
-// A share is what a group of 2^r seats holds after r rounds. Any member can
+// A portion is what a group of 2^r seats holds after r rounds. Any member can
 // supply it, so a mixer's death costs nothing once it has exchanged.
 type mixer struct {
-	seat   uint8
-	seats  []seat
-	labels labels
-	shares [2 * maxSeats]share // a binary heap: 1 is the total, maxSeats+s is seat s
+	seat     uint8
+	seats    []seat
+	winners  winners
+	portions [2 * maxSeats]portion // a binary heap: 1 is the total, maxSeats+s is seat s
 }
 
 type seat struct {
@@ -35,18 +35,18 @@ type seat struct {
 	invited bool
 }
 
-type shareID uint8
+type portionID uint8
 
-const totalShare shareID = 1
+const totalPortion portionID = 1
 
-type share struct {
+type portion struct {
 	report *report
 	wanted bool  // another mixer needs this seat adopted
 	askers uint8 // a bit for each seat that waits for it
 }
 
-// seats returns the range of seats that a share covers.
-func (id shareID) seats() (first, count uint8) {
+// seats returns the range of seats that a portion covers.
+func (id portionID) seats() (first, count uint8) {
 	count = maxSeats >> (bits.Len8(uint8(id)) - 1)
 	return uint8(id)*count - maxSeats, count
 }
@@ -56,7 +56,7 @@ func seatParent(seat uint8) NodeID { return NodeID(seat) + 1 }
 
 func seatOf(parent NodeID) (uint8, bool) { return uint8(parent - 1), parent-1 < maxSeats }
 
-func (m *mixer) seatOpen(seat uint8) bool { return m.shares[maxSeats+seat].report == nil }
+func (m *mixer) seatOpen(seat uint8) bool { return m.portions[maxSeats+seat].report == nil }
 
 func (m *mixer) seatAt(id NodeID) *seat {
 	for i := range m.seats {
@@ -75,11 +75,11 @@ func (m *mixer) guardiansOf(seat uint8) (seats []uint8) {
 	return seats
 }
 
-// half asks for a share, says that it is not ready, or carries it.
+// half asks for a portion, says that it is not ready, or carries it.
 type half struct {
 	pass      passTag
 	wave      uint32
-	share     shareID
+	portion   portionID
 	ask, done bool
 	report    report
 }
@@ -87,17 +87,17 @@ type half struct {
 func (m *half) code(c *codec) {
 	code32(c, &m.pass)
 	code32(c, &m.wave)
-	codeByte(c, &m.share)
-	c.require(m.share > totalShare && m.share < 2*maxSeats)
+	codeByte(c, &m.portion)
+	c.require(m.portion > totalPortion && m.portion < 2*maxSeats)
 	codeFlags(c, &m.ask, &m.done)
 	if m.done {
 		m.report.code(c)
 	}
 }
 
-func (p *pass) sendHalf(to address, id shareID) {
-	m := half{pass: p.tag(), wave: uint32(p.wave.id), share: id}
-	if r := p.mixer.shares[id].report; r != nil {
+func (p *pass) sendHalf(to address, id portionID) {
+	m := half{pass: p.tag(), wave: uint32(p.wave.id), portion: id}
+	if r := p.mixer.portions[id].report; r != nil {
 		m.done, m.report = true, *r
 	}
 	p.node.send(to, kindHalf, m.code)
@@ -116,16 +116,16 @@ func (n *Node) onHalf(from origin, m *half) {
 }
 
 func (p *pass) hearHalf(from uint8, m *half) {
-	s, sh := &p.mixer.seats[from], &p.mixer.shares[m.share]
+	s, part := &p.mixer.seats[from], &p.mixer.portions[m.portion]
 	if m.ask {
-		sh.wanted = true
-		sh.askers |= 1 << from
-		p.sendHalf(s.addr, m.share)
+		part.wanted = true
+		part.askers |= 1 << from
+		p.sendHalf(s.addr, m.portion)
 		return
 	}
 	s.watch = p.node.rest(p.pollGap())
-	if m.done && sh.report == nil {
-		sh.report = p.keep(&m.report)
+	if m.done && part.report == nil {
+		part.report = p.keep(&m.report)
 		s.watch = watch{}
 	}
 }
@@ -134,30 +134,30 @@ func (p *pass) stepMix() {
 	p.stepInvites()
 	m := p.mixer
 	var due askRound
-	for id := totalShare + 1; id < 2*maxSeats; id++ {
-		if m.shares[id].wanted {
+	for id := totalPortion + 1; id < 2*maxSeats; id++ {
+		if m.portions[id].wanted {
 			p.obtain(id, &due)
 		}
 	}
-	if total := p.obtain(totalShare, &due); total != nil && p.outcome.result == nil && p.alarm == ReasonNone {
+	if total := p.obtain(totalPortion, &due); total != nil && p.outcome.result == nil && p.alarm == ReasonNone {
 		p.conclude(total)
 	}
 }
 
-// askRound polls each mixer once in a step, however many shares are wanted from it.
+// askRound polls each mixer once in a step, however many portions are wanted from it.
 type askRound struct {
 	polled   [maxSeats]bool
 	verdicts [maxSeats]verdict
 }
 
-// askSeat asks a mixer for a share when it is time to, and reports whether it is alive.
-func (p *pass) askSeat(seat uint8, id shareID, round *askRound) bool {
+// askSeat asks a mixer for a portion when it is time to, and reports whether it is alive.
+func (p *pass) askSeat(seat uint8, id portionID, round *askRound) bool {
 	s := &p.mixer.seats[seat]
 	if !round.polled[seat] {
 		round.polled[seat], round.verdicts[seat] = true, p.node.poll(&s.watch, wardPatience)
 	}
 	if round.verdicts[seat] == retry {
-		m := half{pass: p.tag(), wave: uint32(p.wave.id), share: id, ask: true}
+		m := half{pass: p.tag(), wave: uint32(p.wave.id), portion: id, ask: true}
 		p.node.send(s.addr, kindHalf, m.code)
 		if s.watch.tries >= calmTries && seat != 0 {
 			p.node.sendVia(p.mixer.seats[0].addr, s.addr, kindHalf, m.code)
@@ -166,24 +166,24 @@ func (p *pass) askSeat(seat uint8, id shareID, round *askRound) bool {
 	return round.verdicts[seat] != silent
 }
 
-// obtain returns a share, or works toward it and returns nil.
-func (p *pass) obtain(id shareID, round *askRound) *report {
+// obtain returns a portion, or works toward it and returns nil.
+func (p *pass) obtain(id portionID, round *askRound) *report {
 	m := p.mixer
-	sh := &m.shares[id]
-	if sh.report != nil {
-		return sh.report
+	part := &m.portions[id]
+	if part.report != nil {
+		return part.report
 	}
-	if sh.report = p.work(id, round); sh.report != nil {
+	if part.report = p.work(id, round); part.report != nil {
 		for seat := range m.seats {
-			if sh.askers&(1<<seat) != 0 {
+			if part.askers&(1<<seat) != 0 {
 				p.sendHalf(m.seats[seat].addr, id)
 			}
 		}
 	}
-	return sh.report
+	return part.report
 }
 
-func (p *pass) work(id shareID, round *askRound) *report {
+func (p *pass) work(id portionID, round *askRound) *report {
 	m := p.mixer
 	first, count := id.seats()
 	if int(first) >= len(m.seats) {
@@ -198,7 +198,7 @@ func (p *pass) work(id shareID, round *askRound) *report {
 		}
 	}
 	if count == 1 {
-		return p.seatShare(first, round)
+		return p.seatPortion(first, round)
 	}
 	a, b := p.obtain(2*id, round), p.obtain(2*id+1, round)
 	if a == nil || b == nil {
@@ -210,8 +210,8 @@ func (p *pass) work(id shareID, round *askRound) *report {
 	return p.total(&s)
 }
 
-// seatShare is the balance of this mixer's own tree, or of a dead mixer's.
-func (p *pass) seatShare(seat uint8, round *askRound) *report {
+// seatPortion is the balance of this mixer's own tree, or of a dead mixer's.
+func (p *pass) seatPortion(seat uint8, round *askRound) *report {
 	m := p.mixer
 	if seat == m.seat {
 		if p.place.parent == seatParent(seat) && (p.placed() || p.place.trying) {
@@ -221,7 +221,7 @@ func (p *pass) seatShare(seat uint8, round *askRound) *report {
 	}
 	for _, guardian := range m.guardiansOf(seat) {
 		if guardian != m.seat {
-			if p.askSeat(guardian, shareID(maxSeats+seat), round) {
+			if p.askSeat(guardian, portionID(maxSeats+seat), round) {
 				return nil
 			}
 			continue

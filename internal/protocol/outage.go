@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// outageSlots is how long a dark link is watched. The labels show a longer cut.
+	// outageSlots is how long a dark link is watched. The winners show a longer cut.
 	outageSlots = 2 * slotsPerPass
 	// aloneTries in a row all fail once in 70,000 times at 60% loss.
 	aloneTries = 64

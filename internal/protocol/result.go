@@ -13,7 +13,7 @@ type resultMessage struct {
 	pass      passTag
 	wave      uint64
 	questions uint32
-	labels    labels
+	winners   winners
 	present   uint32
 	standing  standing
 	// vouched says that the receiver's own report is in the total. Only then does
@@ -29,8 +29,8 @@ func (m *resultMessage) code(c *codec) {
 	code32(c, &m.pass)
 	code64(c, &m.wave)
 	code32(c, &m.questions)
-	for i := range m.labels {
-		code32(c, &m.labels[i])
+	for i := range m.winners {
+		code32(c, &m.winners[i])
 	}
 	codeVarint(c, &m.present)
 	m.standing.code(c)
@@ -117,7 +117,7 @@ func (p *pass) conclude(total *report) {
 		total = &report{doubt: p.layout.Sum(total.sure, total.doubt), census: *k}
 	}
 	m := &resultMessage{
-		pass: p.tag(), wave: p.wave.id, questions: uint32(p.revision.Digest), labels: p.mixer.labels,
+		pass: p.tag(), wave: p.wave.id, questions: uint32(p.revision.Digest), winners: p.mixer.winners,
 		present: k.present, standing: v.standing,
 		vouched: p.phase == phaseFolded && p.place.parent == seatParent(p.mixer.seat),
 		damaged: k.damaged(), lacking: v.lacking(total.sure.Weight()), sure: total.sure, doubt: total.doubt,

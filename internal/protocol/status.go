@@ -42,7 +42,7 @@ func (n *Node) Status(now Instant) Status {
 // Role reports the node's part in the current pass.
 func (n *Node) Role() Role {
 	p := n.pass
-	r := Role{Leader: n.elected(), Mixer: p.mixer != nil, Folded: p.phase == phaseFolded}
+	r := Role{Leader: n.elected(), Mixer: p.mixer != nil}
 	if p.placed() {
 		for _, a := range p.place.guardians.addrs[:p.place.guardians.count] {
 			r.Guardians = append(r.Guardians, a.addrPort())

@@ -103,10 +103,14 @@ func (w *town) passOn(s side) *resultMessage {
 		w.tb.Fatalf("the result of a pass of %d cannot be read", len(s))
 	}
 	m.vouched = true
-	for _, n := range s {
+	handed := &m
+	for i, n := range s {
 		o := n.pass.outcome
-		o.message, o.counted, o.expected = &m, true, true
-		n.serve(o)
+		o.message, o.counted, o.expected = handed, true, true
+		if n.serve(o); i == maxSeats && o.roster != nil {
+			full := m // the rest share one roster, which saves each from making the same changes
+			full.listed.roster, handed = o.roster, &full
+		}
 	}
 	return &m
 }

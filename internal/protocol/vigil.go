@@ -27,7 +27,7 @@ const (
 	rescueKnocks = 8
 )
 
-// vigil watches for cuts that are too short to change a label, since several of
+// vigil watches for cuts that are too short to change a winner, since several of
 // them can add up to more than an epoch may cover. Between floods it pings one
 // link at a time. If that fails it pings all, and those that stay dark become outages.
 type vigil struct {

@@ -11,7 +11,7 @@ import (
 // wave is what all nodes in one tree share.
 type wave struct {
 	id      uint64 // from the leader's rank; never 0
-	history uint32 // a digest of the leader's labels
+	history uint32 // a digest of the leader's winners
 	steady  bool   // the leader was neither frozen nor cut off in the epoch
 }
 

@@ -24,7 +24,7 @@ func TestWireFormatIsFixed(t *testing.T) {
 		want string
 	}{
 		{
-			encode(kindBeat, (&beat{slot: 1, label: 2, questions: 3, result: 4, hasResult: true, wanted: true}).code),
+			encode(kindBeat, (&beat{slot: 1, winner: 2, questions: 3, result: 4, hasResult: true, wanted: true}).code),
 			"02" + "0001" + "0000000000000002" + "0003" + "04" + "00" + "05",
 		},
 		{
@@ -165,7 +165,7 @@ func FuzzReceive(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		n, h := newTestNode(t, 101)
 		runAlone(n, h, midPass-testEpoch/40)
-		hello := beat{slot: uint16(n.flood.slot), label: 1, wanted: true, questions: n.questions}
+		hello := beat{slot: uint16(n.flood.slot), winner: 1, wanted: true, questions: n.questions}
 		n.Receive(h.now, testAddr(1), 100, encode(kindBeat, hello.code))
 		h.now = midPass
 		n.Receive(h.now, testAddr(1), 100, payload)
