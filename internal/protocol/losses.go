@@ -118,7 +118,8 @@ func (r *roster) sortLosses(previous EpochID) {
 		r.each(fresh, miss) // another side has seen some of the missing since this one did
 	}
 	if !r.weigh(isMissed).notable() {
-		r.each(isMissing, func(m *member) { m.state, m.until = absent, e+m.loss().passes() })
+		// The few that a heal leaves over count for a little longer, unless they left long ago.
+		r.each(isMissing, func(m *member) { m.state, m.until = absent, min(e, m.since+2*gonePasses)+m.loss().passes() })
 	}
 }
 
