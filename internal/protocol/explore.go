@@ -69,7 +69,8 @@ func (n *Node) walkOn(m *welcome) {
 
 // onOwnPacket notes that an address leads back to this node.
 func (n *Node) onOwnPacket(from address) {
-	n.self, n.listing.echoAt = from, n.now
+	n.self = from
+	n.listing.echo(from, n.now)
 	n.founder = n.founder || slices.ContainsFunc(n.seeds, func(s seed) bool { return s.addr == from })
 	n.forget(from)
 	n.seeds = slices.DeleteFunc(n.seeds, func(s seed) bool { return s.addr == from })

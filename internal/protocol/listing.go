@@ -42,6 +42,14 @@ func (n *Node) rename(to address) {
 	l.addr, l.told = to, true
 }
 
+// echo notes that a packet has come back. If that is from a member's address, the disk may have named another.
+func (l *listing) echo(from address, now Instant) {
+	l.echoAt = now
+	if !l.told && l.roster != nil && l.roster.lists(nameOf(from)) {
+		l.addr = from
+	}
+}
+
 func (n *Node) drawBadge() { n.listing.badge = Badge(n.rand.Uint32()) | 1 }
 
 // claims is what the node must say of itself: nothing, if it is listed as it is.
