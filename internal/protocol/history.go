@@ -160,7 +160,7 @@ func (n *Node) closeSlot() {
 	r.partial, r.parted = n.born > f.start, n.standing.partition()
 	if !f.heard {
 		r.isolated = true
-		r.cutOff = n.search.exhausted && n.unanswered >= aloneTries || !n.joined
+		r.cutOff = n.search.exhausted && n.unanswered >= aloneTries && !n.lossy() || !n.joined
 	}
 }
 

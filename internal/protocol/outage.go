@@ -252,5 +252,5 @@ func (n *Node) longAway() time.Duration {
 func (n *Node) wasAlone() bool {
 	s := &n.outages.solitude
 	away := s.until - s.from + n.schedule.part(thriftyChecks) // it takes up to that long to notice
-	return s.tries >= aloneTries && away >= n.longAway() && n.now-s.until < 3*n.timeout()
+	return s.tries >= aloneTries && !n.lossy() && away >= n.longAway() && n.now-s.until < 3*n.timeout()
 }

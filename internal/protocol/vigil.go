@@ -184,6 +184,9 @@ func (n *Node) burst() int {
 // notePing tracks how often the first ping of a check fails.
 func (n *Node) notePing(lost float32) { n.pingLoss += (lost - n.pingLoss) / 16 }
 
+// lossy reports whether so many pings have failed lately that even a long silence may be bad luck.
+func (n *Node) lossy() bool { return n.pingLoss > 0.3 }
+
 func (n *Node) startCheck() {
 	n.probeOutages()
 	lit := n.litLinks()
