@@ -47,6 +47,7 @@ func (s spell) possibly() span { return span{s.began.from, s.ended.to} }
 type run struct {
 	spell
 	node    int
+	address string
 	crashed bool
 	pauses  []spell
 	records []heldRecord
@@ -177,7 +178,7 @@ func (h *history) undisturbed(r *run, from int, s span) bool {
 
 // calm reports whether nothing that may cost a node its answer for an epoch began or ended, and the loss was under 2%.
 func (h *history) calm(node int, end float64) bool {
-	events := slices.Clone(h.stalls)
+	window, events := span{end - 1 - edgeBlur, end + 0.5}, slices.Clone(h.stalls)
 	for _, r := range h.runs {
 		events = append(events, r.began, r.ended)
 		for _, p := range r.pauses {
@@ -185,14 +186,14 @@ func (h *history) calm(node int, end float64) bool {
 		}
 	}
 	for _, c := range h.cuts {
-		oneOther := len(c.side) == 1 && c.side[node] == 0 && c.ended.from-c.began.to > 1.0/6 &&
-			!slices.ContainsFunc(h.cuts, func(o *cut) bool { return o != c && o.surely().touches(c.surely()) })
-		if harmless := oneOther && !c.began.touches(instant(end).widen(1.0/10)); !harmless {
+		another := func(o *cut) bool { return o != c && (o.surely().touches(c.surely()) || o.possibly().touches(window)) }
+		oneOther := len(c.side) == 1 && c.side[node] == 0 && c.ended.from-c.began.to > 1.0/6 && !slices.ContainsFunc(h.cuts, another)
+		if pass := instant(end).widen(1.0 / 10); !oneOther || c.began.touches(pass) || c.ended.touches(pass) {
 			events = append(events, c.began, span{c.ended.from, c.lingering().to})
 		}
 	}
 	for _, l := range h.heavyLoss {
 		events = append(events, l.possibly())
 	}
-	return !slices.ContainsFunc(events, span{end - 1 - edgeBlur, end + 0.5}.touches)
+	return !slices.ContainsFunc(events, window.touches)
 }

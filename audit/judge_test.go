@@ -334,7 +334,7 @@ func (v *verdict) checkAnswered() {
 	for _, r := range v.runs {
 		for end := 1.0; end+1 < r.ended.from; end += 0.5 {
 			stranded := r.strandedBy != nil && r.strandedBy.lingering().touches(span{end - 1, end})
-			if stranded || !v.calm(r.node, end) || !v.undisturbed(r, r.node, span{end - 1, end + 1}) {
+			if stranded || !v.calm(r.node, end) || !v.undisturbed(r, r.node, span{end - 1, end + 1}) || v.refusesAsNewcomer(r, end) {
 				continue
 			}
 			v.owed++
@@ -353,4 +353,32 @@ func (v *verdict) checkAnswered() {
 
 func (v *verdict) answered(r *run, end float64) bool {
 	return slices.ContainsFunc(v.heard[r], func(s sighting) bool { return s.complete && s.Epoch.ID == v.epochID(end) })
+}
+
+// refusesAsNewcomer reports whether a process refused an epoch, naming accept-losses, on a small minority
+// whose routers all took their addresses after the last epoch that covered everyone.
+func (v *verdict) refusesAsNewcomer(r *run, end float64) bool {
+	const smallSide = 8
+	saidSo := slices.ContainsFunc(v.heard[r], func(s sighting) bool {
+		return span{end, end + 1}.contains(s.span) && strings.Contains(s.Reason, "accept-losses")
+	})
+	if !saidSo {
+		return false
+	}
+	running, complete := v.runningAt(end), v.lastComplete(end)
+	side := slices.DeleteFunc(slices.Clone(running), func(o *run) bool { return len(v.apart(r.node, o.node, instant(end))) > 0 })
+	known := func(o *run) bool {
+		return slices.ContainsFunc(v.runs, func(p *run) bool { return p.address == o.address && p.began.to < complete-edgeBlur })
+	}
+	return len(side) <= smallSide && 2*len(side) <= len(running) && !slices.ContainsFunc(side, known)
+}
+
+// lastComplete is the end of the last epoch before a moment whose answer covered every router that had started by then.
+func (v *verdict) lastComplete(before float64) (end float64) {
+	for s, covered := range v.answers {
+		if epoch := v.epoch(s.answer.Epoch.ID); epoch.to < before && len(covered) >= len(v.nodes(epoch.to)) {
+			end = max(end, epoch.to)
+		}
+	}
+	return end
 }

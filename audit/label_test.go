@@ -25,12 +25,23 @@ func (r reading) covers(node int) bool {
 	return false
 }
 
+// hides reports whether a cut is what keeps a node from a view. Once an answer covers routers of the
+// node's side, it is not for one that was down throughout the epoch: that is a crash like any other.
+func (h *history) hides(c *cut, node, view int, epoch span, covered reading) bool {
+	for r := range covered {
+		if !c.divides(r.node, node) && h.uptime(node, epoch) == 0 {
+			return false
+		}
+	}
+	return c.divides(node, view)
+}
+
 // whyPartition says why an answer that covers these nodes must be labeled. It is empty if it need not be.
 func (h *history) whyPartition(epoch span, view int, covered reading, at float64) string {
 	for _, c := range h.cuts {
 		before, missing := h.established(c.began.from), 0
 		for _, r := range before {
-			if c.divides(r.node, view) && !covered.covers(r.node) {
+			if h.hides(c, r.node, view, epoch, covered) && !covered.covers(r.node) {
 				missing++
 			}
 		}
@@ -79,7 +90,7 @@ func (h *history) losses(epoch span, view int, covered reading, at float64) (los
 			}
 		}
 		for _, c := range h.cuts {
-			if c.divides(r.node, view) && c.surely().touches(epoch) {
+			if h.hides(c, r.node, view, epoch, covered) && c.surely().touches(epoch) {
 				lose(c.began, true)
 			}
 		}

@@ -192,7 +192,7 @@ func (m *mesh) spawn(node int, meshFile string, args ...string) *exec.Cmd {
 
 // launch returns once the node replies, which is when it has surely started.
 func (m *mesh) launch(node int, args []string) {
-	r := &run{node: node, spell: spell{instant(m.now()), never}}
+	r := &run{node: node, address: m.peerAddr(node), spell: spell{instant(m.now()), never}}
 	r.records = []heldRecord{{r.began, m.disks[node]}}
 	ctx, cancel := context.WithCancel(context.Background())
 	var querying sync.WaitGroup
