@@ -64,10 +64,11 @@ func (s *saver) urgency(current state) (urgency store.Urgency, due bool) {
 	case partitioned(was) && !partitioned(is):
 		return store.ForWhole, true
 	case slices.ContainsFunc(current.Revisions, s.lacks), !slices.Equal(s.onDisk.Join, current.Join),
-		len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0:
+		len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0,
+		len(current.Roster) > 0 && current.Badge != s.onDisk.Badge:
 		return store.ForRevision, true
 	case stakeMoved(was, is) && (was.Stake == 0 || !stakeMoved(s.previous, is)),
-		len(current.Roster) > 0 && (len(s.onDisk.Roster) == 0 || current.Address != s.onDisk.Address || current.Badge != s.onDisk.Badge):
+		len(current.Roster) > 0 && (len(s.onDisk.Roster) == 0 || current.Address != s.onDisk.Address):
 		return store.ForStake, true
 	default:
 		return store.ForContacts, s.damaged || halfNew(s.onDisk.Contacts, current.Contacts)

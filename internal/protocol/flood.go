@@ -16,6 +16,8 @@ const (
 	blemished rank = 1 << 61 // it has been cut off or frozen in it
 	hidden    rank = 1 << 60 // no stranger has reached it
 	luck           = hidden - 1
+	// pristine is set in every rank that is drawn. Clearing it makes a winner that only one side can have, and only once.
+	pristine rank = 1
 	// electionSlot is the slot of each four in which ranks are drawn afresh.
 	electionSlot = 2
 	peakUnits    = 4096
@@ -98,7 +100,7 @@ func (n *Node) beginSlot(slot slotID) {
 
 // drawRank favours nodes whose history can be the measure of the next epoch.
 func (n *Node) drawRank(slot slotID) rank {
-	lot, next := rank(n.rand.Uint64())&luck, slot.epoch()+1
+	lot, next := rank(n.rand.Uint64())&luck|pristine, slot.epoch()+1
 	if !n.ranThrough(next) {
 		lot |= unproven
 	}
@@ -205,8 +207,8 @@ func (n *Node) onBeat(from origin, m *beat) {
 		l.heard, l.winner = true, min(l.winner, m.winner)
 		n.hearWinner(m.winner)
 		// Across a one-way cut this side hears the other's winner, and must not end the slot with it.
-		if m.winner == f.winner && m.winner != noWinner && m.winner > 0 && n.deaf(from.id) && n.now-f.start < n.schedule.part(10) {
-			n.lowerWinner(m.winner - 1)
+		if m.winner == f.winner && m.winner != noWinner && n.deaf(from.id) && n.now-f.start < n.schedule.part(10) {
+			n.hearWinner(m.winner &^ pristine)
 		}
 	case uint16(f.slot - 1):
 	default:

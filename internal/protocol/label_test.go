@@ -271,3 +271,14 @@ func TestMeshTimeGoingBackKeepsTheLabel(t *testing.T) {
 		})
 	}
 }
+
+func TestLossesOnAllSidesAtOnceAreAnOutage(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	sides := w.found(60).split(20, 20)
+	w.expect("cut", 40, true, sides...)
+	for i := range sides {
+		sides[i] = sides[i][1:]
+	}
+	w.expect("one lost on each side", 40, true, sides...)
+	w.expect("healed, and three short", 40, true, slices.Concat(sides...))
+}
