@@ -29,6 +29,38 @@ push-sum is missed. We chose the right answer.
 | It had stalled for E/16 | The host was busy, which no client can see | E/9 |
 | It lost every packet for a second or two | The mesh's own retries had overloaded the network | It takes E/6, and E/3 in a large mesh; otherwise doubt |
 
-**Still open.** In a million epochs, 62 scenarios had a wrong set of routers. Most of those we read are flapping cuts, and several
-have cuts of 0.16 to 0.24 E, which the vigil should see. `tidepool-lab sim swarm:15369` and `swarm:21260` each need one event. An untested
-guess: a cut that has already cost the links leaves the vigil nothing to find dark, and new links make the next one look calm.
+(The flood's winner was called its label until that word came to mean the partition label alone.)
+
+## Why flapping cuts were still missed
+
+In a million epochs 62 scenarios had a wrong set of routers, most under flapping cuts, some of 0.16 to 0.24 E. The vigil had one
+"spell" for a whole node and needed two links dark together. Our guess was that the first cut costs the links across it, so the second finds too few to darken.
+We did not trace that; we rebuilt the vigil on it, and the flapping seeds passed.
+
+| Option | Outcome |
+| --- | --- |
+| A heartbeat from the leader down a tree, counted at each node | Positive proof, but one sampler for the whole mesh, and a one-way cut needs acks as well. Not built |
+| Ping random members instead of links | Half of a large mesh's contacts are stale. Not built |
+| An outage for each link, watched after the link is given up, which then comes back | Built |
+
+What the swarm and the crowded-machine model then showed, in order:
+
+| Version | What went wrong | Change |
+| --- | --- | --- |
+| One outage is proof, 6 pings | False cuts at 10% loss: 73% answered | The burst follows the measured loss |
+| The same | A starved node judged before reading its queue: 27% answered | A check waits after a stall |
+| Every dark link confirmed again at each check | A cut-off 600 of 1,600 on crowded machines counted as small, and its pings kept the queues full to the end of the run: 40% answered | Dark links are skipped, and pings are rationed: 77% |
+| Rounds spaced by the timeout | Timeouts stay long for minutes after a spell of delay, and 759 nodes missed cuts of 0.18 E | Short rounds for all checks gave 60% on crowded machines; one check in 16 gives 76% |
+| Any recent stall excuses a peer | Cuts just after a long pause were excused | The ping says how far to look back |
+| Ignore the winner from a dark peer | It leaked through a neighbour that had not noticed yet | Lower the winner by one on the hearing side |
+| Lower it by one | Two nodes that did hear each other took turns, and each step flooded the mesh. Found because one swarm run never ended | Clear one bit, which can happen once |
+
+The price: a small mesh sends 340 to 390 B/s instead of 250, and `shared-machines.json` answers 76% over eight seeds (67 to 85) where it answered 84% (77 to 90).
+We chose the right answer again.
+
+## Sides that cannot find themselves
+
+Two routers that both change address in a cut, or that joined behind different cuts, know no address for each other. Each looks exactly like the last
+survivor of its mesh, which should answer. No rule serves both. We built the refusal, took it out when it left about 25 scenarios in a million epochs without an answer for
+one that was wrong, and put it back in a stricter form: a refusal costs time and names its cure, and a wrong answer does neither. It is limited to sides of 8,
+so that an old minority whose routers have all been replaced still answers. The swarm reports these refusals as `slow_recovery`; we did not teach it to excuse the joiners.

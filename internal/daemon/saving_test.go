@@ -35,6 +35,12 @@ func stateOf(firstPort, contacts int, share, stake float64) state {
 	return s
 }
 
+func listedAt(port uint16, badge protocol.Badge, roster byte) state {
+	s := stateOf(15, 20, 1, 0.008)
+	s.Address, s.Badge, s.Roster = netip.AddrPortFrom(netip.IPv6Loopback(), port), badge, []byte{roster}
+	return s
+}
+
 func TestWhatIsWorthAWrite(t *testing.T) {
 	disk := openStore(t)
 	s := restarted(disk)
@@ -54,6 +60,10 @@ func TestWhatIsWorthAWrite(t *testing.T) {
 		{"cut off", stateOf(15, 20, 0.3, 0.008), true},
 		{"still cut off", stateOf(15, 20, 0.29, 0.008), false},
 		{"healed", stateOf(15, 20, 1, 0.008), true},
+		{"first roster", listedAt(1, 7, 1), true},
+		{"roster changed", listedAt(1, 7, 2), false},
+		{"moved", listedAt(2, 7, 2), true},
+		{"new badge", listedAt(2, 9, 2), true},
 	} {
 		before, now := disk.Writes(), time.Duration(i)*time.Hour
 		s.consider(step.state, now, someDay.Add(now))
