@@ -46,5 +46,8 @@ list, and labeled a whole mesh for good. A badge on the disk replaced the list. 
 - That a loss written off is finished with. Each side of one cut can lose one router to a second, and only together are they 2%. The gone keep their date.
 - That sending the roster whenever it changed was cheap. At 600 routers it was 153 B/s; sending the changed lines, 37.
 
+**Chance outages.** The same reader measured days of random departures, 3% an hour, on an early roster: the label was on for 0.3% of the time at 30 routers, 7% at 100, 16% at 150, 5% at 200 and never at 600.
+Nearly all of it was three leavers within three passes, held for a day. An outage within one epoch can span three passes, so a narrower window would miss some; we kept it.
+
 **What cannot be had.** Four routers cut off one at a time, epochs apart, in a mesh of 200 must be labeled, and four that leave in the same way must not. Nor can a side miss a router that
 it never heard of. The checker asks for both, and we left it so: a review of five changes that we did make to it reverted one and tightened three.
