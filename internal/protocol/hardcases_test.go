@@ -173,3 +173,32 @@ func TestTinyRosterAllocatesLittle(t *testing.T) {
 		t.Errorf("two bytes made room for %d members", cap(members))
 	}
 }
+
+// The copy's disk is never written, as when the day's flash writes are used up.
+func TestACopyThatMovesLeavesNoOneMissing(t *testing.T) {
+	for original := range 2 {
+		w := newTown(t, 1, usualEpoch)
+		s := w.found(9)
+		disk, copied := s[original].Saved(), 1-original
+		s[copied] = w.reboot(s[copied], disk)
+		w.expect("copied", 4, false, s)
+		s[copied] = w.boot(w.newAddress(), disk)
+		w.expect("moved", 4, false, s)
+		w.expect("two more away", 4, false, s[:7])
+	}
+}
+
+func TestJoinersFromOneImageDoNotHideACut(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	s := w.found(40)
+	image := s[0].Saved()
+	for i := range s {
+		s[i] = w.reboot(s[i], image)
+	}
+	w.expect("flashed", 4, false, s)
+	s = s[:30]
+	for range 20 {
+		s = append(s, w.boot(w.newAddress(), image))
+		w.expect("cut", 3, true, s)
+	}
+}

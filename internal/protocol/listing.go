@@ -1,8 +1,8 @@
 package protocol
 
-import (
-	"slices"
-)
+// sharedBadges lines may have one badge. A new one could be lost with the next restart, if flash may not be
+// written; but among many copies of an image, each joiner would be taken for one of the lost that has moved.
+const sharedBadges = 2
 
 // maxPages of contacts cover a full list.
 const maxPages = smallMeshContacts/pageContacts + 1
@@ -57,10 +57,11 @@ func (n *Node) claims() []claim {
 	l := &n.listing
 	if l.roster != nil {
 		if i, listed := l.roster.find(n.name()); listed && l.roster.members[i].badge == l.badge && l.roster.members[i].state == attending {
-			if first := slices.IndexFunc(l.roster.members, func(m member) bool { return m.state == attending && m.badge == l.badge }); first == i {
+			elders := roster{members: l.roster.members[:i]}
+			if elders.weigh(wearing(l.badge)).nodes < sharedBadges {
 				return nil
 			}
-			n.drawBadge() // its disk is a copy of another member's
+			n.drawBadge() // its disk is a copy of an image that many run
 		}
 	}
 	return []claim{{name: n.name(), badge: l.badge}}
