@@ -213,7 +213,7 @@ func (n *Node) proveCut(o *outage, peerSolitary bool) {
 		n.outages.proved = n.flood.slot
 	}
 	switch {
-	case o.solitary && n.wasAlone():
+	case o.solitary && n.wasAlone(o):
 		n.history.markCut(o.slot, n.flood.slot, cutAlone)
 	case o.solitary:
 		n.history.markCut(o.slot, n.flood.slot, cutBriefly)
@@ -249,8 +249,8 @@ func (n *Node) longAway() time.Duration {
 
 // wasAlone reports whether the cut that has just ended was of this node by itself:
 // no heavy loss explains it, and nobody answered until the dark links did.
-func (n *Node) wasAlone() bool {
+func (n *Node) wasAlone(o *outage) bool {
 	s := &n.outages.solitude
-	away := s.until - s.from + n.schedule.part(thriftyChecks) // it takes up to that long to notice
+	away := s.until - max(s.from, o.first) + n.schedule.part(thriftyChecks) // it takes up to that long to notice
 	return s.tries >= aloneTries && !n.lossy() && away >= n.longAway() && n.now-s.until < 3*n.timeout()
 }
