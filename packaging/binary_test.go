@@ -16,6 +16,7 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
+// Each element type given to slices.SortFunc costs 12 KB here, so rarely run sorts use sort.Slice.
 const maxMIPSBytes = 8.5 * (1 << 20)
 
 func buildBinary(t *testing.T, target string) string {

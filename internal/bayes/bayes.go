@@ -9,6 +9,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
@@ -73,7 +74,7 @@ func Predict(q *mesh.Questions, model string, sure, doubt tally.Balance, r mesh.
 	for class, name := range q.Field(m.Class).Values {
 		p.Probabilities = append(p.Probabilities, probability(name, scores, class))
 	}
-	slices.SortStableFunc(p.Probabilities, func(a, b Probability) int { return cmp.Compare(b.Value, a.Value) })
+	sort.SliceStable(p.Probabilities, func(i, j int) bool { return p.Probabilities[i].Value > p.Probabilities[j].Value })
 	p.Class, p.Certain = p.Probabilities[0].Class, hasCertainWinner(scores)
 	return p, nil
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -80,7 +81,7 @@ func (all seeds) addresses() []netip.AddrPort {
 			addrs = append(addrs, netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
 		}
 	}
-	slices.SortFunc(addrs, netip.AddrPort.Compare)
+	sort.Slice(addrs, func(i, j int) bool { return addrs[i].Compare(addrs[j]) < 0 })
 	return slices.Compact(addrs)
 }
 
@@ -99,7 +100,7 @@ func (s *seed) resolve(ctx context.Context, r Resolver, usable func(netip.Addr) 
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	found, err := r.LookupNetIP(ctx, "ip", s.name)
-	slices.SortFunc(found, netip.Addr.Compare) // name servers rotate their answers
+	sort.Slice(found, func(i, j int) bool { return found[i].Less(found[j]) }) // name servers rotate their answers
 	var addrs []netip.AddrPort
 	for _, addr := range found {
 		if usable(addr.Unmap()) && len(addrs) < maxAddressesPerName {

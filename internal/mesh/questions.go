@@ -127,7 +127,7 @@ func (q *Questions) canonicalize() {
 		}
 	}
 	for _, m := range q.Models {
-		slices.SortFunc(m.Features, func(a, b Feature) int { return strings.Compare(a.Field, b.Field) })
+		sort.Slice(m.Features, func(i, j int) bool { return m.Features[i].Field < m.Features[j].Field })
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 )
@@ -33,7 +34,7 @@ func recordOf(entries []entry) Record {
 	if len(entries) == 0 {
 		return Record{}
 	}
-	slices.SortFunc(entries, func(a, b entry) int { return strings.Compare(a.name, b.name) })
+	sort.Slice(entries, func(i, j int) bool { return entries[i].name < entries[j].name })
 	return Record{entries}
 }
 

@@ -1,6 +1,9 @@
 package mesh
 
-import "slices"
+import (
+	"slices"
+	"sort"
+)
 
 // Sum is one table of sums that a mesh must keep to answer its questions.
 // It has a row for each value of By, or a single row if By is nil.
@@ -66,7 +69,7 @@ func (q *Questions) Sums() []Sum {
 			need(q.FeatureSum(m, feature))
 		}
 	}
-	slices.SortStableFunc(sums, func(a, b Sum) int { return int(a.Kind) - int(b.Kind) })
+	sort.SliceStable(sums, func(i, j int) bool { return sums[i].Kind < sums[j].Kind })
 	return sums
 }
 
