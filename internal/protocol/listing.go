@@ -71,7 +71,7 @@ func (n *Node) claims() []claim {
 // of routers that have all moved, or joined during a cut, may be one of several that cannot find each other.
 func (n *Node) findable() bool {
 	l := &n.listing
-	stayed := len(n.links) > 0 || l.addr.port == 0 || l.echoAt != 0 && n.now-l.echoAt < n.schedule.part(2)
+	stayed := len(n.links) > 0 || l.addr.port == 0 || l.echoAt != 0 && n.now-l.echoAt < n.schedule.part(4)
 	return stayed && !l.moved && !l.outsider
 }
 
