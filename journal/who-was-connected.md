@@ -64,3 +64,5 @@ Two routers that both change address in a cut, or that joined behind different c
 survivor of its mesh, which should answer. No rule serves both. We built the refusal, took it out when it left about 25 scenarios in a million epochs without an answer for
 one that was wrong, and put it back in a stricter form: a refusal costs time and names its cure, and a wrong answer does neither. It is limited to sides of 8,
 so that an old minority whose routers have all been replaced still answers. The swarm reports these refusals as `slow_recovery`; we did not teach it to excuse the joiners.
+
+At 4 million the same release went from 257 to 243 B/s, all of it in beats. Nothing was aimed at that, it is one run against one, and at 5,000 nodes traffic rose from 229 to 235. We claim no gain.
