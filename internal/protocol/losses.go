@@ -53,10 +53,11 @@ func (r *roster) each(chosen func(*member) bool, change func(*member)) {
 	}
 }
 
-func isAbsent(m *member) bool  { return m.state == absent }
-func isMissing(m *member) bool { return m.state == missing }
-func isLost(m *member) bool    { return m.state == absent || m.state == missing }
-func isGone(m *member) bool    { return m.state == gone }
+func isAttending(m *member) bool { return m.state == attending }
+func isAbsent(m *member) bool    { return m.state == absent }
+func isMissing(m *member) bool   { return m.state == missing }
+func isLost(m *member) bool      { return m.state == absent || m.state == missing }
+func isGone(m *member) bool      { return m.state == gone }
 
 // isBack holds in the pass in which a missing member returns, which may be a short lull of a cut.
 func isBack(m *member) bool   { return m.state == attending && m.of != 0 }
@@ -136,7 +137,7 @@ func (r *roster) findOutage(first, last EpochID) {
 // writeOff gives up on those whose time is over, and returns what the side still lacks.
 func (r *roster) writeOff(s schedule, forgive bool) loss {
 	e, cut := r.epoch, r.weigh(isMissing)
-	majority := cut.share*(1+tolerance) < 0.5 && cut.nodes < r.weigh(func(m *member) bool { return m.state == attending }).nodes
+	majority := cut.share*(1+tolerance) < 0.5 && cut.nodes < r.weigh(isAttending).nodes
 	together := map[EpochID]loss{}
 	r.each(isAbsent, func(m *member) { together[m.since] = together[m.since].plus(m.loss()) })
 	for i := range r.members {

@@ -55,10 +55,7 @@ func (s *solitude) between(from, now Instant) time.Duration {
 	return max(cmp.Or(s.until, now)-max(s.from, from), 0)
 }
 
-func (n *Node) latelySolitary() bool {
-	s := &n.outages.solitude
-	return s.lasts() || s.tries > 0 && n.now-s.until < n.schedule.part(16)
-}
+func (n *Node) latelySolitary() bool { return n.outages.solitude.since(n.now - n.schedule.part(16)) }
 
 func (n *Node) outageOf(id NodeID) *outage {
 	for i := range n.outages.open {
@@ -82,8 +79,11 @@ func (n *Node) openOutages() {
 	for _, peer := range v.dark {
 		n.openOutage(peer, v.began)
 	}
+	if !solitary {
+		return
+	}
 	for i := range n.links {
-		if o := n.outageOf(n.links[i].id); o != nil && solitary {
+		if o := n.outageOf(n.links[i].id); o != nil {
 			o.solitary = true
 		}
 	}

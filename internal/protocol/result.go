@@ -114,7 +114,7 @@ func (p *pass) conclude(total *report) {
 	// Nor may a total be served whose label hangs on those in doubt.
 	sure, doubt := total.sure.Weight(), total.doubt.Weight()
 	if k.shaken > k.present/1000 || !k.before.partition() && !v.standing.partition() && v.lacking(sure) != v.lacking(sure+doubt) {
-		total = &report{doubt: p.layout.Sum(total.sure, total.doubt), census: *k}
+		total = &report{doubt: p.layout.Sum(total.sure, total.doubt)}
 	}
 	m := &resultMessage{
 		pass: p.tag(), wave: p.wave.id, questions: uint32(p.revision.Digest), winners: p.mixer.winners,
@@ -134,13 +134,15 @@ func (p *pass) conclude(total *report) {
 
 func (n *Node) onResult(from origin, m *resultMessage) {
 	// Across a one-way cut comes the result of a side that took this one for dead.
-	if c := &n.courier; m.damaged && n.pull.from != from.addr && (c.id != from.id || c.pass != m.pass || !c.hears) {
+	if c := &n.courier; m.damaged && n.pull.from != from.addr {
 		if c.id != from.id || c.pass != m.pass {
 			*c = courier{id: from.id, pass: m.pass, since: n.now}
 		}
-		c.waiting = m.clone()
-		n.ping(from.addr)
-		return
+		if !c.hears {
+			c.waiting = m.clone()
+			n.ping(from.addr)
+			return
+		}
 	}
 	n.send(from.addr, kindAck, (&ack{m.pass, kindResult}).code)
 	if back := n.pass.tag() - m.pass; back <= 1 {
@@ -165,7 +167,7 @@ type courier struct {
 
 // trustCourier follows up a peer's reply to a ping.
 func (n *Node) trustCourier(from origin, sent stamp) {
-	if c := &n.courier; c.waiting != nil && c.id == from.id && n.since(sent) <= n.now-c.since+stampUnit {
+	if c := &n.courier; c.waiting != nil && c.id == from.id && n.notBefore(sent, c.since) {
 		m := c.waiting
 		c.hears, c.waiting = true, nil
 		n.onResult(from, m)

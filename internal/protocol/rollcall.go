@@ -173,12 +173,13 @@ func (k *rollCall) marked(m member, next *roster, size uint32) member {
 	}
 	switch {
 	case k.answered(m.name):
+		here := member{name: m.name, badge: m.badge, seen: e, joined: m.joined}
 		if isMissing(&m) {
-			return member{name: m.name, badge: m.badge, of: m.of, since: m.since, seen: e, joined: m.joined}
+			here.of, here.since = m.of, m.since
 		}
-		return member{name: m.name, badge: m.badge, seen: e, joined: m.joined}
+		return here
 	case isBack(&m):
-		m.state, m.until = missing, 0
+		miss(&m)
 	case m.state == attending:
 		m.state, m.of, m.since = absent, size, e
 	case isAbsent(&m) && m.since < e-lossPasses && size > 2*m.of:

@@ -97,7 +97,7 @@ func (n *Node) onPing(from origin, m *ping) {
 		n.timeReply(m.sent)
 	}
 	// An older reply says nothing of the present.
-	if v := &n.vigil; v.round > 0 && n.since(m.sent) <= n.now-v.began+stampUnit {
+	if v := &n.vigil; v.round > 0 && n.notBefore(m.sent, v.began) {
 		v.dark = slices.DeleteFunc(v.dark, func(o origin) bool { return o.id == from.id })
 		if from.id == v.target {
 			n.notePing(0)
@@ -189,7 +189,7 @@ func (n *Node) lossy() bool { return n.pingLoss > 0.3 }
 
 func (n *Node) startCheck() {
 	n.probeOutages()
-	lit := n.litLinks()
+	lit := n.appendLit(make([]origin, 0, maxLinks+ownLinks)) // stays on the stack
 	if len(lit) == 0 {
 		n.rescue(!n.frugal() && n.outages.solitude.lasts())
 		n.restVigil()
@@ -200,9 +200,8 @@ func (n *Node) startCheck() {
 	n.ping(peer.addr)
 }
 
-// litLinks lists the links that are not known to be dark already.
-func (n *Node) litLinks() []origin {
-	lit := make([]origin, 0, len(n.links))
+// appendLit appends the links that are not known to be dark already.
+func (n *Node) appendLit(lit []origin) []origin {
 	for i := range n.links {
 		if l := &n.links[i]; n.outageOf(l.id) == nil {
 			lit = append(lit, l.origin)
@@ -213,7 +212,7 @@ func (n *Node) litLinks() []origin {
 
 func (n *Node) widenCheck() {
 	v := &n.vigil
-	v.dark, v.target = n.litLinks(), 0
+	v.dark, v.target = n.appendLit(make([]origin, 0, len(n.links))), 0
 	v.tried = len(v.dark)
 	n.notePing(1)
 	if n.frugal() {

@@ -98,6 +98,9 @@ func (n *Node) stamp() stamp { return stamp(n.now / stampUnit) }
 
 func (n *Node) since(s stamp) time.Duration { return time.Duration(n.stamp()-s) * stampUnit }
 
+// notBefore reports whether a stamp was made at an instant or later.
+func (n *Node) notBefore(s stamp, t Instant) bool { return n.since(s) <= n.now-t+stampUnit }
+
 // timeReply measures a round trip, but not
 // if this node was frozen meanwhile, or if a request as late has been answered
 // already: that reply was held up by itself, or replayed.
