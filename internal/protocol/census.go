@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // census adds up the standings of the nodes in a pass, entering or not.
 type census struct {
@@ -99,13 +96,11 @@ func (p *pass) census() census {
 	if !n.veteran && n.born > n.epochStart(p.epoch) {
 		k.newcomers = 1
 	}
-	known := n.standing.Share > 0 && (n.tenure != tenureNone || n.greeted || n.size > smallMesh)
-	k.adrift = !known && !n.forgive && (!n.founder || n.sawMesh)
+	k.adrift, k.rootless = n.drift()
 	if n.tenure == tenureNone && n.lastPlaced == p.epoch-1 && !n.veteran {
 		k.unpaid = 1
 	}
 	n.lastPlaced = p.epoch
-	k.rootless = k.adrift && (n.sawMesh || !slices.ContainsFunc(n.seeds, n.inTouch))
 	if p.bereaved >= 2 && !n.outages.solitude.since(p.start) { // one that lost them all has found its own way in
 		k.bereft = 1
 	}

@@ -10,6 +10,7 @@
 //
 //	links.go, discovery.go  a knock and its welcome make a link
 //	explore.go, search.go   walks renew links, and searches replace the lost
+//	founding.go, recall.go  who may begin a mesh, and how lost peers are called back
 //	contacts.go, clock.go   where else to knock, and what time it is
 //	watch.go, relay.go      when to retry, by which way, and when to give up
 //
@@ -31,6 +32,7 @@
 // The census (census.go) travels with the pass and decides the partition label:
 //
 //	standing.go              by stakes, in a mesh of any size
+//	membership.go            a node's own stake
 //	roster.go, losses.go     by name in a small mesh, and which losses are a cut
 //	listing.go, rollcall.go  a node's own line, and the names on their way up
 //	listed.go                the roster on its way down

@@ -25,10 +25,6 @@ const (
 	echoes = 3
 	// greetEpochs pass between two greetings of a node that keeps moving.
 	greetEpochs = 2
-	// recentSlots is how long a lost link is retried even though nothing seems cut.
-	recentSlots = 16
-	// recallSlots is how often it is retried during a cut: in time to clear the label within 2E, should it return with no disk.
-	recallSlots = 6
 )
 
 // walk is a random walk over the links. It samples peers evenly, which copied
@@ -181,39 +177,6 @@ func (n *Node) anyPeer() address {
 
 // oneIn is true for about count nodes of the mesh.
 func (n *Node) oneIn(count uint32) bool { return n.rand.Uint32N(max(n.size, 1)) < count }
-
-func (n *Node) probeLost() {
-	cut := n.standing.partition()
-	for i, l := range n.lost {
-		age, newest := n.flood.slot-l.slot, i >= len(n.lost)-ownLinks
-		if newest && (age < recentSlots && (age&(age-1) == 0 || !n.thrifty()) || cut && n.small()) ||
-			cut && (newest || l.id != 0) && age%recallSlots == 0 {
-			n.recall(l)
-		}
-	}
-	if cut && len(n.lost) > ownLinks && n.oneIn(cutProbes) {
-		older := n.lost[:len(n.lost)-ownLinks]
-		n.recall(older[n.rand.IntN(len(older))])
-	}
-}
-
-// recallAll follows up the answer of one lost peer, since the cut may be over.
-func (n *Node) recallAll() {
-	if !n.flood.recalled && n.small() && n.standing.partition() {
-		n.flood.recalled = true
-		for _, l := range n.lost {
-			n.recall(l)
-		}
-	}
-}
-
-func (n *Node) recall(l lostPeer) {
-	if l.novice {
-		n.knock(l.addr, knockToProbe)
-	} else {
-		n.knockWith(l.addr, knockToRecall, knock{lost: uint32(l.id), stake: float64(l.stake)})
-	}
-}
 
 func (n *Node) probeSeeds() {
 	if len(n.seeds) == 0 {

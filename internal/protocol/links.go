@@ -10,8 +10,6 @@ const (
 	maxLinks = 14
 	// bridgeSlots is how long a link that joined two sides is kept, while their contacts mingle.
 	bridgeSlots = 128
-	// maxLost addresses on the far side of a cut are remembered for as long as it lasts.
-	maxLost = 48
 )
 
 // link is a two-way tie to a peer. It lasts while either end wants it and answers.
@@ -27,15 +25,6 @@ type link struct {
 	member      bool   // the peer has had a place in a pass
 	badge       Badge  // if the peer has said
 	revised     bool   // revisions were sent to it in this slot
-}
-
-// lostPeer is a link that fell silent, or a contact from before a cut.
-type lostPeer struct {
-	origin
-	slot   slotID
-	stake  float32 // that it held; 0 if unknown
-	badge  Badge
-	novice bool // it was never counted
 }
 
 func (n *Node) linkTo(id NodeID) *link {
@@ -87,13 +76,6 @@ func (n *Node) addLink(peer origin) *link {
 
 func (n *Node) hasRoomFor(id NodeID) bool { return len(n.links) < maxLinks || n.linkTo(id) != nil }
 
-// found takes a peer off the lost list, and reports whether it was there.
-func (n *Node) found(peer origin) bool {
-	before := len(n.lost)
-	n.lost = slices.DeleteFunc(n.lost, func(l lostPeer) bool { return l.addr == peer.addr || l.id == peer.id })
-	return len(n.lost) < before
-}
-
 func (n *Node) removeLink(id NodeID) {
 	i := slices.IndexFunc(n.links, func(l link) bool { return l.id == id })
 	if i < 0 {
@@ -123,15 +105,6 @@ func (n *Node) loseLink(id NodeID) {
 	if len(n.links) == 0 {
 		n.history.at(n.flood.slot).isolated = true
 	}
-}
-
-// remember adds to the lost list. During a cut only its last few places turn
-// over, so that churn on this side cannot push the far side out.
-func (n *Node) remember(l lostPeer) {
-	if len(n.lost) >= maxLost && n.standing.partition() {
-		n.lost = slices.Delete(n.lost, maxLost-ownLinks, maxLost-ownLinks+1)
-	}
-	n.lost = appendBounded(n.lost, l, maxLost)
 }
 
 // releaseOldest gives up the oldest of the node's own picks.

@@ -43,9 +43,8 @@ type Node struct {
 	joined       bool
 	dialable     bool
 	nextGreeting Instant
-	founder      bool // it had nobody to join, or was told to join itself
-	sawMesh      bool // a peer has said that it has been counted
-	greeted      bool
+	founding
+	greeted bool
 
 	pass        *pass
 	courier     courier
@@ -54,15 +53,9 @@ type Node struct {
 	keepResults int
 	lastPass    PassStatus
 	size        uint32 // of this side, by the last result; 0 if unknown
-	standing    standing
-	tenure      tenure
-	veteran     bool    // it was a member before this run
-	lastPlaced  EpochID // the last pass that it reported to
-	apartAt     Instant // when it last knew itself in a minority, or had started and reached nobody
-	stakeless   bool    // it started without a stake, and has not been reminded of one
-	reclaimed   float64 // a stake from before its disk was lost, to be handed in once
-	listing     listing
-	forgive     bool
+	membership
+	apartAt Instant // when it last knew itself in a minority, or had started and reached nobody
+	listing listing
 
 	record    mesh.Record
 	kin       uint8

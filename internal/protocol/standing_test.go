@@ -85,7 +85,7 @@ func TestRestartsDoNotGrowAMinority(t *testing.T) {
 	for e := EpochID(3); e < 1000; e += 3 {
 		down := settled(e, group{29, s, false})
 		down = settled(e+1, group{29, down, false})
-		restarted := &Node{standing: s, tenure: tenureBack}
+		restarted := &Node{membership: membership{standing: s, tenure: tenureBack}}
 		restarted.adoptStanding(down, false)
 		k := restarted.standing.census(restarted.tenure)
 		for range 29 {
