@@ -36,4 +36,5 @@
 //	roster.go, losses.go     by name in a small mesh, and which losses are a cut
 //	listing.go, rollcall.go  a node's own line, and the names on their way up
 //	listed.go                the roster on its way down
+//	unfound.go               when a side may not have found all of itself
 package protocol

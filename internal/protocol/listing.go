@@ -7,10 +7,6 @@ const sharedBadges = 2
 // maxPages of contacts cover a full list.
 const maxPages = smallMeshContacts/pageContacts + 1
 
-// fewUnfound is the size up to which a side that lacks someone needs a member that all can find.
-// The members of a larger one all move only over a long time, and should not refuse for ever.
-const fewUnfound = 8
-
 // listing is a node's roster, and its own line in it.
 type listing struct {
 	roster   *roster
@@ -65,14 +61,6 @@ func (n *Node) claims() []claim {
 		}
 	}
 	return []claim{{name: n.name(), badge: l.badge}}
-}
-
-// findable reports whether all who are cut off with this node know where to look for it. A side
-// of routers that have all moved, or joined during a cut, may be one of several that cannot find each other.
-func (n *Node) findable() bool {
-	l := &n.listing
-	stayed := len(n.links) > 0 || l.addr.port == 0 || l.echoAt != 0 && n.now-l.echoAt < n.schedule.part(4)
-	return stayed && !l.moved && !l.outsider
 }
 
 // knowsRoster reports whether every attending member is a contact.

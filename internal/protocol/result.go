@@ -123,8 +123,7 @@ func (p *pass) conclude(total *report) {
 		damaged: k.damaged(), lacking: v.lacking(total.sure.Weight()), sure: total.sure, doubt: total.doubt,
 	}
 	if v.roster != nil {
-		unfound := !k.call.findable && k.present <= fewUnfound && v.roster.weigh(isLost).nodes > 0
-		m.listed = listed{digest: v.roster.digest, roster: v.roster, unfound: unfound}
+		m.listed = listed{digest: v.roster.digest, roster: v.roster, unfound: k.unfound(v.roster)}
 		if before := k.call.roster; before != nil && !k.call.differs {
 			m.listed.shorten(before)
 		}
