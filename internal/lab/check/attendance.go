@@ -18,6 +18,7 @@ type absence struct {
 // attendance follows the size of the mesh through the run.
 type attendance struct {
 	starts, stops []time.Duration
+	joins         []time.Duration // each node's first start
 	absences      []absence // by start
 }
 
@@ -26,7 +27,9 @@ func takeAttendance(h *History) attendance {
 	for node := range h.nodes {
 		l := &h.nodes[node]
 		for i, r := range l.runs {
-			a.starts = append(a.starts, r.From)
+			if a.starts = append(a.starts, r.From); i == 0 {
+				a.joins = append(a.joins, r.From)
+			}
 			if r.To == scenario.Forever {
 				continue
 			}
@@ -46,6 +49,7 @@ func takeAttendance(h *History) attendance {
 	}
 	slices.Sort(a.starts)
 	slices.Sort(a.stops)
+	slices.Sort(a.joins)
 	slices.SortStableFunc(a.absences, func(x, y absence) int { return cmp.Compare(x.From, y.From) })
 	return a
 }
@@ -57,8 +61,16 @@ func (a *attendance) runningBefore(at time.Duration) int {
 	return started - stopped
 }
 
+// joinedIn counts the nodes that first started in a time.
+func (a *attendance) joinedIn(during span) int {
+	first, _ := slices.BinarySearch(a.joins, during.From)
+	last, _ := slices.BinarySearch(a.joins, during.To)
+	return last - first
+}
+
 // findLoss looks for a stretch of time in which enough of the chosen absences began.
-func (a *attendance) findLoss(stretch time.Duration, chosen func(absence) bool, enough func(lost, running int) bool) (loss, bool) {
+// It gives enough their number, and the time from the first of them to the last.
+func (a *attendance) findLoss(stretch time.Duration, chosen func(absence) bool, enough func(lost int, during span) bool) (lost int, during span) {
 	var recent []time.Duration
 	for _, next := range a.absences {
 		if !chosen(next) {
@@ -67,15 +79,9 @@ func (a *attendance) findLoss(stretch time.Duration, chosen func(absence) bool, 
 		for recent = append(recent, next.From); recent[0] < next.From-stretch; {
 			recent = recent[1:]
 		}
-		if l := (loss{recent[0], len(recent), a.runningBefore(recent[0])}); enough(l.lost, l.running) {
-			return l, true
+		if during = (span{From: recent[0], To: next.From}); enough(len(recent), during) {
+			return len(recent), during
 		}
 	}
-	return loss{}, false
-}
-
-// loss says that at least lost of the running nodes went missing at a moment.
-type loss struct {
-	at            time.Duration
-	lost, running int
+	return 0, span{}
 }

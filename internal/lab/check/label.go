@@ -15,8 +15,14 @@ const (
 	ordinaryChurn = 0.01
 )
 
-func mustLabel(lost, running int) bool {
-	return lost >= labeledNodes && float64(lost) >= labeledShare*float64(running)
+// loss says that at least lost of a mesh's members went missing at a moment.
+type loss struct {
+	at            time.Duration
+	lost, members int
+}
+
+func mustLabel(lost, members int) bool {
+	return lost >= labeledNodes && float64(lost) >= labeledShare*float64(members)
 }
 
 // shortfall is what one side must know to be missing from an epoch.
@@ -32,21 +38,40 @@ func (e *epoch) findShortfall(view *side, a *attendance) *shortfall {
 	stillAway := func(x absence) bool {
 		return x.outage && x.From < e.To-e.shortAbsence() && x.To > e.To && x.From > e.To-labeledFor
 	}
-	if l, found := a.findLoss(e.Epoch/2, stillAway, mustLabel); found && e.remembers(view, l.at) {
-		s.certain = append(s.certain, l)
+	members := func(during span) int {
+		return a.runningBefore(during.From) + a.joinedIn(during) + e.countBack(during.From, view)
+	}
+	// The first test is cheap, and follows from the second.
+	enough := func(lost int, during span) bool {
+		return mustLabel(lost, a.runningBefore(during.From)) && mustLabel(lost, members(during))
+	}
+	if lost, during := a.findLoss(e.Epoch/2, stillAway, enough); lost > 0 && e.remembers(view, during.From) {
+		s.certain = append(s.certain, loss{during.From, lost, members(during)})
 	}
 	for _, c := range e.sides.cuts {
 		if !c.certain || !e.remembers(view, c.From) {
 			continue
 		}
 		far, sure := e.countAcross(c, view)
-		if running := a.runningBefore(c.From); covered(e.span, []span{c.Span}) > e.shortAbsence() {
-			s.certain = append(s.certain, loss{c.From, far, running})
+		if size := members(span{From: c.From, To: c.From}); covered(e.span, []span{c.Span}) > e.shortAbsence() {
+			s.certain = append(s.certain, loss{c.From, far, size})
 		} else {
-			s.blurred = append(s.blurred, loss{c.From, sure, running})
+			s.blurred = append(s.blurred, loss{c.From, sure, size})
 		}
 	}
 	return &s
+}
+
+// countBack counts the members that were down at a moment, and are running on a side at the epoch's end.
+// They belong to the mesh that a loss at that moment is measured against; joiners do not.
+func (e *epoch) countBack(at time.Duration, view *side) (back int) {
+	for node := range e.nodes {
+		l := &e.nodes[node]
+		if len(l.runs) > 1 && l.runs[0].From < at && l.runAt(at-1) == nil && l.runAt(e.To) != nil && e.sides.of(node) == view {
+			back++
+		}
+	}
+	return back
 }
 
 // countAcross counts, of the nodes that the mesh had counted when a cut began, those on
@@ -86,8 +111,8 @@ func (e *epoch) whyPartition(s *shortfall, count Number) string {
 		losses = append(losses, l)
 	}
 	for _, l := range losses {
-		if minority := 2*l.lost > l.running; minority || mustLabel(l.lost, l.running) && e.To-l.at < labeledFor {
-			return fmt.Sprintf("it says whole, but lacks at least %d of the %d nodes that ran at %.4g", l.lost, l.running, e.lengths(l.at))
+		if minority := 2*l.lost > l.members; minority || mustLabel(l.lost, l.members) && e.To-l.at < labeledFor {
+			return fmt.Sprintf("it says whole, but lacks at least %d of the %d members at %.4g", l.lost, l.members, e.lengths(l.at))
 		}
 	}
 	return ""
@@ -99,8 +124,12 @@ func (h *History) mustBeWhole(a *attendance, at time.Duration) bool {
 	if len(h.cutsAround(recent)) > 0 {
 		return false
 	}
-	_, shaken := a.findLoss(h.Epoch+2*h.edgeBlur(),
+	lost, _ := a.findLoss(h.Epoch+2*h.edgeBlur(),
 		func(x absence) bool { return touches(x.span, widen(recent, h.edgeBlur())) },
-		func(lost, running int) bool { return float64(lost) >= ordinaryChurn*float64(running) })
-	return !shaken
+		func(lost int, during span) bool {
+			// Joiners are counted when a pass comes, so a loss just after them looks like one just before.
+			uncounted := a.joinedIn(span{From: max(during.From-h.Epoch/2, 0), To: max(during.From, 0)})
+			return float64(lost) >= ordinaryChurn*float64(a.runningBefore(during.From)-uncounted)
+		})
+	return lost == 0
 }

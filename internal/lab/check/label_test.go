@@ -66,6 +66,45 @@ func TestOnlyASmallScatteredMinorityOfALargeMeshMaySplit(t *testing.T) {
 	expectKind(t, "a region", f.grade(0, answerOf(3, Partition, f.records[:10])), KindCoverage)
 }
 
+func TestALossIsMeasuredAgainstMembersAndNotAgainstJoiners(t *testing.T) {
+	// Two of five are cut off while the last two are down, or have yet to join.
+	lacking := func(members, side int) Report {
+		f := newFixture(members)
+		f.Stop(3, at(0.9))
+		f.Stop(4, at(0.9))
+		f.cut(2, 1, 5)
+		for len(f.records) < 5 {
+			f.records = append(f.records, f.records[0])
+		}
+		f.Cuts[0].Side = []int32{0, 0, 1, int32(side), int32(side)}
+		f.Start(3, at(1.2), f.records[3], scenario.OwnDisk)
+		f.Start(4, at(1.2), f.records[4], scenario.OwnDisk)
+		return f.grade(2, answerOf(3, Whole, f.records[2:3+2*side]))
+	}
+	expectKind(t, "three members of five", lacking(5, 1), "")
+	expectKind(t, "one member of five", lacking(5, 0), KindUnlabeled)
+	expectKind(t, "one member of three, with two joiners", lacking(3, 1), KindUnlabeled)
+}
+
+func TestALossDuringGrowth(t *testing.T) {
+	// A mesh of 120 triples at one moment, and three crash at others.
+	grade := func(kind string, growth float64, crashes ...float64) Report {
+		f := newFixture(120)
+		for node := 120; node < 360; node++ {
+			f.records = append(f.records, f.records[node%120])
+			f.Start(node, at(growth), f.records[node], scenario.EmptyDisk)
+		}
+		for node, when := range crashes {
+			f.Stop(node, at(when))
+		}
+		return f.grade(9, answerOf(5, kind, f.records[3:]))
+	}
+	expectKind(t, "2.5% before the growth, unlabeled", grade(Whole, 1.3, 1.1, 1.2, 1.2), KindUnlabeled)
+	expectKind(t, "never 2% at any moment, unlabeled", grade(Whole, 1.15, 1.1, 1.2, 1.2), "")
+	expectKind(t, "just after the growth, labeled", grade(Partition, 1.1, 1.2, 1.2, 1.2), "")
+	expectKind(t, "a pass after the growth, labeled", grade(Partition, 0.6, 1.2, 1.2, 1.2), KindMislabeled)
+}
+
 func TestAnOutageIsLabeledAndChurnIsNot(t *testing.T) {
 	f := newFixture(200)
 	f.Stop(0, at(1.2))
