@@ -13,13 +13,15 @@ type absence struct {
 	span
 	// outage is set if it was a failure, and of a node that the mesh had counted.
 	outage bool
+	// replaced is set if the node came back as what nobody could tell from a new router.
+	replaced bool
 }
 
 // attendance follows the size of the mesh through the run.
 type attendance struct {
 	starts, stops []time.Duration
 	joins         []time.Duration // each node's first start
-	absences      []absence // by start
+	absences      []absence       // by start
 }
 
 func takeAttendance(h *History) attendance {
@@ -34,14 +36,15 @@ func takeAttendance(h *History) attendance {
 				continue
 			}
 			a.stops = append(a.stops, r.To)
-			down := span{From: r.To, To: scenario.Forever}
+			down := absence{span: span{From: r.To, To: scenario.Forever}, outage: !r.polite && h.established(&r, r.To)}
 			if i+1 < len(l.runs) {
 				down.To = l.runs[i+1].From
+				down.replaced = !l.runs[i+1].ownDisk && h.movedIn(node, widen(down.span, h.Epoch))
 			}
-			a.absences = append(a.absences, absence{down, !r.polite && h.established(&r, r.To)})
+			a.absences = append(a.absences, down)
 		}
 		for _, pause := range l.pauses() {
-			a.absences = append(a.absences, absence{pause, h.established(l.runAt(pause.From), pause.From)})
+			a.absences = append(a.absences, absence{span: pause, outage: h.established(l.runAt(pause.From), pause.From)})
 		}
 		for _, s := range l.hampered() {
 			a.absences = append(a.absences, absence{span: s})
@@ -52,6 +55,10 @@ func takeAttendance(h *History) attendance {
 	slices.Sort(a.joins)
 	slices.SortStableFunc(a.absences, func(x, y absence) int { return cmp.Compare(x.From, y.From) })
 	return a
+}
+
+func (h *History) movedIn(node int, during span) bool {
+	return slices.ContainsFunc(h.moves[node], func(at time.Duration) bool { return during.From <= at && at <= during.To })
 }
 
 // runningBefore counts the nodes that were running just before a moment.

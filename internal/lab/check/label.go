@@ -125,7 +125,7 @@ func (h *History) mustBeWhole(a *attendance, at time.Duration) bool {
 		return false
 	}
 	lost, _ := a.findLoss(h.Epoch+2*h.edgeBlur(),
-		func(x absence) bool { return touches(x.span, widen(recent, h.edgeBlur())) },
+		func(x absence) bool { return touches(x.span, widen(recent, h.edgeBlur())) || x.replaced && x.From < at },
 		func(lost int, during span) bool {
 			// Joiners are counted when a pass comes, so a loss just after them looks like one just before.
 			uncounted := a.joinedIn(span{From: max(during.From-h.Epoch/2, 0), To: max(during.From, 0)})

@@ -120,6 +120,25 @@ func TestAnOutageIsLabeledAndChurnIsNot(t *testing.T) {
 	expectKind(t, "two epochs after they are back", f.grade(9, answerOf(9, Partition, f.records)), KindMislabeled)
 }
 
+func TestARouterWithNeitherItsDiskNorItsAddressLooksLikeALossAndAJoiner(t *testing.T) {
+	labeledLater := func(disk scenario.Disk, moves ...float64) Report {
+		f := newFixture(4)
+		for node := range 2 {
+			f.Stop(node, at(2.2))
+			f.Start(node, at(2.4), f.records[node], disk)
+			for _, when := range moves {
+				f.Move(node, at(when))
+			}
+		}
+		return f.grade(3, answerOf(7, Partition, f.records))
+	}
+	expectKind(t, "both changed at once", labeledLater(scenario.EmptyDisk, 2.3), "")
+	expectKind(t, "the address stayed", labeledLater(scenario.EmptyDisk), KindMislabeled)
+	expectKind(t, "the disk stayed", labeledLater(scenario.OwnDisk, 2.3), KindMislabeled)
+	expectKind(t, "the move came an epoch before", labeledLater(scenario.EmptyDisk, 1.1), KindMislabeled)
+	expectKind(t, "the move came an epoch after", labeledLater(scenario.EmptyDisk, 3.5), KindMislabeled)
+}
+
 // steady has a node serve every epoch up to the end of the run, but for some.
 func (f *fixture) steady(refused ...float64) (sightings []Sighting) {
 	skip := map[float64]bool{}
