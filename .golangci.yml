@@ -40,6 +40,8 @@ linters:
               desc: the lab is not part of the router's program
             - pkg: html/template
               desc: templates stop the linker from dropping unused methods
+            - pkg: regexp
+              desc: with its Unicode tables it takes 250 KB on MIPS
             - pkg: text/template
               desc: templates stop the linker from dropping unused methods
     exhaustive:

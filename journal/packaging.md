@@ -18,6 +18,28 @@ time to seal 1,350 bytes under qemu-mips on a busy machine (a guide only):
 Sizes move in steps of 64 KiB, which is why some rows are equal. Every packet passes the cipher, and keeping
 it fast cost nothing. What the rest of the program loses without inlining was not measured.
 
+## Then it was 64 KB from the limit again
+
+8,847,553 bytes. `go tool nm -size` understates a package by about a third, since each of the 12,000 functions also
+has a name and line tables, so each option was built. The figures are the sum of the sections, which has no steps.
+
+| Option | Saves | |
+| --- | --- | --- |
+| No `regexp`, which also links every Unicode script's table | 253 KB | **Taken** |
+| `-d=maxshapelen=64`: a hash for a long type in a generic function's name | 38 KB | **Taken** |
+| `-d=variablemakehash=n`: no stack buffers for `append` | 27 KB | More garbage, and it floods the build's output |
+| `GOEXPERIMENT=nogreenteagc` | 26 KB | Ties the build to a collector that is being replaced |
+| Inlining kept in `errors` and the byte order packages; `-funcalign 4` | 0 | |
+| Inlining kept in `crypto/...` | −131 KB | |
+| A smaller `-R` (not built) | At most 121 KB | Only zeros, which flash file systems compress, and it rules out kernels with larger pages |
+
+The result is 8,519,873. `regexp` served five fixed patterns, four of them for the demo's CSV files. They are now calls of `strings` and
+`strconv`, and those four agreed with the patterns on all 10 million strings of up to 5 of 19 telling characters, and up to 8 of 7.
+
+A wrong guess: TLS is the largest unused code, and I took `http.Transport` for what links it. But the server links it too
+(`unencryptedTLSConn` calls `tls.Client`), so a plain-text transport of our own would not remove it. `-dumpdep` shows only
+the first edge to each symbol. What is left to give: `x/text/unicode/norm` (81 KB by `nm`), and our own instances of `slices.Sort`.
+
 ## Packages come from nfpm, not from the OpenWrt SDK
 
 The binary is static, so there is nothing to link against a release, and one Go tool writes `.deb`, `.ipk` and

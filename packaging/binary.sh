@@ -11,7 +11,12 @@ mips | mipsle)
 	export GOARCH="$target" GOMIPS=softfloat # router MIPS cores have no FPU
 	# These routers have the least flash, so inlining is off (-l), except in
 	# the cipher and what it calls, which would take four times as long.
-	set -- -gcflags=all=-l -gcflags=golang.org/x/crypto/...= -gcflags=math/bits= -gcflags=encoding/binary=
+	# A generic function's name gets a hash in place of a long type's definition.
+	short=-d=maxshapelen=64
+	set -- -gcflags="all=-l $short"
+	for inlined in golang.org/x/crypto/... math/bits encoding/binary; do
+		set -- "$@" -gcflags="$inlined=$short"
+	done
 	;;
 *)
 	echo "unknown target '$target': choose amd64, arm64, armv7, mips or mipsle" >&2

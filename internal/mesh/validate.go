@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -28,8 +27,6 @@ const (
 var AnyNumber = Range{Min: -MaxMagnitude, Max: MaxMagnitude}
 
 var errTooManyNumbers = fmt.Errorf("the questions need more than the limit of %d numbers", MaxNumbers)
-
-var namePattern = regexp.MustCompile(`^[\pL\d_-]+$`)
 
 // keyError is a fault in the value of one key. Parsing adds the key's line.
 type keyError struct {
@@ -161,7 +158,8 @@ func (q *Questions) checkKind(name string, kind Kind) error {
 }
 
 func checkName(name string) error {
-	if len(name) > MaxText || !namePattern.MatchString(name) {
+	foreign := func(r rune) bool { return !unicode.IsLetter(r) && !strings.ContainsRune("0123456789_-", r) }
+	if name == "" || len(name) > MaxText || strings.ContainsFunc(name, foreign) {
 		return fmt.Errorf("a name is 1 to %d bytes of letters, digits, _ and -", MaxText)
 	}
 	return nil

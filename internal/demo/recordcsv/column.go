@@ -3,9 +3,7 @@ package recordcsv
 import (
 	"cmp"
 	"maps"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
@@ -16,29 +14,12 @@ import (
 // maxValues is the most values that a column of text may have. More suggests names or ids, not a category.
 const maxValues = 200
 
-var (
-	plainNumber = regexp.MustCompile(`^[+-]?(\d+[.,]?\d*|[.,]\d+)([eE][+-]?\d+)?$`)
-	// numberLike also matches thousands separators, percentages, signs in other forms, dates and times.
-	numberLike = regexp.MustCompile(`^[-+−(\p{Sc}' ]*[.,]?\d[\d.,' /:-]*([eE][+-]?\d+)?[ %)\p{Sc}-]*$`)
-	// withUnit matches "18 Mbit/s" and "1.5ms", but not "4G".
-	withUnit = regexp.MustCompile(`^[+-]?\d*[.,]?\d+ [\pL/]+$|^[+-]?\d*[.,]\d+[\pL/]+$`)
-	// grouped is a number that reads as well with a thousands separator as with a decimal mark.
-	grouped = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
-)
-
-func looksNumeric(text string) bool { return numberLike.MatchString(text) }
-
-// isBlank reports whether a cell says that a number is unknown.
-func isBlank(text string) bool {
-	return slices.Contains([]string{"", "-", "–", "—", "?", "na", "n/a", "#n/a", "nan", "null", "none", `\n`}, strings.ToLower(text))
-}
-
 // holdsNumbers goes by the majority of the cells, so that one slip is an error and does not change the column's kind.
 func (c column) holdsNumbers() bool {
 	lead := 0
 	for _, at := range c.cells {
 		switch {
-		case looksNumeric(at.text) || withUnit.MatchString(at.text):
+		case looksNumeric(at.text) || hasUnit(at.text):
 			lead++
 		case !isBlank(at.text):
 			lead--
@@ -62,10 +43,10 @@ func (c column) readNumbers() (*mesh.Field, []*mesh.Value, error) {
 		if isBlank(at.text) {
 			continue
 		}
-		if !plainNumber.MatchString(at.text) {
+		if !isPlainNumber(at.text) {
 			return nil, nil, c.errorAt(at, "%.64q is not a plain number; write it like 1234.5, with no unit or thousands separator, or leave it empty", at.text)
 		}
-		x, err := strconv.ParseFloat(strings.Replace(at.text, ",", ".", 1), 64)
+		x, err := parseNumber(at.text)
 		if err != nil || !f.Range.Contains(x) {
 			return nil, nil, c.errorAt(at, "%.64s is beyond the limit of ±%g", at.text, mesh.MaxMagnitude)
 		}
@@ -84,11 +65,11 @@ type marks struct {
 func (c column) marks() (m marks) {
 	for _, at := range c.cells {
 		switch {
-		case !strings.ContainsAny(at.text, ",.") || !plainNumber.MatchString(at.text):
+		case !strings.ContainsAny(at.text, ",.") || !isPlainNumber(at.text):
 		case strings.Contains(at.text, ","):
-			m.comma, m.commaProven = cmp.Or(m.comma, at), m.commaProven || !grouped.MatchString(at.text)
+			m.comma, m.commaProven = cmp.Or(m.comma, at), m.commaProven || !mayBeGrouped(at.text)
 		default:
-			m.point, m.pointProven = cmp.Or(m.point, at), m.pointProven || !grouped.MatchString(at.text)
+			m.point, m.pointProven = cmp.Or(m.point, at), m.pointProven || !mayBeGrouped(at.text)
 		}
 	}
 	return m
