@@ -18,7 +18,9 @@
 //
 //	flood.go             the lowest rank crosses the links eight times an epoch
 //	vigil.go, outage.go  pings between floods find the shorter cuts
-//	history.go           both decide whether an epoch covers the node
+//	ping.go, pace.go     what a ping tells, and how many a node can afford
+//	history.go           what both have shown, slot by slot
+//	entry.go             whether an epoch covers the node
 //
 // A pass (pass.go) computes one epoch's answer:
 //

@@ -251,6 +251,6 @@ func (n *Node) longAway() time.Duration {
 // no heavy loss explains it, and nobody answered until the dark links did.
 func (n *Node) wasAlone(o *outage) bool {
 	s := &n.outages.solitude
-	away := s.until - max(s.from, o.first) + n.schedule.part(thriftyChecks) // it takes up to that long to notice
+	away := s.until - max(s.from, o.first) + n.schedule.part(frugalPace.checks) // it takes up to that long to notice
 	return s.tries >= aloneTries && !n.lossy() && away >= n.longAway() && n.now-s.until < 3*n.timeout()
 }
