@@ -18,6 +18,7 @@ import (
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/lab/sim"
+	"tidepool.example/tidepool/internal/protocol"
 )
 
 // Serf is one way to use Serf. At each epoch's end a random node queries all the others.
@@ -61,7 +62,7 @@ func (s Serf) Run(plan *scenario.Plan) (Report, error) {
 	r := &run{
 		Serf: s, plan: plan, net: newNetwork(plan), history: check.NewHistory(plan, origin),
 		rng: rand.New(rand.NewPCG(plan.File.Seed, 2)), agents: make([]*agent, len(plan.Records)), done: make(chan struct{}),
-		firstEpoch: origin.Add(plan.Epoch).UnixNano() / int64(plan.Epoch/2),
+		firstEpoch: int64(protocol.EndedBy(origin.Add(plan.Epoch), plan.Epoch)),
 		answers:    map[int64]*check.Answer{}, sightings: make([][]check.Sighting, len(plan.Records)),
 	}
 	defer r.stop()

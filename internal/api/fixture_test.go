@@ -112,7 +112,7 @@ func (n *fakeNode) change(f func()) {
 }
 
 func (n *fakeNode) refusal() protocol.Refusal {
-	return protocol.Refusal{Epoch: protocol.EpochID(n.now.UnixNano() / int64(testEpoch/2)), Reason: protocol.ReasonGap, RetryIn: 2500 * time.Millisecond}
+	return protocol.Refusal{Epoch: protocol.EndedBy(n.now, testEpoch), Reason: protocol.ReasonGap, RetryIn: 2500 * time.Millisecond}
 }
 
 func (n *fakeNode) Latest() (result *protocol.Result, refusal protocol.Refusal) {

@@ -165,7 +165,7 @@ func (s *schedule) complete(ctx context.Context, client *api.Client, file *mesh.
 		s.notice = defaultNoticeEpochs * file.Epoch
 	}
 	if s.fromEpoch == 0 {
-		s.fromEpoch = status.MeshTime.Add(s.notice).UnixNano()/int64(file.Epoch/2) + 1
+		s.fromEpoch = int64(protocol.EndedBy(status.MeshTime.Add(s.notice), file.Epoch)) + 1
 	}
 	return nil
 }

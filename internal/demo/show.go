@@ -38,7 +38,7 @@ func (s *show) run(ctx context.Context) error {
 	if err := s.launch(ctx); err != nil {
 		return err
 	}
-	epoch := protocol.EpochID(time.Now().Add(s.Epoch+s.Epoch/30).UnixNano()/int64(s.Epoch/2) + 1)
+	epoch := protocol.EndedBy(time.Now().Add(s.Epoch+s.Epoch/30), s.Epoch) + 1
 	s.explain(time.Until(epoch.End(s.Epoch)) + s.Epoch/8)
 	for shown := 0; s.Answers == 0 || shown < s.Answers; shown, epoch = shown+1, epoch+1 {
 		if err := s.showEpoch(ctx, epoch); err != nil {

@@ -28,9 +28,14 @@ type Instant = time.Duration
 // EpochID is an epoch's end, in mesh time since 1970, divided by half an epoch.
 type EpochID int64
 
+// EndedBy returns the newest epoch that has ended by t, in a mesh whose epochs have the given length.
+func EndedBy(t time.Time, length time.Duration) EpochID {
+	return schedule(length).endedAt(meshTime(t.UnixNano()))
+}
+
 // End is when the epoch ends in a mesh whose epochs have the given length.
 func (e EpochID) End(length time.Duration) time.Time {
-	return time.Unix(0, int64(e)*int64(length/2)).UTC()
+	return time.Unix(0, int64(schedule(length).end(e))).UTC()
 }
 
 // Start is when the epoch starts.

@@ -181,51 +181,11 @@ func (n *Node) stalledSince(t Instant) (total time.Duration) {
 	return total
 }
 
-// frozen is the least stall that excuses a node from an epoch it could not keep up with. A shorter one may be mere load.
-func (n *Node) frozen() time.Duration { return n.schedule.part(9) }
-
 func (n *Node) epochStart(e EpochID) Instant {
 	return n.instant(n.schedule.end(e)) - time.Duration(n.schedule)
 }
 
-// frozenOut reports whether the process has been frozen too long to count in an epoch. Pauses
-// of up to E/4 may count either way; E/5 leaves room for error in measuring them.
-func (n *Node) frozenOut(e EpochID) bool {
-	return n.stalledSince(n.epochStart(e)) >= n.schedule.part(5)
-}
-
-// ranThrough reports whether the process has run since an epoch's start.
-func (n *Node) ranThrough(e EpochID) bool { return n.born <= n.epochStart(e) && !n.frozenOut(e) }
-
 // steady reports whether the node could have been found at any time in an epoch so far.
 func (n *Node) steady(e EpochID) bool {
 	return n.ranThrough(e) && !n.history.blemished(e) && n.stalledSince(n.epochStart(e)) < n.schedule.part(32)
-}
-
-// entry is how a node's own record counts in a pass.
-type entry uint8
-
-const (
-	entryOut entry = iota
-	entryDoubt
-	entrySure
-)
-
-// entryInto compares the node's history with that of a wave's leader. Only a
-// node that knows why they differ stays out. Any other may have been on another
-// side or merely unlucky, and the bounds must cover both.
-func (n *Node) entryInto(e EpochID, w wave) entry {
-	own := n.history.winners(e)
-	same := own.digest() == w.history
-	cut, stalled := n.history.cutIn(e), n.stalledSince(n.epochStart(e))
-	// The winners miss the end of a long cut early in the epoch, which a pause could bring over the limit.
-	healing := stalled > n.schedule.part(16) && n.history.of(e)[0].parted
-	switch {
-	case n.sabotage == SabotageEntry, same && cut == cutNone && !healing:
-		return entrySure
-	case cut == cutAlone, !same && (w.steady && n.history.cutOff(e) && !n.thrifty() || stalled >= n.frozen()):
-		return entryOut
-	default:
-		return entryDoubt
-	}
 }

@@ -117,19 +117,6 @@ func (p *pass) status() PassStatus {
 
 func (p *pass) placed() bool { return p.phase == phaseOpen || p.phase == phaseFolded }
 
-// excused reports whether the node is known to have been frozen or cut off
-// around the epoch's end, so that the epoch need not cover it.
-func (p *pass) excused() bool {
-	n := p.node
-	for _, s := range n.stalls {
-		if s.to > p.start && s.from < p.start+n.schedule.lateAfter() && s.to-s.from >= n.frozen() {
-			return true
-		}
-	}
-	slot := slotID(p.epoch) * slotsPerPass
-	return n.history.cutIn(p.epoch) == cutAlone || !n.thrifty() && n.history.at(slot-1).cutOff
-}
-
 // sitOut leaves the node's record out of the pass.
 func (p *pass) sitOut() {
 	p.own, p.phase = nil, phaseAside
