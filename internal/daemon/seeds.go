@@ -2,16 +2,14 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"slices"
 	"sort"
-	"strconv"
 	"strings"
 	"time"
 
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/sleep"
 )
 
@@ -41,7 +39,7 @@ func parseSeeds(contacts []string) (seeds, error) {
 	for _, contact := range contacts {
 		s, err := parseSeed(strings.TrimSpace(contact))
 		if err != nil {
-			return nil, fmt.Errorf("contact %q: %w", contact, err)
+			return nil, fmt.Errorf("a contact %w", err)
 		}
 		all = append(all, s)
 	}
@@ -49,23 +47,12 @@ func parseSeeds(contacts []string) (seeds, error) {
 }
 
 func parseSeed(contact string) (seed, error) {
-	host, portText, err := net.SplitHostPort(contact)
-	if err != nil || host == "" {
-		return seed{}, errors.New("want HOST:PORT, with an IPv6 address in brackets")
+	c, err := mesh.ParseContact(contact)
+	s := seed{name: c.Name, port: c.Port}
+	if c.Addr.IsValid() {
+		s.addrs = []netip.AddrPort{netip.AddrPortFrom(c.Addr, c.Port)}
 	}
-	port, err := strconv.ParseUint(portText, 10, 16)
-	if err != nil || port == 0 {
-		return seed{}, errors.New("the port must be a number from 1 to 65535")
-	}
-	s := seed{port: uint16(port)}
-	if addr, err := netip.ParseAddr(host); err != nil {
-		s.name = host
-	} else if addr.Zone() != "" {
-		return seed{}, errors.New("a link-local address means nothing to other routers; give a routed one")
-	} else {
-		s.addrs = []netip.AddrPort{netip.AddrPortFrom(addr.Unmap(), s.port)}
-	}
-	return s, nil
+	return s, err
 }
 
 func (all seeds) hasNames() bool {

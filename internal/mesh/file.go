@@ -6,10 +6,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
-	"net"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"tidepool.example/tidepool/internal/plaintext"
@@ -75,7 +72,7 @@ func readFile(t table) (*File, error) {
 		Key:        get(t, "key", fromText(ParseKey)),
 		AcceptKeys: get(t, "accept_keys", listOf(fromText(ParseKey))),
 		Epoch:      DefaultEpoch,
-		Contacts:   get(t, "contacts", listOf(fromText(parseContact))),
+		Contacts:   get(t, "contacts", listOf(fromText(asContact))),
 		Signers:    get(t, "signers", listOf(fromText(ParseSigner))),
 	}
 	if t.has("epoch") {
@@ -102,13 +99,4 @@ func CheckEpoch(epoch time.Duration) error {
 			epoch, formatDuration(MinEpoch), formatDuration(MaxEpoch))
 	}
 	return nil
-}
-
-func parseContact(text string) (string, error) {
-	host, port, err := net.SplitHostPort(text)
-	number, portErr := strconv.ParseUint(port, 10, 16)
-	if err != nil || portErr != nil || number == 0 || host == "" || strings.ContainsAny(host, " ,;/") {
-		return "", fmt.Errorf(`is %s, not HOST:PORT as in "10.0.0.1:7440" or "[fd00::1]:7440"`, brief(text))
-	}
-	return text, nil
 }

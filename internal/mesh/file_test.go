@@ -113,6 +113,8 @@ func TestFaultsNameTheLineAndTheCause(t *testing.T) {
 		{`"60s"`, `"999ms"`, "line 3: epoch: 999ms is not a whole number of milliseconds from 1s to 1h"},
 		{`"60s"`, `"61m"`, "from 1s to 1h"},
 		{"epoch", "contacts = ['a:1', 'b']\nepoch", `line 3: contacts: item 2 is "b", not HOST:PORT`},
+		{"epoch", "contacts = ['10.0.0.1/24:1']\nepoch", `line 3: contacts: item 1 is "10.0.0.1/24:1", not HOST:PORT`},
+		{"epoch", "contacts = ['[fe80::1%eth0]:1']\nepoch", `line 3: contacts: item 1 is "[fe80::1%eth0]:1", a link-local address`},
 		{"epoch", "signers = ['!']\nepoch", "line 3: signers: item 1 must be 32 bytes in base64"},
 		{"max  = 1\n", "max = -1\n", "line 13: fields.loss.max: -1 is below min, 0"},
 		{"max  = 1\n", "max = inf\n", "line 13: fields.loss.max: +Inf is not a number between"},
