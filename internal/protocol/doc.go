@@ -36,6 +36,7 @@
 //	standing.go              by stakes, in a mesh of any size
 //	membership.go            a node's own stake
 //	roster.go, losses.go     by name in a small mesh, and which losses are a cut
+//	finding.go               which of the two decides, and when one answer needs a label of its own
 //	listing.go, rollcall.go  a node's own line, and the names on their way up
 //	listed.go                the roster on its way down
 //	unfound.go               when a side may not have found all of itself
