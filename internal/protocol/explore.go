@@ -43,10 +43,6 @@ type seed struct {
 	heardAt  Instant
 }
 
-func (n *Node) inTouch(s seed) bool {
-	return n.linkAt(s.addr) != nil || s.answered && n.now-s.heardAt < n.schedule.part(3)
-}
-
 func (n *Node) walkOn(m *welcome) {
 	if m.purpose != knockToWalk && m.purpose != knockToSwap && len(n.walk.next) > 0 {
 		return

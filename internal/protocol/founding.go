@@ -2,15 +2,27 @@ package protocol
 
 import "slices"
 
-// founding is what decides whether a node that has never been counted may begin a mesh.
+// founding is what decides whether a node that has never been counted may begin a mesh. Joiners may
+// if each has a seed among the others, for then their seeds go round in a circle and lead to no older mesh.
 type founding struct {
-	founder bool // it had nobody to join, or was told to join itself
-	sawMesh bool // a peer has said that it has been counted
+	founder     bool    // it had nobody to join, or was told to join itself
+	sawMesh     bool    // a peer has said that it has been counted
+	bereftUntil Instant // a link has been lost, and others may still take it for a seed that is in touch
 }
+
+// seedMemoryPart of an epoch is how long a seed that has answered is taken to be among the joiners.
+const seedMemoryPart = 3
+
+func (n *Node) inTouch(s seed) bool {
+	return n.linkAt(s.addr) != nil || s.answered && n.now-s.heardAt < n.schedule.part(seedMemoryPart)
+}
+
+// mourn notes that a link has failed or left. It may have been the one joiner whose seed is a member.
+func (n *Node) mourn() { n.bereftUntil = n.now + n.schedule.part(seedMemoryPart) }
 
 // drift is the node's part of a census's adrift and rootless.
 func (n *Node) drift() (adrift, rootless bool) {
 	known := n.standing.Share > 0 && (n.tenure != tenureNone || n.greeted || n.size > smallMesh)
 	adrift = !known && !n.forgive && (!n.founder || n.sawMesh)
-	return adrift, adrift && (n.sawMesh || !slices.ContainsFunc(n.seeds, n.inTouch))
+	return adrift, adrift && (n.sawMesh || n.now < n.bereftUntil || !slices.ContainsFunc(n.seeds, n.inTouch))
 }

@@ -19,11 +19,12 @@ var testStart = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 type recorder struct {
 	now    Instant
 	sent   [][]byte
+	to     []netip.AddrPort
 	served []*Result
 }
 
-func (h *recorder) Send(_ netip.AddrPort, payload []byte) {
-	h.sent = append(h.sent, bytes.Clone(payload))
+func (h *recorder) Send(to netip.AddrPort, payload []byte) {
+	h.sent, h.to = append(h.sent, bytes.Clone(payload)), append(h.to, to)
 }
 func (h *recorder) Wall() (time.Time, bool) { return testStart.Add(h.now), true }
 func (h *recorder) Serving(r *Result)       { h.served = append(h.served, r) }

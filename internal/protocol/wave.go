@@ -110,6 +110,7 @@ func (p *pass) meet(o origin) *peer {
 }
 
 func (p *pass) lose(id NodeID) {
+	p.node.mourn()
 	if known := p.peer(id); known != nil {
 		known.dead = true
 	}

@@ -1,0 +1,65 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// wiring runs nodes over a perfect network. The node at index i has port i+1, and nil is down.
+type wiring struct {
+	now   Instant
+	nodes []*Node
+	hosts []*recorder
+}
+
+func (w *wiring) run(d time.Duration) {
+	for until := w.now + d; w.now < until; w.now += 5 * time.Millisecond {
+		for i, h := range w.hosts {
+			sent, to := h.sent, h.to
+			h.now, h.sent, h.to = w.now, nil, nil
+			for j := range sent {
+				if peer := int(to[j].Port()) - 1; peer < len(w.nodes) && w.nodes[peer] != nil && w.nodes[i] != nil {
+					w.nodes[peer].Receive(w.now, testAddr(uint16(i+1)), w.nodes[i].id, sent[j])
+				}
+			}
+			if n := w.nodes[i]; n != nil {
+				n.Tick(w.now)
+			}
+		}
+	}
+}
+
+// joinersOf starts a node for each port, which is its seed.
+func joinersOf(tb testing.TB, seeds ...uint16) *wiring {
+	tb.Helper()
+	w := &wiring{}
+	for i, port := range seeds {
+		n, h := newTestNode(tb, NodeID(100+i), testAddr(port))
+		w.nodes, w.hosts = append(w.nodes, n), append(w.hosts, h)
+	}
+	return w
+}
+
+func (w *wiring) served() bool {
+	return slices.ContainsFunc(w.hosts, func(h *recorder) bool { return len(h.served) > 0 })
+}
+
+func TestJoinersWhoseSeedsFormACircleBeginAMesh(t *testing.T) {
+	w := joinersOf(t, 2, 3, 1)
+	if w.run(3 * testEpoch); !w.served() {
+		t.Error("no mesh was begun")
+	}
+}
+
+// The first joiner's seed is silent, and the others join through it.
+func TestJoinersBeginNoMeshWhenTheirWayInFails(t *testing.T) {
+	for at := testEpoch / 16; at < testEpoch; at += testEpoch / 16 {
+		w := joinersOf(t, 9, 1, 2)
+		w.run(at)
+		w.nodes[0] = nil
+		if w.run(3 * testEpoch); w.served() {
+			t.Errorf("with the first joiner lost after %v, the others began a mesh", at)
+		}
+	}
+}
