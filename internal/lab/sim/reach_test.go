@@ -81,6 +81,7 @@ func TestBlockedPairsAreACutOnlyWhereTheyLeaveNoPath(t *testing.T) {
 // every running node that has no excuse counts as unrecovered.
 func TestAJoinerIsExcusedOnlyWhileItHasNoRoadToTheMesh(t *testing.T) {
 	amongThemselves := callers{1: {2}, 2: {1}}
+	calledIn := callers{0: {1}, 1: {2}, 2: {1}}
 	for name, c := range map[string]struct {
 		calls  callers
 		seed   int32 // of node 1
@@ -88,7 +89,10 @@ func TestAJoinerIsExcusedOnlyWhileItHasNoRoadToTheMesh(t *testing.T) {
 		want   int
 	}{
 		"two that know only each other": {amongThemselves, 2, ``, 1},
-		"one of them hears the founder": {callers{0: {1}, 1: {2}, 2: {1}}, 2, ``, 3},
+		"one of them hears the founder": {calledIn, 2, ``, 3},
+		"it hears and cannot answer":    {calledIn, 2, `{"at": 0, "do": "partition_one_way", "nodes": "1-2"}`, 1},
+		"it hears and fails at once":    {calledIn, 2, `{"at": 0.2, "do": "kill", "nodes": 1}`, 1},
+		"it hears and fails later":      {calledIn, 2, `{"at": 0.3, "do": "kill", "nodes": 1}`, 2},
 		"one ignores a working seed":    {amongThemselves, 0, ``, 3},
 		"the seed is cut off":           {amongThemselves, 0, `{"at": 0, "do": "partition", "nodes": 0}`, 1},
 		"the seed has moved":            {amongThemselves, 0, `{"at": 0, "do": "change_address", "nodes": 0}`, 0}, // and is stranded itself

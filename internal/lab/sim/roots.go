@@ -17,7 +17,13 @@ type stray struct {
 
 func (h *Host) rooted() bool { return h.rootedAt < scenario.Forever }
 
-// noteSender follows how far a router has got through to the mesh.
+// passesRoots reports whether to hear from a router is to have reached the mesh. One that has only just got
+// through itself may fail before it has told either of the other, since sides get E/4 to meet.
+func (h *Host) passesRoots() bool {
+	return h.rootedAt < 0 || h.rootedAt <= h.shard.now-h.shard.plan.Epoch/4
+}
+
+// noteSender follows how far a router has got through to the mesh. A packet that it cannot answer is no way in.
 func (h *Host) noteSender(p *packet) {
 	if p.from == h.index {
 		return
@@ -25,7 +31,7 @@ func (h *Host) noteSender(p *packet) {
 	h.heardAt = min(h.heardAt, h.shard.now)
 	switch {
 	case h.rooted():
-	case p.rooted:
+	case p.rooted && !h.shard.links.Blocks(int(h.index), int(p.from)):
 		h.rootedAt, h.stray = h.shard.now, nil
 	case h.stray == nil:
 		h.stray = &stray{met: []int32{p.from}}
