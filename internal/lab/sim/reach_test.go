@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/protocol"
 )
 
 // callers has each node send to those listed for it, once a second from time 0. It never serves.
@@ -105,5 +106,14 @@ func TestAJoinerIsExcusedOnlyWhileItHasNoRoadToTheMesh(t *testing.T) {
 		if got := playOut(t, w).Unrecovered; got != c.want {
 			t.Errorf("%s: %d nodes have no excuse, want %d", name, got, c.want)
 		}
+	}
+}
+
+// The plan kills both routers while the aimed restart has them down, so they come back.
+func TestAJoinerIsGivenAContactWhileAnyRouterSurvives(t *testing.T) {
+	f := smallPlan(t, 2, `{"at": 1.49, "do": "restart", "nodes": "mixers", "for": 0.5},
+		{"at": 1.6, "do": "kill", "nodes": "0-1"}, {"at": 1.7, "do": "join", "nodes": "random:1"}`).File
+	if r := simulate(t, f, protocol.SabotageNone, 1); r.Wrong > 0 || r.AnswersChecked == 0 {
+		t.Errorf("%d of %d answers were wrong: %v", r.Wrong, r.AnswersChecked, r.Findings)
 	}
 }

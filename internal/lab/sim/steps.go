@@ -88,7 +88,22 @@ func (w *world) withWorkingContact(h *Host, contacts []int) []int {
 			return append(slices.Clone(contacts), node)
 		}
 	}
+	if len(contacts) == 0 {
+		return w.survivorBesides(h)
+	}
 	return contacts
+}
+
+// survivorBesides names another router that runs or will restart, if there is one. The plan takes
+// it for dead if it was killed while an aimed restart had it down, and would have a joiner found a second mesh.
+func (w *world) survivorBesides(h *Host) []int {
+	for node := range w.hosts {
+		restarts := func(s scenario.Step) bool { return s.Do == scenario.Start && s.Node == node }
+		if other := &w.hosts[node]; other != h && (other.process != nil || other.id != 0 && slices.ContainsFunc(w.steps, restarts)) {
+			return []int{node}
+		}
+	}
+	return nil
 }
 
 func (w *world) canServeAsContact(node int, joiner *Host) bool {
