@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
@@ -37,6 +38,7 @@ func (h *History) cutsAround(window span) []cut {
 type side struct {
 	member  int
 	running int
+	divided int // those of the running that had joined before the cuts were over
 	// These are worked out when an answer first needs them.
 	expected  *expectation
 	envelope  *truth
@@ -83,6 +85,9 @@ func findSides(e *epoch) sides {
 		if e.nodes[node].runAt(e.To) != nil {
 			s.all[index].running++
 			s.running++
+			if joined := e.nodes[node].runs[0].From; slices.ContainsFunc(s.cuts, func(c cut) bool { return joined <= c.To }) {
+				s.all[index].divided++
+			}
 		}
 	}
 	return s
@@ -135,7 +140,7 @@ func (e *epoch) viewsFor(node int, started time.Duration) []*side {
 	views := []*side{own}
 	for _, other := range e.sides.all {
 		apart := e.apartness(own, other, started)
-		if other != own && apart.surely <= e.shortAbsence() && (apart.bygone || other.running >= own.running) {
+		if other != own && apart.surely <= e.shortAbsence() && (apart.bygone || other.divided >= own.divided) {
 			views = append(views, other)
 		}
 	}
