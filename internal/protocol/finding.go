@@ -9,7 +9,7 @@ type finding struct {
 	// members were there before the epoch began and are now; left have gone lately.
 	members, left float64
 	// healing is set for two passes after a label, whose epochs may lack those who have come back.
-	healing, wasMinority bool
+	healing bool
 }
 
 // judge goes by the names if the mesh has a roster, and by the stakes otherwise.
@@ -17,7 +17,6 @@ func (k *census) judge(e EpochID, s schedule) finding {
 	f := finding{standing: k.settle(e, s), members: float64(k.present) - float64(k.newcomers)}
 	f.left = math.Ceil(f.standing.lately)
 	f.healing = !k.forgive && (k.before.partition() || k.before.Since == e-1)
-	f.wasMinority = k.before.Share <= 0.5
 	if k.called() {
 		k.callRoll(&f, e, s)
 	}
@@ -47,7 +46,7 @@ func (k *census) callRoll(f *finding, e EpochID, s schedule) {
 		f.standing = standing{Standing: Standing{Share: 1}, lately: lack.nodes, writtenOff: uint32(lack.nodes)}
 	}
 	f.standing.divide(e, k.present)
-	f.roster, f.members, f.left = r, max(f.members, r.veterans()), r.left()
+	f.roster, f.members, f.left = r, max(f.members, r.veterans()), r.left(k.before.partition() && k.before.epoch == e-1 && !k.forgive)
 }
 
 // lacking reports whether an answer that covers only so many nodes must be
@@ -56,5 +55,5 @@ func (k *census) callRoll(f *finding, e EpochID, s schedule) {
 func (f *finding) lacking(covered uint64) bool {
 	absent := f.members - float64(covered)
 	return absent > 0 && (notable(absent+f.left, f.members+f.left, float64(covered)) ||
-		f.healing && absent >= churnShare*f.members && (absent >= cutNodes || f.wasMinority))
+		f.healing && absent >= churnShare*f.members)
 }

@@ -72,31 +72,6 @@ func lostIn(first, last EpochID, which func(*member) bool) func(*member) bool {
 
 func miss(m *member) { m.state, m.until = missing, 0 }
 
-// backdate tells churn from an outage after several failed passes, whose losses are all found
-// at once. If no three passes in a row can have lost enough, each loss gets its own date.
-func (r *roster) backdate(losses []claim) (done bool) {
-	dates := map[name]EpochID{}
-	for _, l := range losses {
-		dates[l.name] = min(l.since, r.epoch)
-	}
-	for _, last := range dates {
-		together := func(m *member) bool {
-			date, dated := dates[m.name]
-			if m.since != r.epoch {
-				date, dated = m.since, true
-			}
-			return isAbsent(m) && (!dated || date <= last && date >= last-lossPasses)
-		}
-		if r.weigh(together).notable() {
-			return false
-		}
-	}
-	r.each(func(m *member) bool { return isAbsent(m) && m.since == r.epoch && dates[m.name] != 0 }, func(m *member) {
-		m.since = min(dates[m.name], r.epoch-1)
-	})
-	return len(dates) > 0
-}
-
 // sortLosses decides which of the lost are missing, and how long the others count toward the label.
 func (r *roster) sortLosses(previous EpochID) {
 	e := r.epoch
@@ -148,6 +123,9 @@ func (r *roster) writeOff(s schedule, forgive bool) loss {
 			m.state, m.until = gone, 0
 		}
 	}
+	if r.weigh(isLost).notable() && !r.sudden() {
+		r.each(lostIn(0, e-lossPasses-1, isLost), func(m *member) { m.state, m.until = gone, 0 })
+	}
 	lack := r.weigh(isLost)
 	if !lack.notable() {
 		r.wholeAt = e
@@ -161,12 +139,25 @@ func (r *roster) veterans() float64 {
 	return r.weigh(func(m *member) bool { return m.state == attending && m.joined < r.epoch-1 }).nodes
 }
 
-// left counts the members that an epoch lacks for having been lost. After a loss of
+// sudden reports whether more than ordinary churn takes were lost within one epoch, of those that are
+// still away or just back. If not, what remains of several faults is churn, however much it adds up to.
+func (r *roster) sudden() bool {
+	away := func(m *member) bool { return isLost(m) || isBack(m) }
+	return slices.ContainsFunc(r.members, func(m member) bool {
+		return away(&m) && r.weigh(lostIn(m.since-1, m.since, away)).beyondChurn()
+	})
+}
+
+// left counts the members that an epoch lacks for having been lost. After a heal, or a loss of
 // several at once, those written off in the last few passes count too: it may be one fault.
-func (r *roster) left() float64 {
+func (r *roster) left(healing bool) float64 {
 	e := r.epoch
-	sudden := r.weigh(lostIn(e-1, e, isChurn))
+	fresh, first := r.weigh(lostIn(e-1, e, isChurn)), e-lossPasses
+	if r.sudden() {
+		first = 0
+	}
+	shaken := healing || fresh.nodes >= 2 && fresh.beyondChurn()
 	return r.weigh(func(m *member) bool {
-		return m.joined < e-1 && (isLost(m) || sudden.nodes >= 2 && sudden.beyondChurn() && isChurn(m) && m.since >= e-gonePasses)
+		return m.joined < e-1 && (isLost(m) && m.since >= first || shaken && (isLost(m) || isChurn(m) && m.since >= e-gonePasses))
 	}).nodes
 }

@@ -96,7 +96,8 @@ func (k *rollCall) plus(other *rollCall) *rollCall {
 func (k *rollCall) settle(e EpochID, s schedule, forgive bool) (*roster, loss) {
 	before := cmp.Or(k.roster, &roster{epoch: e, born: e})
 	r, previous := k.mark(before, e), before.epoch
-	if e-previous > lossPasses && r.backdate(k.losses) {
+	if e-previous > lossPasses {
+		r.backdate(k.losses, previous)
 		previous = e - 1
 	}
 	r.sortLosses(previous)
@@ -124,11 +125,12 @@ func (k *rollCall) mark(before *roster, e EpochID) *roster {
 	}
 	slices.SortFunc(r.members, byName)
 	for _, x := range k.claims {
-		if i, listed := r.find(x.name); listed {
-			r.members[i].badge = x.badge
+		i, listed := r.find(x.name)
+		if !listed {
+			continue
 		}
-		if !before.lists(x.name) {
-			r.retire(x.badge)
+		if r.members[i].badge = x.badge; !before.lists(x.name) {
+			r.succeed(&r.members[i])
 		}
 	}
 	// A joiner may have come and gone since the last pass.
@@ -144,15 +146,16 @@ func (k *rollCall) mark(before *roster, e EpochID) *roster {
 
 func wearing(b Badge) func(*member) bool { return func(m *member) bool { return m.badge == b } }
 
-// retire ends the line of a router that has turned up under another name: the last seen of those with its badge that are not here.
-func (r *roster) retire(b Badge) {
+// succeed ends the former line of a router that has turned up under a new name: the last seen of those with its badge that are not here.
+func (r *roster) succeed(moved *member) {
 	var old *member
-	r.each(wearing(b), func(m *member) {
+	r.each(wearing(moved.badge), func(m *member) {
 		if (isLost(m) || isChurn(m)) && (old == nil || m.seen > old.seen) {
 			old = m
 		}
 	})
-	if old != nil && b != 0 {
+	if old != nil && moved.badge != 0 {
+		moved.joined = old.joined
 		*old = member{name: old.name, state: gone, seen: r.epoch}
 	}
 }
