@@ -86,6 +86,23 @@ func TestALossIsMeasuredAgainstMembersAndNotAgainstJoiners(t *testing.T) {
 	expectKind(t, "one member of three, with two joiners", lacking(3, 1), KindUnlabeled)
 }
 
+func TestASecondCutDoesNotHoldAStrangerAgainstASide(t *testing.T) {
+	// Two of nine are cut off from 1, and a third with them. A second cut along the same line begins at 4.
+	whole := func(joined, firstHeals float64) Report {
+		f := newFixture(2)
+		f.join(joined)
+		for range 6 {
+			f.join(-5)
+		}
+		f.cut(3, 1, firstHeals)
+		f.cut(3, 4, 8)
+		return f.grade(8, answerOf(6, Whole, f.records[3:]))
+	}
+	expectKind(t, "it joined behind the first cut", whole(1.5, 8), "")
+	expectKind(t, "it was there before", whole(-5, 8), KindUnlabeled)
+	expectKind(t, "the sides met in between", whole(1.5, 2), KindUnlabeled)
+}
+
 func TestALossDuringGrowth(t *testing.T) {
 	// A mesh of 120 triples at one moment, and three crash at others.
 	grade := func(kind string, growth float64, crashes ...float64) Report {
