@@ -46,7 +46,7 @@ func (k *census) callRoll(f *finding, e EpochID, s schedule) {
 		f.standing = standing{Standing: Standing{Share: 1}, lately: lack.nodes, writtenOff: uint32(lack.nodes)}
 	}
 	f.standing.divide(e, k.present)
-	f.roster, f.members, f.left = r, max(f.members, r.veterans()), r.left(k.before.partition() && k.before.epoch == e-1 && !k.forgive)
+	f.roster, f.members, f.left = r, max(f.members, r.veterans(call.reported))+r.veterans(call.onlySighted), r.left(k.before.partition() && k.before.epoch == e-1 && !k.forgive)
 }
 
 // lacking reports whether an answer that covers only so many nodes must be

@@ -134,9 +134,9 @@ func (r *roster) writeOff(s schedule, forgive bool) loss {
 	return lack
 }
 
-// veterans counts the attending members that were listed before the epoch began.
-func (r *roster) veterans() float64 {
-	return r.weigh(func(m *member) bool { return m.state == attending && m.joined < r.epoch-1 }).nodes
+// veterans counts those of some attending members that were listed before the epoch began.
+func (r *roster) veterans(among func(name) bool) float64 {
+	return r.weigh(func(m *member) bool { return m.state == attending && m.joined < r.epoch-1 && among(m.name) }).nodes
 }
 
 // sudden reports whether more than ordinary churn takes were lost within one epoch, of those that are

@@ -106,7 +106,9 @@ func (k *rollCall) settle(e EpochID, s schedule, forgive bool) (*roster, loss) {
 	return r.sealed(), lack
 }
 
-func (k *rollCall) answered(who name) bool { return includes(k.names, who) || includes(k.sighted, who) }
+func (k *rollCall) reported(who name) bool    { return includes(k.names, who) }
+func (k *rollCall) onlySighted(who name) bool { return !k.reported(who) && includes(k.sighted, who) }
+func (k *rollCall) answered(who name) bool    { return k.reported(who) || k.onlySighted(who) }
 
 // mark notes who has answered the call.
 func (k *rollCall) mark(before *roster, e EpochID) *roster {
@@ -165,7 +167,7 @@ func (k *rollCall) knows(count float64) bool {
 	moved := func(m *member) bool {
 		return slices.ContainsFunc(k.claims, func(x claim) bool { return x.badge == m.badge })
 	}
-	return k.roster != nil && k.roster.weigh(func(m *member) bool { return includes(k.names, m.name) || moved(m) }).nodes >= count
+	return k.roster != nil && k.roster.weigh(func(m *member) bool { return k.reported(m.name) || moved(m) }).nodes >= count
 }
 
 // marked is a member's line in the next roster.
