@@ -148,11 +148,11 @@ func (r *roster) sudden() bool {
 	})
 }
 
-// left counts the members that an epoch lacks for having been lost. After a heal, or a loss of
+// left counts the members that an epoch lacks for having been lost, during it or in a sudden loss. After a heal, or a loss of
 // several at once, those written off in the last few passes count too: it may be one fault.
 func (r *roster) left(healing bool) float64 {
 	e := r.epoch
-	fresh, first := r.weigh(lostIn(e-1, e, isChurn)), e-lossPasses
+	fresh, first := r.weigh(lostIn(e-1, e, isChurn)), e-1
 	if r.sudden() {
 		first = 0
 	}
