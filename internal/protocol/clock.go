@@ -49,6 +49,10 @@ func (n *Node) sampleClock(s clockSample) {
 	c := &n.clock
 	c.samples = slices.DeleteFunc(c.samples, func(old clockSample) bool { return old.peer == s.peer })
 	c.samples = appendBounded(c.samples, s, clockSamples)
+	if peers := max(int(n.size)-1, len(n.links), 1); n.size > 0 && len(c.samples) > peers {
+		// The oldest are of departed peers, and have drifted with this node's own clock.
+		c.samples = slices.Delete(c.samples, 0, len(c.samples)-peers)
+	}
 	if !c.synced {
 		c.offset, c.synced = s.mesh, true
 	}
