@@ -202,6 +202,9 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 	if m.you.port != 0 && (prompt || !n.listing.told) {
 		n.rename(m.you)
 	}
+	if m.you == n.listing.addr {
+		n.listing.acquaint(from.addr)
+	}
 	if m.purpose == knockForTime {
 		return
 	}

@@ -20,10 +20,11 @@ func (n *Node) entryInto(e EpochID, w wave) entry {
 	cut, stalled := n.history.cutIn(e), n.stalledSince(n.epochStart(e))
 	// The winners miss the end of a long cut early in the epoch, which a pause could bring over the limit.
 	healing := stalled > n.schedule.part(16) && n.history.of(e)[0].parted
+	alone := cut == cutAlone || !same && w.steady && n.history.cutOff(e) && !n.thrifty()
 	switch {
 	case n.sabotage == SabotageEntry, same && cut == cutNone && !healing:
 		return entrySure
-	case cut == cutAlone, !same && (w.steady && n.history.cutOff(e) && !n.thrifty() || stalled >= n.frozen()):
+	case alone && !n.obscureIn(e), !same && stalled >= n.frozen():
 		return entryOut
 	default:
 		return entryDoubt
@@ -41,7 +42,8 @@ func (p *pass) excused() bool {
 		}
 	}
 	slot := slotID(p.epoch) * slotsPerPass
-	return n.history.cutIn(p.epoch) == cutAlone || !n.thrifty() && n.history.at(slot-1).cutOff
+	alone := n.history.cutIn(p.epoch) == cutAlone || !n.thrifty() && n.history.at(slot-1).cutOff
+	return alone && !n.obscureIn(p.epoch)
 }
 
 // frozen is the least stall that excuses a node from an epoch it could not keep up with. A shorter one may be mere load.

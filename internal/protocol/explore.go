@@ -3,7 +3,6 @@ package protocol
 import (
 	"net/netip"
 	"slices"
-	"time"
 )
 
 const (
@@ -21,10 +20,6 @@ const (
 	meshProbes = 2000
 	cutProbes  = 200
 	seedProbes = 8
-	// echoes go to its own address in each slot that a node spends alone.
-	echoes = 3
-	// greetEpochs pass between two greetings of a node that keeps moving.
-	greetEpochs = 2
 )
 
 // walk is a random walk over the links. It samples peers evenly, which copied
@@ -62,7 +57,7 @@ func (n *Node) walkOn(m *welcome) {
 // onOwnPacket notes that an address leads back to this node.
 func (n *Node) onOwnPacket(from address) {
 	n.self = from
-	n.listing.echo(from, n.now)
+	n.echo(from)
 	n.founder = n.founder || slices.ContainsFunc(n.seeds, func(s seed) bool { return s.addr == from })
 	n.forget(from)
 	n.seeds = slices.DeleteFunc(n.seeds, func(s seed) bool { return s.addr == from })
@@ -141,11 +136,7 @@ func (n *Node) explore() {
 		n.knock(n.anyPeer(), knockToWalk)
 	}
 	n.greet()
-	if len(n.links) == 0 {
-		for range echoes {
-			n.send(n.listing.addr, kindPing, (&ping{}).code)
-		}
-	}
+	n.checkWhereabouts()
 	n.probeLost()
 	n.probeSeeds()
 	probes := 0
@@ -181,16 +172,5 @@ func (n *Node) probeSeeds() {
 	s := n.seeds[n.rand.IntN(len(n.seeds))]
 	if !s.answered || n.linkAt(s.addr) == nil && n.oneIn(seedProbes) {
 		n.knock(s.addr, knockToProbe)
-	}
-}
-
-// greet makes a new member of a small mesh known to all the others, and again if it moves.
-func (n *Node) greet() {
-	if n.greeted || !n.small() || n.walk.steps > 3 || n.now < n.nextGreeting {
-		return
-	}
-	n.greeted, n.nextGreeting = true, n.now+greetEpochs*time.Duration(n.schedule)
-	for _, k := range n.contacts {
-		n.knock(k.addr, knockToGreet)
 	}
 }

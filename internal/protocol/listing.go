@@ -9,14 +9,16 @@ const maxPages = smallMeshContacts/pageContacts + 1
 
 // listing is a node's roster, and its own line in it.
 type listing struct {
-	roster   *roster
-	addr     address // at which peers see it; zero until one of them or the disk has said
-	badge    Badge
-	told     bool    // by a peer
-	moved    bool    // since every member was last there to learn of it
-	pages    uint8   // of contacts that it may still fetch to find the members that it does not know
-	outsider bool    // some have been missing ever since it joined, and may not have heard of it
-	echoAt   Instant // when a packet sent to addr last came back
+	roster *roster
+	addr   address // at which peers see it; zero until one of them or the disk has said
+	badge  Badge
+	told   bool  // by a peer
+	pages  uint8 // of contacts that it may still fetch to find the members that it does not know
+	// echoing says that packets to addr have not come back yet, and unechoed that those of the last slot never did.
+	echoing, unechoed bool
+	obscureUntil      Instant // it has lately not been well known
+	introduction      introduction
+	strangers         []name // members that may not know addr, in order
 }
 
 func (n *Node) name() name {
@@ -32,17 +34,27 @@ func (n *Node) rename(to address) {
 	if l.told && to.is4() != l.addr.is4() {
 		return
 	}
-	if to != l.addr && l.addr.port != 0 {
-		l.moved, n.greeted = true, false
+	if old := l.addr; to != old {
+		n.greeted = n.greeted && old.port == 0
+		n.setAddress(to)
+		if l.told {
+			l.acquaint(old) // that line is its own
+		}
 	}
-	l.addr, l.told = to, true
+	l.told = true
+}
+
+func (n *Node) setAddress(to address) {
+	n.listing.addr = to
+	n.reviewStrangers(nil)
 }
 
 // echo notes that a packet has come back. If that is from a member's address, the disk may have named another.
-func (l *listing) echo(from address, now Instant) {
-	l.echoAt = now
-	if !l.told && l.roster != nil && l.roster.lists(nameOf(from)) {
-		l.addr = from
+func (n *Node) echo(from address) {
+	l := &n.listing
+	l.echoing, l.unechoed = false, false
+	if !l.told && from != l.addr && l.roster != nil && l.roster.lists(nameOf(from)) {
+		n.setAddress(from)
 	}
 }
 
@@ -91,7 +103,7 @@ func (p *pass) rollCall() *rollCall {
 		l.roster = l.roster.redated(p.epoch)
 	}
 	p.outcome.name = p.node.name()
-	k := &rollCall{named: 1, names: []name{p.outcome.name}, claims: p.node.claims(), losses: p.node.datedLosses(p.epoch), findable: p.node.findable()}
+	k := &rollCall{named: 1, names: []name{p.outcome.name}, claims: p.node.claims(), losses: p.node.datedLosses(p.epoch), findable: p.findable()}
 	k.unlisted = l.roster == nil && p.node.tenure == tenureHeld && p.node.standing.partition()
 	switch isBase := l.roster.sum() == p.rosterBase; {
 	case isBase && p.mixer == nil:
@@ -128,7 +140,7 @@ func (n *Node) datedLosses(e EpochID) (losses []claim) {
 func (n *Node) adoptRoster(o *outcome) {
 	l, m := &n.listing, o.message
 	if m.listed.digest == 0 {
-		*l = listing{addr: l.addr, badge: l.badge, told: l.told, echoAt: l.echoAt}
+		*l = listing{addr: l.addr, badge: l.badge, told: l.told}
 		return
 	}
 	if m.listed.digest != l.roster.sum() {
@@ -136,16 +148,13 @@ func (n *Node) adoptRoster(o *outcome) {
 	}
 	next := m.listed.after(l.roster, o.epoch, !m.standing.partition())
 	o.roster = next
-	complete := !m.standing.partition() && m.standing.lately == 0
-	l.outsider = (l.outsider || l.roster == nil && n.stakeless) && (!o.counted || !complete)
-	if heard := o.name != 0 && m.vouched && next != nil; !heard {
+	before := l.roster
+	if heard := o.name != 0 && m.vouched && next != nil; heard {
+		l.roster = next
+	} else {
 		l.roster = l.roster.merge(next)
-		return
 	}
-	l.roster = next
-	if o.name == n.name() {
-		l.moved = l.moved && !complete
-	}
+	n.reviewStrangers(before)
 }
 
 func (l *listing) save() []byte {
@@ -167,6 +176,9 @@ func (l *listing) restore(saved []byte) {
 }
 
 func (l *listing) code(c *codec) {
-	codeFlags(c, &l.moved, &l.outsider)
+	codeFlags(c) // reserved
 	codeRoster(c, &l.roster)
+	if c.more(len(l.strangers) > 0) {
+		codeNames(c, &l.strangers, maxRoster)
+	}
 }

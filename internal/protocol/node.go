@@ -244,6 +244,7 @@ func (n *Node) step() {
 	n.stepFlood()
 	n.stepVigil()
 	n.stepWalk()
+	n.stepIntroduction()
 	n.stepSearch()
 	n.pass.step()
 	n.stepOutcomes()

@@ -123,7 +123,7 @@ func (p *pass) conclude(total *report) {
 		damaged: k.damaged(), lacking: v.lacking(total.sure.Weight()), sure: total.sure, doubt: total.doubt,
 	}
 	if v.roster != nil {
-		m.listed = listed{digest: v.roster.digest, roster: v.roster, unfound: k.unfound(v.roster)}
+		m.listed = listed{digest: v.roster.digest, roster: v.roster, unfound: sure > 0 && k.unfound(v.roster)}
 		if before := k.call.roster; before != nil && !k.call.differs {
 			m.listed.shorten(before)
 		}

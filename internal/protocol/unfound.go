@@ -1,18 +1,86 @@
 package protocol
 
-// fewUnfound is the size up to which a side that lacks someone needs a member that all can find.
-// The members of a larger one all move only over a long time, and should not refuse for ever.
+import "slices"
+
+// A member that seems lost may be running on this very side. If it has moved, nobody can call it, and it
+// finds the side only if it knows an address there. So a side that lacks a member answers only
+// if it has had a findable node all epoch: one whose address every member knows.
+
+// A side of over fewUnfound stops waiting for members that have been lost for maxAbsentPasses.
+// In a long cut all its routers may be replaced, and it should not refuse for ever.
 const fewUnfound = 8
 
-// findable reports whether all who are cut off with this node know where to look for it. A side
-// of routers that have all moved, or joined during a cut, may be one of several that cannot find each other.
-func (n *Node) findable() bool {
-	l := &n.listing
-	stayed := len(n.links) > 0 || l.addr.port == 0 || l.echoAt != 0 && n.now-l.echoAt < n.schedule.part(4)
-	return stayed && !l.moved && !l.outsider
+// unfound reports whether a side must refuse, since some whom its roster lacks may be unable to find it.
+func (k *census) unfound(r *roster) bool { return !k.call.findable && r.weigh(isLost).nodes > 0 }
+
+// findable reports whether any member on the node's side would have found it in time for the pass.
+func (p *pass) findable() bool {
+	return p.own != nil && p.entry == entrySure && p.node.wellKnown() && !p.node.obscureIn(p.epoch)
 }
 
-// unfound reports whether a side must refuse, since some whom its roster lacks may be on it and unable to find it.
-func (k *census) unfound(r *roster) bool {
-	return !k.call.findable && k.present <= fewUnfound && r.weigh(isLost).nodes > 0
+// wellKnown reports whether every member knows where the node is.
+func (n *Node) wellKnown() bool {
+	l := &n.listing
+	if l.roster == nil || len(n.links) == 0 && l.unechoed {
+		return false
+	}
+	return !slices.ContainsFunc(l.strangers, func(who name) bool {
+		i, listed := l.roster.find(who)
+		return listed && (n.size <= fewUnfound || !isLost(&l.roster.members[i]) || l.roster.members[i].since+maxAbsentPasses >= l.roster.epoch)
+	})
 }
+
+// reviewStrangers follows a change of the roster, or with nil of the node's address.
+// Members learn an address by attending a pass with it, and later ones get it from their seeds.
+func (n *Node) reviewStrangers(before *roster) {
+	l := &n.listing
+	if l.roster == nil {
+		return
+	}
+	at, listed := l.roster.find(n.name())
+	var strangers []name
+	for i := range l.roster.members {
+		m, strange := l.roster.dated(i), false
+		switch {
+		case isGone(&m), listed && isAttending(&m) && m.seen == l.roster.dated(at).seen:
+		case before == nil:
+			strange = !listed || m.seen < l.roster.members[at].joined
+		case before.lists(m.name):
+			strange = includes(l.strangers, m.name)
+		default:
+			strange = len(l.strangers) > 0 // it may be one of them at a new address, or have joined through one
+		}
+		if strange {
+			strangers = append(strangers, m.name)
+		}
+	}
+	l.strangers = strangers
+	n.introduce()
+}
+
+// acquaint notes that a member knows the node's address.
+func (l *listing) acquaint(member address) {
+	if i, strange := slices.BinarySearch(l.strangers, nameOf(member)); strange {
+		l.strangers = append(l.strangers[:i], l.strangers[i+1:]...)
+	}
+}
+
+// echoes go to its own address in each slot that a node spends alone.
+const echoes = 3
+
+// checkWhereabouts runs once a slot. A node with no links has nobody to tell it that it has moved, so it calls itself.
+func (n *Node) checkWhereabouts() {
+	l := &n.listing
+	l.unechoed, l.echoing = l.echoing, len(n.links) == 0 && l.addr.port != 0
+	if l.echoing {
+		for range echoes {
+			n.send(l.addr, kindPing, (&ping{}).code)
+		}
+	}
+	if l.roster != nil && !n.wellKnown() {
+		l.obscureUntil = n.now + n.schedule.part(4) // the time that sides get to meet
+	}
+}
+
+// obscureIn reports whether the node may have been apart from members in an epoch for want of an address, and not for a cut.
+func (n *Node) obscureIn(e EpochID) bool { return n.listing.obscureUntil > max(n.epochStart(e), 0) }

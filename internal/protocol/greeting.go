@@ -1,0 +1,57 @@
+package protocol
+
+import "time"
+
+const (
+	// greetEpochs pass between two greetings of a node that keeps moving.
+	greetEpochs = 2
+	// fewMembers is the size up to which a node asks each member to confirm its new address.
+	// A larger mesh is not expected to lose all its older members before the next pass.
+	fewMembers = 96
+)
+
+// greet makes a new member of a small mesh known to all the others, and again if it moves.
+func (n *Node) greet() {
+	if n.greeted || !n.small() || n.walk.steps > 3 || n.now < n.nextGreeting {
+		return
+	}
+	n.greeted, n.nextGreeting = true, n.now+greetEpochs*time.Duration(n.schedule)
+	for _, k := range n.contacts {
+		n.knock(k.addr, knockToGreet)
+	}
+}
+
+// introduction is a greeting that wants an answer, from a node that the roster does not list yet.
+type introduction struct {
+	watch   watch
+	running bool
+	next    Instant // when another may begin
+}
+
+func (n *Node) introduce() {
+	l := &n.listing
+	if len(l.roster.members) <= fewMembers && !l.roster.lists(n.name()) && n.now >= l.introduction.next {
+		l.introduction = introduction{running: true, next: n.now + greetEpochs*time.Duration(n.schedule)}
+	}
+}
+
+func (n *Node) stepIntroduction() {
+	l := &n.listing
+	if !l.introduction.running {
+		return
+	}
+	verdict := n.poll(&l.introduction.watch, pushPatience)
+	if verdict == waiting {
+		return
+	}
+	l.introduction.running = false
+	if verdict == silent {
+		return
+	}
+	for _, k := range n.contacts {
+		if includes(l.strangers, nameOf(k.addr)) {
+			l.introduction.running = true
+			n.knock(k.addr, knockForTime) // the shortest that is answered
+		}
+	}
+}

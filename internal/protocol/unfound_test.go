@@ -1,0 +1,68 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+)
+
+func expectWellKnown(tb testing.TB, what string, n *Node, want bool) {
+	tb.Helper()
+	if got := n.wellKnown(); got != want {
+		tb.Errorf("%s: well known is %v, want %v", what, got, want)
+	}
+}
+
+func TestANewAddressIsWellKnownOnceEveryMemberHasMetIt(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	sides := w.found(6).split(1)
+	w.pass(sides...)
+	near := slices.Concat(sides[0], w.joiners(1))
+	near[0].rename(w.newAddress())
+	for range 6 {
+		w.pass(near, sides[1])
+	}
+	near[5] = w.reboot(near[5], near[5].Saved())
+	near[1] = w.reboot(near[1], near[0].Saved())
+	w.pass(near, sides[1])
+	expectWellKnown(t, "a mover", near[0], false)
+	expectWellKnown(t, "a joiner that has restarted", near[5], false)
+	expectWellKnown(t, "an old address with the mover's disk", near[1], true)
+	expectWellKnown(t, "one that stayed", near[2], true)
+	w.pass(slices.Concat(near, sides[1]))
+	expectWellKnown(t, "the mover after the heal", near[0], true)
+	expectWellKnown(t, "the joiner after the heal", near[5], true)
+}
+
+// A go-between brings word that the stranger ran later than the node's move, or under another name.
+func TestNewsOfAStrangerIsNoMeeting(t *testing.T) {
+	for _, strangerMoves := range []bool{false, true} {
+		w := newTown(t, 1, usualEpoch)
+		sides := w.found(4).split(2)
+		near, far := sides[0], sides[1]
+		w.pass(near, far)
+		near[0].rename(w.newAddress())
+		if w.pass(near, far); strangerMoves {
+			far[0].rename(w.newAddress())
+		}
+		w.pass(near, far)
+		for range 2 {
+			w.pass(slices.Concat(near, far[1:]), far[:1])
+			expectWellKnown(t, "the mover", near[0], false)
+		}
+	}
+}
+
+func TestOnlyALargerSideStopsWaitingForStrangers(t *testing.T) {
+	for size, want := range map[int]bool{fewUnfound: false, fewUnfound + 1: true} {
+		w := newTown(t, 1, usualEpoch)
+		s := w.found(30)[:size]
+		w.pass(s)
+		s[0].rename(w.newAddress())
+		for range maxAbsentPasses {
+			w.pass(s)
+		}
+		expectWellKnown(t, "at first", s[0], false)
+		w.pass(s)
+		expectWellKnown(t, "in the end", s[0], want)
+	}
+}
