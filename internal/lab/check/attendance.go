@@ -39,7 +39,7 @@ func takeAttendance(h *History) attendance {
 			down := absence{span: span{From: r.To, To: scenario.Forever}, outage: !r.polite && h.established(&r, r.To)}
 			if i+1 < len(l.runs) {
 				down.To = l.runs[i+1].From
-				down.replaced = !l.runs[i+1].ownDisk && h.movedIn(node, widen(down.span, h.Epoch))
+				down.replaced = h.replacedAfter(node, i)
 			}
 			a.absences = append(a.absences, down)
 		}
@@ -55,6 +55,12 @@ func takeAttendance(h *History) attendance {
 	slices.Sort(a.joins)
 	slices.SortStableFunc(a.absences, func(x, y absence) int { return cmp.Compare(x.From, y.From) })
 	return a
+}
+
+// replacedAfter reports whether a router's next run after one has neither its disk nor its address.
+func (h *History) replacedAfter(node, run int) bool {
+	runs := h.nodes[node].runs[run:]
+	return len(runs) > 1 && !runs[1].ownDisk && h.movedIn(node, widen(span{From: runs[0].To, To: runs[1].From}, h.Epoch))
 }
 
 func (h *History) movedIn(node int, during span) bool {

@@ -13,7 +13,7 @@ func (g *Grader) checkRecovery(node int, sightings []Sighting) {
 	if h.Calm == 0 || calm.To > h.watchedUntil(node) || !h.fitToRecover(node, calm) {
 		return
 	}
-	if g.holdsAnswer(node, sightings, calm.To) || h.stranded(node, calm) {
+	if g.holdsAnswer(node, sightings, calm.To) || !h.hasLandmark(calm) {
 		return
 	}
 	if g.report.Unrecovered++; g.report.Unrecovered == 1 {
@@ -41,49 +41,4 @@ func (g *Grader) holdsAnswer(node int, sightings []Sighting, at time.Duration) b
 	return h.offClock(node, at) && slices.ContainsFunc(sightings, func(s Sighting) bool {
 		return s.First >= at-h.Epoch && s.First <= at+h.Slack && g.notesOn(s.Answer).completeness >= complete
 	})
-}
-
-// stranded reports whether changes of address may have left a node no way to reach, or be reached
-// by, any other. It cannot tell then whether it is all of its side, and must refuse.
-func (h *History) stranded(node int, calm span) bool {
-	if len(h.moves[node]) == 0 {
-		return false
-	}
-	unheard := false
-	for other := range h.nodes {
-		if other == node {
-			continue
-		}
-		knows := h.couldLearnAddress(other, node, calm.From)
-		if h.fitToRecover(other, calm) && (knows || len(h.moves[other]) == 0 || h.couldLearnAddress(node, other, calm.From)) {
-			return false
-		}
-		unheard = unheard || !knows
-	}
-	return unheard
-}
-
-// couldLearnAddress reports whether, between a mover's last move and a moment, it spent an epoch
-// together with the learner and with a router still at its first address, which may be the learner.
-func (h *History) couldLearnAddress(learner, mover int, by time.Duration) bool {
-	moves := h.moves[mover]
-	for from := moves[len(moves)-1]; from+h.Epoch <= by; from += h.Epoch / 2 {
-		during := span{From: from, To: from + h.Epoch}
-		if !h.together(mover, learner, during) {
-			continue
-		}
-		for anchor := range h.nodes {
-			if m := h.moves[anchor]; (len(m) == 0 || m[0] > during.To) && h.together(mover, anchor, during) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// together reports whether two nodes ran undisturbed, and on one side, for all of a time.
-func (h *History) together(a, b int, during span) bool {
-	sound := func(l *life) bool { return l.upThrough(during) && !anyTouches(l.hampered(), during) }
-	return sound(&h.nodes[a]) && sound(&h.nodes[b]) &&
-		!slices.ContainsFunc(h.cutsAround(during), func(c cut) bool { return c.SideOf(a) != c.SideOf(b) })
 }

@@ -1,6 +1,10 @@
 package check
 
-import "testing"
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/lab/scenario"
+)
 
 // excused reports whether node 0 passes with these sightings, when the faults were over at 5.
 func (f *fixture) excused(sightings ...Sighting) bool {
@@ -25,10 +29,11 @@ func TestOnlyAMoverThatNoOneCanFindMayKeepRefusing(t *testing.T) {
 		"all move at once":                     {[3]float64{2, 2, 2}, [3]float64{never, never, never}, 0, true},
 		"one stays where it was":               {[3]float64{4.9, 4.9, never}, [3]float64{never, never, never}, 0, false},
 		"it stays where it was itself":         {[3]float64{never, 2, 2}, [3]float64{never, never, never}, 0, false},
-		"a peer moves an epoch later":          {[3]float64{2, 3.1, never}, [3]float64{never, never, 1}, 0, false},
-		"a peer moved an epoch earlier":        {[3]float64{3.1, 2, never}, [3]float64{never, never, 1}, 0, false},
-		"a peer moves too soon after":          {[3]float64{2, 2.9, never}, [3]float64{never, never, 1}, 0, true},
-		"a cut hides the earlier move":         {[3]float64{2, 3.1, never}, [3]float64{never, never, 1}, 4, true},
+		"a peer moves an epoch later":          {[3]float64{2, 3.1, never}, [3]float64{never, never, 3.05}, 0, false},
+		"a peer moved an epoch earlier":        {[3]float64{3.1, 2, never}, [3]float64{never, never, 3.05}, 0, false},
+		"one that was lost knows neither":      {[3]float64{2, 3.1, never}, [3]float64{never, never, 1}, 0, true},
+		"a peer moves too soon after":          {[3]float64{2, 2.9, never}, [3]float64{never, never, 2.95}, 0, true},
+		"a cut hides the earlier move":         {[3]float64{2, 3.1, never}, [3]float64{never, never, 3.05}, 4, true},
 		"a third lives to introduce two":       {[3]float64{2, 2, never}, [3]float64{never, never, 3.1}, 0, false},
 		"the third dies too soon":              {[3]float64{2, 2, never}, [3]float64{never, never, 2.9}, 0, true},
 	} {
@@ -46,6 +51,37 @@ func TestOnlyAMoverThatNoOneCanFindMayKeepRefusing(t *testing.T) {
 		}
 		if got := f.excused(); got != c.want {
 			t.Errorf("%s: excused is %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+// Nodes 1 and 2 are the first members. Node 0 joins at 2 and serves nothing.
+func TestAJoinerMayKeepRefusingOnlyIfAMemberCannotKnowIt(t *testing.T) {
+	stop := func(first, second float64) func(*fixture) {
+		return func(f *fixture) { f.Stop(1, at(first)); f.Stop(2, at(second)) }
+	}
+	for name, c := range map[string]struct {
+		faults func(*fixture)
+		want   bool
+	}{
+		"both had time to learn of it": {stop(2.3, 2.3), false},
+		"one failed too soon after":    {stop(2.2, 4), true},
+		"one had failed before":        {stop(1, 4), true},
+		"the other still runs":         {func(f *fixture) { f.Stop(1, at(1)) }, false},
+		"one was cut off meanwhile":    {func(f *fixture) { f.cut(2, 1, 4); stop(3, 3)(f) }, true},
+		"one came back to learn of it": {func(f *fixture) {
+			f.Stop(1, at(1))
+			f.Start(1, at(3), f.records[1], scenario.OwnDisk)
+			stop(3.4, 3.4)(f)
+		}, false},
+		"a later joiner failed at once": {func(f *fixture) { f.join(3); f.Stop(3, at(3.01)); stop(4, 4)(f) }, false},
+	} {
+		f := newFixture(0)
+		f.join(2)
+		f.join(-5)
+		f.join(-5)
+		if c.faults(f); f.excused() != c.want {
+			t.Errorf("%s: excused is %v, want %v", name, !c.want, c.want)
 		}
 	}
 }
