@@ -98,6 +98,8 @@ type Saved struct {
 type Contact struct {
 	Addr netip.AddrPort `json:"addr"`
 	Kin  uint8          `json:"kin,omitempty"`
+	// Fresh is set if it may be a joiner that no pass has counted.
+	Fresh bool `json:"fresh,omitempty"`
 }
 
 // Standing is how much of the whole mesh a side holds. The zero value means unknown.

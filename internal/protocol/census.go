@@ -91,8 +91,8 @@ func (p *pass) census() census {
 	n := p.node
 	k := n.standing.census(n.tenure)
 	k.forgive, k.call = n.forgive, p.rollCall()
-	k.back += n.reclaimed
-	p.outcome.forgave, p.outcome.reclaimed = n.forgive, n.reclaimed > 0
+	p.outcome.forgave, p.outcome.arrears = n.forgive, n.arrears()
+	k.back += p.outcome.arrears
 	if !n.veteran && n.born > n.epochStart(p.epoch) {
 		k.newcomers = 1
 	}

@@ -30,6 +30,8 @@ type contact struct {
 	kin  uint8
 	age  uint8
 	held uint8 // passes for which this node has known it, up to longHeld
+	// counted is set once a pass has ended with it long held, so that it has had a stake.
+	counted bool
 }
 
 func (k *contact) code(c *codec) {

@@ -45,9 +45,7 @@ type knock struct {
 	identity
 	wantPage, wantKin bool
 	after             address // where the page starts
-	// A recall may say which process was lost at the address, and its stake.
-	lost  uint32
-	stake float64
+	reminder          reminder
 }
 
 func (m *knock) code(c *codec) {
@@ -56,17 +54,15 @@ func (m *knock) code(c *codec) {
 	if m.wantPage {
 		m.after.code(c)
 	}
-	if c.more(m.stake > 0) {
-		code32(c, &m.lost)
-		codeShare(c, &m.stake)
-		c.require(m.stake >= 0 && m.stake <= 1)
+	if c.more(m.reminder.stake > 0) {
+		m.reminder.code(c)
 	}
 }
 
 type welcome struct {
 	identity
 	room, synced, hasWall bool
-	known                 bool // the knocker's address has long been a contact
+	known                 bool // the knocker's address has been a member's
 	member                bool // the sender has been counted
 	mesh, wall            meshTime
 	side                  uint32    // the winner of the last whole slot
@@ -97,10 +93,8 @@ func (m *welcome) code(c *codec) {
 	}
 }
 
-func (n *Node) knock(to address, why purpose) { n.knockWith(to, why, knock{}) }
-
-func (n *Node) knockWith(to address, why purpose, m knock) {
-	m.identity, m.after = identity{n.questionsTag(), n.kin, why, n.stamp()}, n.walk.cursor
+func (n *Node) knock(to address, why purpose) {
+	m := knock{identity: identity{n.questionsTag(), n.kin, why, n.stamp()}, after: n.walk.cursor, reminder: n.reminder(to)}
 	if why == knockToWalk || why == knockToSwap {
 		m.wantPage = n.lacksContacts()
 		m.wantKin = n.countKin() < keptKin && !n.small()
@@ -121,10 +115,10 @@ func (n *Node) lacksContacts() bool {
 
 func (n *Node) onKnock(from origin, m *knock) {
 	i, known := n.contacts.find(from.addr)
-	known = known && n.contacts[i].held == longHeld
+	known = known && n.contacts[i].counted
 	if n.compatible(m.questions) {
-		if m.purpose == knockToRecall && m.lost != uint32(n.id) {
-			n.recalled(m.stake)
+		if (m.purpose == knockToRecall || m.reminder.stake > 0) && n.fromEarlierRun(m.reminder) {
+			n.recalled(m.reminder.stake)
 		}
 		if n.linkTo(from.id) == nil && m.purpose != knockToRecall {
 			n.dialable = true

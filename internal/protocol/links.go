@@ -93,7 +93,7 @@ func (n *Node) loseLink(id NodeID) {
 	if l == nil {
 		return
 	}
-	n.remember(lostPeer{l.origin, n.flood.slot, float32(n.standing.Stake), l.badge, !l.member})
+	n.remember(lostPeer{origin: l.origin, slot: n.flood.slot, stake: float32(n.standing.Stake), badge: l.badge, novice: !l.member})
 	if !n.frugal() && n.outageOf(id) == nil {
 		n.openOutage(l.origin, n.now-n.silence()).solitary = n.outages.solitude.lasts()
 	}

@@ -1,16 +1,23 @@
 package protocol
 
-import "slices"
+import (
+	"cmp"
+	"math"
+)
 
 // membership is a node's own place in the census.
 type membership struct {
-	standing   standing
-	tenure     tenure
-	veteran    bool    // it was a member before this run
-	stakeless  bool    // it started without a stake, and has not been reminded of one
-	forgive    bool    // an operator has written off the missing, and no pass has heard it yet
-	reclaimed  float64 // a stake from before its disk was lost, to be handed in once
-	lastPlaced EpochID // the last pass that it reported to
+	standing     standing
+	tenure       tenure
+	veteran      bool    // it was a member before this run
+	stakeless    bool    // it started without a stake, and has not been reminded of one
+	forgive      bool    // an operator has written off the missing, and no pass has heard it yet
+	ceiling      float64 // the most that it can be owed: its stake on disk, or in the last whole mesh; 0 if unknown
+	brought      float64 // of the stake of an earlier run, what it has handed in
+	reclaimed    float64 // that stake, by the word of peers
+	firstCounted EpochID // in this run
+	lastPlaced   EpochID // the last pass that it reported to
+	sweep        sweep
 }
 
 // tenure is a node's claim to a stake.
@@ -23,33 +30,44 @@ const (
 )
 
 // recalled notes that peers know this address as a member's. If the node started without a stake
-// then its disk is lost or stale, and it takes up the one that it had, or else an average one.
+// then its disk is lost or stale, and it takes up the one that it had, or until it learns that, an average one.
+// Otherwise the word of a peer makes its saved stake credible.
 func (n *Node) recalled(stake float64) {
 	switch {
-	case !n.stakeless:
-		return
 	case stake > 0:
-		n.reclaimed = stake
-	case n.tenure == tenureNone && !n.pass.placed():
+		n.reclaimed = max(n.reclaimed, stake)
+	case n.stakeless && n.tenure == tenureNone && !n.pass.placed():
 		n.tenure = tenureBack
 	default:
-		return // it is being counted as a joiner, and only the old stake can make up for that
+		return // it has its stake, or is being counted as a joiner, which only the old stake can make up for
 	}
 	n.stakeless, n.veteran = false, true
 }
 
+// arrears is the part of a reclaimed stake that the node's own does not cover.
+func (m *membership) arrears() float64 {
+	return max(min(m.reclaimed, cmp.Or(m.ceiling, 1))-m.firstStake(), 0)
+}
+
+// firstStake is what the node has brought to its first count, or would bring now.
+func (m *membership) firstStake() float64 {
+	if m.firstCounted == 0 && m.tenure == tenureBack {
+		return m.standing.Stake
+	}
+	return m.brought
+}
+
 // adoptStanding takes over a result's standing. A node has a stake once it has been counted.
 func (n *Node) adoptStanding(s standing, counted bool) {
-	if s.partition() && !n.standing.partition() && len(n.contacts) > 0 {
-		// Contacts turn over, so some from before the cut are set aside to find the far side by.
-		recent := slices.DeleteFunc(n.lost[max(len(n.lost)-maxLinks, 0):], func(l lostPeer) bool { return n.flood.slot-l.slot > 2*recentSlots })
-		n.lost = nil
-		for range min(maxLost-maxLinks, len(n.contacts)) {
-			if k := n.contacts[n.rand.IntN(len(n.contacts))]; k.held == longHeld && n.linkAt(k.addr) == nil {
-				n.lost = append(n.lost, lostPeer{origin: origin{addr: k.addr}})
-			}
-		}
-		n.lost = append(n.lost, recent...)
+	if s.partition() && (!n.standing.partition() || s.Since > n.standing.Since && s.Share < n.standing.Share) {
+		n.setAside(s)
+	}
+	for i := range n.contacts {
+		n.contacts[i].counted = n.contacts[i].held == longHeld
+	}
+	n.considerSweep(&s)
+	if counted && n.firstCounted == 0 {
+		n.brought, n.firstCounted = n.firstStake(), s.epoch
 	}
 	switch {
 	case counted:
@@ -57,11 +75,22 @@ func (n *Node) adoptStanding(s standing, counted bool) {
 	case n.tenure == tenureHeld:
 		n.tenure = tenureBack
 	}
-	if !counted && n.tenure == tenureBack && s.partition() && n.standing.Stake > 0 {
-		// It brings back what it took away, unless that is from a disk older than the mesh's growth.
-		s.Stake = min(n.standing.Stake, s.Stake*maxDilution)
+	if took := n.standing.Stake; !counted && n.tenure == tenureBack && s.partition() && took > 0 {
+		s.Stake = s.credible(took) // it brings back what it took away
+	}
+	if !s.partition() {
+		n.ceiling = s.Stake
 	}
 	n.standing = s
+}
+
+// restored is a saved contact as a node holds it. A fresh one is held anew, or a restart would make members of joiners.
+func (k Contact) restored() contact {
+	held := contact{addr: addressOf(k.Addr), kin: k.Kin, age: math.MaxUint8 / 2}
+	if !k.Fresh {
+		held.held, held.counted = longHeld, true
+	}
+	return held
 }
 
 // AcceptLosses makes this node's side the whole mesh from its next pass on.

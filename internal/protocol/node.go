@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -101,13 +100,13 @@ func (n *Node) restore(saved Saved) {
 	if s := saved.Standing; s.Share > 0 && s.Share <= 1 && s.Stake >= 0 && s.Stake <= 1 {
 		n.standing.Standing = s
 		if s.Stake > 0 {
-			n.tenure = tenureBack
+			n.tenure, n.ceiling = tenureBack, s.Stake
 		}
 	}
 	for i, k := range saved.Contacts[:min(len(saved.Contacts), smallMeshContacts)] {
 		a := addressOf(k.Addr)
 		if j, known := n.contacts.find(a); !known {
-			n.contacts = slices.Insert(n.contacts, j, contact{addr: a, kin: k.Kin, age: math.MaxUint8 / 2, held: longHeld})
+			n.contacts = slices.Insert(n.contacts, j, k.restored())
 		}
 		if n.standing.partition() && i < maxLost {
 			n.lost = append(n.lost, lostPeer{origin: origin{addr: a}})
@@ -140,15 +139,15 @@ func (n *Node) Saved() Saved {
 	}
 	// The far side of a cut goes first, where restore looks for it.
 	for _, l := range n.lost {
-		saved.Contacts = append(saved.Contacts, Contact{Addr: l.addr.addrPort()})
+		saved.Contacts = append(saved.Contacts, Contact{Addr: l.addr.addrPort(), Fresh: l.novice})
 	}
 	for _, s := range n.seeds {
 		if s.addr.port != 0 {
-			saved.Contacts = append(saved.Contacts, Contact{Addr: s.addr.addrPort()})
+			saved.Contacts = append(saved.Contacts, Contact{Addr: s.addr.addrPort(), Fresh: true})
 		}
 	}
 	for _, k := range n.contacts {
-		saved.Contacts = append(saved.Contacts, Contact{k.addr.addrPort(), k.kin})
+		saved.Contacts = append(saved.Contacts, Contact{k.addr.addrPort(), k.kin, !k.counted})
 	}
 	return saved
 }

@@ -49,13 +49,13 @@ func (m *resultMessage) code(c *codec) {
 // outcome is what a node knows of one epoch.
 type outcome struct {
 	epoch     EpochID
-	reason    Reason // why there is nothing to serve
-	expected  bool   // the node was there for the pass, so it serves only the result of a wave that reached it
-	wave      uint64 // that wave
-	counted   bool   // in that wave's census
-	forgave   bool   // it told that wave of an operator's word
-	reclaimed bool   // and of a stake that it had lost with its disk
-	name      name   // that it gave in the roll call
+	reason    Reason  // why there is nothing to serve
+	expected  bool    // the node was there for the pass, so it serves only the result of a wave that reached it
+	wave      uint64  // that wave
+	counted   bool    // in that wave's census
+	forgave   bool    // it told that wave of an operator's word
+	arrears   float64 // and of a stake that it had lost with its disk
+	name      name    // that it gave in the roll call
 	roster    *roster
 	reachedAt Instant // when a wave or the result first reached it
 	alarmed   bool

@@ -41,8 +41,8 @@ func (n *Node) serve(o *outcome) {
 		if o.forgave && o.counted {
 			n.forgive = false
 		}
-		if o.reclaimed && o.counted {
-			n.reclaimed = 0
+		if o.counted {
+			n.brought += o.arrears
 		}
 	}
 	n.adoptRoster(o)

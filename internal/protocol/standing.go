@@ -75,6 +75,9 @@ func (s *standing) dwarfs(other *standing) bool {
 	return other.Share == 1 && s.Stake > 0 && other.Stake > maxDilution*s.Stake/s.Share
 }
 
+// credible limits a stake that was remembered, since it may be from a disk older than the mesh's growth.
+func (s *standing) credible(stake float64) float64 { return min(stake, s.Stake*maxDilution) }
+
 // notable reports whether the nodes missing from so many are too many for churn, or leave no majority.
 func notable(missing, of, present float64) bool {
 	return missing > 0 && missing >= present || missing >= cutNodes && missing*(1+tolerance) >= cutShare*of

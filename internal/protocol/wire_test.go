@@ -65,7 +65,8 @@ func TestAppendedFieldsAreFixed(t *testing.T) {
 		message   interface{ code(*codec) }
 		base, end string
 	}{
-		"knock":   {&knock{lost: 1, stake: 0.5}, zeros(10), "00000001" + "3f000000"},
+		"knock":   {&knock{reminder: reminder{lost: 1, stake: 0.5}}, zeros(10), "00000001" + "3f000000"},
+		"dated":   {&knock{reminder: reminder{stake: 0.5, missed: 2}}, zeros(14) + "3f000000", "00000002"},
 		"welcome": {&welcome{member: true, you: v4, badge: 9}, zeros(9) + "10" + zeros(22), "047f0000010007" + "00000009"},
 		"ping":    {&ping{sent: 1, reply: true, stalled: true, solitary: true, frozen: 9}, "00000001" + "0f", "09"},
 		"invite":  {&invite{wave: wave{id: 1}, count: 2, seats: [maxSeats]origin{1: {3, v4}}, rosterBase: 6}, zeros(15) + "01" + zeros(33) + "02" + "0000000000000003" + "047f0000010007", "00000006"},
