@@ -18,6 +18,7 @@ type census struct {
 	bereft           uint32    // lost several links during the pass
 	unpaid           uint32    // reported to the last pass for the first time, and never got its result
 	call             *rollCall // nil in a large mesh
+	churn            churn     // zero unless it may decide the label of a large mesh
 }
 
 func (k *census) code(c *codec) {
@@ -44,8 +45,11 @@ func (k *census) code(c *codec) {
 		}
 		k.call.code(c)
 	}
-	if c.more(k.before.faded != 0) {
+	if c.more(k.before.faded != 0 || k.churn != churn{}) {
 		codeVarint(c, &k.before.faded)
+	}
+	if c.more(k.churn != churn{}) {
+		k.churn.code(c)
 	}
 }
 
@@ -59,6 +63,7 @@ func (k *census) add(other census) {
 	k.unpaid += other.unpaid
 	k.newcomers += other.newcomers
 	k.shaken += other.shaken
+	k.churn.add(other.churn)
 	switch {
 	case k.before.dwarfs(&other.before) && k.before.outranks(&other.before):
 		other.restake(k.before.Stake)
@@ -93,6 +98,9 @@ func (p *pass) census() census {
 	k.forgive, k.call = n.forgive, p.rollCall()
 	p.outcome.forgave, p.outcome.arrears = n.forgive, n.arrears()
 	k.back += p.outcome.arrears
+	if n.listing.roster == nil && (n.standing.partition() || n.standing.epoch < p.epoch-1 || n.churn.unseen > 0) {
+		k.churn = n.churn
+	}
 	if !n.veteran && n.born > n.epochStart(p.epoch) {
 		k.newcomers = 1
 	}

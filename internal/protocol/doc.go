@@ -35,6 +35,7 @@
 // The census (census.go) travels with the pass and decides the partition label:
 //
 //	standing.go              by stakes, in a mesh of any size
+//	churn.go                 the departures that troubled passes hide
 //	membership.go            a node's own stake
 //	roster.go, losses.go     by name in a small mesh, and which losses are a cut
 //	finding.go               which of the two decides, and when one answer needs a label of its own

@@ -17,6 +17,7 @@ type membership struct {
 	reclaimed    float64 // that stake, by the word of peers
 	firstCounted EpochID // in this run
 	lastPlaced   EpochID // the last pass that it reported to
+	churn        churn
 	sweep        sweep
 }
 
@@ -66,6 +67,7 @@ func (n *Node) adoptStanding(s standing, counted bool) {
 		n.contacts[i].counted = n.contacts[i].held == longHeld
 	}
 	n.considerSweep(&s)
+	n.churn.observe(&n.standing, &s)
 	if counted && n.firstCounted == 0 {
 		n.brought, n.firstCounted = n.firstStake(), s.epoch
 	}

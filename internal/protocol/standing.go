@@ -65,7 +65,7 @@ func (s *standing) outranks(other *standing) bool {
 	}
 	return cmp.Or(
 		cmp.Compare(s.Share, other.Share), cmp.Compare(s.epoch, other.epoch),
-		cmp.Compare(s.Since, other.Since), cmp.Compare(other.Stake, s.Stake),
+		cmp.Compare(s.Since, other.Since), cmp.Compare(cmp.Or(other.Stake, 1), cmp.Or(s.Stake, 1)),
 	) > 0
 }
 
@@ -93,6 +93,9 @@ func (s *standing) divide(e EpochID, present uint32) {
 func (k *census) settle(e EpochID, s schedule) standing {
 	after := k.ledger(e)
 	majority := after.Share > 0.5*(1+tolerance)
+	if majority && after.partition() {
+		k.excuse(&after)
+	}
 	if k.forgive || k.before.Share == 0 || after.Share >= 1 || majority && s.end(e)-s.end(after.Since) >= meshTime(majorityMemory) {
 		after.Share, after.Since = 1, 0
 	}
@@ -107,29 +110,53 @@ func (k *census) settle(e EpochID, s schedule) standing {
 	return after
 }
 
-// ledger books the pass's losses and returns.
-func (k *census) ledger(e EpochID) standing {
-	before, present := k.before, float64(k.present)
-	stayed, back := k.whole+k.parted, k.back
+// stakes divides those of a pass into what has stayed since the last, and what has come back.
+func (k *census) stakes(e EpochID) (stayed, back float64) {
+	before := &k.before
+	stayed, back = k.whole+k.parted, k.back
 	if before.Share == 1 && k.whole > k.parted {
 		stayed, back = k.whole, k.back+k.parted // a whole mesh had written off any sliver
 	}
 	if before.epoch == e-1 {
 		stayed += min(float64(k.unpaid)*before.Stake, max(before.Share-stayed, 0))
 	}
-	size := k.nodes(before.Share)
-	left, returned := k.nodes(before.Share-stayed), k.nodes(back)
+	return stayed, back
+}
+
+// shifted reports whether a change by so many nodes is more than churn.
+func (k *census) shifted(nodes float64) bool {
+	return notable(nodes, k.nodes(k.before.Share), math.Inf(1))
+}
+
+// repaid is how many of those who have returned are taken to have been written off.
+func (k *census) repaid(left, returned float64) float64 {
+	before := &k.before
 	repaid := min(float64(before.writtenOff), returned)
-	if before.partition() && notable(returned-max(left, 0), size, math.Inf(1)) {
-		repaid = 0 // so many at once are the ones that were missed
+	switch {
+	case before.partition() && k.shifted(returned-max(left, 0)):
+		return 0 // so many at once are the ones that were missed
+	case k.shifted(returned), before.partition() && before.Share > 0.5 && k.shifted(math.Abs(left-returned)):
+		// Most were restarted since the last pass. To take them for older losses would book as many new ones.
+		return min(repaid, math.Ceil(before.lately))
+	default:
+		return repaid
 	}
-	held := (stayed + back) * size / max(size+repaid, 1)
+}
+
+// ledger books the pass's losses and returns.
+func (k *census) ledger(e EpochID) standing {
+	before, present := k.before, float64(k.present)
+	stayed, back := k.stakes(e)
+	size, left := k.nodes(before.Share), k.nodes(before.Share-stayed)
+	repaid := k.repaid(left, k.nodes(back))
+	met := max(size, k.nodes(stayed+back)-repaid) // the standing may be that of the smallest of the sides that meet
+	held := (stayed + back) * met / max(met+repaid, 1)
 	lost := k.nodes(before.Share-stayed-back) + repaid
 	owed := float64(before.writtenOff) - repaid
 	lately := min(math.Ceil(before.lately)+float64(before.faded), owed)
 	fading := max(min(before.lately, owed)-churnShare*size, 0)
 
-	after := standing{Standing: Standing{Share: before.Share, Since: before.Since}}
+	after := standing{Standing: Standing{Share: before.Share, Since: before.Since}, epoch: e}
 	switch {
 	case notable(lost, size, present):
 		// Earlier losses stay written off, or they would keep the label on after a heal.

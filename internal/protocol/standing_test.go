@@ -97,3 +97,20 @@ func TestRestartsDoNotGrowAMinority(t *testing.T) {
 		t.Errorf("share grew from 0.3 to %v", s.Share)
 	}
 }
+
+func TestHealAddsUpUnderASliversStanding(t *testing.T) {
+	s := whole(1000)
+	major, sliver := settled(2, group{980, s, false}), settled(9, group{20, s, false})
+	sliver.writtenOff = 2
+	k := major.census(tenureBack)
+	for i := range 999 {
+		if i < 20 {
+			k.add(sliver.census(tenureHeld))
+		} else {
+			k.add(major.census(tenureHeld))
+		}
+	}
+	if healed := k.settle(10, schedule(time.Minute)); healed.partition() {
+		t.Errorf("share %v after the heal", healed.Share)
+	}
+}

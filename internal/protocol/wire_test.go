@@ -81,6 +81,7 @@ func TestAppendedFieldsAreFixed(t *testing.T) {
 			"02" + "0d" + "020000000300000005" + "0100000009" + "01000000070000000800" + "010000000b0000000c60" + listHex,
 		},
 		"faded census": {&census{before: standing{faded: 5}}, zeros(5) + "02" + zeros(16), "05"},
+		"churn":        {&census{churn: churn{2, 0.5, 1}}, zeros(5) + "02" + zeros(17), "40000000" + "3f000000" + "3f800000"},
 		"patch": {
 			&resultMessage{listed: listed{digest: 6, changed: list, dropped: []name{13}}},
 			zeros(64), "00000006" + "04" + listHex + "010000000d",
