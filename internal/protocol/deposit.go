@@ -206,7 +206,7 @@ func (p *pass) considerStandingAside() {
 	for i := range p.peers {
 		if q := &p.peers[i]; !q.dead {
 			open = open || q.phase == phaseOpen
-			passed = passed || q.phase == phaseFolded
+			passed = passed || q.phase == phaseFolded && !q.stranger
 			pending = pending || q.phase == phasePending
 		}
 	}

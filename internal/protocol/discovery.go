@@ -216,6 +216,7 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 	}
 	n.walkOn(m)
 	n.considerLink(from, m)
+	n.pass.meetStranger(from)
 	if l := n.linkTo(from.id); l != nil {
 		l.badge = m.badge
 	}

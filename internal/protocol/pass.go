@@ -46,6 +46,7 @@ type pass struct {
 	rosterBase uint32 // the digest of the leader's roster; 0 if the pass has no roll call
 	entry      entry
 	peers      []peer
+	callout    callout
 	stuckAt    Instant // since when there has seemed to be no way in; 0 if there may be
 	foldAfter  Instant
 	place      place
@@ -142,6 +143,7 @@ func (p *pass) raise(why Reason) {
 }
 
 func (p *pass) step() {
+	p.stepCallout()
 	if p.alarm != ReasonNone {
 		p.pollPeers()
 		return

@@ -199,6 +199,9 @@ func (n *Node) takeResult(e EpochID, m *resultMessage) {
 	if !o.counted && n.born > start {
 		o.took = 0
 	}
+	if o == n.pass.outcome {
+		n.pass.warnUncounted()
+	}
 }
 
 // noteWave records which wave's result may count this node.

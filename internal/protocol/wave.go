@@ -34,6 +34,7 @@ type peer struct {
 	alarmed   bool
 	holds     bool          // it will count this node, which stands aside, as doubt
 	noted     bool          // it stood aside before this node folded
+	stranger  bool          // it answered a callout, so the wave need not come by way of it
 	tried     bool          // its offer has been taken up
 	guardians guardians     // those that a child of it would have
 	doubt     tally.Balance // its balance, if it was late for a place
@@ -49,6 +50,7 @@ type offer struct {
 	ask       bool // reply at once
 	entering  bool // the epoch may have to cover the sender
 	holds     bool // the sender has noted that the receiver stands aside, in time to count it
+	concluded bool // the sender has the pass's result
 	alarmed   bool
 	alarm     Reason
 	questions uint32
@@ -64,7 +66,7 @@ func (m *offer) code(c *codec) {
 	code32(c, &m.pass)
 	codeByte(c, &m.phase)
 	called := m.rosterBase != 0
-	codeFlags(c, &m.ask, &m.entering, &m.alarmed, &m.holds, &called)
+	codeFlags(c, &m.ask, &m.entering, &m.alarmed, &m.holds, &called, &m.concluded)
 	if m.alarmed {
 		codeByte(c, &m.alarm)
 		c.require(m.alarm > ReasonNone && m.alarm < reasonCount)
@@ -121,6 +123,7 @@ func (p *pass) sendOffer(to *peer, ask bool) {
 		pass: p.tag(), phase: p.phase, ask: ask, entering: p.own != nil,
 		alarmed: p.alarm != ReasonNone, alarm: p.alarm, questions: uint32(p.revision.Digest),
 		wave: p.wave, rosterBase: p.rosterBase, attempt: p.place.attempt, holds: to.noted && p.placed(),
+		concluded: p.outcome.message != nil,
 	}
 	switch {
 	case p.solo:
@@ -230,6 +233,9 @@ func (p *pass) hear(q *peer, m *offer) {
 		return
 	}
 	q.holds = q.holds || m.holds
+	if m.concluded && p.owed() {
+		p.raise(ReasonStraggler)
+	}
 	if m.phase < q.phase {
 		return // overtaken on the way
 	}
