@@ -78,7 +78,7 @@ func (e *epoch) countBack(at time.Duration, view *side) (back int) {
 // its other sides, and those on any side that ran through the epoch.
 func (e *epoch) countAcross(c cut, view *side) (far, sure int) {
 	for node := range e.nodes {
-		if !e.established(e.nodes[node].runAt(c.From), c.From) || e.stranger(node, view, c.From) {
+		if !e.established(e.nodes[node].runAt(c.From), c.From) || e.stranger(node, view) {
 			continue
 		}
 		if c.SideOf(node) != c.SideOf(view.member) {
@@ -91,12 +91,29 @@ func (e *epoch) countAcross(c cut, view *side) (far, sure int) {
 	return far, sure
 }
 
-// stranger reports whether a node has been cut off from a side ever since it joined, or since before the side
-// must have counted it. The cut that did so does not hold it against the side, and nor can a later one.
-func (e *epoch) stranger(node int, view *side, at time.Duration) bool {
-	return slices.ContainsFunc(e.sides.cuts, func(c cut) bool {
-		return c.certain && c.From < at && c.To >= e.To && c.SideOf(node) != c.SideOf(view.member) && !e.established(&e.nodes[node].runs[0], c.From)
-	})
+// stranger reports whether a joiner has been cut off from all of a side ever since before they must have
+// counted it. The cut that did so does not hold it against the side, and nor can a later one.
+func (e *epoch) stranger(node int, view *side) bool {
+	since := span{From: e.nodes[node].runs[0].From, To: e.To}
+	if since.From < 0 {
+		return false
+	}
+	since.From += 2*e.Epoch - 1
+	for other := range e.nodes {
+		if e.sides.of(other) != view || e.nodes[other].runAt(e.To) == nil {
+			continue
+		}
+		var apart []span
+		for _, c := range e.Cuts {
+			if c.SideOf(node) != c.SideOf(other) {
+				apart = append(apart, span{From: c.From, To: c.To + e.shortAbsence()})
+			}
+		}
+		if covered(since, apart) < since.To-since.From {
+			return false
+		}
+	}
+	return true
 }
 
 // remembers reports whether a side has a member that knew the mesh at a moment and has kept its disk since.

@@ -99,8 +99,9 @@ func TestASecondCutDoesNotHoldAStrangerAgainstASide(t *testing.T) {
 		return f.grade(8, answerOf(6, Whole, f.records[3:]))
 	}
 	expectKind(t, "it joined behind the first cut", whole(1.5, 8), "")
+	expectKind(t, "the second cut outlasts the first", whole(1.5, 4.2), "")
 	expectKind(t, "it was there before", whole(-5, 8), KindUnlabeled)
-	expectKind(t, "the sides met in between", whole(1.5, 2), KindUnlabeled)
+	expectKind(t, "the sides met in between", whole(1.5, 3.7), KindUnlabeled)
 }
 
 func TestALossDuringGrowth(t *testing.T) {
