@@ -41,6 +41,7 @@ type outages struct {
 type solitude struct {
 	from, until Instant // until is 0 while it lasts
 	tries       int     // that went to the dark links meanwhile
+	knocks      int     // and to others
 }
 
 func (s *solitude) lasts() bool { return s.tries > 0 && s.until == 0 }
@@ -113,8 +114,12 @@ func (n *Node) answered() {
 // asked notes a request that should get a reply.
 func (n *Node) asked(to address) {
 	n.unanswered++
-	if s := &n.outages.solitude; s.lasts() && slices.ContainsFunc(n.outages.open, func(o outage) bool { return o.addr == to }) {
+	switch s := &n.outages.solitude; {
+	case !s.lasts():
+	case slices.ContainsFunc(n.outages.open, func(o outage) bool { return o.addr == to }):
 		s.tries++
+	default:
+		s.knocks++
 	}
 }
 
@@ -248,9 +253,11 @@ func (n *Node) longAway() time.Duration {
 }
 
 // wasAlone reports whether the cut that has just ended was of this node by itself:
-// no heavy loss explains it, and nobody answered until the dark links did.
+// no heavy loss explains it, and nobody answered until the dark links did. In a small mesh even
+// one other router on its side must count it, so it must have had the time to try them all.
 func (n *Node) wasAlone(o *outage) bool {
 	s := &n.outages.solitude
 	away := s.until - max(s.from, o.first) + n.schedule.part(frugalPace.checks) // it takes up to that long to notice
-	return s.tries >= aloneTries && !n.lossy() && away >= n.longAway() && n.now-s.until < 3*n.timeout()
+	searched := n.thrifty() || s.knocks >= 2*(len(n.contacts)-maxLinks)
+	return s.tries >= aloneTries && searched && !n.lossy() && away >= n.longAway() && n.now-s.until < 3*n.timeout()
 }
