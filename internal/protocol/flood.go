@@ -16,11 +16,13 @@ const (
 	blemished rank = 1 << 61 // it has been cut off or frozen in it
 	hidden    rank = 1 << 60 // no stranger has reached it
 	luck           = hidden - 1
-	// pristine is set in every rank that is drawn. Clearing it makes a winner that only one side can have, and only once.
+	// pristine is set in every rank that is drawn. A winner without it was altered at a one-way cut.
 	pristine rank = 1
 	// electionSlot is the slot of each four in which ranks are drawn afresh.
 	electionSlot = 2
-	peakUnits    = 4096
+	// maxAlterations in a slot tell apart the sides of as many one-way cuts in a row.
+	maxAlterations = 3
+	peakUnits      = 4096
 	// unknownSize stands in for the mesh's size before the first result.
 	unknownSize = 1 << 16
 )
@@ -36,6 +38,8 @@ type flood struct {
 	winner    rank
 	candidacy Instant // when to start a flood if none has come
 	exploreAt Instant
+	altered   rank // the winner that this node last made up, of so many
+	alters    uint8
 	heard     bool
 	explored  bool
 	recalled  bool
@@ -208,7 +212,7 @@ func (n *Node) onBeat(from origin, m *beat) {
 		n.hearWinner(m.winner)
 		// Across a one-way cut this side hears the other's winner, and must not end the slot with it.
 		if m.winner == f.winner && m.winner != noWinner && n.deaf(from.id) && n.now-f.start < n.schedule.part(10) {
-			n.hearWinner(m.winner &^ pristine)
+			n.alterWinner()
 		}
 	case uint16(f.slot - 1):
 	default:
@@ -243,6 +247,20 @@ func (n *Node) hearWinner(heard rank) {
 		heard = min(heard, f.rank)
 	}
 	n.lowerWinner(heard)
+}
+
+// alterWinner replaces a winner that came across a one-way cut with one that the far side cannot have. In a small mesh it
+// is drawn by chance, since two sides may hear the same third. In a large one so many rival floods would be too costly.
+func (n *Node) alterWinner() {
+	f := &n.flood
+	switch {
+	case n.thrifty():
+		n.hearWinner(f.winner &^ pristine)
+	case f.alters < maxAlterations && f.winner != f.altered: // a peer that echoes it hears this node after all
+		f.alters++
+		f.altered = (f.winner - min(f.winner, 1+rank(n.rand.Uint32()))) &^ pristine
+		n.hearWinner(f.altered)
+	}
 }
 
 // noteRetries tracks how often a live link needs many tries, as a sign of heavy loss.
