@@ -128,6 +128,7 @@ func (d *Daemon) open() (err error) {
 		Verify:      file.Verify,
 		Record:      d.record,
 		Seeds:       d.seeds.addresses(),
+		Port:        d.wire.socket.local.Port(),
 		Saved:       d.saver.onDisk.Saved,
 		KeepResults: keepResults,
 	}, host{d}, now)

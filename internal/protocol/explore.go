@@ -54,15 +54,6 @@ func (n *Node) walkOn(m *welcome) {
 	}
 }
 
-// onOwnPacket notes that an address leads back to this node.
-func (n *Node) onOwnPacket(from address) {
-	n.self = from
-	n.echo(from)
-	n.founder = n.founder || slices.ContainsFunc(n.seeds, func(s seed) bool { return s.addr == from })
-	n.forget(from)
-	n.seeds = slices.DeleteFunc(n.seeds, func(s seed) bool { return s.addr == from })
-}
-
 func (n *Node) setSeeds(seeds []netip.AddrPort) {
 	old := n.seeds
 	n.seeds = nil

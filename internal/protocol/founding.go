@@ -5,6 +5,7 @@ import "slices"
 // founding is what decides whether a node that has never been counted may begin a mesh. Joiners may
 // if each has a seed among the others, for then their seeds go round in a circle and lead to no older mesh.
 type founding struct {
+	port        uint16  // that it listens on; 0 if unknown
 	founder     bool    // it had nobody to join, or was told to join itself
 	sawMesh     bool    // a peer has said that it has been counted
 	bereftUntil Instant // a link has been lost, and others may still take it for a seed that is in touch
@@ -25,4 +26,18 @@ func (n *Node) drift() (adrift, rootless bool) {
 	known := n.standing.Share > 0 && (n.tenure != tenureNone || n.greeted || n.size > smallMesh)
 	adrift = !known && !n.forgive && (!n.founder || n.sawMesh)
 	return adrift, adrift && (n.sawMesh || n.now < n.bereftUntil || !slices.ContainsFunc(n.seeds, n.inTouch))
+}
+
+// onOwnPacket notes that an address leads back to this node. A seed that merely echoes packets does too,
+// and must not make it a founder. Only the port tells them apart, since the node's own address may be a translated one.
+func (n *Node) onOwnPacket(from address) {
+	isSender := func(s seed) bool { return s.addr == from }
+	listed := slices.ContainsFunc(n.seeds, isSender)
+	if listed && n.port != 0 && from.port != n.port && from != n.listing.addr {
+		return
+	}
+	n.self, n.founder = from, n.founder || listed
+	n.echo(from)
+	n.forget(from)
+	n.seeds = slices.DeleteFunc(n.seeds, isSender)
 }

@@ -83,7 +83,7 @@ func New(cfg Config, host Host, now Instant) *Node {
 		rand: rand.New(rand.NewPCG(uint64(cfg.ID), 0)), sabotage: cfg.Sabotage,
 		keepResults: max(cfg.KeepResults, 2),
 		record:      cfg.Record, revisions: cfg.Revisions[:1:1], verify: cfg.Verify,
-		walk: walk{steps: joinSteps}, flood: flood{winner: noWinner},
+		walk: walk{steps: joinSteps}, flood: flood{winner: noWinner}, founding: founding{port: cfg.Port},
 	}
 	n.steerClock()
 	for _, r := range cfg.Revisions[1:] {
