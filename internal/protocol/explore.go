@@ -20,6 +20,8 @@ const (
 	meshProbes = 2000
 	cutProbes  = 200
 	seedProbes = 8
+	// waitingProbes seeds are tried at a time by a joiner that has met no member, so that it finds one that returns within a slot.
+	waitingProbes = 8
 )
 
 // walk is a random walk over the links. It samples peers evenly, which copied
@@ -160,8 +162,14 @@ func (n *Node) probeSeeds() {
 	if len(n.seeds) == 0 {
 		return
 	}
-	s := n.seeds[n.rand.IntN(len(n.seeds))]
-	if !s.answered || n.linkAt(s.addr) == nil && n.oneIn(seedProbes) {
-		n.knock(s.addr, knockToProbe)
+	count := 1
+	if !n.sawMesh && !n.veteran && n.tenure == tenureNone {
+		count = min(len(n.seeds), waitingProbes)
+	}
+	first := n.rand.IntN(len(n.seeds))
+	for i := range count {
+		if s := n.seeds[(first+i)%len(n.seeds)]; !s.answered || n.linkAt(s.addr) == nil && n.oneIn(seedProbes) {
+			n.knock(s.addr, knockToProbe)
+		}
 	}
 }

@@ -63,3 +63,15 @@ func TestJoinersBeginNoMeshWhenTheirWayInFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitingJoinerTriesEverySeedInEachSlot(t *testing.T) {
+	n, h := newTestNode(t, 100, testAddr(1), testAddr(2), testAddr(3))
+	runAlone(n, h, 2*testEpoch)
+	h.to = nil
+	runAlone(n, h, h.now+testEpoch/4) // holds one whole slot
+	for _, s := range n.seeds {
+		if !slices.Contains(h.to, s.addr.addrPort()) {
+			t.Errorf("it tried only %v", h.to)
+		}
+	}
+}
