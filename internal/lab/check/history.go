@@ -64,6 +64,7 @@ type life struct {
 type run struct {
 	span
 	ownDisk bool
+	blank   bool // it started with an empty disk
 	polite  bool // it ended by saying goodbye
 	// reached lists peers that it is known to have reached in the pass during which it failed.
 	reached []int
@@ -101,7 +102,7 @@ func (l *life) running() bool {
 // Start notes that a process started, and the record that is true of it.
 func (h *History) Start(node int, at time.Duration, record scenario.Record, disk scenario.Disk) {
 	if l := h.life(node); !l.running() {
-		l.runs = append(l.runs, run{span: span{From: at, To: scenario.Forever}, ownDisk: disk == scenario.OwnDisk})
+		l.runs = append(l.runs, run{span: span{From: at, To: scenario.Forever}, ownDisk: disk == scenario.OwnDisk, blank: disk == scenario.EmptyDisk})
 		h.SetRecord(node, at, record)
 	}
 }

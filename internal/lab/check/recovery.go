@@ -13,7 +13,7 @@ func (g *Grader) checkRecovery(node int, sightings []Sighting) {
 	if h.Calm == 0 || calm.To > h.watchedUntil(node) || !h.fitToRecover(node, calm) {
 		return
 	}
-	if g.holdsAnswer(node, sightings, calm.To) || !h.hasLandmark(calm) {
+	if g.holdsAnswer(node, sightings, calm.To) || !h.hasLandmark(calm) || h.forgotten(calm) {
 		return
 	}
 	if g.report.Unrecovered++; g.report.Unrecovered == 1 {

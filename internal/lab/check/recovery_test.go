@@ -86,6 +86,25 @@ func TestAJoinerMayKeepRefusingOnlyIfAMemberCannotKnowIt(t *testing.T) {
 	}
 }
 
+func TestAWipedSurvivorMayKeepRefusingOnlyIfNobodyHadTimeToRemindIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		disk      scenario.Disk
+		peerStops float64
+		want      bool
+	}{
+		"its peer fails at once":        {scenario.EmptyDisk, 2.1, true},
+		"its peer fails an epoch later": {scenario.EmptyDisk, 3.1, false},
+		"it has an old disk":            {scenario.ImageDisk, 2.1, false},
+	} {
+		f := newFixture(2)
+		f.Stop(0, at(1))
+		f.Start(0, at(2), f.records[0], c.disk)
+		if f.Stop(1, at(c.peerStops)); f.excused() != c.want {
+			t.Errorf("%s: excused is %v, want %v", name, !c.want, c.want)
+		}
+	}
+}
+
 func TestWrongClocksExcuseTheIDButNotTheAnswer(t *testing.T) {
 	spoiled := func(clocks int) *fixture {
 		f := newFixture(4)
