@@ -125,7 +125,7 @@ func (n *Node) explore() {
 		n.walk.steps = max(n.walk.steps, 3)
 	case quiet && (!n.thrifty() || n.rand.IntN(thriftyWalks) == 0):
 		n.walk.steps = max(n.walk.steps, 2)
-	case n.small() && n.lacksContacts():
+	case n.small() && (n.lacksContacts() || n.addressIsStale()):
 		n.knock(n.anyPeer(), knockToWalk)
 	}
 	n.greet()

@@ -12,7 +12,8 @@ type listing struct {
 	roster *roster
 	addr   address // at which peers see it; zero until one of them or the disk has said
 	badge  Badge
-	told   bool  // by a peer
+	told   bool // by a peer
+	toldAt Instant
 	pages  uint8 // of contacts that it may still fetch to find the members that it does not know
 	// echoing says that packets to addr have not come back yet, and unechoed that those of the last slot never did.
 	echoing, unechoed bool
@@ -41,7 +42,12 @@ func (n *Node) rename(to address) {
 			l.acquaint(old) // that line is its own
 		}
 	}
-	l.told = true
+	l.told, l.toldAt = true, n.now
+}
+
+// addressIsStale reports whether the last walk has brought no word of the node's address, so that it could have moved unawares.
+func (n *Node) addressIsStale() bool {
+	return len(n.links) > 0 && n.now-n.listing.toldAt > n.schedule.part(2)+n.schedule.part(8)
 }
 
 func (n *Node) setAddress(to address) {

@@ -66,3 +66,16 @@ func TestOnlyALargerSideStopsWaitingForStrangers(t *testing.T) {
 		expectWellKnown(t, "in the end", s[0], want)
 	}
 }
+
+func TestANodeAsksForItsAddressUntilItIsTold(t *testing.T) {
+	w := joinersOf(t, 2, 3, 4, 1)
+	w.run(3 * testEpoch)
+	n := w.nodes[0]
+	for range slotsPerPass {
+		n.listing.toldAt = w.now - testEpoch
+		if w.run(testEpoch / 4); n.addressIsStale() {
+			t.Fatalf("at %v it has let a whole slot pass", w.now)
+		}
+		w.run(testEpoch / 8)
+	}
+}
