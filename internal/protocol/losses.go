@@ -10,6 +10,8 @@ const (
 	lossPasses = 2
 	// maxAbsentPasses bounds how long a loss too small for the label counts toward it.
 	maxAbsentPasses = 64
+	// suddenShare of a mesh lost within three passes is no churn. It lies halfway to a cut, since a date may be off either way.
+	suddenShare = (churnShare + cutShare) / 2
 	// gonePasses is how long a whole mesh goes on listing a member that it last saw.
 	gonePasses = 8
 )
@@ -144,7 +146,9 @@ func (r *roster) veterans(among func(name) bool) float64 {
 func (r *roster) sudden() bool {
 	away := func(m *member) bool { return isLost(m) || isBack(m) }
 	return slices.ContainsFunc(r.members, func(m member) bool {
-		return away(&m) && r.weigh(lostIn(m.since-1, m.since, away)).beyondChurn()
+		within := func(before, after EpochID) loss { return r.weigh(lostIn(m.since-before, m.since+after, away)) }
+		return away(&m) && (m.loss().beyondChurn() ||
+			within(1, 0).beyondChurn() && max(within(2, 0).share, within(1, 1).share) >= suddenShare)
 	})
 }
 
