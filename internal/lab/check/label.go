@@ -62,16 +62,20 @@ func (e *epoch) findShortfall(view *side, a *attendance) *shortfall {
 	return &s
 }
 
-// countBack counts the members that were down at a moment, and are running on a side at the epoch's end.
-// They belong to the mesh that a loss at that moment is measured against; joiners do not.
+// countBack counts the members that were down at a moment and are running on a side at the epoch's end, less those
+// that came back on other sides. They belong to the mesh that a loss at that moment is measured against; joiners do not.
 func (e *epoch) countBack(at time.Duration, view *side) (back int) {
 	for node := range e.nodes {
 		l := &e.nodes[node]
-		if len(l.runs) > 1 && l.runs[0].From < at && l.runAt(at-1) == nil && l.runAt(e.To) != nil && e.sides.of(node) == view {
+		switch {
+		case len(l.runs) < 2 || l.runs[0].From >= at || l.runAt(at-1) != nil || l.runAt(e.To) == nil:
+		case e.sides.of(node) == view:
 			back++
+		default:
+			back--
 		}
 	}
-	return back
+	return max(back, 0)
 }
 
 // countAcross counts, of the nodes that the mesh had counted when a cut began, those on

@@ -196,3 +196,20 @@ func TestAgeAndAnsweredShare(t *testing.T) {
 		t.Errorf("no answer within two epochs of the calm: %+v", r)
 	}
 }
+
+func TestMembersThatComeBackAcrossACutWeighAgainstASide(t *testing.T) {
+	// Node 0 is cut off from nodes 1 and 2 while four more are down. Two of those come back on its side.
+	whole := func(backAcross int) Report {
+		f := newFixture(7)
+		f.cut(3, 1, 5)
+		f.Cuts[0].Side = []int32{1, 0, 0, 1, 1, 0, 0}
+		for node := 3; node < 7; node++ {
+			if f.Leave(node, at(0.9)); node < 5+backAcross {
+				f.Start(node, at(1.2), f.records[node], scenario.OwnDisk)
+			}
+		}
+		return f.grade(0, answerOf(3, Whole, f.without(1, 2, 5, 6)))
+	}
+	expectKind(t, "three of five", whole(0), "")
+	expectKind(t, "three of seven", whole(2), KindUnlabeled)
+}
