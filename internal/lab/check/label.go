@@ -95,14 +95,14 @@ func (e *epoch) countAcross(c cut, view *side) (far, sure int) {
 	return far, sure
 }
 
-// stranger reports whether a joiner has been cut off from all of a side ever since before they must have
-// counted it. The cut that did so does not hold it against the side, and nor can a later one.
+// stranger reports whether a joiner has yet to spend, beside any router of a side, the time that sides get to meet.
+// The side may have got the same packets as if it had never started, so no cut holds it against the side.
 func (e *epoch) stranger(node int, view *side) bool {
-	since := span{From: e.nodes[node].runs[0].From, To: e.To}
+	l := &e.nodes[node]
+	since := span{From: l.runs[0].From, To: e.To}
 	if since.From < 0 {
 		return false
 	}
-	since.From += 2*e.Epoch - 1
 	for other := range e.nodes {
 		if e.sides.of(other) != view || e.nodes[other].runAt(e.To) == nil {
 			continue
@@ -110,10 +110,10 @@ func (e *epoch) stranger(node int, view *side) bool {
 		var apart []span
 		for _, c := range e.Cuts {
 			if c.SideOf(node) != c.SideOf(other) {
-				apart = append(apart, span{From: c.From, To: c.To + e.shortAbsence()})
+				apart = append(apart, span{From: c.From, To: c.To})
 			}
 		}
-		if covered(since, apart) < since.To-since.From {
+		if since.To-since.From-covered(since, apart, l.pauses(), l.hampered()) >= e.shortAbsence() {
 			return false
 		}
 	}

@@ -100,6 +100,8 @@ func TestASecondCutDoesNotHoldAStrangerAgainstASide(t *testing.T) {
 	}
 	expectKind(t, "it joined behind the first cut", whole(1.5, 8), "")
 	expectKind(t, "the second cut outlasts the first", whole(1.5, 4.2), "")
+	expectKind(t, "it joined just before the first cut", whole(0.8, 8), "")
+	expectKind(t, "it had time to meet the others", whole(0.7, 8), KindUnlabeled)
 	expectKind(t, "it was there before", whole(-5, 8), KindUnlabeled)
 	expectKind(t, "the sides met in between", whole(1.5, 3.7), KindUnlabeled)
 }
