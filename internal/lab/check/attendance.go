@@ -57,14 +57,39 @@ func takeAttendance(h *History) attendance {
 	return a
 }
 
-// replacedAfter reports whether a router's next run after one has neither its disk nor its address.
+// replacedAfter reports whether a router's next run after one has neither a disk of its own nor its address.
+// A move while it ran counts too, within an epoch of the restart, unless its peers had time to see it and the restart apart.
 func (h *History) replacedAfter(node, run int) bool {
 	runs := h.nodes[node].runs[run:]
-	return len(runs) > 1 && !runs[1].ownDisk && h.movedIn(node, widen(span{From: runs[0].To, To: runs[1].From}, h.Epoch))
+	if len(runs) < 2 || runs[1].ownDisk || runs[1].ownCopy {
+		return false
+	}
+	down := span{From: runs[0].To, To: runs[1].From}
+	return slices.ContainsFunc(h.moves[node], func(at time.Duration) bool {
+		moved := span{From: at, To: at}
+		between := span{From: min(at, down.From), To: max(at, down.To)}
+		return touches(moved, widen(down, h.shortAbsence())) || touches(moved, widen(down, h.Epoch)) && !h.inPlainView(node, between)
+	})
 }
 
-func (h *History) movedIn(node int, during span) bool {
-	return slices.ContainsFunc(h.moves[node], func(at time.Duration) bool { return during.From <= at && at <= during.To })
+// inPlainView reports whether nothing hid a router while it ran in a time, from some member that ran throughout.
+func (h *History) inPlainView(node int, during span) bool {
+	l := &h.nodes[node]
+	stops := 0
+	for _, r := range l.runs {
+		if during.From <= r.To && r.To <= during.To {
+			stops++
+		}
+	}
+	if stops > 1 || l.runAt(during.From) == nil || len(h.cutsAround(during)) > 0 || anyTouches(l.pauses(), during) || anyTouches(l.hampered(), during) {
+		return false
+	}
+	for other := range h.nodes {
+		if h.established(h.nodes[other].runAt(during.From), during.From) && h.nodes[other].soundThrough(during) {
+			return true
+		}
+	}
+	return false
 }
 
 // runningBefore counts the nodes that were running just before a moment.

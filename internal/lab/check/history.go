@@ -6,6 +6,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
@@ -65,6 +66,7 @@ type run struct {
 	span
 	ownDisk bool
 	blank   bool // it started with an empty disk
+	ownCopy bool // it started with an old copy of its own disk
 	polite  bool // it ended by saying goodbye
 	// reached lists peers that it is known to have reached in the pass during which it failed.
 	reached []int
@@ -105,6 +107,14 @@ func (h *History) Start(node int, at time.Duration, record scenario.Record, disk
 		l.runs = append(l.runs, run{span: span{From: at, To: scenario.Forever}, ownDisk: disk == scenario.OwnDisk, blank: disk == scenario.EmptyDisk})
 		h.SetRecord(node, at, record)
 	}
+}
+
+// CopiedAt notes that the image from which a process has just started was taken from the router itself, and when.
+// It still names the router, unless the router had only just got that disk, or has had another since.
+func (h *History) CopiedAt(node int, at time.Duration) {
+	runs := h.life(node).runs
+	last := len(runs) - 1
+	runs[last].ownCopy = !slices.ContainsFunc(runs[:last], func(r run) bool { return !r.ownDisk && r.From > at-h.Epoch && r.From >= 0 })
 }
 
 // Stop notes a crash. Reached, if known, lists peers that the node had reached in

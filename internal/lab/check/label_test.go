@@ -141,6 +141,7 @@ func TestAnOutageIsLabeledAndChurnIsNot(t *testing.T) {
 }
 
 func TestARouterWithNeitherItsDiskNorItsAddressLooksLikeALossAndAJoiner(t *testing.T) {
+	var also func(f *fixture, node int)
 	labeledLater := func(disk scenario.Disk, moves ...float64) Report {
 		f := newFixture(4)
 		for node := range 2 {
@@ -148,6 +149,9 @@ func TestARouterWithNeitherItsDiskNorItsAddressLooksLikeALossAndAJoiner(t *testi
 			f.Start(node, at(2.4), f.records[node], disk)
 			for _, when := range moves {
 				f.Move(node, at(when))
+			}
+			if also != nil {
+				also(f, node)
 			}
 		}
 		return f.grade(3, answerOf(7, Partition, f.records))
@@ -157,6 +161,14 @@ func TestARouterWithNeitherItsDiskNorItsAddressLooksLikeALossAndAJoiner(t *testi
 	expectKind(t, "the disk stayed", labeledLater(scenario.OwnDisk, 2.3), KindMislabeled)
 	expectKind(t, "the move came an epoch before", labeledLater(scenario.EmptyDisk, 1.1), KindMislabeled)
 	expectKind(t, "the move came an epoch after", labeledLater(scenario.EmptyDisk, 3.5), KindMislabeled)
+	expectKind(t, "the move came just after", labeledLater(scenario.EmptyDisk, 2.6), "")
+	expectKind(t, "peers saw the move first", labeledLater(scenario.EmptyDisk, 1.9), KindMislabeled)
+	expectKind(t, "peers saw the restart first", labeledLater(scenario.EmptyDisk, 2.7), KindMislabeled)
+	expectKind(t, "a copy of another's disk", labeledLater(scenario.ImageDisk, 2.3), "")
+	also = func(f *fixture, node int) { f.CopiedAt(node, 0) }
+	expectKind(t, "an old copy of its own", labeledLater(scenario.ImageDisk, 2.3), KindMislabeled)
+	also = func(f *fixture, _ int) { f.cut(2, 2.3, 2.8) }
+	expectKind(t, "a cut hid the restart", labeledLater(scenario.EmptyDisk, 2.7), "")
 }
 
 // steady has a node serve every epoch up to the end of the run, but for some.

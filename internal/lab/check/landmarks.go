@@ -99,7 +99,10 @@ func (h *History) learns(member int, s stay, landmarks []landmark) time.Duration
 
 // together reports whether two nodes ran undisturbed, and on one side, for all of a time.
 func (h *History) together(a, b int, during span) bool {
-	sound := func(l *life) bool { return l.upThrough(during) && !anyTouches(l.hampered(), during) }
-	return sound(&h.nodes[a]) && sound(&h.nodes[b]) &&
+	return h.nodes[a].soundThrough(during) && h.nodes[b].soundThrough(during) &&
 		!slices.ContainsFunc(h.cutsAround(during), func(c cut) bool { return c.SideOf(a) != c.SideOf(b) })
+}
+
+func (l *life) soundThrough(during span) bool {
+	return l.upThrough(during) && !anyTouches(l.hampered(), during)
 }

@@ -14,6 +14,7 @@ type image struct {
 	disk   any
 	record scenario.Record
 	seeds  []netip.AddrPort
+	taken  scenario.Step
 }
 
 // apply carries out one step, between rounds.
@@ -25,7 +26,7 @@ func (w *world) apply(step scenario.Step) {
 	case scenario.Start:
 		w.start(h, step)
 	case scenario.SaveImage:
-		w.images[step.Index] = image{h.save(), h.record, h.seeds}
+		w.images[step.Index] = image{h.save(), h.record, h.seeds, step}
 	case scenario.BeginCut, scenario.EndCut, scenario.BeginCondition, scenario.EndCondition:
 		w.links.Apply(step)
 	case scenario.ChangeAddress:
@@ -72,6 +73,9 @@ func (w *world) start(h *Host, step scenario.Step) {
 		h.disk, h.record, h.seeds = saved.disk, saved.record, saved.seeds
 	}
 	w.history.Start(step.Node, step.At, h.record, step.Disk)
+	if taken := w.images[step.Index].taken; step.Disk == scenario.ImageDisk && taken.Node == step.Node {
+		w.history.CopiedAt(step.Node, taken.At)
+	}
 	w.up[h.index] = true
 	h.boot()
 }
