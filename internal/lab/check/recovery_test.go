@@ -94,6 +94,7 @@ func TestAWipedSurvivorMayKeepRefusingOnlyIfNobodyHadTimeToRemindIt(t *testing.T
 	}{
 		"its peer fails at once":        {scenario.EmptyDisk, 2.1, true},
 		"its peer fails an epoch later": {scenario.EmptyDisk, 3.1, false},
+		"its peer had time to tell it":  {scenario.EmptyDisk, 2.3, false},
 		"it has an old disk":            {scenario.ImageDisk, 2.1, false},
 	} {
 		f := newFixture(2)
@@ -102,6 +103,25 @@ func TestAWipedSurvivorMayKeepRefusingOnlyIfNobodyHadTimeToRemindIt(t *testing.T
 		if f.Stop(1, at(c.peerStops)); f.excused() != c.want {
 			t.Errorf("%s: excused is %v, want %v", name, !c.want, c.want)
 		}
+	}
+}
+
+func TestMemoryOfTheMeshIsHandedOn(t *testing.T) {
+	wipe := func(f *fixture, node int, when float64) {
+		f.Stop(node, at(when-0.1))
+		f.Start(node, at(when), f.records[node], scenario.EmptyDisk)
+	}
+	f := newFixture(2)
+	wipe(f, 1, 1)
+	wipe(f, 0, 3)
+	if f.Stop(1, at(4.5)); f.excused() {
+		t.Error("excused, though a router that was wiped earlier had learnt the members again")
+	}
+	f = newFixture(1)
+	f.join(1)
+	wipe(f, 0, 3)
+	if f.Stop(1, at(4.5)); f.excused() {
+		t.Error("excused, though a joiner had learnt the members")
 	}
 }
 
