@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -16,6 +17,7 @@ type Grader struct {
 	byEpoch      map[int64][]*group
 	ages, delays *histogram
 	fullPairs    int
+	mustRefuse   func() bool // worked out when first needed
 	// Scratch for one node.
 	advances []advance
 	reached  []completeness
@@ -47,7 +49,7 @@ type groupKey struct {
 func NewGrader(h *History) *Grader {
 	g := &Grader{
 		history: h, answers: map[*Answer]*answerNotes{}, groups: map[groupKey]*group{}, byEpoch: map[int64][]*group{},
-		ages: newHistogram(h.Epoch), delays: newHistogram(h.Epoch),
+		ages: newHistogram(h.Epoch), delays: newHistogram(h.Epoch), mustRefuse: sync.OnceValue(h.beyondRecovery),
 	}
 	for end := h.Epoch; end <= time.Duration(h.Epochs)*h.Epoch; end += h.Epoch / 2 {
 		g.report.Epochs = append(g.report.Epochs, EpochGrade{ID: h.epochEndingAt(end), End: h.lengths(end)})

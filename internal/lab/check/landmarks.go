@@ -26,7 +26,7 @@ type stay struct {
 	notice time.Duration
 }
 
-// hasLandmark reports whether a landmark is fit to gather the others once the faults are over.
+// hasLandmark reports whether a landmark is fit to gather the others once the faults are over, or several routers are one between them.
 func (h *History) hasLandmark(calm span) bool {
 	var landmarks []landmark
 	serves := func(l landmark) bool {
@@ -52,7 +52,31 @@ func (h *History) hasLandmark(calm span) bool {
 	return slices.ContainsFunc(stays, func(s stay) bool {
 		s.From = h.knownFrom(s, landmarks)
 		return s.From < s.To && serves(s.landmark)
-	})
+	}) || h.knownBetweenThem(slices.DeleteFunc(stays, func(s stay) bool {
+		return s.To < scenario.Forever || !h.fitToRecover(s.node, calm)
+	}), landmarks)
+}
+
+// knownBetweenThem reports whether some routers can find each other, and every member knows the address of one of them.
+func (h *History) knownBetweenThem(fit []stay, landmarks []landmark) bool {
+	knows := func(member int, s stay) bool {
+		return member == s.node || h.learns(member, s, landmarks) < h.replacedAt(member)
+	}
+	found := min(len(fit), 1) // so many at the front have found each other
+	for i := 0; i < found; i++ {
+		for j := found; j < len(fit); j++ {
+			if knows(fit[i].node, fit[j]) || knows(fit[j].node, fit[i]) {
+				fit[found], fit[j] = fit[j], fit[found]
+				found++
+			}
+		}
+	}
+	for member := range h.nodes {
+		if len(h.nodes[member].runs) > 0 && !slices.ContainsFunc(fit[:found], func(s stay) bool { return knows(member, s) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // knownFrom is when the last member has learnt the address of a stay, or Forever. Those who join later get it from their seeds.

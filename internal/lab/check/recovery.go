@@ -9,11 +9,11 @@ import (
 // checkRecovery wants a complete answer on a node two epochs after the last fault.
 func (g *Grader) checkRecovery(node int, sightings []Sighting) {
 	h := g.history
-	calm := span{From: h.Calm, To: h.Calm + 2*h.Epoch}
+	calm := h.recoveryTime()
 	if h.Calm == 0 || calm.To > h.watchedUntil(node) || !h.fitToRecover(node, calm) {
 		return
 	}
-	if g.holdsAnswer(node, sightings, calm.To) || !h.hasLandmark(calm) || h.forgotten(calm) {
+	if g.holdsAnswer(node, sightings, calm.To) || g.mustRefuse() {
 		return
 	}
 	if g.report.Unrecovered++; g.report.Unrecovered == 1 {
@@ -24,6 +24,13 @@ func (g *Grader) checkRecovery(node int, sightings []Sighting) {
 		})
 	}
 	g.report.Findings[0].Nodes = g.report.Unrecovered
+}
+
+func (h *History) recoveryTime() span { return span{From: h.Calm, To: h.Calm + 2*h.Epoch} }
+
+// beyondRecovery reports whether the survivors cannot tell that they are all of their side.
+func (h *History) beyondRecovery() bool {
+	return !h.hasLandmark(h.recoveryTime()) || h.forgotten(h.recoveryTime())
 }
 
 func (h *History) fitToRecover(node int, calm span) bool {

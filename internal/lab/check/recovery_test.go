@@ -86,6 +86,23 @@ func TestAJoinerMayKeepRefusingOnlyIfAMemberCannotKnowIt(t *testing.T) {
 	}
 }
 
+// Nodes 0 and 1 join on either side of a cut, behind which nodes 2 and 3 each meet one of them and fail.
+func TestJoinersThatAreKnownBetweenThemMustRecover(t *testing.T) {
+	for lastStops, want := range map[float64]bool{2.9: true, 4: false} {
+		f := newFixture(0)
+		for _, joined := range []float64{1.5, 1.5, -5, -5, -5} {
+			f.join(joined)
+		}
+		f.cut(4, 1, 3)
+		f.Cuts[0].Side = []int32{0, 1, 0, 1}
+		f.Stop(2, at(2))
+		f.Stop(3, at(2))
+		if f.Stop(4, at(lastStops)); f.excused() != want {
+			t.Errorf("the one that can introduce them fails at %v: excused is %v", lastStops, !want)
+		}
+	}
+}
+
 func TestAWipedSurvivorMayKeepRefusingOnlyIfNobodyHadTimeToRemindIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		disk      scenario.Disk
