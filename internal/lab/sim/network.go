@@ -20,6 +20,7 @@ type packet struct {
 	from, to         int32
 	fromPort, toPort uint16
 	rooted           bool // the sender is a way into the mesh
+	leads            bool // it is, or will prove to have been if it lasts
 }
 
 // packetPool recycles packets by the power of two that their payload fits in.
@@ -66,7 +67,7 @@ func (h *Host) Send(to netip.AddrPort, payload []byte) {
 	if h.dialed != nil {
 		h.dialed[target] = s.now
 	}
-	p := packet{payload: payload, sender: h.id, from: h.index, to: target, fromPort: h.port, toPort: to.Port(), rooted: h.passesRoots()}
+	p := packet{payload: payload, sender: h.id, from: h.index, to: target, fromPort: h.port, toPort: to.Port(), rooted: h.passesRoots(), leads: h.leadsIn()}
 	delays := s.links.Carry(&h.rng, int(h.index), int(target), make([]time.Duration, 0, scenario.MaxCopies))
 	if s.trace != nil {
 		h.tracef("sends %s to %d, %d bytes, delayed by %v", s.kindName(payload[0]), target, len(payload), slices.Clone(delays))

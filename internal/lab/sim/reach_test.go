@@ -109,6 +109,19 @@ func TestAJoinerIsExcusedOnlyWhileItHasNoRoadToTheMesh(t *testing.T) {
 	}
 }
 
+// Node 0 founds the mesh. From time 0 it calls node 1, which calls node 2, which calls node 3.
+func TestAJoinerIsInFromItsFirstPacketIfTheGoBetweenLasts(t *testing.T) {
+	for events, want := range map[string]bool{``: true, `{"at": 0.2, "do": "kill", "nodes": 1}`: false} {
+		w := smallWorld(t, 4, events, callers{0: {1}, 1: {2}, 2: {3}})
+		playOut(t, w)
+		for _, node := range []int{2, 3} {
+			if at := w.hosts[node].rootedAt; at < 5*time.Second != want {
+				t.Errorf("with events %q, node %d is in from %v", events, node, at)
+			}
+		}
+	}
+}
+
 // The plan kills both routers while the aimed restart has them down, so they come back.
 func TestAJoinerIsGivenAContactWhileAnyRouterSurvives(t *testing.T) {
 	f := smallPlan(t, 2, `{"at": 1.49, "do": "restart", "nodes": "mixers", "for": 0.5},
