@@ -5,22 +5,42 @@ import (
 	"testing"
 )
 
-// If the peer hears this node after all, it echoes each new winner, and the two must not go on lowering it.
-func TestAOneWayCutChangesTheWinnerOnce(t *testing.T) {
-	n, h := newTestNode(t, 101)
+const heardWinner = rank(1<<40) | pristine
+
+// winnersAcrossAOneWayCut has a node hear five beats from a peer that seems not to hear it.
+// The peer does after all, and echoes each new winner.
+func winnersAcrossAOneWayCut(t *testing.T, id NodeID, large bool) (winners []rank) {
+	t.Helper()
+	n, h := newTestNode(t, id)
 	runAlone(n, h, testEpoch)
 	runAlone(n, h, n.instant(n.schedule.slotStart(n.flood.slot+1))+1)
+	if large {
+		n.size = smallMesh + 1
+	}
 	peer := origin{100, addressOf(testAddr(1))}
 	n.addLink(peer)
 	n.openOutage(peer, h.now-testEpoch/8).signed = h.now - testEpoch/10
-	heard := rank(1<<40) | pristine
-	var winners []rank
 	for range 5 {
-		m := beat{slot: uint16(n.flood.slot), winner: min(heard, n.flood.winner), wanted: true, questions: n.questions}
+		m := beat{slot: uint16(n.flood.slot), winner: min(heardWinner, n.flood.winner), wanted: true, questions: n.questions}
 		n.Receive(h.now, testAddr(1), peer.id, encode(kindBeat, m.code))
 		winners = append(winners, n.flood.winner)
 	}
-	if slices.Max(winners) >= heard || slices.Min(winners) != winners[0] {
-		t.Errorf("the winners are %x after hearing %x across a one-way cut", winners, heard)
+	return winners
+}
+
+// The two must not go on lowering it, and the far side must not be able to have drawn it.
+func TestAOneWayCutChangesTheWinnerOnce(t *testing.T) {
+	small := winnersAcrossAOneWayCut(t, 101, false)
+	if w := small[0]; len(slices.Compact(small)) != 1 || w >= heardWinner || w&pristine != 0 {
+		t.Errorf("a small mesh's winners are %x after hearing %x", small, heardWinner)
+	}
+	if large := winnersAcrossAOneWayCut(t, 101, true); !slices.Equal(slices.Compact(large), []rank{heardWinner &^ pristine}) {
+		t.Errorf("a large mesh's winners are %x after hearing %x", large, heardWinner)
+	}
+}
+
+func TestTwoSidesThatHearOneWinnerAlterItDifferently(t *testing.T) {
+	if a, b := winnersAcrossAOneWayCut(t, 101, false), winnersAcrossAOneWayCut(t, 102, false); a[0] == b[0] {
+		t.Errorf("both have the winner %x", a[0])
 	}
 }
