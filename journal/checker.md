@@ -70,3 +70,37 @@ from 3,001 to 50,301 that have at most 12 nodes and mix moves, wrong clocks or j
 
 The stricter rules failed no further seed. On the 980 scenarios of up to 50 nodes among seeds 1 to 1,095, broken recovery, doubt and entry
 were caught in 41, 50 and 980 scenarios, with the same numbers of wrong answers before the five changes, with them, and now.
+
+## A second round of excuses, reviewed
+
+Work on the last wrong answers changed the checker, the simulator and one protocol test, and most of the changes asked less.
+A model that had not written them asked two things of each. Are there two histories with the same packets, for which the old rule
+wanted different replies? And does the excuse stop where those histories do? Each change had such a case, or only undid a demand that the promises do not make. Most reached too far.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| A loss is measured against members | Tightened | Members that came back counted only on the side itself, so three of seven could say whole |
+| Joiners of the last E/2 need not dilute a loss | Kept | Losses and joins then come to 1%, which is not ordinary churn |
+| A router with neither disk nor address is new | Tightened | It covered an old copy of the router's own disk, and a move up to an epoch from the wipe. In plain view, E/4 tells them apart |
+| A stranger is not held against a side | Tightened | It covered a joiner that had been on the side for two epochs. Now E/4 |
+| Later joiners make neither side larger | Kept | Their side is arbitrary, and the blur allows either answer |
+| A joiner gets a contact while any router survives | Kept | The simulator had been founding a second mesh |
+| A joiner is in once it has had a way to the mesh | Tightened | The wait of E/4 for a go-between that fails applied to those that lasted too, at each link of a chain |
+| No recovery without an address that all know | Tightened | Survivors that have met need only be known between them |
+| No recovery without memory of the mesh | Tightened | A wiped router got an epoch where a joiner gets E/4, and could learn only from some of those who knew |
+| A one-way cut alters the winner by chance | Tightened | The test had dropped the pristine bit and the rule of a large mesh |
+
+The same protocol was graded by the released checker and simulator, and by these.
+
+| Seeds from 1,000,000 | Scenarios | Wrong, released | Wrong, now | Slow, released | Slow, now |
+| --- | --- | --- | --- | --- | --- |
+| Up to 12 nodes, to 1,099,999 | 54,969 | 3 | the same 3 | 52 | 0 |
+| 13 to 200 nodes, to 1,010,185 | 4,403 | 1 | the same 1 | 1 | 0 |
+
+So the fall in slow recoveries is the checker's doing. In 51 of the 52, a member was lost before it could learn the address of any survivor. It may as well have been cut off,
+moved and be back, and then only a refusal is right. The released protocol answered in time in 19 of the 52, by taking that risk. In 7 those members had all left politely, which the excuse
+does not tell from a crash, since a router that left can return too. The excuse has no end and no limit of size: a mesh whose first routers have all been replaced may refuse for ever, as far as the checker goes.
+
+The tightening failed no further swarm seed. It does fail a case written for it: three of six routers move, are wiped 0.3 epochs later, and the label stays on in 20 of 200 seeds.
+
+On the 980 scenarios of up to 50 nodes among seeds 1 to 1,095, broken recovery, doubt and entry were caught in 38, 28 and 980, with 838, 168 and 54,434 wrong answers, by the released checker and by this one alike.
