@@ -100,6 +100,15 @@ func (h *history) markCut(since, until slotID, kind cutKind) {
 	}
 }
 
+// doubtAlone takes back the finding that the node was by itself in a cut.
+func (h *history) doubtAlone(since, until slotID) {
+	for slot := max(since, until-historySlots+1); slot <= until; slot++ {
+		if r := h.at(slot); r.cut == cutAlone {
+			r.cut = cutBriefly
+		}
+	}
+}
+
 // cutIn is what the vigil saw in the slots that touch an epoch.
 func (h *history) cutIn(e EpochID) (kind cutKind) {
 	first := slotID(e-2) * slotsPerPass
