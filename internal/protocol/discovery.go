@@ -197,7 +197,7 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 		n.rename(m.you)
 	}
 	if m.you == n.listing.addr {
-		n.listing.acquaint(from.addr)
+		n.confirmAddress(from.addr, m.sent)
 	}
 	if m.purpose == knockForTime {
 		return

@@ -41,5 +41,6 @@
 //	finding.go               which of the two decides, and when one answer needs a label of its own
 //	listing.go, rollcall.go  a node's own line, and the names on their way up
 //	listed.go                the roster on its way down
+//	whereabouts.go           how a node learns that it has moved
 //	unfound.go               when a side may not have found all of itself
 package protocol

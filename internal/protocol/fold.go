@@ -161,7 +161,7 @@ func (p *pass) adopt(w *ward, into *sum) {
 
 func (p *pass) stepFold(peersResolved bool) {
 	n := p.node
-	if !p.ready(n.id, 0) || !peersResolved || !n.settled() {
+	if !p.ready(n.id, 0) || !peersResolved || !n.settled() || n.listing.rechecking() {
 		return
 	}
 	// A silent neighbour that is alive after all speaks up when it finds itself late.

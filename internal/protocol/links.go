@@ -98,6 +98,7 @@ func (n *Node) loseLink(id NodeID) {
 		n.openOutage(l.origin, n.now-n.silence()).solitary = n.outages.solitude.lasts()
 	}
 	n.removeLink(id)
+	n.doubtAddress()
 	n.pass.lose(id)
 	if q := n.pass.peer(id); q != nil && q.flooded {
 		n.pass.bereaved++

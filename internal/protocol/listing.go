@@ -10,16 +10,12 @@ const maxPages = smallMeshContacts/pageContacts + 1
 // listing is a node's roster, and its own line in it.
 type listing struct {
 	roster *roster
-	addr   address // at which peers see it; zero until one of them or the disk has said
-	badge  Badge
-	told   bool // by a peer
-	toldAt Instant
-	pages  uint8 // of contacts that it may still fetch to find the members that it does not know
-	// echoing says that packets to addr have not come back yet, and unechoed that those of the last slot never did.
-	echoing, unechoed bool
-	obscureUntil      Instant // it has lately not been well known
-	introduction      introduction
-	strangers         []name // members that may not know addr, in order
+	whereabouts
+	badge        Badge
+	pages        uint8   // of contacts that it may still fetch to find the members that it does not know
+	obscureUntil Instant // it has lately not been well known
+	introduction introduction
+	strangers    []name // members that may not know addr, in order
 }
 
 func (n *Node) name() name {
@@ -27,41 +23,6 @@ func (n *Node) name() name {
 		return name(n.id) | 1
 	}
 	return nameOf(n.listing.addr)
-}
-
-// rename takes the address at which a peer sees the node. Of an IPv4 and an IPv6 one, the first stays.
-func (n *Node) rename(to address) {
-	l := &n.listing
-	if l.told && to.is4() != l.addr.is4() {
-		return
-	}
-	if old := l.addr; to != old {
-		n.greeted = n.greeted && old.port == 0
-		n.setAddress(to)
-		if l.told {
-			l.acquaint(old) // that line is its own
-		}
-	}
-	l.told, l.toldAt = true, n.now
-}
-
-// addressIsStale reports whether the last walk has brought no word of the node's address, so that it could have moved unawares.
-func (n *Node) addressIsStale() bool {
-	return len(n.links) > 0 && n.now-n.listing.toldAt > n.schedule.part(2)+n.schedule.part(8)
-}
-
-func (n *Node) setAddress(to address) {
-	n.listing.addr = to
-	n.reviewStrangers(nil)
-}
-
-// echo notes that a packet has come back. If that is from a member's address, the disk may have named another.
-func (n *Node) echo(from address) {
-	l := &n.listing
-	l.echoing, l.unechoed = false, false
-	if !l.told && from != l.addr && l.roster != nil && l.roster.lists(nameOf(from)) {
-		n.setAddress(from)
-	}
 }
 
 func (n *Node) drawBadge() { n.listing.badge = Badge(n.rand.Uint32()) | 1 }
@@ -146,7 +107,7 @@ func (n *Node) datedLosses(e EpochID) (losses []claim) {
 func (n *Node) adoptRoster(o *outcome) {
 	l, m := &n.listing, o.message
 	if m.listed.digest == 0 {
-		*l = listing{addr: l.addr, badge: l.badge, told: l.told}
+		*l = listing{whereabouts: whereabouts{addr: l.addr, told: l.told}, badge: l.badge}
 		return
 	}
 	if m.listed.digest != l.roster.sum() {

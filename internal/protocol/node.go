@@ -245,9 +245,11 @@ func (n *Node) step() {
 	n.stepWalk()
 	n.stepIntroduction()
 	n.stepSearch()
+	n.stepRecheck()
 	n.pass.step()
 	n.stepOutcomes()
 	n.stepSearch() // for links that the pass has just found dead
+	n.stepRecheck()
 	n.next = max(n.next, n.now+1)
 }
 

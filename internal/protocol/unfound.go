@@ -15,7 +15,8 @@ func (k *census) unfound(r *roster) bool { return !k.call.findable && r.weigh(is
 
 // findable reports whether any member on the node's side would have found it in time for the pass.
 func (p *pass) findable() bool {
-	return p.own != nil && p.entry == entrySure && p.node.wellKnown() && !p.node.obscureIn(p.epoch)
+	n := p.node
+	return p.own != nil && p.entry == entrySure && n.wellKnown() && !n.listing.doubted && !n.obscureIn(p.epoch)
 }
 
 // wellKnown reports whether every member knows where the node is.
@@ -62,23 +63,6 @@ func (n *Node) reviewStrangers(before *roster) {
 func (l *listing) acquaint(member address) {
 	if i, strange := slices.BinarySearch(l.strangers, nameOf(member)); strange {
 		l.strangers = append(l.strangers[:i], l.strangers[i+1:]...)
-	}
-}
-
-// echoes go to its own address in each slot that a node spends alone.
-const echoes = 3
-
-// checkWhereabouts runs once a slot. A node with no links has nobody to tell it that it has moved, so it calls itself.
-func (n *Node) checkWhereabouts() {
-	l := &n.listing
-	l.unechoed, l.echoing = l.echoing, len(n.links) == 0 && l.addr.port != 0
-	if l.echoing {
-		for range echoes {
-			n.send(l.addr, kindPing, (&ping{}).code)
-		}
-	}
-	if l.roster != nil && !n.wellKnown() {
-		l.obscureUntil = n.now + n.schedule.part(4) // the time that sides get to meet
 	}
 }
 
