@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"path/filepath"
+	"testing"
+
+	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/protocol"
+)
+
+// raceSeeds is enough to meet a race that one run in thirty loses.
+const raceSeeds = 64
+
+// TestRace runs each fault that only some links or timings make dangerous under many seeds.
+func TestRace(t *testing.T) {
+	paths, err := filepath.Glob("testdata/races/*.json")
+	if err != nil || len(paths) == 0 {
+		t.Fatal("no scenario files were found", err)
+	}
+	for _, path := range paths {
+		f, err := scenario.Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Run(f.Name, func(t *testing.T) {
+			t.Parallel()
+			for f.Seed = 1; f.Seed <= raceSeeds; f.Seed++ {
+				report := simulate(t, f, protocol.SabotageNone, 1)
+				if err := report.Verdict(f); err != nil || report.AnswersChecked == 0 {
+					t.Fatalf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim internal/lab/sim/%s --seed %d", f.Why, err, path, f.Seed)
+				}
+			}
+		})
+	}
+}
