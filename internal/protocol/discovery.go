@@ -190,7 +190,7 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 	}
 	// Half the round trip is the most that the sample can be off by.
 	if middle := meshTime(n.now - rtt/2); !n.clock.synced || prompt {
-		n.sampleClock(clockSample{from.id, m.mesh - middle, m.wall - middle, m.synced, m.hasWall})
+		n.sampleClock(clockSample{from, m.mesh - middle, m.wall - middle, m.synced, m.hasWall})
 		n.keepTime()
 	}
 	if m.you.port != 0 && (prompt || !n.listing.told) {

@@ -129,6 +129,7 @@ func (n *Node) explore() {
 		n.knock(n.anyPeer(), knockToWalk)
 	}
 	n.greet()
+	n.canvass()
 	n.checkWhereabouts()
 	n.probeLost()
 	n.probeSeeds()

@@ -18,6 +18,7 @@ var testStart = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 // recorder is a Host that keeps what a node sends.
 type recorder struct {
 	now    Instant
+	skew   time.Duration // of its wall clock
 	sent   [][]byte
 	to     []netip.AddrPort
 	served []*Result
@@ -26,7 +27,7 @@ type recorder struct {
 func (h *recorder) Send(to netip.AddrPort, payload []byte) {
 	h.sent, h.to = append(h.sent, bytes.Clone(payload)), append(h.to, to)
 }
-func (h *recorder) Wall() (time.Time, bool) { return testStart.Add(h.now), true }
+func (h *recorder) Wall() (time.Time, bool) { return testStart.Add(h.now + h.skew), true }
 func (h *recorder) Serving(r *Result)       { h.served = append(h.served, r) }
 
 func testAddr(port uint16) netip.AddrPort {
@@ -35,13 +36,18 @@ func testAddr(port uint16) netip.AddrPort {
 
 func newTestNode(tb testing.TB, id NodeID, seeds ...netip.AddrPort) (*Node, *recorder) {
 	tb.Helper()
+	h := &recorder{}
+	return bootTestNode(tb, id, h, Saved{}, seeds...), h
+}
+
+func bootTestNode(tb testing.TB, id NodeID, h *recorder, disk Saved, seeds ...netip.AddrPort) *Node {
+	tb.Helper()
 	file, err := mesh.Parse(mesh.Reference(2, testEpoch, mesh.NewKey()))
 	if err != nil {
 		tb.Fatal(err)
 	}
-	h := &recorder{}
 	record := mesh.NewRecord(map[string]mesh.Value{"uplink_mbps": mesh.Number(18), "region": mesh.Category("r0")})
-	return New(Config{ID: id, Epoch: testEpoch, Revisions: []*mesh.Revision{file.Revision}, Record: record, Seeds: seeds}, h, 0), h
+	return New(Config{ID: id, Epoch: testEpoch, Revisions: []*mesh.Revision{file.Revision}, Record: record, Seeds: seeds, Saved: disk}, h, h.now)
 }
 
 // runAlone fires a node's timers until an instant.

@@ -218,8 +218,12 @@ func (n *Node) advance(now Instant) {
 // keepTime starts the slot and the pass that mesh time calls for. Either may
 // have been started a little early by a peer, so one step back is no step.
 func (n *Node) keepTime() {
+	leapt := n.leapt()
 	if slot := n.schedule.slotAt(n.meshNow()); slot > n.flood.slot || slot < n.flood.slot-1 {
 		n.beginSlot(slot)
+	}
+	if leapt {
+		n.discardDates()
 	}
 	e := n.schedule.passAt(n.meshNow())
 	if n.pass != nil && n.passStart(n.pass.epoch)-n.now > n.schedule.part(16) {
