@@ -4,6 +4,7 @@ import "slices"
 
 // founding is what decides whether a node that has never been counted may begin a mesh. Joiners may
 // if each has a seed among the others, for then their seeds go round in a circle and lead to no older mesh.
+// One that has met a member or lost its seeds may still, if everyone it has ever heard of is among them.
 type founding struct {
 	port        uint16  // that it listens on; 0 if unknown
 	founder     bool    // it had nobody to join, or was told to join itself
@@ -25,7 +26,14 @@ func (n *Node) mourn() { n.bereftUntil = n.now + n.schedule.part(seedMemoryPart)
 func (n *Node) drift() (adrift, rootless bool) {
 	known := n.standing.Share > 0 && (n.tenure != tenureNone || n.greeted || n.size > smallMesh)
 	adrift = !known && !n.forgive && (!n.founder || n.sawMesh)
-	return adrift, adrift && (n.sawMesh || n.now < n.bereftUntil || !slices.ContainsFunc(n.seeds, n.inTouch))
+	circular := !n.sawMesh && slices.ContainsFunc(n.seeds, n.inTouch)
+	return adrift, adrift && (n.now < n.bereftUntil || !circular && !n.missesNobody())
+}
+
+// missesNobody reports whether the node has a link at every address that it knows.
+func (n *Node) missesNobody() bool {
+	return !slices.ContainsFunc(n.seeds, func(s seed) bool { return n.linkAt(s.addr) == nil }) &&
+		!slices.ContainsFunc(n.contacts, func(k contact) bool { return k.addr != n.listing.addr && n.linkAt(k.addr) == nil })
 }
 
 // onOwnPacket notes that an address leads back to this node. A seed that merely echoes packets does too,

@@ -75,3 +75,17 @@ func TestAWaitingJoinerTriesEverySeedInEachSlot(t *testing.T) {
 		}
 	}
 }
+
+// Two of three restart without seeds, from disks that name the others and hold no standing.
+func TestUncountedRoutersBeginAMeshOnlyIfTheyMissNobody(t *testing.T) {
+	for third, want := range map[uint16]bool{3: true, 9: false} {
+		w := joinersOf(t, 2, 3, 1)
+		for i := range uint16(2) {
+			disk := Saved{Contacts: []Contact{{Addr: testAddr(2 - i)}, {Addr: testAddr(third)}}}
+			w.nodes[i] = bootTestNode(t, NodeID(200+i), w.hosts[i], disk)
+		}
+		if w.run(3 * testEpoch); w.served() != want {
+			t.Errorf("with a contact at port %d, a mesh was begun: %v", third, !want)
+		}
+	}
+}
