@@ -44,13 +44,14 @@ func (m *identity) code(c *codec) {
 type knock struct {
 	identity
 	wantPage, wantKin bool
+	member            bool    // the sender has been counted
 	after             address // where the page starts
 	reminder          reminder
 }
 
 func (m *knock) code(c *codec) {
 	m.identity.code(c)
-	codeFlags(c, &m.wantPage, &m.wantKin)
+	codeFlags(c, &m.wantPage, &m.wantKin, &m.member)
 	if m.wantPage {
 		m.after.code(c)
 	}
@@ -94,12 +95,12 @@ func (m *welcome) code(c *codec) {
 }
 
 func (n *Node) knock(to address, why purpose) {
-	m := knock{identity: identity{n.questionsTag(), n.kin, why, n.stamp()}, after: n.walk.cursor, reminder: n.reminder(to)}
+	m := knock{identity: identity{n.questionsTag(), n.kin, why, n.stamp()}, member: n.isMember(), after: n.walk.cursor, reminder: n.reminder(to)}
 	if why == knockToWalk || why == knockToSwap {
 		m.wantPage = n.lacksContacts()
 		m.wantKin = n.countKin() < keptKin && !n.small()
 	}
-	m.wantPage = m.wantPage || !n.joined
+	m.wantPage = m.wantPage || !n.joined || why == knockToProbe && n.seeksMember()
 	if why != knockToGreet {
 		n.asked(to)
 	}
@@ -113,6 +114,12 @@ func (n *Node) lacksContacts() bool {
 	return n.listing.pages > 0 || len(n.contacts) < min(n.contactLimit(), int(n.size)-1)
 }
 
+func (n *Node) isMember() bool { return n.tenure != tenureNone && n.standing.Share > 0 }
+
+// seeksMember reports whether the node may know only other joiners. It takes contacts from
+// the first member that it meets, since that one may fail before the next walk.
+func (n *Node) seeksMember() bool { return !n.sawMesh && n.standing.Share == 0 }
+
 func (n *Node) onKnock(from origin, m *knock) {
 	i, known := n.contacts.find(from.addr)
 	known = known && n.contacts[i].counted
@@ -124,6 +131,9 @@ func (n *Node) onKnock(from origin, m *knock) {
 			n.dialable = true
 		}
 		n.learn(contact{addr: from.addr, kin: m.kin})
+		if m.member && n.seeksMember() {
+			n.knock(from.addr, knockToProbe)
+		}
 	}
 	if m.purpose == knockToGreet {
 		return
@@ -133,7 +143,7 @@ func (n *Node) onKnock(from origin, m *knock) {
 		room:     n.hasRoomFor(from.id),
 		synced:   n.clock.synced,
 		known:    known,
-		member:   n.tenure != tenureNone && n.standing.Share > 0,
+		member:   n.isMember(),
 		mesh:     n.meshNow(),
 		side:     n.lastSide(),
 		contacts: make([]contact, 0, welcomeLinks+welcomeKin),

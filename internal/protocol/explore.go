@@ -13,7 +13,7 @@ const (
 	youngSlots = 8
 	// In a large mesh a node walks in one pass of thriftyWalks.
 	thriftyWalks = 3
-	// partitionProbes contacts are tried in each slot of a cut.
+	// partitionProbes contacts are tried in each slot of a cut, and until a node's first result.
 	partitionProbes = 4
 	// Whatever a side's size, about meshProbes of its nodes try a contact in each pass,
 	// cutProbes look for the far side of a cut, and seedProbes try a seed that has answered before.
@@ -140,7 +140,7 @@ func (n *Node) explore() {
 		if n.thrifty() {
 			probes = partitionProbes
 		}
-	case n.standing.partition() && n.oneIn(cutProbes):
+	case n.size == 0, n.standing.partition() && n.oneIn(cutProbes): // joiners that have only each other get no result to label them
 		probes = partitionProbes
 	case quiet && n.oneIn(meshProbes):
 		probes = 1
