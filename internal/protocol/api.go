@@ -110,7 +110,7 @@ type Standing struct {
 	Share float64 `json:"share"`
 	// Stake is one member's part of Share.
 	Stake float64 `json:"stake"`
-	// Since is the epoch in which Share last fell, or in which it has just returned to 1.
+	// Since is the epoch in which Share last fell, or the first in which it may have just returned to 1.
 	Since EpochID `json:"since,omitempty"`
 }
 

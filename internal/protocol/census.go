@@ -25,7 +25,8 @@ func (k *census) code(c *codec) {
 	codeVarint(c, &k.present)
 	codeShare(c, &k.whole)
 	unusual := k.parted != 0 || k.back != 0 || k.newcomers != 0 || k.shaken != 0
-	called, rare, set, unset := k.call != nil, k.bereft != 0 || k.unpaid != 0, true, false // two bits are reserved
+	long := k.call.long()
+	called, rare, set, unset := k.call != nil && !long, k.bereft != 0 || k.unpaid != 0, true, false // two bits are reserved
 	codeFlags(c, &k.forgive, &set, &unset, &unusual, &called, &k.adrift, &k.rootless, &rare)
 	if unusual {
 		codeVarint(c, &k.newcomers)
@@ -40,16 +41,16 @@ func (k *census) code(c *codec) {
 		codeVarint(c, &k.unpaid)
 	}
 	if called {
-		if c.reading {
-			k.call = new(rollCall)
-		}
-		k.call.code(c)
+		codeCall(c, &k.call)
 	}
-	if c.more(k.before.faded != 0 || k.churn != churn{}) {
+	if c.more(k.before.faded != 0 || k.churn != churn{} || long) {
 		codeVarint(c, &k.before.faded)
 	}
-	if c.more(k.churn != churn{}) {
+	if c.more(k.churn != churn{} || long) {
 		k.churn.code(c)
+	}
+	if c.more(long) {
+		codeCall(c, &k.call)
 	}
 }
 

@@ -149,7 +149,7 @@ func (n *Node) onKnock(from origin, m *knock) {
 		contacts: make([]contact, 0, welcomeLinks+welcomeKin),
 	}
 	reply.wall, reply.hasWall = n.wall()
-	if n.size <= smallMesh {
+	if n.keepsNames() {
 		reply.you, reply.badge = from.addr, n.listing.badge
 	}
 	if m.purpose != knockForTime {

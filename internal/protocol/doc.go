@@ -38,6 +38,7 @@
 //	churn.go                 the departures that troubled passes hide
 //	membership.go            a node's own stake
 //	roster.go, losses.go     by name in a small mesh, and which losses are a cut
+//	outgrown.go              how long a mesh that has grown large keeps its roster
 //	finding.go               which of the two decides, and when one answer needs a label of its own
 //	listing.go, rollcall.go  a node's own line, and the names on their way up
 //	listed.go                the roster on its way down

@@ -10,18 +10,25 @@ type finding struct {
 	members, left float64
 	// healing is set for two passes after a label, whose epochs may lack those who have come back.
 	healing bool
+	// Then prompt says that no pass has failed since the label. Any few may be those whom it was for, should the mesh have grown.
+	prompt bool
 }
 
 // judge goes by the names if the mesh has a roster, and by the stakes otherwise.
 func (k *census) judge(e EpochID, s schedule) finding {
 	f := finding{standing: k.settle(e, s), members: float64(k.present) - float64(k.newcomers)}
 	f.left = math.Ceil(f.standing.lately)
-	f.healing = !k.forgive && (k.before.partition() || k.before.Since == e-1)
+	before := &k.before
+	f.healing = !k.forgive && (before.partition() || before.Since == e-1 || before.Since != 0 && before.epoch == e-1)
+	f.prompt = before.epoch == e-1 && (before.partition() || before.Since == e-1)
 	if k.called() {
 		k.callRoll(&f, e, s)
 	}
-	if !f.standing.partition() && k.before.partition() {
+	if !f.standing.partition() && before.partition() {
 		f.standing.Since = e
+		if before.epoch != 0 {
+			f.standing.Since = min(before.epoch+1, e)
+		}
 	}
 	return f
 }
@@ -32,6 +39,10 @@ func (k *census) callRoll(f *finding, e EpochID, s schedule) {
 	// The mesh may have outgrown it, and a side that had none cannot say who has left it.
 	if r := call.roster; r != nil && (r.epoch+staleRoster < min(k.before.epoch, e) || call.unlisted && !cut) {
 		call.roster = nil
+	}
+	outgrown := k.present > smallMesh
+	if outgrown && !call.knows(float64(k.present)/(2*maxDilution)) {
+		return
 	}
 	r, lack := call.settle(e, s, k.forgive)
 	// The stakes remember losses from before a mesh shrank into a roster.
@@ -47,6 +58,9 @@ func (k *census) callRoll(f *finding, e EpochID, s schedule) {
 	}
 	f.standing.divide(e, k.present)
 	f.roster, f.members, f.left = r, max(f.members, r.veterans(call.reported))+r.veterans(call.onlySighted), r.left(k.before.partition() && k.before.epoch == e-1 && !k.forgive)
+	if outgrown && k.atRest(f, e) {
+		f.roster = nil
+	}
 }
 
 // lacking reports whether an answer that covers only so many nodes must be
@@ -55,5 +69,5 @@ func (k *census) callRoll(f *finding, e EpochID, s schedule) {
 func (f *finding) lacking(covered uint64) bool {
 	absent := f.members - float64(covered)
 	return absent > 0 && (notable(absent+f.left, f.members+f.left, float64(covered)) ||
-		f.healing && absent >= churnShare*f.members)
+		f.healing && (absent >= churnShare*f.members || f.prompt && absent >= cutNodes))
 }

@@ -155,7 +155,7 @@ func (p *pass) adopt(w *ward, into *sum) {
 	p.adopted++
 	into.addBalance(w.balance, w.doubt || !w.placed)
 	if p.rosterBase != 0 {
-		into.census.call = into.census.call.plus(&rollCall{sighted: []name{nameOf(w.addr)}})
+		into.census.call = into.census.call.plus(&rollCall{sighted: []name{nameOf(w.addr)}, roomy: true})
 	}
 }
 

@@ -282,3 +282,11 @@ func TestLossesOnAllSidesAtOnceAreAnOutage(t *testing.T) {
 	w.expect("one lost on each side", 40, true, sides...)
 	w.expect("healed, and three short", 40, true, slices.Concat(sides...))
 }
+
+func TestGrowthDoesNotLightenALossUnderTheLabel(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	s := w.found(10)[1:]
+	w.expect("one lost", 4, false, s)
+	w.expect("three lost", 1, true, s[2:])
+	w.expect("grown", 12, true, append(s[2:], w.joiners(40)...))
+}

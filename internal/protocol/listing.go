@@ -54,7 +54,7 @@ func (n *Node) knowsRoster() bool {
 
 // rosterBase is what a leader tells its wave: its roster's digest, or 0 if the mesh is too large for one.
 func (n *Node) rosterBase() uint32 {
-	if n.size > smallMesh {
+	if !n.keepsNames() {
 		return 0
 	}
 	return n.listing.roster.sum()
@@ -70,7 +70,7 @@ func (p *pass) rollCall() *rollCall {
 		l.roster = l.roster.redated(p.epoch)
 	}
 	p.outcome.name = p.node.name()
-	k := &rollCall{named: 1, names: []name{p.outcome.name}, claims: p.node.claims(), losses: p.node.datedLosses(p.epoch), findable: p.findable()}
+	k := &rollCall{named: 1, names: []name{p.outcome.name}, claims: p.node.claims(), losses: p.node.datedLosses(p.epoch), findable: p.findable(), roomy: p.roomy()}
 	k.unlisted = l.roster == nil && p.node.tenure == tenureHeld && p.node.standing.partition()
 	switch isBase := l.roster.sum() == p.rosterBase; {
 	case isBase && p.mixer == nil:
@@ -110,7 +110,7 @@ func (n *Node) adoptRoster(o *outcome) {
 		*l = listing{whereabouts: whereabouts{addr: l.addr, told: l.told}, badge: l.badge}
 		return
 	}
-	if m.listed.digest != l.roster.sum() {
+	if m.listed.digest != l.roster.sum() && m.present <= smallMesh {
 		l.pages = maxPages
 	}
 	next := m.listed.after(l.roster, o.epoch, !m.standing.partition())

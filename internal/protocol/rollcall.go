@@ -18,16 +18,24 @@ type rollCall struct {
 	unlisted           bool // some node comes from a side that has no roster
 	findable           bool // some node is
 	differs            bool // some node holds another, or none
+	roomy              bool // every node would keep a roster that the mesh has outgrown
+}
+
+func codeCall(c *codec, p **rollCall) {
+	if c.reading {
+		*p = new(rollCall)
+	}
+	(*p).code(c)
 }
 
 func (k *rollCall) code(c *codec) {
 	codeVarint(c, &k.named)
 	hasRoster := k.roster != nil
-	codeFlags(c, &hasRoster, &k.needsBase, &k.hasBase, &k.differs, &k.findable, &k.unlisted)
-	codeNames(c, &k.names, smallMesh)
-	codeNames(c, &k.sighted, smallMesh)
+	codeFlags(c, &hasRoster, &k.needsBase, &k.hasBase, &k.differs, &k.findable, &k.unlisted, &k.roomy)
+	codeNames(c, &k.names, maxCalled)
+	codeNames(c, &k.sighted, maxCalled)
 	for _, claims := range [...]*[]claim{&k.claims, &k.losses} {
-		codeList(c, claims, smallMesh, func(x *claim) { x.code(c) })
+		codeList(c, claims, maxCalled, func(x *claim) { x.code(c) })
 	}
 	if hasRoster {
 		codeRoster(c, &k.roster)
@@ -65,7 +73,7 @@ func latest(a, b []claim) []claim {
 		return cmp.Or(cmp.Compare(x.name, y.name), cmp.Compare(y.since, x.since), cmp.Compare(y.badge, x.badge))
 	})
 	all = slices.CompactFunc(all, func(x, y claim) bool { return x.name == y.name })
-	return all[:min(len(all), smallMesh)]
+	return all[:min(len(all), maxCalled)]
 }
 
 func includes(names []name, who name) bool {
@@ -73,7 +81,7 @@ func includes(names []name, who name) bool {
 	return found
 }
 
-// plus adds up two calls. Either may be nil, and so is a sum too long for a small mesh.
+// plus adds up two calls. Either may be nil, and so is a sum too long for its nodes.
 func (k *rollCall) plus(other *rollCall) *rollCall {
 	if k == nil || other == nil {
 		return cmp.Or(k, other)
@@ -84,9 +92,9 @@ func (k *rollCall) plus(other *rollCall) *rollCall {
 		losses:    latest(k.losses, other.losses),
 		roster:    k.roster.merge(other.roster),
 		needsBase: k.needsBase || other.needsBase, hasBase: k.hasBase || other.hasBase, differs: k.differs || other.differs,
-		findable: k.findable || other.findable, unlisted: k.unlisted || other.unlisted,
+		findable: k.findable || other.findable, unlisted: k.unlisted || other.unlisted, roomy: k.roomy && other.roomy,
 	}
-	if max(len(sum.names), len(sum.sighted)) > smallMesh {
+	if max(len(sum.names), len(sum.sighted)) > sum.capacity() {
 		return nil
 	}
 	return sum
@@ -102,7 +110,10 @@ func (k *rollCall) settle(e EpochID, s schedule, forgive bool) (*roster, loss) {
 	}
 	r.sortLosses(previous)
 	lack := r.writeOff(s, forgive)
-	r.trim()
+	if !k.roomy {
+		r.trim(shortRoster)
+	}
+	r.trim(r.room())
 	return r.sealed(), lack
 }
 
@@ -187,8 +198,8 @@ func (k *rollCall) marked(m member, next *roster, size uint32) member {
 		miss(&m)
 	case m.state == attending:
 		m.state, m.of, m.since = absent, size, e
-	case isAbsent(&m) && m.since < e-lossPasses && size > 2*m.of:
-		m.of = size // the mesh has outgrown the loss
+	case isAbsent(&m) && m.since < e-lossPasses && size > 2*m.of && next.wholeAt >= e-1:
+		m.of = size // the mesh has outgrown the loss, which no label rests on
 	}
 	return m
 }

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// maxRoster leaves a full small mesh as much room again for those who have left.
-	maxRoster = 2 * smallMesh
+	// shortRoster leaves a full small mesh as much room again for those who have left.
+	shortRoster = 2 * smallMesh
+	// maxRoster leaves the same room to a mesh that has outgrown its roster.
+	maxRoster = maxCalled + smallMesh
 	// A roster that is half of staleRoster passes behind another is no live side's, but an old disk's.
 	staleRoster = 64
 )
@@ -114,7 +116,7 @@ func (r *roster) merge(other *roster) *roster {
 		return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(b.seen, a.seen), cmp.Compare(b.state, a.state), cmp.Compare(b.since, a.since))
 	})
 	both.members = slices.CompactFunc(both.members, func(a, b member) bool { return a.name == b.name })
-	both.trim()
+	both.trim(both.room())
 	return both.sealed()
 }
 
@@ -132,14 +134,14 @@ func (r *roster) appendUnsettled(to []member, other *roster) []member {
 }
 
 // trim forgets what does not fit: first those who came and went during a cut, of whom no other side knows.
-func (r *roster) trim() {
-	if len(r.members) <= maxRoster {
+func (r *roster) trim(lines int) {
+	if len(r.members) <= lines {
 		return
 	}
 	slices.SortStableFunc(r.members, func(a, b member) int {
 		return cmp.Or(cmp.Compare(a.state, b.state), cmp.Compare(a.joined, b.joined), cmp.Compare(b.seen, a.seen))
 	})
-	r.members = r.members[:maxRoster]
+	r.members = r.members[:lines]
 	slices.SortFunc(r.members, byName)
 }
 

@@ -80,20 +80,25 @@ func (w *town) pass(sides ...side) (labelled []bool) {
 	return labelled
 }
 
-func (w *town) passOn(s side) *resultMessage {
-	w.tb.Helper()
+// begin starts a pass on a side, and returns its nodes in a random order, the leader first.
+func (w *town) begin(s side) side {
 	order := slices.Clone(s)
 	w.rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-	base := order[0].rosterBase()
+	base, layout := order[0].rosterBase(), tally.LayoutOf(w.revision.Questions)
 	for i, n := range order {
 		n.outcomes = nil
-		n.pass = &pass{node: n, epoch: w.epoch, rosterBase: base, outcome: n.outcomeFor(w.epoch), revision: w.revision}
+		n.pass = &pass{node: n, epoch: w.epoch, rosterBase: base, outcome: n.outcomeFor(w.epoch), revision: w.revision, layout: layout}
 		if i < maxSeats {
 			n.pass.mixer = &mixer{}
 		}
 	}
+	return order
+}
+
+func (w *town) passOn(s side) *resultMessage {
+	w.tb.Helper()
+	order := w.begin(s)
 	leader := order[0].pass
-	leader.layout = tally.LayoutOf(w.revision.Questions)
 	leader.conclude(&report{census: w.fold(order)})
 	if leader.outcome.message == nil {
 		w.tb.Fatalf("a pass of %d was refused: %v", len(s), leader.alarm)

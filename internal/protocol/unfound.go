@@ -11,7 +11,9 @@ import "slices"
 const fewUnfound = 8
 
 // unfound reports whether a side must refuse, since some whom its roster lacks may be unable to find it.
-func (k *census) unfound(r *roster) bool { return !k.call.findable && r.weigh(isLost).nodes > 0 }
+func (k *census) unfound(r *roster) bool {
+	return k.present <= smallMesh && !k.call.findable && r.weigh(isLost).nodes > 0
+}
 
 // findable reports whether any member on the node's side would have found it in time for the pass.
 func (p *pass) findable() bool {
