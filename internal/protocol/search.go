@@ -13,6 +13,8 @@ const (
 	thriftyBatch = 16
 	// lossFactor stretches a search by up to this much as loss rises.
 	lossFactor = 8
+	// ampleTries of each contact end a stretched search: at 60% loss they all fail once in 10^7.
+	ampleTries = 96
 	// knockReserve and knocksPerEpoch ration searches. Where an overload makes
 	// links look dead, unrationed searches would keep the overload going.
 	// The reserve of a large mesh finds a 5% side three links.
@@ -48,7 +50,9 @@ func (n *Node) stepSearch() {
 	if n.settled() || !n.reached(s.due) {
 		return
 	}
-	last := uint16(searchSteps * (1 + lossFactor*n.retryRate))
+	batch := n.searchBatch()
+	ample := max(ampleTries*len(n.contacts)/max(batch, 1), searchSteps)
+	last := uint16(min(int(searchSteps*(1+lossFactor*n.retryRate)), ample))
 	if s.step > last || len(n.contacts)+len(n.seeds) == 0 {
 		s.exhausted = true
 		return
@@ -66,7 +70,6 @@ func (n *Node) stepSearch() {
 		s.step++
 		return
 	}
-	batch := n.searchBatch()
 	if !s.narrow && !n.affordKnocks(batch) {
 		s.due = n.now + n.knockPrice()*time.Duration(batch)
 		return
