@@ -34,7 +34,8 @@ const (
 
 // frugal reports whether the vigil must save packets: in a large mesh always, and in a small one while
 // it is strained. It then looks less often, waits longer, and takes one dark link for churn.
-func (n *Node) frugal() bool { return n.thrifty() || n.vigil.strained }
+// A check that began so ends so, or the few pings that it has sent would pass for a whole burst.
+func (n *Node) frugal() bool { return n.thrifty() || n.vigil.frugal }
 
 // strained reports whether the node's own bursts may be what keeps a queue full.
 func (n *Node) strained() bool {

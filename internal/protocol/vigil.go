@@ -12,20 +12,20 @@ const rescueKnocks = 8
 // them can add up to more than an epoch may cover. Between floods it pings one
 // link at a time. If that fails it pings all, and those that stay dark become outages.
 type vigil struct {
-	due      Instant
-	began    Instant
-	strained bool // as the node was when the last check ended
-	hasty    bool // this is the one check in hastyChecks
-	round    uint8
-	target   NodeID
-	dark     []origin // links that have not answered, of so many tried
-	tried    int
-	pings    int // to each of them
+	due    Instant
+	began  Instant
+	frugal bool // as the node was when the last check ended
+	hasty  bool // this is the one check in hastyChecks
+	round  uint8
+	target NodeID
+	dark   []origin // links that have not answered, of so many tried
+	tried  int
+	pings  int // to each of them
 }
 
 // restVigil ends a check and sets the time of the next.
 func (n *Node) restVigil() {
-	n.vigil = vigil{strained: n.strained()}
+	n.vigil = vigil{frugal: n.thrifty() || n.strained()}
 	n.vigil.due = n.now + n.schedule.part(n.pace().checks)
 	n.vigil.hasty = n.frugal() && n.rand.IntN(hastyChecks) == 0
 }
