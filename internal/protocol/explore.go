@@ -104,6 +104,14 @@ func (n *Node) stepWalk() {
 	}
 }
 
+// jump has the walk go on from a random contact. Walks alone seldom cross the few links
+// between two former sides, which would fall apart again when those are given up.
+func (n *Node) jump() {
+	if len(n.contacts) > 0 && n.oneIn(meshProbes) {
+		n.walk.next = append(n.walk.next[:0], n.contacts[n.rand.IntN(len(n.contacts))].addr)
+	}
+}
+
 // takeStep picks where the walk goes next.
 func (n *Node) takeStep() address {
 	i := n.rand.IntN(len(n.walk.next))
@@ -123,8 +131,10 @@ func (n *Node) explore() {
 	switch {
 	case n.now-n.born < youngSlots*n.schedule.part(8) && n.flood.slot%slotsPerPass >= 2:
 		n.walk.steps = max(n.walk.steps, 3)
+		n.jump()
 	case quiet && (!n.thrifty() || n.rand.IntN(thriftyWalks) == 0):
 		n.walk.steps = max(n.walk.steps, 2)
+		n.jump()
 	case n.small() && (n.lacksContacts() || n.addressIsStale()):
 		n.knock(n.anyPeer(), knockToWalk)
 	}
