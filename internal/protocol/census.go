@@ -113,7 +113,7 @@ func (p *pass) census() census {
 	if p.bereaved >= 2 && !n.outages.solitude.since(p.start) { // one that lost them all has found its own way in
 		k.bereft = 1
 	}
-	if n.history.cutIn(p.epoch) == cutWithOthers {
+	if n.history.cutIn(p.epoch) == cutWithOthers || p.entry == entrySilenced {
 		k.shaken = 1
 	}
 	return k

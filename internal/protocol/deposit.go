@@ -162,7 +162,7 @@ func (p *pass) stepDeposit() bool {
 		}
 		m := deposit{
 			pass: p.tag(), wave: uint32(p.wave.id), parent: at.parent, attempt: at.attempt,
-			sent: n.stamp(), doubt: p.entry == entryDoubt, balance: p.entered(),
+			sent: n.stamp(), doubt: p.entry.doubtful(), balance: p.entered(),
 		}
 		for m.rank = range at.guardians.count {
 			if at.receipts[m.rank] {

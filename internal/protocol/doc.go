@@ -20,6 +20,7 @@
 //	flood.go             the lowest rank crosses the links eight times an epoch
 //	vigil.go, outage.go  pings between floods find the shorter cuts
 //	ping.go, pace.go     what a ping tells, and how many a node can afford
+//	taps.go              single pings by the clock, for when timeouts are long
 //	history.go           what both have shown, slot by slot
 //	entry.go             whether an epoch covers the node
 //

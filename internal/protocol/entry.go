@@ -9,7 +9,10 @@ const (
 	entryOut entry = iota
 	entryDoubt
 	entrySure
+	entrySilenced // doubt for cuts that the vigil has missed, here and so perhaps elsewhere
 )
+
+func (e entry) doubtful() bool { return e == entryDoubt || e == entrySilenced }
 
 // entryInto compares the node's history with that of a wave's leader. Only a
 // node that knows why they differ stays out. Any other may have been on another
@@ -21,9 +24,12 @@ func (n *Node) entryInto(e EpochID, w wave) entry {
 	// The winners miss the end of a long cut early in the epoch, which a pause could bring over the limit.
 	healing := stalled > n.schedule.part(16) && n.history.of(e)[0].parted
 	alone := cut == cutAlone || !same && w.steady && n.history.cutOff(e) && !n.thrifty()
+	calm := same && cut == cutNone && !healing
 	switch {
-	case n.sabotage == SabotageEntry, same && cut == cutNone && !healing:
+	case n.sabotage == SabotageEntry, calm && !n.silenced(e):
 		return entrySure
+	case calm:
+		return entrySilenced
 	case alone && !n.obscureIn(e), !same && stalled >= n.frozen():
 		return entryOut
 	default:

@@ -172,7 +172,7 @@ func (p *pass) stepFold(peersResolved bool) {
 	p.settleOutages()
 	p.judgeEntry()
 	s := sum{census: p.census()}
-	s.addBalance(p.entered(), p.entry == entryDoubt)
+	s.addBalance(p.entered(), p.entry.doubtful())
 	for i := range p.peers {
 		s.addBalance(p.peers[i].doubt, true)
 	}

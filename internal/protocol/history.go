@@ -140,7 +140,7 @@ func (n *Node) agrees(o *outcome) bool {
 		}
 		matched = matched || r.winner == m.winners[i] && r.winner != 0
 	}
-	if n.history.cutIn(o.epoch) != cutNone {
+	if n.history.cutIn(o.epoch) != cutNone || n.silenced(o.epoch) {
 		return false
 	}
 	if start := n.epochStart(o.epoch); n.born <= start {

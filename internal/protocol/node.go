@@ -31,6 +31,7 @@ type Node struct {
 	links        []link
 	flood        flood
 	vigil        vigil
+	taps         taps
 	outages      outages
 	search       search
 	knocksPaid   Instant // when the ration of knocks will be full again
@@ -178,6 +179,7 @@ func (n *Node) Stalled(now Instant, d time.Duration) {
 	n.stalls = slices.DeleteFunc(n.stalls, func(s stall) bool { return now-s.to > 2*time.Duration(n.schedule) })
 	n.stalls = appendBounded(n.stalls, stall{now - d, now}, maxStalls)
 	n.vigil.due = max(n.vigil.due, now+minRetryGap) // replies may be waiting
+	n.taps.due = max(n.taps.due, now+minRetryGap)
 	n.Tick(now)
 }
 
@@ -246,6 +248,7 @@ func (n *Node) step() {
 	n.next = min(n.instant(n.schedule.slotStart(n.flood.slot+1)), n.passStart(n.pass.epoch+1))
 	n.stepFlood()
 	n.stepVigil()
+	n.stepTaps()
 	n.stepWalk()
 	n.stepIntroduction()
 	n.stepSearch()

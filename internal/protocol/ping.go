@@ -34,6 +34,7 @@ func (n *Node) ping(to address) { n.pingAbout(to, 0) }
 func (n *Node) pingAbout(to address, silence time.Duration) {
 	n.asked(to)
 	n.payForPing()
+	n.logPing(to)
 	n.send(to, kindPing, (&ping{sent: n.stamp(), frozen: n.inFrozenUnits(silence)}).code)
 }
 
@@ -53,6 +54,7 @@ func (n *Node) onPing(from origin, m *ping) {
 		return
 	}
 	n.answered()
+	n.logReply(m.sent)
 	if !m.stalled {
 		n.timeReply(m.sent)
 	}

@@ -28,6 +28,7 @@ func (n *Node) restVigil() {
 	n.vigil = vigil{frugal: n.thrifty() || n.strained()}
 	n.vigil.due = n.now + n.schedule.part(n.pace().checks)
 	n.vigil.hasty = n.frugal() && n.rand.IntN(hastyChecks) == 0
+	n.restTaps()
 }
 
 // hurryVigil brings the next check forward.
@@ -75,6 +76,7 @@ func (n *Node) startCheck() {
 	}
 	peer := lit[n.rand.IntN(len(lit))]
 	n.vigil.target, n.vigil.began = peer.id, n.now
+	n.taps.due = n.now + n.tapGap()
 	n.ping(peer.addr)
 }
 
