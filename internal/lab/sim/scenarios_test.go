@@ -73,8 +73,16 @@ func TestBreakingARuleGivesWrongAnswers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if r := simulate(t, load(t, name), rule, 1); r.WrongByKind[check.KindCoverage] == 0 {
-				t.Errorf("with a rule broken, the checker found only %v", r.WrongByKind)
+			// Whether a broken rule comes into play depends on the tree that a seed happens to give.
+			const seeds, least = 12, 9
+			f, caught := load(t, name), 0
+			for f.Seed = 1; f.Seed <= seeds; f.Seed++ {
+				if simulate(t, f, rule, 1).WrongByKind[check.KindCoverage] > 0 {
+					caught++
+				}
+			}
+			if caught < least {
+				t.Errorf("with a rule broken, the checker found a wrong set of routers under only %d of %d seeds", caught, seeds)
 			}
 		})
 	}
