@@ -154,6 +154,15 @@ func (n *Node) agrees(o *outcome) bool {
 	return majority && (n.apartAt == 0 || n.apartAt < n.epochStart(o.epoch)) && (matched || o.reachedAt-n.born < n.schedule.part(5))
 }
 
+// apart reports whether the node is in a minority, or may have started behind a cut since it has yet to reach the mesh.
+func (n *Node) apart() bool {
+	reached := n.rtt.mean != 0
+	if !n.veteran {
+		reached = n.sawMesh || n.founder || n.tenure != tenureNone
+	}
+	return n.standing.partition() && n.standing.Share <= 0.5 || !reached && n.now-n.born > n.schedule.part(30)
+}
+
 // closeSlot records the slot that is ending.
 func (n *Node) closeSlot() {
 	f := &n.flood

@@ -54,7 +54,7 @@ type Node struct {
 	lastPass    PassStatus
 	size        uint32 // of this side, by the last result; 0 if unknown
 	membership
-	apartAt Instant // when it last knew itself in a minority, or had started and reached nobody
+	apartAt Instant // when it was last apart
 	listing listing
 
 	record    mesh.Record
@@ -242,7 +242,7 @@ func (n *Node) step() {
 	if !n.joined && len(n.seeds) == 0 {
 		n.joined, n.founder, n.clock.synced = true, true, true // with no one to join, the node founds a mesh
 	}
-	if n.standing.partition() && n.standing.Share <= 0.5 || n.veteran && n.rtt.mean == 0 && n.now-n.born > n.schedule.part(30) {
+	if n.apart() {
 		n.apartAt = n.now + 1
 	}
 	n.next = min(n.instant(n.schedule.slotStart(n.flood.slot+1)), n.passStart(n.pass.epoch+1))

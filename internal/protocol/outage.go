@@ -42,7 +42,7 @@ type solitude struct {
 	from, until Instant // until is 0 while it lasts
 	tries       int     // that went to the dark links meanwhile
 	knocks      int     // and to others
-	hadSleeper  bool    // a dark peer was frozen, and so may have been on the node's side
+	hadSleeper  bool    // a peer was frozen meanwhile, and so may have been on the node's side
 }
 
 func (s *solitude) lasts() bool { return s.tries > 0 && s.until == 0 }
@@ -194,19 +194,13 @@ func (n *Node) endOutage(from origin, m *ping) {
 		return // it has been restarted, or has moved
 	}
 	n.relink(from, o.mine)
-	frozen := time.Duration(m.frozen) * n.schedule.part(frozenUnits)
-	dark := min(o.last, sent) - o.first
-	slept := m.stalled && (m.frozen == 0 || frozen >= min(dark*3/4, n.schedule.part(5)))
-	if s := &n.outages.solitude; slept && s.since(o.first) {
-		s.hadSleeper = true
-		n.history.doubtAlone(n.schedule.slotAt(n.meshAt(s.from)), n.flood.slot)
-	}
-	switch {
+	frozen := n.fromFrozenUnits(m.frozen)
+	switch dark := min(o.last, sent) - o.first; {
 	case sent < o.confirmed-n.retryGap()/2 && n.now > o.confirmed:
 		if !m.stalled { // a reply to one of the pings that seemed lost shows a queue
 			n.outages.queuedUntil = n.now + time.Duration(n.schedule)
 		}
-	case slept:
+	case m.stalled && (m.frozen == 0 || frozen >= min(dark*3/4, n.schedule.part(5))):
 	default:
 		n.proveCut(&o, m.solitary)
 	}
@@ -267,4 +261,12 @@ func (n *Node) wasAlone(o *outage) bool {
 	away := s.until - max(s.from, o.first) + n.schedule.part(frugalPace.checks) // it takes up to that long to notice
 	searched := n.thrifty() || s.knocks >= 2*(len(n.contacts)-maxLinks)
 	return s.tries >= aloneTries && searched && !s.hadSleeper && !n.lossy() && away >= n.longAway() && n.now-s.until < 3*n.timeout()
+}
+
+// noteSleeper takes a peer's word on how long it was lately frozen. Its silence then does not show that the node was alone.
+func (n *Node) noteSleeper(frozen time.Duration) {
+	if s := &n.outages.solitude; frozen >= n.schedule.part(16) && s.since(n.now-n.schedule.part(2)) {
+		s.hadSleeper = true
+		n.history.doubtAlone(n.schedule.slotAt(n.meshAt(s.from)), n.flood.slot)
+	}
 }

@@ -19,6 +19,10 @@ func (n *Node) inFrozenUnits(d time.Duration) uint8 {
 	return uint8((min(d, n.schedule.part(2)) + unit - 1) / unit)
 }
 
+func (n *Node) fromFrozenUnits(units uint8) time.Duration {
+	return time.Duration(units) * n.schedule.part(frozenUnits)
+}
+
 func (m *ping) code(c *codec) {
 	code32(c, &m.sent)
 	measured := m.frozen != 0
@@ -46,7 +50,7 @@ func (n *Node) onPing(from origin, m *ping) {
 	if !m.reply {
 		window := n.schedule.part(2)
 		if m.frozen != 0 {
-			window = time.Duration(m.frozen)*n.schedule.part(frozenUnits) + n.timeout()
+			window = n.fromFrozenUnits(m.frozen) + n.timeout()
 		}
 		frozen := n.inFrozenUnits(n.stalledSince(n.now - window))
 		reply := ping{sent: m.sent, reply: true, stalled: frozen > 0, frozen: frozen, solitary: n.latelySolitary()}
@@ -58,6 +62,7 @@ func (n *Node) onPing(from origin, m *ping) {
 	if !m.stalled {
 		n.timeReply(m.sent)
 	}
+	n.noteSleeper(n.fromFrozenUnits(m.frozen))
 	n.hearCheck(from.id, m.sent)
 	n.endOutage(from, m)
 	n.trustCourier(from, m.sent)

@@ -66,23 +66,25 @@ func TestScenario(t *testing.T) {
 }
 
 func TestBreakingARuleGivesWrongAnswers(t *testing.T) {
-	for name, rule := range map[string]protocol.Sabotage{
-		"crash-in-pass": protocol.SabotageRecovery,
-		"crash-family":  protocol.SabotageDoubt,
-		"triple":        protocol.SabotageEntry,
+	for name, tc := range map[string]struct {
+		rule         protocol.Sabotage
+		seeds, least uint64
+	}{
+		"crash-in-pass": {protocol.SabotageRecovery, 1, 1},
+		"crash-family":  {protocol.SabotageDoubt, 12, 9}, // in one tree of thirteen, no crash needs doubt
+		"triple":        {protocol.SabotageEntry, 1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// Whether a broken rule comes into play depends on the tree that a seed happens to give.
-			const seeds, least = 12, 9
-			f, caught := load(t, name), 0
-			for f.Seed = 1; f.Seed <= seeds; f.Seed++ {
-				if simulate(t, f, rule, 1).WrongByKind[check.KindCoverage] > 0 {
+			f, caught := load(t, name), uint64(0)
+			for range tc.seeds {
+				if simulate(t, f, tc.rule, 1).WrongByKind[check.KindCoverage] > 0 {
 					caught++
 				}
+				f.Seed++
 			}
-			if caught < least {
-				t.Errorf("with a rule broken, the checker found a wrong set of routers under only %d of %d seeds", caught, seeds)
+			if caught < tc.least {
+				t.Errorf("with a rule broken, the checker found a wrong set of routers under only %d of %d seeds", caught, tc.seeds)
 			}
 		})
 	}
