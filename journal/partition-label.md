@@ -51,3 +51,11 @@ Nearly all of it was three leavers within three passes, held for a day. An outag
 
 **What cannot be had.** Four routers cut off one at a time, epochs apart, in a mesh of 200 must be labeled, and four that leave in the same way must not. Nor can a side miss a router that
 it never heard of. The checker asks for both, and we left it so: a review of five changes that we did make to it reverted one and tightened three.
+
+## Losses that only add up
+
+The roster labeled a mesh whose losses were all ordinary churn, in two ways. After several failed passes the departures of all that time were found at once (37612). And the few that each of
+several faults left behind stayed absent together (6018348, three reboot waves). Each lost router is now dated by its last links, and old losses make a label only if
+some of them were sudden. Dates are not trusted in a mesh of up to 100, where one loss is already more than churn and a cut can falsify them.
+
+Sudden first meant 1% within two passes. Churn of 0.3% an epoch with dates that are off by a pass still reached that, so it also takes 1.5% within three, halfway to a cut.

@@ -66,3 +66,20 @@ one that was wrong, and put it back in a stricter form: a refusal costs time and
 so that an old minority whose routers have all been replaced still answers. The swarm reports these refusals as `slow_recovery`; we did not teach it to excuse the joiners.
 
 At 4 million the same release went from 257 to 243 B/s, all of it in beats. Nothing was aimed at that, it is one run against one, and at 5,000 nodes traffic rose from 229 to 235. We claim no gain.
+
+## What ten million epochs more showed
+
+Each of these was one swarm scenario in millions. Shrunk and run under hundreds of seeds, none was rare, and so a seed that stops failing after a change proves nothing.
+
+| Case | Cause | Change | Wrong runs before | After |
+| --- | --- | --- | --- | --- |
+| 60% of 100 routers frozen again and again | A node whose neighbours all slept gave up on them by its own long timeouts, after the others had served | It calls out to strangers by the clock, and alarms if one has the result | 49 of 1,627 | 0 of 1,160 |
+| Three cuts leave sides of two or three | A node left itself out before it had tried the one contact on its side | It must have tried them all | 4 of 109 | 0 of 395 |
+| Two sides hear a third across a one-way cut | Both cleared the same bit of its winner, and so agreed | A small mesh alters it by chance | 36 of 407 | 0 of 375 |
+| A node's whole side is frozen during a cut | It reached nobody for E/6 and left itself out | A peer's word that it was frozen turns that into doubt | 1,650 of 3,000 | 0 of 3,000 |
+| The same, and the sleeper is no longer a link | Only peers with an open outage were believed | Any reply counts | 57 of 1,000 | 0 |
+| 14 joiners start behind a cut and meet the mesh E/6 later | Only restarted routers took a long wait for a sign of a cut | Joiners do too | 228 of 1,000 | 34 |
+
+The last 34 had met a member on their own side, and their time behind the cut is within the blur. The checker objects because joiners make their side the larger one; we left it so.
+
+**Wrong guess.** For the one-way case we first had a beat say that its sender had not been heard. That did not fix it, cost 0.6 points of the swarm's answered share, and was removed.
