@@ -55,6 +55,39 @@ seed outside died, the rest began a mesh. Sending the seeds' names up the pass w
 Instead any joiner that has lost a link within E/3 vetoes the founding. In 4085509 that left one router that nobody could know of, as in 2001702;
 the simulator had counted each as joined for a packet that gave it no way in.
 
+## When no counted disk is left
+
+After enough wipes and copies a tiny mesh said "not joined" for ever. A dump of each node's state showed two causes.
+
+- Every address that anyone knew was a link, but one router had once met a member, or had restarted without seeds. A node that misses nobody now has no veto.
+- A wiped router ran beside a member that had no result to pass on, and the member then failed. The member now sends its standing and roster in the welcome.
+  We did not have the router make up a standing from its contacts, since it could not tell a label's threshold from the dead among them.
+
+| Case | Scenarios | Slow before | After |
+| --- | --- | --- | --- |
+| Seven shrunk files of the first kind | 2,100 | 409 | 0 |
+| Four of the second kind | 1,600 | 363 | 0 |
+| Swarm scenarios of up to 12, with a restart of all, a wipe, a join and a crash added (second rule alone) | 17,226 | 143 | 0 |
+
+Three of the 17,226 are wrong both before and after. In two, wiped routers whose seeds form a circle begin a second mesh behind a cut.
+In the third, a joiner under 45% loss gets a packet from its seed, which fails before another arrives.
+A circle could be made to wait for all of its seeds. Then a name with one unreachable address would keep a new mesh from ever beginning, so we left it.
+
+## Joiners that meet a member briefly
+
+In 120230381 a member called joiners that had filled their links with each other, and failed before their next walk. They knew no other member.
+A knock now says whether its sender is a member, and a node that has met none asks it for a page at once.
+
+That turned wrong answers into slow ones: 38 of 500 in `joiners-meet-a-member-briefly`, with an earlier crash. The joiners knew the members now,
+but with full links and no label they tried one contact a pass. A node with no result yet tries four a slot, and none of 2,000 was slow.
+The file as kept went from 2 wrong in 1,000 to 0, and its answered share from 51% to 73%.
+
+## A search that would not end
+
+Loss stretched a search to nine times its steps. With a dozen contacts that is 576 tries of each, which the ration of knocks spread over three epochs.
+It now ends at 96 tries of each. Slow recoveries fell from 34 in 1,000 to 0 in 108029319, and from 88% to 0.9% in the harsher `alone-in-heavy-loss`.
+In the one that we read of the rest, earlier searches had emptied the ration. We kept the ration, which is what ends an overload.
+
 ## A contact that echoes
 
 We first dropped a node's own packets unless they came from a local address. But the lab's own network, like any address translation, returns them

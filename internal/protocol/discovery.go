@@ -71,6 +71,7 @@ type welcome struct {
 	contacts              []contact // links, kin, then any page
 	you                   address   // the knocker, in a small mesh
 	badge                 Badge     // and then the sender's own
+	briefing              briefing
 }
 
 func (m *welcome) code(c *codec) {
@@ -91,6 +92,9 @@ func (m *welcome) code(c *codec) {
 	if c.more(m.you.port != 0) {
 		m.you.code(c)
 		code32(c, &m.badge)
+		if c.more(m.briefing.roster != nil) {
+			m.briefing.code(c)
+		}
 	}
 }
 
@@ -150,7 +154,7 @@ func (n *Node) onKnock(from origin, m *knock) {
 	}
 	reply.wall, reply.hasWall = n.wall()
 	if n.keepsNames() {
-		reply.you, reply.badge = from.addr, n.listing.badge
+		reply.you, reply.badge, reply.briefing = from.addr, n.listing.badge, n.briefingFor(m)
 	}
 	if m.purpose != knockForTime {
 		reply.contacts = n.appendLinks(reply.contacts, from.id)
@@ -206,6 +210,7 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 	if m.you.port != 0 && (prompt || !n.listing.told) {
 		n.rename(m.you)
 	}
+	n.takeBriefing(m.briefing)
 	if m.you == n.listing.addr {
 		n.confirmAddress(from.addr, m.sent)
 	}

@@ -11,6 +11,7 @@
 //	links.go, discovery.go  a knock and its welcome make a link
 //	explore.go, search.go   walks renew links, and searches replace the lost
 //	greeting.go             how a new address is made known
+//	briefing.go             what a joiner is told when there is no result
 //	founding.go, recall.go  who may begin a mesh, and how lost peers are called back
 //	contacts.go, clock.go   where else to knock, and what time it is
 //	watch.go, relay.go      when to retry, by which way, and when to give up

@@ -89,3 +89,20 @@ func TestUncountedRoutersBeginAMeshOnlyIfTheyMissNobody(t *testing.T) {
 		}
 	}
 }
+
+// Of three members, one restarts with its disk and one with none. The first then fails before any pass has given a result.
+func TestAWipedRouterCarriesOnFromABriefing(t *testing.T) {
+	w := joinersOf(t, 1, 1, 1)
+	w.run(3 * testEpoch)
+	disk := w.nodes[0].Saved()
+	clear(w.nodes)
+	w.run(testEpoch / 8)
+	w.nodes[0] = bootTestNode(t, 200, w.hosts[0], disk)
+	w.nodes[1] = bootTestNode(t, 201, w.hosts[1], Saved{}, testAddr(1))
+	w.run(testEpoch / 4)
+	w.nodes[0] = nil
+	w.run(2 * testEpoch)
+	if r, refusal := w.nodes[1].Latest(w.now); r == nil || !r.Partition {
+		t.Errorf("want a labelled answer, got %+v, %v", r, refusal.Reason)
+	}
+}

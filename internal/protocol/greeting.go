@@ -12,7 +12,9 @@ const (
 
 // greet makes a new member of a small mesh known to all the others, and again if it moves.
 func (n *Node) greet() {
-	if n.greeted || !n.small() || n.walk.steps > 3 || n.now < n.nextGreeting {
+	// A roster from a disk or a briefing shows that the mesh is small to a node that may never get a result.
+	small := n.small() || n.listing.roster != nil && n.tenure == tenureNone
+	if n.greeted || !small || n.walk.steps > 3 || n.now < n.nextGreeting {
 		return
 	}
 	n.greeted, n.nextGreeting = true, n.now+greetEpochs*time.Duration(n.schedule)

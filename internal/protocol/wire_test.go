@@ -66,11 +66,16 @@ func TestAppendedFieldsAreFixed(t *testing.T) {
 		base, end string
 	}{
 		"knock":   {&knock{reminder: reminder{lost: 1, stake: 0.5}}, zeros(10), "00000001" + "3f000000"},
+		"member":  {&knock{member: true}, zeros(9), "04"},
 		"dated":   {&knock{reminder: reminder{stake: 0.5, missed: 2}}, zeros(14) + "3f000000", "00000002"},
 		"welcome": {&welcome{member: true, you: v4, badge: 9}, zeros(9) + "10" + zeros(22), "047f0000010007" + "00000009"},
 		"ping":    {&ping{sent: 1, reply: true, stalled: true, solitary: true, frozen: 9}, "00000001" + "0f", "09"},
 		"invite":  {&invite{wave: wave{id: 1}, count: 2, seats: [maxSeats]origin{1: {3, v4}}, rosterBase: 6}, zeros(15) + "01" + zeros(33) + "02" + "0000000000000003" + "047f0000010007", "00000006"},
 		"offer":   {&offer{pass: 1, balance: []byte{9}, rosterBase: 6}, "00000001" + "00" + "10" + "00000000" + "0109", "00000006"},
+		"briefing": {
+			&welcome{you: v4, briefing: briefing{standing{Standing: Standing{Share: 1}}, list}},
+			zeros(32) + "047f0000010007" + zeros(4), "3f800000" + zeros(12) + listHex,
+		},
 		"rare census": {
 			&census{present: 2, adrift: true, rootless: true, bereft: 3, unpaid: 4},
 			"02" + "00000000" + "e2" + zeros(16), "03" + "04",
