@@ -64,3 +64,49 @@ func TestChurnInTroubledPassesIsNoOutageAndHidesNone(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAHealLeavesOverMakesNoOutageOfChurn(t *testing.T) {
+	w := newTown(t, 1, time.Minute)
+	sides := w.found(largeTown).split(largeTown / 10)
+	w.expect("cut", 4, true, sides...)
+	s := slices.Concat(sides[0], sides[1][largeTown*cutShare-leavers:])
+	for range 4 {
+		w.expect("healed", 1, false, s)
+		s = s[leavers:]
+	}
+}
+
+func TestJoinersTellTheChurnOfAMeshThatHasSeenNone(t *testing.T) {
+	for _, lost := range []int{0, largeTown * cutShare} {
+		w := newTown(t, 1, time.Minute)
+		s := w.found(largeTown)[lost:]
+		for range 16 {
+			w.replaceLeavers(s)
+			w.epoch++
+		}
+		w.expect("after the failed passes", 4, lost > 0, s)
+	}
+}
+
+func TestAnOutageOverThreePassesIsSeenWholeByStakes(t *testing.T) {
+	for _, steps := range [][]int{{14, 13, 13}, {39, 0, 1}, {1, 0, 39}, {38, 2, 0}} {
+		w := newTown(t, 1, time.Minute)
+		s := w.found(largeTown)
+		for _, lost := range steps {
+			s = s[lost:]
+			w.pass(s)
+		}
+		w.expect("after the outage", 4, true, s)
+	}
+}
+
+func TestThoseWhoReturnTogetherWereTheMissing(t *testing.T) {
+	w, s := churningTown(t)
+	sides := s.split(largeTown * cutShare * 7 / 8)
+	away := slices.Concat(sides[1], sides[0][:leavers*3])
+	w.expect("down", 4, true, sides[0][leavers*3:])
+	for i, n := range sides[1] {
+		away[i] = w.reboot(n, n.Saved())
+	}
+	w.expect("most are back", 4, false, slices.Concat(sides[0][leavers*3:], away[:len(sides[1])]))
+}

@@ -18,6 +18,7 @@ type finding struct {
 func (k *census) judge(e EpochID, s schedule) finding {
 	f := finding{standing: k.settle(e, s), members: float64(k.present) - float64(k.newcomers)}
 	f.left = math.Ceil(f.standing.lately)
+	k.temper(&f.standing)
 	before := &k.before
 	f.healing = !k.forgive && (before.partition() || before.Since == e-1 || before.Since != 0 && before.epoch == e-1)
 	f.prompt = before.epoch == e-1 && (before.partition() || before.Since == e-1)

@@ -44,6 +44,8 @@ type standing struct {
 
 func (s *standing) partition() bool { return s.Share > 0 && s.Share < 1 }
 
+func (s *standing) majority() bool { return s.Share > 0.5*(1+tolerance) }
+
 func (s *standing) code(c *codec) {
 	codeShare(c, &s.Share)
 	codeShare(c, &s.Stake)
@@ -62,6 +64,9 @@ func (s *standing) outranks(other *standing) bool {
 	}
 	if s.dwarfs(other) || other.dwarfs(s) {
 		return s.dwarfs(other)
+	}
+	if s.epoch != other.epoch && s.majority() && other.majority() {
+		return s.epoch > other.epoch // one has come from the other
 	}
 	return cmp.Or(
 		cmp.Compare(s.Share, other.Share), cmp.Compare(s.epoch, other.epoch),
@@ -92,7 +97,7 @@ func (s *standing) divide(e EpochID, present uint32) {
 // settle works out the side's standing from the stakes.
 func (k *census) settle(e EpochID, s schedule) standing {
 	after := k.ledger(e)
-	majority := after.Share > 0.5*(1+tolerance)
+	majority := after.majority()
 	if majority && after.partition() {
 		k.excuse(&after)
 	}
@@ -135,6 +140,8 @@ func (k *census) repaid(left, returned float64) float64 {
 	switch {
 	case before.partition() && k.shifted(returned-max(left, 0)):
 		return 0 // so many at once are the ones that were missed
+	case before.partition() && before.Share > 0.5 && returned-max(left, 0) >= passChurn*k.nodes(1):
+		return min(repaid, math.Ceil(before.lately)+float64(before.faded)) // what was written off long ago does not return together
 	case k.shifted(returned), before.partition() && before.Share > 0.5 && k.shifted(math.Abs(left-returned)):
 		// Most were restarted since the last pass. To take them for older losses would book as many new ones.
 		return min(repaid, math.Ceil(before.lately))
@@ -153,8 +160,13 @@ func (k *census) ledger(e EpochID) standing {
 	held := (stayed + back) * met / max(met+repaid, 1)
 	lost := k.nodes(before.Share-stayed-back) + repaid
 	owed := float64(before.writtenOff) - repaid
+	before.lately = max(before.lately-repaid, 0) // the last to leave are the likeliest to be back
+	if before.epoch < e-1 {
+		before.faded = 0
+	}
 	lately := min(math.Ceil(before.lately)+float64(before.faded), owed)
 	fading := max(min(before.lately, owed)-churnShare*size, 0)
+	slight := before.partition() && !(loss{k.nodes(1 - before.Share), 1 - before.Share}).notable()
 
 	after := standing{Standing: Standing{Share: before.Share, Since: before.Since}, epoch: e}
 	switch {
@@ -164,7 +176,9 @@ func (k *census) ledger(e EpochID) standing {
 	case lost > 0 && notable(left+lately, size+lately, present) && lost+lately >= churnShare*size:
 		after.Share, after.Since = max(held*size/(size+lately), leastShare), e
 		owed -= lately
-	case lost >= 0 && before.partition() && !(loss{k.nodes(1 - before.Share), 1 - before.Share}).notable():
+	case lost > 0 && slight && before.Since == before.epoch && notable(k.nodes(1-held), k.nodes(1), present):
+		after.Share, after.Since = held, e // the rest of the same outage
+	case lost >= 0 && slight:
 		after.Share, after.lately = 1, lost // the few that had left in a troubled pass were churn after all
 		owed += lost + k.nodes(1-before.Share)
 	case lost >= 0:
