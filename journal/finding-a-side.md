@@ -73,6 +73,9 @@ Three of the 17,226 are wrong both before and after. In two, wiped routers whose
 In the third, a joiner under 45% loss gets a packet from its seed, which fails before another arrives.
 A circle could be made to wait for all of its seeds. Then a name with one unreachable address would keep a new mesh from ever beginning, so we left it.
 
+A wiped router also drew a new badge, so if it moved before the next pass its old line stayed lost and the label stayed on.
+It now takes the badge of the line at its address from the first roster that it gets. `wiped-then-moved` went from 300 wrong runs of 300 to 0.
+
 ## Joiners that meet a member briefly
 
 In 120230381 a member called joiners that had filled their links with each other, and failed before their next walk. They knew no other member.

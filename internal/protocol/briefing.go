@@ -29,5 +29,6 @@ func (n *Node) takeBriefing(b briefing) {
 	if b.roster != nil && n.standing.Share == 0 && n.listing.roster == nil {
 		n.standing, n.listing.roster = b.standing, b.roster
 		n.reviewStrangers(nil)
+		n.recoverBadge()
 	}
 }

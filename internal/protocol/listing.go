@@ -12,6 +12,7 @@ type listing struct {
 	roster *roster
 	whereabouts
 	badge        Badge
+	blank        bool    // badge was drawn for want of one on the disk
 	pages        uint8   // of contacts that it may still fetch to find the members that it does not know
 	obscureUntil Instant // it has lately not been well known
 	introduction introduction
@@ -26,6 +27,15 @@ func (n *Node) name() name {
 }
 
 func (n *Node) drawBadge() { n.listing.badge = Badge(n.rand.Uint32()) | 1 }
+
+// recoverBadge gives a router that has lost its disk the badge of its line, so that it can move before a pass has listed a new one.
+func (n *Node) recoverBadge() {
+	if l := &n.listing; l.blank && l.roster != nil {
+		if i, listed := l.roster.find(n.name()); listed && l.roster.members[i].badge != 0 {
+			l.badge, l.blank = l.roster.members[i].badge, false
+		}
+	}
+}
 
 // claims is what the node must say of itself: nothing, if it is listed as it is.
 func (n *Node) claims() []claim {
@@ -122,6 +132,7 @@ func (n *Node) adoptRoster(o *outcome) {
 		l.roster = l.roster.merge(next)
 	}
 	n.reviewStrangers(before)
+	n.recoverBadge()
 }
 
 func (l *listing) save() []byte {

@@ -119,6 +119,7 @@ func (n *Node) restore(saved Saved) {
 	n.listing.restore(saved.Roster)
 	if n.listing.badge = saved.Badge; saved.Badge == 0 {
 		n.drawBadge()
+		n.listing.blank = true
 	}
 	if saved.Address.IsValid() {
 		n.listing.addr = addressOf(saved.Address)
