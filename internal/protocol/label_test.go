@@ -290,3 +290,23 @@ func TestGrowthDoesNotLightenALossUnderTheLabel(t *testing.T) {
 	w.expect("three lost", 1, true, s[2:])
 	w.expect("grown", 12, true, append(s[2:], w.joiners(40)...))
 }
+
+func TestOneThatReturnsAndIsLostAgainIsANewLoss(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	s := w.found(22)
+	w.expect("three away", 3, true, s[3:])
+	w.pass(s)
+	w.expect("one lost again", 1, false, s[1:])
+	w.expect("two more lost", maxAbsentPasses, true, s[1:20])
+}
+
+func TestASideThatCannotDateALossDefersToOneThatCan(t *testing.T) {
+	side := func(since EpochID) *roster {
+		return (&roster{epoch: 6, members: []member{{name: 3, state: missing, of: 9, since: since, seen: 1}}}).sealed()
+	}
+	for _, both := range []*roster{side(2).merge(side(6)), side(6).merge(side(2))} {
+		if got := both.members[0].since; got != 2 {
+			t.Errorf("the loss is dated %d, want 2", got)
+		}
+	}
+}

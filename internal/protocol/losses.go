@@ -97,7 +97,10 @@ func (r *roster) sortLosses(previous EpochID) {
 	}
 	if !r.weigh(isMissed).notable() {
 		// The few that a heal leaves over count for a little longer, unless they left long ago.
-		r.each(isMissing, func(m *member) { m.state, m.until = absent, min(e, m.since+2*gonePasses)+m.loss().passes() })
+		r.each(isMissing, func(m *member) {
+			m.since = max(m.since, m.seen+1) // it may have been back meanwhile
+			m.state, m.until = absent, min(e, m.since+2*gonePasses)+m.loss().passes()
+		})
 	}
 }
 

@@ -99,6 +99,14 @@ func (r *roster) dated(i int) member {
 	return m
 }
 
+// date is when a member was lost, or 0 if it was only found lost several passes after it was last seen.
+func (m *member) date() EpochID {
+	if m.since > m.seen+lossPasses {
+		return 0
+	}
+	return m.since
+}
+
 // merge joins what two sides, or a side and an old disk, know. Either may be nil.
 func (r *roster) merge(other *roster) *roster {
 	if r == nil || other == nil {
@@ -113,7 +121,7 @@ func (r *roster) merge(other *roster) *roster {
 	both := roster{epoch: r.epoch, born: min(r.born, other.born), wholeAt: max(r.wholeAt, other.wholeAt)}
 	both.members = other.appendUnsettled(r.appendUnsettled(nil, other), r)
 	slices.SortStableFunc(both.members, func(a, b member) int {
-		return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(b.seen, a.seen), cmp.Compare(b.state, a.state), cmp.Compare(b.since, a.since))
+		return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(b.seen, a.seen), cmp.Compare(b.state, a.state), cmp.Compare(b.date(), a.date()), cmp.Compare(b.since, a.since))
 	})
 	both.members = slices.CompactFunc(both.members, func(a, b member) bool { return a.name == b.name })
 	both.trim(both.room())
