@@ -10,7 +10,7 @@ type finding struct {
 	members, left float64
 	// healing is set for two passes after a label, whose epochs may lack those who have come back.
 	healing bool
-	// Then prompt says that no pass has failed since the label. Any few may be those whom it was for, should the mesh have grown.
+	// Then prompt says that the label was on within the last epoch. Any few may be those whom it was for, should the mesh have grown.
 	prompt bool
 }
 
@@ -21,7 +21,7 @@ func (k *census) judge(e EpochID, s schedule) finding {
 	k.temper(&f.standing)
 	before := &k.before
 	f.healing = !k.forgive && (before.partition() || before.Since == e-1 || before.Since != 0 && before.epoch == e-1)
-	f.prompt = before.epoch == e-1 && (before.partition() || before.Since == e-1)
+	f.prompt = before.partition() && before.epoch >= e-2 || before.epoch == e-1 && before.Since == e-1
 	if k.called() {
 		k.callRoll(&f, e, s)
 	}

@@ -56,6 +56,7 @@ type beat struct {
 	ask       bool // reply at once
 	wanted    bool // the sender wants this link
 	dialable  bool
+	member    bool // the sender has a stake
 }
 
 func (m *beat) code(c *codec) {
@@ -64,7 +65,7 @@ func (m *beat) code(c *codec) {
 	code16(c, &m.questions)
 	codeByte(c, &m.result)
 	codeByte(c, &m.slowest)
-	codeFlags(c, &m.hasResult, &m.ask, &m.wanted, &m.dialable)
+	codeFlags(c, &m.hasResult, &m.ask, &m.wanted, &m.dialable, &m.member)
 }
 
 // floodTimeout is when a node that has heard nothing asks its links.
@@ -178,7 +179,7 @@ func (n *Node) sendBeat(l *link, ask bool) {
 	m := beat{
 		slot: uint16(n.flood.slot), winner: n.flood.winner, questions: n.questions,
 		slowest: uint8(min(n.rtt.peak/n.schedule.part(peakUnits), math.MaxUint8)),
-		ask:     ask, wanted: n.wants(l), dialable: n.dialable,
+		ask:     ask, wanted: n.wants(l), dialable: n.dialable, member: n.tenure != tenureNone,
 	}
 	if o := n.newestShared(); o != nil {
 		m.result, m.hasResult = uint8(o.epoch), true
@@ -200,7 +201,7 @@ func (n *Node) onBeat(from origin, m *beat) {
 	}
 	l := n.addLink(from)
 	n.noteRetries(l)
-	l.addr, l.theirs, l.dialable = from.addr, m.wanted, m.dialable
+	l.addr, l.theirs, l.dialable, l.member = from.addr, m.wanted, m.dialable, l.member || m.member
 	l.watch = n.rest(n.timeout())
 	f.heard = true
 	// A slow peer's neighbours must be patient too, and theirs a little.

@@ -16,15 +16,16 @@ const (
 type link struct {
 	origin
 	watch       watch
-	winner      rank   // the lowest the peer has sent in this slot
-	bridgeUntil slotID // wanted until then, beyond ownLinks
-	mine        bool   // this node picked it
-	theirs      bool   // the peer wants it
-	heard       bool   // in this slot
-	dialable    bool   // strangers can reach the peer
-	member      bool   // the peer has had a place in a pass
-	badge       Badge  // if the peer has said
-	revised     bool   // revisions were sent to it in this slot
+	winner      rank    // the lowest the peer has sent in this slot
+	bridgeUntil slotID  // wanted until then, beyond ownLinks
+	mine        bool    // this node picked it
+	theirs      bool    // the peer wants it
+	heard       bool    // in this slot
+	dialable    bool    // strangers can reach the peer
+	member      bool    // the peer has a stake, by its word or by a result
+	placed      passTag // the last pass in which it had a place
+	badge       Badge   // if the peer has said
+	revised     bool    // revisions were sent to it in this slot
 }
 
 func (n *Node) linkTo(id NodeID) *link {
@@ -93,7 +94,7 @@ func (n *Node) loseLink(id NodeID) {
 	if l == nil {
 		return
 	}
-	n.remember(lostPeer{origin: l.origin, slot: n.flood.slot, stake: float32(n.standing.Stake), badge: l.badge, novice: !l.member})
+	n.remember(lostPeer{origin: l.origin, slot: n.flood.slot, stake: float32(n.standing.Stake), badge: l.badge, placed: l.placed, novice: !l.member})
 	if !n.frugal() && n.outageOf(id) == nil {
 		n.openOutage(l.origin, n.now-n.silence()).solitary = n.outages.solitude.lasts()
 	}

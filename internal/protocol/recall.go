@@ -20,6 +20,7 @@ type lostPeer struct {
 	stake  float32 // that it held; 0 if unknown
 	badge  Badge
 	missed passTag // the pass that made a contact be set aside
+	placed passTag // the last pass in which it had a place, which may yet give it a stake
 	novice bool    // it was never counted
 }
 
@@ -40,6 +41,19 @@ func (n *Node) setAside(fallen standing) {
 		}
 	}
 	n.lost = append(aside, n.lost...)
+}
+
+// creditPeers notes the stake that a result gives to the peers that had a place in its pass, lost since or not.
+func (n *Node) creditPeers(s *standing) {
+	for i := range n.links {
+		l := &n.links[i]
+		l.member = l.member || l.placed == passTag(s.epoch)
+	}
+	for i := range n.lost {
+		if l := &n.lost[i]; l.novice && l.placed == passTag(s.epoch) {
+			l.novice, l.stake = false, float32(s.Stake)
+		}
+	}
 }
 
 // found takes a peer off the lost list, and reports whether it was there.

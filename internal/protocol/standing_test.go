@@ -114,3 +114,32 @@ func TestHealAddsUpUnderASliversStanding(t *testing.T) {
 		t.Errorf("share %v after the heal", healed.Share)
 	}
 }
+
+func TestALostJoinerIsOwedAStakeOnlyIfItsPassHadAResult(t *testing.T) {
+	peer := origin{id: 7, addr: addressOf(testAddr(7))}
+	for placed, owed := range map[passTag]bool{4: false, 5: true} {
+		n, _ := newTestNode(t, 100)
+		n.standing = whole(1000)
+		n.addLink(peer).placed = placed
+		n.loseLink(peer.id)
+		result := settled(5, group{1000, n.standing, false}, group{1000, n.standing, true})
+		n.adoptStanding(result, true)
+		if got := n.reminder(peer.addr).stake; owed && float32(got) != float32(result.Stake) || !owed && got != 0 {
+			t.Errorf("a joiner that had a place in pass %d is reminded of %v", placed, got)
+		}
+	}
+}
+
+func TestOnlyTheMissingKeepALargerStakeAcrossARestart(t *testing.T) {
+	before := whole(1000)
+	cut := settled(2, group{900, before, false})
+	grown := settled(3, group{900, cut, false}, group{900, cut, true})
+	for disk, want := range map[Standing]float64{before.Standing: before.Stake, cut.Standing: grown.Stake} {
+		n := &Node{}
+		n.standing.Standing, n.tenure = disk, tenureBack
+		n.adoptStanding(grown, false)
+		if n.adoptStanding(grown, false); n.standing.Stake != want {
+			t.Errorf("from %+v it brings %v, want %v", disk, n.standing.Stake, want)
+		}
+	}
+}

@@ -243,7 +243,7 @@ func (p *pass) hear(q *peer, m *offer) {
 	switch m.phase {
 	case phaseOpen, phaseFolded:
 		if l := p.node.linkTo(q.id); l != nil {
-			l.member = true
+			l.placed = p.tag()
 		}
 		q.doubt, q.placedAt = nil, cmp.Or(q.placedAt, p.node.now)
 		q.guardians = m.guardians.under(q.addr)
