@@ -91,6 +91,12 @@ Loss stretched a search to nine times its steps. With a dozen contacts that is 5
 It now ends at 96 tries of each. Slow recoveries fell from 34 in 1,000 to 0 in 108029319, and from 88% to 0.9% in the harsher `alone-in-heavy-loss`.
 In the one that we read of the rest, earlier searches had emptied the ration. We kept the ration, which is what ends an overload.
 
+## Late replies from the frozen
+
+When every peer of a restarted router woke from a pause, they answered its old knocks in order. Each reply could raise its timeout fourfold, and beats spread
+the result. The hold grew to E/3, so the first good answer came just too late. A welcome now says that its sender has just thawed, and is then not timed.
+`restart-among-frozen` went from 164 slow runs of 500 to 0, and its answered share from 88% to 99%.
+
 ## A contact that echoes
 
 We first dropped a node's own packets unless they came from a local address. But the lab's own network, like any address translation, returns them

@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// pageContacts fill one datagram with IPv4 addresses.
@@ -65,6 +68,7 @@ type welcome struct {
 	room, synced, hasWall bool
 	known                 bool // the knocker's address has been a member's
 	member                bool // the sender has been counted
+	thawed                bool // the knock may have waited out a pause, so the round trip says nothing
 	mesh, wall            meshTime
 	side                  uint32    // the winner of the last whole slot
 	links                 uint8     // how many of contacts are the sender's links
@@ -76,7 +80,7 @@ type welcome struct {
 
 func (m *welcome) code(c *codec) {
 	m.identity.code(c)
-	codeFlags(c, &m.room, &m.synced, &m.hasWall, &m.known, &m.member)
+	codeFlags(c, &m.room, &m.synced, &m.hasWall, &m.known, &m.member, &m.thawed)
 	code64(c, &m.mesh)
 	code64(c, &m.wall)
 	code32(c, &m.side)
@@ -148,6 +152,7 @@ func (n *Node) onKnock(from origin, m *knock) {
 		synced:   n.clock.synced,
 		known:    known,
 		member:   n.isMember(),
+		thawed:   n.justThawed(),
 		mesh:     n.meshNow(),
 		side:     n.lastSide(),
 		contacts: make([]contact, 0, welcomeLinks+welcomeKin),
@@ -167,6 +172,11 @@ func (n *Node) onKnock(from origin, m *knock) {
 		reply.contacts = n.contacts.appendPage(reply.contacts, m.after, pageContacts)
 	}
 	n.send(from.addr, kindWelcome, reply.code)
+}
+
+// justThawed reports whether a pause longer than any timeout has just ended. The delay of shorter ones is load, which peers must allow for.
+func (n *Node) justThawed() bool {
+	return slices.ContainsFunc(n.stalls, func(s stall) bool { return n.now-s.to < n.timeout() && s.to-s.from > n.schedule.part(20) })
 }
 
 // appendLinks appends a few random links other than the asker.
@@ -195,7 +205,9 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 		n.otherQuestions++
 		return
 	}
-	n.timeReply(m.sent)
+	if !m.thawed {
+		n.timeReply(m.sent)
+	}
 	prompt := rtt < max(n.schedule.part(100), 3*n.rtt.least)
 	n.answered()
 	n.sawMesh = n.sawMesh || m.member

@@ -72,6 +72,7 @@ func TestAppendedFieldsAreFixed(t *testing.T) {
 		"ping":    {&ping{sent: 1, reply: true, stalled: true, solitary: true, frozen: 9}, "00000001" + "0f", "09"},
 		"invite":  {&invite{wave: wave{id: 1}, count: 2, seats: [maxSeats]origin{1: {3, v4}}, rosterBase: 6}, zeros(15) + "01" + zeros(33) + "02" + "0000000000000003" + "047f0000010007", "00000006"},
 		"offer":   {&offer{pass: 1, balance: []byte{9}, rosterBase: 6}, "00000001" + "00" + "10" + "00000000" + "0109", "00000006"},
+		"thawed":  {&welcome{thawed: true}, zeros(9) + "20", zeros(22)},
 		"briefing": {
 			&welcome{you: v4, briefing: briefing{standing{Standing: Standing{Share: 1}}, list}},
 			zeros(32) + "047f0000010007" + zeros(4), "3f800000" + zeros(12) + listHex,
