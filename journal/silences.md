@@ -11,7 +11,7 @@ its own cut speaks only for itself.
 
 | Option | Flapping under delay, 700 nodes | `shared-machines.json`, 12 seeds |
 | --- | --- | --- |
-| As released | 13 to 20 wrong runs of 32 | 77.6% answered |
+| Before | 13 to 20 wrong runs of 32 | 77.6% answered |
 | Space every check by the fastest reply | 0 of 72 | 3.0%: each queue sets off 44 pings a node, which keep it full |
 | Let a hasty node speak for 16 | Not built. It would miss a single router four times in five | |
 | Doubt every node whose timeout is long | Not built. Crowded machines would never answer | |

@@ -20,7 +20,7 @@ func (e entry) doubtful() bool { return e == entryDoubt || e == entrySilenced }
 func (n *Node) entryInto(e EpochID, w wave) entry {
 	own := n.history.winners(e)
 	same := own.digest() == w.history
-	cut, stalled := n.history.cutIn(e), n.stalledSince(n.epochStart(e))
+	cut, stalled := n.history.cutIn(e), n.stalledIn(e)
 	// The winners miss the end of a long cut early in the epoch, which a pause could bring over the limit.
 	healing := stalled > n.schedule.part(16) && n.history.of(e)[0].parted
 	alone := cut == cutAlone || !same && w.steady && n.history.cutOff(e) && !n.thrifty()

@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// epochSlots lie wholly inside an epoch. Any cut of E/4 covers one of them, or the pass.
@@ -197,6 +200,16 @@ func (n *Node) stalledSince(t Instant) (total time.Duration) {
 		total += max(s.to-max(s.from, t), 0)
 	}
 	return total
+}
+
+// stalledIn leaves out the pauses that began after an epoch's end, which excuse no one from it.
+func (n *Node) stalledIn(e EpochID) time.Duration {
+	start, end := n.epochStart(e), n.instant(n.schedule.end(e))
+	later := slices.IndexFunc(n.stalls, func(s stall) bool { return s.from > end })
+	if later < 0 {
+		return n.stalledSince(start)
+	}
+	return n.stalledSince(start) - n.stalledSince(n.stalls[later].from)
 }
 
 func (n *Node) epochStart(e EpochID) Instant {
