@@ -139,6 +139,7 @@ func (n *Node) explore() {
 		n.knock(n.anyPeer(), knockToWalk)
 	}
 	n.greet()
+	n.askNewcomers()
 	n.canvass()
 	n.checkWhereabouts()
 	n.probeLost()

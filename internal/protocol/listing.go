@@ -52,6 +52,19 @@ func (n *Node) claims() []claim {
 	return []claim{{name: n.name(), badge: l.badge}}
 }
 
+// askNewcomers learns the badges of links that the roster does not list yet. Without one, a link that is lost before a pass has counted it cannot be missed.
+func (n *Node) askNewcomers() {
+	r := n.listing.roster
+	if r == nil || !n.small() {
+		return
+	}
+	for i := range n.links {
+		if l := &n.links[i]; l.badge == 0 && !r.lists(nameOf(l.addr)) {
+			n.knock(l.addr, knockToProbe)
+		}
+	}
+}
+
 // knowsRoster reports whether every attending member is a contact.
 func (n *Node) knowsRoster() bool {
 	names := make([]name, 0, len(n.contacts)+1)
