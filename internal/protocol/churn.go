@@ -33,18 +33,18 @@ func (r *churn) add(other churn) {
 	r.unseen += other.unseen
 }
 
-// passesBetween counts the passes from one standing to the next, or is 0 if that is unknown.
-func passesBetween(before, after *standing) float64 {
-	if before.epoch == 0 {
+// passesTo counts the passes from a standing to a later one, or is 0 if that is unknown.
+func (s *standing) passesTo(e EpochID) float64 {
+	if s.epoch == 0 {
 		return 0
 	}
-	return float64(min(max(after.epoch-before.epoch, 0), churnMemory))
+	return float64(min(max(e-s.epoch, 0), churnMemory))
 }
 
 // unseenBetween counts those of them whose departures the later standing holds against the side. The first
 // pass to find a loss is not one, so that a loss at the threshold keeps its label.
 func unseenBetween(before, after *standing) float64 {
-	switch passes := passesBetween(before, after); {
+	switch passes := before.passesTo(after.epoch); {
 	case !before.partition():
 		return max(passes-1, 0)
 	case after.partition() && after.Share != before.Share:
@@ -62,7 +62,7 @@ func (r *churn) observe(before, after *standing) {
 		r.unseen = 0
 	}
 	r.unseen += unseenBetween(before, after)
-	passes, left := passesBetween(before, after), after.lately*after.Stake/max(after.Share, leastShare)
+	passes, left := before.passesTo(after.epoch), after.lately*after.Stake/max(after.Share, leastShare)
 	if passes > 0 && after.Share == before.Share && (after.lately < cutNodes || left < passes*passChurn) {
 		r.add(churn{seen: passes, left: left})
 	} else {
@@ -73,7 +73,7 @@ func (r *churn) observe(before, after *standing) {
 // arrivals stand in for the departures that a troubled step hides, since joiners are told by the stakes that they thin.
 // They hardly move the measure of a mesh that has seen many calm passes, and are all that one has that has seen none.
 func arrivals(before, after *standing) churn {
-	passes := passesBetween(before, after)
+	passes := before.passesTo(after.epoch)
 	came := before.Stake/max(after.Stake, leastShare) - 1 + after.lately*after.Stake/max(after.Share, leastShare)
 	if !after.partition() || passes == 0 || math.Abs(came) > passes*maxArrivals {
 		return churn{}
@@ -108,7 +108,7 @@ func (k *census) excuse(after *standing) {
 // several passes found at once. Then only more than churn can add up to a label with them.
 func (k *census) temper(after *standing) {
 	size := k.nodes(1)
-	if !after.partition() && (k.before.partition() || after.lately < passesBetween(&k.before, after)*passChurn*size) {
+	if !after.partition() && (k.before.partition() || after.lately < k.before.passesTo(after.epoch)*passChurn*size) {
 		after.lately = min(after.lately, churnShare*size)
 	}
 }

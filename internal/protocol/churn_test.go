@@ -110,3 +110,12 @@ func TestThoseWhoReturnTogetherWereTheMissing(t *testing.T) {
 	}
 	w.expect("most are back", 4, false, slices.Concat(sides[0][leavers*3:], away[:len(sides[1])]))
 }
+
+func TestRestartsDoNotAddToALoss(t *testing.T) {
+	w, s := churningTown(t)
+	s = s[largeTown*cutShare*5/8:]
+	for i, n := range s[:largeTown/20] {
+		s[i] = w.reboot(n, n.Saved())
+	}
+	w.expect("with a loss too small for the label", 3, false, s)
+}

@@ -134,7 +134,7 @@ func (k *census) shifted(nodes float64) bool {
 }
 
 // repaid is how many of those who have returned are taken to have been written off.
-func (k *census) repaid(left, returned float64) float64 {
+func (k *census) repaid(left, returned, passes float64) float64 {
 	before := &k.before
 	repaid := min(float64(before.writtenOff), returned)
 	switch {
@@ -145,6 +145,8 @@ func (k *census) repaid(left, returned float64) float64 {
 	case k.shifted(returned), before.partition() && before.Share > 0.5 && k.shifted(math.Abs(left-returned)):
 		// Most were restarted since the last pass. To take them for older losses would book as many new ones.
 		return min(repaid, math.Ceil(before.lately))
+	case passes > 1 && returned < passes*passChurn*k.nodes(before.Share)/2:
+		return min(repaid, math.Round(returned/passes)) // the rest were restarted while passes failed
 	default:
 		return repaid
 	}
@@ -155,7 +157,7 @@ func (k *census) ledger(e EpochID) standing {
 	before, present := k.before, float64(k.present)
 	stayed, back := k.stakes(e)
 	size, left := k.nodes(before.Share), k.nodes(before.Share-stayed)
-	repaid := k.repaid(left, k.nodes(back))
+	repaid := k.repaid(left, k.nodes(back), before.passesTo(e))
 	met := max(size, k.nodes(stayed+back)-repaid) // the standing may be that of the smallest of the sides that meet
 	held := (stayed + back) * met / max(met+repaid, 1)
 	lost := k.nodes(before.Share-stayed-back) + repaid
@@ -166,19 +168,16 @@ func (k *census) ledger(e EpochID) standing {
 	}
 	lately := min(math.Ceil(before.lately)+float64(before.faded), owed)
 	fading := max(min(before.lately, owed)-churnShare*size, 0)
-	slight := before.partition() && !(loss{k.nodes(1 - before.Share), 1 - before.Share}).notable()
 
 	after := standing{Standing: Standing{Share: before.Share, Since: before.Since}, epoch: e}
 	switch {
 	case notable(lost, size, present):
 		// Earlier losses stay written off, or they would keep the label on after a heal.
 		after.Share, after.Since, after.lately = max(held, leastShare), e, fading
-	case lost > 0 && notable(left+lately, size+lately, present) && lost+lately >= churnShare*size:
+	case lost > 0 && notable(lost+lately, size+lately, present):
 		after.Share, after.Since = max(held*size/(size+lately), leastShare), e
 		owed -= lately
-	case lost > 0 && slight && before.Since == before.epoch && notable(k.nodes(1-held), k.nodes(1), present):
-		after.Share, after.Since = held, e // the rest of the same outage
-	case lost >= 0 && slight:
+	case lost >= 0 && before.partition() && !(loss{k.nodes(1 - before.Share), 1 - before.Share}).notable():
 		after.Share, after.lately = 1, lost // the few that had left in a troubled pass were churn after all
 		owed += lost + k.nodes(1-before.Share)
 	case lost >= 0:
