@@ -63,13 +63,13 @@ func (e *epoch) findShortfall(view *side, a *attendance) *shortfall {
 }
 
 // countBack counts the members that were down at a moment and are running on a side at the epoch's end, less those
-// that came back on other sides. They belong to the mesh that a loss at that moment is measured against; joiners do not.
+// that came back across a cut which lasted into the epoch. They belong to the mesh that a loss at that moment is measured against; joiners do not.
 func (e *epoch) countBack(at time.Duration, view *side) (back int) {
 	for node := range e.nodes {
 		l := &e.nodes[node]
 		switch {
 		case len(l.runs) < 2 || l.runs[0].From >= at || l.runAt(at-1) != nil || l.runAt(e.To) == nil:
-		case e.sides.of(node) == view:
+		case !slices.ContainsFunc(e.sides.cuts, func(c cut) bool { return c.To > e.From && c.SideOf(node) != c.SideOf(view.member) }):
 			back++
 		default:
 			back--

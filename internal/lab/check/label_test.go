@@ -227,3 +227,17 @@ func TestMembersThatComeBackAcrossACutWeighAgainstASide(t *testing.T) {
 	expectKind(t, "three of five", whole(0), "")
 	expectKind(t, "three of seven", whole(2), KindUnlabeled)
 }
+
+func TestACutThatIsOverDoesNotDivideMembersThatCameBack(t *testing.T) {
+	// Node 0 is cut off from nodes 1 and 2 while two more are down. They come back on its side, behind a cut that ends before the epoch.
+	f := newFixture(5)
+	f.cut(3, 1, 5)
+	f.Cuts[0].Side = []int32{1, 0, 0, 1, 1}
+	f.cut(3, 1.1, 1.9)
+	f.Cuts[1].Side = []int32{0, 0, 0, 1, 1}
+	for node := 3; node < 5; node++ {
+		f.Leave(node, at(0.9))
+		f.Start(node, at(1.2), f.records[node], scenario.OwnDisk)
+	}
+	expectKind(t, "three of five", f.grade(0, answerOf(3, Whole, f.without(1, 2))), "")
+}
