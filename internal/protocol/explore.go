@@ -140,6 +140,7 @@ func (n *Node) explore() {
 	}
 	n.greet()
 	n.askNewcomers()
+	n.askStrangers()
 	n.canvass()
 	n.checkWhereabouts()
 	n.probeLost()

@@ -33,7 +33,10 @@ type introduction struct {
 func (n *Node) introduce() {
 	l := &n.listing
 	if len(l.roster.members) <= fewMembers && !l.roster.lists(n.name()) && n.now >= l.introduction.next {
-		l.introduction = introduction{running: true, next: n.now + greetEpochs*time.Duration(n.schedule)}
+		// Joiners of the same moment are no members yet, so they get a slot in which to hear of each other.
+		l.introduction = introduction{
+			watch: watch{due: n.born + n.schedule.part(8)}, running: true, next: n.now + greetEpochs*time.Duration(n.schedule),
+		}
 	}
 }
 
@@ -54,6 +57,19 @@ func (n *Node) stepIntroduction() {
 		if includes(l.strangers, nameOf(k.addr)) {
 			l.introduction.running = true
 			n.knock(k.addr, knockForTime) // the shortest that is answered
+		}
+	}
+}
+
+// askStrangers knocks on the attending members that may not know the node's address, where a pass is not proof enough.
+func (n *Node) askStrangers() {
+	l := &n.listing
+	if len(l.strangers) == 0 || !l.roster.few() {
+		return
+	}
+	for _, k := range n.contacts {
+		if i, listed := l.roster.find(nameOf(k.addr)); listed && isAttending(&l.roster.members[i]) && includes(l.strangers, nameOf(k.addr)) {
+			n.knock(k.addr, knockForTime)
 		}
 	}
 }

@@ -10,6 +10,8 @@ import "slices"
 // In a long cut all its routers may be replaced, and it should not refuse for ever.
 const fewUnfound = 8
 
+func (r *roster) few() bool { return len(r.members) <= fewUnfound }
+
 // unfound reports whether a side must refuse, since some whom its roster lacks may be unable to find it.
 func (k *census) unfound(r *roster) bool {
 	return k.present <= smallMesh && !k.call.findable && r.weigh(isLost).nodes > 0
@@ -34,7 +36,8 @@ func (n *Node) wellKnown() bool {
 }
 
 // reviewStrangers follows a change of the roster, or with nil of the node's address.
-// Members learn an address by attending a pass with it, and later ones get it from their seeds.
+// Members learn an address soon after attending a pass with it, and later ones get it from their seeds.
+// A few could all move before that, so each of them has to answer a knock.
 func (n *Node) reviewStrangers(before *roster) {
 	l := &n.listing
 	if l.roster == nil {
@@ -44,8 +47,9 @@ func (n *Node) reviewStrangers(before *roster) {
 	var strangers []name
 	for i := range l.roster.members {
 		m, strange := l.roster.dated(i), false
+		met := listed && isAttending(&m) && m.seen == l.roster.dated(at).seen
 		switch {
-		case isGone(&m), listed && isAttending(&m) && m.seen == l.roster.dated(at).seen:
+		case isGone(&m), m.name == n.name(), met && (before == nil || !l.roster.few() || !includes(l.strangers, m.name)):
 		case before == nil:
 			strange = !listed || m.seen < l.roster.members[at].joined
 		case before.lists(m.name):

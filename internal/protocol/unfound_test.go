@@ -24,13 +24,33 @@ func TestANewAddressIsWellKnownOnceEveryMemberHasMetIt(t *testing.T) {
 	near[5] = w.reboot(near[5], near[5].Saved())
 	near[1] = w.reboot(near[1], near[0].Saved())
 	w.pass(near, sides[1])
+	for _, member := range near { // those on its own side answer its knocks
+		near[0].listing.acquaint(member.listing.addr)
+		near[5].listing.acquaint(member.listing.addr)
+	}
 	expectWellKnown(t, "a mover", near[0], false)
 	expectWellKnown(t, "a joiner that has restarted", near[5], false)
 	expectWellKnown(t, "an old address with the mover's disk", near[1], true)
 	expectWellKnown(t, "one that stayed", near[2], true)
 	w.pass(slices.Concat(near, sides[1]))
+	for _, n := range []*Node{near[0], near[5]} {
+		expectWellKnown(t, "after a pass together", n, false)
+		n.listing.acquaint(sides[1][0].listing.addr)
+	}
 	expectWellKnown(t, "the mover after the heal", near[0], true)
 	expectWellKnown(t, "the joiner after the heal", near[5], true)
+}
+
+func TestInALargerMeshAPassTogetherIsAMeeting(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	sides := w.found(2 * fewUnfound).split(1)
+	w.pass(sides...)
+	mover := sides[0][0]
+	mover.rename(w.newAddress())
+	w.pass(sides...)
+	expectWellKnown(t, "in the cut", mover, false)
+	w.pass(slices.Concat(sides...))
+	expectWellKnown(t, "after the heal", mover, true)
 }
 
 // A go-between brings word that the stranger ran later than the node's move, or under another name.
@@ -45,6 +65,9 @@ func TestNewsOfAStrangerIsNoMeeting(t *testing.T) {
 			far[0].rename(w.newAddress())
 		}
 		w.pass(near, far)
+		for _, member := range slices.Concat(near, far[1:]) {
+			near[0].listing.acquaint(member.listing.addr)
+		}
 		for range 2 {
 			w.pass(slices.Concat(near, far[1:]), far[:1])
 			expectWellKnown(t, "the mover", near[0], false)
