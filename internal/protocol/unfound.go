@@ -43,26 +43,29 @@ func (n *Node) reviewStrangers(before *roster) {
 	if l.roster == nil {
 		return
 	}
+	defer n.introduce()
+	if before != nil && len(l.strangers) == 0 {
+		return // only a move makes strangers of members
+	}
 	at, listed := l.roster.find(n.name())
 	var strangers []name
 	for i := range l.roster.members {
 		m, strange := l.roster.dated(i), false
 		met := listed && isAttending(&m) && m.seen == l.roster.dated(at).seen
 		switch {
-		case isGone(&m), m.name == n.name(), met && (before == nil || !l.roster.few() || !includes(l.strangers, m.name)):
+		case isGone(&m), listed && i == at, met && (before == nil || !l.roster.few() || !includes(l.strangers, m.name)):
 		case before == nil:
 			strange = !listed || m.seen < l.roster.members[at].joined
 		case before.lists(m.name):
 			strange = includes(l.strangers, m.name)
 		default:
-			strange = len(l.strangers) > 0 // it may be one of them at a new address, or have joined through one
+			strange = true // it may be one of them at a new address, or have joined through one
 		}
 		if strange {
 			strangers = append(strangers, m.name)
 		}
 	}
 	l.strangers = strangers
-	n.introduce()
 }
 
 // acquaint notes that a member knows the node's address.

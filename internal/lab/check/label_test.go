@@ -229,12 +229,12 @@ func TestMembersThatComeBackAcrossACutWeighAgainstASide(t *testing.T) {
 }
 
 func TestACutThatIsOverDoesNotDivideMembersThatCameBack(t *testing.T) {
-	// Node 0 is cut off from nodes 1 and 2 while two more are down. They come back on its side, behind a cut that ends before the epoch.
+	// Node 0 is cut off from nodes 1 and 2 while two more are down. They come back on its side, one behind a cut that ends before the epoch.
 	f := newFixture(5)
 	f.cut(3, 1, 5)
 	f.Cuts[0].Side = []int32{1, 0, 0, 1, 1}
 	f.cut(3, 1.1, 1.9)
-	f.Cuts[1].Side = []int32{0, 0, 0, 1, 1}
+	f.Cuts[1].Side = []int32{0, 0, 0, 0, 1}
 	for node := 3; node < 5; node++ {
 		f.Leave(node, at(0.9))
 		f.Start(node, at(1.2), f.records[node], scenario.OwnDisk)
