@@ -58,14 +58,6 @@ func (m *membership) firstStake() float64 {
 	return m.brought
 }
 
-// stayedUntil reports whether the node was counted on a majority after its share last fell.
-// Then it is not among the missing, and is owed the stake that the others hold now.
-func (m *membership) stayedUntil(s *standing) bool {
-	own := &m.standing
-	counted := m.tenure == tenureHeld || own.epoch == 0 && own.Stake > 0
-	return counted && own.partition() && own.Since == s.Since && own.majority() && s.majority()
-}
-
 // adoptStanding takes over a result's standing. A node has a stake once it has been counted.
 func (n *Node) adoptStanding(s standing, counted bool) {
 	if s.partition() && (!n.standing.partition() || s.Since > n.standing.Since && s.Share < n.standing.Share) {
@@ -74,7 +66,6 @@ func (n *Node) adoptStanding(s standing, counted bool) {
 	for i := range n.contacts {
 		n.contacts[i].counted = n.contacts[i].held == longHeld
 	}
-	stayed := n.stayedUntil(&s)
 	n.creditPeers(&s)
 	n.considerSweep(&s)
 	n.churn.observe(&n.standing, &s)
@@ -87,11 +78,11 @@ func (n *Node) adoptStanding(s standing, counted bool) {
 	case n.tenure == tenureHeld:
 		n.tenure = tenureBack
 	}
-	switch took := n.standing.Stake; {
-	case !s.partition(), stayed && !counted:
-		n.ceiling = s.Stake
-	case !counted && n.tenure == tenureBack && took > 0:
+	if took := n.standing.Stake; !counted && n.tenure == tenureBack && s.partition() && took > 0 {
 		s.Stake = s.credible(took) // it brings back what it took away
+	}
+	if !s.partition() {
+		n.ceiling = s.Stake
 	}
 	n.standing = s
 }

@@ -130,16 +130,13 @@ func TestALostJoinerIsOwedAStakeOnlyIfItsPassHadAResult(t *testing.T) {
 	}
 }
 
-func TestOnlyTheMissingKeepALargerStakeAcrossARestart(t *testing.T) {
-	before := whole(1000)
-	cut := settled(2, group{900, before, false})
+// Those who return in a pass can hide as many that leave, so one that saw the share's last fall may be missing too.
+func TestARouterBringsBackTheStakeThatItTookAway(t *testing.T) {
+	cut := settled(2, group{900, whole(1000), false})
 	grown := settled(3, group{900, cut, false}, group{900, cut, true})
-	for disk, want := range map[Standing]float64{before.Standing: before.Stake, cut.Standing: grown.Stake} {
-		n := &Node{}
-		n.standing.Standing, n.tenure = disk, tenureBack
-		n.adoptStanding(grown, false)
-		if n.adoptStanding(grown, false); n.standing.Stake != want {
-			t.Errorf("from %+v it brings %v, want %v", disk, n.standing.Stake, want)
-		}
+	n := &Node{}
+	n.standing.Standing, n.tenure = cut.Standing, tenureBack
+	if n.adoptStanding(grown, false); n.standing.Stake != cut.Stake {
+		t.Errorf("it brings %v, want %v", n.standing.Stake, cut.Stake)
 	}
 }
