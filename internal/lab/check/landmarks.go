@@ -58,9 +58,10 @@ func (h *History) hasLandmark(calm span) bool {
 }
 
 // knownBetweenThem reports whether some routers can find each other, and every member knows the address of one of them.
+// A router that was replaced does not know where its successor is.
 func (h *History) knownBetweenThem(fit []stay, landmarks []landmark) bool {
 	knows := func(member int, s stay) bool {
-		return member == s.node || h.learns(member, s, landmarks) < h.replacedAt(member)
+		return member == s.node && s.From < h.replacedAt(member) || h.learns(member, s, landmarks) < h.replacedAt(member)
 	}
 	found := min(len(fit), 1) // so many at the front have found each other
 	for i := 0; i < found; i++ {

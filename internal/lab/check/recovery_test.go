@@ -173,3 +173,58 @@ func TestWrongClocksExcuseTheIDButNotTheAnswer(t *testing.T) {
 		}
 	}
 }
+
+// Node 0 moves and goes down. When it is back, all that run have time to learn each other's addresses before node 1 moves.
+func TestARouterThatWasReplacedDoesNotKnowItsSuccessor(t *testing.T) {
+	for name, c := range map[string]struct {
+		disk      scenario.Disk
+		lastMoves bool
+		want      bool
+	}{
+		"it kept its disk":          {scenario.OwnDisk, true, false},
+		"it was wiped":              {scenario.EmptyDisk, true, true},
+		"an old address still runs": {scenario.EmptyDisk, false, false},
+	} {
+		f := newFixture(3)
+		f.Move(0, at(0.5))
+		f.Stop(0, at(0.55))
+		f.Start(0, at(1.4), f.records[0], c.disk)
+		if f.Move(2, at(1.2)); c.lastMoves {
+			f.Move(1, at(2.9))
+		}
+		if got := f.excused(); got != c.want {
+			t.Errorf("%s: excused is %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+// Of three clocks, that of node 1 is wrong. Node 0 answers at 6.
+func TestOnlyAClockThatCouldBeAskedBreaksATie(t *testing.T) {
+	down := func(until float64) func(*fixture) {
+		return func(f *fixture) { f.Stop(2, at(2)); f.Start(2, at(until), f.records[2], scenario.OwnDisk) }
+	}
+	hamper := func(nodes ...int) func(*fixture) {
+		return func(f *fixture) {
+			for _, node := range nodes {
+				f.Hamper(node, span{From: at(5), To: at(7)})
+			}
+		}
+	}
+	for name, c := range map[string]struct {
+		faults func(*fixture)
+		want   bool
+	}{
+		"the third has only just started": {down(5.9), true},
+		"the third has had time to meet":  {down(5.7), false},
+		"the third is frozen":             {func(f *fixture) { f.Pause(2, at(5)); f.Resume(2, at(7)) }, true},
+		"the third has not got through":   {hamper(2), true},
+		"the node itself is starved":      {hamper(0), false},
+		"all are starved":                 {hamper(0, 1, 2), false},
+	} {
+		f := newFixture(3)
+		f.SpoilClock(1, at(1))
+		if c.faults(f); f.offClock(0, at(6)) != c.want {
+			t.Errorf("%s: excused is %v, want %v", name, !c.want, c.want)
+		}
+	}
+}

@@ -157,14 +157,30 @@ func (e *epoch) scattered(s *side) bool {
 }
 
 // offClock reports whether half of the clocks that a node could lately reach were wrong.
-// Mesh time follows them, so its epochs are not the ones that the history knows.
+// Mesh time follows them, so its epochs are not the ones that the history knows. Nobody can tell
+// at once that a peer has started or failed, so the clocks count as they were at any moment of the time that sides get to meet.
 func (h *History) offClock(node int, at time.Duration) bool {
 	if len(h.badClocks) == 0 {
 		return false
 	}
-	cuts, lead := h.cutsAround(span{From: at - 2*h.Epoch, To: at}), 0
+	if h.outvoted(node, at, h.cutsAround(span{From: at - 2*h.Epoch, To: at})) {
+		return true
+	}
+	for then := at; then >= at-h.shortAbsence(); then -= h.Epoch / 64 {
+		cuts := slices.DeleteFunc(h.cutsAround(span{From: then, To: then}), func(c cut) bool { return then < c.From || c.To < then })
+		if h.nodes[node].runAt(then) != nil && h.outvoted(node, then, cuts) {
+			return true
+		}
+	}
+	return false
+}
+
+// outvoted reports whether half of the clocks that run on a node's side of some cuts are wrong.
+// A peer that is frozen or has yet to get through cannot be asked the time.
+func (h *History) outvoted(node int, at time.Duration, cuts []cut) bool {
+	lead := 0
 	for other := range h.nodes {
-		reached := h.nodes[other].runAt(at) != nil
+		reached := other == node || h.nodes[other].soundThrough(span{From: at, To: at})
 		for _, c := range cuts {
 			reached = reached && c.SideOf(node) == c.SideOf(other)
 		}
