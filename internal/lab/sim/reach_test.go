@@ -130,3 +130,33 @@ func TestAJoinerIsGivenAContactWhileAnyRouterSurvives(t *testing.T) {
 		t.Errorf("%d of %d answers were wrong: %v", r.Wrong, r.AnswersChecked, r.Findings)
 	}
 }
+
+// Node 1 starts from a copy of node 2's disk, which names node 1 as its seed. Node 0 is a member.
+func TestACircleOfSeedsGetsAMemberOnlyIfNoneCanCallIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		joined, memberDown bool
+		seeds              int
+	}{
+		"the disk has been in the mesh": {true, true, 1},
+		"the member can call":           {false, false, 1},
+		"the member is down":            {false, true, 2},
+	} {
+		w := smallWorld(t, 3, ``, callers{})
+		for node := range 3 {
+			w.apply(scenario.Step{Do: scenario.Start, Node: node, Disk: scenario.OwnDisk})
+			w.hosts[node].rootedAt, w.hosts[node].heardAt, w.hosts[node].disk = 0, 0, "a disk"
+		}
+		if w.hosts[2].seeds = w.addressesOf([]int{1}); !c.joined {
+			w.hosts[2].rootedAt = scenario.Forever
+		}
+		w.steps = []scenario.Step{{Do: scenario.Start, Node: 0}}
+		w.apply(scenario.Step{Do: scenario.SaveImage, Node: 2})
+		if w.apply(scenario.Step{Do: scenario.Crash, Node: 1}); c.memberDown {
+			w.apply(scenario.Step{Do: scenario.Crash, Node: 0})
+		}
+		w.apply(scenario.Step{Do: scenario.Start, Node: 1, Disk: scenario.ImageDisk})
+		if h := &w.hosts[1]; h.rooted() != c.joined || len(h.seeds) != c.seeds {
+			t.Errorf("%s: the copy has seeds %v, and has reached the mesh: %v", name, h.seeds, h.rooted())
+		}
+	}
+}

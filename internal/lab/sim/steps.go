@@ -15,6 +15,7 @@ type image struct {
 	record scenario.Record
 	seeds  []netip.AddrPort
 	taken  scenario.Step
+	rooted bool // its router had reached the mesh
 }
 
 // apply carries out one step, between rounds.
@@ -26,7 +27,7 @@ func (w *world) apply(step scenario.Step) {
 	case scenario.Start:
 		w.start(h, step)
 	case scenario.SaveImage:
-		w.images[step.Index] = image{h.save(), h.record, h.seeds, step}
+		w.images[step.Index] = image{h.save(), h.record, h.seeds, step, h.rooted()}
 	case scenario.BeginCut, scenario.EndCut, scenario.BeginCondition, scenario.EndCondition:
 		w.links.Apply(step)
 	case scenario.ChangeAddress:
@@ -64,6 +65,7 @@ func (w *world) start(h *Host, step scenario.Step) {
 	if h.process != nil {
 		return
 	}
+	blank := step.Disk == scenario.EmptyDisk
 	switch step.Disk {
 	case scenario.OwnDisk:
 	case scenario.EmptyDisk:
@@ -71,6 +73,12 @@ func (w *world) start(h *Host, step scenario.Step) {
 	case scenario.ImageDisk:
 		saved := w.images[step.Index]
 		h.disk, h.record, h.seeds = saved.disk, saved.record, saved.seeds
+		if blank = !saved.rooted; blank {
+			h.rootedAt = scenario.Forever // the copy knows no more of the mesh than an empty disk
+		}
+	}
+	if blank && w.seedsCircle(h) && !w.memberReaches(h) {
+		h.seeds = slices.Concat(h.seeds, w.addressesOf(w.survivorBesides(h, (*Host).rooted)))
 	}
 	w.history.Start(step.Node, step.At, h.record, step.Disk)
 	if taken := w.images[step.Index].taken; step.Disk == scenario.ImageDisk && taken.Node == step.Node {
@@ -93,17 +101,44 @@ func (w *world) withWorkingContact(h *Host, contacts []int) []int {
 		}
 	}
 	if len(contacts) == 0 {
-		return w.survivorBesides(h)
+		return w.survivorBesides(h, func(*Host) bool { return true })
 	}
 	return contacts
 }
 
-// survivorBesides names another router that runs or will restart, if there is one. The plan takes
+// seedsCircle reports whether a router's seeds lead back to it, and to no member. That is how an operator begins a new mesh.
+func (w *world) seedsCircle(h *Host) bool {
+	reached := w.nodesAt(h.seeds)
+	for i := 0; i < len(reached); i++ {
+		other := &w.hosts[reached[i]]
+		if other != h && other.rooted() {
+			return false
+		}
+		for _, node := range w.nodesAt(other.seeds) {
+			if !slices.Contains(reached, node) {
+				reached = append(reached, node)
+			}
+		}
+	}
+	return slices.Contains(reached, int(h.index))
+}
+
+// memberReaches reports whether a member could call a router now, before it begins a mesh of its own.
+func (w *world) memberReaches(h *Host) bool {
+	for node := range w.hosts {
+		if w.hosts[node].rooted() && w.canServeAsContact(node, h) {
+			return true
+		}
+	}
+	return false
+}
+
+// survivorBesides names another suitable router that runs or will restart, if there is one. The plan takes
 // it for dead if it was killed while an aimed restart had it down, and would have a joiner found a second mesh.
-func (w *world) survivorBesides(h *Host) []int {
+func (w *world) survivorBesides(h *Host, suits func(*Host) bool) []int {
 	for node := range w.hosts {
 		restarts := func(s scenario.Step) bool { return s.Do == scenario.Start && s.Node == node }
-		if other := &w.hosts[node]; other != h && (other.process != nil || other.id != 0 && slices.ContainsFunc(w.steps, restarts)) {
+		if other := &w.hosts[node]; other != h && suits(other) && (other.process != nil || other.id != 0 && slices.ContainsFunc(w.steps, restarts)) {
 			return []int{node}
 		}
 	}
