@@ -132,11 +132,15 @@ func TestALostJoinerIsOwedAStakeOnlyIfItsPassHadAResult(t *testing.T) {
 
 // Those who return in a pass can hide as many that leave, so one that saw the share's last fall may be missing too.
 func TestARouterBringsBackTheStakeThatItTookAway(t *testing.T) {
-	cut := settled(2, group{900, whole(1000), false})
+	before := whole(1000)
+	cut := settled(2, group{900, before, false})
 	grown := settled(3, group{900, cut, false}, group{900, cut, true})
-	n := &Node{}
-	n.standing.Standing, n.tenure = cut.Standing, tenureBack
-	if n.adoptStanding(grown, false); n.standing.Stake != cut.Stake {
-		t.Errorf("it brings %v, want %v", n.standing.Stake, cut.Stake)
+	for _, disk := range []Standing{before.Standing, cut.Standing} {
+		n := &Node{}
+		n.standing.Standing, n.tenure = disk, tenureBack
+		n.adoptStanding(grown, false)
+		if n.adoptStanding(grown, false); n.standing.Stake != disk.Stake {
+			t.Errorf("from %+v it brings %v", disk, n.standing.Stake)
+		}
 	}
 }

@@ -55,13 +55,16 @@ func TestInALargerMeshAPassTogetherIsAMeeting(t *testing.T) {
 
 // A go-between brings word that the stranger ran later than the node's move, or under another name.
 func TestNewsOfAStrangerIsNoMeeting(t *testing.T) {
-	for _, strangerMoves := range []bool{false, true} {
+	for _, c := range []struct {
+		size          int
+		strangerMoves bool
+	}{{4, false}, {4, true}, {2 * fewUnfound, false}, {2 * fewUnfound, true}} {
 		w := newTown(t, 1, usualEpoch)
-		sides := w.found(4).split(2)
+		sides := w.found(c.size).split(2)
 		near, far := sides[0], sides[1]
 		w.pass(near, far)
 		near[0].rename(w.newAddress())
-		if w.pass(near, far); strangerMoves {
+		if w.pass(near, far); c.strangerMoves {
 			far[0].rename(w.newAddress())
 		}
 		w.pass(near, far)
