@@ -104,3 +104,27 @@ does not tell from a crash, since a router that left can return too. The excuse 
 The tightening failed no further swarm seed. It does fail a case written for it: three of six routers move, are wiped 0.3 epochs later, and the label stays on in 20 of 200 seeds.
 
 On the 980 scenarios of up to 50 nodes among seeds 1 to 1,095, broken recovery, doubt and entry were caught in 38, 28 and 980, with 838, 168 and 54,434 wrong answers, by the released checker and by this one alike.
+
+## A third round
+
+A model that had not written them reviewed three more excuses and the changed tests, with the same two questions.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| A clock votes only once it can be asked | Tightened | In 146192205 two joiners that never got through outvoted a lone wrong clock. But the rule looked back E/2 where sides get E/4, and took the vote from the answering node too, so with all starved nobody was graded |
+| A copy of a disk that never joined has not joined | Kept | It holds what an empty disk does (146126006, 146326565) |
+| A circle of seeds gets a member's address | Tightened | It is how a mesh is begun, and in 302471002 and 111019353 the two meshes had no address of each other. But it also eased runs in which a member could call. Now only if none can, and only for a blank disk |
+| A replaced router does not know its successor | Kept | The old one may have moved and been cut off, and the new one be a joiner (146050539, 151013178). The rule for a single landmark already said so |
+| Broken doubt is caught under 9 of 12 seeds | Kept | Under 3 of 40 seeds the checker finds nothing wrong, so one seed tested luck. A checker that caught half would have passed one time in two, and now passes one in fourteen |
+| A cut that ended before the epoch divides no returning member | Kept | By the epoch's end it has been on the side as long as others that count (146214169) |
+| Each of a few members must confirm an address | Tightened | The tests ask more of a small mesh, but news of a stranger was tried only there, and a larger mesh now has another rule |
+| A restarted router brings back its stake | Tightened | The test of a withdrawn rule was replaced, and lost a case that still holds: a disk from before the cut |
+
+The circle is a change of workload and no cure: wiped routers that name only each other, out of every member's reach, do begin a second mesh.
+
+| Scenarios | Old checker | As proposed | As kept |
+| --- | --- | --- | --- |
+| 7,633 with added wrong clocks and restarts: answers graded | 734,020 | 730,406 | 732,480 |
+| The same: wrong | 2 | 0 | 0 |
+| 10,989 of up to 12 nodes, seeds 1,000,000 to 1,019,999: answers graded | 1,179,449 | 1,179,402 | 1,179,460 |
+| The same: wrong or slow | 0 | 0 | 0 |

@@ -72,6 +72,7 @@ After enough wipes and copies a tiny mesh said "not joined" for ever. A dump of 
 Three of the 17,226 are wrong both before and after. In two, wiped routers whose seeds form a circle begin a second mesh behind a cut.
 In the third, a joiner under 45% loss gets a packet from its seed, which fails before another arrives.
 A circle could be made to wait for all of its seeds. Then a name with one unreachable address would keep a new mesh from ever beginning, so we left it.
+The simulator now gives such a circle a member's address if no member can call it ([the review](checker.md#a-third-round)).
 
 A wiped router also drew a new badge, so if it moved before the next pass its old line stayed lost and the label stayed on.
 It now takes the badge of the line at its address from the first roster that it gets. `wiped-then-moved` went from 300 wrong runs of 300 to 0.

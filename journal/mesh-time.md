@@ -35,4 +35,5 @@ would then disagree whenever their samples differ, so it was not built.
 | The same, with clocks counted over the half epoch before, and none for a frozen router | 10,359 | 6 | 0 |
 
 The 8 follow a tie that no router could know to be over: a peer had just started or failed, a cut had healed, or the right clocks were frozen.
+The checker as kept looks back only a quarter epoch ([the review](checker.md#a-third-round)), so the last row is not its measure. It found 0 wrong in 7,633 such scenarios, and the old one 2.
 The answered share of those scenarios fell from 89.1% to 88.7%. Calm traffic is unchanged.
