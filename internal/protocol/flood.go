@@ -82,6 +82,8 @@ func (n *Node) beginSlot(slot slotID) {
 	if slot%slotsPerPass == electionSlot || slot != old.slot+1 {
 		f.rank, wait = n.drawRank(slot), 0
 		n.contacts.grow()
+	} else if next := (slot + electionSlot).epoch(); slot%slotsPerPass != electionSlot-1 && n.history.blemished(next) {
+		f.rank |= blemished // a cut may be proved after the draw, and a leader that was away puts all others in doubt
 	}
 	f.candidacy = f.start + wait + n.candidacyDelay(f.rank)
 	if won && f.rank == old.rank {

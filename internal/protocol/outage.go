@@ -79,7 +79,8 @@ func (n *Node) openOutages() {
 		*s = solitude{from: v.began, tries: len(v.dark) * v.pings}
 	}
 	for _, peer := range v.dark {
-		n.openOutage(peer, v.began)
+		o := n.openOutage(peer, v.began)
+		o.solitary = o.solitary || solitary // even if the peer has ended the link meanwhile
 	}
 	if !solitary {
 		return
@@ -232,7 +233,11 @@ func (n *Node) proveCut(o *outage, peerSolitary bool) {
 // relink brings back a link that a cut has cost. Otherwise the sides would be left
 // with few links between them, and a second cut along the same line could go unseen.
 func (n *Node) relink(peer origin, mine bool) {
-	if n.linkTo(peer.id) != nil || !n.hasRoomFor(peer.id) {
+	if l := n.linkTo(peer.id); l != nil {
+		l.watch = watch{} // or the tries that the cut has used up would lose it now
+		return
+	}
+	if !n.hasRoomFor(peer.id) {
 		return
 	}
 	l := n.addLink(peer)
@@ -259,9 +264,11 @@ func (n *Node) longAway() time.Duration {
 func (n *Node) wasAlone(o *outage) bool {
 	s := &n.outages.solitude
 	away := s.until - max(s.from, o.first) + n.schedule.part(frugalPace.checks) // it takes up to that long to notice
-	searched := n.thrifty() || s.knocks >= 2*(len(n.contacts)-maxLinks)
-	return s.tries >= aloneTries && searched && !s.hadSleeper && !n.lossy() && away >= n.longAway() && n.now-s.until < 3*n.timeout()
+	return s.tries >= aloneTries && (n.thrifty() || n.searchedAlone()) && !s.hadSleeper && !n.lossy() && away >= n.longAway() && n.now-s.until < 3*n.timeout()
 }
+
+// searchedAlone reports whether the node has tried each contact twice in its solitude.
+func (n *Node) searchedAlone() bool { return n.outages.solitude.knocks >= 2*(len(n.contacts)-maxLinks) }
 
 // noteSleeper takes a peer's word on how long it was lately frozen. Its silence then does not show that the node was alone.
 func (n *Node) noteSleeper(frozen time.Duration) {
