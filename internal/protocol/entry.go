@@ -30,7 +30,7 @@ func (n *Node) entryInto(e EpochID, w wave) entry {
 		return entrySure
 	case calm:
 		return entrySilenced
-	case alone && !n.obscureIn(e), !same && stalled >= n.frozen():
+	case alone, !same && stalled >= n.frozen():
 		return entryOut
 	default:
 		return entryDoubt

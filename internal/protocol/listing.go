@@ -92,8 +92,9 @@ func (p *pass) rollCall() *rollCall {
 	if l.roster != nil && l.roster.epoch > p.epoch {
 		l.roster = l.roster.redated(p.epoch)
 	}
-	p.outcome.name = p.node.name()
+	p.outcome.name, p.outcome.guessed = p.node.name(), l.doubted && !l.told
 	k := &rollCall{named: 1, names: []name{p.outcome.name}, claims: p.node.claims(), losses: p.node.datedLosses(p.epoch), findable: p.findable(), roomy: p.roomy()}
+	k.obscure = p.own != nil && p.entry == entryOut && p.node.obscureIn(p.epoch)
 	k.unlisted = l.roster == nil && p.node.tenure == tenureHeld && p.node.standing.partition()
 	switch isBase := l.roster.sum() == p.rosterBase; {
 	case isBase && p.mixer == nil:
@@ -132,6 +133,9 @@ func (n *Node) adoptRoster(o *outcome) {
 	if m.listed.digest == 0 {
 		*l = listing{whereabouts: whereabouts{addr: l.addr, told: l.told}, badge: l.badge}
 		return
+	}
+	if o.guessed && m.present == 1 && !o.forgave {
+		return // the name may be one that it has long left, and would come back as a member
 	}
 	if m.listed.digest != l.roster.sum() && m.present <= smallMesh {
 		l.pages = maxPages

@@ -124,6 +124,7 @@ func (n *Node) restore(saved Saved) {
 	if saved.Address.IsValid() {
 		n.listing.addr = addressOf(saved.Address)
 		n.learn(contact{addr: n.listing.addr}) // another member's, if the disk is a copy
+		n.doubtAddress()
 	}
 }
 

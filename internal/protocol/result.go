@@ -56,6 +56,7 @@ type outcome struct {
 	forgave   bool    // it told that wave of an operator's word
 	arrears   float64 // and of a stake that it had lost with its disk
 	name      name    // that it gave in the roll call
+	guessed   bool    // which only its disk had told it
 	roster    *roster
 	reachedAt Instant // when a wave or the result first reached it
 	alarmed   bool

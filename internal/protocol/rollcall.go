@@ -17,6 +17,7 @@ type rollCall struct {
 	needsBase, hasBase bool
 	unlisted           bool // some node comes from a side that has no roster
 	findable           bool // some node is
+	obscure            bool // some node has left itself out that may only have lacked an address on this side
 	differs            bool // some node holds another, or none
 	roomy              bool // every node would keep a roster that the mesh has outgrown
 }
@@ -31,7 +32,7 @@ func codeCall(c *codec, p **rollCall) {
 func (k *rollCall) code(c *codec) {
 	codeVarint(c, &k.named)
 	hasRoster := k.roster != nil
-	codeFlags(c, &hasRoster, &k.needsBase, &k.hasBase, &k.differs, &k.findable, &k.unlisted, &k.roomy)
+	codeFlags(c, &hasRoster, &k.needsBase, &k.hasBase, &k.differs, &k.findable, &k.unlisted, &k.roomy, &k.obscure)
 	codeNames(c, &k.names, maxCalled)
 	codeNames(c, &k.sighted, maxCalled)
 	for _, claims := range [...]*[]claim{&k.claims, &k.losses} {
@@ -92,7 +93,7 @@ func (k *rollCall) plus(other *rollCall) *rollCall {
 		losses:    latest(k.losses, other.losses),
 		roster:    k.roster.merge(other.roster),
 		needsBase: k.needsBase || other.needsBase, hasBase: k.hasBase || other.hasBase, differs: k.differs || other.differs,
-		findable: k.findable || other.findable, unlisted: k.unlisted || other.unlisted, roomy: k.roomy && other.roomy,
+		findable: k.findable || other.findable, unlisted: k.unlisted || other.unlisted, obscure: k.obscure || other.obscure, roomy: k.roomy && other.roomy,
 	}
 	if max(len(sum.names), len(sum.sighted)) > sum.capacity() {
 		return nil

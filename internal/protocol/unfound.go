@@ -12,9 +12,9 @@ const fewUnfound = 8
 
 func (r *roster) few() bool { return len(r.members) <= fewUnfound }
 
-// unfound reports whether a side must refuse, since some whom its roster lacks may be unable to find it.
+// unfound reports whether a side must refuse, since some whom its answer lacks may have been unable to find it.
 func (k *census) unfound(r *roster) bool {
-	return k.present <= smallMesh && !k.call.findable && r.weigh(isLost).nodes > 0
+	return k.present <= smallMesh && !k.call.findable && (k.call.obscure || r.weigh(isLost).nodes > 0)
 }
 
 // findable reports whether any member on the node's side would have found it in time for the pass.

@@ -105,3 +105,16 @@ func TestANodeAsksForItsAddressUntilItIsTold(t *testing.T) {
 		w.run(testEpoch / 8)
 	}
 }
+
+func TestAStaleAddressOnDiskDoesNotComeBackAsAMember(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	s := w.found(6)
+	disk, old, current := s[0].Saved(), s[0].listing.addr, w.newAddress()
+	s[0].rename(current)
+	w.expect("after the move", 2*gonePasses, false, s)
+	s[0] = w.boot(old, disk)
+	s[0].listing.told = false // it starts behind a cut, where no peer can tell it
+	w.pass(s[:1], s[1:])
+	s[0].rename(current)
+	w.expect("without two of six", 4, false, w.heal(s)[:4])
+}
