@@ -20,3 +20,9 @@ The node calls itself and knocks on a link, and its fold waits that one round tr
 | 106008017, two, and then the third dies | 255 | 5, then 0 of 4,000 |
 
 The last five had attended a pass together, which counts as having met, yet had never learnt each other's new address. The knock now asks for the link's links as well.
+
+Two more seeds (146466761, 403074053) showed that attending a pass together is no proof at all among a few: they were wrong in 18 and 24 runs of 1,000, and in none once
+each of up to eight members had to answer a knock.
+
+**What the swarm could not find.** The simulator saves a disk at the instant of a crash, and a router does not. The audit restarted one behind a cut with an address on disk that it had left long before.
+Alone, it listed itself under that name, which came back after the heal as a seventh member of six, absent, and two more losses made a label. A lone node now keeps its old roster until its address is confirmed.

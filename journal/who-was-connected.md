@@ -83,3 +83,18 @@ Each of these was one swarm scenario in millions. Shrunk and run under hundreds 
 The last 34 had met a member on their own side, and their time behind the cut is within the blur. The checker objects because joiners make their side the larger one; we left it so.
 
 **Wrong guess.** For the one-way case we first had a beat say that its sender had not been heard. That did not fix it, cost 0.6 points of the swarm's answered share, and was removed.
+
+## One router's cut
+
+The docs promise that one router's cut of over E/6 costs the others nothing, and a run of the audit failed on that. We blamed the new rule that a node must have tried every contact.
+But in the simulator the released code also lost an answer to 1 to 13 of 100 such cuts; its audits had passed by luck.
+
+| Cause | Change |
+| --- | --- |
+| The router drew its rank during the cut, before it could prove one, and led the next pass with a history that nobody shared | A proved cut blemishes the rank at once |
+| A link whose tries the cut had used up was lost just after the heal, and that looked like a second cut with company | A dark peer's reply resets the link's tries |
+| It had not tried its contacts, because a search begins only when links are given up | It tries them all after E/16 alone |
+| A peer ended the link during the check, so its outage was not marked solitary | All that the check found dark are |
+| A router that had moved behind the cut could not leave itself out | It may, and the side then needs a node that all can find |
+
+Over 1,200 cuts of 0.18 and 0.22 E in meshes of 7, 24 and 60, one way and both, 78 cost an answer in the release and 1 does now.
