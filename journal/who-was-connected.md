@@ -97,4 +97,4 @@ But in the simulator the released code also lost an answer to 1 to 13 of 100 suc
 | A peer ended the link during the check, so its outage was not marked solitary | All that the check found dark are |
 | A router that had moved behind the cut could not leave itself out | It may, and the side then needs a node that all can find |
 
-Over 1,200 cuts of 0.18 and 0.22 E in meshes of 7, 24 and 60, one way and both, 78 cost an answer in the release and 1 does now.
+Over 1,200 cuts of 0.18 and 0.22 E in meshes of 7, 24 and 60, one way and both, 80 cost an answer in the release and 1 does now.

@@ -77,8 +77,10 @@ func TestAppendedFieldsAreFixed(t *testing.T) {
 			&welcome{you: v4, briefing: briefing{standing{Standing: Standing{Share: 1}}, list}},
 			zeros(32) + "047f0000010007" + zeros(4), "3f800000" + zeros(12) + listHex,
 		},
-		"beat":  {&beat{member: true}, zeros(14), "10"},
-		"roomy": {&census{call: &rollCall{roomy: true}}, zeros(5) + "12" + zeros(17), "40" + zeros(4)},
+		"beat":      {&beat{member: true}, zeros(14), "10"},
+		"roomy":     {&census{call: &rollCall{roomy: true}}, zeros(5) + "12" + zeros(17), "40" + zeros(4)},
+		"concluded": {&offer{pass: 1, concluded: true}, "00000001" + "00" + "20" + "00000000" + "00", ""},
+		"obscure":   {&census{call: &rollCall{obscure: true}}, zeros(5) + "12" + zeros(16), "00" + "80" + zeros(4)},
 		"rare census": {
 			&census{present: 2, adrift: true, rootless: true, bereft: 3, unpaid: 4},
 			"02" + "00000000" + "e2" + zeros(16), "03" + "04",
