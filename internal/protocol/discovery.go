@@ -108,7 +108,7 @@ func (n *Node) knock(to address, why purpose) {
 		m.wantPage = n.lacksContacts()
 		m.wantKin = n.countKin() < keptKin && !n.small()
 	}
-	m.wantPage = m.wantPage || !n.joined || why == knockToProbe && n.seeksMember()
+	m.wantPage = m.wantPage || !n.joined || why == knockToProbe && n.seeksMember() && n.lacksContacts()
 	if why != knockToGreet {
 		n.asked(to)
 	}
