@@ -122,6 +122,9 @@ func (k *census) stakes(e EpochID) (stayed, back float64) {
 	if before.Share == 1 && k.whole > k.parted {
 		stayed, back = k.whole, k.back+k.parted // a whole mesh had written off any sliver
 	}
+	if before.Share == 1 && stayed > 1 {
+		stayed, back = 1, back+stayed-1 // some slept through the last pass, and do not know that it wrote them off
+	}
 	if before.epoch == e-1 {
 		stayed += min(float64(k.unpaid)*before.Stake, max(before.Share-stayed, 0))
 	}

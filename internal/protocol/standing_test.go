@@ -144,3 +144,15 @@ func TestARouterBringsBackTheStakeThatItTookAway(t *testing.T) {
 		}
 	}
 }
+
+func TestSleepersWhoMissedTheirWriteOffRepayIt(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	s := w.found(1300)
+	w.expect("while 1.6% sleep", 1, false, s[21:])
+	for range 4 {
+		w.expect("when they are back", 1, false, s)
+		for range 4 {
+			w.replace(s)
+		}
+	}
+}
