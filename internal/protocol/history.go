@@ -52,7 +52,7 @@ type slotRecord struct {
 	partial  bool   // the node was not running for all of it
 	cut      cutKind
 	isolated bool // it was left with no link
-	cutOff   bool // for the whole slot, and no contact answered either
+	cutOff   bool // for the whole slot or for long before, and no contact answered either
 }
 
 type history [historySlots]slotRecord
@@ -127,7 +127,7 @@ func (h *history) cutIn(e EpochID) (kind cutKind) {
 // blemished reports whether the node may have been apart from most others so far in an epoch.
 func (h *history) blemished(e EpochID) bool {
 	for _, r := range h.of(e) {
-		if r.isolated || r.cut != cutNone {
+		if r.isolated || r.cutOff || r.cut != cutNone {
 			return true
 		}
 	}
@@ -179,6 +179,9 @@ func (n *Node) closeSlot() {
 		r.winner = uint32(scramble(uint64(n.id))) | 1
 	}
 	r.partial, r.parted = n.born > f.start, n.standing.partition()
+	// No outage is watched for long enough to prove a long cut, so the slot in which it heals is judged here.
+	s := &n.outages.solitude
+	r.cutOff = s.since(f.start) && s.between(0, n.now) >= n.schedule.part(2) && n.searchedAlone() && !s.hadSleeper && !n.lossy()
 	if !f.heard {
 		r.isolated = true
 		r.cutOff = n.search.exhausted && n.unanswered >= aloneTries && !n.lossy() || !n.joined
