@@ -9,7 +9,7 @@ type listed struct {
 	// changed holds the lines that are new or differ, and dropped the names that are no longer listed.
 	changed *roster
 	dropped []name
-	// unfound says that the side is a few routers that may not have found all of themselves.
+	// unfound says that the side may not have found all of itself.
 	unfound bool
 }
 

@@ -134,9 +134,6 @@ func (n *Node) adoptRoster(o *outcome) {
 		*l = listing{whereabouts: whereabouts{addr: l.addr, told: l.told}, badge: l.badge}
 		return
 	}
-	if o.guessed && m.present == 1 && !o.forgave {
-		return // the name may be one that it has long left, and would come back as a member
-	}
 	if m.listed.digest != l.roster.sum() && m.present <= smallMesh {
 		l.pages = maxPages
 	}
@@ -147,6 +144,9 @@ func (n *Node) adoptRoster(o *outcome) {
 		l.roster = next
 	} else {
 		l.roster = l.roster.merge(next)
+	}
+	if o.guessed && m.present == 1 && before != nil && l.roster != nil {
+		l.roster = l.roster.unseenSince(before, o.name) // it may have left that address long ago
 	}
 	n.reviewStrangers(before)
 	n.recoverBadge()

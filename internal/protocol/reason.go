@@ -29,7 +29,7 @@ var reasonTexts = [reasonCount]string{
 	ReasonSearching:  "cut off, and still searching for the other routers on this side",
 	ReasonDoubt:      "too many routers may or may not have been connected for the whole epoch",
 	ReasonApart:      "this node was cut off or frozen during the epoch",
-	ReasonUnfound:    "some routers are missing and may not know where to find this side's few, which are all new or at new addresses; if they are gone for good, run tidepool accept-losses",
+	ReasonUnfound:    "some routers are missing and may not know where to find this side, whose routers are all new or at new addresses; if they are gone for good, run tidepool accept-losses",
 	ReasonOutOfStep:  "routers disagree on the time or on the questions",
 }
 

@@ -172,6 +172,19 @@ func (r *roster) redated(now EpochID) *roster {
 	return earlier.sealed()
 }
 
+// unseenSince is the roster with a member's last sighting as an earlier roster has it.
+func (r *roster) unseenSince(earlier *roster, who name) *roster {
+	i, listed := r.find(who)
+	j, was := earlier.find(who)
+	if !listed || !was {
+		return r
+	}
+	undone := *r
+	undone.members = slices.Clone(r.members)
+	undone.members[i].seen = earlier.dated(j).seen
+	return undone.sealed()
+}
+
 // lists reports whether a name is a member's, attending or not.
 func (r *roster) lists(who name) bool {
 	i, listed := r.find(who)

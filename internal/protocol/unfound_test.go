@@ -118,3 +118,16 @@ func TestAStaleAddressOnDiskDoesNotComeBackAsAMember(t *testing.T) {
 	s[0].rename(current)
 	w.expect("without two of six", 4, false, w.heal(s)[:4])
 }
+
+func TestALoneRouterWithAnUnconfirmedAddressGoesOnRefusing(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	s := w.found(3)
+	lone := w.reboot(s[0], s[0].Saved())
+	lone.listing.told = false
+	for pass := range 2 * staleRoster {
+		w.epoch++
+		if w.passOn(side{lone}).listed.digest == 0 || lone.listing.roster.weigh(isLost).nodes != 2 {
+			t.Fatalf("in pass %d it has forgotten whom it lacks", pass)
+		}
+	}
+}
