@@ -25,4 +25,5 @@ Two more seeds (146466761, 403074053) showed that attending a pass together is n
 each of up to eight members had to answer a knock.
 
 **What the swarm could not find.** The simulator saves a disk at the instant of a crash, and a router does not. The audit restarted one behind a cut with an address on disk that it had left long before.
-Alone, it listed itself under that name, which came back after the heal as a seventh member of six, absent, and two more losses made a label. A lone node now keeps its old roster until its address is confirmed.
+Alone, it listed itself under that name, which came back after the heal as a seventh member of six, absent, and two more losses made a label. We first had a lone node keep its old roster until its address was confirmed.
+That was a new wrong answer, which the next outside check found by waiting two minutes: the roster went stale after 32 epochs and was dropped, and the node answered alone. It now takes the new roster, but leaves its own line at the old date.

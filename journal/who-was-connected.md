@@ -98,3 +98,6 @@ But in the simulator the released code also lost an answer to 1 to 13 of 100 suc
 | A router that had moved behind the cut could not leave itself out | It may, and the side then needs a node that all can find |
 
 Over 1,200 cuts of 0.18 and 0.22 E in meshes of 7, 24 and 60, one way and both, 80 cost an answer in the release and 1 does now.
+
+The next audit found one more, also in the release. A cut of several epochs is never proved, since outages are watched for one. If it healed 0.09 to 0.14 E into an epoch, the router
+had heard somebody in the first slot, and so was in doubt: 60 of 60 seeds lost that answer. A solitude of E/2 now counts for the slot in which it ends. That left 4 to 14 of 60, in which the router led the pass; with its rank blemished too, none of 1,200.
