@@ -24,6 +24,7 @@ The checker changed between the rows, in both directions, and with nine failures
 | Give every scenario 650 to 780 nodes | 16 wrong labels in 10,897 scenarios at `b3adf96`, and no wrong number |
 | Outside checks on real processes | Two wrong answers that the swarm had not given, since its disks are saved at each crash and its runs are short, and two kinds of needless refusal |
 
-**What is left.** We shrank the last nine and did not trace them. At least three are separate small cuts that add up to 2%, in meshes of 169 to 286. Part of that class cannot be won:
+**What is left.** We shrank the last nine and traced none to the end. At least three are separate small cuts that add up to 2%, in meshes of 169 to 286. Part of that class cannot be won:
 if the cuts are long, the majority gets the same packets as if those routers had left one by one, and then it must say whole. Where a short cut in the same epoch tips the sum, the
-returning router knows that it was cut off, and the label could use that. We did not build it. The first to trace is 48033622: it takes only two events, and is a wrong count.
+returning router knows that it was cut off, and the label could use that. We did not build it. The first to fix is 48033622, a wrong count from only two events (12 of 2,000 seeds).
+As far as we followed it, one cut parts the leader from a guardian before that one has its deposit, so the other side leaves it out as silent, and a second cut keeps the alarm from five nodes until they have served.
