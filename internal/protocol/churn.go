@@ -41,6 +41,9 @@ func (s *standing) passesTo(e EpochID) float64 {
 	return float64(min(max(e-s.epoch, 0), churnMemory))
 }
 
+// latelyPart is the part of the side that has left lately.
+func (s *standing) latelyPart() float64 { return s.lately * s.Stake / max(s.Share, leastShare) }
+
 // unseenBetween counts those of them whose departures the later standing holds against the side. The first
 // pass to find a loss is not one, so that a loss at the threshold keeps its label.
 func unseenBetween(before, after *standing) float64 {
@@ -62,7 +65,7 @@ func (r *churn) observe(before, after *standing) {
 		r.unseen = 0
 	}
 	r.unseen += unseenBetween(before, after)
-	passes, left := before.passesTo(after.epoch), after.lately*after.Stake/max(after.Share, leastShare)
+	passes, left := before.passesTo(after.epoch), after.latelyPart()
 	if passes > 0 && after.Share == before.Share && (after.lately < cutNodes || left < passes*passChurn) {
 		r.add(churn{seen: passes, left: left})
 	} else {
@@ -74,7 +77,7 @@ func (r *churn) observe(before, after *standing) {
 // They hardly move the measure of a mesh that has seen many calm passes, and are all that one has that has seen none.
 func arrivals(before, after *standing) churn {
 	passes := before.passesTo(after.epoch)
-	came := before.Stake/max(after.Stake, leastShare) - 1 + after.lately*after.Stake/max(after.Share, leastShare)
+	came := before.Stake/max(after.Stake, leastShare) - 1 + after.latelyPart()
 	if !after.partition() || passes == 0 || math.Abs(came) > passes*maxArrivals {
 		return churn{}
 	}

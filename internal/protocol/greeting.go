@@ -53,12 +53,18 @@ func (n *Node) stepIntroduction() {
 	if verdict == silent {
 		return
 	}
+	l.introduction.running = n.knockOnStrangers(func(name) bool { return true })
+}
+
+// knockOnStrangers asks the chosen strangers among the contacts to confirm the node's address, and reports whether there are any.
+func (n *Node) knockOnStrangers(chosen func(name) bool) (knocked bool) {
 	for _, k := range n.contacts {
-		if includes(l.strangers, nameOf(k.addr)) {
-			l.introduction.running = true
+		if who := nameOf(k.addr); includes(n.listing.strangers, who) && chosen(who) {
+			knocked = true
 			n.knock(k.addr, knockForTime) // the shortest that is answered
 		}
 	}
+	return knocked
 }
 
 // askStrangers knocks on the attending members that may not know the node's address, where a pass is not proof enough.
@@ -67,9 +73,8 @@ func (n *Node) askStrangers() {
 	if len(l.strangers) == 0 || !l.roster.few() {
 		return
 	}
-	for _, k := range n.contacts {
-		if i, listed := l.roster.find(nameOf(k.addr)); listed && isAttending(&l.roster.members[i]) && includes(l.strangers, nameOf(k.addr)) {
-			n.knock(k.addr, knockForTime)
-		}
-	}
+	n.knockOnStrangers(func(who name) bool {
+		i, listed := l.roster.find(who)
+		return listed && isAttending(&l.roster.members[i])
+	})
 }

@@ -179,13 +179,14 @@ func (n *Node) closeSlot() {
 		r.winner = uint32(scramble(uint64(n.id))) | 1
 	}
 	r.partial, r.parted = n.born > f.start, n.standing.partition()
-	// No outage is watched for long enough to prove a long cut, so the slot in which it heals is judged here.
-	s := &n.outages.solitude
-	r.cutOff = s.since(f.start) && s.between(0, n.now) >= n.schedule.part(2) && n.searchedAlone() && !s.hadSleeper && !n.lossy()
 	if !f.heard {
 		r.isolated = true
 		r.cutOff = n.search.exhausted && n.unanswered >= aloneTries && !n.lossy() || !n.joined
+		return
 	}
+	// No outage is watched for long enough to prove a long cut, so the slot in which it heals is judged here.
+	s := &n.outages.solitude
+	r.cutOff = s.since(f.start) && s.between(0, n.now) >= n.schedule.part(2) && n.searchedAlone() && !s.hadSleeper && !n.lossy()
 }
 
 func (n *Node) lastSide() uint32 {

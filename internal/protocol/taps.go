@@ -42,8 +42,10 @@ func (n *Node) tapGap() time.Duration {
 	return max(n.schedule.part(tapsPerEpoch), 2*n.rtt.least, 2*minRetryGap)
 }
 
-// restTaps puts them off until a gap after the vigil's next ping is due.
-func (n *Node) restTaps() { n.taps.due = n.now + n.schedule.part(frugalPace.checks) + n.tapGap() }
+// restTaps puts them off until a gap after the vigil's next ping is due, if its last check ended at an instant.
+func (n *Node) restTaps(from Instant) {
+	n.taps.due = from + n.schedule.part(frugalPace.checks) + n.tapGap()
+}
 
 func (n *Node) stepTaps() {
 	t := &n.taps
@@ -83,7 +85,7 @@ func (n *Node) logReply(sent stamp) {
 	}
 	// They go on if several have failed first, since this link may be the only one on the node's side.
 	if at-t.since < n.tapGap()*3/2 {
-		t.due = at + n.schedule.part(frugalPace.checks) + n.tapGap()
+		n.restTaps(at)
 	}
 	t.since = 0
 }

@@ -28,7 +28,7 @@ func (n *Node) restVigil() {
 	n.vigil = vigil{frugal: n.thrifty() || n.strained()}
 	n.vigil.due = n.now + n.schedule.part(n.pace().checks)
 	n.vigil.hasty = n.frugal() && n.rand.IntN(hastyChecks) == 0
-	n.restTaps()
+	n.restTaps(n.now)
 }
 
 // hurryVigil brings the next check forward.
