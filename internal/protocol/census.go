@@ -12,6 +12,7 @@ type census struct {
 	whole, parted, back float64
 	before              standing // the best that any of them knew
 	forgive             bool     // an operator has written off the missing
+	severed             bool     // one of them ran all epoch and was cut off in it
 	// adrift is set if no node has been counted before, or may begin a mesh. Then rootless is set if
 	// they may have a mesh elsewhere: their contacts do not all lead back to each other.
 	adrift, rootless bool
@@ -26,8 +27,8 @@ func (k *census) code(c *codec) {
 	codeShare(c, &k.whole)
 	unusual := k.parted != 0 || k.back != 0 || k.newcomers != 0 || k.shaken != 0
 	long := k.call.long()
-	called, rare, set, unset := k.call != nil && !long, k.bereft != 0 || k.unpaid != 0, true, false // two bits are reserved
-	codeFlags(c, &k.forgive, &set, &unset, &unusual, &called, &k.adrift, &k.rootless, &rare)
+	called, rare, set := k.call != nil && !long, k.bereft != 0 || k.unpaid != 0, true // one bit is reserved
+	codeFlags(c, &k.forgive, &set, &k.severed, &unusual, &called, &k.adrift, &k.rootless, &rare)
 	if unusual {
 		codeVarint(c, &k.newcomers)
 		codeVarint(c, &k.shaken)
@@ -75,6 +76,7 @@ func (k *census) add(other census) {
 	k.parted += other.parted
 	k.back += other.back
 	k.forgive = k.forgive || other.forgive
+	k.severed = k.severed || other.severed
 	k.call = k.call.plus(other.call)
 	a, b := &k.before, other.before
 	if b.outranks(a) {
@@ -116,6 +118,7 @@ func (p *pass) census() census {
 	if n.history.cutIn(p.epoch) == cutWithOthers || p.entry == entrySilenced {
 		k.shaken = 1
 	}
+	k.severed = p.own != nil && p.entry != entrySure && n.stalledIn(p.epoch) == 0
 	return k
 }
 

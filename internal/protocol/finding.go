@@ -8,6 +8,8 @@ type finding struct {
 	roster   *roster // nil in a large mesh
 	// members were there before the epoch began and are now; left have gone lately.
 	members, left float64
+	// faulted says that more than churn has been at work, so those who have left may be cut off.
+	faulted bool
 	// healing is set for two passes after a label, whose epochs may lack those who have come back.
 	healing bool
 	// Then prompt says that the label was on within the last epoch. Any few may be those whom it was for, should the mesh have grown.
@@ -58,7 +60,9 @@ func (k *census) callRoll(f *finding, e EpochID, s schedule) {
 		f.standing = standing{Standing: Standing{Share: 1}, lately: lack.nodes, writtenOff: uint32(lack.nodes)}
 	}
 	f.standing.divide(e, k.present)
-	f.roster, f.members, f.left = r, max(f.members, r.veterans(call.reported))+r.veterans(call.onlySighted), r.left(k.before.partition() && k.before.epoch == e-1 && !k.forgive)
+	f.roster, f.members = r, max(f.members, r.veterans(call.reported))+r.veterans(call.onlySighted)
+	f.faulted = k.severed || r.struck()
+	f.left = r.left(f.faulted || k.before.partition() && k.before.epoch == e-1 && !k.forgive)
 	if outgrown && k.atRest(f, e) {
 		f.roster = nil
 	}
@@ -66,9 +70,9 @@ func (k *census) callRoll(f *finding, e EpochID, s schedule) {
 
 // lacking reports whether an answer that covers only so many nodes must be
 // labelled although the side is whole: because members that are present now
-// were cut off or down for part of its epoch, on top of any that left lately.
+// were cut off or down for part of its epoch, or because those that left lately may be cut off.
 func (f *finding) lacking(covered uint64) bool {
-	absent := f.members - float64(covered)
-	return absent > 0 && (notable(absent+f.left, f.members+f.left, float64(covered)) ||
-		f.healing && (absent >= churnShare*f.members || f.prompt && absent >= cutNodes))
+	absent := max(f.members-float64(covered), 0)
+	return (absent > 0 || f.faulted) && notable(absent+f.left, f.members+f.left, float64(covered)) ||
+		absent > 0 && f.healing && (absent >= churnShare*f.members || f.prompt && absent >= cutNodes)
 }

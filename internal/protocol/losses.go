@@ -28,6 +28,11 @@ func (l loss) notable() bool {
 	return share >= 0.5 || l.nodes >= cutNodes && share >= cutShare
 }
 
+// nearlyNotable holds for a loss that falls a little short, in its number or in its share.
+func (l loss) nearlyNotable() bool {
+	return !l.notable() && (l.nodes >= cutNodes && l.share >= suddenShare || l.nodes == cutNodes-1 && l.share >= cutShare)
+}
+
 func (l loss) beyondChurn() bool { return l.share*(1+tolerance) >= churnShare }
 
 // passes is how long a loss stays in mind: until ordinary churn would have taken as many.
@@ -95,10 +100,12 @@ func (r *roster) sortLosses(previous EpochID) {
 	if cut := r.weigh(isMissing); cut.nodes > 0 && !cut.notable() && now.beyondChurn() && r.weigh(isLost).notable() {
 		r.each(fresh, miss) // another side has seen some of the missing since this one did
 	}
+	if r.burst(e).nearlyNotable() && r.weigh(r.isRecent).notable() {
+		r.each(r.isRecent, miss) // the outage may have taken routers that were cut off or frozen already
+	}
 	if !r.weigh(isMissed).notable() {
 		// The few that a heal leaves over count for a little longer, unless they left long ago.
 		r.each(isMissing, func(m *member) {
-			m.since = max(m.since, m.seen+1) // it may have been back meanwhile
 			m.state, m.until = absent, min(e, m.since+2*gonePasses)+m.loss().passes()
 		})
 	}
@@ -128,7 +135,8 @@ func (r *roster) writeOff(s schedule, forgive bool) loss {
 			m.state, m.until = gone, 0
 		}
 	}
-	if r.weigh(isLost).notable() && !r.sudden() {
+	// A label that only the absent complete is promised for no length of time, so it needs dates that are certain.
+	if r.weigh(isLost).notable() && (!r.sudden() || !r.weigh(isMissed).notable() && !r.struck()) {
 		r.each(lostIn(0, e-lossPasses-1, isLost), func(m *member) { m.state, m.until = gone, 0 })
 	}
 	lack := r.weigh(isLost)
@@ -149,22 +157,41 @@ func (r *roster) veterans(among func(name) bool) float64 {
 func (r *roster) sudden() bool {
 	away := func(m *member) bool { return isLost(m) || isBack(m) }
 	return slices.ContainsFunc(r.members, func(m member) bool {
-		within := func(before, after EpochID) loss { return r.weigh(lostIn(m.since-before, m.since+after, away)) }
+		within := func(before, after EpochID) loss {
+			return r.weigh(func(x *member) bool {
+				apart := x.likelyDate() - m.likelyDate()
+				return away(x) && apart >= -before && apart <= after
+			})
+		}
 		return away(&m) && (m.loss().beyondChurn() ||
 			within(1, 0).beyondChurn() && max(within(2, 0).share, within(1, 1).share) >= suddenShare)
 	})
 }
 
-// left counts the members that an epoch lacks for having been lost, during it or in a sudden loss. After a heal, or a loss of
-// several at once, those written off in the last few passes count too: it may be one fault.
-func (r *roster) left(healing bool) float64 {
-	e := r.epoch
-	fresh, first := r.weigh(lostIn(e-1, e, isChurn)), e-1
+// isRecent holds for a loss that may be one of several small cuts, though it passed for churn by itself.
+func (r *roster) isRecent(m *member) bool {
+	return isLost(m) || isChurn(m) && m.since >= r.epoch-gonePasses
+}
+
+// burst weighs the recent losses that certainly fell in the epoch before a pass.
+func (r *roster) burst(last EpochID) loss {
+	return r.weigh(func(m *member) bool { return r.isRecent(m) && m.seen >= last-lossPasses && m.since <= last })
+}
+
+// struck reports whether one epoch has lately taken more than churn does.
+func (r *roster) struck() bool {
+	return slices.ContainsFunc(r.members, func(m member) bool {
+		return r.isRecent(&m) && (m.loss().beyondChurn() || r.burst(m.since).beyondChurn())
+	})
+}
+
+// left counts the members that an epoch lacks for having been lost, during it or in a sudden loss. After a fault, all the recent count.
+func (r *roster) left(faulted bool) float64 {
+	first := r.epoch - 1
 	if r.sudden() {
 		first = 0
 	}
-	shaken := healing || fresh.nodes >= 2 && fresh.beyondChurn()
 	return r.weigh(func(m *member) bool {
-		return m.joined < e-1 && (isLost(m) && m.since >= first || shaken && (isLost(m) || isChurn(m) && m.since >= e-gonePasses))
+		return m.joined < r.epoch-1 && (isLost(m) && m.since >= first || faulted && r.isRecent(m))
 	}).nodes
 }

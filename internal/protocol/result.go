@@ -217,7 +217,7 @@ func (p *pass) stepResult() {
 	if p.outcome.message == nil {
 		return
 	}
-	if p.outcome.message.damaged && p.node.outages.provedAt > max(p.start, 0) {
+	if p.node.outages.provedAt > max(p.start, 0) && (p.outcome.message.damaged || p.mayHaveStranded()) {
 		p.raise(ReasonStraggler) // those given up for dead may only have been cut off, with neighbours that no one else knew of
 		if p.outcome.message == nil {
 			return
@@ -228,6 +228,12 @@ func (p *pass) stepResult() {
 			p.inform(w, 0)
 		}
 	}
+}
+
+// mayHaveStranded reports whether the result lacks someone, who may be a neighbour of this node's behind a cut.
+func (p *pass) mayHaveStranded() bool {
+	n, s := p.node, &p.outcome.message.standing
+	return !n.thrifty() && (s.lately > 0 || s.partition()) && n.history.at(n.flood.slot).cut == cutWithOthers
 }
 
 // inform sends the result to a ward, or to its children if it has died since it reported.

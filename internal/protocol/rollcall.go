@@ -196,7 +196,7 @@ func (k *rollCall) marked(m member, next *roster, size uint32) member {
 		}
 		return here
 	case isBack(&m):
-		miss(&m)
+		m.state, m.since = missing, e
 	case m.state == attending:
 		m.state, m.of, m.since = absent, size, e
 	case isAbsent(&m) && m.since < e-lossPasses && size > 2*m.of && next.wholeAt >= e-1:

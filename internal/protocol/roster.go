@@ -107,6 +107,9 @@ func (m *member) date() EpochID {
 	return m.since
 }
 
+// likelyDate is the middle of the passes in which a member can have been lost.
+func (m *member) likelyDate() EpochID { return m.since - max(m.since-m.seen-1, 0)/2 }
+
 // merge joins what two sides, or a side and an old disk, know. Either may be nil.
 func (r *roster) merge(other *roster) *roster {
 	if r == nil || other == nil {
