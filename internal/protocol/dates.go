@@ -14,6 +14,15 @@ func (d dates) of(m *member, now EpochID) EpochID {
 	return 0
 }
 
+// sight moves the dates of those that were lost already, if their links have heard them since. A side that is cut off loses the living.
+func (r *roster) sight(d dates) {
+	r.each(lostIn(0, r.epoch-1, isMissing), func(m *member) {
+		if date := d.of(m, r.epoch); date != 0 {
+			m.since, m.seen = max(m.since, date), date-1
+		}
+	})
+}
+
 // backdate books the losses that a pass finds after a gap since the previous one.
 func (r *roster) backdate(d dates, previous EpochID) {
 	e := r.epoch

@@ -100,7 +100,7 @@ func (r *roster) sortLosses(previous EpochID) {
 	if cut := r.weigh(isMissing); cut.nodes > 0 && !cut.notable() && now.beyondChurn() && r.weigh(isLost).notable() {
 		r.each(fresh, miss) // another side has seen some of the missing since this one did
 	}
-	if r.burst(e).nearlyNotable() && r.weigh(r.isRecent).notable() {
+	if r.burst(lossPasses, e).nearlyNotable() && r.weigh(r.isRecent).notable() {
 		r.each(r.isRecent, miss) // the outage may have taken routers that were cut off or frozen already
 	}
 	if !r.weigh(isMissed).notable() {
@@ -157,14 +157,18 @@ func (r *roster) veterans(among func(name) bool) float64 {
 func (r *roster) sudden() bool {
 	away := func(m *member) bool { return isLost(m) || isBack(m) }
 	return slices.ContainsFunc(r.members, func(m member) bool {
-		within := func(before, after EpochID) loss {
+		within := func(first, last EpochID) loss {
 			return r.weigh(func(x *member) bool {
-				apart := x.likelyDate() - m.likelyDate()
-				return away(x) && apart >= -before && apart <= after
+				later := x.likelyDate() - m.likelyDate()
+				return away(x) && later >= first && later <= last
 			})
 		}
-		return away(&m) && (m.loss().beyondChurn() ||
-			within(1, 0).beyondChurn() && max(within(2, 0).share, within(1, 1).share) >= suddenShare)
+		if !away(&m) {
+			return false
+		}
+		all := within(0, 2)
+		return m.loss().beyondChurn() || all.share >= suddenShare && (all.nodes >= cutNodes || m.date() != 0) &&
+			(within(0, 1).beyondChurn() || within(1, 2).beyondChurn())
 	})
 }
 
@@ -173,15 +177,19 @@ func (r *roster) isRecent(m *member) bool {
 	return isLost(m) || isChurn(m) && m.since >= r.epoch-gonePasses
 }
 
-// burst weighs the recent losses that certainly fell in the epoch before a pass.
-func (r *roster) burst(last EpochID) loss {
-	return r.weigh(func(m *member) bool { return r.isRecent(m) && m.seen >= last-lossPasses && m.since <= last })
+// burst weighs the recent losses that certainly fell in so many passes, up to the last.
+func (r *roster) burst(passes, last EpochID) loss {
+	return r.weigh(func(m *member) bool { return r.isRecent(m) && m.seen >= last-passes && m.since <= last })
 }
 
-// struck reports whether one epoch has lately taken more than churn does.
+// struck reports whether more were lately lost together than churn takes in an epoch. Older dates may be a pass off.
 func (r *roster) struck() bool {
 	return slices.ContainsFunc(r.members, func(m member) bool {
-		return r.isRecent(&m) && (m.loss().beyondChurn() || r.burst(m.since).beyondChurn())
+		passes := EpochID(1)
+		if m.since >= r.epoch-1 {
+			passes = lossPasses
+		}
+		return r.isRecent(&m) && (m.loss().beyondChurn() || r.burst(passes, m.since).beyondChurn())
 	})
 }
 

@@ -110,7 +110,7 @@ func (n *Node) restore(saved Saved) {
 			n.contacts = slices.Insert(n.contacts, j, k.restored())
 		}
 		if n.standing.partition() && i < maxLost {
-			n.lost = append(n.lost, lostPeer{origin: origin{addr: a}, novice: k.Fresh})
+			n.lost = append(n.lost, saved.setAside(k))
 		}
 	}
 	n.joined = len(n.contacts) > 0

@@ -105,6 +105,7 @@ func (k *rollCall) plus(other *rollCall) *rollCall {
 func (k *rollCall) settle(e EpochID, s schedule, forgive bool) (*roster, loss) {
 	before := cmp.Or(k.roster, &roster{epoch: e, born: e})
 	r, previous := k.mark(before, e), before.epoch
+	r.sight(k.losses)
 	if e-previous > lossPasses {
 		r.backdate(k.losses, previous)
 		previous = e - 1

@@ -54,7 +54,7 @@ type member struct {
 // who is missing and not only on how many. It is immutable.
 type roster struct {
 	epoch EpochID
-	// Whoever was last seen between born and wholeAt, and is not listed, has been written off.
+	// Whoever was last seen between born and gonePasses before wholeAt, and is not listed, has been written off.
 	born, wholeAt EpochID
 	members       []member // by name
 	digest        uint32   // of the members; never 0
@@ -137,7 +137,7 @@ func (r *roster) appendUnsettled(to []member, other *roster) []member {
 	trusted := float64(len(other.members)*maxDilution) >= r.weigh(isMissing).nodes
 	for i := range r.members {
 		m := r.dated(i)
-		if _, listed := other.find(m.name); listed || !trusted || m.seen < other.born || m.seen >= other.wholeAt {
+		if _, listed := other.find(m.name); listed || !trusted || m.seen < other.born || m.seen >= other.wholeAt-gonePasses {
 			to = append(to, m)
 		}
 	}

@@ -155,6 +155,12 @@ func (k *census) repaid(left, returned, passes float64) float64 {
 	}
 }
 
+// shareOfOutage reports whether a side of a cut has lost more than churn takes. The other sides may have lost the rest of an outage.
+func (k *census) shareOfOutage(lost float64, e EpochID) bool {
+	before := &k.before
+	return before.partition() && lost >= cutNodes && lost >= max(before.passesTo(e)*passChurn, churnShare)*k.nodes(before.Share)
+}
+
 // ledger books the pass's losses and returns.
 func (k *census) ledger(e EpochID) standing {
 	before, present := k.before, float64(k.present)
@@ -174,7 +180,7 @@ func (k *census) ledger(e EpochID) standing {
 
 	after := standing{Standing: Standing{Share: before.Share, Since: before.Since}, epoch: e}
 	switch {
-	case notable(lost, size, present):
+	case notable(lost, size, present), k.shareOfOutage(lost, e):
 		// Earlier losses stay written off, or they would keep the label on after a heal.
 		after.Share, after.Since, after.lately = max(held, leastShare), e, fading
 	case lost > 0 && notable(lost+lately, size+lately, present):
