@@ -32,11 +32,19 @@ func (w *world) findIslands(now time.Duration) []int32 {
 	if len(cuts) == 0 {
 		return nil
 	}
-	var left []int
+	var left, last []int
+	unknown := make([]bool, len(w.hosts))
 	for node, up := range w.up {
-		if up {
+		if unknown[node] = up && w.unknownToAll(&w.hosts[node], cuts); unknown[node] {
+			last = append(last, node)
+		} else if up {
 			left = append(left, node)
 		}
+	}
+	// An unknown joiner belongs to an island that it could reach, but no path between others leads through it.
+	left = append(left, last...)
+	linked := func(a, b int) bool {
+		return (!unknown[a] || unknown[b]) && !w.links.Blocks(a, b) && !w.links.Blocks(b, a)
 	}
 	numbers := make([]int32, len(w.hosts))
 	for len(left) > 0 {
@@ -44,7 +52,7 @@ func (w *world) findIslands(now time.Duration) []int32 {
 			return !slices.ContainsFunc(cuts, func(c scenario.Cut) bool { return c.SideOf(a) != c.SideOf(b) })
 		})
 		for number := int32(0); len(side) > 0; number++ {
-			for _, node := range takeConnected(&side, func(a, b int) bool { return !w.links.Blocks(a, b) && !w.links.Blocks(b, a) }) {
+			for _, node := range takeConnected(&side, linked) {
 				numbers[node] = number
 			}
 		}
@@ -53,6 +61,28 @@ func (w *world) findIslands(now time.Duration) []int32 {
 		return nil
 	}
 	return numbers
+}
+
+// unknownToAll reports whether a router is a joiner in its first run, which nobody has as a seed and which cuts
+// have kept from all of its own seeds since it started. Nobody can then have its address, whatever the protocol does.
+func (w *world) unknownToAll(h *Host, cuts []scenario.Cut) bool {
+	node := int(h.index)
+	if node < w.plan.File.Nodes || h.heardAt < scenario.Forever {
+		return false
+	}
+	for _, seed := range w.nodesAt(h.seeds) {
+		if !slices.ContainsFunc(cuts, func(c scenario.Cut) bool { return c.From <= h.startedAt && c.Blocks(node, seed) }) {
+			return false
+		}
+	}
+	for other := range w.hosts {
+		if slices.Contains(w.hosts[other].seeds, h.address()) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(w.plan.Steps, func(s scenario.Step) bool {
+		return s.Do == scenario.Start && s.Node == node && s.At < h.startedAt
+	})
 }
 
 // takeConnected removes the first node and all that a path of joined pairs leads to, and returns them.

@@ -78,6 +78,45 @@ func TestBlockedPairsAreACutOnlyWhereTheyLeaveNoPath(t *testing.T) {
 	}
 }
 
+// Nodes 0 and 1 are cut off from node 2 at time 1, and blocked from each other from 2 to 3. Node 3 joins on their side.
+func TestAJoinerIsAGoBetweenUnlessNobodyCanKnowIt(t *testing.T) {
+	const (
+		faults = `{"at": 1, "do": "partition", "nodes": 2, "for": 3}, {"at": 2, "do": "block_pairs", "nodes": "0-1", "value": 1, "for": 1}, `
+		behind = `{"at": 1.5, "do": "join", "nodes": "random:1"}`
+	)
+	split := []scenario.Cut{{Span: scenario.Span{From: 2 * time.Minute, To: 3 * time.Minute}, Side: []int32{0, 1, 0, 0}}}
+	for name, c := range map[string]struct {
+		events string
+		seeds  []int
+		isSeed bool // of node 0
+		calls  callers
+		want   []scenario.Cut
+	}{
+		"its seed is across the cut":     {events: behind, seeds: []int{2}, want: split},
+		"it ignores a seed on its side":  {events: behind, seeds: []int{2, 0}},
+		"it started before the cut":      {events: `{"at": 0.99, "do": "join", "nodes": "random:1"}`, seeds: []int{2}},
+		"a router on its side names it":  {events: behind, seeds: []int{2}, isSeed: true},
+		"a router on its side calls it":  {events: behind, seeds: []int{2}, calls: callers{0: {3}}},
+		"it has run before, and is back": {events: `{"at": 0.5, "do": "join", "nodes": "random:1"}, {"at": 1.5, "do": "restart", "nodes": 3, "for": 0.1}`, seeds: []int{2}},
+	} {
+		w := smallWorld(t, 3, faults+c.events, c.calls)
+		advance := func(to time.Duration) {
+			for now := w.shards[0].now; now < to; now = w.shards[0].now {
+				if err := w.advance(min(w.nextStop(now), to)); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		advance(110 * time.Second)
+		if w.hosts[3].seeds = w.addressesOf(c.seeds); c.isSeed {
+			w.hosts[0].seeds = w.addressesOf([]int{3})
+		}
+		if advance(5 * time.Minute); !reflect.DeepEqual(w.islands, c.want) {
+			t.Errorf("%s: got %v, want %v", name, w.islands, c.want)
+		}
+	}
+}
+
 // Node 0 founds the mesh, and node 2 joins through node 1. Since nothing is served,
 // every running node that has no excuse counts as unrecovered.
 func TestAJoinerIsExcusedOnlyWhileItHasNoRoadToTheMesh(t *testing.T) {
