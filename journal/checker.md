@@ -128,3 +128,25 @@ The circle is a change of workload and no cure: wiped routers that name only eac
 | The same: wrong | 2 | 0 | 0 |
 | 10,989 of up to 12 nodes, seeds 1,000,000 to 1,019,999: answers graded | 1,179,449 | 1,179,402 | 1,179,460 |
 | The same: wrong or slow | 0 | 0 | 0 |
+
+## Three right answers that were convicted
+
+The protocol's author thought three convictions false. A model that had not written the protocol judged each from the promises alone, and agreed.
+
+- **163027389: joiners outnumbered the mesh.** They started 0.005 E before a cut ended, then served the exact answer of the two members that they had reached.
+  The checker held them to a side of their own, with a truth of 0, because it was the larger. But a start within E/30 of the end may count as one after it,
+  so such a joiner now makes neither side larger. That works both ways: it also stops a side from looking large enough to lend its answer.
+  Treating the process as started after the epoch would have let it serve any side's answer. Counting only the nodes that the epoch can cover would have
+  excused joiners that ran for half of it, which a test convicts.
+- **50034352: a go-between that nobody knew.** Blocked pairs left node 11 a path to three others only through a joiner. In the trace that joiner knocks 95 times at two seeds
+  across a cut and gets no packet until the cut is over. It was not connected, so it gave nobody reach, and both islands served exact, labeled answers. It is now no go-between.
+  Asking only whether a joiner has reached the mesh would have let a protocol earn the excuse by not calling, so the rule asks whether anyone could have its address.
+- **680352719: a covered member counted against its side.** Three of five said whole, with a count of 3. One of them had rebooted and come back behind a cut that lasted 0.014 E into the epoch.
+  A majority that misses two needs no label. That member now weighs for the side if the count proves that the answer covers it. Ignoring every cut of under E/4 would have let
+  the other two say whole without it, as a minority.
+
+| Scenarios | Wrong answers before | Now |
+| --- | --- | --- |
+| Each shrunk file under 500 seeds | 10, 148 and 138 | 0, 0 and 0 |
+| 8,502 of up to 30 nodes, seeds 2,000,000 to 2,011,999 | 0 | 0 |
+| Seeds 102004868, 101035823, 166000809, 340573308, 44042507 and 10023146 | 11,394 | 11,394 |

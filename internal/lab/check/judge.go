@@ -161,10 +161,11 @@ func (j *judge) gradeLabel(e *epoch, view *side, grp *group) (Kind, string) {
 			return KindMislabeled, fmt.Sprintf("it still says partition at %.4g, with no cut or outage in the last two epochs", j.lengths(grp.seen.To))
 		}
 	case Whole:
-		if view.shortfall == nil {
-			view.shortfall = e.findShortfall(view, &j.attendance)
+		coversAll := grp.answer.Count.Low >= float64(view.envelope.most.cells[nodesCell])
+		if view.shortfall[coversAll] == nil {
+			view.shortfall[coversAll] = e.findShortfall(view, &j.attendance, coversAll)
 		}
-		if why := e.whyPartition(view.shortfall, grp.answer.Count); why != "" {
+		if why := e.whyPartition(view.shortfall[coversAll], grp.answer.Count); why != "" {
 			return KindUnlabeled, why
 		}
 	default:

@@ -33,13 +33,16 @@ type shortfall struct {
 	blurred []loss
 }
 
-func (e *epoch) findShortfall(view *side, a *attendance) *shortfall {
+// findShortfall takes coversAll to mean that the answer's count leaves out none of the nodes that a blur leaves open.
+func (e *epoch) findShortfall(view *side, a *attendance, coversAll bool) *shortfall {
 	var s shortfall
+	presenceOf := e.seenFrom(view)
+	inAnswer := func(node int) bool { return coversAll && presenceOf(node) != out }
 	stillAway := func(x absence) bool {
 		return x.outage && x.From < e.To-e.shortAbsence() && x.To > e.To && x.From > e.To-labeledFor
 	}
 	members := func(during span) int {
-		return a.runningBefore(during.From) + a.joinedIn(during) + e.countBack(during.From, view)
+		return a.runningBefore(during.From) + a.joinedIn(during) + e.countBack(during.From, view, inAnswer)
 	}
 	// The first test is cheap, and follows from the second.
 	enough := func(lost int, during span) bool {
@@ -63,13 +66,14 @@ func (e *epoch) findShortfall(view *side, a *attendance) *shortfall {
 }
 
 // countBack counts the members that were down at a moment and are running on a side at the epoch's end, less those
-// that came back across a cut which lasted into the epoch. They belong to the mesh that a loss at that moment is measured against; joiners do not.
-func (e *epoch) countBack(at time.Duration, view *side) (back int) {
+// that came back across a cut which lasted into the epoch and are not known to be in the answer.
+// They belong to the mesh that a loss at that moment is measured against; joiners do not.
+func (e *epoch) countBack(at time.Duration, view *side, inAnswer func(node int) bool) (back int) {
 	for node := range e.nodes {
 		l := &e.nodes[node]
 		switch {
 		case len(l.runs) < 2 || l.runs[0].From >= at || l.runAt(at-1) != nil || l.runAt(e.To) == nil:
-		case !slices.ContainsFunc(e.sides.cuts, func(c cut) bool { return c.To > e.From && c.SideOf(node) != c.SideOf(view.member) }):
+		case inAnswer(node), !slices.ContainsFunc(e.sides.cuts, func(c cut) bool { return c.To > e.From && c.SideOf(node) != c.SideOf(view.member) }):
 			back++
 		default:
 			back--

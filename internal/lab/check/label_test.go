@@ -241,3 +241,30 @@ func TestACutThatIsOverDoesNotDivideMembersThatCameBack(t *testing.T) {
 	}
 	expectKind(t, "three of five", f.grade(0, answerOf(3, Whole, f.without(1, 2))), "")
 }
+
+func TestAMemberThatCameBackAcrossACutWeighsForASideThatCountsIt(t *testing.T) {
+	// Node 0 is cut off from nodes 1 and 2 while two more are down. They come back on its side, one behind a cut that lasts into the epoch.
+	healing := func(healed float64) *fixture {
+		f := newFixture(5)
+		f.cut(3, 1, 5)
+		f.Cuts[0].Side = []int32{1, 0, 0, 1, 1}
+		f.cut(3, 1.1, healed)
+		f.Cuts[1].Side = []int32{0, 0, 0, 0, 1}
+		for node := 3; node < 5; node++ {
+			f.Leave(node, at(0.9))
+			f.Start(node, at(1.2), f.records[node], scenario.OwnDisk)
+		}
+		return f
+	}
+	f := healing(2.24)
+	three, two := answerOf(3, Whole, f.without(1, 2)), answerOf(3, Whole, f.without(1, 2, 4))
+	expectKind(t, "three of five", f.grade(0, three), "")
+	expectKind(t, "two of five", f.grade(0, two), KindUnlabeled)
+	expectKind(t, "three, after too long a cut", healing(2.26).grade(0, three), KindCoverage)
+	expectKind(t, "two, after too long a cut", healing(2.26).grade(0, two), KindUnlabeled)
+
+	g := NewGrader(f.History)
+	g.Observe(0, []Sighting{promptly(three)})
+	g.Observe(3, []Sighting{promptly(two)})
+	expectKind(t, "two of five, where a neighbour counts three", g.Report(), KindUnlabeled)
+}

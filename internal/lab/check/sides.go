@@ -38,12 +38,14 @@ func (h *History) cutsAround(window span) []cut {
 type side struct {
 	member  int
 	running int
-	divided int // those of the running that had joined before the cuts were over
+	divided int // those of the running that had joined before the cuts were over, and before the blur of the end
 	// These are worked out when an answer first needs them.
 	expected  *expectation
 	envelope  *truth
-	shortfall *shortfall
+	shortfall map[bool]*shortfall // by whether the answer covers all that it may
 }
+
+func newSide(member int) *side { return &side{member: member, shortfall: map[bool]*shortfall{}} }
 
 type sides struct {
 	cuts    []cut
@@ -64,7 +66,7 @@ func (s *sides) of(node int) *side { return s.all[s.indexOf(node)] }
 func findSides(e *epoch) sides {
 	s := sides{cuts: e.cutsAround(e.span)}
 	if len(s.cuts) == 0 {
-		s.all = []*side{{}}
+		s.all = []*side{newSide(0)}
 		return s
 	}
 	s.index = make([]int32, len(e.nodes))
@@ -79,13 +81,14 @@ func findSides(e *epoch) sides {
 		if !ok {
 			index = int32(len(s.all))
 			known[string(key)] = index
-			s.all = append(s.all, &side{member: node})
+			s.all = append(s.all, newSide(node))
 		}
 		s.index[node] = index
 		if e.nodes[node].runAt(e.To) != nil {
 			s.all[index].running++
 			s.running++
-			if joined := e.nodes[node].runs[0].From; slices.ContainsFunc(s.cuts, func(c cut) bool { return joined <= c.To }) {
+			joined := e.nodes[node].runs[0].From
+			if joined < e.To-e.edgeBlur() && slices.ContainsFunc(s.cuts, func(c cut) bool { return joined <= c.To }) {
 				s.all[index].divided++
 			}
 		}

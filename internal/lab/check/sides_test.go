@@ -16,3 +16,22 @@ func TestThoseWhoJoinAfterACutMakeNeitherSideLarger(t *testing.T) {
 	expectKind(t, "they join after the heal", servedByTheJoiner(3.9), "")
 	expectKind(t, "they join before it", servedByTheJoiner(3.56), KindCoverage)
 }
+
+// Nodes 0 and 1 are cut off from node 2, from 3.7 on. Three joiners start on its side.
+func TestThoseWhoJoinWithinTheBlurOfTheEndMakeNeitherSideLarger(t *testing.T) {
+	joining := func(joined, healed float64) *fixture {
+		f := newFixture(3)
+		f.cut(2, 3.7, healed)
+		for range 3 {
+			f.join(joined)
+		}
+		return f
+	}
+	f := joining(3.97, 3.99)
+	ofTheTwo := answerOf(4, Whole, f.records[:2])
+	expectKind(t, "a joiner that started within the blur", f.grade(3, ofTheTwo), "")
+	expectKind(t, "one that started before it", joining(3.96, 3.99).grade(3, ofTheTwo), KindCoverage)
+	expectKind(t, "one that stays cut off", joining(3.97, 4.3).grade(3, ofTheTwo), KindCoverage)
+	expectKind(t, "the member that ran through the cut", f.grade(2, ofTheTwo), KindCoverage)
+	expectKind(t, "a part of the two", f.grade(3, answerOf(4, Partition, f.records[:1])), KindCoverage)
+}
