@@ -232,7 +232,7 @@ func (p *pass) considerStandingAside() {
 	p.announce()
 }
 
-// held reports whether a neighbour has promised to count this node, which stands aside, as doubt.
+// held reports whether a live neighbour has promised to count this node, which stands aside, as doubt. No guardian inherits that promise.
 func (p *pass) held() bool {
-	return slices.ContainsFunc(p.peers, func(q peer) bool { return q.holds })
+	return slices.ContainsFunc(p.peers, func(q peer) bool { return q.holds && !q.dead })
 }

@@ -131,7 +131,9 @@ func (n *Node) datedLosses(e EpochID) (losses []claim) {
 func (n *Node) adoptRoster(o *outcome) {
 	l, m := &n.listing, o.message
 	if m.listed.digest == 0 {
-		*l = listing{whereabouts: whereabouts{addr: l.addr, told: l.told}, badge: l.badge}
+		if o.counted || m.present > smallMesh {
+			*l = listing{whereabouts: whereabouts{addr: l.addr, told: l.told}, badge: l.badge}
+		}
 		return
 	}
 	if m.listed.digest != l.roster.sum() && m.present <= smallMesh {

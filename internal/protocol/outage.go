@@ -195,8 +195,9 @@ func (n *Node) endOutage(from origin, m *ping) {
 		return // it has been restarted, or has moved
 	}
 	n.relink(from, o.mine)
-	frozen := n.fromFrozenUnits(m.frozen)
-	switch dark := min(o.last, sent) - o.first; {
+	slept := n.stalledSince(o.first) // if both did, that explains none of the time since
+	frozen := n.fromFrozenUnits(m.frozen) - slept
+	switch dark := min(o.last, sent) - o.first - slept; {
 	case sent < o.confirmed-n.retryGap()/2 && n.now > o.confirmed:
 		if !m.stalled { // a reply to one of the pings that seemed lost shows a queue
 			n.outages.queuedUntil = n.now + time.Duration(n.schedule)

@@ -81,7 +81,13 @@ func (s *standing) dwarfs(other *standing) bool {
 }
 
 // credible limits a stake that was remembered, since it may be from a disk older than the mesh's growth.
-func (s *standing) credible(stake float64) float64 { return min(stake, s.Stake*maxDilution) }
+// A side that holds no stake at all is no measure of it.
+func (s *standing) credible(stake float64) float64 {
+	if s.Share < 2*leastShare {
+		return stake
+	}
+	return min(stake, s.Stake*maxDilution)
+}
 
 // notable reports whether the nodes missing from so many are too many for churn, or leave no majority.
 func notable(missing, of, present float64) bool {
@@ -122,8 +128,8 @@ func (k *census) stakes(e EpochID) (stayed, back float64) {
 	if before.Share == 1 && k.whole > k.parted {
 		stayed, back = k.whole, k.back+k.parted // a whole mesh had written off any sliver
 	}
-	if before.Share == 1 && stayed > 1 {
-		stayed, back = 1, back+stayed-1 // some slept through the last pass, and do not know that it wrote them off
+	if before.majority() && stayed > before.Share {
+		stayed, back = before.Share, back+stayed-before.Share // some were asleep or cut off, and may have been written off meanwhile
 	}
 	if before.epoch == e-1 {
 		stayed += min(float64(k.unpaid)*before.Stake, max(before.Share-stayed, 0))

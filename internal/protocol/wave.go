@@ -156,7 +156,7 @@ func (p *pass) awaits(q *peer) bool {
 	case p.alarm != ReasonNone || !q.heard:
 		return true
 	case p.phase == phaseAside:
-		return q.phase == phaseOpen && !q.holds || q.stranded()
+		return q.phase == phaseOpen && !q.holds || q.stranded() || q.holds && p.own != nil && p.outcome.message == nil
 	default:
 		return q.phase == phasePending
 	}
