@@ -156,3 +156,47 @@ func TestSleepersWhoMissedTheirWriteOffRepayIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageOnBothSidesOfACutOutlastsTheHeal(t *testing.T) {
+	s := whole(1000)
+	major, minor := settled(2, group{700, s, false}), settled(2, group{300, s, false})
+	for e := EpochID(3); e < 8; e++ {
+		major, minor = settled(e, group{688, major, false}), settled(e, group{290, minor, false})
+	}
+	if healed := settled(8, group{688, major, false}, group{290, minor, false}); !healed.partition() {
+		t.Error("a mesh that lost 22 of 1,000 at once is whole")
+	}
+}
+
+func TestASliverThatWasWrittenOffDoesNotEndALaterLabel(t *testing.T) {
+	s := whole(1000)
+	sliver, rest := settled(2, group{2, s, false}), settled(2, group{998, s, false})
+	for e := EpochID(3); e < 6; e++ {
+		rest = settled(e, group{998, rest, false})
+	}
+	rest = settled(6, group{977, rest, false})
+	if got := settled(7, group{977, rest, false}, group{2, sliver, false}); !got.partition() {
+		t.Error("a mesh that lacks 21 of 1,000 is whole")
+	}
+}
+
+func TestARestartedRouterStillRemindsTheMissingOfTheirStakes(t *testing.T) {
+	cut := settled(2, group{900, whole(1000), false})
+	n := bootTestNode(t, 100, &recorder{}, Saved{Standing: cut.Standing, Contacts: []Contact{{Addr: testAddr(7)}, {Addr: testAddr(8), Fresh: true}}})
+	if got := n.reminder(addressOf(testAddr(7))); float32(got.stake) != float32(cut.Stake) || got.missed != 2 {
+		t.Errorf("a member is reminded of %+v", got)
+	}
+	if got := n.reminder(addressOf(testAddr(8))); got.stake != 0 {
+		t.Errorf("a joiner is reminded of %+v", got)
+	}
+}
+
+func TestTheResultOfAStakelessSideCostsABystanderNothing(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	s := w.found(3)
+	n, lone := w.reboot(s[0], s[0].Saved()), settled(w.epoch+1, group{1, whole(3), true})
+	n.outcomes = []*outcome{{epoch: w.epoch + 1, message: &resultMessage{present: 1, standing: lone}}}
+	if n.serve(n.outcomes[0]); n.standing.Stake != s[0].standing.Stake || n.listing.roster == nil {
+		t.Errorf("it is left with a stake of %v and the roster %v", n.standing.Stake, n.listing.roster)
+	}
+}

@@ -1,0 +1,59 @@
+package protocol
+
+import "slices"
+
+// Small cuts look like churn, one by one. Only where losses come in a burst, or a router
+// says that it was cut off, may they be added up for the label.
+
+// sudden reports whether more than ordinary churn takes were lost within one epoch, of those that are
+// still away or just back. If not, what remains of several faults is churn, however much it adds up to.
+// It goes by the likeliest dates, which for fewer than cutNodes must be certain.
+func (r *roster) sudden() bool {
+	away := func(m *member) bool { return isLost(m) || isBack(m) }
+	return slices.ContainsFunc(r.members, func(m member) bool {
+		if !away(&m) {
+			return false
+		}
+		within := func(first, last EpochID) loss {
+			return r.weigh(func(x *member) bool {
+				later := x.likelyDate() - m.likelyDate()
+				return away(x) && later >= first && later <= last
+			})
+		}
+		all := within(0, 2)
+		return m.loss().beyondChurn() || all.share >= suddenShare && (all.nodes >= cutNodes || m.date() != 0) &&
+			(within(0, 1).beyondChurn() || within(1, 2).beyondChurn())
+	})
+}
+
+// isRecent holds for a loss that may be one of several small cuts, though it passed for churn by itself.
+func (r *roster) isRecent(m *member) bool {
+	return isLost(m) || isChurn(m) && m.since >= r.epoch-gonePasses
+}
+
+// burst weighs the recent losses that certainly fell in so many passes, up to the last.
+func (r *roster) burst(passes, last EpochID) loss {
+	return r.weigh(func(m *member) bool { return r.isRecent(m) && m.seen >= last-passes && m.since <= last })
+}
+
+// struck reports whether more were lately lost together than churn takes in an epoch. Older dates may be a pass off.
+func (r *roster) struck() bool {
+	return slices.ContainsFunc(r.members, func(m member) bool {
+		passes := EpochID(1)
+		if m.since >= r.epoch-1 {
+			passes = lossPasses
+		}
+		return r.isRecent(&m) && (m.loss().beyondChurn() || r.burst(passes, m.since).beyondChurn())
+	})
+}
+
+// left counts the members that an epoch lacks for having been lost, during it or in a sudden loss. After a fault, all the recent count.
+func (r *roster) left(faulted bool) float64 {
+	first := r.epoch - 1
+	if r.sudden() {
+		first = 0
+	}
+	return r.weigh(func(m *member) bool {
+		return m.joined < r.epoch-1 && (isLost(m) && m.since >= first || faulted && r.isRecent(m))
+	}).nodes
+}
