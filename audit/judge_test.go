@@ -354,31 +354,3 @@ func (v *verdict) checkAnswered() {
 func (v *verdict) answered(r *run, end float64) bool {
 	return slices.ContainsFunc(v.heard[r], func(s sighting) bool { return s.complete && s.Epoch.ID == v.epochID(end) })
 }
-
-// refusesAsNewcomer reports whether a process refused an epoch, naming accept-losses, on a small minority
-// whose routers all took their addresses after the last epoch that covered everyone.
-func (v *verdict) refusesAsNewcomer(r *run, end float64) bool {
-	const smallSide = 8
-	saidSo := slices.ContainsFunc(v.heard[r], func(s sighting) bool {
-		return span{end, end + 1}.contains(s.span) && strings.Contains(s.Reason, "accept-losses")
-	})
-	if !saidSo {
-		return false
-	}
-	running, complete := v.runningAt(end), v.lastComplete(end)
-	side := slices.DeleteFunc(slices.Clone(running), func(o *run) bool { return len(v.apart(r.node, o.node, instant(end))) > 0 })
-	known := func(o *run) bool {
-		return slices.ContainsFunc(v.runs, func(p *run) bool { return p.address == o.address && p.began.to < complete-edgeBlur })
-	}
-	return len(side) <= smallSide && 2*len(side) <= len(running) && !slices.ContainsFunc(side, known)
-}
-
-// lastComplete is the end of the last epoch before a moment whose answer covered every router that had started by then.
-func (v *verdict) lastComplete(before float64) (end float64) {
-	for s, covered := range v.answers {
-		if epoch := v.epoch(s.answer.Epoch.ID); epoch.to < before && len(covered) >= len(v.nodes(epoch.to)) {
-			end = max(end, epoch.to)
-		}
-	}
-	return end
-}
