@@ -74,6 +74,7 @@ var later = []struct {
 	{scenario{"blackouts", 10, 6 * time.Second, blackouts}, 285 * time.Second},
 	{scenario{"wide", 8, 6 * time.Second, wide}, 285 * time.Second},
 	{scenario{"flap-locked", 8, 6 * time.Second, lockedFlapping}, 140 * time.Second},
+	{scenario{"small-cuts", 104, 10 * time.Second, smallCuts}, 330 * time.Second},
 }
 
 func TestPromises(t *testing.T) {

@@ -144,6 +144,22 @@ func cutByCut(m *mesh) {
 	m.wait(3.5, 3.5)
 }
 
+// smallCuts takes one router, which passes for churn in a mesh of over 100, and three epochs later
+// two more. Together they are over 2%, so the majority owes its label until they return.
+func smallCuts(m *mesh) {
+	m.lose(0.019)
+	nodes := m.minority(3, 3)
+	m.at(m.between(3, 3.5))
+	m.cutOff(nodes[:1])
+	first := m.lastCut()
+	m.wait(3, 3)
+	m.cutOff(nodes[1:])
+	m.wait(4.5, 5)
+	m.healCut(first)
+	m.heal()
+	m.wait(3.5, 3.5)
+}
+
 // blackouts restarts every router at once while sides are labeled, so only their disks can keep the label.
 func blackouts(m *mesh) {
 	m.lose(0.019)
