@@ -4,6 +4,7 @@ package audit
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -186,7 +187,10 @@ func (h *history) calm(node int, end float64) bool {
 		}
 	}
 	for _, c := range h.cuts {
-		another := func(o *cut) bool { return o != c && (o.surely().touches(c.surely()) || o.possibly().touches(window)) }
+		another := func(o *cut) bool {
+			series := maps.Equal(o.side, c.side) && o.began.from < c.began.from && c.began.from-o.ended.to < 1
+			return o != c && (series || o.surely().touches(c.surely()) || o.possibly().touches(window))
+		}
 		oneOther := len(c.side) == 1 && c.side[node] == 0 && c.ended.from-c.began.to > 1.0/6 && !slices.ContainsFunc(h.cuts, another)
 		if pass := instant(end).widen(1.0 / 10); !oneOther || c.began.touches(pass) || c.ended.touches(pass) {
 			events = append(events, c.began, span{c.ended.from, c.lingering().to})
