@@ -42,6 +42,7 @@ type solitude struct {
 	from, until Instant // until is 0 while it lasts
 	tries       int     // that went to the dark links meanwhile
 	knocks      int     // and to others
+	proved      bool    // the node has shown that it was alone
 	hadSleeper  bool    // a peer was frozen meanwhile, and so may have been on the node's side
 }
 
@@ -220,9 +221,11 @@ func (n *Node) proveCut(o *outage, peerSolitary bool) {
 	if !o.telling {
 		n.outages.proved = n.flood.slot
 	}
-	switch {
+	switch s := &n.outages.solitude; {
 	case o.solitary && n.wasAlone(o):
+		s.proved = true
 		n.history.markCut(o.slot, n.flood.slot, cutAlone)
+	case o.solitary && s.proved && !s.hadSleeper && n.latelySolitary(): // the same cut, whose end this link was slow to show
 	case o.solitary:
 		n.history.markCut(o.slot, n.flood.slot, cutBriefly)
 	case peerSolitary: // it answers for itself
