@@ -10,7 +10,7 @@ import "slices"
 // It goes by the likeliest dates, which for fewer than cutNodes must be certain.
 func (r *roster) sudden() bool {
 	away := func(m *member) bool { return isLost(m) || isBack(m) }
-	return slices.ContainsFunc(r.members, func(m member) bool {
+	return r.together(away) || slices.ContainsFunc(r.members, func(m member) bool {
 		if !away(&m) {
 			return false
 		}
@@ -29,6 +29,20 @@ func (r *roster) sudden() bool {
 // isRecent holds for a loss that may be one of several small cuts, though it passed for churn by itself.
 func (r *roster) isRecent(m *member) bool {
 	return isLost(m) || isChurn(m) && m.since >= r.epoch-gonePasses
+}
+
+// together reports whether several of some lost members went at once, and more than churn takes in an epoch.
+func (r *roster) together(chosen func(*member) bool) bool {
+	byDate := map[EpochID]loss{}
+	for i := range r.members {
+		if m := &r.members[i]; chosen(m) && m.date() != 0 {
+			all := byDate[m.since].plus(m.loss())
+			if byDate[m.since] = all; all.nodes > 1 && all.beyondChurn() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // burst weighs the recent losses that certainly fell in so many passes, up to the last.

@@ -39,12 +39,12 @@ func TestSmallCutsAddUpOnlyBesideAFault(t *testing.T) {
 	}
 }
 
-func TestAnOutageTakesThoseThatWereCutOffAlready(t *testing.T) {
-	for _, tc := range []struct{ size, earlier, lost int }{{31, 1, 2}, {389, 3, 7}} {
+func TestLossesAddUpForADayIfSeveralWentAtOnce(t *testing.T) {
+	for _, tc := range []struct{ size, earlier, lost int }{{31, 1, 2}, {104, 1, 2}, {140, 2, 1}, {389, 3, 7}} {
 		w := newTown(t, 1, usualEpoch)
 		s := w.found(tc.size)[tc.earlier:]
 		w.expect("a few cut off", 5, false, s)
-		w.expect("and an outage", 2*maxAbsentPasses, true, s[tc.lost:])
+		w.expect("and a few more", 2*maxAbsentPasses, true, s[tc.lost:])
 	}
 }
 

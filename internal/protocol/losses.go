@@ -28,11 +28,6 @@ func (l loss) notable() bool {
 	return share >= 0.5 || l.nodes >= cutNodes && share >= cutShare
 }
 
-// nearlyNotable holds for a loss that falls a little short, in its number or in its share.
-func (l loss) nearlyNotable() bool {
-	return !l.notable() && (l.nodes >= cutNodes && l.share >= suddenShare || l.nodes == cutNodes-1 && l.share >= cutShare)
-}
-
 func (l loss) beyondChurn() bool { return l.share*(1+tolerance) >= churnShare }
 
 // passes is how long a loss stays in mind: until ordinary churn would have taken as many.
@@ -100,8 +95,8 @@ func (r *roster) sortLosses(previous EpochID) {
 	if cut := r.weigh(isMissing); cut.nodes > 0 && !cut.notable() && now.beyondChurn() && r.weigh(isLost).notable() {
 		r.each(fresh, miss) // another side has seen some of the missing since this one did
 	}
-	if r.burst(lossPasses, e).nearlyNotable() && r.weigh(r.isRecent).notable() {
-		r.each(r.isRecent, miss) // the outage may have taken routers that were cut off or frozen already
+	if !r.weigh(isMissed).notable() && r.weigh(r.isRecent).notable() && r.together(r.isRecent) {
+		r.each(r.isRecent, miss) // small cuts add up, and an outage may take routers that were cut off already
 	}
 	if !r.weigh(isMissed).notable() {
 		// The few that a heal leaves over count for a little longer, unless they left long ago.
