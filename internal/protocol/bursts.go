@@ -5,12 +5,17 @@ import "slices"
 // Small cuts look like churn, one by one. Only where losses come in a burst, or a router
 // says that it was cut off, may they be added up for the label.
 
+// beyondChurn reports whether the lost may be labelled. Unless the missing are enough for that, it takes dates that are certain.
+func (r *roster) beyondChurn() bool {
+	return r.together(isAbsent) || r.sudden() && (r.weigh(isMissed).notable() || r.struck())
+}
+
 // sudden reports whether more than ordinary churn takes were lost within one epoch, of those that are
 // still away or just back. If not, what remains of several faults is churn, however much it adds up to.
-// It goes by the likeliest dates, which for fewer than cutNodes must be certain.
+// It goes by the likeliest dates, which must be certain for a loss that is not notable by itself.
 func (r *roster) sudden() bool {
 	away := func(m *member) bool { return isLost(m) || isBack(m) }
-	return r.together(away) || slices.ContainsFunc(r.members, func(m member) bool {
+	return slices.ContainsFunc(r.members, func(m member) bool {
 		if !away(&m) {
 			return false
 		}
@@ -21,7 +26,7 @@ func (r *roster) sudden() bool {
 			})
 		}
 		all := within(0, 2)
-		return m.loss().beyondChurn() || all.share >= suddenShare && (all.nodes >= cutNodes || m.date() != 0) &&
+		return m.loss().beyondChurn() || all.share >= suddenShare && (all.notable() || m.date() != 0) &&
 			(within(0, 1).beyondChurn() || within(1, 2).beyondChurn())
 	})
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // answerLabelled reports whether the next answer of a side is labelled, if some of its members were cut off in that epoch.
@@ -39,12 +40,14 @@ func TestSmallCutsAddUpOnlyBesideAFault(t *testing.T) {
 	}
 }
 
-func TestLossesAddUpForADayIfSeveralWentAtOnce(t *testing.T) {
+func TestLossesAddUpForAWhileIfSeveralWentAtOnce(t *testing.T) {
 	for _, tc := range []struct{ size, earlier, lost int }{{31, 1, 2}, {104, 1, 2}, {140, 2, 1}, {389, 3, 7}} {
 		w := newTown(t, 1, usualEpoch)
 		s := w.found(tc.size)[tc.earlier:]
 		w.expect("a few cut off", 5, false, s)
-		w.expect("and a few more", 2*maxAbsentPasses, true, s[tc.lost:])
+		w.expect("and a few more", maxAbsentPasses-5, true, s[tc.lost:])
+		w.churn(time.Hour, 0.06, func([]bool) {}, s[tc.lost:])
+		w.expect("an hour later", 1, false, s[tc.lost:])
 	}
 }
 

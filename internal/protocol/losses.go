@@ -96,7 +96,8 @@ func (r *roster) sortLosses(previous EpochID) {
 		r.each(fresh, miss) // another side has seen some of the missing since this one did
 	}
 	if !r.weigh(isMissed).notable() && r.weigh(r.isRecent).notable() && r.together(r.isRecent) {
-		r.each(r.isRecent, miss) // small cuts add up, and an outage may take routers that were cut off already
+		// Small cuts add up. So does chance churn, too often for a label that lasts a day.
+		r.each(r.isRecent, func(m *member) { m.state, m.until = absent, m.since+maxAbsentPasses })
 	}
 	if !r.weigh(isMissed).notable() {
 		// The few that a heal leaves over count for a little longer, unless they left long ago.
@@ -130,8 +131,7 @@ func (r *roster) writeOff(s schedule, forgive bool) loss {
 			m.state, m.until = gone, 0
 		}
 	}
-	// A label that only the absent complete is promised for no length of time, so it needs dates that are certain.
-	if r.weigh(isLost).notable() && (!r.sudden() || !r.weigh(isMissed).notable() && !r.struck()) {
+	if r.weigh(isLost).notable() && !r.beyondChurn() {
 		r.each(lostIn(0, e-lossPasses-1, isLost), func(m *member) { m.state, m.until = gone, 0 })
 	}
 	lack := r.weigh(isLost)
