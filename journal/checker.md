@@ -150,3 +150,14 @@ The protocol's author thought three convictions false. A model that had not writ
 | Each shrunk file under 500 seeds | 10, 148 and 138 | 0, 0 and 0 |
 | 8,502 of up to 30 nodes, seeds 2,000,000 to 2,011,999 | 0 | 0 |
 | Seeds 102004868, 101035823, 166000809, 340573308, 44042507 and 10023146 | 11,394 | 11,394 |
+
+A third model, which had written none of this, reviewed the three readings and kept them. With the protocol sabotaged, the checker convicts the same
+24,848 answers in 1,320 of 3,767 scenarios with and without them (up to 20 nodes, seeds 3,000,000 to 3,005,999). An island ends only at a stop of the
+simulator, but every cut, block, start and crash is a stop. Only a packet to an unknown joiner could end one in between, and those runs had none.
+
+It also kept two allowances of the audit: for a side that refuses naming `accept-losses`, and for the last of a series of cuts. In the simulator,
+one cut of 0.185 E that heals just before an epoch cost the others that epoch under 0 of 40 seeds. As the last of four it did under 2 of 40, and in the last release too.
+The promise is only for a router that is cut off once.
+
+The review found a blind spot too. Simulated addresses rise with the node number, and contacts are sorted by address, so a rule that takes
+the first few contacts never meets a joiner. With addresses in mixed order, 6f3f778 loses the label of a large mesh: a restarted joiner reminds other joiners of stakes that they never held.
