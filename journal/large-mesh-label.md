@@ -67,10 +67,20 @@ Without the rule those two pass, and 145000285, resized, fails again.
 Two rare missing labels in small meshes came from dates. A side that found a loss only after failed passes overruled another's true date: the shrunk seed 107080984 was wrong under 17 of 400 seeds, and now under none.
 And a member that was lost again in the pass after its return kept its first date (150005396).
 
+## Cuts and restarts together
+
+In about 6,500 scenarios resized to 650 to 780 routers we met three more causes, and mended them.
+
+- An outage during a cut was written off on the side where it came to under 2%. A side of a cut now books any loss beyond churn.
+- A sliver that had been written off came back and ended the label of a later cut. What exceeds a majority's share now repays write-offs first.
+- A restart lost the stakes that the set-aside contacts were owed. They are now taken from the saved standing.
+
+Before, 3 of about 4,000 had a wrong label; after the first and last change 4 of about 2,300; after all three 0 of 2,527. The counts are too small to rank.
+
 ## What is left
 
 - Churn is an estimate. If much more than usual leaves while passes fail, it looks like an outage, and a loss within a few routers of 2% can be taken for churn.
 - A large mesh that grows by half or more while many restart can still mix old stakes with new, either way.
-- A router that has no stake on its disk gets it from peers that remember it. If they restart too, in a large mesh, the label stays on (10023146).
+- A router that has no stake on its disk gets it from peers that remember it. If it is counted as a joiner and restarts before they have told it, the label stays on (10023146).
 - A copy of a dead router's disk, at an address that no roster has listed, is that router after a move as far as anyone can tell (102004868).
-- A member that is cut off and then dies with two others is dated by the cut, so their label can end within the day.
+- Routers that return in the pass in which others are cut off hide as many of them.

@@ -101,3 +101,15 @@ Over 1,200 cuts of 0.18 and 0.22 E in meshes of 7, 24 and 60, one way and both, 
 
 The next audit found one more, also in the release. A cut of several epochs is never proved, since outages are watched for one. If it healed 0.09 to 0.14 E into an epoch, the router
 had heard somebody in the first slot, and so was in doubt: 60 of 60 seeds lost that answer. A solitude of E/2 now counts for the slot in which it ends. That left 4 to 14 of 60, in which the router led the pass; with its rank blemished too, none of 1,200.
+
+Of 3,000 one-way cuts of one router, 6 still cost three answers. A second link was slow to show the heal, and its proof in the next slot was booked as a new cut. It is now ignored within E/16 of a solitude that has been proved, which left 1.
+
+## Three races in the pass
+
+| Race | Change | Shrunk scenario, before and after |
+| --- | --- | --- |
+| All but the leader had folded when a cut took its links. Its alarm met a second cut, and one missing router is too few for a result to count as damaged (48033622) | In a small mesh, whoever proves a cut during the pass calls off a result that lacks anyone | 12 and 0 of 2,000 seeds |
+| A late node stood aside on a neighbour's promise to count it. The neighbour died, and a guardian adopts only deposits (680712604, a plain reboot wave) | The node keeps asking its holder, and raises the alarm if none is alive | The one seed, and none of 1,000 others; a unit test pins it |
+| Both ends were paused and the cut outlasted the pause, which the peer's reply then seemed to explain (680693914) | A node's own pause is taken off both the silence and the excuse | 11 and 0 of 3,000 |
+
+**Wrong guess.** For the first we meant to raise the alarm whenever the leader falls silent before its deposit. The trace showed that any node can be caught so, and that the leader's death would have cost an answer.
