@@ -52,3 +52,16 @@ func TestAPauseOfBothEndsDoesNotExplainALongerSilence(t *testing.T) {
 		t.Error("no cut was proved")
 	}
 }
+
+func TestANodeWithOnePeerDoesNotLeaveItselfOut(t *testing.T) {
+	n, _, peer := nodeInPass(t)
+	n.addLink(peer)
+	n.history.markCut(n.flood.slot-2, n.flood.slot-1, cutAlone)
+	if got := n.entryInto(n.pass.epoch, wave{id: 1}); got != entryDoubt {
+		t.Errorf("with one link it enters as %v", got)
+	}
+	n.addLink(origin{id: 102, addr: addressOf(testAddr(3))})
+	if got := n.entryInto(n.pass.epoch, wave{id: 1}); got != entryOut {
+		t.Errorf("with two links it enters as %v", got)
+	}
+}
