@@ -36,15 +36,17 @@ func (r *roster) isRecent(m *member) bool {
 	return isLost(m) || isChurn(m) && m.since >= r.epoch-gonePasses
 }
 
-// together reports whether several of some lost members went at once, and more than churn takes in an epoch.
+// together reports whether some lost members went faster than churn takes them: in one pass, or by a margin in two.
 func (r *roster) together(chosen func(*member) bool) bool {
 	byDate := map[EpochID]loss{}
-	for i := range r.members {
-		if m := &r.members[i]; chosen(m) && m.date() != 0 {
-			all := byDate[m.since].plus(m.loss())
-			if byDate[m.since] = all; all.nodes > 1 && all.beyondChurn() {
-				return true
-			}
+	r.each(chosen, func(m *member) {
+		if date := m.date(); date != 0 {
+			byDate[date] = byDate[date].plus(m.loss())
+		}
+	})
+	for date, one := range byDate {
+		if two := one.plus(byDate[date-1]); one.beyondChurn() || two.nodes >= cutNodes && two.share >= suddenShare {
+			return true
 		}
 	}
 	return false

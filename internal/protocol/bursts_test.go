@@ -41,7 +41,7 @@ func TestSmallCutsAddUpOnlyBesideAFault(t *testing.T) {
 }
 
 func TestLossesAddUpForAWhileIfSeveralWentAtOnce(t *testing.T) {
-	for _, tc := range []struct{ size, earlier, lost int }{{31, 1, 2}, {104, 1, 2}, {140, 2, 1}, {389, 3, 7}} {
+	for _, tc := range []struct{ size, earlier, lost int }{{31, 1, 2}, {104, 1, 2}, {140, 2, 1}, {389, 3, 7}, {41, 2, 1}} {
 		w := newTown(t, 1, usualEpoch)
 		s := w.found(tc.size)[tc.earlier:]
 		w.expect("a few cut off", 5, false, s)

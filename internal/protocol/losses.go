@@ -95,15 +95,16 @@ func (r *roster) sortLosses(previous EpochID) {
 	if cut := r.weigh(isMissing); cut.nodes > 0 && !cut.notable() && now.beyondChurn() && r.weigh(isLost).notable() {
 		r.each(fresh, miss) // another side has seen some of the missing since this one did
 	}
-	if !r.weigh(isMissed).notable() && r.weigh(r.isRecent).notable() && r.together(r.isRecent) {
-		// Small cuts add up. So does chance churn, too often for a label that lasts a day.
-		r.each(r.isRecent, func(m *member) { m.state, m.until = absent, m.since+maxAbsentPasses })
+	if r.weigh(isMissed).notable() {
+		return
 	}
-	if !r.weigh(isMissed).notable() {
-		// The few that a heal leaves over count for a little longer, unless they left long ago.
-		r.each(isMissing, func(m *member) {
-			m.state, m.until = absent, min(e, m.since+2*gonePasses)+m.loss().passes()
-		})
+	// The few that a heal leaves over count for a little longer, unless they left long ago.
+	r.each(isMissing, func(m *member) {
+		m.state, m.until = absent, min(e, m.since+2*gonePasses)+m.loss().passes()
+	})
+	// Small cuts add up. So does chance churn, too often for a label that lasts a day.
+	if within := lostIn(e-gonePasses, e, isChurn); r.weigh(within).notable() && r.together(within) {
+		r.each(within, func(m *member) { m.state, m.until = absent, m.since+maxAbsentPasses })
 	}
 }
 
