@@ -102,6 +102,9 @@ type Contact struct {
 	Kin  uint8          `json:"kin,omitempty"`
 	// Fresh is set if it may be a joiner that no pass has counted.
 	Fresh bool `json:"fresh,omitempty"`
+	// Stake is what it held before the pass Missed, in which the side's share fell. It is told of that, in case it has lost its disk.
+	Stake  float32 `json:"stake,omitempty"`
+	Missed uint32  `json:"missed,omitempty"`
 }
 
 // Standing is how much of the whole mesh a side holds. The zero value means unknown.

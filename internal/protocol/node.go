@@ -110,7 +110,7 @@ func (n *Node) restore(saved Saved) {
 			n.contacts = slices.Insert(n.contacts, j, k.restored())
 		}
 		if n.standing.partition() && i < maxLost {
-			n.lost = append(n.lost, saved.setAside(k))
+			n.lost = append(n.lost, lostPeer{origin: origin{addr: a}, novice: k.Fresh, stake: min(max(k.Stake, 0), 1), missed: passTag(k.Missed)})
 		}
 	}
 	n.joined = len(n.contacts) > 0
@@ -142,7 +142,11 @@ func (n *Node) Saved() Saved {
 	}
 	// The far side of a cut goes first, where restore looks for it.
 	for _, l := range n.lost {
-		saved.Contacts = append(saved.Contacts, Contact{Addr: l.addr.addrPort(), Fresh: l.novice})
+		k := Contact{Addr: l.addr.addrPort(), Fresh: l.novice}
+		if l.missed != 0 && n.listing.roster == nil { // a roster needs no stakes
+			k.Stake, k.Missed = l.stake, uint32(l.missed)
+		}
+		saved.Contacts = append(saved.Contacts, k)
 	}
 	for _, s := range n.seeds {
 		if s.addr.port != 0 {
@@ -150,7 +154,7 @@ func (n *Node) Saved() Saved {
 		}
 	}
 	for _, k := range n.contacts {
-		saved.Contacts = append(saved.Contacts, Contact{k.addr.addrPort(), k.kin, !k.counted})
+		saved.Contacts = append(saved.Contacts, Contact{Addr: k.addr.addrPort(), Kin: k.kin, Fresh: !k.counted})
 	}
 	return saved
 }

@@ -43,15 +43,6 @@ func (n *Node) setAside(fallen standing) {
 	n.lost = append(aside, n.lost...)
 }
 
-// setAside is a saved contact of a labelled side as a lost peer. Without a roster, only such a reminder brings back a stake that was wiped.
-func (s *Saved) setAside(k Contact) lostPeer {
-	l := lostPeer{origin: origin{addr: addressOf(k.Addr)}, novice: k.Fresh}
-	if len(s.Roster) == 0 && s.Standing.Since != 0 {
-		l.stake, l.missed = float32(s.Standing.Stake), passTag(s.Standing.Since)
-	}
-	return l
-}
-
 // creditPeers notes the stake that a result gives to the peers that had a place in its pass, lost since or not.
 func (n *Node) creditPeers(s *standing) {
 	for i := range n.links {

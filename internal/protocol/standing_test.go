@@ -180,14 +180,19 @@ func TestASliverThatWasWrittenOffDoesNotEndALaterLabel(t *testing.T) {
 	}
 }
 
-func TestARestartedRouterStillRemindsTheMissingOfTheirStakes(t *testing.T) {
-	cut := settled(2, group{900, whole(1000), false})
-	n := bootTestNode(t, 100, &recorder{}, Saved{Standing: cut.Standing, Contacts: []Contact{{Addr: testAddr(7)}, {Addr: testAddr(8), Fresh: true}}})
-	if got := n.reminder(addressOf(testAddr(7))); float32(got.stake) != float32(cut.Stake) || got.missed != 2 {
+func TestARestartedRouterRemindsOnlyThoseFromBeforeTheCut(t *testing.T) {
+	member, joiner := addressOf(testAddr(7)), addressOf(testAddr(8))
+	n, h := newTestNode(t, 100)
+	n.standing, n.tenure = whole(1000), tenureHeld
+	n.contacts = contacts{{addr: member, held: longHeld, counted: true}}
+	n.adoptStanding(settled(2, group{900, n.standing, false}), true)
+	n.contacts = append(n.contacts, contact{addr: joiner, held: longHeld, counted: true})
+	n = bootTestNode(t, 101, h, n.Saved())
+	if got := n.reminder(member); float32(got.stake) != float32(whole(1000).Stake) || got.missed != 2 {
 		t.Errorf("a member is reminded of %+v", got)
 	}
-	if got := n.reminder(addressOf(testAddr(8))); got.stake != 0 {
-		t.Errorf("a joiner is reminded of %+v", got)
+	if got := n.reminder(joiner); got.stake != 0 {
+		t.Errorf("one that joined during the cut is reminded of %+v", got)
 	}
 }
 
