@@ -23,8 +23,9 @@ func (n *Node) entryInto(e EpochID, w wave) entry {
 	cut, stalled := n.history.cutIn(e), n.stalledIn(e)
 	// The winners miss the end of a long cut early in the epoch, which a pause could bring over the limit.
 	healing := stalled > n.schedule.part(16) && n.history.of(e)[0].parted
-	// On a side of two, most of the tries that proved it went to the far side, and heavy loss may have taken the rest.
-	alone := len(n.links) > 1 && (cut == cutAlone || !same && w.steady && n.history.cutOff(e) && !n.thrifty())
+	// With one peer on its side, most of the tries that proved it alone went to the far side, and heavy loss may have taken the rest.
+	paired := len(n.links) < 2 && (n.size == 2 || n.lossy())
+	alone := !paired && (cut == cutAlone || !same && w.steady && n.history.cutOff(e) && !n.thrifty())
 	calm := same && cut == cutNone && !healing
 	switch {
 	case n.sabotage == SabotageEntry, calm && !n.silenced(e):

@@ -53,13 +53,16 @@ func TestAPauseOfBothEndsDoesNotExplainALongerSilence(t *testing.T) {
 	}
 }
 
-func TestANodeWithOnePeerDoesNotLeaveItselfOut(t *testing.T) {
+func TestANodeOnASideOfTwoDoesNotLeaveItselfOut(t *testing.T) {
 	n, _, peer := nodeInPass(t)
 	n.addLink(peer)
 	n.history.markCut(n.flood.slot-2, n.flood.slot-1, cutAlone)
-	if got := n.entryInto(n.pass.epoch, wave{id: 1}); got != entryDoubt {
-		t.Errorf("with one link it enters as %v", got)
+	for size, want := range map[uint32]entry{2: entryDoubt, 3: entryOut} {
+		if n.size = size; n.entryInto(n.pass.epoch, wave{id: 1}) != want {
+			t.Errorf("with one link on a side of %d it does not enter as %v", size, want)
+		}
 	}
+	n.size = 2
 	n.addLink(origin{id: 102, addr: addressOf(testAddr(3))})
 	if got := n.entryInto(n.pass.epoch, wave{id: 1}); got != entryOut {
 		t.Errorf("with two links it enters as %v", got)
