@@ -73,9 +73,12 @@ In about 6,500 scenarios resized to 650 to 780 routers we met three more causes,
 
 - An outage during a cut was written off on the side where it came to under 2%. A side of a cut now books any loss beyond churn.
 - A sliver that had been written off came back and ended the label of a later cut. What exceeds a majority's share now repays write-offs first.
-- A restart lost the stakes that the set-aside contacts were owed. They are now taken from the saved standing.
+- A restart lost the stakes that the set-aside contacts were owed. They are now saved with the contacts.
 
 Before, 3 of about 4,000 had a wrong label; after the first and last change 4 of about 2,300; after all three 0 of 2,527. The counts are too small to rank.
+
+**What failed.** We first gave every saved contact the saved stake, to leave the state file alone. Routers that had joined during the cut then claimed stakes, and a majority said whole (`6f3f778`).
+The swarm could not see it: simulated addresses rise with the node's number, contacts are sorted, and so joiners never came among the first 48. The audit found it by mixing the addresses. The simulator's are still in order.
 
 ## What is left
 
@@ -83,4 +86,5 @@ Before, 3 of about 4,000 had a wrong label; after the first and last change 4 of
 - A large mesh that grows by half or more while many restart can still mix old stakes with new, either way.
 - A router that has no stake on its disk gets it from peers that remember it. If it is counted as a joiner and restarts before they have told it, the label stays on (10023146).
 - A copy of a dead router's disk, at an address that no roster has listed, is that router after a move as far as anyone can tell (102004868).
+- Old disks bring back stakes from before the mesh grew, which can make up for a small cut.
 - Routers that return in the pass in which others are cut off hide as many of them.

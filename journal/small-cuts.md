@@ -23,7 +23,8 @@ We measured the share of time that a mesh is labeled when 3% leave an hour at ra
 | The release | 1.1% | 8.9% | 21.5% | 2.5% | 0 | Fails |
 | A loss that falls just short takes the recent with it, for a day (`6f3f778`) | 3.7% | 25.1% | 23.6% | 7.2% | 0 | Fails |
 | Several lost in one pass take the recent with them, for a day (`459e559`) | 3.4% | 19.9% | 40.6% | 22.4% | 0 | Not run |
-| The same for 32 epochs. Kept | 1.2% | 9.1% | 23.9% | 2.9% | 0 | Passes |
+| The same for 32 epochs (`d343095`) | 1.2% | 9.1% | 23.9% | 2.9% | 0 | Passes |
+| Also for single routers of 1%, or 1.5% in two passes (seeds 72067483, 68065162). Kept | 1.3% | 10.0% | 23.8% | 2.9% | 0 | Passes |
 
 The day-long rule follows the letter of the promise, and labels a healthy mesh of 200 nine times as long. A user would call each of those answers wrong. It would not close the gap either,
 since cuts five epochs apart still escape. So we kept the short one, and list the rest as a known gap.

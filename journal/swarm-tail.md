@@ -9,8 +9,13 @@
 | `b3adf96`, with a stricter checker | 4.8 million | 9 | 1.9 | 3 |
 | `acf0e21` | 5.5 million | 9 | 1.6 | 1 |
 | `9a4984b` | 6.7 million | 9 | 1.3 | 2 |
+| `d413dc8` | 6.1 million | 3 | 0.5 | 0 |
+| `d343095` | 7.5 million | 4 | 0.5 | 1 |
+| `79f7e5d` | 3.8 million | 2 | 0.5 | 2 |
+| `cac2239` | 8.5 million | 5 | 0.6 | 2 |
 
-The checker changed between the rows, in both directions, and with nine failures a row the last four rates cannot be told apart.
+The checker changed between the rows, in both directions, though not between `9a4984b` and `d413dc8`. That one step, which [added up small cuts](small-cuts.md), is the only fall since the first row that the counts suggest.
+The fixes after it each closed a real case and did not move the rate.
 
 **Wrong guesses.**
 - That a clean million shows the target met. At `10ea4d9` the first 1.3 million fresh epochs had none, and the next 14 had 24. The first million is clean now too, and we do not count that as done.
@@ -24,7 +29,8 @@ The checker changed between the rows, in both directions, and with nine failures
 | Give every scenario 650 to 780 nodes | 16 wrong labels in 10,897 scenarios at `b3adf96`, and no wrong number |
 | Outside checks on real processes | Two wrong answers that the swarm had not given, since its disks are saved at each crash and its runs are short, and two kinds of needless refusal |
 
-**What is left.** We shrank the last nine and traced none to the end. At least three are separate small cuts that add up to 2%, in meshes of 169 to 286. Part of that class cannot be won:
-if the cuts are long, the majority gets the same packets as if those routers had left one by one, and then it must say whole. Where a short cut in the same epoch tips the sum, the
-returning router knows that it was cut off, and the label could use that. We did not build it. The first to fix is 48033622, a wrong count from only two events (12 of 2,000 seeds).
-As far as we followed it, one cut parts the leader from a guardian before that one has its deposit, so the other side leaves it out as silent, and a second cut keeps the alarm from five nodes until they have served.
+**What is left.** Before the last run we set the bar for calling the target met at 0.5 in a million, and it came out at 0.6. All five of its wrong seeds also fail at `667c82e`.
+Three are labels that stay on, after churn during reboot waves or many wiped disks. Two are tiny meshes that gain joiners during overlapping cuts; we shrank them and did not trace them.
+Part of the rest cannot be won, since two histories with the same packets want different labels: small cuts and churn, or a dead router's disk on a new router and a move.
+
+Its five slow recoveries, against one at `9a4984b`, looked like a regression. Two of them, shrunk and run under 200 seeds, are slow 108 times, and 96 times at `667c82e`.

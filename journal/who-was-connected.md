@@ -113,3 +113,9 @@ Of 3,000 one-way cuts of one router, 6 still cost three answers. A second link w
 | Both ends were paused and the cut outlasted the pause, which the peer's reply then seemed to explain (680693914) | A node's own pause is taken off both the silence and the excuse | 11 and 0 of 3,000 |
 
 **Wrong guess.** For the first we meant to raise the alarm whenever the leader falls silent before its deposit. The trace showed that any node can be caught so, and that the leader's death would have cost an answer.
+
+## A side of two
+
+Two routers that were alone together under 60% loss could each prove themselves cut off, since most of the 64 tries went to the far side (72043916). Three shrunk scenarios under 6,000 seeds each gave 22 wrong runs.
+Keeping every router with one link in doubt left 3, but the audit showed that a router which can reach only a hub then cost the others two answers when it was cut off (77.8% answered for 92.6%).
+Doubt only on a side of two left 6. Doubt there or under heavy loss leaves 3, and costs the hub nothing.
