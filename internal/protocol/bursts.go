@@ -31,10 +31,11 @@ func (r *roster) sudden() bool {
 	})
 }
 
-// isRecent holds for a loss that may be one of several small cuts, though it passed for churn by itself.
-func (r *roster) isRecent(m *member) bool {
-	return isLost(m) || isChurn(m) && m.since >= r.epoch-gonePasses
-}
+// isSuspect holds for a loss that may be one of several small cuts, though it passed for churn by itself.
+func (r *roster) isSuspect(m *member) bool { return isChurn(m) && m.since >= r.epoch-gonePasses }
+
+// isRecent also holds for those that still count toward the label, however long ago they were lost.
+func (r *roster) isRecent(m *member) bool { return isLost(m) || r.isSuspect(m) }
 
 // together reports whether some lost members went faster than churn takes them: in one pass, or by a margin in two.
 func (r *roster) together(chosen func(*member) bool) bool {

@@ -103,8 +103,8 @@ func (r *roster) sortLosses(previous EpochID) {
 		m.state, m.until = absent, min(e, m.since+2*gonePasses)+m.loss().passes()
 	})
 	// Small cuts add up. So does chance churn, too often for a label that lasts a day.
-	if within := lostIn(e-gonePasses, e, isChurn); r.weigh(within).notable() && r.together(within) {
-		r.each(within, func(m *member) { m.state, m.until = absent, m.since+maxAbsentPasses })
+	if r.weigh(r.isSuspect).notable() && r.together(r.isSuspect) {
+		r.each(r.isSuspect, func(m *member) { m.state, m.until = absent, m.since+maxAbsentPasses })
 	}
 }
 
