@@ -72,6 +72,8 @@ func (k *census) add(other census) {
 	case other.before.dwarfs(&k.before) && other.before.outranks(&k.before):
 		k.restake(other.before.Stake)
 	}
+	k.catchUp(&other.before)
+	other.catchUp(&k.before)
 	k.whole += other.whole
 	k.parted += other.parted
 	k.back += other.back
@@ -92,6 +94,14 @@ func (k *census) add(other census) {
 func (k *census) restake(stake float64) {
 	k.whole *= stake / k.before.Stake
 	k.back *= stake / k.before.Stake
+}
+
+// catchUp takes nodes that have missed a result of the whole mesh to have been away. It may have
+// written them off, and to count them as having stayed would hide as many that have left since.
+func (k *census) catchUp(newer *standing) {
+	if newer.Share == 1 && newer.epoch > k.before.epoch && newer.outranks(&k.before) {
+		k.whole, k.back = 0, k.back+k.whole
+	}
 }
 
 // census is the node's own part of the pass's.

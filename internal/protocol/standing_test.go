@@ -205,3 +205,10 @@ func TestTheResultOfAStakelessSideCostsABystanderNothing(t *testing.T) {
 		t.Errorf("it is left with a stake of %v and the roster %v", n.standing.Stake, n.listing.roster)
 	}
 }
+
+func TestThoseWhoWereWrittenOffHideNoCutWhenTheyReturn(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	s := w.found(1000)
+	w.expect("while a few are away", 4, false, s[5:])
+	w.expect("when they return as 2% are cut off", 4, true, s[:979])
+}
