@@ -67,7 +67,7 @@ func (s *saver) urgency(current state) (urgency store.Urgency, due bool) {
 		len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0,
 		len(current.Roster) > 0 && current.Badge != s.onDisk.Badge:
 		return store.ForRevision, true
-	case stakeMoved(was, is) && (was.Stake == 0 || !stakeMoved(s.previous, is)),
+	case stakeMoved(was, is) && (was.Stake == 0 || !stakeMoved(s.previous, is)), current.Account != s.onDisk.Account,
 		len(current.Roster) > 0 && (len(s.onDisk.Roster) == 0 || current.Address != s.onDisk.Address):
 		return store.ForStake, true
 	default:

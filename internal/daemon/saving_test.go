@@ -41,6 +41,12 @@ func listedAt(port uint16, badge protocol.Badge, roster byte) state {
 	return s
 }
 
+func owed(stake float64) state {
+	s := stateOf(15, 20, 0.29, 0.008)
+	s.Account.Owed = stake
+	return s
+}
+
 func TestWhatIsWorthAWrite(t *testing.T) {
 	disk := openStore(t)
 	s := restarted(disk)
@@ -59,6 +65,8 @@ func TestWhatIsWorthAWrite(t *testing.T) {
 		{"contacts turned over", stateOf(15, 20, 1, 0.008), true},
 		{"cut off", stateOf(15, 20, 0.3, 0.008), true},
 		{"still cut off", stateOf(15, 20, 0.29, 0.008), false},
+		{"reminded of a stake", owed(0.001), true},
+		{"nothing more owed", owed(0.001), false},
 		{"healed", stateOf(15, 20, 1, 0.008), true},
 		{"first roster", listedAt(1, 7, 1), true},
 		{"roster changed", listedAt(1, 7, 2), false},

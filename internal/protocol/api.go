@@ -93,7 +93,19 @@ type Saved struct {
 	// Roster lists the members of a small mesh, as on the wire.
 	Roster []byte `json:"roster,omitempty"`
 	// Founder is set while the node is still to begin the mesh.
-	Founder bool `json:"founder,omitempty"`
+	Founder bool    `json:"founder,omitempty"`
+	Account Account `json:"account,omitzero"`
+}
+
+// Account is kept by a node of a large mesh that may still be owed the stake of an earlier run.
+type Account struct {
+	// Counted is the first pass that counted it, if any has.
+	Counted EpochID `json:"counted,omitempty"`
+	// Owed is that stake, and Brought what it has handed in.
+	Owed    float64 `json:"owed,omitempty"`
+	Brought float64 `json:"brought,omitempty"`
+	// Missed is the pass that missed the earlier run, if a former link has told it.
+	Missed uint32 `json:"missed,omitempty"`
 }
 
 // Contact is an address at which a member was once known to run.

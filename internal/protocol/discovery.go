@@ -133,7 +133,7 @@ func (n *Node) onKnock(from origin, m *knock) {
 	known = known && n.contacts[i].counted
 	if n.compatible(m.questions) {
 		if (m.purpose == knockToRecall || m.reminder.stake > 0) && n.fromEarlierRun(m.reminder) {
-			n.recalled(m.reminder.stake)
+			n.recalled(m.reminder)
 		}
 		if n.linkTo(from.id) == nil && m.purpose != knockToRecall {
 			n.dialable = true
@@ -212,7 +212,7 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 	n.answered()
 	n.sawMesh = n.sawMesh || m.member
 	if m.known && n.now-n.born < n.schedule.part(4) {
-		n.recalled(0)
+		n.recalled(reminder{})
 	}
 	// Half the round trip is the most that the sample can be off by.
 	if middle := meshTime(n.now - rtt/2); !n.clock.synced || prompt {

@@ -39,6 +39,7 @@
 //	standing.go              by stakes, in a mesh of any size
 //	churn.go                 the departures that troubled passes hide
 //	membership.go            a node's own stake
+//	account.go               what it is owed after a restart
 //	roster.go, losses.go     by name in a small mesh, and which losses are a cut
 //	dates.go, bursts.go      when each was lost, and whether small ones may be added up
 //	outgrown.go              how long a mesh that has grown large keeps its roster

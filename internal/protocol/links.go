@@ -24,6 +24,7 @@ type link struct {
 	dialable    bool    // strangers can reach the peer
 	member      bool    // the peer has a stake, by its word or by a result
 	placed      passTag // the last pass in which it had a place
+	next        passTag // the pass after the last result, if that gave it a stake
 	badge       Badge   // if the peer has said
 	revised     bool    // revisions were sent to it in this slot
 }
@@ -94,7 +95,7 @@ func (n *Node) loseLink(id NodeID) {
 	if l == nil {
 		return
 	}
-	n.remember(lostPeer{origin: l.origin, slot: n.flood.slot, stake: float32(n.standing.Stake), badge: l.badge, placed: l.placed, novice: !l.member})
+	n.remember(lostPeer{origin: l.origin, slot: n.flood.slot, stake: float32(n.memberStake()), badge: l.badge, missed: l.next, placed: l.placed, novice: !l.member})
 	if !n.frugal() && n.outageOf(id) == nil {
 		n.openOutage(l.origin, n.now-n.silence()).solitary = n.outages.solitude.lasts()
 	}

@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"cmp"
-	"math"
-)
+import "math"
 
 // membership is a node's own place in the census.
 type membership struct {
@@ -12,11 +9,9 @@ type membership struct {
 	veteran      bool    // it was a member before this run
 	stakeless    bool    // it started without a stake, and has not been reminded of one
 	forgive      bool    // an operator has written off the missing, and no pass has heard it yet
-	ceiling      float64 // the most that it can be owed: its stake on disk, or in the last whole mesh; 0 if unknown
-	brought      float64 // of the stake of an earlier run, what it has handed in
-	reclaimed    float64 // that stake, by the word of peers
-	firstCounted EpochID // in this run
+	firstCounted EpochID // in this run, or in one whose account it has inherited
 	lastPlaced   EpochID // the last pass that it reported to
+	account      account
 	churn        churn
 	sweep        sweep
 }
@@ -33,10 +28,10 @@ const (
 // recalled notes that peers know this address as a member's. If the node started without a stake
 // then its disk is lost or stale, and it takes up the one that it had, or until it learns that, an average one.
 // Otherwise the word of a peer makes its saved stake credible.
-func (n *Node) recalled(stake float64) {
+func (n *Node) recalled(r reminder) {
 	switch {
-	case stake > 0:
-		n.reclaimed = max(n.reclaimed, stake)
+	case r.stake > 0:
+		n.account.hear(r)
 	case n.stakeless && n.tenure == tenureNone && !n.pass.placed():
 		n.tenure = tenureBack
 	default:
@@ -45,32 +40,22 @@ func (n *Node) recalled(stake float64) {
 	n.stakeless, n.veteran = false, true
 }
 
-// arrears is the part of a reclaimed stake that the node's own does not cover.
-func (m *membership) arrears() float64 {
-	return max(min(m.reclaimed, cmp.Or(m.ceiling, 1))-m.firstStake(), 0)
-}
-
-// firstStake is what the node has brought to its first count, or would bring now.
-func (m *membership) firstStake() float64 {
-	if m.firstCounted == 0 && m.tenure == tenureBack {
-		return m.standing.Stake
-	}
-	return m.brought
-}
-
 // adoptStanding takes over a result's standing. A node has a stake once it has been counted.
 func (n *Node) adoptStanding(s standing, counted bool) {
-	if s.partition() && (!n.standing.partition() || s.Since > n.standing.Since && s.Share < n.standing.Share) {
-		n.setAside(s)
+	fell := s.partition() && (!n.standing.partition() || s.Since > n.standing.Since && s.Share < n.standing.Share)
+	if fell {
+		n.setAside(s, s.Since)
+	}
+	if n.considerSweep(&s) && !fell {
+		n.setAside(s, s.epoch) // those who returned in the pass may have hidden a fall
 	}
 	for i := range n.contacts {
 		n.contacts[i].counted = n.contacts[i].held == longHeld
 	}
 	n.creditPeers(&s)
-	n.considerSweep(&s)
 	n.churn.observe(&n.standing, &s)
 	if counted && n.firstCounted == 0 {
-		n.brought, n.firstCounted = n.firstStake(), s.epoch
+		n.account.brought, n.firstCounted = n.firstStake(), s.epoch
 	}
 	switch {
 	case counted:
@@ -78,11 +63,14 @@ func (n *Node) adoptStanding(s standing, counted bool) {
 	case n.tenure == tenureHeld:
 		n.tenure = tenureBack
 	}
+	if n.account.going = s.Stake; !s.partition() {
+		n.account.going, n.account.ceiling, n.account.open = 0, s.Stake, n.account.open && !counted
+	}
 	if took := n.standing.Stake; !counted && n.tenure == tenureBack && s.partition() && took > 0 {
 		s.Stake = s.credible(took) // it brings back what it took away
-	}
-	if !s.partition() {
-		n.ceiling = s.Stake
+		if n.firstCounted == 0 {
+			n.account.hear(reminder{stake: s.Stake})
+		}
 	}
 	n.standing = s
 }

@@ -101,7 +101,7 @@ func (n *Node) restore(saved Saved) {
 	if s := saved.Standing; s.Share > 0 && s.Share <= 1 && s.Stake >= 0 && s.Stake <= 1 {
 		n.standing.Standing = s
 		if s.Stake > 0 {
-			n.tenure, n.ceiling = tenureBack, s.Stake
+			n.tenure = tenureBack
 		}
 	}
 	for i, k := range saved.Contacts[:min(len(saved.Contacts), smallMeshContacts)] {
@@ -109,12 +109,13 @@ func (n *Node) restore(saved Saved) {
 		if j, known := n.contacts.find(a); !known {
 			n.contacts = slices.Insert(n.contacts, j, k.restored())
 		}
-		if n.standing.partition() && i < maxLost {
-			n.lost = append(n.lost, lostPeer{origin: origin{addr: a}, novice: k.Fresh, stake: min(max(k.Stake, 0), 1), missed: passTag(k.Missed)})
+		if i < maxLost {
+			n.restoreLost(k)
 		}
 	}
 	n.joined = len(n.contacts) > 0
 	n.veteran, n.stakeless = n.joined, n.tenure == tenureNone
+	n.restoreAccount(&saved)
 	n.founder = saved.Founder
 	n.listing.restore(saved.Roster)
 	if n.listing.badge = saved.Badge; saved.Badge == 0 {
@@ -137,16 +138,13 @@ func (n *Node) Saved() Saved {
 	if n.tenure == tenureNone {
 		saved.Standing.Stake = 0
 	}
+	saved.Account = n.savedAccount()
 	if !n.joined {
 		return saved
 	}
 	// The far side of a cut goes first, where restore looks for it.
 	for _, l := range n.lost {
-		k := Contact{Addr: l.addr.addrPort(), Fresh: l.novice}
-		if l.missed != 0 && n.listing.roster == nil { // a roster needs no stakes
-			k.Stake, k.Missed = l.stake, uint32(l.missed)
-		}
-		saved.Contacts = append(saved.Contacts, k)
+		saved.Contacts = append(saved.Contacts, n.savedLost(l))
 	}
 	for _, s := range n.seeds {
 		if s.addr.port != 0 {

@@ -1,6 +1,9 @@
 package protocol
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// maxLost addresses on the far side of a cut are remembered for as long as it lasts.
@@ -19,16 +22,18 @@ type lostPeer struct {
 	slot   slotID
 	stake  float32 // that it held; 0 if unknown
 	badge  Badge
-	missed passTag // the pass that made a contact be set aside
+	missed passTag // the pass that made a contact be set aside, or the next after the last that counted a link
 	placed passTag // the last pass in which it had a place, which may yet give it a stake
 	novice bool    // it was never counted
 }
 
 // setAside notes some contacts from before the side's share fell, since contacts turn over. The far side
 // of a cut is found by them, and one that comes back without its disk is told of its stake.
-func (n *Node) setAside(fallen standing) {
+func (n *Node) setAside(fallen standing, missed EpochID) {
 	if !n.standing.partition() {
-		n.lost = slices.DeleteFunc(n.lost[max(len(n.lost)-maxLinks, 0):], func(l lostPeer) bool { return n.flood.slot-l.slot > 2*recentSlots })
+		n.lost = slices.DeleteFunc(n.lost[max(len(n.lost)-maxLinks, 0):], n.longLost)
+	} else if !n.keepsNames() {
+		n.lost = slices.DeleteFunc(n.lost, func(l lostPeer) bool { return l.id == 0 && l.missed == 0 }) // they only filled the list at a restart
 	}
 	stake := float32(n.standing.Stake)
 	if n.standing.epoch == 0 {
@@ -37,24 +42,58 @@ func (n *Node) setAside(fallen standing) {
 	var aside []lostPeer
 	for range min(maxLost-max(len(n.lost), maxLinks), len(n.contacts)) {
 		if k := n.contacts[n.rand.IntN(len(n.contacts))]; k.held == longHeld && n.linkAt(k.addr) == nil {
-			aside = append(aside, lostPeer{origin: origin{addr: k.addr}, stake: stake, missed: passTag(fallen.Since), novice: !k.counted})
+			aside = append(aside, lostPeer{origin: origin{addr: k.addr}, stake: stake, missed: passTag(missed), novice: !k.counted})
 		}
 	}
 	n.lost = append(aside, n.lost...)
 }
 
+func (n *Node) longLost(l lostPeer) bool { return n.flood.slot-l.slot > 2*recentSlots }
+
+// savedLost keeps the stake of a lost peer, unless a roster makes it needless or a whole mesh has long written it off.
+func (n *Node) savedLost(l lostPeer) Contact {
+	k := Contact{Addr: l.addr.addrPort(), Fresh: l.novice}
+	if n.listing.roster == nil && (n.standing.partition() || !l.novice && !n.longLost(l)) {
+		k.Stake, k.Missed = l.stake, uint32(l.missed)
+		if l.missed == 0 && l.id != 0 {
+			k.Missed = uint32(n.schedule.passAt(n.schedule.slotStart(l.slot)) + 1)
+		}
+	}
+	return k
+}
+
+// restoreLost takes one of the first saved contacts for lost, if the side was labelled or it is owed a stake.
+func (n *Node) restoreLost(k Contact) {
+	l := lostPeer{origin: origin{addr: addressOf(k.Addr)}, novice: k.Fresh, stake: min(max(k.Stake, 0), 1), missed: passTag(k.Missed)}
+	if l.stake > 0 {
+		l.slot = n.schedule.slotAt(n.meshNow())
+	}
+	if l.stake > 0 || n.standing.partition() {
+		n.lost = append(n.lost, l)
+	}
+}
+
 // creditPeers notes the stake that a result gives to the peers that had a place in its pass, lost since or not.
 func (n *Node) creditPeers(s *standing) {
+	tag, next := passTag(s.epoch), passTag(s.epoch+1)
+	if n.small() {
+		next = 0 // a roster needs no dates
+	}
 	for i := range n.links {
 		l := &n.links[i]
-		l.member = l.member || l.placed == passTag(s.epoch)
+		if l.next = 0; l.placed == tag {
+			l.member, l.next = true, next
+		}
 	}
 	for i := range n.lost {
-		if l := &n.lost[i]; l.novice && l.placed == passTag(s.epoch) {
-			l.novice, l.stake = false, float32(s.Stake)
+		if l := &n.lost[i]; l.placed == tag {
+			l.novice, l.stake, l.missed = false, float32(s.Stake), next
 		}
 	}
 }
+
+// memberStake is what the last result gave each node that it counted.
+func (n *Node) memberStake() float64 { return cmp.Or(n.account.going, n.standing.Stake) }
 
 // found takes a peer off the lost list, and reports whether it was there.
 func (n *Node) found(peer origin) bool {
@@ -93,15 +132,20 @@ type sweep struct {
 	until slotID
 }
 
-// considerSweep begins one if a labelled side's stakes have thinned. Then routers
-// have come that brought none, and they may be the missing without their disks.
-func (n *Node) considerSweep(next *standing) {
+// considerSweep begins one if a labelled side's stakes have thinned, and reports whether they have. Then routers have come
+// that brought none, and they may be the missing without their disks. A restart may have cut the last one short.
+func (n *Node) considerSweep(next *standing) bool {
 	if !n.standing.partition() || n.sweep.stake == 0 {
 		n.sweep.stake = n.standing.Stake
 	}
-	if next.partition() && next.Stake < n.sweep.stake*(1-churnShare/2) && !n.small() {
+	if !next.partition() || n.small() {
+		return false
+	}
+	thinned := next.Stake < n.sweep.stake*(1-churnShare/2)
+	if thinned || n.standing.partition() && n.standing.epoch == 0 {
 		n.sweep = sweep{next.Stake, n.flood.slot + sweepSlots}
 	}
+	return thinned
 }
 
 // recallAll follows up the answer of one lost peer, since the cut may be over.
@@ -115,7 +159,7 @@ func (n *Node) recallAll() {
 }
 
 func (n *Node) recall(l lostPeer) {
-	if l.novice || l.missed != 0 {
+	if l.novice || l.missed != 0 && l.id == 0 {
 		n.knock(l.addr, knockToProbe)
 	} else {
 		n.knock(l.addr, knockToRecall)
@@ -147,12 +191,4 @@ func (r *reminder) code(c *codec) {
 	if c.more(r.missed != 0) {
 		code32(c, &r.missed)
 	}
-}
-
-// fromEarlierRun reports whether a reminder is of a stake that this run has not held.
-func (n *Node) fromEarlierRun(r reminder) bool {
-	if r.missed != 0 {
-		return n.firstCounted == 0 || int32(passTag(n.firstCounted)-r.missed) >= 0
-	}
-	return r.lost != uint32(n.id)
 }

@@ -42,7 +42,7 @@ func (n *Node) serve(o *outcome) {
 			n.forgive = false
 		}
 		if o.counted {
-			n.brought += o.arrears
+			n.account.brought += o.arrears
 		}
 	}
 	n.adoptRoster(o)
