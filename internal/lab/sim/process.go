@@ -145,7 +145,15 @@ func (h *Host) RandomPeer() (peer netip.AddrPort, ok bool) {
 // Node n has the address 10.0.0.0 plus n. A change of address takes the next port.
 const firstPort = 7000
 
+// Addresses are not in the order of the nodes, which is that of their joining: a protocol could come to rely on it.
+const (
+	addressMask = 1<<24 - 1
+	scatter     = 0x9e3779
+	gather      = 0xb382c9 // its inverse
+)
+
 func addressOf(index int32, port uint16) netip.AddrPort {
+	index = (index + 1) * scatter & addressMask
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}), port)
 }
 
@@ -156,6 +164,6 @@ func (w *world) nodeAt(addr netip.AddrPort) (index int32, ok bool) {
 		return 0, false
 	}
 	b := addr.Addr().As4()
-	index = int32(b[1])<<16 | int32(b[2])<<8 | int32(b[3])
+	index = ((int32(b[1])<<16|int32(b[2])<<8|int32(b[3]))*gather - 1) & addressMask
 	return index, b[0] == 10 && int(index) < len(w.hosts)
 }
