@@ -22,6 +22,20 @@ func (w *world) noteIslands(now time.Duration) {
 	}
 }
 
+// fewForIslands running nodes are searched for islands even if no cut divides them. Blocked pairs do not split more.
+const fewForIslands = 16
+
+func moreUp(up []bool, than int) bool {
+	for _, running := range up {
+		if running {
+			if than--; than < 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // findIslands numbers the islands of each side from 0, or returns nil if no side has two.
 func (w *world) findIslands(now time.Duration) []int32 {
 	inForce := func(s scenario.Span) bool { return s.From <= now && now < s.To }
@@ -29,7 +43,7 @@ func (w *world) findIslands(now time.Duration) []int32 {
 		return nil
 	}
 	cuts := slices.DeleteFunc(w.plan.Separations(), func(c scenario.Cut) bool { return !inForce(c.Span) })
-	if len(cuts) == 0 {
+	if len(cuts) == 0 && moreUp(w.up, fewForIslands) {
 		return nil
 	}
 	var left, last []int

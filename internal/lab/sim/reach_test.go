@@ -66,6 +66,7 @@ func TestBlockedPairsAreACutOnlyWhereTheyLeaveNoPath(t *testing.T) {
 		want   []scenario.Cut
 	}{
 		"a side of two, until the heal": {block("3-4"), island(2, 4, 0, 0, 0, 0, 1)},
+		"the last two, after the heal":  {block("3-4") + `, {"at": 4.5, "do": "kill", "nodes": "0-2"}, {"at": 5, "do": "kill", "nodes": 3}`, append(island(2, 4, 0, 0, 0, 0, 1), scenario.Cut{Span: scenario.Span{From: 270 * time.Second, To: 5 * time.Minute}, Side: []int32{0, 0, 0, 0, 1}})},
 		"a pair with a go-between":      {block("0-1"), nil},
 		"a pair across the cut":         {block("2-3"), nil},
 		"the go-between dies":           {block("0-1") + `, {"at": 3, "do": "kill", "nodes": 2}`, island(3, 4, 0, 1, 0, 0, 0)},
