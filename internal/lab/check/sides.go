@@ -38,7 +38,7 @@ func (h *History) cutsAround(window span) []cut {
 type side struct {
 	member  int
 	running int
-	divided int // those of the running that had joined before the cuts were over, and before the blur of the end
+	joins   []time.Duration // of the running, in order, up to the blur of the end
 	// These are worked out when an answer first needs them.
 	expected  *expectation
 	envelope  *truth
@@ -46,6 +46,12 @@ type side struct {
 }
 
 func newSide(member int) *side { return &side{member: member, shortfall: map[bool]*shortfall{}} }
+
+// sizeAt counts those of its running nodes that had joined by a moment. Later ones are on no side of a cut that ended then.
+func (s *side) sizeAt(at time.Duration) int {
+	size, _ := slices.BinarySearch(s.joins, at+1)
+	return size
+}
 
 type sides struct {
 	cuts    []cut
@@ -87,11 +93,13 @@ func findSides(e *epoch) sides {
 		if e.nodes[node].runAt(e.To) != nil {
 			s.all[index].running++
 			s.running++
-			joined := e.nodes[node].runs[0].From
-			if joined < e.To-e.edgeBlur() && slices.ContainsFunc(s.cuts, func(c cut) bool { return joined <= c.To }) {
-				s.all[index].divided++
+			if joined := e.nodes[node].runs[0].From; joined < e.To-e.edgeBlur() {
+				s.all[index].joins = append(s.all[index].joins, joined)
 			}
 		}
+	}
+	for _, one := range s.all {
+		slices.Sort(one.joins)
 	}
 	return s
 }
@@ -103,6 +111,7 @@ type apartness struct {
 	possibly bool
 	// bygone is set if a cut that was ignored divided them too.
 	bygone bool
+	until  time.Duration // when the last of the others ended
 }
 
 // caughtTail reports whether a process that started at a moment lived through only a short last part of a cut.
@@ -123,7 +132,7 @@ func (e *epoch) apartness(a, b *side, since time.Duration) apartness {
 			apart.bygone = true
 			continue
 		}
-		apart.possibly = true
+		apart.possibly, apart.until = true, max(apart.until, c.To)
 		felt := c.Span
 		if e.caughtTail(c, since) {
 			felt.From = since
@@ -143,7 +152,7 @@ func (e *epoch) viewsFor(node int, started time.Duration) []*side {
 	views := []*side{own}
 	for _, other := range e.sides.all {
 		apart := e.apartness(own, other, started)
-		if other != own && apart.surely <= e.shortAbsence() && (apart.bygone || other.divided >= own.divided) {
+		if other != own && apart.surely <= e.shortAbsence() && (apart.bygone || other.sizeAt(apart.until) >= own.sizeAt(apart.until)) {
 			views = append(views, other)
 		}
 	}

@@ -17,6 +17,22 @@ func TestThoseWhoJoinAfterACutMakeNeitherSideLarger(t *testing.T) {
 	expectKind(t, "they join before it", servedByTheJoiner(3.56), KindCoverage)
 }
 
+// Nodes 0 to 2 are cut off from node 3 in the same way, and a short cut takes node 0 after all have joined.
+func TestThoseWhoJoinBeforeASecondCutAreOnNoSideOfTheFirst(t *testing.T) {
+	servedByTheJoiner := func(othersJoin float64) Report {
+		f := newFixture(4)
+		f.cut(3, 3.1, 3.6)
+		f.Stop(3, at(3.2))
+		f.join(3.55)
+		f.join(othersJoin)
+		f.join(othersJoin)
+		f.cut(1, 3.95, 3.96)
+		return f.grade(4, answerOf(4, Partition, f.records[:3]))
+	}
+	expectKind(t, "they join after the heal", servedByTheJoiner(3.9), "")
+	expectKind(t, "they join before it", servedByTheJoiner(3.56), KindCoverage)
+}
+
 // Nodes 0 and 1 are cut off from node 2, from 3.7 on. Three joiners start on its side.
 func TestThoseWhoJoinWithinTheBlurOfTheEndMakeNeitherSideLarger(t *testing.T) {
 	joining := func(joined, healed float64) *fixture {
