@@ -68,6 +68,7 @@ type welcome struct {
 	room, synced, hasWall bool
 	known                 bool // the knocker's address has been a member's
 	member                bool // the sender has been counted
+	solitary              bool // the sender has lately reached none of its links
 	thawed                bool // the knock may have waited out a pause, so the round trip says nothing
 	mesh, wall            meshTime
 	side                  uint32    // the winner of the last whole slot
@@ -80,7 +81,7 @@ type welcome struct {
 
 func (m *welcome) code(c *codec) {
 	m.identity.code(c)
-	codeFlags(c, &m.room, &m.synced, &m.hasWall, &m.known, &m.member, &m.thawed)
+	codeFlags(c, &m.room, &m.synced, &m.hasWall, &m.known, &m.member, &m.thawed, &m.solitary)
 	code64(c, &m.mesh)
 	code64(c, &m.wall)
 	code32(c, &m.side)
@@ -109,6 +110,9 @@ func (n *Node) knock(to address, why purpose) {
 		m.wantKin = n.countKin() < keptKin && !n.small()
 	}
 	m.wantPage = m.wantPage || !n.joined || why == knockToProbe && n.seeksMember() && n.lacksContacts()
+	if why != knockToGreet && n.listing.owesPage(to) {
+		m.wantPage, m.after = true, to // the pages of several members then cover a list that is too long for one
+	}
 	if why != knockToGreet {
 		n.asked(to)
 	}
@@ -153,6 +157,7 @@ func (n *Node) onKnock(from origin, m *knock) {
 		known:    known,
 		member:   n.isMember(),
 		thawed:   n.justThawed(),
+		solitary: n.latelySolitary(),
 		mesh:     n.meshNow(),
 		side:     n.lastSide(),
 		contacts: make([]contact, 0, welcomeLinks+welcomeKin),
@@ -210,6 +215,9 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 	}
 	prompt := rtt < max(n.schedule.part(100), 3*n.rtt.least)
 	n.answered()
+	if m.solitary && n.tenure != tenureHeld || m.member && n.seeksMember() && n.apart() {
+		n.besideLonerAt = n.now
+	}
 	n.sawMesh = n.sawMesh || m.member
 	if m.known && n.now-n.born < n.schedule.part(4) {
 		n.recalled(reminder{})
@@ -224,7 +232,8 @@ func (n *Node) onWelcome(from origin, m *welcome) {
 	}
 	n.takeBriefing(m.briefing)
 	if m.you == n.listing.addr {
-		n.confirmAddress(from.addr, m.sent)
+		n.confirmAddress(m.sent)
+		n.meetThrough(from.addr, m.contacts[m.links:])
 	}
 	if m.purpose == knockForTime {
 		return

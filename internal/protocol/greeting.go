@@ -56,6 +56,28 @@ func (n *Node) stepIntroduction() {
 	l.introduction.running = n.knockOnStrangers(func(name) bool { return true })
 }
 
+// owesPage reports whether a member of a few stays a stranger until it has told the node whom it knows. Whoever
+// joins through that member later finds the node on its page, so of any two joiners one knows the other.
+func (l *listing) owesPage(member address) bool {
+	return includes(l.strangers, nameOf(member)) && len(l.roster.members) <= fewMembers
+}
+
+// meetThrough takes a member's reply to the node's address, and greets those on a page that it owed who are news.
+func (n *Node) meetThrough(member address, page []contact) {
+	if n.listing.owesPage(member) {
+		if len(page) == 0 {
+			return
+		}
+		for _, k := range page {
+			if _, known := n.contacts.find(k.addr); !known && k.addr != n.listing.addr {
+				n.learn(k)
+				n.knock(k.addr, knockToGreet)
+			}
+		}
+	}
+	n.listing.acquaint(member)
+}
+
 // knockOnStrangers asks the chosen strangers among the contacts to confirm the node's address, and reports whether there are any.
 func (n *Node) knockOnStrangers(chosen func(name) bool) (knocked bool) {
 	for _, k := range n.contacts {

@@ -143,10 +143,14 @@ func (n *Node) agrees(o *outcome) bool {
 		}
 		matched = matched || r.winner == m.winners[i] && r.winner != 0
 	}
-	if n.history.cutIn(o.epoch) != cutNone || n.silenced(o.epoch) {
+	if o.reachedBy != m.wave || n.history.cutIn(o.epoch) != cutNone || n.silenced(o.epoch) {
 		return false
 	}
-	if start := n.epochStart(o.epoch); n.born <= start {
+	start := n.epochStart(o.epoch)
+	if n.besideLonerAt > max(start, 0) && uint64(m.present) > m.sure.Weight() {
+		return false
+	}
+	if n.born <= start {
 		// A frozen node may have slept through the signs of a cut that others have left out.
 		return n.stalledSince(start) < n.schedule.part(16) || !m.lacking && (m.standing.Share <= 0.5 || n.apartAt <= max(start, 0))
 	}
@@ -154,7 +158,7 @@ func (n *Node) agrees(o *outcome) bool {
 	// answer, if it reached that side so soon that it cannot have started deep inside a cut,
 	// and has seen no sign of being on another.
 	majority := m.standing.Share > 0.5 && (!m.lacking || 2*m.sure.Weight() > uint64(m.present))
-	return majority && (n.apartAt == 0 || n.apartAt < n.epochStart(o.epoch)) && (matched || o.reachedAt-n.born < n.schedule.part(5))
+	return majority && (n.apartAt == 0 || n.apartAt < start) && (matched || o.reachedAt-n.born < n.schedule.part(5))
 }
 
 // apart reports whether the node is in a minority, or may have started behind a cut since it has yet to reach the mesh.

@@ -65,13 +65,18 @@ func (n *Node) askNewcomers() {
 	}
 }
 
-// knowsRoster reports whether every attending member is a contact.
-func (n *Node) knowsRoster() bool {
+// knownNames are those of the node and its contacts, in order.
+func (n *Node) knownNames() []name {
 	names := make([]name, 0, len(n.contacts)+1)
 	for _, k := range n.contacts {
 		names = append(names, nameOf(k.addr))
 	}
-	names = union(names, []name{n.name()})
+	return union(names, []name{n.name()})
+}
+
+// knowsRoster reports whether every attending member is a contact.
+func (n *Node) knowsRoster() bool {
+	names := n.knownNames()
 	return n.listing.roster.weigh(func(m *member) bool { return m.state == attending && !includes(names, m.name) }).nodes == 0
 }
 

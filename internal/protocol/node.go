@@ -55,7 +55,9 @@ type Node struct {
 	size        uint32 // of this side, by the last result; 0 if unknown
 	membership
 	apartAt Instant // when it was last apart
-	listing listing
+	// besideLonerAt is when, as a joiner, it may last have shared a side with a member that thought itself alone, and so leaves itself out.
+	besideLonerAt Instant
+	listing       listing
 
 	record    mesh.Record
 	kin       uint8

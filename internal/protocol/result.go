@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -59,6 +58,7 @@ type outcome struct {
 	guessed   bool    // which only its disk had told it
 	roster    *roster
 	reachedAt Instant // when a wave or the result first reached it
+	reachedBy uint64  // and which wave
 	alarmed   bool
 	message   *resultMessage
 	result    *Result
@@ -66,6 +66,12 @@ type outcome struct {
 	serveAt   Instant
 	expires   Instant
 	shared    bool // the hold is over
+}
+
+func (o *outcome) reach(wave uint64, now Instant) {
+	if o.reachedBy == 0 {
+		o.reachedBy, o.reachedAt = wave, now
+	}
 }
 
 func (o *outcome) refuse(why Reason) {
@@ -186,7 +192,8 @@ func (n *Node) takeResult(e EpochID, m *resultMessage) {
 	}
 	start := n.passStart(e)
 	fetched := n.pull.epoch == e && !m.vouched // from a peer that has seen the hold out
-	o.message, o.took, o.reachedAt = m, n.now-start, cmp.Or(o.reachedAt, n.now)
+	o.message, o.took = m, n.now-start
+	o.reach(m.wave, n.now)
 	o.serveAt = start + n.hold()
 	if !fetched {
 		o.serveAt = max(o.serveAt, n.now+2*n.timeout()) // an alarm may be just behind

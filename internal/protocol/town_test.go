@@ -97,6 +97,9 @@ func (w *town) begin(s side) side {
 
 func (w *town) passOn(s side) *resultMessage {
 	w.tb.Helper()
+	if len(s) <= maxBriefed {
+		s.swapAddresses()
+	}
 	order := w.begin(s)
 	leader := order[0].pass
 	leader.conclude(&report{census: w.fold(order)})
@@ -118,6 +121,17 @@ func (w *town) passOn(s side) *resultMessage {
 		}
 	}
 	return &m
+}
+
+// swapAddresses does what walks and greetings would.
+func (s side) swapAddresses() {
+	for _, n := range s {
+		for _, other := range s {
+			if _, known := n.contacts.find(other.listing.addr); !known && other != n {
+				n.learn(contact{addr: other.listing.addr})
+			}
+		}
+	}
 }
 
 func (w *town) fold(s side) census {

@@ -36,8 +36,8 @@ func (n *Node) wellKnown() bool {
 }
 
 // reviewStrangers follows a change of the roster, or with nil of the node's address.
-// Members learn an address soon after attending a pass with it, and later ones get it from their seeds.
-// A few could all move before that, so each of them has to answer a knock.
+// Members learn an address soon after attending a pass with it, and later ones get it from their seeds. A cut may come
+// first, so the node must know theirs. A few could all move before that, so each of them has to answer a knock.
 func (n *Node) reviewStrangers(before *roster) {
 	l := &n.listing
 	if l.roster == nil {
@@ -48,14 +48,15 @@ func (n *Node) reviewStrangers(before *roster) {
 		return // only a move makes strangers of members
 	}
 	at, listed := l.roster.find(n.name())
+	known := n.knownNames()
 	var strangers []name
 	for i := range l.roster.members {
 		m, strange := l.roster.dated(i), false
-		met := listed && isAttending(&m) && m.seen == l.roster.dated(at).seen
+		met := listed && isAttending(&m) && m.seen == l.roster.dated(at).seen && includes(known, m.name)
 		switch {
 		case isGone(&m), listed && i == at, met && (before == nil || !l.roster.few() || !includes(l.strangers, m.name)):
 		case before == nil:
-			strange = !listed || m.seen < l.roster.members[at].joined
+			strange = !listed || m.seen <= l.roster.members[at].joined
 		case before.lists(m.name):
 			strange = includes(l.strangers, m.name)
 		default:

@@ -267,7 +267,7 @@ func (p *pass) join(w wave, rosterBase uint32) {
 		p.raise(ReasonStraggler)
 	default:
 		p.wave, p.rosterBase = w, rosterBase
-		p.outcome.reachedAt = p.node.now
+		p.outcome.reach(w.id, p.node.now)
 		p.judgeEntry()
 	}
 }

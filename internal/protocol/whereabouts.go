@@ -74,10 +74,9 @@ func (n *Node) doubtAddress() {
 }
 
 // confirmAddress notes that a peer has seen the node at its address, in reply to a knock.
-func (n *Node) confirmAddress(by address, sent stamp) {
+func (n *Node) confirmAddress(sent stamp) {
 	l := &n.listing
 	l.doubted = l.doubted && !n.notBefore(sent, l.doubtedAt)
-	l.acquaint(by)
 }
 
 func (w *whereabouts) rechecking() bool { return w.doubted && w.recheck.tries <= linkPatience }
