@@ -40,7 +40,7 @@ type outages struct {
 // solitude is a time in which all links were dark and nobody else answered.
 type solitude struct {
 	from, until Instant // until is 0 while it lasts
-	tries       int     // that went to the dark links meanwhile
+	tries       int     // that went meanwhile to the links that it began with; those dark for longer say nothing of the loss
 	knocks      int     // and to others
 	proved      bool    // the node has shown that it was alone
 	hadSleeper  bool    // a peer was frozen meanwhile, and so may have been on the node's side
@@ -119,7 +119,7 @@ func (n *Node) asked(to address) {
 	n.unanswered++
 	switch s := &n.outages.solitude; {
 	case !s.lasts():
-	case slices.ContainsFunc(n.outages.open, func(o outage) bool { return o.addr == to }):
+	case slices.ContainsFunc(n.outages.open, func(o outage) bool { return o.addr == to && o.first > s.from-n.schedule.part(16) }):
 		s.tries++
 	default:
 		s.knocks++
@@ -222,7 +222,7 @@ func (n *Node) proveCut(o *outage, peerSolitary bool) {
 		n.outages.proved = n.flood.slot
 	}
 	switch s := &n.outages.solitude; {
-	case o.solitary && n.wasAlone(o):
+	case o.solitary && !peerSolitary && n.wasAlone(o): // two that had only each other may have met heavy loss
 		s.proved = true
 		n.history.markCut(o.slot, n.flood.slot, cutAlone)
 	case o.solitary && s.proved && !s.hadSleeper && n.latelySolitary(): // the same cut, whose end this link was slow to show

@@ -15,6 +15,8 @@ const (
 	lossFactor = 8
 	// ampleTries of each contact end a stretched search: at 60% loss they all fail once in 10^7.
 	ampleTries = 96
+	// lastLost links get as many from a node that is left alone. On a larger side they are not all lost at once.
+	lastLost = 2
 	// knockReserve and knocksPerEpoch ration searches. Where an overload makes
 	// links look dead, unrationed searches would keep the overload going.
 	// The reserve of a large mesh finds a 5% side three links.
@@ -77,6 +79,7 @@ func (n *Node) stepSearch() {
 	if len(n.links) == 0 || s.step >= calmTries {
 		n.knockLikely()
 	}
+	n.knockLastLost()
 	s.step++
 	if !s.narrow {
 		n.probeContacts(batch)
@@ -136,6 +139,22 @@ func (n *Node) knockLikely() {
 	for _, k := range n.appendKin(nil, n.kin, 2) {
 		if n.linkAt(k.addr) == nil {
 			n.knock(k.addr, knockToProbe)
+		}
+	}
+}
+
+// knockLastLost gives the last links of a node that has none left their ampleTries, whatever the loss has been.
+// They may be all of its side, and a loss that has only just begun does not stretch the search.
+func (n *Node) knockLastLost() {
+	if len(n.links) > 0 || n.thrifty() || n.search.step > searchSteps {
+		return
+	}
+	for _, l := range n.lost[max(len(n.lost)-lastLost, 0):] {
+		if l.id == 0 || n.flood.slot-l.slot > 1 {
+			continue
+		}
+		for range ampleTries / searchSteps {
+			n.knock(l.addr, knockToProbe)
 		}
 	}
 }

@@ -114,7 +114,9 @@ func (n *Node) widenCheck() {
 // endDarkCheck ends a check that got no answer from some links. A frugal node rescues itself only once, at the first burst.
 func (n *Node) endDarkCheck() {
 	if s := &n.outages.solitude; !n.frugal() && s.lasts() {
-		n.rescue()
+		if len(n.links) > 0 || n.search.exhausted { // or it would spend the ration that the search is waiting for
+			n.rescue()
+		}
 		// A search begins only when links are given up, which may be too late for the node to prove itself alone.
 		if n.now-s.from >= n.schedule.part(16) && !n.searchedAlone() && n.affordKnocks(len(n.contacts)) {
 			n.probeContacts(len(n.contacts))
