@@ -37,6 +37,17 @@ type outages struct {
 	queuedUntil Instant // until then the vigil allows for queues
 }
 
+// stalest is the outage that has gone longest without a ping, or nil if there is none. A cut is booked up to
+// the moment of its proof, so the dead must not keep the living waiting.
+func (all *outages) stalest() (stalest *outage) {
+	for i := range all.open {
+		if o := &all.open[i]; stalest == nil || o.asked < stalest.asked {
+			stalest = o
+		}
+	}
+	return stalest
+}
+
 // solitude is a time in which all links were dark and nobody else answered.
 type solitude struct {
 	from, until Instant // until is 0 while it lasts
@@ -152,7 +163,7 @@ func (n *Node) probeOutages() {
 	case len(all.open) == 0:
 		all.open = nil
 	case n.frugal():
-		n.pingOutage(&all.open[n.rand.IntN(len(all.open))], 1)
+		n.pingOutage(all.stalest(), 1)
 	default:
 		n.pingOutages(1)
 	}
@@ -207,8 +218,8 @@ func (n *Node) endOutage(from origin, m *ping) {
 	default:
 		n.proveCut(&o, m.solitary)
 	}
-	if len(n.outages.open) > 0 && n.now-n.outages.open[0].asked > n.timeout() {
-		n.pingOutage(&n.outages.open[0], 1)
+	if next := n.outages.stalest(); next != nil && n.now-next.asked > n.timeout() {
+		n.pingOutage(next, 1)
 	}
 }
 
