@@ -48,8 +48,9 @@ func (n *Node) echo(from address) {
 	}
 }
 
-// echoes go to its own address in each slot that a node spends alone.
-const echoes = 3
+// echoes go to its own address in each slot that a node spends alone. Losing them all costs it two answers,
+// and at 60% loss happens in one slot of 450.
+const echoes = 12
 
 // checkWhereabouts runs once a slot. A node with no links has nobody to tell it that it has moved, so it calls itself.
 func (n *Node) checkWhereabouts() {
