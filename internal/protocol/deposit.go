@@ -194,7 +194,7 @@ func (n *Node) onReceipt(m *receipt) {
 	}
 	n.answered()
 	if rtt := n.since(m.sent); !p.place.receipts[m.rank] && rtt < n.schedule.part(8) && n.stalledSince(n.now-rtt) == 0 {
-		n.rtt.peak = max(n.rtt.peak, rtt)
+		n.rtt.notePeak(rtt)
 	}
 	p.place.receipts[m.rank] = m.accepted
 	p.place.trying = m.accepted

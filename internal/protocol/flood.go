@@ -76,6 +76,7 @@ func (n *Node) floodTimeout() time.Duration {
 func (n *Node) beginSlot(slot slotID) {
 	old, won := n.flood, n.elected() || len(n.links) == 0 && n.search.exhausted
 	n.closeSlot()
+	n.relaxPeak()
 	f := flood{slot: slot, start: n.instant(n.schedule.slotStart(slot)), rank: old.rank, winner: noWinner}
 	// The last winner starts at once; the others stand in if it does not.
 	wait := n.floodTimeout()

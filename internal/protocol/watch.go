@@ -75,7 +75,8 @@ type roundTrip struct {
 	mean, deviation time.Duration
 	// peak is the slowest recent reply. Nodes are all busy at once, so the mean says little of a flood or a pass.
 	peak   time.Duration
-	lately [2]time.Duration // the node's own slowest, in this pass and the last
+	seen   [2]time.Duration // the slowest reply of any kind that the node has had itself, in this pass and the last
+	lately [2]time.Duration // and the slowest to a ping or a knock
 	least  time.Duration    // the fastest recent reply
 	newest Instant          // when the latest request to be answered was sent
 }
@@ -116,12 +117,27 @@ func (n *Node) timeReply(sent stamp) {
 	n.rtt.add(rtt)
 	n.rtt.lately[0] = max(n.rtt.lately[0], rtt)
 	n.rtt.least = min(cmp.Or(n.rtt.least, rtt), rtt+1)
-	n.rtt.peak = max(n.rtt.peak, rtt)
+	n.rtt.notePeak(rtt)
+}
+
+func (r *roundTrip) notePeak(rtt time.Duration) {
+	r.peak, r.seen[0] = max(r.peak, rtt), max(r.seen[0], rtt)
+}
+
+// relaxPeak lets the peak fade once a slot as well, if the node has had no slow reply of its own lately. Long timeouts
+// would otherwise hold answers up for many epochs after a spell of delay. A neighbour that is still slow renews it in each flood.
+// A node that sees even a short queue keeps its peak, since the next fault will fill that queue again.
+func (n *Node) relaxPeak() {
+	r := &n.rtt
+	if slowest := max(r.seen[0], r.seen[1]); slowest <= max(2*r.least, n.schedule.part(400)) {
+		r.peak = min(r.peak, max(r.peak*3/4, 2*slowest))
+	}
 }
 
 // age lets old extremes fade, once a pass.
 func (r *roundTrip) age() {
-	r.peak, r.least, r.lately = r.peak*7/8, min(r.least*5/4, r.mean), [2]time.Duration{0, r.lately[0]}
+	r.peak, r.least = r.peak*7/8, min(r.least*5/4, r.mean)
+	r.seen, r.lately = [2]time.Duration{0, r.seen[0]}, [2]time.Duration{0, r.lately[0]}
 }
 
 func (r *roundTrip) bound() time.Duration {
