@@ -1,14 +1,14 @@
 package protocol
 
 // dates holds, by name, the first pass that each lost router would have missed, as its last links tell it.
-// After several failed passes the losses of all that time are found at once, and only these tell churn from an outage.
+// After failed passes the losses of all that time are found at once, and only these tell churn from an outage.
 type dates []claim
 
-// of is a member's date, or 0 if no link has heard it since it was last seen.
+// of is a member's date, or 0 if no link has heard it since it was last seen. It may have failed in that very pass.
 func (d dates) of(m *member, now EpochID) EpochID {
 	for _, x := range d {
-		if x.name == m.name && x.since > m.seen {
-			return min(x.since, now)
+		if x.name == m.name && x.since >= m.seen {
+			return min(max(x.since, m.seen+1), now)
 		}
 	}
 	return 0
@@ -57,5 +57,5 @@ func (r *roster) spreadOut(d dates) bool {
 			return false
 		}
 	}
-	return r.weigh(func(m *member) bool { return fresh(m) && m.loss().beyondChurn() }).nodes == 0
+	return !r.anyBeyondChurn(fresh)
 }

@@ -78,16 +78,16 @@ func miss(m *member) { m.state, m.until = missing, 0 }
 func (r *roster) sortLosses(previous EpochID) {
 	e := r.epoch
 	fresh := lostIn(e, e, isAbsent)
+	if previous == e-lossPasses {
+		fresh = lostIn(e-1, e, isAbsent) // one epoch, whichever half the links name
+	}
 	now := r.weigh(fresh)
 	if now.notable() {
 		r.each(fresh, miss)
 	}
-	r.findOutage(previous-lossPasses+1, e)
+	r.findOutage(e-lossPasses, e)
 	// Sides that meet may each have lost too few for the label, at the same time.
-	var dates []EpochID
-	r.each(isChurn, func(m *member) { dates = append(dates, m.since) })
-	slices.Sort(dates)
-	for _, date := range slices.Compact(dates) {
+	for _, date := range r.datesOf(isChurn) {
 		for last := date; last <= date+lossPasses; last++ {
 			r.findOutage(last-lossPasses, last)
 		}

@@ -106,9 +106,8 @@ func (k *rollCall) settle(e EpochID, s schedule, forgive bool) (*roster, loss) {
 	before := cmp.Or(k.roster, &roster{epoch: e, born: e})
 	r, previous := k.mark(before, e), before.epoch
 	r.sight(k.losses)
-	if e-previous > lossPasses {
+	if previous < e-1 {
 		r.backdate(k.losses, previous)
-		previous = e - 1
 	}
 	r.sortLosses(previous)
 	lack := r.writeOff(s, forgive)

@@ -107,8 +107,13 @@ func (m *member) date() EpochID {
 	return m.since
 }
 
-// likelyDate is the middle of the passes in which a member can have been lost.
-func (m *member) likelyDate() EpochID { return m.since - max(m.since-m.seen-1, 0)/2 }
+// earliest is the first pass that a member can have missed, as since is the last. One that is back keeps only since.
+func (m *member) earliest() EpochID {
+	if m.state == attending {
+		return m.since
+	}
+	return min(m.seen+1, m.since)
+}
 
 // merge joins what two sides, or a side and an old disk, know. Either may be nil.
 func (r *roster) merge(other *roster) *roster {
