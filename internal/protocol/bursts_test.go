@@ -56,7 +56,8 @@ func TestChurnThatAHealLeavesOverIsDatedByItsLastLinks(t *testing.T) {
 	s := w.found(140)
 	dead, sliver, rest := s[:3], s[3:4], s[4:]
 	for i, n := range dead { // only the sliver's passes succeed, and it misses everyone at once
-		rest[0].remember(lostPeer{origin: origin{n.id, n.listing.addr}, slot: slotID(w.epoch+1) * slotsPerPass})
+		rest[0].flood.slot = slotID(w.epoch+1) * slotsPerPass
+		rest[0].outlive(&link{origin: origin{n.id, n.listing.addr}}, false)
 		w.expect("cut off", 3+i, true, sliver)
 	}
 	w.heal(sliver, rest)
@@ -70,5 +71,35 @@ func TestAJoinerThatOnlyOneSideMetIsNotForgotten(t *testing.T) {
 	w.pass(sides[0])
 	if both := sides[0][0].listing.roster.merge(sides[1][0].listing.roster); !both.lists(sides[1][1].name()) {
 		t.Errorf("the merged roster is %+v", both.members)
+	}
+}
+
+// Each loss lies between the first pass that it can have missed and the one that found it.
+func TestLossesAreAnOutageIfTheirDatesAllowIt(t *testing.T) {
+	type lost struct {
+		count       int
+		first, last EpochID
+	}
+	for name, tc := range map[string]struct {
+		size     uint32
+		state    attendance
+		lost     []lost
+		labelled bool
+	}{
+		"too few could have gone at once": {310, missing, []lost{{1, 1, 1}, {3, 3, 8}, {1, 5, 5}, {1, 7, 7}, {1, 8, 8}}, false},
+		"no one epoch need have lost 1%":  {333, absent, []lost{{3, 3, 4}, {3, 5, 5}, {1, 12, 12}}, false},
+		"one epoch did":                   {333, absent, []lost{{3, 4, 4}, {3, 5, 5}, {1, 12, 12}}, true},
+		"an outage without dates":         {310, missing, []lost{{7, 1, 12}}, true},
+		"an early one, half of it dated":  {310, missing, []lost{{3, 1, 1}, {4, 1, 12}}, true},
+		"a late one, half of it dated":    {310, missing, []lost{{3, 12, 12}, {4, 1, 12}}, true},
+	} {
+		const base = 1000
+		r := roster{epoch: base + 12}
+		for _, l := range tc.lost {
+			r.members = append(r.members, slices.Repeat([]member{{state: tc.state, of: tc.size, seen: base + l.first - 1, since: base + l.last}}, l.count)...)
+		}
+		if got := r.beyondChurn(); got != tc.labelled {
+			t.Errorf("%s: labelled is %v", name, got)
+		}
 	}
 }

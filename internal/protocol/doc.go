@@ -42,6 +42,7 @@
 //	account.go               what it is owed after a restart
 //	roster.go, losses.go     by name in a small mesh, and which losses are a cut
 //	dates.go, bursts.go      when each was lost, and whether small ones may be added up
+//	departures.go            how those dates outlast the links that knew them
 //	outgrown.go              how long a mesh that has grown large keeps its roster
 //	finding.go               which of the two decides, and when one answer needs a label of its own
 //	listing.go, rollcall.go  a node's own line, and the names on their way up

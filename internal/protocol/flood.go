@@ -57,6 +57,8 @@ type beat struct {
 	wanted    bool // the sender wants this link
 	dialable  bool
 	member    bool // the sender has a stake
+	// departures are for the receiver to keep, in case the sender fails.
+	departures departures
 }
 
 func (m *beat) code(c *codec) {
@@ -66,6 +68,9 @@ func (m *beat) code(c *codec) {
 	codeByte(c, &m.result)
 	codeByte(c, &m.slowest)
 	codeFlags(c, &m.hasResult, &m.ask, &m.wanted, &m.dialable, &m.member)
+	if c.more(len(m.departures) > 0) {
+		m.departures.code(c)
+	}
 }
 
 // floodTimeout is when a node that has heard nothing asks its links.
@@ -104,6 +109,7 @@ func (n *Node) beginSlot(slot slotID) {
 	}
 	n.steerClock()
 	n.refreshQuestions()
+	n.reviewDepartures()
 }
 
 // drawRank favours nodes whose history can be the measure of the next epoch.
@@ -183,6 +189,7 @@ func (n *Node) sendBeat(l *link, ask bool) {
 		slot: uint16(n.flood.slot), winner: n.flood.winner, questions: n.questions,
 		slowest: uint8(min(n.rtt.peak/n.schedule.part(peakUnits), math.MaxUint8)),
 		ask:     ask, wanted: n.wants(l), dialable: n.dialable, member: n.tenure != tenureNone,
+		departures: n.bequest(l),
 	}
 	if o := n.newestShared(); o != nil {
 		m.result, m.hasResult = uint8(o.epoch), true
@@ -205,7 +212,7 @@ func (n *Node) onBeat(from origin, m *beat) {
 	l := n.addLink(from)
 	n.noteRetries(l)
 	l.addr, l.theirs, l.dialable, l.member = from.addr, m.wanted, m.dialable, l.member || m.member
-	l.watch = n.rest(n.timeout())
+	l.watch, l.departures = n.rest(n.timeout()), m.departures
 	f.heard = true
 	// A slow peer's neighbours must be patient too, and theirs a little.
 	n.rtt.peak = max(n.rtt.peak, time.Duration(m.slowest)*n.schedule.part(peakUnits)*3/4)

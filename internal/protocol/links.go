@@ -27,6 +27,8 @@ type link struct {
 	next        passTag // the pass after the last result, if that gave it a stake
 	badge       Badge   // if the peer has said
 	revised     bool    // revisions were sent to it in this slot
+	// departures are what the peer has left with this node.
+	departures departures
 }
 
 func (n *Node) linkTo(id NodeID) *link {
@@ -95,7 +97,8 @@ func (n *Node) loseLink(id NodeID) {
 	if l == nil {
 		return
 	}
-	n.remember(lostPeer{origin: l.origin, slot: n.flood.slot, stake: float32(n.memberStake()), badge: l.badge, missed: l.next, placed: l.placed, novice: !l.member})
+	n.remember(lostPeer{origin: l.origin, slot: n.flood.slot, stake: float32(n.memberStake()), missed: l.next, placed: l.placed, novice: !l.member})
+	n.outlive(l, false)
 	if !n.frugal() && n.outageOf(id) == nil {
 		n.openOutage(l.origin, n.now-n.silence()).solitary = n.outages.solitude.lasts()
 	}
@@ -132,6 +135,9 @@ type bye struct {
 func (m *bye) code(c *codec) { codeFlags(c, &m.leaving) }
 
 func (n *Node) onBye(from origin, m *bye) {
+	if l := n.linkTo(from.id); l != nil && m.leaving {
+		n.outlive(l, true)
+	}
 	n.removeLink(from.id)
 	if m.leaving {
 		n.pass.lose(from.id)

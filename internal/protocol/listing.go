@@ -17,6 +17,7 @@ type listing struct {
 	obscureUntil Instant // it has lately not been well known
 	introduction introduction
 	strangers    []name // members that may not know addr, in order
+	departures   departures
 }
 
 func (n *Node) name() name {
@@ -113,23 +114,6 @@ func (p *pass) rollCall() *rollCall {
 		}
 	}
 	return k
-}
-
-// datedLosses says when the node lost its links, where the roster cannot tell:
-// if several passes have failed, or the link had joined since the last that did not.
-func (n *Node) datedLosses(e EpochID) (losses []claim) {
-	r := n.listing.roster
-	if r == nil || n.stalledSince(n.passStart(r.epoch)) > n.frozen() {
-		return nil // a node that was frozen lost its links long after they went
-	}
-	for _, l := range n.lost {
-		_, listed := r.find(nameOf(l.addr))
-		since := n.schedule.passAt(n.schedule.slotStart(l.slot)) + 1
-		if l.id != 0 && since >= r.epoch && (e-r.epoch > lossPasses || !listed && since > r.epoch) {
-			losses = append(losses, claim{nameOf(l.addr), l.badge, since})
-		}
-	}
-	return latest(losses, nil)
 }
 
 // adoptRoster takes over a result's roster. What the node knows besides is kept unless its pass has heard it.

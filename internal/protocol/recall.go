@@ -21,7 +21,6 @@ type lostPeer struct {
 	origin
 	slot   slotID
 	stake  float32 // that it held; 0 if unknown
-	badge  Badge
 	missed passTag // the pass that made a contact be set aside, or the next after the last that counted a link
 	placed passTag // the last pass in which it had a place, which may yet give it a stake
 	novice bool    // it was never counted
@@ -97,6 +96,7 @@ func (n *Node) memberStake() float64 { return cmp.Or(n.account.going, n.standing
 
 // found takes a peer off the lost list, and reports whether it was there.
 func (n *Node) found(peer origin) bool {
+	n.listing.departures = n.listing.departures.without(peer)
 	before := len(n.lost)
 	n.lost = slices.DeleteFunc(n.lost, func(l lostPeer) bool { return l.addr == peer.addr || l.id == peer.id })
 	return len(n.lost) < before
