@@ -155,7 +155,7 @@ func (n *Node) pingOutages(times int) bool {
 	return len(n.outages.open) > 0
 }
 
-// probeOutages runs with each check of the vigil.
+// probeOutages runs with each check of the vigil, and with each round of a frugal one.
 func (n *Node) probeOutages() {
 	all := &n.outages
 	all.open = slices.DeleteFunc(all.open, func(o outage) bool { return n.flood.slot-o.slot > outageSlots || n.flood.slot < o.slot-1 })

@@ -46,6 +46,9 @@ func (n *Node) stepVigil() {
 	pace := n.pace()
 	v.round++
 	v.due = n.now + n.vigilTimeout()
+	if v.round == 1 || n.frugal() { // a frugal check may hang for half an epoch, and a cut is booked until it is proved
+		n.probeOutages()
+	}
 	switch {
 	case v.round == 1:
 		n.startCheck()
@@ -68,7 +71,6 @@ func (n *Node) stepVigil() {
 }
 
 func (n *Node) startCheck() {
-	n.probeOutages()
 	lit := n.appendLit(make([]origin, 0, maxLinks+ownLinks)) // stays on the stack
 	if len(lit) == 0 {
 		n.endDarkCheck()
