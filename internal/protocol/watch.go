@@ -127,9 +127,10 @@ func (r *roundTrip) notePeak(rtt time.Duration) {
 // relaxPeak lets the peak fade once a slot as well, if the node has had no slow reply of its own lately. Long timeouts
 // would otherwise hold answers up for many epochs after a spell of delay. A neighbour that is still slow renews it in each flood.
 // A node that sees even a short queue keeps its peak, since the next fault will fill that queue again.
+// A relayed deposit can take over twice the fastest round trip with no queue at all.
 func (n *Node) relaxPeak() {
 	r := &n.rtt
-	if slowest := max(r.seen[0], r.seen[1]); slowest <= max(2*r.least, n.schedule.part(400)) {
+	if slowest := max(r.seen[0], r.seen[1]); slowest <= max(3*r.least, n.schedule.part(400)) {
 		r.peak = min(r.peak, max(r.peak*3/4, 2*slowest))
 	}
 }
