@@ -119,3 +119,53 @@ func TestRestartsDoNotAddToALoss(t *testing.T) {
 	}
 	w.expect("with a loss too small for the label", 3, false, s)
 }
+
+func TestRestartsInBatchesAreNoOutageAfterLongChurn(t *testing.T) {
+	w, s := churningTown(t)
+	for range 4 {
+		w.replaceLeavers(s)
+		for i, n := range s[:largeTown*cutShare-leavers] {
+			s[i] = w.reboot(n, n.Saved())
+		}
+		w.expect("with a batch restarted", 1, false, s)
+	}
+}
+
+func TestASlowReturnEndsTheLabelAfterLongChurn(t *testing.T) {
+	const lost, step = 3 * largeTown * cutShare / 2, 4
+	w, s := churningTown(t)
+	w.expect("an outage", 2, true, s[lost:])
+	for away := int(lost); away > 0; away -= step {
+		for i := away - step; i < away; i++ {
+			s[i] = w.reboot(s[i], s[i].Saved())
+		}
+		w.replace(s[lost:])
+		w.pass(s[away-step:])
+	}
+	w.expect("all are back", 4, false, s)
+}
+
+func TestAGroupThatWasWrittenOffDoesNotEndALaterLabel(t *testing.T) {
+	const group, cut = 3 * largeTown * cutShare / 4, largeTown * cutShare
+	w, s := churningTown(t)
+	w.expect("with a loss too small for the label", 4, false, s[group:])
+	w.expect("cut", 4, true, s[group:largeTown-cut-leavers])
+	w.expect("when the first loss is made good", 4, true, s[:largeTown-cut-leavers])
+}
+
+func TestAnOldLossDoesNotOutlastALaterHeal(t *testing.T) {
+	w := newTown(t, 1, time.Minute)
+	s := w.found(largeTown)[largeTown*cutShare-leavers:]
+	for range fadePasses {
+		w.replace(s)
+		w.expect("after a loss too small for the label", 1, false, s)
+	}
+	w.expect("cut", 2, true, s[90:])
+	for away := 60; away >= 0; away -= 30 {
+		for range leavers {
+			w.replace(s[90:])
+		}
+		w.pass(s[away:])
+	}
+	w.expect("healed in steps", 4, false, s)
+}
