@@ -80,11 +80,45 @@ Before, 3 of about 4,000 had a wrong label; after the first and last change 4 of
 **What failed.** We first gave every saved contact the saved stake, to leave the state file alone. Routers that had joined during the cut then claimed stakes, and a majority said whole (`6f3f778`).
 The swarm could not see it: simulated addresses rise with the node's number, contacts are sorted, and so joiners never came among the first 48. The audit found it by mixing the addresses. The simulator's are still in order.
 
+## Lost disks, old disks and restarts
+
+Seven of the ten wrong labels that we traced next had one shape: routers lost their disks, and then they or their peers restarted. The wiped forgot what they had been told,
+took a joiner's stake for their ceiling, and their former links forgot them. Both sides now save it (`account.go`). Six of the seven now pass; 87810422 does not.
+
+Wrong labels are too rare to count in meshes this dear, so we measured the share itself: 10% die at the start, disks and cuts do their worst, and the share should end at 0.9.
+That showed the opposite fault. In 11 of 60 runs the release ended over 0.45 points too high, and in two it said whole. After growth, old disks and stale contacts
+remember a larger stake, and the largest word won. Now a former link dates its word and overrules both, and an excess waits seven slots for it. 7 of the 60 end too high, one whole, and one 2 points too low.
+
+| Option | Outcome |
+| --- | --- |
+| A second ledger, of heads | It needs every correction that the first has. Not built |
+| Poll the contacts from before the cut | Contacts are an uneven sample, and an error would end a true label. Not built |
+| Take back an excess after the first count | The ledger would write it off as churn. Not built |
+
+## Write-offs
+
+The simulator's meshes are a few epochs old. A real one has seen enough churn to hold the most write-offs, 2%, for ever, and we had never tested that.
+In the ledger alone, with that pool full, restarting 1.6% of the routers was booked as a loss, and an outage that ended slowly kept its label.
+Groups had been excused from repaying for that reason, so a group that had really been written off ended the label of a later cut.
+
+A second count, of those that left together, has no place in a result that released routers can read. So the one count now keeps only 0.5% of churn, and more fades in 64 passes.
+Nearly every return repays it. A router that missed a result of the whole mesh now counts as a return too, and no longer hides a loss.
+
+| 4,000 runs of 1,000 routers, mostly with losses near 2% | Missing | Stuck |
+| --- | --- | --- |
+| Release | 165 | 165 |
+| Now | 23 | 77 |
+
+Letting every return repay in full gave fewer missing labels still, but after passes judged by released routers, which fill the pool, five times as many stuck. A large return therefore repays at most 1%.
+With that limit, the pool full and no fading, about three times as many stick as in the release, so a mesh in the middle of an upgrade is worse off.
+
 ## What is left
 
 - Churn is an estimate. If much more than usual leaves while passes fail, it looks like an outage, and a loss within a few routers of 2% can be taken for churn.
 - A large mesh that grows by half or more while many restart can still mix old stakes with new, either way.
-- A router that has no stake on its disk gets it from peers that remember it. If it is counted as a joiner and restarts before they have told it, the label stays on (10023146).
+- A router that loses its disk twice before it has been paid, or gets a copy of another's, loses what it was owed (87810422).
 - A copy of a dead router's disk, at an address that no roster has listed, is that router after a move as far as anyone can tell (102004868).
-- Old disks bring back stakes from before the mesh grew, which can make up for a small cut.
-- Routers that return in the pass in which others are cut off hide as many of them.
+- Old disks still bring back stakes from before the mesh grew if their former links have restarted too. Joiners that are wiped before their first count can be paid a stake.
+- Under a label, routers that return in the pass in which others are cut off can hide as many of them.
+- An outage that ends more slowly than churn goes on is taken for returns from churn, and keeps its label. At 0.6% an epoch, over half of the ledger's runs ended labeled, before and after.
+- Routers that left as churn and return under a label add to the share once the 0.5% is used up.
