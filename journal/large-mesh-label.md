@@ -87,7 +87,7 @@ took a joiner's stake for their ceiling, and their former links forgot them. Bot
 
 Wrong labels are too rare to count in meshes this dear, so we measured the share itself: 10% die at the start, disks and cuts do their worst, and the share should end at 0.9.
 That showed the opposite fault. In 11 of 60 runs the release ended over 0.45 points too high, and in two it said whole. After growth, old disks and stale contacts
-remember a larger stake, and the largest word won. Now a former link dates its word and overrules both, and an excess waits seven slots for it. 7 of the 60 end too high, one whole, and one 2 points too low.
+remember a larger stake, and the largest word won. Now a former link dates its word and overrules both, and an excess waits seven slots for it. 8 of the 60 end too high, one whole, and one 2 points too low.
 
 | Option | Outcome |
 | --- | --- |
