@@ -142,7 +142,7 @@ func (h *Host) RandomPeer() (peer netip.AddrPort, ok bool) {
 	return netip.AddrPort{}, false
 }
 
-// Node n has the address 10.0.0.0 plus n. A change of address takes the next port.
+// Each node has one address in 10.0.0.0/8. A change of address takes the next port.
 const firstPort = 7000
 
 // Addresses are not in the order of the nodes, which is that of their joining: a protocol could come to rely on it.
