@@ -81,6 +81,22 @@ func TestWhatIsWorthAWrite(t *testing.T) {
 	}
 }
 
+func TestAMoveIsSavedAfterStakesHaveSpentTheirWrites(t *testing.T) {
+	disk := openStore(t)
+	s, current := restarted(disk), listedAt(1, 7, 1)
+	for i := range 20 {
+		current.Account.Owed = float64(i) / 100
+		s.consider(current, 0, someDay)
+	}
+	if got := restarted(disk).onDisk.Account; got == current.Account {
+		t.Fatal("the writes for stakes never ran out")
+	}
+	moved := listedAt(2, 7, 1)
+	if s.consider(moved, 0, someDay); restarted(disk).onDisk.Address != moved.Address {
+		t.Error("the disk kept the old address")
+	}
+}
+
 func TestCrashLoopWithFlappingCutKeepsBudgetAndLabel(t *testing.T) {
 	disk := openStore(t)
 	for minute := range 24 * 60 {
