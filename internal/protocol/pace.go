@@ -37,10 +37,10 @@ const (
 // A check that began so ends so, or the few pings that it has sent would pass for a whole burst.
 func (n *Node) frugal() bool { return n.thrifty() || n.vigil.frugal }
 
-// strained reports whether the node's own bursts may be what keeps a queue full. A side of two or three
+// strained reports whether the node's own bursts may be what keeps a queue full. A side of up to four
 // is not rationed: they are too few to fill one, and to see each short cut unless all of them look.
 func (n *Node) strained() bool {
-	few := n.listing.roster != nil && n.size <= fewMembers && len(n.links) < ownLinks
+	few := n.listing.roster != nil && n.size <= fewMembers && len(n.links) <= ownLinks
 	return n.now < n.outages.queuedUntil || !few && n.pingsPaid-n.now > pingReserve*n.schedule.part(pingsPerEpoch)
 }
 
