@@ -23,7 +23,7 @@ func (n *Node) entryInto(e EpochID, w wave) entry {
 	cut, stalled := n.history.cutIn(e), n.stalledIn(e)
 	// The winners miss the end of a long cut early in the epoch, which a pause could bring over the limit.
 	healing := stalled > n.schedule.part(16) && n.history.of(e)[0].parted
-	alone := !n.paired() && (cut == cutAlone || !same && w.steady && n.history.cutOff(e) && !n.thrifty())
+	alone := !n.mayHaveHadCompany() && (cut == cutAlone || !same && w.steady && n.history.cutOff(e) && !n.thrifty())
 	calm := same && cut == cutNone && !healing
 	switch {
 	case n.sabotage == SabotageEntry, calm && !n.silenced(e):
@@ -49,12 +49,14 @@ func (p *pass) excused() bool {
 	}
 	slot := slotID(p.epoch) * slotsPerPass
 	alone := n.history.cutIn(p.epoch) == cutAlone || !n.thrifty() && n.history.at(slot-1).cutOff
-	return alone && !n.paired() && !n.obscureIn(p.epoch)
+	return alone && !n.mayHaveHadCompany() && !n.obscureIn(p.epoch)
 }
 
-// paired reports whether the node may be wrong to think that it was alone. With one peer on its side,
-// most of the tries that proved it went to the far side, and heavy loss may have taken the rest.
-func (n *Node) paired() bool { return len(n.links) < 2 && (n.size == 2 || n.lossy()) }
+// mayHaveHadCompany reports whether the node may be wrong to think that it was alone. With few peers on its side,
+// most of the tries that proved it went to the far side or the dead, and heavy loss may have taken the rest.
+func (n *Node) mayHaveHadCompany() bool {
+	return len(n.links) < 2 && (n.size == 2 || n.lossy()) || len(n.links) < ownLinks && len(n.outages.open) > 0
+}
 
 // frozen is the least stall that excuses a node from an epoch it could not keep up with. A shorter one may be mere load.
 func (n *Node) frozen() time.Duration { return n.schedule.part(9) }
