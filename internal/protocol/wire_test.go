@@ -90,6 +90,10 @@ func TestAppendedFieldsAreFixed(t *testing.T) {
 			"02" + "00000000" + "12" + zeros(16),
 			"02" + "0d" + "020000000300000005" + "0100000009" + "01000000070000000800" + "010000000b0000000c60" + listHex,
 		},
+		"departures": {
+			&beat{departures: departures{{origin: origin{addr: v4}, badge: 9, since: 100}, {origin: origin{addr: v4}, since: 99}}},
+			zeros(15), "64" + "02" + "047f0000010007" + "00000009" + "00" + "047f0000010007" + zeros(4) + "01",
+		},
 		"faded census": {&census{before: standing{faded: 5}}, zeros(5) + "02" + zeros(16), "05"},
 		"churn":        {&census{churn: churn{2, 0.5, 1}}, zeros(5) + "02" + zeros(17), "40000000" + "3f000000" + "3f800000"},
 		"patch": {
@@ -182,6 +186,28 @@ func FuzzReceive(f *testing.F) {
 		h.now = midPass
 		n.Receive(h.now, testAddr(1), 100, payload)
 		runAlone(n, h, midPass+testEpoch/2)
+		for _, sent := range h.sent {
+			if len(sent) > MaxPayload {
+				t.Fatalf("sent %d bytes", len(sent))
+			}
+		}
+	})
+}
+
+// FuzzDepartures has a link leave a list with a node of a small mesh and then fail, so that the node acts on it.
+func FuzzDepartures(f *testing.F) {
+	n, _ := newTestNode(f, 100)
+	left := departures{{origin: origin{addr: addressOf(testAddr(7))}, badge: 9, since: n.flood.slot.epoch()}}
+	f.Add(encode(0, left.code)[1:])
+	f.Fuzz(func(t *testing.T, list []byte) {
+		n, h := listedNode(t, 101)
+		hello := beat{slot: uint16(n.flood.slot), winner: 1, wanted: true, questions: n.questions}
+		n.Receive(h.now, testAddr(1), 100, append(encode(kindBeat, hello.code), list...))
+		n.loseLink(100)
+		if kept := len(n.listing.departures); kept > maxDepartures {
+			t.Fatalf("the node keeps %d departures", kept)
+		}
+		runAlone(n, h, 2*testEpoch)
 		for _, sent := range h.sent {
 			if len(sent) > MaxPayload {
 				t.Fatalf("sent %d bytes", len(sent))
