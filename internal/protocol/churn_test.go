@@ -156,7 +156,7 @@ func TestAGroupThatWasWrittenOffDoesNotEndALaterLabel(t *testing.T) {
 func TestAnOldLossDoesNotOutlastALaterHeal(t *testing.T) {
 	w := newTown(t, 1, time.Minute)
 	s := w.found(largeTown)[largeTown*cutShare-leavers:]
-	for range fadePasses {
+	for range 64 {
 		w.replace(s)
 		w.expect("after a loss too small for the label", 1, false, s)
 	}
@@ -168,4 +168,18 @@ func TestAnOldLossDoesNotOutlastALaterHeal(t *testing.T) {
 		w.pass(s[away:])
 	}
 	w.expect("healed in steps", 4, false, s)
+}
+
+func TestChurnThatReturnsDoesNotEndALabel(t *testing.T) {
+	const off, cut = 3 * largeTown * cutShare / 4, 9 * largeTown * cutShare / 8
+	w := newTown(t, 1, time.Minute)
+	s := w.found(largeTown)
+	for i := range int(off) {
+		w.expect("ordinary churn", 1, false, s[i+1:])
+	}
+	w.expect("cut", 2, true, s[off:largeTown-cut])
+	for i := int(off) - 1; i >= 0; i-- {
+		s[i] = w.reboot(s[i], s[i].Saved())
+		w.expect("as the churn returns", 1, true, s[i:largeTown-cut])
+	}
 }

@@ -14,8 +14,6 @@ const (
 	churnShare = 0.01
 	// writeOffPasses without a new one end the memory of nodes that were written off.
 	writeOffPasses = 32
-	// fadePasses of a whole mesh wear down the most write-offs that it can hold to those of ordinary churn.
-	fadePasses = 64
 	// maxDilution is how much a side may have grown while a member was away.
 	maxDilution = 4
 	// majorityMemory is how long a majority stays labelled without a heal.
@@ -147,17 +145,18 @@ func (k *census) shifted(nodes float64) bool {
 // repaid is how many of those who have returned are taken to have been written off.
 func (k *census) repaid(left, returned, passes float64) float64 {
 	before := &k.before
-	repaid, size := min(float64(before.writtenOff), returned), k.nodes(before.Share)
+	repaid := min(float64(before.writtenOff), returned)
 	switch {
-	case before.partition() && !before.majority() && k.shifted(returned-max(left, 0)):
+	case before.partition() && k.shifted(returned-max(left, 0)):
 		return 0 // so many at once are the ones that were missed
-	case k.shifted(returned) && (k.shifted(left) || !before.majority()):
+	case before.partition() && before.Share > 0.5 && returned-max(left, 0) >= passChurn*k.nodes(1):
+		return min(repaid, math.Ceil(before.lately)+float64(before.faded)) // what was written off long ago does not return together
+	case k.shifted(returned), before.partition() && before.Share > 0.5 && k.shifted(math.Abs(left-returned)):
 		// Most were restarted since the last pass. To take them for older losses would book as many new ones.
 		return min(repaid, math.Ceil(before.lately))
-	case k.shifted(returned):
-		// Most are the ones that were missed. What they repay in error must be too little to keep the label on.
-		return min(repaid, math.Ceil(max(before.lately, churnShare*size)))
-	case passes > 1 && returned < passes*passChurn*size/2:
+	case before.Share == 1 && min(left, returned) > passChurn*k.nodes(1):
+		return min(repaid, max(math.Ceil(before.lately), passChurn*k.nodes(1))) // the rest are a batch of restarts
+	case passes > 1 && returned < passes*passChurn*k.nodes(before.Share)/2:
 		return min(repaid, math.Round(returned/passes)) // the rest were restarted while passes failed
 	default:
 		return repaid
@@ -168,22 +167,6 @@ func (k *census) repaid(left, returned, passes float64) float64 {
 func (k *census) shareOfOutage(lost float64, e EpochID) bool {
 	before := &k.before
 	return before.partition() && lost >= cutNodes && lost >= max(before.passesTo(e)*passChurn, churnShare)*k.nodes(before.Share)
-}
-
-// remembered is the most write-offs that a majority keeps. Whoever returns repays them, so each that is gone for good
-// counts against a later heal. Of churn it keeps only a pass's worth. More that left together may well return together, and fade slowly.
-func (k *census) remembered(after *standing, lost, repaid float64) float64 {
-	before, e := &k.before, after.epoch
-	size := k.nodes(before.Share)
-	most := max(cutShare*size, 2*cutNodes)
-	if lost >= max(before.passesTo(e)*passChurn, churnShare)*size {
-		return most
-	}
-	earlier := float64(before.writtenOff) - repaid
-	if !before.partition() {
-		earlier -= math.Floor((cutShare*size + float64(e%fadePasses)) / fadePasses) // the epoch spreads the remainder
-	}
-	return min(most, max(passChurn*size, 2*cutNodes, earlier, math.Ceil(after.lately)+float64(after.faded)))
 }
 
 // ledger books the pass's losses and returns.
@@ -225,7 +208,7 @@ func (k *census) ledger(e EpochID) standing {
 		owed = max(owed, after.lately)
 	}
 	if after.Share > 0.5 {
-		owed = min(owed, k.remembered(&after, lost, repaid))
+		owed = min(owed, max(cutShare*size, 2*cutNodes))
 	}
 	after.writtenOff = uint32(min(owed, math.MaxInt32))
 	return after
