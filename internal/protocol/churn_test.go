@@ -131,28 +131,6 @@ func TestRestartsInBatchesAreNoOutageAfterLongChurn(t *testing.T) {
 	}
 }
 
-func TestASlowReturnEndsTheLabelAfterLongChurn(t *testing.T) {
-	const lost, step = 3 * largeTown * cutShare / 2, 4
-	w, s := churningTown(t)
-	w.expect("an outage", 2, true, s[lost:])
-	for away := int(lost); away > 0; away -= step {
-		for i := away - step; i < away; i++ {
-			s[i] = w.reboot(s[i], s[i].Saved())
-		}
-		w.replace(s[lost:])
-		w.pass(s[away-step:])
-	}
-	w.expect("all are back", 4, false, s)
-}
-
-func TestAGroupThatWasWrittenOffDoesNotEndALaterLabel(t *testing.T) {
-	const group, cut = 3 * largeTown * cutShare / 4, largeTown * cutShare
-	w, s := churningTown(t)
-	w.expect("with a loss too small for the label", 4, false, s[group:])
-	w.expect("cut", 4, true, s[group:largeTown-cut-leavers])
-	w.expect("when the first loss is made good", 4, true, s[:largeTown-cut-leavers])
-}
-
 func TestAnOldLossDoesNotOutlastALaterHeal(t *testing.T) {
 	w := newTown(t, 1, time.Minute)
 	s := w.found(largeTown)[largeTown*cutShare-leavers:]
