@@ -45,8 +45,10 @@ Sixteen pairs in one scenario make it visible.
 | `6ddb660` | 212 |
 | Only tries to the links that the solitude began with count | 8 |
 | And not if the peer that answers was solitary too | 4 |
+| And not with one or two links while another peer is still dark | 0 |
 
-What is left is about the stated chance, since a run has some 100 such spells. A wrong guess on the way: that the search gave the last link too few tries. That was true, and mending it took
+We took the 4 for the stated chance, until seed 5166 of the first million failed: there all links go dark at once, and most tries go to the dead. Subtracting each
+dark peer's tries left 3 of 20,000 runs of that file, from about 20. The last row is simpler and left none. Another wrong guess: that the search gave the last link too few tries. That was true, and mending it took
 `pair-in-heavy-loss.json` from 2 of 3,000 to none, but left the commoner cause at 22 of 3,000 from 23.
 
 ## A pair that misses short cuts
@@ -54,12 +56,8 @@ What is left is about the stated chance, since a run has some 100 such spells. A
 Pings to the lost far side used up the ration, so the vigil of both went frugal, and with slow replies a check outlasted a cut of E/24. Taps should have added the silences up,
 but the cuts themselves had raised the measured loss. Without the ration the file went from 164 of 1,000 seeds to none of 400.
 
-The ration is there for hundreds of nodes behind one queue, so it is lifted for sides of up to 96 that have a roster. With 12 such nodes to a machine:
-
-| Packets a second that a machine handles | Answered before | After |
-| --- | --- | --- |
-| 1,000 | 56% | 52% |
-| 1,600 | 81% | 81% |
-| 3,000 | 91% | 91% |
+The ration is there for hundreds of nodes behind one queue, so we lifted it for sides of up to 96 (`82aa2c8`), and checked only crowded machines: 56% to 52% answered on the worst.
+An outside review tried 30% loss on 40 nodes, where it took the answered share from 60% to 46% and traffic from 778 to 2,194 B/s. It is now lifted for nodes with up to three links, which costs neither.
+With up to two, a side of four still failed under 1 of 300 seeds.
 
 Lifting it broke `alone-in-heavy-loss.json`, slow under 79 of 1,500 seeds from 9: a keen vigil spent the knocks that the search was waiting for. A node with no links now leaves them to the search, which gives 3.

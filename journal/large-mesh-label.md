@@ -101,16 +101,28 @@ The simulator's meshes are a few epochs old. A real one has seen enough churn to
 In the ledger alone, with that pool full, restarting 1.6% of the routers was booked as a loss, and an outage that ended slowly kept its label.
 Groups had been excused from repaying for that reason, so a group that had really been written off ended the label of a later cut.
 
-A second count, of those that left together, has no place in a result that released routers can read. So the one count now keeps only 0.5% of churn, and more fades in 64 passes.
-Nearly every return repays it. A router that missed a result of the whole mesh now counts as a return too, and no longer hides a loss.
+A second count, of those that left together, has no place in a result that released routers can read. So in `d1e0960` the one count keeps only 0.5% of churn, and more fades in 64 passes.
+Nearly every return repays it. Apart from that, a router that missed a result of the whole mesh now counts as a return too, and no longer hides a loss.
 
 | 4,000 runs of 1,000 routers, mostly with losses near 2% | Missing | Stuck |
 | --- | --- | --- |
 | Release | 165 | 165 |
-| Now | 23 | 77 |
+| `d1e0960` | 23 | 77 |
 
 Letting every return repay in full gave fewer missing labels still, but after passes judged by released routers, which fill the pool, five times as many stuck. A large return therefore repays at most 1%.
 With that limit, the pool full and no fading, about three times as many stick as in the release, so a mesh in the middle of an upgrade is worse off.
+
+**We took it back.** Those runs had routers that leave for good. An outside review let them come back, as home routers do, and mixed real programs.
+
+| Wrong labels | Release | `d1e0960` | Kept |
+| --- | --- | --- | --- |
+| Twelve of 750 go off slowly, 19 are cut off, and the twelve return | 0 of 4 | 4 of 4 | 0 of 3 |
+| The ledger alone: 6% an hour go off and on, and 2.5% are cut off for two hours | 1 of 20 | 19 of 20 | 1 of 20 |
+| Half of the routers run the release, and a 3% outage ends in two steps | | 3 of 12 | 0 of 12 |
+
+What is kept is the release's rule, with one case for restarts in batches. So two of that commit's tests fail again and went with it: a slow return keeps the label,
+and a group that was written off can end a later one. One count cannot tell who has returned. The returner could, now that a former link dates its word:
+the next thing to try is a trailing field of the census for the stakes of those who were missed since the label began.
 
 ## What is left
 
@@ -120,5 +132,5 @@ With that limit, the pool full and no fading, about three times as many stick as
 - A copy of a dead router's disk, at an address that no roster has listed, is that router after a move as far as anyone can tell (102004868).
 - Old disks still bring back stakes from before the mesh grew if their former links have restarted too. Joiners that are wiped before their first count can be paid a stake.
 - Under a label, routers that return in the pass in which others are cut off can hide as many of them.
-- An outage that ends more slowly than churn goes on is taken for returns from churn, and keeps its label. At 0.6% an epoch, over half of the ledger's runs ended labeled, before and after.
-- Routers that left as churn and return under a label add to the share once the 0.5% is used up.
+- An outage that ends more slowly than churn goes on is taken for returns from churn, and keeps its label. At 0.6% an epoch, over half of the ledger's runs ended labeled.
+- A group that was written off, and returns together under a later label, adds to the share.
