@@ -67,10 +67,11 @@ func (s *saver) urgency(current state) (urgency store.Urgency, due bool) {
 		len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0,
 		len(current.Roster) > 0 && current.Badge != s.onDisk.Badge:
 		return store.ForRevision, true
-	case len(current.Roster) > 0 && current.Address != s.onDisk.Address: // restarted by itself, it could not learn of the move, and would refuse
+	case len(current.Roster) > 0 && !current.Obscure && (s.onDisk.Obscure || current.Address != s.onDisk.Address):
+		// Restarted by itself, it could not learn that all know its address, and would refuse.
 		return store.ForAddress, true
 	case stakeMoved(was, is) && (was.Stake == 0 || !stakeMoved(s.previous, is)), current.Account != s.onDisk.Account,
-		len(current.Roster) > 0 && len(s.onDisk.Roster) == 0:
+		len(current.Roster) > 0 && (len(s.onDisk.Roster) == 0 || current.Address != s.onDisk.Address):
 		return store.ForStake, true
 	default:
 		return store.ForContacts, s.damaged || halfNew(s.onDisk.Contacts, current.Contacts)

@@ -41,6 +41,11 @@ func listedAt(port uint16, badge protocol.Badge, roster byte) state {
 	return s
 }
 
+func obscure(s state) state {
+	s.Obscure = true
+	return s
+}
+
 func owed(stake float64) state {
 	s := stateOf(15, 20, 0.29, 0.008)
 	s.Account.Owed = stake
@@ -72,6 +77,8 @@ func TestWhatIsWorthAWrite(t *testing.T) {
 		{"roster changed", listedAt(1, 7, 2), false},
 		{"moved", listedAt(2, 7, 2), true},
 		{"new badge", listedAt(2, 9, 2), true},
+		{"moved, and not all know it", obscure(listedAt(3, 9, 2)), true},
+		{"all know it", listedAt(3, 9, 2), true},
 	} {
 		before, now := disk.Writes(), time.Duration(i)*time.Hour
 		s.consider(step.state, now, someDay.Add(now))
@@ -92,8 +99,11 @@ func TestAMoveIsSavedAfterStakesHaveSpentTheirWrites(t *testing.T) {
 		t.Fatal("the writes for stakes never ran out")
 	}
 	moved := listedAt(2, 7, 1)
-	if s.consider(moved, 0, someDay); restarted(disk).onDisk.Address != moved.Address {
-		t.Error("the disk kept the old address")
+	for _, moved.Obscure = range []bool{true, false} {
+		s.consider(moved, 0, someDay)
+	}
+	if got := restarted(disk).onDisk; got.Address != moved.Address || got.Obscure {
+		t.Errorf("the disk has address %v, obscure %v", got.Address, got.Obscure)
 	}
 }
 

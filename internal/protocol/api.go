@@ -89,7 +89,9 @@ type Saved struct {
 	Standing Standing  `json:"standing"`
 	// Address is where the peers of a small mesh last saw the node.
 	Address netip.AddrPort `json:"address,omitzero"`
-	Badge   Badge          `json:"badge,omitempty"`
+	// Obscure is set while some members may not know Address. Roster names them; this tells the shell that it is worth a write when they do.
+	Obscure bool  `json:"obscure,omitempty"`
+	Badge   Badge `json:"badge,omitempty"`
 	// Roster lists the members of a small mesh, as on the wire.
 	Roster []byte `json:"roster,omitempty"`
 	// Founder is set while the node is still to begin the mesh.

@@ -135,7 +135,7 @@ func (n *Node) restore(saved Saved) {
 func (n *Node) Saved() Saved {
 	saved := Saved{Standing: n.standing.Standing, Roster: n.listing.save(), Badge: n.listing.badge, Founder: n.founder && n.tenure == tenureNone, Contacts: make([]Contact, 0, len(n.lost)+len(n.contacts))}
 	if n.listing.addr.port != 0 {
-		saved.Address = n.listing.addr.addrPort()
+		saved.Address, saved.Obscure = n.listing.addr.addrPort(), len(n.listing.strangers) > 0
 	}
 	if n.tenure == tenureNone {
 		saved.Standing.Stake = 0

@@ -37,8 +37,8 @@ const (
 // A check that began so ends so, or the few pings that it has sent would pass for a whole burst.
 func (n *Node) frugal() bool { return n.thrifty() || n.vigil.frugal }
 
-// strained reports whether the node's own bursts may be what keeps a queue full. A side of up to four
-// is not rationed: they are too few to fill one, and to see each short cut unless all of them look.
+// strained reports whether the node's own bursts may be what keeps a queue full. A node of a few with no more links than its
+// picks is not rationed: it may be on a side of up to four, who are too few to see each short cut unless all of them look.
 func (n *Node) strained() bool {
 	few := n.listing.roster != nil && n.size <= fewMembers && len(n.links) <= ownLinks
 	return n.now < n.outages.queuedUntil || !few && n.pingsPaid-n.now > pingReserve*n.schedule.part(pingsPerEpoch)
