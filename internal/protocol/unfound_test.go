@@ -53,6 +53,17 @@ func TestInALargerMeshAPassTogetherIsAMeeting(t *testing.T) {
 	expectWellKnown(t, "after the heal", mover, true)
 }
 
+func TestTheDiskSaysWhetherAllKnowANewAddress(t *testing.T) {
+	w := newTown(t, 1, usualEpoch)
+	s := w.found(2 * fewUnfound)
+	if s[0].rename(w.newAddress()); !s[0].Saved().Obscure {
+		t.Error("a mover is not obscure")
+	}
+	if w.pass(s); s[0].Saved().Obscure {
+		t.Error("it is still obscure after a pass with every member")
+	}
+}
+
 // A go-between brings word that the stranger ran later than the node's move, or under another name.
 func TestNewsOfAStrangerIsNoMeeting(t *testing.T) {
 	for _, c := range []struct {
