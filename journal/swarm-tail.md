@@ -27,7 +27,7 @@ The fixes after it each closed a real case and did not move the rate.
 | --- | --- |
 | Shrink a seed, and run the file under hundreds of seeds | The only proof that a fix works. The best files are in `testdata/races` |
 | Draw only meshes of up to 12, or only some verbs | Eight times as many of those scenarios for the same time |
-| Write a generator for the kind that a seed shows | 11 wrong in 15,658 scenarios of [joiners](joiners-and-pairs.md), where the swarm had two in two million |
+| Write a generator for the kind that a seed shows | 11 wrong in 15,658 scenarios of [joiners](joiners-and-pairs.md), where the swarm had two in 26 million epochs |
 | Give every scenario 650 to 780 nodes | 16 wrong labels in 10,897 scenarios at `b3adf96`, and no wrong number |
 | Outside checks on real processes | Two wrong answers that the swarm had not given, since its disks are saved at each crash and its runs are short, and two kinds of needless refusal |
 
