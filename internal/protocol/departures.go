@@ -65,7 +65,7 @@ func (n *Node) outlive(l *link, polite bool) {
 	if r := n.listing.roster; r == nil || n.stalledSince(n.passStart(r.epoch)) > n.frozen() {
 		return // a node that was frozen loses its links long after they went
 	}
-	x := departure{origin: l.origin, badge: l.badge, since: n.schedule.passAt(n.schedule.slotStart(n.flood.slot)) + 1}
+	x := departure{origin: l.origin, badge: l.badge, since: n.schedule.passAfter(n.flood.slot)}
 	if polite {
 		x.badge, x.noted = 0, n.flood.slot
 	}

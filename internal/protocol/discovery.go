@@ -110,10 +110,10 @@ func (n *Node) knock(to address, why purpose) {
 		m.wantKin = n.countKin() < keptKin && !n.small()
 	}
 	m.wantPage = m.wantPage || !n.joined || why == knockToProbe && n.seeksMember() && n.lacksContacts()
-	if why != knockToGreet && n.listing.owesPage(to) {
-		m.wantPage, m.after = true, to // the pages of several members then cover a list that is too long for one
-	}
 	if why != knockToGreet {
+		if n.listing.owesPage(to) {
+			m.wantPage, m.after = true, to // the pages of several members then cover a list that is too long for one
+		}
 		n.asked(to)
 	}
 	n.send(to, kindKnock, m.code)

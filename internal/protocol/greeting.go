@@ -59,7 +59,7 @@ func (n *Node) stepIntroduction() {
 // owesPage reports whether a member of a few stays a stranger until it has told the node whom it knows. Whoever
 // joins through that member later finds the node on its page, so of any two joiners one knows the other.
 func (l *listing) owesPage(member address) bool {
-	return includes(l.strangers, nameOf(member)) && len(l.roster.members) <= fewMembers
+	return len(l.strangers) > 0 && len(l.roster.members) <= fewMembers && includes(l.strangers, nameOf(member))
 }
 
 // meetThrough takes a member's reply to the node's address, and greets those on a page that it owed who are news.

@@ -55,7 +55,7 @@ func (n *Node) savedLost(l lostPeer) Contact {
 	if n.listing.roster == nil && (n.standing.partition() || !l.novice && !n.longLost(l)) {
 		k.Stake, k.Missed = l.stake, uint32(l.missed)
 		if l.missed == 0 && l.id != 0 {
-			k.Missed = uint32(n.schedule.passAt(n.schedule.slotStart(l.slot)) + 1)
+			k.Missed = uint32(n.schedule.passAfter(l.slot))
 		}
 	}
 	return k

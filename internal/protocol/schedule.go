@@ -37,6 +37,9 @@ func (s schedule) passStart(e EpochID) meshTime { return s.end(e) - meshTime(s.p
 
 func (s schedule) passAt(t meshTime) EpochID { return s.endedAt(t + meshTime(s.passLead())) }
 
+// passAfter is the first pass that a peer lost in a slot would have missed.
+func (s schedule) passAfter(id slotID) EpochID { return s.passAt(s.slotStart(id)) + 1 }
+
 func (s schedule) endedAt(t meshTime) EpochID { return EpochID(t / meshTime(s.part(2))) }
 
 func (s schedule) slotStart(id slotID) meshTime {

@@ -2,30 +2,30 @@ package check
 
 import "testing"
 
-// Nodes 0 and 1 are cut off from node 2, which then fails. Node 3 starts on its side, and two more follow.
+// joinersBehindACut has the first nodes cut off from one more, which then fails. A joiner starts on its side, and two more follow.
+func joinersBehindACut(first int, othersJoin float64) *fixture {
+	f := newFixture(first + 1)
+	f.cut(first, 3.1, 3.6)
+	f.Stop(first, at(3.2))
+	f.join(3.55)
+	f.join(othersJoin)
+	f.join(othersJoin)
+	return f
+}
+
 func TestThoseWhoJoinAfterACutMakeNeitherSideLarger(t *testing.T) {
 	servedByTheJoiner := func(othersJoin float64) Report {
-		f := newFixture(3)
-		f.cut(2, 3.1, 3.6)
-		f.Stop(2, at(3.2))
-		f.join(3.55)
-		f.join(othersJoin)
-		f.join(othersJoin)
+		f := joinersBehindACut(2, othersJoin)
 		return f.grade(3, answerOf(4, Partition, f.records[:2]))
 	}
 	expectKind(t, "they join after the heal", servedByTheJoiner(3.9), "")
 	expectKind(t, "they join before it", servedByTheJoiner(3.56), KindCoverage)
 }
 
-// Nodes 0 to 2 are cut off from node 3 in the same way, and a short cut takes node 0 after all have joined.
+// A short cut takes node 0 after all have joined.
 func TestThoseWhoJoinBeforeASecondCutAreOnNoSideOfTheFirst(t *testing.T) {
 	servedByTheJoiner := func(othersJoin float64) Report {
-		f := newFixture(4)
-		f.cut(3, 3.1, 3.6)
-		f.Stop(3, at(3.2))
-		f.join(3.55)
-		f.join(othersJoin)
-		f.join(othersJoin)
+		f := joinersBehindACut(3, othersJoin)
 		f.cut(1, 3.95, 3.96)
 		return f.grade(4, answerOf(4, Partition, f.records[:3]))
 	}
