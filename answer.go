@@ -29,6 +29,8 @@ type Scope struct {
 	UsualCount int64 `json:"usual_count,omitzero"`
 	// Since is when the count fell short of UsualCount. It is zero for the whole mesh.
 	Since time.Time `json:"since,omitzero"`
+	// Alone is set if the answer covers one router that reaches no other. Its figures are only that router's record.
+	Alone bool `json:"alone,omitempty"`
 }
 
 // Heading says which routers, when and under which questions a reply speaks for.
@@ -46,6 +48,11 @@ type Answer struct {
 	// Age is the mesh time since the epoch's end. It travels in a header, so
 	// that the body is the same on every request and on every node.
 	Age time.Duration `json:"-"`
+}
+
+// Minority reports whether the answer is for a side that may hold under half of its usual count.
+func (a *Answer) Minority() bool {
+	return a.Scope.Kind == ScopePartition && 2*a.Count.Low < float64(a.Scope.UsualCount)
 }
 
 // Refusal is the body of a 503. The Client returns it as an error.

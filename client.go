@@ -115,8 +115,15 @@ func (c Client) Status(ctx context.Context) (Status, error) {
 }
 
 // AcceptLosses declares that the routers missing from the node's side are gone for good.
+// A node that may itself be the one cut off refuses, with an *Error of code 409.
 func (c Client) AcceptLosses(ctx context.Context) error {
 	_, err := call[Status](ctx, c, http.MethodPost, "/v1/accept-losses", nil)
+	return err
+}
+
+// ForceAcceptLosses is AcceptLosses that no node refuses.
+func (c Client) ForceAcceptLosses(ctx context.Context) error {
+	_, err := call[Status](ctx, c, http.MethodPost, "/v1/accept-losses?force=true", nil)
 	return err
 }
 

@@ -21,7 +21,9 @@ type Status struct {
 	Contacts         int      `json:"contacts"`
 	RoundTripSeconds float64  `json:"round_trip_seconds"`
 
-	// Counted is set if the newest answer covers this router.
+	// Alone is set if the newest answer's scope is, or if there is no answer and a router that had joined has no peer.
+	Alone bool `json:"alone"`
+	// Counted is set if a receipt proves that the newest answer covers this router. Without one it may still be covered.
 	Counted bool `json:"counted"`
 	// FirstAnswerInSeconds is the longest that a router which has just joined should wait for its first answer, and otherwise 0.
 	FirstAnswerInSeconds float64 `json:"first_answer_in_seconds,omitzero"`

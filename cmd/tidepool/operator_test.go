@@ -155,6 +155,7 @@ func TestPartitionLabelOutlivesRestartsUntilLossesAreAccepted(t *testing.T) {
 	if answer := a.awaitAnswer(2, 15); answer.Scope.Kind != tidepool.ScopePartition {
 		t.Fatalf("a restart made the scope %s", answer.Scope.Kind)
 	}
-	a.change("accept-losses")
+	a.refuses("2 of the usual 6", "accept-losses")
+	a.change("accept-losses", "--force")
 	b.awaitStats("was whole", scoped(tidepool.ScopeWhole))
 }

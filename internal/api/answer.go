@@ -24,8 +24,12 @@ func headingOf(r *protocol.Result, length time.Duration) tidepool.Heading {
 
 // AnswerOf works out what a node serves for r in a mesh whose epochs have the given length.
 func AnswerOf(r *protocol.Result, length time.Duration) *tidepool.Answer {
-	return &tidepool.Answer{
+	answer := &tidepool.Answer{
 		Heading: headingOf(r, length),
 		Figures: tally.LayoutOf(r.Revision.Questions).Figures(r.Totals),
 	}
+	answer.Scope.Alone = r.Partition && coversOne(answer)
+	return answer
 }
+
+func coversOne(a *tidepool.Answer) bool { return a.Count.Served && a.Count.High < 2 }

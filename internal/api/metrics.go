@@ -18,7 +18,7 @@ func (s *Server) getMetrics(*http.Request, []byte) (reply, error) {
 	if err != nil && !errors.As(err, new(*tidepool.Refusal)) {
 		return reply{}, err
 	}
-	status := s.cfg.Node.Status()
+	status := s.status()
 	e := &exposition{mesh: status.Mesh}
 	e.gauge("converged", "1 if the node is serving an answer, 0 if it refuses.").flag(served != nil)
 	e.gauge("answer_age_seconds", "Time since the end of the newest epoch answered in full, or since the start if there is none.").
@@ -167,6 +167,7 @@ func (e *exposition) health(s tidepool.Status) {
 	e.gauge("epoch_seconds", "Length of the mesh's epochs.").sample(s.EpochSeconds)
 	e.gauge("uptime_seconds", "Time since the node started.").sample(s.UptimeSeconds)
 	e.gauge("joined", "1 once the node has reached the mesh.").flag(s.Joined)
+	e.gauge("alone", "1 if the router reaches no other, so that any figures are only its own.").flag(s.Alone)
 	e.gauge("links", "Peers that the node is linked to.").sample(float64(len(s.Links)))
 	e.gauge("contacts", "Addresses of members that the node knows.").sample(float64(s.Contacts))
 	e.gauge("clock_offset_seconds", "Mesh time minus the router's own clock.").sample(s.ClockOffsetSeconds)

@@ -144,8 +144,12 @@ paths:
       operationId: acceptLosses
       summary: Declare that the routers missing from this side are gone for good
       security: [{token: []}]
+      parameters: [{name: force, in: query, description: Overrides a 409., schema: {type: boolean}}]
       responses:
         "200": {$ref: "#/components/responses/Status"}
+        "409":
+          description: The router has no peer, no answer, or under half of the usual count, so it may be the one cut off.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -302,6 +306,7 @@ components:
         side: {type: string, pattern: "^[0-9a-f]{16}$"}
         usual_count: {type: integer, format: int64, description: "The size that the side compares itself with, if it has one."}
         since: {type: string, format: date-time, description: When the count fell short of it.}
+        alone: {type: boolean, description: The answer covers one router that reaches no other.}
 
     Missed:
       description: One figure that missed its bound.
@@ -574,7 +579,8 @@ components:
         mesh_time: {type: string, format: date-time}
         clock_offset_seconds: {type: number, description: Mesh time minus the router's own clock.}
         joined: {type: boolean}
-        counted: {type: boolean, description: The newest answer covers this router.}
+        alone: {type: boolean, description: This router reaches no other.}
+        counted: {type: boolean, description: A receipt proves that the newest answer covers this router.}
         first_answer_in_seconds: {type: number, description: The longest that a router which has just joined should wait for its first answer.}
         not_mixing: {type: string, description: Why this router hands its record in instead of mixing.}
         links: {type: array, items: {type: string}}

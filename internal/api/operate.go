@@ -29,12 +29,12 @@ func (s *Server) patchRecord(r *http.Request, body []byte) (reply, error) {
 }
 
 func (s *Server) getStatus(*http.Request, []byte) (reply, error) {
-	return jsonReply(http.StatusOK, s.cfg.Node.Status())
+	return jsonReply(http.StatusOK, s.status())
 }
 
 // getPublicStatus leaves out whatever can hold an address, a path or a key's fingerprint.
 func (s *Server) getPublicStatus(*http.Request, []byte) (reply, error) {
-	status := s.cfg.Node.Status()
+	status := s.status()
 	problems := status.Problems
 	status.Listen, status.Links, status.Keys, status.Problems = "", nil, nil, nil
 	for _, problem := range problems {
@@ -44,6 +44,10 @@ func (s *Server) getPublicStatus(*http.Request, []byte) (reply, error) {
 }
 
 func (s *Server) acceptLosses(r *http.Request, _ []byte) (reply, error) {
+	if doubt := s.mayBeCutOff(); doubt != "" && r.URL.Query().Get("force") != "true" {
+		return reply{}, fail(http.StatusConflict, "%s, so it may be the one that is cut off, and would call its own side the whole mesh. "+
+			"Try a router on the larger side, or if the others are truly gone, force it (--force, or force=true)", doubt)
+	}
 	if err := s.cfg.Node.AcceptLosses(); err != nil {
 		return reply{}, err
 	}

@@ -32,7 +32,7 @@ type Server struct {
 
 // NewServer returns a server that is not yet listening; see Serve.
 func NewServer(cfg Config) *Server {
-	return &Server{cfg: cfg, answers: answerCache{epoch: cfg.Epoch}, computing: make(chan struct{}, 1)}
+	return &Server{cfg: cfg, answers: answerCache{epoch: cfg.Epoch, node: cfg.Node}, computing: make(chan struct{}, 1)}
 }
 
 // Handler serves the whole API and the page.

@@ -83,6 +83,7 @@ type rendered struct {
 // one more so that a client reading older epochs does not push it out.
 type answerCache struct {
 	epoch time.Duration
+	node  Node
 
 	mu     sync.Mutex
 	recent [2]*rendered // most recent first
@@ -98,6 +99,10 @@ func (c *answerCache) get(result *protocol.Result) (*rendered, error) {
 		}
 	}
 	answer := AnswerOf(result, c.epoch)
+	// A mesh of one is labeled whole, and only the router knows whether others are about to be counted.
+	if coversOne(answer) && len(c.node.Status().Links) == 0 {
+		answer.Scope.Alone = true
+	}
 	out, err := jsonReply(http.StatusOK, answer)
 	if err != nil {
 		return nil, err

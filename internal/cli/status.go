@@ -109,12 +109,17 @@ func describePass(p *tidepool.Pass) string {
 
 func acceptLossesCommand(env Env, flags *flag.FlagSet) action {
 	connect := writer(flags)
+	force := flags.Bool("force", false, "do it even on a side of under half, which may only be cut off")
 	return func(ctx context.Context, _ []string) error {
 		client, err := connect()
 		if err != nil {
 			return err
 		}
-		if err := client.AcceptLosses(ctx); err != nil {
+		accept := client.AcceptLosses
+		if *force {
+			accept = client.ForceAcceptLosses
+		}
+		if err := accept(ctx); err != nil {
 			return err
 		}
 		fmt.Fprintln(env.Stdout, "The routers that this one can reach now count as the whole mesh. Answers say so within two epochs.")
