@@ -49,6 +49,13 @@ type Host interface {
 	Serving(r *Result)
 }
 
+// Auditor is a Host that wants to know which records each result holds, as the simulator's checker does.
+type Auditor interface {
+	// Holding names records that are in a mixer's balance under the candidate whose Result.Side is side.
+	// It may be called several times, and the result holds the union. The names are only valid during the call.
+	Holding(e EpochID, side uint64, names []NodeID)
+}
+
 // Config is what a Node starts from.
 type Config struct {
 	ID    NodeID // also seeds every random choice

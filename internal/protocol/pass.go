@@ -48,6 +48,16 @@ func (n parts) Thorough(alone bool) bool {
 
 func (n parts) AskForHints() { n.sampler.ProbeRandom(hintProbes, true) }
 
+func (n parts) Holding(e EpochID, side uint64, records []wire.Record) {
+	if auditor, ok := n.host.(Auditor); ok {
+		names := make([]NodeID, len(records))
+		for i, r := range records {
+			names[i] = r.Name
+		}
+		auditor.Holding(e, side, names)
+	}
+}
+
 func (n parts) Sealed(r *wire.Result, counted bool) {
 	if counted {
 		o := n.outcome(EpochID(r.Memory.Epoch))

@@ -94,7 +94,7 @@ type fit struct {
 func (v *view) fit(a *Answer, figures []figure) fit {
 	f, known := v.fits[a]
 	if !known {
-		if f = v.findFit(figures); v.fits == nil {
+		if f = v.findFit(figures, v.witnessOf(a)); v.fits == nil {
 			v.fits = map[*Answer]fit{}
 		}
 		v.fits[a] = f
@@ -102,7 +102,7 @@ func (v *view) fit(a *Answer, figures []figure) fit {
 	return f
 }
 
-func (v *view) findFit(figures []figure) fit {
+func (v *view) findFit(figures []figure, held *nodeSet) fit {
 	if m, missed := v.truth().firstMiss(figures); missed {
 		return fit{kind: m.kind, truth: v.envelope, detail: fmt.Sprintf("%s is %v, but the truth is %v", m.name(v.Regions), m.Number, m.truth)}
 	}
@@ -116,10 +116,21 @@ func (v *view) findFit(figures []figure) fit {
 	if m, missed := t.firstMiss(figures); missed {
 		return fit{kind: KindInconsistent, truth: t, detail: fmt.Sprintf("%s is %v, but by its counts the truth is %v", m.name(v.Regions), m.Number, m.truth)}
 	}
-	switch s, result := v.expected.findSubset(figures); result {
-	case subsetFound:
+	var proposed *truth
+	if held != nil {
+		var fits bool
+		if proposed, fits = v.followWitness(held, figures); fits {
+			return fit{truth: proposed, count: t.cells[nodesCell]}
+		}
+	}
+	switch s, result := v.expected.findSubset(figures); {
+	case result == subsetFound:
 		return fit{truth: s.found, count: t.cells[nodesCell]}
-	case gaveUp:
+	case proposed != nil:
+		m, _ := proposed.firstMiss(figures)
+		return fit{kind: KindInconsistent, truth: proposed, detail: fmt.Sprintf(
+			"%s is %v, but with the blurred nodes that it holds the truth is %v, and no other set was found to fit", m.name(v.Regions), m.Number, m.truth)}
+	case result == gaveUp:
 		return fit{truth: t, weak: true, count: t.cells[nodesCell]}
 	default:
 		return fit{kind: KindInconsistent, truth: t, detail: "no set of whole nodes gives all of its numbers"}

@@ -101,23 +101,20 @@ func (v *view) failedWithPeers(node int) bool {
 	return v.failures > 1
 }
 
-// recordsOf appends the records that the node may be counted with: the one it held at the end,
+// recordsOf lists the records that the node may be counted with: the one it held at the end,
 // and any other that it held within the blur.
-func (e *epoch) recordsOf(node int, records []scenario.Record) []scenario.Record {
+func (e *epoch) recordsOf(node int) []heldRecord {
 	held, blur := e.nodes[node].records, e.atEnd()
 	if r := e.runThrough(node); r != nil {
 		blur.To = min(blur.To, r.To)
 	}
-	for i, record := range held {
-		until := scenario.Forever
-		if i+1 < len(held) {
-			until = held[i+1].since
-		}
-		if touches(span{From: record.since, To: until}, blur) {
-			records = append(records, record.Record)
-		}
+	for len(held) > 1 && held[1].since < blur.From {
+		held = held[1:]
 	}
-	return records
+	for len(held) > 0 && held[len(held)-1].since > blur.To {
+		held = held[:len(held)-1]
+	}
+	return held
 }
 
 // expectation is what an answer from one view must be made of.
@@ -132,7 +129,7 @@ type expectation struct {
 type choice struct {
 	node     int
 	optional bool
-	records  []scenario.Record
+	records  []heldRecord
 }
 
 // add applies a presence to a node.
@@ -140,11 +137,11 @@ func (x *expectation) add(e *epoch, node int, p presence) {
 	if p == out {
 		return
 	}
-	records := e.recordsOf(node, make([]scenario.Record, 0, 2))
+	records := e.recordsOf(node)
 	if p == in && len(records) == 1 {
-		x.sure.add(records[0])
+		x.sure.add(records[0].Record)
 	} else if len(records) > 0 {
-		x.choices = append(x.choices, choice{node, p == blurred, slices.Clone(records)})
+		x.choices = append(x.choices, choice{node, p == blurred, records})
 	}
 	if first := e.nodes[node].runs[0].From; first >= 0 {
 		x.joined = append(x.joined, first)

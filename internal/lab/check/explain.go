@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,51 +22,104 @@ type suspect struct {
 	why      string
 }
 
-// blame works out which nodes a wrong answer lacks or should not have.
-func (v *view) blame(figures []figure) string {
-	suspects, widened := v.findSuspects(figures)
-	verdict := "are suspects"
-	if s, result := widened.findSubset(figures); result == subsetFound {
-		verdict = "explain it"
-		counted := map[int]bool{}
-		for i, c := range widened.choices {
-			counted[c.node] = s.picks[i] != leftOut
-		}
-		suspects = slices.DeleteFunc(suspects, func(s suspect) bool { return counted[s.node] == (s.presence == in) })
-	}
+// blame says which nodes a wrong answer lacks or should not have. Without a witness it must guess from the numbers.
+func (v *view) blame(figures []figure, held *nodeSet) string {
 	summary := fmt.Sprintf("; it counts %v to %v nodes, where %d are sure and %d blurred",
 		figures[nodesCell].Low, figures[nodesCell].High, v.expected.sure.cells[nodesCell], len(v.expected.choices))
-	if len(suspects) == 0 {
-		return summary + "; no missing or extra nodes explain it, so a node may count twice or with another record"
-	}
-	// Those that something happened to come first.
-	var names []string
-	for _, eventful := range []bool{true, false} {
-		for _, s := range suspects {
-			if len(names) < maxNamed && eventful == (s.presence == out || v.lostIn(s.node, widen(v.span, v.Epoch/2))) {
-				names = append(names, fmt.Sprintf("%s %s: %s", map[presence]string{in: "missing", out: "extra"}[s.presence], v.describe(s.node, v.window), s.why))
-			}
+	if held == nil {
+		suspects, verdict := v.guessSuspects(figures)
+		if len(suspects) == 0 {
+			return summary + "; no missing or extra nodes explain it, so a node may count twice or with another record"
 		}
+		return fmt.Sprintf("%s; %d nodes %s:%s\n     ", summary, len(suspects), verdict, v.name(suspects, figures))
 	}
-	return fmt.Sprintf("%s; %d nodes %s:\n      %s\n     ", summary, len(suspects), verdict, strings.Join(names, "\n      "))
+	extra, missing := v.misplaced(held)
+	if len(extra)+len(missing) == 0 {
+		return summary + "; it holds the right nodes, so mass was lost or doubled, or a node counts with another record"
+	}
+	return fmt.Sprintf("%s; it holds %d that had to be out, and lacks %d that had to be in:%s%s\n     ",
+		summary, len(extra), len(missing), v.name(extra, figures), v.name(missing, figures))
 }
 
-// findSuspects also gives what is expected if each of them may count or not.
-func (v *view) findSuspects(figures []figure) (suspects []suspect, widened *expectation) {
-	widened = &expectation{sure: newCensus(len(v.Regions))}
+// misplaced compares a witness with the promise.
+func (v *view) misplaced(held *nodeSet) (extra, missing []suspect) {
+	for node := range held.all {
+		if s := v.suspect(node); s.presence == out {
+			extra = append(extra, s)
+		}
+	}
+	for node := range v.candidates {
+		if held.has(node) {
+			continue
+		}
+		if s := v.suspect(node); s.presence == in {
+			missing = append(missing, s)
+		}
+	}
+	return extra, missing
+}
+
+// suspect is presenceOf for any node.
+func (v *view) suspect(node int) suspect {
+	if v.reach != wholeSide && !slices.Contains(v.island, int32(node)) {
+		return suspect{node, out, "the answering node's line had cut it off"}
+	}
+	p, why := v.presenceOf(node)
+	return suspect{node, p, why}
+}
+
+// name describes a few suspects. A bound may well cover some of them, so those that the counts
+// point to come first, then those that something happened to, then those with the largest uplink.
+func (v *view) name(suspects []suspect, figures []figure) string {
+	type ranked struct {
+		suspect
+		evidence int
+		uplink   float64
+	}
+	all := make([]ranked, len(suspects))
+	for i, s := range suspects {
+		all[i].suspect = s
+		if v.fitsError(s.node, s.presence, figures, true) {
+			all[i].evidence += 2
+		}
+		if v.lostIn(s.node, widen(v.span, v.Epoch/2)) {
+			all[i].evidence++
+		}
+		if records := v.recordsOf(s.node); len(records) > 0 {
+			all[i].uplink = records[0].UplinkMbps
+		}
+	}
+	slices.SortStableFunc(all, func(a, b ranked) int {
+		return cmp.Or(cmp.Compare(b.evidence, a.evidence), cmp.Compare(b.uplink, a.uplink))
+	})
+	var names strings.Builder
+	for _, s := range all[:min(len(all), maxNamed)] {
+		fmt.Fprintf(&names, "\n      %s %s: %s", map[presence]string{in: "missing", out: "extra"}[s.presence], v.describe(s.node, v.window), s.why)
+	}
+	return names.String()
+}
+
+// guessSuspects searches for a set that would explain the answer if the nodes that its counts point to were blurred.
+func (v *view) guessSuspects(figures []figure) (suspects []suspect, verdict string) {
+	widened := &expectation{sure: newCensus(len(v.Regions))}
 	// With many blurred nodes few counts are full, so those that miss the truth narrow the search most.
 	missed := slices.ContainsFunc(figures, func(f figure) bool { return f.inModel() && (v.proves(f, in) || v.proves(f, out)) })
 	for node := range v.nodes {
-		p, why := v.presenceOf(node)
-		if v.reach != wholeSide && !slices.Contains(v.island, int32(node)) {
-			p, why = out, "the answering node's line had cut it off"
+		s := v.suspect(node)
+		if s.presence != blurred && v.nodes[node].ranIn(widen(v.span, v.Epoch)) && v.fitsError(node, s.presence, figures, missed) {
+			suspects, s.presence = append(suspects, s), blurred
 		}
-		if p != blurred && v.nodes[node].ranIn(widen(v.span, v.Epoch)) && v.fitsError(node, p, figures, missed) {
-			suspects, p = append(suspects, suspect{node, p, why}), blurred
-		}
-		widened.add(v.epoch, node, p)
+		widened.add(v.epoch, node, s.presence)
 	}
-	return suspects, widened
+	found, result := widened.findSubset(figures)
+	if result != subsetFound {
+		return suspects, "are suspects"
+	}
+	counted := map[int]bool{}
+	for i, c := range widened.choices {
+		counted[c.node] = found.picks[i] != leftOut
+	}
+	return slices.DeleteFunc(suspects, func(s suspect) bool { return counted[s.node] == (s.presence == in) }), "explain it"
 }
 
 // proves reports whether a count must lack a node that is in, or hold one that is out.
@@ -76,11 +130,11 @@ func (v *view) proves(f figure, p presence) bool {
 
 // fitsError reports whether the answer's counts leave room for having got this node wrong and, if asked, point to it.
 func (v *view) fitsError(node int, p presence, figures []figure, pointed bool) bool {
-	records := v.recordsOf(node, nil)
+	records := v.recordsOf(node)
 	if len(records) == 0 {
 		return false
 	}
-	cells := cellsOf(records[0], nil)
+	cells := cellsOf(records[0].Record, nil)
 	if pointed && !slices.ContainsFunc(cells, func(cell int) bool { return figures[cell].inModel() && v.proves(figures[cell], p) }) {
 		return false
 	}
@@ -111,6 +165,9 @@ func (h *History) describe(node int, w window) string {
 	}
 	if line.Loss > 0 || line.NAT != scenario.Open || line.Odd != scenario.NotOdd {
 		facts = append(facts, fmt.Sprintf("line loss %v, NAT %d, oddity %d", line.Loss, line.NAT, line.Odd))
+	}
+	if hold := max(h.plan.Hold(node, w.From), h.plan.Hold(node, w.To)); hold > 0 {
+		facts = append(facts, fmt.Sprintf("line holds up to %v", hold))
 	}
 	if peers := h.reached[w.To][node]; len(peers) > 0 {
 		facts = append(facts, fmt.Sprintf("after the end reached %v", peers[:min(len(peers), maxFacts)]))

@@ -30,6 +30,8 @@ type History struct {
 	Calm time.Duration
 	// Slack is how far the observer's timing may be off. It widens each blur and deadline.
 	Slack time.Duration
+	// Witnessed is set if NoteHeld is told what every result holds. An answer that no set of nodes is found for is then wrong.
+	Witnessed bool
 
 	plan  *scenario.Plan
 	nodes []life
@@ -37,6 +39,7 @@ type History struct {
 	badClocks, unwatched map[int]time.Duration
 	// reached holds, by the end of an epoch, what NoteReached was told.
 	reached map[time.Duration]map[int][]int
+	held    map[resultName]*nodeSet
 }
 
 // NewHistory starts an empty history for a plan. Its cuts and lines are as planned.

@@ -273,7 +273,7 @@ func (j *judge) settle(grp *group, v verdict) {
 	// The first finding of each kind is explained in any case.
 	if len(r.Findings) < maxFindings || r.WrongByKind[v.kind] == 0 {
 		if v.fit.kind != "" {
-			v.detail += v.view.blame(figures)
+			v.detail += v.view.blame(figures, j.witnessOf(grp.answer))
 		}
 		w := j.window(grp.answer.Epoch.ID)
 		r.Findings = append(r.Findings, Finding{v.kind, grp.answer.Epoch.ID, j.lengths(w.To), grp.node, grp.nodes, v.detail + "; served by " + j.describe(grp.node, w)})

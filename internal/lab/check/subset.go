@@ -6,7 +6,7 @@ import (
 )
 
 // A node in a blur is wholly in or wholly out, so one set of nodes must explain every number of an
-// answer. The search for it is exponential; past these limits the numbers are only held to each other.
+// answer. The search for it is exponential; past these limits it gives up.
 const (
 	maxChoices     = 512
 	maxSearchSteps = 50_000
@@ -58,7 +58,7 @@ func (x *expectation) findSubset(figures []figure) (*search, searchResult) {
 
 func (s *search) countSpare(c choice, by int) {
 	for _, r := range c.records {
-		shift(s.spare, cellsOf(r, make([]int, 0, 8)), by)
+		shift(s.spare, cellsOf(r.Record, make([]int, 0, 8)), by)
 	}
 }
 
@@ -90,12 +90,12 @@ func (s *search) tryPick(next, pick int) searchResult {
 	c := s.choices[next]
 	s.picks[next] = pick
 	if pick != leftOut {
-		cells := cellsOf(c.records[pick], make([]int, 0, 8))
+		cells := cellsOf(c.records[pick].Record, make([]int, 0, 8))
 		shift(s.cells, cells, 1)
 		defer shift(s.cells, cells, -1)
 	}
 	for _, r := range c.records {
-		for _, cell := range cellsOf(r, make([]int, 0, 8)) {
+		for _, cell := range cellsOf(r.Record, make([]int, 0, 8)) {
 			if f := s.figures[cell]; f.Served && (float64(s.cells[cell]) > f.High || float64(s.cells[cell]+s.spare[cell]) < f.Low) {
 				return noSubset
 			}
@@ -106,15 +106,19 @@ func (s *search) tryPick(next, pick int) searchResult {
 
 func (s *search) tryPicks() searchResult {
 	s.steps += stepsPerTry
-	picked := s.sure.clone()
-	for i, pick := range s.picks {
-		if pick != leftOut {
-			picked.add(s.choices[i].records[pick])
-		}
-	}
-	s.found = exactly(picked)
-	if _, missed := s.found.firstMiss(s.figures); missed {
+	if s.found = s.truthOf(s.picks); !s.found.fits(s.figures) {
 		return noSubset
 	}
 	return subsetFound
+}
+
+// truthOf is the one true answer if the blurs fell as picked.
+func (x *expectation) truthOf(picks []int) *truth {
+	picked := x.sure.clone()
+	for i, pick := range picks {
+		if pick != leftOut {
+			picked.add(x.choices[i].records[pick].Record)
+		}
+	}
+	return exactly(picked)
 }

@@ -59,8 +59,8 @@ func (x *expectation) envelope() *truth {
 	for _, c := range x.choices {
 		hits = hits[:0]
 		for _, r := range c.records {
-			t.addOpen(r)
-			hits = cellsOf(r, hits)
+			t.addOpen(r.Record)
+			hits = cellsOf(r.Record, hits)
 		}
 		// A node with several records still counts once at most, and at least once if it must.
 		slices.Sort(hits)
@@ -192,6 +192,11 @@ func (t *truth) firstMiss(figures []figure) (miss, bool) {
 		}
 	}
 	return miss{}, false
+}
+
+func (t *truth) fits(figures []figure) bool {
+	_, missed := t.firstMiss(figures)
+	return !missed
 }
 
 // note raises the worst errors to those of one answer.

@@ -18,6 +18,7 @@ type pause struct {
 func (h *Host) boot() {
 	s := h.shard
 	h.id = h.rng.Next() | 1
+	s.births = append(s.births, birth{h.id, h.index})
 	h.startedAt, h.heardAt, h.stray, h.mixing = s.now, scenario.Forever, nil, Mixing{}
 	if h.disk == nil {
 		h.rootedAt = scenario.Forever

@@ -31,6 +31,8 @@ type shard struct {
 	sent         [256]volume
 	mixing       mixingTotals
 	refusals     map[refusal]int
+	births       []birth
+	holdings     []holding
 	failure      error
 }
 

@@ -126,7 +126,7 @@ func asServed(r *protocol.Result, epoch time.Duration) *check.Answer {
 	figures := tally.LayoutOf(r.Revision.Questions).Figures(r.Totals)
 	a := &check.Answer{
 		Epoch:  check.Epoch{ID: int64(r.Epoch)},
-		Scope:  check.Scope{Kind: check.Whole, Side: fmt.Sprintf("%016x", r.Side)},
+		Scope:  check.Scope{Kind: check.Whole, Side: sideName(r.Side)},
 		Count:  number(figures.Count),
 		Fields: mapValues(figures.Fields, field),
 		Models: mapValues(figures.Models, model),
@@ -136,6 +136,8 @@ func asServed(r *protocol.Result, epoch time.Duration) *check.Answer {
 	}
 	return a
 }
+
+func sideName(side uint64) string { return fmt.Sprintf("%016x", side) }
 
 func number(n tidepool.Number) check.Number { return check.Number(n) }
 
@@ -185,6 +187,16 @@ type member struct {
 func (m *member) Serving(r *protocol.Result) {
 	m.nudged = true
 	m.Serve(m.shipped.answerOf(r))
+}
+
+var _ protocol.Auditor = (*member)(nil)
+
+func (m *member) Holding(e protocol.EpochID, side uint64, names []protocol.NodeID) {
+	processes := make([]uint64, len(names))
+	for i, name := range names {
+		processes[i] = uint64(name)
+	}
+	m.Hold(int64(e), sideName(side), processes)
 }
 
 func (m *member) Receive(now time.Duration, from netip.AddrPort, sender uint64, payload []byte) {

@@ -56,6 +56,7 @@ type world struct {
 	steps     []scenario.Step // those still to come
 	islands   []scenario.Cut  // of sides that blocked pairs have split further
 	images    map[int]image
+	nodeOf    map[uint64]int32 // by the id of a process
 	rng       scenario.Stream
 	trace     *Trace
 	aftermath aftermath
@@ -96,9 +97,10 @@ func newWorld(shared *scenario.Plan, protocol Protocol, options Options) *world 
 		plan: &plan, protocol: protocol, origin: Origin(plan.Epoch), links: scenario.NewLinks(&plan),
 		hosts: make([]Host, len(plan.Records)), up: make([]bool, len(plan.Records)),
 		cores: options.Cores, steps: plan.Steps, images: map[int]image{}, machines: newMachines(&plan),
-		rng: scenario.NewStream(plan.File.Seed, 1<<63), trace: options.Trace,
+		rng: scenario.NewStream(plan.File.Seed, 1<<63), trace: options.Trace, nodeOf: make(map[uint64]int32, len(plan.Records)),
 	}
 	w.history = check.NewHistory(w.plan, w.origin)
+	w.history.Witnessed = true
 	if w.cores <= 0 {
 		w.cores = runtime.GOMAXPROCS(0)
 	}
@@ -208,6 +210,7 @@ func (w *world) advance(to time.Duration) error {
 			return s.failure
 		}
 	}
+	w.noteHoldings()
 	w.noteIslands(to)
 	w.noteStrangers(to)
 	w.rootIdlers(to)

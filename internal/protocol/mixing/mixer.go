@@ -36,6 +36,8 @@ type Node interface {
 	AskForHints()
 	// Sealed delivers a result, and may be called again with a better one. counted says that it surely covers this node.
 	Sealed(r *wire.Result, counted bool)
+	// Holding tells an auditor of the records that are in the balance under a candidate.
+	Holding(e meshtime.EpochID, side uint64, records []wire.Record)
 }
 
 // Mixer is one turn.

@@ -1,0 +1,80 @@
+package check
+
+import "time"
+
+// A witness is the set of nodes whose records the mixers say that a result holds. It is never believed: it only
+// proposes how the blurs fell. The set that is tested is always a legal one, so a false witness cannot excuse an answer.
+
+// resultName tells results apart: a side's id belongs to one result of an epoch.
+type resultName struct {
+	epoch int64
+	side  string
+}
+
+// NoteHeld adds nodes to the witness of the answers that bear an epoch's id and a side's.
+func (h *History) NoteHeld(epoch int64, side string, nodes []int) {
+	if h.held == nil {
+		h.held = map[resultName]*nodeSet{}
+	}
+	name := resultName{epoch, side}
+	held := h.held[name]
+	if held == nil {
+		held = &nodeSet{}
+		h.held[name] = held
+	}
+	for _, node := range nodes {
+		held.add(node)
+	}
+}
+
+// witnessOf is nil unless the answer must be explained by a set of whole nodes, however many are blurred.
+func (h *History) witnessOf(a *Answer) *nodeSet {
+	if !h.Witnessed || a.Baseline {
+		return nil
+	}
+	if held := h.held[resultName{a.Epoch.ID, a.Scope.Side}]; held != nil {
+		return held
+	}
+	return &nodeSet{}
+}
+
+// recordMoments is how many moments of the blur are tried, since a witness does not say which record a node was held with.
+const recordMoments = 25
+
+// followWitness settles the blurs as a witness proposes. If that misses a figure, it looks for a set nearby.
+// Without success, it returns the truth of the set that was proposed.
+func (v *view) followWitness(held *nodeSet, figures []figure) (t *truth, fits bool) {
+	x, blur := v.expected, v.atEnd()
+	best := newDescent(x, x.picksAt(held, blur.From), figures)
+	for i := 1; i < recordMoments && x.anyRecordOpen() && best.cost() > 0; i++ {
+		moment := blur.From + length(blur)*time.Duration(i)/(recordMoments-1)
+		if d := newDescent(x, x.picksAt(held, moment), figures); d.cost() < best.cost() {
+			best = d
+		}
+	}
+	proposed := x.truthOf(best.picks)
+	if proposed.fits(figures) {
+		return proposed, true
+	}
+	best.run()
+	if nearby := x.truthOf(best.picks); nearby.fits(figures) {
+		return nearby, true
+	}
+	return proposed, false
+}
+
+// picksAt counts the nodes that must count and the blurred ones that were held, each with the record that it had at a moment.
+func (x *expectation) picksAt(held *nodeSet, moment time.Duration) []int {
+	picks := make([]int, len(x.choices))
+	for i, c := range x.choices {
+		for pick, r := range c.records {
+			if r.since <= moment {
+				picks[i] = pick
+			}
+		}
+		if c.optional && !held.has(c.node) {
+			picks[i] = leftOut
+		}
+	}
+	return picks
+}

@@ -1,0 +1,95 @@
+package check
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidepool.example/tidepool/internal/lab/scenario"
+)
+
+// crowd is a mesh with too many blurred nodes for the search. Every other one of those is held.
+func crowd() (f *fixture, held []int) {
+	const sure, open = 200, 4 * maxChoices
+	f = newFixture(sure + open)
+	f.Witnessed = true
+	for node := range f.records {
+		if node >= sure {
+			f.Stop(node, at(3.01))
+		}
+		if node < sure || node%4 < 2 {
+			held = append(held, node)
+		}
+	}
+	return f, held
+}
+
+func (f *fixture) answerFor(nodes []int) *Answer {
+	var records []scenario.Record
+	for _, node := range nodes {
+		records = append(records, f.records[node])
+	}
+	a := answerOf(3, Partition, records)
+	a.Scope.UsualCount = float64(len(f.records))
+	return a
+}
+
+func TestAWitnessMakesTheCheckExact(t *testing.T) {
+	f, held := crowd()
+	f.NoteHeld(6, "a", held[:100])
+	f.NoteHeld(6, "a", held[50:])
+	if r := f.grade(0, f.answerFor(held)); r.Wrong != 0 || r.WeaklyChecked != 0 {
+		t.Errorf("%d weakly checked: %v", r.WeaklyChecked, r.Findings)
+	}
+	off := func(f *Field) { f.Mean = exact(f.Mean.Value + 1e-7) }
+	expectKind(t, "a mean that no set gives", f.grade(0, f.answerFor(held).changeField("uplink_mbps", off)), KindInconsistent)
+}
+
+func TestAWitnessNeitherConvictsNorExcuses(t *testing.T) {
+	f, held := crowd()
+	f.NoteHeld(6, "a", slices.Delete(slices.Clone(held), 7, 8))
+	expectKind(t, "the witness lacks a sure node that the numbers have", f.grade(0, f.answerFor(held)), "")
+	expectKind(t, "the witness has a blurred node that the numbers lack", f.grade(0, f.answerFor(held[:len(held)-1])), "")
+
+	f = newFixture(40)
+	f.Witnessed = true
+	f.Stop(11, at(2.5))
+	held = slices.DeleteFunc(rand.Perm(40), func(node int) bool { return node == 23 })
+	f.NoteHeld(6, "a", held)
+	r := f.grade(0, f.answerFor(held))
+	for _, want := range []string{"holds 1 that had to be out, and lacks 1 that", "extra node 11 (ran -5.000 to 2.500): no process", "missing node 23 "} {
+		if len(r.Findings) != 1 || !strings.Contains(r.Findings[0].Detail, want) {
+			t.Errorf("got %v, want it to say %q", r.Findings, want)
+		}
+	}
+}
+
+func TestManyRecordsMayChangeInTheBlur(t *testing.T) {
+	f, rng := newFixture(2000), rand.New(rand.NewPCG(1, 1))
+	f.Witnessed = true
+	counted := newCensus(len(f.Regions))
+	for node, old := range f.records {
+		changed := old
+		changed.UplinkMbps *= 3
+		f.SetRecord(node, at(3), changed)
+		f.NoteHeld(6, "a", []int{node})
+		counted.add([]scenario.Record{old, changed}[rng.IntN(2)])
+	}
+	if r := f.grade(0, roughAnswer(6, exactly(counted), f.Regions)); r.Wrong != 0 || r.WeaklyChecked != 0 {
+		t.Errorf("%d weakly checked: %v", r.WeaklyChecked, r.Findings)
+	}
+}
+
+func TestANodeSetHoldsWhatWasAdded(t *testing.T) {
+	for _, size := range []int{3, listedNodes, listedNodes + 1, 3000} {
+		var s nodeSet
+		nodes := rand.New(rand.NewPCG(1, 1)).Perm(5000)
+		for _, node := range slices.Repeat(nodes[:size], 2) {
+			s.add(node)
+		}
+		if !slices.Equal(slices.Sorted(s.all), slices.Sorted(slices.Values(nodes[:size]))) || !s.has(nodes[0]) || s.has(nodes[size]) {
+			t.Errorf("a set of %d nodes holds others", size)
+		}
+	}
+}
