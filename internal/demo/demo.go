@@ -36,7 +36,7 @@ type Options struct {
 	// Mesh is the path of a mesh file that gives the types of the columns. Numbers and Categories give them by name.
 	Mesh                string
 	Numbers, Categories []string
-	// Nodes defaults to the rows of Records, or DefaultNodes. Rows are reused if there are too few.
+	// Nodes defaults to the rows of Records, or DefaultNodes. Rows are drawn at random, and reused if there are too few.
 	Nodes int
 	// Churn is the share of the nodes that crash, and are replaced, in each epoch length.
 	Churn float64
@@ -85,6 +85,7 @@ func Run(ctx context.Context, o Options, out io.Writer) error {
 	if err := o.validate(); err != nil {
 		return err
 	}
+	fmt.Fprint(out, records.introduce(o.Nodes))
 	if o.Epoch == 0 {
 		cores := runtime.GOMAXPROCS(0)
 		if o.Epoch = epochFor(o.Nodes, cores); o.Epoch > shortEpoch {

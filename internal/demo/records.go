@@ -13,6 +13,8 @@ type source struct {
 	questions *mesh.Questions
 	count     int // the number of nodes that it suggests
 	record    func(node int) mesh.Record
+	// introduce tells the user what so many nodes will hold.
+	introduce func(nodes int) string
 }
 
 func openRecords(o Options) (source, error) {
@@ -26,7 +28,8 @@ func openRecords(o Options) (source, error) {
 	if err != nil {
 		return source{}, err
 	}
-	return source{file.Revision.Questions, DefaultNodes, generate}, nil
+	introduce := func(int) string { return "The records are made up; --records takes yours from a CSV file.\n" }
+	return source{file.Revision.Questions, DefaultNodes, generate, introduce}, nil
 }
 
 // generate makes up a broadband line for the questions that `tidepool init` writes.

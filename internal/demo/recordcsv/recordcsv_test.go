@@ -75,6 +75,7 @@ func TestSameTableWrittenDifferently(t *testing.T) {
 		"empty rows":       "\n,,\n" + replaced("\n", "\n\n , ,\n"),
 		"ruler":            replaced("region\n", "region\n---,-,\n"),
 		"title":            "Lines, March\n\nMeasured in 2027,,\n" + sample,
+		"bracketed title":  "[2027] Lines\n" + sample,
 		"title with dates": "2027\nExported,2027-01-05\n" + sample,
 		"empty columns":    "," + replaced("\n", ",\n,"),
 		"long header":      replaced("region", "region"+strings.Repeat(",", 16384)),
@@ -99,6 +100,9 @@ func TestAmbiguityNamesTheLineAndTheCause(t *testing.T) {
 	for text, want := range map[string]string{
 		"": "needs a row of column names and at least one record",
 		strings.Repeat("a,", MaxColumns) + "b\n1": "line 1: there are more than the limit of 1000 columns",
+		sampleRecords:                               "this is JSON; save it as CSV",
+		"[\n  {\n    \"a\": 1\n  }\n]\n":            "this is JSON; save it as CSV",
+		"{\"a\": 1}\n{\"a\": 2}\n":                  "this is JSON; save it as CSV",
 		"a,b\n":                                     "needs a row of column names and at least one record",
 		"18.5,north\n7,south\n":                     `line 1: "18.5" is not a column name`,
 		replaced("loss", "Region"):                  "line 1: two columns are named region",
@@ -131,6 +135,9 @@ func TestColumnsThatMayBeLabelsAreNotAveraged(t *testing.T) {
 		{"sw", "23.05 23.05.5 24.10", `"23.05.5" has several points`},
 		{"where", "10115 01067 80331", `"01067" starts with a zero`},
 		{"firmware", "23.05 24.10", "its name suggests labels"},
+		{"gluon", "2023.2 2023.1 2022.1", `a year and a release, as "2023.2" does`},
+		{"lede", "17.01 19.07 21.02", `a year and a release, as "17.01" does`},
+		{"batman", strings.Repeat("1.2 1.3 2.0 ", 4), `a few values like "1.2"`},
 		{"post_code", "10115 80331", "its name suggests labels"},
 	} {
 		cells := strings.Fields(c.cells)
@@ -144,7 +151,7 @@ func TestColumnsThatMayBeLabelsAreNotAveraged(t *testing.T) {
 		}
 		for _, types := range []Types{{Categories: []string{c.name}}, {Questions: declared}} {
 			table, err := types.parse(text)
-			if err != nil || !slices.Equal(table.Questions.Field(c.name).Values, slices.Sorted(slices.Values(cells))) {
+			if err != nil || !slices.Equal(table.Questions.Field(c.name).Values, slices.Compact(slices.Sorted(slices.Values(cells)))) {
 				t.Errorf("%s with %+v: got %+v, %v", c.cells, types, table, err)
 			}
 		}
@@ -155,10 +162,26 @@ func TestColumnsThatMayBeLabelsAreNotAveraged(t *testing.T) {
 	if _, err := (Types{Numbers: []string{"los"}}).parse(sample); !strings.Contains(fmt.Sprint(err), "no such column") {
 		t.Errorf("a misspelled column gave %v", err)
 	}
-	for _, amounts := range []string{"firmware_size_kb\n10\n100\n", "loss\n0.0\n0.00\n0.10\n0.1\n", "mbps\n18.50\n18.5\n7\n"} {
+	for _, amounts := range []string{
+		"firmware_size_kb\n10\n100\n", "loss\n0.0\n0.00\n0.10\n0.1\n", "mbps\n18.50\n18.5\n7\n", "mbps\n18.05\n21.73\n", "mbps\n2023.2\n940.1\n",
+		"mbps\n" + strings.Repeat("10.0\n50.0\n", 9), "loss\n" + strings.Repeat("0.1\n0.2\n", 9),
+	} {
 		if _, _, err := read(amounts); err != nil {
 			t.Errorf("%q: %v", amounts, err)
 		}
+	}
+}
+
+func TestSummaryGivesEachTypeAndTheOptionThatChangesIt(t *testing.T) {
+	table, err := Types{Categories: []string{"floor"}}.parse("speed,floor,town,ping\n10,1,Ash,\n,2,Elm,\n25,2,Oak,\n")
+	const want = `Column  Read as   In the whole file        To change that
+floor   category  2 values: 1, 2           --number floor
+ping    number    empty                    --category ping
+speed   number    mean 17.5, in 2 rows     --category speed
+town    category  3 values: Ash, Elm, Oak  --number town
+`
+	if err != nil || table.Summary() != want {
+		t.Errorf("got %v\n%s", err, table.Summary())
 	}
 }
 

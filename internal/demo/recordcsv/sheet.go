@@ -2,6 +2,7 @@ package recordcsv
 
 import (
 	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -48,6 +49,9 @@ func (r row) filled() int {
 
 // readColumns finds the header and returns the columns under it, all of one length.
 func readColumns(text string) ([]column, error) {
+	if isJSON(text) {
+		return nil, errors.New("this is JSON; save it as CSV, with a row of column names and then a row for each router")
+	}
 	separator, text := findSeparator(text)
 	rows, err := readRows(text, separator, MaxRecords)
 	if err != nil {
@@ -71,6 +75,15 @@ func readColumns(text string) ([]column, error) {
 	}
 	columns = slices.DeleteFunc(columns, func(c column) bool { return c.name == "" })
 	return columns, checkLastRow(columns)
+}
+
+// isJSON also recognizes a file with an object on each line. A title such as "[2027] Lines" is no record.
+func isJSON(text string) bool {
+	var first json.RawMessage
+	if json.NewDecoder(strings.NewReader(text)).Decode(&first) != nil {
+		return false
+	}
+	return first[0] == '{' || first[0] == '[' && json.Valid([]byte(text))
 }
 
 // checkLastRow refuses a spreadsheet's row of totals, which would pass for a router. Its

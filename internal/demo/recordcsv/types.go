@@ -3,6 +3,7 @@ package recordcsv
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tidepool.example/tidepool/internal/mesh"
@@ -93,8 +94,42 @@ func (c column) signOfLabels() (cell, string) {
 		}
 		spellings[trimmed] = at.text
 	}
-	if slices.Contains(labelWords, c.name[strings.LastIndex(c.name, "_")+1:]) {
+	switch {
+	case slices.Contains(labelWords, c.name[strings.LastIndex(c.name, "_")+1:]):
 		return filled[0], "its name suggests labels"
+	case !slices.ContainsFunc(filled, func(at cell) bool { return !isDatedRelease(at.text) }):
+		return filled[0], fmt.Sprintf("every value reads as a year and a release, as %.64q does", filled[0].text)
+	case repeatsFewReleases(filled):
+		return filled[0], fmt.Sprintf("a few values like %.64q fill all of its rows", filled[0].text)
 	}
 	return cell{}, ""
+}
+
+// splitRelease reads MAJOR.MINOR. Below 1 such a number is more likely a share.
+func splitRelease(text string) (major, minor int, ok bool) {
+	whole, fraction, _ := strings.Cut(text, ".")
+	major, majorErr := strconv.Atoi(whole)
+	minor, minorErr := strconv.Atoi(fraction)
+	return major, minor, majorErr == nil && minorErr == nil && major > 0 && len(fraction) <= 2
+}
+
+// isDatedRelease accepts Gluon's "2023.2" and OpenWrt's "23.05".
+func isDatedRelease(text string) bool {
+	year, release, ok := splitRelease(text)
+	short := len(text) == len("23.05") && year >= 10 && year < 50 && release > 0
+	return ok && release <= 12 && (short || year >= 2000 && year < 2050)
+}
+
+// repeatsFewReleases tells versions such as "1.2" from measurements, which seldom repeat, and from whole amounts such as "50.0".
+func repeatsFewReleases(cells []cell) bool {
+	const mostReleases, leastRepeats = 8, 4
+	releases, whole := map[string]bool{}, true
+	for _, at := range cells {
+		_, minor, ok := splitRelease(at.text)
+		if releases[at.text] = true; !ok || len(releases) > mostReleases {
+			return false
+		}
+		whole = whole && minor == 0
+	}
+	return !whole && len(releases) > 1 && len(cells) >= leastRepeats*len(releases)
 }
