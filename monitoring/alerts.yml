@@ -4,17 +4,29 @@
 groups:
   - name: tidepool
     rules:
+      # Taking the maximum over the scraped nodes follows the larger side of a cut.
+      # A node that is alone knows nothing of the regions.
+      # Change "region" if your mesh file calls the field something else.
+      - record: tidepool:region_nodes:served
+        expr: |
+          max by (mesh, category, bound) (
+            tidepool_category_nodes{field="region"} unless on (job, instance) tidepool_alone == 1
+          )
+
+      # An outage may cost a few answers, which with a long epoch is hours. Holding the
+      # last figures through that gap sets them beside the next, whatever the epoch.
+      - record: tidepool:region_nodes:latest
+        expr: last_over_time(tidepool:region_nodes:served[6h])
+
       # Compares the most that the region can hold now with the least that it
       # held at its recent best, so the bounds alone never raise the alert.
-      # Taking the maximum over the scraped nodes follows the larger side of a cut.
-      # Change "region" if your mesh file calls the field something else.
       - alert: TidepoolRegionDrop
         expr: |
           (
-              max by (mesh, category) (max_over_time(tidepool_category_nodes{field="region", bound="low"}[30m]))
-            - max by (mesh, category) (tidepool_category_nodes{field="region", bound="high"})
+              max by (mesh, category) (max_over_time(tidepool:region_nodes:latest{bound="low"}[30m]))
+            - max by (mesh, category) (tidepool:region_nodes:latest{bound="high"})
           ) >= 3
-          >= 0.25 * max by (mesh, category) (max_over_time(tidepool_category_nodes{field="region", bound="low"}[30m]))
+          >= 0.25 * max by (mesh, category) (max_over_time(tidepool:region_nodes:latest{bound="low"}[30m]))
         labels:
           severity: critical
         annotations:
@@ -24,15 +36,27 @@ groups:
             They are down, or cut off from every node that Prometheus scrapes.
 
       # A refusal leaves a gap in the series, which must not end the alert in the middle of a cut.
+      # A node that has stopped answering scrapes, or is alone, has an alert of its own.
       - alert: TidepoolPartition
-        expr: last_over_time(tidepool_answer_partition[10m]) == 1
+        expr: |
+          last_over_time(tidepool_answer_partition[1d]) == 1
+          and on (job, instance) last_over_time(tidepool_converged[10m])
+          unless on (job, instance) last_over_time(tidepool_alone[10m]) == 1
         labels:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} sees only part of {{ $labels.mesh }}"
           description: >-
             Its figures cover only the routers that it can reach. If the missing ones
-            are gone for good, run "tidepool accept-losses".
+            are gone for good, run "tidepool accept-losses" on the larger side.
+
+      - alert: TidepoolNodeAlone
+        expr: tidepool_alone == 1
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} reaches no other router"
+          description: Its figures are only its own. Check its link, its firewall and its contacts.
 
       # A healthy age stays under one epoch, and a joiner may need two.
       - alert: TidepoolAnswerStale
@@ -43,15 +67,18 @@ groups:
           summary: "{{ $labels.instance }} has had no full answer for {{ $value | humanizeDuration }}"
           description: '"tidepool stats" on that router gives the reason, and "tidepool status" its health.'
 
-      # A node that does not answer the scrape cannot report its own staleness.
+      # A node that does not answer the scrape cannot report its own staleness. Only the job's
+      # name tells that a target which never answered, or is some other program, should be a node.
       - alert: TidepoolNodeDown
-        expr: up == 0 and on (job, instance) last_over_time(tidepool_epoch_seconds[1d])
+        expr: |
+          (up{job=~".*tidepool.*"} unless on (job, instance) tidepool_converged)
+          or (up == 0 and on (job, instance) last_over_time(tidepool_epoch_seconds[1d]))
         for: 5m
         labels:
           severity: warning
         annotations:
-          summary: "{{ $labels.instance }} does not answer scrapes"
-          description: The router, its node or the path from Prometheus is down.
+          summary: "{{ $labels.instance }} gives no Tidepool metrics"
+          description: The router, its node or the path from Prometheus is down, or the target's address is wrong.
 
       # The two kinds left out have rules of their own above.
       - alert: TidepoolNodeProblem

@@ -49,9 +49,61 @@ tests:
   - name: a partition lasts through refusals and ends with the first whole answer
     interval: 1m
     input_series:
+      - {series: 'tidepool_converged{instance="cut",mesh="m"}', values: 1x4 0x2 1x2}
+      - {series: 'tidepool_converged{instance="healed",mesh="m"}', values: 1x4 0 1x4}
       - {series: 'tidepool_answer_partition{instance="cut",mesh="m"}', values: 1x4 stale _ _ 1x2}
       - {series: 'tidepool_answer_partition{instance="healed",mesh="m"}', values: 1x4 stale 0x4}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="TidepoolPartition",alertstate="firing"})
         eval_time: 6m
         exp_samples: [{labels: '{instance="cut"}', value: 1}]
+
+  - name: with an epoch of an hour, a drop is seen across 90 minutes of refusals, and the partition outlasts 90 more
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_converged{instance="a",mesh="m"}', values: 1x59 0x89 1x9 0x89 1x9}
+      - {series: 'tidepool_answer_partition{instance="a",mesh="m"}', values: 0x59 stale _x89 1x9 stale _x89 0x9}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="west",bound="low"}', values: 8x59 stale _x89 0x9 stale _x89 8x9}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="west",bound="high"}', values: 8x59 stale _x89 0x9 stale _x89 8x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 149m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 175m
+        exp_samples:
+          - {labels: '{alertname="TidepoolRegionDrop"}', value: 1}
+          - {labels: '{alertname="TidepoolPartition"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 249m
+        exp_samples: [{labels: '{alertname="TidepoolPartition"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 251m
+        exp_samples: []
+
+  - name: a target that never answered, or is another program, is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidepool",instance="typo"}', values: 0x10}
+      - {series: 'up{job="tidepool",instance="printer"}', values: 1x10}
+      - {series: 'up{job="tidepool",instance="router"}', values: 1x10}
+      - {series: 'tidepool_converged{job="tidepool",instance="router",mesh="m"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="TidepoolNodeDown",instance="typo"}', value: 1}
+          - {labels: '{alertname="TidepoolNodeDown",instance="printer"}', value: 1}
+
+  - name: a node that is cut off alone is no outage of the regions
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_converged{instance="a",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_alone{instance="a",mesh="m"}', values: 0x4 1x5}
+      - {series: 'tidepool_answer_partition{instance="a",mesh="m"}', values: 0x4 1x5}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="west",bound="low"}', values: 8x4 0x5}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="west",bound="high"}', values: 8x4 0x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="TidepoolNodeAlone"}', value: 1}]

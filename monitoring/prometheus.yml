@@ -7,6 +7,7 @@ rule_files: [alerts.yml]
 
 scrape_configs:
   # Every node serves the whole mesh's figures, so a few in different regions are enough.
+  # Keep "tidepool" in the job's name, so that a target which has never answered is reported.
   - job_name: tidepool
     static_configs:
       - targets: ["127.0.0.1:7441"]
