@@ -54,6 +54,7 @@ func commands() []command {
 		{"gossip", "", "print the node's latest turn at mixing, round by round", gossipCommand},
 		{"record show", "", "print this router's record", recordShowCommand},
 		{"record set", "FIELD=VALUE... | JSON", "change some fields of the record, or replace it", recordSetCommand},
+		{"record fields", "", "list the fields that a record may have", recordFieldsCommand},
 		{"classify", "[FIELD=VALUE... | JSON]", "give class probabilities for a record, by default this router's", classifyCommand},
 		{"accept-losses", "", "declare that the routers missing from this side are gone for good", acceptLossesCommand},
 		{"revision show", "", "print the mesh's newest questions as a file to edit", revisionShowCommand},
@@ -105,6 +106,7 @@ func unknownCommand(env Env, args []string) int {
 		fmt.Fprintf(env.Stderr, "tidepool: no command %q; `tidepool help` lists them\n", args[0])
 	case len(args) > 1 && isHelp(args[1]):
 		listCommands(env.Stdout, group)
+		fmt.Fprint(env.Stdout, guideTo(args[0]))
 		return ExitOK
 	default:
 		listCommands(env.Stderr, group)

@@ -31,7 +31,8 @@ func TestMistakesAreNamed(t *testing.T) {
 	}{
 		{"", "Usage", ExitUsage},
 		{"--version", "tidepool 1.2.3", ExitOK},
-		{"help key", "key retire", ExitOK},
+		{"help key", "Finish each step on every router", ExitOK},
+		{"help revision", "revision sign new.toml --in 1h", ExitOK},
 		{"help stats", "--watch", ExitOK},
 		{"stast", `no command "stast"`, ExitUsage},
 		{"revision", "revision preview", ExitUsage},
@@ -47,6 +48,9 @@ func TestMistakesAreNamed(t *testing.T) {
 		{node + "--join router", "HOST:PORT", ExitFailure},
 		{node + "--data mesh.toml", "not a folder", ExitFailure},
 		{node + `--record {"loss":2}`, "loss", ExitFailure},
+		{node + `--record {"clients":2}`, `unknown field "clients"`, ExitFailure}, // with no contact, no revision can come
+		{node + `--join 127.0.0.1:9 --record {"loss":2}`, "above the maximum", ExitFailure},
+		{"init --mesh b.toml --signing-key b.key", "uplink_mbps after 3d", ExitOK},
 		{"revision sign mesh.toml --number 1 --from-epoch 9", "Revision 1 applies from epoch 9", ExitOK},
 	} {
 		if out, code := runCommand(t, strings.Fields(c.line)...); code != c.code || !strings.Contains(out, c.says) {

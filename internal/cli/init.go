@@ -33,7 +33,8 @@ func initCommand(env Env, flags *flag.FlagSet) action {
 	return func(context.Context, []string) error {
 		signingKey := mesh.NewSigningKey()
 		text := mesh.Template(*name, mesh.NewKey(), *epoch, contacts, signingKey.Signer())
-		if _, err := mesh.Parse(text); err != nil {
+		file, err := mesh.Parse(text)
+		if err != nil {
 			return fmt.Errorf("these options would make a bad mesh file: %w", err)
 		}
 		if err := createSecret(*meshPath, text); err != nil {
@@ -45,8 +46,9 @@ func initCommand(env Env, flags *flag.FlagSet) action {
 		}
 		fmt.Fprintf(env.Stdout, `Wrote %[1]s. Edit its fields, then copy it to every router; it holds the mesh key.
 Wrote %[2]s. It signs later changes to the questions; keep it off the routers.
+%[3]s
 
-`, *meshPath, keyPath())
+`, *meshPath, keyPath(), file.Revision.Questions.Expiry(func(string) bool { return true }))
 		if len(contacts) > 0 {
 			fmt.Fprintf(env.Stdout, "Start each router:  tidepool node --mesh %s\n", *meshPath)
 			return nil

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -37,7 +38,7 @@ func recordSetCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
-		object, err := objectOf(ctx, client, operands)
+		questions, object, err := changeOf(ctx, client, operands)
 		if err != nil {
 			return err
 		}
@@ -49,7 +50,46 @@ func recordSetCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
+		if expiry := questions.Expiry(func(field string) bool { return values[field] != nil }); expiry != "" {
+			defer fmt.Fprintln(env.Stdout, "\n"+expiry)
+		}
 		return printRecord(env.Stdout, values)
+	}
+}
+
+// changeOf turns operands into a JSON object. Like the node, it goes by a revision that is waiting for its epoch if those in force object.
+func changeOf(ctx context.Context, client *tidepool.Client, operands []string) (*mesh.Questions, []byte, error) {
+	questions, err := questionsOf(ctx, client)
+	if err != nil || isObject(operands) {
+		return questions, []byte(operands[0]), err
+	}
+	object, err := questions.Assignments(operands)
+	if err != nil {
+		if newest, _, unknown := newestRevision(ctx, client); unknown == nil {
+			questions = newest.Questions
+			object, err = questions.Assignments(operands)
+		}
+	}
+	return questions, object, err
+}
+
+func recordFieldsCommand(env Env, flags *flag.FlagSet) action {
+	client := reader(flags)
+	return func(ctx context.Context, _ []string) error {
+		questions, err := client.Questions(ctx)
+		if err != nil {
+			return err
+		}
+		t := newTable(env.Stdout)
+		for _, name := range sortedKeys(questions.Fields) {
+			f := questions.Fields[name]
+			takes := cmp.Or(strings.Join(f.Values, ", "), f.Unit)
+			if f.Open {
+				takes += ", or any other text"
+			}
+			fmt.Fprintf(t, "%s\t%s\t%s\n", name, f.Type, takes)
+		}
+		return t.Flush()
 	}
 }
 

@@ -20,13 +20,32 @@ func (d *Daemon) loadRecord(revisions []*mesh.Revision) error {
 	if found != store.Absent || d.cfg.FirstRecord == "" {
 		return nil
 	}
-	first, err := patchUnder(revisions, mesh.Record{}, []byte(d.cfg.FirstRecord), time.Time{})
+	first, err := d.parseFirstRecord(revisions)
 	if err != nil {
 		return fmt.Errorf("the first record: %w", err)
+	}
+	if expiry := revisions[len(revisions)-1].Questions.Expiry(first.Has); expiry != "" {
+		d.cfg.Log.Info("saving the first record", "note", expiry)
 	}
 	d.record, d.recordSaved = first, true
 	_ = d.store.Save(store.Record, mesh.StoredRecord(first)) // the store reports the fault and the keeper retries
 	return nil
+}
+
+// parseFirstRecord is lenient on a router that has yet to hear the mesh's revisions from its contacts.
+func (d *Daemon) parseFirstRecord(revisions []*mesh.Revision) (mesh.Record, error) {
+	object := []byte(d.cfg.FirstRecord)
+	first, objection := patchUnder(revisions, mesh.Record{}, object, time.Time{})
+	if objection == nil || len(d.cfg.Mesh.Signers) == 0 || len(d.seeds) == 0 {
+		return first, objection
+	}
+	first, err := revisions[len(revisions)-1].Questions.ParseRecordAhead(object)
+	if err != nil {
+		return first, fmt.Errorf("%w (a value that only a revision allows can be given to `tidepool record set` once the router has joined)", err)
+	}
+	d.cfg.Log.Warn("keeping a first record that the mesh file does not allow, in case a revision does; "+
+		"if `tidepool status` still objects once the router has joined, mend it with `tidepool record set`", "cause", objection)
+	return first, nil
 }
 
 // patchUnder applies a JSON object that one of the revisions allows, so a
@@ -108,8 +127,7 @@ func (d *Daemon) stampRecord(q *mesh.Questions) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	unstamped := func(f *mesh.Field) bool {
-		_, present := d.record.Get(f.Name)
-		return present && f.MaxAge > 0 && d.record.SetAt(f.Name).IsZero()
+		return d.record.Has(f.Name) && f.MaxAge > 0 && d.record.SetAt(f.Name).IsZero()
 	}
 	if !slices.ContainsFunc(q.Fields, unstamped) {
 		return

@@ -56,6 +56,12 @@ func (r Record) Get(name string) (Value, bool) {
 	return r.entries[i].value, true
 }
 
+// Has reports whether a field has a value.
+func (r Record) Has(name string) bool {
+	_, ok := r.find(name)
+	return ok
+}
+
 // SetAt returns when a field's value was set, or the zero time if that is unknown.
 func (r Record) SetAt(name string) time.Time {
 	i, ok := r.find(name)
@@ -146,9 +152,9 @@ func (q *Questions) Lapses(r Record, at time.Time) []tidepool.Lapse {
 		var why string
 		switch f := q.Field(name); {
 		case f == nil:
-			why = "the questions no longer have this field"
+			why = "the questions in force do not have this field"
 		case !f.Allows(v):
-			why = "no longer allowed: " + f.objection(v).Error()
+			why = "not allowed by the questions in force: " + f.objection(v).Error()
 		case f.MaxAge != 0 && f.expired(r.SetAt(name), at):
 			why = fmt.Sprintf("set at %s, which is more than its max_age of %s from now",
 				r.SetAt(name).Format(time.RFC3339), formatDuration(f.MaxAge))
@@ -158,6 +164,20 @@ func (q *Questions) Lapses(r Record, at time.Time) []tidepool.Lapse {
 		lapses = append(lapses, tidepool.Lapse{Field: name, Why: why})
 	}
 	return lapses
+}
+
+// Expiry says which of the named fields must be set again, and how soon. It is empty if none has a max_age.
+func (q *Questions) Expiry(named func(field string) bool) string {
+	var limits []string
+	for _, f := range q.Fields {
+		if f.MaxAge > 0 && named(f.Name) {
+			limits = append(limits, fmt.Sprintf("%s after %s", f.Name, formatDuration(f.MaxAge)))
+		}
+	}
+	if len(limits) == 0 {
+		return ""
+	}
+	return "A value past its max_age counts as missing until it is set again: " + strings.Join(limits, ", ") + "."
 }
 
 // Check says why the questions do not allow one of r's values, or returns nil.

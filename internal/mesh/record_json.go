@@ -25,9 +25,8 @@ func (q *Questions) ParseRecord(data []byte, now time.Time) (Record, error) {
 func (q *Questions) Patch(r Record, data []byte, now time.Time) (Record, error) {
 	err := eachMember(data, func(name string, v *Value) error {
 		f := q.Field(name)
-		_, stored := r.Get(name)
 		switch {
-		case v == nil && (f != nil || stored):
+		case v == nil && (f != nil || r.Has(name)):
 			r = r.Without(name)
 			return nil
 		case f == nil:
@@ -51,6 +50,10 @@ func (q *Questions) Assignments(words []string) ([]byte, error) {
 			return nil, fmt.Errorf("%s is not FIELD=VALUE", brief(word))
 		}
 		f, err := q.lookup(name)
+		if err != nil && strings.TrimSpace(text) == "" { // Patch knows whether the record holds such a field all the same
+			patch[strings.TrimSpace(name)] = nil
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}

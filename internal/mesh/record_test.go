@@ -80,14 +80,46 @@ func TestPatchLeavesOtherFieldsAndTheirTimes(t *testing.T) {
 	}
 }
 
+func TestAFieldThatTheQuestionsLackCanBeRemovedOnlyIfItIsHeld(t *testing.T) {
+	q := mustQuestions(t, referenceText())
+	patch, err := q.Assignments([]string{"regoin="})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if after, err := q.Patch(NewRecord(map[string]Value{"regoin": Category("r0")}), patch, noon); err != nil || after.Len() != 0 {
+		t.Errorf("got %v, %v", after, err)
+	}
+	_, err = q.Patch(Record{}, patch, noon)
+	wantError(t, err, `did you mean "region"`)
+}
+
+func TestRecordAheadOfTheQuestionsKeepsAdditionsAndRefusesMistakes(t *testing.T) {
+	q := mustQuestions(t, referenceText())
+	r, err := q.ParseRecordAhead([]byte(`{"clients": 3, "model": "Archer C7", "region": "isles", "loss": 0.1, "jitter": null}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantJSON(t, r, `{"clients":3,"loss":0.1,"model":"Archer C7","region":"isles"}`)
+	wantJSON(t, q.Current(r, noon), `{"loss":0.1}`)
+	for object, want := range map[string]string{
+		`{"loss": 2}`: "above the maximum", `{"loss": "0.1"}`: "takes a number", `{"region": 1}`: "takes a text",
+		`{"Loss": 0}`: `did you mean "loss"`, `{"region": "R1"}`: `did you mean "r1"`, `{"region": ""}`: "unknown value",
+		`{"a b": 1}`: "unknown field", `{"model": "\u001b[2J"}`: "unknown field", `{"clients": 1e200}`: "unknown field",
+		`{"clients": 1, "clients": 2}`: "given twice",
+	} {
+		_, err := q.ParseRecordAhead([]byte(object))
+		wantError(t, err, want)
+	}
+}
+
 func TestLapses(t *testing.T) {
 	r := mustRecord(t, mustQuestions(t, referenceText()), `{"uplink_mbps": 18.5, "loss": 0.1, "region": "r1"}`)
 	revised := mustQuestions(t, `
 fields.uplink_mbps = {type = "number", max_age = "1d"}
 fields.region = {type = "category", values = ["north"]}`)
 	want := []tidepool.Lapse{
-		{Field: "loss", Why: "the questions no longer have this field"},
-		{Field: "region", Why: `no longer allowed: unknown value "r1"; expected one of north`},
+		{Field: "loss", Why: "the questions in force do not have this field"},
+		{Field: "region", Why: `not allowed by the questions in force: unknown value "r1"; expected one of north`},
 		{Field: "uplink_mbps", Why: "set at 2027-01-05T12:00:00Z, which is more than its max_age of 1d from now"},
 	}
 	if got := revised.Lapses(r, noon.Add(25*time.Hour)); !slices.Equal(got, want) {

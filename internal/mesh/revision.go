@@ -140,17 +140,19 @@ func (f *File) checkSignature(header, body string) error {
 
 var revisionKeys = []string{"mesh", "revision", "from_epoch", "locality", "fields", "models"}
 
-// QuestionsOfDocument reads the questions of a revision that a node has already verified.
-func QuestionsOfDocument(document []byte) (*Questions, error) {
-	return parse(document, func(t table) (*Questions, error) { return readQuestions(t.only(revisionKeys...)) })
-}
+// ReadUnverified reads a revision's number, epoch and questions, for a client that leaves the signature to a node.
+func ReadUnverified(document []byte) (*Revision, error) { return parse(document, readRevisionBody) }
 
 func (f *File) readRevision(t table) (*Revision, error) {
-	t = t.only(revisionKeys...)
-	t.require("mesh", "revision", "from_epoch")
-	if name := get(t, "mesh", asText); name != f.Name {
+	if name := get(t, "mesh", asText); t.has("mesh") && name != f.Name {
 		return nil, fmt.Errorf("%w: %s, and this is %q", ErrOtherMesh, brief(name), f.Name)
 	}
+	return readRevisionBody(t)
+}
+
+func readRevisionBody(t table) (*Revision, error) {
+	t = t.only(revisionKeys...)
+	t.require("mesh", "revision", "from_epoch")
 	number, fromEpoch := get(t, "revision", asInteger), get(t, "from_epoch", asInteger)
 	if number < 1 || number > math.MaxUint32 {
 		return nil, fmt.Errorf("a revision's number is from 1 to %d, not %d", uint32(math.MaxUint32), number)

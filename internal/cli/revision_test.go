@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/tally"
+)
+
+// The figures are the means of 40 real nodes with an epoch of 8 s, before and after each revision.
+func TestPredictedTrafficIsNearWhatAMeshOf40Sent(t *testing.T) {
+	second := sending{span: time.Second, bytes: 9600, exchanges: 13.2, answers: 0.25}
+	current := tally.Sizes{Entry: 17, Half: 207, Candidate: 145}
+	for revised, sent := range map[tally.Sizes]float64{{Entry: 50, Half: 620, Candidate: 420}: 16_862, {Entry: 9, Half: 11, Candidate: 11}: 6928} {
+		if got := second.bytesWith(current, revised); math.Abs(got/sent-1) > 0.05 {
+			t.Errorf("%+v: predicted %.0f B/s, and they sent %.0f", revised, got, sent)
+		}
+	}
+}
+
+func TestAYoungRouterIsWatchedAndAnOldOneAveraged(t *testing.T) {
+	for uptime, wantRate := range map[float64]float64{2: 1000, 1000: 0.5} {
+		status := tidepool.Status{EpochSeconds: 0.1, UptimeSeconds: uptime, Traffic: tidepool.Traffic{SentBytes: 500}}
+		later := status
+		later.UptimeSeconds, later.Traffic.SentBytes = uptime+1, 1500
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(later) }))
+		seen, err := observe(t.Context(), io.Discard, &tidepool.Client{Addr: node.URL}, status)
+		if node.Close(); err != nil || seen.bytes/seen.span.Seconds() != wantRate {
+			t.Errorf("after %v s: got %+v, %v", uptime, seen, err)
+		}
+	}
+}
+
+func TestSigningWithoutANodeGoesByTheDraftAndTheClock(t *testing.T) {
+	const questions, epoch = "fields.x.type = 'number'\n", time.Minute
+	complete := func(text string, plan schedule) (schedule, error) {
+		d, err := readDraft(Env{Stdin: strings.NewReader(text)}, []string{"-"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = plan.completeFromDraft(d, epoch)
+		return plan, err
+	}
+	plan, err := complete(followsPrefix+"3; keep this line\r\n"+questions, schedule{notice: time.Hour})
+	if notice := time.Until(protocol.EpochID(plan.fromEpoch).End(epoch)); err != nil || plan.number != 4 || (notice-time.Hour).Abs() > epoch {
+		t.Errorf("got %+v, in %v, %v", plan, notice, err)
+	}
+	if _, err := complete(questions, schedule{}); !strings.Contains(fmt.Sprint(err), "give --number") {
+		t.Errorf("a file that follows no known revision gave %v", err)
+	}
+	if plan, err := complete(questions, schedule{number: 7}); err != nil || plan.number != 7 || plan.fromEpoch == 0 {
+		t.Errorf("got %+v, %v", plan, err)
+	}
+}
+
+func TestANodeThatWasNamedMustAnswer(t *testing.T) {
+	for args, want := range map[string]bool{"": true, "--http router:7441": false} {
+		flags := flag.NewFlagSet("", flag.ContinueOnError)
+		reader(flags)
+		if err := flags.Parse(strings.Fields(args)); err != nil || awayFromNodes(flags, syscall.ECONNREFUSED) != want {
+			t.Errorf("%q: want %v (%v)", args, want, err)
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"time"
+
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/plaintext"
+	"tidepool.example/tidepool/internal/protocol"
+)
+
+// defaultNoticeEpochs leaves an operator time to submit a revision, and it time to spread.
+const defaultNoticeEpochs = 10
+
+func signCommand(env Env, flags *flag.FlagSet) action {
+	client := reader(flags)
+	meshPath := meshFlag(flags)
+	keyPath := signingKeyFlag(flags, meshPath)
+	removes := removalsFlag(flags)
+	var plan schedule
+	flags.Uint64Var(&plan.number, "number", 0, "the revision's number `N` (default one more than the node's newest or, with no node, than the one that the file follows)")
+	flags.Int64Var(&plan.fromEpoch, "from-epoch", 0, "the `ID` of the first epoch that it applies to")
+	flags.DurationVar(&plan.notice, "in", 0, "or the `TIME` until it applies (default ten epochs)")
+	return func(ctx context.Context, operands []string) error {
+		if err := plan.validate(); err != nil {
+			return err
+		}
+		draft, err := readDraft(env, operands)
+		if err != nil {
+			return err
+		}
+		file, err := mesh.Load(*meshPath)
+		if err != nil {
+			return err
+		}
+		key, err := readSigningKey(keyPath())
+		if err != nil {
+			return err
+		}
+		if plan.number == 0 || plan.fromEpoch == 0 {
+			newest, err := plan.completeFromNode(ctx, client, file)
+			switch {
+			case err == nil:
+				printChanges(env.Stderr, newest, draft.questions)
+				err = mesh.CheckRemovals(newest, draft.questions, removes.has)
+			case awayFromNodes(flags, err):
+				if err = plan.completeFromDraft(draft, file.Epoch); err == nil {
+					fmt.Fprintln(env.Stderr, "No node runs here, so this goes by this machine's clock. Removals are checked when it is submitted.")
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		revision, err := file.Sign(key, uint32(plan.number), plan.fromEpoch, draft.questions, *removes...)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(env.Stderr, "Revision %d applies from epoch %d, which ends at %s UTC. Submit it well before then.\n",
+			revision.Number, revision.FromEpoch, protocol.EpochID(revision.FromEpoch).End(file.Epoch).Format(time.DateTime))
+		_, err = env.Stdout.Write(revision.Document)
+		return err
+	}
+}
+
+func readSigningKey(path string) (mesh.SigningKey, error) {
+	key, err := plaintext.Load(path, mesh.MaxFileBytes, func(text string) (mesh.SigningKey, error) {
+		return mesh.ParseSigningKey([]byte(text))
+	})
+	if err != nil {
+		return mesh.SigningKey{}, fmt.Errorf("the signing key (see --signing-key): %w", err)
+	}
+	return key, nil
+}
+
+// schedule is a revision's number and first epoch; zero means not given.
+type schedule struct {
+	number    uint64
+	fromEpoch int64
+	notice    time.Duration
+}
+
+func (s *schedule) validate() error {
+	switch {
+	case s.number > math.MaxUint32:
+		return usageError("--number is too large")
+	case s.notice < 0 || s.notice > 0 && s.fromEpoch != 0:
+		return usageError("give either --from-epoch or a positive --in")
+	}
+	return nil
+}
+
+// complete fills in what was not given, for a revision that follows the given one and is signed now.
+func (s *schedule) complete(follows uint32, now time.Time, epoch time.Duration) {
+	s.number = cmp.Or(s.number, uint64(follows)+1)
+	if s.fromEpoch == 0 {
+		s.fromEpoch = int64(protocol.EndedBy(now.Add(cmp.Or(s.notice, defaultNoticeEpochs*epoch)), epoch)) + 1
+	}
+}
+
+// completeFromNode goes by the mesh's time and its newest revision, which it returns.
+func (s *schedule) completeFromNode(ctx context.Context, client *tidepool.Client, file *mesh.File) (*mesh.Revision, error) {
+	newest, status, err := newestRevision(ctx, client)
+	switch {
+	case err != nil:
+		return nil, err
+	case status.Mesh != file.Name:
+		return nil, fmt.Errorf("the node is in mesh %q and the mesh file is for %q", status.Mesh, file.Name)
+	}
+	s.complete(newest.Number, status.MeshTime, file.Epoch)
+	return newest, nil
+}
+
+// completeFromDraft goes by this machine's clock and the revision that the draft says it follows.
+func (s *schedule) completeFromDraft(d draft, epoch time.Duration) error {
+	if s.number == 0 && d.follows == nil {
+		return errors.New("no node runs here, and the file does not say which revision it follows; " +
+			"edit the output of `tidepool revision show`, or give --number, or name a node with --http")
+	}
+	s.complete(*cmp.Or(d.follows, new(uint32)), time.Now(), epoch)
+	return nil
+}
