@@ -20,6 +20,7 @@ type feeder struct {
 	t    *testing.T
 	node node
 	bin  string // first on the script's PATH
+	root string // where the script finds OpenWrt's files
 }
 
 const yesterday = 0.05
@@ -28,7 +29,7 @@ func newFeeder(t *testing.T) feeder {
 	t.Helper()
 	program := testenv.Tidepool(t)
 	record := fmt.Sprintf(`{"uplink_mbps": %v, "dialup_mbps": %[1]v, "loss": %[1]v, "region": "north"}`, yesterday)
-	f := feeder{t: t, node: startNode(t, program, record), bin: t.TempDir()}
+	f := feeder{t: t, node: startNode(t, program, record), bin: t.TempDir(), root: t.TempDir()}
 	check(t, os.Symlink(program, filepath.Join(f.bin, "tidepool")))
 	return f
 }
@@ -39,7 +40,7 @@ func (f feeder) replace(tool, body string) { writeScript(f.t, filepath.Join(f.bi
 // feed returns the record afterwards.
 func (f feeder) feed(wantStatus int, args ...string) tidepool.Values {
 	f.t.Helper()
-	cmd := exec.CommandContext(f.t.Context(), "env", "PATH="+f.bin+":"+os.Getenv("PATH"),
+	cmd := exec.CommandContext(f.t.Context(), "env", "PATH="+f.bin+":"+os.Getenv("PATH"), "IPKG_INSTROOT="+f.root,
 		"sh", script(f.t, "tidepool-feed"), "--data", f.node.Dir, "--http", f.node.HTTP)
 	cmd.Args = append(cmd.Args, args...)
 	if out, err := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != wantStatus {
@@ -172,7 +173,7 @@ func TestPingsThatCannotBeSentAreLost(t *testing.T) {
 
 func TestWrongOptionsChangeNothing(t *testing.T) {
 	f := newFeeder(t)
-	for _, args := range []string{"", "--ping", "--ping --daily", "--ping 127.0.0.1 --count 0", "--ping 127.0.0.1 --count 1e3", "--pong 127.0.0.1"} {
+	for _, args := range []string{"", "--ping", "--ping --daily", "--ping 127.0.0.1 --count 0", "--ping 127.0.0.1 --count 1e3", "--pong 127.0.0.1", "--device"} {
 		if record := f.feed(2, strings.Fields(args)...); record["loss"] != yesterday {
 			t.Errorf("after %q the record is %v", args, record)
 		}

@@ -31,6 +31,8 @@ func TestInitScriptTurnsSettingsIntoCommands(t *testing.T) {
 			[]string{"uci_node_listen=:9", "uci_node_join=127.0.0.1:1 [::1]:2"},
 			[]string{node + " --listen :9 --join 127.0.0.1:1,[::1]:2"},
 		},
+		"device":     {[]string{"uci_feed_device=1"}, []string{node, "root /usr/bin/tidepool-feed --daily --data /etc/tidepool/data --device"}},
+		"device off": {[]string{"uci_feed_device=0"}, []string{node}},
 		"feeder": {
 			[]string{"uci_feed_iperf3=127.0.0.1", "uci_feed_iperf3_port=5202"},
 			[]string{node, "root /usr/bin/tidepool-feed --daily --data /etc/tidepool/data --iperf3 127.0.0.1 --iperf3-port 5202"},

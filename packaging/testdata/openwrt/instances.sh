@@ -8,6 +8,7 @@ config_get() {
 	*) export "$1=$(config_get "$2" "$3" || echo "${4-}")" ;;
 	esac
 }
+config_get_bool() { config_get "$@"; }
 uci() { printenv "uci_$(echo "$3" | sed 's/\.@.*\]\./_/')"; }
 procd_open_instance() { param_user=root; }
 procd_set_param() { name=$1 && shift && export "param_$name=$*"; }

@@ -1,0 +1,87 @@
+package packaging
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// ubus stands in for a router with two radios. Each has one client, and one station that has not been let in.
+const ubus = `case $* in
+list) printf '%s\n' hostapd hostapd-auth hostapd.phy0-ap0 hostapd.phy1-ap0 network ;;
+'call hostapd.phy'?'-ap0 get_clients') cat <<END
+{
+	"freq": 2412,
+	"clients": {
+		"02:00:00:00:00:01": {
+			"auth": true,
+			"authorized": true
+		},
+		"02:00:00:00:00:02": {
+			"auth": true,
+			"authorized": false
+		}
+	}
+}
+END
+;;
+*) exit 4 ;;
+esac`
+
+// newOpenWrtFeeder runs on BusyBox, among the files of a router that has been up for a day and a half.
+func newOpenWrtFeeder(t *testing.T) feeder {
+	t.Helper()
+	busybox := testenv.NeedProgram(t, "busybox")
+	f := newFeeder(t)
+	for _, applet := range []string{"sh", "awk", "grep"} {
+		check(t, os.Symlink(busybox, filepath.Join(f.bin, applet)))
+	}
+	f.replace("ubus", ubus)
+	for path, text := range map[string]string{
+		"etc/openwrt_release": "DISTRIB_ID='OpenWrt'\nDISTRIB_RELEASE='24.10.0'\nDISTRIB_REVISION='r28427-6df0e3d02a'\n",
+		"tmp/sysinfo/model":   "TP-Link Archer C7 v5\n",
+		"proc/uptime":         "129600.00 120000.12\n",
+	} {
+		check(t, os.MkdirAll(filepath.Join(f.root, filepath.Dir(path)), 0o700))
+		check(t, os.WriteFile(filepath.Join(f.root, path), []byte(text), 0o600))
+	}
+	return f
+}
+
+func TestFeederFillsTheDeviceFieldsThatTheMeshHas(t *testing.T) {
+	f := newOpenWrtFeeder(t)
+	want := tidepool.Values{
+		"firmware": "24.10.0", "model": "TP-Link Archer C7 v5", "clients": 2.0, "uptime_days": 1.5,
+		"uplink_mbps": yesterday, "dialup_mbps": yesterday, "loss": yesterday, "region": "north",
+	}
+	expect := func(status int) {
+		t.Helper()
+		if got := f.feed(status, "--device"); !maps.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+	expect(0)
+
+	f.replace("ubus", "echo network") // no radio
+	want["clients"] = 0.0
+	expect(0)
+
+	f.replace("ubus", `[ "$1" = list ] && echo hostapd.phy0-ap0`) // hostapd does not reply
+	check(t, os.Remove(filepath.Join(f.root, "tmp/sysinfo/model")))
+	delete(want, "clients")
+	delete(want, "model")
+	expect(1)
+}
+
+func TestDailyReadsTheDeviceSoonAfterABoot(t *testing.T) {
+	f := newOpenWrtFeeder(t)
+	f.replace("sleep", fmt.Sprintf(`[ "$1" -le 300 ] && mkdir %q`, filepath.Join(f.root, "slept once")))
+	if record := f.feed(1, "--daily", "--device"); record["firmware"] != "24.10.0" {
+		t.Errorf("the record is %v", record)
+	}
+}
