@@ -135,8 +135,8 @@ func NewQuestions(fields []*Field, models []*Model) (*Questions, error) {
 }
 
 func (q *Questions) canonicalize() {
-	slices.SortFunc(q.Fields, func(a, b *Field) int { return strings.Compare(a.Name, b.Name) })
-	slices.SortFunc(q.Models, func(a, b *Model) int { return strings.Compare(a.Name, b.Name) })
+	sort.Slice(q.Fields, func(i, j int) bool { return q.Fields[i].Name < q.Fields[j].Name })
+	sort.Slice(q.Models, func(i, j int) bool { return q.Models[i].Name < q.Models[j].Name })
 	for _, f := range q.Fields {
 		slices.Sort(f.By)
 		slices.Sort(f.Correlate)
@@ -144,7 +144,9 @@ func (q *Questions) canonicalize() {
 			f.Values = append(slices.Clip(f.Values), Other)
 		}
 		if len(f.Histogram) > 0 {
-			f.Percentiles = slices.Compact(slices.Sorted(slices.Values(append(f.Percentiles, 50))))
+			points := append(slices.Clip(f.Percentiles), 50)
+			sort.Slice(points, func(i, j int) bool { return points[i] < points[j] })
+			f.Percentiles = slices.Compact(points)
 		}
 	}
 	for _, m := range q.Models {

@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -83,14 +85,16 @@ func encode(value any) ([]byte, error) {
 
 func decode(raw []byte, value any) error {
 	line, body, _ := bytes.Cut(raw, []byte("\n"))
-	var version int
-	var sum uint32
-	switch _, err := fmt.Sscanf(string(line), header, &version, &sum); {
-	case err != nil:
+	rest, named := strings.CutPrefix(string(line), "tidepool format ") // fmt.Sscanf would take 30 KB on MIPS
+	versionText, sumText, _ := strings.Cut(rest, " crc32 ")
+	version, versionErr := strconv.Atoi(versionText)
+	sum, sumErr := strconv.ParseUint(sumText, 16, 32)
+	switch {
+	case !named || versionErr != nil || sumErr != nil:
 		return errors.New("it has no header")
 	case version != format:
 		return fmt.Errorf("it is in format %d and this program reads format %d", version, format)
-	case sum != crc32.ChecksumIEEE(body):
+	case uint32(sum) != crc32.ChecksumIEEE(body):
 		return errors.New("its checksum is wrong")
 	}
 	return json.Unmarshal(body, value)
