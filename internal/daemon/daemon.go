@@ -203,8 +203,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 	signal.Ignore(syscall.SIGPIPE) // or Go ends the process at its first log line after the log's reader has gone
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d.cfg.Log.Info("started", "mesh", d.cfg.Mesh.Name, "listen", d.wire.socket.local.String(),
-		"http", d.http.Addr().String(), "key", d.keys.Keys[0].String(), "version", d.cfg.Version)
+	d.logStart()
 
 	var tasks sync.WaitGroup
 	var httpErr, readOnlyErr error
@@ -225,4 +224,16 @@ func (d *Daemon) Run(ctx context.Context) error {
 	d.loop(ctx)
 	tasks.Wait()
 	return errors.Join(httpErr, readOnlyErr)
+}
+
+func (d *Daemon) logStart() {
+	details := []any{
+		"mesh", d.cfg.Mesh.Name, "listen", d.wire.socket.local.String(),
+		"http", d.http.Addr().String(), "key", d.keys.Keys[0].String(), "version", d.cfg.Version,
+	}
+	_, newest := d.Revisions()
+	if expiry := newest.Questions.Expiry(d.Record().Has); expiry != "" {
+		details = append(details, "note", expiry)
+	}
+	d.cfg.Log.Info("started", details...)
 }

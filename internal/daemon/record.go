@@ -24,9 +24,6 @@ func (d *Daemon) loadRecord(revisions []*mesh.Revision) error {
 	if err != nil {
 		return fmt.Errorf("the first record: %w", err)
 	}
-	if expiry := revisions[len(revisions)-1].Questions.Expiry(first.Has); expiry != "" {
-		d.cfg.Log.Info("saving the first record", "note", expiry)
-	}
 	d.record, d.recordSaved = first, true
 	_ = d.store.Save(store.Record, mesh.StoredRecord(first)) // the store reports the fault and the keeper retries
 	return nil

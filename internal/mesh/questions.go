@@ -145,7 +145,7 @@ func (q *Questions) canonicalize() {
 		}
 		if len(f.Histogram) > 0 {
 			points := append(slices.Clip(f.Percentiles), 50)
-			sort.Slice(points, func(i, j int) bool { return points[i] < points[j] })
+			sort.Slice(points, func(i, j int) bool { return points[i] < points[j] }) //nolint:modernize // slices.Sort would add 12 KB on MIPS
 			f.Percentiles = slices.Compact(points)
 		}
 	}
