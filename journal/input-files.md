@@ -20,3 +20,8 @@ The header is now trimmed first, and no row may be shorter than it.
 A column's kind goes by the majority of its cells. Requiring all to be numbers would let one "about 48" turn a number
 field into a category without a word; now it is an error with its line. `1,200` is refused unless another number in the
 file shows that commas are decimal, and in such a file a lone `1.200` is refused instead.
+
+**Labels that look like numbers.** A list of column names missed `gluon`, whose versions (2023.2) were averaged. Values that read as a year and a
+release, or a few `1.2`s that fill a column, now stop the demo too. No such rule can be complete, so the demo prints each column's type.
+
+**Sampling.** `--nodes 50` took the first rows, and a file sorted by speed gave a mean of 0.72 for 43.76. Rows are now drawn at random, for churn too.

@@ -97,3 +97,9 @@ would have saved more, and broken `tidepool demo` on routers. The `.deb` keeps t
 BusyBox's ping ends at the first, with no summary. One process a ping would be simplest, but is 200 processes and 200 lookups.
 So ping is started again for the rest. The last reply's sequence number cannot say how many went before the error, since a
 line is usually dead for a while before its route goes; the elapsed time can. With the route gone for 3 of 15 s, both pings give 0.2.
+
+## Firmware, model, clients and uptime
+
+They are read daily and not hourly, since each change is a write to flash; a random time in the day still gives the mesh a fair mean of clients.
+`iw station dump` would count the mesh's own links, so clients come from hostapd. The feeder fills the fields only with `feed.device` set, which
+the shipped configuration does: an edited one survives an upgrade, and its router may fill `model` by other means.

@@ -40,3 +40,9 @@ It is now patched in place, by some 40 lines; a library would have been the page
 - A new router's time to its first figures is an upper bound, and the page says "within". At an epoch of 48 s, routers that were told
   52 to 74 s had figures after 4 to 59 s, since a joiner is given the others' answer before it is counted. Putting that time into
   `Retry-After` was tried, and would have kept a client waiting 50 s too long.
+
+## Alerts with a long epoch
+
+A range in PromQL cannot depend on the epoch. At an epoch of an hour two refusals outlasted both windows, so the drop was never seen and the
+partition resolved. The rules now hold the last served figures. They hold the maximum over nodes, and not each node's own, since a node that
+refuses in the lost region would otherwise hide the loss.

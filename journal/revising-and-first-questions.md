@@ -30,3 +30,28 @@ A rank's width is the share of the member's region in the member's bin. On Ofcom
 Real uplinks cluster at advertised speeds, which no general edges can split; the edge at 19 only fits one British product.
 The edges were chosen on these lines, so they were also tried on log-normal ones, where all members are within 15 points and the
 14 loss bins gave only 40%. With four regions the template keeps under 200 numbers, and each further region adds 41.
+
+## A first record ahead of the mesh file
+
+A new router has only the mesh file, so a record with a field that a revision had added stopped it. Holding the record back until the router has
+joined would keep every typo fatal, but the node would exit a minute after it seemed to start, or never. So new names and category values are kept,
+with a warning and a `value_missing` problem. Near misses cannot be refused: `23.05.6` beside `23.05.5` is the usual revision. Wrong letter case,
+type and range still stop the start, as does anything on a router that no revision can reach.
+
+## Signing without a node
+
+`revision show` writes the revision's number into a comment, and `sign` goes by that and its own clock. Two signatures of one draft then share a number,
+and the mesh would keep whichever has the greater digest, so `submit` refuses a number that the node holds.
+
+## What a revision will cost
+
+Forty real nodes with an epoch of 8 s, in bytes a second a router, at 13 exchanges a second:
+
+| Numbers | Half | Sent | In proportion to the half | The change added for each exchange and answer |
+| --- | --- | --- | --- | --- |
+| 196 | 207 | 9,600 | | |
+| 656 | 620 | 16,862 | 28,750 | 15,130; **16,510** with a quarter more for headers |
+| 4 | 11 | 6,928 | 510 | **6,980** |
+
+Most traffic does not depend on the questions, so scaling all of it fails both ways. The base mattered as much as the formula: after seven epochs
+a router's average since its start was 18% under its rate, and the earlier estimate came to 75% of what was sent. A young router is now watched for one answer.
