@@ -19,7 +19,7 @@ func TestTheJudgeAgreesWithTheTable(t *testing.T) {
 // TestAPoorLineMayMissOnlyLaterCounts is not in the table, since the lab's checker excuses a poor line nothing.
 func TestAPoorLineMayMissOnlyLaterCounts(t *testing.T) {
 	alone := func(name string, usual float64, broken cases.Promise, more ...cases.Fault) cases.Case {
-		faults := []cases.Fault{{Do: cases.PoorLine, Nodes: []int{0}, At: 2.2}, {Do: cases.Join, Nodes: sequence(50, 100), At: 2.2}}
+		faults := []cases.Fault{{Do: cases.Unanswered, Nodes: []int{0}, At: 2.2}, {Do: cases.Join, Nodes: sequence(50, 100), At: 2.2}}
 		return cases.Case{Name: name, Nodes: 50, Faults: append(faults, more...), Broken: broken, Replies: []cases.Reply{
 			{End: 2, Covers: sequence(0, 50), Scope: cases.Scope{Kind: "whole", Side: "a"}},
 			{By: 1, End: 4, Covers: sequence(1, 100), Scope: cases.Scope{Kind: "whole", Side: "a"}},
@@ -165,6 +165,11 @@ func historyOf(t *testing.T, c cases.Case) *history {
 		}
 		return c.Faults[i].Reached
 	}
+	e.replied = func(node int, s span) bool {
+		return !slices.ContainsFunc(c.Faults, func(f cases.Fault) bool {
+			return f.Do == cases.Unanswered && slices.Contains(f.Nodes, node) && span{f.At, cmp.Or(f.Until, never.to)}.contains(s)
+		})
+	}
 	for node := range c.Nodes {
 		e.start(node, cases.Founded, cases.Founded)
 	}
@@ -192,7 +197,7 @@ func (e *enactment) start(node int, at, remembers float64) {
 func (e *enactment) enact(t *testing.T, f cases.Fault) {
 	during := span{f.At, cmp.Or(f.Until, never.to)}
 	if f.Do == cases.Cut || f.Do == cases.DropUplink {
-		e.cuts = append(e.cuts, &cut{exactly(during), sidesOf(f.Nodes)})
+		e.cuts = append(e.cuts, &cut{spell: exactly(during), side: sidesOf(f.Nodes)})
 		return
 	}
 	for _, node := range f.Nodes {
@@ -209,8 +214,8 @@ func (e *enactment) enact(t *testing.T, f cases.Fault) {
 		case cases.Pause:
 			r.pauses = append(r.pauses, exactly(during))
 		case cases.Blackout:
-			e.cuts = append(e.cuts, &cut{exactly(during), sidesOf([]int{node})})
-		case cases.PoorLine:
+			e.cuts = append(e.cuts, &cut{exactly(during), sidesOf([]int{node}), true})
+		case cases.PoorLine, cases.Unanswered:
 			e.changeLine(node, func(l *line) { l.poor = append(l.poor, during) })
 		case cases.OtherQuestions: // the audit keeps such a router out of its history
 			e.runs = slices.DeleteFunc(e.runs, func(other *run) bool { return other == r })

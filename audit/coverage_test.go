@@ -5,6 +5,7 @@ package audit
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -20,7 +21,7 @@ type viewpoint struct {
 	end float64
 	// node stands for all that share its side of every cut that bears on the epoch.
 	node int
-	// loose is the view from a poor line, which may have reached anyone or no one.
+	// loose is the view from a poor line, which got no reply and covers only its own router.
 	loose bool
 }
 
@@ -31,6 +32,7 @@ type geography struct {
 	peers      map[float64]map[int]int // by end: the node that stands for each that is not on the mainland
 	candidates map[viewpoint][]candidate
 	halves     map[cutSide]bool
+	mostlyPoor map[span]bool
 }
 
 type cutSide struct {
@@ -39,7 +41,7 @@ type cutSide struct {
 }
 
 func newGeography(h *history) *geography {
-	g := &geography{h, map[int][]*cut{}, map[float64]map[int]int{}, map[viewpoint][]candidate{}, map[cutSide]bool{}}
+	g := &geography{h, map[int][]*cut{}, map[float64]map[int]int{}, map[viewpoint][]candidate{}, map[cutSide]bool{}, map[span]bool{}}
 	for _, c := range h.cuts {
 		for node := range c.side {
 			g.cutsOf[node] = append(g.cutsOf[node], c)
@@ -61,15 +63,13 @@ func (g *geography) apart(a, b int, s span) (cuts []*cut) {
 }
 
 // surelyApart reports whether a cut keeps two nodes out of each other's answers for an epoch.
-func (g *geography) surelyApart(a, b int, epoch span, pauses ...spell) bool {
-	var away []span
-	for _, p := range pauses {
-		away = append(away, p.surely())
-	}
-	for _, c := range g.apart(a, b, epoch.widen(shortAbsence)) {
-		away = append(away, c.surely())
-	}
-	return excludes(away, epoch)
+func (g *geography) surelyApart(a, b int, epoch span) bool {
+	return g.excludes(absence{a, b, math.Inf(-1), g.apart(a, b, epoch.widen(jointAbsence)), nil}, epoch)
+}
+
+// keptOut reports whether a process was paused or cut off from a node for too long to be covered by its answer.
+func (g *geography) keptOut(r *run, from int, epoch span) bool {
+	return g.excludes(absence{r.node, from, r.began.to, g.apart(r.node, from, epoch.widen(jointAbsence)), r.pauses}, epoch)
 }
 
 // undisturbed reports whether a process ran, and was in reach of a node, for all of a span.
@@ -117,7 +117,7 @@ func (g *geography) views(r *run, end, at float64) []viewpoint {
 	if views = append(views, own); own.node == mainland {
 		slices.Reverse(views)
 	}
-	if slices.ContainsFunc(g.lines[r.node].poor, epochEnding(end).widen(shortAbsence).touches) {
+	if g.poorFor(r.node, end) && !g.replied(r.node, epochEnding(end).widen(-edgeBlur)) {
 		views = append(views, viewpoint{end, r.node, true})
 	}
 	return views
@@ -126,20 +126,17 @@ func (g *geography) views(r *run, end, at float64) []viewpoint {
 // mayAdopt lets a process serve another side's answer if it was never parted from it, having started
 // after the heal, or if it was parted only briefly and that side is the larger.
 func (g *geography) mayAdopt(r *run, other int, epoch span, at float64) bool {
-	var felt []span
+	felt := absence{node: r.node, from: other, since: r.began.to}
 	for _, c := range g.apart(r.node, other, span{epoch.from - edgeBlur, epoch.to + jointBlur}) {
-		s := c.surely()
-		if s.to < at {
-			s.from = max(s.from, r.began.to)
-		}
 		if c.ended.to < r.began.to {
 			continue
 		}
-		if felt = append(felt, s); !g.holdsHalf(c, other) {
+		if c.surely().contains(span{r.began.from, at}) && r.began.from > epoch.from || !g.holdsHalf(c, other) {
 			return false
 		}
+		felt.cuts = append(felt.cuts, c)
 	}
-	return !excludes(felt, epoch)
+	return !g.excludes(felt, epoch)
 }
 
 func (g *geography) holdsHalf(c *cut, node int) bool {
@@ -166,11 +163,14 @@ func (g *geography) candidatesOf(view viewpoint) []candidate {
 	}
 	epoch := epochEnding(view.end)
 	for _, r := range g.runs {
-		if !r.possibly().contains(epoch.widen(-edgeBlur)) || g.surelyApart(r.node, view.node, epoch, r.pauses...) {
+		if !r.possibly().contains(epoch.widen(-edgeBlur)) || view.loose && r.node != view.node || g.keptOut(r, view.node, epoch) {
 			continue
 		}
-		sure := !view.loose && g.undisturbed(r, view.node, epoch.widen(edgeBlur)) && !g.failsJointly(r, view) &&
-			!slices.ContainsFunc(g.lines[r.node].poor, instant(view.end).widen(edgeBlur).touches) && !g.unsureOfQuestions(r.node, view.end)
+		from := view.node
+		if g.tooBrief(g.apart(r.node, from, epoch.widen(edgeBlur)), view) {
+			from = r.node
+		}
+		sure := g.undisturbed(r, from, epoch.widen(edgeBlur)) && !g.failsJointly(r, view) && !g.poorFor(r.node, view.end) && !g.unsureOfQuestions(r.node, view.end)
 		list = append(list, candidate{r, r.recordsIn(instant(view.end).widen(edgeBlur)), !sure})
 	}
 	g.allowScattering(view, list)

@@ -3,7 +3,6 @@
 package audit
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -14,6 +13,8 @@ const (
 	edgeBlur     = 1.0 / 30
 	jointBlur    = 1.0 / 10
 	shortAbsence = 1.0 / 4
+	jointAbsence = 1.0 / 2
+	slot         = 1.0 / 12
 )
 
 // span is a stretch of time. For an event it runs from just before the audit caused it until it had surely happened.
@@ -28,22 +29,6 @@ func (s span) touches(o span) bool    { return s.from <= o.to && o.from <= s.to 
 func (s span) contains(o span) bool   { return s.from <= o.from && o.to <= s.to }
 func (s span) widen(by float64) span  { return span{s.from - by, s.to + by} }
 func (s span) overlap(o span) float64 { return min(s.to, o.to) - max(s.from, o.from) }
-
-// excludes reports whether absences put a router out of an epoch: those that run into each other are one.
-func excludes(absences []span, epoch span) bool {
-	slices.SortFunc(absences, func(a, b span) int { return cmp.Compare(a.from, b.from) })
-	stretch := instant(math.Inf(-1))
-	for _, s := range absences {
-		if s.from > stretch.to {
-			stretch = s
-		}
-		stretch.to = max(stretch.to, s.to)
-		if stretch.to-stretch.from > shortAbsence && stretch.overlap(epoch) > edgeBlur {
-			return true
-		}
-	}
-	return false
-}
 
 // spell is a state between two events.
 type spell struct{ began, ended span }
@@ -99,7 +84,8 @@ func (r *run) pausedIn(s span) bool {
 // A blackout is a cut of one router, and a dropped uplink a cut of a few.
 type cut struct {
 	spell
-	side map[int]int
+	side     map[int]int
+	blackout bool
 }
 
 // mainland stands for a router on side 0 of every cut.
@@ -139,7 +125,7 @@ type exchange struct {
 
 // line is what is wrong with one router, apart from cuts.
 type line struct {
-	// poor is when it loses over 60%, or can hold a packet for over E/30.
+	// poor is when it loses over 60%, can hold a packet for over E/30, or completes under one round trip in six in that time.
 	poor []span
 	// moves are its changes of address.
 	moves []span
@@ -161,7 +147,9 @@ type history struct {
 	heavyLoss []spell    // 2% or more, in the whole mesh
 	stalls    []span     // the whole machine stood still, so every node was paused
 	// reached lists the peers that a node got a packet to, from an epoch's end until a moment soon after.
-	reached   func(node int, s span) []int
+	reached func(node int, s span) []int
+	// replied reports whether any reply reached a node in a span.
+	replied   func(node int, s span) bool
 	exchanges []exchange
 }
 

@@ -30,7 +30,7 @@ func checkTheJudge(t *testing.T, truthful history) {
 		{"no write was made", editRuns(func(r *run) { r.records = r.records[:1] }), []string{"figures", "record"}},
 		{"there was no cut", func(h *history) { h.cuts = nil }, []string{"figures"}},
 		{"the cut never healed", func(h *history) {
-			h.cuts = []*cut{{spell{h.cuts[0].began, never}, h.cuts[0].side}}
+			h.cuts = []*cut{{spell: spell{h.cuts[0].began, never}, side: h.cuts[0].side}}
 		}, []string{"figures"}},
 		{"the revision came later", func(h *history) { h.revisions[1].fromEpoch += 2 }, []string{"revision"}},
 		{"each reply came an epoch later", func(h *history) {

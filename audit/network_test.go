@@ -43,7 +43,7 @@ func (m *mesh) drawLines(s scenario, seed uint64) {
 		m.noteLine(node)
 	}
 	for _, drop := range m.plan.Drops {
-		m.cuts = append(m.cuts, &cut{exactly(m.spanOf(drop.Span)), sidesOf(sequence(int(drop.First), min(s.nodes, int(drop.End))))})
+		m.cuts = append(m.cuts, &cut{spell: exactly(m.spanOf(drop.Span)), side: sidesOf(sequence(int(drop.First), min(s.nodes, int(drop.End))))})
 	}
 }
 
@@ -54,9 +54,9 @@ func (m *mesh) openNetwork() {
 	// On a busy machine, threads that wait for each other's locks forward far less than one alone.
 	must(m.t, device[1:].Close())
 	device = device[:1]
-	m.wire = &wiretap{history: &m.history, first: map[delivery]float64{}}
+	m.wire = &wiretap{history: &m.history, first: map[delivery]float64{}, last: map[[2]int]float64{}, replies: map[int][]float64{}}
 	m.net, m.reached = badnet.NewForwarder(m.plan, m.origin, firstPeerPort), m.wire.reached
-	m.net.Tap = m.wire.note
+	m.net.Tap, m.replied = m.wire.note, m.wire.replied
 	ctx, stop := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() { served <- m.net.Serve(ctx, device) }()
@@ -79,13 +79,13 @@ func (m *mesh) noteLine(node int) {
 	// The audit starts its own routers with other questions.
 	odd := drawn.Odd != lab.NotOdd && drawn.Odd != lab.OddOtherRevision
 	for from := -2*m.length.Truncate(time.Minute) - 2*time.Minute; from < m.plan.Length(); from += time.Minute {
-		if drawn.Loss > 0.6 || drawn.Odd == lab.OddNarrow || m.plan.Hold(node, from) > m.length/30 {
+		if drawn.Odd == lab.OddNarrow || isPoor(drawn.Loss, float64(m.plan.Hold(node, from))/float64(m.length)) {
 			poor = append(poor, m.spanOf(lab.Span{From: from, To: from + time.Minute}))
 		}
 	}
 	m.lines[node] = line{poor: poor, odd: odd}
 	for dark := range m.plan.Blackouts(node) {
-		m.cuts = append(m.cuts, &cut{exactly(m.spanOf(dark)), sidesOf([]int{node})})
+		m.cuts = append(m.cuts, &cut{exactly(m.spanOf(dark)), sidesOf([]int{node}), true})
 	}
 	if drawn.ClockError != 0 {
 		m.setClock(node, drawn.ClockError)
@@ -96,18 +96,29 @@ func (m *mesh) noteLine(node int) {
 	}
 }
 
+// isPoor is for a line that holds each packet, either way, for a uniform time up to hold.
+func isPoor(loss, hold float64) bool {
+	inTime := 1.0
+	if late := 2 - edgeBlur/hold; late > 0 {
+		inTime -= late * late / 2
+	}
+	return loss > 0.6 || hold > edgeBlur || 6*(1-loss)*(1-loss)*inTime < 1
+}
+
 // dialable reports whether an operator would give a node to another as its contact.
 func (m *mesh) dialable(node int) bool {
 	l := m.plan.Line(node)
 	return l.NAT == lab.Open && l.Odd == lab.NotOdd && l.Loss <= 0.05
 }
 
-// wiretap sees whom each router reaches just after an epoch's end, which decides a blur, and the largest datagram.
+// wiretap sees whom each router reaches just after an epoch's end, which decides a blur, when it gets replies, and the largest datagram.
 type wiretap struct {
 	history *history
 
 	mu      sync.Mutex
 	first   map[delivery]float64
+	last    map[[2]int]float64 // by sender and receiver
+	replies map[int][]float64
 	largest int
 }
 
@@ -122,6 +133,11 @@ func (w *wiretap) note(from, to, payloadBytes int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.largest = max(w.largest, payloadBytes)
+	// Packets are sealed, so one counts as a reply if it follows one the other way at once.
+	if asked, has := w.last[[2]int{to, from}]; has && now-asked < edgeBlur {
+		w.replies[to] = append(w.replies[to], now)
+	}
+	w.last[[2]int{from, to}] = now
 	if _, seen := w.first[d]; !seen && now < d.end+jointBlur {
 		w.first[d] = now
 	}
@@ -134,6 +150,12 @@ func (w *wiretap) reached(node int, s span) []int {
 		at, seen := w.first[delivery{s.from, node, peer}]
 		return !seen || at > s.to
 	})
+}
+
+func (w *wiretap) replied(node int, s span) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.replies[node], func(at float64) bool { return s.contains(instant(at)) })
 }
 
 func (w *wiretap) largestPayload() int {

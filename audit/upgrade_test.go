@@ -51,7 +51,7 @@ func (m *mesh) upgrade(earlier, wave []int) {
 		m.lastCut().ended = now
 	}
 	if len(earlier) < len(m.running) {
-		m.cuts = append(m.cuts, &cut{spell{now, never}, sidesOf(append(earlier, wave...))})
+		m.cuts = append(m.cuts, &cut{spell: spell{now, never}, side: sidesOf(append(earlier, wave...))})
 	}
 	m.start(wave...)
 	for _, node := range wave {

@@ -57,6 +57,7 @@ const (
 	Blackout       Verb = "blackout"        // each node's own line carries nothing
 	DropUplink     Verb = "drop_uplink"     // a Cut of a few nodes that share an uplink
 	PoorLine       Verb = "poor_line"       // each node's own line loses 90%
+	Unanswered     Verb = "unanswered"      // a PoorLine over which no reply gets through
 	OtherQuestions Verb = "other_questions" // from the beginning
 	WrongClock     Verb = "wrong_clock"     // an hour ahead, from the beginning
 )

@@ -57,10 +57,20 @@ func oneNodeCases() []Case {
 	}
 	add("a cut that may not be over in time", blurred, to(Cut, 1, 1.8))
 	add("a pause that ends before the blur", covered, to(Pause, 1, 1.8))
-	add("a short cut that runs into a short pause", left, to(Cut, 2.1, 2.3), to(Pause, 2.25, 2.45))
+	for _, do := range []Verb{Pause, Cut, Blackout} {
+		name := string(do)
+		add("a short cut that runs into a short "+name, blurred, to(Cut, 2.1, 2.3), to(do, 2.25, 2.45))
+		add("two short cuts and a "+name+" that last 0.49", blurred, to(Cut, 2.1, 2.3), to(do, 2.25, 2.45), to(Cut, 2.4, 2.59))
+		add("two short cuts and a "+name+" that last 0.51", left, to(Cut, 2.1, 2.3), to(do, 2.25, 2.45), to(Cut, 2.4, 2.61))
+	}
+	add("a short drop that runs into a short blackout", blurred, to(DropUplink, 2.1, 2.3), to(Blackout, 2.25, 2.45))
+	add("a short blackout that runs into a short pause", left, to(Blackout, 2.1, 2.3), to(Pause, 2.25, 2.45))
 	add("a short cut during a short pause", blurred, to(Cut, 2.1, 2.25), to(Pause, 2.1, 2.25))
 	add("a poor line at the end", blurred, to(PoorLine, 2.5, 3.5))
-	add("a poor line that mends before the end", covered, to(PoorLine, 1.5, 2.9))
+	add("a poor line for 0.09 within the epoch", blurred, to(PoorLine, 1.5, 2.09))
+	add("a poor line for 0.08 within the epoch", covered, to(PoorLine, 1.5, 2.08))
+	add("a poor line for 0.05 twice", covered, to(PoorLine, 2.2, 2.25), to(PoorLine, 2.3, 2.35))
+	add("a poor line for a moment at the end", blurred, to(PoorLine, 2.99, 3.01))
 	add("other questions", left, to(OtherQuestions, 0, 0))
 	add("a wrong clock", covered, to(WrongClock, 0, 0))
 	return all
@@ -71,7 +81,8 @@ func spellAndRunCases() []Case {
 	var all oneNodeTable
 	for _, do := range []Verb{Cut, Blackout, DropUplink} {
 		name := string(do)
-		all.add("a start late in a long "+name, left, to(do, 1, 2.15), to(Crash, 1.5, 1.95))
+		all.add("a start late in a long "+name, blurred, to(do, 1, 2.15), to(Crash, 1.5, 1.95))
+		all.add("a start 0.26 before the end of a long "+name, left, to(do, 1, 2.21), to(Crash, 1.5, 1.95))
 		all.add("a start in a short "+name, blurred, to(do, 1.92, 2.15), to(Crash, 1.5, 1.95))
 		all.add("a start in a long "+name+" that lasts 0.03 into the epoch", blurred, to(do, 1, 2.03), to(Crash, 1.5, 1.95))
 		all.add("a crash after the end, early in a long "+name, left, to(do, 2.9, 4), to(Crash, 3.05, 0))
@@ -102,6 +113,36 @@ func blurCases() []Case {
 	}
 }
 
+// shortCutCases say when a side, or a router on a poor line, may answer for itself.
+func shortCutCases() []Case {
+	few, rest, mesh := nodes(0, 10), nodes(10, 100), whole(99, 3, nodes(0, 100))
+	itself, alone := partition(0, 3, few, 100, 3), partition(0, 3, nodes(0, 1), 100, 3)
+	brief := in("ten are cut off for 0.08", 100, fault(Cut, few, 2.3, 2.38))
+	relayed := in("three short cuts let word through by way of a third router", 100,
+		fault(Cut, nodes(0, 2), 2.1, 2.3), fault(Cut, nodes(0, 1), 2.25, 2.45), fault(Cut, nodes(0, 2), 2.4, 2.62))
+	relayedBack := in("three short cuts let word out by way of a third router", 100,
+		fault(Cut, nodes(0, 2), 2.1, 2.3), fault(Cut, nodes(0, 1), 2.25, 2.45), fault(Cut, nodes(0, 1), 2.4, 2.62))
+	sealed := in("three short cuts let nothing through", 100,
+		fault(Cut, nodes(0, 2), 2.1, 2.3), fault(Cut, nodes(0, 2), 2.25, 2.45), fault(Cut, nodes(0, 2), 2.4, 2.62))
+	return []Case{
+		brief.wrong("they answer for themselves", Numbers, itself),
+		brief.right("they serve the mesh's answer", whole(0, 3, nodes(0, 100))),
+		brief.right("the rest leave them out", partition(99, 3, rest, 100, 3)),
+		in("ten are cut off for 0.09", 100, fault(Cut, few, 2.3, 2.39)).right("they answer for themselves", itself),
+		in("ten are cut off for 0.01 near the end", 100, fault(Cut, few, 2.97, 2.98)).right("they answer for themselves", itself),
+		in("ten are cut off twice within 0.2", 100, fault(Cut, few, 2.3, 2.35), fault(Cut, few, 2.45, 2.5)).right("they answer for themselves", itself),
+		in("a blackout of 0.08", 100, to(Blackout, 2.3, 2.38)).wrong("it answers for itself", Numbers, alone),
+		in("a blackout of 0.09", 100, to(Blackout, 2.3, 2.39)).right("it answers for itself", alone),
+		in("a poor line that gets replies", 100, to(PoorLine, 1.5, 0)).wrong("it answers for itself", Numbers, alone),
+		in("a poor line that gets none", 100, to(Unanswered, 1.5, 0)).right("it answers for itself", alone),
+		in("a poor line that got some at first", 100, to(Unanswered, 2.1, 0)).wrong("it answers for itself", Numbers, alone),
+		in("most lines are poor", 100, fault(PoorLine, nodes(0, 60), 1.5, 0)).wrong("one is left out", Numbers, whole(99, 3, nodes(1, 100))),
+		relayed.right("all are counted", mesh),
+		relayedBack.right("all are counted", mesh),
+		sealed.wrong("all are counted", Numbers, mesh),
+	}
+}
+
 // sideCases say whose answer a node may serve.
 func sideCases() []Case {
 	cut := in("30 of 100 are cut off", 100, fault(Cut, nodes(0, 30), 1.2, 0))
@@ -128,8 +169,9 @@ func sideCases() []Case {
 		short.right("the minority serves an answer without itself", partition(0, 3, nodes(10, 100), 100, 2.5)),
 		short.wrong("the majority serves an answer without itself", Numbers, partition(99, 3, nodes(0, 10), 100, 2.5)),
 		turns.after(whole(0, 3, append(nodes(2, 100), 0))).right("both serve an answer of the mesh", whole(1, 3, nodes(1, 100))),
-		turns.wrong("one counts the other and not the mesh", Numbers, partition(1, 3, nodes(0, 2), 100, 2.5)),
-		turns.after(partition(0, 3, nodes(0, 1), 100, 2.5)).wrong("each counts itself, under one name", Label, partition(1, 3, nodes(1, 2), 100, 2.5)),
+		turns.right("one counts the other and not the mesh", partition(1, 3, nodes(0, 2), 100, 2.5)),
+		longTurns.wrong("one counts the other and not the mesh", Numbers, partition(1, 3, nodes(0, 2), 100, 2.5)),
+		longTurns.after(partition(0, 3, nodes(0, 1), 100, 2.5)).wrong("each counts itself, under one name", Label, partition(1, 3, nodes(1, 2), 100, 2.5)),
 		longTurns.wrong("one serves the answer of the mesh", Numbers, whole(1, 3, nodes(2, 100))),
 		region.right("it finds all of itself", partition(0, 3, nodes(0, SmallRegion), 1000, 1.5)),
 		region.wrong("it falls into several sides", Numbers, partition(0, 3, nodes(0, 20), 1000, 1.5)),

@@ -4,7 +4,7 @@ import "slices"
 
 // All lists every case.
 func All() []Case {
-	return slices.Concat(oneNodeCases(), spellAndRunCases(), blurCases(), sideCases(), labelCases(), usualCases(), dwindleCases())
+	return slices.Concat(oneNodeCases(), spellAndRunCases(), blurCases(), shortCutCases(), sideCases(), labelCases(), usualCases(), dwindleCases())
 }
 
 // nodes lists the numbers from first up to, but not including, end.

@@ -74,7 +74,7 @@ func planOf(c cases.Case) *scenario.Plan {
 		switch f.Do {
 		case cases.Cut:
 			p.Cuts = append(p.Cuts, cut)
-		case cases.PoorLine:
+		case cases.PoorLine, cases.Unanswered:
 			p.Conditions = append(p.Conditions, loss)
 		case cases.DropUplink:
 			p.Drops = append(p.Drops, scenario.Drop{Span: spanOf(f), Uplink: uplink})
@@ -116,6 +116,8 @@ func (h *History) undergo(node int, do cases.Verb, during span) {
 		h.Resume(node, during.To)
 	case cases.Blackout:
 		h.mishaps(node).blackouts = append(h.mishaps(node).blackouts, during)
+	case cases.Unanswered:
+		h.NoteSilence(node, during)
 	case cases.WrongClock:
 		h.SpoilClock(node, at(cases.Founded))
 	default:

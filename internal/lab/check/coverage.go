@@ -3,8 +3,6 @@ package check
 import (
 	"slices"
 	"time"
-
-	"tidepool.example/tidepool/internal/lab/scenario"
 )
 
 // presence says whether an epoch's answer covers a node.
@@ -20,16 +18,16 @@ const (
 type epoch struct {
 	*History
 	window
-	cuts       []cut
-	conditions []scenario.Condition // of single nodes' lines, at the end
-	sides      []*side
-	sideOf     []*side
-	size       int // of all sides
+	cuts   []cut
+	poor   map[int][]span // by node
+	sides  []*side
+	sideOf []*side
+	size   int // of all sides
 }
 
 func newEpoch(h *History, w window) *epoch {
 	e := &epoch{History: h, window: w, cuts: h.cutsAround(w)}
-	e.conditions = h.ownConditions(e.atEnd())
+	e.poor = e.findPoorLines()
 	e.findSides()
 	return e
 }
@@ -57,18 +55,21 @@ func (v *view) presenceOf(node int) (p presence, why string) {
 	apart, line, pauses := v.apartFrom(node), v.lineSpells(node), touching(m.pauses, v.bearing(v.window))
 	// Sides need time to meet again, so a cut may count as lasting longer.
 	cutTime := span{From: edges.From - v.shortAbsence(), To: edges.To}
-	// A cut or a blackout befalls the router, whether or not a process runs on it. A pause ends with its process.
+	away := v.absenceOf(node)
+	if own := touching(m.pauses, widen(r.span, -1)); len(own) > 0 {
+		away.dark = stretches(away.dark, own)
+	}
 	switch {
-	case v.keepsOut(v.window, stretches(apart.surely, line, touching(pauses, widen(r.span, -1))), always):
-		return out, "it was paused or cut off for over E/4 at a stretch, over E/30 of that in the epoch"
+	case keepsOut(v.window, v.spellsOf(node, away), span{From: r.From, To: always.To}):
+		return out, "it was paused or cut off for a long spell, over E/30 of that in the epoch"
 	case r.From >= edges.From || r.To <= edges.To:
 		return blurred, "it started or failed at an edge"
-	case anyTouches(pauses, edges), anyTouches(m.hampered, edges), anyTouches(apart.possibly, cutTime), anyTouches(line, cutTime):
+	case anyTouches(pauses, edges), anyTouches(m.hampered, edges), anyTouches(apart.blurring, cutTime), anyTouches(line, cutTime):
 		return blurred, "it was paused or cut off briefly"
 	case v.scattered:
 		return blurred, "its side need not find all of itself"
-	case v.poorLine(node, v.atEnd(), v.conditions):
-		return blurred, "its line was poor at the end"
+	case v.poorLine(node):
+		return blurred, "its line was poor"
 	case !v.lostIn(node, v.AfterEnd(v.To)):
 		return in, "it ran and was connected throughout"
 	case v.failedWithPeers(node):

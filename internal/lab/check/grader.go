@@ -141,7 +141,8 @@ func (h *History) standsApart(node int, s Sighting, notes *answerNotes) bool {
 		return false
 	}
 	uplink := h.plan.Line(node).Uplink
-	return s.Answer.Count.Low <= float64(uplink.End-uplink.First) || h.keepsOut(notes.window, l.offline(bearing), always)
+	return s.Answer.Count.Low <= float64(uplink.End-uplink.First) || len(touching(l.mishaps.drops, bearing)) > 0 ||
+		len(notes.cuts) > 0 && len(touching(l.mishaps.blackouts, bearing)) > 0 || keepsOut(notes.window, h.singly(l.offline(bearing)), always)
 }
 
 // untimely checks when an answer was served. Expiry is what keeps the promise about two epochs: an

@@ -32,6 +32,8 @@ type History struct {
 	Slack time.Duration
 	// Witnessed is set if NoteHeld is told what every result holds. An answer that no set of nodes is found for is then wrong.
 	Witnessed bool
+	// Queues holds those of each shared machine, in order of time. Node i of M machines is on i mod M.
+	Queues [][]Queue
 
 	plan  *scenario.Plan
 	nodes []life
@@ -81,6 +83,8 @@ type mishaps struct {
 	pauses, hampered []span
 	// In a blackout the node reaches nobody, and in a drop only those behind its uplink.
 	blackouts, drops []span
+	// In a silence no reply reached it.
+	silences []span
 }
 
 func (h *History) life(node int) *life {
@@ -186,6 +190,15 @@ func (l *life) remembersSince(then, now time.Duration) bool {
 func (h *History) Hamper(node int, during scenario.Span) {
 	m := h.mishaps(node)
 	m.hampered = append(m.hampered, during)
+}
+
+// NoteSilence notes a time in which no reply reached a node. It keeps only those that could span an epoch.
+// It may be called for different nodes of the plan at once.
+func (h *History) NoteSilence(node int, during scenario.Span) {
+	if length(during) >= h.Epoch-2*h.edgeBlur() {
+		m := h.mishaps(node)
+		m.silences = append(m.silences, during)
+	}
 }
 
 // SpoilClock notes that a router's clock is wrong from a moment on.

@@ -7,9 +7,6 @@ import (
 	"tidepool.example/tidepool/internal/lab/scenario"
 )
 
-// poorLoss is the loss rate above which a node's own line blurs it.
-const poorLoss = 0.6
-
 // readLines notes when each node's own line carried nothing. To have other questions is the same to the mesh.
 func (h *History) readLines() {
 	for node, line := range h.plan.Lines {
@@ -42,36 +39,6 @@ func (l *life) offline(during span) []span {
 // LineFails reports whether a node's line or uplink is down at some moment of a time.
 func (h *History) LineFails(node int, during scenario.Span) bool {
 	return len(h.nodes[node].offline(during)) > 0
-}
-
-// ownConditions lists the spells of loss or delay in a time that spare the mesh at large.
-func (h *History) ownConditions(during span) []scenario.Condition {
-	var own []scenario.Condition
-	for _, c := range h.plan.Conditions {
-		if c.Kind != scenario.DoSetLoss && c.Kind != scenario.DoDelay || c.Nodes == nil || !touches(c.Span, during) {
-			continue
-		}
-		if hit := slices.DeleteFunc(slices.Clone(c.Nodes), func(hit bool) bool { return !hit }); 2*len(hit) <= len(h.nodes) {
-			own = append(own, c)
-		}
-	}
-	return own
-}
-
-// poorLine reports whether a node's own line loses too much, or can hold a packet too long, during a short time.
-func (h *History) poorLine(node int, during span, conditions []scenario.Condition) bool {
-	passes, hold := 1-h.plan.Line(node).Loss, max(h.plan.Hold(node, during.From), h.plan.Hold(node, during.To))
-	added := 0.0
-	for i := range conditions {
-		switch c := &conditions[i]; {
-		case !c.Covers(node) || c.Share == 0:
-		case c.Kind == scenario.DoSetLoss:
-			added = max(added, c.Share)
-		default:
-			hold += c.UpTo
-		}
-	}
-	return passes*(1-added) < 1-poorLoss-1e-9 || hold > h.Epoch/30
 }
 
 // findLoners lists, by node, the cuts and the drops in which no other running node was on its side.

@@ -96,7 +96,7 @@ func gradeRealDay(h *History, sightings []Sighting) Report {
 		served = served[:0]
 		for _, s := range sightings {
 			l, w := &h.nodes[node], h.window(s.Answer.Epoch.ID)
-			if l.runAt(s.First) != nil && !h.LineFails(node, instant(s.First)) && !h.keepsOut(w, l.offline(h.bearing(w)), always) {
+			if l.runAt(s.First) != nil && !h.LineFails(node, instant(s.First)) && !keepsOut(w, h.singly(l.offline(h.bearing(w))), always) {
 				served = append(served, s)
 			}
 		}

@@ -18,7 +18,7 @@ func (g *Grader) checkRecovery(node int, sightings []Sighting) {
 	}) {
 		return
 	}
-	if h.LineFails(node, widen(calm, h.Epoch)) || h.poorLine(node, due, nil) {
+	if h.LineFails(node, widen(calm, h.Epoch)) || h.poorAt(node, due.From) || h.poorAt(node, due.To) {
 		return
 	}
 	if g.report.Unrecovered++; g.report.Unrecovered == 1 {

@@ -18,6 +18,8 @@ const (
 type cut struct {
 	*scenario.Cut
 	certain bool
+	// sizes counts the routers on each of its sides that ran through the epoch, once sides have been found.
+	sizes map[int32]int
 }
 
 func (h *History) cutsAround(w window) []cut {
@@ -25,7 +27,7 @@ func (h *History) cutsAround(w window) []cut {
 	for kind, list := range [][]scenario.Cut{h.Cuts, h.PossibleCuts} {
 		for i := range list {
 			if touches(list[i].Span, h.bearing(w)) {
-				cuts = append(cuts, cut{&list[i], kind == 0})
+				cuts = append(cuts, cut{Cut: &list[i], certain: kind == 0})
 			}
 		}
 	}
@@ -62,22 +64,42 @@ func (e *epoch) findSides() {
 			e.size++
 		}
 	}
+	for i, c := range e.cuts {
+		e.cuts[i].sizes = map[int32]int{}
+		for _, s := range e.sides {
+			e.cuts[i].sizes[c.SideOf(s.member())] += s.size
+		}
+	}
 	slices.SortStableFunc(e.sides, func(a, b *side) int { return cmp.Compare(b.size, a.size) })
 }
 
-// apartness holds the stretches in which two sides were cut off from each other for sure, and for all that is known.
-type apartness struct{ surely, possibly []span }
+// apartness is how cuts kept a far side from a near one.
+type apartness struct {
+	// certain holds the cuts that surely did, and possibly adds those that may have.
+	certain, possibly []span
+	spells            []spell
+	// blurring leaves out a brief cut of which the near side was the smaller: it was the one cut off, and may not answer for itself.
+	blurring []span
+}
 
-func (e *epoch) apartness(a, b *side) (apart apartness) {
+func (e *epoch) apartness(near, far *side) (apart apartness) {
 	for _, c := range e.cuts {
-		if c.SideOf(a.member()) == c.SideOf(b.member()) {
+		here, there := c.SideOf(near.member()), c.SideOf(far.member())
+		if here == there {
 			continue
 		}
 		if apart.possibly = append(apart.possibly, c.Span); c.certain {
-			apart.surely = append(apart.surely, c.Span)
+			apart.certain = append(apart.certain, c.Span)
+		}
+		if c.sizes[there] <= c.sizes[here] {
+			apart.blurring = append(apart.blurring, c.Span)
 		}
 	}
-	return apartness{stretches(apart.surely), apart.possibly}
+	apart.blurring = append(apart.blurring, e.noticeable(apart.possibly, e.atEnd())...)
+	if apart.spells = e.singly(apart.certain); len(apart.certain) > 1 {
+		apart.spells = append(apart.spells, e.jointSpells(e.sidePlaces(place{node: far.member()}, near), apart.certain)...)
+	}
+	return apart
 }
 
 // small reports whether so few nodes are excused from finding each other, unless they are a region.

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,6 +22,12 @@ func (h *History) AfterEnd(end time.Duration) scenario.Span {
 
 // shortAbsence is the longest time away that may go unnoticed, and the time that sides get to meet again.
 func (h *History) shortAbsence() time.Duration { return h.Epoch/4 + h.Slack }
+
+// jointAbsence replaces shortAbsence for a cut that runs into other absences.
+func (h *History) jointAbsence() time.Duration { return h.Epoch/2 + h.Slack }
+
+// slot is how long a poor line must last to blur a router, and a short cut for a side to answer for itself.
+func (h *History) slot() time.Duration { return h.Epoch/12 - h.Slack }
 
 // grace is how far a router's idea of a deadline may be off: a tenth of the blur, which leaves the rest for the protocol.
 func (h *History) grace() time.Duration { return h.Epoch/300 + h.Slack }
@@ -102,10 +109,13 @@ func (h *History) bearing(w window) span {
 	return span{From: w.From - w.blur - h.shortAbsence(), To: w.To + max(w.blur, h.jointBlur())}
 }
 
-// keepsOut reports whether one of some spells, as far as it lies within a time, is too long for an epoch to cover a router.
-func (h *History) keepsOut(w window, spells []span, within span) bool {
-	return slices.ContainsFunc(spells, func(s span) bool {
-		s = overlap(s, within)
-		return length(s) > h.shortAbsence() && length(overlap(s, w.span)) > w.blur
-	})
+// whileOver lists the times in which a number, given by its changes from 0, is over a limit.
+func whileOver(limit int, changes map[time.Duration]int) (spans []span) {
+	number, moments := 0, slices.Sorted(maps.Keys(changes))
+	for i, at := range moments {
+		if number += changes[at]; number > limit {
+			spans = append(spans, span{From: at, To: moments[i+1]})
+		}
+	}
+	return stretches(spans)
 }

@@ -49,7 +49,7 @@ func (v *view) lacksGoBetween(members []int32) (lacks bool) {
 		switch node := int(member); {
 		case v.plan.Line(node).NAT != scenario.Open:
 			lacks = lacks || v.runThrough(node) != nil
-		case !v.lostIn(node, during) && !v.poorLine(node, v.atEnd(), v.conditions):
+		case !v.lostIn(node, during) && !v.poorLine(node):
 			return false
 		}
 	}
@@ -66,7 +66,9 @@ func (e *epoch) viewsFor(node int, at time.Duration) []*view {
 		}
 	}
 	m, uplink := e.nodes[node].trouble(), e.plan.Line(node).Uplink
-	if drops := touching(m.drops, e.bearing(e.window)); len(drops) > 0 {
+	// To a router that is cut off just after the end, all the others fail together.
+	bearing, near := e.bearing(e.window), span{From: e.atEnd().From, To: e.bearing(e.window).To}
+	if drops := e.noticeable(touching(m.drops, bearing), near); len(drops) > 0 {
 		v := &view{epoch: e, side: own, reach: ownUplink, since: drops[0].From, scattered: e.small(int(uplink.End - uplink.First))}
 		for member := uplink.First; member < min(uplink.End, int32(len(e.nodes))); member++ {
 			v.island = append(v.island, member)
@@ -75,7 +77,11 @@ func (e *epoch) viewsFor(node int, at time.Duration) []*view {
 			views = append(views, v)
 		}
 	}
-	if blackouts := touching(m.blackouts, e.bearing(e.window)); len(blackouts) > 0 {
+	blackouts := e.noticeable(touching(m.blackouts, bearing), near)
+	if e.unanswered(node) {
+		blackouts = append(blackouts, e.span)
+	}
+	if len(blackouts) > 0 {
 		views = append(views, &view{epoch: e, side: own, reach: nobody, since: blackouts[0].From, island: []int32{int32(node)}})
 	}
 	return views
@@ -98,13 +104,17 @@ func (v *view) bars(node int, at time.Duration) bool {
 	if r := l.runAt(at); r != nil {
 		life = r.span
 	}
-	for _, spells := range [][]span{v.apartFrom(node).surely, v.lineSpells(node)} {
-		if v.keepsOut(v.window, without(spells, l.trouble().pauses), life) ||
-			life.From > v.From && slices.ContainsFunc(spells, func(s span) bool { return s.From < life.From && at < s.To-v.Slack }) {
-			return true
+	var awake []spell
+	for _, s := range v.spellsOf(node, v.absenceOf(node)) {
+		for _, part := range without([]span{s.span}, l.trouble().pauses) {
+			awake = append(awake, spell{part, s.long})
 		}
 	}
-	return false
+	if keepsOut(v.window, awake, life) {
+		return true
+	}
+	sinceStart := func(s span) bool { return s.From < life.From && at < s.To-v.Slack }
+	return life.From > v.From && (slices.ContainsFunc(v.apartFrom(node).certain, sinceStart) || slices.ContainsFunc(v.lineSpells(node), sinceStart))
 }
 
 func (v *view) apartFrom(node int) apartness {
@@ -139,7 +149,7 @@ func (v *view) lineSpells(node int) []span {
 func (v *view) candidates(yield func(node int) bool) {
 	lists := [][]int32{v.island}
 	for _, s := range v.sides {
-		if v.reach == wholeSide && !v.keepsOut(v.window, v.apartFrom(s.member()).surely, widen(v.span, -v.blur)) {
+		if v.reach == wholeSide && !keepsOut(v.window, v.apartFrom(s.member()).spells, widen(v.span, -v.blur)) {
 			lists = append(lists, s.nodes)
 		}
 	}
@@ -155,7 +165,7 @@ func (v *view) candidates(yield func(node int) bool) {
 // beyond counts the nodes that ran through the epoch behind a long cut.
 func (v *view) beyond() (far int) {
 	for _, s := range v.sides {
-		if v.keepsOut(v.window, v.apartFrom(s.member()).surely, always) {
+		if keepsOut(v.window, v.apartFrom(s.member()).spells, always) {
 			far += s.size
 		}
 	}
@@ -193,5 +203,5 @@ func (v *view) excludes(other *view) bool {
 	if v.reach != wholeSide {
 		return !v.plan.Line(node).Uplink.Has(v.member())
 	}
-	return v.keepsOut(v.window, v.apartFrom(node).surely, always) || other.reach != wholeSide && v.keepsOut(v.window, v.lineSpells(node), always)
+	return keepsOut(v.window, v.apartFrom(node).spells, always) || other.reach != wholeSide && keepsOut(v.window, v.spellsOf(node, v.absenceOf(node)), always)
 }

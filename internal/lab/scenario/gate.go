@@ -113,9 +113,13 @@ func (l *Links) Dialable(g *Gate) bool {
 
 // Admits reports whether a peer's packet that is through a router's line gets past its NAT and the cuts.
 func (l *Links) Admits(g *Gate, now time.Duration, peer int) bool {
+	return !l.Blocks(peer, int(g.node)) && l.LetsIn(g, now, peer)
+}
+
+// LetsIn reports whether a router's NAT, if it has one, is open to a peer.
+func (l *Links) LetsIn(g *Gate, now time.Duration, peer int) bool {
 	life := l.mappingTime(g)
-	return !l.Blocks(peer, int(g.node)) &&
-		(l.Dialable(g) || slices.ContainsFunc(g.mappings, func(m mapping) bool { return int(m.peer) == peer && now-m.at <= life }))
+	return l.Dialable(g) || slices.ContainsFunc(g.mappings, func(m mapping) bool { return int(m.peer) == peer && now-m.at <= life })
 }
 
 // Warm reads the memory that the gate's next packet will need, and returns a number of no meaning.

@@ -20,6 +20,7 @@ func (h *Host) boot() {
 	h.id = h.rng.Next() | 1
 	s.births = append(s.births, birth{h.id, h.index})
 	h.startedAt, h.heardAt, h.stray, h.mixing = s.now, scenario.Forever, nil, Mixing{}
+	h.repliedAt = s.now
 	if h.disk == nil {
 		h.rootedAt = scenario.Forever
 	}
@@ -38,6 +39,7 @@ func (h *Host) boot() {
 func (h *Host) halt() {
 	s := h.shard
 	h.stopServing()
+	h.endSilence()
 	// No protocol can count a node before a packet of its has got through, so a start that the
 	// network held up for longer than the blur counts from then. Joiners that have
 	// only ever heard from each other have not got through.

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
 )
 
@@ -17,6 +18,40 @@ type machine struct {
 	rng                    scenario.Stream
 	stall                  scenario.Span // the next
 	busy                   scenario.Span
+	// queues holds what the machine did to packets in each sample of time in which any came.
+	queues []queue
+	sample time.Duration
+}
+
+// samplesPerEpoch makes a sample short beside the E/12 for which a line must be poor.
+const samplesPerEpoch = 120
+
+type queue struct {
+	scenario.Span
+	offered, dropped int
+	backlog          time.Duration // the longest
+}
+
+func (m *machine) noteQueue(now, backlog time.Duration, dropped bool) {
+	if len(m.queues) == 0 || now >= m.queues[len(m.queues)-1].To {
+		from := now - (now%m.sample+m.sample)%m.sample
+		m.queues = append(m.queues, queue{Span: scenario.Span{From: from, To: from + m.sample}})
+	}
+	q := &m.queues[len(m.queues)-1]
+	if q.offered, q.backlog = q.offered+1, max(q.backlog, backlog); dropped {
+		q.dropped++
+	}
+}
+
+// machineQueues is for the checker, to which a machine's queue is part of each of its routers' lines.
+func (w *world) machineQueues() [][]check.Queue {
+	all := make([][]check.Queue, len(w.machines))
+	for i, m := range w.machines {
+		for _, q := range m.queues {
+			all[i] = append(all[i], check.Queue{Span: q.Span, Loss: float64(q.dropped) / float64(q.offered), Hold: q.backlog})
+		}
+	}
+	return all
 }
 
 // MachineLoad is what one shared machine went through, from the start of the first graded epoch.
@@ -31,7 +66,7 @@ func newMachines(plan *scenario.Plan) []machine {
 	machines := make([]machine, f.MachineCount())
 	for i := range machines {
 		machines[i] = machine{
-			packetTime: f.PacketTime(i), warmUp: plan.Time(warmUp), freeAt: -scenario.Forever,
+			packetTime: f.PacketTime(i), warmUp: plan.Time(warmUp), freeAt: -scenario.Forever, sample: plan.Epoch / samplesPerEpoch,
 			maxBacklog: time.Duration(f.Machines.QueueMs * float64(time.Millisecond)),
 			kind:       f.Machines, rng: scenario.NewStream(f.Seed, 1<<62+uint64(i)),
 		}
@@ -50,6 +85,7 @@ func (m *machine) enqueue(now time.Duration) (done time.Duration, ok bool) {
 	if ok = backlog < m.maxBacklog; ok {
 		m.freeAt = now + backlog + m.costAt(now)
 	}
+	m.noteQueue(now, backlog, !ok)
 	switch {
 	case now < 0:
 	case ok:

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAMachineWorksOffItsQueueAndDropsTheRest(t *testing.T) {
-	m := machine{packetTime: 10, maxBacklog: 30}
+	m := machine{packetTime: 10, maxBacklog: 30, sample: 50}
 	var done []time.Duration
 	for _, now := range []time.Duration{0, 0, 0, 0, 5, 5, 100} {
 		if at, ok := m.enqueue(now); ok {
@@ -19,6 +19,9 @@ func TestAMachineWorksOffItsQueueAndDropsTheRest(t *testing.T) {
 	}
 	if want := []time.Duration{10, 20, 30, 40, 110}; !slices.Equal(done, want) || m.dropped != 2 || m.longestBacklog != 25 {
 		t.Errorf("done at %v, want %v; the machine is %+v", done, want, m)
+	}
+	if want := []queue{{scenario.Span{To: 50}, 6, 2, 35}, {scenario.Span{From: 100, To: 150}, 1, 0, 0}}; !slices.Equal(m.queues, want) {
+		t.Errorf("the checker is told of the queues %v, want %v", m.queues, want)
 	}
 }
 

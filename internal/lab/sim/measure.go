@@ -116,6 +116,7 @@ func (w *world) report() Report {
 		}
 	}
 	w.history.Cuts = slices.Concat(w.plan.Separations(), w.islands, w.strangers)
+	w.history.Queues = w.machineQueues()
 	grader := check.NewGrader(w.history)
 	for node := range w.hosts {
 		grader.Observe(node, w.hosts[node].sightings)

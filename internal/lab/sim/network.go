@@ -23,6 +23,7 @@ type packet struct {
 	fromPort, toPort uint16
 	rooted           bool // the sender is a way into the mesh
 	leads            bool // it is, or will prove to have been if it lasts
+	reply            bool // it was sent to a peer while a packet of that peer was being handled
 	followed         bool // see aftermath
 }
 
@@ -46,6 +47,7 @@ func (h *Host) Send(to netip.AddrPort, payload []byte) {
 	p := packet{
 		payload: payload, sender: h.id, from: h.index, to: target, fromPort: h.portFor(target), toPort: to.Port(),
 		rooted: h.passesRoots(), leads: h.leadsIn(), followed: s.aftermath.follows(h),
+		reply: s.received != nil && s.received.from == target && target != h.index,
 	}
 	delays := make([]time.Duration, 0, scenario.MaxCopies)
 	held, passed := h.passLine(target, payload)

@@ -84,6 +84,7 @@ type Host struct {
 	id              uint64
 	sentBytes       uint64
 	heardAt         time.Duration // the first packet since startedAt, or Forever
+	repliedAt       time.Duration // the last reply since startedAt, or that
 	// rootedAt is when the router first heard from one that has been part of the mesh, or Forever.
 	rootedAt          time.Duration
 	stray             *stray // nil unless it has heard only from other joiners

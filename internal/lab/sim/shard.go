@@ -18,13 +18,14 @@ const (
 // shard runs some of the nodes. Only one goroutine touches it during a round.
 type shard struct {
 	*world
-	number  int
-	members []*Host
-	now     time.Duration
-	current *Host // the node being run, for reporting a panic
-	events  calendar
-	pool    packetPool
-	warmed  uint64 // keeps the compiler from dropping warm's reads
+	number   int
+	members  []*Host
+	now      time.Duration
+	current  *Host   // the node being run, for reporting a panic
+	received *packet // the packet that it is handling, if any
+	events   calendar
+	pool     packetPool
+	warmed   uint64 // keeps the compiler from dropping warm's reads
 	// outboxes holds packets for other shards. A round fills one set while the other is collected.
 	outboxes     [2][][]event
 	earliestSent time.Duration
@@ -131,8 +132,10 @@ func (h *Host) arrive(p *packet) {
 	case !h.admits(p), h.pause != nil && len(h.pause.waiting) == socketPackets:
 		h.shard.pool.recycle(p)
 	case h.pause != nil:
+		h.shard.tell(p, h.shard.now)
 		h.pause.waiting = append(h.pause.waiting, p)
 	default:
+		h.shard.tell(p, h.shard.now)
 		h.deliver(p)
 	}
 }
@@ -142,11 +145,22 @@ func (h *Host) deliver(p *packet) {
 		h.tracef("gets %s from %d", h.shard.kindName(p.payload[0]), p.from)
 	}
 	h.noteSender(p)
-	h.shard.tell(p)
+	if p.reply {
+		h.endSilence()
+	}
 	h.shard.aftermath.note(h, p)
+	h.shard.received = p
 	h.process.Receive(h.monotonic(), addressOf(p.from, p.fromPort), p.sender, p.payload)
+	h.shard.received = nil
 	h.shard.pool.recycle(p)
 	h.rearm()
+}
+
+// endSilence tells the checker for how long no reply has reached the router.
+func (h *Host) endSilence() {
+	s := h.shard
+	s.history.NoteSilence(int(h.index), scenario.Span{From: h.repliedAt, To: s.now})
+	h.repliedAt = s.now
 }
 
 // rearm follows every call of the process. A timer that is now too early stays queued; ring moves it on.

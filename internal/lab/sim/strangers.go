@@ -39,14 +39,18 @@ func (b addressBooks) forget(node int32) {
 	}
 }
 
-// tell follows a packet that has reached a router's socket.
-func (w *world) tell(p *packet) {
+// tell follows a packet that has reached a router's socket. It may be the first between two groups of strangers.
+func (w *world) tell(p *packet, now time.Duration) {
 	if w.books == nil {
 		return
 	}
+	known := w.books[p.to].has(int(p.from))
 	w.books[p.to].addAll(w.books[p.from])
 	if p.fromPort == w.hosts[p.from].portFor(p.to) {
 		w.books[p.to].add(p.from)
+	}
+	if last := len(w.strangers) - 1; !known && last >= 0 && now < w.strangers[last].To && w.strangers[last].Blocks(int(p.from), int(p.to)) {
+		w.noteStrangers(now)
 	}
 }
 
@@ -59,9 +63,16 @@ func (w *world) bookSeeds(h *Host) {
 	}
 }
 
-// couldCall reports whether one router could get a packet to another, cuts aside. A NAT lets it in only if the router behind it could have sent first.
-func (w *world) couldCall(from, to int) bool {
-	return w.books[from].has(to) && (w.links.Dialable(&w.hosts[to].gate) || w.books[to].has(from))
+// couldCall reports whether one router could get a packet to another, cuts aside.
+// A NAT lets it in only if the router behind it has sent first, or could have.
+func (w *world) couldCall(from, to int, now time.Duration) bool {
+	return w.books[from].has(to) && (w.links.LetsIn(&w.hosts[to].gate, now, from) || w.books[to].has(from))
+}
+
+// passesWord reports whether a router can be a go-between.
+func (w *world) passesWord(node int) bool {
+	p := w.hosts[node].pause
+	return w.up[node] && (p == nil || p.starved)
 }
 
 // noteStrangers records a cut for as long as the running nodes of a side fall into groups of which none could call another.
@@ -77,7 +88,7 @@ func (w *world) noteStrangers(now time.Duration) {
 		w.bookSeeds(&w.hosts[node])
 	}
 	for len(nodes) > 0 {
-		w.numberStrangers(takeConnected(&nodes, undividedBy(cuts)), groups)
+		w.numberStrangers(takeConnected(&nodes, undividedBy(cuts)), groups, now)
 	}
 	if slices.Max(groups) == 1 {
 		groups = nil
@@ -85,18 +96,19 @@ func (w *world) noteStrangers(now time.Duration) {
 	w.strangers = withSides(w.strangers, now, groups)
 }
 
-// numberStrangers numbers the groups of one side from 1. If there are several, the nodes that are down get 0: one that comes back and joins two has been with neither.
-func (w *world) numberStrangers(side []int, groups []int32) {
-	left := slices.DeleteFunc(slices.Clone(side), func(node int) bool { return !w.up[node] })
+// numberStrangers numbers the groups of one side from 1. If there are several, the nodes that are down or paused get 0:
+// one that comes back and joins two has been with neither.
+func (w *world) numberStrangers(side []int, groups []int32, now time.Duration) {
+	left := slices.DeleteFunc(slices.Clone(side), func(node int) bool { return !w.passesWord(node) })
 	number := int32(0)
 	for len(left) > 0 {
 		number++
-		for _, node := range takeConnected(&left, func(a, b int) bool { return w.couldCall(a, b) || w.couldCall(b, a) }) {
+		for _, node := range takeConnected(&left, func(a, b int) bool { return w.couldCall(a, b, now) || w.couldCall(b, a, now) }) {
 			groups[node] = number
 		}
 	}
 	for _, node := range side {
-		if number > 1 && !w.up[node] {
+		if number > 1 && !w.passesWord(node) {
 			groups[node] = 0
 		}
 	}

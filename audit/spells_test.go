@@ -1,0 +1,137 @@
+//go:build linux
+
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// joined makes one of spans that run into each other.
+func joined(spans []span) (stretches []span) {
+	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b span) int { return cmp.Compare(a.from, b.from) }) {
+		if last := len(stretches) - 1; last >= 0 && s.from <= stretches[last].to {
+			stretches[last].to = max(stretches[last].to, s.to)
+		} else {
+			stretches = append(stretches, s)
+		}
+	}
+	return stretches
+}
+
+// absence is all that kept a router from another, timed from a moment at the earliest.
+type absence struct {
+	node, from int
+	since      float64
+	cuts       []*cut
+	pauses     []spell
+}
+
+// excludes reports whether an absence puts its router out of an epoch.
+func (g *geography) excludes(a absence, epoch span) bool {
+	timed := func(s spell) span { return span{max(s.began.to, a.since), s.ended.from} }
+	var cuts, dark []span
+	for _, p := range a.pauses {
+		dark = append(dark, timed(p))
+	}
+	for _, c := range a.cuts {
+		if c.blackout {
+			dark = append(dark, timed(c.spell))
+		} else {
+			cuts = append(cuts, timed(c.spell))
+		}
+	}
+	over := func(s span, length float64) bool { return s.to-s.from > length && s.overlap(epoch) > edgeBlur }
+	if slices.ContainsFunc(append(joined(dark), cuts...), func(s span) bool { return over(s, shortAbsence) }) {
+		return true
+	}
+	all := slices.Concat(dark, cuts)
+	for _, stretch := range joined(all) {
+		if !over(stretch, jointAbsence) {
+			continue
+		}
+		changes := g.changesIn(stretch, all)
+		for i, start := range changes {
+			if over(span{start, min(g.firstWord(a, a.node, a.from, changes[i:]), g.firstWord(a, a.from, a.node, changes[i:]))}, jointAbsence) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// changesIn lists the moments of a stretch at which a cut or one of some spans begins or ends.
+func (g *geography) changesIn(stretch span, spans []span) (moments []float64) {
+	for _, c := range g.cuts {
+		moments = append(moments, c.surely().from, c.surely().to)
+	}
+	for _, s := range spans {
+		moments = append(moments, s.from, s.to)
+	}
+	slices.Sort(moments)
+	return slices.DeleteFunc(slices.Compact(moments), func(at float64) bool { return !stretch.contains(instant(at)) })
+}
+
+// firstWord is the first of some moments from which word that one node has at their start can be at another, or else the last.
+func (g *geography) firstWord(a absence, from, to int, moments []float64) float64 {
+	told := map[int]bool{from: true}
+	for i, at := range moments[:len(moments)-1] {
+		during := span{at, moments[i+1]}
+		awake := []int{from, to}
+		for _, r := range g.runningAt(at) {
+			awake = append(awake, r.node)
+		}
+		if slices.ContainsFunc(a.pauses, func(p spell) bool { return p.surely().contains(during) }) {
+			awake = slices.DeleteFunc(awake, func(node int) bool { return node == a.node })
+		}
+		for _, teller := range slices.Collect(maps.Keys(told)) {
+			if !slices.Contains(awake, teller) {
+				continue
+			}
+			for _, node := range awake {
+				told[node] = told[node] || !slices.ContainsFunc(g.apart(teller, node, during), func(c *cut) bool { return c.surely().contains(during) })
+			}
+		}
+		if maps.DeleteFunc(told, func(_ int, knows bool) bool { return !knows }); told[to] {
+			return at
+		}
+	}
+	return moments[len(moments)-1]
+}
+
+// tooBrief reports whether the cuts between a router and a view give that view no leave to answer without it:
+// the view was the smaller side of each, and none lasted over E/12 or was in force near the end.
+func (g *geography) tooBrief(cuts []*cut, view viewpoint) bool {
+	var lingering []span
+	for _, c := range cuts {
+		if g.holdsHalf(c, view.node) || c.possibly().touches(instant(view.end).widen(edgeBlur)) {
+			return false
+		}
+		lingering = append(lingering, c.lingering())
+	}
+	return !slices.ContainsFunc(joined(lingering), func(s span) bool { return s.to-s.from-shortAbsence > slot })
+}
+
+// poorFor reports whether a node's line was poor at an epoch's end, or for E/12 running within it.
+func (g *geography) poorFor(node int, end float64) bool {
+	return slices.ContainsFunc(joined(g.lines[node].poor), func(s span) bool {
+		within := span{max(s.from, end-1), min(s.to, end)}
+		return (s.touches(instant(end).widen(edgeBlur)) || within.to-within.from >= slot) && !g.mostArePoor(within)
+	})
+}
+
+// mostArePoor reports whether a poor line was like the mesh at large for all of a span.
+func (g *geography) mostArePoor(s span) bool {
+	if known, has := g.mostlyPoor[s]; has {
+		return known
+	}
+	running, poor := g.runningAt(s.to), 0
+	for _, r := range running {
+		if slices.ContainsFunc(joined(g.lines[r.node].poor), func(p span) bool { return p.contains(s) }) {
+			poor++
+		}
+	}
+	g.mostlyPoor[s] = 2*poor > len(running)
+	return g.mostlyPoor[s]
+}

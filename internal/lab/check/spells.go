@@ -1,0 +1,168 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+// spell is a time for which a router was away. It is a long one if it lasted over long.
+type spell struct {
+	span
+	long time.Duration
+}
+
+// keepsOut reports whether one of some spells, as far as it lies within a time, is too long for an epoch to cover a router.
+func keepsOut(w window, spells []spell, within span) bool {
+	return slices.ContainsFunc(spells, func(s spell) bool {
+		part := overlap(s.span, within)
+		return length(part) > s.long && length(overlap(part, w.span)) > w.blur
+	})
+}
+
+// singly times each span by itself.
+func (h *History) singly(lists ...[]span) (spells []spell) {
+	for _, list := range lists {
+		for _, s := range list {
+			spells = append(spells, spell{s, h.shortAbsence()})
+		}
+	}
+	return spells
+}
+
+// absence is what kept one router from a view, besides the cuts between their sides.
+type absence struct {
+	// In a drop it reached those behind its uplink, and while dark nobody.
+	drops, dark []span
+}
+
+// absenceOf covers the time around the epoch. Pauses are left to the caller, since a paused router learns nothing.
+func (v *view) absenceOf(node int) (a absence) {
+	m, during := v.nodes[node].trouble(), widen(v.span, v.jointAbsence())
+	if v.reach == wholeSide {
+		a.drops = touching(m.drops, during)
+	}
+	if v.reach != nobody {
+		a.dark = touching(m.blackouts, during)
+	}
+	return a
+}
+
+// spellsOf times a node's absences. A cut, which a drop is too, is timed by itself. With others it takes E/2 in which nothing got through.
+func (v *view) spellsOf(node int, a absence) []spell {
+	apart := v.apartFrom(node)
+	if len(a.drops)+len(a.dark) == 0 {
+		return apart.spells
+	}
+	spells := v.singly(apart.certain, a.drops, a.dark)
+	if len(apart.certain)+len(a.drops) == 0 {
+		return spells
+	}
+	return append(spells, v.jointSpells(v.placesFor(node, a), apart.certain, a.drops, a.dark)...)
+}
+
+// place is a router, or the routers of one side, through which word could pass.
+type place struct {
+	node int
+	absence
+}
+
+// sidePlaces begins with a far place and a near side. The other sides with a router that ran follow.
+func (e *epoch) sidePlaces(far place, near *side) []place {
+	places := []place{far, {node: near.member()}}
+	for _, s := range e.sides {
+		others := s.size
+		if s == e.sideOf[far.node] {
+			others--
+		}
+		if s != near && others > 0 {
+			places = append(places, place{node: s.member()})
+		}
+	}
+	return places
+}
+
+func (v *view) placesFor(node int, a absence) []place {
+	places, uplink := v.sidePlaces(place{node, a}, v.side), v.plan.Line(node).Uplink
+	for mate := int(uplink.First); mate < min(int(uplink.End), len(v.nodes)); mate++ {
+		if mate != node && v.runThrough(mate) != nil {
+			places = append(places, place{mate, v.absenceOf(mate)})
+		}
+	}
+	return places
+}
+
+// jointSpells finds, where absences run into each other, the times in which nothing could pass between the first two places either way.
+func (e *epoch) jointSpells(places []place, absences ...[]span) (spells []spell) {
+	for _, stretch := range stretches(absences...) {
+		if length(stretch) <= e.jointAbsence() || slices.Contains(slices.Concat(absences...), stretch) {
+			continue
+		}
+		moments := e.changesIn(stretch, places)
+		for i, from := range moments[:len(moments)-1] {
+			to := min(e.firstWord(places, 0, 1, moments[i:]), e.firstWord(places, 1, 0, moments[i:]))
+			spells = append(spells, spell{span{From: from, To: to}, e.jointAbsence()})
+		}
+	}
+	return spells
+}
+
+// changesIn lists the moments of a time at which places may part or meet, with its own start and end.
+func (e *epoch) changesIn(during span, places []place) []time.Duration {
+	moments := []time.Duration{during.From, during.To}
+	note := func(spans ...span) {
+		for _, s := range spans {
+			if s = overlap(s, during); length(s) > 0 {
+				moments = append(moments, s.From, s.To)
+			}
+		}
+	}
+	for _, c := range e.cuts {
+		note(c.Span)
+	}
+	for _, p := range places {
+		note(slices.Concat(p.drops, p.dark)...)
+	}
+	slices.Sort(moments)
+	return slices.Compact(moments)
+}
+
+// firstWord is when word that sets out from one place at the first of some moments can reach another, or else the last moment.
+func (e *epoch) firstWord(places []place, from, to int, moments []time.Duration) time.Duration {
+	type whereabouts struct {
+		place   uint64
+		dropped bool
+		alone   int // one more than the number of a place that is dark
+	}
+	knows, where := make([]bool, len(places)), make([]whereabouts, len(places))
+	knows[from] = true
+	for _, at := range moments[:len(moments)-1] {
+		now, told := instant(at+1), map[whereabouts]bool{}
+		cuts := slices.DeleteFunc(slices.Clone(e.cuts), func(c cut) bool { return !c.certain || !touches(c.Span, now) })
+		for i, p := range places {
+			if where[i] = (whereabouts{place: placeOf(p.node, cuts), dropped: anyTouches(p.drops, now)}); anyTouches(p.dark, now) {
+				where[i].alone = i + 1
+			}
+			told[where[i]] = told[where[i]] || knows[i]
+		}
+		for i := range places {
+			knows[i] = told[where[i]]
+		}
+		if knows[to] {
+			return at
+		}
+	}
+	return moments[len(moments)-1]
+}
+
+// noticeable keeps the cuts for which either side may answer for itself: those that lasted over E/12, or were in force at some time.
+// Sides need time to meet again, so cuts with short gaps between them are one.
+func (h *History) noticeable(cuts []span, near span) []span {
+	var lingering []span
+	for _, c := range cuts {
+		lingering = append(lingering, span{From: c.From, To: c.To + h.shortAbsence()})
+	}
+	lingering = stretches(lingering)
+	return slices.DeleteFunc(slices.Clone(cuts), func(c span) bool {
+		return !touches(c, near) && length(touching(lingering, c)[0])-h.shortAbsence() <= h.slot()
+	})
+}
