@@ -21,11 +21,15 @@ import (
 // nodesPerMebibyte is about how many simulated nodes fit, garbage included.
 const nodesPerMebibyte = 40
 
+// maxSeeds keeps a typing mistake from exhausting memory.
+const maxSeeds = 100_000
+
 func runSim(args []string, stdout, stderr io.Writer) error {
 	flags := newFlags("sim FILE", stderr)
 	source := addScenarioFlags(flags, time.Minute)
 	asJSON := flags.Bool("json", false, "print the report as one JSON object")
 	cores := flags.Int("cores", 0, "cores to use; the result is the same for any number (default all)")
+	seeds := flags.Int("seeds", 0, "play this many consecutive seeds, one on each core, and print their rates")
 	profile := flags.String("cpu-profile", "", "write a CPU profile to this `file`")
 	sabotage := addSabotageFlag(flags)
 	trace := addTraceFlags(flags)
@@ -33,9 +37,9 @@ func runSim(args []string, stdout, stderr io.Writer) error {
 	if err != nil {
 		return err
 	}
-	shipped, err := sim.Shipped(plan, sabotage.rule)
-	if err != nil {
-		return err
+	traced := bufio.NewWriter(stderr)
+	if *seeds < 0 || *seeds > maxSeeds || *seeds > 0 && trace(traced) != nil {
+		return fmt.Errorf("--seeds must be from 1 to %d, and --trace follows one seed only", maxSeeds)
 	}
 	stopProfile, err := startProfile(*profile)
 	if err != nil {
@@ -44,8 +48,15 @@ func runSim(args []string, stdout, stderr io.Writer) error {
 	defer stopProfile()
 	tuneCollector(len(plan.Records))
 	reserveHugePages(len(plan.Records) / nodesPerMebibyte)
+	if *seeds > 0 {
+		return seedsRun{name, plan, sabotage, *seeds, *cores, *asJSON}.run(stdout, stderr)
+	}
 
-	bar, traced := newProgress(stderr), bufio.NewWriter(stderr)
+	shipped, err := sim.Shipped(plan, sabotage.rule)
+	if err != nil {
+		return err
+	}
+	bar := newProgress(stderr)
 	report, err := sim.Run(context.Background(), plan, shipped, sim.Options{
 		Cores: *cores, Trace: trace(traced), Progress: func(done float64) { bar.show(done, "") },
 	})

@@ -44,6 +44,36 @@ func TestAFailurePrintsACommandThatReplaysIt(t *testing.T) {
 	}
 }
 
+func TestSeedsSumUpTheSingleRuns(t *testing.T) {
+	type figures struct {
+		Answers        int     `json:"answers_checked"`
+		WrongScenarios int     `json:"wrong_scenarios"`
+		Age            float64 `json:"age_p50_s"`
+	}
+	play := func(more ...string) (f figures) {
+		code, stdout, stderr := runLab(append([]string{"sim", "../../scenarios/lanternmesh.json", "--nodes", "20", "--epochs", "2", "--json"}, more...)...)
+		if err := json.Unmarshal([]byte(stdout), &f); err != nil || code != 0 {
+			t.Fatalf("exit code %d, %v: %s", code, err, stderr)
+		}
+		return f
+	}
+	a, b := play("--seed", "4"), play("--seed", "5")
+	if got, want := play("--seed", "4", "--seeds", "2"), (figures{a.Answers + b.Answers, 0, (a.Age + b.Age) / 2}); got != want || a == b {
+		t.Errorf("got %+v from %+v and %+v", got, a, b)
+	}
+}
+
+func TestSeedsNameOneThatFails(t *testing.T) {
+	code, stdout, stderr := runLab("sim", "--sabotage", "ledger", "../../scenarios/crash-in-pass.json", "--nodes", "100", "--seeds", "2")
+	_, replay, _ := strings.Cut(stderr, "replay: tidepool-lab ")
+	if code != 1 || replay == "" || strings.Contains(stdout, "0 of 2") {
+		t.Fatalf("exit code %d: %s%s", code, stdout, stderr)
+	}
+	if code, _, stderr := runLab(strings.Fields(replay)...); code != 1 || !strings.Contains(stderr, "answers were wrong") {
+		t.Errorf("the replay gave exit code %d: %s", code, stderr)
+	}
+}
+
 func TestADumpedSwarmScenarioPlaysLikeItsSeed(t *testing.T) {
 	_, text, _ := runLab("swarm", "--seed", "5", "--dump")
 	path := filepath.Join(t.TempDir(), "dumped.json")
@@ -58,15 +88,17 @@ func TestADumpedSwarmScenarioPlaysLikeItsSeed(t *testing.T) {
 
 func TestMistakesOnTheCommandLineAreNamed(t *testing.T) {
 	for args, want := range map[string]string{
-		"":                               "Usage",
-		"simulate":                       `no command "simulate"`,
-		"sim":                            "Usage: tidepool-lab sim FILE",
-		"sim absent.json":                "absent.json",
-		"sim swarm:x":                    "must end in a seed",
-		"sim swarm:1 --nodes 0":          "nodes is 0",
-		"sim swarm:1 --epoch 0s":         "epoch must be",
-		"sim swarm:1 --sabotage physics": "ledger copy roll-call sketch",
-		"swarm --epochs 0":               "at least 1",
+		"":                                  "Usage",
+		"simulate":                          `no command "simulate"`,
+		"sim":                               "Usage: tidepool-lab sim FILE",
+		"sim absent.json":                   "absent.json",
+		"sim swarm:x":                       "must end in a seed",
+		"sim swarm:1 --nodes 0":             "nodes is 0",
+		"sim swarm:1 --epoch 0s":            "epoch must be",
+		"sim swarm:1 --sabotage physics":    "ledger copy roll-call sketch",
+		"sim swarm:1 --seeds -1":            "--seeds must be",
+		"sim swarm:1 --seeds 2 --trace all": "one seed only",
+		"swarm --epochs 0":                  "at least 1",
 	} {
 		if code, _, stderr := runLab(strings.Fields(args)...); code == 0 || !strings.Contains(stderr, want) {
 			t.Errorf("%q: exit code %d and %q, want %q", args, code, stderr, want)

@@ -3,6 +3,7 @@ package check
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
 )
@@ -126,6 +127,14 @@ func (r *Report) Verdict(f scenario.File) error {
 		errs = append(errs, fmt.Errorf("%d epoch ids were refused, more than %d", len(r.RefusedEpochs), *f.MaxRefused))
 	}
 	return errors.Join(errs...)
+}
+
+// Gravest is the first finding of a wrong answer or, if there is none, that of a slow recovery.
+func (r *Report) Gravest() (f Finding, found bool) {
+	if len(r.Findings) == 0 {
+		return Finding{}, false
+	}
+	return r.Findings[max(0, slices.IndexFunc(r.Findings, func(f Finding) bool { return f.Kind != KindUnrecovered }))], true
 }
 
 // refusedShare is the part of the eligible nodes that must lack an answer for an epoch to count as refused.

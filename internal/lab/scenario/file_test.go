@@ -84,3 +84,11 @@ func parse(t *testing.T, text string) File {
 	}
 	return f
 }
+
+func TestExecutorsAreBackups(t *testing.T) {
+	for _, name := range []string{"backups", "executors"} {
+		if s, err := ParseSelector(name); err != nil || s.Aim() != AimBackups {
+			t.Errorf("%s aims at %q: %v", name, s.Aim(), err)
+		}
+	}
+}

@@ -35,18 +35,18 @@ type Aim string
 
 // The aims.
 const (
-	AimLeader    Aim = "leader"
-	AimMixer     Aim = "mixer"     // one mixer
-	AimMixers    Aim = "mixers"    // all of them
-	AimBusiest   Aim = "busiest"   // the mixer that the most routers hand in to
-	AimPair      Aim = "pair"      // a mixer and its first executor
-	AimExecutors Aim = "executors" // all of one mixer's executors
-	AimFamily    Aim = "family"    // a mixer and all of its executors
+	AimLeader  Aim = "leader"
+	AimMixer   Aim = "mixer"   // one mixer
+	AimMixers  Aim = "mixers"  // all of them
+	AimBusiest Aim = "busiest" // the mixer that the most routers hand in to
+	AimPair    Aim = "pair"    // a mixer and its first backup
+	AimBackups Aim = "backups" // all of one mixer's backups; a file may also call them executors
+	AimFamily  Aim = "family"  // a mixer and all of its backups
 )
 
 // Aims lists every Aim.
 func Aims() []Aim {
-	return []Aim{AimLeader, AimMixer, AimMixers, AimBusiest, AimPair, AimExecutors, AimFamily}
+	return []Aim{AimLeader, AimMixer, AimMixers, AimBusiest, AimPair, AimBackups, AimFamily}
 }
 
 // ParseSelector reads an event's nodes.
@@ -56,6 +56,8 @@ func ParseSelector(text string) (Selector, error) {
 	switch prefix, rest, _ := strings.Cut(text, ":"); {
 	case text == "outliers":
 		s.kind = selectOutliers
+	case text == "executors":
+		s.kind, s.aim = selectAim, AimBackups
 	case slices.Contains(Aims(), Aim(text)):
 		s.kind, s.aim = selectAim, Aim(text)
 	case prefix == "region":

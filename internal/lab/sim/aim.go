@@ -36,7 +36,7 @@ func (w *world) aim(aim scenario.Aim) []int {
 		return []int{slices.MaxFunc(fitting, func(a, b actor) int { return cmp.Compare(a.Clients, b.Clients) }).node}
 	case scenario.AimPair:
 		return []int{chosen.node, executors[0]}
-	case scenario.AimExecutors:
+	case scenario.AimBackups:
 		return executors
 	case scenario.AimFamily:
 		return append(executors, chosen.node)

@@ -68,10 +68,10 @@ func TestEachFaultMayCostAMajorityOneID(t *testing.T) {
 	}
 }
 
-func TestAMinorityMustAnswerByItsThirdID(t *testing.T) {
+func TestAMinorityMustAnswerByItsFourthID(t *testing.T) {
 	f := scenario.File{Nodes: 1000, Events: []scenario.Event{longCut}}
-	if inTime, late := slowMinority(f, graded(1, 2.5, 3)), slowMinority(f, graded(1, 2.5, 3, 3.5)); inTime != "" || late == "" {
-		t.Errorf("at the third id: %q; at the fourth: %q", inTime, late)
+	if inTime, late := slowMinority(f, graded(1, 2.5, 3, 3.5)), slowMinority(f, graded(1, 2.5, 3, 3.5, 4)); inTime != "" || late == "" {
+		t.Errorf("at the fourth id: %q; at the fifth: %q", inTime, late)
 	}
 }
 

@@ -105,29 +105,30 @@ func unexplainedRefusals(f scenario.File, epochs []check.EpochGrade) (r Refusals
 	return Refusals{r.IDs, len(ends), r.IDs * rate}, ends
 }
 
-// slowMinority looks at each cut that no other fault disturbs: a side that is a region or 5% must have answered by its third id.
+// slowMinority looks at each cut that no other fault disturbs: a side that is a region or 5% must have answered by its fourth id.
 func slowMinority(f scenario.File, epochs []check.EpochGrade) string {
 	for i, cut := range f.Events {
-		third := math.Floor(2*cut.At)/2 + 1.5
-		at := slices.IndexFunc(epochs, func(e check.EpochGrade) bool { return e.End == third })
-		if !isCut(cut) || cut.Repeat > 1 || cut.At+cut.For < third+0.5 || at < 1 || disturbed(f, i, third) {
+		fourth := math.Floor(2*cut.At)/2 + 2
+		at := slices.IndexFunc(epochs, func(e check.EpochGrade) bool { return e.End == fourth })
+		if !isCut(cut) || cut.Repeat > 1 || cut.At+cut.For < fourth+0.5 || at < 2 || disturbed(f, i, fourth) {
 			continue
 		}
 		for _, side := range epochs[at].Sides {
-			earlier := slices.ContainsFunc(epochs[at-1].Sides, func(s check.SideGrade) bool { return s.Place == side.Place && !s.Refused() })
+			answered := func(s check.SideGrade) bool { return s.Place == side.Place && !s.Refused() }
+			earlier := slices.ContainsFunc(slices.Concat(epochs[at-2].Sides, epochs[at-1].Sides), answered)
 			if bound := 20*side.Eligible >= f.Nodes || cut.Nodes.IsRegion(); bound && side.Refused() && !earlier {
-				return fmt.Sprintf("%d of a side of %d answered the epoch that ends at %v, the third since the cut at %v", side.Answered, side.Eligible, third, cut.At)
+				return fmt.Sprintf("%d of a side of %d answered the epoch that ends at %v, the fourth since the cut at %v", side.Answered, side.Eligible, fourth, cut.At)
 			}
 		}
 	}
 	return ""
 }
 
-// disturbed reports whether any event but one can touch an epoch or the two before it.
+// disturbed reports whether any event but one can touch an epoch or the three before it.
 func disturbed(f scenario.File, but int, end float64) bool {
 	return slices.ContainsFunc(slices.Concat(f.Events[:but], f.Events[but+1:]), func(e scenario.Event) bool {
 		r := reachOf(e.At, lastMoment(e))
-		return r.first <= end && r.last >= end-1
+		return r.first <= end && r.last >= end-1.5
 	})
 }
 

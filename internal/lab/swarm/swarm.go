@@ -17,9 +17,9 @@ import (
 
 // The kinds of failure that are no finding of the checker.
 const (
-	KindPanic        check.Kind = "panic"
-	KindRefused      check.Kind = "refused"       // a majority refused more ids than the faults may cost
-	KindSlowMinority check.Kind = "slow_minority" // a minority had no answer of its own by its third id
+	KindPanic                   = sim.KindPanic
+	KindRefused                 = sim.KindRefused // a majority refused more ids than the faults may cost
+	KindSlowMinority check.Kind = "slow_minority" // a minority had no answer of its own by its fourth id
 	KindWithheld     check.Kind = "withheld"      // odd routers cost the others too much
 )
 
@@ -161,12 +161,8 @@ func (o *outcome) grade(f scenario.File) {
 			o.kind, o.detail = kind, detail
 		}
 	}
-	for _, wrong := range []bool{true, false} {
-		for _, finding := range o.Findings {
-			if wrong == (finding.Kind != check.KindUnrecovered) {
-				fail(finding.Kind, finding.String())
-			}
-		}
+	if finding, found := o.Gravest(); found {
+		fail(finding.Kind, finding.String())
 	}
 	var ends []float64
 	if o.refusals, ends = unexplainedRefusals(f, o.Epochs); o.refusals.tooMany() {
