@@ -13,6 +13,7 @@ import (
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/daemon"
+	"tidepool.example/tidepool/internal/envelope"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -135,7 +136,7 @@ func TestFloodsCostNoAnswer(t *testing.T) {
 		for ctx.Err() == nil {
 			for range 20 {
 				_, _ = rng.Read(datagram)
-				datagram[0] = 0xd2 // the long envelope's mark, so that each costs a decryption
+				datagram[0] = 0xd0 | envelope.Format // the long envelope's mark, so that each costs a decryption
 				_, _ = junk.Write(datagram[:1+rng.Uint64()%1300])
 			}
 			time.Sleep(time.Millisecond) // up to 100 Mbit/s, a router's whole link

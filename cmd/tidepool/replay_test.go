@@ -111,7 +111,8 @@ func TestRecordedPacketsAreWorthless(t *testing.T) {
 	joiner = m.start(rebooted)
 	joiner.replay(t, "with a wrong clock", fromHub)
 	status, err := joiner.Status(t.Context())
-	if must(t, err); time.Until(status.MeshTime) < 87000*time.Hour || status.Traffic.ReceivedPackets == 0 {
-		t.Errorf("after %d recorded packets, its mesh time is %v", status.Traffic.ReceivedPackets, status.MeshTime)
+	must(t, err)
+	if arrived := status.Traffic.ReceivedPackets + status.Rejected["misdirected"]; time.Until(status.MeshTime) < 87000*time.Hour || arrived == 0 {
+		t.Errorf("after %d recorded packets, its mesh time is %v", arrived, status.MeshTime)
 	}
 }

@@ -14,6 +14,8 @@ import (
 // keptOutboxBytes covers an ordinary call of the protocol. The room for a larger burst is given back.
 const keptOutboxBytes = 8 << 10
 
+var errNoNonce = errors.New("this process has used all of its nonces; restart it")
+
 // wire carries the protocol's payloads in envelopes over the socket, and counts what happens to them.
 type wire struct {
 	socket  *socket
@@ -75,7 +77,11 @@ func (w *wire) queue(to netip.AddrPort, payload []byte) {
 func (w *wire) flush(at envelope.Moment) {
 	rest := w.payloads
 	for _, o := range w.outbox {
-		w.send(at.Uptime, o.to, w.box.Seal(w.out[:0], at, o.to, rest[:o.bytes]))
+		if datagram := w.box.Seal(w.out[:0], at, o.to, rest[:o.bytes]); len(datagram) > 0 {
+			w.send(at.Uptime, o.to, datagram)
+		} else {
+			w.fail(o.to, errNoNonce)
+		}
 		rest = rest[o.bytes:]
 	}
 	if w.outbox, w.payloads = w.outbox[:0], w.payloads[:0]; cap(w.payloads) > keptOutboxBytes {
@@ -92,14 +98,18 @@ func (w *wire) reply(at envelope.Moment, to netip.AddrPort, r envelope.Reply) {
 
 func (w *wire) send(now protocol.Instant, to netip.AddrPort, datagram []byte) {
 	if err := w.socket.send(w.sources.toward(to, now), to, datagram); err != nil {
-		w.sendErr = fmt.Errorf("sending to %s: %w", to, err)
-		w.traffic.SendErrors++
+		w.fail(to, err)
 		return
 	}
 	w.sendErr = nil
 	w.addressed[w.traffic.SentPackets%uint64(len(w.addressed))] = to
 	w.traffic.SentPackets++
 	w.traffic.SentBytes += wireBytes(to, datagram)
+}
+
+func (w *wire) fail(to netip.AddrPort, err error) {
+	w.sendErr = fmt.Errorf("sending to %s: %w", to, err)
+	w.traffic.SendErrors++
 }
 
 // open returns what a datagram leads to, which is nothing if it is rejected.

@@ -81,6 +81,6 @@ func TestAContactThatEchoesIsNotTakenForTheRouter(t *testing.T) {
 
 func TestEmptyAndOversizedDatagramsAreJunk(t *testing.T) {
 	d := run(t, Config{})
-	sendTo(t, d, nil, bytes.Repeat([]byte{0xd2}, 9000))
+	sendTo(t, d, nil, bytes.Repeat([]byte{0xd0 | envelope.Format}, 9000))
 	await(t, d, "counted both", func(s tidepool.Status) bool { return s.Rejected["junk"] == 2 })
 }

@@ -1,7 +1,6 @@
 package envelope
 
 import (
-	"bytes"
 	"net/netip"
 	"slices"
 	"time"
@@ -13,12 +12,12 @@ import (
 )
 
 const (
-	// maxPeers and maxMarks are several times what a busy mixer sees. Past them it sends long forms, and may miss a repeat.
-	maxPeers, maxMarks = 1024, 8192
-	// maxNames covers two families on several lines. maxHeld covers a long message in fragments while one is learned.
-	maxNames, maxHeld = 8, 32
-	// unboundPerEpoch are answered, and savedEpochs' worth at once: well within the protocol's budget for replies, so that recordings cannot use that up.
-	unboundPerEpoch, savedEpochs = 150, 4
+	// maxPeers is three times a mixer's routers and peers. Past it, those heard longest ago get the long form.
+	maxPeers = 1024
+	// maxNames covers two families on several lines.
+	maxNames = 8
+	// maxUnbound is as many as the allowance lets in while one can be vouched for, and as many again that prove genuine.
+	maxUnbound = 2 * 2 * savedEpochs * int(inAll)
 )
 
 // Moment is the present by a process's two clocks.
@@ -38,14 +37,15 @@ type Delivery struct {
 	From    netip.AddrPort
 	Sender  protocol.NodeID
 	Payload []byte
-	// Bound is set if it was sent lately to this router, and has not come before.
+	// Bound is set if it was sent lately to this router, and has not come before. Without it, the payload is
+	// a probe that may be a recording, or the reply to a probe of this process's from a peer whose clock may differ.
 	Bound bool
 }
 
 // Opened is what an arrival leads to. It is valid until the next call of Open.
 type Opened struct {
 	Deliveries []Delivery
-	// Reply, if any, is to be passed to SealReply after the deliveries, which may set the clock.
+	// Reply, if any, is to be passed to SealReply.
 	Reply Reply
 }
 
@@ -56,15 +56,17 @@ type Box struct {
 	epoch    time.Duration
 
 	peers recent.Map[netip.AddrPort, peer]
-	// greeted is where the last arrival came from, if it is to get a long Welcome.
-	greeted netip.AddrPort
+	// due is set if the last arrival led to a probe that is to get a long Welcome. That must be sealed before the next.
+	due    welcomeDue
+	probes []sentProbe // the oldest first
 	// names are the addresses at which peers have said that they see this router, the latest used first.
 	names []name
-	held  []held
-	// The marks of unbound datagrams are kept apart, since an outsider can send any number.
-	bound, unbound recent.Map[uint64, struct{}]
-	// paidUntil is when the allowance for unbound datagrams will be full again.
-	paidUntil protocol.Instant
+	held  holding
+	// The forms have marks of their own, so that no crowd of strangers costs a known peer a datagram.
+	shortMarks, longMarks marks
+	// unbound has the marks of what was held. One is true if it was delivered as bound though sealed at another time.
+	unbound   recent.Map[uint64, bool]
+	allowance Allowance
 
 	payload    [protocol.MaxDatagram]byte
 	deliveries []Delivery
@@ -80,8 +82,8 @@ type peer struct {
 func NewBox(meshName string, epoch time.Duration, keys []mesh.Key) *Box {
 	b := &Box{
 		sealer: newSealer(), meshName: meshName, epoch: epoch,
-		peers: recent.New[netip.AddrPort, peer](epoch, maxPeers),
-		bound: recent.New[uint64, struct{}](2*epoch, maxMarks), unbound: recent.New[uint64, struct{}](2*epoch, maxMarks),
+		peers:   recent.New[netip.AddrPort, peer](epoch, maxPeers),
+		unbound: recent.New[uint64, bool](2*epoch, maxUnbound), allowance: NewAllowance(epoch),
 	}
 	b.SetKeys(keys)
 	return b
@@ -92,29 +94,32 @@ func (b *Box) ID() protocol.NodeID { return b.id }
 
 // SetKeys makes the Box seal under keys[0] and open under any of keys.
 func (b *Box) SetKeys(keys []mesh.Key) {
-	b.keys, b.held = make([]workingKey, len(keys)), nil
+	b.keys, b.held = make([]workingKey, len(keys)), holding{}
 	for i, key := range keys {
 		b.keys[i] = derive(key, b.meshName, b.epoch)
 	}
 }
 
-func (b *Box) tick(t time.Time) tick { return tick(t.UnixNano() / int64(b.epoch/ticksPerEpoch)) }
+func (b *Box) tick(t time.Time) tick { return tickAt(t, b.epoch) }
 
-// Seal appends the datagram that carries one of the protocol's payloads to dst.
+// Seal appends the datagram that carries one of the protocol's payloads to dst. It appends nothing
+// if that needs the long form and the process has sealed 2³² of those, which no outsider can bring about.
 func (b *Box) Seal(dst []byte, at Moment, to netip.AddrPort, payload []byte) []byte {
-	kind := wire.Kind(payload[0])
-	greeting := kind == wire.KindWelcome && to == b.greeted
-	// These two must open whatever the clocks say and whoever runs there now.
-	if kind != wire.KindProbe && !greeting {
-		if id, ok := b.processAt(at.Uptime, to); ok {
-			return b.sealFor(dst, b.tick(at.Mesh), id, payload)
+	now := b.tick(at.Mesh)
+	switch kind := wire.Kind(payload[0]); {
+	case kind == wire.KindProbe: // which must open whatever the clocks say and whoever runs there now
+		sealed := b.sealLong(dst, now, addressName(to), payload)
+		if len(sealed) > len(dst) {
+			b.noteProbe(at, markOf(sealed))
 		}
+		return sealed
+	case kind == wire.KindWelcome && to == b.due.to:
+		return b.sealWelcome(dst, payload)
 	}
-	dst = b.sealLong(dst, b.tick(at.Mesh), addressName(to), payload)
-	if greeting {
-		b.challenge(to, markOf(dst))
+	if id, ok := b.processAt(at.Uptime, to); ok {
+		return b.sealFor(dst, now, id, payload)
 	}
-	return dst
+	return b.sealLong(dst, now, addressName(to), payload)
 }
 
 // processAt returns the process to seal for. One that is silent may have been restarted.
@@ -130,7 +135,8 @@ func (b *Box) processAt(now protocol.Instant, to netip.AddrPort) (protocol.NodeI
 
 // Open reads an arrival. One that it rejects is never answered.
 func (b *Box) Open(at Moment, a Arrival) (Opened, error) {
-	b.deliveries, b.greeted = b.deliveries[:0], netip.AddrPort{}
+	b.deliveries, b.due = b.deliveries[:0], welcomeDue{}
+	b.held.expire(at.Uptime - b.epoch)
 	l, err := b.open(b.payload[:0], b.tick(at.Mesh), a.Datagram)
 	if err != nil {
 		return Opened{}, err
@@ -142,22 +148,28 @@ func (b *Box) Open(at Moment, a Arrival) (Opened, error) {
 	case l.payload[0] == vouch:
 		err = b.takeVouch(at, &l, a.From)
 	case !l.long || b.meantHere(at, &l, a.To):
-		reply, err = b.takeBound(at, &l, a.From)
+		if err = b.firstSight(at, &l); err == nil {
+			reply = b.takeBound(at, &l, a.From)
+		}
+	case wire.Kind(l.payload[0]) == wire.KindWelcome:
+		reply, err = b.takeWelcome(at.Uptime, &l, a.From)
 	default:
 		reply, err = b.takeUnbound(at.Uptime, &l, a.From)
-	}
-	if err == nil && l.long && wire.Kind(l.payload[0]) == wire.KindWelcome {
-		reply = Reply{vouch, l.sender, addressName(a.From), l.mark} // its sender could not bind the probe
 	}
 	return Opened{b.deliveries, reply}, err
 }
 
+// sinceStart reports whether a long datagram was sealed after this process began. If not, an earlier one may have had it.
+func (b *Box) sinceStart(at Moment, l *letter) bool {
+	return l.sent(b.tick(at.Mesh)) >= b.tick(at.Mesh.Add(-at.Uptime))
+}
+
 // meantHere reports whether a long datagram was sealed for this router since the process began.
 func (b *Box) meantHere(at Moment, l *letter, local netip.AddrPort) bool {
-	now := b.tick(at.Mesh)
-	if l.sent(now) < b.tick(at.Mesh.Add(-at.Uptime)) {
-		return false // an earlier process may have had it
+	if !b.sinceStart(at, l) {
+		return false
 	}
+	now := b.tick(at.Mesh)
 	if b.fits(l, now, addressName(local)) {
 		return true
 	}
@@ -180,61 +192,53 @@ func (b *Box) learn(n name) {
 func (b *Box) takeOwn(at Moment, l *letter, a Arrival) error {
 	for _, dialed := range []netip.AddrPort{a.To, a.From} {
 		if l.long && b.fits(l, b.tick(at.Mesh), addressName(dialed)) {
+			if err := b.firstSight(at, l); err != nil {
+				return err
+			}
 			b.deliveries = append(b.deliveries, Delivery{dialed, l.sender, l.payload, true})
-			return firstSight(&b.bound, at.Uptime, l)
+			return nil
 		}
 	}
 	return ErrMisdirected
 }
 
-func firstSight(marks *recent.Map[uint64, struct{}], now protocol.Instant, l *letter) error {
-	if _, seen := marks.Get(now, l.mark); seen {
+// firstSight notes a bound datagram, and fails if it has been noted before.
+func (b *Box) firstSight(at Moment, l *letter) error {
+	seen := &b.shortMarks
+	if l.long {
+		seen = &b.longMarks
+		if delivered, _ := b.unbound.Get(at.Uptime, l.mark); delivered {
+			return ErrReplayed
+		}
+	}
+	if !seen.add(b.tick(at.Mesh), l.period(b.tick(at.Mesh)), l.mark) {
 		return ErrReplayed
 	}
-	marks.Put(now, l.mark, struct{}{})
 	return nil
 }
 
-func (b *Box) takeBound(at Moment, l *letter, from netip.AddrPort) (Reply, error) {
-	if err := firstSight(&b.bound, at.Uptime, l); err != nil {
-		return Reply{}, err
-	}
-	b.peers.Put(at.Uptime, from, peer{recent.Hearing{HeardAt: at.Uptime}, l.sender})
-	switch {
-	case l.payload[0] == ask:
-		return Reply{kind: tell, to: l.sender, seenAt: addressName(from)}, nil
-	case l.payload[0] == tell && len(l.payload) == len(name{}):
-		b.release(at, nameIn(l.payload))
-	default:
-		if wire.Kind(l.payload[0]) == wire.KindProbe && l.key != b.keys[0] {
-			b.greeted = from // it may lack this router's key, and can tell that only from a long reply
-		}
-		b.deliveries = append(b.deliveries, Delivery{from, l.sender, l.payload, true})
-	}
-	return Reply{}, nil
+func (b *Box) hear(now protocol.Instant, from netip.AddrPort, sender protocol.NodeID) {
+	b.peers.Put(now, from, peer{recent.Hearing{HeardAt: now}, sender})
 }
 
-func (b *Box) takeUnbound(now protocol.Instant, l *letter, from netip.AddrPort) (Reply, error) {
-	if _, seen := b.bound.Get(now, l.mark); seen {
-		return Reply{}, ErrReplayed
+func (b *Box) takeBound(at Moment, l *letter, from netip.AddrPort) Reply {
+	switch {
+	case l.payload[0] == ask:
+		b.hear(at.Uptime, from, l.sender)
+		return Reply{kind: tell, to: l.sender, seenAt: addressName(from)}
+	case l.payload[0] == tell && len(l.payload) == len(name{}):
+		b.hear(at.Uptime, from, l.sender)
+		b.release(at, l.sender, nameIn(l.payload))
+	default:
+		b.deliver(at.Uptime, l, from)
 	}
-	if err := firstSight(&b.unbound, now, l); err != nil {
-		return Reply{}, err
+	return Reply{}
+}
+
+func (b *Box) deliver(now protocol.Instant, l *letter, from netip.AddrPort) {
+	b.hear(now, from, l.sender)
+	if wire.Kind(l.payload[0]) == wire.KindProbe && l.key != b.keys[0] {
+		b.due = welcomeDue{from, l.mark, answerName} // it may lack this router's key, and can tell that only from a long reply
 	}
-	kind := wire.Kind(l.payload[0])
-	if kind != wire.KindWelcome { // which needs no binding, as it echoes a probe's nonce
-		paid := max(b.paidUntil, now) + b.epoch/unboundPerEpoch
-		if paid > now+savedEpochs*b.epoch || l.payload[0] >= vouch {
-			return Reply{}, ErrMisdirected
-		}
-		b.paidUntil = paid
-		b.held = append(slices.Delete(b.held, 0, len(b.held)/maxHeld), held{letter: *l, from: from})
-		b.held[len(b.held)-1].payload = bytes.Clone(l.payload)
-		if kind != wire.KindProbe {
-			return Reply{kind: ask, to: l.sender}, nil
-		}
-		b.greeted = from
-	}
-	b.deliveries = append(b.deliveries, Delivery{from, l.sender, l.payload, false})
-	return Reply{}, nil
+	b.deliveries = append(b.deliveries, Delivery{from, l.sender, l.payload, true})
 }

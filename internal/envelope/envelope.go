@@ -3,7 +3,7 @@
 // There are two forms, both XChaCha20-Poly1305, with the header in the nonce:
 //
 //	short: 0b10, period (2 bits), counter (20 bits) | sender (8) | ciphertext | tag (16)
-//	long:  0xd2 | sender (8) | counter (4) | tick (1) | check (3) | ciphertext | tag (16)
+//	long:  0xd, Format (4 bits) | sender (8) | counter (4) | tick (1) | check (3) | ciphertext | tag (16)
 //
 // The short form goes to a process that was heard lately. Its nonce also holds that process's id and the whole
 // period of mesh time, so it opens nowhere else and at no other time. The long form goes to an address. Any member
@@ -23,6 +23,7 @@ import (
 	"hash"
 	"math"
 	"net/netip"
+	"strconv"
 	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -49,10 +50,9 @@ const (
 	checkAt                 = 14
 	counterBits             = 20
 
-	// The header has the low bits of a tick or a period, which span two epochs. They are read as up to half an epoch
-	// ahead, for a clock that is, and so as at least one epoch behind, for a slow line.
-	ticksPerEpoch  = 128
-	ticksPerPeriod = ticksPerEpoch / 2
+	// longsForOutsiders is how much of the long counter may be gone before what could be a recording gets no reply.
+	// The other half lasts a router for decades.
+	longsForOutsiders = 1 << 31
 )
 
 // The reasons for which a datagram is rejected.
@@ -64,10 +64,7 @@ var (
 	ErrReplayed    = errors.New("received before")
 )
 
-// A tick is mesh time in 128ths of an epoch.
-type tick int64
-
-// A name is what a long datagram is bound to: an address, or a process.
+// A name is what a long datagram is bound to: an address, a process, or the role of a Welcome.
 type name [1 + 16 + 2]byte
 
 func addressName(a netip.AddrPort) (n name) {
@@ -92,7 +89,7 @@ type workingKey struct {
 func derive(key mesh.Key, meshName string, epoch time.Duration) workingKey {
 	subkey := func(use string) []byte {
 		mac := hmac.New(sha256.New, key[:])
-		mac.Write(append(binary.BigEndian.AppendUint64([]byte("tidepool 2 "+use+"\x00"), uint64(epoch)), meshName...))
+		mac.Write(append(binary.BigEndian.AppendUint64([]byte("tidepool "+strconv.Itoa(Format)+" "+use+"\x00"), uint64(epoch)), meshName...))
 		return mac.Sum(nil)
 	}
 	aead, err := chacha20poly1305.NewX(subkey("cipher"))
@@ -109,7 +106,7 @@ type sealer struct {
 	// A counter on the wire is its start plus the datagrams sealed so far in that form.
 	shortStart, longStart, shorts, longs uint32
 	// newest is the latest period of any short datagram. spent is what that was when their counter last came full circle.
-	newest, spent int64
+	newest, spent period
 	// These are scratch space; on the stack they would escape through an interface at every call.
 	nonce  [chacha20poly1305.NonceSizeX]byte
 	digest [64]byte
@@ -131,7 +128,7 @@ func random() uint64 {
 
 // sealFor appends a datagram for a process. It is a long one in any period that may have seen this counter before.
 func (s *sealer) sealFor(dst []byte, now tick, to protocol.NodeID, payload []byte) []byte {
-	period := int64(now / ticksPerPeriod)
+	period := now.period()
 	if period <= s.spent {
 		return s.sealLong(dst, now, processName(to), payload)
 	}
@@ -144,15 +141,17 @@ func (s *sealer) sealFor(dst []byte, now tick, to protocol.NodeID, payload []byt
 	return s.keys[0].Seal(dst, s.shortNonce(dst[len(dst)-shortHeader:], to, period), payload, nil)
 }
 
-func (s *sealer) shortNonce(header []byte, to protocol.NodeID, period int64) []byte {
+func (s *sealer) shortNonce(header []byte, to protocol.NodeID, period period) []byte {
 	nonce := binary.BigEndian.AppendUint64(append(s.nonce[:0], header...), uint64(to))
 	return binary.BigEndian.AppendUint32(append(nonce, byte(period>>32)), uint32(period))
 }
 
+// sealLong appends nothing once every nonce has been used.
 func (s *sealer) sealLong(dst []byte, now tick, to name, payload []byte) []byte {
-	if s.longs++; s.longs == 0 {
-		panic("this process has used all of its nonces") // after centuries, at a router's rate; a restart draws new ones
+	if s.longs == math.MaxUint32 {
+		return dst
 	}
+	s.longs++
 	dst = binary.BigEndian.AppendUint64(append(dst, longMark), uint64(s.id))
 	dst = append(binary.BigEndian.AppendUint32(dst, s.longStart+s.longs), byte(now))
 	dst = append(dst, s.check(s.keys[0], dst[len(dst)-checkAt:], now, to)...)
@@ -177,7 +176,7 @@ type letter struct {
 	payload []byte
 	// mark tells it from every other datagram.
 	mark uint64
-	// A short one is bound, or it would not have opened. A long one keeps what its check needs.
+	// A short one is bound, or it would not have opened. A long one has a check in its header.
 	long   bool
 	header [longHeader]byte
 	key    workingKey
@@ -208,10 +207,9 @@ func (s *sealer) open(dst []byte, now tick, datagram []byte) (l letter, err erro
 		l = letter{sender: protocol.NodeID(binary.BigEndian.Uint64(datagram[1:])), long: true, header: [longHeader]byte(datagram)}
 		nonce, sealed, err = s.longNonce(datagram[:longHeader]), datagram[longHeader:], ErrWrongKey
 	case format != 0 && datagram[0] != longMark && len(datagram) > ShortBytes:
-		latest := int64(now/ticksPerPeriod) + 1
-		period := latest - (latest-int64(datagram[0]>>4))&3
 		l.sender = protocol.NodeID(binary.BigEndian.Uint64(datagram[3:]))
-		nonce, sealed, err = s.shortNonce(datagram[:shortHeader], s.id, period), datagram[shortHeader:], ErrMisdirected
+		copy(l.header[:], datagram[:shortHeader])
+		nonce, sealed, err = s.shortNonce(datagram[:shortHeader], s.id, l.period(now)), datagram[shortHeader:], ErrMisdirected
 	default:
 		return l, ErrJunk
 	}
@@ -227,11 +225,22 @@ func (s *sealer) open(dst []byte, now tick, datagram []byte) (l letter, err erro
 
 // sent is when a long datagram was sealed, if that was lately.
 func (l *letter) sent(now tick) tick {
-	latest := now + ticksPerPeriod
-	return latest - tick(byte(latest)-l.header[checkAt-1])
+	return now.latest() - tick(byte(now.latest())-l.header[checkAt-1])
+}
+
+// period is when a datagram of either form was sealed, if that was lately.
+func (l *letter) period(now tick) period {
+	if l.long {
+		return l.sent(now).period()
+	}
+	latest := now.latest().period()
+	return latest - (latest-period(l.header[0]>>4))&3
 }
 
 // fits reports whether a long datagram was sealed lately for a name.
-func (s *sealer) fits(l *letter, now tick, to name) bool {
-	return hmac.Equal(s.check(l.key, l.header[:], l.sent(now), to), l.header[checkAt:])
+func (s *sealer) fits(l *letter, now tick, to name) bool { return s.sealedAs(l, l.sent(now), to) }
+
+// sealedAs reports whether sealLong made a datagram from this tick and name.
+func (s *sealer) sealedAs(l *letter, sent tick, to name) bool {
+	return byte(sent) == l.header[checkAt-1] && hmac.Equal(s.check(l.key, l.header[:], sent, to), l.header[checkAt:])
 }

@@ -2,12 +2,19 @@ package envelope
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
+	"math"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
@@ -48,15 +55,37 @@ func TestLargestPayloadFitsTheNarrowestPath(t *testing.T) {
 	}
 }
 
+// This spells the format out from its primitives, so that only Format's number can change without it.
 func TestWireFormatIsFixed(t *testing.T) {
-	sender, receiver := fixedPair()
-	want := [2]string{
-		"8000090102030405060708a4ee5c7dd637b1e05c61466dcf831a74bb11",
-		"d201020304050607080000000a00383cb205c49423db4918ae16aaff68cd076825b1ad",
+	bytesOf := func(format string, args ...any) []byte {
+		raw, err := hex.DecodeString(strings.ReplaceAll(fmt.Sprintf(format, args...), " ", ""))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return raw
 	}
+	mac := func(key, text []byte) []byte {
+		h := hmac.New(sha256.New, key)
+		h.Write(text)
+		return h.Sum(nil)
+	}
+	subkey := func(use string) []byte {
+		return mac(keyA[:], bytesOf("%x 00 0000000df8475800 %x", fmt.Sprintf("tidepool %d %s", Format, use), "lantern"))
+	}
+	aead, err := chacha20poly1305.NewX(subkey("cipher"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	short, long := bytesOf("800009 0102030405060708"), bytesOf("d%x 0102030405060708 0000000a 00", Format)
+	long = append(long, mac(subkey("check"), bytesOf("%x 00000000e27f6600 00 00000000000000000000ffffc0000201 1d10", long))[:3]...)
+	want := [2][]byte{
+		aead.Seal(short, bytesOf("%x 0000000000000001 000389fd98", short), []byte("hi"), nil),
+		aead.Seal(long, bytesOf("%x 00000000000000", long), []byte("hi"), nil),
+	}
+	sender, receiver := fixedPair()
 	for i, datagram := range bothForms(sender, receiver, []byte("hi")) {
-		if got := hex.EncodeToString(datagram); got != want[i] {
-			t.Errorf("got %s", got)
+		if !bytes.Equal(datagram, want[i]) {
+			t.Errorf("got %x, want %x", datagram, want[i])
 		}
 	}
 }
@@ -110,6 +139,19 @@ func TestAShortCounterIsNeverUsedTwiceInAPeriod(t *testing.T) {
 	}
 	if later := sender.sealFor(nil, someTick+11*ticksPerEpoch, receiver.id, []byte("hi")); len(later) != len(first) {
 		t.Errorf("a new period has %d bytes", len(later))
+	}
+}
+
+func TestALongCounterIsNeverUsedTwice(t *testing.T) {
+	sender, receiver := fixedPair()
+	sender.longs = math.MaxUint32 - 1
+	for i, want := range []int{LongBytes + 2, 0, 0} {
+		if datagram := sender.sealLong(nil, someTick, somewhere, []byte("hi")); len(datagram) != want {
+			t.Errorf("datagram %d is %x", i, datagram)
+		}
+	}
+	if _, err := receiver.open(nil, someTick, sender.sealFor(nil, someTick, receiver.id, []byte("hi"))); err != nil {
+		t.Errorf("a known peer got %v", err)
 	}
 }
 

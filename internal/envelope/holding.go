@@ -1,33 +1,78 @@
 package envelope
 
 import (
-	"encoding/binary"
+	"bytes"
 	"net/netip"
 	"slices"
 
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 // A router behind a port forward or NAT does not know the address that a stranger has dialed. It holds such a datagram
 // and asks; the sender tells it where it sees it; and the datagram is delivered if that is what it was sealed for.
-//
-// A held probe is greeted instead, and the prober vouches for it: it echoes the greeting's mark, and tells its own time
-// too. So a router whose clock is wrong still gets contacts, and with them the votes that put it right.
+// A held probe is greeted instead, and its sender vouches for it.
 //
 // These are the first bytes of those three payloads. None of the protocol's begins so.
 const vouch, ask, tell = 0xfd, 0xfe, 0xff
 
-// A vouch is a tell, and then the low 48 bits of the time and of the mark.
-const (
-	vouchBytes = len(name{}) + 12
-	low48      = 1<<48 - 1
-)
+// maxHeldBytes covers all the probes that the allowance lets in at once, or a full datagram from each of 500
+// routers. Past it the oldest goes. Each counts as its payload and heldLetterBytes.
+const maxHeldBytes, heldLetterBytes = 384 << 10, 176
 
-type held struct {
+type heldLetter struct {
 	letter
 	from netip.AddrPort
+	at   protocol.Instant
 	// echo is the mark of the greeting that a probe got, or 0.
 	echo uint64
+}
+
+func (h *heldLetter) bytes() int { return heldLetterBytes + len(h.payload) }
+
+// holding is the datagrams that wait for their senders' word.
+type holding struct {
+	letters []*heldLetter // the oldest first
+	bytes   int
+}
+
+func (q *holding) add(now protocol.Instant, l *letter, from netip.AddrPort) {
+	h := &heldLetter{letter: *l, from: from, at: now}
+	h.payload = bytes.Clone(l.payload)
+	q.letters = append(q.letters, h)
+	for q.bytes += h.bytes(); q.bytes > maxHeldBytes; {
+		q.dropOldest()
+	}
+}
+
+func (q *holding) expire(before protocol.Instant) {
+	for len(q.letters) > 0 && q.letters[0].at < before {
+		q.dropOldest()
+	}
+}
+
+func (q *holding) dropOldest() {
+	q.bytes -= q.letters[0].bytes()
+	q.letters[0], q.letters = nil, q.letters[1:]
+}
+
+func (q *holding) newest() *heldLetter {
+	if len(q.letters) == 0 {
+		return nil
+	}
+	return q.letters[len(q.letters)-1]
+}
+
+// take removes and returns the wanted ones.
+func (q *holding) take(wanted func(*heldLetter) bool) (taken []heldLetter) {
+	q.letters = slices.DeleteFunc(q.letters, func(h *heldLetter) bool {
+		if !wanted(h) {
+			return false
+		}
+		taken, q.bytes = append(taken, *h), q.bytes-h.bytes()
+		return true
+	})
+	return taken
 }
 
 // Reply is the envelope's own answer to a datagram. The zero value is none.
@@ -35,23 +80,22 @@ type Reply struct {
 	kind   byte
 	to     protocol.NodeID
 	seenAt name
+	// A vouch has the greeting's mark and the probe's time.
 	echo   uint64
+	probed tick
 }
 
 // SealReply appends the datagram for a Reply to dst, if there is one.
 func (b *Box) SealReply(dst []byte, at Moment, r Reply) []byte {
-	if r.kind == 0 {
-		return dst
-	}
-	now, payload := b.tick(at.Mesh), append([]byte{r.kind}, r.seenAt[1:]...)
 	switch r.kind {
 	case ask:
-		return b.sealFor(dst, now, r.to, payload[:1])
+		return b.sealFor(dst, b.tick(at.Mesh), r.to, []byte{ask})
 	case tell:
-		return b.sealFor(dst, now, r.to, payload)
+		return b.sealFor(dst, b.tick(at.Mesh), r.to, append([]byte{tell}, r.seenAt[1:]...))
+	case vouch:
+		return b.sealVouch(dst, b.tick(at.Mesh), r)
 	}
-	payload = binary.BigEndian.AppendUint64(payload, uint64(now)<<16|r.echo&low48>>32)
-	return b.sealLong(dst, now, processName(r.to), binary.BigEndian.AppendUint32(payload, uint32(r.echo)))
+	return dst
 }
 
 // nameIn reads the address that a tell or a vouch begins with.
@@ -60,45 +104,45 @@ func nameIn(payload []byte) (n name) {
 	return n
 }
 
-// challenge notes the greeting for the probe that has just been held.
-func (b *Box) challenge(to netip.AddrPort, mark uint64) {
-	if last := len(b.held) - 1; last >= 0 && b.held[last].from == to && b.held[last].echo == 0 {
-		b.held[last].echo = mark & low48
+// takeUnbound holds a datagram that may be a recording, if the allowance has room for the reply.
+func (b *Box) takeUnbound(now protocol.Instant, l *letter, from netip.AddrPort) (Reply, error) {
+	if _, seen := b.unbound.Get(now, l.mark); seen {
+		return Reply{}, ErrReplayed
 	}
+	if l.payload[0] >= vouch || b.longs >= longsForOutsiders || !b.allowance.Spend(now, from, l.sender) {
+		return Reply{}, ErrMisdirected
+	}
+	b.unbound.Put(now, l.mark, false)
+	b.held.add(now, l, from)
+	if wire.Kind(l.payload[0]) != wire.KindProbe {
+		return Reply{kind: ask, to: l.sender}, nil
+	}
+	b.due = welcomeDue{from, l.mark, greetingName}
+	b.deliveries = append(b.deliveries, Delivery{from, l.sender, l.payload, false})
+	return Reply{}, nil
 }
 
-func (b *Box) takeVouch(at Moment, l *letter, from netip.AddrPort) error {
-	if len(l.payload) != vouchBytes {
-		return ErrJunk
-	}
-	theirs := tick(binary.BigEndian.Uint64(l.payload[len(name{}):]) >> 16)
-	echo, seenAt := binary.BigEndian.Uint64(l.payload[vouchBytes-8:])&low48, nameIn(l.payload)
-	i := slices.IndexFunc(b.held, func(h held) bool { return h.echo == echo && h.from == from && h.sender == l.sender })
-	if i < 0 {
-		return nil // it answers a Welcome that was no challenge
-	}
-	probe := b.held[i]
-	b.held = slices.Delete(b.held, i, i+1)
-	if b.fits(&probe.letter, theirs, seenAt) {
-		if now := b.tick(at.Mesh); max(theirs-now, now-theirs) > ticksPerPeriod {
-			b.greeted = from
-		}
-		_, _ = b.takeBound(at, &probe.letter, from) // a copy may have come since
-	}
-	b.release(at, seenAt)
-	return nil
-}
-
-// release learns a name, and delivers what was held for it.
-func (b *Box) release(at Moment, n name) {
+// release learns a name from a peer, and delivers what that peer had sealed for it.
+func (b *Box) release(at Moment, sender protocol.NodeID, n name) {
 	b.learn(n)
-	b.held = slices.DeleteFunc(b.held, func(h held) bool {
-		if !b.fits(&h.letter, b.tick(at.Mesh), n) {
-			return false
+	now := b.tick(at.Mesh)
+	for _, h := range b.held.take(func(h *heldLetter) bool { return h.sender == sender && b.fits(&h.letter, now, n) }) {
+		if b.sinceStart(at, &h.letter) && b.deliverHeld(at, &h, h.sent(now)) {
+			b.allowance.Refund(at.Uptime, h.from, sender)
 		}
-		if b.meantHere(at, &h.letter, netip.AddrPort{}) {
-			_, _ = b.takeBound(at, &h.letter, h.from) // a copy may have come since
-		}
-		return true
-	})
+	}
+}
+
+// deliverHeld delivers a datagram that has been bound after all, and reports whether it did: a copy may have come since.
+func (b *Box) deliverHeld(at Moment, h *heldLetter, sent tick) bool {
+	if b.longMarks.has(sent.period(), h.mark) {
+		return false
+	}
+	if now := b.tick(at.Mesh); sent == h.sent(now) {
+		b.longMarks.add(now, sent.period(), h.mark)
+	} else {
+		b.unbound.Put(at.Uptime, h.mark, true) // a page for each wrong clock would push out those in use
+	}
+	b.deliver(at.Uptime, &h.letter, h.from)
+	return true
 }

@@ -36,6 +36,12 @@ func (m *Map[K, V]) Put(now time.Duration, key K, value V) {
 	m.young[key] = value
 }
 
+// Delete forgets a key.
+func (m *Map[K, V]) Delete(key K) {
+	delete(m.young, key)
+	delete(m.old, key)
+}
+
 func (m *Map[K, V]) age(now time.Duration) {
 	switch {
 	case now-m.since >= 2*m.span:
