@@ -22,8 +22,8 @@ const (
 	sendBufferBytes = 32 << 10
 )
 
-// gate bounds a server's connections, and the replies that they have not read, without letting
-// those inside keep others out. While a newcomer waits, busy connections close after their next
+// gate bounds a server's connections, their requests and the replies that they have not read, without
+// letting those inside keep others out. While a newcomer waits, busy connections close after their next
 // reply. When room is needed, the client that has kept the server waiting longest is dropped.
 type gate struct {
 	crowded atomic.Bool   // a newcomer is waiting
@@ -31,7 +31,7 @@ type gate struct {
 
 	mu     sync.Mutex
 	limit  int
-	guests map[net.Conn]guest
+	guests map[net.Conn]*guest
 }
 
 // guest is the state of an admitted connection.
@@ -40,19 +40,18 @@ type guest struct {
 	silentSince time.Time
 	// unread is the whole of the body being sent.
 	unread []byte
+	// request is the memory that its request takes, and lastRead the part that came in the latest read.
+	request, lastRead int
 }
 
 func newGate(limit int) *gate {
-	return &gate{limit: limit, freed: make(chan struct{}, 1), guests: map[net.Conn]guest{}}
+	return &gate{limit: limit, freed: make(chan struct{}, 1), guests: map[net.Conn]*guest{}}
 }
 
 type connKey struct{}
 
 // remember is an http.Server's ConnContext hook.
 func (*gate) remember(ctx context.Context, conn net.Conn) context.Context {
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		_ = tcp.SetWriteBuffer(sendBufferBytes) // it fails only if the connection is closed already
-	}
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
@@ -69,7 +68,10 @@ func (g *gate) track(conn net.Conn, state http.ConnState) {
 			}
 		}
 		g.crowded.Store(false)
-	case http.StateActive, http.StateIdle:
+	case http.StateActive:
+		g.waitFor(conn, nil)
+	case http.StateIdle:
+		g.replied(conn)
 		g.waitFor(conn, nil)
 	case http.StateClosed, http.StateHijacked:
 		g.release(conn)
@@ -79,15 +81,15 @@ func (g *gate) track(conn net.Conn, state http.ConnState) {
 func (g *gate) admit(conn net.Conn) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	silent := func(each guest) bool { return time.Since(each.silentSince) > silenceGrace }
+	silent := func(each *guest) bool { return time.Since(each.silentSince) > silenceGrace }
 	if len(g.guests) >= g.limit && !g.dropQuietest(silent) {
 		return false
 	}
-	g.guests[conn] = guest{silentSince: time.Now()}
+	g.guests[conn] = &guest{silentSince: time.Now()}
 	return true
 }
 
-func (g *gate) dropQuietest(among func(guest) bool) bool {
+func (g *gate) dropQuietest(among func(*guest) bool) bool {
 	var quietest net.Conn
 	for conn, each := range g.guests {
 		if !each.silentSince.IsZero() && among(each) && (quietest == nil || each.silentSince.Before(g.guests[quietest].silentSince)) {
@@ -103,16 +105,16 @@ func (g *gate) dropQuietest(among func(guest) bool) bool {
 }
 
 // work notes that a connection waits for the server, and so is not to be dropped.
-func (g *gate) work(conn net.Conn) { g.update(conn, guest{}) }
+func (g *gate) work(conn net.Conn) { g.update(conn, time.Time{}, nil) }
 
 // waitFor notes that the server waits for a client, to take more of a body if one is given.
-func (g *gate) waitFor(conn net.Conn, unread []byte) { g.update(conn, guest{time.Now(), unread}) }
+func (g *gate) waitFor(conn net.Conn, unread []byte) { g.update(conn, time.Now(), unread) }
 
-func (g *gate) update(conn net.Conn, state guest) {
+func (g *gate) update(conn net.Conn, silentSince time.Time, unread []byte) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if _, admitted := g.guests[conn]; admitted {
-		g.guests[conn] = state
+	if each := g.guests[conn]; each != nil {
+		each.silentSince, each.unread = silentSince, unread
 	}
 }
 
@@ -121,7 +123,7 @@ func (g *gate) shed() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for g.unreadBytes() > maxUnreadBytes {
-		g.dropQuietest(func(each guest) bool { return len(each.unread) > 0 })
+		g.dropQuietest(func(each *guest) bool { return len(each.unread) > 0 })
 	}
 }
 

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -135,6 +137,53 @@ func TestClientsThatStallMakeRoom(t *testing.T) {
 			reply, err := io.ReadAll(dial(t, addr, "GET /v1/record HTTP/1.0\r\n\r\n"))
 			if !strings.Contains(string(reply), "uplink_mbps") {
 				t.Errorf("read %q, %v", reply, err)
+			}
+		})
+	}
+}
+
+func TestUnfinishedRequestsAreBoundedByWhatTheyTakeParsed(t *testing.T) {
+	t.Parallel()
+	const head, tail = "POST / HTTP/1.1\r\nHost: router\r\n", "Content-Length: 1\r\n\r\n"
+	many := func(format string, count int) string {
+		var text strings.Builder
+		for i := range count {
+			fmt.Fprintf(&text, format, i)
+		}
+		return text.String()
+	}
+	for name, c := range map[string]struct {
+		opening     string
+		least, most int
+	}{
+		"a browser's":   {head + many("Header-%d: a value, and another\r\n", 20) + tail, maxConnections, maxConnections},
+		"tiny headers":  {head + many("%x:\r\n", 1100) + tail, 1, 8},
+		"listed names":  {head + "Trailer: " + many("%x,", 1100) + "\r\n" + tail, 1, 8},
+		"after another": {"GET / HTTP/1.1\r\nHost: router\r\n\r\n" + head + many("%x:\n", 700) + tail, 1, 12},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			waiting := make(chan struct{}, maxConnections)
+			addr := listen(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodPost {
+					waiting <- struct{}{}
+					_, _ = io.Copy(w, r.Body)
+				}
+			}))
+			var conns []net.Conn
+			for range maxConnections {
+				conns = append(conns, dial(t, addr, c.opening))
+				<-waiting
+			}
+			kept := 0
+			for _, conn := range conns {
+				_, _ = io.WriteString(conn, "!")
+				if reply, _ := bufio.NewReader(conn).ReadString('!'); strings.HasSuffix(reply, "!") {
+					kept++
+				}
+			}
+			if kept < c.least || kept > c.most {
+				t.Errorf("%d were kept, want %d to %d", kept, c.least, c.most)
 			}
 		})
 	}

@@ -1,0 +1,95 @@
+package api
+
+import (
+	"bytes"
+	"net"
+)
+
+const (
+	// maxRequestBytes bounds the memory of the requests that have not had their replies, apart from the largest.
+	maxRequestBytes = 1 << 20
+	// itemBytes is about what the server keeps for each header, trailer or listed name, however short.
+	itemBytes = 128
+)
+
+// requestBytes estimates the memory that some text of a request takes once it is parsed. A buffer may be twice its contents.
+func requestBytes(text []byte) int {
+	return 2*len(text) + itemBytes*(bytes.Count(text, []byte("\n"))+bytes.Count(text, []byte(",")))
+}
+
+// meteredListener makes its connections tell the gate what they receive.
+type meteredListener struct {
+	net.Listener
+	gate *gate
+}
+
+func (l meteredListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetWriteBuffer(sendBufferBytes) // it fails only if the connection is closed already
+	}
+	return &meteredConn{conn, l.gate}, nil
+}
+
+type meteredConn struct {
+	net.Conn
+	gate *gate
+}
+
+func (c *meteredConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	// The server reads single bytes only to notice that a client has gone, which says nothing of what it has buffered.
+	if n > 0 && !c.gate.received(c, requestBytes(p[:n]), len(p) > 1) {
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+// CloseWrite lets the server finish a refusal that a reset would otherwise overtake.
+func (c *meteredConn) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+// received charges a connection for more of its request, and drops the slowest of those with more than
+// their share until all fit. It reports whether this one is still admitted.
+func (g *gate) received(conn net.Conn, size int, buffered bool) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	each := g.guests[conn]
+	if each == nil {
+		return false
+	}
+	if each.request += size; buffered {
+		each.lastRead = size
+	}
+	greedy := func(each *guest) bool { return each.request > maxRequestBytes/maxConnections }
+	for greedy(each) && g.pendingBytes() > maxRequestBytes {
+		if !g.dropQuietest(greedy) {
+			break
+		}
+	}
+	return g.guests[conn] != nil
+}
+
+// replied ends a request's charge. The last read may have held the next requests too.
+func (g *gate) replied(conn net.Conn) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if each := g.guests[conn]; each != nil {
+		each.request = each.lastRead
+	}
+}
+
+func (g *gate) pendingBytes() int {
+	total, largest := 0, 0
+	for _, each := range g.guests {
+		total, largest = total+each.request, max(largest, each.request)
+	}
+	return total - largest
+}
