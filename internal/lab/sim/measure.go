@@ -147,6 +147,9 @@ func (w *world) addTraffic(r *Report) {
 }
 
 func (w *world) kindName(kind byte) string {
+	if kind == vouchKind {
+		return "vouch"
+	}
 	if names := w.protocol.Kinds(); int(kind) < len(names) {
 		return names[kind]
 	}

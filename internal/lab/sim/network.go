@@ -17,6 +17,7 @@ const overheadBytes = protocol.EnvelopeBytes + 8 + 20
 const maxPayload = protocol.MaxDatagram - protocol.EnvelopeBytes
 
 type packet struct {
+	stamp
 	payload          []byte
 	sender           uint64
 	from, to         int32
@@ -46,7 +47,7 @@ func (h *Host) Send(to netip.AddrPort, payload []byte) {
 	s.links.Dial(&h.gate, s.now, int(target))
 	p := packet{
 		payload: payload, sender: h.id, from: h.index, to: target, fromPort: h.portFor(target), toPort: to.Port(),
-		rooted: h.passesRoots(), leads: h.leadsIn(), followed: s.aftermath.follows(h),
+		rooted: h.passesRoots(), leads: h.leadsIn(), followed: s.aftermath.follows(h), stamp: h.stampNow(payload),
 		reply: s.received != nil && s.received.from == target && target != h.index,
 	}
 	delays := make([]time.Duration, 0, scenario.MaxCopies)

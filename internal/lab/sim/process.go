@@ -89,6 +89,7 @@ type Host struct {
 	rootedAt          time.Duration
 	stray             *stray // nil unless it has heard only from other joiners
 	pause             *pause
+	doorway           *doorway
 	index             int32
 	sequence          uint32 // orders its packets that arrive at one instant
 	held              uint32 // and those that it holds

@@ -35,6 +35,8 @@ type shard struct {
 	births       []birth
 	holdings     []holding
 	failure      error
+	// answering is the probe that the node being run is greeting or vouching for.
+	answering *heldProbe
 }
 
 func (s *shard) post(e event) {
@@ -150,7 +152,7 @@ func (h *Host) deliver(p *packet) {
 	}
 	h.shard.aftermath.note(h, p)
 	h.shard.received = p
-	h.process.Receive(h.monotonic(), addressOf(p.from, p.fromPort), p.sender, p.payload)
+	h.open(p)
 	h.shard.received = nil
 	h.shard.pool.recycle(p)
 	h.rearm()
