@@ -47,6 +47,20 @@ Not built: streaming the samples, since each client would pin its own lists of l
 alone, which would cut off honest scrapers of a large mesh as soon as two overlapped. The kernel's send buffer, which no
 process figure shows, is fixed at 32 KiB a connection.
 
+## Requests that never end
+
+The limit of 8 KiB on headers bounds their text, but each takes about 100 bytes once parsed, and so does each name in a `Trailer` header.
+Peak `RssAnon` of a lone node under 192 slow clients, by `TestSlowClientsFitARoutersMemory`:
+
+| Each sends | Before | After |
+| --- | --- | --- |
+| 1,100 tiny headers | 14.7 MiB | 5.0 MiB |
+| One header of 1,800 trailer names | 19.6 MiB | 4.6 MiB |
+| All but the last byte of a 64 KiB body | 9.5 MiB | 5.0 MiB |
+
+A handler sees the headers too late to refuse them, and a limit on their number would need a second parser and miss the other two cases. So the gate charges each
+connection for what it reads, with 128 bytes more for each line and comma. Past 1 MiB it drops the slowest of those over 16 KiB, which a browser's request is not.
+
 ## Host names
 
 A page on a website can re-point its name at the router, and only `Host` tells. Exempting `/metrics` would have spared

@@ -38,13 +38,45 @@ so the simulator charges 28, which allows one long in six. That share has not be
 
 - Falling back to the long form after any unanswered send. A mixer sends a receipt and then a result, neither of which is answered,
   so every result to a router behind NAT would have needed the question. Now a peer must be silent for E/8, and the first try is still short.
-- Answering every unbound probe. Replies come out of the protocol's budget, so a recording could have silenced a router. They now get 150 an epoch.
+- Answering every unbound probe. Replies come out of the protocol's budget, so a recording could have silenced a router. They now have an allowance.
 - Giving a probe with the wrong time only a greeting. On real processes with 15% wrong clocks, 3 routers of 40 stayed hours out and uncounted.
   Their only contacts had wrong wall clocks too, and a greeting brings no more contacts to outvote those. The simulator, having no envelope, passed.
   Now the prober echoes the greeting with its own time, which proves the probe fresh without a shared clock, and gets the full reply.
+
+## Crowds and recordings
+
+Measured on one real process on loopback, by `cmd/tidepool/crowd_linux_test.go`. No packet grew.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 20,000 recorded Welcomes, played five times | 100,000 replies | 0 |
+| 20,000 packets, played again at once | 20,000 accepted again | 0 |
+| 600 stale probes from one address | 600 replies, and the next joiner got none | 48 |
+| Then 1,000 joiners with wrong clocks, all greeted before any vouches | | All answered in full; 3.6 MiB |
+
+**Welcomes.** Every long Welcome drew a vouch, since the prober could not tell whether it answered a probe of its own. Charging vouches to the allowance would let recordings
+stop a joiner, and allowing one for each probed address would let a forged source take that one. Now the probe's mark takes the place of the time in the Welcome's check, so the prober can tell with no clock.
+As it now judges freshness itself, the vouch gives the probe's time. It used to give the present, which the greeting had often just changed, so the probe did not fit and got no full answer.
+`TestRecordedPacketsAreWorthless` took received packets as the proof that a recording had arrived; those Welcomes are now rejected, so it counts both.
+
+**Nonces.** A second lap of the long counter would repeat about one nonce, and a new id would have to be told to the protocol. So a process that has used them all
+stops sealing long datagrams and counts send errors. Recordings can take only the first half, which at 600 an epoch of 60 s takes seven years.
+
+**The allowance.** By address alone, forged sources escape it; by sender alone, so does a tap at a seed; by host alone, one outsider shuts out its neighbours behind a NAT. It goes by all three.
+A datagram that proves genuine is refunded, so the total bounds recordings and not joiners. Held datagrams are bounded by bytes: 32 of them were too few for a crowd, and for a new mixer behind a port forward.
+
+**Marks.**
+
+| Option | Why not |
+| --- | --- |
+| A window of counters for each sender | The table of senders has the same limit, and one counter serves all recipients |
+| An exact set that refuses when full | A cliff, and over 16 bytes an entry |
+| Bloom filters by time of arrival | One that is full blocks everything for two epochs |
+| **A page for each form and period of sealing: 256 exact marks, then a 64 KiB filter** | Never forgets early, and a full one is out of use in half an epoch. At most 0.9 MiB; a few KiB on a router that does not mix |
 
 ## What is left
 
 A process that restarts at the same address misses short packets, other than probes, until it speaks or E/8 has passed.
 A short packet under a wrong key cannot be told from one for another process, so both count as `misdirected`; probes still give `wrong_key`.
-The simulator has no envelope, so it delivers beats between routers whose mesh times differ by over E/2, which real routers drop.
+The simulator models the window, the allowance and the vouch. It does not model the question about an address, the two forms or the marks, so it delivers repeats that real routers drop.
+A thousand joiners behind one IPv4 address get in 300 to a round trip.
