@@ -23,7 +23,7 @@ type meteredListener struct {
 	gate *gate
 }
 
-func (l meteredListener) Accept() (net.Conn, error) {
+func (l *meteredListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err

@@ -36,7 +36,7 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, names Host
 		ErrorLog:       slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	served := make(chan error, 1)
-	go func() { served <- server.Serve(meteredListener{l, gate}) }()
+	go func() { served <- server.Serve(&meteredListener{l, gate}) }()
 	select {
 	case err := <-served:
 		return errors.Join(err, server.Close())

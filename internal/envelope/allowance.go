@@ -29,7 +29,7 @@ type Allowance struct {
 	epoch time.Duration
 	// paidUntil is when the allowance of all senders together will be full again, and accounts the same for each.
 	paidUntil protocol.Instant
-	accounts  recent.Map[account, protocol.Instant]
+	accounts  recent.Map[name, protocol.Instant]
 }
 
 // account names a process, an address or a host.
@@ -40,20 +40,19 @@ type account struct {
 
 // NewAllowance returns a full Allowance.
 func NewAllowance(epoch time.Duration) Allowance {
-	return Allowance{epoch: epoch, accounts: recent.New[account, protocol.Instant](savedEpochs*epoch, maxAccounts)}
+	return Allowance{epoch: epoch, accounts: recent.New[name, protocol.Instant](savedEpochs*epoch, maxAccounts)}
 }
 
 // An outsider can forge the address of a recording but not its sender, and can record many senders but seldom has many hosts.
 func accountsOf(from netip.AddrPort, sender protocol.NodeID) [3]account {
-	host := from.Addr()
-	if host.Is6() {
-		host = netip.PrefixFrom(host, 64).Masked().Addr()
+	address := addressName(from)
+	host := address
+	if host[0] = hostKind; from.Addr().Is4() {
+		clear(host[1+16:])
+	} else {
+		clear(host[1+8:])
 	}
-	return [...]account{
-		{processName(sender), perSender},
-		{addressName(from), perSender},
-		{addressName(netip.AddrPortFrom(host, 0)), perHost},
-	}
+	return [...]account{{processName(sender), perSender}, {address, perSender}, {host, perHost}}
 }
 
 func (a *Allowance) price(r rate) time.Duration { return a.epoch / time.Duration(r) }
@@ -68,14 +67,14 @@ func (a *Allowance) Spend(now protocol.Instant, from netip.AddrPort, sender prot
 	accounts := accountsOf(from, sender)
 	var paid [len(accounts)]protocol.Instant
 	for i, each := range accounts {
-		until, _ := a.accounts.Get(now, each)
+		until, _ := a.accounts.Get(now, each.name)
 		if paid[i] = max(until, now) + a.price(each.rate); paid[i] > limit {
 			return false
 		}
 	}
 	a.paidUntil = total
 	for i, each := range accounts {
-		a.accounts.Put(now, each, paid[i])
+		a.accounts.Put(now, each.name, paid[i])
 	}
 	return true
 }
@@ -84,10 +83,10 @@ func (a *Allowance) Spend(now protocol.Instant, from netip.AddrPort, sender prot
 func (a *Allowance) Refund(now protocol.Instant, from netip.AddrPort, sender protocol.NodeID) {
 	a.paidUntil -= a.price(inAll)
 	for _, each := range accountsOf(from, sender) {
-		if until, _ := a.accounts.Get(now, each); until-a.price(each.rate) > now {
-			a.accounts.Put(now, each, until-a.price(each.rate))
+		if until, _ := a.accounts.Get(now, each.name); until-a.price(each.rate) > now {
+			a.accounts.Put(now, each.name, until-a.price(each.rate))
 		} else {
-			a.accounts.Delete(each)
+			a.accounts.Delete(each.name)
 		}
 	}
 }

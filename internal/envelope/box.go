@@ -183,8 +183,13 @@ func (b *Box) meantHere(at Moment, l *letter, local netip.AddrPort) bool {
 }
 
 func (b *Box) learn(n name) {
-	others := slices.DeleteFunc(b.names, func(known name) bool { return known == n })
-	b.names = slices.Insert(others[:min(len(others), maxNames-1)], 0, n)
+	i := slices.Index(b.names, n)
+	if i < 0 {
+		b.names = append(b.names[:min(len(b.names), maxNames-1)], n)
+		i = len(b.names) - 1
+	}
+	copy(b.names[1:], b.names[:i])
+	b.names[0] = n
 }
 
 // takeOwn delivers a datagram of this process's as from the address that it was sent to, which is how a node finds

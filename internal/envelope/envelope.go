@@ -67,6 +67,9 @@ var (
 // A name is what a long datagram is bound to: an address, a process, or the role of a Welcome.
 type name [1 + 16 + 2]byte
 
+// A name's first byte is its kind, or 0 for an address. Only the Allowance names hosts.
+const processKind, greetingKind, answerKind, hostKind = 1, 2, 3, 4
+
 func addressName(a netip.AddrPort) (n name) {
 	*(*[16]byte)(n[1:]) = a.Addr().As16()
 	binary.BigEndian.PutUint16(n[17:], a.Port())
@@ -74,7 +77,7 @@ func addressName(a netip.AddrPort) (n name) {
 }
 
 func processName(id protocol.NodeID) name {
-	n := name{1}
+	n := name{processKind}
 	binary.BigEndian.PutUint64(n[1:], uint64(id))
 	return n
 }

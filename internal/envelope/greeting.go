@@ -14,7 +14,7 @@ import (
 //
 // A Welcome that must open whatever the clocks say is bound to its probe: the probe's mark stands in its check
 // where the time would. A prober takes one greeting and one answer for each probe, and so a recorded one draws nothing.
-var greetingName, answerName = name{2}, name{3}
+var greetingName, answerName = name{greetingKind}, name{answerKind}
 
 // VouchBytes is the size of a vouch's payload: a tell, and then the low 48 bits of the time and of the mark.
 const VouchBytes = len(name{}) + 12
