@@ -97,7 +97,7 @@ func (b *Box) takeVouch(at Moment, l *letter, from netip.AddrPort) error {
 	if len(vouched) == 0 {
 		return ErrMisdirected
 	}
-	probe, now := &vouched[0], b.tick(at.Mesh)
+	probe, now := vouched[0], b.tick(at.Mesh)
 	b.allowance.Refund(at.Uptime, from, l.sender)
 	if b.sealedAs(&probe.letter, probed, seenAt) {
 		if max(probed-now, now-probed) > ticksPerPeriod {

@@ -3,7 +3,6 @@ package envelope
 import (
 	"bytes"
 	"net/netip"
-	"slices"
 
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/wire"
@@ -64,14 +63,17 @@ func (q *holding) newest() *heldLetter {
 }
 
 // take removes and returns the wanted ones.
-func (q *holding) take(wanted func(*heldLetter) bool) (taken []heldLetter) {
-	q.letters = slices.DeleteFunc(q.letters, func(h *heldLetter) bool {
-		if !wanted(h) {
-			return false
+func (q *holding) take(wanted func(*heldLetter) bool) (taken []*heldLetter) {
+	kept := q.letters[:0]
+	for _, h := range q.letters {
+		if wanted(h) {
+			taken, q.bytes = append(taken, h), q.bytes-h.bytes()
+		} else {
+			kept = append(kept, h)
 		}
-		taken, q.bytes = append(taken, *h), q.bytes-h.bytes()
-		return true
-	})
+	}
+	clear(q.letters[len(kept):])
+	q.letters = kept
 	return taken
 }
 
@@ -127,7 +129,7 @@ func (b *Box) release(at Moment, sender protocol.NodeID, n name) {
 	b.learn(n)
 	now := b.tick(at.Mesh)
 	for _, h := range b.held.take(func(h *heldLetter) bool { return h.sender == sender && b.fits(&h.letter, now, n) }) {
-		if b.sinceStart(at, &h.letter) && b.deliverHeld(at, &h, h.sent(now)) {
+		if b.sinceStart(at, &h.letter) && b.deliverHeld(at, h, h.sent(now)) {
 			b.allowance.Refund(at.Uptime, h.from, sender)
 		}
 	}

@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
@@ -63,7 +64,7 @@ func (n *Node) outcome(e EpochID) *outcome {
 		a.outcomes = slices.Delete(a.outcomes, 0, 1)
 	}
 	a.outcomes = append(a.outcomes, outcome{epoch: e, reason: ReasonUnfinished})
-	slices.SortFunc(a.outcomes, func(a, b outcome) int { return int(a.epoch - b.epoch) })
+	sort.Slice(a.outcomes, func(i, j int) bool { return a.outcomes[i].epoch < a.outcomes[j].epoch }) // slices.SortFunc would add 12 KB on MIPS
 	return n.find(e)
 }
 
