@@ -6,7 +6,7 @@ import "time"
 type Period string
 
 // The periods. A point of the Hour is the newest answer of its step. A point of the Day or the Month
-// is the answer with the fewest routers, so that a coarse step hides no outage.
+// is the answer with the fewest routers, so that a coarse step hides no outage; one of a router alone is the last choice.
 const (
 	Hour  Period = "hour"
 	Day   Period = "day"
@@ -25,6 +25,23 @@ type Trend struct {
 	// StepSeconds is the spacing of the points. Between two that are twice as far apart, the node had no answer.
 	StepSeconds float64 `json:"step_seconds"`
 	Points      []Point `json:"points"`
+	// Cuts says when in the period answers were partial, oldest first, which a coarse step cannot.
+	Cuts []Cut `json:"cuts,omitempty"`
+}
+
+// Cut is a spell of answers labeled "partition". Another begins when Minority or Alone changes.
+type Cut struct {
+	// Until is zero while the cut lasts.
+	Since time.Time `json:"since"`
+	Until time.Time `json:"until,omitzero"`
+	// Undated is set if the node did not see it begin. Since is then the node's first answer in it.
+	Undated bool `json:"undated,omitempty"`
+	// Minority is set if this router's side held under half of the usual count, and Alone if it held no other router.
+	Minority bool `json:"minority,omitempty"`
+	Alone    bool `json:"alone,omitempty"`
+	// Fewest is the side's count at its lowest.
+	Fewest     Number `json:"fewest"`
+	UsualCount int64  `json:"usual_count"`
 }
 
 // Point is the gist of one answer.
@@ -33,15 +50,20 @@ type Point struct {
 	End   time.Time `json:"end"`
 	Scope string    `json:"scope"`
 	Count Number    `json:"count"`
-	Means []Mean    `json:"means,omitempty"`
+	// Alone marks an answer of a router that was cut off from all others. Its point has no other figures.
+	Alone bool `json:"alone,omitempty"`
+	// Means is over all routers. GroupMeans is over the group that was asked for, for the fields broken down by it.
+	Means      []Mean `json:"means,omitempty"`
+	GroupMeans []Mean `json:"group_means,omitempty"`
 	// Counts holds the routers with each value of the category that was asked for.
 	Counts map[string]Number `json:"counts,omitempty"`
 }
 
-// Mean is one field's mean.
+// Mean is one field's mean, and its sum if that was served and kept.
 type Mean struct {
-	Field string `json:"field"`
-	Mean  Number `json:"mean"`
+	Field string  `json:"field"`
+	Mean  Number  `json:"mean"`
+	Sum   *Number `json:"sum,omitempty"`
 }
 
 // Losses is the reply to GET /v1/losses: the regions in which this node has seen the count fall.
@@ -51,6 +73,12 @@ type Losses struct {
 	// Current has the greatest loss first, and Past the latest.
 	Current []Loss `json:"current,omitempty"`
 	Past    []Loss `json:"past,omitempty"`
+	// Unplaced is how many routers a partition lacks beyond the Current losses, from regions that this node cannot name.
+	Unplaced *Span `json:"unplaced,omitempty"`
+	// Late is set if the partition began before this node knew the regions' sizes.
+	Late bool `json:"late,omitempty"`
+	// CutOff lists the times that this router was alone or on a side of under half, the latest first.
+	CutOff []Cut `json:"cut_off,omitempty"`
 }
 
 // Loss is a fall in one region's count.
@@ -64,4 +92,16 @@ type Loss struct {
 	// Since is the end of the first epoch that showed the fall, and Until of the first that no longer did.
 	Since time.Time `json:"since"`
 	Until time.Time `json:"until,omitzero"`
+	// Undated is set if the node did not see the fall, and knows only that it came between BeforeAt and Since.
+	Undated bool `json:"undated,omitempty"`
+	// Partial is set if the region may already have lacked routers at BeforeAt, so that Before is not its usual size.
+	Partial bool `json:"partial,omitempty"`
+	// Later lists the parts of a current loss that went missing after Since, oldest first.
+	Later []Fall `json:"later,omitempty"`
+}
+
+// Fall is a further drop in a region that already lacked routers. Since is zero if the node did not see it.
+type Fall struct {
+	Missing Span      `json:"missing"`
+	Since   time.Time `json:"since,omitzero"`
 }

@@ -15,6 +15,11 @@ type Field struct {
 	Type   string   `json:"type"`
 	Unit   string   `json:"unit,omitempty"`
 	Values []string `json:"values,omitempty"`
+	// Lower and Higher are the words for a lesser and a greater number, such as "slower" and "faster".
+	Lower  string `json:"lower,omitempty"`
+	Higher string `json:"higher,omitempty"`
+	// Fraction marks a number from 0 to 1 with no unit, which people read best as a percentage.
+	Fraction bool `json:"fraction,omitempty"`
 	// Open says that the category takes any text, and counts what is not among the Values as "other".
 	Open bool `json:"open,omitempty"`
 }

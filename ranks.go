@@ -12,7 +12,7 @@ type Ranks struct {
 type Rank struct {
 	Field string  `json:"field"`
 	Value float64 `json:"value"`
-	// By is a category field and Group the record's value of it. Both are empty for a rank in the whole mesh.
+	// By is a category field and Group the record's value of it. Both are empty for a rank among all that the answer covers.
 	By    string `json:"by,omitempty"`
 	Group string `json:"group,omitempty"`
 	// Higher is the fraction of the group with a greater value. Its width is that of the record's own bin, plus doubt.

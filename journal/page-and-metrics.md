@@ -46,3 +46,11 @@ It is now patched in place, by some 40 lines; a library would have been the page
 A range in PromQL cannot depend on the epoch. At an epoch of an hour two refusals outlasted both windows, so the drop was never seen and the
 partition resolved. The rules now hold the last served figures. They hold the maximum over nodes, and not each node's own, since a node that
 refuses in the lost region would otherwise hide the loss.
+
+## Alone, and better or worse
+
+- "Alone" is a count of one with the label, or with no link. Links, not contacts, so that the survivor of a mesh of two is alone too.
+  It is worked out in the API, from the answer and the status, and the protocol knows nothing of it.
+- `accept-losses` also refuses with no peer or no answer: for two epochs after a cut, the answer in hand is still the whole mesh's.
+- "Loss 0.0002. In the bottom half" was the best line of its region. Verdicts now always use the field's word, and fractions are shown in percent.
+  A new key in the mesh file would have left existing meshes as they were, so the range decides, and the name `loss` gives "better".

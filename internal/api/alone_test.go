@@ -66,3 +66,17 @@ func TestOnlyTheLargerSideAcceptsLossesUnforced(t *testing.T) {
 		t.Errorf("the node got %q", node.calls)
 	}
 }
+
+func TestNobodyIsRankedAgainstThemselvesAndNoSideSpeaksForTheMesh(t *testing.T) {
+	node, client := servingFourLines(t)
+	node.change(func() { node.record = fourLines[3] }) // the only one in south
+	ranks := func() response { return send(t, client, "GET", "/v1/ranks", "") }
+	ranks().want(t, 200, "of routers in the mesh")
+	ranks().lacks(t, "south")
+	node.serve(node.side(firstEpoch+1, fourLines[1:], 9, firstEpoch+1))
+	ranks().want(t, 200, "of routers in reach")
+	ranks().lacks(t, "the mesh")
+	send(t, client, "GET", "/v1/losses", "").want(t, 200, `"cut_off":[{`, `"unplaced":{"low":5,`)
+	node.serve(node.side(firstEpoch+2, fourLines[3:], 9, firstEpoch+1))
+	ranks().lacks(t, `"ranks"`)
+}

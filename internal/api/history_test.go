@@ -8,14 +8,13 @@ import (
 
 func TestHistoryServesCountsByCategoryAndLosses(t *testing.T) {
 	node, client := servingFourLines(t)
-	result := node.result(firstEpoch+1, fourLines[:3], nil)
-	result.Partition = true
-	node.serve(result)
+	node.serve(node.side(firstEpoch+1, fourLines[:3], 4, firstEpoch+1))
 	get := func(path string) response { return send(t, client, "GET", path, "") }
 	get("/v1/history").want(t, 200, `"points":[{"epoch":59971690,`, `{"field":"uplink_mbps","mean":{"value":25,`)
 	get("/v1/history").lacks(t, "counts")
 	get("/v1/history?by=region").want(t, 200, `"north":{"value":3,`, `"south":{"value":1,`, `"south":{"value":0,`)
 	get("/v1/history?period=month&by=region&group=south").want(t, 200, `"scope":"partition"`, `"counts":{"south":{"value":0,"low":0,"high":0}}`)
+	get("/v1/history?by=region&group=north").want(t, 200, `"sum":{"value":100,`, `"group_means":[{"field":"uplink_mbps","mean":{"value":20,`, `"cuts":[{"since":"2027-01-05T12:05:30Z","fewest"`)
 	get("/v1/losses").want(t, 200, `"group":"south"`, `"missing":{"low":1,"high":1}`, `"since":"2027-01-05T12:05:30Z"`)
 
 	get("/v1/history?period=year").want(t, 400, "hour, day or month")

@@ -416,7 +416,7 @@ components:
             properties:
               field: {type: string}
               value: {type: number}
-              by: {type: string, description: A category field; absent for a rank in the whole mesh.}
+              by: {type: string, description: A category field; absent for a rank among all.}
               group: {type: string, description: The record's value of that field.}
               higher: {$ref: "#/components/schemas/Span"}
               median: {$ref: "#/components/schemas/Span"}
@@ -470,6 +470,9 @@ components:
             properties:
               type: {type: string, enum: [number, category]}
               unit: {type: string}
+              lower: {type: string, example: slower}
+              higher: {type: string, example: faster}
+              fraction: {type: boolean, description: A number from 0 to 1 with no unit.}
               values: {type: array, items: {type: string}}
               open: {type: boolean, description: 'The category takes any text, and counts what is not listed as "other".'}
         models:
@@ -488,6 +491,7 @@ components:
       required: [step_seconds, points]
       properties:
         step_seconds: {type: number, description: Points twice this far apart have refusals between them.}
+        cuts: {type: array, items: {$ref: "#/components/schemas/Cut"}}
         points:
           type: array
           items:
@@ -499,22 +503,44 @@ components:
               scope: {type: string, enum: [whole, partition]}
               count: {$ref: "#/components/schemas/Number"}
               counts: {$ref: "#/components/schemas/Numbers"}
-              means:
-                description: The first eight number fields, by name.
-                type: array
-                items:
-                  type: object
-                  required: [field, mean]
-                  properties:
-                    field: {type: string}
-                    mean: {$ref: "#/components/schemas/Number"}
+              alone: {type: boolean, description: The router reached no other. The point has only its count.}
+              means: {$ref: "#/components/schemas/Means"}
+              group_means: {$ref: "#/components/schemas/Means"}
+
+    Means:
+      description: The first eight number fields, over all routers or the group asked for.
+      type: array
+      items:
+        type: object
+        required: [field, mean]
+        properties:
+          field: {type: string}
+          mean: {$ref: "#/components/schemas/Number"}
+          sum: {$ref: "#/components/schemas/Number"}
+
+    Cut:
+      description: A spell of answers labeled partition.
+      type: object
+      required: [since, fewest, usual_count]
+      properties:
+        since: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        undated: {type: boolean, description: It may have begun before since.}
+        minority: {type: boolean, description: This router's side held under half.}
+        alone: {type: boolean}
+        fewest: {$ref: "#/components/schemas/Number"}
+        usual_count: {type: integer, format: int64}
 
     Losses:
+      description: Unplaced counts the missing routers whose region the node does not know.
       type: object
       properties:
         by: {type: string, description: The category field that means region.}
         current: {type: array, items: {$ref: "#/components/schemas/Loss"}, description: The greatest first.}
         past: {type: array, items: {$ref: "#/components/schemas/Loss"}, description: "The last eight that ended, the latest first."}
+        unplaced: {$ref: "#/components/schemas/Span"}
+        late: {type: boolean, description: The partition began before this node knew the regions' sizes.}
+        cut_off: {type: array, items: {$ref: "#/components/schemas/Cut"}, description: Those of a minority.}
 
     Loss:
       description: Missing is how far the region's count is below before; for a past loss, at its worst.
@@ -527,6 +553,17 @@ components:
         missing: {$ref: "#/components/schemas/Span"}
         since: {type: string, format: date-time}
         until: {type: string, format: date-time}
+        undated: {type: boolean, description: The fall came at an unknown time between before_at and since.}
+        partial: {type: boolean, description: The region may have lacked routers already at before_at.}
+        later:
+          description: The parts of missing that fell after since.
+          type: array
+          items:
+            type: object
+            required: [missing]
+            properties:
+              missing: {$ref: "#/components/schemas/Span"}
+              since: {type: string, format: date-time}
 
     Gossip:
       type: object

@@ -55,7 +55,7 @@ func TestPageShowsWhichRegionLostRoutersAndWhen(t *testing.T) {
 		return region == mesh.Category("east")
 	})
 	whole, cut := node.result(0, lines, nil), node.result(0, withoutEast, nil)
-	cut.Partition = true
+	cut.Partition, cut.UsualCount, cut.Since = true, 1000, firstEpoch+50
 	serve := func(r protocol.Result, i protocol.EpochID) {
 		r.Epoch = firstEpoch + i
 		node.serve(&r)
@@ -72,7 +72,7 @@ func TestPageShowsWhichRegionLostRoutersAndWhen(t *testing.T) {
 	}
 	lost := fmt.Sprintf("east: all %d routers missing ", len(lines)-len(withoutEast))
 	page := node.openPage(t)
-	page.Shows("Whole mesh", "1,000", "Typical for north", "The middle router in north has", "90th percentile", "part of the mesh only", "no figures", lost+"from")
+	page.Shows("Whole mesh", "1,000", "Typical of routers in north", "The middle router in north has", "90th percentile", "part of the mesh only", "no figures", lost+"from")
 	page.Shows("this router looks most like those whose region is north", "That matches its record")
 	page.Hides(protocolWords...)
 	page.Count("path.line", 2)
@@ -88,15 +88,21 @@ func TestPageShowsWhichRegionLostRoutersAndWhen(t *testing.T) {
 	page.Click("#period-month")
 	page.Shows("fewest routers in 6 h")
 	page.Click("#mean-uplink_mbps")
-	page.Shows("Mean uplink at")
+	page.Shows("Mean uplink in south at")
+	page.Click("#trend-sum")
+	page.Shows("Total uplink in south at")
+	page.Click("#mean-loss")
+	page.Shows("Mean loss, all routers at", "not kept by region")
 	page.Click("#figures summary")
 	page.Shows("Variance", "Share in west")
 	page.Check("chosen")
 
 	page.Click("#figures summary")
 	page.Click("#period-hour")
+	cut.Since = firstEpoch + 120
 	serve(*cut, 120)
-	page.Shows("Part of the mesh", lost+"since")
+	page.Shows("Part of the mesh", lost+"since", "of routers in reach in north", "All routers in reach")
+	page.Hides("in the mesh")
 	page.Click("#trend")
 	page.Click("#trend-group")
 	page.Shows("Routers in east at")
@@ -117,7 +123,7 @@ func TestPageMarksDoubtAndKeepsNamesAsText(t *testing.T) {
 	page.Count("img", 1) // the logo
 	page.Check("doubt")
 	node.serve(node.result(firstEpoch+1, lines, nil))
-	page.Shows("1 implausible", "Typical for "+awkward)
+	page.Shows("1 implausible", "Typical of routers in "+awkward)
 	page.Count("img", 1)
 }
 
@@ -141,9 +147,7 @@ func TestPageHidesFiguresOnARefusalAndHoldsStill(t *testing.T) {
 		getSelection().selectAllChildren(row.firstChild)`)
 	const undisturbed = `row.isConnected && Math.abs(row.getBoundingClientRect().top - was) < 1 && row.ariaPressed === "true" &&
 		document.activeElement === row && getSelection().toString() === "r5"`
-	cut := node.result(firstEpoch+1, lines[:2000], nil)
-	cut.Partition = true
-	node.serve(cut)
+	node.serve(node.side(firstEpoch+1, lines[:2000], 3000, firstEpoch+1))
 	page.Shows("Part of the mesh", "2,000")
 	page.Holds(undisturbed)
 
@@ -169,10 +173,15 @@ func TestPageTellsANewRouterWhatIsGoingOn(t *testing.T) {
 	page.Hides(protocolWords...)
 	page.Check("started")
 
-	is(func(*tidepool.Status) {})
+	is(func(s *tidepool.Status) { s.UptimeSeconds = 10 })
 	node.serve(node.result(firstEpoch, fourLines, nil))
 	page.Shows("This router is not counted yet", "Whole mesh")
-	is(func(s *tidepool.Status) { s.Counted, s.Problems = true, []tidepool.Problem{{Kind: "no_contacts"}} })
+	is(func(*tidepool.Status) {})
+	page.Shows("This router may not be counted", "no proof")
+	is(func(s *tidepool.Status) {
+		s.Counted, s.Links, s.Problems = true, nil, []tidepool.Problem{{Kind: "no_contacts"}}
+	})
+	node.serve(node.result(firstEpoch+1, fourLines[:1], nil))
 	page.Shows("Alone", "no way to reach any other")
 	page.Hides("Whole mesh", "not counted")
 	page.Check("alone")
@@ -190,7 +199,7 @@ func TestPageFitsTheFiguresOfMillions(t *testing.T) {
 		node.serve(result)
 	}
 	page := node.openPage(t)
-	page.Shows("of the usual 4,000,000 routers missing since", "≈3,600,000", "between 3,5", "≈1.5M")
+	page.Shows("of the usual 4,000,000 routers missing", "≈3,600,000", "between 3,5", "≈1.5M")
 	page.Check("millions")
 	page.Click("#figures summary")
 	page.Check("millions-table")
@@ -217,4 +226,74 @@ func TestPageShowsUnlistedValuesBreakdownsAndTheOptionalFigures(t *testing.T) {
 	page.Click("#figures summary")
 	page.Shows("Sum\t50,0", "Correlation with", "Mean of plausible values")
 	page.Check("optional")
+}
+
+func TestPageOfARouterAloneComparesWithNobodyAndRemembersItsOwnCut(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.adjust, node.record = quickPolls, line(18.5, 0.00002, "north")
+	lines := append(node.randomLines(40), node.record)
+	play := func(from, to protocol.EpochID, r *protocol.Result) {
+		for e := from; e < to; e++ {
+			next := *r
+			next.Epoch = firstEpoch + e
+			node.serve(&next)
+		}
+	}
+	play(0, 40, node.result(0, lines, nil))
+	page := node.openPage(t)
+	page.Shows("0.002%", "Better than almost all in north", "up to 10% are slower", "up to 10% are faster")
+	play(40, 60, node.side(0, lines[40:], 41, firstEpoch+40))
+	page.Shows("Alone", "This router reaches no other", "It has been cut off since", "Check its cables", "this router was cut off")
+	page.Hides("missing", "ypical", "same range", "the mesh", "Guessing")
+	page.Check("cut-off")
+	play(60, 80, node.result(0, lines, nil))
+	page.Shows("Whole mesh", "This router was cut off from all others from", "for 10 min")
+	page.Hides("missing")
+	page.Count("path.line", 2)
+	page.Check("cut-off-healed")
+}
+
+func TestChartsShadeAnOutageFromWhenItBegan(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.adjust = quickPolls
+	const month, began, ended = 30 * 24 * 120, -100, -80 // in half minutes
+	lines := node.randomLines(20)
+	whole, cut := AnswerOf(node.result(0, lines, nil), testEpoch), AnswerOf(node.side(0, lines[:15], 20, firstEpoch+began), testEpoch)
+	for e := protocol.EpochID(-month); e < 0; e++ {
+		answer := whole
+		if e >= began && e < ended {
+			answer = cut
+		}
+		answer.Epoch = EpochOf(firstEpoch+e, testEpoch)
+		node.history.Add(answer, node.file.Revision.Questions)
+	}
+	node.serve(node.result(firstEpoch, lines, nil))
+	page := node.openPage(t)
+	page.Shows("History")
+	for _, period := range []tidepool.Period{tidepool.Hour, tidepool.Day, tidepool.Month} {
+		first := must(node.history.Trend(node.MeshTime(), tidepool.HistoryQuery{Period: period})).Points[0]
+		x := 100 * float64(int64(firstEpoch+began)-first.Epoch) / float64(int64(firstEpoch)-first.Epoch)
+		page.Click("#period-" + string(period))
+		page.Holds(fmt.Sprintf(`Math.abs(document.querySelector("rect.cut").getAttribute("x") - %g) < 1e-6`, x))
+		// The line is level up to there.
+		page.Holds(fmt.Sprintf(`(corners => corners.filter(([x]) => x < %g + 1e-6).slice(0, -1).every(([, y]) => y === corners[0][1]) && corners.some(([x]) => Math.abs(x - %[1]g) < 1e-6))(
+			document.querySelector("path.line").getAttribute("d").slice(1, -2).split("L").map(corner => corner.split(",").map(Number)).filter((c, i, all) => String(c) !== String(all[i - 1])))`, x))
+		page.Count("rect", 1)
+		page.Check("outage-" + string(period))
+	}
+}
+
+func TestPageOfAJoinerInAnOutageSaysWhatItDoesNotKnow(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.adjust = quickPolls
+	lines := slices.Concat(fourLines, fourLines)
+	node.serve(node.side(firstEpoch, lines, 14, firstEpoch-10))
+	page := node.openPage(t)
+	page.Shows("6 of the usual 14 routers missing; short since", "does not know the region of those missing")
+	node.serve(node.side(firstEpoch+1, lines[:7], 14, firstEpoch-10))
+	page.Shows("south: 1 more missing since", "does not know the region of the other 6", "1 or more missing")
+	page.Check("joiner")
 }

@@ -4,13 +4,18 @@ import (
 	"net/http"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 func (s *Server) getQuestions(*http.Request, []byte) (reply, error) {
 	active, _ := s.cfg.Node.Revisions()
 	out := tidepool.Questions{Revision: active.Number, Fields: map[string]tidepool.Field{}, Models: map[string]tidepool.Model{}, Text: active.Questions.Text()}
 	for _, field := range active.Questions.Fields {
-		out.Fields[field.Name] = tidepool.Field{Type: string(field.Kind), Unit: field.Unit, Values: field.Values, Open: field.Open}
+		described := tidepool.Field{Type: string(field.Kind), Unit: field.Unit, Values: field.Values, Open: field.Open, Fraction: field.IsFraction()}
+		if field.Kind == mesh.KindNumber {
+			described.Lower, described.Higher = field.Comparatives()
+		}
+		out.Fields[field.Name] = described
 	}
 	for _, model := range active.Questions.Models {
 		bins := map[string][]float64{}

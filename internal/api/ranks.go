@@ -14,9 +14,13 @@ func (s *Server) getRanks(r *http.Request, _ []byte) (reply, error) {
 	}
 	result, record, now := served.result, s.cfg.Node.Record(), s.cfg.Node.MeshTime()
 	questions := result.Revision.Questions
+	rank := tally.LayoutOf(questions).Ranks
+	if result.Partition {
+		rank = tally.LayoutOf(questions).RanksInReach
+	}
 	return jsonReply(http.StatusOK, tidepool.Ranks{
 		Heading: served.answer.Heading,
-		Ranks:   tally.LayoutOf(questions).Ranks(result.Totals, record, now),
+		Ranks:   rank(result.Totals, record, now),
 		Lapses:  questions.Lapses(record, now),
 	})
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"tidepool.example/tidepool"
@@ -12,7 +11,9 @@ import (
 
 func describeHeading(h tidepool.Heading) string {
 	scope := "the whole mesh"
-	if h.Scope.Kind == tidepool.ScopePartition {
+	if h.Scope.Alone {
+		scope = "ALONE: this router reaches no other, so these figures are only its own; see `tidepool status`"
+	} else if h.Scope.Kind == tidepool.ScopePartition {
 		scope = "PARTITION: only side " + h.Scope.Side + ", the routers that this one can reach"
 	}
 	return fmt.Sprintf("Epoch\t%d, %s to %s UTC, revision %d\nScope\t%s\n",
@@ -31,14 +32,14 @@ type report struct {
 }
 
 // notesOn lists what in a node's status changes the meaning of its answer.
-func notesOn(s tidepool.Status) (notes []string) {
-	if slices.ContainsFunc(s.Problems, func(p tidepool.Problem) bool { return p.Kind == "no_contacts" }) {
-		notes = append(notes, "this router has no way to reach any other, so these figures are its own; see `tidepool status`")
+func notesOn(s tidepool.Status) []string {
+	switch {
+	case s.Counted || s.Alone:
+		return nil
+	case justStarted(s):
+		return []string{"this router is not counted yet"}
 	}
-	if !s.Counted {
-		notes = append(notes, "this router is not counted yet")
-	}
-	return notes
+	return []string{"this router has no receipt to prove that it is counted"}
 }
 
 func (r report) print(w io.Writer) error {
@@ -54,7 +55,7 @@ func (r report) print(w io.Writer) error {
 			title += " (" + unit + ")"
 		}
 		fmt.Fprintf(t, "\n%s\n  routers\t%s\n", title, formatNumber(figures.Count))
-		printNumberField(t, figures)
+		printNumberField(t, figures, r.questions.Field(name))
 		printCategoryField(t, figures)
 		if r.all {
 			printHistogram(t, figures.Histogram)
@@ -77,14 +78,15 @@ func (r report) printStanding(t io.Writer) {
 		fmt.Fprint(t, "\nThis router\n")
 	}
 	for _, rank := range r.ranks.Ranks {
-		fmt.Fprintf(t, "  %s %s\t%s, where the median is %s\n\t  %s\n", rank.Field, mesh.Number(rank.Value), rank.Verdict, formatSpan(rank.Median), rank.Text)
+		s := scaleOf(r.questions.Field(rank.Field))
+		fmt.Fprintf(t, "  %s %s\t%s, where the median is %s\n\t  %s\n", rank.Field, s.value(rank.Value), rank.Verdict, s.span(rank.Median), rank.Text)
 	}
 	for _, lapse := range r.ranks.Lapses {
 		fmt.Fprintf(t, "  %s\tcounts as missing: %s\n", lapse.Field, lapse.Why)
 	}
 }
 
-func printNumberField(t io.Writer, f tidepool.FieldFigures) {
+func printNumberField(t io.Writer, f tidepool.FieldFigures, field *mesh.Field) {
 	if f.Mean != nil && f.Variance != nil {
 		fmt.Fprintf(t, "  mean\t%s\n  variance\t%s\n", formatNumber(*f.Mean), formatNumber(*f.Variance))
 	}
@@ -95,11 +97,11 @@ func printNumberField(t io.Writer, f tidepool.FieldFigures) {
 		fmt.Fprintf(t, "  correlation with %s\t%s\n", other, formatNumber(f.Correlations[other]))
 	}
 	if f.Median != nil {
-		fmt.Fprintf(t, "  median\t%s\n", formatSpan(*f.Median))
+		fmt.Fprintf(t, "  median\t%s\n", scaleOf(field).span(*f.Median))
 	}
 	for _, p := range sortedKeys(f.Percentiles) {
 		if p != "50" {
-			fmt.Fprintf(t, "  percentile %s\t%s\n", p, formatSpan(f.Percentiles[p]))
+			fmt.Fprintf(t, "  percentile %s\t%s%s\n", p, scaleOf(field).span(f.Percentiles[p]), beyond(p, field))
 		}
 	}
 	if !worthShowing(f.Implausible) {

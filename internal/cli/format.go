@@ -56,6 +56,53 @@ func formatSpan(s tidepool.Span) string {
 	return fmt.Sprintf("%s to %s", mesh.Number(s.Low), mesh.Number(s.High))
 }
 
+// scale writes a field's values with their unit.
+type scale struct {
+	factor float64
+	suffix string
+}
+
+// scaleOf takes nil for a field that a revision has since removed.
+func scaleOf(f *mesh.Field) scale {
+	switch {
+	case f != nil && f.IsFraction():
+		return scale{100, "%"}
+	case f != nil && f.Unit != "":
+		return scale{1, " " + f.Unit}
+	}
+	return scale{1, ""}
+}
+
+func (s scale) number(x float64) mesh.Value { return mesh.Number(tidy(x * s.factor)) }
+
+func (s scale) value(x float64) string { return s.number(x).String() + s.suffix }
+
+func (s scale) span(span tidepool.Span) string {
+	if !span.Served {
+		return notConverged
+	}
+	return fmt.Sprintf("%s to %s", s.number(span.Low), s.value(span.High))
+}
+
+// tidy drops the last bits that arithmetic on decimals leaves, as in 0.0007 × 100.
+func tidy(x float64) float64 {
+	x, _ = strconv.ParseFloat(strconv.FormatFloat(x, 'g', 15, 64), 64) // what was formatted parses
+	return x
+}
+
+// beyond says what a percentile means, from its nearer end.
+func beyond(percentile string, f *mesh.Field) string {
+	share, err := strconv.ParseFloat(percentile, 64)
+	if err != nil || f == nil {
+		return ""
+	}
+	word, opposite := f.Comparatives()
+	if share > 50 {
+		share, word = 100-share, opposite
+	}
+	return fmt.Sprintf("; up to %.4g%% are %s", share, word)
+}
+
 // formatRouters writes the whole numbers that a count lies between.
 func formatRouters(low, high float64) string {
 	if low, high = max(0, math.Floor(low)), max(0, math.Ceil(high)); low < high {

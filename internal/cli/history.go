@@ -19,6 +19,7 @@ func historyCommand(env Env, flags *flag.FlagSet) action {
 	client := reader(flags)
 	period := flags.String("period", string(tidepool.Hour), "`PERIOD` is hour, day or month")
 	by := flags.String("by", "", "the category `FIELD` to count by (default the regions)")
+	group := flags.String("group", "", "print the count, means and sums of this one `VALUE` of that field")
 	asJSON := flags.Bool("json", false, "print the API's reply")
 	asCSV := flags.Bool("csv", false, "print every figure with its bounds, for a spreadsheet")
 	return func(ctx context.Context, _ []string) error {
@@ -29,16 +30,16 @@ func historyCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
-		trend, err := client.History(ctx, tidepool.HistoryQuery{Period: tidepool.Period(*period), By: cmp.Or(*by, losses.By)})
+		trend, err := client.History(ctx, tidepool.HistoryQuery{Period: tidepool.Period(*period), By: cmp.Or(*by, losses.By), Group: *group})
 		switch {
 		case err != nil:
 			return err
 		case *asJSON:
 			return printJSON(env.Stdout, trend)
 		case *asCSV:
-			return printHistoryCSV(env.Stdout, trend)
+			return printHistoryCSV(env.Stdout, trend, *group)
 		}
-		return printHistory(env.Stdout, trend, losses)
+		return printHistory(env.Stdout, trend, *group, losses)
 	}
 }
 
@@ -50,37 +51,48 @@ type historyColumn struct {
 }
 
 // historyColumns covers every point, since a revision may have changed the fields within the period.
-func historyColumns(points []tidepool.Point) []historyColumn {
-	groups, fields := map[string]bool{}, map[string]bool{}
+// Means and sums are over all routers, or over a group if one is named.
+func historyColumns(points []tidepool.Point, group string) []historyColumn {
+	meansOf, within := func(p tidepool.Point) []tidepool.Mean { return p.Means }, ""
+	if group != "" {
+		meansOf, within = func(p tidepool.Point) []tidepool.Mean { return p.GroupMeans }, " in "+group
+	}
+	groups, summed := map[string]bool{}, map[string]bool{}
 	for _, p := range points {
 		for group := range p.Counts {
 			groups[group] = true
 		}
-		for _, m := range p.Means {
-			fields[m.Field] = true
+		for _, m := range meansOf(p) {
+			summed[m.Field] = summed[m.Field] || m.Sum != nil
 		}
 	}
 	columns := []historyColumn{{"routers", "routers", true, func(p tidepool.Point) tidepool.Number { return p.Count }}}
 	for _, group := range sortedKeys(groups) {
 		columns = append(columns, historyColumn{group, "routers in " + group, true, func(p tidepool.Point) tidepool.Number { return p.Counts[group] }})
 	}
-	for _, field := range sortedKeys(fields) {
-		columns = append(columns, historyColumn{"mean " + field, "mean " + field, false, func(p tidepool.Point) tidepool.Number {
-			if i := slices.IndexFunc(p.Means, func(m tidepool.Mean) bool { return m.Field == field }); i >= 0 {
-				return p.Means[i].Mean
+	var sums []historyColumn
+	for _, field := range sortedKeys(summed) {
+		find := func(p tidepool.Point) tidepool.Mean {
+			if i := slices.IndexFunc(meansOf(p), func(m tidepool.Mean) bool { return m.Field == field }); i >= 0 {
+				return meansOf(p)[i]
 			}
-			return tidepool.Number{}
-		}})
+			return tidepool.Mean{}
+		}
+		mean, sum := "mean "+field+within, "sum "+field+within
+		columns = append(columns, historyColumn{mean, mean, false, func(p tidepool.Point) tidepool.Number { return find(p).Mean }})
+		if summed[field] {
+			sums = append(sums, historyColumn{sum, sum, false, func(p tidepool.Point) tidepool.Number { return *cmp.Or(find(p).Sum, &tidepool.Number{}) }})
+		}
 	}
-	return columns
+	return append(columns, sums...)
 }
 
-func printHistory(w io.Writer, trend tidepool.Trend, losses tidepool.Losses) error {
+func printHistory(w io.Writer, trend tidepool.Trend, group string, losses tidepool.Losses) error {
 	if len(trend.Points) == 0 {
 		_, err := fmt.Fprintln(w, "This node has had no answer in that period.")
 		return err
 	}
-	t, columns := newTable(w), historyColumns(trend.Points)
+	t, columns := newTable(w), historyColumns(trend.Points, group)
 	fmt.Fprint(t, "end (UTC)\tscope")
 	for _, c := range columns {
 		fmt.Fprint(t, "\t", c.short)
@@ -88,6 +100,9 @@ func printHistory(w io.Writer, trend tidepool.Trend, losses tidepool.Losses) err
 	for i, p := range trend.Points {
 		if i > 0 && p.End.Sub(trend.Points[i-1].End) >= 2*seconds(trend.StepSeconds) {
 			fmt.Fprint(t, "\n...\tno answer", strings.Repeat("\t", len(columns)))
+		}
+		if p.Alone {
+			p.Scope = "alone"
 		}
 		fmt.Fprintf(t, "\n%s\t%s", p.End.UTC().Format(time.DateTime), p.Scope)
 		for _, c := range columns {
@@ -102,18 +117,25 @@ func printHistory(w io.Writer, trend tidepool.Trend, losses tidepool.Losses) err
 		}
 	}
 	fmt.Fprintln(t)
-	if len(losses.Current)+len(losses.Past) > 0 {
-		fmt.Fprintf(t, "\nRouters missing, by %s\n", losses.By)
+	missing := describeCurrent(losses)
+	for _, loss := range losses.Past {
+		missing = append(missing, describeLoss(loss))
 	}
-	for _, loss := range slices.Concat(losses.Current, losses.Past) {
-		fmt.Fprintf(t, "  %s\n", describeLoss(loss))
+	if len(missing) > 0 {
+		fmt.Fprintf(t, "\nRouters missing, by %s\n  %s\n", losses.By, strings.Join(missing, "\n  "))
+	}
+	if len(losses.CutOff) > 0 {
+		fmt.Fprint(t, "\nThis router was cut off\n")
+	}
+	for _, cut := range losses.CutOff {
+		fmt.Fprintf(t, "  %s\n", describeCut(cut))
 	}
 	return t.Flush()
 }
 
 // printHistoryCSV leaves the cells of a refused number empty.
-func printHistoryCSV(w io.Writer, trend tidepool.Trend) error {
-	columns := historyColumns(trend.Points)
+func printHistoryCSV(w io.Writer, trend tidepool.Trend, group string) error {
+	columns := historyColumns(trend.Points, group)
 	rows := [][]string{{"end", "epoch", "scope"}}
 	for _, c := range columns {
 		rows[0] = append(rows[0], c.title, c.title+" (low)", c.title+" (high)")

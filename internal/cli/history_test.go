@@ -41,19 +41,19 @@ func TestHistoryShowsGapsRefusedNumbersAndLosses(t *testing.T) {
 
 Routers missing, by region
 =1+1, "west": 11–12 of 12, since 2027-01-05 12:00:00 UTC`
-	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, losses) }); got != want {
+	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, "", losses) }); got != want {
 		t.Errorf("got\n%s", got)
 	}
 	want = `end,epoch,scope,routers,routers (low),routers (high),"routers in =1+1, ""west""","routers in =1+1, ""west"" (low)","routers in =1+1, ""west"" (high)",mean loss,mean loss (low),mean loss (high)
 2027-01-05T12:00:00Z,1,whole,1000,998,1002,12,12,12,,,
 2027-01-05T12:04:00Z,9,partition,988,988,988,,,,2,2,2`
-	if got := printed(t, func(w *strings.Builder) error { return printHistoryCSV(w, trend) }); got != want {
+	if got := printed(t, func(w *strings.Builder) error { return printHistoryCSV(w, trend, "") }); got != want {
 		t.Errorf("got\n%s", got)
 	}
 }
 
 func TestStatsSaysWhoIsMissingAndPrintsTheOptionalFigures(t *testing.T) {
-	r := report{answer: &tidepool.Answer{}, notes: notesOn(tidepool.Status{Problems: []tidepool.Problem{{Kind: "no_contacts"}}})}
+	r := report{answer: &tidepool.Answer{}, notes: notesOn(tidepool.Status{EpochSeconds: 60})}
 	r.answer.Scope = tidepool.Scope{Kind: tidepool.ScopePartition, UsualCount: 1000, Since: noon}
 	r.answer.Count, r.questions = number(900, 898, 902), &mesh.Questions{}
 	one := number(1, 1, 1)
@@ -61,7 +61,7 @@ func TestStatsSaysWhoIsMissingAndPrintsTheOptionalFigures(t *testing.T) {
 	got := printed(t, func(w *strings.Builder) error { return r.print(w) })
 	for _, want := range []string{
 		"sum 1 ± 0", "mean of plausible values 1 ± 0", "correlation with loss not converged",
-		"Missing 98–102 of the usual 1000 routers, since 2027-01-05 12:00:00 UTC", "no way to reach", "not counted yet",
+		"Missing 98–102 of the usual 1000 routers, since 2027-01-05 12:00:00 UTC", "not counted yet",
 	} {
 		if !strings.Contains(got, want) {
 			t.Errorf("no %q in\n%s", want, got)
@@ -77,5 +77,69 @@ func TestGossipLinesUpRoundsThatBeganLate(t *testing.T) {
 	got := printed(t, func(w *strings.Builder) error { return printGossip(w, turn) })
 	if !strings.HasSuffix(got, "loss uplink\nround 1 - 15\nround 2 0.2 25\nvalue 0.1 50\nweight 0.5 2\nestimate 0.2 25") {
 		t.Errorf("got\n%s", got)
+	}
+}
+
+func TestHistoryOfAGroupHasItsOwnMeansAndSums(t *testing.T) {
+	trend := tidepool.Trend{StepSeconds: 60, Points: []tidepool.Point{
+		{
+			End: noon, Scope: "whole", Count: number(9, 9, 9), Means: []tidepool.Mean{{Field: "clients", Mean: number(7, 7, 7)}},
+			GroupMeans: []tidepool.Mean{{Field: "clients", Mean: number(2, 2, 2), Sum: new(number(8, 8, 8))}},
+		},
+		{End: noon.Add(time.Minute), Scope: "partition", Alone: true, Count: number(1, 1, 1)},
+	}}
+	losses := tidepool.Losses{CutOff: []tidepool.Cut{{Since: noon, Alone: true, Undated: true}}}
+	want := `end (UTC) scope routers mean clients in west sum clients in west
+2027-01-05 12:00:00 whole 9 2 ± 0 8 ± 0
+2027-01-05 12:01:00 alone 1 - -
+
+This router was cut off
+from every other router, since 2027-01-05 12:00:00 UTC or earlier`
+	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, "west", losses) }); got != want {
+		t.Errorf("got\n%s", got)
+	}
+}
+
+func TestStatsClaimsOnlyTheSizesAndTimesThatTheRouterKnows(t *testing.T) {
+	exactly := func(n float64) tidepool.Span { return tidepool.Span{Low: n, High: n, Served: true} }
+	answer := &tidepool.Answer{}
+	answer.Scope, answer.Count = tidepool.Scope{Kind: tidepool.ScopePartition, UsualCount: 40, Since: noon}, number(25, 25, 25)
+	later := noon.Add(5 * time.Minute)
+	losses := tidepool.Losses{By: "region", Unplaced: new(exactly(2)), Late: true, Current: []tidepool.Loss{
+		{Group: "west", Before: number(9, 9, 9), Missing: exactly(6), Since: noon, Later: []tidepool.Fall{{Missing: exactly(2), Since: later}}},
+		{Group: "east", Before: number(6, 6, 6), BeforeAt: noon.Add(-time.Hour), Missing: exactly(6), Since: later, Undated: true},
+		{Group: "north", Before: number(1, 1, 1), Missing: exactly(1), Since: later, Partial: true},
+	}}
+	want := `Missing 15 of the usual 40 routers, short since 2027-01-05 12:00:00 UTC
+west: 6 of 9, since 2027-01-05 12:00:00 UTC; 2 of them since 2027-01-05 12:05:00 UTC
+east: 6 fewer than the 6 at 2027-01-05 11:00:00 UTC; this router does not know since when
+north: 1 more, since 2027-01-05 12:05:00 UTC
+this router does not know the region of 2: it was not there when they went missing`
+	missing := func(w *strings.Builder) error { printMissing(w, answer, losses); return nil }
+	if got := printed(t, missing); got != want {
+		t.Errorf("got\n%s", got)
+	}
+	answer.Count, losses.Unplaced = number(30, 30, 30), nil
+	if got := printed(t, missing); !strings.HasSuffix(got, "makes up part of the number") {
+		t.Errorf("13 are missing by region and 10 in all, unexplained:\n%s", got)
+	}
+}
+
+func TestRanksAndPercentilesHaveUnitsAndSayWhichWayIsBetter(t *testing.T) {
+	questions, err := mesh.ParseQuestions([]byte("[fields.loss]\ntype = 'number'\nmin = 0\nmax = 1\n[fields.uplink]\ntype = 'number'\nunit = 'Mbit/s'\nlower = 'slower'"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	low := tidepool.Span{Low: 0.0007, High: 0.001, Served: true}
+	r := report{answer: &tidepool.Answer{}, questions: questions, ranks: tidepool.Ranks{Ranks: []tidepool.Rank{{Field: "loss", Value: 0.0002, Median: low}}}}
+	r.answer.Fields = map[string]tidepool.FieldFigures{
+		"loss":   {Percentiles: map[string]tidepool.Span{"99.9": low}},
+		"uplink": {Percentiles: map[string]tidepool.Span{"10": {Low: 4, High: 6, Served: true}}},
+	}
+	got := printed(t, func(w *strings.Builder) error { return r.print(w) })
+	for _, want := range []string{"loss 0.02%", "median is 0.07 to 0.1%", "0.07 to 0.1%; up to 0.1% are worse", "4 to 6 Mbit/s; up to 10% are slower"} {
+		if !strings.Contains(got, want) {
+			t.Errorf("no %q in\n%s", want, got)
+		}
 	}
 }

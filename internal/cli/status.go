@@ -22,6 +22,9 @@ func printStatus(w io.Writer, s tidepool.Status) error {
 	fmt.Fprintf(t, "Node\t%s on %s, up %v, version %s\n", s.NodeID, s.Listen, seconds(s.UptimeSeconds).Round(time.Second), s.Version)
 	fmt.Fprintf(t, "Mesh\t%s, epochs of %v, %s\n", s.Mesh, seconds(s.EpochSeconds), describeRevisions(s.Revision))
 	fmt.Fprintf(t, "Keys\t%s\n", describeKeys(s.Keys))
+	if s.Alone {
+		fmt.Fprint(t, "Alone\tthis router reaches no other, so any figures are only its own\n")
+	}
 	if s.Joined {
 		fmt.Fprintf(t, "Peers\t%d linked, %d known, round trip %.1f ms\n", len(s.Links), s.Contacts, 1000*s.RoundTripSeconds)
 	} else {
@@ -56,13 +59,18 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 func describeCounted(s tidepool.Status) string {
 	switch {
 	case s.Counted:
-		return "yes, in the newest answer"
+		return "yes: a receipt proves that the newest answer covers this router"
 	case s.FirstAnswerInSeconds > 0:
 		return fmt.Sprintf("not yet: just started, first figures within about %.0f s", math.Ceil(s.FirstAnswerInSeconds))
+	case justStarted(s):
+		return "not yet: a router is counted once it has run for a whole epoch"
 	default:
-		return "no: this router is in no current answer"
+		return "unconfirmed: no receipt proves that a current answer covers this router"
 	}
 }
+
+// justStarted reports whether the router may not yet have run for all of the epoch that it serves.
+func justStarted(s tidepool.Status) bool { return s.UptimeSeconds < 2*s.EpochSeconds }
 
 func describeRevisions(r tidepool.Revisions) string {
 	if r.Newest == r.Active {

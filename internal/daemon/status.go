@@ -140,8 +140,7 @@ func (d *Daemon) diagnoseAnswers(found *problems, now protocol.Instant, health p
 	case result == nil && health.Joined && now > 3*d.cfg.Mesh.Epoch:
 		found.add("not_converged", "%s", refusal.Reason)
 	case result != nil && result.Partition:
-		found.add("partition", "answers cover only side %016x of the mesh; if the missing routers are gone for good, "+
-			"run: tidepool accept-losses", result.Side)
+		found.add("partition", "%s", d.partitionAdvice(result))
 	}
 	if health.Overloaded {
 		found.add("overloaded", "%s", protocol.ReasonOverloaded)
@@ -150,6 +149,18 @@ func (d *Daemon) diagnoseAnswers(found *problems, now protocol.Instant, health p
 		found.add("epoch_too_short", "a pass does not fit in an epoch of %v on this network; it would in one of %v",
 			d.cfg.Mesh.Epoch, health.SuggestedEpoch)
 	}
+}
+
+// partitionAdvice suggests accept-losses only on a side that is unlikely to be the one cut off.
+func (d *Daemon) partitionAdvice(result *protocol.Result) string {
+	const check = "check the uplink and any tunnel, and that no firewall blocks UDP port %d"
+	switch cut := d.history.CurrentCut(); {
+	case cut.Alone:
+		return fmt.Sprintf("this router reaches no other; "+check, d.wire.socket.local.Port())
+	case cut.Minority:
+		return fmt.Sprintf("this router is on a side of under half of the mesh, which is probably the one cut off; "+check, d.wire.socket.local.Port())
+	}
+	return fmt.Sprintf("answers cover only side %016x of the mesh; if the missing routers are gone for good, run: tidepool accept-losses", result.Side)
 }
 
 func (d *Daemon) diagnoseRouter(found *problems, health protocol.Status, meshTime time.Time) {

@@ -19,9 +19,11 @@ type History struct {
 
 	mu               sync.Mutex
 	hour, day, month series
-	// columns says what each point's counts are of.
-	columns []column
-	losses  losses
+	// columns and measures say what each point's counts and figures are of.
+	columns  []column
+	measures []measure
+	regions  vantage
+	cuts     cuts
 	// completeAt is the end of the newest epoch whose answer was complete.
 	completeAt time.Time
 	saving     saving
@@ -31,10 +33,11 @@ type History struct {
 func New(epoch time.Duration) *History {
 	const day = 24 * time.Hour
 	return &History{
-		epoch: epoch,
-		hour:  series{period: time.Hour, step: epoch / 2},
-		day:   series{period: day, step: max(epoch/2, 15*time.Minute), keepFewest: true},
-		month: series{period: 30 * day, step: 6 * time.Hour, keepFewest: true},
+		epoch:   epoch,
+		regions: vantage{losses: losses{epoch: epoch}},
+		hour:    series{period: time.Hour, step: epoch / 2},
+		day:     series{period: day, step: max(epoch/2, 15*time.Minute), keepFewest: true},
+		month:   series{period: 30 * day, step: 6 * time.Hour, keepFewest: true},
 	}
 }
 
@@ -48,9 +51,11 @@ func (h *History) Add(answer *tidepool.Answer, q *mesh.Questions) {
 	if answer.Complete() {
 		h.completeAt = answer.Epoch.End
 	}
-	h.setColumns(columnsOf(q))
-	h.losses.note(censusOf(answer, q), 2*h.epoch, h.lastWholeBefore)
-	p := pointOf(answer, q, h.columns)
+	h.arrange(columnsOf(q), measuresOf(q))
+	now := censusOf(answer, q)
+	h.regions.note(now, h.baselineOf)
+	h.cuts.note(now, h.epoch)
+	p := pointOf(answer, q, h.columns, h.measures)
 	h.hour.add(p)
 	h.hour.widen(p.End)
 	h.day.add(p)
@@ -59,25 +64,26 @@ func (h *History) Add(answer *tidepool.Answer, q *mesh.Questions) {
 	}
 }
 
-// setColumns keeps the counts that the new columns share with the old.
-func (h *History) setColumns(columns []column) {
-	if slices.Equal(columns, h.columns) {
+// arrange keeps the counts and figures that new questions share with the old.
+func (h *History) arrange(columns []column, measures []measure) {
+	if slices.Equal(columns, h.columns) && slices.Equal(measures, h.measures) {
 		return
 	}
 	for _, s := range []*series{&h.hour, &h.day, &h.month} {
 		for i := range s.points {
 			s.points[i].Counts = rearrange(s.points[i].Counts, h.columns, columns)
+			s.points[i].Figures = s.points[i].Figures.rearranged(h.measures, measures)
 		}
 	}
-	h.columns = columns
+	h.columns, h.measures = columns, measures
 }
 
-// lastWholeBefore finds the newest point of the whole mesh from before a time, with its counts by one field.
-func (h *History) lastWholeBefore(t time.Time, by string) (census, bool) {
+// baselineOf finds the newest point from before a partition at which the mesh had its usual count.
+func (h *History) baselineOf(now census) (census, bool) {
 	for _, s := range []series{h.hour, h.day, h.month} {
 		for _, p := range slices.Backward(s.points) {
-			if !p.Partition && p.End.Before(t) {
-				return census{at: p.End, total: p.Count.number(), by: by, groups: p.countsBy(h.columns, by, "")}, true
+			if !p.Partition && p.End.Before(now.scope.Since) && now.fellFrom(p.Count.number()) {
+				return census{at: p.End, total: p.Count.number(), by: now.by, groups: p.countsBy(h.columns, now.by, "")}, true
 			}
 		}
 	}
@@ -94,8 +100,9 @@ func (h *History) Trend(now time.Time, q tidepool.HistoryQuery) (tidepool.Trend,
 	}
 	trend := tidepool.Trend{StepSeconds: s.step.Seconds(), Points: []tidepool.Point{}}
 	for _, p := range s.within(now) {
-		trend.Points = append(trend.Points, p.public(h.columns, q))
+		trend.Points = append(trend.Points, p.public(h.columns, h.measures, q))
 	}
+	trend.Cuts = h.cuts.public(func(c tidepool.Cut) bool { return c.Until.After(now.Add(-s.period)) && !c.Since.After(now) })
 	return trend, nil
 }
 
@@ -103,7 +110,19 @@ func (h *History) Trend(now time.Time, q tidepool.HistoryQuery) (tidepool.Trend,
 func (h *History) Losses() tidepool.Losses {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.losses.public()
+	losses := h.regions.public()
+	losses.CutOff = h.cuts.own()
+	return losses
+}
+
+// CurrentCut is the cut that the newest answer is in, or the zero Cut if that answer is whole.
+func (h *History) CurrentCut() tidepool.Cut {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.cuts.open {
+		return tidepool.Cut{}
+	}
+	return h.cuts.all[len(h.cuts.all)-1]
 }
 
 // CompleteAt is the end of the newest epoch that was answered in full, or zero if none was.

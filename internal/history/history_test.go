@@ -47,18 +47,30 @@ func (f *feed) run(length time.Duration, routers ...float64) {
 		return tidepool.Number{Value: x, Low: x * (1 - f.doubt), High: x * (1 + f.doubt), Served: true}
 	}
 	counts, total := map[string]tidepool.Number{}, 0.0
+	uplinks := map[string]tidepool.FieldFigures{}
 	for i, n := range routers {
+		uplinks[fmt.Sprint("r", i)] = tidepool.FieldFigures{Mean: new(number(float64(10 + i))), Sum: new(number(n * float64(10+i)))}
 		counts[fmt.Sprint("r", i)], total = number(n), total+n
 	}
 	answer := tidepool.Answer{Figures: tidepool.Figures{Count: number(total), Fields: map[string]tidepool.FieldFigures{
-		"region": {Counts: counts}, "loss": {Mean: new(number(0.1 / 7))}, "uplink_mbps": {Mean: new(number(300.0 / 7))},
+		"region":      {Counts: counts},
+		"loss":        {Mean: new(number(0.1 / 7)), Sum: new(number(total * 0.1 / 7))},
+		"uplink_mbps": {Mean: new(number(300.0 / 7)), Sum: new(number(total * 300 / 7)), By: map[string]map[string]tidepool.FieldFigures{"region": uplinks}},
 	}}}
+	f.scope.Alone = f.scope.Kind == tidepool.ScopePartition && total == 1
 	for range length / (f.epoch / 2) {
 		f.now = f.now.Add(f.epoch / 2)
 		answer.Epoch, answer.Scope = tidepool.Epoch{ID: f.now.UnixNano() / int64(f.epoch/2), End: f.now}, f.scope
 		f.Add(&answer, f.questions)
 	}
 }
+
+// fall labels the answers from the next one on.
+func (f *feed) fall(usual int64) {
+	f.scope = tidepool.Scope{Kind: tidepool.ScopePartition, UsualCount: usual, Since: f.now.Add(f.epoch / 2)}
+}
+
+func (f *feed) heal() { f.scope = tidepool.Scope{} }
 
 func (f *feed) trend(period tidepool.Period) tidepool.Trend {
 	trend, err := f.Trend(f.now, tidepool.HistoryQuery{Period: period, By: "region"})
@@ -174,6 +186,85 @@ func TestCompactCountsHoldTheirBounds(t *testing.T) {
 	for _, n := range []tidepool.Number{{Served: true}, {Value: 0.4, Low: -0.1, High: 0.6, Served: true}, {Value: 4e6 + 0.7, Low: 3_990_000.2, High: 4_010_000.1, Served: true}} {
 		if got := countOf(n).number(); !got.Served || got.Low > max(0, n.Low) || got.High < n.High || got.High-got.Low > n.High-n.Low+2 {
 			t.Errorf("%+v came back as %+v", n, got)
+		}
+	}
+}
+
+func TestAShortOutageKeepsItsOwnTimesInEveryPeriod(t *testing.T) {
+	f := newFeed(t, time.Minute, 2)
+	f.run(31*day+4*time.Hour, 40, 8)
+	f.fall(48)
+	since := f.scope.Since
+	f.run(10*time.Minute, 40, 0)
+	f.heal()
+	f.run(20*time.Minute, 40, 8)
+	check := func(period tidepool.Period, least int) {
+		t.Helper()
+		trend := f.trend(period)
+		if cuts := trend.Cuts; len(cuts) != 1 || !cuts[0].Since.Equal(since) || cuts[0].Until.Sub(since) != 10*time.Minute || len(trend.Points) < least {
+			t.Errorf("%s: %d points and cuts %+v, want one from %v", period, len(trend.Points), cuts, since)
+		}
+	}
+	check(tidepool.Hour, 120)
+	check(tidepool.Day, 96)
+	check(tidepool.Month, 120)
+	f.run(2*time.Hour, 40, 8)
+	if cuts := f.trend(tidepool.Hour).Cuts; len(cuts) > 0 {
+		t.Errorf("the hour still has %+v", cuts)
+	}
+	saved, _ := f.Due(f.now, 32*day)
+	f.restart(saved)
+	check(tidepool.Month, 120)
+}
+
+func TestBeingAloneHidesNothingElseInItsStep(t *testing.T) {
+	f := newFeed(t, time.Minute, 2)
+	f.run(10*time.Minute, 40, 8)
+	f.fall(48)
+	f.run(10*time.Minute, 40, 0)
+	f.run(10*time.Minute, 1, 0)
+	if points := f.trend(tidepool.Month).Points; len(points) != 1 || points[0].Count.Value != 40 {
+		t.Errorf("the month has %+v", points)
+	}
+	points := f.trend(tidepool.Hour).Points
+	if last := points[len(points)-1]; !last.Alone || last.Counts != nil || last.Means != nil {
+		t.Errorf("a router alone speaks for the regions: %+v", last)
+	}
+}
+
+func TestSumsAndTheMeansOfARegionOutlastARestartAndARevision(t *testing.T) {
+	f := newFeed(t, time.Hour, 2)
+	breakDown := func(regions int) {
+		text := strings.Replace(string(mesh.Reference(regions, time.Minute, mesh.NewKey())), "[fields.uplink_mbps]", "[fields.uplink_mbps]\nby = ['region']", 1)
+		file, err := mesh.Parse([]byte(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.questions = file.Revision.Questions
+	}
+	breakDown(2)
+	f.run(day, 6, 8)
+	saved, _ := f.Due(f.now, day)
+	f.restart(saved)
+	breakDown(3)
+	f.run(day, 6, 8, 0)
+	trend, err := f.Trend(f.now, tidepool.HistoryQuery{Period: tidepool.Month, By: "region", Group: "r1"})
+	if err != nil || len(trend.Points) != 9 {
+		t.Fatal(len(trend.Points), err)
+	}
+	for _, p := range trend.Points {
+		all := p.Means[slices.IndexFunc(p.Means, func(m tidepool.Mean) bool { return m.Field == "uplink_mbps" })]
+		if all.Sum.Value != 600 || len(p.GroupMeans) != 1 || p.GroupMeans[0].Mean.Value != 11 || p.GroupMeans[0].Sum.Value != 88 {
+			t.Errorf("at %v: %+v and %+v", p.End, all, p.GroupMeans)
+		}
+	}
+}
+
+func TestCompactFiguresHoldTheirBoundsOrAreDropped(t *testing.T) {
+	for x, kept := range map[float64]bool{0: true, 0.1: true, -0.1: true, 16_777_217: true, 3e-20: true, 1e37: true, 1e-60: false, -1e90: false} {
+		got := figureOf(tidepool.Number{Value: x, Low: x, High: x, Served: true}).number()
+		if got.Served != kept || kept && (got.Low > x || got.High < x || got.High-got.Low > 2e-7*max(x, -x)) {
+			t.Errorf("%g came back as %+v", x, got)
 		}
 	}
 }

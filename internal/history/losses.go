@@ -2,11 +2,11 @@ package history
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"tidepool.example/tidepool"
-	"tidepool.example/tidepool/internal/mesh"
 )
 
 const (
@@ -14,149 +14,224 @@ const (
 	// That finds a region too small to move the label, and leaves out churn.
 	suddenShare   = 0.1
 	suddenRouters = 3
-	// When the label "partition" begins the question is only from where, so a smaller share will do.
+	// Under the label "partition" the question is only from where, so a smaller share will do.
 	// A region that is back within this share has recovered.
 	slightShare = 0.02
+	// Missing routers that no loss accounts for are worth a mention from this share of the mesh, which is twice a calm count's bound.
+	unplacedShare = 0.005
 	// forgetAfter ends a loss in a mesh that is labeled whole, as the label itself ends.
 	forgetAfter = 24 * time.Hour
 	maxPast     = 8
+	maxFalls    = 8
 )
 
-// census is what one answer says of the regions.
-type census struct {
-	at     time.Time
-	scope  tidepool.Scope
-	total  tidepool.Number
-	by     string
-	groups map[string]tidepool.Number
-}
-
-func censusOf(answer *tidepool.Answer, q *mesh.Questions) census {
-	c := census{at: answer.Epoch.End, scope: answer.Scope, total: answer.Count}
-	if f := q.Locality(); f != nil {
-		c.by, c.groups = f.Name, make(map[string]tidepool.Number, len(f.Values))
-		for _, value := range f.Values {
-			c.groups[value] = routersWith(answer.Fields[f.Name], value)
-		}
-	}
-	return c
-}
-
-func (c census) partition() bool { return c.scope.Kind == tidepool.ScopePartition }
-
-// shortfall bounds how far a count lies below an earlier one.
-func shortfall(before, now tidepool.Number) tidepool.Span {
-	if !before.Served || !now.Served {
-		return tidepool.Span{}
-	}
-	return tidepool.Span{Low: before.Low - now.High, High: before.High - now.Low, Served: true}
+// fall is a further drop in a region that already lacks routers.
+type fall struct {
+	since time.Time // zero if the node did not see it
+	from  tidepool.Number
 }
 
 // openLoss is a loss that has not ended.
 type openLoss struct {
 	tidepool.Loss
 	worst tidepool.Span
+	// fellAt is when the node saw the newest fall. One fall can show over a whole epoch.
+	fellAt time.Time
+	later  []fall // oldest first; shared with clones, so never changed in place
 }
+
+// baselineFinder looks for an earlier answer of the whole mesh from which a partition has fallen.
+type baselineFinder func(now census) (census, bool)
 
 // losses follows each region's count. It compares bounds, not values, so doubt alone is never a loss.
 type losses struct {
+	epoch time.Duration
 	// recent holds the answers of the last two epochs, oldest first: one fall can show over several.
 	// It keeps the last one through any run of refusals.
 	recent []census
 	open   map[string]openLoss
-	past   []tidepool.Loss // latest first
+	past   []tidepool.Loss // latest first; never changed in place
+	// away is set if the node has been off or cut off since the newest of recent.
+	away bool
+	// late is set while the label lasts that began before the node knew the regions' sizes.
+	late bool
 }
 
-// note takes the next answer. A node whose first answer is already a partition compares it with what earlier finds.
-func (l *losses) note(now census, window time.Duration, earlier func(before time.Time, by string) (census, bool)) {
-	if len(l.recent) == 0 || l.newest().by != now.by || l.newest().at.After(now.at) {
-		l.recent, l.open = nil, map[string]openLoss{}
-		if now.partition() {
-			since := cmp.Or(now.scope.Since, now.at)
-			if before, ok := earlier(since, now.by); ok {
-				l.recent = []census{before}
-				l.begin(now, since)
-			}
-		}
-	} else {
-		l.follow(now)
-		l.begin(now, now.at)
-	}
-	l.recent = append(slices.DeleteFunc(l.recent, func(c census) bool { return now.at.Sub(c.at) >= window }), now)
+func (l *losses) clone() *losses {
+	c := *l
+	c.recent, c.open = slices.Clone(l.recent), maps.Clone(l.open)
+	return &c
 }
 
 func (l *losses) newest() census { return l.recent[len(l.recent)-1] }
 
+// note takes the next answer.
+func (l *losses) note(now census, earlier baselineFinder) {
+	if len(l.recent) == 0 || l.newest().by != now.by || l.newest().at.After(now.at) {
+		l.open = map[string]openLoss{}
+		l.startOver(now, earlier)
+	} else if !l.leadsTo(now) {
+		l.startOver(now, earlier)
+	}
+	l.late = l.late && now.partition()
+	if len(l.recent) > 0 {
+		since, dated := l.changedAt(now)
+		l.follow(now, dated)
+		l.begin(now, since, dated)
+		l.agreeWith(now.scope)
+	}
+	l.away = false
+	l.recent = append(slices.DeleteFunc(l.recent, func(c census) bool { return now.at.Sub(c.at) >= 2*l.epoch }), now)
+}
+
+func (l *losses) changedAt(now census) (at time.Time, ok bool) {
+	if l.away {
+		return now.at, false
+	}
+	return now.changedAt(l.newest(), l.epoch)
+}
+
+// leadsTo reports whether the last answer is still the one to compare with. It is not if another outage began unseen.
+func (l *losses) leadsTo(now census) bool {
+	switch _, seen := l.changedAt(now); {
+	case seen || !now.partition():
+		return true
+	case l.newest().partition():
+		return l.newest().scope.Since.Equal(now.scope.Since)
+	}
+	return now.fellFrom(l.newest().total)
+}
+
+// startOver is for a node that comes upon the mesh as it is.
+func (l *losses) startOver(now census, earlier baselineFinder) {
+	l.forget(now.at)
+	if !now.partition() {
+		return
+	}
+	before, found := earlier(now)
+	if l.late = !found; found {
+		l.recent, l.away = []census{before}, true
+	}
+}
+
+func (l *losses) forget(at time.Time) {
+	for _, group := range slices.Sorted(maps.Keys(l.open)) {
+		l.end(l.open[group], at)
+	}
+	l.recent = nil
+}
+
 // follow updates the open losses and ends those that are over.
-func (l *losses) follow(now census) {
+func (l *losses) follow(now census, dated bool) {
 	// The label ends when the routers are back, or are taken to be gone for good.
-	settled := l.newest().partition() && !now.partition()
+	if l.newest().partition() && !now.partition() {
+		l.forget(now.at)
+		return
+	}
 	for group, loss := range l.open {
 		n, listed := now.groups[group]
 		loss.Missing = shortfall(loss.Before, n)
 		recovered := loss.Missing.Served && !exceeds(loss.Missing, loss.Before, slightShare, 1)
-		if !listed || recovered || settled || !now.partition() && now.at.Sub(loss.Since) > forgetAfter {
+		if !listed || recovered || !now.partition() && now.at.Sub(loss.Since) > forgetAfter {
 			l.end(loss, now.at)
 			continue
 		}
 		if loss.Missing.Low > loss.worst.Low {
 			loss.worst = loss.Missing
 		}
+		l.noteFalls(&loss, now, dated)
 		l.open[group] = loss
 	}
-	if settled {
-		l.recent = nil
+}
+
+// noteFalls gives a further fall its own time, and drops those that have been made good.
+func (l *losses) noteFalls(loss *openLoss, now census, dated bool) {
+	n, last := now.groups[loss.Group], l.newest().groups[loss.Group]
+	below := func(from tidepool.Number) bool { return exceeds(shortfall(from, n), loss.Before, slightShare, 1) }
+	for n.Served && len(loss.later) > 0 && !below(loss.later[len(loss.later)-1].from) {
+		loss.later = loss.later[:len(loss.later)-1]
 	}
+	if !below(last) || now.at.Sub(loss.fellAt) <= l.epoch {
+		return
+	}
+	next := fall{from: last}
+	if dated {
+		next.since = now.at
+	}
+	loss.fellAt, loss.later = now.at, append(slices.Clip(loss.later[max(0, len(loss.later)+1-maxFalls):]), next)
 }
 
 func (l *losses) end(loss openLoss, at time.Time) {
 	delete(l.open, loss.Group)
-	if !exceeds(loss.worst, loss.Before, slightShare, suddenRouters) && !exceeds(loss.worst, loss.Before, 1, 1) {
+	wholeRegion := !loss.Partial && exceeds(loss.worst, loss.Before, 1, 1)
+	if !exceeds(loss.worst, loss.Before, slightShare, suddenRouters) && !wholeRegion {
 		return // a reboot or two must not push an outage off the list
 	}
 	loss.Missing, loss.Until = loss.worst, at
-	l.past = slices.Insert(l.past[:min(len(l.past), maxPast-1)], 0, loss.Loss)
+	l.past = append([]tidepool.Loss{loss.Loss}, l.past[:min(len(l.past), maxPast-1)]...)
 }
 
 // begin opens a loss for each region that has fallen from its recent best.
-func (l *losses) begin(now census, since time.Time) {
+func (l *losses) begin(now census, since time.Time, dated bool) {
 	if len(l.recent) == 0 {
 		return
 	}
-	labelIsNew := now.partition() && slices.ContainsFunc(l.recent, func(c census) bool { return !c.partition() })
 	for group, n := range now.groups {
 		best := slices.MaxFunc(l.recent, func(a, b census) int {
 			return cmp.Or(cmp.Compare(a.groups[group].Low, b.groups[group].Low), a.at.Compare(b.at))
 		})
 		before := best.groups[group]
 		missing := shortfall(before, n)
-		fell := exceeds(missing, before, suddenShare, suddenRouters) ||
-			labelIsNew && exceeds(missing, before, slightShare, 1) || now.partition() && exceeds(missing, before, 1, 1)
-		// Routers that only changed their region are still in the total.
-		if !fell || shortfall(best.total, now.total).High < missing.Low/2 {
+		fell := exceeds(missing, before, suddenShare, suddenRouters) || now.partition() && exceeds(missing, before, slightShare, 1)
+		moved := shortfall(best.total, now.total).High < missing.Low/2 // routers that only changed their region are still in the total
+		if _, open := l.open[group]; open || !fell || moved {
 			continue
 		}
-		switch loss, open := l.open[group]; {
-		case !open:
-			l.open[group] = openLoss{tidepool.Loss{Group: group, Before: before, BeforeAt: best.at, Missing: missing, Since: since}, missing}
-		case shortfall(before, l.newest().groups[group]).Low < missing.Low/2 && missing.Low > loss.Missing.Low/2:
-			loss.Since = since // a loss dates from the fall that took most of its routers
+		loss := tidepool.Loss{Group: group, Before: before, BeforeAt: best.at, Missing: missing, Since: since, Undated: !dated, Partial: l.late}
+		l.open[group] = openLoss{Loss: loss, worst: missing, fellAt: now.at}
+	}
+}
+
+// agreeWith gives the fall that began the label the label's own time, so that one outage has one.
+func (l *losses) agreeWith(scope tidepool.Scope) {
+	for group, loss := range l.open {
+		if !loss.Undated && loss.Since.Sub(scope.Since).Abs() <= l.epoch {
+			loss.Since = scope.Since
 			l.open[group] = loss
 		}
 	}
 }
 
-func exceeds(missing tidepool.Span, before tidepool.Number, share, routers float64) bool {
-	return missing.Served && missing.Low >= max(share*before.Low, routers)
-}
-
-func (l *losses) public() tidepool.Losses {
-	out := tidepool.Losses{Past: slices.Clone(l.past)}
-	for _, loss := range l.open {
-		out.Current = append(out.Current, loss.Loss)
+// current lists the open losses, the greatest first.
+func (l *losses) current() (out []tidepool.Loss) {
+	for group, loss := range l.open {
+		for i, f := range loss.later {
+			to := l.newest().groups[group]
+			if i+1 < len(loss.later) {
+				to = loss.later[i+1].from
+			}
+			loss.Later = append(loss.Later, tidepool.Fall{Missing: shortfall(f.from, to), Since: f.since})
+		}
+		out = append(out, loss.Loss)
 	}
-	slices.SortFunc(out.Current, func(a, b tidepool.Loss) int {
+	slices.SortFunc(out, func(a, b tidepool.Loss) int {
 		return cmp.Or(cmp.Compare(b.Missing.Low, a.Missing.Low), cmp.Compare(a.Group, b.Group))
 	})
 	return out
+}
+
+// unplaced bounds the routers that a partition lacks beyond its losses, or is nil if they may be next to none.
+func unplaced(c census, current []tidepool.Loss) *tidepool.Span {
+	usual := float64(c.scope.UsualCount)
+	rest := tidepool.Span{Low: usual - c.total.High, High: usual - c.total.Low, Served: true}
+	for _, loss := range current {
+		if !loss.Missing.Served {
+			return nil
+		}
+		rest.Low, rest.High = rest.Low-loss.Missing.High, rest.High-loss.Missing.Low
+	}
+	if !c.partition() || c.by == "" || rest.Low < max(1, unplacedShare*usual) {
+		return nil
+	}
+	return &rest
 }

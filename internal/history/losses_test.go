@@ -5,52 +5,90 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"tidepool.example/tidepool"
 )
-
-var cut = tidepool.Scope{Kind: tidepool.ScopePartition}
 
 // expect compares the losses, with times in minutes from the start.
 func (f *feed) expect(want string) {
 	f.t.Helper()
+	when := func(since, until time.Time, undated bool) string {
+		text := fmt.Sprintf(" since %g", since.Sub(start).Minutes())
+		if undated {
+			text = " undated"
+		}
+		if !until.IsZero() {
+			text += fmt.Sprintf(" until %g", until.Sub(start).Minutes())
+		}
+		return text
+	}
 	var parts []string
 	losses := f.Losses()
 	for _, l := range append(losses.Current, losses.Past...) {
-		text := fmt.Sprintf("%s %.0f-%.0f of %.0f since %g", l.Group, l.Missing.Low, l.Missing.High, l.Before.Value, l.Since.Sub(start).Minutes())
-		if !l.Until.IsZero() {
-			text += fmt.Sprintf(" until %g", l.Until.Sub(start).Minutes())
+		size := fmt.Sprintf("of %.0f", l.Before.Value)
+		if l.Partial {
+			size = "more"
+		}
+		text := fmt.Sprintf("%s %.0f-%.0f %s%s", l.Group, l.Missing.Low, l.Missing.High, size, when(l.Since, l.Until, l.Undated))
+		for _, fall := range l.Later {
+			text += fmt.Sprintf(", %.0f%s", fall.Missing.Low, when(fall.Since, time.Time{}, fall.Since.IsZero()))
 		}
 		parts = append(parts, text)
+	}
+	if losses.Unplaced != nil {
+		parts = append(parts, fmt.Sprintf("%.0f unplaced, late %v", losses.Unplaced.Low, losses.Late))
+	}
+	for _, c := range losses.CutOff {
+		parts = append(parts, fmt.Sprintf("on a side of %.0f%s", c.Fewest.Value, when(c.Since, c.Until, c.Undated)))
 	}
 	if got := strings.Join(parts, "; "); got != want {
 		f.t.Errorf("got %q, want %q", got, want)
 	}
 }
 
-func TestLossesNameTheRegionAndTheTimeAcrossRefusals(t *testing.T) {
+// threeRegions has run whole for ten minutes, with an answer every minute.
+func threeRegions(t *testing.T) *feed {
 	f := newFeed(t, 2*time.Minute, 3)
 	f.run(10*time.Minute, 20, 16, 12)
-	f.now, f.scope = f.now.Add(9*time.Minute), cut
-	f.run(time.Minute, 20, 15, 5)
-	f.run(10*time.Minute, 20, 15, 0)
-	f.expect("r2 12-12 of 12 since 20; r1 1-1 of 16 since 20")
-	f.run(10*time.Minute, 20, 16, 6)
-	f.expect("r2 6-6 of 12 since 20")
-	f.scope = tidepool.Scope{} // as after accept-losses
-	f.run(10*time.Minute, 20, 16, 6)
-	f.expect("r2 12-12 of 12 since 20 until 41")
+	return f
 }
 
-func TestALossDatesFromItsGreatestFallAndChurnUnderTheLabelIsNoLoss(t *testing.T) {
+func (f *feed) skip(length time.Duration) { f.now = f.now.Add(length) }
+
+func TestLossesNameTheRegionAndTheLabelsTimeAcrossRefusals(t *testing.T) {
+	f := threeRegions(t)
+	f.skip(time.Minute)
+	f.fall(48)
+	f.skip(8 * time.Minute)
+	f.run(time.Minute, 20, 15, 5)
+	f.run(10*time.Minute, 20, 15, 0)
+	f.expect("r2 12-12 of 12 since 12; r1 1-1 of 16 since 12")
+	f.run(10*time.Minute, 20, 16, 6)
+	f.expect("r2 6-6 of 12 since 12")
+	f.heal() // as after accept-losses
+	f.run(10*time.Minute, 20, 16, 6)
+	f.expect("r2 12-12 of 12 since 12 until 41")
+}
+
+func TestAFallThatShowsBeforeTheLabelTakesItsTime(t *testing.T) {
 	f := newFeed(t, 2*time.Minute, 2)
-	f.run(10*time.Minute, 50, 55)
-	f.scope = cut
-	f.run(10*time.Minute, 50, 53)
-	f.expect("r1 2-2 of 55 since 11")
-	f.run(10*time.Minute, 48, 20)
-	f.run(10*time.Minute, 48, 15)
-	f.expect("r1 40-40 of 55 since 21")
+	f.run(10*time.Minute, 1000, 30)
+	f.run(time.Minute, 1000, 20)
+	f.fall(1030)
+	f.run(10*time.Minute, 1000, 0)
+	f.expect("r1 30-30 of 30 since 12")
+}
+
+func TestEachLaterFallHasItsOwnRegionAndTime(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 6)
+	f.run(10*time.Minute, 19, 16, 6)
+	f.run(10*time.Minute, 19, 16, 4)
+	f.expect("r2 8-8 of 12 since 11, 2 since 31; r0 1-1 of 20 since 21")
+	f.run(10*time.Minute, 20, 16, 6)
+	f.expect("r2 6-6 of 12 since 11")
+	f.skip(time.Hour)
+	f.run(10*time.Minute, 20, 12, 3)
+	f.expect("r2 9-9 of 12 since 11, 3 undated; r1 4-4 of 16 undated")
 }
 
 func TestARegionTooSmallToMoveTheLabelIsALossForADay(t *testing.T) {
@@ -70,18 +108,81 @@ func TestChurnDoubtAndMovesBetweenRegionsAreNoLoss(t *testing.T) {
 	}
 	f.run(10*time.Minute, 500, 8)
 	f.run(10*time.Minute, 250, 258)
-	f.scope, f.doubt = cut, 0.04
+	f.fall(508)
+	f.doubt = 0.04
 	f.run(10*time.Minute, 243, 258)
 	f.expect("")
 }
 
-func TestARestartDuringAPartitionComparesWithTheSavedMonth(t *testing.T) {
-	f := newFeed(t, 20*time.Minute, 2)
-	f.run(day, 40, 8)
-	saved, _ := f.Due(f.now, day)
-	f.restart(saved)
-	f.scope = cut
-	f.scope.Since, f.now = f.now.Add(time.Hour), f.now.Add(3*time.Hour)
-	f.run(time.Hour, 40, 0)
-	f.expect("r1 8-8 of 8 since 1500")
+func TestARestartInAnOutageComparesOnlyWithAMeshOfTheUsualSize(t *testing.T) {
+	for usual, want := range map[int64]string{48: "r1 8-8 of 8 undated", 53: "13 unplaced, late true"} {
+		f := newFeed(t, 20*time.Minute, 2)
+		f.run(day, 40, 8)
+		saved, _ := f.Due(f.now, day)
+		f.restart(saved)
+		f.skip(time.Hour)
+		f.fall(usual)
+		f.skip(2 * time.Hour)
+		f.run(time.Hour, 40, 0)
+		f.expect(want)
+	}
+}
+
+func TestAJoinerInAnOutageClaimsOnlyWhatItSaw(t *testing.T) {
+	f := newFeed(t, 2*time.Minute, 3)
+	f.fall(48)
+	f.skip(10 * time.Minute)
+	f.run(10*time.Minute, 20, 16, 1)
+	f.expect("11 unplaced, late true")
+	f.run(10*time.Minute, 20, 16, 0)
+	f.expect("r2 1-1 more since 21; 11 unplaced, late true")
+	f.heal()
+	f.run(10*time.Minute, 20, 16, 12)
+	f.expect("")
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 0)
+	f.expect("r2 12-12 of 12 since 41")
+}
+
+func TestARouterAloneBlamesNoRegion(t *testing.T) {
+	for _, back := range [][]float64{{20, 16, 12}, {1, 0, 0}} { // a heal, and a forced accept-losses
+		f := threeRegions(t)
+		f.fall(48)
+		f.run(10*time.Minute, 1, 0, 0)
+		f.expect("on a side of 1 since 11")
+		f.heal()
+		f.run(10*time.Minute, back...)
+		f.expect("on a side of 1 since 11 until 21")
+	}
+}
+
+func TestARouterThatWasAloneKeepsWhatItKnewAndDatesNothingThatItMissed(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 6)
+	f.run(3*time.Minute, 1, 0, 0)
+	f.expect("on a side of 1 since 21")
+	f.run(10*time.Minute, 20, 10, 6)
+	f.expect("r1 6-6 of 16 undated; r2 6-6 of 12 since 11; on a side of 1 since 21 until 24")
+}
+
+func TestASmallSideRemembersItsOwnCutAndNotAnOutageOfEveryRegion(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 2, 0, 0)
+	f.expect("r0 18-18 of 20 since 11; r1 16-16 of 16 since 11; r2 12-12 of 12 since 11; on a side of 2 since 11")
+	f.fall(48) // it returns to a side that has lost a region meanwhile
+	f.scope.Since = start.Add(15 * time.Minute)
+	f.run(10*time.Minute, 20, 16, 0)
+	f.expect("r2 12-12 of 12 undated; on a side of 2 since 11 until 21")
+}
+
+func TestTheLossOfOneLargeRegionKeepsItsName(t *testing.T) {
+	f := newFeed(t, 2*time.Minute, 2)
+	f.run(10*time.Minute, 10, 40)
+	f.fall(50)
+	f.run(10*time.Minute, 10, 0)
+	f.heal()
+	f.run(10*time.Minute, 10, 40)
+	f.expect("r1 40-40 of 40 since 11 until 21; on a side of 10 since 11 until 21")
 }

@@ -10,7 +10,7 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 )
 
-// These keep the history under half a MiB of memory, however many fields and values the mesh has.
+// These keep the history under a MiB of memory, however many fields and values the mesh has.
 const (
 	maxMeans   = 8
 	maxColumns = 64
@@ -22,21 +22,26 @@ type column struct {
 	Value string `json:"value"`
 }
 
-// columnsOf lists the values whose counts are kept: the regions first, then each other field that fits whole.
-func columnsOf(q *mesh.Questions) []column {
-	var columns []column
-	add := func(f *mesh.Field) {
-		for _, value := range f.Values[:min(len(f.Values), maxColumns)] {
-			columns = append(columns, column{f.Name, value})
+// categoriesOf lists the category fields, the regions first.
+func categoriesOf(q *mesh.Questions) (fields []*mesh.Field) {
+	for _, f := range q.Fields {
+		if f == q.Locality() {
+			fields = slices.Insert(fields, 0, f)
+		} else if f.Kind == mesh.KindCategory {
+			fields = append(fields, f)
 		}
 	}
-	locality := q.Locality()
-	if locality != nil {
-		add(locality)
-	}
-	for _, f := range q.Fields {
-		if f != locality && len(columns)+len(f.Values) <= maxColumns {
-			add(f)
+	return fields
+}
+
+// columnsOf lists the values whose counts are kept: the regions first, then each other field that fits whole.
+func columnsOf(q *mesh.Questions) (columns []column) {
+	for _, f := range categoriesOf(q) {
+		if f != q.Locality() && len(columns)+len(f.Values) > maxColumns {
+			continue
+		}
+		for _, value := range f.Values[:min(len(f.Values), maxColumns)] {
+			columns = append(columns, column{f.Name, value})
 		}
 	}
 	return columns
@@ -70,12 +75,23 @@ type point struct {
 	Count     count           `json:"count"`
 	Means     []tidepool.Mean `json:"means,omitempty"`
 	Counts    []count         `json:"counts,omitempty"` // one for each column
+	Figures   figures         `json:"figures,omitempty"`
 }
 
-func pointOf(answer *tidepool.Answer, q *mesh.Questions, columns []column) point {
+func (p point) alone() bool { return p.Partition && p.Count.number().High < 2 }
+
+// outweighs reports whether p should stand for a step instead of q. A router alone knows nothing of the mesh.
+func (p point) outweighs(q point) bool {
+	if p.alone() != q.alone() {
+		return q.alone()
+	}
+	return p.Count.number().Value <= q.Count.number().Value
+}
+
+func pointOf(answer *tidepool.Answer, q *mesh.Questions, columns []column, measures []measure) point {
 	p := point{
 		Epoch: answer.Epoch.ID, End: answer.Epoch.End, Partition: answer.Scope.Kind == tidepool.ScopePartition,
-		Count: countOf(answer.Count), Counts: make([]count, len(columns)),
+		Count: countOf(answer.Count), Counts: make([]count, len(columns)), Figures: figuresOf(answer, measures),
 	}
 	for _, field := range q.Fields {
 		if mean := answer.Fields[field.Name].Mean; mean != nil && len(p.Means) < maxMeans {
@@ -117,12 +133,23 @@ func (p point) countsBy(columns []column, field, group string) map[string]tidepo
 	return counts
 }
 
-func (p point) public(columns []column, q tidepool.HistoryQuery) tidepool.Point {
-	scope := tidepool.ScopeWhole
+func (p point) public(columns []column, measures []measure, q tidepool.HistoryQuery) tidepool.Point {
+	out := tidepool.Point{Epoch: p.Epoch, End: p.End, Scope: tidepool.ScopeWhole, Count: p.Count.number(), Alone: p.alone()}
 	if p.Partition {
-		scope = tidepool.ScopePartition
+		out.Scope = tidepool.ScopePartition
 	}
-	return tidepool.Point{Epoch: p.Epoch, End: p.End, Scope: scope, Count: p.Count.number(), Means: p.Means, Counts: p.countsBy(columns, q.By, q.Group)}
+	if out.Alone {
+		return out
+	}
+	out.Counts = p.countsBy(columns, q.By, q.Group)
+	for _, mean := range p.Means {
+		mean.Sum = p.Figures.sum(measure{Field: mean.Field}, measures)
+		out.Means = append(out.Means, mean)
+		if m := (measure{Field: mean.Field, By: q.By, Group: q.Group}); slices.Contains(measures, m) {
+			out.GroupMeans = append(out.GroupMeans, tidepool.Mean{Field: m.Field, Mean: p.Figures.of(m, measures).number(), Sum: p.Figures.sum(m, measures)})
+		}
+	}
+	return out
 }
 
 // Keeps returns an error unless the counts of a category field are kept, with that of group if it is set.

@@ -13,10 +13,12 @@ const saveEvery = 24 * time.Hour
 // Saved is the part of a history that outlasts a restart.
 type Saved struct {
 	// At is the mesh time of the write. It is saved, so a crash loop earns no more writes.
-	At      time.Time       `json:"at"`
-	Columns []column        `json:"columns,omitempty"`
-	Month   []point         `json:"month"`
-	Past    []tidepool.Loss `json:"past_losses,omitempty"`
+	At       time.Time       `json:"at"`
+	Columns  []column        `json:"columns,omitempty"`
+	Measures []measure       `json:"measures,omitempty"`
+	Cuts     []tidepool.Cut  `json:"cuts,omitempty"`
+	Month    []point         `json:"month"`
+	Past     []tidepool.Loss `json:"past_losses,omitempty"`
 }
 
 // saving rations the writes.
@@ -32,9 +34,9 @@ type saving struct {
 func (h *History) Restore(s Saved) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.columns, h.losses.past, h.saving.at = s.Columns, s.Past, s.At
+	h.columns, h.measures, h.regions.past, h.cuts.all, h.saving.at = s.Columns, s.Measures, s.Past, s.Cuts, s.At
 	for _, p := range s.Month {
-		if len(p.Counts) == len(s.Columns) {
+		if len(p.Counts) == len(s.Columns) && len(p.Figures) == figureBytes*len(s.Measures) {
 			h.month.add(p)
 		}
 	}
@@ -49,5 +51,8 @@ func (h *History) Due(now time.Time, uptime time.Duration) (Saved, bool) {
 		return Saved{}, false
 	}
 	h.saving = saving{at: now, notBefore: uptime + saveEvery}
-	return Saved{At: now, Columns: h.columns, Month: slices.Clone(h.month.points), Past: slices.Clone(h.losses.past)}, true
+	return Saved{
+		At: now, Columns: h.columns, Measures: h.measures, Month: slices.Clone(h.month.points),
+		Cuts: slices.Clone(h.cuts.all), Past: h.regions.ended(),
+	}, true
 }

@@ -25,7 +25,7 @@ func (s *series) stepOf(p point) int64 { return p.End.UnixMicro() / s.step.Micro
 func (s *series) add(p point) (first bool) {
 	i, found := slices.BinarySearchFunc(s.points, s.stepOf(p), func(q point, step int64) int { return cmp.Compare(s.stepOf(q), step) })
 	if found {
-		if !s.keepFewest || p.Count.number().Value <= s.points[i].Count.number().Value {
+		if !s.keepFewest || p.outweighs(s.points[i]) {
 			s.points[i] = p
 		}
 		return false

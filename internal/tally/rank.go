@@ -7,8 +7,17 @@ import (
 )
 
 // Ranks places each of a record's numbers in every histogram and model that has bins for it.
-// Groups that may be empty are left out.
+// Groups that may hold no other router are left out.
 func (l *Layout) Ranks(totals Totals, r mesh.Record, at time.Time) []Rank {
+	return l.ranks(totals, r, at, false)
+}
+
+// RanksInReach is Ranks for the totals of one side of a cut, in words that do not speak for the mesh.
+func (l *Layout) RanksInReach(totals Totals, r mesh.Record, at time.Time) []Rank {
+	return l.ranks(totals, r, at, true)
+}
+
+func (l *Layout) ranks(totals Totals, r mesh.Record, at time.Time, partial bool) []Rank {
 	c, readings := l.claim(totals), l.readings(r, at, nil)
 	var ranks []Rank
 	for _, t := range l.tables {
@@ -19,7 +28,7 @@ func (l *Layout) Ranks(totals Totals, r mesh.Record, at time.Time) []Rank {
 		row, bin := (index-t.start)/t.Columns(), (index-t.start)%t.Columns()
 		bins := c.counts(t.Sum, row)
 		all := Total(bins)
-		if all.Sure == 0 {
+		if all.Sure < 2 {
 			continue
 		}
 		above := Total(bins[bin+1:])
@@ -30,7 +39,7 @@ func (l *Layout) Ranks(totals Totals, r mesh.Record, at time.Time) []Rank {
 		if t.By != nil {
 			rank.By, rank.Group = t.By.Name, t.By.Values[row]
 		}
-		rank.Verdict, rank.Text = rankInWords(rank, t.Field, bins[bin] == all)
+		rank.Verdict, rank.Text = rankInWords(rank, t.Field, groupInWords(rank.Group, partial), bins[bin] == all)
 		ranks = addRank(ranks, rank)
 	}
 	return ranks

@@ -2,12 +2,15 @@
 
 import { bar, histogram, largestOf } from "./charts.js";
 import { html, own } from "./dom.js";
-import { big, chip, fieldsWith, groupOf, heading, note, titleOf, unitOf } from "./parts.js";
+import { big, chip, everyone, fieldsWith, groupOf, heading, note, titleOf, unitOf } from "./parts.js";
 import * as words from "./words.js";
 
 const MAX_TILES = 8;
 const MAX_HISTOGRAMS = 6;
 const MAX_ROWS = 16;
+
+// captionOf names a field in little room.
+const captionOf = (data, name) => (unitOf(data, name) === "%" ? `${name} in %` : unitOf(data, name) ?? name);
 
 export function tiles(data) {
   const tile = (label, text, unit, detail) => html("div.card.tile.answered", html("h3", label), big(text, unit), note(detail));
@@ -21,7 +24,7 @@ export function tiles(data) {
       all.push(tile(`${label}, plausible mean`, words.value(field.plausible_mean), unit, `${words.bound(field.plausible_mean)}, with implausible values left out`));
     }
   }
-  return html("section.tiles", { id: "tiles", "aria-label": "The mesh" }, all.slice(0, MAX_TILES));
+  return html("section.tiles", { id: "tiles", "aria-label": "Figures" }, all.slice(0, MAX_TILES));
 }
 
 // partsOf lists a field's figures for the whole mesh, and then for each group that it is broken down by.
@@ -50,7 +53,7 @@ function choose(data, view, id, all) {
   const shown = picked ?? all.find(isMine) ?? all[0];
   const offered = [...new Set([all.find((part) => !part.by), all.find((part) => part.by && isMine(part)), shown])].filter(Boolean);
   const chips = offered.map((part, i) =>
-    chip(view, `${id}-${i}`, part.group ?? "All routers", part === shown, { group: part.by && { by: part.by, group: part.group } }));
+    chip(view, `${id}-${i}`, part.group ?? words.sentence(everyone(data)), part === shown, { group: part.by && { by: part.by, group: part.group } }));
   return { shown, mine: isMine(shown), chips: html("div.chips", chips) };
 }
 
@@ -59,13 +62,14 @@ function histogramCard(data, view, name, all) {
   const counted = amongThem && !data.lapses.some((l) => l.field === name);
   const mine = counted ? own(data.record, name) : undefined;
   const unit = unitOf(data, name);
-  const percentile = ([p, span]) => html("div", html("dt", words.percentile(p)), html("dd", words.binRange(span, shown.edges)));
+  const percentile = ([p, span]) => html("div", html("dt", words.percentile(p)),
+    html("dd", words.withUnit(words.binRange(span, shown.edges), unit)), p !== "50" && html("dd.note", words.beyond(p, own(data.questions.fields, name))));
   return html("section.card.answered", { id: `bins-${name}` },
     heading(titleOf(data, name), chips),
     histogram(view, name, shown, mine, unit),
-    html("p.legend", html("span.plain", `routers by ${unit ?? name}`), mine !== undefined && html("span.mine", "where this router is")),
+    html("p.legend", html("span.plain", `routers by ${captionOf(data, name)}`), mine !== undefined && html("span.mine", "where this router is")),
     shown.percentiles && html("dl.percentiles", Object.entries(shown.percentiles).sort(([a], [b]) => a - b).map(percentile)),
-    Object.entries(own(data.answer.fields, name).correlations ?? {}).map(([other, r]) => note(words.correlation(r, titleOf(data, other).toLowerCase()))));
+    Object.entries(own(data.answer.fields, name).correlations ?? {}).map(([other, r]) => note(words.correlation(r, titleOf(data, other).toLowerCase(), everyone(data)))));
 }
 
 export function histograms(data, view) {
@@ -98,11 +102,11 @@ function categoryCard(data, view, by, whole) {
     const figures = measure && own(measure.by[by], group);
     const picked = view.group?.by === by && view.group.group === group;
     const marks = [
-      lossOf(group) && `${words.served(lossOf(group).missing) ? words.tight(lossOf(group).missing) : "some"} missing`,
+      lossOf(group) && `${words.served(lossOf(group).missing) ? words.tight(lossOf(group).missing) : "some"}${lossOf(group).partial ? " or more" : ""} missing`,
       figures?.implausible?.high > 0 && `${words.tight(figures.implausible)} implausible`,
     ];
     return html(group === mine ? "button.row.mine" : "button.row",
-      { id: `row-${by}-${group}`, "aria-pressed": picked, title: `Routers: ${words.count(n)}`, on: { click: () => view.choose({ group: picked ? undefined : { by, group }, mean: undefined }) } },
+      { id: `row-${by}-${group}`, "aria-pressed": picked, title: `Routers: ${words.count(n)}`, on: { click: () => view.choose({ group: picked ? undefined : { by, group } }) } },
       html("span.name", group, marks.filter(Boolean).map((mark) => html("small.odd", mark))),
       bar(n, largest, "width"),
       html("span.figure", words.brief(n, words.tight)),
@@ -113,7 +117,7 @@ function categoryCard(data, view, by, whole) {
     heading(`Routers by ${by.replaceAll("_", " ")}`, whole.by && chips),
     html(measure ? "div.rows.measured" : "div.rows",
       html("div.row.head", html("span.name"), html("span.bar"), html("span.figure", "routers"), html("span.figure", "share"),
-        measure && html("span.figure", `mean ${unitOf(data, measureName) ?? measureName}`)),
+        measure && html("span.figure", `mean ${captionOf(data, measureName)}`)),
       shown.map(row)),
     shown.length < groups.length && chip(view, `more-${by}`, `Show all ${groups.length}`, false, { allRows: true }));
 }

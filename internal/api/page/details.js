@@ -11,7 +11,7 @@ const section = (title) => html("tr.group", html("th", { colspan: 2, scope: "col
 
 export function allFigures(data) {
   const rows = (name, field) => [
-    section(words.withUnit(name, unitOf(data, name) && `(${unitOf(data, name)})`)),
+    section(unitOf(data, name) ? `${name} (${unitOf(data, name)})` : name),
     pair("Routers that report it", words.count(field.count)),
     field.mean && pair("Mean", words.range(field.mean, 6)),
     field.plausible_mean && pair("Mean of plausible values", words.range(field.plausible_mean, 6)),

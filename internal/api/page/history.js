@@ -1,33 +1,64 @@
-// The card that shows one figure over the last hour, day or month, and the losses that are over.
+// The card that shows one figure over the last hour, day or month, and the outages that are over.
 
 import { html, own } from "./dom.js";
+import * as outages from "./outages.js";
 import { chip, heading, note, titleOf, unitOf } from "./parts.js";
 import { trend } from "./trend.js";
 import * as words from "./words.js";
 
+const countFigure = (group) => ({
+  label: group === undefined ? "Routers" : `Routers in ${group}`,
+  of: (p) => (group === undefined ? p.count : own(p.counts, group)),
+  describe: words.count,
+  whole: true,
+});
+
+// fieldFigure is a field's "mean" or "sum": in the chosen group if the history has that, and else plainly of all routers.
+function fieldFigure(data, name, kind) {
+  const { by, group } = data.historyQuery;
+  const find = (means) => means?.find((m) => m.field === name)?.[kind];
+  const grouped = data.history.points.some((p) => find(p.group_means));
+  const what = `${kind === "sum" ? "Total" : "Mean"} ${titleOf(data, name).toLowerCase()}`;
+  return {
+    label: group === undefined ? what : grouped ? `${what} in ${group}` : `${what}, all routers`,
+    of: (p) => find(grouped ? p.group_means : p.means),
+    describe: (n) => words.withUnit(words.range(n, 5), unitOf(data, name)),
+    caveat: group !== undefined && !grouped && `This figure is not kept by ${by.replaceAll("_", " ")}.`,
+  };
+}
+
+function earlier(data) {
+  const [{ past = [], cut_off = [] }, at] = [data.losses, outages.timesOf(data)];
+  const lines = [...past.map((l) => [l.until, outages.loss(l, at)]), ...cut_off.filter((c) => c.until).map((c) => [c.until, outages.cutOff(c, at)])];
+  lines.sort(([a], [b]) => Date.parse(b) - Date.parse(a));
+  return lines.length > 0 && html("div.past", html("h3", "Earlier outages"), lines.map(([, line]) => html("p", line)));
+}
+
 export function history(data, view) {
   const { period, group } = data.historyQuery; // what has arrived, which may lag the reader's choice
-  const { points = [], step_seconds } = data.history ?? {};
+  const { points = [], cuts = [], step_seconds } = data.history ?? {};
   if (!data.answer && points.length === 0 && period === "hour") return undefined;
-  const means = (points.at(-1)?.means ?? []).map((m) => m.field);
+  const means = (points.findLast((p) => !p.alone)?.means ?? []).map((m) => m.field);
   const mean = means.includes(view.mean) ? view.mean : undefined;
-  const figureOf = (p) => (mean ? p.means?.find((m) => m.field === mean)?.mean : group === undefined ? p.count : own(p.counts, group));
-  const series = points.map((p) => ({ time: Date.parse(p.end), partition: p.scope === "partition", ...figureOf(p) })).filter(words.served);
-  const label = mean ? `Mean ${titleOf(data, mean).toLowerCase()}` : group === undefined ? "Routers" : `Routers in ${group}`;
-  const describe = (n) => (mean ? words.withUnit(words.range(n), unitOf(data, mean)) : words.count(n));
+  const summable = mean && unitOf(data, mean) !== "%";
+  const summed = Boolean(summable && view.sum);
+  const figure = mean ? fieldFigure(data, mean, summed ? "sum" : "mean") : countFigure(group);
+  const series = points.map((p) => ({ time: Date.parse(p.end), partition: p.scope === "partition", ...(p.alone ? { alone: true } : figure.of(p)) }));
+  const drawn = series.some(words.served);
   const worst = data.losses.current?.[0];
   const offered = view.group ?? (worst && { by: data.losses.by, group: worst.group });
   const end = Math.max(Date.parse((data.refusal ?? data.answer).epoch.end), series.at(-1)?.time ?? 0);
-  const past = data.losses.past ?? [];
   return html("section.card", { id: "history" },
     heading("History", html("div.chips", ["hour", "day", "month"].map((p) => chip(view, `period-${p}`, words.sentence(p), p === view.period, { period: p })))),
     html("div.chips.figures",
       chip(view, "trend", "Routers", !mean && !view.group, { mean: undefined, group: undefined }),
       offered && chip(view, "trend-group", `Routers in ${offered.group}`, !mean && view.group !== undefined, { mean: undefined, group: offered }),
-      means.map((name) => chip(view, `mean-${name}`, `Mean ${titleOf(data, name).toLowerCase()}`, name === mean, { mean: name }))),
-    series.length > 0
-      ? trend(view, series, { stepMs: step_seconds * 1000, end, whole: !mean, label, describe })
+      means.map((name) => chip(view, `mean-${name}`, fieldFigure(data, name, "mean").label, name === mean && !summed, { mean: name, sum: false })),
+      summable && chip(view, "trend-sum", fieldFigure(data, mean, "sum").label, summed, { sum: true })),
+    drawn
+      ? trend(view, series.filter((p) => p.alone || words.served(p)), { ...figure, cuts, stepMs: step_seconds * 1000, end })
       : html("p.note.empty", `This router has no record of that for the last ${period}.`),
-    period !== "hour" && series.length > 0 && note(`Each point is the moment with the fewest routers in ${words.span(step_seconds)}, so that no outage is hidden.`),
-    past.length > 0 && html("div.past", html("h3", "Earlier losses"), past.map((loss) => html("p", words.loss(loss, data.now)))));
+    figure.caveat && note(figure.caveat),
+    period !== "hour" && drawn && note(`Each point is the moment with the fewest routers in ${words.span(step_seconds)}, so that no outage is hidden.`),
+    earlier(data));
 }

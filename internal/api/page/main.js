@@ -42,7 +42,8 @@ function setText(id, text) {
 }
 
 function cards() {
-  if (!data.answer) return [standing(data), history(data, view), health(data)];
+  // One router's figures are only its record again, and there is nobody to compare it with.
+  if (!data.answer || data.answer.count.high < 2) return [standing(data), history(data, view), health(data)];
   const stacks = { left: histograms(data, view), right: [...categories(data, view), ...guesses(data)] };
   return [
     standing(data),

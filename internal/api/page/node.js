@@ -1,5 +1,7 @@
 // Asks the node for all that the page shows. A router is slow, so nothing is asked for twice.
 
+import { inPercent } from "./percent.js";
+
 const TIMEOUT_MS = 8000;
 const MAX_MODELS = 3;
 
@@ -51,5 +53,5 @@ export async function load(historyQuery) {
     answer && once("place", [moment, record], () => placeOf(record, answer)),
   ]);
   const shared = { status, record, questions, losses, history, historyQuery, now: Date.parse(status.mesh_time) };
-  return answer ? { ...shared, answer, endedAt, ...place } : { ...shared, refusal: body };
+  return inPercent(answer ? { ...shared, answer, endedAt, ...place } : { ...shared, refusal: body });
 }

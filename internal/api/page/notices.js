@@ -1,6 +1,8 @@
 // What is going on, in a member's words.
 
 import { html } from "./dom.js";
+import * as outages from "./outages.js";
+import { alone } from "./parts.js";
 import * as words from "./words.js";
 
 const MAX_LOSSES = 5;
@@ -12,8 +14,8 @@ const starting = ({ status }) => status.first_answer_in_seconds > 0 || (!status.
 export function stateOf(data, replying, expired) {
   if (!replying) return { kind: "bad", label: "No reply", blank: "all" };
   if (!data || expired) return { kind: "wait", label: "Checking", blank: "all" };
+  if (alone(data)) return { kind: "cut", label: "Alone", blank: data.refusal && "answer" };
   if (data.refusal) return { kind: "wait", label: starting(data) ? "Just started" : data.status.joined ? "No figures" : "Not joined", blank: "answer" };
-  if (has(data.status, "no_contacts")) return { kind: "cut", label: "Alone" };
   return data.answer.scope.kind === "whole" ? { kind: "ok", label: "Whole mesh" } : { kind: "cut", label: "Part of the mesh" };
 }
 
@@ -36,16 +38,39 @@ function waiting(data) {
     `They try again every ${words.span(status.epoch_seconds / 2)}.`);
 }
 
-function missing({ answer: { scope, count }, losses, now }) {
-  const current = losses.current ?? [];
-  const lines = current.slice(0, MAX_LOSSES).map((loss) => words.loss(loss, now));
+function missing(data) {
+  const { answer: { scope, count }, losses } = data;
+  const [current, at] = [losses.current ?? [], outages.timesOf(data)];
+  const lines = current.slice(0, MAX_LOSSES).map((loss) => outages.loss(loss, at));
   if (current.length > MAX_LOSSES) lines.push(`And ${current.length - MAX_LOSSES} more, marked in the list below.`);
   if (scope.kind === "whole") return lines.length > 0 && notice("missing", "cut", "Some routers have gone missing", lines);
+  const oneFall = !losses.unplaced && current.every((loss) => !loss.later && loss.since === scope.since);
   const heading = scope.usual_count > count.low
-    ? `${words.count({ low: scope.usual_count - count.high, high: scope.usual_count - count.low })} of the usual ${words.routers(scope.usual_count)} missing${scope.since ? ` since ${words.moment(scope.since, now)}` : ""}`
+    ? `${words.count({ low: scope.usual_count - count.high, high: scope.usual_count - count.low })} of the usual ${words.routers(scope.usual_count)} missing${oneFall ? "" : "; short"} since ${at(scope.since)}`
     : "This router sees only part of the mesh";
-  return notice("missing", "cut", heading, lines,
-    `They are down, or cut off from this router. The figures below are right for the ${words.about(count)} that it can reach.`);
+  const madeUp = current.reduce((sum, loss) => sum + loss.missing.low, 0) > scope.usual_count - count.low && "Routers have joined elsewhere, which makes up part of the number.";
+  const cause = 2 * count.high < scope.usual_count ? "This router is on the smaller side, so the fault may well be near it." : "They are down, or cut off from this router.";
+  return notice("missing", "cut", heading, lines, outages.unplaced(losses), madeUp,
+    `${cause} The figures below are right for the ${words.about(count)} that it can reach.`);
+}
+
+function isolated(data) {
+  if (has(data.status, "no_contacts")) {
+    return notice("alone", "cut", "This router has no way to reach any other",
+      "It has nobody to compare with. Unless it is the first router of a new mesh, ask the operator for another router's address.");
+  }
+  const cut = data.losses.cut_off?.find((c) => c.alone && !c.until);
+  return notice("alone", "cut", "This router reaches no other",
+    `${cut ? `It has been cut off since ${outages.timesOf(data)(cut.since)}${cut.undated ? " or earlier" : ""}. ` : ""}It cannot tell how the others are, and has nobody to compare with.`,
+    "Check its cables, its internet connection and any tunnel or firewall. If those work, tell the operator. It rejoins by itself.");
+}
+
+function uncounted({ status }) {
+  return status.uptime_seconds < 2 * status.epoch_seconds
+    ? notice("uncounted", "wait", "This router is not counted yet",
+      `The figures below will include it once it has been up and connected for ${words.span(status.epoch_seconds)} or a little more.`)
+    : notice("uncounted", "wait", "This router may not be counted",
+      "The figures below are right, but it has no proof that they include it. That happens just after a cut, and on a slow or lossy line.");
 }
 
 export function notices(data, replying, expired) {
@@ -53,10 +78,6 @@ export function notices(data, replying, expired) {
     return [notice("gone", "bad", "This router is not answering", "It may be restarting, or this device may have left its network. The page keeps trying.")];
   }
   if (!data || expired) return [];
-  const alone = has(data.status, "no_contacts") && notice("alone", "cut", "This router has no way to reach any other",
-    "Its figures are its own, not the mesh's. Unless it is the first router of a new mesh, ask the operator for another router's address.");
-  if (data.refusal) return [alone, waiting(data)];
-  const uncounted = !data.status.counted && notice("uncounted", "wait", "This router is not counted yet",
-    `The figures below are of the other routers. They will include it once it has been up and connected for ${words.span(data.status.epoch_seconds)} or a little more.`);
-  return [alone, missing(data), uncounted];
+  if (alone(data)) return [isolated(data), data.refusal && starting(data) && waiting(data)];
+  return data.refusal ? [waiting(data)] : [missing(data), !data.status.counted && uncounted(data)];
 }

@@ -6,6 +6,10 @@ import { REFUSED, title } from "./words.js";
 
 export const note = (...text) => html("p.note", text);
 export const unitOf = (data, name) => own(data.questions.fields, name)?.unit;
+export const partial = (data) => data.answer?.scope.kind === "partition";
+export const everyone = (data) => (partial(data) ? "all routers in reach" : "all routers");
+// The answer is asked for first, so it and the status can be a moment apart.
+export const alone = (data) => data.status.alone || (!data.refusal && data.answer.scope.alone);
 export const titleOf = (data, name) => title(name, unitOf(data, name));
 export const fieldsWith = (data, key) => Object.entries(data.answer.fields).filter(([, field]) => field[key]);
 export const heading = (text, ...beside) => html("div.heading", html("h2", text), beside);

@@ -2,19 +2,22 @@
 
 import { bar, rankScale } from "./charts.js";
 import { html, own } from "./dom.js";
-import { big, groupOf, heading, note, titleOf, unitOf } from "./parts.js";
+import { big, everyone, groupOf, heading, note, partial, titleOf, unitOf } from "./parts.js";
 import * as words from "./words.js";
 
 const MAX_NUMBERS = 8;
 const MAX_CLASSES = 4;
 
-function comparison(ranks, unit, edges) {
+function comparison(data, name, ranks) {
   const [{ verdict, median, group }] = ranks;
+  const { unit, lower = "lower", higher = "higher" } = own(data.questions.fields, name) ?? {};
+  const edges = own(data.answer.fields, name)?.histogram?.edges;
+  const among = partial(data) ? `reach${group ? ` in ${group}` : ""}` : group ?? "the mesh";
   return [
     html("p.verdict", words.sentence(verdict)),
-    words.served(median) && html("p.typical", `The middle router in ${group ?? "the mesh"} has ${words.withUnit(words.binRange(median, edges), unit)}.`),
+    words.served(median) && html("p.typical", `The middle router in ${among} has ${words.withUnit(words.binRange(median, edges), unit)}.`),
     ranks.map((rank) => html("div", html("p.rank", words.sentence(rank.text)), rankScale(rank))),
-    html("p.ends", { "aria-hidden": "true" }, html("span", "lowest"), html("span", "highest")),
+    html("p.ends", { "aria-hidden": "true" }, html("span", lower), html("span", higher)),
   ];
 }
 
@@ -28,7 +31,7 @@ export function standing(data) {
     html("div.standing",
       html("h3", titleOf(data, name)),
       big(words.format(v), unitOf(data, name)),
-      html("div.answered", lapse(name) && note(`Not counted: ${lapse(name).why}`), ranksOf(name).length > 0 && comparison(ranksOf(name), unitOf(data, name), own(data.answer.fields, name)?.histogram?.edges)));
+      html("div.answered", lapse(name) && note(`Not counted: ${lapse(name).why}`), ranksOf(name).length > 0 && comparison(data, name, ranksOf(name))));
   const tag = ([name, v]) => html("span.tag", `${titleOf(data, name)}: `, html("b", v), lapse(name) ? " (not counted)" : groupOf(data, name) !== v && ` (counted as ${groupOf(data, name)})`);
   return html("section.card", { id: "standing" },
     heading("This router", entries.filter(([, v]) => typeof v === "string").map(tag)),
@@ -53,7 +56,7 @@ function guess(data, { model, class: best, certain, probabilities, missing_featu
     heading(`Guessing the ${what}`),
     html("p.lead", sentences.join(" ")),
     html("div.rows.chances", probabilities.filter((p, i) => i < MAX_CLASSES || p.class === real).map(row)),
-    note("Each chance is learned from the values of all routers."));
+    note(`Each chance is learned from the values of ${everyone(data)}.`));
 }
 
 export const guesses = (data) => data.predictions.map((p) => guess(data, p)).filter(Boolean);

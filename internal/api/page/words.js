@@ -15,7 +15,7 @@ export function format(x, digits = 4, roundingMode = "halfExpand") {
 
 export const short = (x) => (Math.abs(x) >= 1e4 && Math.abs(x) < 1e12 ? x.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 4 }) : format(x));
 
-export const withUnit = (text, unit) => (unit ? `${text} ${unit}` : text);
+export const withUnit = (text, unit) => (unit && text !== REFUSED ? text.replace(/( or more)?$/, (end) => `${unit === "%" ? "" : " "}${unit}${end}`) : text);
 
 export const value = (n) => (served(n) ? format(n.value) : REFUSED);
 
@@ -62,12 +62,15 @@ export function percentile(p) {
   return p === "50" ? "Median" : `${p}${suffix} percentile`;
 }
 
-export function correlation(r, other) {
+// beyond says what a percentile means, from its nearer end.
+export const beyond = (p, { lower = "lower", higher = "higher" } = {}) => `up to ${format(Math.min(p, 100 - p))}% are ${p > 50 ? higher : lower}`;
+
+export function correlation(r, other, everyone) {
   if (!served(r)) return `Its link with ${other} is ${REFUSED}.`;
   const size = Math.abs(r.value);
   const strength = size < 0.3 ? "a little " : size < 0.7 ? "" : "strongly ";
   const gist = size < 0.1 ? `it has next to no link with ${other}` : `a higher value goes ${strength}with ${r.value > 0 ? "higher" : "lower"} ${other}`;
-  return `Over all routers, ${gist} (correlation ${range(r, 2)}).`;
+  return `Over ${everyone}, ${gist} (correlation ${range(r, 2)}).`;
 }
 
 export const list = (items) => new Intl.ListFormat("en-GB").format(items);
@@ -104,14 +107,7 @@ export const minute = (time) => timeOfDay(time);
 export const day = (time) => new Date(time).toLocaleDateString("en-GB", { day: "numeric", month: "short" });
 
 // moment gives the day too, unless it is that of now.
-export const moment = (time, now) => (day(time) === day(now) ? minute(time) : `${minute(time)} on ${day(time)}`);
-
-export function loss({ group, missing, before, since, until }, now) {
-  const all = missing.low === before.low && missing.high === before.high;
-  const howMany = !served(missing) ? "some routers" : all && before.high > 1 ? `all ${about(before)} routers` : `${about(missing)} of ${about(before)}`;
-  const lasted = (Date.parse(until) - Date.parse(since)) / 1000;
-  return `${group}: ${howMany} missing ${until ? `from ${moment(since, now)}, for ${span(lasted)}` : `since ${moment(since, now)}`}.`;
-}
+export const moment = (time, now, seconds) => `${(seconds ? clock : minute)(time)}${day(time) === day(now) ? "" : ` on ${day(time)}`}`;
 
 export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 

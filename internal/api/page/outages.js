@@ -1,0 +1,34 @@
+// Who is missing and since when, in words. What the router did not see, it says that it does not know.
+
+import { about, moment, served, span } from "./words.js";
+
+const lasting = (since, until) => `for ${span((Date.parse(until) - Date.parse(since)) / 1000)}`;
+const some = (missing) => (served(missing) ? about(missing) : "some");
+
+function howMany({ missing, before, partial }) {
+  if (partial) return `${some(missing)} more`;
+  const all = missing.low === before.low && missing.high === before.high;
+  return all && before.high > 1 ? `all ${about(before)} routers` : `${some(missing)} of ${about(before)}`;
+}
+
+// loss writes times with the function at.
+export function loss(l, at) {
+  const later = (l.later ?? []).map((fall) => `; ${some(fall.missing)} of them since ${fall.since ? at(fall.since) : "a time unknown"}`).join("");
+  if (l.undated) {
+    return `${l.group}: ${some(l.missing)} fewer than the ${about(l.before)} at ${at(l.before_at)}${l.until ? `, until ${at(l.until)}` : ` (this router does not know since when)${later}`}.`;
+  }
+  return `${l.group}: ${howMany(l)} missing ${l.until ? `from ${at(l.since)}, ${lasting(l.since, l.until)}` : `since ${at(l.since)}${later}`}.`;
+}
+
+export function unplaced({ unplaced: n, late, by, current }) {
+  const why = late ? ": it was not there when they went missing. One that has been running longer can tell" : "";
+  return n && `This router does not know the ${by.replaceAll("_", " ")} of ${current ? `the other ${about(n)}` : "those missing"}${why}.`;
+}
+
+export function cutOff({ alone, fewest, usual_count, since, until, undated }, at) {
+  const how = alone ? "was cut off from all others" : `reached only ${about(fewest)} of the usual ${usual_count.toLocaleString("en")}`;
+  return `This router ${how} from ${at(since)}${undated ? ` or earlier, until ${at(until)}` : `, ${lasting(since, until)}`}.`;
+}
+
+// timesOf gives times to the minute, or to the second in a mesh that answers several times a minute.
+export const timesOf = ({ now, status }) => (time) => moment(time, now, status.epoch_seconds < 30);

@@ -1,0 +1,70 @@
+package history
+
+import (
+	"time"
+
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
+)
+
+// A fall is dated only if the node had answers within this many epochs of it. A large outage may be followed by a few refusals.
+const blurEpochs = 4
+
+// usualSlack is how far a count may be from a side's usual count and still be the one that it fell from, as the label itself allows.
+const usualSlack = 0.01
+
+// census is what one answer says of the mesh's size and its regions.
+type census struct {
+	at       time.Time
+	scope    tidepool.Scope
+	minority bool
+	total    tidepool.Number
+	by       string
+	groups   map[string]tidepool.Number
+}
+
+func censusOf(answer *tidepool.Answer, q *mesh.Questions) census {
+	c := census{at: answer.Epoch.End, scope: answer.Scope, minority: answer.Minority() || answer.Scope.Alone, total: answer.Count}
+	if c.partition() && c.scope.Since.IsZero() {
+		c.scope.Since = c.at
+	}
+	if f := q.Locality(); f != nil {
+		c.by, c.groups = f.Name, make(map[string]tidepool.Number, len(f.Values))
+		for _, value := range f.Values {
+			c.groups[value] = routersWith(answer.Fields[f.Name], value)
+		}
+	}
+	return c
+}
+
+func (c census) partition() bool { return c.scope.Kind == tidepool.ScopePartition }
+
+// fellFrom reports whether an earlier count is the usual one of this side.
+func (c census) fellFrom(total tidepool.Number) bool {
+	usual := float64(c.scope.UsualCount)
+	return total.Low <= usual*(1+usualSlack) && total.High >= usual*(1-usualSlack)
+}
+
+// changedAt dates what has changed since the last answer. It is not ok if the node had none for too long to tell.
+func (c census) changedAt(last census, epoch time.Duration) (at time.Time, ok bool) {
+	at = c.at
+	if c.partition() && !last.partition() && c.scope.Since.After(last.at.Add(-epoch)) {
+		at = c.scope.Since // the side's own word, which all of its routers share
+	}
+	if blur := blurEpochs * epoch; at.Sub(last.at) > blur || c.at.Sub(at) > blur {
+		return c.at, false
+	}
+	return at, true
+}
+
+// shortfall bounds how far a count lies below an earlier one.
+func shortfall(before, now tidepool.Number) tidepool.Span {
+	if !before.Served || !now.Served {
+		return tidepool.Span{}
+	}
+	return tidepool.Span{Low: before.Low - now.High, High: before.High - now.Low, Served: true}
+}
+
+func exceeds(missing tidepool.Span, before tidepool.Number, share, routers float64) bool {
+	return missing.Served && missing.Low >= max(share*before.Low, routers)
+}
