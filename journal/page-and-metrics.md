@@ -54,3 +54,9 @@ refuses in the lost region would otherwise hide the loss.
 - `accept-losses` also refuses with no peer or no answer: for two epochs after a cut, the answer in hand is still the whole mesh's.
 - "Loss 0.0002. In the bottom half" was the best line of its region. Verdicts now always use the field's word, and fractions are shown in percent.
   A new key in the mesh file would have left existing meshes as they were, so the range decides, and the name `loss` gives "better".
+
+## The page's size
+
+The new wording took the MIPS binary over its limit, which it crosses in steps of 64 KiB. Packaged binaries now embed the scripts and styles
+gzipped, through a build overlay, and serve them as they are. Unpacking on the router would have linked a decompressor, and committed
+archives could go stale. `index.html` and `openapi.yaml` stay plain, since `curl` reads those.

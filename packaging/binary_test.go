@@ -4,9 +4,12 @@ import (
 	"debug/buildinfo"
 	"debug/elf"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -49,6 +52,22 @@ func TestMIPSBinaryIsSmallStaticAndSoftFloat(t *testing.T) {
 	check(t, err)
 	if !slices.Contains(build.Settings, debug.BuildSetting{Key: "GOMIPS", Value: "softfloat"}) {
 		t.Errorf("the binary needs an FPU: %v", build.Settings)
+	}
+}
+
+func TestPackagedBinaryServesThePagesFilesCompressed(t *testing.T) {
+	n := startNode(t, buildBinary(t, runtime.GOARCH), `{}`)
+	eventually(t, func() error { _, err := n.client.Status(t.Context()); return err })
+	for _, name := range []string{"main.js", "style.css"} {
+		want, err := os.ReadFile("../internal/api/page/" + name)
+		check(t, err)
+		reply, err := http.Get("http://" + n.client.Addr + "/page/" + name)
+		check(t, err)
+		got, err := io.ReadAll(reply.Body)
+		reply.Body.Close()
+		if err != nil || !reply.Uncompressed || string(got) != string(want) {
+			t.Errorf("%s: compressed %v, %d bytes of %d, %v", name, reply.Uncompressed, len(got), len(want), err)
+		}
 	}
 }
 

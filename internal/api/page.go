@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"embed"
 	"net/http"
 	"path"
@@ -11,6 +12,9 @@ import (
 //
 //go:embed page openapi.yaml
 var files embed.FS
+
+// gzipMagic marks the scripts and styles that packaging/binary.sh has compressed. Every browser takes them as they are.
+const gzipMagic = "\x1f\x8b"
 
 var contentTypes = map[string]string{".js": "text/javascript; charset=utf-8", ".css": "text/css; charset=utf-8", ".svg": "image/svg+xml"}
 
@@ -29,6 +33,9 @@ func file(name, contentType string) endpoint {
 	return func(*http.Request, []byte) (reply, error) {
 		body, err := files.ReadFile(name)
 		header := map[string]string{"Content-Security-Policy": contentPolicy}
+		if bytes.HasPrefix(body, []byte(gzipMagic)) {
+			header["Content-Encoding"] = "gzip"
+		}
 		return reply{code: http.StatusOK, contentType: contentType, body: body, header: header}, err
 	}
 }

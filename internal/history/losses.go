@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"tidepool.example/tidepool"
@@ -214,8 +215,8 @@ func (l *losses) current() (out []tidepool.Loss) {
 		}
 		out = append(out, loss.Loss)
 	}
-	slices.SortFunc(out, func(a, b tidepool.Loss) int {
-		return cmp.Or(cmp.Compare(b.Missing.Low, a.Missing.Low), cmp.Compare(a.Group, b.Group))
+	sort.Slice(out, func(i, j int) bool {
+		return cmp.Or(cmp.Compare(out[j].Missing.Low, out[i].Missing.Low), cmp.Compare(out[i].Group, out[j].Group)) < 0
 	})
 	return out
 }
