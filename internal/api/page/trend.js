@@ -51,9 +51,9 @@ function runsOf(points, shades) {
       runs.push([p]);
       continue;
     }
-    const left = last.partition && between.find(({ from, to }) => from <= last.time && to < p.time);
+    const left = last.partition && !p.partition && between.find(({ from }) => from <= last.time);
     const entered = p.partition && between.findLast(({ from }) => from > last.time);
-    const turn = entered ? entered.from : left && left.to;
+    const turn = entered ? entered.from : left && Math.min(left.to, p.time);
     runs.at(-1).push(...(turn ? [{ ...last, time: turn }, { ...p, time: turn }] : []), p);
   }
   return runs;
