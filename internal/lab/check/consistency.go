@@ -85,8 +85,9 @@ type fit struct {
 	kind   Kind // empty if they do
 	detail string
 	// truth is that of a set of nodes that explains them all, unless weak is set: then they only agree with each other.
-	truth *truth
-	weak  bool
+	truth  *truth
+	weak   bool
+	errors Errors
 	// count is what the number of nodes covered may be.
 	count interval
 }
@@ -94,7 +95,8 @@ type fit struct {
 func (v *view) fit(a *Answer, figures []figure) fit {
 	f, known := v.fits[a]
 	if !known {
-		if f = v.findFit(figures, v.witnessOf(a)); v.fits == nil {
+		f = v.findFit(figures, v.witnessOf(a))
+		if f.errors.note(figures, f.truth); v.fits == nil {
 			v.fits = map[*Answer]fit{}
 		}
 		v.fits[a] = f

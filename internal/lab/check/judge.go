@@ -256,8 +256,8 @@ func (j *judge) settle(grp *group, v verdict) {
 		v = j.gradeUndated(grp, figures, v)
 	}
 	if r.AnswersChecked += grp.nodes; v.view != nil {
-		r.WorstError.note(figures, v.fit.truth)
-		j.misses.add(figures, v.fit.truth, grp.nodes)
+		r.WorstError.raise(v.fit.errors)
+		j.misses.add(v.fit.errors, grp.nodes)
 	}
 	if v.kind == "" {
 		if v.fit.weak {

@@ -16,9 +16,7 @@ type groupError struct {
 	nodes int
 }
 
-func (m *misses) add(figures []figure, t *truth, nodes int) {
-	var e Errors
-	e.note(figures, t)
+func (m *misses) add(e Errors, nodes int) {
 	m.groups, m.nodes = append(m.groups, groupError{max(e.Count, e.Mean, e.Fraction), nodes}), m.nodes+nodes
 }
 

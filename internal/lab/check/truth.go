@@ -199,6 +199,10 @@ func (t *truth) fits(figures []figure) bool {
 	return !missed
 }
 
+func (w *Errors) raise(to Errors) {
+	*w = Errors{max(w.Count, to.Count), max(w.Mean, to.Mean), max(w.Fraction, to.Fraction), max(w.Variance, to.Variance)}
+}
+
 // note raises the worst errors to those of one answer.
 func (w *Errors) note(figures []figure, t *truth) {
 	worst := [...]*float64{measureCell: &w.Count, measureMean: &w.Mean, measureVariance: &w.Variance, measureFraction: &w.Fraction}
