@@ -45,32 +45,32 @@ linters:
             - pkg: text/template
               desc: templates stop the linker from dropping unused methods
         # The parts of the protocol import one way, in the order of internal/protocol/doc.go. Each rule bars a part from all before it.
+        before-wire:
+          files: ["**/internal/protocol/scope/*.go"]
+          deny: [{pkg: tidepool.example/tidepool/internal/protocol/wire, desc: it comes later in internal/protocol/doc.go}]
         before-meshtime:
-          files: ["**/internal/protocol/wire/*.go"]
+          files: ["**/internal/protocol/{scope,wire}/*.go"]
           deny: [{pkg: tidepool.example/tidepool/internal/protocol/meshtime, desc: it comes later in internal/protocol/doc.go}]
         before-env:
-          files: ["**/internal/protocol/{wire,meshtime}/*.go"]
+          files: ["**/internal/protocol/{scope,wire,meshtime}/*.go"]
           deny: [{pkg: tidepool.example/tidepool/internal/protocol/env, desc: it comes later in internal/protocol/doc.go}]
         before-revision:
-          files: ["**/internal/protocol/{wire,meshtime,env}/*.go"]
+          files: ["**/internal/protocol/{scope,wire,meshtime,env}/*.go"]
           deny: [{pkg: tidepool.example/tidepool/internal/protocol/revision, desc: it comes later in internal/protocol/doc.go}]
-        before-scope:
-          files: ["**/internal/protocol/{wire,meshtime,env,revision}/*.go"]
-          deny: [{pkg: tidepool.example/tidepool/internal/protocol/scope, desc: it comes later in internal/protocol/doc.go}]
         before-sampling:
-          files: ["**/internal/protocol/{wire,meshtime,env,revision,scope}/*.go"]
+          files: ["**/internal/protocol/{scope,wire,meshtime,env,revision}/*.go"]
           deny: [{pkg: tidepool.example/tidepool/internal/protocol/sampling, desc: it comes later in internal/protocol/doc.go}]
         before-presence:
-          files: ["**/internal/protocol/{wire,meshtime,env,revision,scope,sampling}/*.go"]
+          files: ["**/internal/protocol/{scope,wire,meshtime,env,revision,sampling}/*.go"]
           deny: [{pkg: tidepool.example/tidepool/internal/protocol/presence, desc: it comes later in internal/protocol/doc.go}]
         before-handin:
-          files: ["**/internal/protocol/{wire,meshtime,env,revision,scope,sampling,presence}/*.go"]
+          files: ["**/internal/protocol/{scope,wire,meshtime,env,revision,sampling,presence}/*.go"]
           deny: [{pkg: tidepool.example/tidepool/internal/protocol/handin, desc: it comes later in internal/protocol/doc.go}]
         before-seal:
-          files: ["**/internal/protocol/{wire,meshtime,env,revision,scope,sampling,presence,handin}/*.go"]
+          files: ["**/internal/protocol/{scope,wire,meshtime,env,revision,sampling,presence,handin}/*.go"]
           deny: [{pkg: tidepool.example/tidepool/internal/protocol/seal, desc: it comes later in internal/protocol/doc.go}]
         before-mixing:
-          files: ["**/internal/protocol/{wire,meshtime,env,revision,scope,sampling,presence,handin,seal}/*.go"]
+          files: ["**/internal/protocol/{scope,wire,meshtime,env,revision,sampling,presence,handin,seal}/*.go"]
           deny: [{pkg: tidepool.example/tidepool/internal/protocol/mixing, desc: it comes later in internal/protocol/doc.go}]
     exhaustive:
       default-signifies-exhaustive: true

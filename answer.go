@@ -31,6 +31,8 @@ type Scope struct {
 	Since time.Time `json:"since,omitzero"`
 	// Alone is set if the answer covers one router that reaches no other. Its figures are only that router's record.
 	Alone bool `json:"alone,omitempty"`
+	// Joining is how many routers were connected at the epoch's end, but had started too late to be counted.
+	Joining int64 `json:"joining"`
 }
 
 // Heading says which routers, when and under which questions a reply speaks for.

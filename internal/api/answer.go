@@ -15,7 +15,7 @@ func EpochOf(id protocol.EpochID, length time.Duration) tidepool.Epoch {
 }
 
 func headingOf(r *protocol.Result, length time.Duration) tidepool.Heading {
-	scope := tidepool.Scope{Kind: tidepool.ScopeWhole, Side: fmt.Sprintf("%016x", r.Side), UsualCount: int64(r.UsualCount)}
+	scope := tidepool.Scope{Kind: tidepool.ScopeWhole, Side: fmt.Sprintf("%016x", r.Side), UsualCount: int64(r.UsualCount), Joining: int64(r.Joining)}
 	if r.Partition {
 		scope.Kind, scope.Since = tidepool.ScopePartition, r.Since.End(length)
 	}

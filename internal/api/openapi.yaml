@@ -305,6 +305,7 @@ components:
         kind: {type: string, enum: [whole, partition]}
         side: {type: string, pattern: "^[0-9a-f]{16}$"}
         usual_count: {type: integer, format: int64, description: "The size that the side compares itself with, if it has one."}
+        joining: {type: integer, format: int64, description: "Routers that were connected at the end of the epoch, but had started too late to be counted."}
         since: {type: string, format: date-time, description: When the count fell short of it.}
         alone: {type: boolean, description: The answer covers one router that reaches no other.}
 

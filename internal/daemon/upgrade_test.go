@@ -8,20 +8,20 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/scope"
 	"tidepool.example/tidepool/internal/store"
 )
 
-// openCopy opens a copy of a data folder that the previous release wrote, in a mesh of ten with one revision.
+// openCopy opens a copy of a data folder that an earlier program wrote, in a mesh of ten.
 // The node is never run, so it sends nothing.
 func openCopy(t *testing.T, folder string) *Daemon {
 	t.Helper()
-	file, err := mesh.Load("testdata/format-1/mesh.toml")
+	file, err := mesh.Load(filepath.Join("testdata", filepath.Dir(folder), "mesh.toml"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	dir := t.TempDir()
-	if err := os.CopyFS(dir, os.DirFS(filepath.Join("testdata/format-1", folder))); err != nil {
+	if err := os.CopyFS(dir, os.DirFS(filepath.Join("testdata", folder))); err != nil {
 		t.Fatal(err)
 	}
 	d, err := Open(Config{Mesh: file, Dir: dir, Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)})
@@ -32,21 +32,26 @@ func openCopy(t *testing.T, folder string) *Daemon {
 	return d
 }
 
-func TestTheSizeAndLabelOfThePreviousReleaseCarryOver(t *testing.T) {
-	for folder, want := range map[string]protocol.Memory{
-		"whole":    {Epoch: 1, Counts: [2]uint32{10}},
-		"majority": {Epoch: 899625280, Counts: [2]uint32{7}, Usual: 10, Since: 899625280, Fell: 899625280},
-		"minority": {Epoch: 899625348, Counts: [2]uint32{3}, Usual: 10, Since: 899625348, Fell: 899625348, Minority: true},
+func TestTheSizeAndLabelOfEarlierProgramsCarryOver(t *testing.T) {
+	fell := func(epoch int64) scope.Falls { return scope.Falls{{Routers: 10, Epoch: epoch}} }
+	most := scope.Size{Routers: 10, Epoch: 899669002}
+	for folder, want := range map[string]scope.Memory{
+		"format-1/whole":    {Epoch: 1, Count: 10},
+		"format-1/majority": {Epoch: 899625280, Count: 7, Usual: 10, Since: 899625280, Falls: fell(899625280)},
+		"format-1/minority": {Epoch: 899625348, Count: 3, Usual: 10, Since: 899625348, Falls: fell(899625348), MinorityOf: 10},
+		"format-2/whole":    {Epoch: 899668995, Count: 10},
+		"format-2/majority": {Epoch: 899669003, Count: 7, Before: 10, Most: most, Usual: 10, Since: 899669003, Falls: fell(899669003)},
+		"format-2/minority": {Epoch: 899669004, Count: 3, Before: 10, Most: most, Usual: 10, Since: 899669003, Falls: fell(899669004), MinorityOf: 10},
 	} {
 		d := openCopy(t, folder)
-		if got := d.node.Saved(); got.Memory != want || len(got.Contacts) != 9 || len(d.store.Faults()) > 0 {
+		if got := d.node.Saved(); got.Memory != want || got.Newcomer || len(got.Contacts) != 9 || len(d.store.Faults()) > 0 {
 			t.Errorf("%s: %+v, faults %v", folder, got, d.store.Faults())
 		}
 	}
 }
 
 func TestTheRestOfItsDataFolderCarriesOver(t *testing.T) {
-	d := openCopy(t, "whole")
+	d := openCopy(t, "format-1/whole")
 	if token, err := store.ReadToken("testdata/format-1/whole"); err != nil || token != d.token {
 		t.Errorf("the token is another: %v", err)
 	}
@@ -61,5 +66,15 @@ func TestTheRestOfItsDataFolderCarriesOver(t *testing.T) {
 	}
 	if !slices.Equal(d.cfg.Join, []string{"127.0.0.1:7440"}) || d.saver.OnDisk().Budget.Owed == 0 {
 		t.Errorf("--join is %v and the budget %+v", d.cfg.Join, d.saver.OnDisk().Budget)
+	}
+}
+
+func TestTheRestOfAFolderOfPacketFormat2CarriesOver(t *testing.T) {
+	d := openCopy(t, "format-2/minority")
+	if token, err := store.ReadToken("testdata/format-2/minority"); err != nil || token != d.token {
+		t.Errorf("the token is another: %v", err)
+	}
+	if state := d.saver.OnDisk(); d.record.Len() != 2 || state.Budget.Owed == 0 || state.Counts != nil {
+		t.Errorf("the record is %+v and the state %+v", d.record, state)
 	}
 }

@@ -33,7 +33,7 @@ import (
 )
 
 // Format is the number of the packet format that this program speaks.
-const Format = 2
+const Format = 3
 
 // What each form adds to a payload.
 const (

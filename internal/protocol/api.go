@@ -7,6 +7,7 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/mixing"
+	"tidepool.example/tidepool/internal/protocol/scope"
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
 )
@@ -31,7 +32,7 @@ type (
 	// Turn shows how one turn at mixing went.
 	Turn = mixing.Turn
 	// Memory is what a side remembers of its size.
-	Memory = wire.Memory
+	Memory = scope.Memory
 )
 
 // EndedBy returns the newest epoch that has ended by t, in a mesh whose epochs have the given length.
@@ -80,7 +81,7 @@ type Config struct {
 // Saved is what a node wants back after a restart. Losing it costs time and the partition label, never a number.
 type Saved struct {
 	Contacts []Contact `json:"contacts"`
-	Memory   Memory    `json:"memory,omitzero"`
+	Memory   Memory    `json:"scope,omitzero"`
 	// Newcomer is set on a router that has only ever been on a minority.
 	Newcomer bool `json:"newcomer,omitempty"`
 }
@@ -100,7 +101,9 @@ type Result struct {
 	Partition  bool
 	UsualCount uint32
 	Since      EpochID
-	Totals     tally.Totals
+	// Joining is how many routers had started too late to be counted.
+	Joining uint32
+	Totals  tally.Totals
 }
 
 // Refusal says why a node has no result to serve.

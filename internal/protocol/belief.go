@@ -33,7 +33,7 @@ func (n parts) Believes(e EpochID, count float64) bool {
 // vouches reports whether the router has seen enough to serve a result of its own side. One that was not counted takes
 // the side's memory even if not, since its own is from before it was away and would later pass for a larger side's.
 func (n *Node) vouches(m *wire.Result, o *outcome) bool {
-	count, counted := m.Memory.Counts[0], o.counted
+	count, counted := m.Memory.Count, o.counted
 	switch {
 	case counted && n.presence.Witnessed(m) && (o.side == m.Side || n.believes(float64(count), secondHandShare)):
 		return true

@@ -4,11 +4,11 @@
 //
 // Node only joins the parts. Each owns its state, and imports none that is listed after it:
 //
+//	scope     the label, from counts
 //	wire      messages and their bytes
 //	meshtime  the shared clock, epochs and slots
 //	env       the time, chance, timers and the packet budget
 //	revision  which questions are in force
-//	scope     the label, from counts
 //	sampling  contacts, joining, and whether strangers can reach this router
 //	presence  links and floods: was I connected, and with whom
 //	handin    getting this router's record to a mixer

@@ -1,56 +1,72 @@
 package protocol
 
 import (
+	"math"
+	"slices"
+
+	"tidepool.example/tidepool/internal/protocol/mixing"
 	"tidepool.example/tidepool/internal/protocol/scope"
-	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
-// newcomer reports whether the router has never been counted other than on a minority, so that it cannot make one a majority.
-func (n *Node) newcomer() bool { return !n.veteran }
+// mostLeaves are remembered between two answers. Any more are a fall in a small mesh, and no shortfall in a large one.
+const mostLeaves = 16
 
 // Survey takes no silence for a cut while queues may explain it.
-func (n parts) Survey(e EpochID) (scope.Reach, bool) {
+func (n parts) Survey(e EpochID) (mixing.Reach, bool) {
 	answered, asked, done := n.sampler.Survey(e, n.presence.Lossy())
-	reach := scope.Reach{Answered: answered, Asked: asked}
+	reach := mixing.Reach{Answered: answered, Asked: asked}
 	return reach, done && (!reach.Poor() || !n.presence.Queued())
 }
 
-// Memory is what the router brings to a pass. It may have heard of its side's counts, and yet have last been counted on another.
-func (n parts) Memory() wire.Memory {
-	m := n.memory
-	m.Most = n.minorityOf
-	return m
+func (n parts) Memory() scope.Memory { return n.memory }
+
+func (n parts) Left(e EpochID) (routers uint32) {
+	for _, missedIn := range n.leaves {
+		if missedIn <= e {
+			routers++
+		}
+	}
+	return routers
+}
+
+// noteLeave takes a link's word that it is about to stop.
+func (n *Node) noteLeave() {
+	missedIn := n.coming().epoch
+	if n.coming().begun {
+		missedIn++
+	}
+	if len(n.leaves) < mostLeaves {
+		n.leaves = append(n.leaves, missedIn)
+	}
+}
+
+// joining reports whether the process started too late to be counted for an epoch, but so long before its end that no earlier one can have been.
+func (n *Node) joining(e EpochID) bool {
+	s, born := n.env.Schedule, n.env.Clock.At(n.env.Born)
+	return born > s.End(e-2).Add(-s.Part(30)) && born < s.End(e).Add(-s.Part(8))
 }
 
 // memoryToHandIn is empty on a side that is large enough to have mixers which were there for the whole epoch.
-func (n *Node) memoryToHandIn() wire.Memory {
-	if n.memory.Counts[0] < usualMixers || n.memory.Minority {
-		return parts{n}.Memory()
+func (n *Node) memoryToHandIn() scope.Memory {
+	if n.memory.Count < usualMixers || n.memory.Minority() {
+		return n.memory
 	}
-	return wire.Memory{}
+	return scope.Memory{}
 }
 
 // remember takes a side's memory for the node's own. counted says that it comes with an answer that covers the node.
-func (n *Node) remember(m wire.Memory, counted bool) {
+func (n *Node) remember(m scope.Memory, counted bool) {
 	// After a restart, a link may still offer the result before the one on the disk.
 	if m.Epoch < n.memory.Epoch && EpochID(n.memory.Epoch) < n.coming().epoch {
 		return
 	}
-	// Behind NAT, a router with an empty disk may as well be one of the missing.
-	if !m.Minority && (!m.WasMinority || !n.sampler.Dialable()) {
-		n.veteran = n.veteran || counted || n.memory.Minority || n.memory.WasMinority
-	}
-	switch {
-	case m.Minority || !counted:
-	case !m.WasMinority:
-		n.sampler.MarkVeterans(n.memory.Epoch == 0) // before a mesh's first count there is nothing to have joined
-		n.wiped = false
-	case n.wiped:
-		n.sampler.MarkVeterans(true) // others were wiped too, and in a small mesh one behind NAT may seem dialable without having been known
-	}
-	if counted {
-		n.minorityOf = scope.MinorityOf(m)
-	}
+	n.newcomer = n.newcomer && (m.Minority() || !counted && !n.joining(EpochID(m.Epoch)))
+	n.leaves = slices.DeleteFunc(n.leaves, func(missedIn EpochID) bool { return missedIn <= EpochID(m.Epoch) })
 	n.memory, n.included = m, n.included || counted
 	n.describeSide()
+}
+
+// shortfall grades how little of the usual count the side holds, from 0 for over 70% to 7, by halves of a halving.
+func (n *Node) shortfall() uint8 {
+	return uint8(min(max(2*math.Log2(float64(n.memory.Usual)/float64(max(n.memory.Count, 1))), 0), 7))
 }

@@ -33,13 +33,11 @@ type Node struct {
 	revisions revision.Shelf
 	verify    func([]byte) (*mesh.Revision, error)
 
-	memory wire.Memory
-	// minorityOf is the usual count of the minority that last counted the router, if it was one.
-	minorityOf uint32
-	// veteran is set once the router is known to have been in the mesh other than on a minority.
-	veteran, forgive bool
-	// wiped is set if it came with an empty disk and peers knew its address, until it is counted on a side that has not been a minority.
-	wiped bool
+	memory scope.Memory
+	// leaves has, for each link that has left politely since the memory's answer, the first epoch that misses it.
+	leaves []EpochID
+	// newcomer is set until the router has been counted or joining other than on a minority.
+	newcomer, forgive bool
 	// included is set once a count has included the router. Any number of others may have started with it, so until then no count limits the mesh's size.
 	included bool
 	// strainedAt is when the process last waited for the CPU or for queues or ran out of budget, and withheld the count by which the last shows.
@@ -52,9 +50,9 @@ func New(cfg Config, host Host, now Instant) *Node {
 	n := &Node{
 		env: env.New(cfg.ID, cfg.Epoch, host, now), host: host, turn: cfg.Turn,
 		record: cfg.Record, revisions: cfg.Revisions[:1:1], verify: cfg.Verify,
-		memory: cfg.Saved.Memory, veteran: cfg.Saved.Memory.Epoch != 0 && !cfg.Saved.Newcomer, strainedAt: now - 2*cfg.Epoch,
-		included: cfg.Saved.Memory.Epoch != 0, minorityOf: scope.MinorityOf(cfg.Saved.Memory),
-		answers: answers{keep: max(cfg.KeepResults, 2)},
+		memory: cfg.Saved.Memory, newcomer: cfg.Saved.Memory.Epoch == 0 || cfg.Saved.Newcomer, strainedAt: now - 2*cfg.Epoch,
+		included: cfg.Saved.Memory.Epoch != 0,
+		answers:  answers{keep: max(cfg.KeepResults, 2)},
 	}
 	n.steerClock()
 	n.presence = presence.New(&n.env, parts{n})
@@ -67,9 +65,6 @@ func New(cfg Config, host Host, now Instant) *Node {
 		saved[i] = wire.Contact{Addr: wire.AddressOf(c.Addr), Kin: c.Kin}
 	}
 	n.sampler = sampling.New(&n.env, sampling.Side{}, saved, cfg.Port)
-	if n.veteran && n.memory.Usual == 0 {
-		n.sampler.MarkVeterans(true)
-	}
 	n.restart()
 	n.sampler.Search(true)
 	n.SetSeeds(now, cfg.Seeds)
@@ -85,7 +80,7 @@ func (n *Node) restart() {
 
 // Saved returns what the node wants back after a restart.
 func (n *Node) Saved() Saved {
-	saved := Saved{Memory: n.memory, Newcomer: n.newcomer(), Contacts: []Contact{}}
+	saved := Saved{Memory: n.memory, Newcomer: n.newcomer, Contacts: []Contact{}}
 	if n.sampler.Joined() {
 		for _, c := range n.sampler.Contacts() {
 			saved.Contacts = append(saved.Contacts, Contact{c.Addr.AddrPort(), c.Kin})

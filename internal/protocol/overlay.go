@@ -8,7 +8,6 @@ import (
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/revision"
 	"tidepool.example/tidepool/internal/protocol/sampling"
-	"tidepool.example/tidepool/internal/protocol/scope"
 	"tidepool.example/tidepool/internal/protocol/seal"
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
@@ -67,7 +66,7 @@ func (n parts) Describe(to wire.Peer, b *wire.Beat) {
 	}
 }
 
-func (n *Node) size() int { return int(n.memory.Counts[0]) }
+func (n *Node) size() int { return int(n.memory.Count) }
 
 // describeSide tells the parts what has changed about the node and its side.
 func (n *Node) describeSide() {
@@ -77,11 +76,11 @@ func (n *Node) describeSide() {
 	if !n.included && n.sampler.Outgrown(usual) {
 		size, usual = 0, 0 // the mesh has outgrown its count, and could not bear the habits of a small one
 	}
-	n.presence.Size, n.presence.Shortfall = size, max(scope.Shortfall(n.memory), n.sampler.Shortfall())
+	n.presence.Size, n.presence.Shortfall = size, max(n.shortfall(), n.sampler.Shortfall())
 	n.presence.Crowded = n.sampler.Live() > manyContacts
 	n.sampler.SetSide(sampling.Side{
 		Questions: n.revisions.Questions(e), Kin: tally.LayoutOf(n.revisions.For(e).Questions).Kin(n.record),
-		Size: size, Usual: usual, Partition: n.memory.Usual != 0, Veteran: n.veteran,
+		Size: size, Usual: usual, Partition: n.memory.Usual != 0,
 	})
 }
 
@@ -92,6 +91,9 @@ func (n *Node) onBeat(from wire.Peer, m *wire.Beat) {
 	}
 	if sent := slot + meshtime.Slot(int16(m.Slot-uint16(slot))); sent.Coming() == n.coming().epoch {
 		n.coming().hear(from.Addr, m.Hint, true)
+	}
+	if m.Bye && m.Picked && n.presence.Linked(from.ID) {
+		n.noteLeave()
 	}
 	// A beat of an earlier slot may be a copy from before a cut.
 	if n.presence.OnBeat(from, m); m.Slot == uint16(n.presence.Slot()) {
@@ -165,10 +167,6 @@ func (n *Node) onProbe(from wire.Peer, m *wire.Probe) {
 		return
 	}
 	n.noteLine(from.ID, n.presence.Marked())
-	if m.Known && !n.veteran {
-		n.veteran, n.wiped = true, n.env.Now-n.env.Born < n.env.Schedule.Part(2) // later, peers know any joiner
-		n.describeSide()
-	}
 	var links []wire.Contact
 	for link, dialable := range n.presence.Links {
 		if dialable && link.ID != from.ID && m.Want > 0 {

@@ -247,8 +247,9 @@ func (n *Node) start(p *pass) {
 	var record *wire.Record
 	if n.presence.Ran(p.epoch) || n.presence.Forgot(p.epoch) {
 		entry := tally.LayoutOf(revision.Questions).Entry(n.record, p.epoch.End(time.Duration(e.Schedule)))
-		record = &wire.Record{Name: e.ID, Newcomer: n.newcomer(), Forgive: n.forgive, Entry: entry}
+		record = &wire.Record{Name: e.ID, Newcomer: n.newcomer, Forgive: n.forgive, Entry: entry}
 	}
+	p.client.Joining = record == nil && n.joining(p.epoch)
 	var basis uint32
 	own := n.presence.History(p.epoch.LastSlot())
 	measure, ok := n.presence.Measure(p.epoch)
@@ -261,6 +262,9 @@ func (n *Node) start(p *pass) {
 	p.client.Memory = n.memoryToHandIn()
 	if p.client.Start(e, record, uint16(revision.Digest), basis); p.mixer != nil {
 		p.client.StartAsMixer(e, p.mixer.Executors())
+		if p.client.Joining {
+			p.mixer.Join()
+		}
 	}
 	n.outcome(p.epoch)
 }

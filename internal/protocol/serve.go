@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
-	"tidepool.example/tidepool/internal/protocol/scope"
 	"tidepool.example/tidepool/internal/protocol/seal"
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
@@ -118,7 +117,7 @@ func (n *Node) onResult(from wire.Peer, m *wire.Result) {
 		return
 	}
 	// A router that blacked out in a mesh's first pass may have counted itself alone.
-	if o != nil && from.ID != p.client.Mixer.ID && !n.believes(float64(m.Memory.Counts[0]), anyShare) {
+	if o != nil && from.ID != p.client.Mixer.ID && !n.believes(float64(m.Memory.Count), anyShare) {
 		o.rejections++
 		return
 	}
@@ -142,12 +141,10 @@ func (n *Node) take(m *wire.Result) bool {
 		return false
 	}
 	o.counted = o.counted || p.epoch == e && p.client.Held
+	label := m.Memory.Label()
 	r := &Result{
 		Epoch: e, Revision: n.revisions.For(e), Side: m.Side, Totals: tally.Totals{Candidate: m.Candidate, Bound: seal.GapOf(m.Bound)},
-		UsualCount: m.Memory.Counts[0],
-	}
-	if m.Memory.Usual != 0 {
-		r.Partition, r.UsualCount, r.Since = true, max(m.Memory.Usual, m.Memory.Most), EpochID(m.Memory.Since)
+		Partition: label.Partition, UsualCount: label.UsualCount, Since: EpochID(label.Since), Joining: m.Memory.Joining,
 	}
 	o.doubted = o.doubted || p.epoch == e && p.client.Doubted()
 	if reason := n.objection(r, m, o); reason != ReasonNone {
@@ -180,7 +177,7 @@ func (n *Node) objection(r *Result, m *wire.Result, o *outcome) Reason {
 	switch count := tally.LayoutOf(r.Revision.Questions).Count(r.Totals); {
 	case !n.presence.WasWith(m, o.counted), o.doubted && !o.counted:
 		return ReasonApart
-	case !count.Served || !scope.Certain(m.Leeway, count.Low, count.High):
+	case !count.Served:
 		return ReasonDoubt
 	case count.High < 1:
 		return ReasonStarting

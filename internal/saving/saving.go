@@ -18,49 +18,6 @@ const retryWriteAfter = 2 * time.Hour
 // With under fewContacts, a router saves its links too. In a tiny mesh there may be no stranger to prove that they can be dialed.
 const fewContacts = 8
 
-// State is the content of the state file.
-type State struct {
-	protocol.Saved
-	// Mesh is the name of the mesh that the rest is about, and Key the fingerprint of a key that it has used.
-	Mesh string `json:"mesh,omitempty"`
-	Key  string `json:"key,omitempty"`
-	// Standing is what the previous release held in place of Memory. It is read, and never written.
-	Standing *standing `json:"standing,omitempty"`
-	// Join is the last --join given. Without it, a router that restarted before
-	// any contact answered would take itself for the founder of a mesh.
-	Join []string `json:"join,omitempty"`
-	// Revisions holds signed documents, oldest first.
-	Revisions []string     `json:"revisions,omitempty"`
-	Budget    store.Budget `json:"budget"`
-}
-
-// standing is the share of the whole mesh that a side held, and one router's part of that.
-type standing struct {
-	Share float64 `json:"share"`
-	Stake float64 `json:"stake"`
-	Since int64   `json:"since"`
-}
-
-// For is what a router of the named mesh may use of a state file. One that has
-// been moved from another mesh keeps only its budget of writes. Under a key that is new to it, the mesh
-// may be another of the same name, so it forgets the size, which its peers can tell it.
-func (s State) For(mesh string, knowsKey func(fingerprint string) bool) State {
-	if s.Mesh != "" && s.Mesh != mesh {
-		return State{Budget: s.Budget}
-	}
-	if s.Key != "" && !knowsKey(s.Key) {
-		s.Memory, s.Newcomer = protocol.Memory{}, false
-	}
-	if old := s.Standing; old != nil && old.Stake > 0 && old.Share > 0 && old.Share <= 1 {
-		count := func(share float64) uint32 { return uint32(min(math.Round(share/old.Stake), math.MaxUint32)) }
-		if s.Memory = (protocol.Memory{Epoch: max(old.Since, 1), Counts: [2]uint32{count(old.Share)}}); old.Share < 1 {
-			s.Memory.Usual, s.Memory.Since, s.Memory.Fell, s.Memory.Minority = count(1), old.Since, old.Since, old.Share < 0.5
-		}
-	}
-	s.Standing = nil
-	return s
-}
-
 // StateOf is what a node would have saved now.
 func StateOf(node *protocol.Node, join []string, now protocol.Instant) State {
 	current := State{Saved: node.Saved(), Join: join}
@@ -134,18 +91,31 @@ func (s *Saver) Consider(current State, now protocol.Instant, meshTime time.Time
 func (s *Saver) urgency(current State) (urgency store.Urgency, due bool) {
 	was, is := s.onDisk.Memory, current.Memory
 	switch {
-	case is.Usual != 0 && (was.Usual == 0 || is.Minority && !was.Minority):
+	case gravity(is) > gravity(was):
 		return store.ForPartition, true
 	case was.Usual != 0 && is.Usual == 0:
 		return store.ForWhole, true
 	case slices.ContainsFunc(current.Revisions, s.lacks), !slices.Equal(s.onDisk.Join, current.Join),
 		len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0:
 		return store.ForRevision, true
-	case countMoved(was.Counts[0], is.Counts[0]) && !mayWait(was, is):
+	case countMoved(was.Count, is.Count) && !mayWait(was, is):
 		return store.ForCount, true
 	default:
 		return store.ForContacts, s.damaged || halfNew(s.onDisk.Contacts, current.Contacts)
 	}
+}
+
+// gravity grades how long a label may last: not at all, for some hours, for a day, or without limit.
+func gravity(m protocol.Memory) int {
+	switch {
+	case m.Minority():
+		return 3
+	case m.Falls.Latest() != 0:
+		return 2
+	case m.Label().Partition:
+		return 1
+	}
+	return 0
 }
 
 func (s *Saver) lacks(document string) bool { return !slices.Contains(s.onDisk.Revisions, document) }
@@ -156,8 +126,8 @@ func countMoved(from, to uint32) bool { return math.Abs(float64(to)-float64(from
 // mayWait reports whether a count is still on the move, so that writing it now would spend the budget before it settles.
 // A router or two more is no such move, and the first count, the first after a gap, or one half as large again as any on the disk, cannot wait.
 func mayWait(was, is protocol.Memory) bool {
-	count, before := uint64(is.Counts[0]), uint64(is.Counts[1])
-	return before != 0 && countMoved(is.Counts[1], is.Counts[0]) && (count < before || count > before+2) && 2*count < 3*uint64(max(was.Counts[0], was.Usual))
+	count, before := uint64(is.Count), uint64(is.Before)
+	return before != 0 && countMoved(is.Before, is.Count) && (count < before || count > before+2) && 2*count < 3*uint64(max(was.Count, was.Usual))
 }
 
 // halfNew reports whether the contacts have doubled, or turned over as much.

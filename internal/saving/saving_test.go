@@ -3,10 +3,12 @@ package saving
 import (
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/scope"
 	"tidepool.example/tidepool/internal/store"
 )
 
@@ -31,8 +33,8 @@ func restarted(s *store.Store) *Saver {
 // stateOf is that of a whole side whose last counts were these, newest first.
 func stateOf(firstPort, contacts int, counts ...uint32) State {
 	var s State
-	if copy(s.Memory.Counts[:], counts) > 0 {
-		s.Memory.Epoch = 1
+	for _, count := range slices.Backward(counts) {
+		s.Memory = protocol.Memory{Epoch: 1, Count: count, Before: s.Memory.Count}
 	}
 	for i := range contacts {
 		s.Contacts = append(s.Contacts, protocol.Contact{Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(firstPort+i))})
@@ -41,7 +43,14 @@ func stateOf(firstPort, contacts int, counts ...uint32) State {
 }
 
 func shortOf(usual uint32, s State) State {
-	s.Memory.Usual, s.Memory.Minority = usual, 2*s.Memory.Counts[0] < usual
+	if s.Memory.Usual = usual; 2*s.Memory.Count < usual {
+		s.Memory.MinorityOf = usual
+	}
+	return s
+}
+
+func fallen(s State) State {
+	s.Memory.Falls[0] = scope.Size{Routers: s.Memory.Usual, Epoch: 1}
 	return s
 }
 
@@ -65,6 +74,7 @@ func TestWhatIsWorthAWrite(t *testing.T) {
 		{"contacts turned over", stateOf(15, 20, 1200, 1200), true},
 		{"cut off", shortOf(1200, stateOf(15, 20, 800, 1200)), true},
 		{"still cut off", shortOf(1200, stateOf(15, 20, 799, 800)), false},
+		{"now a fall", fallen(shortOf(1200, stateOf(15, 20, 700, 799))), true},
 		{"now a minority", shortOf(1200, stateOf(15, 20, 300, 799)), true},
 		{"still a minority", shortOf(1200, stateOf(15, 20, 300, 300)), false},
 		{"healed", stateOf(15, 20, 1200), true},
@@ -85,7 +95,7 @@ func TestACutIsSavedAfterCountsHaveSpentTheirWrites(t *testing.T) {
 	for count := uint32(100); count <= 120; count++ {
 		s.Consider(stateOf(1, 20, count, count), 0, someDay)
 	}
-	if restarted(disk).onDisk.Memory.Counts[0] == 120 {
+	if restarted(disk).onDisk.Memory.Count == 120 {
 		t.Fatal("the writes for counts never ran out")
 	}
 	for _, count := range []uint32{80, 30} {
@@ -104,7 +114,7 @@ func TestCrashLoopWithFlappingCutKeepsBudgetAndLabel(t *testing.T) {
 			current = shortOf(100, stateOf(20*minute, 20, 30))
 		}
 		restarted(disk).Consider(current, time.Second, someDay.Add(time.Duration(minute)*time.Minute))
-		if cut && !restarted(disk).onDisk.Memory.Minority {
+		if cut && !restarted(disk).onDisk.Memory.Minority() {
 			t.Fatalf("minute %d: the disk says whole during a cut", minute)
 		}
 	}
@@ -133,7 +143,7 @@ func TestWhichCountsAreWrittenBeforeTheySettle(t *testing.T) {
 		disk := openStore(t)
 		s := restarted(disk)
 		s.Consider(stateOf(1, 9, 10, 10), 0, someDay)
-		if s.Consider(stateOf(1, 9, count, 10), 0, someDay); (restarted(disk).onDisk.Memory.Counts[0] == count) != written {
+		if s.Consider(stateOf(1, 9, count, 10), 0, someDay); (restarted(disk).onDisk.Memory.Count == count) != written {
 			t.Errorf("%d after 10: written should be %v", count, written)
 		}
 	}

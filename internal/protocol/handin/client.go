@@ -14,6 +14,7 @@ import (
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/presence"
 	"tidepool.example/tidepool/internal/protocol/sampling"
+	"tidepool.example/tidepool/internal/protocol/scope"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
@@ -62,7 +63,9 @@ type Client struct {
 	// Held is set once the record is known to be in the pass, and Refused once it is known not to be covered.
 	Held, Refused bool
 	// Memory goes in with the record.
-	Memory wire.Memory
+	Memory scope.Memory
+	// Joining is set before Start if the router has started too late to have a record, and is to say so instead.
+	Joining bool
 
 	epoch meshtime.EpochID
 	dueAt time.Duration
@@ -128,6 +131,9 @@ func (c *Client) Step(p Parts) {
 	e := p.Env
 	c.withdraw(e)
 	reserved := c.Mixer.ID != 0
+	if reserved && c.Joining {
+		c.announce(e)
+	}
 	if reserved && (c.done || c.record == nil) || e.Mesh() >= e.Schedule.Closing(c.epoch) || !e.Due(c.dueAt) {
 		return
 	}
@@ -153,6 +159,14 @@ func (c *Client) Step(p Parts) {
 		c.raiseDoubt(p)
 	}
 	e.Due(c.dueAt)
+}
+
+// announce tells the mixer, and no other, that the router is joining, until it replies.
+func (c *Client) announce(e *env.Env) {
+	if c.rounds < lastCopy && c.Mixer.ID != e.ID && e.Every(&c.dueAt, e.Hop()) {
+		c.rounds++
+		e.Send(c.Mixer.Addr, &wire.HandIn{Epoch: wire.Epoch(c.epoch), Query: true, Joining: true})
+	}
 }
 
 func (c *Client) reserve(p Parts) {
@@ -371,7 +385,7 @@ func (c *Client) handIn(p Parts) {
 // OnReceipt takes a receipt from the mixer or an executor.
 func (c *Client) OnReceipt(e *env.Env, from wire.Peer, m *wire.Receipt) {
 	place := slices.Index(c.executors, from.Addr)
-	if c.record == nil || from.ID != c.Mixer.ID && place < 0 {
+	if c.Joining = c.Joining && from.ID != c.Mixer.ID; c.record == nil || from.ID != c.Mixer.ID && place < 0 {
 		return
 	}
 	switch {

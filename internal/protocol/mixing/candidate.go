@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
+	"time"
 
 	"tidepool.example/tidepool/internal/protocol/scope"
 	"tidepool.example/tidepool/internal/protocol/seal"
@@ -104,9 +105,11 @@ func (m *Mixer) issue() bool {
 	if !m.guessMemory(totals.Count()) || !m.node.Believes(m.epoch, totals.Count()) || !m.foundAll(totals.Count(), &c.Result.Measure) {
 		return false
 	}
-	census := scope.Census{Epoch: m.epoch, Count: totals.Count(), Newcomers: m.newcomers / token, Forgive: m.forgive}
-	c.Result.Memory, c.Result.Side = scope.Next(m.memory, census, e.Schedule), e.Rand.Uint64()&(1<<48-1)
-	c.Result.Leeway = scope.Leeway(m.memory, c.Result.Memory)
+	census := scope.Census{
+		Epoch: int64(m.epoch), Count: scope.Routers(totals.Count()), Left: m.left, Forgive: m.forgive,
+		Joining: scope.Routers(m.joining / token), Newcomers: scope.Routers(m.newcomers / token),
+	}
+	c.Result.Memory, c.Result.Side = scope.Next(m.memory, census, time.Duration(e.Schedule)), e.Rand.Uint64()&(1<<48-1)
 	return m.adopt(&c, wire.Address{})
 }
 

@@ -153,7 +153,7 @@ func (m *Mixer) half() wire.Amount {
 	buffer, _ := halves.Get().(*[4096]byte)
 	defer halves.Put(buffer)
 	return wire.Amount{
-		Rank: m.lead, Token: float32(m.token(m.lead) / 2), Newcomers: float32(m.newcomers / 2),
+		Rank: m.lead, Token: float32(m.token(m.lead) / 2), Newcomers: float32(m.newcomers / 2), Joining: float32(m.joining / 2),
 		Half: bytes.Clone(m.balance.AppendHalf(buffer[:0])),
 	}
 }
@@ -162,7 +162,7 @@ func (m *Mixer) swap(n *line) wire.Swap {
 	return wire.Swap{
 		Head: m.head(), Sequence: n.sequence, Sent: m.inUnits(m.elapsed()), Amount: n.gave, Executors: m.executors, Lagging: m.lagging(),
 		Peers: m.introductions(peersPerSwap, n.partner.Addr), Pace: m.inUnits(m.ownPace()),
-		Strain: uint8(math.Round(m.strain * math.MaxUint8)), Forgive: m.forgive, Memory: m.memory, Firsthand: m.firsthand,
+		Strain: uint8(math.Round(m.strain * math.MaxUint8)), Forgive: m.forgive, Memory: m.memory, Firsthand: m.firsthand, Left: m.left,
 	}
 }
 
@@ -289,7 +289,7 @@ func (m *Mixer) noteExchange(from wire.Peer, theirs *wire.Swap) {
 	m.lead = min(m.lead, theirs.Amount.Rank)
 	m.forgive = m.forgive || theirs.Forgive
 	m.strain = (m.strain + float64(theirs.Strain)/math.MaxUint8) / 2
-	m.meetMemory(theirs.Memory, theirs.Firsthand)
+	m.meetMemory(theirs.Memory, theirs.Left, theirs.Firsthand)
 	if m.paces = append(m.paces, m.fromUnits(theirs.Pace)); len(m.paces) == pacesKept {
 		m.paces = slices.Delete(m.paces, 0, 1)
 	}

@@ -45,6 +45,7 @@ type client struct {
 	receipted, lossy bool
 	// expected is set if it said that it will hand in.
 	expected, refused bool
+	joining           bool
 }
 
 func (m *Mixer) client(id wire.NodeID) *client {
@@ -142,6 +143,11 @@ func (m *Mixer) onHandIn(from wire.Peer, h *wire.HandIn) {
 	if h.Ward == 0 && m.client(from.ID) == nil || h.Ward != 0 && m.ward(h.Ward) == nil {
 		return
 	}
+	// No bound covers the joining, so one that came too late to be mixed would be counted many times over, or not at all.
+	if c := m.client(from.ID); h.Joining && h.Ward == 0 && !c.joining && m.rounds < leastRounds/2 {
+		c.joining = true
+		m.joining++
+	}
 	// A line that holds packets for so long, unlike the mesh at large, is a blur, and its record would only hold up the mixing.
 	h.Query = h.Query || h.Blurred && !m.env.Congested() && m.elapsed() > handInHops*m.hop()
 	receipt := wire.Receipt{Epoch: h.Epoch, Basis: m.basis}
@@ -153,7 +159,7 @@ func (m *Mixer) onHandIn(from wire.Peer, h *wire.HandIn) {
 		return
 	}
 	if covered {
-		m.witness(h.Memory)
+		m.witness(h.Memory, 0)
 	} else if h.Queued && !h.Query && receipt.Basis != 0 {
 		m.doubt(h.Record)
 	}

@@ -25,11 +25,13 @@ import (
 // Node is what a Mixer needs from the rest of the node.
 type Node interface {
 	Revision(e meshtime.EpochID) *mesh.Revision
-	Memory() wire.Memory
+	Memory() scope.Memory
+	// Left is how many links the node has heard leave politely, after its memory's answer and in time to be missed in an epoch.
+	Left(e meshtime.EpochID) uint32
 	// Thorough reports whether the node has searched for the rest of its side, which seems to be itself if alone is set.
 	Thorough(alone bool) bool
 	// Survey probes some more of the node's contacts, and says how many answer once it knows.
-	Survey(e meshtime.EpochID) (reach scope.Reach, done bool)
+	Survey(e meshtime.EpochID) (reach Reach, done bool)
 	// Believes reports whether overload leaves a count for an epoch credible.
 	Believes(e meshtime.EpochID, count float64) bool
 	// AskForHints probes a few contacts for the mixers that they know.
@@ -52,7 +54,9 @@ type Mixer struct {
 	revision *mesh.Revision
 	layout   *tally.Layout
 	basis    uint32
-	memory   wire.Memory
+	memory   scope.Memory
+	// left is the most polite leaves that any one mixer has heard since the memory's answer.
+	left uint32
 	// firsthand is set if the memory is that of a router which the epoch covers.
 	firsthand  bool
 	troubledIn meshtime.Slot
@@ -143,13 +147,16 @@ func (m *Mixer) Begin(record *wire.Record) (covered bool) {
 	own := m.presence.Testimony(m.epoch, true)
 	if covered = record != nil && m.covers(record, &own); covered {
 		m.hold(&m.own, *record)
-		m.witness(m.node.Memory())
+		m.witness(m.node.Memory(), m.node.Left(m.epoch))
 	}
 	if len(m.executors) == 0 {
 		m.admitted = 0
 	}
 	return covered
 }
+
+// Join counts the mixer's own router as joining.
+func (m *Mixer) Join() { m.joining++ }
 
 func (m *Mixer) currentMeasure() wire.History {
 	if m.measure != nil {

@@ -59,13 +59,13 @@ func (m *Mixer) doubtStrays() {
 	}
 	result := &m.roll.candidate.Result
 	is := &result.Memory
-	since := m.epoch - meshtime.EpochID(max(is.Fell, is.FellAgain))
-	if 2*is.Counts[0] >= is.Usual || since > 2 {
+	since := m.epoch - meshtime.EpochID(max(is.Falls.Latest(), is.Since))
+	if 2*is.Count >= is.Usual || since > 2 {
 		return
 	}
 	recent := m.epoch-meshtime.EpochID(is.Since) <= regroupingIDs
 	for _, s := range m.strays {
-		if is.Counts[0] < hardToFind || presence.Regrouped(&s.history, &result.Measure, since > 0, recent) {
+		if is.Count < hardToFind || presence.Regrouped(&s.history, &result.Measure, since > 0, recent) {
 			m.doubt(s.record)
 		}
 	}
@@ -88,26 +88,27 @@ func (m *Mixer) guessMemory(count float64) bool {
 			old++
 		}
 	}
-	m.memory = reach.Guess(count*float64(len(m.clients)+1)/float64(old+1), m.epoch)
+	m.memory = scope.Heard(scope.Routers(reach.heard(count*float64(len(m.clients)+1)/float64(old+1))), int64(m.epoch))
 	return true
 }
 
 // witness takes in the memory of a router that the epoch covers.
-func (m *Mixer) witness(memory wire.Memory) {
+func (m *Mixer) witness(memory scope.Memory, left uint32) {
 	if memory.Epoch != 0 && !memory.Guessed {
-		m.meetMemory(memory, true)
+		m.meetMemory(memory, left, true)
 	}
 }
 
 // meetMemory takes in a partner's memory. That of a router which the epoch covers prevails, since any other may be another side's.
-func (m *Mixer) meetMemory(theirs wire.Memory, firsthand bool) {
-	switch {
-	case firsthand == m.firsthand:
-		most := max(m.memory.Most, theirs.Most)
-		m.memory = scope.Better(m.memory, theirs, m.epoch)
-		m.memory.Most = most
-	case firsthand:
-		m.memory, m.firsthand = theirs, true
+func (m *Mixer) meetMemory(theirs scope.Memory, left uint32, firsthand bool) {
+	if m.firsthand && !firsthand {
+		return
+	}
+	if theirs != m.memory && (firsthand != m.firsthand || scope.Merge(m.memory, theirs, int64(m.epoch)) == theirs) {
+		m.memory, m.left = theirs, 0
+	}
+	if m.firsthand = firsthand; theirs == m.memory {
+		m.left = max(m.left, left)
 	}
 }
 
@@ -125,14 +126,14 @@ func (m *Mixer) amidLoss() bool {
 // foundAll reports whether the side can be trusted to be all of itself. Most of a mesh always
 // is. A small side is in pieces just after a cut, until its routers have searched their contacts.
 func (m *Mixer) foundAll(count float64, measure *wire.History) bool {
-	usual := max(m.memory.Usual, m.memory.Counts[0])
+	usual := max(m.memory.Usual, m.memory.Count)
 	alone := m.Turn.Exchanges+len(m.clients) == 0
 	if 2*math.Round(count) >= float64(usual) && !alone {
 		return true
 	}
 	// Mixers that lose most of the mesh without having seen their links go were cut off in this very pass.
 	last := meshtime.EpochID(m.memory.Epoch)
-	if 2*math.Round(count) < float64(m.memory.Counts[0]) && m.epoch-last < staleEpochs && m.troubledIn < last.LastSlot()-wire.HistorySlots {
+	if 2*math.Round(count) < float64(m.memory.Count) && m.epoch-last < staleEpochs && m.troubledIn < last.LastSlot()-wire.HistorySlots {
 		return false
 	}
 	// A few contacts are searched at once.
@@ -140,7 +141,7 @@ func (m *Mixer) foundAll(count float64, measure *wire.History) bool {
 	const final = wire.HistorySlots - 1
 	// A new winner in the last slot is no sign of another piece if it was with this side before.
 	steady := presence.OneWinner(measure[final+1-settled:]) || presence.OneWinner(measure[final-settled:final]) && m.presence.Succeeded(m.epoch, measure)
-	alone = math.Round(count) <= 1                           // whoever else has come by was not with it for the epoch
-	known := !alone && 2*count > float64(m.memory.Counts[0]) // most of a side that has answered before
+	alone = math.Round(count) <= 1                       // whoever else has come by was not with it for the epoch
+	known := !alone && 2*count > float64(m.memory.Count) // most of a side that has answered before
 	return m.node.Thorough(alone) && (known || steady)
 }

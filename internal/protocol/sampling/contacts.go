@@ -34,10 +34,6 @@ const (
 	isWide = 1 << 7
 	// isMet is set once either router has probed the other.
 	isMet = 1 << 6
-	// isVeteran is set if the address was known when this router was last counted on a side that was no minority.
-	isVeteran = 1 << 5
-	// isSettled comes one such count earlier, so that a router which joins just before a cut is no veteran.
-	isSettled = 1 << 4
 )
 
 func (k contact) silences() uint8 { return k.state & maxSilences }
@@ -205,17 +201,6 @@ func (s *Sampler) Contacts() []wire.Contact {
 		all[i] = wire.Contact{Addr: s.contacts.address(i), Kin: k.kin}
 	}
 	return all
-}
-
-// MarkVeterans notes that no contact has joined a minority: of all, or of those that were there at the last call and are not silent.
-func (s *Sampler) MarkVeterans(all bool) {
-	for i := range s.contacts.all {
-		k := &s.contacts.all[i]
-		if all || k.state&isSettled != 0 && !silent(*k) {
-			k.state |= isVeteran
-		}
-		k.state |= isSettled
-	}
 }
 
 // Live is the number of contacts that are thought to be alive.

@@ -33,8 +33,6 @@ type Side struct {
 	// Size is the side's last count and Usual the larger that it may compare itself with. Both are 0 if unknown.
 	Size, Usual int
 	Partition   bool
-	// Veteran is set if the router knows that it is no newcomer.
-	Veteran bool
 }
 
 // Sampler holds one node's contacts.
@@ -89,10 +87,8 @@ func (s *Sampler) Probe(to wire.Address, want uint8) uint64 {
 }
 
 func (s *Sampler) probe(to wire.Address, contact int, m wire.Probe) uint64 {
-	m.Known = contact >= 0 && s.contacts.all[contact].state&isVeteran != 0
 	m.Nonce = (uint64(s.env.Now/nonceUnit) ^ uint64(s.env.ID)) & nonceMask
 	m.Questions, m.Kin, m.Dialable, m.NoMemory = s.side.Questions, s.side.Kin, s.Dialable(), s.side.Size == 0
-	m.Unknown = !s.side.Veteran
 	if !s.env.Send(to, &m) {
 		return m.Nonce // what was never sent proves no silence
 	}
@@ -148,9 +144,6 @@ func (s *Sampler) OnProbe(from wire.Peer, m *wire.Probe, linked bool, links []wi
 	i := s.contacts.find(from.Addr)
 	// A small mesh may have no stranger.
 	s.reach.note(s.env.Now, m.Checked && s.small(), !linked && !s.isSeed(from.Addr) && (i < 0 || s.contacts.all[i].state&isMet == 0))
-	if i >= 0 && s.contacts.all[i].state&isVeteran != 0 && m.Unknown {
-		s.probe(from.Addr, i, wire.Probe{}) // which tells it that it is known
-	}
 	// A router that probes many would crowd out the others, so a full table takes none on its own word.
 	if i >= 0 || m.Dialable && (len(s.contacts.all) < s.capacity()) {
 		s.heard(wire.Contact{Addr: from.Addr, Kin: m.Kin})

@@ -1,5 +1,7 @@
 package wire
 
+import "tidepool.example/tidepool/internal/protocol/scope"
+
 const (
 	// MaxExecutors of a mixer: with it they are five, so a majority outlasts two failures.
 	MaxExecutors = 4
@@ -141,9 +143,11 @@ type HandIn struct {
 	Epoch
 	// Ward is the mixer, or 0 if that is the receiver.
 	Ward NodeID
-	// Query asks only for the receipt, and has none of the fields below.
+	// Query asks only for the receipt, and has none of the fields after the flags.
 	Query bool
-	Lossy bool // the result should be sent more than once
+	// Joining goes with a query, from a router that has started too late to have a record.
+	Joining bool
+	Lossy   bool // the result should be sent more than once
 	// Blurred says that the sender's line has lately held packets for over E/30.
 	Blurred bool
 	// Queued says that it strayed from the measure only while its packets were held up, which proves no cut.
@@ -152,20 +156,20 @@ type HandIn struct {
 	History  History
 	Record   Record // its name is the sender's
 	// Memory is the sender's, on a side so small that the epoch may cover none of its mixers.
-	Memory Memory
+	Memory scope.Memory
 }
 
 func (m *HandIn) code(c *codec) {
 	fixed(c, &m.Epoch, 2)
 	direct := m.Ward == 0
 	remembers := m.Memory.Epoch != 0
-	if flags(c, &m.Query, &m.Lossy, &m.Blurred, &direct, &remembers, &m.Queued); !direct {
+	if flags(c, &m.Query, &m.Lossy, &m.Blurred, &direct, &remembers, &m.Queued, &m.Joining); !direct {
 		fixed(c, &m.Ward, 8)
 	}
 	if !m.Query {
 		fixed(c, &m.Revision, 2)
 		if m.History.code(c, 0); remembers {
-			m.Memory.code(c)
+			memory(c, &m.Memory)
 		}
 		m.Record.codeBody(c)
 	}

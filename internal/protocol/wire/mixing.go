@@ -1,5 +1,7 @@
 package wire
 
+import "tidepool.example/tidepool/internal/protocol/scope"
+
 // Head begins each message between mixers. They mix only if their heads agree.
 type Head struct {
 	Epoch
@@ -99,8 +101,8 @@ type Amount struct {
 	Rank  uint64
 	Token float32
 	Half  []byte
-	// Newcomers is half of the giver's share of them. Only a Swap carries it, since no bound rests on it.
-	Newcomers float32
+	// Newcomers and Joining are half of the giver's shares of those routers. Only a Swap carries them, since no bound rests on them.
+	Newcomers, Joining float32
 }
 
 func (a *Amount) code(c *codec) {
@@ -127,15 +129,17 @@ type Swap struct {
 	Pace      uint16 // the sender's round trip, in 65536ths of an epoch
 	Strain    uint8
 	Forgive   bool
-	Memory    Memory
+	Memory    scope.Memory
 	Firsthand bool // the memory is that of a router which the epoch covers
+	// Left is the most polite leaves that any one mixer has heard since the memory's answer.
+	Left uint32
 }
 
 func (m *Swap) code(c *codec) {
 	m.Head.code(c)
 	fixed(c, &m.Sequence, 2)
-	grown := m.Amount.Newcomers != 0
-	if flags(c, &m.Empty, &m.Forgive, &m.Firsthand, &grown); m.Empty {
+	grown, joined, left := m.Amount.Newcomers != 0, m.Amount.Joining != 0, m.Left != 0
+	if flags(c, &m.Empty, &m.Forgive, &m.Firsthand, &grown, &joined, &left); m.Empty {
 		return
 	}
 	fixed(c, &m.Sent, 2)
@@ -148,7 +152,13 @@ func (m *Swap) code(c *codec) {
 	if grown {
 		finite(c, &m.Amount.Newcomers)
 	}
-	m.Memory.code(c)
+	if joined {
+		finite(c, &m.Amount.Joining)
+	}
+	if left {
+		varint(c, &m.Left)
+	}
+	memory(c, &m.Memory)
 }
 
 // Offer is half of a mixer's balance.

@@ -1,5 +1,7 @@
 package wire
 
+import "tidepool.example/tidepool/internal/protocol/scope"
+
 // MaxSample is the most contacts that a Welcome carries.
 const MaxSample = 52
 
@@ -36,9 +38,6 @@ type Probe struct {
 	Checked   bool
 	NoMemory  bool
 	WantsHint bool
-	// Known says that the receiver's address was in the mesh before any minority, so whoever has it is no newcomer.
-	// Unknown says that the sender has yet to hear so.
-	Known, Unknown bool
 }
 
 func (m *Probe) code(c *codec) {
@@ -46,7 +45,7 @@ func (m *Probe) code(c *codec) {
 	fixed(c, &m.Questions.Digest, 2)
 	fixed(c, &m.Kin, 1)
 	fixed(c, &m.Want, 1)
-	flags(c, &m.Questions.Signed, &m.Dialable, &m.Checked, &m.NoMemory, &m.WantsHint, &m.Known, &m.Unknown)
+	flags(c, &m.Questions.Signed, &m.Dialable, &m.Checked, &m.NoMemory, &m.WantsHint)
 }
 
 // Welcome answers a Probe.
@@ -65,7 +64,7 @@ type Welcome struct {
 	Winner   Tag
 	Hint     Hint
 	Contacts []Contact
-	Memory   Memory
+	Memory   scope.Memory
 }
 
 func (m *Welcome) code(c *codec) {
@@ -80,7 +79,7 @@ func (m *Welcome) code(c *codec) {
 	fixed(c, &m.Winner, tagBytes)
 	m.Hint.code(c)
 	list(c, &m.Contacts, MaxSample, (*Contact).code)
-	m.Memory.code(c)
+	memory(c, &m.Memory)
 }
 
 // Check asks a peer to have a third node probe an address, or the sender's if there is none.
@@ -207,57 +206,14 @@ type Revision struct{ Document []byte }
 
 func (m *Revision) code(c *codec) { blob(c, &m.Document) }
 
-// Memory is what a side remembers of its size. The zero Memory knows nothing.
-type Memory struct {
-	// Epoch is the newest that it was counted for.
-	Epoch int64 `json:"epoch"`
-	// Counts are those of the last two answers, newest first.
-	Counts [2]uint32 `json:"counts"`
-	// Usual is the count that the side has fallen short of, or 0 if it is whole.
-	Usual uint32 `json:"usual,omitempty"`
-	// Since is the epoch of the first fall, and Fell the one from which the label's day runs.
-	Since int64 `json:"since,omitempty"`
-	Fell  int64 `json:"fell,omitempty"`
-	// Again is a lower count that the side has since fallen short of too, in the epoch FellAgain. It has a day of its own.
-	Again     uint32 `json:"again,omitempty"`
-	FellAgain int64  `json:"fell_again,omitempty"`
-	// Minority is set while the side holds less than half, newcomers aside.
-	Minority bool `json:"minority,omitempty"`
-	// WasMinority is set on a small side that has been one under this label.
-	WasMinority bool `json:"was_minority,omitempty"`
-	// Guessed is set if Usual was never counted, and follows from the share of contacts that answered.
-	Guessed bool `json:"guessed,omitempty"`
-	// Dwindled is set if the side came to under half of Usual by steps that were each too small for the label.
-	Dwindled bool `json:"dwindled,omitempty"`
-	// Peak is a larger count that a small side had in the epoch PeakAt, and has lost faster than by churn since.
-	Peak   uint32 `json:"peak,omitempty"`
-	PeakAt int64  `json:"peak_at,omitempty"`
-	// Most is the largest usual count of any minority that the side's routers come from.
-	Most uint32 `json:"most,omitempty"`
-}
-
-func (m *Memory) code(c *codec) {
-	if varint(c, &m.Epoch); m.Epoch == 0 {
-		return
+func memory(c *codec, m *scope.Memory) {
+	var err error
+	if c.reading {
+		*m, c.buf, err = scope.Parse(c.buf)
+	} else {
+		c.buf, err = m.AppendBinary(c.buf)
 	}
-	for i := range m.Counts {
-		varint(c, &m.Counts[i])
-	}
-	short, peaked, merged := m.Usual != 0, m.Peak != 0, m.Most != 0
-	if flags(c, &short, &peaked, &merged, &m.Minority, &m.Guessed, &m.WasMinority, &m.Dwindled); peaked {
-		varint(c, &m.Peak)
-		varint(c, &m.PeakAt)
-	}
-	if merged {
-		varint(c, &m.Most)
-	}
-	if short {
-		varint(c, &m.Usual)
-		varint(c, &m.Since)
-		varint(c, &m.Fell)
-		varint(c, &m.Again)
-		varint(c, &m.FellAgain)
-	}
+	c.require(err == nil)
 }
 
 // Fetch asks a link for a result.
@@ -271,7 +227,7 @@ const Classes = 4
 // Result is a sealed answer.
 type Result struct {
 	// Memory is the side's, with this result counted; its Epoch is the result's.
-	Memory   Memory
+	Memory   scope.Memory
 	Revision uint32
 	Side     uint64
 	// Measure is the history that a covered router has.
@@ -279,21 +235,16 @@ type Result struct {
 	// After holds the winners of the next slots, as the first holder that saw each to its end had them, or 0.
 	After [2]Tag
 	// Bound is in 64ths of each class's tolerance, rounded up. Unbounded is no bound.
-	Bound   [Classes]uint8
-	Forgave bool
-	// Leeway is how far the count may be out, in thousandths, before the label is in doubt.
-	Leeway    uint8
+	Bound     [Classes]uint8
+	Forgave   bool
 	Candidate []byte
 }
-
-// MostLeeway is more than any count that is served can be out by.
-const MostLeeway = 127
 
 // Unbounded stands for an infinite bound, or register of a sketch.
 const Unbounded = 255
 
 func (m *Result) code(c *codec) {
-	m.Memory.code(c)
+	memory(c, &m.Memory)
 	fixed(c, &m.Revision, 4)
 	fixed(c, &m.Side, 6)
 	m.Measure.code(c, 0)
@@ -303,12 +254,6 @@ func (m *Result) code(c *codec) {
 	for i := range m.Bound {
 		fixed(c, &m.Bound[i], 1)
 	}
-	label := m.Leeway << 1
-	if m.Forgave {
-		label |= 1
-	}
-	if fixed(c, &label, 1); c.reading {
-		m.Leeway, m.Forgave = label>>1, label&1 != 0
-	}
+	flags(c, &m.Forgave)
 	blob(c, &m.Candidate)
 }

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tidepool.example/tidepool/internal/protocol/scope"
 )
 
 var update = flag.Bool("update", false, "rewrite testdata/examples.txt")
@@ -23,17 +25,20 @@ func examples() []Message {
 	var (
 		executors = Executors{v4, v6}
 		history   = History{0, 0, 6, 6, 6, 6, 6, 1, 0xabcdef, 6, 6, 6, 6, 6}
-		memory    = Memory{Epoch: 60_000_000, Counts: [2]uint32{1000, 4000}, Usual: 4001, Since: 59_999_990, Fell: 59_999_999, Again: 2000, FellAgain: 60_000_000, Minority: true, Guessed: true, Dwindled: true, Most: 4002, Peak: 150, PeakAt: 59_999_980}
-		record    = Record{Name: 0x0102030405060708, Newcomer: true, Forgive: true, Late: 2, Entry: []byte("entry")}
-		result    = Result{Memory: memory, Revision: 7, Side: 1<<48 - 2, Measure: history, After: [2]Tag{0x102}, Bound: [Classes]uint8{16, 17, 64, Unbounded}, Forgave: true, Leeway: 20, Candidate: []byte("totals")}
-		head      = Head{Epoch: 0x8700, Basis: 0xb1b2b3b5, Winners: [2]uint16{6, 10}, Attempt: 2}
-		sealing   = Sealing{head, 0xc1c2c3c5}
-		about     = About{sealing, 9}
-		amount    = Amount{Rank: 5, Token: 0.25, Half: []byte("half")}
-		sketch    = Sketch{1: [Registers]uint8(bytes.Repeat([]byte{150, 161}, Registers/2))}
+		memory    = scope.Memory{
+			Epoch: 60_000_000, Count: 1000, Joining: 7, Before: 2000, Most: scope.Size{Routers: 4002, Epoch: 59_999_980}, Weight: 12_000, Usual: 4001, Since: 59_999_990,
+			Falls: scope.Falls{{Routers: 4001, Epoch: 59_999_991}, {Routers: 2000, Epoch: 60_000_000}}, MinorityOf: 4000, Guessed: true,
+		}
+		record  = Record{Name: 0x0102030405060708, Newcomer: true, Forgive: true, Late: 2, Entry: []byte("entry")}
+		result  = Result{Memory: memory, Revision: 7, Side: 1<<48 - 2, Measure: history, After: [2]Tag{0x102}, Bound: [Classes]uint8{16, 17, 64, Unbounded}, Forgave: true, Candidate: []byte("totals")}
+		head    = Head{Epoch: 0x8700, Basis: 0xb1b2b3b5, Winners: [2]uint16{6, 10}, Attempt: 2}
+		sealing = Sealing{head, 0xc1c2c3c5}
+		about   = About{sealing, 9}
+		amount  = Amount{Rank: 5, Token: 0.25, Half: []byte("half")}
+		sketch  = Sketch{1: [Registers]uint8(bytes.Repeat([]byte{150, 161}, Registers/2))}
 	)
 	return []Message{
-		&Probe{Nonce: 77, Questions: Questions{0xd1d2, true}, Kin: 3, Want: 40, Dialable: true, NoMemory: true, Unknown: true},
+		&Probe{Nonce: 77, Questions: Questions{0xd1d2, true}, Kin: 3, Want: 40, Dialable: true, NoMemory: true},
 		&Welcome{
 			Nonce: 77, Questions: Questions{Digest: 0xd1d2}, Mesh: 1_800_000_000_000, WallAhead: -250, Synced: true, Joined: true, Able: true,
 			Kin: 3, Winner: 6, Hint: Hint{2, v4}, Contacts: []Contact{{v6, 4}}, Memory: memory,
@@ -51,13 +56,14 @@ func examples() []Message {
 		&Reserve{Epoch: 0x8700, Insist: true, Other: v4},
 		&Reservation{Epoch: 0x8700, Granted: true, Winner: 6, Executors: executors},
 		&HandIn{Epoch: 0x8700, Ward: 9, Lossy: true, Memory: memory, Revision: 7, History: history, Record: Record{Forgive: true, Entry: record.Entry}},
+		&HandIn{Epoch: 0x8700, Query: true, Joining: true},
 		&Invitation{Epoch: 0x8700, Ask: true},
 		&Receipt{Epoch: 0x8700, Refused: true, Basis: head.Basis},
 		&Doubt{Epoch: 0x8700, Relayed: true, Revision: 7, Record: record},
 		&Copy{Head: head, Ward: 9, From: 300, Records: []Record{record}, Estates: []Estate{{8, executors}}},
 		&Copied{Head: head, Ward: 9, Place: 1, Count: 301, Estates: 1, Consent: true},
 		&Forward{Head: head, Ward: 9, Records: []Record{record}},
-		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Strain: 20, Amount: Amount{amount.Rank, amount.Token, amount.Half, 0.5}, Executors: executors, Peers: []Address{v4}, Pace: 99, Forgive: true, Memory: memory}},
+		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Strain: 20, Amount: Amount{amount.Rank, amount.Token, amount.Half, 0.5, 0.75}, Executors: executors, Peers: []Address{v4}, Pace: 99, Forgive: true, Memory: memory, Left: 2}},
 		&Accept{Swap{Head: head, Sequence: 12, Empty: true}},
 		&Candidate{Head: head, Issued: 2185, ID: sealing.Candidate, Rank: 5, Pace: 99, Depth: 17, Result: result},
 		&Pledge{Sealing: sealing, In: true, Base: Term{0, 150, 160, Unbounded}, HandIns: Term{140}, Sureties: []Surety{{v4, 0xa1a2a3a5, Term{1: 130}}}},

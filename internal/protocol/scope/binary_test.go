@@ -1,0 +1,48 @@
+package scope
+
+import (
+	"encoding/json"
+	"testing"
+)
+
+func TestAMemoryIsReadAsWritten(t *testing.T) {
+	for seed := range uint64(100) {
+		for _, m := range lineage(seed) {
+			b, _ := m.AppendBinary(nil)
+			if got, rest, err := Parse(append(b, "rest"...)); got != m || string(rest) != "rest" || err != nil {
+				t.Fatalf("%+v was read as %+v, %q, %v", m, got, rest, err)
+			}
+			for size := range b {
+				if _, _, err := Parse(b[:size]); err == nil {
+					t.Fatalf("%+v is accepted with %d of its %d bytes", m, size, len(b))
+				}
+			}
+			var got Memory
+			if text, err := json.Marshal(m); err != nil || json.Unmarshal(text, &got) != nil || got != m {
+				t.Fatalf("%+v was read from %s as %+v", m, text, got)
+			}
+		}
+	}
+}
+
+func TestAWholeSideTakesFewBytes(t *testing.T) {
+	for most, m := range map[int]Memory{1: {}, 12: settled(10), 16: settled(4_000_000)} {
+		if size := len(m.appendTo(nil)); size > most {
+			t.Errorf("%+v takes %d bytes, want at most %d", m, size, most)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for _, m := range lineage(0) {
+		f.Add(m.appendTo(nil))
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		m, _, _ := Parse(b)
+		for _, m := range []Memory{m, Next(m, Census{Epoch: first, Count: 10}, length)} {
+			if got, _, err := Parse(m.appendTo(nil)); got != m || err != nil {
+				t.Errorf("%+v was passed on as %+v, %v", m, got, err)
+			}
+		}
+	})
+}

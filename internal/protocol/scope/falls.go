@@ -1,0 +1,62 @@
+package scope
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// fallShare is the 2% that must be labeled, less the error of a count. Up to 1% must not be.
+	fallShare, fallRouters = 0.0175, 3
+	// A fall is over once the count is back to within backShare or backRouters, or after fallHours on a side that holds half.
+	backShare, backRouters, fallHours = 0.01, 2, 24
+)
+
+// Falls are those that are not over: the count that each was from, and when. Each is from lower and later than the one before, and the rest are zero.
+type Falls [4]Size
+
+// Latest is the epoch of the newest fall, or 0.
+func (f Falls) Latest() int64 {
+	return slices.MaxFunc(f[:], func(a, b Size) int { return cmp.Compare(a.Epoch, b.Epoch) }).Epoch
+}
+
+// fallsAfter drops the falls that a census ends, and adds the one that it shows.
+func (m Memory) fallsAfter(c Census, most uint32, length time.Duration) Falls {
+	falls := slices.DeleteFunc(m.Falls[:], func(f Size) bool {
+		back := float64(f.Routers)-float64(c.Count) <= max(backRouters, backShare*float64(f.Routers))
+		return !underHalf(c.Count, f.Routers) && (back || hoursBetween(f.Epoch, c.Epoch, length) > fallHours)
+	})
+	from := m.Count
+	if m.Epoch == c.Epoch-1 {
+		from = max(from, m.Before)
+	}
+	if float64(from)-float64(c.Count) < max(fallRouters, fallShare*float64(from)) {
+		from = 0
+	}
+	// Staying under half is no new fall.
+	if underHalf(c.Count, most) && (!underHalf(m.Count, most) || m.Falls[0].Routers < most) {
+		from = max(from, most)
+	}
+	if from != 0 {
+		outlasted := func(f Size) bool { return f.Routers <= from }
+		falls = append(slices.DeleteFunc(falls, outlasted), Size{from, c.Epoch})
+	}
+	return packed(falls)
+}
+
+// packed makes room, if need be, by joining the two falls that are nearest in time. That can only make the label last longer.
+func packed(falls []Size) (f Falls) {
+	if len(falls) > len(f) {
+		nearest := 0
+		for i := range len(f) {
+			if falls[i+1].Epoch-falls[i].Epoch < falls[nearest+1].Epoch-falls[nearest].Epoch {
+				nearest = i
+			}
+		}
+		falls[nearest].Epoch = falls[nearest+1].Epoch
+		falls = slices.Delete(falls, nearest+1, nearest+2)
+	}
+	copy(f[:], falls)
+	return f
+}

@@ -1,0 +1,63 @@
+// Package scope decides whether an answer says whole or partition, from counts alone.
+//
+// A side carries a Memory from one answer to the next. Next moves it on by one count, and Merge chooses
+// when two meet. Epochs are given by their ids, two to an epoch's length. docs/promises.md states the rules.
+package scope
+
+// Memory is what a side remembers of its size, as of one answer. The zero Memory knows nothing.
+type Memory struct {
+	// Epoch is that of the answer, and Count and Joining are what it found.
+	Epoch   int64  `json:"epoch"`
+	Count   uint32 `json:"count"`
+	Joining uint32 `json:"joining,omitempty"`
+	// Before is the count of the answer before.
+	Before uint32 `json:"before,omitempty"`
+	// Most is the count plus joining, of all earlier answers, that is the largest once each has faded.
+	Most Size `json:"most,omitzero"`
+	// Weight ranks the memory in Merge.
+	Weight uint32 `json:"weight,omitempty"`
+
+	// Usual is the size that the side has been short of from the epoch Since. On a whole side it is 0, as is all that follows.
+	Usual uint32 `json:"usual,omitempty"`
+	Since int64  `json:"since,omitempty"`
+	Falls Falls  `json:"falls,omitzero"`
+	// MinorityOf is the size of which the side holds under half, newcomers aside, or 0.
+	MinorityOf uint32 `json:"minority_of,omitempty"`
+	// Guessed is set if MinorityOf was only heard of, and never counted.
+	Guessed bool `json:"guessed,omitempty"`
+}
+
+// Size is a number of routers, and the epoch from which it ages.
+type Size struct {
+	Routers uint32 `json:"routers"`
+	Epoch   int64  `json:"epoch"`
+}
+
+// Heard is the memory with which a side that has never been counted goes into the pass for an epoch, if it has heard of so many routers.
+// It says partition until five eighths of them are counted or joining. The number should err on the low side.
+func Heard(routers uint32, epoch int64) Memory {
+	if routers == 0 {
+		return Memory{}
+	}
+	return Memory{Epoch: epoch - 1, Usual: routers, Since: epoch, MinorityOf: routers, Guessed: true}
+}
+
+// Label is what an answer says of its scope.
+type Label struct {
+	Partition bool
+	// UsualCount is the size that a partition is short of, or a whole side's count.
+	UsualCount uint32
+	// Since is the first epoch in which a partition was short, or 0.
+	Since int64
+}
+
+// Label is that of the answer for m.Epoch.
+func (m Memory) Label() Label {
+	if m.Usual == 0 {
+		return Label{UsualCount: m.Count}
+	}
+	return Label{Partition: true, UsualCount: m.Usual, Since: m.Since}
+}
+
+// Minority reports whether the side holds under half. New routers cannot end that: see Census.Newcomers.
+func (m Memory) Minority() bool { return m.MinorityOf != 0 }

@@ -1,0 +1,107 @@
+package scope
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+const (
+	// shortShare lies between the 5% that must be labeled and the 2.5% that must not, and lets a mesh of 25 miss one router.
+	shortShare = 0.04
+	// fadesTo is what an hour leaves of the recent most.
+	fadesTo = 0.9
+	// A memory that is over mostRefused ids old, as from a disk, does not date a label.
+	mostRefused = 4
+)
+
+// Census is what the pass for one epoch has found.
+type Census struct {
+	Epoch int64
+	Count uint32
+	// Joining is how many routers had started too late to be counted. None may have started after the epoch's end, or be in Count under another name.
+	Joining uint32
+	// Newcomers is how many of Count have never been counted or joining, except on a minority.
+	Newcomers uint32
+	// Left is how many routers of the last answer are known to have left politely since. It may be too low, but never too high.
+	Left uint32
+	// Forgive is an operator's word that the missing are gone for good.
+	Forgive bool
+}
+
+// Routers rounds an estimate to a number of routers.
+func Routers(estimate float64) uint32 {
+	if math.IsNaN(estimate) {
+		return 0
+	}
+	return uint32(min(max(math.Round(estimate), 0), math.MaxUint32))
+}
+
+// Next is a side's memory after a census, in a mesh whose epochs have the given length.
+func Next(was Memory, c Census, length time.Duration) Memory {
+	was = was.datedBefore(c.Epoch)
+	is := Memory{Epoch: c.Epoch, Count: c.Count, Joining: c.Joining, Weight: was.weightAfter(c)}
+	if c.Forgive {
+		return is
+	}
+	var most uint32
+	most, is.Most = was.recentMost(c, length)
+	is.Before, is.Falls = was.Count, was.fallsAfter(c, most, length)
+	is.MinorityOf, is.Guessed = was.minorityAfter(c, is.Falls[0].Routers)
+	is.Usual = max(is.Falls[0].Routers, is.MinorityOf)
+	if float64(most)-float64(c.Count) > shortShare*float64(most) {
+		is.Usual = max(is.Usual, most)
+	}
+	if is.Usual != 0 {
+		is.Since = cmp.Or(was.Since, max(was.Epoch+1, c.Epoch-mostRefused))
+	}
+	return is
+}
+
+// datedBefore takes back any date that a wrong clock has set ahead.
+func (m Memory) datedBefore(epoch int64) Memory {
+	m.Epoch, m.Most.Epoch, m.Since = min(m.Epoch, epoch-1), min(m.Most.Epoch, epoch-1), min(m.Since, epoch)
+	for i := range m.Falls {
+		m.Falls[i].Epoch = min(m.Falls[i].Epoch, epoch)
+	}
+	return m
+}
+
+// recentMost returns the size that a census is compared with, and the Most of the memory after it. All sizes fade alike, so only the largest is kept.
+func (m Memory) recentMost(c Census, length time.Duration) (now uint32, kept Size) {
+	faded := func(s Size) float64 {
+		return float64(s.Routers) * math.Pow(fadesTo, hoursBetween(s.Epoch, c.Epoch, length))
+	}
+	// The last answer has not faded, however old: a disk is not written while the count stays the same.
+	last := Size{Routers(float64(m.Count) + float64(m.Joining) - float64(c.Left)), max(m.Epoch, c.Epoch-2)}
+	older := Size{m.Most.Routers - min(m.Most.Routers, c.Left), m.Most.Epoch}
+	if kept = older; faded(last) >= faded(older) {
+		kept = last
+	}
+	if last.Epoch == c.Epoch-2 {
+		older = kept // its joiners have had time to be counted
+	}
+	if kept.Routers == 0 {
+		kept = Size{}
+	}
+	return Routers(math.Ceil(faded(older))), kept
+}
+
+// minorityAfter is the size of which a census holds under half, or 0. from is the highest count that it has fallen from.
+func (m Memory) minorityAfter(c Census, from uint32) (of uint32, guessed bool) {
+	switch {
+	case m.Guessed && 8*(uint64(c.Count)+uint64(c.Joining)) < 5*uint64(m.MinorityOf):
+		return m.MinorityOf, true
+	case !m.Guessed && underHalf(c.Count-min(c.Count, c.Newcomers), m.MinorityOf):
+		return m.MinorityOf, false
+	case underHalf(c.Count, from):
+		return from, false
+	}
+	return 0, false
+}
+
+func underHalf(count, of uint32) bool { return 2*uint64(count) < uint64(of) }
+
+func hoursBetween(from, to int64, length time.Duration) float64 {
+	return float64(to-from) * length.Hours() / 2
+}

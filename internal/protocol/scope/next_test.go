@@ -1,0 +1,119 @@
+package scope
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	length    = time.Minute
+	hour, day = 120, 24 * 120 // in ids
+	first     = 60_000_000
+)
+
+// step is one census, or the same one several times, and the usual count that the last answer must be short of.
+type step struct {
+	Census
+	refused, times int64
+	short          uint32
+}
+
+func whole(count uint32) step         { return step{Census: Census{Count: count}} }
+func short(count, usual uint32) step  { return step{Census: Census{Count: count}, short: usual} }
+func (s step) repeat(ids int64) step  { s.times = ids; return s }
+func (s step) after(ids int64) step   { s.refused = ids; return s }
+func (s step) joining(n uint32) step  { s.Joining = n; return s }
+func (s step) newcomer(n uint32) step { s.Newcomers = n; return s }
+func (s step) left(n uint32) step     { s.Left = n; return s }
+func (s step) forgiven() step         { s.Forgive = true; return s }
+
+func (s step) from(m Memory) Memory {
+	s.Epoch = max(m.Epoch, first) + s.refused
+	for range max(s.times, 1) {
+		s.Epoch++
+		m = Next(m, s.Census, length)
+	}
+	return m
+}
+
+func play(m Memory, steps ...step) Memory {
+	for _, s := range steps {
+		m = s.from(m)
+	}
+	return m
+}
+
+func settled(count uint32) Memory { return whole(count).repeat(4).from(Memory{}) }
+
+func TestLabels(t *testing.T) {
+	for name, c := range map[string]struct {
+		was   Memory
+		steps []step
+	}{
+		"four cut in two":          {settled(4), []step{short(2, 4), short(2, 4).repeat(2 * hour), whole(4)}},
+		"three of five":            {settled(5), []step{short(3, 5).repeat(hour), whole(3).repeat(4 * hour)}},
+		"ten cut one at a time":    {settled(10), []step{short(9, 10).repeat(6), short(8, 10).repeat(6), short(7, 10).repeat(6), short(6, 10).repeat(6), short(5, 10)}},
+		"one of twenty":            {settled(20), []step{short(19, 20), short(19, 20).repeat(hour / 3), whole(19).repeat(hour / 3)}},
+		"one of twenty-five":       {settled(25), []step{whole(24)}},
+		"cut amid joiners":         {settled(10), []step{whole(10).joining(10), whole(10).joining(10), short(10, 20), whole(20)}},
+		"growth":                   {settled(10), []step{whole(10).joining(90), whole(10).joining(90), whole(100), whole(100)}},
+		"a fall lasts a day":       {settled(1000), []step{short(980, 1000), short(980, 1000).repeat(day), whole(980).repeat(2)}},
+		"a fall over two ids":      {settled(1000), []step{whole(990), short(980, 1000)}},
+		"a loss of 1% an epoch":    {settled(1000), []step{whole(995), whole(990), whole(985), whole(980), whole(970).after(1), whole(965), whole(960), whole(955), short(950, 992)}},
+		"back to within 1%":        {settled(1000), []step{short(900, 1000), short(989, 1000), whole(990)}},
+		"back to within two":       {settled(100), []step{short(97, 100), short(97, 100), whole(98)}},
+		"a refusal hides no fall":  {settled(1000), []step{short(980, 1000).after(5)}},
+		"each fall has its day":    {settled(1000), []step{short(900, 1000).repeat(day / 2), short(800, 1000).repeat(day / 2), short(800, 900).repeat(day / 4), whole(895)}},
+		"a dip renews no day":      {settled(1000), []step{short(900, 1000).repeat(day / 2), short(800, 1000), short(900, 1000), whole(900).repeat(day/2 + 2)}},
+		"under half has no limit":  {settled(3), []step{short(1, 3).repeat(3 * day), whole(2)}},
+		"half has one":             {settled(10), []step{short(5, 10).repeat(day), whole(5).repeat(3)}},
+		"slowly to under half":     {settled(5), []step{short(4, 5).repeat(6), short(3, 5).repeat(6), short(2, 5).repeat(2 * day)}},
+		"newcomers on a majority":  {settled(100), []step{short(60, 100), whole(100).newcomer(40)}},
+		"newcomers on a minority":  {settled(100), []step{short(40, 100), short(900, 100).newcomer(860).repeat(2 * day), whole(960).newcomer(860)}},
+		"the operator's word":      {settled(100), []step{short(10, 100), whole(10).forgiven(), whole(10).repeat(3), short(9, 10)}},
+		"a polite leave":           {settled(4), []step{whole(3).left(1), whole(3).repeat(3), short(2, 3)}},
+		"a leave and a crash":      {settled(10), []step{short(8, 9).left(1)}},
+		"three leaves are a fall":  {settled(10), []step{short(7, 10).left(3)}},
+		"a disk from last month":   {settled(4), []step{short(2, 4).after(30 * day), short(2, 4)}},
+		"heard of":                 {Heard(100, first+1), []step{short(30, 100).newcomer(30).repeat(2 * day), whole(63).newcomer(63)}},
+		"heard of, and joining":    {Heard(100, first+1), []step{whole(5).joining(95)}},
+		"heard of none":            {Heard(0, first+1), []step{whole(1)}},
+		"a fall on a guessed side": {Heard(100, first+1), []step{short(50, 100), short(20, 100), whole(100).newcomer(100)}},
+	} {
+		m := c.was
+		for i, s := range c.steps {
+			m = s.from(m)
+			if l := m.Label(); l.Partition != (s.short != 0) || l.Partition && l.UsualCount != s.short || !l.Partition && (l.UsualCount != s.Count || l.Since != 0) {
+				t.Errorf("%s, step %d: %+v, want short of %d", name, i, l, s.short)
+			}
+		}
+	}
+}
+
+func TestSinceIsTheFirstEpochThatMayHaveBeenShort(t *testing.T) {
+	was := settled(100)
+	for refused, want := range map[int64]int64{0: 1, 2: 1, day: day + 1 - mostRefused} {
+		if got := play(was, whole(90).after(refused), whole(50).repeat(hour)).Since - was.Epoch; got != want {
+			t.Errorf("after %d refusals it is %d ids on, want %d", refused, got, want)
+		}
+	}
+}
+
+func TestAWrongClockDoesNotMakeALabelLast(t *testing.T) {
+	m := play(settled(100), whole(100).after(1000*day), whole(60))
+	m = Next(m, Census{Epoch: first, Count: 60}, length)
+	if !m.Label().Partition || m.Since > first {
+		t.Errorf("with the clock set right: %+v", m)
+	}
+	if m = whole(60).repeat(day + 1).from(m); m.Label().Partition {
+		t.Errorf("a day later: %+v", m)
+	}
+}
+
+func TestTooManyFallsAreJoinedWhereThatCostsLeast(t *testing.T) {
+	got := packed([]Size{{100, 10}, {90, 50}, {80, 53}, {70, 90}, {60, 200}})
+	if want := []Size{{100, 10}, {90, 53}, {70, 90}, {60, 200}}; !slices.Equal(got[:], want) || got.Latest() != 200 {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

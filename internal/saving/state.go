@@ -1,0 +1,89 @@
+package saving
+
+import (
+	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/scope"
+	"tidepool.example/tidepool/internal/store"
+)
+
+// State is the content of the state file.
+type State struct {
+	protocol.Saved
+	// Mesh is the name of the mesh that the rest is about, and Key the fingerprint of a key that it has used.
+	Mesh string `json:"mesh,omitempty"`
+	Key  string `json:"key,omitempty"`
+	// Standing and Counts are what earlier programs held in place of Memory. They are read, and never written.
+	Standing *standing `json:"standing,omitempty"`
+	Counts   *counts   `json:"memory,omitempty"`
+	// Join is the last --join given. Without it, a router that restarted before
+	// any contact answered would take itself for the founder of a mesh.
+	Join []string `json:"join,omitempty"`
+	// Revisions holds signed documents, oldest first.
+	Revisions []string     `json:"revisions,omitempty"`
+	Budget    store.Budget `json:"budget"`
+}
+
+// For is what a router of the named mesh may use of a state file. One that has
+// been moved from another mesh keeps only its budget of writes. Under a key that is new to it, the mesh
+// may be another of the same name, so it forgets the size, which its peers can tell it.
+func (s State) For(mesh string, knowsKey func(fingerprint string) bool) State {
+	switch {
+	case s.Mesh != "" && s.Mesh != mesh:
+		return State{Budget: s.Budget}
+	case s.Key != "" && !knowsKey(s.Key):
+		s.Memory, s.Newcomer = scope.Memory{}, false
+	case s.Counts != nil:
+		s.Memory = s.Counts.memory()
+	case s.Standing != nil:
+		s.Memory = s.Standing.counts().memory()
+	}
+	s.Standing, s.Counts = nil, nil
+	return s
+}
+
+// standing is the share of the whole mesh that a side held, and one router's part of that.
+type standing struct {
+	Share float64 `json:"share"`
+	Stake float64 `json:"stake"`
+	Since int64   `json:"since"`
+}
+
+func (s standing) counts() counts {
+	if s.Stake <= 0 || s.Share <= 0 || s.Share > 1 {
+		return counts{}
+	}
+	c := counts{Epoch: max(s.Since, 1), Counts: [2]uint32{scope.Routers(s.Share / s.Stake)}}
+	if s.Share < 1 {
+		c.Usual, c.Since, c.Fell, c.Minority = scope.Routers(1/s.Stake), s.Since, s.Since, s.Share < 0.5
+	}
+	return c
+}
+
+// counts is a side's last two counts, newest first, and up to two falls. Peak is a larger count that it had in the epoch PeakAt.
+type counts struct {
+	Epoch     int64     `json:"epoch"`
+	Counts    [2]uint32 `json:"counts"`
+	Usual     uint32    `json:"usual"`
+	Since     int64     `json:"since"`
+	Fell      int64     `json:"fell"`
+	Again     uint32    `json:"again"`
+	FellAgain int64     `json:"fell_again"`
+	Minority  bool      `json:"minority"`
+	Guessed   bool      `json:"guessed"`
+	Peak      uint32    `json:"peak"`
+	PeakAt    int64     `json:"peak_at"`
+}
+
+func (c counts) memory() scope.Memory {
+	m := scope.Memory{Epoch: c.Epoch, Count: c.Counts[0], Before: c.Counts[1], Most: scope.Size{Routers: c.Peak, Epoch: c.PeakAt}}
+	if c.Usual == 0 {
+		return m
+	}
+	if m.Usual, m.Since, m.Guessed = c.Usual, c.Since, c.Guessed; c.Minority {
+		m.MinorityOf = c.Usual
+	}
+	if !c.Guessed {
+		m.Falls = scope.Falls{{Routers: c.Usual, Epoch: c.Fell}, {Routers: c.Again, Epoch: c.FellAgain}}
+	}
+	return m
+}
