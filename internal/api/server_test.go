@@ -28,7 +28,7 @@ func TestAnswer(t *testing.T) {
 	node, client := servingFourLines(t)
 	send(t, client, "GET", "/v1/stats", "").want(t, 200,
 		`{"status":"ok","epoch":{"id":59971690,"start":"2027-01-05T12:04:00Z","end":"2027-01-05T12:05:00Z"},`+
-			`"scope":{"kind":"whole","side":"00000000000000ab"},"revision":0,"count":{"value":4,"low":4,"high":4},`,
+			`"scope":{"kind":"whole","side":"00000000000000ab","joining":0},"revision":0,"count":{"value":4,"low":4,"high":4},`,
 		`"mean":{"value":25,`, `"variance":{"value":125,`, `"north":{"value":0.75,`, `"class_counts":{`, `"feature_counts":{`)
 
 	want := AnswerOf(node.latest, testEpoch)

@@ -111,7 +111,7 @@ func (c *Client) Start(e *env.Env, record *wire.Record, revision uint16, basis u
 	c.record, c.revision, c.basis = record, revision, basis
 	c.done, c.slow, c.reserves = record == nil, e.Congested(), min(c.reserves, c.mostReserves/2)
 	e.GrantAtLeast(copiesPerHop * lastCopy)
-	if c.dueAt = e.Now; c.invited == 0 && c.Mixer.ID != 0 {
+	if c.dueAt = e.Now; c.invited == 0 && c.Mixer.ID != 0 && !c.Joining {
 		c.dueAt += inviteHops * e.CalmHop()
 	} else {
 		c.dueAt += e.CalmHop()/4 + e.Within(e.CalmHop()/2)

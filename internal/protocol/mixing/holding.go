@@ -144,7 +144,7 @@ func (m *Mixer) onHandIn(from wire.Peer, h *wire.HandIn) {
 		return
 	}
 	// No bound covers the joining, so one that came too late to be mixed would be counted many times over, or not at all.
-	if c := m.client(from.ID); h.Joining && h.Ward == 0 && !c.joining && m.rounds < leastRounds/2 {
+	if c := m.client(from.ID); h.Joining && h.Ward == 0 && !c.joining && m.elapsed() < handInHops*m.env.Hop()/2 {
 		c.joining = true
 		m.joining++
 	}
