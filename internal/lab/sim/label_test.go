@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
@@ -36,5 +38,38 @@ func TestARouterThatIsNotHeardAnswersForItself(t *testing.T) {
 	// Of 45 answers, the lone router may lose two.
 	if share := report.CutOffShare; share < 43.0/45 {
 		t.Errorf("the answered share is %v", share)
+	}
+}
+
+func TestWhatASmallMeshSaysAfterALoss(t *testing.T) {
+	cut := func(at float64, nodes string) string {
+		return fmt.Sprintf(`{"at": %v, "do": "partition", "nodes": %q, "for": 20}`, at, nodes)
+	}
+	for name, c := range map[string]struct {
+		nodes, epochs     int
+		events            []string
+		answered, labeled int
+	}{
+		"four cut in two":       {4, 4, []string{cut(0.3, "0-1")}, 4, 4},
+		"three of five":         {5, 4, []string{cut(0.3, "0-1")}, 5, 5},
+		"ten cut two at a time": {10, 8, []string{cut(0.3, "0-1"), cut(2.3, "2-3"), cut(4.3, "4-5")}, 10, 10},
+		"cut amid joiners":      {10, 4, []string{`{"at": 0.2, "do": "join", "nodes": "random:100%"}`, `{"at": 1.2, "do": "partition", "sides": [0.5, 0.5], "for": 20}`}, 20, 20},
+		"a crash":               {10, 4, []string{`{"at": 0.3, "do": "kill", "nodes": 3}`}, 9, 9},
+		"a polite leave":        {10, 4, []string{`{"at": 0.3, "do": "leave", "nodes": 3}`}, 9, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range 10 {
+				f, err := scenario.Parse(fmt.Appendf(nil, `{"seed": %d, "nodes": %d, "epochs": %d, "records": {"uplink": {"dist": "lognormal", "median": 18}},
+					"network": {"loss": 0.019, "delay_ms": 20, "jitter_ms": 40}, "events": [%s]}`, seed+1, c.nodes, c.epochs, strings.Join(c.events, ", ")))
+				if err != nil {
+					t.Fatal(err)
+				}
+				report := simulate(t, f, NoSabotage, 1)
+				if last := report.Epochs[len(report.Epochs)-1]; last.Answered != c.answered || last.Partition != c.labeled {
+					t.Errorf("seed %d: %d routers answered and %d said partition, want %d and %d", f.Seed, last.Answered, last.Partition, c.answered, c.labeled)
+				}
+			}
+		})
 	}
 }
