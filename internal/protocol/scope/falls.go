@@ -49,7 +49,7 @@ func (m Memory) fallsAfter(c Census, most uint32, length time.Duration) Falls {
 func packed(falls []Size) (f Falls) {
 	if len(falls) > len(f) {
 		nearest := 0
-		for i := range len(f) {
+		for i := range f {
 			if falls[i+1].Epoch-falls[i].Epoch < falls[nearest+1].Epoch-falls[nearest].Epoch {
 				nearest = i
 			}
