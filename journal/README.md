@@ -11,7 +11,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [addresses](addresses.md) | Why had routers of one side not heard of each other? |
 | [left-out](left-out.md) | Why were connected routers missing, and why did one doubt cost an id? |
 | [hidden-cuts](hidden-cuts.md) | How did a long cut leave only one stray slot, and why did a lone clock leap? |
-| [label-from-counts](label-from-counts.md) | When is a side a partition? |
+| [label-two-reasons](label-two-reasons.md) | When is a side a partition? |
 | [roll-call](roll-call.md) | How is the error bounded when mixers fail? |
 | [roll-call-search](roll-call-search.md) | Where did that argument break? |
 | [lost-ids](lost-ids.md) | Why did one failed mixer cost everyone an id? |
@@ -51,6 +51,7 @@ Until `cd93c17`, routers added up their records along a tree. These entries use 
 | --- | --- |
 | [fold-to-few-mixers](fold-to-few-mixers.md), [stripes-or-folding](stripes-or-folding.md) | Why the tree was chosen |
 | [who-was-connected](who-was-connected.md), [silences](silences.md) | Noticing short cuts |
+| [label-from-counts](label-from-counts.md) | A label from falls alone, with peaks and vouching |
 | [partition-label](partition-label.md), [large-mesh-label](large-mesh-label.md), [small-cuts](small-cuts.md), [reboot-wave-labels](reboot-wave-labels.md) | A label from rosters and stakes |
 | [finding-a-side](finding-a-side.md), [joiners-and-pairs](joiners-and-pairs.md), [mingling](mingling.md), [moving-unawares](moving-unawares.md) | Sides that lose their members |
 | [mesh-time](mesh-time.md) | Wrong clocks among few routers |
