@@ -28,6 +28,7 @@ type answer struct {
 	Scope struct {
 		Kind, Side string
 		UsualCount float64 `json:"usual_count"`
+		Joining    float64
 		Since      time.Time
 	}
 	Revision int

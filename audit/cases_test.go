@@ -16,110 +16,29 @@ func TestTheJudgeAgreesWithTheTable(t *testing.T) {
 	try(t, cases.All())
 }
 
-// TestAPoorLineMayMissOnlyLaterCounts is not in the table, since the lab's checker excuses a poor line nothing.
-func TestAPoorLineMayMissOnlyLaterCounts(t *testing.T) {
-	alone := func(name string, usual float64, broken cases.Promise, more ...cases.Fault) cases.Case {
-		faults := []cases.Fault{{Do: cases.Unanswered, Nodes: []int{0}, At: 2.2}, {Do: cases.Join, Nodes: sequence(50, 100), At: 2.2}}
-		return cases.Case{Name: name, Nodes: 50, Faults: append(faults, more...), Broken: broken, Replies: []cases.Reply{
-			{End: 2, Covers: sequence(0, 50), Scope: cases.Scope{Kind: "whole", Side: "a"}},
-			{By: 1, End: 4, Covers: sequence(1, 100), Scope: cases.Scope{Kind: "whole", Side: "a"}},
-			{End: 6, Covers: []int{0}, Scope: cases.Scope{Kind: "partition", Side: "b", Usual: usual, Since: 5.5}},
-		}}
-	}
-	cut := cases.Fault{Do: cases.Cut, Nodes: []int{0}, At: 5.2}
-	restart := cases.Fault{Do: cases.Crash, Nodes: []int{0}, At: 2.7, Until: 2.8}
-	try(t, []cases.Case{
-		alone("the count that it served", 50, ""), alone("less than it served", 45, cases.Label),
-		alone("cut off, the count that it served", 50, "", cut), alone("cut off, less than it served", 45, cases.Label, cut),
-		alone("restarted, the count that it served", 50, "", restart, cut), alone("restarted, less than it served", 45, cases.Label, restart, cut),
-	})
-}
-
-func TestAnOutnumberedSideComparesItselfWithMoreThanItCounts(t *testing.T) {
-	comparing := func(name string, usual float64, broken cases.Promise) cases.Case {
-		return cases.Case{Name: name, Nodes: 4, Broken: broken, Faults: []cases.Fault{
-			{Do: cases.Cut, Nodes: []int{0, 1}, At: 1.2}, {Do: cases.Cut, Nodes: []int{2}, At: 1.2, Until: 2.2}, {Do: cases.Cut, Nodes: []int{3}, At: 5.2},
-		}, Replies: []cases.Reply{
-			{By: 2, End: 4.5, Covers: []int{2, 3}, Scope: cases.Scope{Kind: "whole", Side: "a"}},
-			{By: 2, End: 7, Covers: []int{2}, Scope: cases.Scope{Kind: "partition", Side: "b", Usual: usual, Since: 5.5}},
-		}}
-	}
-	try(t, []cases.Case{comparing("the two that it was", 2, ""), comparing("itself", 1, cases.Label)})
-}
-
-func TestABlurredReturnThatNobodyAnsweredEndsNoFall(t *testing.T) {
-	short := func(usual float64) cases.Scope {
-		return cases.Scope{Kind: "partition", Side: "a", Usual: usual, Since: 1.5}
-	}
-	cutAgain := func(name string, lost int, scope cases.Scope, broken cases.Promise) cases.Case {
-		return cases.Case{Name: name, Nodes: 100, Broken: broken, Faults: []cases.Fault{
-			{Do: cases.Cut, Nodes: sequence(0, 30), At: 1.2, Until: 2.9}, {Do: cases.Cut, Nodes: sequence(0, lost), At: 4.2},
-		}, Replies: []cases.Reply{
-			{By: 99, End: 3, Covers: sequence(30, 100), Scope: short(100)}, {By: 99, End: 6, Covers: sequence(lost, 100), Scope: scope},
-		}}
-	}
-	try(t, []cases.Case{
-		cutAgain("70 of 100", 30, short(100), ""), cutAgain("70 are whole", 30, cases.Scope{Kind: "whole", Side: "a"}, cases.Label),
-		cutAgain("20 of 100", 80, short(100), ""), cutAgain("20 of 70", 80, short(70), cases.Label),
-	})
-}
-
-func TestOldDisksExcuseTheUsualCountOnlyIfTheSideHasNoOther(t *testing.T) {
-	for _, c := range []struct {
-		name           string
-		copies         int
-		flashed, usual float64
-		wrong          bool
-	}{
-		{"both, and the count that they hold", 2, 5.3, 10, false},
-		{"both, and less than they hold", 2, 5.3, 9, true},
-		{"one of the two", 1, 5.3, 10, true},
-		{"both, before the growth was counted", 2, 2.3, 10, true},
-	} {
-		h := historyOf(t, cases.Case{Nodes: 10, Faults: []cases.Fault{
-			{Do: cases.Join, Nodes: sequence(10, 20), At: 2.2}, {Do: cases.Cut, Nodes: []int{0, 1}, At: 5.2},
-			{Do: cases.Crash, Nodes: []int{0, 1}, At: c.flashed, Until: c.flashed + 0.1},
-		}, Replies: []cases.Reply{
-			{By: 9, End: 5, Covers: sequence(0, 20), Scope: cases.Scope{Kind: "whole", Side: "a"}},
-			{End: 7, Covers: []int{0, 1}, Scope: cases.Scope{Kind: "partition", Side: "b", Usual: c.usual, Since: 5.5}},
-		}})
-		for _, r := range h.runs[len(h.runs)-c.copies:] {
-			r.copied = &diskCopy{r.node, 2.1, c.flashed}
-		}
-		if found := judge(h).findings["usual"]; c.wrong != (len(found) > 0) {
-			t.Errorf("%s: the judge found %q", c.name, found)
-		}
-	}
-}
-
-func TestOldDisksExcuseNothingThatTheSideHasKnownSince(t *testing.T) {
-	type copies [2]struct{ taken, flashed float64 }
-	short := func(by int, end, usual float64) cases.Reply {
-		return cases.Reply{By: by, End: end, Covers: []int{0, 1}, Scope: cases.Scope{Kind: "partition", Side: "b", Usual: usual, Since: 5.5}}
-	}
-	whole := func(by int) cases.Reply {
-		return cases.Reply{By: by, End: 5, Covers: sequence(0, 20), Scope: cases.Scope{Kind: "whole", Side: "a"}}
+// Two of twenty are cut off, and get old disks. The mesh had ten until 2.2, and every router served the answers for 1 and for 5.
+func TestASideOfOldDisksKnowsWhatTheyHold(t *testing.T) {
+	all := func(end float64, count int) cases.Reply {
+		return cases.Reply{Everyone: true, End: end, Covers: sequence(0, count), Scope: cases.Scope{Kind: "whole", Side: "a"}}
 	}
 	for _, c := range []struct {
 		name         string
-		copies       copies
-		served       []cases.Reply
+		taken        []float64
 		wrong, right float64
 	}{
-		{"one copy holds 20", copies{{2.1, 5.6}, {5.2, 5.6}}, []cases.Reply{whole(1)}, 10, 20},
-		{"the first served 20 before the second was replaced", copies{{2.1, 5.6}, {2.1, 8.6}}, []cases.Reply{short(0, 7, 20)}, 10, 20},
-		{"both served 20 before the cut", copies{{2.1, 5.01}, {2.1, 5.01}}, []cases.Reply{whole(0), whole(1)}, 10, 20},
-		{"both were taken under the label", copies{{8.5, 8.6}, {8.5, 8.6}}, []cases.Reply{short(0, 7, 20), short(1, 7, 20)}, 3, 20},
-		{"20 was served only from the disks that are gone", copies{{2.1, 8.6}, {2.1, 8.6}}, []cases.Reply{short(0, 7, 20), short(1, 7, 20)}, 9, 10},
+		{"both are from before the growth", []float64{4, 4}, 9, 10},
+		{"both are from after it", []float64{8, 8}, 10, 20},
+		{"one router keeps running", []float64{4}, 10, 20},
 	} {
 		for _, usual := range []float64{c.wrong, c.right} {
-			faults := []cases.Fault{{Do: cases.Join, Nodes: sequence(10, 20), At: 2.2}, {Do: cases.Cut, Nodes: []int{0, 1}, At: 5.45}}
-			for node, disk := range c.copies {
-				faults = append(faults, cases.Fault{Do: cases.Crash, Nodes: []int{node}, At: disk.flashed, Until: disk.flashed + 0.01})
-			}
-			h := historyOf(t, cases.Case{Nodes: 10, Faults: faults, Replies: slices.Concat([]cases.Reply{whole(9)}, c.served, []cases.Reply{short(0, 11, usual)})})
-			for node, r := range h.runs[len(h.runs)-2:] {
-				r.copied = &diskCopy{node, c.copies[node].taken, c.copies[node].flashed}
+			h := historyOf(t, cases.Case{Nodes: 10, Faults: []cases.Fault{
+				{Do: cases.Join, Nodes: sequence(10, 20), At: 2.2}, {Do: cases.Cut, Nodes: []int{0, 1}, At: 8.2},
+				{Do: cases.Crash, Nodes: sequence(0, len(c.taken)), At: 8.3, Until: 8.4},
+			}, Replies: []cases.Reply{
+				all(1, 10), all(5, 20), {End: 10, Covers: []int{0, 1}, Scope: cases.Scope{Kind: "partition", Side: "b", Usual: usual, Since: 8.5}},
+			}})
+			for node, r := range h.runs[len(h.runs)-len(c.taken):] {
+				r.copied = &diskCopy{node, c.taken[node], 8.35}
 			}
 			v := judge(h)
 			if found := v.findings["usual"]; len(v.right) != len(h.exchanges) || (usual == c.wrong) != (len(found) > 0) {
@@ -129,8 +48,26 @@ func TestOldDisksExcuseNothingThatTheSideHasKnownSince(t *testing.T) {
 	}
 }
 
+func TestAnOperatorsWordEndsBothReasons(t *testing.T) {
+	short := cases.Scope{Kind: "partition", Side: "a", Usual: 20, Since: 1.5}
+	for scope, wrongAfterTheWord := range map[cases.Scope]bool{short: true, {Kind: "whole", Side: "a"}: false} {
+		for _, said := range []bool{false, true} {
+			h := historyOf(t, cases.Case{Nodes: 20, Faults: []cases.Fault{{Do: cases.Crash, Nodes: sequence(5, 20), At: 1.2}}, Replies: []cases.Reply{
+				{Everyone: true, End: 1, Covers: sequence(0, 20), Scope: cases.Scope{Kind: "whole", Side: "a"}},
+				{Everyone: true, End: 2, Covers: sequence(0, 5), Scope: short}, {End: 7, Covers: sequence(0, 5), Scope: scope},
+			}})
+			if said {
+				h.accepted = []span{instant(4)}
+			}
+			if found := judge(h).findings["label"]; (len(found) > 0) != (said == wrongAfterTheWord) {
+				t.Errorf("%s, with the word said %v: the judge found %q", scope.Kind, said, found)
+			}
+		}
+	}
+}
+
 func try(t *testing.T, all []cases.Case) {
-	checks := map[cases.Promise][]string{cases.Numbers: {"figures"}, cases.Label: {"label", "usual", "sides"}, "form": {"form"}}
+	checks := map[cases.Promise][]string{cases.Numbers: {"figures"}, cases.Label: {"label", "usual", "joining", "sides"}, "form": {"form"}}
 	for _, c := range all {
 		t.Run(c.Name, func(t *testing.T) {
 			found := judge(historyOf(t, c)).findings
@@ -179,10 +116,14 @@ func historyOf(t *testing.T, c cases.Case) *history {
 	for _, r := range c.Replies {
 		body, err := r.Body()
 		must(t, err)
-		by := slices.IndexFunc(e.runs, func(p *run) bool { return p.node == r.By && p.possibly().contains(instant(r.ServedAt())) })
-		e.exchanges = append(e.exchanges, exchange{
-			span: instant(r.ServedAt()), run: e.runs[by], method: http.MethodGet, path: statsPath, status: http.StatusOK, body: string(body),
-		})
+		servers := r.Servers()
+		for _, p := range e.runningAt(r.ServedAt()) {
+			if slices.Contains(servers, p.node) {
+				e.exchanges = append(e.exchanges, exchange{
+					span: instant(r.ServedAt()), run: p, method: http.MethodGet, path: statsPath, status: http.StatusOK, body: string(body),
+				})
+			}
+		}
 	}
 	return &e.history
 }
@@ -202,7 +143,9 @@ func (e *enactment) enact(t *testing.T, f cases.Fault) {
 	}
 	for _, node := range f.Nodes {
 		switch r := e.latest[node]; f.Do {
-		case cases.Crash, cases.Leave:
+		case cases.Leave:
+			r.ended, e.leaves = instant(f.At), append(e.leaves, instant(f.At))
+		case cases.Crash:
 			if r.ended = instant(f.At); f.Until != 0 {
 				e.start(node, f.Until, r.remembers)
 			}

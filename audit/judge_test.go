@@ -62,29 +62,25 @@ type verdict struct {
 	findings map[string][]string
 	answers  map[runAnswer]*served
 	// right lists the answers of the audited program whose numbers hold, in the order heard.
-	right []*served
-	heard map[*run][]sighting
+	right   []*served
+	rightOf map[*run][]*served
+	heard   map[*run][]sighting
 	// first is the answer with which each process first served each epoch.
 	first map[runEpoch]*served
-	// stated spans the counts in each side's answers, and labeled marks the sides of which one said partition.
-	stated  map[viewpoint]span
-	labeled map[viewpoint]bool
 
-	parsed     map[string]*answer
-	shares     map[shareKey]share
-	puzzles    map[puzzleKey]*puzzle
-	explained  map[attempt]explanation
-	headcounts map[viewpoint]*headcount
-	pasts      map[viewpoint]*past
-	reported   map[string]bool
+	parsed    map[string]*answer
+	shares    map[shareKey]share
+	puzzles   map[puzzleKey]*puzzle
+	explained map[attempt]explanation
+	outlooks  map[attempt]*outlook
+	reported  map[string]bool
 }
 
 func judge(h *history) *verdict {
 	v := &verdict{
 		geography: newGeography(h), findings: map[string][]string{}, answers: map[runAnswer]*served{}, heard: map[*run][]sighting{},
-		first: map[runEpoch]*served{}, stated: map[viewpoint]span{}, parsed: map[string]*answer{}, shares: map[shareKey]share{},
-		puzzles: map[puzzleKey]*puzzle{}, explained: map[attempt]explanation{}, headcounts: map[viewpoint]*headcount{},
-		pasts: map[viewpoint]*past{}, reported: map[string]bool{}, labeled: map[viewpoint]bool{},
+		first: map[runEpoch]*served{}, rightOf: map[*run][]*served{}, parsed: map[string]*answer{}, shares: map[shareKey]share{},
+		puzzles: map[puzzleKey]*puzzle{}, explained: map[attempt]explanation{}, outlooks: map[attempt]*outlook{}, reported: map[string]bool{},
 	}
 	for _, x := range h.exchanges {
 		for _, p := range x.run.pauses {
@@ -238,14 +234,8 @@ func (v *verdict) checkCoverage(s *served) {
 			whys = append(whys, fmt.Sprintf("for the side of node %d, %s", view.node, e.why))
 			continue
 		}
-		s.view, s.weak = view, e.weak
-		v.labeled[view] = v.labeled[view] || s.answer.Scope.Kind == "partition"
-		count := s.answer.figures["/count"]
-		if stated, has := v.stated[view]; has {
-			count.low, count.high = min(count.low, stated.from), max(count.high, stated.to)
-		}
-		if v.stated[view] = (span{count.low, count.high}); !s.run.legacy {
-			v.right = append(v.right, s)
+		if s.view, s.weak = view, e.weak; !s.run.legacy {
+			v.right, v.rightOf[s.run] = append(v.right, s), append(v.rightOf[s.run], s)
 		}
 		return
 	}

@@ -40,7 +40,14 @@ func checkTheJudge(t *testing.T, truthful history) {
 			}
 		}, []string{"expiry", "on-time", "age"}},
 		{"each answer said whole", func(h *history) { h.replaceInReplies(`"partition"`, `"whole"`) }, []string{"label"}},
-		{"each answer said partition", func(h *history) { h.replaceInReplies(`"whole"`, `"partition"`) }, []string{"label"}},
+		{"each answer said partition", func(h *history) {
+			// A new mesh's first answer may lack a late starter, which allows the label until the first restarts.
+			h.exchanges = slices.DeleteFunc(h.exchanges, func(x exchange) bool {
+				a, err := parseAnswer(x.body)
+				return err == nil && a.Status == "ok" && a.Epoch.ID < h.epochID(1)
+			})
+			h.replaceInReplies(`"whole"`, `"partition"`)
+		}, []string{"label"}},
 		{"each side had one id", func(h *history) { h.replaceInReplies(`"side":`, `"side":"a","own":`) }, []string{"sides"}},
 		{"no node ran before the restarts", editRuns(func(r *run) { r.began.from = max(r.began.from, 2.55) }), []string{"afresh"}},
 		{"every other answer was a refusal", func(h *history) {

@@ -278,7 +278,9 @@ func (m *mesh) stop(verb string, signal func(*fleet.Process), polite bool, nodes
 			if err := m.running[node].Wait(); err != nil && polite {
 				m.t.Error(err)
 			}
-			m.running[node].ended.to = m.now()
+			if m.running[node].ended.to = m.now(); polite {
+				m.leaves = append(m.leaves, m.running[node].ended)
+			}
 		}
 	})
 	for _, node := range nodes {

@@ -10,7 +10,7 @@ type object = map[string]any
 
 // Body is the reply as GET /v1/stats would give it.
 func (r Reply) Body() ([]byte, error) {
-	scope := object{"kind": r.Scope.Kind, "side": r.Scope.Side}
+	scope := object{"kind": r.Scope.Kind, "side": r.Scope.Side, "joining": r.Scope.Joining}
 	if r.Scope.Usual != 0 {
 		scope["usual_count"], scope["since"] = r.Scope.Usual, Time(r.Scope.Since)
 	}

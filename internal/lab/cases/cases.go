@@ -65,6 +65,8 @@ const (
 // Reply is an answer that one node served. Every number is exact unless Width is set.
 type Reply struct {
 	By int
+	// Everyone has all the nodes that it covers serve it instead.
+	Everyone bool
 	// End is the end of the epoch that it names. It is served at Served, or else 0.1 after End.
 	End, Served float64
 	// Covers lists the nodes that its numbers are made from.
@@ -79,8 +81,16 @@ type Reply struct {
 
 // Scope is a reply's label. Usual and Since are left out if Usual is 0.
 type Scope struct {
-	Kind, Side   string
-	Usual, Since float64
+	Kind, Side            string
+	Usual, Since, Joining float64
+}
+
+// Servers lists the nodes that served the reply.
+func (r Reply) Servers() []int {
+	if r.Everyone {
+		return r.Covers
+	}
+	return []int{r.By}
 }
 
 // ServedAt is when the reply was given, as the node's newest answer.

@@ -5,7 +5,7 @@ func reaching(f Fault, peers ...int) Fault {
 	return f
 }
 
-const covered, blurred, left = "covered", "blurred", "left out"
+const covered, blurred, left, joining = "covered", "blurred", "left out", "left out, and joining"
 
 // to is a fault of node 0.
 func to(do Verb, at, until float64) Fault { return fault(do, nodes(0, 1), at, until) }
@@ -20,6 +20,9 @@ func (t *oneNodeTable) add(name, want string, faults ...Fault) {
 	switch want {
 	case covered:
 		omitted.Broken = Numbers
+	case joining:
+		counted.Broken = Numbers
+		omitted.Replies[0].Scope.Joining = 1
 	case left:
 		counted.Broken = Numbers
 	}
@@ -42,8 +45,8 @@ func oneNodeCases() []Case {
 	add("a cut after the end with its only peer", blurred, reaching(fault(Cut, nodes(0, 2), 3.05, 0), 1))
 	add("a start before the blur", covered, to(Crash, 1, 1.96))
 	add("a start in the blur", blurred, to(Crash, 1, 2.03))
-	add("a start after the blur", left, to(Crash, 1, 2.04))
-	add("an instant restart", left, to(Crash, 2.4, 2.4001))
+	add("a start after the blur", joining, to(Crash, 1, 2.04))
+	add("an instant restart", joining, to(Crash, 2.4, 2.4001))
 	for _, do := range []Verb{Pause, Cut, Blackout, DropUplink} {
 		name := string(do)
 		add("a short "+name, blurred, to(do, 2.3, 2.54))
@@ -149,16 +152,16 @@ func sideCases() []Case {
 	heal := in("a long cut heals 0.06 into the epoch", 100, fault(Cut, nodes(0, 10), 1.2, 2.56))
 	short := in("a short cut", 100, fault(Cut, nodes(0, 10), 2.3, 2.4))
 	region := in("a small region is cut off, and one other router", 1000, fault(Cut, nodes(0, SmallRegion), 1.2, 0), fault(Cut, nodes(500, 501), 1.2, 0))
-	scattered := in("3% of a large mesh are cut off", 1000, fault(Cut, nodes(100, 130), 1.2, 0))
-	uplink := in("an uplink of six drops", 400, fault(DropUplink, nodes(0, 6), 1.2, 0))
-	back := in("a router is back from a long blackout", 100, fault(Blackout, nodes(0, 1), 2.1, 2.5))
+	scattered := counted("3% of a large mesh are cut off", 1000, fault(Cut, nodes(100, 130), 1.2, 0))
+	uplink := counted("an uplink of six drops", 400, fault(DropUplink, nodes(0, 6), 1.2, 0))
+	back := counted("a router is back from a long blackout", 100, fault(Blackout, nodes(0, 1), 2.1, 2.5))
 	late := in("a router restarts after a heal", 100, fault(Cut, nodes(0, 30), 1.2, 2.9), fault(Crash, nodes(0, 1), 2.8, 3.05))
 	turns := in("two routers' short cuts overlap", 100, fault(Cut, nodes(0, 1), 2.3, 2.47), fault(Cut, nodes(1, 2), 2.45, 2.62))
 	longTurns := in("two routers' long cuts overlap", 100, fault(Cut, nodes(0, 1), 2.2, 2.47), fault(Cut, nodes(1, 2), 2.45, 2.72))
 	majority := partition(99, 3, nodes(30, 100), 100, 1.5)
 	return []Case{
 		cut.right("the majority", majority),
-		cut.after(majority).right("the minority", partition(0, 3, nodes(0, 30), 100, 1.5).onSide("b")),
+		cut.after(majority).right("the minority", partition(0, 3, nodes(0, 30), 100, 1.5).onOtherSide()),
 		cut.after(majority).wrong("both sides have one name", Label, partition(0, 3, nodes(0, 30), 100, 1.5)),
 		cut.wrong("the minority serves the majority's answer", Numbers, partition(0, 3, nodes(30, 100), 100, 1.5)),
 		cut.wrong("the minority finds half of itself", Numbers, partition(0, 3, nodes(0, 15), 100, 1.5)),

@@ -4,7 +4,7 @@ import "slices"
 
 // All lists every case.
 func All() []Case {
-	return slices.Concat(oneNodeCases(), spellAndRunCases(), blurCases(), shortCutCases(), sideCases(), labelCases(), usualCases(), dwindleCases())
+	return slices.Concat(oneNodeCases(), spellAndRunCases(), blurCases(), shortCutCases(), sideCases(), fallCases(), shortfallCases(), joiningCases(), usualCases())
 }
 
 // nodes lists the numbers from first up to, but not including, end.
@@ -27,7 +27,7 @@ func whole(by int, end float64, covers []int) Reply {
 
 // partition is a reply with that label.
 func partition(by int, end float64, covers []int, usual, since float64) Reply {
-	return Reply{By: by, End: end, Covers: covers, Scope: Scope{"partition", "a", usual, since}}
+	return Reply{By: by, End: end, Covers: covers, Scope: Scope{Kind: "partition", Side: "a", Usual: usual, Since: since}}
 }
 
 func (r Reply) with(change func(*Reply)) Reply {
@@ -35,8 +35,13 @@ func (r Reply) with(change func(*Reply)) Reply {
 	return r
 }
 
-func (r Reply) onSide(side string) Reply {
-	r.Scope.Side = side
+func (r Reply) onOtherSide() Reply {
+	r.Scope.Side = "b"
+	return r
+}
+
+func (r Reply) joining(count float64) Reply {
+	r.Scope.Joining = count
 	return r
 }
 
@@ -53,7 +58,16 @@ func in(name string, nodes int, faults ...Fault) story {
 }
 
 func (s story) after(replies ...Reply) story {
-	s.earlier = replies
+	s.earlier = slices.Concat(s.earlier, replies)
+	return s
+}
+
+// seen adds replies that every node they cover has served.
+func (s story) seen(replies ...Reply) story {
+	for _, r := range replies {
+		r.Everyone = true
+		s = s.after(r)
+	}
 	return s
 }
 

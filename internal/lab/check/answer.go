@@ -28,6 +28,7 @@ type Scope struct {
 	Kind       string    `json:"kind"`
 	Side       string    `json:"side"`
 	UsualCount float64   `json:"usual_count,omitempty"`
+	Joining    float64   `json:"joining,omitempty"`
 	Since      time.Time `json:"since,omitzero"`
 }
 

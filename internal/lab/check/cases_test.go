@@ -17,17 +17,20 @@ func TestTheTableOfCases(t *testing.T) {
 	}
 	for _, c := range cases.All() {
 		t.Run(c.Name, func(t *testing.T) {
-			g := NewGrader(historyOf(c))
+			g, served := NewGrader(historyOf(c)), 0
 			for _, reply := range c.Replies {
 				var a Answer
 				body, err := reply.Body()
 				if err != nil || json.Unmarshal(body, &a) != nil {
 					t.Fatalf("%s: %v", body, err)
 				}
-				g.Observe(reply.By, []Sighting{{Answer: &a, First: at(reply.ServedAt()), Last: at(reply.ServedAt())}})
+				for _, node := range reply.Servers() {
+					g.Observe(node, []Sighting{{Answer: &a, First: at(reply.ServedAt()), Last: at(reply.ServedAt())}})
+					served++
+				}
 			}
 			r, last := g.Report(), c.Replies[len(c.Replies)-1]
-			if r.AnswersChecked != len(c.Replies) || r.Wrong != min(len(c.Broken), 1) || promises[r.firstKind()] != c.Broken ||
+			if r.AnswersChecked != served || r.Wrong != min(len(c.Broken), 1) || promises[r.firstKind()] != c.Broken ||
 				r.Wrong > 0 && (r.Findings[0].Node != last.By || r.Findings[0].End != last.End) {
 				t.Errorf("of %d answers %d are wrong, want %q: %v", r.AnswersChecked, r.Wrong, c.Broken, r.Findings)
 			}
@@ -104,7 +107,9 @@ func historyOf(c cases.Case) *History {
 
 func (h *History) undergo(node int, do cases.Verb, during span) {
 	switch do {
-	case cases.Crash, cases.Wipe, cases.Leave:
+	case cases.Leave:
+		h.Leave(node, during.From)
+	case cases.Crash, cases.Wipe:
 		h.Stop(node, during.From)
 		if during.To != scenario.Forever {
 			h.Start(node, during.To, recordOf(node), map[bool]scenario.Disk{true: scenario.EmptyDisk}[do == cases.Wipe])

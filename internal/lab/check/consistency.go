@@ -88,8 +88,6 @@ type fit struct {
 	truth  *truth
 	weak   bool
 	errors Errors
-	// count is what the number of nodes covered may be.
-	count interval
 }
 
 func (v *view) fit(a *Answer, figures []figure) fit {
@@ -109,7 +107,7 @@ func (v *view) findFit(figures []figure, held *nodeSet) fit {
 		return fit{kind: m.kind, truth: v.envelope, detail: fmt.Sprintf("%s is %v, but the truth is %v", m.name(v.Regions), m.Number, m.truth)}
 	}
 	if len(v.expected.choices) == 0 {
-		return fit{truth: v.envelope, count: v.envelope.cells[nodesCell]}
+		return fit{truth: v.envelope}
 	}
 	t, contradiction := v.envelope.given(figures, v.Regions)
 	if contradiction != "" {
@@ -122,18 +120,18 @@ func (v *view) findFit(figures []figure, held *nodeSet) fit {
 	if held != nil {
 		var fits bool
 		if proposed, fits = v.followWitness(held, figures); fits {
-			return fit{truth: proposed, count: t.cells[nodesCell]}
+			return fit{truth: proposed}
 		}
 	}
 	switch s, result := v.expected.findSubset(figures); {
 	case result == subsetFound:
-		return fit{truth: s.found, count: t.cells[nodesCell]}
+		return fit{truth: s.found}
 	case proposed != nil:
 		m, _ := proposed.firstMiss(figures)
 		return fit{kind: KindInconsistent, truth: proposed, detail: fmt.Sprintf(
 			"%s is %v, but with the blurred nodes that it holds the truth is %v, and no other set was found to fit", m.name(v.Regions), m.Number, m.truth)}
 	case result == gaveUp:
-		return fit{truth: t, weak: true, count: t.cells[nodesCell]}
+		return fit{truth: t, weak: true}
 	default:
 		return fit{kind: KindInconsistent, truth: t, detail: "no set of whole nodes gives all of its numbers"}
 	}

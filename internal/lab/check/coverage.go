@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"time"
 )
 
 // presence says whether an epoch's answer covers a node.
@@ -18,17 +17,20 @@ const (
 type epoch struct {
 	*History
 	window
-	cuts   []cut
-	poor   map[int][]span // by node
-	sides  []*side
-	sideOf []*side
-	size   int // of all sides
+	cuts     []cut
+	poor     map[int][]span // by node
+	sides    []*side
+	sideOf   []*side
+	size     int // of all sides
+	starters []starter
+	started  int
 }
 
 func newEpoch(h *History, w window) *epoch {
 	e := &epoch{History: h, window: w, cuts: h.cutsAround(w)}
 	e.poor = e.findPoorLines()
 	e.findSides()
+	e.findStarters()
 	return e
 }
 
@@ -122,8 +124,9 @@ func (e *epoch) recordsOf(node int) []heldRecord {
 type expectation struct {
 	sure    census
 	choices []choice
-	// joined holds, in order, the first starts since time 0 of the nodes that may be covered.
-	joined []time.Duration
+	// in holds the nodes that must be covered, and births those of all that may be.
+	in     nodeSet
+	births []birth
 }
 
 // choice is a node that a blur leaves open: it counts with one of its records or, if optional, not at all.
@@ -144,8 +147,11 @@ func (x *expectation) add(e *epoch, node int, p presence) {
 	} else if len(records) > 0 {
 		x.choices = append(x.choices, choice{node, p == blurred, records})
 	}
-	if first := e.nodes[node].runs[0].From; first >= 0 {
-		x.joined = append(x.joined, first)
+	if p == in {
+		x.in.add(node)
+	}
+	if b, born := e.birthOf(node, p); born {
+		x.births = append(x.births, b)
 	}
 }
 
@@ -157,7 +163,6 @@ func (v *view) truth() *truth {
 			p, _ := v.presenceOf(node)
 			v.expected.add(v.epoch, node, p)
 		}
-		slices.Sort(v.expected.joined)
 		v.envelope = v.expected.envelope()
 	}
 	return v.envelope

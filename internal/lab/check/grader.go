@@ -14,6 +14,7 @@ type Grader struct {
 	report       Report
 	answers      map[*Answer]*answerNotes
 	byEpoch      map[int64][]*group
+	servings     map[int][]serving // of the nodes that were restarted
 	ages, delays *histogram
 	cuts         [][]cut        // by graded epoch
 	loners       map[int][]span // by node, the cuts that left it alone
@@ -33,12 +34,15 @@ type answerNotes struct {
 
 // group is the nodes that served one answer from one place in the network. It is graded once.
 type group struct {
-	answer *Answer
-	node   int           // the first one observed
-	got    time.Duration // when that one first served it
-	nodes  int
-	seen   span
-	wrong  bool
+	answer  *Answer
+	node    int           // the first one observed
+	got     time.Duration // when that one first served it
+	nodes   int
+	seen    span
+	wrong   bool
+	members nodeSet
+	// standing is what its nodes know afterwards, once its epoch has been graded.
+	standing *standing
 }
 
 type groupKey struct {
@@ -52,7 +56,7 @@ type groupKey struct {
 // NewGrader starts grading against a complete history.
 func NewGrader(h *History) *Grader {
 	g := &Grader{
-		history: h, answers: map[*Answer]*answerNotes{}, byEpoch: map[int64][]*group{},
+		history: h, answers: map[*Answer]*answerNotes{}, byEpoch: map[int64][]*group{}, servings: map[int][]serving{},
 		ages: newHistogram(h.Epoch), delays: newHistogram(h.Epoch), loners: h.findLoners(),
 	}
 	for end := h.Epoch; end <= time.Duration(h.Epochs)*h.Epoch; end += h.Epoch / 2 {
@@ -120,6 +124,9 @@ func (g *Grader) enroll(node int, s Sighting, notes *answerNotes) {
 		g.byEpoch[s.Answer.Epoch.ID] = append(g.byEpoch[s.Answer.Epoch.ID], grp)
 	}
 	grp.nodes++
+	if grp.members.add(node); len(h.nodes[node].runs) > 1 {
+		g.servings[node] = append(g.servings[node], serving{s.First, grp})
+	}
 	grp.seen = span{From: min(grp.seen.From, seen.From), To: max(grp.seen.To, seen.To)}
 }
 

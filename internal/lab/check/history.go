@@ -6,6 +6,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
@@ -30,7 +31,8 @@ type History struct {
 	Calm time.Duration
 	// Slack is how far the observer's timing may be off. It widens each blur and deadline.
 	Slack time.Duration
-	// Witnessed is set if NoteHeld is told what every result holds. An answer that no set of nodes is found for is then wrong.
+	// Witnessed is set if NoteHeld is told what every result holds, and NoteSaved of every write.
+	// An answer that no set of nodes is found for is then wrong.
 	Witnessed bool
 	// Queues holds those of each shared machine, in order of time. Node i of M machines is on i mod M.
 	Queues [][]Queue
@@ -42,6 +44,7 @@ type History struct {
 	// reached holds, by the end of an epoch, what NoteReached was told.
 	reached map[time.Duration]map[int][]int
 	held    map[resultName]*nodeSet
+	leaves  []time.Duration // in order
 }
 
 // NewHistory starts an empty history for a plan. Its cuts and lines are as planned.
@@ -70,7 +73,9 @@ type life struct {
 // run is one process.
 type run struct {
 	span
-	ownDisk bool
+	ownDisk, copiedDisk bool
+	// savedAt is when it last wrote its disk.
+	savedAt time.Duration
 }
 
 type heldRecord struct {
@@ -109,12 +114,34 @@ func (l *life) running() bool {
 // Start notes that a process started, and the record that is true of it.
 func (h *History) Start(node int, at time.Duration, record scenario.Record, disk scenario.Disk) {
 	if l := h.life(node); !l.running() {
-		l.runs = append(l.runs, run{span: span{From: at, To: scenario.Forever}, ownDisk: disk == scenario.OwnDisk})
+		l.runs = append(l.runs, run{span: span{From: at, To: scenario.Forever}, ownDisk: disk == scenario.OwnDisk, copiedDisk: disk == scenario.ImageDisk, savedAt: -scenario.Forever})
 		h.SetRecord(node, at, record)
 	}
 }
 
-// Stop notes a crash or a polite leave.
+// Leave notes a polite leave.
+func (h *History) Leave(node int, at time.Duration) {
+	if h.life(node).running() {
+		i, _ := slices.BinarySearch(h.leaves, at)
+		h.leaves = slices.Insert(h.leaves, i, at)
+	}
+	h.Stop(node, at)
+}
+
+func (h *History) leavesIn(during span) int {
+	first, _ := slices.BinarySearch(h.leaves, during.From)
+	end, _ := slices.BinarySearch(h.leaves, during.To)
+	return end - first
+}
+
+// NoteSaved notes that a process wrote its disk. It may be called for different nodes of the plan at once.
+func (h *History) NoteSaved(node int, at time.Duration) {
+	if l := &h.nodes[node]; l.running() {
+		l.runs[len(l.runs)-1].savedAt = at
+	}
+}
+
+// Stop notes a crash.
 func (h *History) Stop(node int, at time.Duration) {
 	if l := h.life(node); l.running() {
 		h.Resume(node, at)
@@ -172,16 +199,6 @@ func (l *life) runAt(at time.Duration) *run {
 		}
 	}
 	return nil
-}
-
-// remembersSince reports whether a node runs at a moment with a disk on which it had joined the mesh by an earlier one.
-func (l *life) remembersSince(then, now time.Duration) bool {
-	for _, r := range l.runs {
-		if !r.ownDisk && r.From > then && r.From <= now {
-			return false
-		}
-	}
-	return l.runAt(now) != nil && !anyTouches(l.trouble().hampered, span{From: then, To: then})
 }
 
 // Hamper notes a time in which a node ran but can be called neither connected nor cut off: it was paused

@@ -15,22 +15,23 @@ const maxFindings = 6
 type judge struct {
 	*History
 	report *Report
-	// last is the epoch before the one being graded, and standings are those of its sides.
-	last      *epoch
-	standings map[*side]standing
-	// counted holds, by the end of an epoch, the least that its largest side can have counted. No side has held more than peak.
-	counted map[time.Duration]float64
-	peak    float64
+	// carried holds, by node, the standing of the last answer that it served. servings has more on those that were restarted.
+	carried  []*standing
+	servings map[int][]serving
+	// peak is the most that a side can have counted, or has stated with its joiners.
+	peak float64
+	// unanswered holds, by their ends, earlier epochs that were made again for a side that had refused them.
+	unanswered map[time.Duration]*epoch
 	// undated is the last epoch that was made for answers whose ids date nothing.
 	undated *epoch
 	misses  misses
 }
 
-func newJudge(h *History, r *Report) *judge {
-	return &judge{History: h, report: r, counted: map[time.Duration]float64{}}
+func newJudge(h *History, r *Report, servings map[int][]serving) *judge {
+	return &judge{History: h, report: r, carried: make([]*standing, len(h.nodes)), servings: servings, unanswered: map[time.Duration]*epoch{}}
 }
 
-// firstEnd is the end of the first epoch whose count bears on labels.
+// firstEnd is the end of the first epoch that can be graded.
 func (h *History) firstEnd() time.Duration { return -2 * h.Epoch }
 
 func (j *judge) gradeAll(byEpoch map[int64][]*group) {
@@ -42,6 +43,7 @@ func (j *judge) gradeAll(byEpoch map[int64][]*group) {
 	}
 	for id := first; id <= last; id++ {
 		j.gradeEpoch(newEpoch(j.History, j.window(id)), byEpoch[id])
+		clear(j.unanswered)
 	}
 	for _, id := range slices.Sorted(maps.Keys(byEpoch)) {
 		if id >= first && id <= last {
@@ -62,12 +64,6 @@ type verdict struct {
 	fit    fit
 }
 
-// stated sums up the right answers of one side.
-type stated struct {
-	count   interval
-	labeled bool
-}
-
 // named is the last right answer that bore a side's name.
 type named struct {
 	group *group
@@ -75,30 +71,30 @@ type named struct {
 }
 
 func (j *judge) gradeEpoch(e *epoch, groups []*group) {
-	before := j.inherit(e)
 	for _, s := range e.sides {
 		j.peak = max(j.peak, e.viewOf(s).truth().cells[nodesCell].high)
 	}
-	answers, names := map[*side]stated{}, map[string]named{}
-	for _, grp := range groups {
-		v := j.gradeGroup(e, grp, before)
-		scope := grp.answer.Scope
+	names, standings := map[string]named{}, make([]*standing, len(groups))
+	for i, grp := range groups {
+		v, scope := j.gradeGroup(e, grp), grp.answer.Scope
 		if other, taken := names[scope.Side]; v.kind == "" && taken && other.view.excludes(v.view) && !e.oneSide(other.group, grp) {
 			v.kind, v.detail = KindSameSide, fmt.Sprintf("node %d, across the cut, also calls its side %q", other.view.member(), scope.Side)
 		}
-		if j.settle(grp, v); v.kind != "" || grp.answer.Baseline {
+		if j.settle(grp, v); v.view == nil || grp.answer.Baseline {
 			continue
 		}
-		if names[scope.Side] = (named{grp, v.view}); v.view.reach == wholeSide {
-			all, some := answers[v.view.side]
-			if !some {
-				all.count = v.fit.count
-			}
-			all.count = interval{min(all.count.low, v.fit.count.low), max(all.count.high, v.fit.count.high)}
-			answers[v.view.side] = stated{all.count, all.labeled || scope.Kind == Partition}
+		// A side goes on from its answer even if that was wrong.
+		standings[i] = j.rule(grp, v.view).standing
+		if j.peak = max(j.peak, standings[i].count.high+scope.Joining); v.kind == "" {
+			names[scope.Side] = named{grp, v.view}
 		}
 	}
-	j.advance(e, before, answers)
+	for i, grp := range groups {
+		grp.standing = standings[i]
+		for node := range grp.members.all {
+			j.carried[node] = grp.standing
+		}
+	}
 }
 
 // oneSide reports whether two right answers may be those of one side. Two routers whose short cuts
@@ -112,45 +108,6 @@ func (e *epoch) oneSide(a, b *group) bool {
 	return slices.ContainsFunc(fitting(a), func(v *view) bool {
 		return slices.ContainsFunc(ofB, func(w *view) bool { return !v.excludes(w) })
 	})
-}
-
-// inherit gives each side of an epoch the standing of the side that held most of its nodes in the last.
-func (j *judge) inherit(e *epoch) map[*side]standing {
-	standings := map[*side]standing{}
-	for _, s := range e.sides {
-		switch {
-		case j.last == nil:
-			standings[s] = standing{answeredAt: always.To}
-		case len(j.last.sides) == 1:
-			standings[s] = j.standings[j.last.sides[0]]
-		default:
-			held := map[*side]int{}
-			for _, node := range s.nodes {
-				if held[j.last.sideOf[node]]++; j.last.runThrough(int(node)) != nil {
-					held[j.last.sideOf[node]] += len(s.nodes)
-				}
-			}
-			standings[s] = j.standings[slices.MaxFunc(j.last.sides, func(a, b *side) int { return cmp.Compare(held[a], held[b]) })]
-		}
-	}
-	return standings
-}
-
-// advance moves each side's standing past an epoch.
-func (j *judge) advance(e *epoch, standings map[*side]standing, answers map[*side]stated) {
-	for _, s := range e.sides {
-		said, answered := answers[s]
-		if !answered {
-			said.count = s.view.truth().cells[nodesCell]
-		}
-		next := standings[s].after(s.view, said.count, answered)
-		if answered && !said.labeled {
-			next.dip = nil
-		}
-		standings[s] = next
-		j.counted[e.To] = max(j.counted[e.To], next.recent[0].low)
-	}
-	j.last, j.standings = e, standings
 }
 
 func (j *judge) gradeTiming(grp *group) verdict {
@@ -177,7 +134,7 @@ func gradeForm(a *Answer, figures []figure, regions []string) verdict {
 	return verdict{}
 }
 
-func (j *judge) gradeGroup(e *epoch, grp *group, standings map[*side]standing) verdict {
+func (j *judge) gradeGroup(e *epoch, grp *group) verdict {
 	a, figures := grp.answer, figuresOf(grp.answer, j.Regions)
 	if v := cmp.Or(j.gradeTiming(grp), gradeForm(a, figures, j.Regions)); v.kind != "" {
 		return v
@@ -192,7 +149,7 @@ func (j *judge) gradeGroup(e *epoch, grp *group, standings map[*side]standing) v
 			}
 			continue
 		}
-		if v.kind, v.detail = j.gradeLabel(grp, view, f.count, standings[view.side]); v.kind == "" {
+		if v.kind, v.detail = j.gradeLabel(grp, view); v.kind == "" {
 			return v
 		}
 		mislabeled = cmp.Or(mislabeled, v)
@@ -214,39 +171,6 @@ func (e *epoch) blameSide(grp *group, figures []figure) verdict {
 		}
 	}
 	return verdict{}
-}
-
-func (j *judge) gradeLabel(grp *group, v *view, count interval, before standing) (Kind, string) {
-	scope := grp.answer.Scope
-	switch {
-	case grp.answer.Baseline:
-		return "", ""
-	case scope.UsualCount > (1+CountTolerance)*j.peak:
-		return KindScope, fmt.Sprintf("its usual count is %v, but no side has had over %v nodes", scope.UsualCount, j.peak)
-	case v.reach == wholeSide:
-		return before.after(v, count, true).grade(v, scope, grp.seen.To)
-	}
-	return j.gradeIsland(scope, v, count)
-}
-
-// gradeIsland holds routers whose line or uplink failed to the rules for a minority. They may have missed any of the mesh's counts.
-func (j *judge) gradeIsland(scope Scope, v *view, count interval) (Kind, string) {
-	half := j.Epoch / 2
-	last := v.since.Truncate(half) - half
-	usual := j.counted[last]
-	if 2*count.high >= usual || !v.remembers(v.since-2*j.Epoch) {
-		return "", ""
-	}
-	if scope.Kind == Whole {
-		return KindUnlabeled, fmt.Sprintf("it says whole, but counts %v of the %v from before its line failed at %.4g", count, usual, j.lengths(v.since))
-	}
-	for end := j.firstEnd(); end <= v.since; end += half {
-		usual = min(usual, cmp.Or(j.counted[end], usual))
-	}
-	if scope.UsualCount < (1-CountTolerance)*usual {
-		return KindScope, fmt.Sprintf("its usual count is %v, but the mesh never counted under %v before its line failed at %.4g", scope.UsualCount, usual, j.lengths(v.since))
-	}
-	return "", ""
 }
 
 // settle enters a verdict in the report.

@@ -2,250 +2,144 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
 
-// A count that falls by labeledShare and by labeledNodes within an epoch must be labeled, for labeledFor on a majority.
-// It is back when it is within backShare or backNodes of the usual one. Under ordinaryChurn an epoch, it must not be labeled.
-const (
-	labeledShare  = 0.02
-	labeledNodes  = 3
-	labeledFor    = 24 * time.Hour
-	backShare     = 0.01
-	backNodes     = 2
-	ordinaryChurn = 0.01
-)
-
-func isFall(from, to float64) bool { return from-to >= max(labeledNodes, labeledShare*from) }
-
-func isBack(usual, count float64) bool { return usual-count <= max(backNodes, backShare*usual) }
-
-// standing is what the label of a side follows from: its counts so far. Blurs make each a range, which answers narrow.
-type standing struct {
-	recent     [2]pastCount // of the last two epochs, newest first
-	answeredAt time.Duration
-	// counted is the least that the last answer counted, or one since which a fall has stood.
-	counted float64
-	// While there are falls the side must say partition, and without a dip it must say whole.
-	falls []fall
-	dip   *dip
-	// past holds the counts that the side may have dwindled from, and dwindled is set while it may hold under half of one.
-	past     []pastCount
-	dwindled bool
-	// fewest is the least of its own routers that it may have held in its last such spell, which lasted until the epoch that ended at fewUntil.
-	fewest   *float64
-	fewUntil time.Duration
-	// largest is the most that the side has surely known itself to be, and outnumbered is set while it is under half of that with more behind cuts.
-	largest     float64
-	outnumbered bool
+// ruling is what an answer's label has to be, from one view.
+type ruling struct {
+	*standing
+	// falsehood says what is wrong with its usual count, since or joining, if anything.
+	falsehood string
 }
 
-type pastCount struct {
-	interval
-	end time.Duration
-}
-
-// fall is a fall of the count that surely needs the label.
-type fall struct {
-	at        time.Duration
-	from, to  float64
-	minority  bool
-	seen      bool // in an epoch that the side answered, which ended at firstSeen
-	firstSeen time.Duration
-}
-
-// dip is a loss that may have been more than churn.
-type dip struct {
-	after time.Duration // it began no sooner
-	from  pastCount
-	back  bool
-	// seenAt is the end of the first epoch that was answered after the last loss, if seen is set.
-	seen    bool
-	seenAt  time.Duration
-	backFor time.Duration // the end of the first epoch of those in a row whose count was back
-}
-
-// after adds an epoch. The count is what the side's answers allow or, if it gave none, what the history does.
-func (s standing) after(v *view, count interval, answered bool) standing {
-	s.noteDwindling(v, count, answered)
-	s.falls, s.dip = s.fallsAfter(v, count, answered), s.dipAfter(v, count, answered)
-	known := count
-	if answered {
-		s.answeredAt = v.To
-	}
-	switch {
-	case !answered && v.To > v.firstEnd():
-		// A side cannot miss growth that it never counted. A return to what it has counted is no growth.
-		known.low = max(min(s.recent[0].low, count.high), min(s.counted, count.low))
-	case len(s.falls) > 0:
-		s.counted = max(s.counted, count.low)
-	default:
-		s.counted = count.low
-	}
-	s.recent = [2]pastCount{{known, v.To}, s.recent[0]}
-	return s
-}
-
-// noteDwindling follows a side that comes to under half by small steps. Cuts then require the label.
-// Crashes look the same, and leave it free if ordinaryChurn or more have left an epoch.
-func (s *standing) noteDwindling(v *view, count interval, answered bool) {
-	if !v.remembers(v.To - 2*v.Epoch) {
-		s.largest = 0
-	}
-	s.outnumbered = 2*count.high < min(s.largest, count.high+float64(v.beyond()))
-	if answered {
-		s.largest = max(s.largest, count.low)
-	}
-	was := *s
-	s.past, s.dwindled = nil, false
-	for _, before := range was.past {
-		own := count.low
-		if was.dwindled {
-			own -= v.newcomers(before.end)
-		}
-		under, fast := 2*own < before.high, before.high-count.low >= ordinaryChurn*before.high*v.lengths(v.To-before.end)
-		if !fast && (!under || !was.dwindled) {
-			continue
-		}
-		if s.past = append(s.past, before); under {
-			if s.dwindled || was.dwindled {
-				own = min(own, *s.fewest)
-			}
-			s.dwindled, s.fewest, s.fewUntil = true, &own, v.To
-		}
-	}
-	s.past = append(slices.DeleteFunc(s.past, func(p pastCount) bool { return p.high == count.high }), pastCount{count, v.To})
-}
-
-func (s standing) fallsAfter(v *view, count interval, answered bool) (falls []fall) {
-	if !v.remembers(v.To - 2*v.Epoch) {
-		return nil
-	}
-	far := float64(v.beyond())
-	fell := func(from float64) (f fall, ok bool) {
-		f = fall{at: v.To, from: from, to: count.high, minority: 2*count.high < from && far > count.high}
-		return f, f.minority || isFall(from, count.high)
-	}
-	all := slices.Clone(s.falls)
-	for _, from := range []float64{min(s.recent[0].low, s.recent[1].low), max(s.recent[0].low, s.recent[1].low)} {
-		if f, ok := fell(from); ok {
-			all = append(all, f)
-			break
-		}
-	}
-	for _, f := range all {
-		most := count.low
-		if answered {
-			most = count.high
-		}
-		// A minority's label ends like any other once half are there and the count is back, both without newcomers.
-		members := most - v.newcomers(f.at-v.Epoch/2)
-		rejoined := isBack(f.from, members) && 2*members >= f.from
-		lasts := f.minority && far > f.to && !rejoined || isFall(f.from, f.to) && !isBack(f.from, most) && v.To+v.Epoch-f.at < labeledFor
-		if answered && !f.seen {
-			// A fall that came and mostly went between two answers could not be seen.
-			_, shows := fell(f.from)
-			lasts, f.seen, f.firstSeen = lasts && (shows || v.To-f.at > 2*v.Epoch), true, v.To
-		}
-		if v.size > v.side.size+int(far) {
-			f.firstSeen = v.To // sides that meet may go on from the date of either
-		}
-		if lasts {
-			falls = append(falls, f)
-		}
-	}
-	return falls
-}
-
-func (s standing) dipAfter(v *view, count interval, answered bool) *dip {
-	least := count.high
-	if answered {
-		least = count.low
-	}
-	var d *dip
-	if s.dip != nil {
-		d = new(*s.dip)
-	}
-	for _, before := range s.recent {
-		if left := before.high - (least - v.newcomers(before.end)); left <= 0 || left < ordinaryChurn*before.high {
-			continue
-		}
-		if d == nil {
-			d = &dip{after: min(v.To-v.Epoch, s.answeredAt) - v.Epoch, from: before}
-		}
-		d.from, d.back = pastCount{interval{high: max(d.from.high, before.high)}, min(d.from.end, before.end)}, false
-		d.seen = false
-	}
-	if d != nil {
-		if !d.seen || v.size > v.side.size+v.beyond() { // sides that meet may go on from the date of either
-			d.seen, d.seenAt = answered, v.To
-		}
-		// Newcomers that make up the number need not end the label, and a side of half or less is never back.
-		members := count.low - v.newcomers(d.from.end)
-		wasBack := d.back
-		if d.back = isBack(d.from.high, members) && 2*members > d.from.high; !wasBack {
-			d.backFor = v.To
-		}
-	}
-	return d
-}
-
-// newcomers counts the nodes that the view may cover and that had not yet joined for an earlier epoch.
-func (v *view) newcomers(earlierEnd time.Duration) float64 {
-	v.truth()
-	before, _ := slices.BinarySearch(v.expected.joined, earlierEnd-v.Epoch-v.blur)
-	return float64(len(v.expected.joined) - before)
-}
-
-// remembers reports whether some node of the view has kept a disk on which it had joined the mesh by a moment.
-func (v *view) remembers(since time.Duration) bool {
-	nodes := v.island
-	if v.reach == wholeSide {
-		nodes = v.side.nodes
-	}
-	return slices.ContainsFunc(nodes, func(node int32) bool { return v.nodes[node].remembersSince(since, v.To) })
-}
-
-// grade holds a label that was last served at a moment to the standing after its epoch.
-func (s standing) grade(v *view, scope Scope, lastServed time.Duration) (Kind, string) {
-	over := len(s.falls) == 0 && s.dip != nil && s.dip.back && lastServed > s.dip.backFor+2*v.Epoch+v.grace()
-	switch {
-	case scope.Kind == Whole && len(s.falls) > 0:
-		f := s.falls[0]
-		return KindUnlabeled, fmt.Sprintf("it says whole, but the count fell from at least %v to at most %v in the epoch that ended at %.4g, and is now %v",
-			f.from, f.to, v.lengths(f.at), s.recent[0].interval)
-	case scope.Kind == Whole && s.outnumbered:
-		return KindUnlabeled, fmt.Sprintf("it says whole, but counts %v of at least %v, and more are behind cuts", s.recent[0].interval, s.largest)
-	case scope.Kind == Whole:
+// gradeLabel holds a group's scope to the earlier answers of the view's routers.
+func (j *judge) gradeLabel(grp *group, v *view) (Kind, string) {
+	if grp.answer.Baseline {
 		return "", ""
-	case len(s.falls) == 0 && s.dip == nil:
-		return KindMislabeled, fmt.Sprintf("it says partition, but under 1%% have left in any epoch since the side was last whole; the count is %v, after %v",
-			s.recent[0].interval, s.recent[1].interval)
-	case over && (s.fewest == nil || lastServed > s.fewUntil+5*v.Epoch/2+v.grace()):
-		return KindMislabeled, fmt.Sprintf("it still says partition at %.4g, though the count has been back near %v since the epoch that ended at %.4g",
-			v.lengths(lastServed), s.dip.from.high, v.lengths(s.dip.backFor))
 	}
-	since, allowed := scope.Since.Sub(v.Origin), span{From: -always.To, To: v.To + v.Epoch}
-	if s.dip != nil {
-		allowed.From = s.dip.after
+	r := j.rule(grp, v)
+	switch partition := r.scope.Kind == Partition; {
+	case !partition && len(r.falls) > 0:
+		f := r.falls[0]
+		return KindUnlabeled, fmt.Sprintf("it says whole, but counts %v after a fall from at least %v at %.4g", r.count, f.usual, v.lengths(f.before))
+	case !partition && r.short > 0:
+		return KindUnlabeled, fmt.Sprintf("it says whole, but counts %v of a recent most of at least %v", r.count, r.short)
+	case partition && r.label == nil:
+		return KindMislabeled, fmt.Sprintf("it says partition, but counts %v, with no fall or shortfall since it was last whole", r.count)
+	case partition && grp.seen.To > r.label.until+v.grace():
+		return KindMislabeled, fmt.Sprintf("it still says partition at %.4g, though both reasons had ended with the answer for %.4g",
+			v.lengths(grp.seen.To), v.lengths(r.label.until-2*v.Epoch))
+	case r.falsehood != "":
+		return KindScope, r.falsehood
+	default:
+		return "", ""
 	}
-	if over { // so the label rests on dwindling alone
-		if scope.UsualCount < (1-CountTolerance)*(2**s.fewest+1) {
-			return KindScope, fmt.Sprintf("its usual count is %v, of which %v routers are not under half", scope.UsualCount, *s.fewest)
+}
+
+// rule works out the standing that an answer leaves its side in.
+func (j *judge) rule(grp *group, v *view) ruling {
+	a := grp.answer
+	if r, known := v.rulings[a]; known {
+		return r
+	}
+	now := showing{end: v.To, count: interval{math.Ceil(a.Count.Low - 1e-6), math.Floor(a.Count.High + 1e-6)}, joining: a.Scope.Joining}
+	h, s := j.heritageOf(v), &standing{showing: now, scope: a.Scope}
+	duties := map[*standing]duty{}
+	for _, parent := range append(slices.Clone(h.all), nil) {
+		var before duty
+		if parent != nil {
+			before = parent.duty
 		}
-		allowed.To = min(allowed.To, s.dip.seenAt+v.Epoch)
+		duties[parent] = before.after(v, now, func(last showing) bool { return j.fellFast(grp.node, last, now) })
 	}
-	for _, f := range s.falls {
-		if scope.UsualCount < (1-CountTolerance)*f.from {
-			return KindScope, fmt.Sprintf("its usual count is %v, but the count fell from at least %v at %.4g", scope.UsualCount, f.from, v.lengths(f.at))
+	binding := h.binding(now.count)
+	followed := slices.MinFunc(binding, func(a, b *standing) int { return duties[a].compare(duties[b]) })
+	s.duty = duties[followed]
+	j.findLeeway(s, v, grp.node, h.allowing(now.count))
+	r := ruling{s, v.falseJoining(now)}
+	if a.Scope.Kind == Whole {
+		s.dips, s.label, s.guessed = nil, nil, false // a side that has said whole has no fall to go back to
+	} else if why := j.falseUsual(s, s.duty, v); why != "" {
+		// Where sides have merged, the usual count and since may be those of any of them.
+		s.borrowed = slices.ContainsFunc(h.all, func(p *standing) bool {
+			kept := p.scope.UsualCount == a.Scope.UsualCount && p.scope.Since.Equal(a.Scope.Since)
+			rival := p.scope.Kind == Partition || slices.Contains(binding, p)
+			return kept && (p != followed || p.borrowed) || rival && duties[p].binds() && j.falseUsual(s, duties[p], v) == ""
+		})
+		if !s.borrowed {
+			r.falsehood = why
 		}
-		allowed.To = min(allowed.To, f.firstSeen+v.Epoch)
 	}
-	if !touches(instant(since), widen(allowed, v.Slack)) {
-		return KindScope, fmt.Sprintf("it says since %.4g, but the count fell short between %.4g and %.4g", v.lengths(since), v.lengths(allowed.From), v.lengths(allowed.To))
+	if v.rulings == nil {
+		v.rulings = map[*Answer]ruling{}
 	}
-	return "", ""
+	v.rulings[a] = r
+	return r
+}
+
+// compare puts the lighter duty first: the one that binds to the smaller usual count, or else knows of the smaller size.
+func (d duty) compare(other duty) int {
+	weigh := func(d duty) []float64 {
+		usual, _ := d.usual()
+		most := 0.0
+		for _, s := range d.past {
+			most = max(most, s.count.low+s.joining)
+		}
+		return []float64{usual, float64(len(d.falls)), most}
+	}
+	return slices.Compare(weigh(d), weigh(other))
+}
+
+// findLeeway gathers what some standings allow. A side need not know the counts of the epochs that it refused, but it may.
+func (j *judge) findLeeway(s *standing, v *view, node int, parents []*standing) {
+	for _, parent := range parents {
+		if s.guessed = s.guessed || parent == nil || parent.guessed; parent != nil {
+			s.merge(parent.leeway.after(v, s.showing))
+			continue
+		}
+		// A side that has never been counted may go by the routers that it has heard of.
+		heard := leeway{past: showings{{end: v.To - v.Epoch, count: interval{0, v.everStarted()}, hearsay: true}}}.after(v, s.showing)
+		if heard.past = (showings{s.showing}); heard.label != nil {
+			heard.label.since = always.From
+		}
+		s.merge(heard)
+	}
+	if s.scope.Kind == Whole || s.label != nil && s.label.until == always.To && j.falseUsual(s, s.duty, v) == "" {
+		return
+	}
+	for _, parent := range parents {
+		if parent != nil && parent.end < v.To-v.Epoch/2 {
+			l := parent.leeway
+			j.countsBetween(node, parent.end, v.To, func(v *view, refused showing) { l = l.after(v, refused) })
+			s.merge(l.after(v, s.showing))
+		}
+	}
+}
+
+// falseUsual examines what a partition compares itself with, and since when. The count's tolerance applies.
+func (j *judge) falseUsual(s *standing, d duty, v *view) string {
+	if s.label == nil {
+		return ""
+	}
+	least, most, allowed := s.label.usual, j.peak, span{From: s.label.since, To: v.To + v.Epoch}
+	if s.guessed {
+		most = max(most, v.everStarted())
+	}
+	if usual, seen := d.usual(); d.binds() {
+		least, allowed.To = usual, seen+v.Epoch
+	}
+	switch since := s.scope.Since.Sub(v.Origin); {
+	case s.scope.UsualCount < (1-CountTolerance)*least:
+		return fmt.Sprintf("its usual count is %v, but it fell short of at least %v", s.scope.UsualCount, least)
+	case s.scope.UsualCount > (1+CountTolerance)*most:
+		return fmt.Sprintf("its usual count is %v, but no side has had over %v routers", s.scope.UsualCount, most)
+	case !touches(instant(since), widen(allowed, v.Slack)):
+		return fmt.Sprintf("it says since %.4g, but the count fell short between %.4g and %.4g", v.lengths(since), v.lengths(allowed.From), v.lengths(allowed.To))
+	default:
+		return ""
+	}
 }
 
 // malformed says what a scope lacks, if anything.
@@ -260,4 +154,12 @@ func (s Scope) malformed() string {
 	default:
 		return ""
 	}
+}
+
+// savedBy is the moment up to which a process's disk surely holds what it had served.
+func (h *History) savedBy(r run) time.Duration {
+	if h.Witnessed {
+		return r.savedAt
+	}
+	return r.To - 2*h.Epoch
 }

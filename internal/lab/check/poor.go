@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -86,7 +87,7 @@ func (h *History) queuesOf(node int, after time.Duration) []Queue {
 		return nil
 	}
 	queues := h.Queues[node%len(h.Queues)]
-	first, _ := slices.BinarySearchFunc(queues, after+1, func(q Queue, at time.Duration) int { return int(min(max(q.To-at, -1), 1)) })
+	first, _ := slices.BinarySearchFunc(queues, after+1, func(q Queue, at time.Duration) int { return cmp.Compare(q.To, at) })
 	return queues[first:]
 }
 
@@ -164,6 +165,5 @@ func (e *epoch) poorLine(node int) bool {
 
 // unanswered reports whether a node was on a poor line, and no reply reached it during the epoch.
 func (e *epoch) unanswered(node int) bool {
-	inner := widen(e.span, -e.blur)
-	return e.poorLine(node) && slices.ContainsFunc(e.nodes[node].trouble().silences, func(s span) bool { return overlap(s, inner) == inner })
+	return e.poorLine(node) && anyHolds(e.nodes[node].trouble().silences, widen(e.span, -e.blur))
 }

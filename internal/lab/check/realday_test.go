@@ -59,7 +59,10 @@ func realDay(tb testing.TB, nodes int) (*History, []Sighting) {
 	var sightings []Sighting
 	for id := range int64(2*f.Epochs + 2) {
 		e := newEpoch(h, h.window(id))
-		sightings = append(sightings, promptly(roughAnswer(id, exactly(e.viewOf(e.sides[0]).truth().all), h.Regions)))
+		v := e.viewOf(e.sides[0])
+		a := roughAnswer(id, exactly(v.truth().all), h.Regions)
+		a.Scope.Joining = v.joiners().low
+		sightings = append(sightings, promptly(a))
 	}
 	return h, sightings
 }

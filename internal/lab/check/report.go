@@ -89,7 +89,7 @@ const (
 	KindExpired      Kind = "expired"       // served as the newest after it expired
 	KindUnlabeled    Kind = "unlabeled"     // labeled whole, on a side that must say partition
 	KindMislabeled   Kind = "mislabeled"    // labeled partition, in a mesh that must say whole
-	KindScope        Kind = "scope"         // its kind, side, usual count or since is missing or false
+	KindScope        Kind = "scope"         // its kind, side, usual count, since or joining is missing or false
 	KindOtherSide    Kind = "other_side"    // the answer of a side that the node was cut off from
 	KindSameSide     Kind = "same_side"     // two sides share one side id
 	KindUnrecovered  Kind = "slow_recovery" // no answer two epochs after the faults; not a wrong answer
@@ -143,7 +143,7 @@ const refusedShare = 0.01
 // Report grades every answer observed. Call it once.
 func (g *Grader) Report() Report {
 	r := &g.report
-	newJudge(g.history, r).gradeAll(g.byEpoch)
+	newJudge(g.history, r, g.servings).gradeAll(g.byEpoch)
 	eligible, answered := 0, 0
 	r.RefusedEpochs = []int64{}
 	for i := range r.Epochs {

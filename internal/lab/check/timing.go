@@ -57,6 +57,11 @@ func anyTouches(spans []span, window span) bool {
 	return slices.ContainsFunc(spans, func(s span) bool { return touches(s, window) })
 }
 
+// anyHolds reports whether one of some spans lasts for all of a time.
+func anyHolds(spans []span, during span) bool {
+	return slices.ContainsFunc(spans, func(s span) bool { return s.From <= during.From && during.To <= s.To })
+}
+
 func overlap(a, b span) span { return span{From: max(a.From, b.From), To: min(a.To, b.To)} }
 
 func length(s span) time.Duration { return s.To - s.From }

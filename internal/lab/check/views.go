@@ -11,10 +11,9 @@ import (
 type view struct {
 	*epoch
 	side *side
-	// An island is the nodes behind an uplink that dropped, or one node whose line failed, and since when.
+	// An island is the nodes behind an uplink that dropped, or one node whose line failed.
 	island []int32
 	reach  reach
-	since  time.Duration
 	// scattered is set if its nodes need not find each other.
 	scattered bool
 
@@ -23,6 +22,8 @@ type view struct {
 	expected *expectation
 	envelope *truth
 	fits     map[*Answer]fit
+	heritage *heritage
+	rulings  map[*Answer]ruling
 }
 
 // reach is how far packets got from a view.
@@ -68,8 +69,8 @@ func (e *epoch) viewsFor(node int, at time.Duration) []*view {
 	m, uplink := e.nodes[node].trouble(), e.plan.Line(node).Uplink
 	// To a router that is cut off just after the end, all the others fail together.
 	bearing, near := e.bearing(e.window), span{From: e.atEnd().From, To: e.bearing(e.window).To}
-	if drops := e.noticeable(touching(m.drops, bearing), near); len(drops) > 0 {
-		v := &view{epoch: e, side: own, reach: ownUplink, since: drops[0].From, scattered: e.small(int(uplink.End - uplink.First))}
+	if len(e.noticeable(touching(m.drops, bearing), near)) > 0 {
+		v := &view{epoch: e, side: own, reach: ownUplink, scattered: e.small(int(uplink.End - uplink.First))}
 		for member := uplink.First; member < min(uplink.End, int32(len(e.nodes))); member++ {
 			v.island = append(v.island, member)
 		}
@@ -77,12 +78,8 @@ func (e *epoch) viewsFor(node int, at time.Duration) []*view {
 			views = append(views, v)
 		}
 	}
-	blackouts := e.noticeable(touching(m.blackouts, bearing), near)
-	if e.unanswered(node) {
-		blackouts = append(blackouts, e.span)
-	}
-	if len(blackouts) > 0 {
-		views = append(views, &view{epoch: e, side: own, reach: nobody, since: blackouts[0].From, island: []int32{int32(node)}})
+	if len(e.noticeable(touching(m.blackouts, bearing), near)) > 0 || e.unanswered(node) {
+		views = append(views, &view{epoch: e, side: own, reach: nobody, island: []int32{int32(node)}})
 	}
 	return views
 }
@@ -153,6 +150,10 @@ func (v *view) candidates(yield func(node int) bool) {
 			lists = append(lists, s.nodes)
 		}
 	}
+	yieldAll(lists, yield)
+}
+
+func yieldAll(lists [][]int32, yield func(node int) bool) {
 	for _, nodes := range lists {
 		for _, node := range nodes {
 			if !yield(int(node)) {
@@ -160,16 +161,6 @@ func (v *view) candidates(yield func(node int) bool) {
 			}
 		}
 	}
-}
-
-// beyond counts the nodes that ran through the epoch behind a long cut.
-func (v *view) beyond() (far int) {
-	for _, s := range v.sides {
-		if keepsOut(v.window, v.apartFrom(s.member()).spells, always) {
-			far += s.size
-		}
-	}
-	return far
 }
 
 // outvoted reports whether half of the clocks that the view could ask may have been wrong.

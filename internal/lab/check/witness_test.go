@@ -30,9 +30,7 @@ func (f *fixture) answerFor(nodes []int) *Answer {
 	for _, node := range nodes {
 		records = append(records, f.records[node])
 	}
-	a := answerOf(3, Partition, records)
-	a.Scope.UsualCount = float64(len(f.records))
-	return a
+	return answerOf(3, Whole, records)
 }
 
 func TestAWitnessMakesTheCheckExact(t *testing.T) {

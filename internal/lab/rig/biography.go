@@ -94,7 +94,10 @@ func (b *biography) undergo(e event, at time.Duration) {
 		if e.Joining > 0 {
 			b.unsettled.To = at + e.Joining.duration()
 		}
-	case scenario.Crash, scenario.Leave:
+	case scenario.Leave:
+		b.settle(at)
+		b.truth.Leave(b.node, at)
+	case scenario.Crash:
 		b.settle(at)
 		b.truth.Stop(b.node, at)
 	case scenario.Starve:

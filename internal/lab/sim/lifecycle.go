@@ -59,7 +59,7 @@ func (h *Host) leave() {
 	if member, ok := h.process.(Member); ok && h.pause == nil {
 		member.Leave(h.monotonic())
 	}
-	h.shard.history.Stop(int(h.index), h.shard.now)
+	h.shard.history.Leave(int(h.index), h.shard.now)
 	h.halt()
 }
 

@@ -115,7 +115,10 @@ func (h *Host) Wall() (t time.Time, ok bool) {
 }
 
 // WriteDisk replaces what the router's disk holds. The state must not be changed afterwards.
-func (h *Host) WriteDisk(state any) { h.disk = state }
+func (h *Host) WriteDisk(state any) {
+	h.disk = state
+	h.shard.history.NoteSaved(int(h.index), h.shard.now)
+}
 
 // Serve reports that the process has begun to serve an answer.
 func (h *Host) Serve(a *check.Answer) {

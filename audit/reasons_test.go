@@ -1,0 +1,177 @@
+//go:build linux
+
+package audit
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+func (v *verdict) hours(lengths float64) float64 {
+	return lengths * float64(v.length) / float64(time.Hour)
+}
+
+// near is how far below the usual count a side may be and yet be back.
+func near(usual float64) float64 { return max(usual/100, 2) }
+
+func steep(from, to float64) bool { return from-to >= 3 && 50*(from-to) >= from }
+
+// recentMost is the range of what an earlier count adds to the recent most of a later one. Its age is known to within an epoch.
+func (v *verdict) recentMost(earlier, later headcount) (least, most float64) {
+	age, left := later.end()-earlier.end(), 0.0
+	if age < 1 {
+		return 0, 0
+	}
+	for _, leave := range v.leaves {
+		if leave.touches(span{earlier.end() - edgeBlur, later.end() + 0.5}) {
+			left++
+		}
+	}
+	least = (earlier.least+earlier.joining())*math.Pow(0.9, v.hours(age+1)) - left
+	return math.Ceil(least), math.Ceil((earlier.most + earlier.joining()) * math.Pow(0.9, v.hours(age-1)))
+}
+
+// newcomers bounds the routers in a count whose disks are newer than an earlier count.
+func (v *verdict) newcomers(earlier, later headcount) (least, most float64) {
+	since := earlier.end() - 1 - edgeBlur
+	if earlier.hearsay {
+		since = earlier.end() + 1.5
+	}
+	for _, c := range v.candidatesOf(later.view) {
+		if !c.optional && c.run.remembers > earlier.end()+0.5 {
+			least++
+		}
+		if c.run.remembers >= since || c.run.copied != nil && c.run.copied.flashed >= since {
+			most++
+		}
+	}
+	return least, most
+}
+
+// reason is a cause for the label: the size that a side fell short of, and the ends of the epochs between which it did.
+type reason struct {
+	usual float64
+	span
+}
+
+// demands lists the reasons that surely hold at the end of a past: its earliest fall that stands, and its shortfall.
+func (v *verdict) demands(p past, at float64) (reasons []reason) {
+	for _, word := range v.accepted {
+		if word.from <= at {
+			p = slices.DeleteFunc(slices.Clone(p), func(c headcount) bool { return c.end() < word.to+2 })
+		}
+	}
+	answers := slices.DeleteFunc(slices.Clone(p), func(c headcount) bool { return c.answer == nil })
+	var fall, shortfall *reason
+	for k, c := range answers {
+		if fall == nil {
+			fall = v.standingFall(p, answers, k)
+		}
+		switch from, most := v.surelyMost(answers[:k], c); {
+		case c.most >= most || 20*(most-c.most) < most:
+			shortfall = nil
+		case shortfall == nil:
+			shortfall = &reason{most, span{from.end(), c.end()}}
+		default:
+			shortfall.usual = most
+		}
+	}
+	for _, r := range []*reason{fall, shortfall} {
+		if r != nil {
+			reasons = append(reasons, *r)
+		}
+	}
+	return reasons
+}
+
+func (v *verdict) surelyMost(earlier past, c headcount) (from headcount, most float64) {
+	for _, e := range earlier {
+		if least, _ := v.recentMost(e, c); least > 0 && least >= most {
+			from, most = e, least
+		}
+	}
+	return from, most
+}
+
+// standingFall is the fall that one of a side's answers surely showed, if no later one has ended it.
+func (v *verdict) standingFall(p, answers past, k int) *reason {
+	c := answers[k]
+	for i := k - 1; i >= 0; i-- {
+		from := answers[i]
+		if steep(from.least, c.most) && (c.end()-from.end() <= 1 || i == k-1 && fellFast(p, from, c)) && v.stands(from, from.least, answers[k:]) {
+			// It may be measured from a later count only if that is lower.
+			later := func(l headcount) bool { return steep(l.least, c.most) && l.least < from.least }
+			if !slices.ContainsFunc(answers[:k], func(l headcount) bool { return c.end()-l.end() <= 1 && later(l) }) {
+				return &reason{from.least, span{from.end(), c.end()}}
+			}
+		}
+	}
+	if from, most := v.surelyMost(answers[:k], c); 2*c.most < most && v.stands(from, most, answers[k:]) {
+		return &reason{most, span{from.end(), c.end()}}
+	}
+	return nil
+}
+
+// fellFast reports whether a loss between two answers, with only refusals between them, was surely a fall within some epoch.
+func fellFast(p past, from, to headcount) bool {
+	between := slices.DeleteFunc(slices.Clone(p), func(c headcount) bool { return c.end() < from.end() || c.end() > to.end() })
+	return steep(from.least, from.least-(from.least-to.most)/math.Ceil(to.end()-from.end())) || slices.ContainsFunc(between, func(a headcount) bool {
+		return slices.ContainsFunc(between, func(b headcount) bool {
+			return a.end() < b.end() && b.end() <= a.end()+1 && steep(min(a.least, from.least), max(b.most, to.most))
+		})
+	})
+}
+
+// stands reports whether none of some answers can have ended a fall. New routers do not bring a side back to half.
+func (v *verdict) stands(from headcount, usual float64, answers past) bool {
+	smaller, was := false, min(usual, from.least)
+	for _, c := range answers {
+		newcomers, _ := v.newcomers(from, c)
+		smaller = 2*c.most < usual || smaller && 2*(c.most-newcomers) < usual
+		if !smaller && (c.most >= was-near(was) || v.hours(c.end()+1-from.end()) >= 24) {
+			return false
+		}
+	}
+	return true
+}
+
+// allowances lists the reasons that may have held within two epochs of a moment. A side that has said whole has no fall to go back to.
+func (v *verdict) allowances(p past, at float64) (reasons []reason) {
+	for _, word := range v.accepted {
+		if word.to+2 < at {
+			p = slices.DeleteFunc(slices.Clone(p), func(c headcount) bool { return c.end() < word.from-1.5 })
+		}
+	}
+	recent := func(ended int) bool { return ended == len(p) || at <= p[ended].end()+2+edgeBlur/10 }
+	for k, c := range slices.Backward(p) {
+		if k < len(p)-1 && c.answer != nil && c.answer.Scope.Kind == "whole" {
+			break
+		}
+		answeredSince := false
+		for _, from := range slices.Backward(p[:k]) {
+			least, most := v.recentMost(from, c)
+			short := c.least < most && 40*(most-c.least) >= most && recent(k+1)
+			if short || 2*c.least < most && recent(k+v.mayStandFor(from, most, p[k:])) {
+				reasons = append(reasons, reason{least, span{from.end(), c.end()}})
+			}
+			if !answeredSince && c.least < from.most && 100*(from.most-c.least) >= from.most && recent(k+v.mayStandFor(from, from.most, p[k:])) {
+				reasons = append(reasons, reason{from.least, span{from.end(), c.end()}})
+			}
+			answeredSince = answeredSince || from.answer != nil && c.end()-from.end() >= 1
+		}
+	}
+	return reasons
+}
+
+// mayStandFor is how many of some counts come before one that surely ends a fall.
+func (v *verdict) mayStandFor(from headcount, usual float64, counts past) int {
+	for i, c := range counts {
+		_, newcomers := v.newcomers(from, c)
+		known := c.answer != nil || counts[0].answer == nil // a fall that an answer showed takes another to end
+		if own := c.least - newcomers; known && 2*own >= usual && (own >= usual-near(usual) || v.hours(c.end()-1-from.end()) > 24) {
+			return i
+		}
+	}
+	return len(counts)
+}

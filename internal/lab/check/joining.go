@@ -1,0 +1,99 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// joiningTolerance is how far scope.joining may be off, as a share of the count.
+const joiningTolerance = 0.01
+
+// starter is a process that may have started too late for an epoch, and soon enough for its pass.
+type starter struct {
+	node int
+	*run
+}
+
+// findStarters also counts the routers that had ever started by the end of the pass.
+func (e *epoch) findStarters() {
+	for node := range e.nodes {
+		l := &e.nodes[node]
+		if len(l.runs) > 0 && l.runs[0].From <= e.To+e.Epoch/2 {
+			e.started++
+		}
+		for i := range l.runs {
+			// To the mesh, a router starts when it gets through.
+			r := &l.runs[i]
+			late := r.From >= e.From-e.blur || slices.ContainsFunc(l.trouble().hampered, func(s span) bool { return s.From <= r.From && s.To >= e.From-e.blur })
+			if late && touches(r.span, span{From: e.To - e.shortAbsence(), To: e.To + e.Epoch/2}) {
+				e.starters = append(e.starters, starter{node, r})
+			}
+		}
+	}
+}
+
+func (e *epoch) everStarted() float64 { return float64(e.started) }
+
+// joiners bounds the number of routers that were connected to the view for the epoch's last E/4, but had started too late.
+func (v *view) joiners() (joiners interval) {
+	last := span{From: v.To - v.shortAbsence() - v.blur, To: v.AfterEnd(v.To).To}
+	lingering := span{From: last.From - v.shortAbsence(), To: last.To}
+	starters := v.starters
+	if v.reach != wholeSide { // both are in order of node
+		byNode := func(s starter, node int32) int { return s.node - int(node) }
+		first, _ := slices.BinarySearchFunc(starters, v.island[0], byNode)
+		end, _ := slices.BinarySearchFunc(starters, v.island[len(v.island)-1]+1, byNode)
+		starters = starters[first:end]
+	}
+	for _, s := range starters {
+		apart, line := v.apartFrom(s.node), v.lineSpells(s.node)
+		if tried := (span{From: max(s.From, v.To-v.shortAbsence()), To: v.To + v.Epoch/2}); !anyHolds(apart.certain, tried) && !anyHolds(line, tried) {
+			joiners.high++
+		}
+		troubled := v.lostIn(s.node, last) || anyTouches(apart.possibly, lingering) || anyTouches(line, lingering) || v.poorLine(s.node)
+		if s.From > v.From+v.blur && s.From <= last.From && !troubled && !v.scattered {
+			joiners.low++
+		}
+	}
+	return joiners
+}
+
+// falseJoining says what is wrong with an answer's number of joiners, if anything.
+func (v *view) falseJoining(now showing) string {
+	joiners, slack := v.joiners(), joiningTolerance*now.count.high
+	if now.joining < joiners.low-slack || now.joining > joiners.high+slack {
+		return fmt.Sprintf("it says that %v are joining, but they are %v", now.joining, joiners)
+	}
+	return ""
+}
+
+// birth is when a router that an answer may cover got its disk. One with a wiped disk is a new router, and one with a copy may be.
+type birth struct {
+	at   time.Duration
+	sure bool
+}
+
+// birthOf gives no birth for a router that has had its disk since the mesh was founded.
+func (e *epoch) birthOf(node int, p presence) (b birth, born bool) {
+	for _, r := range slices.Backward(e.nodes[node].runs) {
+		if !r.ownDisk && r.From <= e.From+e.blur {
+			return birth{r.From, p == in && !r.copiedDisk}, r.From > e.firstEnd()+e.Epoch/2
+		}
+	}
+	return birth{}, false
+}
+
+// bornAfter bounds the routers in the view's answer that are new since a moment.
+func (v *view) bornAfter(moment time.Duration) (count interval) {
+	v.truth()
+	for _, b := range v.expected.births {
+		if b.at <= moment {
+			continue
+		}
+		if count.high++; b.sure {
+			count.low++
+		}
+	}
+	return count
+}

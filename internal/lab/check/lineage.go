@@ -1,0 +1,160 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+// standing is what a side knows of its size once it has given an answer. Each router that serves the answer carries it on.
+type standing struct {
+	showing
+	scope Scope
+	duty
+	leeway
+	// borrowed is set while its usual count and since are those of a side that it has merged with.
+	borrowed bool
+	// guessed is set while its label goes back to when it had never been counted.
+	guessed bool
+}
+
+// serving is when a node first served a group's answer.
+type serving struct {
+	at time.Duration
+	*group
+}
+
+// heritage is what the routers of a view may have brought to it from earlier answers.
+type heritage struct {
+	// lead is the standing that most of its sure routers carry, if any carries one. all holds it too.
+	lead *standing
+	all  []*standing
+	// unknowing counts the routers that may carry none.
+	unknowing int
+}
+
+// heritageOf asks each router that could have had a word in the view's pass.
+func (j *judge) heritageOf(v *view) *heritage {
+	if v.heritage != nil {
+		return v.heritage
+	}
+	v.truth()
+	h, carriers := &heritage{}, map[*standing]int{}
+	note := func(s *standing, sure int) {
+		if _, known := carriers[s]; !known {
+			h.all = append(h.all, s)
+		}
+		carriers[s] += sure
+	}
+	for node := range v.inTouch {
+		served, onDisk, unknowing := j.memoryOf(node, v)
+		switch {
+		case served != nil && v.expected.in.has(node):
+			note(served, 1)
+		case served != nil:
+			note(served, 0)
+		case unknowing:
+			h.unknowing++
+		}
+		for _, s := range onDisk {
+			note(s, 0)
+		}
+	}
+	for _, s := range h.all {
+		if n := carriers[s]; n > carriers[h.lead] || n > 0 && n == carriers[h.lead] && s.count.low < h.lead.count.low {
+			h.lead = s
+		}
+	}
+	v.heritage = h
+	return h
+}
+
+// memoryOf gives the last answer that a node's process served before an epoch's. If there is none, it lists those that its disk may hold.
+func (j *judge) memoryOf(node int, v *view) (served *standing, onDisk []*standing, unknowing bool) {
+	runs := j.nodes[node].runs
+	i := slices.IndexFunc(runs, func(r run) bool { return touches(r.span, v.atEnd()) })
+	if i < 0 {
+		return nil, nil, false
+	}
+	if len(runs) == 1 {
+		return j.carried[node], nil, j.carried[node] == nil
+	}
+	servings := slices.DeleteFunc(slices.Clone(j.servings[node]), func(s serving) bool { return s.standing == nil || s.at > runs[i].To })
+	for _, s := range slices.Backward(servings) {
+		if s.at >= runs[i].From && len(onDisk) == 0 {
+			return s.standing, nil, false
+		}
+		for ; s.at < runs[i].From; i-- {
+			if i == 0 || !runs[i].ownDisk {
+				return nil, onDisk, true
+			}
+		}
+		if onDisk = append(onDisk, s.standing); s.at <= j.savedBy(runs[i]) {
+			return nil, onDisk, false
+		}
+	}
+	return nil, onDisk, true
+}
+
+// binding lists the standings of which a side must follow one. A nil one stands for knowing nothing.
+// Of sides that merge, the one with most routers here may give way to one that counted more, but not to a smaller one.
+func (h *heritage) binding(count interval) []*standing {
+	if h.lead != nil {
+		return slices.DeleteFunc(slices.Clone(h.all), func(s *standing) bool { return s.count.high < h.lead.count.low })
+	}
+	if len(h.all) == 0 || float64(h.unknowing) >= count.low {
+		return append(slices.Clone(h.all), nil)
+	}
+	return h.all
+}
+
+// allowing lists the standings that a side may take its label from. A smaller side that returns never labels one that was whole.
+func (h *heritage) allowing(count interval) []*standing {
+	if h.lead != nil && h.lead.scope.Kind == Partition {
+		return h.all
+	}
+	return h.binding(count)
+}
+
+// inTouch yields the nodes that no cut kept from the view for all of the time since the last epoch's end and through the pass.
+func (v *view) inTouch(yield func(node int) bool) {
+	lists, during := [][]int32{v.island}, widen(instant(v.To), v.Epoch/2)
+	for _, s := range v.sides {
+		if v.reach == wholeSide && !anyHolds(v.apartFrom(s.member()).certain, during) {
+			lists = append(lists, s.nodes)
+		}
+	}
+	yieldAll(lists, yield)
+}
+
+// countsBetween yields the views of a node's side for the epochs between two, which it gave no answer for.
+func (j *judge) countsBetween(node int, last, now time.Duration, yield func(*view, showing)) {
+	for end := max(last+j.Epoch/2, now-longestGap*j.Epoch); end < now; end += j.Epoch / 2 {
+		if j.unanswered[end] == nil {
+			j.unanswered[end] = newEpoch(j.History, j.window(j.epochEndingAt(end)))
+		}
+		v := j.unanswered[end].viewOf(j.unanswered[end].sideOf[node])
+		yield(v, showing{end: end, count: v.truth().cells[nodesCell]})
+	}
+}
+
+// longestGap is for how many epoch lengths of refusals the true counts are worked out.
+const longestGap = 12
+
+// fellFast reports whether a loss between two answers of a node's side was surely a fall within some epoch.
+func (j *judge) fellFast(node int, last, now showing) bool {
+	steps := float64((now.end - last.end + j.Epoch - 1) / j.Epoch)
+	if isFall(last.count.low, last.count.low-(last.count.low-now.count.high)/steps) {
+		return true
+	}
+	counts := []showing{last}
+	j.countsBetween(node, last.end, now.end, func(_ *view, s showing) { counts = append(counts, s) })
+	counts = append(counts, now)
+	for i, to := range counts {
+		for _, from := range counts[:i] {
+			if to.end-from.end <= j.Epoch && isFall(min(from.count.low, last.count.low), max(to.count.high, now.count.high)) {
+				return true
+			}
+		}
+	}
+	return false
+}

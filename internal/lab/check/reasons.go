@@ -1,0 +1,241 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// The two reasons for the label. Between each pair of thresholds either label is right.
+const (
+	// A fall within one epoch.
+	fallShare, allowedFallShare = 0.02, 0.01
+	fallNodes                   = 3
+	// It is over when the count is back within backShare or backNodes, and on a side of half or more after fallLasts.
+	backShare, backNodes = 0.01, 2
+	fallLasts            = 24 * time.Hour
+	// A shortfall from the recent most, of which keptPerHour is left after an hour.
+	shortShare, allowedShortShare = 0.05, 0.025
+	keptPerHour                   = 0.9
+)
+
+// below reports whether a count is at least a share below another.
+func below(count, other, share float64) bool {
+	return count < other && other-count >= share*other*(1-1e-12)
+}
+
+func isFall(from, to float64) bool { return from-to >= fallNodes && below(to, from, fallShare) }
+
+func isBack(usual, count float64) bool { return usual-count <= max(backNodes, backShare*usual) }
+
+// showing is what one answer showed of its side's size.
+type showing struct {
+	end     time.Duration
+	count   interval
+	joining float64
+	// hearsay marks the routers that a side had heard of by the pass of its first answer, an epoch after end.
+	hearsay bool
+}
+
+// most is the range of what it adds to the recent most of a later answer. Its age is known to within an epoch.
+func (s showing) most(h *History, end time.Duration) interval {
+	faded := func(count float64, age time.Duration) float64 {
+		return (count + s.joining) * math.Pow(keptPerHour, age.Hours())
+	}
+	left := float64(h.leavesIn(span{From: s.end - h.edgeBlur(), To: end + h.Epoch/2}))
+	return interval{math.Ceil(faded(s.count.low, end-s.end+h.Epoch) - left), math.Ceil(faded(s.count.high, end-s.end-h.Epoch))}
+}
+
+// showings holds a side's answers, oldest first, without those that can no longer matter.
+type showings []showing
+
+// split parts those that are at least an epoch older than an end from the rest.
+func (all showings) split(h *History, end time.Duration) (old, young showings) {
+	first := slices.IndexFunc(all, func(s showing) bool { return s.end > end-h.Epoch })
+	if first < 0 {
+		return all, nil
+	}
+	return all[:first], all[first:]
+}
+
+func (all showings) with(h *History, now showing) showings {
+	old, young := all.split(h, now.end)
+	if len(old) > 0 {
+		newest := old[len(old)-1]
+		old = slices.DeleteFunc(slices.Clone(old), func(s showing) bool {
+			return s.end < newest.end && s.count.low+s.joining <= newest.count.low+newest.joining && s.count.high+s.joining <= newest.count.high+newest.joining
+		})
+	}
+	return slices.Concat(old, young, showings{now})
+}
+
+// duty is what surely binds a side to say partition, by the strictest reading that every interval allows.
+type duty struct {
+	past  showings
+	falls []fall
+	// short is the recent most while there is a shortfall, which the answer for shortSince first showed.
+	short      float64
+	shortSince time.Duration
+}
+
+type fall struct {
+	// before is the end of the answer that it is measured from, and seen that of the first to show it.
+	before, seen time.Duration
+	// The side must come back to half of usual, and near to what it counted.
+	usual, counted float64
+	underHalf      bool
+}
+
+func (d duty) binds() bool { return len(d.falls) > 0 || d.short > 0 }
+
+// after adds an answer of a view. fast says whether a loss since an answer of over an epoch ago was surely a fall.
+func (d duty) after(v *view, now showing, fast func(last showing) bool) duty {
+	next, count := duty{past: d.past.with(v.History, now)}, now.count.high
+	for _, f := range d.falls {
+		if f.underHalf {
+			// Those that the earlier answer may have had as joiners need not be new.
+			f.underHalf = 2*(count-v.bornAfter(f.before+v.Epoch/2).low) < f.usual
+		}
+		f.underHalf = f.underHalf || 2*count < f.usual
+		if f.underHalf || !isBack(f.counted, count) && now.end+v.Epoch-f.before < fallLasts {
+			next.falls = append(next.falls, f)
+		}
+	}
+	if from, fell := d.fallTo(v, now, fast); fell {
+		next.add(fall{from.end, now.end, from.count.low, from.count.low, 2*count < from.count.low})
+	}
+	var from showing
+	most := 0.0
+	old, _ := d.past.split(v.History, now.end)
+	for _, s := range old {
+		if m := s.most(v.History, now.end).low; m >= most {
+			from, most = s, m
+		}
+	}
+	if 2*count < most && !slices.ContainsFunc(next.falls, func(f fall) bool { return f.underHalf && f.usual >= most }) {
+		next.add(fall{from.end, now.end, most, min(most, from.count.low), true})
+	}
+	if below(count, most, shortShare) {
+		if next.short, next.shortSince = most, now.end; d.short > 0 {
+			next.shortSince = d.shortSince
+		}
+	}
+	return next
+}
+
+func (d *duty) add(f fall) {
+	if !slices.ContainsFunc(d.falls, func(other fall) bool { return other.before == f.before && other.usual >= f.usual }) {
+		d.falls = append(d.falls, f)
+	}
+}
+
+// fallTo finds the lowest count of the last epoch from which an answer's is a fall. After refusals it takes the last answer.
+func (d duty) fallTo(v *view, now showing, fast func(last showing) bool) (from showing, fell bool) {
+	for i, s := range d.past {
+		if !isFall(s.count.low, now.count.high) || fell && s.count.low > from.count.low {
+			continue
+		}
+		if s.end >= now.end-v.Epoch || i == len(d.past)-1 && fast(s) {
+			from, fell = s, true
+		}
+	}
+	return from, fell
+}
+
+// usual is the least that a bound side may compare itself with, and seen when it must have known itself short. Either reason will do.
+func (d duty) usual() (usual float64, seen time.Duration) {
+	switch {
+	case len(d.falls) == 0:
+		return d.short, d.shortSince
+	case d.short == 0:
+		return d.falls[0].usual, d.falls[0].seen
+	default:
+		return min(d.short, d.falls[0].usual), max(d.shortSince, d.falls[0].seen)
+	}
+}
+
+// leeway is what may let a side say partition, by the loosest reading that some interval allows.
+type leeway struct {
+	past showings
+	// dips holds the answers from which there may be a fall that is not over.
+	dips showings
+	// label is nil if the side must say whole.
+	label *labelLeeway
+}
+
+type labelLeeway struct {
+	// The side fell short no sooner than since, of no less than usual, and must say whole after until.
+	since, until time.Duration
+	usual        float64
+}
+
+func (l *labelLeeway) or(other *labelLeeway) *labelLeeway {
+	if l == nil {
+		return other
+	}
+	if other == nil {
+		return l
+	}
+	return &labelLeeway{min(l.since, other.since), max(l.until, other.until), min(l.usual, other.usual)}
+}
+
+// after adds a count of a view.
+func (l leeway) after(v *view, now showing) leeway {
+	next, count := leeway{past: l.past.with(v.History, now), dips: slices.Clone(l.dips)}, now.count.low
+	if l.label != nil {
+		next.label = &labelLeeway{l.label.since, min(l.label.until, now.end+2*v.Epoch), l.label.usual}
+	}
+	allow := func(from showing, usual float64, until time.Duration) {
+		next.label = next.label.or(&labelLeeway{from.end - v.Epoch, until, usual})
+	}
+	old, young := l.past.split(v.History, now.end)
+	for _, s := range old {
+		most := s.most(v.History, now.end)
+		if below(count, most.high, allowedShortShare) {
+			allow(s, most.low, always.To)
+		}
+		if 2*count < most.high {
+			next.addDip(showing{end: s.end, count: most, hearsay: s.hearsay})
+		}
+	}
+	old = slices.DeleteFunc(slices.Clone(old), func(s showing) bool { return s.end < old[len(old)-1].end })
+	for _, s := range slices.Concat(old, young) {
+		if below(count, s.count.high, allowedFallShare) {
+			next.addDip(s)
+			allow(s, s.count.low, now.end+2*v.Epoch)
+		}
+	}
+	next.dips = slices.DeleteFunc(next.dips, func(from showing) bool {
+		known := from.end - v.Epoch - v.blur
+		if from.hearsay {
+			known = from.end + 3*v.Epoch/2
+		}
+		own := count - v.bornAfter(known).high
+		return 2*own >= from.count.high && (isBack(from.count.high, own) || now.end-from.end > fallLasts+v.Epoch)
+	})
+	for _, from := range next.dips {
+		allow(from, from.count.low, always.To)
+	}
+	return next
+}
+
+func (l *leeway) addDip(from showing) {
+	if !slices.ContainsFunc(l.dips, func(d showing) bool { return d.end == from.end && d.count.high >= from.count.high }) {
+		l.dips = append(l.dips, from)
+	}
+}
+
+// merge adds what another side may know.
+func (l *leeway) merge(other leeway) {
+	for _, s := range other.past {
+		if !slices.Contains(l.past, s) {
+			l.past = append(l.past, s)
+		}
+	}
+	slices.SortStableFunc(l.past, func(a, b showing) int { return cmp.Compare(a.end, b.end) })
+	for _, d := range other.dips {
+		l.addDip(d)
+	}
+	l.label = l.label.or(other.label)
+}
