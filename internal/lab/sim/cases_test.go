@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"cmp"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/lab/scenario"
+)
+
+const (
+	// A case is played under its own seed and those after it: caseSeeds in all, or fewSeeds if it has largeCase nodes or more.
+	caseSeeds, fewSeeds, largeCase = 20, 4, 500
+	// leastAnswered applies where a case sets no floor. Its faults may touch most ids, but refusing everything must not pass.
+	leastAnswered = 0.25
+)
+
+// caseSettings holds what a scenario file cannot say.
+var caseSettings = map[string]struct {
+	epoch time.Duration
+	turn  int
+}{
+	"nat-95":                    {epoch: 48 * time.Second},
+	"outlier-on-a-poor-line":    {epoch: 48 * time.Second},
+	"queued-lines":              {epoch: 48 * time.Second},
+	"round-trips-of-600ms":      {epoch: 48 * time.Second},
+	"ten-slow-and-lossy":        {epoch: 48 * time.Second},
+	"turn-1-on-shared-machines": {epoch: 240 * time.Second, turn: 1},
+}
+
+// TestCase plays each history that once gave a wrong answer, or none.
+func TestCase(t *testing.T) {
+	paths, err := filepath.Glob("testdata/cases/*.json")
+	if err != nil || len(paths) == 0 {
+		t.Fatal("no scenario files were found", err)
+	}
+	for _, path := range paths {
+		f, err := scenario.Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Run(f.Name, func(t *testing.T) {
+			t.Parallel()
+			playCase(t, path, f)
+		})
+	}
+}
+
+func playCase(t *testing.T, path string, f scenario.File) {
+	settings, seeds := caseSettings[f.Name], caseSeeds
+	if f.Nodes >= largeCase {
+		seeds = fewSeeds
+	}
+	f.MinAnswered = max(f.MinAnswered, leastAnswered)
+	plan, err := scenario.Expand(f, cmp.Or(settings.epoch, time.Minute))
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan.Turn = settings.turn
+	rates, err := RunSeeds(t.Context(), plan, seeds, func(p *scenario.Plan) (Protocol, error) { return Shipped(p, NoSabotage) }, Options{Cores: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := rates.Verdict(f); err != nil {
+		t.Errorf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim internal/lab/sim/%s --epoch %v --turn %d --seeds %d", f.Why, err, path, plan.Epoch, plan.Turn, seeds)
+	}
+	for _, failure := range rates.Failures {
+		t.Logf("seed %d: %s", failure.Seed, failure.Detail)
+	}
+}
