@@ -240,3 +240,14 @@ nothing. Refusals are first matched to faults. The rest are held to the target's
 
 Each `min_answered` that was 0 comes from the same costs, with the worst id taken for each: one id for a blow, all that a spell touches, and for a cut of several
 routers its first three ids and all that its heal touches. A race on a lossy network gets one more for its 64 seeds. Runs with fewer than two ids left were made longer.
+
+## An exact check at every size
+
+**The problem.** With over 512 routers blurred the search gave up: 130,222 of 619,865 answers in 5,000 swarm epochs, and nearly all from 10,000 routers up.
+
+The mixers now name the records that they hold under each candidate. The checker tests those that must be in, and the blurred ones that were held, so a false witness can only fail to help.
+On the same 5,000 epochs no answer got the weaker check, and no verdict changed. A witness costs a bit for each router and result, or a short list for a router that answers alone.
+
+A name does not say which record was held. The checker tries those of 25 moments in the blur, then the four best single changes, then annealing, then the old search.
+So one false conviction is possible: very many records change within the blur, routers read them at different moments, and the intervals are nearly points. None was seen.
+Taking the first change that helps, instead of the best, did not find one missing router among 2,048.

@@ -46,3 +46,27 @@ Without `large-*` on six cores it goes from 37.2 to 30.9. I expected more, but t
 ## Floors
 
 Three races had a `min_answered` of 0, and now have one from what their faults may cost. `one-way-after-flapping` had no id left, so it runs an epoch longer. `overload-at-launch` keeps 0: its test is that the mesh refuses.
+
+## The restated promises
+
+Both judges were rewritten, each in its own way, by one model; so they share its reading. [replaced-tests.md](replaced-tests.md#the-restated-promises) lists what changed in the table.
+
+**The label** used to follow the true counts of a side's routers. It now follows their answers: each router carries the last one that it served, and an answer is held to those of the routers that could have had a word in it.
+One reading of the intervals says when `partition` is required, and the opposite one when it is allowed. True counts are used only for epochs that a side refused, for the last 12 lengths.
+
+| Where the text leaves room | Reading | Why |
+| --- | --- | --- |
+| Which side a merged one is | That with most sure routers, or any that counted more | A router cannot tell who else is present, only what each side counted |
+| A fall of 1% or more by under 3 routers | Either label, for 2E | Otherwise one of 100 would be free, and one of 45 not |
+| A possible fall, once the side has said `whole` | Over | With intervals of 0.5%, every pair of answers is a possible fall that never ends |
+| What a disk holds | In the simulator, what was served before its last write; elsewhere, 2E before the stop. The lab takes a copied disk for a blank one | |
+| A restarted router | Is `joining` | It started too late to be counted |
+| "Unlike the mesh at large" | At most half of the lines are poor at that moment | |
+| A reply | In the simulator, a packet sent while the peer's is handled; in the audit, one within E/30 of one the other way | Packets are sealed |
+
+**Known to be loose.** The lab joins only cuts that come within E/4 before an epoch or E/10 after it, so a chain of short cuts that reaches E/2 further out counts as a blur.
+With churn, a label that a side keeps after a heal is allowed while newcomers are over 1% of it. **Known to be strict:** the rig sees no replies, so there a router on a poor line may never answer for itself.
+
+**Two false convictions in the simulator.** An open NAT mapping did not count as a way to call a router. And a paused router was a go-between, and learned from a waiting packet what its sender knew on waking.
+
+**What the new label rules found.** On the first engine with the two reasons, 1,566 swarm scenarios of up to 40 routers had no wrong `kind`, `usual_count` or `since`. 13 had too few `joining`: that engine tells one mixer, and gives the sum no bound.

@@ -137,3 +137,28 @@ Some 40 made-up answers were tried, most of them before and after each change.
 The last two rest on an [assumption](../docs/promises.md#what-the-bounds-assume) that narrows the promise that a minority finds itself or refuses.
 Every other change to a test only adds cases. One of those, `joiners-in-a-long-cut`, was written with 50% joiners and first kept with 30%.
 That hid a fault: with 50%, 4 of its 64 seeds gave `whole` where the label is required. The 50% have been restored.
+
+## The restated promises
+
+Written by the model that made the changes, and not yet read by another. A case is in `internal/lab/cases` unless a test is named.
+
+| Was | Is | Clause |
+| --- | --- | --- |
+| A short cut that runs into a short pause: out | Blurred. With a second cut, blurred at 0.49 and out at 0.51 | A cut is timed by itself |
+| A start late in a long cut, blackout or drop: out | Blurred, and out if 0.26 of it is left | A spell is timed from the process's start |
+| A poor line that mends before the end: covered | Blurred at 0.09 within the epoch, covered at 0.08 | E/12 running |
+| Two routers whose short cuts overlap may not count only each other, or share a side id | The same with long cuts; the first is right with short ones | A cut is timed by itself |
+| A start after the blur, an instant restart | The same, with `joining` 1 | `joining` |
+| Label cases with no earlier answer | The same after an answer that all served; a side that was never counted is free | A side need know only its own answers |
+| Two of three, two of four, five of eight, five of ten and 19 of 20 may or must say `whole` | `partition`, until the recent most fades or the leave was polite | Shortfall |
+| 3% within six epochs must say `whole` | 2.4% must if each epoch is answered, and is free after refusals | Shortfall; refusing |
+| 30 of 100 come back wiped: `whole` | Either; 70 of 100 keep the label | A wiped router is a new one |
+| The label ends 2E after the count is back | 2E after the first answer that shows it | A side need know only its own answers |
+| `dwindleCases` | `shortfallCases`: crashes require the label as cuts do, and `usual_count` is the recent most | Shortfall; under half |
+| Small meshes compare themselves with their last count (eight of nine, 35 of 37, four of six), and the cases of a minority that is partly back | Dropped for `shortfallCases`, `twice`, `merged` and `grown` | Recent most |
+| Growth that nobody counted, and a usual count on a poor line | `grown`, `poorAlone` and `wave` | Own answers; `joining` |
+| `TestAPoorLineMayMissOnlyLaterCounts` | `grown`, for both judges; the router must have had no reply | A poor line answers for itself only then |
+| `TestAnOutnumberedSideComparesItselfWithMoreThanItCounts`, `TestABlurredReturnThatNobodyAnsweredEndsNoFall` | `four`, `three`, `twice` and `dipSeen` | Both rules are gone |
+| The audit's two tests of old disks | `TestASideOfOldDisksKnowsWhatTheyHold`. A copy is held only to what was served 2E before it was taken | What its disks held |
+| The audit's lie "each answer said partition" | Told from the first whole epoch on | A side that has never been counted |
+| `TestAMinorityMustAnswerByItsThirdID` | Its fourth | A minority's first answer |
