@@ -48,6 +48,45 @@ func TestASideOfOldDisksKnowsWhatTheyHold(t *testing.T) {
 	}
 }
 
+// Each router has a copy that is taken at one moment and flashed at another. Both served 20 at 5, and as a usual count at 7.
+func TestOldDisksExcuseNothingThatTheSideHasKnownSince(t *testing.T) {
+	type copies [2]struct{ taken, flashed float64 }
+	reply := func(end float64, count int, scope cases.Scope) cases.Reply {
+		return cases.Reply{Everyone: true, End: end, Covers: sequence(0, count), Scope: scope}
+	}
+	whole := cases.Scope{Kind: "whole", Side: "a"}
+	short := func(usual float64) cases.Scope {
+		return cases.Scope{Kind: "partition", Side: "b", Usual: usual, Since: 5.5}
+	}
+	for _, c := range []struct {
+		name         string
+		copies       copies
+		wrong, right float64
+	}{
+		{"one copy holds 20", copies{{3.5, 10.6}, {10.5, 10.6}}, 9, 20},
+		{"the first heard of 20 before the second was replaced", copies{{3.5, 5.6}, {3.5, 10.6}}, 10, 20},
+		{"both served 20 before the cut", copies{{3.5, 3.6}, {3.5, 3.6}}, 10, 20},
+		{"both were taken under the label", copies{{10.5, 10.6}, {10.5, 10.6}}, 10, 20},
+		{"20 was served only from the disks that are gone", copies{{3.5, 10.6}, {3.5, 10.6}}, 9, 10},
+	} {
+		for _, usual := range []float64{c.wrong, c.right} {
+			faults := []cases.Fault{{Do: cases.Join, Nodes: sequence(10, 20), At: 2.2}, {Do: cases.Cut, Nodes: []int{0, 1}, At: 5.45}}
+			for node, disk := range c.copies {
+				faults = append(faults, cases.Fault{Do: cases.Crash, Nodes: []int{node}, At: disk.flashed, Until: disk.flashed + 0.01})
+			}
+			h := historyOf(t, cases.Case{Nodes: 10, Faults: faults, Replies: []cases.Reply{
+				reply(1, 10, whole), reply(5, 20, whole), reply(7, 2, short(20)), reply(12, 2, short(usual)),
+			}})
+			for node, r := range h.runs[len(h.runs)-2:] {
+				r.copied = &diskCopy{node, c.copies[node].taken, c.copies[node].flashed}
+			}
+			if found := judge(h).findings["usual"]; (usual == c.wrong) != (len(found) > 0) {
+				t.Errorf("%s, and the side gives %v: the judge found %q", c.name, usual, found)
+			}
+		}
+	}
+}
+
 func TestAnOperatorsWordEndsBothReasons(t *testing.T) {
 	short := cases.Scope{Kind: "partition", Side: "a", Usual: 20, Since: 1.5}
 	for scope, wrongAfterTheWord := range map[cases.Scope]bool{short: true, {Kind: "whole", Side: "a"}: false} {

@@ -20,6 +20,9 @@ type outlook struct {
 	borrowed bool
 }
 
+// usualTolerance is how far usual_count may lie outside the interval that it was taken from, as after a power cut.
+const usualTolerance = 0.01
+
 // maxPasts is how many of the sides that have merged are followed, the largest first.
 const maxPasts = 8
 
@@ -102,8 +105,8 @@ func (v *verdict) checkLabel(s *served) {
 	switch {
 	case len(allowed) == 0:
 		v.convict("label", s, "it says partition, but has had no fall or shortfall for two epochs")
-	case scope.UsualCount <= 0 || scope.UsualCount > 1.05*most:
-		v.convict("usual", s, "its usual count is %v, and no side has had over %v", scope.UsualCount, most)
+	case scope.UsualCount <= 0 || scope.UsualCount > (1+usualTolerance)*most:
+		v.convict("usual", s, "its usual count is %v, and no side has had over %v since it fell short", scope.UsualCount, most)
 	case why != "" && !o.borrowed:
 		v.convict("usual", s, "%s", why)
 	}
@@ -117,7 +120,8 @@ func (v *verdict) leeway(s *served, o *outlook) (allowed []reason, most float64)
 			heard := headcount{view: v.viewOf(first.view.node, first.end()-1), most: v.startedBy(first.end() + 0.5), hearsay: true}
 			p = append(past{heard}, p...)
 		}
-		allowed, most = append(allowed, v.allowances(p, max(s.end, s.lastNewest))...), max(most, largest(p))
+		reasons := v.allowances(p, max(s.end, s.lastNewest))
+		allowed, most = append(allowed, reasons...), max(most, v.mostUnder(p, reasons))
 	}
 	if o.guessed && len(allowed) > 0 {
 		allowed = append(allowed, reason{span: span{math.Inf(-1), s.end}})
@@ -127,6 +131,18 @@ func (v *verdict) leeway(s *served, o *outlook) (allowed []reason, most float64)
 		most = max(most, float64(len(v.runningAt(end))))
 	}
 	return allowed, most
+}
+
+// mostUnder is the most that a past can compare itself with. What it counted before its label began has faded.
+func (v *verdict) mostUnder(p past, reasons []reason) (most float64) {
+	began := p.lastWhole() - 1
+	for _, r := range reasons {
+		began = min(began, r.from)
+	}
+	for _, c := range p {
+		most = max(most, (c.most+c.joining())*math.Pow(0.9, v.hours(max(began-c.end(), 0))))
+	}
+	return math.Ceil(most)
 }
 
 // startedBy counts the routers that had ever run by a moment.
@@ -140,15 +156,15 @@ func (v *verdict) startedBy(at float64) float64 {
 	return float64(len(nodes))
 }
 
-// whyNotUsual examines what a partition compares itself with, and since when. The count's tolerance applies.
+// whyNotUsual examines what a partition compares itself with, and since when.
 func (v *verdict) whyNotUsual(s *served, demanded, allowed []reason) string {
 	scope, least := s.answer.Scope, cmp.Or(leastUsual(demanded), leastUsual(allowed))
-	if scope.UsualCount < 0.95*least {
+	if scope.UsualCount < (1-usualTolerance)*least {
 		return fmt.Sprintf("its usual count is %v, not at least %v", scope.UsualCount, least)
 	}
 	since := v.moment(scope.Since) - (v.endOf(s.answer.Epoch.ID) - s.end)
 	tooSoon := !slices.ContainsFunc(allowed, func(r reason) bool { return r.from-1 <= since })
-	tooLate := since > s.end+1 || len(demanded) > 0 && !slices.ContainsFunc(demanded, func(r reason) bool { return since <= r.to+1 })
+	tooLate := since > s.end+0.5 || len(demanded) > 0 && !slices.ContainsFunc(demanded, func(r reason) bool { return since <= r.to+0.5 })
 	if tooSoon || tooLate {
 		return fmt.Sprintf("it has been short since %.3f, when the count did not fall", since)
 	}

@@ -31,6 +31,16 @@ type past []headcount
 
 func (p past) now() headcount { return p[len(p)-1] }
 
+// lastWhole is the end of the last answer before the newest that said whole.
+func (p past) lastWhole() float64 {
+	for _, c := range slices.Backward(p[:len(p)-1]) {
+		if c.answer != nil && c.answer.Scope.Kind == "whole" {
+			return c.end()
+		}
+	}
+	return math.Inf(-1)
+}
+
 func statedBy(s *served) headcount {
 	count := s.answer.figures["/count"]
 	return headcount{s.view, math.Ceil(count.low - 1e-6), math.Floor(count.high + 1e-6), s.answer, false}
@@ -100,7 +110,11 @@ func (v *verdict) forebearsOf(s *served) (f forebears) {
 	lead := slices.MaxFunc(f.all, func(a, b *served) int {
 		return cmp.Or(cmp.Compare(carriers[a.answer], carriers[b.answer]), cmp.Compare(statedBy(b).least, statedBy(a).least))
 	})
-	f.binding = slices.DeleteFunc(slices.Clone(f.all), func(other *served) bool { return statedBy(other).most < statedBy(lead).least })
+	// A side gives way neither to a smaller one nor to its own past.
+	f.binding = slices.DeleteFunc(slices.Clone(f.all), func(other *served) bool {
+		superseded := slices.ContainsFunc(v.outlookOf(lead).bound, func(c headcount) bool { return c.answer == other.answer && c.end() < lead.end })
+		return superseded || statedBy(other).most < statedBy(lead).least
+	})
 	// A smaller side that returns never labels one that was whole without it.
 	if f.allowing = f.all; lead.answer.Scope.Kind == "whole" {
 		f.allowing = f.binding

@@ -143,6 +143,7 @@ func (v *verdict) allowances(p past, at float64) (reasons []reason) {
 			p = slices.DeleteFunc(slices.Clone(p), func(c headcount) bool { return c.end() < word.from-1.5 })
 		}
 	}
+	lastWhole := p.lastWhole()
 	recent := func(ended int) bool { return ended == len(p) || at <= p[ended].end()+2+edgeBlur/10 }
 	for k, c := range slices.Backward(p) {
 		if k < len(p)-1 && c.answer != nil && c.answer.Scope.Kind == "whole" {
@@ -151,8 +152,10 @@ func (v *verdict) allowances(p past, at float64) (reasons []reason) {
 		answeredSince := false
 		for _, from := range slices.Backward(p[:k]) {
 			least, most := v.recentMost(from, c)
-			short := c.least < most && 40*(most-c.least) >= most && recent(k+1)
-			if short || 2*c.least < most && recent(k+v.mayStandFor(from, most, p[k:])) {
+			if c.least < most && 40*(most-c.least) >= most && recent(k+1) {
+				reasons = append(reasons, reason{least, span{max(from.end(), lastWhole-0.5), c.end()}})
+			}
+			if 2*c.least < most && recent(k+v.mayStandFor(from, most, p[k:])) {
 				reasons = append(reasons, reason{least, span{from.end(), c.end()}})
 			}
 			if !answeredSince && c.least < from.most && 100*(from.most-c.least) >= from.most && recent(k+v.mayStandFor(from, from.most, p[k:])) {

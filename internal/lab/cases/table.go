@@ -4,7 +4,8 @@ import "slices"
 
 // All lists every case.
 func All() []Case {
-	return slices.Concat(oneNodeCases(), spellAndRunCases(), blurCases(), shortCutCases(), sideCases(), fallCases(), shortfallCases(), joiningCases(), usualCases())
+	return slices.Concat(oneNodeCases(), spellAndRunCases(), blurCases(), shortCutCases(), sideCases(), fallCases(), shortfallCases(), joiningCases(), usualCases(),
+		offByOneCases(), thresholdCases(), statementCases(), memoryCases(), edgeCases())
 }
 
 // nodes lists the numbers from first up to, but not including, end.

@@ -18,8 +18,8 @@ type judge struct {
 	// carried holds, by node, the standing of the last answer that it served. servings has more on those that were restarted.
 	carried  []*standing
 	servings map[int][]serving
-	// peak is the most that a side can have counted, or has stated with its joiners.
-	peak float64
+	// peaks holds, by an epoch's end, the most that a side can have counted, or has stated with its joiners.
+	peaks map[time.Duration]float64
 	// unanswered holds, by their ends, earlier epochs that were made again for a side that had refused them.
 	unanswered map[time.Duration]*epoch
 	// undated is the last epoch that was made for answers whose ids date nothing.
@@ -28,7 +28,10 @@ type judge struct {
 }
 
 func newJudge(h *History, r *Report, servings map[int][]serving) *judge {
-	return &judge{History: h, report: r, carried: make([]*standing, len(h.nodes)), servings: servings, unanswered: map[time.Duration]*epoch{}}
+	return &judge{
+		History: h, report: r, carried: make([]*standing, len(h.nodes)), servings: servings,
+		peaks: map[time.Duration]float64{}, unanswered: map[time.Duration]*epoch{},
+	}
 }
 
 // firstEnd is the end of the first epoch that can be graded.
@@ -72,7 +75,7 @@ type named struct {
 
 func (j *judge) gradeEpoch(e *epoch, groups []*group) {
 	for _, s := range e.sides {
-		j.peak = max(j.peak, e.viewOf(s).truth().cells[nodesCell].high)
+		j.peaks[e.To] = max(j.peaks[e.To], e.viewOf(s).truth().cells[nodesCell].high)
 	}
 	names, standings := map[string]named{}, make([]*standing, len(groups))
 	for i, grp := range groups {
@@ -85,7 +88,7 @@ func (j *judge) gradeEpoch(e *epoch, groups []*group) {
 		}
 		// A side goes on from its answer even if that was wrong.
 		standings[i] = j.rule(grp, v.view).standing
-		if j.peak = max(j.peak, standings[i].count.high+scope.Joining); v.kind == "" {
+		if j.peaks[e.To] = max(j.peaks[e.To], standings[i].count.high+scope.Joining); v.kind == "" {
 			names[scope.Side] = named{grp, v.view}
 		}
 	}

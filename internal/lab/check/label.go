@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// usualTolerance is how far scope.usual_count may lie outside the interval that it was taken from, as after a power cut.
+const usualTolerance = 0.01
+
 // ruling is what an answer's label has to be, from one view.
 type ruling struct {
 	*standing
@@ -56,7 +59,7 @@ func (j *judge) rule(grp *group, v *view) ruling {
 	}
 	binding := h.binding(now.count)
 	followed := slices.MinFunc(binding, func(a, b *standing) int { return duties[a].compare(duties[b]) })
-	s.duty = duties[followed]
+	s.duty, s.parent = duties[followed], followed
 	j.findLeeway(s, v, grp.node, h.allowing(now.count))
 	r := ruling{s, v.falseJoining(now)}
 	if a.Scope.Kind == Whole {
@@ -118,28 +121,38 @@ func (j *judge) findLeeway(s *standing, v *view, node int, parents []*standing) 
 	}
 }
 
-// falseUsual examines what a partition compares itself with, and since when. The count's tolerance applies.
+// falseUsual examines what a partition compares itself with, and since when.
 func (j *judge) falseUsual(s *standing, d duty, v *view) string {
 	if s.label == nil {
 		return ""
 	}
-	least, most, allowed := s.label.usual, j.peak, span{From: s.label.since, To: v.To + v.Epoch}
+	least, most, allowed := s.label.usual, max(s.label.most, j.peakSince(s.label.since)), span{From: s.label.since, To: v.To + v.Epoch/2}
 	if s.guessed {
 		most = max(most, v.everStarted())
 	}
 	if usual, seen := d.usual(); d.binds() {
-		least, allowed.To = usual, seen+v.Epoch
+		least, allowed.To = usual, seen+v.Epoch/2
 	}
 	switch since := s.scope.Since.Sub(v.Origin); {
-	case s.scope.UsualCount < (1-CountTolerance)*least:
+	case s.scope.UsualCount < (1-usualTolerance)*least:
 		return fmt.Sprintf("its usual count is %v, but it fell short of at least %v", s.scope.UsualCount, least)
-	case s.scope.UsualCount > (1+CountTolerance)*most:
-		return fmt.Sprintf("its usual count is %v, but no side has had over %v routers", s.scope.UsualCount, most)
+	case s.scope.UsualCount > (1+usualTolerance)*most:
+		return fmt.Sprintf("its usual count is %v, but no side has had over %v routers since it fell short", s.scope.UsualCount, most)
 	case !touches(instant(since), widen(allowed, v.Slack)):
 		return fmt.Sprintf("it says since %.4g, but the count fell short between %.4g and %.4g", v.lengths(since), v.lengths(allowed.From), v.lengths(allowed.To))
 	default:
 		return ""
 	}
+}
+
+// peakSince is the most that any side can have counted, with its joiners, since a moment. Word of it may have reached a side that never served it.
+func (j *judge) peakSince(moment time.Duration) (most float64) {
+	for end, peak := range j.peaks {
+		if end >= moment {
+			most = max(most, peak)
+		}
+	}
+	return most
 }
 
 // malformed says what a scope lacks, if anything.

@@ -9,12 +9,24 @@ import (
 type standing struct {
 	showing
 	scope Scope
+	// parent is the standing that its duty goes on from.
+	parent *standing
 	duty
 	leeway
 	// borrowed is set while its usual count and since are those of a side that it has merged with.
 	borrowed bool
 	// guessed is set while its label goes back to when it had never been counted.
 	guessed bool
+}
+
+// supersedes reports whether another standing is that of one of the side's own earlier answers.
+func (s *standing) supersedes(other *standing) bool {
+	for p := s.parent; p != nil && p.end >= other.end; p = p.parent {
+		if p.end == other.end && p.scope.Side == other.scope.Side {
+			return true
+		}
+	}
+	return false
 }
 
 // serving is when a node first served a group's answer.
@@ -96,10 +108,10 @@ func (j *judge) memoryOf(node int, v *view) (served *standing, onDisk []*standin
 }
 
 // binding lists the standings of which a side must follow one. A nil one stands for knowing nothing.
-// Of sides that merge, the one with most routers here may give way to one that counted more, but not to a smaller one.
+// Of sides that merge, the one with most routers here may give way to one that counted more, but not to a smaller one or to its own past.
 func (h *heritage) binding(count interval) []*standing {
 	if h.lead != nil {
-		return slices.DeleteFunc(slices.Clone(h.all), func(s *standing) bool { return s.count.high < h.lead.count.low })
+		return slices.DeleteFunc(slices.Clone(h.all), func(s *standing) bool { return s.count.high < h.lead.count.low || h.lead.supersedes(s) })
 	}
 	if len(h.all) == 0 || float64(h.unknowing) >= count.low {
 		return append(slices.Clone(h.all), nil)

@@ -168,6 +168,8 @@ type labelLeeway struct {
 	// The side fell short no sooner than since, of no less than usual, and must say whole after until.
 	since, until time.Duration
 	usual        float64
+	// most is the highest that its recent most can have been under the label.
+	most float64
 }
 
 func (l *labelLeeway) or(other *labelLeeway) *labelLeeway {
@@ -177,23 +179,25 @@ func (l *labelLeeway) or(other *labelLeeway) *labelLeeway {
 	if other == nil {
 		return l
 	}
-	return &labelLeeway{min(l.since, other.since), max(l.until, other.until), min(l.usual, other.usual)}
+	return &labelLeeway{min(l.since, other.since), max(l.until, other.until), min(l.usual, other.usual), max(l.most, other.most)}
 }
 
 // after adds a count of a view.
 func (l leeway) after(v *view, now showing) leeway {
 	next, count := leeway{past: l.past.with(v.History, now), dips: slices.Clone(l.dips)}, now.count.low
 	if l.label != nil {
-		next.label = &labelLeeway{l.label.since, min(l.label.until, now.end+2*v.Epoch), l.label.usual}
+		next.label = &labelLeeway{l.label.since, min(l.label.until, now.end+2*v.Epoch), l.label.usual, l.label.most}
 	}
 	allow := func(from showing, usual float64, until time.Duration) {
-		next.label = next.label.or(&labelLeeway{from.end - v.Epoch, until, usual})
+		next.label = next.label.or(&labelLeeway{since: from.end - v.Epoch, until: until, usual: usual})
 	}
 	old, young := l.past.split(v.History, now.end)
+	recentMost := 0.0
 	for _, s := range old {
 		most := s.most(v.History, now.end)
+		recentMost = max(recentMost, most.high)
 		if below(count, most.high, allowedShortShare) {
-			allow(s, most.low, always.To)
+			allow(old[len(old)-1], most.low, always.To) // an older shortfall is in the label that is carried on
 		}
 		if 2*count < most.high {
 			next.addDip(showing{end: s.end, count: most, hearsay: s.hearsay})
@@ -216,6 +220,9 @@ func (l leeway) after(v *view, now showing) leeway {
 	})
 	for _, from := range next.dips {
 		allow(from, from.count.low, always.To)
+	}
+	if next.label != nil {
+		next.label.most = max(next.label.most, recentMost)
 	}
 	return next
 }

@@ -91,3 +91,39 @@ func TestANodeSetHoldsWhatWasAdded(t *testing.T) {
 		}
 	}
 }
+
+// The swapped set has a blurred router in place of a sure one of the same cells, so its counts show nothing.
+func TestNoWitnessHidesOneWrongRouter(t *testing.T) {
+	for _, size := range []int{24, 3 * (maxChoices + 2)} {
+		open := size / 3
+		crashed, sure, spare := size-2, size-4, size-6
+		f := newFixture(size)
+		f.Witnessed = true
+		f.Stop(crashed, at(2.96))
+		var right []int
+		for node := range size {
+			if node < open || node == spare {
+				f.Stop(node, at(3.01))
+			}
+			if node != crashed && node != spare && (node >= open || node%4 < 2) {
+				right = append(right, node)
+			}
+		}
+		lacking := slices.DeleteFunc(slices.Clone(right), func(node int) bool { return node == sure })
+		for name, covered := range map[string][]int{
+			"right": right, "lacking": lacking, "extra": append(slices.Clone(right), crashed), "swapped": append(slices.Clone(lacking), spare),
+		} {
+			a := f.answerFor(covered)
+			for witness, held := range map[string][]int{"honest": covered, "lawful": right, "full": rand.Perm(size), "empty": nil} {
+				if name == "right" && (witness == "full" || witness == "empty") && open > maxChoices {
+					continue // a witness that far out can get a right answer convicted
+				}
+				f.held = nil
+				f.NoteHeld(6, "a", held)
+				if r := f.grade(size-1, a); (r.Wrong == 0) != (name == "right") || r.WeaklyChecked > 0 {
+					t.Errorf("%d routers, %s answer, %s witness: %d wrong, %d weakly checked", size, name, witness, r.Wrong, r.WeaklyChecked)
+				}
+			}
+		}
+	}
+}
