@@ -73,3 +73,14 @@ func TestWhatASmallMeshSaysAfterALoss(t *testing.T) {
 		})
 	}
 }
+
+func TestTheCheckerIsToldWhoIsJoining(t *testing.T) {
+	f, err := scenario.Parse([]byte(`{"seed": 1, "nodes": 10, "epochs": 3, "records": {"uplink": {"dist": "lognormal", "median": 18}},
+		"network": {"delay_ms": 20}, "events": [{"at": 1.1, "do": "join", "nodes": "random:30%"}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report := simulate(t, f, NoSabotage, 1); report.Wrong > 0 || report.AnswersChecked == 0 {
+		t.Errorf("%d of %d answers are wrong: %v", report.Wrong, report.AnswersChecked, report.Findings)
+	}
+}

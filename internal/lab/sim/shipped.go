@@ -126,7 +126,7 @@ func asServed(r *protocol.Result, epoch time.Duration) *check.Answer {
 	figures := tally.LayoutOf(r.Revision.Questions).Figures(r.Totals)
 	a := &check.Answer{
 		Epoch:  check.Epoch{ID: int64(r.Epoch)},
-		Scope:  check.Scope{Kind: check.Whole, Side: sideName(r.Side)},
+		Scope:  check.Scope{Kind: check.Whole, Side: sideName(r.Side), Joining: float64(r.Joining)},
 		Count:  number(figures.Count),
 		Fields: mapValues(figures.Fields, field),
 		Models: mapValues(figures.Models, model),
