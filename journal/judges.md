@@ -70,3 +70,27 @@ With churn, a label that a side keeps after a heal is allowed while newcomers ar
 **Two false convictions in the simulator.** An open NAT mapping did not count as a way to call a router. And a paused router was a go-between, and learned from a waiting packet what its sender knew on waking.
 
 **What the new label rules found.** On the first engine with the two reasons, 1,566 swarm scenarios of up to 40 routers had no wrong `kind`, `usual_count` or `since`. 13 had too few `joining`: that engine tells one mixer, and gives the sum no bound.
+
+## A second reading
+
+Another model, not a person, tried made-up answers on both judges. No right answer at a blur's edge was convicted. These wrong ones passed both, and are now cases:
+
+| Wrong answer | Cause | Now |
+| --- | --- | --- |
+| 50 grow to 99 and fall back; one router returns with an old disk, and the side says `whole` | The old memory passed for another side | A side may not follow its own earlier answer |
+| 97 of 100 give a usual count of 96, 97 or 104 | The count's 5% was allowed on top of its interval | 1% |
+| 100 fall to 60, are whole a day later, fall to 40, and give 100 | The ceiling was the most ever counted | The most since the label began, or the recent most |
+| `since` is 0.9 after the epoch's end, which is still to come | An epoch's slack | E/2 |
+| `since` names the loss of one of 200, 19 epochs before the fall | A shortfall dated from the answer that set the recent most | From the last answer that was not short |
+
+**The simulator never told the checker `joining`.** Every answer reached it with 0, so 158 of 393 swarm scenarios failed, and no engine could have passed. With that mended, 785 scenarios of up to 40 routers
+and 103 of up to 600 have no wrong `kind`, `usual_count` or `since` under the tighter rules, and 5 have too few `joining`.
+
+**A false witness excuses nothing.** With 24 and with 1,542 routers, one missing, one extra and one swapped for a blurred router are convicted under honest, lawful, full and empty witnesses.
+But it can convict: with 200 blurred and exact numbers, a right answer failed when the witness named all or none.
+
+**Still loose.**
+
+- Without a witness, a sure router that is missing can hide among the blurred. The audit convicted that among 100 blurred, and passed it, as weakly checked, among 800.
+- The lab misses a chain of short cuts that reaches E/2 far outside the epoch; the audit convicts it. Taking in those cuts would split sides, and excuse the pieces as scattered.
+- `usual_count` is not graded on a whole side. One or two routers that are over 2% but under 2.5% may be labeled for 2E, where the letter says `whole`.

@@ -140,7 +140,7 @@ That hid a fault: with 50%, 4 of its 64 seeds gave `whole` where the label is re
 
 ## The restated promises
 
-Written by the model that made the changes, and not yet read by another. A case is in `internal/lab/cases` unless a test is named.
+Written by the model that made the changes, and [read by another](#the-restated-promises-read-by-a-second-model). A case is in `internal/lab/cases` unless a test is named.
 
 | Was | Is | Clause |
 | --- | --- | --- |
@@ -162,3 +162,20 @@ Written by the model that made the changes, and not yet read by another. A case 
 | The audit's two tests of old disks | `TestASideOfOldDisksKnowsWhatTheyHold`. A copy is held only to what was served 2E before it was taken | What its disks held |
 | The audit's lie "each answer said partition" | Told from the first whole epoch on | A side that has never been counted |
 | `TestAMinorityMustAnswerByItsThirdID` | Its fourth | A minority's first answer |
+
+## The restated promises, read by a second model
+
+A model's reading, not a person's. The cases that it added are in `internal/lab/cases/edges.go`; [judges.md](judges.md#a-second-reading) has the rules that they changed.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| Cuts, spells, poor lines, `joining`, wiped disks, shortfalls | Kept | Each follows its clause. Both judges were right within 0.001 E of each edge tried, and within one router of each threshold but the next |
+| The label follows a side's answers | **Too loose**, and mended | One router with an old disk let a side forget a fall |
+| The cases of a poor line, a restart on one, an unanswered return, nine that fall to five, and a minority of one with a joiner | **Dropped without need**; restored | They hold under the restated text, and their stand-ins lacked the restart and the return |
+| The audit's two tests of old disks became one | **Weaker**; the second is restored | Disks replaced at different times, and copies taken under the label, had no test. The judge passes them |
+| "Each answer said partition" starts later | Kept | The lie must still be caught |
+| A minority answers by its fourth id | Kept, looser | The promises name no id, so this is a changed target |
+| `scope`'s own tests | Kept | The old outcomes that went (two of four, slow losses, refusing an uncertain count) were restated. The rest have twins in `TestLabels` and the merge's tests |
+| `wiped-behind-nat` | Kept | Only its `why` changed. Its label is asserted only by the checker |
+| `TestRecordedPacketsAreWorthless` | Kept | Only the proof that the recording arrived counts rejected packets too. What a recording may draw or change is as before |
+| `TestALossDatesFromItsGreatestFallAndChurnUnderTheLabelIsNoLoss` | **Reversed, and not by a promise** | Under the label a 2% fall of a region is now a loss. That is a [choice of the product](history-and-losses.md#saying-only-what-the-router-saw), and its new test is as exact. Nothing now keeps churn out of the list of current losses |
