@@ -178,4 +178,4 @@ A model's reading, not a person's. The cases that it added are in `internal/lab/
 | `scope`'s own tests | Kept | The old outcomes that went (two of four, slow losses, refusing an uncertain count) were restated. The rest have twins in `TestLabels` and the merge's tests |
 | `wiped-behind-nat` | Kept | Only its `why` changed. Its label is asserted only by the checker |
 | `TestRecordedPacketsAreWorthless` | Kept | Only the proof that the recording arrived counts rejected packets too. What a recording may draw or change is as before |
-| `TestALossDatesFromItsGreatestFallAndChurnUnderTheLabelIsNoLoss` | **Reversed, and not by a promise** | Under the label a 2% fall of a region is now a loss. That is a [choice of the product](history-and-losses.md#saying-only-what-the-router-saw), and its new test is as exact. Nothing now keeps churn out of the list of current losses |
+| `TestALossDatesFromItsGreatestFallAndChurnUnderTheLabelIsNoLoss` | **Reversed, and not by a promise** | Under the label a 2% fall of a region is now a loss. That is a [choice of the product](history-and-losses.md#saying-only-what-the-router-saw), and its new test is as exact. Churn of that size under the label now shows as a loss |
