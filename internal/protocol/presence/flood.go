@@ -226,7 +226,7 @@ func (p *Presence) openSlot() {
 		p.links[i].begin()
 	}
 	// The last winner starts at once. The others stand in if its flood does not come.
-	if p.standAt = min(p.askAt+e.Hop()+p.stagger(), latest); p.won && len(p.links) > 0 {
+	if p.standAt = min(p.askAt+e.Hop()+p.stagger(), latest); p.won {
 		p.standAt = start
 	}
 	p.stood = false
