@@ -50,9 +50,11 @@ func (n parts) AskForHints() { n.sampler.ProbeRandom(hintProbes, true) }
 
 func (n parts) Holding(e EpochID, side uint64, records []wire.Record) {
 	if auditor, ok := n.host.(Auditor); ok {
-		names := make([]NodeID, len(records))
-		for i, r := range records {
-			names[i] = r.Name
+		names := make([]NodeID, 0, len(records))
+		for _, r := range records {
+			if !r.Joining {
+				names = append(names, r.Name)
+			}
 		}
 		auditor.Holding(e, side, names)
 	}

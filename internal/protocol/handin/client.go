@@ -161,11 +161,18 @@ func (c *Client) Step(p Parts) {
 	e.Due(c.dueAt)
 }
 
-// announce tells the mixer, and no other, that the router is joining, until it replies.
+// announce tells the mixer that the router is joining, until it replies. If it is silent, its executors are told too, once.
 func (c *Client) announce(e *env.Env) {
-	if c.rounds < lastCopy && c.Mixer.ID != e.ID && e.Every(&c.dueAt, e.Hop()) {
-		c.rounds++
-		e.Send(c.Mixer.Addr, &wire.HandIn{Epoch: wire.Epoch(c.epoch), Query: true, Joining: true})
+	if c.rounds >= lastCopy || c.Mixer.ID == e.ID || !e.Every(&c.dueAt, e.Hop()) {
+		return
+	}
+	m := wire.HandIn{Epoch: wire.Epoch(c.epoch), Query: true, Joining: true}
+	e.Send(c.Mixer.Addr, &m)
+	if c.rounds++; c.rounds == receiptHops {
+		m.Ward = c.Mixer.ID
+		for _, addr := range c.executors {
+			e.Send(addr, &m)
+		}
 	}
 }
 

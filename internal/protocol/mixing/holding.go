@@ -45,7 +45,6 @@ type client struct {
 	receipted, lossy bool
 	// expected is set if it said that it will hand in.
 	expected, refused bool
-	joining           bool
 }
 
 func (m *Mixer) client(id wire.NodeID) *client {
@@ -88,7 +87,10 @@ func (m *Mixer) hold(h *holding, r wire.Record) int {
 }
 
 func (m *Mixer) take(r wire.Record) {
-	m.own.records = append(m.own.records, r)
+	if m.own.records = append(m.own.records, r); r.Joining {
+		m.joining++
+		return
+	}
 	m.credit(r.Entry)
 	if m.forgive = m.forgive || r.Forgive; r.Newcomer {
 		m.newcomers++
@@ -97,7 +99,7 @@ func (m *Mixer) take(r wire.Record) {
 
 // valid checks records off the wire.
 func (m *Mixer) valid(records ...wire.Record) bool {
-	if slices.ContainsFunc(records, func(r wire.Record) bool { return m.layout.CheckEntry(r.Entry) != nil }) {
+	if slices.ContainsFunc(records, func(r wire.Record) bool { return !r.Joining && m.layout.CheckEntry(r.Entry) != nil }) {
 		m.env.Malformed++
 		return false
 	}
@@ -143,10 +145,8 @@ func (m *Mixer) onHandIn(from wire.Peer, h *wire.HandIn) {
 	if h.Ward == 0 && m.client(from.ID) == nil || h.Ward != 0 && m.ward(h.Ward) == nil {
 		return
 	}
-	// No bound covers the joining, so one that came too late to be mixed would be counted many times over, or not at all.
-	if c := m.client(from.ID); h.Joining && h.Ward == 0 && !c.joining && m.elapsed() < handInHops*m.env.Hop()/2 {
-		c.joining = true
-		m.joining++
+	if h.Joining {
+		m.holdJoiner(from.ID, h.Ward)
 	}
 	// A line that holds packets for so long, unlike the mesh at large, is a blur, and its record would only hold up the mixing.
 	h.Query = h.Query || h.Blurred && !m.env.Congested() && m.elapsed() > handInHops*m.hop()
@@ -164,6 +164,24 @@ func (m *Mixer) onHandIn(from wire.Peer, h *wire.HandIn) {
 		m.doubt(h.Record)
 	}
 	m.takeHandIn(from, h, covered, receipt)
+}
+
+// holdJoiner keeps a joiner like a record, so that it outlasts its mixer.
+// No bound covers the joining, so one that came too late to be mixed would be counted many times over, or not at all.
+func (m *Mixer) holdJoiner(name, ward wire.NodeID) {
+	switch r := (wire.Record{Name: name, Joining: true}); {
+	case m.elapsed() >= handInHops*m.env.Hop()/2:
+	case ward == 0:
+		m.hold(&m.own, r)
+	default:
+		m.keep(m.ward(ward), r, 0)
+	}
+}
+
+// hasEntry reports whether a router's own record is in the balance.
+func (m *Mixer) hasEntry(name wire.NodeID) bool {
+	i := indexOf(m.own.records, name)
+	return i >= 0 && !m.own.records[i].Joining
 }
 
 // takeHandIn holds a covered record, as the router's mixer or as an executor of that, and replies unless it is too soon.
@@ -300,7 +318,7 @@ func (m *Mixer) onForward(f *wire.Forward) {
 	if h := m.holdingOf(f.Ward); h != nil && m.valid(f.Records...) {
 		for _, r := range f.Records {
 			index := m.hold(h, r)
-			if c := m.client(r.Name); h == &m.own && c != nil && c.index < 0 {
+			if c := m.client(r.Name); h == &m.own && c != nil && c.index < 0 && !r.Joining {
 				c.index, c.heldAt = index, m.env.Now // so that it gets a receipt
 			}
 		}

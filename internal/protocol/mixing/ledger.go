@@ -163,7 +163,9 @@ func (l *ledger) net(n *line) *tally.Vector {
 func (l *ledger) sum(records ...wire.Record) *tally.Vector {
 	l.scratch.Reset()
 	for _, r := range records {
-		l.scratch.AddEntry(r.Entry)
+		if !r.Joining {
+			l.scratch.AddEntry(r.Entry)
+		}
 	}
 	return l.scratch
 }

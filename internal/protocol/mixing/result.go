@@ -83,13 +83,13 @@ func (m *Mixer) Deliver(result *wire.Result) {
 		return
 	}
 	m.result, m.grade = result, grade
-	if m.node.Sealed(result, m.sealedBy(result) && indexOf(m.own.records, m.env.ID) >= 0); grade == seal.Nothing {
+	if m.node.Sealed(result, m.sealedBy(result) && m.hasEntry(m.env.ID)); grade == seal.Nothing {
 		return
 	}
 	result = m.presence.Stamped(result)
 	for _, c := range m.clients {
 		// One that has not handed in may be behind a one-way cut.
-		if c.index < 0 && indexOf(m.own.records, c.ID) < 0 {
+		if c.index < 0 && !m.hasEntry(c.ID) {
 			continue
 		}
 		m.sendTo(c.Addr, c.lossy, result)

@@ -120,6 +120,8 @@ type Record struct {
 	Name NodeID
 	// Newcomer is set if the router has only ever been on a minority. Forgive carries an operator's word that the missing are gone.
 	Newcomer, Forgive bool
+	// Joining marks the stand-in for a router that has started too late to have an entry.
+	Joining bool
 	// Late is the attempt in which its keeper took it after having reported, or 0.
 	Late  uint8
 	Entry []byte
@@ -132,7 +134,7 @@ func (r *Record) code(c *codec) {
 
 func (r *Record) codeBody(c *codec) {
 	late := r.Late != 0
-	if flags(c, &r.Newcomer, &r.Forgive, &late); late {
+	if flags(c, &r.Newcomer, &r.Forgive, &late, &r.Joining); late {
 		fixed(c, &r.Late, 1)
 	}
 	blob(c, &r.Entry)
