@@ -348,8 +348,10 @@ func (c *Client) handIn(p Parts) {
 	queueing := !m.Lossy && !p.Presence.Elsewhere(c.epoch, &m.History, &measure) && (presence.Heard(&m.History) || p.Presence.SwampedIn(c.epoch))
 	m.Queued = queueing && !presence.Agree(&m.History, &measure) && p.Presence.Swamped(c.epoch, &m.History, &measure)
 	copies := c.burst(e, c.rounds)
+	// The pass does not wait for a line that alone is slow, so its second try may come after the seal.
+	onlyTry := c.rounds == 1 && (c.slow || c.tight) && p.Presence.Fault() != ""
 	switch {
-	case c.rounds == 1 && c.lossy:
+	case c.rounds == 1 && c.lossy, onlyTry:
 		copies = 2
 	case m.Query && (c.answered || c.rounds > lastQuery):
 		copies, c.done = 0, true
@@ -361,8 +363,8 @@ func (c *Client) handIn(p Parts) {
 	if c.dueAt += c.slack(e, copies); c.rounds == 1 {
 		c.dueAt = e.Now + receiptHops*e.Hop()
 	}
-	// A line that alone is slow would have no time to ask the executors for invitations once the mixer has failed.
-	if c.rounds == 1 && (c.slow || c.tight) && p.Presence.Fault() != "" {
+	// Nor would it have time to ask the executors for invitations once the mixer has failed.
+	if onlyTry {
 		for _, addr := range c.executors {
 			e.Send(addr, &wire.Invitation{Epoch: m.Epoch, Ask: true})
 		}

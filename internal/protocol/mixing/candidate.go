@@ -102,7 +102,7 @@ func (m *Mixer) issue() bool {
 		return false
 	}
 	c.Result.Measure = m.currentMeasure()
-	if !m.guessMemory(totals.Count()) || !m.node.Believes(m.epoch, totals.Count()) || !m.foundAll(totals.Count(), &c.Result.Measure) {
+	if !m.guessMemory(totals.Count()) || !m.node.Believes(m.epoch, totals.Count()) || !m.foundAll(totals.Count(), m.joining/token, &c.Result.Measure) {
 		return false
 	}
 	census := scope.Census{

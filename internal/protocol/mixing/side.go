@@ -125,15 +125,17 @@ func (m *Mixer) amidLoss() bool {
 
 // foundAll reports whether the side can be trusted to be all of itself. Most of a mesh always
 // is. A small side is in pieces just after a cut, until its routers have searched their contacts.
-func (m *Mixer) foundAll(count float64, measure *wire.History) bool {
+func (m *Mixer) foundAll(count, joining float64, measure *wire.History) bool {
 	usual := max(m.memory.Usual, m.memory.Count)
 	alone := m.Turn.Exchanges+len(m.clients) == 0
 	if 2*math.Round(count) >= float64(usual) && !alone {
 		return true
 	}
 	// Mixers that lose most of the mesh without having seen their links go were cut off in this very pass.
+	// But if just as many are joining as are missing, those have restarted too fast to be missed.
 	last := meshtime.EpochID(m.memory.Epoch)
-	if 2*math.Round(count) < float64(m.memory.Count) && m.epoch-last < staleEpochs && m.troubledIn < last.LastSlot()-wire.HistorySlots {
+	lostMost := 2*math.Round(count) < float64(m.memory.Count) && scope.Routers(count+joining) != m.memory.Count
+	if lostMost && m.epoch-last < staleEpochs && m.troubledIn < last.LastSlot()-wire.HistorySlots {
 		return false
 	}
 	// A few contacts are searched at once.
