@@ -351,7 +351,7 @@ func (c *Client) handIn(p Parts) {
 	// The pass does not wait for a line that alone is slow, so its second try may come after the seal.
 	onlyTry := c.rounds == 1 && (c.slow || c.tight) && p.Presence.Fault() != ""
 	switch {
-	case c.rounds == 1 && c.lossy, onlyTry:
+	case c.rounds == 1 && c.lossy, onlyTry && !p.Presence.SwampedIn(c.epoch): // a second copy would only lengthen a queue that all share
 		copies = 2
 	case m.Query && (c.answered || c.rounds > lastQuery):
 		copies, c.done = 0, true
