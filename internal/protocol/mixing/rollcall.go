@@ -132,7 +132,14 @@ func (m *Mixer) reportChanges(r *rollCall) {
 	m.report(r, seal.Held(r.totals.Residual(m.since, token), token), 0)
 	m.since.Reset()
 	r.token += token
-	m.node.Holding(m.epoch, r.candidate.Result.Side, m.own.records)
+	m.noteHolding(r)
+}
+
+// noteHolding names the records for an auditor. Those of a mixer that has mixed with nobody are in no candidate but its own.
+func (m *Mixer) noteHolding(r *rollCall) {
+	if r.token > 0 || len(r.partners) > 0 {
+		m.node.Holding(m.epoch, r.candidate.Result.Side, m.own.records)
+	}
 }
 
 func (m *Mixer) stepRollCall(r *rollCall) {
@@ -273,7 +280,7 @@ func (m *Mixer) onConsent(c *wire.Consent) {
 func (m *Mixer) enter(r *rollCall) {
 	r.in, r.dueAt, m.admitted = true, max(m.env.Now+r.Hop*3/2, m.env.Clock.Instant(r.Reached)+r.Hop), int(m.attempt)
 	m.report(r, r.own, 0)
-	m.node.Holding(m.epoch, r.candidate.Result.Side, m.own.records)
+	m.noteHolding(r)
 	// Estates from before are in that balance, so their executors need not wait for a mixer that may yet fail.
 	for _, w := range m.wards {
 		if w.estate != nil {
