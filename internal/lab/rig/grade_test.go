@@ -15,6 +15,8 @@ import (
 type staged struct {
 	*play
 	histories []*History
+	// joining is what a partition's answers say of that, by the end of their epoch.
+	joining map[float64]float64
 }
 
 func stage(events string) *staged {
@@ -45,6 +47,7 @@ func (s *staged) serve(first, last float64, kind string, machines []int, without
 		answer.Scope = check.Scope{Kind: kind, Side: fmt.Sprint(machines)}
 		if kind == check.Partition {
 			answer.Scope.UsualCount, answer.Scope.Since = float64(len(s.plan.Records)), s.origin.Add(s.plan.Time(min(first, 3.5)))
+			answer.Scope.Joining = s.joining[end]
 		}
 		for _, machine := range machines {
 			h, tick := s.histories[machine], int(end*ticksPerEpoch)
@@ -112,6 +115,7 @@ func TestPowerLossTakesNodesOutUntilTheyResume(t *testing.T) {
 		for local := range h.Nodes {
 			h.Nodes[local].Events = append(h.Nodes[local].Events, event{At: millisOf(h.Resumed[0]), Joining: 1})
 		}
+		s.joining = map[float64]float64{4: float64(len(h.Nodes))}
 		s.serve(0, 3, check.Whole, all)
 		s.serve(3.5, firstBack-0.5, check.Partition, three)
 		s.serve(firstBack, 8, check.Whole, all)
