@@ -16,18 +16,8 @@ const (
 	leastAnswered = 0.25
 )
 
-// caseSettings holds what a scenario file cannot say.
-var caseSettings = map[string]struct {
-	epoch time.Duration
-	turn  int
-}{
-	"nat-95":                    {epoch: 48 * time.Second},
-	"outlier-on-a-poor-line":    {epoch: 48 * time.Second},
-	"queued-lines":              {epoch: 48 * time.Second},
-	"round-trips-of-600ms":      {epoch: 48 * time.Second},
-	"ten-slow-and-lossy":        {epoch: 48 * time.Second},
-	"turn-1-on-shared-machines": {epoch: 240 * time.Second, turn: 1},
-}
+// caseEpochs holds what a scenario file cannot say.
+var caseEpochs = map[string]time.Duration{"outlier-on-a-poor-line": 48 * time.Second}
 
 // TestCase plays each history that once gave a wrong answer, or none.
 func TestCase(t *testing.T) {
@@ -48,22 +38,21 @@ func TestCase(t *testing.T) {
 }
 
 func playCase(t *testing.T, path string, f scenario.File) {
-	settings, seeds := caseSettings[f.Name], caseSeeds
+	seeds := caseSeeds
 	if f.Nodes >= largeCase {
 		seeds = fewSeeds
 	}
 	f.MinAnswered = max(f.MinAnswered, leastAnswered)
-	plan, err := scenario.Expand(f, cmp.Or(settings.epoch, time.Minute))
+	plan, err := scenario.Expand(f, cmp.Or(caseEpochs[f.Name], time.Minute))
 	if err != nil {
 		t.Fatal(err)
 	}
-	plan.Turn = settings.turn
 	rates, err := RunSeeds(t.Context(), plan, seeds, func(p *scenario.Plan) (Protocol, error) { return Shipped(p, NoSabotage) }, Options{Cores: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
 	if err := rates.Verdict(f); err != nil {
-		t.Errorf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim internal/lab/sim/%s --epoch %v --turn %d --seeds %d", f.Why, err, path, plan.Epoch, plan.Turn, seeds)
+		t.Errorf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim internal/lab/sim/%s --epoch %v --seeds %d", f.Why, err, path, plan.Epoch, seeds)
 	}
 	for _, failure := range rates.Failures {
 		t.Logf("seed %d: %s", failure.Seed, failure.Detail)

@@ -3,6 +3,7 @@ package mixing
 import (
 	"math/bits"
 	"slices"
+	"sort"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
@@ -161,7 +162,7 @@ func (m *Mixer) meet() {
 		return k.silences >= maxMeetTries && m.meetings%maxMeetTries != 0 || slices.ContainsFunc(m.met, func(o known) bool { return o.addr == k.addr })
 	})
 	if len(m.met) >= enoughMet || len(unmet) == 0 || m.meetings > 3 {
-		slices.SortStableFunc(m.met, func(a, b known) int { return int(a.wards) - int(b.wards) })
+		sort.SliceStable(m.met, func(i, j int) bool { return m.met[i].wards < m.met[j].wards })
 		for _, k := range m.met {
 			if len(m.executors) < wire.MaxExecutors && !slices.Contains(m.executors, k.addr) {
 				m.executors, m.witnessed = append(m.executors, k.addr), 0
@@ -175,7 +176,7 @@ func (m *Mixer) meet() {
 		m.node.AskForHints()
 	}
 	e.Rand.Shuffle(len(unmet), func(i, j int) { unmet[i], unmet[j] = unmet[j], unmet[i] })
-	slices.SortStableFunc(unmet, func(a, b known) int { return a.doubtfulness() - b.doubtfulness() })
+	sort.SliceStable(unmet, func(i, j int) bool { return unmet[i].doubtfulness() < unmet[j].doubtfulness() })
 	for _, k := range unmet[:min(len(unmet), meetsPerHop)] {
 		e.Send(k.addr, &wire.Meet{Epoch: wire.Epoch(m.epoch), Ask: true, Peers: m.introductions(peersPerMeet, k.addr)})
 		asked := m.known(k.addr)
