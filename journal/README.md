@@ -16,6 +16,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [roll-call-search](roll-call-search.md) | Where did that argument break? |
 | [lost-ids](lost-ids.md) | Why did one failed mixer cost everyone an id? |
 | [age-and-traffic](age-and-traffic.md) | Where do the seconds and the bytes go? |
+| [ask-one-mixer](ask-one-mixer.md), [flows-and-accounts-search](flows-and-accounts-search.md) | Why did the cheaper engine lose to the flood? |
 | [bounds](bounds.md) | How does one residual become an interval for each figure? |
 | [balance-encoding](balance-encoding.md) | How small can a half be on the wire? |
 | [reading](reading.md) | What comes from earlier work? |
