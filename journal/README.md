@@ -41,6 +41,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [rig](rig.md) | What did 30 and 100 real machines show that the simulator had not? |
 | [real-day](real-day.md) | What are real lines like, and what did they do to the tree? |
 | [checker](checker.md), [audit](audit.md), [judges](judges.md) | What is a wrong answer, and who judges the judge? |
+| [past-runs](past-runs.md) | What did earlier engines and audits measure? |
 | [replaced-tests](replaced-tests.md) | Did the change of engine loosen any test? |
 | [peers](peers.md), [serf](serf.md) | How are the alternatives measured fairly? |
 

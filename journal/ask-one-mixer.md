@@ -6,7 +6,7 @@ The flood also leaves connected routers out, and its bound has holes. Mending th
 
 | Engine | Commit | Lines in `internal/protocol` |
 | --- | --- | --- |
-| Asking one mixer, with its own manual and tests | `bcdd39f` | 8,194 |
+| Asking one mixer, with its own manual and tests | `bcdd39f`, on the branch `ask-one-mixer` | 8,194 |
 | The flood with the cheap gain, the design to beat | `c1a15d5` | About 10,250 |
 | The flood that ships | `5fade94` and later | 10,280 |
 
@@ -32,7 +32,7 @@ The flood also leaves connected routers out, and its bound has holes. Mending th
 | 300,000, 40 s, 7 | 28.6%, 113 s, 213, 11,601, and **18 wrong** | 99.97%, 28.9 s, 236, 4,611 |
 | Even day, 20,000, `turn = 1`, 60 s, 5 | 100%, 36.4 s, 2,135, 9,186 | 100%, 35.4 s, 2,082, 2,592 |
 
-The 18 wrong answers that I looked at came from pairs that took themselves for a side just after the launch.
+I looked at two of the 18 wrong answers. They came from pairs that took themselves for a side just after the launch.
 
 The swarm with its harder faults (`0fec9d4`), on 7,051 new seeds and 90,037 epochs. The figures are scenarios.
 
@@ -80,8 +80,8 @@ In all, wrong scenarios among meshes of up to 60 fell from 8% to about 0.4%. The
 
 ## The cheap gain, and why it is not in
 
-Letting no router without links flood ahead of the incumbent gave 235 B/s and 30.25 s at 300,000 routers and a 40 s epoch, against the 271 to 289 B/s reported without it.
-But with it 2 of 10 seeds of `overload-passes` recovered late, the test's own among them, and none without. It is reverted in `3439013` until that is understood.
+Letting no router without links flood ahead of the incumbent gave 235 B/s and 30.25 s at 300,000 routers and a 40 s epoch, against 265 B/s and 30.2 s for the flood that ships.
+But with it 2 of 10 seeds of `overload-passes` recovered late, the test's own among them, and none without, which is weak evidence. It is reverted in `3439013` until that is understood.
 
 ## What the label did to the flood's tests
 
@@ -91,7 +91,7 @@ The label changed a few packets, which redrew every seed. These then failed:
 | --- | --- | --- |
 | The swarm | A mixer that crashed took its joiners with it | Keeping a joiner like a record |
 | `wiped-behind-nat` | A side whose routers had all restarted refused | Counting its joiners as those that are missing |
-| `strays-on-slow-lines` | A slow line's only copy was delayed past the seal | A second copy |
+| `strays-on-slow-lines` | A slow line's only copy was delayed past the seal | A second copy. The test passes, but **the rate is unchanged**, at about 4 seeds in 1,000, so this mended nothing in general |
 | `shared-machines` | Recovered late with that second copy | None is sent while the mesh is swamped. I tried three conditions, on the tests' own seeds only; two passed, so this may be luck |
 | `pause-most` | A mixer that had mixed with nobody told the checker that its 15 records were in a count of 61 | It no longer does. The answer was right |
 

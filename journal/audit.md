@@ -115,7 +115,7 @@ Nobody answered the next three ids, which were not calm; whether the leap caused
 
 ## The run at `23acaa9`
 
-[The audit's page](../docs/audit.md#the-latest-runs) has the result. The product had been changed for both failures above, and the run had a new seed, so it does not show that those two histories are mended.
+[Another entry](past-runs.md#the-audit-at-23acaa9) has the result. The product had been changed for both failures above, and the run had a new seed, so it does not show that those two histories are mended.
 
 **A lone router that hears but is not heard, again.** In `labels-9` routers 4 and 6 were muted from 3.0 to 9.63 and counted two. Router 6 restarted at 4.35, router 4 died at 4.93, and 6 then said "the pass did not finish in time" until the heal.
 Since `3851b68` and `d87cce8` a router that gets probes counts itself alone only if it has lately seen a one-way mark, and a restart forgets those. That was inferred, not traced.
