@@ -121,3 +121,9 @@ Nobody answered the next three ids, which were not calm; whether the leap caused
 Since `3851b68` and `d87cce8` a router that gets probes counts itself alone only if it has lately seen a one-way mark, and a restart forgets those. That was inferred, not traced.
 
 **`large-upgrade` overloaded the machine in all three runs,** each time in its second wave, when 280 routers of the new program run beside 420 of the old. Which of the two sends the flood was not measured.
+
+## A second check of the label's two reasons
+
+[The audit's page](../docs/audit.md#the-latest-run) has the full run. Beside it, a reader who had only the documents wrote a new harness: three meshes of 26 processes in all, for 330 s at a 6 s epoch,
+with 51 kills, 17 polite stops, 21 pauses, 12 wipes and 10 cuts. Each router had a category value of its own, so coverage was checked by name. There was no breach in 38,664 replies with 351 distinct answers,
+all 62 acknowledged records survived, and 7 folders of `7d73c8b` opened. Its check of the bounds did not fire on a falsified log, so that one proves little. It ran before the last two small changes to the protocol.
