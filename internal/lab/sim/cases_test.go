@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -20,22 +19,7 @@ const (
 var caseEpochs = map[string]time.Duration{"outlier-on-a-poor-line": 48 * time.Second}
 
 // TestCase plays each history that once gave a wrong answer, or none.
-func TestCase(t *testing.T) {
-	paths, err := filepath.Glob("testdata/cases/*.json")
-	if err != nil || len(paths) == 0 {
-		t.Fatal("no scenario files were found", err)
-	}
-	for _, path := range paths {
-		f, err := scenario.Load(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Run(f.Name, func(t *testing.T) {
-			t.Parallel()
-			playCase(t, path, f)
-		})
-	}
-}
+func TestCase(t *testing.T) { forEachFile(t, "testdata/cases", playCase) }
 
 func playCase(t *testing.T, path string, f scenario.File) {
 	seeds := caseSeeds

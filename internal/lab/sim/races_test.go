@@ -12,7 +12,20 @@ const raceSeeds = 64
 
 // TestRace runs each fault that only some links or timings make dangerous under many seeds.
 func TestRace(t *testing.T) {
-	paths, err := filepath.Glob("testdata/races/*.json")
+	forEachFile(t, "testdata/races", func(t *testing.T, path string, f scenario.File) {
+		needFloor(t, f)
+		for f.Seed = 1; f.Seed <= raceSeeds; f.Seed++ {
+			report := simulate(t, f, NoSabotage, 1)
+			if err := report.Verdict(f); err != nil || report.AnswersChecked == 0 {
+				t.Fatalf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim internal/lab/sim/%s --seed %d", f.Why, err, path, f.Seed)
+			}
+		}
+	})
+}
+
+// forEachFile plays each scenario file of a folder as a parallel subtest.
+func forEachFile(t *testing.T, dir string, play func(t *testing.T, path string, f scenario.File)) {
+	paths, err := filepath.Glob(dir + "/*.json")
 	if err != nil || len(paths) == 0 {
 		t.Fatal("no scenario files were found", err)
 	}
@@ -23,13 +36,7 @@ func TestRace(t *testing.T) {
 		}
 		t.Run(f.Name, func(t *testing.T) {
 			t.Parallel()
-			needFloor(t, f)
-			for f.Seed = 1; f.Seed <= raceSeeds; f.Seed++ {
-				report := simulate(t, f, NoSabotage, 1)
-				if err := report.Verdict(f); err != nil || report.AnswersChecked == 0 {
-					t.Fatalf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim internal/lab/sim/%s --seed %d", f.Why, err, path, f.Seed)
-				}
-			}
+			play(t, path, f)
 		})
 	}
 }
