@@ -8,7 +8,7 @@ type fault func(*generator) scenario.Event
 // faults lists the kinds of fault. Crashes and cuts stand twice, to be drawn twice as often.
 var faults = []fault{
 	crash, crash, leave, restart, crashLoop, rebootWave, swapDisk, pause, starve, join, setRecord,
-	cut, cut, aimedCut, flap, loss, delay, replay, blockPairs, dialOutOnly, changeAddress, spoilClock,
+	cut, cut, aimedCut, flap, loss, lossBurst, delay, replay, blockPairs, dialOutOnly, changeAddress, spoilClock,
 }
 
 // roomy is a size at which a few crippled routers leave the rest of a mesh connected and in the majority.
@@ -103,6 +103,11 @@ func loss(g *generator) scenario.Event {
 		Do: scenario.DoSetLoss, Nodes: pick(g, scenario.Selector{}, g.few()), For: g.between(0.1, 3),
 		Value: value(pick(g, 0.05, 0.1, 0.2, 0.3, 0.45, 0.6)),
 	}
+}
+
+// lossBurst takes most packets of the whole mesh for a short time.
+func lossBurst(g *generator) scenario.Event {
+	return scenario.Event{Do: scenario.DoSetLoss, For: pick(g, g.between(0.01, 0.1), g.between(0.1, 0.5)), Value: value(pick(g, 0.6, 0.75, 0.9, 0.98))}
 }
 
 func delay(g *generator) scenario.Event {

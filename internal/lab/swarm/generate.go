@@ -36,17 +36,15 @@ func Scenario(seed uint64) scenario.File {
 	}
 	g.regions = f.Records.Regions
 	// Each scenario draws from only a few kinds of fault, so that one kind cannot always drown another.
-	kinds := make([]fault, 1+g.rng.IntN(4))
+	kinds := make([]blow, 1+g.rng.IntN(4))
 	for i := range kinds {
-		kinds[i] = pick(&g, faults...)
+		kinds[i] = pick(&g, blows()...)
 	}
 	f.CalmAfter = float64(g.stormy)
 	for range 1 + g.rng.IntN(2*g.stormy) {
-		e := pick(&g, kinds...)(&g)
-		e.At = g.drawTime()
-		g.aimEnd(&e)
-		f.Events = append(f.Events, e)
-		f.CalmAfter = max(f.CalmAfter, lastMoment(e))
+		for _, e := range pick(&g, kinds...)(&g) {
+			f.Events, f.CalmAfter = append(f.Events, e), max(f.CalmAfter, lastMoment(e))
+		}
 	}
 	slices.SortStableFunc(f.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
 	f.Epochs = int(math.Ceil(f.CalmAfter)) + 2
@@ -59,6 +57,7 @@ type generator struct {
 	stormy         int // epoch lengths in which faults begin
 	lastTime       float64
 	badClocks      int
+	outliers       int
 }
 
 func pick[T any](g *generator, options ...T) T { return options[g.rng.IntN(len(options))] }
@@ -97,8 +96,10 @@ func (g *generator) drawPopulation() scenario.Population {
 			scenario.UplinkDist{Dist: "pareto", Min: 1, Alpha: 1.1, Max: 1e6},
 			scenario.UplinkDist{Dist: "tiers", Values: []float64{940}, Shares: []float64{1}, Spread: pick(g, 0, 0.002)}),
 	}
-	if g.rng.IntN(2) == 0 {
-		p.Outliers = []scenario.Outlier{{Node: g.rng.IntN(g.nodes), TimesMedian: 10_000}}
+	// Of several outliers each has a size of its own, so that one cannot stand in for another.
+	g.outliers = min(pick(g, 0, 0, 0, 1, 1, 12), g.nodes/2)
+	for i, node := range g.rng.Perm(g.nodes)[:g.outliers] {
+		p.Outliers = append(p.Outliers, scenario.Outlier{Node: node, TimesMedian: math.Round(10_000 * math.Pow(1.13, float64(i)))})
 	}
 	return p
 }
@@ -116,9 +117,11 @@ func (g *generator) drawChurn() scenario.Churn {
 	return scenario.Churn{Leave: rate, Join: rate, Restart: rate / 2}
 }
 
+func (g *generator) drawEnd() float64 { return float64(1+g.rng.IntN(2*g.stormy-1)) / 2 }
+
 // drawTime aims most faults at a pass, which begins at an epoch's end, at the edge of a blur, or at the previous fault.
 func (g *generator) drawTime() float64 {
-	end := float64(1+g.rng.IntN(2*g.stormy-1)) / 2
+	end := g.drawEnd()
 	switch u := g.rng.Float64(); {
 	case u < 0.15 && g.lastTime > 0:
 		g.lastTime += g.rng.ExpFloat64() * pick(g, 0.001, 0.02, 0.2)
@@ -159,10 +162,16 @@ func selector(format string, args ...any) scenario.Selector {
 }
 
 func (g *generator) few() scenario.Selector {
+	if g.outliers > 1 {
+		return pick(g, selector("random:1"), selector("random:1"), selector("random:2"))
+	}
 	return pick(g, selector("random:1"), selector("random:1"), selector("random:2"), selector("outliers"))
 }
 
 func (g *generator) some() scenario.Selector {
+	if g.outliers > 1 && g.rng.IntN(5) == 0 {
+		return selector("outliers")
+	}
 	return pick(g, g.few(), g.few(), selector("random:%d%%", pick(g, 5, 10, 30, 50)), selector("region:%d", 1+g.rng.IntN(g.regions-1)))
 }
 

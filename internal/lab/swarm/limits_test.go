@@ -86,3 +86,38 @@ func TestWhatOddRoutersMayCost(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSwarmDrawsTheHardKinds(t *testing.T) {
+	pair := func(is func(a, b scenario.Event) bool) func(scenario.File) bool {
+		return func(f scenario.File) bool {
+			return slices.ContainsFunc(f.Events, func(a scenario.Event) bool {
+				return slices.ContainsFunc(f.Events, func(b scenario.Event) bool { return is(a, b) })
+			})
+		}
+	}
+	for name, is := range map[string]func(scenario.File) bool{
+		"a mesh-wide burst of loss": pair(func(a, _ scenario.Event) bool {
+			return a.Do == scenario.DoSetLoss && a.Nodes.IsZero() && string(a.Value) == "0.75"
+		}),
+		"lines both slow and lossy": pair(func(a, b scenario.Event) bool {
+			return a.Do == scenario.DoSetLoss && b.Do == scenario.DoDelay && a.Nodes == b.Nodes && a.At == b.At
+		}),
+		"a mixer's crash and a cut in one pass": pair(func(a, b scenario.Event) bool {
+			return a.Do == scenario.DoKill && a.Nodes.Aim() == scenario.AimMixer && isCut(b) && a.At < b.At && b.At < a.At+0.1
+		}),
+		"many queued lines": func(f scenario.File) bool { return f.Uneven() && f.Lines.Queues[0].Share > 0.3 },
+		"95% NAT":           func(f scenario.File) bool { return f.Lines.ReplyOnlyShare == 0.95 },
+		"a dozen outliers":  func(f scenario.File) bool { return len(f.Records.Outliers) == 12 },
+	} {
+		const seeds = 4000
+		drawn := 0
+		for seed := range uint64(seeds) {
+			if is(Scenario(seed)) {
+				drawn++
+			}
+		}
+		if 200*drawn < seeds {
+			t.Errorf("only %d of %d scenarios have %s", drawn, seeds, name)
+		}
+	}
+}

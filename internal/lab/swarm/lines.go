@@ -26,10 +26,17 @@ func realLines() scenario.Lines {
 }
 
 // drawLines keeps odd routers to large meshes, and in some makes uplinks drop often enough to meet the other faults.
+// In some, many lines have queues, or most routers are behind NAT.
 func (g *generator) drawLines() scenario.Lines {
 	lines := realLines()
 	if lines.DropsPerDay *= pick(g, 1.0, 1, 10); g.nodes < large {
 		lines.OddRouters = 0
+	}
+	switch g.rng.IntN(8) {
+	case 0:
+		lines.Queues[0] = scenario.QueueClass{Share: pick(g, 0.1, 0.35, 0.6), UpToMs: pick(g, 200.0, 600)}
+	case 1:
+		lines.ReplyOnlyShare = pick(g, 0.6, 0.8, 0.95)
 	}
 	return lines
 }

@@ -54,9 +54,9 @@ func reachOf(from, to float64) reach { return reach{from - 0.5, to + 1.25} }
 func (r reach) has(end float64) bool { return r.first <= end && end <= r.last }
 
 // costs lists the blows of an event, each of which may cost a majority one id, and its spells, which may cost all that they touch.
-func costs(e scenario.Event, nodes int) (blows, spells []reach) {
-	few := e.Nodes == selector("random:1") || e.Nodes == selector("random:2") || e.Nodes == selector("outliers")
-	if few && nodes >= large || e.Do == scenario.DoSetRecord || e.Do == scenario.DoReplay {
+func costs(e scenario.Event, f scenario.File) (blows, spells []reach) {
+	few := e.Nodes == selector("random:1") || e.Nodes == selector("random:2") || e.Nodes == selector("outliers") && len(f.Records.Outliers) <= 1
+	if few && f.Nodes >= large || e.Do == scenario.DoSetRecord || e.Do == scenario.DoReplay {
 		return nil, nil
 	}
 	for i := range max(e.Repeat, 1) {
@@ -77,7 +77,7 @@ func costs(e scenario.Event, nodes int) (blows, spells []reach) {
 func unexplainedRefusals(f scenario.File, epochs []check.EpochGrade) (r Refusals, ends []float64) {
 	var blows, spells []reach
 	for _, e := range f.Events {
-		b, s := costs(e, f.Nodes)
+		b, s := costs(e, f)
 		blows, spells = append(blows, b...), append(spells, s...)
 	}
 	slices.SortFunc(blows, func(a, b reach) int { return cmp.Compare(a.last, b.last) })
