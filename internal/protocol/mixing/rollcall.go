@@ -114,18 +114,6 @@ func (m *Mixer) report(r *rollCall, t seal.Term, name uint64) {
 	r.Add(t, wire.Hash(name, uint64(r.candidate.ID)))
 }
 
-func (m *Mixer) reportDoubts(r *rollCall) {
-	for ; r.doubts < len(m.doubts); r.doubts++ {
-		d := m.doubts[r.doubts]
-		if !slices.Contains(m.withdrawn, d.Name) {
-			m.report(r, r.loose(m.sum(d), 0), wire.Hash(uint64(d.Name), 1))
-		}
-		if r.doubts == maxDoubts {
-			m.report(r, seal.Boundless, 0)
-		}
-	}
-}
-
 // reportChanges reports what has entered the balance since it was last reported.
 func (m *Mixer) reportChanges(r *rollCall) {
 	token := m.token(r.candidate.Rank) - r.token
