@@ -26,10 +26,11 @@ func runSwarm(args []string, stdout, stderr io.Writer) error {
 	flags.IntVar(&options.Cores, "cores", runtime.GOMAXPROCS(0), "scenarios to run at once")
 	flags.IntVar(&options.Turn, "turn", 0, "one able router in this many mixes in each pass (default: as in a mesh file without turn)")
 	flags.IntVar(&options.MaxNodes, "max-nodes", 0, "skip the seeds of meshes larger than this")
+	flags.DurationVar(&options.Patience, "patience", 10*time.Minute, "real time after which a scenario fails as endless; 0 waits for ever")
 	asJSON := flags.Bool("json", false, "print the summary as one JSON object")
 	dump := flags.Bool("dump", false, "print the scenario of --seed as a file, and run nothing")
 	shrink := flags.Bool("shrink", false, "like --dump, without the events that its failure does not need")
-	examples := flags.Int("examples", 3, "failed scenarios to show of each kind, up to 10")
+	examples := flags.Int("examples", 3, "failed scenarios to show of each kind; --json lists them all")
 	sabotage := addSabotageFlag(flags)
 	if _, err := parseFlags(flags, args, 0, 0); err != nil {
 		return err

@@ -21,10 +21,8 @@ const (
 	KindRefused                 = sim.KindRefused // a majority refused more ids than the faults may cost
 	KindSlowMinority check.Kind = "slow_minority" // a minority had no answer of its own by its fourth id
 	KindWithheld     check.Kind = "withheld"      // odd routers cost the others too much
+	KindEndless      check.Kind = "endless"       // the run or its check outlasted Options.Patience
 )
-
-// maxExamples is how many scenarios a summary keeps for each kind of failure.
-const maxExamples = 10
 
 // Options say what to run. The result does not depend on Cores.
 type Options struct {
@@ -36,6 +34,8 @@ type Options struct {
 	Epoch    time.Duration
 	Turn     int
 	Cores    int
+	// Patience, if set, is the real time after which one scenario is given up as a failure.
+	Patience time.Duration
 	Protocol func(*scenario.Plan) (sim.Protocol, error)
 	// Progress, if set, is called after each scenario, from one goroutine at a time.
 	Progress func(*Summary)
@@ -66,7 +66,7 @@ type Summary struct {
 // Failures holds the scenarios whose first failure was of one kind.
 type Failures struct {
 	Scenarios int `json:"scenarios"`
-	// Examples holds the smallest of them.
+	// Examples holds every one of them, the smallest first.
 	Examples []Failure `json:"examples"`
 }
 
@@ -98,7 +98,7 @@ func Run(ctx context.Context, options Options) (*Summary, error) {
 	for range max(options.Cores, 1) {
 		workers.Go(func() {
 			for f := range files {
-				result, err := options.play(ctx, f)
+				result, err := options.playInTime(ctx, f)
 				if err != nil {
 					stop(err)
 					continue
@@ -133,6 +133,28 @@ func (o Options) simulate(ctx context.Context, f scenario.File) (sim.Report, err
 		return sim.Report{}, err
 	}
 	return sim.Run(ctx, plan, protocol, sim.Options{Cores: 1})
+}
+
+// playInTime leaves behind a scenario that does not end: a loop in a process or in the checker looks at no context.
+func (o Options) playInTime(ctx context.Context, f scenario.File) (outcome, error) {
+	if o.Patience == 0 {
+		return o.play(ctx, f)
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var result outcome
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = o.play(ctx, f)
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		return result, err
+	case <-time.After(o.Patience):
+		return outcome{kind: KindEndless, detail: fmt.Sprintf("it had not ended after %v", o.Patience)}, nil
+	}
 }
 
 func (o Options) play(ctx context.Context, f scenario.File) (outcome, error) {
@@ -221,7 +243,6 @@ func (s *Summary) add(f scenario.File, result outcome) {
 	slices.SortFunc(group.Examples, func(a, b Failure) int {
 		return cmp.Or(cmp.Compare(a.Events, b.Events), cmp.Compare(a.Nodes, b.Nodes), cmp.Compare(a.Seed, b.Seed))
 	})
-	group.Examples = group.Examples[:min(len(group.Examples), maxExamples)]
 }
 
 // Shrink drops events and churn from a failing scenario for as long as it fails in the same way.

@@ -65,6 +65,19 @@ func TestAFailureIsFoundOnAnyNumberOfCoresAndShrinks(t *testing.T) {
 	}
 }
 
+func TestAScenarioThatNeverEndsFailsWithItsSeed(t *testing.T) {
+	o := options(1, 1, sim.NoSabotage)
+	o.FirstSeed, o.Patience = 7, time.Millisecond
+	o.Protocol = func(*scenario.Plan) (sim.Protocol, error) {
+		<-t.Context().Done()
+		return nil, t.Context().Err()
+	}
+	summary, err := Run(t.Context(), o)
+	if found := summary.Failures[KindEndless]; err != nil || found == nil || found.Examples[0].Seed != 7 || summary.Verdict() == nil {
+		t.Errorf("the summary is %+v, with the error %v", summary, err)
+	}
+}
+
 func TestScenariosAreValidFilesThatEndCalmly(t *testing.T) {
 	for seed := range uint64(500) {
 		f := Scenario(seed)
