@@ -1,6 +1,9 @@
 package check
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A witness is the set of nodes whose records the mixers say that a result holds. It is never believed: it only
 // proposes how the blurs fell. The set that is tested is always a legal one, so a false witness cannot excuse an answer.
@@ -25,6 +28,14 @@ func (h *History) NoteHeld(epoch int64, side string, nodes []int) {
 	for _, node := range nodes {
 		held.add(node)
 	}
+}
+
+// Held lists the nodes that NoteHeld has named for an answer.
+func (h *History) Held(a *Answer) []int {
+	if held := h.witnessOf(a); held != nil {
+		return slices.Sorted(held.all)
+	}
+	return nil
 }
 
 // witnessOf is nil unless the answer must be explained by a set of whole nodes, however many are blurred.
