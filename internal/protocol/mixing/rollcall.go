@@ -428,3 +428,16 @@ func (m *Mixer) onCleared(from wire.Peer, c *wire.Cleared) {
 		m.bequeath(p)
 	}
 }
+
+// isFrozen reports whether the ledger is closed to exchanges.
+func (r *rollCall) isFrozen() bool { return r != nil && r.frozen }
+
+// stayOut keeps the mixer out of a roll call that it has just heard of.
+func (m *Mixer) stayOut(r *rollCall) { r.out = true }
+
+func (m *Mixer) onSeal(r *rollCall, from wire.Peer, swap *wire.Seal) {
+	if reply := r.OnSeal(m.env, swap); reply != nil && !r.out {
+		reply.Sealing = m.sealing(r)
+		m.env.Send(from.Addr, reply)
+	}
+}

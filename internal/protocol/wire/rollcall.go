@@ -235,3 +235,23 @@ func (m *Seal) code(c *codec) {
 	fixed(c, &m.Turn, 1)
 	m.Sketch.code(c)
 }
+
+// MaxFamilies is how many wards one copy names.
+const MaxFamilies = 12
+
+// Family is a mixer and its executors.
+type Family struct {
+	Peer
+	Executors Executors
+}
+
+// Families are those of a mixer's wards.
+type Families []Family
+
+func (f *Families) code(c *codec) {
+	list(c, (*[]Family)(f), MaxFamilies, func(f *Family, c *codec) {
+		fixed(c, &f.ID, 8)
+		f.Addr.code(c)
+		f.Executors.code(c)
+	})
+}
