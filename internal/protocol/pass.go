@@ -52,7 +52,7 @@ func (n parts) Holding(e EpochID, side uint64, records []wire.Record) {
 	if auditor, ok := n.host.(Auditor); ok {
 		names := make([]NodeID, 0, len(records))
 		for _, r := range records {
-			if !r.Joining {
+			if !tally.Entry(r.Entry).Joining() {
 				names = append(names, r.Name)
 			}
 		}
@@ -172,6 +172,7 @@ func (n *Node) stepPass(p *pass) {
 		return
 	}
 	if !p.begun {
+		p.client.Joining = n.joining(p.epoch)
 		n.prepare(p)
 	}
 	if p.mixer != nil {
@@ -250,23 +251,21 @@ func (n *Node) start(p *pass) {
 	if n.presence.Ran(p.epoch) || n.presence.Forgot(p.epoch) {
 		entry := tally.LayoutOf(revision.Questions).Entry(n.record, p.epoch.End(time.Duration(e.Schedule)))
 		record = &wire.Record{Name: e.ID, Newcomer: n.newcomer, Forgive: n.forgive, Entry: entry}
+	} else if n.joining(p.epoch) {
+		record = &wire.Record{Name: e.ID, Entry: tally.JoiningEntry()}
 	}
-	p.client.Joining = record == nil && n.joining(p.epoch)
 	var basis uint32
 	own := n.presence.History(p.epoch.LastSlot())
 	measure, ok := n.presence.Measure(p.epoch)
 	if ok && presence.Agree(&own, &measure) && n.presence.Settled(p.epoch.LastSlot()-1) != 0 {
 		basis = mixing.Basis(&measure, revision)
 	}
-	if p.mixer != nil && !p.mixer.Begin(record) || !ok && n.presence.Shared(p.epoch.LastSlot()-1) != 0 {
+	if p.mixer != nil && !p.mixer.Begin(record) || !ok && n.presence.Shared(p.epoch.LastSlot()-1) != 0 && !p.client.Joining {
 		record = nil
 	}
 	p.client.Memory = n.memoryToHandIn()
 	if p.client.Start(e, record, uint16(revision.Digest), basis); p.mixer != nil {
 		p.client.StartAsMixer(e, p.mixer.Executors())
-		if p.client.Joining {
-			p.mixer.Join()
-		}
 	}
 	n.outcome(p.epoch)
 }

@@ -15,6 +15,7 @@ import (
 type Candidate struct {
 	layout  *Layout
 	weight  float64
+	joining float64
 	moments []claimedMoments
 	counts  []float64
 	// perUnit holds 1/unit for each of the counts.
@@ -43,6 +44,7 @@ func (v *Vector) Candidate(token float64) []byte {
 	}
 	weight := rounded(wholeCount(v.weight*scale), weightPrecision)
 	w.float(weight, weightPrecision)
+	w.put(golomb(uint64(min(wholeCount(v.joining*scale), mostExact)), 0))
 	for _, t := range l.tables[:l.momentTables] {
 		for i := t.start; i < t.end(); i++ {
 			w.claimOf(&v.moments[i], scale, t.limits(i))
@@ -114,7 +116,7 @@ func (l *Layout) ParseCandidate(b []byte) (*Candidate, error) {
 	r, cells := bitReader{buf: b}, l.cells-l.moments
 	c := &Candidate{layout: l, moments: make([]claimedMoments, l.moments), counts: make([]float64, cells), perUnit: make([]float64, cells)}
 	weight := r.float(weightPrecision, mostCount)
-	c.weight = r.wholeCount(weight)
+	c.weight, c.joining = r.wholeCount(weight), r.wholeCount(float64(r.golomb(0)))
 	for _, t := range l.tables[:l.momentTables] {
 		for i := t.start; i < t.end(); i++ {
 			c.moments[i] = r.claimedMoments()
@@ -165,13 +167,16 @@ func (r *bitReader) claimedMoments() claimedMoments {
 // Count returns the number of routers that the candidate claims.
 func (c *Candidate) Count() float64 { return c.weight }
 
+// Joining returns the number that it claims to be joining. Wherever the count is served, that is right to within 1% of the count.
+func (c *Candidate) Joining() float64 { return c.joining }
+
 // Residual returns how far v lies from token times the candidate: for each class, the most units by which any
 // of its slots does. It is a seminorm in v and token, so the residuals of any vectors that add up to the truth,
 // with tokens that add up to 1, add up to a Bound. It is +Inf where v holds a value that the candidate rules out.
 func (c *Candidate) Residual(v *Vector, token float64) Gap {
 	var g Gap
 	l := c.layout
-	g[classCount] = math.Abs(v.weight-token*c.weight) / headline.unit(c.weight)
+	g[classCount] = max(math.Abs(v.weight-token*c.weight)/headline.unit(c.weight), math.Abs(v.joining-token*c.joining)/joiningUnit(c.weight))
 	if !(g[classCount] <= math.MaxFloat64) {
 		return unbounded()
 	}

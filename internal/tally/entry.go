@@ -10,11 +10,18 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 )
 
-// Entry is one record as it travels: the exact value of each field, in the questions' order, as a string of bits.
+// Entry is one record as it travels: a bit that is 1, and the exact value of each field in the questions' order.
+// If that bit is 0, nothing follows: the router has started too late to have a record.
 //
 //	category = bin+1, or 0 if it is missing, in as few bits as hold them all
 //	number   = 0 if it is missing | 1, its 64 bits | 2, places, digits: the decimal digits/10^places
 type Entry []byte
+
+// JoiningEntry is the entry of a router that is joining.
+func JoiningEntry() Entry { return Entry{0} }
+
+// Joining reports whether the entry stands for a router that is joining.
+func (e Entry) Joining() bool { return len(e) == 1 && e[0] == 0 }
 
 const (
 	numberMissing = iota
@@ -58,6 +65,7 @@ func (l *Layout) readings(r mesh.Record, at time.Time, dst []reading) []reading 
 func (l *Layout) Entry(r mesh.Record, at time.Time) Entry {
 	var few [usualFields]reading
 	w := newBitWriter(make([]byte, 0, 32))
+	w.flag(true)
 	for i, one := range l.readings(r, at, few[:0]) {
 		switch f := l.questions.Fields[i]; {
 		case !one.present:
@@ -102,6 +110,7 @@ func (r *bitReader) number(form uint64) float64 {
 // readEntry appends a reading for each field, and reports whether the entry is sound.
 func (l *Layout) readEntry(e Entry, dst []reading) ([]reading, bool) {
 	r := bitReader{buf: e}
+	r.require(r.flag())
 	for _, f := range l.questions.Fields {
 		head := r.get(headBits(f))
 		one := reading{present: head != 0}
@@ -122,7 +131,7 @@ func (l *Layout) readEntry(e Entry, dst []reading) ([]reading, bool) {
 // CheckEntry says why bytes off the wire are not an entry under this layout, or returns nil.
 func (l *Layout) CheckEntry(e Entry) error {
 	var few [usualFields]reading
-	if _, ok := l.readEntry(e, few[:0]); !ok {
+	if _, ok := l.readEntry(e, few[:0]); !ok && !e.Joining() {
 		return errEntry
 	}
 	return nil

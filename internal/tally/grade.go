@@ -61,6 +61,12 @@ func gradeOf(s mesh.Sum) grade {
 // numbers, so a distance just short of the next whole number costs nothing.
 func (g grade) unit(n float64) float64 { return math.Floor(g.tolerance*n) + 0.95 }
 
+// joiningUnit is such that the widest gap which still serves a count of n puts the joining out by at most 1% of n.
+func joiningUnit(n float64) float64 {
+	const tolerance = 0.01
+	return headline.unit(n) * (math.Floor(tolerance*n) + 1) / (math.Floor(countTolerance.relative*n) + 1)
+}
+
 // bounds returns the whole numbers within so many units of n.
 func (g grade) bounds(n, gap float64) Count {
 	// The slack covers the rounding of every addition in a pass, and is far less than one router.

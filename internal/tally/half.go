@@ -7,7 +7,7 @@ import (
 
 // Half is about half of a vector, rounded to what the wire carries. It is a string of bits:
 //
-//	half    = weight coarseness moments... table...
+//	half    = weight joining coarseness moments... table...
 //	moments = empty | equal n value | mixed n places mean variance | raw n places sum squares
 //
 // The second cell of a pair is followed by the covariance, or by the raw sum of products.
@@ -16,6 +16,8 @@ type Half []byte
 const (
 	weightPrecision   = 15
 	variancePrecision = 10
+	// The joining must be right to a share of the count, and may be many times as many.
+	joiningPrecision = 24
 	// A mean has at least meanPrecision bits, and up to 15 more if it is large beside the deviation.
 	meanPrecision = 13
 	meanExtraBits = 4
@@ -71,6 +73,7 @@ func (v *Vector) appendHalf(dst []byte, coarseness uint) Half {
 	l, w := v.layout, newBitWriter(dst)
 	weight := rounded(within(v.weight/2, mostCount), weightPrecision)
 	w.float(weight, weightPrecision)
+	w.float(within(v.joining/2, mostCount), joiningPrecision)
 	w.put(uint64(coarseness), coarsenessBits)
 	for i := range v.moments {
 		w.halfOf(&v.moments[i])
@@ -176,9 +179,11 @@ func (l *Layout) CheckHalf(h Half) error {
 func (l *Layout) readHalf(h Half, v *Vector, sign float64) bool {
 	r := bitReader{buf: h}
 	weight := r.float(weightPrecision, mostCount)
+	joining := r.float(joiningPrecision, mostCount)
 	coarseness := uint(r.get(coarsenessBits))
 	if v != nil {
 		v.weight += sign * weight
+		v.joining += sign * joining
 	}
 	var previous moments
 	for i := range l.moments {

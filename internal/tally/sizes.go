@@ -25,7 +25,7 @@ func (l *Layout) EstimateSizes(routers uint64) Sizes {
 			}
 		}
 	}
-	entryBits := uint(0)
+	entryBits := uint(1)
 	for _, f := range l.questions.Fields {
 		if entryBits += headBits(f); f.Kind == mesh.KindNumber {
 			entryBits += 64

@@ -10,6 +10,7 @@ import (
 type Vector struct {
 	layout  *Layout
 	weight  float64
+	joining float64 // routers that are in no other slot
 	moments []moments
 	counts  []float64 // the cell at index i is counts[i-layout.moments]
 }
@@ -60,7 +61,7 @@ func (l *Layout) NewVector() *Vector {
 
 // Reset empties the vector.
 func (v *Vector) Reset() {
-	v.weight = 0
+	v.weight, v.joining = 0, 0
 	clear(v.moments)
 	clear(v.counts)
 }
@@ -68,8 +69,15 @@ func (v *Vector) Reset() {
 // Weight returns how many records the vector holds.
 func (v *Vector) Weight() float64 { return v.weight }
 
+// Joining returns how many routers it holds that have no record.
+func (v *Vector) Joining() float64 { return v.joining }
+
 // AddEntry adds one record. An entry that CheckEntry refuses adds nothing.
 func (v *Vector) AddEntry(e Entry) {
+	if e.Joining() {
+		v.joining++
+		return
+	}
 	var few [usualFields]reading
 	l := v.layout
 	readings, ok := l.readEntry(e, few[:0])
@@ -97,6 +105,7 @@ func (v *Vector) AddEntry(e Entry) {
 // AddVector adds a vector of the same layout.
 func (v *Vector) AddVector(o *Vector) {
 	v.weight += o.weight
+	v.joining += o.joining
 	for i, m := range o.moments {
 		v.moments[i].add(m, 1)
 	}

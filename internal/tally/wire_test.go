@@ -17,9 +17,9 @@ func TestBytesAreFixed(t *testing.T) {
 	l := layoutFor(t, testQuestions)
 	v := l.vectorOf(record(18.5, "a"), record(math.Pi, "a"), record(2000, "b"))
 	got := fmt.Sprintf("%x %x %x", l.Entry(record(18.5, "a"), time.Time{}), v.AppendHalf(nil), v.Candidate(1))
-	const want = "612807 " +
-		"050020b000802085874a5bab05000035a455fdba0600081014b00000a086b4aa5f5b000050435ad5afa10200ff7fa1920cc000a1920c00a09201f84ffa0f " +
-		"150020560010a4f050696bb50200a086b4aa5f570000018202560000d49056f56b2b00006a48abfa35f45faa97fef5af15"
+	const want = "c3500e " +
+		"050020600100410a0f95b6560b00006a48abfa750d00102028600100400d6955bfb60000a086b4aa5f430500feff422519800142251900402503f09ff41f " +
+		"150060ac002048e1a1d2d66a0500400d6955bfae0000020405ac0000a821adead7560000d49056f56be8bf542ffdeb5f2b"
 	if got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}

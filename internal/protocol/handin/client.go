@@ -16,6 +16,7 @@ import (
 	"tidepool.example/tidepool/internal/protocol/sampling"
 	"tidepool.example/tidepool/internal/protocol/scope"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/tally"
 )
 
 const (
@@ -60,11 +61,13 @@ type Client struct {
 	// Mixer is the one that has granted a reservation. Its Addr is unset if that is this node.
 	Mixer     wire.Peer
 	executors wire.Executors
-	// Held is set once the record is known to be in the pass, and Refused once it is known not to be covered.
+	// Held is set once the router is known to be counted, and Refused once it is known not to be covered.
 	Held, Refused bool
+	// held is set once its entry is known to be in the pass, if only that of a joiner.
+	held bool
 	// Memory goes in with the record.
 	Memory scope.Memory
-	// Joining is set before Start if the router has started too late to have a record, and is to say so instead.
+	// Joining is set before Start if the router may have started too late for the epoch. It then hands in an entry that says so.
 	Joining bool
 
 	epoch meshtime.EpochID
@@ -111,7 +114,7 @@ func (c *Client) Start(e *env.Env, record *wire.Record, revision uint16, basis u
 	c.record, c.revision, c.basis = record, revision, basis
 	c.done, c.slow, c.reserves = record == nil, e.Congested(), min(c.reserves, c.mostReserves/2)
 	e.GrantAtLeast(copiesPerHop * lastCopy)
-	if c.dueAt = e.Now; c.invited == 0 && c.Mixer.ID != 0 && !c.Joining {
+	if c.dueAt = e.Now; c.invited == 0 && c.Mixer.ID != 0 {
 		c.dueAt += inviteHops * e.CalmHop()
 	} else {
 		c.dueAt += e.CalmHop()/4 + e.Within(e.CalmHop()/2)
@@ -124,16 +127,19 @@ func (c *Client) StartAsMixer(e *env.Env, executors wire.Executors) {
 }
 
 // Settle ends the hand-in of a mixer whose executors, if it has any, hold its record.
-func (c *Client) Settle() { c.Held, c.done = c.record != nil && len(c.executors) > 0, true }
+func (c *Client) Settle() {
+	if c.done = true; c.record != nil && len(c.executors) > 0 {
+		c.noteHeld()
+	}
+}
+
+func (c *Client) noteHeld() { c.held, c.Held = true, !tally.Entry(c.record.Entry).Joining() }
 
 // Step sends what is due.
 func (c *Client) Step(p Parts) {
 	e := p.Env
 	c.withdraw(e)
 	reserved := c.Mixer.ID != 0
-	if reserved && c.Joining {
-		c.announce(e)
-	}
 	if reserved && (c.done || c.record == nil) || e.Mesh() >= e.Schedule.Closing(c.epoch) || !e.Due(c.dueAt) {
 		return
 	}
@@ -159,21 +165,6 @@ func (c *Client) Step(p Parts) {
 		c.raiseDoubt(p)
 	}
 	e.Due(c.dueAt)
-}
-
-// announce tells the mixer that the router is joining, until it replies. If it is silent, its executors are told too, once.
-func (c *Client) announce(e *env.Env) {
-	if c.rounds >= lastCopy || c.Mixer.ID == e.ID || !e.Every(&c.dueAt, e.Hop()) {
-		return
-	}
-	m := wire.HandIn{Epoch: wire.Epoch(c.epoch), Query: true, Joining: true}
-	e.Send(c.Mixer.Addr, &m)
-	if c.rounds++; c.rounds == receiptHops {
-		m.Ward = c.Mixer.ID
-		for _, addr := range c.executors {
-			e.Send(addr, &m)
-		}
-	}
 }
 
 func (c *Client) reserve(p Parts) {
@@ -220,11 +211,11 @@ func (c *Client) reserve(p Parts) {
 }
 
 func (c *Client) tryAlso(e *env.Env, mixer wire.Address) {
-	e.Send(mixer, &wire.Reserve{Epoch: wire.Epoch(c.epoch), Insist: true, Covered: c.covered, Lossy: c.lossy, Doubted: len(c.doubters) > 0, Other: c.target})
+	e.Send(mixer, &wire.Reserve{Epoch: wire.Epoch(c.epoch), Insist: true, Covered: c.covered, Joining: c.Joining, Lossy: c.lossy, Doubted: len(c.doubters) > 0, Other: c.target})
 }
 
 func (c *Client) sendReserve(e *env.Env) {
-	m := wire.Reserve{Epoch: wire.Epoch(c.epoch), Covered: c.covered, Lossy: c.lossy, Doubted: len(c.doubters) > 0, Insist: c.insist || e.Congested() || c.reserves > reserveTries, Other: c.Hints.For(c.target).Addr}
+	m := wire.Reserve{Epoch: wire.Epoch(c.epoch), Covered: c.covered, Joining: c.Joining, Lossy: c.lossy, Doubted: len(c.doubters) > 0, Insist: c.insist || e.Congested() || c.reserves > reserveTries, Other: c.Hints.For(c.target).Addr}
 	e.Send(c.target, &m)
 }
 
@@ -357,7 +348,7 @@ func (c *Client) handIn(p Parts) {
 		copies, c.done = 0, true
 	case m.Query:
 		copies = queriesPerHop
-	case c.Held, c.rounds > 2 && (c.invited > 1 || len(c.pongs) > 0 && !c.tight): // others answer, so it is not this router's queue that keeps the mixer silent
+	case c.held, c.rounds > 2 && (c.invited > 1 || len(c.pongs) > 0 && !c.tight): // others answer, so it is not this router's queue that keeps the mixer silent
 		copies = max(copies, len(c.executors))
 	}
 	if c.dueAt += c.slack(e, copies); c.rounds == 1 {
@@ -394,7 +385,7 @@ func (c *Client) handIn(p Parts) {
 // OnReceipt takes a receipt from the mixer or an executor.
 func (c *Client) OnReceipt(e *env.Env, from wire.Peer, m *wire.Receipt) {
 	place := slices.Index(c.executors, from.Addr)
-	if c.Joining = c.Joining && from.ID != c.Mixer.ID; c.record == nil || from.ID != c.Mixer.ID && place < 0 {
+	if c.record == nil || from.ID != c.Mixer.ID && place < 0 {
 		return
 	}
 	switch {
@@ -403,19 +394,21 @@ func (c *Client) OnReceipt(e *env.Env, from wire.Peer, m *wire.Receipt) {
 			c.waits, c.dueAt = c.waits+1, e.Now+receiptHops*e.Hop()
 		}
 	case m.Held && (from.ID == c.Mixer.ID || m.Heir):
-		c.Held, c.answered, c.done = true, true, true
+		c.noteHeld()
+		c.answered, c.done = true, true
 	case m.Held:
 		c.receipts |= 1 << place
-		c.Held, c.answered = true, c.answered || bits.OnesCount8(c.receipts) >= min(c.executors.Majority(), len(c.executors))
+		c.noteHeld()
+		c.answered = c.answered || bits.OnesCount8(c.receipts) >= min(c.executors.Majority(), len(c.executors))
 		c.done = c.done || c.answered
 	case !m.Refused && c.slow: // the query may have overtaken the record
 	case !m.Refused:
-		if !c.Held && !c.resent && len(c.pongs) >= latePongs { // every copy was lost while the router's own line worked
+		if !c.held && !c.resent && len(c.pongs) >= latePongs { // every copy was lost while the router's own line worked
 			c.rounds, c.resent = lastCopy-1, true
 		} else {
-			c.answered = c.answered || !c.Held
+			c.answered = c.answered || !c.held
 		}
-	case !c.Held && (c.basis == 0 || c.basis == m.Basis || m.Basis == 0):
+	case !c.held && (c.basis == 0 || c.basis == m.Basis || m.Basis == 0):
 		c.Refused, c.answered = true, true
 		c.done = c.done || from.ID == c.Mixer.ID
 	}

@@ -11,7 +11,7 @@ import (
 
 // withdraw takes a doubt back once the record is held. One that stood would cost a small mesh its answer.
 func (c *Client) withdraw(e *env.Env) {
-	if !c.Held || !c.answered || len(c.doubters) == 0 || c.withdrawals == withdrawRounds || !e.Every(&c.withdrawAt, 3*e.Hop()) {
+	if !c.held || !c.answered || len(c.doubters) == 0 || c.withdrawals == withdrawRounds || !e.Every(&c.withdrawAt, 3*e.Hop()) {
 		return
 	}
 	c.withdrawals++
@@ -28,7 +28,7 @@ func (c *Client) withdraw(e *env.Env) {
 // The mixers may then have been cut off, and their answer be that of another side.
 func (c *Client) Doubted() bool {
 	inTouch := c.basis != 0 && c.record != nil && !c.Refused && (c.slow || len(c.pongs) >= latePongs)
-	return !c.Held && (len(c.doubters) > 0 || inTouch)
+	return !c.held && (len(c.doubters) > 0 || inTouch)
 }
 
 // OnWelcome notes a reply to a probe of the router's own line.
@@ -48,7 +48,7 @@ func (c *Client) OnWelcome(e *env.Env, from wire.Address, nonce uint64, trip tim
 func (c *Client) witnesses(p Parts) []wire.Address {
 	e, witnesses := p.Env, slices.Clip(c.pongs)
 	switch {
-	case e.Mesh() < e.Schedule.PassStart(c.epoch).Add(e.Schedule.Part(slowTrip)) || c.Held || p.Presence.Holds():
+	case e.Mesh() < e.Schedule.PassStart(c.epoch).Add(e.Schedule.Part(slowTrip)) || c.held || p.Presence.Holds():
 	case e.Muzzled():
 		for range pongs {
 			witnesses = append(witnesses, p.Presence.RandomLink())

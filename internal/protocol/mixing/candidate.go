@@ -102,12 +102,12 @@ func (m *Mixer) issue() bool {
 		return false
 	}
 	c.Result.Measure = m.currentMeasure()
-	if !m.guessMemory(totals.Count()) || !m.node.Believes(m.epoch, totals.Count()) || !m.foundAll(totals.Count(), m.joining/token, &c.Result.Measure) {
+	if !m.guessMemory(totals.Count()) || !m.node.Believes(m.epoch, totals.Count()) || !m.foundAll(totals.Count(), totals.Joining(), &c.Result.Measure) {
 		return false
 	}
 	census := scope.Census{
 		Epoch: int64(m.epoch), Count: scope.Routers(totals.Count()), Left: m.left, Forgive: m.forgive,
-		Joining: scope.Routers(m.joining / token), Newcomers: scope.Routers(m.newcomers / token),
+		Joining: scope.Routers(totals.Joining()), Newcomers: scope.Routers(m.newcomers / token),
 	}
 	c.Result.Memory, c.Result.Side = scope.Next(m.memory, census, time.Duration(e.Schedule)), e.Rand.Uint64()&(1<<48-1)
 	return m.adopt(&c, wire.Address{})

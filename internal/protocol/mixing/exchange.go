@@ -153,7 +153,7 @@ func (m *Mixer) half() wire.Amount {
 	buffer, _ := halves.Get().(*[4096]byte)
 	defer halves.Put(buffer)
 	return wire.Amount{
-		Rank: m.lead, Token: float32(m.token(m.lead) / 2), Newcomers: float32(m.newcomers / 2), Joining: float32(m.joining / 2),
+		Rank: m.lead, Token: float32(m.token(m.lead) / 2), Newcomers: float32(m.newcomers / 2),
 		Half: bytes.Clone(m.balance.AppendHalf(buffer[:0])),
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/tally"
 )
 
 const (
@@ -43,8 +44,8 @@ type client struct {
 	heldAt           time.Duration
 	exchanges        int // the mixer's, while no majority had the record
 	receipted, lossy bool
-	// expected is set if it said that it will hand in.
-	expected, refused bool
+	// expected is set if it said that it will hand in a record, and joining if it is too young for one.
+	expected, joining, refused bool
 }
 
 func (m *Mixer) client(id wire.NodeID) *client {
@@ -87,10 +88,7 @@ func (m *Mixer) hold(h *holding, r wire.Record) int {
 }
 
 func (m *Mixer) take(r wire.Record) {
-	if m.own.records = append(m.own.records, r); r.Joining {
-		m.joining++
-		return
-	}
+	m.own.records = append(m.own.records, r)
 	m.credit(r.Entry)
 	if m.forgive = m.forgive || r.Forgive; r.Newcomer {
 		m.newcomers++
@@ -99,7 +97,7 @@ func (m *Mixer) take(r wire.Record) {
 
 // valid checks records off the wire.
 func (m *Mixer) valid(records ...wire.Record) bool {
-	if slices.ContainsFunc(records, func(r wire.Record) bool { return !r.Joining && m.layout.CheckEntry(r.Entry) != nil }) {
+	if slices.ContainsFunc(records, func(r wire.Record) bool { return m.layout.CheckEntry(r.Entry) != nil }) {
 		m.env.Malformed++
 		return false
 	}
@@ -113,7 +111,7 @@ func (m *Mixer) stepInvitations() {
 	if m.invitations == invitationRounds || !e.Reached(e.Schedule.Inviting(m.epoch)) || !e.Every(&m.inviteAt, e.Hop()*time.Duration(1+m.invitations)) {
 		return
 	}
-	silent := slices.DeleteFunc(slices.Clone(m.clients), func(c client) bool { return !c.expected || c.index >= 0 || c.refused })
+	silent := slices.DeleteFunc(slices.Clone(m.clients), func(c client) bool { return !c.expected && !c.joining || c.index >= 0 || c.refused })
 	if m.invitations++; len(silent) == 0 {
 		m.invitations = invitationRounds
 	} else if m.invitations == 1 {
@@ -145,43 +143,32 @@ func (m *Mixer) onHandIn(from wire.Peer, h *wire.HandIn) {
 	if h.Ward == 0 && m.client(from.ID) == nil || h.Ward != 0 && m.ward(h.Ward) == nil {
 		return
 	}
-	if h.Joining {
-		m.holdJoiner(from.ID, h.Ward)
-	}
 	// A line that holds packets for so long, unlike the mesh at large, is a blur, and its record would only hold up the mixing.
 	h.Query = h.Query || h.Blurred && !m.env.Congested() && m.elapsed() > handInHops*m.hop()
 	receipt := wire.Receipt{Epoch: h.Epoch, Basis: m.basis}
 	if h.Revision != uint16(m.revision.Digest) {
 		receipt.Basis = 0
 	}
-	covered := !h.Query && receipt.Basis != 0 && m.covers(&h.Record, &h.History)
+	covered := !h.Query && receipt.Basis != 0 && (joining(h.Record) || m.covers(&h.Record, &h.History))
 	if covered && !m.valid(h.Record) {
 		return
 	}
-	if covered {
+	if covered && !joining(h.Record) {
 		m.witness(h.Memory, 0)
-	} else if h.Queued && !h.Query && receipt.Basis != 0 {
+	} else if !covered && h.Queued && !h.Query && receipt.Basis != 0 {
 		m.doubt(h.Record)
 	}
 	m.takeHandIn(from, h, covered, receipt)
 }
 
-// holdJoiner keeps a joiner like a record, so that it outlasts its mixer.
-// No bound covers the joining, so one that came too late to be mixed would be counted many times over, or not at all.
-func (m *Mixer) holdJoiner(name, ward wire.NodeID) {
-	switch r := (wire.Record{Name: name, Joining: true}); {
-	case m.elapsed() >= handInHops*m.env.Hop()/2:
-	case ward == 0:
-		m.hold(&m.own, r)
-	default:
-		m.keep(m.ward(ward), r, 0)
-	}
-}
+// joining reports whether a record stands for a router that has started too late to have one.
+// It is handed in, copied, mixed and bounded like any other. Its history does not matter, since later starters may be in.
+func joining(r wire.Record) bool { return tally.Entry(r.Entry).Joining() }
 
 // hasEntry reports whether a router's own record is in the balance.
 func (m *Mixer) hasEntry(name wire.NodeID) bool {
 	i := indexOf(m.own.records, name)
-	return i >= 0 && !m.own.records[i].Joining
+	return i >= 0 && !joining(m.own.records[i])
 }
 
 // takeHandIn holds a covered record, as the router's mixer or as an executor of that, and replies unless it is too soon.
@@ -318,7 +305,7 @@ func (m *Mixer) onForward(f *wire.Forward) {
 	if h := m.holdingOf(f.Ward); h != nil && m.valid(f.Records...) {
 		for _, r := range f.Records {
 			index := m.hold(h, r)
-			if c := m.client(r.Name); h == &m.own && c != nil && c.index < 0 && !r.Joining {
+			if c := m.client(r.Name); h == &m.own && c != nil && c.index < 0 {
 				c.index, c.heldAt = index, m.env.Now // so that it gets a receipt
 			}
 		}

@@ -298,7 +298,7 @@ func (m *Mixer) onReserve(from wire.Peer, r *wire.Reserve) {
 	other := m.Any(from.Addr)
 	open := !m.over && (m.roll == nil && m.attempt == 1 || r.Doubted && m.admitted >= 0) && len(m.clients) < maxClients && (m.locked || m.ready())
 	if m.client(from.ID) == nil && open && (len(m.clients) < m.room || r.Insist && !m.hub() || !other.Valid()) {
-		m.clients, m.locked = append(m.clients, client{Peer: from, index: -1, expected: r.Covered, lossy: r.Lossy}), true
+		m.clients, m.locked = append(m.clients, client{Peer: from, index: -1, expected: r.Covered, joining: r.Joining, lossy: r.Lossy}), true
 		m.grant(packetsPerClient)
 	}
 	if reply.Granted = m.client(from.ID) != nil; reply.Granted {

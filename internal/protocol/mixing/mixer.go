@@ -145,8 +145,10 @@ func (m *Mixer) Begin(record *wire.Record) (covered bool) {
 	}
 	m.begun = true
 	own := m.presence.Testimony(m.epoch, true)
-	if covered = record != nil && m.covers(record, &own); covered {
+	if covered = record != nil && (joining(*record) || m.covers(record, &own)); covered {
 		m.hold(&m.own, *record)
+	}
+	if m.hasEntry(m.env.ID) {
 		m.witness(m.node.Memory(), m.node.Left(m.epoch))
 	}
 	if len(m.executors) == 0 {
@@ -154,9 +156,6 @@ func (m *Mixer) Begin(record *wire.Record) (covered bool) {
 	}
 	return covered
 }
-
-// Join counts the mixer's own router as joining.
-func (m *Mixer) Join() { m.joining++ }
 
 func (m *Mixer) currentMeasure() wire.History {
 	if m.measure != nil {

@@ -76,6 +76,7 @@ type Reserve struct {
 	Epoch
 	Insist  bool    // the sender has been sent on once already
 	Covered bool    // it has run since the epoch's start
+	Joining bool    // it has not, and will hand in to say so
 	Lossy   bool    // its line is
 	Doubted bool    // it has raised a doubt, which only a late hand-in can lift
 	Other   Address // another mixer that the sender knows of
@@ -83,7 +84,7 @@ type Reserve struct {
 
 func (m *Reserve) code(c *codec) {
 	fixed(c, &m.Epoch, 2)
-	flags(c, &m.Insist, &m.Covered, &m.Lossy, &m.Doubted)
+	flags(c, &m.Insist, &m.Covered, &m.Joining, &m.Lossy, &m.Doubted)
 	m.Other.code(c)
 }
 
@@ -134,7 +135,7 @@ func (r *Record) code(c *codec) {
 
 func (r *Record) codeBody(c *codec) {
 	late := r.Late != 0
-	if flags(c, &r.Newcomer, &r.Forgive, &late, &r.Joining); late {
+	if flags(c, &r.Newcomer, &r.Forgive, &late); late {
 		fixed(c, &r.Late, 1)
 	}
 	blob(c, &r.Entry)
@@ -147,9 +148,7 @@ type HandIn struct {
 	Ward NodeID
 	// Query asks only for the receipt, and has none of the fields after the flags.
 	Query bool
-	// Joining goes with a query, from a router that has started too late to have a record.
-	Joining bool
-	Lossy   bool // the result should be sent more than once
+	Lossy bool // the result should be sent more than once
 	// Blurred says that the sender's line has lately held packets for over E/30.
 	Blurred bool
 	// Queued says that it strayed from the measure only while its packets were held up, which proves no cut.
@@ -165,7 +164,7 @@ func (m *HandIn) code(c *codec) {
 	fixed(c, &m.Epoch, 2)
 	direct := m.Ward == 0
 	remembers := m.Memory.Epoch != 0
-	if flags(c, &m.Query, &m.Lossy, &m.Blurred, &direct, &remembers, &m.Queued, &m.Joining); !direct {
+	if flags(c, &m.Query, &m.Lossy, &m.Blurred, &direct, &remembers, &m.Queued); !direct {
 		fixed(c, &m.Ward, 8)
 	}
 	if !m.Query {

@@ -138,8 +138,8 @@ type Swap struct {
 func (m *Swap) code(c *codec) {
 	m.Head.code(c)
 	fixed(c, &m.Sequence, 2)
-	grown, joined, left := m.Amount.Newcomers != 0, m.Amount.Joining != 0, m.Left != 0
-	if flags(c, &m.Empty, &m.Forgive, &m.Firsthand, &grown, &joined, &left); m.Empty {
+	grown, left := m.Amount.Newcomers != 0, m.Left != 0
+	if flags(c, &m.Empty, &m.Forgive, &m.Firsthand, &grown, &left); m.Empty {
 		return
 	}
 	fixed(c, &m.Sent, 2)
@@ -151,9 +151,6 @@ func (m *Swap) code(c *codec) {
 	fixed(c, &m.Strain, 1)
 	if grown {
 		finite(c, &m.Amount.Newcomers)
-	}
-	if joined {
-		finite(c, &m.Amount.Joining)
 	}
 	if left {
 		varint(c, &m.Left)
