@@ -130,7 +130,9 @@ func (m *Mixer) adopt(c *wire.Candidate, from wire.Address) bool {
 	m.roll.freezeAt = m.env.Now + m.roll.Hop
 	// A mixer that has not been mixing stays out for an heir, who can.
 	idle := m.env.Now-m.acceptedAt > idleHops*m.roll.Hop && len(m.executors) == wire.MaxExecutors
-	m.roll.out = idle || m.env.Mesh() >= m.roll.Close
+	if idle || m.env.Mesh() >= m.roll.Close {
+		m.stayOut(m.roll)
+	}
 	for _, w := range m.wards {
 		w.inSeal = wardInSeal{}
 	}

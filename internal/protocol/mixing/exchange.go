@@ -226,7 +226,7 @@ func (m *Mixer) onOffer(from wire.Peer, offer *wire.Swap) {
 		defer m.noteExchange(from, offer)
 	}
 	if n != nil && offer.Attempt > n.attempt {
-		if m.roll != nil && m.roll.frozen {
+		if m.roll.isFrozen() {
 			return
 		}
 		m.setState(n, declined)
@@ -253,7 +253,7 @@ func (m *Mixer) elapsed() time.Duration { return time.Duration(m.env.Mesh() - m.
 
 func (m *Mixer) onAccept(from wire.Peer, accept *wire.Swap) {
 	i := slices.IndexFunc(m.lines, func(n line) bool { return n.offered && n.sequence == accept.Sequence })
-	if i < 0 || m.lines[i].state == booked || m.roll != nil && m.roll.frozen || !accept.Empty && (m.lines[i].attempt < m.attempt || !m.checked(accept.Amount)) {
+	if i < 0 || m.lines[i].state == booked || m.roll.isFrozen() || !accept.Empty && (m.lines[i].attempt < m.attempt || !m.checked(accept.Amount)) {
 		return
 	}
 	n, e := &m.lines[i], m.env

@@ -76,7 +76,7 @@ func (m *Mixer) hold(h *holding, r wire.Record) int {
 	if h != &m.own && indexOf(m.own.records, r.Name) < 0 {
 		m.take(r)
 	}
-	if m.roll != nil && m.roll.frozen && (h == &m.own || m.ward(h.ward).inSeal.cleared) {
+	if m.roll.isFrozen() && (h == &m.own || m.ward(h.ward).inSeal.cleared) {
 		r.Late = m.attempt
 	}
 	if h == &m.own {
@@ -269,7 +269,7 @@ func (m *Mixer) stepHolding(h *holding) {
 			if h.answered>>place&1 != 0 {
 				to = min(len(h.records), from+wire.MaxRecords)
 			}
-			m.env.Send(addr, &wire.Copy{Head: m.head(), Ward: h.ward, From: uint16(from), Records: h.records[from:to]})
+			m.env.Send(addr, &wire.Copy{Head: m.head(), Ward: h.ward, From: uint16(from), Records: h.records[from:to], Wards: m.familiesFor(h, place)})
 		}
 	}
 }

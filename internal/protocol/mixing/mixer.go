@@ -295,10 +295,7 @@ func (m *Mixer) fromMixer(from wire.Peer, message wire.AmongMixers) {
 
 func (m *Mixer) inSeal(r *rollCall, from wire.Peer, message wire.InSeal) {
 	if swap, ok := message.(*wire.Seal); ok {
-		if reply := r.OnSeal(m.env, swap); reply != nil && !r.out {
-			reply.Sealing = m.sealing(r)
-			m.env.Send(from.Addr, reply)
-		}
+		m.onSeal(r, from, swap)
 		return
 	}
 	if r != m.roll || m.over {

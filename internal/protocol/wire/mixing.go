@@ -38,6 +38,8 @@ type Copy struct {
 	Records []Record
 	// Estates are those that the mixer has inherited, which its own heir inherits too.
 	Estates []Estate
+	// Wards are those that the mixer is executor for. Only its first copy has them.
+	Wards Families
 }
 
 // MaxEstates is how many a mixer can pass on.
@@ -60,6 +62,7 @@ func (m *Copy) code(c *codec) {
 	fixed(c, &m.From, 2)
 	list(c, &m.Records, MaxRecords, (*Record).code)
 	list(c, &m.Estates, MaxEstates, (*Estate).code)
+	m.Wards.code(c)
 }
 
 // Copied says how many of those records and estates the executor at Place holds.
