@@ -18,8 +18,8 @@ type ledger struct {
 	// since collects the changes after the balance was reported in a roll call. It is nil at other times.
 	since   *tally.Vector
 	scratch *tally.Vector
-	// newcomers is this mixer's share of the records that are marked so, and joining of the routers that are too young to have one.
-	newcomers, joining float64
+	// newcomers is this mixer's share of the records that are marked so.
+	newcomers float64
 }
 
 // line is one exchange.
@@ -67,7 +67,6 @@ func (l *ledger) credit(e tally.Entry) {
 
 func (l *ledger) move(a wire.Amount, sign float64) {
 	l.newcomers += sign * float64(a.Newcomers)
-	l.joining += sign * float64(a.Joining)
 	if l.balance.AddHalf(a.Half, sign); l.since != nil {
 		l.since.AddHalf(a.Half, sign)
 	}
@@ -163,9 +162,7 @@ func (l *ledger) net(n *line) *tally.Vector {
 func (l *ledger) sum(records ...wire.Record) *tally.Vector {
 	l.scratch.Reset()
 	for _, r := range records {
-		if !r.Joining {
-			l.scratch.AddEntry(r.Entry)
-		}
+		l.scratch.AddEntry(r.Entry)
 	}
 	return l.scratch
 }

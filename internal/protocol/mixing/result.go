@@ -26,7 +26,7 @@ func (m *Mixer) stepSeal(r *rollCall) {
 	if r != m.roll && r.Hopeless() {
 		return
 	}
-	if r == m.roll && r.in && m.since.Weight() != 0 && !m.gathering(r) {
+	if r == m.roll && r.in && (m.since.Weight() != 0 || m.since.Joining() != 0) && !m.gathering(r) {
 		m.reportChanges(r) // a record that came late
 	}
 	// A mixer that holds none of the candidate's token has no path to those whose terms it would need.
