@@ -12,6 +12,9 @@ type Number struct {
 	Served           bool
 }
 
+// AtMostOne reports whether a count is proven to be under two.
+func (n Number) AtMostOne() bool { return n.Served && n.High < 2 }
+
 // Span is a range that holds the truth, with no one value to stand for it. The zero Span missed its bound.
 type Span struct {
 	Low, High float64

@@ -28,8 +28,6 @@ func AnswerOf(r *protocol.Result, length time.Duration) *tidepool.Answer {
 		Heading: headingOf(r, length),
 		Figures: tally.LayoutOf(r.Revision.Questions).Figures(r.Totals),
 	}
-	answer.Scope.Alone = r.Partition && coversOne(answer)
+	answer.Scope.Alone = r.Partition && answer.Count.AtMostOne()
 	return answer
 }
-
-func coversOne(a *tidepool.Answer) bool { return a.Count.Served && a.Count.High < 2 }

@@ -100,7 +100,7 @@ func (c *answerCache) get(result *protocol.Result) (*rendered, error) {
 	}
 	answer := AnswerOf(result, c.epoch)
 	// A mesh of one is labeled whole, and only the router knows whether others are about to be counted.
-	if coversOne(answer) && len(c.node.Status().Links) == 0 {
+	if answer.Count.AtMostOne() && len(c.node.Status().Links) == 0 {
 		answer.Scope.Alone = true
 	}
 	out, err := jsonReply(http.StatusOK, answer)

@@ -78,7 +78,7 @@ type point struct {
 	Figures   figures         `json:"figures,omitempty"`
 }
 
-func (p point) alone() bool { return p.Partition && p.Count.number().High < 2 }
+func (p point) alone() bool { return p.Partition && p.Count.number().AtMostOne() }
 
 // outweighs reports whether p should stand for a step instead of q. A router alone knows nothing of the mesh.
 func (p point) outweighs(q point) bool {

@@ -8,7 +8,8 @@ var opposites = map[string]string{
 	"cheaper": "dearer", "better": "worse", "worse": "better", "newer": "older", "older": "newer", "cooler": "warmer",
 }
 
-// Comparatives returns the words for a lesser and a greater value. Less loss is better even if the mesh file does not say so.
+// Comparatives returns the words for a lesser and a greater value.
+// Mesh files of earlier releases have a field "loss" without a word, and only a signed revision could give it one.
 func (f *Field) Comparatives() (lower, higher string) {
 	if lower = f.Lower; lower == "" && f.Name == "loss" {
 		lower = "better"
