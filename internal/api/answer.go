@@ -14,8 +14,11 @@ func EpochOf(id protocol.EpochID, length time.Duration) tidepool.Epoch {
 	return tidepool.Epoch{ID: int64(id), Start: id.Start(length), End: id.End(length)}
 }
 
+// SideName is how an answer's scope names a side.
+func SideName(side uint64) string { return fmt.Sprintf("%016x", side) }
+
 func headingOf(r *protocol.Result, length time.Duration) tidepool.Heading {
-	scope := tidepool.Scope{Kind: tidepool.ScopeWhole, Side: fmt.Sprintf("%016x", r.Side), UsualCount: int64(r.UsualCount), Joining: int64(r.Joining)}
+	scope := tidepool.Scope{Kind: tidepool.ScopeWhole, Side: SideName(r.Side), UsualCount: int64(r.UsualCount), Joining: int64(r.Joining)}
 	if r.Partition {
 		scope.Kind, scope.Since = tidepool.ScopePartition, r.Since.End(length)
 	}
