@@ -4,13 +4,18 @@
 groups:
   - name: tidepool
     rules:
-      # Taking the maximum over the scraped nodes follows the larger side of a cut.
-      # A node that is alone knows nothing of the regions.
+      # A node that refuses keeps its last count for two minutes, so that a smaller side does not speak for it.
+      - record: tidepool:largest_side:low
+        expr: max by (mesh) (last_over_time(tidepool_nodes{bound="low"}[2m]) and on (job, instance) tidepool_converged)
+
+      # The regions as the largest side of a cut sees them. A node that is alone knows nothing of them.
       # Change "region" if your mesh file calls the field something else.
       - record: tidepool:region_nodes:served
         expr: |
           max by (mesh, category, bound) (
-            tidepool_category_nodes{field="region"} unless on (job, instance) tidepool_alone == 1
+            tidepool_category_nodes{field="region"}
+            unless on (job, instance) tidepool_alone == 1
+            unless on (job, instance) tidepool_nodes{bound="high"} < on (mesh) group_left tidepool:largest_side:low
           )
 
       # An outage may cost a few answers, which with a long epoch is hours. Holding the
@@ -33,7 +38,7 @@ groups:
           summary: "{{ $labels.category }} has lost at least {{ $value }} routers"
           description: >-
             A quarter or more of the region's routers have left {{ $labels.mesh }} in the last 30 minutes.
-            They are down, or cut off from every node that Prometheus scrapes.
+            They are down, or cut off from the largest side that Prometheus scrapes.
 
       # A refusal leaves a gap in the series, which must not end the alert in the middle of a cut.
       # A node that has stopped answering scrapes, or is alone, has an alert of its own.

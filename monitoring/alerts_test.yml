@@ -107,3 +107,28 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{alertname="TidepoolNodeAlone"}', value: 1}]
+
+  - name: a region that is cut off with a scraped node in it has dropped, and no other has while the larger side refuses
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_converged{instance="large",mesh="m"}', values: 1x4 0 1x4}
+      - {series: 'tidepool_converged{instance="small",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_nodes{instance="large",mesh="m",bound="low"}', values: 40x4 stale 30x4}
+      - {series: 'tidepool_nodes{instance="large",mesh="m",bound="high"}', values: 40x4 stale 30x4}
+      - {series: 'tidepool_category_nodes{instance="large",mesh="m",field="region",category="north",bound="low"}', values: 30x4 stale 30x4}
+      - {series: 'tidepool_category_nodes{instance="large",mesh="m",field="region",category="north",bound="high"}', values: 30x4 stale 30x4}
+      - {series: 'tidepool_category_nodes{instance="large",mesh="m",field="region",category="west",bound="low"}', values: 10x4 stale 0x4}
+      - {series: 'tidepool_category_nodes{instance="large",mesh="m",field="region",category="west",bound="high"}', values: 10x4 stale 0x4}
+      - {series: 'tidepool_nodes{instance="small",mesh="m",bound="low"}', values: 40x4 10x5}
+      - {series: 'tidepool_nodes{instance="small",mesh="m",bound="high"}', values: 40x4 10x5}
+      - {series: 'tidepool_category_nodes{instance="small",mesh="m",field="region",category="north",bound="low"}', values: 30x4 0x5}
+      - {series: 'tidepool_category_nodes{instance="small",mesh="m",field="region",category="north",bound="high"}', values: 30x4 0x5}
+      - {series: 'tidepool_category_nodes{instance="small",mesh="m",field="region",category="west",bound="low"}', values: 10x10}
+      - {series: 'tidepool_category_nodes{instance="small",mesh="m",field="region",category="west",bound="high"}', values: 10x10}
+    promql_expr_test:
+      - expr: count by (category) (ALERTS{alertname="TidepoolRegionDrop"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (category) (ALERTS{alertname="TidepoolRegionDrop"})
+        eval_time: 8m
+        exp_samples: [{labels: '{category="west"}', value: 1}]

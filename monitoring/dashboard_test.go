@@ -51,6 +51,8 @@ func scraped(instance string, routers, uplink, partition, alone float64) map[str
 	for name, value := range map[string]float64{
 		`converged{`: 1, `answer_partition{`: partition, `alone{`: alone, `nodes{bound="value",`: routers,
 		`category_nodes{field="region",category="north",bound="value",`:              routers,
+		`category_nodes{field="region",category="north",bound="low",`:                routers,
+		`category_nodes{field="region",category="north",bound="high",`:               routers,
 		`group_mean{field="uplink_mbps",by="region",category="north",bound="value",`: uplink,
 		`field_percentile{field="uplink_mbps",percentile="50",bound="low",`:          uplink,
 		`field_percentile{field="uplink_mbps",percentile="50",bound="high",`:         uplink,
@@ -60,11 +62,20 @@ func scraped(instance string, routers, uplink, partition, alone float64) map[str
 	return series
 }
 
+func inTheWest(series map[string]float64) map[string]float64 {
+	moved := map[string]float64{}
+	for name, value := range series {
+		moved[strings.Replace(name, "north", "west", 1)] = value
+	}
+	return moved
+}
+
 func TestDashboardShowsOneSideAndIsNeverGreenForLackOfData(t *testing.T) {
 	promtool := testenv.NeedProgram(t, "promtool")
 	const problems, answering, scope = "Problems (stat A)", "Scraped nodes with an answer (stat A)", "Scope (stat A)"
 	down := map[string]float64{`up{job="tidepool",instance="down"}`: 0}
 	whole, alone := scraped("a", 16, 20, 0, 0), scraped("c", 1, 5, 1, 1)
+	noneInTheWest := map[string]float64{`tidepool_category_nodes{field="region",category="west",bound="high",job="tidepool",instance="a",mesh="lanternmesh"}`: 0}
 	for name, c := range map[string]struct {
 		targets []map[string]float64
 		want    map[string]float64
@@ -74,6 +85,9 @@ func TestDashboardShowsOneSideAndIsNeverGreenForLackOfData(t *testing.T) {
 		"all are down":   {[]map[string]float64{down}, map[string]float64{problems: 1, answering: 0}},
 		"one is alone":   {[]map[string]float64{whole, alone}, map[string]float64{scope: 0}},
 		"only one alone": {[]map[string]float64{alone}, map[string]float64{scope: 2}},
+		"a region cut off": {[]map[string]float64{whole, inTheWest(scraped("b", 4, 100, 1, 0)), noneInTheWest}, map[string]float64{
+			"Routers missing, by $category (timeseries A)": 4,
+		}},
 		"a cut": {[]map[string]float64{scraped("a", 12, 20, 1, 0), scraped("b", 4, 100, 1, 0), alone}, map[string]float64{
 			scope: 1, "Routers by $category (timeseries A)": 12, "Mean $field by $category (timeseries A)": 20,
 			"Percentiles of $field (timeseries A)": 20, "Percentiles of $field (timeseries B)": 20,
