@@ -77,6 +77,8 @@ type Losses struct {
 	Unplaced *Span `json:"unplaced,omitempty"`
 	// Late is set if the partition began before this node knew the regions' sizes.
 	Late bool `json:"late,omitempty"`
+	// Empty lists the regions with no router in reach that might hold the Unplaced. They may never have had any.
+	Empty []string `json:"empty,omitempty"`
 	// CutOff lists the times that this router was alone or on a side of under half, the latest first.
 	CutOff []Cut `json:"cut_off,omitempty"`
 }

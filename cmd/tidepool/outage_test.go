@@ -41,7 +41,7 @@ func TestAnOutageHasOneTimeAndARestartedRouterGuessesNoRegion(t *testing.T) {
 
 	restarted := m.start(routers[1].crash())
 	restarted.awaitSide(6)
-	contains(t, restarted.query("stats"), "4 of the usual 10 routers, short "+since, "does not know the region of 4")
+	contains(t, restarted.query("stats"), "4 of the usual 10 routers, short "+since, "does not know the region of 4", "reaches no router in south, west")
 }
 
 func TestTheLastRouterSaysThatItIsAlone(t *testing.T) {

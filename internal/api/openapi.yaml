@@ -541,6 +541,7 @@ components:
         past: {type: array, items: {$ref: "#/components/schemas/Loss"}, description: "The last eight that ended, the latest first."}
         unplaced: {$ref: "#/components/schemas/Span"}
         late: {type: boolean, description: The partition began before this node knew the regions' sizes.}
+        empty: {type: array, items: {type: string}, description: Regions with no router in reach that might hold the unplaced. They may never have had any.}
         cut_off: {type: array, items: {$ref: "#/components/schemas/Cut"}, description: Those of a minority.}
 
     Loss:

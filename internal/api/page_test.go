@@ -292,7 +292,7 @@ func TestPageOfAJoinerInAnOutageSaysWhatItDoesNotKnow(t *testing.T) {
 	lines := slices.Concat(fourLines, fourLines)
 	node.serve(node.side(firstEpoch, lines, 14, firstEpoch-10))
 	page := node.openPage(t)
-	page.Shows("6 of the usual 14 routers missing; short since", "does not know the region of those missing")
+	page.Shows("6 of the usual 14 routers missing; short since", "does not know the region of those missing", "It reaches no router in east, west.")
 	node.serve(node.side(firstEpoch+1, lines[:7], 14, firstEpoch-10))
 	page.Shows("south: 1 more missing since", "does not know the region of the other 6", "1 or more missing")
 	page.Check("joiner")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"tidepool.example/tidepool"
 )
@@ -50,6 +51,9 @@ func describeCurrent(losses tidepool.Losses) (lines []string) {
 			line += ": it was not there when they went missing"
 		}
 		lines = append(lines, line)
+	}
+	if len(losses.Empty) > 0 {
+		lines = append(lines, "it reaches no router in "+strings.Join(losses.Empty, ", "))
 	}
 	return lines
 }

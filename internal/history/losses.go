@@ -221,6 +221,17 @@ func (l *losses) current() (out []tidepool.Loss) {
 	return out
 }
 
+// empty lists the regions that have no router and no open loss: all that a latecomer can tell of where an outage is.
+func (l *losses) empty() (groups []string) {
+	now := l.newest().groups
+	for _, group := range slices.Sorted(maps.Keys(now)) {
+		if _, open := l.open[group]; !open && now[group].Served && now[group].High < 1 {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
 // unplaced bounds the routers that a partition lacks beyond its losses, or is nil if they may be next to none.
 func unplaced(c census, current []tidepool.Loss) *tidepool.Span {
 	usual := float64(c.scope.UsualCount)

@@ -36,6 +36,9 @@ func (f *feed) expect(want string) {
 	if losses.Unplaced != nil {
 		parts = append(parts, fmt.Sprintf("%.0f unplaced, late %v", losses.Unplaced.Low, losses.Late))
 	}
+	if len(losses.Empty) > 0 {
+		parts = append(parts, fmt.Sprint("none in ", losses.Empty))
+	}
 	for _, c := range losses.CutOff {
 		parts = append(parts, fmt.Sprintf("on a side of %.0f%s", c.Fewest.Value, when(c.Since, c.Until, c.Undated)))
 	}
@@ -115,7 +118,7 @@ func TestChurnDoubtAndMovesBetweenRegionsAreNoLoss(t *testing.T) {
 }
 
 func TestARestartInAnOutageComparesOnlyWithAMeshOfTheUsualSize(t *testing.T) {
-	for usual, want := range map[int64]string{48: "r1 8-8 of 8 undated", 53: "13 unplaced, late true"} {
+	for usual, want := range map[int64]string{48: "r1 8-8 of 8 undated", 53: "13 unplaced, late true; none in [r1]"} {
 		f := newFeed(t, 20*time.Minute, 2)
 		f.run(day, 40, 8)
 		saved, _ := f.Due(f.now, day)
@@ -142,6 +145,17 @@ func TestAJoinerInAnOutageClaimsOnlyWhatItSaw(t *testing.T) {
 	f.fall(48)
 	f.run(10*time.Minute, 20, 16, 0)
 	f.expect("r2 12-12 of 12 since 41")
+}
+
+func TestAJoinerInAnOutageNamesTheRegionsThatHaveNoRouter(t *testing.T) {
+	f := newFeed(t, 2*time.Minute, 3)
+	f.fall(48)
+	f.skip(10 * time.Minute)
+	f.run(10*time.Minute, 20, 16, 0)
+	f.expect("12 unplaced, late true; none in [r2]")
+	f.heal()
+	f.run(10*time.Minute, 20, 16, 0)
+	f.expect("")
 }
 
 func TestARouterAloneBlamesNoRegion(t *testing.T) {

@@ -63,5 +63,8 @@ func (v *vantage) public() tidepool.Losses {
 		out.Current = v.current()
 		out.Unplaced, out.Late = unplaced(v.newest(), out.Current), v.late
 	}
+	if out.Late && out.Unplaced != nil {
+		out.Empty = v.empty()
+	}
 	return out
 }

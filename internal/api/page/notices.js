@@ -50,7 +50,7 @@ function missing(data) {
     : "This router sees only part of the mesh";
   const madeUp = current.reduce((sum, loss) => sum + loss.missing.low, 0) > scope.usual_count - count.low && "Routers have joined elsewhere, which makes up part of the number.";
   const cause = 2 * count.high < scope.usual_count ? "This router is on the smaller side, so the fault may well be near it." : "They are down, or cut off from this router.";
-  return notice("missing", "cut", heading, lines, outages.unplaced(losses), madeUp,
+  return notice("missing", "cut", heading, lines, outages.unplaced(losses), outages.empty(losses), madeUp,
     `${cause} The figures below are right for the ${words.about(count)} that it can reach.`);
 }
 

@@ -25,6 +25,8 @@ export function unplaced({ unplaced: n, late, by, current }) {
   return n && `This router does not know the ${by.replaceAll("_", " ")} of ${current ? `the other ${about(n)}` : "those missing"}${why}.`;
 }
 
+export const empty = ({ empty: groups }) => groups && `It reaches no router in ${groups.join(", ")}.`;
+
 export function cutOff({ alone, fewest, usual_count, since, until, undated }, at) {
   const how = alone ? "was cut off from all others" : `reached only ${about(fewest)} of the usual ${usual_count.toLocaleString("en")}`;
   return `This router ${how} from ${at(since)}${undated ? ` or earlier, until ${at(until)}` : `, ${lasting(since, until)}`}.`;
