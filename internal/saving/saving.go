@@ -18,6 +18,9 @@ const retryWriteAfter = 2 * time.Hour
 // With under fewContacts, a router saves its links too. In a tiny mesh there may be no stranger to prove that they can be dialed.
 const fewContacts = 8
 
+// Any of under enoughContacts on the disk may be the last that runs when the router comes back.
+const enoughContacts = 16
+
 // StateOf is what a node would have saved now.
 func StateOf(node *protocol.Node, join []string, now protocol.Instant) State {
 	current := State{Saved: node.Saved(), Join: join}
@@ -101,7 +104,7 @@ func (s *Saver) urgency(current State) (urgency store.Urgency, due bool) {
 	case countMoved(was.Count, is.Count) && !mayWait(was, is):
 		return store.ForCount, true
 	default:
-		return store.ForContacts, s.damaged || halfNew(s.onDisk.Contacts, current.Contacts)
+		return store.ForContacts, s.damaged || outdated(s.onDisk.Contacts, current.Contacts, is.Count != 0 && !countMoved(is.Before, is.Count))
 	}
 }
 
@@ -130,8 +133,8 @@ func mayWait(was, is protocol.Memory) bool {
 	return before != 0 && countMoved(is.Before, is.Count) && (count < before || count > before+2) && 2*count < 3*uint64(max(was.Count, was.Usual))
 }
 
-// halfNew reports whether the contacts have doubled, or turned over as much.
-func halfNew(old, current []protocol.Contact) bool {
+// outdated reports whether the contacts have doubled or turned over as much, or have settled with some that a short list on the disk lacks.
+func outdated(old, current []protocol.Contact, settled bool) bool {
 	known := make(map[netip.AddrPort]bool, len(old))
 	for _, c := range old {
 		known[c.Addr] = true
@@ -142,5 +145,5 @@ func halfNew(old, current []protocol.Contact) bool {
 			fresh++
 		}
 	}
-	return fresh > 0 && 2*fresh >= len(current)
+	return fresh > 0 && (2*fresh >= len(current) || settled && len(current)-fresh < enoughContacts)
 }

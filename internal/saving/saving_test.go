@@ -89,6 +89,14 @@ func TestWhatIsWorthAWrite(t *testing.T) {
 	}
 }
 
+func TestAShortListOfContactsIsKeptWholeOnceTheCountHasSettled(t *testing.T) {
+	s := restarted(openStore(t))
+	s.Consider(stateOf(1, 4, 7), 0, someDay)
+	if s.Consider(stateOf(1, 5, 7, 7), 0, someDay); len(s.OnDisk().Contacts) != 5 {
+		t.Errorf("the disk has %d of 5 contacts", len(s.OnDisk().Contacts))
+	}
+}
+
 func TestACutIsSavedAfterCountsHaveSpentTheirWrites(t *testing.T) {
 	disk := openStore(t)
 	s := restarted(disk)
