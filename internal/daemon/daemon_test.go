@@ -15,6 +15,7 @@ import (
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/store"
 )
 
@@ -122,6 +123,32 @@ func TestRouterWithNoWayToReachAnyoneSaysSo(t *testing.T) {
 		})
 		run(t, Config{Join: []string{d.wire.socket.local.String()}})
 		await(t, d, "stopped saying so", func(s tidepool.Status) bool { return !hasProblem("no_contacts")(s) })
+	}
+}
+
+func TestHubThatHasNeverReachedTheOtherRefusesAndSaysSo(t *testing.T) {
+	var ports fleet.Ports
+	hubs := make([]string, 2)
+	for i := range hubs {
+		addr, err := ports.Next()
+		if err != nil {
+			t.Fatal(err)
+		}
+		hubs[i] = addr
+	}
+	first := run(t, Config{Listen: hubs[0], Join: hubs})
+	home := run(t, Config{Join: hubs})
+	await(t, first, "ran for three epochs", func(s tidepool.Status) bool { return s.UptimeSeconds > 3*s.EpochSeconds })
+	for _, d := range []*Daemon{first, home} {
+		if result, refusal := d.Latest(); result != nil || refusal.Reason != protocol.ReasonNotJoined {
+			t.Errorf("with one hub unreached, a router serves %+v, or refuses because %v", result, refusal.Reason)
+		}
+	}
+	if s := first.Status(); hasProblem("no_contacts")(s) || !strings.Contains(fmt.Sprint(s.Problems), "has never reached "+hubs[1]) {
+		t.Errorf("the hub's problems are %v", s.Problems)
+	}
+	for _, d := range []*Daemon{run(t, Config{Listen: hubs[1], Join: hubs}), first, home} {
+		await(t, d, "was counted", func(s tidepool.Status) bool { return s.Counted && !hasProblem("no_peers")(s) })
 	}
 }
 

@@ -86,6 +86,20 @@ func (all seeds) unresolved() error {
 	return nil
 }
 
+// named lists, as they were configured, the contacts that have one of some addresses or none yet.
+func (all seeds) named(addrs []netip.AddrPort) string {
+	var names []string
+	for _, s := range all {
+		switch listed := slices.ContainsFunc(s.addrs, func(a netip.AddrPort) bool { return slices.Contains(addrs, a) }); {
+		case listed && s.name == "":
+			names = append(names, s.addrs[0].String())
+		case listed || len(s.addrs) == 0:
+			names = append(names, fmt.Sprintf("%s:%d", s.name, s.port))
+		}
+	}
+	return strings.Join(names, " and ")
+}
+
 // whyAlone explains how a node came to found a mesh of one.
 func (all seeds) whyAlone() string {
 	if len(all) == 0 {

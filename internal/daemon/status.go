@@ -111,7 +111,12 @@ func (d *Daemon) diagnoseFormat(found *problems, now protocol.Instant, health pr
 }
 
 func (d *Daemon) diagnoseNetwork(found *problems, now protocol.Instant, health protocol.Status) {
-	if saving.Isolated(health) && now > d.cfg.Mesh.Epoch/2 {
+	switch settled := now > d.cfg.Mesh.Epoch/2; {
+	case settled && len(health.Awaited) > 0:
+		found.add("no_peers", "this router is one of its own contacts, and has never reached %s, so it cannot tell whether a mesh runs there. "+
+			"Check that the other runs and is reachable over UDP, with the same key (this one uses %s), mesh name and epoch length; "+
+			"or, to begin a mesh without it, take it out of this router's contacts", d.seeds.named(health.Awaited), d.keys.Keys[0])
+	case settled && saving.Isolated(health):
 		found.add("no_peers", "no contact answers. Either none is reachable over UDP, or this node has the wrong key "+
 			"(it uses %s), mesh name, epoch length or packet format, to which peers stay silent", d.keys.Keys[0])
 	}

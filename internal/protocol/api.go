@@ -122,7 +122,9 @@ type Role struct {
 
 // Status is a node's health.
 type Status struct {
-	Joined      bool
+	Joined bool
+	// Awaited are the other hubs that this one must reach before it may begin a mesh. One with port 0 is a name that has not resolved.
+	Awaited     []netip.AddrPort
 	Links       []netip.AddrPort
 	Contacts    int
 	ClockOffset time.Duration // mesh time minus the router's own clock

@@ -19,7 +19,7 @@ const (
 
 var reasonTexts = [reasonCount]string{
 	ReasonNone:       "ok",
-	ReasonNotJoined:  "not joined: no contact has answered yet",
+	ReasonNotJoined:  "not joined: no contact that is in the mesh has answered yet",
 	ReasonStarting:   "starting: no whole epoch has been answered since this node started",
 	ReasonUnfinished: "the pass did not finish in time",
 	ReasonSearching:  "cut off, and still searching for the other routers on this side",

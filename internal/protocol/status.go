@@ -17,6 +17,9 @@ func (n *Node) Status(now Instant) Status {
 	if p, o := &n.passes[(coming-1)%2], n.find(coming-1); p.begun && o != nil && o.reason != ReasonUnfinished {
 		s.LastPass = n.passStatus(p)
 	}
+	for _, hub := range n.sampler.Awaited() {
+		s.Awaited = append(s.Awaited, hub.AddrPort())
+	}
 	for link := range n.presence.Links {
 		s.Links = append(s.Links, link.Addr.AddrPort())
 	}

@@ -30,7 +30,7 @@ type seed struct {
 func (s *Sampler) Joined() bool { return s.joined }
 
 // SetSeeds replaces the addresses that are retried for ever. One with port 0 is a name that has not resolved.
-// A node with no seeds and no contacts begins a mesh, and so does one that finds itself among its seeds.
+// A node with no seeds and no contacts begins a mesh.
 func (s *Sampler) SetSeeds(addresses []wire.Address) {
 	seeds := make([]seed, len(addresses))
 	for i, a := range addresses {
@@ -42,6 +42,7 @@ func (s *Sampler) SetSeeds(addresses []wire.Address) {
 	}
 	s.seeds = seeds
 	s.joined = s.joined || len(seeds) == 0
+	s.found()
 }
 
 func (s *Sampler) seed(a wire.Address) *seed {
@@ -55,8 +56,30 @@ func (s *Sampler) isSeed(a wire.Address) bool { return s.seed(a) != nil }
 
 func (s *Sampler) foundOwnSeed(at wire.Address) {
 	if k := s.seed(at); k != nil && (s.port == 0 || s.port == at.Port) {
-		k.own, s.joined = true, true
+		k.own, k.answered, k.ready = true, true, true
+		s.found()
 	}
+}
+
+// hub reports whether the node is among its own seeds.
+func (s *Sampler) hub() bool {
+	return slices.ContainsFunc(s.seeds, func(k seed) bool { return k.own })
+}
+
+// found lets a hub begin a mesh once all of its seeds have answered. A silent one may be running the mesh behind a cut.
+func (s *Sampler) found() { s.joined = s.joined || s.hub() && len(s.Awaited()) == 0 }
+
+// Awaited lists the seeds that have never answered, if they keep a hub from beginning a mesh.
+func (s *Sampler) Awaited() (silent []wire.Address) {
+	if s.joined || !s.hub() {
+		return nil
+	}
+	for _, k := range s.seeds {
+		if !k.answered {
+			silent = append(silent, k.addr)
+		}
+	}
+	return silent
 }
 
 func (s *Sampler) noteSeed(from wire.Address, m *wire.Welcome) {
@@ -64,6 +87,7 @@ func (s *Sampler) noteSeed(from wire.Address, m *wire.Welcome) {
 	if k := s.seed(from); k != nil {
 		k.answered, k.ready = true, !m.Waiting
 		s.learn(wire.Contact{Addr: from, Kin: m.Kin})
+		s.found()
 	}
 }
 
