@@ -56,7 +56,6 @@ func New(cfg Config, host Host, now Instant) *Node {
 	}
 	n.steerClock()
 	n.presence = presence.New(&n.env, parts{n})
-	n.presence.Callees = len(cfg.Seeds) + len(cfg.Saved.Contacts)
 	for _, r := range cfg.Revisions[1:] {
 		n.revisions, _ = n.revisions.With(r, n.env.Schedule.Ended(n.env.Mesh()))
 	}
@@ -245,8 +244,9 @@ func (n *Node) dispatch(from wire.Peer, payload []byte) {
 		n.onOwnPacket(from.Addr)
 		return
 	}
-	n.sampler.Heard()
-	switch m := wire.Decode(payload).(type) {
+	message := wire.Decode(payload)
+	n.sampler.Heard(message)
+	switch m := message.(type) {
 	case *wire.Beat:
 		n.onBeat(from, m)
 	case wire.InPass:

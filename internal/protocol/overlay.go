@@ -20,8 +20,6 @@ const (
 	strayHops    = 3
 	// A few routers may be linked only with each other. Their new winner finds the rest by islandProbes, before a second slot has passed.
 	islandProbes = 6
-	// A line that loses 60% has company for flowingSlots in a row as a rule, and one that loses 90% seldom.
-	flowingSlots = 5
 	seekProbes   = 4
 )
 
@@ -42,6 +40,8 @@ type overlay struct {
 	checkedOffset meshtime.Time
 	// misjudged is the last slot in which a drift was found to have passed for a queue.
 	misjudged meshtime.Slot
+	// polled is the last slot in which a caller was asked for a vote that the clock lacked.
+	polled meshtime.Slot
 	// bridged is the last slot in which a link was made to another side.
 	bridged meshtime.Slot
 }
@@ -95,10 +95,7 @@ func (n *Node) onBeat(from wire.Peer, m *wire.Beat) {
 	if m.Bye && m.Picked && n.presence.Linked(from.ID) {
 		n.noteLeave()
 	}
-	// A beat of an earlier slot may be a copy from before a cut.
-	if n.presence.OnBeat(from, m); m.Slot == uint16(n.presence.Slot()) {
-		n.noteLine(from.ID, n.presence.Unheard(from.ID))
-	}
+	n.presence.OnBeat(from, m)
 	if m.Bye || !n.presence.Linked(from.ID) {
 		return
 	}
@@ -106,6 +103,7 @@ func (n *Node) onBeat(from wire.Peer, m *wire.Beat) {
 	if n.presence.Skewed() {
 		n.checkClock()
 	}
+	n.poll(from)
 	if m.Slot == uint16(n.presence.Slot()) {
 		if n.overlay.differing <<= 1; m.Questions != n.overlay.digest {
 			n.overlay.differing |= 1
@@ -117,16 +115,11 @@ func (n *Node) onBeat(from wire.Peer, m *wire.Beat) {
 	}
 }
 
-// noteLine tells the sampler what a fresh packet says of the line, by how many slots in a row have had company before it.
-func (n *Node) noteLine(from NodeID, unheard bool) {
-	slots := meshtime.Slot(0)
-	for slots < flowingSlots && n.presence.Shared(n.presence.Slot()-1-slots) != 0 {
-		slots++
-	}
-	if slots == flowingSlots {
-		n.sampler.Flowing()
-	} else {
-		n.sampler.Trickled(from, slots == 0, unheard)
+// poll asks a caller for a vote that the clock lacks. One that strangers cannot reach is no contact, so no other probe would.
+func (n *Node) poll(caller wire.Peer) {
+	if slot := n.presence.Slot(); n.overlay.polled != slot && !n.env.Congested() && n.env.Clock.Wants(caller.ID) {
+		n.overlay.polled = slot
+		n.sampler.Probe(caller.Addr, 0)
 	}
 }
 
@@ -166,7 +159,6 @@ func (n *Node) onProbe(from wire.Peer, m *wire.Probe) {
 		n.welcome(from, m, wire.Welcome{}) // which tells it so
 		return
 	}
-	n.noteLine(from.ID, n.presence.Marked())
 	var links []wire.Contact
 	for link, dialable := range n.presence.Links {
 		if dialable && link.ID != from.ID && m.Want > 0 {
@@ -181,6 +173,7 @@ func (n *Node) onProbe(from wire.Peer, m *wire.Probe) {
 		w.Hint = n.preparing().hintFor(from.Addr)
 	}
 	n.welcome(from, m, w)
+	n.poll(from)
 }
 
 func (n *Node) welcome(to wire.Peer, m *wire.Probe, w wire.Welcome) {
@@ -206,9 +199,6 @@ func (n *Node) onWelcome(from wire.Peer, m *wire.Welcome) {
 		e.NoteTrip(trip)
 		n.preparing().hear(from.Addr, m.Hint, false)
 	}
-	if trip < e.Schedule.SlotLength()/2 {
-		n.noteLine(from.ID, false)
-	}
 	met := n.sampler.OnWelcome(from, m)
 	offset := meshtime.Time(m.Mesh * int64(time.Millisecond)).Add(trip/2 - e.Now)
 	e.Clock.Add(meshtime.Sample{
@@ -222,16 +212,19 @@ func (n *Node) onWelcome(from wire.Peer, m *wire.Welcome) {
 		n.checkClock()
 	}
 	if n.size() > 0 {
-		e.Clock.Keep(max(n.size()-1, n.presence.Count(), 1))
+		e.Clock.Keep(max(n.size()-1, n.presence.Count(), 1), e.Now-e.Schedule.Part(2))
 	}
 	n.keepTime()
 	if n.memory.Epoch == 0 && m.Memory.Epoch != 0 {
 		n.remember(m.Memory, false)
 	}
+	// A peer on another time drops beats, and they would use up its allowance for the probes that can settle the matter.
+	if time.Duration(offset-e.Clock.At(0)).Abs() > e.Schedule.Part(2) {
+		return
+	}
 	for i := range n.passes {
 		n.passes[i].client.OnWelcome(e, from.Addr, m.Nonce, trip)
 	}
-	n.presence.Vouch(e.Schedule.SlotAt(meshtime.Time(m.Mesh*int64(time.Millisecond))), m.Winner)
 	own := n.presence.Settled(n.presence.Slot() - 1)
 	otherSide, good := own != 0 && m.Winner != 0 && own != m.Winner, m.Dialable && m.Able && m.Room
 	bridge := otherSide && n.presence.Room() && n.overlay.bridged != n.presence.Slot() && !e.Congested()

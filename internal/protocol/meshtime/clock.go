@@ -14,6 +14,8 @@ const (
 	quorum = 5
 	// No clock that keeps a router in step is slow by more than one part in slowestClock.
 	slowestClock = 100
+	// Wall clocks move the offset only to where most of them lie, to within spreadMargins or one part in leapShare of the way.
+	spreadMargins, leapShare = 120, 16
 	// unset is where mesh time starts on a router with no clock, clear of negative slots.
 	unset = Time(24 * time.Hour)
 )
@@ -78,13 +80,21 @@ func (c *Clock) Forget(before time.Duration) {
 	c.samples = slices.DeleteFunc(c.samples, func(s Sample) bool { return s.At < before })
 }
 
-// Keep drops all but the newest few votes, since a side with few routers has no more.
-func (c *Clock) Keep(count int) {
-	c.samples = slices.Delete(c.samples, 0, max(len(c.samples)-count, 0))
+// Keep drops all but the newest few votes, since a side with few routers has no more. Those taken since an instant stay,
+// or routers that a wrong clock has split off would go by the count of their own piece.
+func (c *Clock) Keep(count int, since time.Duration) {
+	for len(c.samples) > count && c.samples[0].At < since {
+		c.samples = slices.Delete(c.samples, 0, 1)
+	}
 }
 
 // Votes is how many peers vote.
 func (c *Clock) Votes() int { return len(c.samples) }
+
+// Wants reports whether a peer's vote is missing while there are too few to outvote a wrong clock.
+func (c *Clock) Wants(peer wire.NodeID) bool {
+	return len(c.samples) < quorum && !slices.ContainsFunc(c.samples, func(s Sample) bool { return s.Peer.ID == peer })
+}
 
 // Steer sets the offset from the votes and from the router's own wall clock, as an offset too.
 // Clocks within margin of each other agree. peers is how many could vote, as far as is known.
@@ -114,16 +124,15 @@ func (c *Clock) Steer(wall Time, hasWall bool, peers int, now, margin time.Durat
 	if later := meshes[len(meshes)/2]; len(meshes) != 2 || peers < quorum || time.Duration(later-c.offset) <= 4*margin {
 		c.offset = later
 	}
+	// But a peer whose time is this node's wall clock is a second witness to that. It may have outvoted its own, with peers that this node cannot ask.
+	if len(meshes) == 2 && hasWall && time.Duration(wall-was).Abs() > 4*margin {
+		if theirs := meshes[0] + meshes[1] - was; time.Duration(wall-theirs).Abs() <= margin {
+			c.offset = theirs
+		}
+	}
 	// One wall clock among peers that have none may be anything, so it does not rule them.
 	if 2*len(walls) > voting+1 && voting >= min(max(peers, len(c.samples)), quorum) {
-		quarter := (len(walls) + 1) / 4
-		c.offset = min(max(c.offset, walls[quarter]), walls[len(walls)-1-quarter])
-		// The quartiles may reach to a second bad clock, which must not hold out against a majority that agrees.
-		middle := walls[len(walls)/2]
-		differs := func(t Time) bool { return time.Duration(t-middle).Abs() > margin }
-		if all := len(walls); differs(c.offset) && 2*len(slices.DeleteFunc(walls, differs)) > all {
-			c.offset = middle
-		}
+		c.followWalls(walls, margin)
 		if voting >= quorum {
 			if c.outvoted = 0; hasWall && time.Duration(wall-c.offset).Abs() > 4*margin {
 				c.outvoted = wall
@@ -135,6 +144,30 @@ func (c *Clock) Steer(wall Time, hasWall bool, peers int, now, margin time.Durat
 		c.boundAt = 0
 	}
 	c.boundLag(now, margin)
+}
+
+// followWalls keeps the offset between the quartiles of the sorted wall clocks.
+func (c *Clock) followWalls(walls []Time, margin time.Duration) {
+	quarter, middle := (len(walls)+1)/4, walls[len(walls)/2]
+	target := min(max(c.offset, walls[quarter]), walls[len(walls)-1-quarter])
+	// The quartiles may reach to a second bad clock, which must not hold out against a majority that agrees.
+	if time.Duration(target-middle).Abs() > margin && mostWithin(walls, middle, margin) {
+		target = middle
+	}
+	// Among a few clocks that all differ, the middle one is as likely to be wrong as any.
+	if leap := time.Duration(target - c.offset).Abs(); mostWithin(walls, target, max(leap/leapShare, spreadMargins*margin)) {
+		c.offset = target
+	}
+}
+
+func mostWithin(walls []Time, t Time, margin time.Duration) bool {
+	near := 0
+	for _, wall := range walls {
+		if time.Duration(wall-t).Abs() <= margin {
+			near++
+		}
+	}
+	return 2*near > len(walls)
 }
 
 func (c *Clock) stillWrong(wall Time) bool {

@@ -127,7 +127,7 @@ func TestAnOutvotedClockDoesNotRuleUntilItIsSet(t *testing.T) {
 		clock.Add(vote(peer, right, right))
 		clock.Steer(right+hour, true, voters, 0, near)
 	}
-	clock.Keep(0)
+	clock.Keep(0, time.Second)
 	if clock.Steer(right+hour, true, 0, 0, near); clock.At(0) != right {
 		t.Errorf("alone, mesh time is %v out", time.Duration(clock.At(0)-right))
 	}
@@ -157,10 +157,29 @@ func TestOneVoteRulesOnlyWhereFewCanVote(t *testing.T) {
 	for peers, want := range map[int]Time{1: right + hour, voters: right} {
 		var clock Clock
 		clock.Add(vote(0, right, 0))
-		clock.Keep(0)
+		clock.Keep(0, time.Second)
 		clock.Add(vote(1, right+hour, 0))
 		if clock.Steer(0, false, peers, 0, near); clock.At(0) != want {
 			t.Errorf("among %d peers, mesh time is %v out", peers, time.Duration(clock.At(0)-want))
+		}
+	}
+}
+
+func TestTheMiddleOfThreeClocksThatAllDifferDoesNotRule(t *testing.T) {
+	var clock Clock
+	clock.Add(vote(0, right, right))
+	clock.Add(vote(1, right, right+hour))
+	if clock.Steer(right+3*hour, true, 2, 0, near); clock.At(0) != right {
+		t.Errorf("mesh time is %v out", time.Duration(clock.At(0)-right))
+	}
+}
+
+func TestARouterFollowsItsOnlyPeerBackToItsOwnWallClock(t *testing.T) {
+	var clock Clock
+	for _, mesh := range []Time{right + hour, right} { // the peer's own clock is outvoted in between
+		clock.Add(vote(0, mesh, right+hour))
+		if clock.Steer(right, true, 1, 0, near); clock.At(0) != mesh {
+			t.Errorf("mesh time is %v from the peer's", time.Duration(clock.At(0)-mesh))
 		}
 	}
 }

@@ -17,10 +17,6 @@ const (
 	fewContacts = 5
 	// greetings go out in each slot, until a router of a small mesh has met all.
 	greetings = 12
-	// A line that loses 90% each way leaves hopelessProbes in a row unanswered once in three million times.
-	hopelessProbes = 1500
-	// A line is fair once its replies exceed by fairReplies its runs of fewUnanswered probes, which such a line's never do.
-	fairReplies, fewUnanswered = 6, 4
 	// A nonce is the time of sending in these units, masked by the process's id.
 	nonceUnit = 16 * time.Microsecond
 	nonceMask = 1<<48 - 1
@@ -46,12 +42,7 @@ type Sampler struct {
 	search search
 	survey survey
 	news   news
-	// unanswered counts the probes since any packet came, and HeardAt is when that was.
-	unanswered int
-	HeardAt    time.Duration
-	// fairness rises to fairReplies, and sinceReply counts the probes since the last Welcome.
-	fairness, sinceReply int
-	trickle              trickle
+	solitude
 
 	// The walk probes a link of the peer that it probed before.
 	walkTo    wire.Address
@@ -92,34 +83,12 @@ func (s *Sampler) probe(to wire.Address, contact int, m wire.Probe) uint64 {
 	if !s.env.Send(to, &m) {
 		return m.Nonce // what was never sent proves no silence
 	}
-	if s.sinceReply++; s.sinceReply%fewUnanswered == 0 && s.fairness < fairReplies {
-		s.fairness = max(s.fairness-1, 0)
-	}
-	if s.unanswered++; contact >= 0 {
+	s.sinceHeard, s.sinceReply = s.sinceHeard+1, s.sinceReply+1
+	if contact >= 0 {
 		k := &s.contacts.all[contact]
 		k.state = k.state&^maxSilences | isMet | min(k.silences()+1, maxSilences)
 	}
 	return m.Nonce
-}
-
-// Heard notes that some packet has come.
-func (s *Sampler) Heard() { s.unanswered, s.HeardAt = 0, s.env.Now }
-
-// Swept reports whether a probe for each contact has been sent since any packet came.
-func (s *Sampler) Swept() bool { return s.unanswered >= len(s.contacts.all) }
-
-// Deserted reports whether every contact has been tried twice since any packet came, or any reply if the router has no company. The larger the mesh, the likelier
-// it is that the router's line only loses nearly everything, and a line that has never been fair is taken for such a one at any size.
-func (s *Sampler) Deserted(fairLine, company bool) bool {
-	needed := min(2*(s.side.Usual-1), hopelessProbes)
-	if s.HeardAt != 0 && !fairLine && s.fairness < fairReplies || s.trickle.lossy() {
-		needed = hopelessProbes
-	}
-	tried := s.unanswered
-	if !company && !s.trickle.lossy() {
-		tried = s.sinceReply // packets that only come in are from behind a one-way cut
-	}
-	return tried >= max(2*len(s.contacts.all), needed)
 }
 
 // Random is a contact that is thought to be alive, or none.
@@ -190,7 +159,6 @@ type Meeting struct {
 // OnWelcome takes in a Welcome that has passed RoundTrip.
 func (s *Sampler) OnWelcome(from wire.Peer, m *wire.Welcome) Meeting {
 	var met Meeting
-	s.fairness, s.sinceReply, s.trickle.mute = min(s.fairness+1, fairReplies), 0, false
 	s.noteSeed(from.Addr, m)
 	if m.Dialable || s.contacts.find(from.Addr) >= 0 {
 		met.Renew = s.heard(wire.Contact{Addr: from.Addr, Kin: m.Kin})
@@ -283,4 +251,5 @@ func (s *Sampler) doChores(lacking bool) {
 		s.probe(s.contacts.address(i), i, wire.Probe{})
 	}
 	s.recall(lacking)
+	s.proveSolitude()
 }

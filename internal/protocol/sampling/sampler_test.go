@@ -28,34 +28,48 @@ func samplerOf(side Side, contacts int) Sampler {
 	return New(&e, side, saved, 0)
 }
 
-func TestWhatGetsThroughTellsALossyLineFromACut(t *testing.T) {
+func TestARouterIsAloneOnlyInAnEpochWithoutAReply(t *testing.T) {
+	const before, during = -time.Second, 10 * time.Second
 	for name, c := range map[string]struct {
-		meanwhile func(*Sampler)
-		deserted  bool
+		heard  wire.Message
+		at     time.Duration // from the epoch's start
+		probes int
+		alone  bool
 	}{
-		"nothing":                       {func(*Sampler) {}, true},
-		"beats from one peer":           {func(s *Sampler) { s.Trickled(2, true, false); s.Trickled(2, true, false) }, true},
-		"beats from two":                {func(s *Sampler) { s.Trickled(2, true, false); s.Trickled(3, true, false) }, false},
-		"beats that show a one-way cut": {func(s *Sampler) { s.Trickled(2, true, true); s.Trickled(3, true, false) }, true},
-		"those and a reply": {func(s *Sampler) {
-			s.Trickled(2, true, true)
-			s.Trickled(3, true, false)
-			s.OnWelcome(wire.Peer{}, &wire.Welcome{})
-		}, false},
-		"beats and then steady floods": {func(s *Sampler) { s.Trickled(2, true, false); s.Trickled(3, true, false); s.Flowing() }, true},
+		"a reply before the epoch":     {&wire.Welcome{}, before, quietProbes, true},
+		"too few probes since":         {&wire.Welcome{}, before, quietProbes - 1, false},
+		"a reply in the epoch":         {&wire.Welcome{}, during, heardProbes, false},
+		"a beat that has heard it":     {&wire.Beat{HeardYou: true}, during, heardProbes, false},
+		"a beat across a one-way cut":  {&wire.Beat{}, during, heardProbes, true},
+		"a probe across a one-way cut": {&wire.Probe{}, during, heardProbes, true},
+		"a probe over a bad line":      {&wire.Probe{}, during, heardProbes - 1, false},
 	} {
 		s := samplerOf(Side{Size: 11, Usual: 11}, 10)
-		s.Heard()
-		sweepTwice := func() {
-			for i := range 20 {
-				s.Probe(contactAt(i%10+1).Addr, 0)
-			}
+		start := s.env.Now + time.Minute
+		s.env.Now = start + c.at
+		s.Heard(c.heard)
+		for i := range c.probes {
+			s.Probe(contactAt(i%10+1).Addr, 0)
 		}
-		sweepTwice()
-		c.meanwhile(&s)
-		if sweepTwice(); s.Deserted(true, false) != c.deserted {
-			t.Errorf("after %s, deserted should be %v", name, c.deserted)
+		if s.env.Now = start + time.Minute; s.Deserted(true, false) != c.alone {
+			t.Errorf("after %s, alone should be %v", name, c.alone)
 		}
+	}
+}
+
+func TestAHubBeginsAMeshOnlyOnceEveryOtherHubHasAnswered(t *testing.T) {
+	own, others := contactAt(1).Addr, []wire.Address{contactAt(2).Addr, contactAt(3).Addr}
+	s := samplerOf(Side{}, 0)
+	s.SetSeeds(append([]wire.Address{own}, others...))
+	s.OnOwnProbe(own)
+	for i, other := range others {
+		if s.Joined() || !slices.Equal(s.Awaited(), others[i:]) {
+			t.Fatalf("with %d answers, joined is %v and it awaits %v", i, s.Joined(), s.Awaited())
+		}
+		s.OnWelcome(wire.Peer{Addr: other}, &wire.Welcome{Waiting: true})
+	}
+	if !s.Joined() || s.Awaited() != nil {
+		t.Errorf("all have answered, and it awaits %v", s.Awaited())
 	}
 }
 
