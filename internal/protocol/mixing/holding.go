@@ -17,7 +17,6 @@ const (
 	strainHops = 5
 	// A receipt waits for all executors, but for no longer than receiptHops once a majority has the record.
 	receiptHops = 2
-	maxDoubts   = 64
 	// A router that has not handed in is invited for invitationRounds, a hop apart. After that it must ask.
 	invitationRounds = 4
 )
@@ -308,26 +307,6 @@ func (m *Mixer) onForward(f *wire.Forward) {
 			if c := m.client(r.Name); h == &m.own && c != nil && c.index < 0 {
 				c.index, c.heldAt = index, m.env.Now // so that it gets a receipt
 			}
-		}
-	}
-}
-
-// onDoubt keeps a record that may or may not be in the pass, to widen every bound by it.
-func (m *Mixer) onDoubt(d *wire.Doubt) {
-	if d.Withdrawn { // which may overtake the doubt
-		if len(m.withdrawn) < 2*maxDoubts && !slices.Contains(m.withdrawn, d.Record.Name) {
-			m.withdrawn = append(m.withdrawn, d.Record.Name)
-		}
-		return
-	}
-	if d.Revision != uint16(m.revision.Digest) || indexOf(m.doubts, d.Record.Name) >= 0 || len(m.doubts) > maxDoubts || !m.valid(d.Record) {
-		return
-	}
-	d.Record.Entry = bytes.Clone(d.Record.Entry)
-	m.doubts = append(m.doubts, d.Record)
-	for _, r := range [...]*rollCall{m.roll, m.lastRoll} {
-		if r != nil {
-			m.reportDoubts(r)
 		}
 	}
 }

@@ -121,8 +121,6 @@ type Record struct {
 	Name NodeID
 	// Newcomer is set if the router has only ever been on a minority. Forgive carries an operator's word that the missing are gone.
 	Newcomer, Forgive bool
-	// Joining marks the stand-in for a router that has started too late to have an entry.
-	Joining bool
 	// Late is the attempt in which its keeper took it after having reported, or 0.
 	Late  uint8
 	Entry []byte
@@ -200,13 +198,15 @@ type Doubt struct {
 	Epoch
 	// Withdrawn says that the record has turned out to be in the pass.
 	Relayed, Withdrawn bool
-	Revision           uint16
-	Record             Record
+	// Copy says that it comes from a mixer to its executor.
+	Copy     bool
+	Revision uint16
+	Record   Record
 }
 
 func (m *Doubt) code(c *codec) {
 	fixed(c, &m.Epoch, 2)
-	flags(c, &m.Relayed, &m.Withdrawn)
+	flags(c, &m.Relayed, &m.Withdrawn, &m.Copy)
 	fixed(c, &m.Revision, 2)
 	m.Record.code(c)
 }

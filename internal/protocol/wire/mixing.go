@@ -104,8 +104,8 @@ type Amount struct {
 	Rank  uint64
 	Token float32
 	Half  []byte
-	// Newcomers and Joining are half of the giver's shares of those routers. Only a Swap carries them, since no bound rests on them.
-	Newcomers, Joining float32
+	// Newcomers is half of the giver's share of those routers. Only a Swap carries it, since no bound rests on it.
+	Newcomers float32
 }
 
 func (a *Amount) code(c *codec) {
@@ -121,6 +121,8 @@ type Swap struct {
 	Sequence uint16
 	// Empty asks for the Accept again, or in a later attempt cancels the Offer; in reply it says that the Offer never came. It has none of the fields below.
 	Empty bool
+	// Again is set in the reply to such an Offer.
+	Again bool
 	// Sent is when, in 65536ths of an epoch from the pass's start.
 	Sent      uint16
 	Amount    Amount
@@ -142,7 +144,7 @@ func (m *Swap) code(c *codec) {
 	m.Head.code(c)
 	fixed(c, &m.Sequence, 2)
 	grown, left := m.Amount.Newcomers != 0, m.Left != 0
-	if flags(c, &m.Empty, &m.Forgive, &m.Firsthand, &grown, &left); m.Empty {
+	if flags(c, &m.Empty, &m.Again, &m.Forgive, &m.Firsthand, &grown, &left); m.Empty {
 		return
 	}
 	fixed(c, &m.Sent, 2)

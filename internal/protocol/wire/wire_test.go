@@ -63,7 +63,7 @@ func examples() []Message {
 		&Copy{Head: head, Ward: 9, From: 300, Records: []Record{record}, Estates: []Estate{{8, executors}}},
 		&Copied{Head: head, Ward: 9, Place: 1, Count: 301, Estates: 1, Consent: true},
 		&Forward{Head: head, Ward: 9, Records: []Record{record}},
-		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Strain: 20, Amount: Amount{amount.Rank, amount.Token, amount.Half, 0.5, 0}, Executors: executors, Peers: []Address{v4}, Pace: 99, Forgive: true, Memory: memory, Left: 2}},
+		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Strain: 20, Amount: Amount{amount.Rank, amount.Token, amount.Half, 0.5}, Executors: executors, Peers: []Address{v4}, Pace: 99, Forgive: true, Memory: memory, Left: 2}},
 		&Accept{Swap{Head: head, Sequence: 12, Empty: true}},
 		&Candidate{Head: head, Issued: 2185, ID: sealing.Candidate, Rank: 5, Pace: 99, Depth: 17, Result: result},
 		&Pledge{Sealing: sealing, In: true, Base: Term{0, 150, 160, Unbounded}, HandIns: Term{140}, Sureties: []Surety{{v4, 0xa1a2a3a5, Term{1: 130}}}},
