@@ -20,6 +20,8 @@ const (
 	manyMixers, longestTurn = 256, 64
 	// A side that has fallen short keeps fewestMixers.
 	fewestMixers = 12
+	// A router takes one more turn for each hiddenPerTurn links behind NAT. With 30% behind NAT it has one such link, and with 95% forty.
+	hiddenPerTurn = 6
 	// hintProbes go out at a time when the links have brought too few hints.
 	hintProbes = 3
 )
@@ -91,6 +93,20 @@ func (n *Node) turns() int {
 	return max(turnFor(n.size()), min(turnFor(int(n.memory.Usual)), n.size()/fewestMixers))
 }
 
+// ownTurns is shorter where most routers are behind NAT, so that there are mixers enough. Those show as links that cannot be dialled.
+func (n *Node) ownTurns() int {
+	if n.turn > 0 {
+		return n.turn
+	}
+	hidden := 0
+	for _, dialable := range n.presence.Links {
+		if !dialable {
+			hidden++
+		}
+	}
+	return max(n.turns()/(1+hidden/hiddenPerTurn), 1)
+}
+
 func turnFor(size int) int {
 	return max(min(size/usualMixers, usualTurn), min(size/manyMixers, longestTurn), 1)
 }
@@ -119,13 +135,13 @@ func (n *Node) intimate() bool {
 }
 
 func (n *Node) beginPass(p *pass) {
-	p.live, p.client = true, handin.New(&n.env, p.epoch)
+	p.live, p.client = true, handin.New(&n.env, p.epoch, &n.passes[(p.epoch+1)%2].client)
 	n.offerTurn(p)
 }
 
 // offerTurn takes the router's turn if it is due and the router is fit for it.
 func (n *Node) offerTurn(p *pass) {
-	if (uint64(p.epoch)+wire.Hash(uint64(n.env.ID)))%uint64(n.turns()) == 0 && (parts{n}).Able() && (n.turns() == 1 || n.presence.Cleanest()) {
+	if (uint64(p.epoch)+wire.Hash(uint64(n.env.ID)))%uint64(n.ownTurns()) == 0 && (parts{n}).Able() && (n.turns() == 1 || n.presence.Cleanest()) {
 		n.takeTurn(p)
 	}
 }
@@ -296,6 +312,7 @@ func (n *Node) inPass(p *pass, from wire.Peer, message wire.InPass) {
 		if p.mixer == nil && !m.Relayed {
 			m.Relayed = true
 			n.env.Send(p.client.Mixer.Addr, m)
+			n.env.Send(p.client.Hints.For(p.client.Mixer.Addr).Addr, m)
 		}
 	}
 	if p.mixer != nil {

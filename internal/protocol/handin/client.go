@@ -78,6 +78,7 @@ type Client struct {
 	waited                                 uint8 // reserves since the pass started
 	slow, lossy, covered, insist, answered bool
 	strangers                              uint8 // grants from another side
+	loss
 
 	record                        *wire.Record
 	revision                      uint16
@@ -104,9 +105,9 @@ type Client struct {
 	withdrawAt  time.Duration
 }
 
-// New is the Client for an epoch's pass.
-func New(e *env.Env, epoch meshtime.EpochID) Client {
-	return Client{epoch: epoch, mostReserves: maxReserves, dueAt: e.Clock.Instant(e.Schedule.Reserving(epoch)) + e.Within(e.Schedule.Part(50))}
+// New is the Client for an epoch's pass. before is that of the pass before.
+func New(e *env.Env, epoch meshtime.EpochID, before *Client) Client {
+	return Client{epoch: epoch, loss: loss{before: &before.loss}, mostReserves: maxReserves, dueAt: e.Clock.Instant(e.Schedule.Reserving(epoch)) + e.Within(e.Schedule.Part(50))}
 }
 
 // Start fixes the record. It is nil if the router has not run for the whole epoch.
@@ -114,7 +115,7 @@ func (c *Client) Start(e *env.Env, record *wire.Record, revision uint16, basis u
 	c.record, c.revision, c.basis = record, revision, basis
 	c.done, c.slow, c.reserves = record == nil, e.Congested(), min(c.reserves, c.mostReserves/2)
 	e.GrantAtLeast(copiesPerHop * lastCopy)
-	if c.dueAt = e.Now; c.invited == 0 && c.Mixer.ID != 0 {
+	if c.dueAt = e.Now; c.invited == 0 && c.Mixer.ID != 0 && !c.hasty {
 		c.dueAt += inviteHops * e.CalmHop()
 	} else {
 		c.dueAt += e.CalmHop()/4 + e.Within(e.CalmHop()/2)
@@ -153,6 +154,7 @@ func (c *Client) Step(p Parts) {
 		return
 	}
 	c.dueAt, c.steppedAt, c.tight = e.Now+e.CalmHop(), e.Now, p.Presence.Tight()
+	c.noteLoss(p)
 	switch {
 	case !reserved:
 		c.reserve(p)
@@ -172,12 +174,14 @@ func (c *Client) reserve(p Parts) {
 	if p.Presence.Recovering(c.epoch) {
 		c.mostReserves = easedReserves
 	}
-	if c.reserves, c.covered, c.lossy = c.reserves+1, p.Presence.Ran(c.epoch) || p.Presence.Forgot(c.epoch), p.Presence.Lossy(); c.reserves > c.mostReserves {
+	if c.reserves, c.covered = c.reserves+1, p.Presence.Ran(c.epoch) || p.Presence.Forgot(c.epoch); c.reserves > c.mostReserves {
 		c.reserves = c.mostReserves
 		return // but a doubt may still be raised
 	}
 	// Once the pass has started there is no backing off: a record or a doubt that came late would be left out.
-	if c.record == nil {
+	if c.hasty {
+		c.dueAt += e.CalmHop()
+	} else if c.record == nil {
 		if c.tight {
 			c.dueAt += e.Hop() * time.Duration(min(c.reserves/2, 3))
 		}
@@ -187,7 +191,7 @@ func (c *Client) reserve(p Parts) {
 	} else {
 		c.waited, c.dueAt = c.waited+1, c.dueAt+e.Hop()-e.CalmHop()
 	}
-	if c.tries >= reserveTries || !c.target.Valid() {
+	if c.tries >= reserveTries && (!c.hasty || c.reserves%4 == 0) || !c.target.Valid() {
 		if c.tries >= reserveTries && c.Hints.Other.Valid() {
 			c.Hints.Forget(c.target)
 		}
@@ -195,14 +199,19 @@ func (c *Client) reserve(p Parts) {
 			if (!e.Congested() || c.record != nil) && e.Spare() {
 				p.Sampler.ProbeRandom(1, true)
 			}
-			e.Send(p.Presence.RandomLink(), &wire.Reserve{Epoch: wire.Epoch(c.epoch), Insist: true})
+			c.sendCounted(e, p.Presence.RandomLink(), &wire.Reserve{Epoch: wire.Epoch(c.epoch), Insist: true})
 		}
 		if c.target, c.tries = c.Hints.Nearest, 0; !c.target.Valid() {
 			c.dueAt += 2 * e.CalmHop() // there may be no mixer at all
 		}
 	}
 	c.tries++
-	if c.sendReserve(e); c.reserves > reserveTries && !e.Congested() && !c.tight && (c.lossy || c.reserves > 3*reserveTries) && e.Spare() {
+	if c.hasty {
+		for range copiesPerHop / 2 {
+			c.sendReserve(e)
+		}
+		c.tryAlso(e, c.Hints.Other)
+	} else if c.sendReserve(e); c.reserves > reserveTries && !e.Congested() && !c.tight && (c.lossy || c.reserves > 3*reserveTries) && e.Spare() {
 		c.sendReserve(e)
 		c.tryAlso(e, c.Hints.Other)
 	} else if c.record != nil {
@@ -211,17 +220,18 @@ func (c *Client) reserve(p Parts) {
 }
 
 func (c *Client) tryAlso(e *env.Env, mixer wire.Address) {
-	e.Send(mixer, &wire.Reserve{Epoch: wire.Epoch(c.epoch), Insist: true, Covered: c.covered, Joining: c.Joining, Lossy: c.lossy, Doubted: len(c.doubters) > 0, Other: c.target})
+	c.sendCounted(e, mixer, &wire.Reserve{Epoch: wire.Epoch(c.epoch), Insist: true, Covered: c.covered, Joining: c.Joining, Lossy: c.lossy, Doubted: len(c.doubters) > 0, Other: c.target})
 }
 
 func (c *Client) sendReserve(e *env.Env) {
 	m := wire.Reserve{Epoch: wire.Epoch(c.epoch), Covered: c.covered, Joining: c.Joining, Lossy: c.lossy, Doubted: len(c.doubters) > 0, Insist: c.insist || e.Congested() || c.reserves > reserveTries, Other: c.Hints.For(c.target).Addr}
-	e.Send(c.target, &m)
+	c.sendCounted(e, c.target, &m)
 }
 
 // OnReservation takes a mixer's grant, or goes on to the mixer that it names.
 func (c *Client) OnReservation(p Parts, from wire.Peer, m *wire.Reservation) {
 	own := p.Presence.Measurer(c.epoch)
+	c.replies++
 	switch {
 	case c.Mixer.ID != 0:
 	// A mixer with another measure is in another pass, and this side would not miss the record.
@@ -279,6 +289,8 @@ func (c *Client) burst(e *env.Env, round uint8) int {
 	switch {
 	case c.pings >= 4 && 3*len(c.pongs) >= 2*c.pings && !c.lossy:
 		return 1 // the line is clean, so the mixers are busy or gone, and a doubt will follow
+	case c.hasty:
+		return copiesPerHop
 	case e.Congested() || c.tight:
 		return min(int(round), 2)
 	case c.lossy && round > 1:
@@ -289,7 +301,10 @@ func (c *Client) burst(e *env.Env, round uint8) int {
 
 // slack lengthens the wait after the first small bursts, and after any while packets are queueing.
 func (c *Client) slack(e *env.Env, burst int) time.Duration {
-	if burst <= 1 {
+	switch {
+	case c.hasty:
+		return e.CalmHop()
+	case burst <= 1:
 		return 2*e.Hop() - e.CalmHop()
 	}
 	return e.Hop() - e.CalmHop()
@@ -331,19 +346,19 @@ func (c *Client) handIn(p Parts) {
 	e := p.Env
 	c.rounds++
 	m := wire.HandIn{
-		Epoch: wire.Epoch(c.epoch), Lossy: p.Presence.Lossy(), Query: c.rounds > lastCopy, Blurred: p.Presence.Holds(),
+		Epoch: wire.Epoch(c.epoch), Lossy: c.lossy, Query: c.rounds > lastCopy, Blurred: p.Presence.Holds(),
 		Revision: c.revision, History: p.Presence.Testimony(c.epoch, c.Mixer.ID == e.ID), Record: *c.record, Memory: c.Memory,
 	}
 	measure, _ := p.Presence.Measure(c.epoch)
 	// Short of a standing queue, a slot without any reply was a blackout.
-	queueing := !m.Lossy && !p.Presence.Elsewhere(c.epoch, &m.History, &measure) && (presence.Heard(&m.History) || p.Presence.SwampedIn(c.epoch))
+	queueing := !p.Presence.Lossy() && !p.Presence.Elsewhere(c.epoch, &m.History, &measure) && (presence.Heard(&m.History) || p.Presence.SwampedIn(c.epoch))
 	m.Queued = queueing && !presence.Agree(&m.History, &measure) && p.Presence.Swamped(c.epoch, &m.History, &measure)
 	copies := c.burst(e, c.rounds)
 	// The pass does not wait for a line that alone is slow, so its second try may come after the seal.
 	onlyTry := c.rounds == 1 && (c.slow || c.tight) && p.Presence.Fault() != ""
 	switch {
 	case c.rounds == 1 && c.lossy, onlyTry && !p.Presence.SwampedIn(c.epoch): // a second copy would only lengthen a queue that all share
-		copies = 2
+		copies = max(copies, 2)
 	case m.Query && (c.answered || c.rounds > lastQuery):
 		copies, c.done = 0, true
 	case m.Query:
@@ -351,7 +366,7 @@ func (c *Client) handIn(p Parts) {
 	case c.held, c.rounds > 2 && (c.invited > 1 || len(c.pongs) > 0 && !c.tight): // others answer, so it is not this router's queue that keeps the mixer silent
 		copies = max(copies, len(c.executors))
 	}
-	if c.dueAt += c.slack(e, copies); c.rounds == 1 {
+	if c.dueAt += c.slack(e, copies); c.rounds == 1 && !c.hasty {
 		c.dueAt = e.Now + receiptHops*e.Hop()
 	}
 	// Nor would it have time to ask the executors for invitations once the mixer has failed.
@@ -364,9 +379,9 @@ func (c *Client) handIn(p Parts) {
 	if c.rounds == 1 {
 		send = e.SendUnrationed // reserving may have used up the ration
 	}
-	for range copies {
+	for n := range copies {
 		member := 0
-		if c.rounds > 2 {
+		if c.rounds > 2 && (!c.hasty || n%2 == 1) {
 			member = c.next()
 		}
 		if c.invited>>member&1 == 0 {
