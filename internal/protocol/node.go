@@ -114,6 +114,7 @@ func (n *Node) ReceiveUnbound(now Instant, from netip.AddrPort, sender NodeID, p
 		if sender == n.env.ID {
 			n.onOwnPacket(peer.Addr)
 		} else {
+			n.overlay.greeted = sender
 			n.welcome(peer, m, n.sampler.Greeting())
 		}
 	case *wire.Welcome:

@@ -42,6 +42,8 @@ type overlay struct {
 	misjudged meshtime.Slot
 	// polled is the last slot in which a caller was asked for a vote that the clock lacked.
 	polled meshtime.Slot
+	// greeted is the last router whose probe was sealed at another time. Its beats do not get through.
+	greeted NodeID
 	// bridged is the last slot in which a link was made to another side.
 	bridged meshtime.Slot
 }
@@ -173,7 +175,10 @@ func (n *Node) onProbe(from wire.Peer, m *wire.Probe) {
 		w.Hint = n.preparing().hintFor(from.Addr)
 	}
 	n.welcome(from, m, w)
-	n.poll(from)
+	// One that was told to probe would take the poll for a stranger's, and itself for reachable.
+	if from.ID == n.overlay.greeted && !m.Checked {
+		n.poll(from)
+	}
 }
 
 func (n *Node) welcome(to wire.Peer, m *wire.Probe, w wire.Welcome) {
