@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/mesh"
@@ -126,7 +127,7 @@ func asServed(r *protocol.Result, epoch time.Duration) *check.Answer {
 	figures := tally.LayoutOf(r.Revision.Questions).Figures(r.Totals)
 	a := &check.Answer{
 		Epoch:  check.Epoch{ID: int64(r.Epoch)},
-		Scope:  check.Scope{Kind: check.Whole, Side: sideName(r.Side), Joining: float64(r.Joining)},
+		Scope:  check.Scope{Kind: check.Whole, Side: api.SideName(r.Side), Joining: float64(r.Joining)},
 		Count:  number(figures.Count),
 		Fields: mapValues(figures.Fields, field),
 		Models: mapValues(figures.Models, model),
@@ -136,8 +137,6 @@ func asServed(r *protocol.Result, epoch time.Duration) *check.Answer {
 	}
 	return a
 }
-
-func sideName(side uint64) string { return fmt.Sprintf("%016x", side) }
 
 func number(n tidepool.Number) check.Number { return check.Number(n) }
 
@@ -196,7 +195,7 @@ func (m *member) Holding(e protocol.EpochID, side uint64, names []protocol.NodeI
 	for i, name := range names {
 		processes[i] = uint64(name)
 	}
-	m.Hold(int64(e), sideName(side), processes)
+	m.Hold(int64(e), api.SideName(side), processes)
 }
 
 func (m *member) Receive(now time.Duration, from netip.AddrPort, sender uint64, payload []byte) {
