@@ -11,11 +11,21 @@ import (
 // mostLeaves are remembered between two answers. Any more are a fall in a small mesh, and no shortfall in a large one.
 const mostLeaves = 16
 
-// Survey takes no silence for a cut while queues may explain it.
+// Survey is for a mixer that has met no memory. It takes no silence for a cut if the router's own line or queues may explain it.
 func (n parts) Survey(e EpochID) (mixing.Reach, bool) {
+	// A memory that came after the pass had begun shows that the side has been counted.
+	if n.memory.Epoch != 0 {
+		return mixing.Reach{}, false
+	}
+	// Probes that went into a blackout would pass for a sample of a mesh many times the size.
+	none := mixing.Reach{Asked: n.sampler.Count()}
+	if none.Poor() && n.env.Now-n.sampler.HeardAt > n.env.Patience() {
+		return none, false
+	}
 	answered, asked, done := n.sampler.Survey(e, n.presence.Lossy())
 	reach := mixing.Reach{Answered: answered, Asked: asked}
-	return reach, done && (!reach.Poor() || !n.presence.Queued())
+	trusted := n.presence.InCompanySince(e+1) && !n.presence.Queued()
+	return reach, done && (trusted || !reach.Poor())
 }
 
 func (n parts) Memory() scope.Memory { return n.memory }
