@@ -12,11 +12,13 @@ One entry for each design decision: the problem, the options tried with their nu
 | [left-out](left-out.md) | Why were connected routers missing, and why did one doubt cost an id? |
 | [hidden-cuts](hidden-cuts.md) | How did a long cut leave only one stray slot, and why did a lone clock leap? |
 | [label-two-reasons](label-two-reasons.md) | When is a side a partition? |
+| [label-from-counts](label-from-counts.md) | History: why was a label from falls alone not enough? |
 | [roll-call](roll-call.md) | How is the error bounded when mixers fail? |
 | [roll-call-search](roll-call-search.md) | Where did that argument break? |
 | [lost-ids](lost-ids.md) | Why did one failed mixer cost everyone an id? |
+| [collapse](collapse.md) | Why did a swamped mesh stay swamped, and serve counts of one? |
 | [age-and-traffic](age-and-traffic.md) | Where do the seconds and the bytes go? |
-| [ask-one-mixer](ask-one-mixer.md), [flows-and-accounts-search](flows-and-accounts-search.md) | Why did the cheaper engine lose to the flood? |
+| [ask-one-mixer](ask-one-mixer.md), [flows-and-accounts-search](flows-and-accounts-search.md) | Why did the cheaper engine, whose code is lost, lose to the flood? |
 | [bounds](bounds.md) | How does one residual become an interval for each figure? |
 | [balance-encoding](balance-encoding.md) | How small can a half be on the wire? |
 | [reading](reading.md) | What comes from earlier work? |
@@ -31,6 +33,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [packaging](packaging.md), [platform-check](platform-check.md) | What do the platforms allow and guarantee? |
 | [input-files](input-files.md), [revising-and-first-questions](revising-and-first-questions.md) | How are mesh files, CSVs and revisions read and checked? |
 | [page-and-metrics](page-and-metrics.md), [history-and-losses](history-and-losses.md), [predictions](predictions.md) | What do members and operators see? |
+| [second-look](second-look.md) | What still misled an operator on running processes? |
 | [demo-relay](demo-relay.md) | How does the demo cut its mesh without root? |
 
 ## Testing
@@ -53,10 +56,8 @@ Until `cd93c17`, routers added up their records along a tree. These entries use 
 | --- | --- |
 | [fold-to-few-mixers](fold-to-few-mixers.md), [stripes-or-folding](stripes-or-folding.md) | Why the tree was chosen |
 | [who-was-connected](who-was-connected.md), [silences](silences.md) | Noticing short cuts |
-| [label-from-counts](label-from-counts.md) | A label from falls alone, with peaks and vouching |
 | [partition-label](partition-label.md), [large-mesh-label](large-mesh-label.md), [small-cuts](small-cuts.md), [reboot-wave-labels](reboot-wave-labels.md) | A label from rosters and stakes |
 | [finding-a-side](finding-a-side.md), [joiners-and-pairs](joiners-and-pairs.md), [mingling](mingling.md), [moving-unawares](moving-unawares.md) | Sides that lose their members |
 | [mesh-time](mesh-time.md) | Wrong clocks among few routers |
-| [collapse](collapse.md) | Why did a swamped mesh stay swamped, and serve counts of one? |
 | [overload](overload.md), [slow-recoveries](slow-recoveries.md) | Retries as load, and recovering from loss |
 | [swarm-tail](swarm-tail.md) | Working on one-in-a-million failures |

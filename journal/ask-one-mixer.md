@@ -1,12 +1,15 @@
 # Asking one mixer, raced against the flood
 
+> **The code of this engine is not in this repository.** Its branch, `ask-one-mixer`, was never merged and is lost, with the commits `bcdd39f`, `5eb4020` and `54877cd`.
+> Only this description remains, so its figures cannot be reproduced.
+
 **The problem.** At 4 million routers the flood sends 354 B/s, and 79% of that finds out who was connected, finds peers and hands in. The goal is 30 s at 128 B/s.
 The flood also leaves connected routers out, and its bound has holes. Mending those in a design that was to be replaced seemed wasted, so I wrote the replacement first.
 **That was the round's main mistake:** the replacement lost, and the flood's faults are still open.
 
 | Engine | Commit | Lines in `internal/protocol` |
 | --- | --- | --- |
-| Asking one mixer, with its own manual and tests | `bcdd39f`, on the branch `ask-one-mixer` | 8,194 |
+| Asking one mixer, with its own manual and tests | `bcdd39f`, lost | 8,194 |
 | The flood with the cheap gain, the design to beat | `c1a15d5` | About 10,250 |
 | The flood that ships | `5fade94` and later | 10,280 |
 

@@ -1,3 +1,5 @@
+> History: this is the gossip engine's first label, which [label-two-reasons](label-two-reasons.md) replaced.
+
 # The label, from counts alone
 
 The gossip engine has no roster. A side carries a small memory (`wire.Memory`), `scope.Next` moves it on by one count, and

@@ -5,7 +5,7 @@
 **The problem.** The first run on the customer's rig (2c16673; 8 machines, 200 nodes each, 48 s epochs) answered correctly until
 one machine lost power for 8 s. After that no answer was served again. A *healthy* machine was at 100% CPU with 290,000
 receive-buffer errors, and two machines were so busy that their histories stopped, so the run cannot be graded
-(`results/rig/8-machines-failed.txt`).
+(`results/rig/8-machines-failed.txt` at `81f6c7e`).
 
 **Why the simulator had missed it.** Its network had no capacity. The protocol bought certainty with tries: 96 asks of a silent
 ward, 96 pings and 48 knocks when nobody answered, 2,000 knocks for a search. For one router that is a few seconds of traffic. A rig
@@ -27,7 +27,7 @@ so every flood was retried before its replies could arrive. Knowing the peak mat
 
 ## The runs
 
-`results/rig/` has the graded summaries and fault logs; `docs/performance.md` has the table. Two attempts to get machines
+`results/rig/` at `81f6c7e` has the graded summaries and fault logs. Two attempts to get machines
 failed outright, and requests for 100 and 1,000 brought 84 and 818. The second run on 8 machines had its faults so close together
 that only one epoch counts as outside them, and that one, inside the cut, was refused: nodes that had lost every link missed a
 flood and were in doubt. That led to the third row above.

@@ -1,6 +1,6 @@
 # The gossip engine on the rig
 
-Summaries and fault logs are in `results/rig/`. [overload](overload.md) has the tree's runs.
+`results/rig/` holds only the runs at `c1ee506`; the other files named here are in git at `81f6c7e`. The commits `45c7f94` and `f74a210` are not in this repository. [overload](overload.md) has the tree's runs.
 
 ## First runs on 30 machines
 
@@ -134,6 +134,7 @@ We also moved from a 40 s to a 60 s epoch, as in the customer's own run. On simu
   The cause was not traced. The simulator lost the id before it, but to overload.
 - **The wrong `whole` did not come back.** With 400 processes a core the cut-off tenth answered two ids, rightly labelled. With `turn = 1` it answered none, so that run says nothing about the label.
 - **Overload still does not drain.** Mean round trips stayed at 150 to 330 ms with `turn = 1`, and 240 to 670 ms with 400 processes.
+- **From outside,** with the four meshes side by side, the median machine used 63 to 65% of its core and 33% of 4 GiB; the overloaded ones up to 100% and 58%. The simulator predicts 18 to 20% of a core, and no memory.
 - **The simulator is now the gloomier one.** Its minority is short of packets for three ids where the real one lost one. Its answered share is within 7 points in all four meshes, and its traffic within 1% in the two that fit.
   In the other two it sends too little: 617 B/s for 2,163 with `turn = 1`, and 346 for 473.
 
