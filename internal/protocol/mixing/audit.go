@@ -2,9 +2,37 @@ package mixing
 
 import (
 	"slices"
+	"time"
 
+	"tidepool.example/tidepool/internal/protocol/env"
+	"tidepool.example/tidepool/internal/protocol/seal"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
+
+// What must be reported for a mixer lies with its family: itself and its executors. They may all fail before any
+// report has spread, so others watch them: its executors, their executors, and its partners if it is absent.
+// Only a sketch that was sent after its sender had reported meets a watch. One that stays unmet is an infinite term.
+
+const (
+	// quorum of a family of five have all that must be reported between them: a router that has no receipt from
+	// its mixer needs those of three executors. Three would also do without the partners' watch, but among
+	// 60,000 mixers, of which one in 100 is silent, some family lacks three in every second pass.
+	quorum = 2
+
+	// Two rounds of asking take 1.5 hops, and the third as long as a prompt reply may. With the half hop before them, that ends at Final.
+	insistentRound, lastRound = 3, 6
+	// An insistent round sends insistentCopies, and asks other peers too. Silence counts against a family
+	// only if leastReplies to that same round show that this mixer's own line is not the cause.
+	insistentCopies, leastReplies = 4, 3
+	// firstAuditTurn numbers the rounds after the turns of the ordinary swaps, and unasked marks a sketch that is no reply.
+	firstAuditTurn, unasked = seal.MaxSwaps, 255
+)
+
+// hasFullWill reports whether this mixer is one of four executors. A shorter will is that of a mesh with no other
+// mixers to watch it, or of a mixer that was cut off while they met, and is given no records.
+func (w *ward) hasFullWill() bool {
+	return len(w.executors) == wire.MaxExecutors && w.place < wire.MaxExecutors
+}
 
 // familiesFor names this mixer's wards in the first copy to one of its executors. If they are many, each gets others.
 func (m *Mixer) familiesFor(h *holding, place int) wire.Families {
@@ -13,7 +41,7 @@ func (m *Mixer) familiesFor(h *holding, place int) wire.Families {
 	}
 	var all wire.Families
 	for _, w := range m.wards {
-		if len(w.executors) == wire.MaxExecutors && w.place < wire.MaxExecutors {
+		if w.hasFullWill() {
 			all = append(all, wire.Family{Peer: w.Peer, Executors: w.executors})
 		}
 	}
@@ -22,4 +50,180 @@ func (m *Mixer) familiesFor(h *holding, place int) wire.Families {
 	}
 	first := place * len(all) / len(m.executors)
 	return slices.Concat(all, all)[first:][:wire.MaxFamilies]
+}
+
+// watch is met by the sketches of some of a set of mixers, once each has reported.
+type watch struct {
+	// unheard are those whose sketches have not come, and need is how many more must.
+	unheard []wire.Address
+	need    int
+	// ofWard is set if this mixer is one of the family.
+	ofWard bool
+	// deputy is the ward that keeps this watch too, or nil. Its word that it is met is enough.
+	deputy *wire.Peer
+}
+
+// audit is one mixer's watches in one roll call.
+type audit struct {
+	watches []watch
+	// words holds those that came before the watches were set.
+	words []word
+	// round counts the rounds of asking, and replies those to the latest.
+	round, replies int
+	roundAt        time.Duration
+}
+
+// word is what a mixer has said of the sketch that it sent.
+type word struct {
+	wire.Peer
+	audited bool
+}
+
+// setWatches lists all whose reports this mixer must see.
+func (m *Mixer) setWatches(r *rollCall) {
+	for _, w := range m.wards {
+		m.watchWard(r, w)
+		for _, f := range w.families {
+			m.watchFamily(r, w, f)
+		}
+	}
+	for i := range r.partners {
+		m.watchPartner(r, &r.partners[i])
+	}
+	for _, w := range r.words {
+		r.strike(w)
+	}
+	r.words, r.roundAt = nil, m.env.Now+r.Hop/2
+}
+
+// watchWard needs one more of the family, unless the clearance of one has come.
+func (m *Mixer) watchWard(r *rollCall, w *ward) {
+	if !w.hasFullWill() || w.inSeal.cleared && w.estate == nil {
+		return
+	}
+	others := slices.Delete(slices.Clone(w.executors), w.place, w.place+1)
+	need := quorum - 1
+	if w.isIn() && w.inSeal.bond == nil {
+		need++ // the bond is with others, and this mixer has had nothing to report in its place
+	}
+	r.watches = append(r.watches, watch{unheard: append(others, w.Addr), need: need, ofWard: true})
+}
+
+// watchFamily stands behind a ward's own watch, in case that ward fails with the rest of the family.
+func (m *Mixer) watchFamily(r *rollCall, deputy *ward, f wire.Family) {
+	if w := m.ward(f.ID); w != nil && w.hasFullWill() {
+		return
+	}
+	next := watch{unheard: slices.Clone(f.Executors), need: quorum - 1, deputy: &deputy.Peer}
+	if f.ID != m.env.ID {
+		next.unheard, next.need = append(next.unheard, f.Addr), quorum
+	}
+	r.watches = append(r.watches, next)
+}
+
+// watchPartner needs an executor that has all the records of an absent partner. Only partners know which have not.
+func (m *Mixer) watchPartner(r *rollCall, p *partner) {
+	// This mixer may be one of them, and its own address may not work from inside.
+	if w := m.ward(p.ID); w != nil {
+		p.vouchedBy(w.place)
+	}
+	if p.vouched {
+		return
+	}
+	next := watch{unheard: []wire.Address{p.Addr}, need: 1}
+	for place, addr := range p.executors {
+		if p.lagging>>place&1 == 0 {
+			next.unheard = append(next.unheard, addr)
+		}
+	}
+	r.watches = append(r.watches, next)
+}
+
+// hear notes whose sketch has been merged.
+func (r *rollCall) hear(from wire.Peer, swap *wire.Seal) {
+	if !swap.Ask && int(swap.Turn) == firstAuditTurn+r.round {
+		r.replies++
+	}
+	switch w := (word{from, swap.Audited}); {
+	case !swap.Reported:
+	case r.phase >= auditing:
+		r.strike(w)
+	case len(r.words) < 2*maxWards:
+		r.words = append(r.words, w)
+	}
+}
+
+func (a *audit) strike(w word) {
+	for i := range a.watches {
+		switch n := &a.watches[i]; {
+		case w.audited && n.deputy != nil && n.deputy.ID == w.ID:
+			n.need = 0
+		case slices.Contains(n.unheard, w.Addr):
+			n.unheard = slices.DeleteFunc(n.unheard, func(a wire.Address) bool { return a == w.Addr })
+			n.need--
+		}
+	}
+	a.watches = slices.DeleteFunc(a.watches, func(n watch) bool { return n.need <= 0 })
+}
+
+// hasAudited reports whether the families of this mixer's own wards are accounted for in its sketch.
+func (r *rollCall) hasAudited() bool {
+	return r.hasReported() && !slices.ContainsFunc(r.watches, func(n watch) bool { return n.ofWard })
+}
+
+// stepAudit asks for the sketches that have not come, and in the end reports an infinite term for them.
+func (m *Mixer) stepAudit(r *rollCall) {
+	e := m.env
+	if len(r.watches) == 0 || !e.Due(r.roundAt) {
+		return
+	}
+	if r.round >= insistentRound && r.replies >= leastReplies {
+		r.watches = nil
+		m.report(r, seal.Boundless, 0)
+		return
+	}
+	if r.round == lastRound {
+		m.become(r, droppedOut)
+		return
+	}
+	r.round, r.replies = r.round+1, 0
+	asked, wait := r.awaited(), r.Hop*3/4
+	if r.round >= insistentRound {
+		asked, wait = slices.Concat(slices.Repeat(asked, insistentCopies), r.somePeers(m.env)), r.Hop*3/2
+	}
+	m.sendSketch(r, wire.Seal{Ask: true, Turn: uint8(firstAuditTurn + r.round)}, asked...)
+	r.roundAt = e.Now + wait
+	e.Due(r.roundAt)
+}
+
+// awaited lists whom to ask in this round. The first spares a family whose deputy may yet answer for it.
+func (a *audit) awaited() (all []wire.Address) {
+	add := func(addrs ...wire.Address) {
+		for _, addr := range addrs {
+			if !slices.Contains(all, addr) {
+				all = append(all, addr)
+			}
+		}
+	}
+	for _, n := range a.watches {
+		if n.deputy != nil {
+			add(n.deputy.Addr)
+		}
+		if n.deputy == nil || a.round > 1 {
+			add(n.unheard...)
+		}
+	}
+	return all
+}
+
+// somePeers lists seal.Witnesses peers, with repeats if there are fewer.
+func (r *rollCall) somePeers(e *env.Env) (peers []wire.Address) {
+	if len(r.Peers) == 0 {
+		return nil
+	}
+	first := e.Rand.IntN(len(r.Peers))
+	for i := range seal.Witnesses {
+		peers = append(peers, r.Peers[(first+i)%len(r.Peers)])
+	}
+	return peers
 }

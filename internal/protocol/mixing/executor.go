@@ -48,6 +48,8 @@ type ward struct {
 	heirID, former wire.NodeID
 	// estates are those that the ward has inherited.
 	estates []wire.Estate
+	// families are those of the ward's own wards.
+	families wire.Families
 	// estate is set if this mixer is the heir.
 	estate *holding
 	inSeal wardInSeal
@@ -58,16 +60,19 @@ type wardInSeal struct {
 	bond *wire.Pledge
 	// consents has a bit for each executor that is known to have let the ward in.
 	consents uint8
-	// cleared is set once the sketch covers the ward, and checked once it covers the records that only this executor has.
-	cleared, checked bool
+	// cleared is set once another's sketch that covers the ward has come, or this heir has reported the estate.
+	// reported is set once this executor has reported in its place.
+	cleared, reported bool
+	// checked is set while the sketch covers the records that only this executor has.
+	checked bool
 	// byWard is set if whoever cleared the ward knew that it has no heir.
 	byWard bool
 	// keeper is the heir that cleared it.
 	keeper wire.NodeID
-	// reported is set once this executor has reported the hand-ins that it has, and settled once this heir has answered the bequests.
-	reported, settled bool
-	late              []wire.Record
-	inquireAt         time.Duration
+	// settled is set once this heir has answered the bequests.
+	settled   bool
+	late      []wire.Record
+	inquireAt time.Duration
 	// bequests lists those who have left this heir lines.
 	bequests []call
 }
@@ -138,6 +143,9 @@ func (m *Mixer) onCopy(from wire.Peer, c *wire.Copy) {
 	if int(c.From) <= w.copied[source] {
 		w.copied[source] = max(w.copied[source], int(c.From)+len(c.Records))
 	}
+	if len(c.Wards) > len(w.families) {
+		w.families = c.Wards
+	}
 	if len(c.Estates) > len(w.estates) {
 		w.estates = c.Estates
 	}
@@ -161,7 +169,7 @@ func (w *ward) mayConsent() bool { return w.vote < 0 && !w.heir.Valid() }
 
 func (m *Mixer) onPledge(from wire.Peer, p *wire.Pledge) {
 	w := m.ward(from.ID)
-	if w == nil || m.roll.out || m.env.Mesh() >= m.roll.Forfeit {
+	if w == nil || m.roll.releasesLedger() || m.env.Mesh() >= m.roll.Forfeit {
 		return
 	}
 	if s := &w.inSeal; p.In || w.mayConsent() && s.bond == nil {
@@ -173,11 +181,6 @@ func (m *Mixer) onPledge(from wire.Peer, p *wire.Pledge) {
 	m.env.Send(from.Addr, &wire.Consent{Sealing: m.sealing(m.roll), Place: uint8(w.place), Given: w.mayConsent()})
 }
 
-// answersFor reports whether this executor will report the ward's hand-ins if nobody accounts for them, and is likely to have them all.
-func (m *Mixer) answersFor(w *ward) bool {
-	return m.roll.in && !m.roll.out && (m.attentive || w.copied[0] > 0)
-}
-
 func (m *Mixer) onInquiry(from wire.Peer, q *wire.Inquiry) {
 	r, w := m.roll, m.ward(q.Ward)
 	// The heir may be none of the executors that the asker knows, or be reached only by those that it has written to.
@@ -187,14 +190,14 @@ func (m *Mixer) onInquiry(from wire.Peer, q *wire.Inquiry) {
 		m.env.Send(w.heir, &wire.Inquiry{About: m.about(w.ID), Asker: from})
 	}
 	switch {
-	case q.Ward == m.env.ID && r.cleared:
+	case q.Ward == m.env.ID && r.hasCleared():
 		m.env.Send(from.Addr, m.clearance(r, q.Ward))
 	case w == nil:
 	case w.inSeal.settled:
 		m.clearEstate(w, from)
 	case w.inSeal.cleared && w.estate == nil:
 		m.env.Send(from.Addr, m.clearance(r, q.Ward))
-	case m.answersFor(w), w.estate != nil && r.in && !r.out:
+	case r.isIn():
 		m.env.Send(from.Addr, &wire.Standing{
 			About: m.about(w.ID), Heir: w.estate != nil, Consented: w.inSeal.bond != nil, Place: uint8(w.place),
 		})
@@ -208,37 +211,63 @@ func (m *Mixer) stepWard(w *ward) {
 		m.forward(w)
 		m.stepClaim(w)
 	}
-	r, s, e := m.roll, &w.inSeal, m.env
-	if r == nil || r.out || !r.frozen || r.sealed {
-		return
-	}
-	if w.estate != nil && r.in {
+	switch r := m.roll; {
+	case r == nil || !r.isUnderWay():
+	case w.estate != nil && r.isIn():
 		m.stepEstate(r, w)
-		return
+	case r.hasReported():
+		m.reportUnkept(r, w)
+	case !w.inSeal.cleared:
+		m.stepInquiry(r, w)
 	}
-	if !s.checked && e.Reached(r.Forfeit) {
-		s.checked = true
-		for _, record := range append(w.unkept(), s.late...) {
-			m.report(r, r.loose(m.sum(record), 0), wire.Hash(uint64(record.Name), 1))
-		}
-	}
+}
+
+func (m *Mixer) stepInquiry(r *rollCall, w *ward) {
 	// A ward that has pledged is looked into early, while its partners can still close their lines.
-	from := r.Estate.Add(r.Hop / 2)
+	s, from := &w.inSeal, r.Estate.Add(r.Hop/2)
 	if s.bond != nil && (!s.bond.In || len(s.bond.Sureties) > 0) {
 		from = r.Suspect.Add(time.Duration(w.place) * r.Hop)
 	}
-	switch {
-	case s.cleared || s.reported || !e.Reached(from):
-	case s.bond != nil && e.Reached(r.Forfeit):
-		if s.cleared = m.inTouch(r); s.cleared {
+	if m.env.Reached(from) && m.env.Every(&s.inquireAt, r.Hop) {
+		m.inquire(r, w)
+	}
+}
+
+// answerForWards reports all that is left of each ward, and gives the sketch to this mixer's own executors, who watch for it.
+func (m *Mixer) answerForWards(r *rollCall) {
+	for _, w := range m.wards {
+		if w.estate != nil {
+			m.settle(r, w)
+			continue
+		}
+		m.reportUnkept(r, w)
+		if !w.inSeal.cleared {
 			m.forfeit(r, w)
 		}
-	case e.Reached(r.Final):
-		if s.reported = m.inTouch(r); s.reported && !w.isIn() {
-			m.report(r, m.handInsTerm(r, w.ID, w.records), namesDigest(w))
+	}
+	m.become(r, auditing)
+	m.setWatches(r)
+	m.sendSketch(r, wire.Seal{Turn: unasked}, m.executors...)
+}
+
+// wardsCovered reports whether the sketch has all that this mixer knows to be owed for its wards.
+func (m *Mixer) wardsCovered() bool {
+	return !slices.ContainsFunc(m.wards, func(w *ward) bool {
+		if w.estate != nil {
+			return !w.inSeal.settled
 		}
-	case e.Every(&s.inquireAt, r.Hop):
-		m.inquire(r, w)
+		return !w.inSeal.checked || !w.inSeal.cleared && !w.inSeal.reported
+	})
+}
+
+// reportUnkept reports each record that may be in no balance, or came after that was reported.
+func (m *Mixer) reportUnkept(r *rollCall, w *ward) {
+	if w.inSeal.checked {
+		return
+	}
+	w.inSeal.checked = true
+	for _, record := range append(w.unkept(), w.inSeal.late...) {
+		m.report(r, r.loose(m.sum(record), 0), wire.Hash(uint64(record.Name), 1))
 	}
 }
 
@@ -269,9 +298,15 @@ func (m *Mixer) onSuretyMet(c *wire.Call) {
 	}
 }
 
-// forfeit reports a ward's bond, each part under a name that its other executors use too.
+// forfeit reports a ward's bond, or its hand-ins if it has given none, each part under a name that its other executors use too.
 func (m *Mixer) forfeit(r *rollCall, w *ward) {
 	bond := w.inSeal.bond
+	if w.inSeal.reported = true; bond == nil {
+		if !w.isIn() {
+			m.report(r, m.handInsTerm(r, w.ID, w.records), namesDigest(w))
+		}
+		return
+	}
 	m.report(r, seal.Unpack(bond.Base), uint64(w.ID))
 	if !w.isIn() {
 		m.report(r, seal.Unpack(bond.HandIns), wire.Hash(uint64(w.ID), 3))

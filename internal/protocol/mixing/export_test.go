@@ -18,7 +18,7 @@ type RollView struct {
 // Rolls yields the roll calls that the mixer still has, the present one last.
 func (m *Mixer) Rolls(yield func(RollView) bool) {
 	for _, r := range [...]*rollCall{m.lastRoll, m.roll} {
-		if r != nil && !yield(RollView{r.candidate.ID, r.candidate.Attempt, r.in, r.sealed, r.totals, &r.Sketch}) {
+		if r != nil && !yield(RollView{r.candidate.ID, r.candidate.Attempt, r.entered(), r.phase == sealed, r.totals, &r.Sketch}) {
 			return
 		}
 	}

@@ -33,7 +33,11 @@ func (m *Mixer) mayInherit(w *ward) bool {
 	attempt, _, _ := m.suspicion()
 	outvoted := w.consented < attempt || bits.OnesCount8(w.ballots) >= w.executors.Majority()
 	return outvoted && m.admitted == attempt && w.estate == nil && !w.heir.Valid() && (w.vote < 0 || w.ballots != 0) && !w.inSeal.cleared &&
-		len(w.executors) >= leastVoters && (m.roll == nil || m.roll.in && m.env.Mesh() < m.roll.Close)
+		len(w.executors) >= leastVoters && (m.roll == nil || m.roll.takesEstates(m.env.Mesh()))
+}
+
+func (r *rollCall) takesEstates(now meshtime.Time) bool {
+	return (r.phase == calling || r.phase == cleared) && now < r.Close
 }
 
 func (m *Mixer) stepClaim(w *ward) {
@@ -152,7 +156,7 @@ func (m *Mixer) gathering(r *rollCall) bool {
 // onBequest books another mixer's line with the ward as a line with that mixer.
 func (m *Mixer) onBequest(from wire.Peer, b *wire.Bequest) {
 	w := m.ward(b.Ward)
-	if w == nil || w.estate == nil || !m.roll.in || len(m.lines) >= 2*maxLines || !m.checked(b.Gave) || !m.checked(b.Got) {
+	if w == nil || w.estate == nil || !m.roll.entered() || len(m.lines) >= 2*maxLines || !m.checked(b.Gave) || !m.checked(b.Got) {
 		return
 	}
 	s := &w.inSeal
@@ -177,7 +181,13 @@ func (m *Mixer) onBequest(from wire.Peer, b *wire.Bequest) {
 
 // stepEstate reports the estate when its time has come, and tells all who must otherwise report its parts.
 func (m *Mixer) stepEstate(r *rollCall, w *ward) {
-	if w.inSeal.settled || !m.env.Reached(r.Estate) {
+	if m.env.Reached(r.Estate) {
+		m.settle(r, w)
+	}
+}
+
+func (m *Mixer) settle(r *rollCall, w *ward) {
+	if w.inSeal.settled {
 		return
 	}
 	w.inSeal.settled = true

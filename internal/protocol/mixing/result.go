@@ -3,7 +3,6 @@ package mixing
 import (
 	"slices"
 
-	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/seal"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
@@ -20,42 +19,77 @@ const (
 // stepSeal gossips a roll call's sketch until it can be trusted, and then acts on the bound.
 func (m *Mixer) stepSeal(r *rollCall) {
 	e := m.env
-	if r == nil || r.sealed || !r.frozen || r.out || !e.Reached(r.Close.Add(-r.Hop*5/2)) {
+	if r == nil || !r.isUnderWay() || !e.Reached(r.Close.Add(-r.Hop*5/2)) {
 		return
 	}
 	if r != m.roll && r.Hopeless() {
 		return
 	}
-	if r == m.roll && r.in && (m.since.Weight() != 0 || m.since.Joining() != 0) && !m.gathering(r) {
-		m.reportChanges(r) // a record that came late
+	if r == m.roll && r.isIn() && m.tookLateRecord() && !m.gathering(r) {
+		m.reportChanges(r)
 	}
-	// A mixer that holds none of the candidate's token has no path to those whose terms it would need.
-	if r.token <= 0 {
-		r.out = r.out || e.Reached(r.Final)
-	}
-	alone := len(m.executors)+len(m.wards)+len(r.partners) == 0 && r.token == 1
+	alone := m.alone(r)
 	if len(r.Peers) == 0 && !alone {
 		for _, k := range m.view {
 			r.Peers = append(r.Peers, k.addr)
 		}
 	}
-	// Those with nothing to report drop out too, or a wide blackout would silence only those who have something.
-	for deadlines := [...]meshtime.Time{r.Close, r.Forfeit, r.Final}; !alone && r.passed < len(deadlines) && e.Reached(deadlines[r.passed]); r.passed++ {
-		if !m.inTouch(r) {
-			return
-		}
+	if r.phase == auditing {
+		m.stepWatches(r)
 	}
-	r.Step(e, func(to wire.Address, swap *wire.Seal) {
-		swap.Sealing = m.sealing(r)
-		e.Send(to, swap)
-	})
-	// A sketch only grows, so one that is too large already calls for the next attempt while this one is being sealed.
-	if r == m.roll && r.cleared && !alone && e.Reached(r.Final) && r.Exceeds() && m.mayGoOn(r) {
-		m.advance(m.attempt + 1)
-	}
-	if r.sealed = r.Trusted(e) && r.cleared && r.token > 0 || alone && r.cleared && e.Reached(r.Final); !r.sealed {
+	if r.isOut() {
 		return
 	}
+	r.Step(e, func(to wire.Address, swap wire.Seal) { m.sendSketch(r, swap, to) })
+	// A sketch only grows, so one that is too large already calls for the next attempt while this one is being sealed.
+	if r == m.roll && r.hasReported() && !alone && r.Exceeds() && m.mayGoOn(r) {
+		m.advance(m.attempt + 1)
+	}
+	if r.phase == gossiping && r.token > 0 && (alone || r.Trusted(e)) {
+		m.finish(r)
+	}
+}
+
+func (m *Mixer) tookLateRecord() bool { return m.since.Weight() != 0 || m.since.Joining() != 0 }
+
+// stepWatches runs the audit, which ends at Final or, if this mixer's line has held it up, later.
+func (m *Mixer) stepWatches(r *rollCall) {
+	final := m.env.Reached(r.Final)
+	if final && !m.staysIn(r) {
+		return
+	}
+	switch m.stepAudit(r); {
+	case !final || len(r.watches) > 0:
+	case r.token <= 0: // without any of the candidate's token, it has no path to those whose terms it would need
+		m.become(r, droppedOut)
+	default:
+		m.become(r, gossiping)
+	}
+}
+
+// sendSketch sends a swap with the whole sketch.
+func (m *Mixer) sendSketch(r *rollCall, swap wire.Seal, to ...wire.Address) {
+	swap.Sketch = wire.Sketch(r.Sketch)
+	for _, addr := range to {
+		m.sendSwap(r, addr, &swap)
+	}
+}
+
+func (m *Mixer) sendSwap(r *rollCall, to wire.Address, swap *wire.Seal) {
+	swap.Sealing, swap.Reported, swap.Audited = m.sealing(r), r.hasReported(), r.hasAudited()
+	m.env.Send(to, swap)
+}
+
+func (m *Mixer) onSeal(r *rollCall, from wire.Peer, swap *wire.Seal) {
+	reply := r.OnSeal(m.env, swap)
+	if r.hear(from, swap); reply != nil && !r.isOut() {
+		m.sendSwap(r, from.Addr, reply)
+	}
+}
+
+// finish puts a trusted sketch's bound on the candidate.
+func (m *Mixer) finish(r *rollCall) {
+	m.become(r, sealed)
 	result := r.candidate.Result
 	result.Bound = r.Bound()
 	if seal.GradeOf(result.Bound) >= seal.Core || r == m.roll {
@@ -66,7 +100,7 @@ func (m *Mixer) stepSeal(r *rollCall) {
 // giveUp goes on from a seal that is overdue. If others have finished it, the first offer brings their result.
 // If a burst of delay has put so many out that nobody can, the next attempt is slower.
 func (m *Mixer) giveUp(r *rollCall) {
-	if r != nil && !r.sealed && (r.out || r.cleared) && m.admitted == int(m.attempt) && m.mayGoOn(r) && m.env.Reached(r.Overdue()) {
+	if r != nil && r.phase != sealed && r.releasesLedger() && m.admitted == int(m.attempt) && m.mayGoOn(r) && m.env.Reached(r.Overdue()) {
 		m.advance(m.attempt + 1)
 	}
 }
@@ -108,13 +142,13 @@ func (m *Mixer) sendTo(router wire.Address, lossy bool, message wire.Message) {
 
 // sealedBy reports whether a result is for a candidate that this mixer has been in the roll call of.
 func (m *Mixer) sealedBy(result *wire.Result) bool {
-	return slices.ContainsFunc([]*rollCall{m.roll, m.lastRoll}, func(r *rollCall) bool { return r != nil && r.in && r.candidate.Result.Side == result.Side })
+	return slices.ContainsFunc([]*rollCall{m.roll, m.lastRoll}, func(r *rollCall) bool { return r != nil && r.entered() && r.candidate.Result.Side == result.Side })
 }
 
 // advance goes on to a later attempt, in which the heirs mix in what they were left.
 func (m *Mixer) advance(attempt uint8) {
 	if m.roll != nil {
-		if m.lastRoll = m.roll; m.roll.out {
+		if m.lastRoll = m.roll; m.roll.isOut() {
 			m.leastPace = m.roll.Hop
 		}
 	}
@@ -143,7 +177,7 @@ func (m *Mixer) keepUp(from wire.Peer, message wire.AmongMixers) bool {
 	case m.over:
 		_, sealing := message.(*wire.Seal)
 		return sealing
-	case attempt > m.attempt && attempt <= maxAttempts && m.grade < seal.Everything && (m.roll == nil || m.env.Mesh() > m.roll.Final && (m.roll.cleared || m.roll.out)):
+	case attempt > m.attempt && attempt <= maxAttempts && m.grade < seal.Everything && (m.roll == nil || m.env.Mesh() >= m.roll.Forfeit && m.roll.releasesLedger()):
 		m.advance(attempt)
 	}
 	return true
@@ -151,7 +185,7 @@ func (m *Mixer) keepUp(from wire.Peer, message wire.AmongMixers) bool {
 
 // retire frees the ledger of a mixer that has a whole answer. It still answers those who are sealing.
 func (m *Mixer) retire() {
-	if r := m.roll; m.grade == seal.Everything && !m.over && (r == nil || r.sealed || m.env.Mesh() > r.Final) {
+	if r := m.roll; m.grade == seal.Everything && !m.over && (r == nil || r.phase == sealed || m.env.Mesh() > r.Final) {
 		m.over, m.lines, m.wards, m.own.records = true, nil, nil, nil
 	}
 }

@@ -14,25 +14,20 @@ import (
 // A mixer that hears from none of manyPartners is the one at fault.
 const manyPartners = 16
 
-// Terms of weightyTerm or more go to some witnesses too, since a mixer may be paused together with all its executors.
-const weightyTerm, witnesses = 0.05, 12
-
 // rollCall is one mixer's account of itself for one candidate.
 //
 // It freezes the ledger and pledges a bond to its executors. With a majority it is in the seal: it reports its
 // balance and calls its partners. Each line is then closed by the partner's call, left to the partner's heir, or
-// reported. Last it clears itself with its executors, who otherwise report the bond.
+// reported. It clears itself with its executors, who otherwise report the bond. Last it reports for its own wards,
+// and audits those who must report for others. phase.go has the steps.
 type rollCall struct {
 	seal.Seal
-	candidate                                    *wire.Candidate
-	totals                                       *tally.Candidate
-	freezeAt                                     time.Duration
-	dueAt                                        time.Duration
-	frozen, in, lowered, closed, cleared, sealed bool
-	// out is set if the mixer has lost touch. It then keeps silent, as if it had failed, and others account for it.
-	out bool
-	// passed counts the deadlines at which it has been in touch.
-	passed int
+	audit
+	phase     phase
+	candidate *wire.Candidate
+	totals    *tally.Candidate
+	freezeAt  time.Duration
+	dueAt     time.Duration
 
 	pledge wire.Pledge
 	// own is the term of the balance, and reported the sum of all that this mixer has reported.
@@ -63,12 +58,12 @@ type partner struct {
 	// heard is set by its call, and keys is then the sum of its own lines with this mixer.
 	heard bool
 	keys  uint32
-	// closed is set once the lines are accounted for, and vouched once the partner's hand-ins are.
+	// closed is set once the lines are accounted for, and vouched once the partner's hand-ins are in a balance of the seal.
 	closed, vouched bool
 	term            seal.Term // of the lines, each by itself, which covers any subset of them
 }
 
-// vouchedBy takes the word of the executor at a place, unless that one may lack a record.
+// vouchedBy takes the report of the executor at a place, unless that one may lack a record.
 func (p *partner) vouchedBy(place int) {
 	p.vouched = p.vouched || place < wire.MaxExecutors && p.lagging>>place&1 == 0
 }
@@ -110,8 +105,13 @@ func (m *Mixer) report(r *rollCall, t seal.Term, name uint64) {
 	if name == 0 {
 		name = m.env.Rand.Uint64()
 	}
+	before := r.Sketch
 	r.reported = r.reported.Plus(t)
 	r.Add(t, wire.Hash(name, uint64(r.candidate.ID)))
+	// No audit will fetch a term this late, and the count of swaps assumes that it starts at many mixers.
+	if r.hasReported() && r.Sketch != before {
+		m.sendSketch(r, wire.Seal{Turn: unasked}, r.somePeers(m.env)...)
+	}
 }
 
 // reportChanges reports what has entered the balance since it was last reported.
@@ -130,48 +130,83 @@ func (m *Mixer) noteHolding(r *rollCall) {
 	}
 }
 
+// stepRollCall takes the present roll call through each phase that is due, up to the audit.
 func (m *Mixer) stepRollCall(r *rollCall) {
 	e := m.env
-	if !r.frozen {
-		if slices.ContainsFunc(m.lines, func(n line) bool { return n.state == setAside }) && !e.Due(r.freezeAt) {
-			return
-		}
+	if r.phase == freezing && (!m.hasOffers() || e.Due(r.freezeAt)) {
 		m.freeze(r)
 	}
-	if r.out || r.cleared {
-		return
+	if r.phase == pledging {
+		m.stepPledge(r)
 	}
-	if !r.in && bits.OnesCount8(r.consents)+1 >= m.executors.Majority() && e.Mesh() < r.Close {
+	if r.phase == calling {
+		m.stepCalls(r)
+	}
+	if r.phase == cleared && e.Reached(r.Close) && m.staysIn(r) {
+		m.become(r, answering)
+	}
+	if r.phase == answering && e.Reached(r.Forfeit) && m.staysIn(r) {
+		m.answerForWards(r)
+	}
+}
+
+func (m *Mixer) stepPledge(r *rollCall) {
+	switch e := m.env; {
+	case e.Reached(r.Close):
+		m.become(r, stayedOut)
+	case m.hasMajority(r):
 		m.enter(r)
+	case e.Every(&r.dueAt, r.Hop):
+		m.pledge(r)
 	}
-	if !r.in {
-		if r.out = e.Reached(r.Close); !r.out && e.Every(&r.dueAt, r.Hop) {
-			m.pledge(r)
+}
+
+func (m *Mixer) stepCalls(r *rollCall) {
+	if m.env.Reached(r.Close) {
+		if !m.staysIn(r) {
+			return
 		}
-		return
-	}
-	if !r.closed && (!r.has(func(p partner) bool { return !p.closed }) || e.Reached(r.Close) && m.inTouch(r)) {
 		m.closeLines(r)
 	}
-	if r.closed && r.has(func(p partner) bool { return !p.vouched }) && e.Reached(r.Forfeit) && m.inTouch(r) {
-		m.report(r, seal.Boundless, 0) // a partner is gone with all its executors
+	if !r.hasOpenLines() && !m.gathering(r) {
 		m.clear(r)
-	}
-	if r.closed && !r.has(func(p partner) bool { return !p.vouched }) {
-		m.clear(r)
-	}
-	if !r.cleared && !r.out && e.Every(&r.dueAt, r.Hop) {
+	} else if m.env.Every(&r.dueAt, r.Hop) {
 		m.retry(r)
 	}
 }
 
+func (m *Mixer) hasMajority(r *rollCall) bool {
+	return bits.OnesCount8(r.consents)+1 >= m.executors.Majority()
+}
+
+func (m *Mixer) hasOffers() bool {
+	return slices.ContainsFunc(m.lines, func(n line) bool { return n.state == setAside })
+}
+
 func (r *rollCall) has(is func(partner) bool) bool { return slices.ContainsFunc(r.partners, is) }
 
-// inTouch is asked at a deadline, before a peer's silence is held against it. A mixer that is not drops out.
-func (m *Mixer) inTouch(r *rollCall) bool {
-	unheard := r.in && len(r.partners) >= manyPartners && !r.has(func(p partner) bool { return p.heard })
-	r.out = r.out || unheard || !r.InTouch(m.env)
-	return !r.out
+func (r *rollCall) hasOpenLines() bool { return r.has(func(p partner) bool { return !p.closed }) }
+
+// alone reports whether the mixer is the only one of its side.
+func (m *Mixer) alone(r *rollCall) bool {
+	return len(m.executors)+len(m.wards)+len(r.partners) == 0 && r.token == 1
+}
+
+// staysIn is asked at each deadline, before a peer's silence is held against it. A mixer that is not in touch drops out.
+// So does one with nothing to report, or a wide blackout would silence only those who have something.
+func (m *Mixer) staysIn(r *rollCall) bool {
+	unheard := len(r.partners) >= manyPartners && !r.has(func(p partner) bool { return p.heard })
+	if m.alone(r) || !unheard && r.InTouch(m.env) {
+		return true
+	}
+	m.become(r, droppedOut)
+	return false
+}
+
+// stayOut keeps the mixer out of a roll call that it has just heard of.
+func (m *Mixer) stayOut(r *rollCall) {
+	m.freeze(r)
+	m.become(r, stayedOut)
 }
 
 // freeze fixes the lines that the roll call is about, and the bond for them.
@@ -179,7 +214,8 @@ func (m *Mixer) freeze(r *rollCall) {
 	m.takeBack()
 	m.noteRound()
 	m.reportDoubts(r)
-	r.frozen, r.token, m.since = true, m.token(r.candidate.Rank), m.layout.NewVector()
+	r.token, m.since = m.token(r.candidate.Rank), m.layout.NewVector()
+	m.become(r, pledging)
 	var moved seal.Term
 	for i := range m.lines {
 		n := &m.lines[i]
@@ -208,7 +244,7 @@ func (m *Mixer) freeze(r *rollCall) {
 func (m *Mixer) pledge(r *rollCall) {
 	r.pledge.Sealing = m.sealing(r)
 	for place, addr := range m.executors {
-		if r.consents>>place&1 == 0 || r.in {
+		if r.consents>>place&1 == 0 || r.isIn() {
 			m.env.Send(addr, &r.pledge)
 		}
 	}
@@ -225,15 +261,15 @@ func (r *rollCall) bond(base seal.Term) (pledge wire.Pledge) {
 			base = base.Plus(p.term)
 		}
 	}
-	pledge.In, pledge.Base = r.in, base.Pack()
+	pledge.In, pledge.Base = r.isIn(), base.Pack()
 	return pledge
 }
 
 func (m *Mixer) retry(r *rollCall) {
 	e := m.env
-	if !r.lowered && e.Mesh() >= r.Suspect.Add(-r.Hop*3/2) {
-		// The executors need not call those who have answered.
-		r.lowered, r.pledge = true, r.bond(r.reported)
+	if !r.pledge.In && e.Mesh() >= r.Suspect.Add(-r.Hop*3/2) {
+		// The executors need not call those who have answered. A line that an estate has closed is among the changes.
+		r.pledge = r.bond(r.reported.Plus(r.loose(m.since, m.token(r.candidate.Rank)-r.token)))
 		m.pledge(r)
 	}
 	for i := range r.partners {
@@ -241,7 +277,7 @@ func (m *Mixer) retry(r *rollCall) {
 		if !p.closed && p.heir.Valid() {
 			m.bequeath(p)
 		}
-		if p.vouched && (p.closed || p.heir.Valid()) {
+		if p.closed || p.heir.Valid() {
 			continue
 		}
 		e.Send(p.Addr, &wire.Call{Sealing: m.sealing(r), Lines: p.own, Ask: true})
@@ -250,10 +286,6 @@ func (m *Mixer) retry(r *rollCall) {
 		}
 		for _, addr := range p.executors {
 			e.Send(addr, &wire.Inquiry{About: m.about(p.ID)})
-		}
-		// This mixer may be one of them, and its own address may not work from inside.
-		if w := m.ward(p.ID); w != nil && m.answersFor(w) {
-			p.vouchedBy(w.place)
 		}
 	}
 }
@@ -266,7 +298,8 @@ func (m *Mixer) onConsent(c *wire.Consent) {
 
 // enter joins the seal, which no heir of this mixer's now can.
 func (m *Mixer) enter(r *rollCall) {
-	r.in, r.dueAt, m.admitted = true, max(m.env.Now+r.Hop*3/2, m.env.Clock.Instant(r.Reached)+r.Hop), int(m.attempt)
+	m.become(r, calling)
+	r.dueAt, m.admitted = max(m.env.Now+r.Hop*3/2, m.env.Clock.Instant(r.Reached)+r.Hop), int(m.attempt)
 	m.report(r, r.own, 0)
 	m.noteHolding(r)
 	// Estates from before are in that balance, so their executors need not wait for a mixer that may yet fail.
@@ -291,14 +324,14 @@ func (m *Mixer) onCall(from wire.Peer, c *wire.Call) {
 			return
 		}
 	}
-	if !r.frozen {
+	if r.phase == freezing {
 		if len(r.early) < maxLines {
 			r.early = append(r.early, caller)
 		}
 		return
 	}
 	m.noteCall(r, caller)
-	if r.in && c.Ask {
+	if r.entered() && c.Ask {
 		reply := wire.Call{Sealing: m.sealing(r), Ward: c.Ward}
 		if p := r.partner(caller.ID); p != nil {
 			reply.Lines = p.own
@@ -318,7 +351,7 @@ func (m *Mixer) noteCall(r *rollCall, c call) {
 
 // match closes the lines with a partner that has called. Each end reports the lines that the other may lack.
 func (m *Mixer) match(r *rollCall, p *partner) {
-	if !r.in || !p.heard || p.closed {
+	if !r.isIn() || !p.heard || p.closed {
 		return
 	}
 	p.closed = true
@@ -342,7 +375,6 @@ func (m *Mixer) unmatched(partner wire.Peer, excess uint32) *line {
 }
 
 func (m *Mixer) closeLines(r *rollCall) {
-	r.closed = true
 	for i := range r.partners {
 		if p := &r.partners[i]; !p.closed {
 			p.closed, p.heir = true, wire.Address{}
@@ -353,16 +385,10 @@ func (m *Mixer) closeLines(r *rollCall) {
 
 // clear releases the bond, by giving the executors a sketch that has all of this mixer's terms.
 func (m *Mixer) clear(r *rollCall) {
-	if r.cleared || m.gathering(r) {
-		return
-	}
-	r.cleared = true
+	m.become(r, cleared)
 	m.reportChanges(r)
-	to, clearance := []wire.Address(m.executors), m.clearance(r, m.env.ID)
-	if slices.Max(r.reported[:]) >= weightyTerm {
-		to = slices.Concat(to, r.Peers[:min(len(r.Peers), witnesses)])
-	}
-	for _, addr := range to {
+	clearance := m.clearance(r, m.env.ID)
+	for _, addr := range m.executors {
 		m.env.Send(addr, clearance)
 	}
 }
@@ -381,10 +407,10 @@ func (m *Mixer) onStanding(from wire.Peer, s *wire.Standing) {
 		w.inSeal.consents |= 1 << s.Place
 	}
 	p := r.partner(s.Ward)
-	if p == nil || !r.in {
+	if p == nil || !r.isIn() {
 		return
 	}
-	if p.vouchedBy(int(s.Place)); s.Heir && !p.closed && !p.heir.Valid() {
+	if s.Heir && !p.closed && !p.heir.Valid() {
 		p.heir = from.Addr
 		m.bequeath(p)
 	}
@@ -409,11 +435,13 @@ func (m *Mixer) onCleared(from wire.Peer, c *wire.Cleared) {
 		}
 	}
 	p := r.partner(c.Ward)
-	if p == nil || !r.in {
+	if p == nil || !r.isIn() {
 		return
 	}
-	p.vouched = p.vouched || c.In
-	p.vouchedBy(int(c.Place))
+	// Any other executor has yet to report the records that the heir lacks.
+	if p.vouched = p.vouched || c.In; c.Heir {
+		p.vouchedBy(int(c.Place))
+	}
 	switch {
 	case !c.Heir || p.heard:
 	case c.Lines == m.keysWith(p.ID):
@@ -426,18 +454,5 @@ func (m *Mixer) onCleared(from wire.Peer, c *wire.Cleared) {
 	case !p.closed && !p.heir.Valid():
 		p.heir = from.Addr
 		m.bequeath(p)
-	}
-}
-
-// isFrozen reports whether the ledger is closed to exchanges.
-func (r *rollCall) isFrozen() bool { return r != nil && r.frozen }
-
-// stayOut keeps the mixer out of a roll call that it has just heard of.
-func (m *Mixer) stayOut(r *rollCall) { r.out = true }
-
-func (m *Mixer) onSeal(r *rollCall, from wire.Peer, swap *wire.Seal) {
-	if reply := r.OnSeal(m.env, swap); reply != nil && !r.out {
-		reply.Sealing = m.sealing(r)
-		m.env.Send(from.Addr, reply)
 	}
 }

@@ -11,8 +11,8 @@ import (
 const (
 	// maxPeers is the width of a set of peers in one word.
 	maxPeers = 64
-	// maxSwaps are four times what four million mixers need.
-	maxSwaps = 100
+	// MaxSwaps are four times what four million mixers need.
+	MaxSwaps = 100
 	// A mixer is in touch if promptReplies have come in the last touchHops, of the two that it asks for in each.
 	promptReplies, touchHops = 2, 3
 )
@@ -40,8 +40,8 @@ type swap struct {
 }
 
 // Step swaps sketches twice a hop, through send, until the sketch can be trusted.
-func (s *Seal) Step(e *env.Env, send func(wire.Address, *wire.Seal)) {
-	if len(s.Peers) == 0 || len(s.asked) == maxSwaps || s.Trusted(e) || !e.Every(&s.nextAt, s.Hop/2) {
+func (s *Seal) Step(e *env.Env, send func(wire.Address, wire.Seal)) {
+	if len(s.Peers) == 0 || len(s.asked) == MaxSwaps || s.Trusted(e) || !e.Every(&s.nextAt, s.Hop/2) {
 		return
 	}
 	if s.asked == nil {
@@ -52,7 +52,7 @@ func (s *Seal) Step(e *env.Env, send func(wire.Address, *wire.Seal)) {
 	if final {
 		s.tried |= 1 << peer
 	}
-	send(s.Peers[peer], &wire.Seal{Ask: true, Turn: uint8(len(s.asked)), Sketch: wire.Sketch(s.Sketch)})
+	send(s.Peers[peer], wire.Seal{Ask: true, Turn: uint8(len(s.asked))})
 	s.asked = append(s.asked, swap{e.Now, uint8(peer), true, final})
 }
 

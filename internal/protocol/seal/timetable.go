@@ -30,13 +30,16 @@ type Timetable struct {
 // Each squares the share that lacks a term, or at least divides it by ten while loss is under 10%.
 const spareSwaps = 7
 
+// Witnesses get a term at once if it is reported after Forfeit.
+const Witnesses = 12
+
 // NewTimetable is for a candidate issued at a time among about 2^depth mixers.
 func NewTimetable(issued meshtime.Time, hop time.Duration, depth uint8) Timetable {
 	// A flood with a fan-out of three takes 0.63 steps for each doubling, and a step a third of a hop.
 	reached := issued.Add(2*hop + hop*time.Duration(depth)/4)
 	after := func(hops int) meshtime.Time { return reached.Add(time.Duration(hops) * hop) }
 	return Timetable{
-		Hop: hop, Reached: reached, Suspect: after(3), Estate: after(8), Close: after(10), Forfeit: after(12), Final: after(13),
+		Hop: hop, Reached: reached, Suspect: after(3), Estate: after(8), Close: after(10), Forfeit: after(12), Final: after(15).Add(hop / 2),
 		Swaps: (2*int(depth)+2)/3 + spareSwaps,
 	}
 }

@@ -161,7 +161,7 @@ func (m *Inquiry) code(c *codec) {
 	}
 }
 
-// Standing answers an Inquiry: the sender is in the seal, and answers for that mixer's hand-ins.
+// Standing answers an Inquiry: the sender is in the seal. It is no report, and releases nobody from anything.
 type Standing struct {
 	About
 	// Heir is set if the sender is that, and Consented if it has let the mixer in.
@@ -224,14 +224,17 @@ func (m *Cleared) code(c *codec) {
 // Seal swaps sketches. A reply leaves out the classes in which it has nothing to add.
 type Seal struct {
 	Sealing
-	Ask    bool
-	Turn   uint8 // echoed by the reply
-	Sketch Sketch
+	Ask bool
+	// Reported says that the sender's sketch covers itself and its wards, and Audited that it has
+	// also merged the sketch of another of each ward's family, or reported an infinite term.
+	Reported, Audited bool
+	Turn              uint8 // echoed by the reply
+	Sketch            Sketch
 }
 
 func (m *Seal) code(c *codec) {
 	m.Sealing.code(c)
-	flags(c, &m.Ask)
+	flags(c, &m.Ask, &m.Reported, &m.Audited)
 	fixed(c, &m.Turn, 1)
 	m.Sketch.code(c)
 }
