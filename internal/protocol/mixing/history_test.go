@@ -3,6 +3,7 @@ package mixing_test
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,12 @@ const (
 	stranger // a mixer with no other role
 	others   // all the rest
 
+	// A router may have these besides, unless it is the client.
+	partners // has swapped halves with the ward so far
+	informed // has heard from the ward that an executor lags
+	crowd    // drawn by chance
+	doubters // has been sent the client's doubt
+
 	executors = executor0 | executor1 | executor2 | executor3
 	anyone    = others<<1 - 1
 )
@@ -33,7 +40,7 @@ func (r role) String() string {
 		return "anyone"
 	}
 	var names []string
-	for i, name := range strings.Fields("ward executor0 executor1 executor2 executor3 client deputy stranger others") {
+	for i, name := range strings.Fields("ward executor0 executor1 executor2 executor3 client deputy stranger others partners informed crowd doubters") {
 		if r>>i&1 != 0 {
 			names = append(names, name)
 		}
@@ -122,12 +129,17 @@ type history struct {
 	Outlier role
 	Excess  float64
 	Faults  []fault
+	// Crowd is the share of the routers that have that role.
+	Crowd float64
 	// Meeting, if set, decides the fate of packets while the ward names its executors.
 	Meeting func(ward *router, k packet) (lost bool)
 }
 
 func (h history) String() string {
 	text := fmt.Sprintf("%+v, ward leads %v, %v is %.0f higher", h.setting, h.WardLeads, h.Outlier, h.Excess)
+	if h.Crowd > 0 {
+		text += fmt.Sprintf(", a crowd of %.2f", h.Crowd)
+	}
 	for _, f := range h.Faults {
 		text += "\n\t" + f.String()
 	}
@@ -214,6 +226,40 @@ func (p *play) cast(h history) {
 	give(client, slices.DeleteFunc(slices.Clone(p.routers), func(r *router) bool { return !slices.Contains(reserved, r.id()) })...)
 	give(deputy, executorsOf(p.with(executor0)[0])...)
 	give(stranger, mixers...)
+	lots := rand.New(rand.NewPCG(h.Seed, 4))
+	for _, r := range p.routers {
+		if lots.Float64() < h.Crowd {
+			p.tag(r, crowd)
+		}
+	}
+}
+
+func (p *play) tag(r *router, as role) {
+	if p.roles[r.index]&client == 0 {
+		p.roles[r.index] |= as
+	}
+}
+
+// tagReceiver gives the roles that follow from getting a packet.
+func (p *play) tagReceiver(k packet) {
+	if p.roles[k.from.index]&(ward|client) == 0 && k.kind() != wire.KindDoubt {
+		return
+	}
+	var swap *wire.Swap
+	switch m := wire.Decode(k.payload).(type) {
+	case *wire.Offer:
+		swap = &m.Swap
+	case *wire.Accept:
+		swap = &m.Swap
+	case *wire.Doubt:
+		p.tag(k.to, doubters)
+	}
+	if swap == nil || swap.Empty || p.roles[k.from.index]&ward == 0 {
+		return
+	}
+	if p.tag(k.to, partners); swap.Lagging != 0 {
+		p.tag(k.to, informed)
+	}
 }
 
 // with lists the routers that have one of some roles, or else the ward.
@@ -242,7 +288,7 @@ func (p *play) begin(f fault) {
 	case cut:
 		lesser := p.having(f.Who)
 		if 2*len(lesser) > len(p.routers) {
-			lesser = p.having(anyone &^ f.Who)
+			lesser = slices.DeleteFunc(slices.Clone(p.routers), func(r *router) bool { return p.roles[r.index]&f.Who != 0 })
 		}
 		for _, r := range lesser {
 			r.blur()
@@ -265,6 +311,7 @@ func (p *play) begin(f fault) {
 func (p *play) fate(k packet) []time.Duration {
 	from, to, holds := p.roles[k.from.index], p.roles[k.to.index], []time.Duration{0}
 	p.sent[k.kind()]++
+	p.tagReceiver(k)
 	p.waiting = slices.DeleteFunc(p.waiting, func(f fault) bool {
 		due := f.At.By&from != 0 && f.At.Sends == k.kind() && attemptOf(k) >= f.At.Attempt
 		if due {

@@ -18,7 +18,9 @@ type outcome struct {
 	wrong []string
 	// complete counts the routers that served the count, the mean and the fractions, and heirs the wards that got one.
 	complete, heirs int
-	candidates      map[uint32]uint8 // with their attempts
+	// seals counts the sketches that mixers trusted.
+	seals      int
+	candidates map[uint32]uint8 // with their attempts
 	// counts are those of the candidates.
 	counts []float64
 	sent   [wire.KindCount]int
@@ -68,8 +70,16 @@ func run(h history, audits ...func(*judge, *router)) outcome {
 		}
 	}
 	j.runUntil(end + epoch/2 - time.Second)
-	j.checkServed()
-	j.checkBounds()
+	if !j.answeredBefore {
+		j.fail("refused: nobody answered the pass before, which had no fault")
+	}
+	if j.count(func(r *router) bool { return r.blurred }) > mostBlurred {
+		j.checkOutlier(j.with(h.Outlier)[0])
+	} else {
+		j.checkServed()
+		j.checkBounds()
+	}
+	j.complete, j.seals = j.count(j.servedAll), len(j.bounds)
 	j.heirs, j.outcome.sent = len(j.heirsOf), j.play.sent
 	return j.outcome
 }
@@ -154,12 +164,9 @@ func (j *judge) anyTruth(holds func(covered []*router) bool) bool {
 }
 
 func (j *judge) checkServed() {
-	layout, complete, right := tally.LayoutOf(questions().Questions), map[*router]bool{}, map[string]bool{}
+	layout, right := tally.LayoutOf(questions().Questions), map[string]bool{}
 	for _, s := range j.served {
 		f, key := layout.Figures(s.Totals), fmt.Sprint(s.Totals)
-		if f.Complete() {
-			complete[s.by] = true
-		}
 		if s.by.apart {
 			continue
 		}
@@ -167,7 +174,42 @@ func (j *judge) checkServed() {
 			j.fail("served: %s has count %v and mean %v, of %d routers", j.name(s.by), f.Count, *f.Fields["x"].Mean, j.Routers)
 		}
 	}
-	j.complete = len(complete)
+}
+
+func (j *judge) count(is func(*router) bool) (n int) {
+	for _, r := range j.routers {
+		if is(r) {
+			n++
+		}
+	}
+	return n
+}
+
+func (j *judge) servedAll(r *router) bool {
+	return slices.ContainsFunc(j.served, func(s serving) bool {
+		return s.by == r && tally.LayoutOf(questions().Questions).Figures(s.Totals).Complete()
+	})
+}
+
+// With over mostBlurred routers that may count either way, the sets are too many to try.
+const mostBlurred = 14
+
+// checkOutlier tests only that each trusted sketch leaves room for the outlier, unless that is in a blur itself.
+func (j *judge) checkOutlier(outlier *router) {
+	layout := tally.LayoutOf(questions().Questions)
+	all, one := layout.NewVector(), layout.NewVector()
+	for _, r := range j.routers {
+		all.AddEntry(layout.Entry(r.record(), trialEpoch.End(epoch)))
+	}
+	one.AddEntry(layout.Entry(outlier.record(), trialEpoch.End(epoch)))
+	for _, b := range j.bounds {
+		// If all the rest weigh under a quarter of the outlier, any set with it is over half as far off as the whole mesh.
+		const means = 1
+		miss, size := b.totals.Residual(all, 1)[means], b.totals.Residual(one, 0)[means]
+		if !outlier.blurred && !b.by.apart && miss > size*3/4 && b.bound[means] < miss/2 {
+			j.fail("sealed: %s bounds the mean by %.3g; the outlier puts it %.3g away", j.name(b.by), b.bound[means], miss)
+		}
+	}
 }
 
 // describes works the figures out plainly.

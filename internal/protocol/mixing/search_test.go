@@ -4,6 +4,7 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -103,6 +104,11 @@ func shrink(h history) history {
 
 // TestSearch plays random histories. For a long search, give it -histories and -first.
 func TestSearch(t *testing.T) {
+	search(t, *histories, 2, func(seed uint64) history { return draw(seed, *harsh) })
+}
+
+// search plays a total of histories, of which at least oneIn so many must be answered.
+func search(t *testing.T, total, oneIn uint64, draw func(seed uint64) history) {
 	var next, answered, inherited, retried, rivals atomic.Uint64
 	count := func(n *atomic.Uint64, happened bool) {
 		if happened {
@@ -110,10 +116,10 @@ func TestSearch(t *testing.T) {
 		}
 	}
 	var workers sync.WaitGroup
-	for range 4 {
+	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1); i <= *histories; i = next.Add(1) {
-				h := draw(*firstSeed+i-1, *harsh)
+			for i := next.Add(1); i <= total; i = next.Add(1) {
+				h := draw(*firstSeed + i - 1)
 				o := run(h)
 				count(&answered, 2*o.complete > h.Routers)
 				count(&inherited, o.heirs > 0)
@@ -129,8 +135,8 @@ func TestSearch(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("of %d histories, %d were answered, %d had an heir, %d a further attempt and %d rival candidates",
-		*histories, answered.Load(), inherited.Load(), retried.Load(), rivals.Load())
-	if *histories >= 60 && (2*answered.Load() < *histories || inherited.Load() == 0 || retried.Load() == 0) {
+		total, answered.Load(), inherited.Load(), retried.Load(), rivals.Load())
+	if total >= 20 && (answered.Load()*oneIn < total || inherited.Load() == 0 || retried.Load() == 0) {
 		t.Error("the search proves little: it needs answers, heirs and further attempts")
 	}
 }

@@ -27,6 +27,9 @@ const (
 	end       = time.Duration(trialEpoch-firstEpoch) * epoch / 2
 	passStart = end - epoch/40
 	never     = 10 * end
+
+	// routersPerSeed join by way of one router, whose budget would not serve many more.
+	routersPerSeed = 150
 )
 
 var regions = []string{"north", "south", "west"}
@@ -62,6 +65,8 @@ type world struct {
 	// stepped is called after each call of a Node.
 	stepped func(r *router)
 	served  []serving
+	// answeredBefore is set if some router has served the epoch before the one on trial.
+	answeredBefore bool
 }
 
 type serving struct {
@@ -99,7 +104,7 @@ func newWorld(s setting) *world {
 		}
 		r.node = protocol.New(protocol.Config{
 			ID: r.id(), Epoch: epoch, Turn: s.Turn, Revisions: []*mesh.Revision{questions()},
-			Record: r.record(), Seeds: []netip.AddrPort{w.routers[0].addr()},
+			Record: r.record(), Seeds: []netip.AddrPort{w.routers[r.index/routersPerSeed].addr()},
 		}, r, 0)
 		r.call(func() {})
 	}
@@ -129,6 +134,9 @@ func (r *router) mixer() *mixing.Mixer {
 func (r *router) Wall() (time.Time, bool) { return firstEpoch.End(epoch).Add(r.world.now), true }
 
 func (r *router) Serving(result *protocol.Result) {
+	if result.Epoch == trialEpoch-1 {
+		r.world.answeredBefore = true
+	}
 	if result.Epoch == trialEpoch {
 		r.world.served = append(r.world.served, serving{r, result})
 	}
