@@ -23,7 +23,7 @@ const (
 	insistentRound, lastRound = 3, 6
 	// An insistent round sends insistentCopies, and asks other peers too. Silence counts against a family
 	// only if leastReplies to that same round show that this mixer's own line is not the cause.
-	insistentCopies, leastReplies = 4, 3
+	insistentCopies, leastReplies = 4, 4
 	// firstAuditTurn numbers the rounds after the turns of the ordinary swaps, and unasked marks a sketch that is no reply.
 	firstAuditTurn, unasked = seal.MaxSwaps, 255
 )

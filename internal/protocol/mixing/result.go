@@ -40,6 +40,10 @@ func (m *Mixer) stepSeal(r *rollCall) {
 	if r.isOut() {
 		return
 	}
+	if r.news {
+		r.news = false
+		m.sendSketch(r, wire.Seal{Turn: unasked}, r.somePeers(e)...)
+	}
 	r.Step(e, func(to wire.Address, swap wire.Seal) { m.sendSketch(r, swap, to) })
 	// A sketch only grows, so one that is too large already calls for the next attempt while this one is being sealed.
 	if r == m.roll && r.hasReported() && !alone && r.Exceeds() && m.mayGoOn(r) {

@@ -36,6 +36,8 @@ type rollCall struct {
 	token    float64
 	consents uint8
 	partners []partner
+	// news is set while a term from after Close has not gone to the witnesses. The count of swaps rests on that start.
+	news bool
 	// early holds calls that came before the ledger was frozen.
 	early  []call
 	doubts int // reported so far
@@ -108,10 +110,7 @@ func (m *Mixer) report(r *rollCall, t seal.Term, name uint64) {
 	before := r.Sketch
 	r.reported = r.reported.Plus(t)
 	r.Add(t, wire.Hash(name, uint64(r.candidate.ID)))
-	// No audit will fetch a term this late, and the count of swaps assumes that it starts at many mixers.
-	if r.hasReported() && r.Sketch != before {
-		m.sendSketch(r, wire.Seal{Turn: unasked}, r.somePeers(m.env)...)
-	}
+	r.news = r.news || r.phase >= answering && r.Sketch != before
 }
 
 // reportChanges reports what has entered the balance since it was last reported.
@@ -216,6 +215,7 @@ func (m *Mixer) freeze(r *rollCall) {
 	m.reportDoubts(r)
 	r.token, m.since = m.token(r.candidate.Rank), m.layout.NewVector()
 	m.become(r, pledging)
+	r.AllowFor(m.fromUnits(r.candidate.Pace))
 	var moved seal.Term
 	for i := range m.lines {
 		n := &m.lines[i]

@@ -11,7 +11,7 @@ import (
 const (
 	// maxPeers is the width of a set of peers in one word.
 	maxPeers = 64
-	// MaxSwaps are four times what four million mixers need.
+	// MaxSwaps are twice what four million mixers need.
 	MaxSwaps = 100
 	// A mixer is in touch if promptReplies have come in the last touchHops, of the two that it asks for in each.
 	promptReplies, touchHops = 2, 3
@@ -39,16 +39,19 @@ type swap struct {
 	open, final bool
 }
 
-// Step swaps sketches twice a hop, through send, until the sketch can be trusted.
+// Step swaps sketches through send: twice a hop until Final, and then once a round until the sketch can be trusted.
 func (s *Seal) Step(e *env.Env, send func(wire.Address, wire.Seal)) {
-	if len(s.Peers) == 0 || len(s.asked) == MaxSwaps || s.Trusted(e) || !e.Every(&s.nextAt, s.Hop/2) {
+	final, period := e.Reached(s.Final), s.Hop/2
+	if final {
+		period = s.Round
+	}
+	if len(s.Peers) == 0 || len(s.asked) == MaxSwaps || s.Trusted(e) || !e.Every(&s.nextAt, period) {
 		return
 	}
 	if s.asked == nil {
 		e.Rand.Shuffle(len(s.Peers), func(i, j int) { s.Peers[i], s.Peers[j] = s.Peers[j], s.Peers[i] })
 	}
 	peer := len(s.asked) % min(len(s.Peers), maxPeers)
-	final := e.Mesh() >= s.Final
 	if final {
 		s.tried |= 1 << peer
 	}

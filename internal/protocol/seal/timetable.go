@@ -18,20 +18,18 @@ type Timetable struct {
 	Estate meshtime.Time
 	// Close is when a mixer reports the lines that are still open.
 	Close meshtime.Time
-	// Forfeit is when an executor reports the bond of a mixer that has not closed.
+	// Forfeit is when an executor reports for each ward that has not cleared, and the audit begins.
 	Forfeit meshtime.Time
-	// Final is when the last term has been reported.
+	// Final is when the audit ends, with an infinite term for each report that it has not found.
 	Final meshtime.Time
-	// Swaps is how many sketches a mixer must fetch after Final before it trusts its own.
+	// Swaps is how many sketches a mixer must fetch after Final before it trusts its own, and Round the time between them.
 	Swaps int
+	Round time.Duration
 }
 
-// spareSwaps follow the log3 of the mixers that push-pull gossip needs to reach half of them.
-// Each squares the share that lacks a term, or at least divides it by ten while loss is under 10%.
-const spareSwaps = 7
-
-// Witnesses get a term at once if it is reported after Forfeit.
-const Witnesses = 12
+// A term that is reported after Close goes to Witnesses at once. From there push-pull gossip doubles its holders in each
+// round, at a loss of 10%. spareSwaps cover a slow start and the last mixers: spread_test.go derives the chance that is left.
+const Witnesses, spareSwaps = 16, 5
 
 // NewTimetable is for a candidate issued at a time among about 2^depth mixers.
 func NewTimetable(issued meshtime.Time, hop time.Duration, depth uint8) Timetable {
@@ -40,11 +38,16 @@ func NewTimetable(issued meshtime.Time, hop time.Duration, depth uint8) Timetabl
 	after := func(hops int) meshtime.Time { return reached.Add(time.Duration(hops) * hop) }
 	return Timetable{
 		Hop: hop, Reached: reached, Suspect: after(3), Estate: after(8), Close: after(10), Forfeit: after(12), Final: after(15).Add(hop / 2),
-		Swaps: (2*int(depth)+2)/3 + spareSwaps,
+		Swaps: int(depth) + spareSwaps, Round: hop / 3,
 	}
 }
 
-// Overdue is when the swaps, at two a hop, have had half as long again as they need.
+// AllowFor makes a round as long as a packet takes, where the hop has reached its limit and no longer follows the round trip.
+func (t *Timetable) AllowFor(roundTrip time.Duration) {
+	t.Round = min(max(t.Round, roundTrip/2), t.Hop*3/4)
+}
+
+// Overdue is when the swaps have had half as long again as they need.
 func (t Timetable) Overdue() meshtime.Time {
-	return t.Final.Add(t.Hop * time.Duration(t.Swaps) * 3 / 4)
+	return t.Final.Add(t.Round * time.Duration(t.Swaps) * 3 / 2)
 }
