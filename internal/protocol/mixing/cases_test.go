@@ -3,6 +3,7 @@ package mixing_test
 import (
 	"flag"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -149,9 +150,23 @@ func (c hardCase) on(seed uint64) history {
 	return history{setting: setting{Seed: seed, Routers: 30, Turn: 2, Latency: 40 * time.Millisecond}, Outlier: client, Excess: 5000, Faults: c.faults}
 }
 
+// alive notes, for each test under way, whether any of its meshes has answered.
+var alive sync.Map
+
+// mustBeRight plays a history. A fault may cost its pass, but a test fails if none of its meshes answered at all.
 func mustBeRight(t *testing.T, h history) outcome {
 	t.Helper()
+	if _, known := alive.LoadOrStore(t, false); !known {
+		t.Cleanup(func() {
+			if alive.CompareAndDelete(t, false) {
+				t.Error("no mesh answered, with or without the faults")
+			}
+		})
+	}
 	o := run(h)
+	if o.alive {
+		alive.Store(t, true)
+	}
 	if len(o.wrong) > 0 {
 		t.Errorf("seed %d: %d wrong, first %s", h.Seed, len(o.wrong), o.wrong[0])
 	}

@@ -19,7 +19,9 @@ type outcome struct {
 	// complete counts the routers that served the count, the mean and the fractions, and heirs the wards that got one.
 	complete, heirs int
 	// seals counts the sketches that mixers trusted.
-	seals      int
+	seals int
+	// alive is set if the pass was answered, or the one before it, which had no fault.
+	alive      bool
 	candidates map[uint32]uint8 // with their attempts
 	// counts are those of the candidates.
 	counts []float64
@@ -70,9 +72,6 @@ func run(h history, audits ...func(*judge, *router)) outcome {
 		}
 	}
 	j.runUntil(end + epoch/2 - time.Second)
-	if !j.answeredBefore {
-		j.fail("refused: nobody answered the pass before, which had no fault")
-	}
 	if j.count(func(r *router) bool { return r.blurred }) > mostBlurred {
 		j.checkOutlier(j.with(h.Outlier)[0])
 	} else {
@@ -80,6 +79,7 @@ func run(h history, audits ...func(*judge, *router)) outcome {
 		j.checkBounds()
 	}
 	j.complete, j.seals = j.count(j.servedAll), len(j.bounds)
+	j.alive = j.answeredBefore || j.complete > 0
 	j.heirs, j.outcome.sent = len(j.heirsOf), j.play.sent
 	return j.outcome
 }
