@@ -67,5 +67,7 @@ func (m *Memory) walk(carry func(int64) int64) {
 	if m.Guessed {
 		guessed = 1
 	}
-	m.Guessed = carry(guessed) != 0
+	if m.Guessed = carry(guessed) != 0; m.fellFrom() != 0 {
+		date(&m.Base)
+	}
 }

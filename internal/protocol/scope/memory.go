@@ -25,6 +25,8 @@ type Memory struct {
 	MinorityOf uint32 `json:"minority_of,omitempty"`
 	// Guessed is set if MinorityOf was only heard of, and never counted.
 	Guessed bool `json:"guessed,omitempty"`
+	// Base is the last epoch before the side fell from fellFrom. Routers that are younger cannot be among those that it lost.
+	Base int64 `json:"base,omitempty"`
 }
 
 // Size is a number of routers, and the epoch from which it ages.
@@ -61,3 +63,20 @@ func (m Memory) Label() Label {
 
 // Minority reports whether the side holds under half. New routers cannot end that: see Census.Newcomers.
 func (m Memory) Minority() bool { return m.MinorityOf != 0 }
+
+// Newcomer reports whether a router is too young to be one of those that the side has lost, or could lose next.
+// born is the first epoch that ended after the router got its disk.
+func (m Memory) Newcomer(born int64) bool {
+	if m.fellFrom() == 0 {
+		return born > m.Epoch
+	}
+	return born > m.Base
+}
+
+// fellFrom is the counted size of which the side must hold half without newcomers, or 0.
+func (m Memory) fellFrom() uint32 {
+	if m.Minority() && !m.Guessed {
+		return m.MinorityOf
+	}
+	return m.Falls[0].Routers
+}

@@ -21,7 +21,7 @@ type Census struct {
 	Count uint32
 	// Joining is how many routers had started too late to be counted. None may have started after the epoch's end, or be in Count under another name.
 	Joining uint32
-	// Newcomers is how many of Count have never been counted or joining, except on a minority.
+	// Newcomers is how many of Count are new by Memory.Newcomer.
 	Newcomers uint32
 	// Left is how many routers of the last answer are known to have left politely since. It may be too low, but never too high.
 	Left uint32
@@ -48,6 +48,7 @@ func Next(was Memory, c Census, length time.Duration) Memory {
 	most, is.Most = was.recentMost(c, length)
 	is.Before, is.Falls = was.Count, was.fallsAfter(c, most, length)
 	is.MinorityOf, is.Guessed = was.minorityAfter(c, is.Falls[0].Routers)
+	is.Base = was.baseOf(is)
 	is.Usual = max(is.Falls[0].Routers, is.MinorityOf)
 	if float64(most)-float64(c.Count) > shortShare*float64(most) {
 		is.Usual = max(is.Usual, most)
@@ -61,6 +62,7 @@ func Next(was Memory, c Census, length time.Duration) Memory {
 // datedBefore takes back any date that a wrong clock has set ahead.
 func (m Memory) datedBefore(epoch int64) Memory {
 	m.Epoch, m.Most.Epoch, m.Since = min(m.Epoch, epoch-1), min(m.Most.Epoch, epoch-1), min(m.Since, epoch)
+	m.Base = min(m.Base, epoch-1)
 	for i := range m.Falls {
 		m.Falls[i].Epoch = min(m.Falls[i].Epoch, epoch)
 	}
@@ -98,6 +100,17 @@ func (m Memory) minorityAfter(c Census, from uint32) (of uint32, guessed bool) {
 		return from, false
 	}
 	return 0, false
+}
+
+// baseOf is the Base of the next memory. A fall is from an answer of an epoch before, or from the last one if that is older.
+func (m Memory) baseOf(next Memory) int64 {
+	switch next.fellFrom() {
+	case 0:
+		return 0
+	case m.fellFrom():
+		return m.Base
+	}
+	return min(m.Epoch, next.Falls[0].Epoch-2)
 }
 
 func underHalf(count, of uint32) bool { return 2*uint64(count) < uint64(of) }

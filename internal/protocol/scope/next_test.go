@@ -100,6 +100,28 @@ func TestSinceIsTheFirstEpochThatMayHaveBeenShort(t *testing.T) {
 	}
 }
 
+func TestNewcomersAreThoseBornSinceTheFall(t *testing.T) {
+	was := settled(100)
+	for name, c := range map[string]struct {
+		steps []step
+		// youngest is the birth of the youngest router that is no newcomer, in ids after was.
+		youngest int64
+	}{
+		"a whole side has none":              {[]step{whole(100).repeat(9)}, 9},
+		"a fall, and one to under half":      {[]step{whole(100), whole(60).repeat(hour), whole(30)}, 0},
+		"a fall after refusals":              {[]step{whole(40).after(9)}, 0},
+		"a fall that is over":                {[]step{whole(60), whole(100).newcomer(40).repeat(5), whole(40)}, 5},
+		"joiners that the side has lost":     {[]step{whole(100).joining(200), whole(100).joining(200), whole(100)}, 1},
+		"a minority that grows, and falls":   {[]step{whole(100), whole(40), whole(900).newcomer(860).repeat(9), whole(400).newcomer(360)}, 0},
+		"the second fall outlasts the first": {[]step{whole(90).repeat(day / 2), whole(80).repeat(day/2 + 9)}, day / 2},
+	} {
+		m := play(was, c.steps...)
+		if born := was.Epoch + c.youngest; m.Newcomer(born) || !m.Newcomer(born+1) {
+			t.Errorf("%s: the base is %d ids on, want %d", name, m.Base-was.Epoch, c.youngest)
+		}
+	}
+}
+
 func TestAWrongClockDoesNotMakeALabelLast(t *testing.T) {
 	m := play(settled(100), whole(100).after(1000*day), whole(60))
 	m = Next(m, Census{Epoch: first, Count: 60}, length)
