@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 )
 
 // presence says whether an epoch's answer covers a node.
@@ -18,7 +19,8 @@ type epoch struct {
 	*History
 	window
 	cuts     []cut
-	poor     map[int][]span // by node
+	inForce  map[time.Duration][]cut // the certain ones, by the moments that have been asked for
+	poor     map[int][]span          // by node
 	sides    []*side
 	sideOf   []*side
 	size     int // of all sides
@@ -27,7 +29,7 @@ type epoch struct {
 }
 
 func newEpoch(h *History, w window) *epoch {
-	e := &epoch{History: h, window: w, cuts: h.cutsAround(w)}
+	e := &epoch{History: h, window: w, cuts: h.cutsAround(w), inForce: map[time.Duration][]cut{}}
 	e.poor = e.findPoorLines()
 	e.findSides()
 	e.findStarters()

@@ -98,9 +98,8 @@ func (e *epoch) jointSpells(places []place, absences ...[]span) (spells []spell)
 			continue
 		}
 		moments := e.changesIn(stretch, places)
-		for i, from := range moments[:len(moments)-1] {
-			to := min(e.firstWord(places, 0, 1, moments[i:]), e.firstWord(places, 1, 0, moments[i:]))
-			spells = append(spells, spell{span{From: from, To: to}, e.jointAbsence()})
+		for i, to := range e.firstWords(places, moments) {
+			spells = append(spells, spell{span{From: moments[i], To: to}, e.jointAbsence()})
 		}
 	}
 	return spells
@@ -126,32 +125,53 @@ func (e *epoch) changesIn(during span, places []place) []time.Duration {
 	return slices.Compact(moments)
 }
 
-// firstWord is when word that sets out from one place at the first of some moments can reach another, or else the last moment.
-func (e *epoch) firstWord(places []place, from, to int, moments []time.Duration) time.Duration {
-	type whereabouts struct {
-		place   uint64
-		dropped bool
-		alone   int // one more than the number of a place that is dark
-	}
-	knows, where := make([]bool, len(places)), make([]whereabouts, len(places))
-	knows[from] = true
-	for _, at := range moments[:len(moments)-1] {
-		now, told := instant(at+1), map[whereabouts]bool{}
-		cuts := slices.DeleteFunc(slices.Clone(e.cuts), func(c cut) bool { return !c.certain || !touches(c.Span, now) })
-		for i, p := range places {
-			if where[i] = (whereabouts{place: placeOf(p.node, cuts), dropped: anyTouches(p.drops, now)}); anyTouches(p.dark, now) {
-				where[i].alone = i + 1
+// firstWords gives, for each moment but the last, when word that sets out then from one of the first two places can reach the other,
+// or else the last moment. It works backward, so that each moment is looked at once.
+func (e *epoch) firstWords(places []place, moments []time.Duration) []time.Duration {
+	words := make([]time.Duration, len(moments)-1)
+	// reaches holds, by place, when word that is there can be at the first place and at the second.
+	reaches := slices.Repeat([][2]time.Duration{{moments[len(words)], moments[len(words)]}}, len(places))
+	soonest := map[whereabouts][2]time.Duration{}
+	for i, at := range slices.Backward(moments[:len(words)]) {
+		reaches[0][0], reaches[1][1] = at, at
+		where := e.whereaboutsAt(at+1, places)
+		clear(soonest)
+		for p, own := range reaches {
+			if others, met := soonest[where[p]]; met {
+				own = [2]time.Duration{min(own[0], others[0]), min(own[1], others[1])}
 			}
-			told[where[i]] = told[where[i]] || knows[i]
+			soonest[where[p]] = own
 		}
-		for i := range places {
-			knows[i] = told[where[i]]
+		for p := range reaches {
+			reaches[p] = soonest[where[p]]
 		}
-		if knows[to] {
-			return at
+		words[i] = min(reaches[0][1], reaches[1][0])
+	}
+	return words
+}
+
+// whereabouts are the same for places between which word passes at once.
+type whereabouts struct {
+	place   uint64
+	dropped bool
+	alone   int // one more than the number of a place that is dark
+}
+
+func (e *epoch) whereaboutsAt(at time.Duration, places []place) []whereabouts {
+	now := instant(at)
+	cuts, known := e.inForce[at]
+	if !known {
+		cuts = slices.DeleteFunc(slices.Clone(e.cuts), func(c cut) bool { return !c.certain || !touches(c.Span, now) })
+		e.inForce[at] = cuts
+	}
+	where := make([]whereabouts, len(places))
+	for i, p := range places {
+		where[i] = whereabouts{place: placeOf(p.node, cuts), dropped: anyTouches(p.drops, now)}
+		if anyTouches(p.dark, now) {
+			where[i].alone = i + 1
 		}
 	}
-	return moments[len(moments)-1]
+	return where
 }
 
 // noticeable keeps the cuts for which either side may answer for itself: those that lasted over E/12, or were in force at some time.

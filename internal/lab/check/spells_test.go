@@ -1,0 +1,63 @@
+package check
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/lab/scenario"
+)
+
+// firstWord follows word forward from one place at the first of some moments.
+func (e *epoch) firstWord(places []place, from, to int, moments []time.Duration) time.Duration {
+	knows := map[int]bool{from: true}
+	for _, at := range moments[:len(moments)-1] {
+		where, told := e.whereaboutsAt(at+1, places), map[whereabouts]bool{}
+		for i := range knows {
+			told[where[i]] = true
+		}
+		for i := range places {
+			if told[where[i]] {
+				knows[i] = true
+			}
+		}
+		if knows[to] {
+			return at
+		}
+	}
+	return moments[len(moments)-1]
+}
+
+func TestWordFollowedBackwardArrivesAsItDoesForward(t *testing.T) {
+	const nodes = 5
+	rng, relayed := rand.New(rand.NewPCG(1, 1)), 0
+	draw := func() span {
+		from := 2 + rng.Float64()
+		return span{From: at(from), To: at(from + rng.Float64()/2)}
+	}
+	for range 300 {
+		f, places := newFixture(nodes), make([]place, nodes)
+		for node := range places {
+			places[node] = place{node, absence{drops: []span{draw()}[:rng.IntN(2)], dark: []span{draw()}[:rng.IntN(2)]}}
+			cut := scenario.Cut{Span: draw()}
+			for range nodes {
+				cut.Side = append(cut.Side, rng.Int32N(2))
+			}
+			f.Cuts = append(f.Cuts, cut)
+		}
+		e := newEpoch(f.History, f.window(6))
+		moments := e.changesIn(e.span, places)
+		direct := e.firstWords(places[:2], moments)
+		for i, got := range e.firstWords(places, moments) {
+			if want := min(e.firstWord(places, 0, 1, moments[i:]), e.firstWord(places, 1, 0, moments[i:])); got != want {
+				t.Fatalf("word that sets out at %v arrives at %v, want %v", moments[i], got, want)
+			}
+			if got < direct[i] {
+				relayed++
+			}
+		}
+	}
+	if relayed < 100 {
+		t.Errorf("word went by way of a third place only %d times", relayed)
+	}
+}
