@@ -92,6 +92,16 @@ place. The size is uncompressed, so a compressing flash may refuse a package tha
 `nocsv` takes the MIPS binary from 8,913,089 to 8,716,481 bytes (180 KB by sections). Moving the demo into another program
 would have saved more, and broken `tidepool demo` on routers. The `.deb` keeps the reader, for a second link of each target.
 
+## The MIPS binary lacks the demo
+
+The protocol's growth took it to 8,978,625 bytes at `cc7e1e0`, 64 KiB over the limit. Each option was built by itself; the savings are of the sections.
+
+| Option | Saves | |
+| --- | --- | --- |
+| `sort.SliceStable` for the commands' keys | 0 | A wrong guess: the standard library already has `slices.SortFunc` for strings |
+| Writing HTTP requests by hand, in place of `Request.Write` | 40 KB | Not enough, and 30 more lines to get right |
+| No demo on MIPS (`nodemo`) | 278 KB | **Taken:** 8,650,945 bytes. Its 50 processes need about 200 MiB. The command says where to run it |
+
 ## Pings that cannot be sent
 
 BusyBox's ping ends at the first, with no summary. One process a ping would be simplest, but is 200 processes and 200 lookups.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"runtime"
@@ -52,6 +53,14 @@ func TestMIPSBinaryIsSmallStaticAndSoftFloat(t *testing.T) {
 	check(t, err)
 	if !slices.Contains(build.Settings, debug.BuildSetting{Key: "GOMIPS", Value: "softfloat"}) {
 		t.Errorf("the binary needs an FPU: %v", build.Settings)
+	}
+}
+
+func TestABuildWithoutTheDemoSaysSo(t *testing.T) {
+	testenv.DependOnTidepool(t)
+	demo := exec.CommandContext(t.Context(), "go", "run", "-tags", "nodemo", "../cmd/tidepool", "demo", "--nodes", "2", "--answers", "1")
+	if out, err := demo.CombinedOutput(); err == nil || !strings.Contains(string(out), "lacks the demo") {
+		t.Errorf("it ended with %v:\n%s", err, out)
 	}
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -22,6 +23,9 @@ func demoCommand(env Env, flags *flag.FlagSet) action {
 	flags.DurationVar(&o.Epoch, "epoch", 0, "the `LENGTH` of an epoch (default one that suits the size)")
 	flags.IntVar(&o.Answers, "answers", 0, "stop after `N` answers (default run until interrupted)")
 	return func(ctx context.Context, _ []string) (err error) {
+		if !hasDemo {
+			return errors.New("this build is for small routers and lacks the demo; run it on a computer")
+		}
 		if o.Program, err = os.Executable(); err != nil {
 			return err
 		}

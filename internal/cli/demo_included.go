@@ -1,0 +1,5 @@
+//go:build !nodemo
+
+package cli
+
+const hasDemo = true
