@@ -10,12 +10,14 @@ import (
 	"tidepool.example/tidepool/internal/lab/scenario"
 )
 
-func TestTheTableOfCases(t *testing.T) {
+func TestTheTableOfCases(t *testing.T) { try(t, cases.All()) }
+
+func try(t *testing.T, all []cases.Case) {
 	promises := map[Kind]cases.Promise{
 		KindCoverage: cases.Numbers, KindInconsistent: cases.Numbers, KindOtherSide: cases.Numbers,
 		KindUnlabeled: cases.Label, KindMislabeled: cases.Label, KindScope: cases.Label, KindSameSide: cases.Label,
 	}
-	for _, c := range cases.All() {
+	for _, c := range all {
 		t.Run(c.Name, func(t *testing.T) {
 			g, served := NewGrader(historyOf(c)), 0
 			for _, reply := range c.Replies {

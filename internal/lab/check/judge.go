@@ -18,6 +18,8 @@ type judge struct {
 	// carried holds, by node, the standing of the last answer that it served. servings has more on those that were restarted.
 	carried  []*standing
 	servings map[int][]serving
+	// unserved holds, by node, the standings of its own side's answers since the last that it served.
+	unserved map[int][]*standing
 	// peaks holds, by an epoch's end, the most that a side can have counted, or has stated with its joiners.
 	peaks map[time.Duration]float64
 	// unanswered holds, by their ends, earlier epochs that were made again for a side that had refused them.
@@ -29,7 +31,7 @@ type judge struct {
 
 func newJudge(h *History, r *Report, servings map[int][]serving) *judge {
 	return &judge{
-		History: h, report: r, carried: make([]*standing, len(h.nodes)), servings: servings,
+		History: h, report: r, carried: make([]*standing, len(h.nodes)), servings: servings, unserved: map[int][]*standing{},
 		peaks: map[time.Duration]float64{}, unanswered: map[time.Duration]*epoch{},
 	}
 }
@@ -77,7 +79,7 @@ func (j *judge) gradeEpoch(e *epoch, groups []*group) {
 	for _, s := range e.sides {
 		j.peaks[e.To] = max(j.peaks[e.To], e.viewOf(s).truth().cells[nodesCell].high)
 	}
-	names, standings := map[string]named{}, make([]*standing, len(groups))
+	names, standings, views := map[string]named{}, make([]*standing, len(groups)), make([]*view, len(groups))
 	for i, grp := range groups {
 		v, scope := j.gradeGroup(e, grp), grp.answer.Scope
 		if other, taken := names[scope.Side]; v.kind == "" && taken && other.view.excludes(v.view) && !e.oneSide(other.group, grp) {
@@ -87,7 +89,7 @@ func (j *judge) gradeEpoch(e *epoch, groups []*group) {
 			continue
 		}
 		// A side goes on from its answer even if that was wrong.
-		standings[i] = j.rule(grp, v.view).standing
+		standings[i], views[i] = j.rule(grp, v.view).standing, v.view
 		if j.peaks[e.To] = max(j.peaks[e.To], standings[i].count.high+scope.Joining); v.kind == "" {
 			names[scope.Side] = named{grp, v.view}
 		}
@@ -96,6 +98,12 @@ func (j *judge) gradeEpoch(e *epoch, groups []*group) {
 		grp.standing = standings[i]
 		for node := range grp.members.all {
 			j.carried[node] = grp.standing
+			delete(j.unserved, node)
+		}
+	}
+	for i, s := range standings {
+		if s != nil && slices.Index(standings, s) == i {
+			j.noteUnserved(s, views[i], groups[i].got)
 		}
 	}
 }

@@ -40,8 +40,26 @@ type heritage struct {
 	// lead is the standing that most of its sure routers carry, if any carries one. all holds it too.
 	lead *standing
 	all  []*standing
+	// later holds the answers of the lead's side that most of those routers were there for, and did not serve.
+	later []*standing
 	// unknowing counts the routers that may carry none.
 	unknowing int
+}
+
+// noteUnserved finds the routers of a side that did not serve its answer, first served at a moment. It is their side's all the same, so they may know of it.
+func (j *judge) noteUnserved(s *standing, v *view, at time.Duration) {
+	if v.reach != wholeSide {
+		return
+	}
+	for _, member := range v.side.nodes {
+		node := int(member)
+		if last := j.carried[node]; last != nil && last.end == s.end {
+			continue
+		}
+		if j.nodes[node].ranIn(span{From: at, To: s.end + j.Epoch}) && !v.bars(node, at) {
+			j.unserved[node] = append(j.unserved[node], s)
+		}
+	}
 }
 
 // heritageOf asks each router that could have had a word in the view's pass.
@@ -50,7 +68,8 @@ func (j *judge) heritageOf(v *view) *heritage {
 		return v.heritage
 	}
 	v.truth()
-	h, carriers := &heritage{}, map[*standing]int{}
+	type gap struct{ served, unserved *standing }
+	h, carriers, gaps := &heritage{}, map[*standing]int{}, map[gap]int{}
 	note := func(s *standing, sure int) {
 		if _, known := carriers[s]; !known {
 			h.all = append(h.all, s)
@@ -70,12 +89,18 @@ func (j *judge) heritageOf(v *view) *heritage {
 		for _, s := range onDisk {
 			note(s, 0)
 		}
+		for _, s := range j.unserved[node] {
+			if note(s, 0); v.expected.in.has(node) {
+				gaps[gap{served, s}]++
+			}
+		}
 	}
 	for _, s := range h.all {
 		if n := carriers[s]; n > carriers[h.lead] || n > 0 && n == carriers[h.lead] && s.count.low < h.lead.count.low {
 			h.lead = s
 		}
 	}
+	h.later = slices.DeleteFunc(slices.Clone(h.all), func(s *standing) bool { return 2*gaps[gap{h.lead, s}] <= carriers[h.lead] })
 	v.heritage = h
 	return h
 }
@@ -111,7 +136,10 @@ func (j *judge) memoryOf(node int, v *view) (served *standing, onDisk []*standin
 // Of sides that merge, the one with most routers here may give way to one that counted more, but not to a smaller one or to its own past.
 func (h *heritage) binding(count interval) []*standing {
 	if h.lead != nil {
-		return slices.DeleteFunc(slices.Clone(h.all), func(s *standing) bool { return s.count.high < h.lead.count.low || h.lead.supersedes(s) })
+		return slices.DeleteFunc(slices.Clone(h.all), func(s *standing) bool {
+			smaller := s.count.high < h.lead.count.low && !slices.Contains(h.later, s)
+			return smaller || h.lead.supersedes(s)
+		})
 	}
 	if len(h.all) == 0 || float64(h.unknowing) >= count.low {
 		return append(slices.Clone(h.all), nil)

@@ -1,0 +1,58 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"tidepool.example/tidepool/internal/lab/cases"
+)
+
+func sequence(first, end int) (nodes []int) {
+	for node := first; node < end; node++ {
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+// saidBy is a reply that all the nodes it covers have served.
+func saidBy(nodes []int, end float64, scope cases.Scope) cases.Reply {
+	return cases.Reply{Everyone: true, End: end, Covers: nodes, Scope: scope}
+}
+
+// tried puts a last reply on trial.
+func tried(c cases.Case, name string, broken cases.Promise, last cases.Reply) cases.Case {
+	last.Everyone, last.By = false, slices.Max(last.Covers)
+	c.Name, c.Broken, c.Replies = name, broken, append(slices.Clone(c.Replies), last)
+	return c
+}
+
+func wholeWith(joining float64) cases.Scope {
+	return cases.Scope{Kind: Whole, Side: "a", Joining: joining}
+}
+
+func shortOf(usual, since float64) cases.Scope {
+	return cases.Scope{Kind: Partition, Side: "a", Usual: usual, Since: since}
+}
+
+func TestASideKnowsItsAnswerThoughMostOfItsRoutersDidNotServeIt(t *testing.T) {
+	// Only one router serves the answer that has twenty as joining.
+	wave := cases.Case{Nodes: 10, Replies: []cases.Reply{saidBy(sequence(0, 10), 1, wholeWith(0))}, Faults: []cases.Fault{
+		{Do: cases.Join, Nodes: sequence(10, 30), At: 1.2}, {Do: cases.Crash, Nodes: sequence(0, 2), At: 1.2}, {Do: cases.Crash, Nodes: sequence(27, 30), At: 2.2},
+	}}
+	grown := shortOf(10, 1.5)
+	grown.Joining = 20
+	wave.Replies = append(wave.Replies, cases.Reply{By: 9, End: 2, Covers: sequence(2, 10), Scope: grown}, saidBy(sequence(2, 27), 2.5, wholeWith(0)))
+
+	// The others refuse while one router answers for itself, and that answer is not theirs.
+	alone := shortOf(1000, 1.5)
+	alone.Side = "b"
+	back := cases.Case{
+		Nodes: 1000, Faults: []cases.Fault{{Do: cases.Cut, Nodes: []int{0}, At: 1.2, Until: 2.2}},
+		Replies: []cases.Reply{saidBy(sequence(0, 1000), 1, wholeWith(0)), saidBy([]int{0}, 2, alone)},
+	}
+	try(t, []cases.Case{
+		tried(wave, "short of the count and the joining", "", saidBy(sequence(2, 27), 3, shortOf(28, 3))),
+		tried(wave, "short of more", cases.Label, saidBy(sequence(2, 27), 3, shortOf(40, 3))),
+		tried(back, "labeled by a side that it was cut off from", cases.Label, saidBy(sequence(0, 1000), 3.5, shortOf(1000, 1.5))),
+	})
+}
