@@ -20,6 +20,8 @@ type judge struct {
 	servings map[int][]serving
 	// unserved holds, by node, the standings of its own side's answers since the last that it served.
 	unserved map[int][]*standing
+	// earlier holds the standings of all epochs that have been graded.
+	earlier []*standing
 	// peaks holds, by an epoch's end, the most that a side can have counted, or has stated with its joiners.
 	peaks map[time.Duration]float64
 	// unanswered holds, by their ends, earlier epochs that were made again for a side that had refused them.
@@ -104,6 +106,7 @@ func (j *judge) gradeEpoch(e *epoch, groups []*group) {
 	for i, s := range standings {
 		if s != nil && slices.Index(standings, s) == i {
 			j.noteUnserved(s, views[i], groups[i].got)
+			j.earlier = append(j.earlier, s)
 		}
 	}
 }

@@ -44,6 +44,8 @@ type heritage struct {
 	later []*standing
 	// unknowing counts the routers that may carry none.
 	unknowing int
+	// copied is set if one of those runs from a copy of a disk.
+	copied bool
 }
 
 // noteUnserved finds the routers of a side that did not serve its answer, first served at a moment. It is their side's all the same, so they may know of it.
@@ -85,6 +87,7 @@ func (j *judge) heritageOf(v *view) *heritage {
 			note(served, 0)
 		case unknowing:
 			h.unknowing++
+			h.copied = h.copied || j.nodes[node].hasCopy(v.atEnd().To)
 		}
 		for _, s := range onDisk {
 			note(s, 0)
@@ -148,11 +151,26 @@ func (h *heritage) binding(count interval) []*standing {
 }
 
 // allowing lists the standings that a side may take its label from. A smaller side that returns never labels one that was whole.
-func (h *heritage) allowing(count interval) []*standing {
-	if h.lead != nil && h.lead.scope.Kind == Partition {
+// One that has never been counted may have heard of any earlier answer, and a copied disk may hold any.
+func (h *heritage) allowing(count interval, earlier []*standing) []*standing {
+	binding := h.binding(count)
+	switch {
+	case h.lead != nil && h.lead.scope.Kind == Partition:
 		return h.all
+	case h.lead == nil && (h.copied || slices.Contains(binding, nil)):
+		return slices.Concat(binding, earlier)
 	}
-	return h.binding(count)
+	return binding
+}
+
+// hasCopy reports whether a router's disk, at a moment, began as a copy.
+func (l *life) hasCopy(at time.Duration) bool {
+	for _, r := range slices.Backward(l.runs) {
+		if r.From <= at && !r.ownDisk {
+			return r.copiedDisk
+		}
+	}
+	return false
 }
 
 // inTouch yields the nodes that no cut kept from the view for all of the time since the last epoch's end and through the pass.

@@ -56,3 +56,22 @@ func TestASideKnowsItsAnswerThoughMostOfItsRoutersDidNotServeIt(t *testing.T) {
 		tried(back, "labeled by a side that it was cut off from", cases.Label, saidBy(sequence(0, 1000), 3.5, shortOf(1000, 1.5))),
 	})
 }
+
+func TestRoutersWithoutAnAnswerOfTheirOwnMayGoByOneThatTheyHaveHeardOf(t *testing.T) {
+	// Two wiped routers come up while the third, which knows of three, still runs.
+	faults := []cases.Fault{{Do: cases.Wipe, Nodes: []int{0, 1}, At: 1.2, Until: 1.3}, {Do: cases.Crash, Nodes: []int{2}, At: 1.4}}
+	two := []int{0, 1}
+	told := cases.Case{Nodes: 3, Faults: faults, Replies: []cases.Reply{saidBy(sequence(0, 3), 1, wholeWith(0))}}
+	labeled := told
+	labeled.Replies = append(slices.Clone(told.Replies), saidBy(two, 3, shortOf(3, 1.5)), saidBy(two, 3.5, shortOf(3, 1.5)), saidBy(two, 4, shortOf(3, 1.5)))
+	untold := cases.Case{Nodes: 3, Faults: faults, Replies: labeled.Replies[1:]}
+	// These two have disks of their own, on which the shortfall has faded.
+	faded := cases.Case{Nodes: 3, Faults: []cases.Fault{faults[1], {Do: cases.Crash, Nodes: two, At: 400, Until: 400.1}}, Replies: []cases.Reply{
+		told.Replies[0], saidBy(two, 2, shortOf(3, 1.5)), saidBy(two, 395, wholeWith(0)), saidBy(two, 402, shortOf(3, 401)),
+	}}
+	try(t, []cases.Case{
+		tried(labeled, "a shortfall from an answer that was served", "", saidBy(two, 8, shortOf(3, 1.5))),
+		tried(untold, "no answer has had three", cases.Label, saidBy(two, 8, shortOf(3, 1.5))),
+		tried(faded, "their own disks know better", cases.Label, saidBy(two, 406, shortOf(3, 401))),
+	})
+}
