@@ -58,7 +58,7 @@ func (j *judge) rule(grp *group, v *view) ruling {
 		duties[parent] = before.after(v, now, func(last showing) bool { return j.fellFast(grp.node, last, now) })
 	}
 	binding := h.binding(now.count)
-	followed := slices.MinFunc(binding, func(a, b *standing) int { return duties[a].compare(duties[b]) })
+	followed := slices.MinFunc(binding, func(a, b *standing) int { return duties[a].compare(duties[b], v) })
 	s.duty, s.parent = duties[followed], followed
 	j.findLeeway(s, v, grp.node, h.allowing(now.count, j.earlier))
 	r := ruling{s, v.falseJoining(now)}
@@ -82,13 +82,13 @@ func (j *judge) rule(grp *group, v *view) ruling {
 	return r
 }
 
-// compare puts the lighter duty first: the one that binds to the smaller usual count, or else knows of the smaller size.
-func (d duty) compare(other duty) int {
+// compare puts the lighter duty first: the one that binds to the smaller usual count, or else brings the smaller recent most to a view.
+func (d duty) compare(other duty, v *view) int {
 	weigh := func(d duty) []float64 {
 		usual, _ := d.usual()
 		most := 0.0
-		for _, s := range d.past {
-			most = max(most, s.count.low+s.joining)
+		for _, s := range d.past[:len(d.past)-1] { // the last is the view's own, and the same in both
+			most = max(most, s.most(v.History, v.To).low)
 		}
 		return []float64{usual, float64(len(d.falls)), most}
 	}

@@ -75,3 +75,19 @@ func TestRoutersWithoutAnAnswerOfTheirOwnMayGoByOneThatTheyHaveHeardOf(t *testin
 		tried(faded, "their own disks know better", cases.Label, saidBy(two, 406, shortOf(3, 401))),
 	})
 }
+
+func TestAfterAPowerCutASideNeedKnowOnlyTheLeastThatItsDisksMayHold(t *testing.T) {
+	// One of three leaves politely, and is back as a joiner in the last answer before all lose power.
+	history := func(powerCut float64) cases.Case {
+		return cases.Case{Nodes: 3, Faults: []cases.Fault{
+			{Do: cases.Leave, Nodes: []int{2}, At: 1.2}, {Do: cases.Join, Nodes: []int{3}, At: 5.6},
+			{Do: cases.Crash, Nodes: []int{0, 1, 3}, At: powerCut, Until: 8.4}, {Do: cases.Crash, Nodes: []int{3}, At: 9.7},
+		}, Replies: []cases.Reply{
+			saidBy([]int{0, 1, 2}, 1, wholeWith(0)), saidBy([]int{0, 1}, 2, wholeWith(0)), saidBy([]int{0, 1}, 6, wholeWith(1)), saidBy([]int{0, 1, 3}, 9.5, wholeWith(0)),
+		}}
+	}
+	try(t, []cases.Case{
+		tried(history(6.2), "the joiner may not have been saved", "", saidBy([]int{0, 1}, 10, wholeWith(0))),
+		tried(history(8.2), "the joiner was saved", cases.Label, saidBy([]int{0, 1}, 10, wholeWith(0))),
+	})
+}
