@@ -43,9 +43,7 @@ func (n parts) Revision(e EpochID) *mesh.Revision { return n.revisions.For(e) }
 
 // Thorough does not take a line that loses nearly everything for a cut.
 func (n parts) Thorough(alone bool) bool {
-	slot := n.presence.Slot()
-	company := n.presence.Shared(slot)|n.presence.Shared(slot-1)|n.presence.Shared(slot-2) != 0
-	return n.sampler.Thorough() && (!alone || n.sampler.Deserted(n.presence.Fair, company))
+	return n.sampler.Thorough() && (!alone || n.sampler.Deserted(false, false))
 }
 
 func (n parts) AskForHints() { n.sampler.ProbeRandom(hintProbes, true) }
@@ -271,9 +269,9 @@ func (n *Node) start(p *pass) {
 		record = &wire.Record{Name: e.ID, Entry: tally.JoiningEntry()}
 	}
 	var basis uint32
-	own := n.presence.History(p.epoch.LastSlot())
+	own := n.presence.Testimony(p.epoch, p.mixer != nil)
 	measure, ok := n.presence.Measure(p.epoch)
-	if ok && presence.Agree(&own, &measure) && n.presence.Settled(p.epoch.LastSlot()-1) != 0 {
+	if ok && presence.Judge(&own, &measure, 0) != presence.Out && n.presence.Settled(p.epoch.LastSlot()-1) != 0 {
 		basis = mixing.Basis(&measure, revision)
 	}
 	if p.mixer != nil && !p.mixer.Begin(record) || !ok && n.presence.Shared(p.epoch.LastSlot()-1) != 0 && !p.client.Joining {

@@ -115,7 +115,11 @@ func (e *Env) Send(to wire.Address, m wire.Message) bool {
 	case *wire.Beat:
 		use = beating
 	}
-	return to.Valid() && e.ration(use) && e.SendUnrationed(to, m)
+	sent := to.Valid() && e.ration(use) && e.SendUnrationed(to, m)
+	if _, probe := m.(*wire.Probe); probe && sent {
+		e.Probes++
+	}
+	return sent
 }
 
 // SendUnrationed is Send for what even a swamped router owes.

@@ -38,6 +38,8 @@ type Env struct {
 	Lag time.Duration
 	// Malformed counts the messages that were dropped as that, and Withheld the packets that were over the budget.
 	Malformed, Withheld uint64
+	// Probes counts those sent in this slot.
+	Probes int
 
 	out       Sender
 	trips     []time.Duration

@@ -349,10 +349,6 @@ func (c *Client) handIn(p Parts) {
 		Epoch: wire.Epoch(c.epoch), Lossy: c.lossy, Query: c.rounds > lastCopy, Blurred: p.Presence.Holds(),
 		Revision: c.revision, History: p.Presence.Testimony(c.epoch, c.Mixer.ID == e.ID), Record: *c.record, Memory: c.Memory,
 	}
-	measure, _ := p.Presence.Measure(c.epoch)
-	// Short of a standing queue, a slot without any reply was a blackout.
-	queueing := !p.Presence.Lossy() && !p.Presence.Elsewhere(c.epoch, &m.History, &measure) && (presence.Heard(&m.History) || p.Presence.SwampedIn(c.epoch))
-	m.Queued = queueing && !presence.Agree(&m.History, &measure) && p.Presence.Swamped(c.epoch, &m.History, &measure)
 	copies := c.burst(e, c.rounds)
 	// The pass does not wait for a line that alone is slow, so its second try may come after the seal.
 	onlyTry := c.rounds == 1 && (c.slow || c.tight) && p.Presence.Fault() != ""

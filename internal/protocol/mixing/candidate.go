@@ -102,7 +102,7 @@ func (m *Mixer) issue() bool {
 		return false
 	}
 	c.Result.Measure = m.currentMeasure()
-	if !m.guessMemory(totals.Count()) || !m.node.Believes(m.epoch, totals.Count()) || !m.foundAll(totals.Count(), totals.Joining(), &c.Result.Measure) {
+	if !m.guessMemory(totals.Count()) || !m.node.Believes(m.epoch, totals.Count()) || !m.foundAll(totals.Count()) {
 		return false
 	}
 	census := scope.Census{
@@ -126,7 +126,6 @@ func (m *Mixer) adopt(c *wire.Candidate, from wire.Address) bool {
 	}
 	c.Result.Candidate = bytes.Clone(c.Result.Candidate)
 	m.roll, m.since = &rollCall{candidate: c, totals: totals, Seal: seal.Seal{Timetable: m.timetable(c)}}, nil
-	m.doubtStrays()
 	m.roll.freezeAt = m.env.Now + m.roll.Hop
 	// A mixer that has not been mixing stays out for an heir, who can.
 	idle := m.env.Now-m.acceptedAt > idleHops*m.roll.Hop && len(m.executors) == wire.MaxExecutors

@@ -154,8 +154,6 @@ func (m *Mixer) onHandIn(from wire.Peer, h *wire.HandIn) {
 	}
 	if covered && !joining(h.Record) {
 		m.witness(h.Memory, 0)
-	} else if !covered && h.Queued && !h.Query && receipt.Basis != 0 {
-		m.doubt(h.Record)
 	}
 	m.takeHandIn(from, h, covered, receipt)
 }

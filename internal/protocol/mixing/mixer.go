@@ -58,14 +58,12 @@ type Mixer struct {
 	// left is the most polite leaves that any one mixer has heard since the memory's answer.
 	left uint32
 	// firsthand is set if the memory is that of a router which the epoch covers.
-	firsthand  bool
-	troubledIn meshtime.Slot
-	own        holding
-	wards      []*ward
-	legacy     legacy
-	withdrawn  []wire.NodeID
-	doubts     []wire.Record
-	strays     []stray
+	firsthand bool
+	own       holding
+	wards     []*ward
+	legacy    legacy
+	withdrawn []wire.NodeID
+	doubts    []wire.Record
 	ledger
 	exchanges
 
@@ -110,7 +108,10 @@ func (m *Mixer) open() bool {
 	if m.over = !ok; m.over {
 		return false
 	}
-	m.revision, m.memory, m.troubledIn = m.node.Revision(m.epoch), m.node.Memory(), m.presence.TroubledIn
+	m.revision, m.memory = m.node.Revision(m.epoch), m.node.Memory()
+	if m.presence.SawLoss(m.epoch) {
+		m.strain = 1
+	}
 	m.layout, m.basis = tally.LayoutOf(m.revision.Questions), Basis(&measure, m.revision)
 	m.own = holding{ward: m.env.ID, executors: m.executors, place: -1}
 	m.ledger = ledger{balance: m.layout.NewVector(), scratch: m.layout.NewVector(), ranks: []uint64{m.rankOf(m.env.ID)}}

@@ -47,8 +47,6 @@ type Node interface {
 	Able() bool
 	// Lost says that a link which the node had picked has gone silent.
 	Lost()
-	// Swept reports whether the node has sent as many probes as it has contacts since any packet came.
-	Swept() bool
 }
 
 // Presence holds one node's links and history.
@@ -60,12 +58,6 @@ type Presence struct {
 	Shortfall uint8
 	// Crowded is set if the node knows of many routers, which says that a mesh without a count is large.
 	Crowded bool
-	// Callees counts the seeds and contacts that it started with.
-	Callees int
-
-	// Fair is set once three floods in a row have come unasked.
-	Fair  bool
-	quiet uint8
 
 	links   []link
 	left    int // links that have said in this slot that they stop
@@ -78,14 +70,14 @@ type Presence struct {
 	since meshtime.Time // when the history begins
 	// forgot is set if the node had run before that, for long enough to have been cut off.
 	forgot bool
-	// swayed is set if it gave up one winner for another late in the history's first slot, as when a cut heals.
-	swayed bool
 	awake  meshtime.Time // when the last long sleep ended
-	tags   [keptSlots]wire.Tag
-	// hearsay holds the winners as the node's own winners had them. It fills the gaps in a measure.
-	hearsay [keptSlots]wire.Tag
+	// tags are the winners. One is set only by the node's own rank, or by a beat of that slot or the next over a link that worked in it.
+	tags     [keptSlots]wire.Tag
+	evidence [keptSlots]evidence
 	// company has bit i set if a link worked both ways i slots ago.
 	company uint32
+	// inOffice has it set if the winner of that slot had won the one before.
+	inOffice uint32
 	// swamped has it set if beats were then so late that queues may have been full.
 	swamped uint32
 	winners [openSlots]winner
@@ -95,8 +87,8 @@ type Presence struct {
 	tenure, blemish uint8
 	// won is set if it won the last slot, and stood once its moment to stand in this one has passed.
 	won, stood bool
-	// TroubledIn is the last slot in which it started, slept or lost half of its links.
-	TroubledIn meshtime.Slot
+	// troubledIn is the last slot in which it started, slept or lost half of its links.
+	troubledIn meshtime.Slot
 	// askAt is when unheard links are asked, and standAt when the node floods its own rank if none has come.
 	askAt, standAt time.Duration
 	// floodTook is about the longest that the winner in office has lately taken to arrive.
@@ -136,15 +128,15 @@ func (p *Presence) Restart() {
 	if p.forgot = e.Now-e.Born > 2*e.Schedule.SlotLength(); e.Now-e.Born < e.Schedule.SlotLength() {
 		p.since = e.Clock.At(e.Born) // learning the time is part of starting
 	}
-	p.tags, p.hearsay, p.winners, p.company, p.tenure = [keptSlots]wire.Tag{}, [keptSlots]wire.Tag{}, [openSlots]winner{}, 0, 0
-	p.TroubledIn, p.won, p.swayed = p.slot, false, false
+	p.tags, p.evidence, p.winners, p.company, p.tenure = [keptSlots]wire.Tag{}, [keptSlots]evidence{}, [openSlots]winner{}, 0, 0
+	p.troubledIn, p.won = p.slot, false
 	p.drawLot()
 	p.openSlot()
 }
 
 // drawLot avoids the tags of the winners that it knows. Among millions some router would draw one, and then take a spell alone for company.
 func (p *Presence) drawLot() {
-	for again := true; again; again = slices.Contains(p.tags[:], p.lot.Tag()) {
+	for again := true; again; again = p.lot.Tag() < leastTag || slices.Contains(p.tags[:], p.lot.Tag()) {
 		p.lot = wire.Rank(p.env.Rand.Uint64()) & lotMask &^ wire.Rank(oneWay)
 	}
 }
@@ -154,10 +146,11 @@ func (p *Presence) Advance(to meshtime.Slot) {
 	p.closeSlot()
 	for p.slot = max(p.slot, to-keptSlots); p.slot < to; {
 		p.slot++
-		p.company, p.swamped, p.spell.answered, p.spell.swept = p.company<<1, p.swamped<<1, p.spell.answered<<1, p.spell.swept<<1
+		p.company, p.inOffice, p.swamped = p.company<<1, p.inOffice<<1, p.swamped<<1
+		p.spell.answered, p.spell.brief = p.spell.answered<<1, p.spell.brief<<1
 		p.seeking.advance()
 		p.unsent &^= 1 << (p.slot % openSlots)
-		p.tags[p.slot%keptSlots], p.hearsay[p.slot%keptSlots], p.winners[p.slot%openSlots] = frozen, 0, winner{}
+		p.tags[p.slot%keptSlots], p.evidence[p.slot%keptSlots], p.winners[p.slot%openSlots] = frozen, evidence{}, winner{}
 		for i := range p.links {
 			p.links[i].heard <<= 1
 		}
@@ -174,13 +167,7 @@ func (p *Presence) closeSlot() {
 	if w.rank == 0 || p.company&1 == 0 && p.unheardByALink() {
 		p.record(p.slot, p.candidacy())
 	}
-	if p.unheardThenAlone() && p.winnerOf(p.slot-1) != 0 {
-		p.tags[(p.slot-1)%keptSlots] = dark
-	}
-	if p.quiet++; p.calls > 0 || p.company&1 == 0 {
-		p.quiet = 0
-	}
-	p.Fair = p.Fair || p.quiet == 3
+	p.reviewEvidence()
 	p.blemish -= min(p.blemish, 1)
 	p.won = p.own(w.rank) &&
 		(len(p.links) == 0 || slices.ContainsFunc(p.links, func(l link) bool { return l.winner == w.rank }))
@@ -197,7 +184,7 @@ func (p *Presence) tarnish() {
 	if p.blemish == 0 || p.tenure > 0 && p.company&3 == 2 {
 		p.drawLot()
 	}
-	p.blemish, p.tenure, p.TroubledIn = blemishSlots, 0, p.slot
+	p.blemish, p.tenure, p.troubledIn = blemishSlots, 0, p.slot
 }
 
 // Drifted says that the node's clock had to be set. As the winner it would start every flood at the wrong time.
@@ -274,11 +261,6 @@ func (p *Presence) rank() wire.Rank {
 // candidacy is the node's own rank and history for the present slot.
 func (p *Presence) candidacy() winner {
 	w := winner{p.rank(), p.History(p.slot)}
-	for i, own := range w.history {
-		if own <= frozen {
-			w.history[i] = p.hearsay[slotIn(p.slot, i)%keptSlots]
-		}
-	}
 	if w.rank&challenger != 0 && p.unheardByALink() {
 		w.rank = w.rank&^twoWay | wire.Rank(oneWay)
 	}
@@ -288,10 +270,8 @@ func (p *Presence) candidacy() winner {
 
 func (p *Presence) record(slot meshtime.Slot, w winner) {
 	p.winners[slot%openSlots] = w
-	for i, tag := range w.history {
-		if tag != 0 {
-			p.hearsay[slotIn(slot, i)%keptSlots] = tag
-		}
+	if w.rank&challenger == 0 {
+		p.inOffice |= 1 << (p.slot - slot)
 	}
 	if p.env.Schedule.SlotStart(slot) >= p.since {
 		p.tags[slot%keptSlots] = w.rank.Tag()
@@ -366,7 +346,7 @@ func (p *Presence) beat(l *link, slot meshtime.Slot, ask bool) {
 	m := wire.Beat{
 		Slot: uint16(p.slot), Phase: uint8(min(max(256*into/e.Schedule.SlotLength(), 0), 255)),
 		Winner: w.rank, Back: uint8(p.slot - slot), History: w.history,
-		Ask: ask, HeardYou: l.heard&3 != 0, Picked: l.picked, Loss: uint8(min(p.line.loss*1000, wire.MaxLoss)), Faulty: p.ownFault() != "", Slow: p.slow(),
+		Again: l.told, Ask: ask, HeardYou: l.heard&3 != 0, Picked: l.picked, Loss: uint8(min(p.line.loss*1000, wire.MaxLoss)), Faulty: p.ownFault() != "", Slow: p.slow(),
 	}
 	p.node.Describe(l.Peer, &m)
 	if l.told {
@@ -384,24 +364,19 @@ func (p *Presence) OnBeat(from wire.Peer, m *wire.Beat) {
 	}
 	age := int16(uint16(p.slot) - m.Slot)
 	p.noteLateness(l, age, m.Phase)
-	// A beat that is two slots late may be a stray copy, of one that a cut had stopped.
 	if age < 0 || age >= openSlots || age > 1 && !p.env.Congested() {
 		return
 	}
 	l.heard |= 1 << age
 	if age == 0 {
-		l.proven = l.proven || m.HeardYou
-		if m.Ask && l.told {
-			l.pressed |= 1
-		}
+		l.proven, l.clean = l.proven || m.HeardYou, l.clean || m.HeardYou && !m.Again
 	}
 	slot, told := p.slot-meshtime.Slot(age)-meshtime.Slot(m.Back), false
-	if m.HeardYou && slot > p.slot-openSlots && p.winnerOf(slot) != frozen {
+	// A beat that is two slots late may be a copy of one that a cut had stopped, and one for an earlier slot may cross a cut that has healed.
+	fresh := age <= 1 && slot > p.slot-openSlots && l.heard>>(p.slot-slot)&1 != 0
+	if m.HeardYou && fresh && p.winnerOf(slot) != frozen {
 		if m.Back == 0 {
 			p.company |= 1 << age
-		}
-		if m.Back == 0 && m.Winner != 0 && m.Winner&challenger == 0 && !m.Faulty {
-			p.seeking.firm |= 1 << age
 		}
 		p.askedEarly = p.askedEarly || m.Winner == 0 && age == 0 && !m.Ask && !m.Faulty
 		told = m.Winner != 0 && p.hearWinner(l, slot, winner{m.Winner, m.History})
@@ -419,7 +394,6 @@ func (p *Presence) hearWinner(l *link, slot meshtime.Slot, w winner) (told bool)
 		return false
 	}
 	into := time.Duration(p.env.Mesh() - p.env.Schedule.SlotStart(slot))
-	p.swayed = p.swayed || held != 0 && !p.own(held) && into > p.env.Schedule.Part(40) && slot-1 == p.env.Schedule.SlotAt(p.since)
 	if w.rank&challenger == 0 && (p.calls == 0 || p.askedEarly) || held == 0 && p.Tight() {
 		p.floodTook = max(p.floodTook, into)
 	}

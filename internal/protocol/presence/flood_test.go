@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/env"
-	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 )
 
 // inSlot is a node whose last slots had these winners, with company in all but those of its own, b.
@@ -30,20 +30,41 @@ func TestNoRouterKeepsTheTagOfItsWinner(t *testing.T) {
 	}
 }
 
-func TestAReplyVouchesOnlyForASlotThatNoCutCanHaveCovered(t *testing.T) {
-	for before, after := range map[string]string{
-		"aaaaaaaaaaaabb": "aaaaaaaaaaaaab",
-		"aaaaaaaaaaabbb": "aaaaaaaaaaabbb", // the cut may have healed in the last slot
-		"aaaaaaaaaaaaWb": "aaaaaaaaaaaaWb",
-		"aaaaaaaaaaaazb": "aaaaaaaaaaaazb",
-	} {
-		p := inSlot(before)
-		if p.Vouch(p.slot, history("a")[0]); p.History(p.slot) != history(after) {
-			t.Errorf("%s became %x, want %s", before, p.History(p.slot), after)
+// seen is a node at an epoch's last slot whose six links had so many clean in each slot. With none it had no company.
+func seen(clean string) (*Presence, meshtime.EpochID) {
+	const epoch = 200
+	p := inSlot("..............")
+	p.slot = meshtime.EpochID(epoch).LastSlot()
+	for i, n := range clean {
+		slot := slotIn(p.slot, i)
+		if p.company <<= 1; n == '.' {
+			continue
+		}
+		p.tags[slot%keptSlots], *p.evidenceOf(slot) = history("a")[0], evidence{links: 6, clean: uint8(n - '0')}
+		if n != '0' {
+			p.company |= 1
 		}
 	}
-	p := inSlot("aaaaaaaaaaaabb")
-	if p.Vouch(p.slot, wire.Tag(0x402)); p.History(p.slot) != history("aaaaaaaaaaaabb") {
-		t.Error("a peer with another winner vouched")
+	return p, epoch
+}
+
+func TestWhatAMixerMakesOfItsLinks(t *testing.T) {
+	for _, c := range []struct {
+		name, clean string
+		loss        bool
+		unsound     Slots
+	}{
+		{"a calm mesh", "66566666665666", false, 0},
+		{"a cut that takes half", "66663356666666", false, 0},
+		{"one bad slot", "66660666666666", false, 0},
+		{"a burst of loss", "66661266666666", true, 0b110000},
+		{"a burst that ended as the epoch began", "00666666666666", true, 0b11},
+		{"a late start", "..666666666666", false, 0b11},
+		{"alone throughout", "00000000000000", false, 1<<13 - 1},
+	} {
+		p, epoch := seen(c.clean)
+		if loss, unsound := p.SawLoss(epoch), p.Unsound(epoch); loss != c.loss || unsound != c.unsound {
+			t.Errorf("%s: loss %v in slots %b, want %v in %b", c.name, loss, unsound, c.loss, c.unsound)
+		}
 	}
 }

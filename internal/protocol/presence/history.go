@@ -12,53 +12,7 @@ const (
 	keptSlots = 32
 	// openSlots are those whose winner may still improve, where floods are slow.
 	openSlots = 4
-	// frozen stands for a slot that the process slept through.
-	frozen wire.Tag = 1
-	// oneWay is set in the tag of a winner that hears a peer who does not hear it.
-	oneWay wire.Tag = 4
 )
-
-// Agree reports whether a router with the history a was on the side whose measure is b.
-//
-// A cut of over E/4 covers two whole slots, in which the sides have different winners. A shorter one may
-// count either way, so one stray slot is forgiven. Across a one-way cut the first of the two can seem
-// shared, so a winner that noticed such a cut is not. Slots before either router started say nothing.
-func Agree(a, b *wire.History) bool { return agree(a, b, oneWay) }
-
-func agree(a, b *wire.History, mark wire.Tag) bool {
-	differed := false
-	for i := range a {
-		differs := differ(a[i], b[i])
-		if differs && (differed || i > 0 && (a[i]|b[i])&mark != 0) {
-			return false
-		}
-		differed = differs
-	}
-	return true
-}
-
-// AgreeButForMarks reports whether only a mark of a one-way cut keeps a router from agreeing. Loss makes such marks too, so it proves no cut.
-func AgreeButForMarks(a, b *wire.History) bool { return agree(a, b, 0) }
-
-func differ(own, measure wire.Tag) bool {
-	return own == frozen || own != measure && own != 0 && measure != 0 && measure != frozen
-}
-
-// OneWinner reports whether the slots that have a winner all have the same.
-func OneWinner(tags []wire.Tag) bool {
-	return len(slices.Compact(slices.DeleteFunc(slices.Clone(tags), func(t wire.Tag) bool { return t == 0 }))) <= 1
-}
-
-// Swamped reports whether a router strayed from the measure only while this node saw the mesh swamped. That proves no cut.
-func (p *Presence) Swamped(e meshtime.EpochID, own, measure *wire.History) bool {
-	patched, around := *own, p.swamped|p.swamped<<1|p.swamped>>1|p.swamped>>2|p.swamped>>3 // an election follows
-	for i, tag := range own {
-		if age := p.slot - e.LastSlot() + meshtime.Slot(len(own)-1-i); tag != frozen && age >= 0 && around>>age&1 != 0 {
-			patched[i] = 0
-		}
-	}
-	return Agree(&patched, measure)
-}
 
 // slept reports whether the node has slept through two slots running in the epochs under way.
 func (p *Presence) slept() bool {
@@ -78,11 +32,6 @@ func (p *Presence) wasAlone() bool {
 		}
 	}
 	return false
-}
-
-// Marked reports whether the node has lately had a winner that noticed a one-way cut.
-func (p *Presence) Marked() bool {
-	return slices.ContainsFunc(p.tags[:], func(t wire.Tag) bool { return t&oneWay != 0 })
 }
 
 // winnerOf is the node's winner for a slot so far, or 0.
@@ -140,7 +89,7 @@ func (p *Presence) History(last meshtime.Slot) (h wire.History) {
 func (p *Presence) Witnessed(r *wire.Result) bool {
 	const last = wire.HistorySlots - 1
 	own := p.History(meshtime.EpochID(r.Memory.Epoch).LastSlot())
-	return slices.Min(own[3:last]) > frozen && !differ(own[last-1], r.Measure[last-1]) && !differ(own[last], r.Measure[last])
+	return slices.Min(own[3:last]) > frozen && !straysIn(last-1, own[last-1], r.Measure[last-1]) && !straysIn(last, own[last], r.Measure[last])
 }
 
 // Woke says that the node has just slept for too long to be counted in the epochs under way.
@@ -188,16 +137,6 @@ func (p *Presence) Measurer(e meshtime.EpochID) wire.Tag {
 	return measure[wire.HistorySlots-2]
 }
 
-// Succeeded reports whether the node's latest winner had the measure's winners in the two slots before the epoch's last.
-func (p *Presence) Succeeded(e meshtime.EpochID, measure *wire.History) bool {
-	for i := wire.HistorySlots - 3; i < wire.HistorySlots-1; i++ {
-		if p.hearsay[slotIn(e.LastSlot(), i)%keptSlots] != measure[i] {
-			return false
-		}
-	}
-	return true
-}
-
 // Stamped returns a result with the winners after its epoch's end filled in, for sending.
 func (p *Presence) Stamped(r *wire.Result) *wire.Result {
 	stamped := *r
@@ -217,23 +156,23 @@ func (p *Presence) WasWith(r *wire.Result, counted bool) bool {
 		return false
 	}
 	agrees := func(until meshtime.Slot, theirs *wire.History) bool {
-		own := p.History(until)
+		own, excused := p.History(until), Slots(0)
 		for i, tag := range own {
 			// A router that was counted has lost its own line too late to matter.
-			if slot := slotIn(until, i); tag == frozen || counted && (slot > last || slot == p.slot) && p.Shared(slot) == 0 {
-				own[i] = 0
+			slot := slotIn(until, i)
+			tooLate := counted && (slot > last || slot == p.slot) && p.Shared(slot) == 0
+			if tag == frozen || tooLate || p.endedBriefSpell(slot) {
+				excused |= 1 << i
 			}
 		}
-		return Agree(&own, theirs)
-	}
-	if own := p.ownHistory(meshtime.EpochID(r.Memory.Epoch)); BeganApart(&own, &r.Measure) && p.Shared(slotIn(last, firstSlot(&own))) != 0 {
-		return false
+		return agree(&own, theirs, excused)
 	}
 	var later wire.History
 	after := later[copy(later[:], r.Measure[len(r.After):]):]
 	for i, tag := range r.After {
-		// A holder that was not there for a slot cannot vouch for a router that was alone in it.
-		if after[i] = tag; tag <= frozen && p.Shared(last+1+meshtime.Slot(i)) == 0 {
+		// A holder that was not there for a slot says nothing for a router that was.
+		slot := last + 1 + meshtime.Slot(i)
+		if after[i] = tag; tag <= frozen && (!counted && slot < p.slot || p.Shared(slot) == 0) {
 			after[i] = dark
 		}
 	}

@@ -32,12 +32,12 @@ type link struct {
 	late   time.Duration // the least by which a beat has been late in this slot, or 0
 	// heard has bit i set if a beat came that was sent i slots ago.
 	heard uint8
-	// pressed has it set if the peer asked for a beat that it had been sent.
-	pressed uint8
 	// asks were sent in this slot, and unheard beats of the peer's have shown that it does not hear this node.
 	asks, unheard uint8
 	// proven is set once the link has worked both ways in this slot.
 	proven bool
+	// clean is set if the first beat that the peer sent in this slot has come, and said that it hears this node.
+	clean bool
 	// told is set once it has been sent a beat in this slot.
 	told bool
 	// picked and theirs say which ends want the link.
@@ -47,8 +47,7 @@ type link struct {
 }
 
 func (l *link) begin() {
-	l.winner, l.late, l.asks, l.unheard, l.proven, l.told = 0, 0, 0, 0, false, false
-	l.pressed <<= 1
+	l.winner, l.late, l.asks, l.unheard, l.proven, l.clean, l.told = 0, 0, 0, 0, false, false, false
 }
 
 func (l *link) suspect() bool { return !l.proven && l.asks > suspectAfter }
@@ -91,12 +90,6 @@ func (p *Presence) Links(yield func(peer wire.Peer, dialable bool) bool) {
 
 // Linked reports whether a peer is a link.
 func (p *Presence) Linked(id wire.NodeID) bool { return p.find(id) >= 0 }
-
-// Unheard reports whether a link has kept saying in this slot that it does not hear this node.
-func (p *Presence) Unheard(id wire.NodeID) bool {
-	i := p.find(id)
-	return i >= 0 && p.links[i].unheard > suspectAfter
-}
 
 // RandomLink is one that was heard lately, or none.
 func (p *Presence) RandomLink() wire.Address {
@@ -275,16 +268,6 @@ func (p *Presence) unheardByALink() bool {
 		}
 	}
 	return deaf >= links && (telling || deaf >= 2 && 2*deaf >= len(p.links))
-}
-
-// unheardThenAlone reports whether two links missed the node's beats in the last slot, and nobody has answered in this one.
-// A one-way cut that turns into a whole one leaves no other sign.
-func (p *Presence) unheardThenAlone() bool {
-	missed := 0
-	for i := range p.links {
-		missed += int(p.links[i].pressed >> 1 & 1)
-	}
-	return missed >= 2 && p.company&3 == 2 && p.spell.answered&3 == 0 && !p.Lossy() && !p.Tight()
 }
 
 // beyondLoss reports whether a link has had no blackout, and lines at both ends that are no worse than the others.

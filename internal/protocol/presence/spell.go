@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"time"
 
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 // Two slots without company may be a spell of anything from E/6 to E/3, and only one of over E/4 must put a
 // router out. One percent of the routers are in that position at any time, so they decide the 99th percentile
 // of the answer's age. A router whose line tends to drop out therefore times its spells, by probes between floods.
-// That lets it serve the answer. It is not counted all the same: see Unbroken.
+// That lets it serve the answer. It is not counted all the same.
 
 // checkPoints are the parts of a slot, in sixteenths, at which such a router probes a link.
 var checkPoints = [...]int{9, 15}
@@ -25,8 +26,8 @@ type spell struct {
 	// metAt is when the first reply came.
 	metAt  time.Duration
 	checks int
-	// answered has bit i set if a probe that was sent i slots ago has had its reply, and swept if all contacts were then being tried in vain.
-	answered, swept uint32
+	// answered has bit i set if a probe that was sent i slots ago has had its reply, and brief if that slot was the second of a spell of under E/4.
+	answered, brief uint32
 }
 
 // CheckDue returns a link to probe, when the time has come.
@@ -47,24 +48,24 @@ func (p *Presence) Answered(sentAt time.Duration) (overtaken bool) {
 	p.spell.provedAt = max(p.spell.provedAt, sentAt)
 	age := max(p.slot-p.env.Schedule.SlotAt(p.env.Clock.At(sentAt)), 0)
 	p.spell.answered, p.seeking.replied = p.spell.answered|1<<age, p.seeking.replied|1<<age
+	p.noteReply(sentAt)
 	return overtaken
 }
 
-// reviewSpell ends a slot. It forgives the second of two slots alone if the spell was provably short,
+// reviewSpell ends a slot. It notes whether a spell of two slots alone was provably short,
 // and the same side came after. If most links are still silent, the winner may have come from a router behind the same cut.
 func (p *Presence) reviewSpell() {
 	s := &p.spell
 	if p.company&0b1111 == 0b1001 && p.winnerOf(p.slot) == p.winnerOf(p.slot-3) && p.winnerOf(p.slot-1) != frozen && !p.fewProven() &&
 		s.backAt != 0 && s.backAt-s.beforeAt < p.env.Schedule.Part(4) {
-		p.tags[(p.slot-1)%keptSlots] = 0
+		s.brief |= 2
 	}
-	switch {
-	case p.company&1 != 0:
+	if p.company&1 != 0 {
 		s.beforeAt = s.provedAt
-	case p.node.Swept():
-		s.swept |= 3
-	case p.env.Congested() || p.env.Rationed():
-		s.answered |= 1 // it has asked too few to know
 	}
 	s.checks, s.backAt = 0, 0
+}
+
+func (p *Presence) endedBriefSpell(slot meshtime.Slot) bool {
+	return slot <= p.slot && p.spell.brief>>(p.slot-slot)&1 != 0
 }

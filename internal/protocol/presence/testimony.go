@@ -1,48 +1,86 @@
 package presence
 
 import (
-	"slices"
+	"math"
+	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
-// A router that differs from the measure was cut off, or was only slow to find its side. Its testimony helps to tell which.
-
-// These stand for a slot in which it had no company. If all of its contacts were tried in vain, the slot is frozen instead.
 const (
-	dark wire.Tag = 8  // no probe was answered
-	lone wire.Tag = 16 // some probe was, or queues may have held the reply
+	// A line is poor if it completes under one round trip in poorTrips within E/30. A reply counts until E/promptTrip, which leaves room for the path.
+	poorTrips, promptTrip = 6, 20
+	// Fewer than vainAsks in a slot prove nothing by their silence.
+	vainAsks = 8
 )
 
-// beforeEpoch slots of a history lie before its epoch.
-const beforeEpoch = 2
+// evidence is what a node saw in one slot, besides its winner.
+type evidence struct {
+	// asked counts its probes, and its asks of links if none of those replied. replied counts the probes that had a prompt reply.
+	asked, replied uint8
+	// links counts those that it had from the slot before, and clean those of them that worked at the first try.
+	links, clean uint8
+}
 
-const manyCallees = 8
+func (v *evidence) inVain() bool {
+	return v.asked >= vainAsks && poorTrips*int(v.replied) < int(v.asked)
+}
 
-// Testimony is the node's history for an epoch, with what it knows of the slots in which it strayed.
-// A node that was alone when the measure was fixed holds its own, which is right only if it mixes by that.
-func (p *Presence) Testimony(e meshtime.EpochID, mixing bool) wire.History {
-	own := p.ownHistory(e)
-	measure, _ := p.Measure(e)
-	measured := mixing || p.Shared(e.LastSlot()-1) != 0
-	reached := p.spell.answered | p.swamped | p.swamped<<1 | p.swamped>>1
-	for i, tag := range own {
-		switch age := p.slot - slotIn(e.LastSlot(), i); {
-		case age == 0 && !mixing && p.company&1 == 0 && tag&oneWay == 0:
-			own[i] = 0 // a hand-in that gets through is company enough
-		case age <= 0 || p.company>>age&1 != 0 || tag <= frozen || tag&oneWay != 0 || measured && tag == measure[i]:
-		case reached>>age&1 != 0, measured && measure[i] <= frozen: // the others may all have slept
-			own[i] = lone
-		case p.spell.swept>>age&1 != 0:
-			own[i] = frozen
-		default:
-			own[i] = dark
+// evidenceOf is valid for the last keptSlots.
+func (p *Presence) evidenceOf(slot meshtime.Slot) *evidence { return &p.evidence[slot%keptSlots] }
+
+// reviewEvidence ends a slot.
+func (p *Presence) reviewEvidence() {
+	v, asked := p.evidenceOf(p.slot), p.env.Probes
+	for i := range p.links {
+		l := &p.links[i]
+		if p.company&1 == 0 {
+			asked += int(l.asks)
+		}
+		if l.since < p.slot {
+			v.links++
+		}
+		if l.since < p.slot && l.clean {
+			v.clean++
 		}
 	}
-	// A line that was down when the process started may have been so for long.
-	if first := firstSlot(&own); first > 0 && own[first] == frozen {
-		own[first-1] = frozen
+	v.asked, p.env.Probes = uint8(min(asked, math.MaxUint8)), 0
+}
+
+// noteReply takes the reply to a probe that was sent at some moment.
+func (p *Presence) noteReply(sentAt time.Duration) {
+	e := p.env
+	v := p.evidenceOf(min(e.Schedule.SlotAt(e.Clock.At(sentAt)), p.slot))
+	if e.Now-sentAt <= e.Schedule.Part(promptTrip) && v.replied < math.MaxUint8 {
+		v.replied++
+	}
+}
+
+// Testimony is the node's history for an epoch, with what it knows of each slot.
+// A node that was alone when the measure was fixed holds its own, which is right only if it mixes by that.
+func (p *Presence) Testimony(e meshtime.EpochID, mixing bool) wire.History {
+	own := p.History(e.LastSlot())
+	measure, _ := p.Measure(e)
+	measured := mixing || p.Shared(e.LastSlot()-1) != 0
+	for i, tag := range own {
+		slot := slotIn(e.LastSlot(), i)
+		switch {
+		case tag == 0 && p.Forgot(e) && i < wire.HistorySlots-1:
+			own[i] = lone
+		case tag <= frozen:
+		case p.Shared(slot) != 0:
+			if p.inOffice>>(p.slot-slot)&1 == 0 && !p.evidenceOf(slot).inVain() {
+				own[i] &^= firm
+			}
+		case slot == p.slot && !mixing && tag&oneWay == 0:
+			own[i] = 0 // a hand-in that gets through is company enough
+		case measured && tag == measure[i]: // the node is the measure
+		case p.evidenceOf(slot).inVain():
+			own[i] = dark | tag&oneWay
+		default:
+			own[i] = lone | tag&oneWay
+		}
 	}
 	return own
 }
@@ -53,83 +91,48 @@ func (p *Presence) Forgot(e meshtime.EpochID) bool {
 	return p.forgot && !p.Ran(e) && p.awake == 0 && p.spell.metAt != 0 && p.env.Clock.At(p.spell.metAt) <= start
 }
 
-// ownHistory shows a first slot as apart if the process has forgotten those before, or if until well into the epoch
-// it called in vain or followed another winner. No flood need have been missed for that.
-func (p *Presence) ownHistory(e meshtime.EpochID) wire.History {
-	own, s := p.History(e.LastSlot()), p.env.Schedule
-	switch first := firstSlot(&own); {
-	case p.Forgot(e):
-		own[min(uint(first), wire.HistorySlots-2)] = lone // the last slot may be blanked, and -1 is no slot yet
-	case first > 0 && p.Callees > 0 && p.spell.metAt != 0 && p.Ran(e) && p.env.Clock.At(p.spell.metAt) > s.End(e-2).Add(s.Part(40)):
-		if own[first] = lone; p.Callees >= manyCallees && p.hearsay[slotIn(e.LastSlot(), first-1)%keptSlots] != 0 {
-			own[first] = frozen // others were running, and loss does not silence so many
-		}
-	case first == beforeEpoch && p.swayed:
-		own[first] = lone
-	}
-	return own
-}
-
-func firstSlot(h *wire.History) int {
-	return slices.IndexFunc(h[:], func(t wire.Tag) bool { return t != 0 })
-}
-
-// Unbroken joins up a testimony's silences. A slot in company between two of them, or one that was forgiven, may have been
-// spent behind a cut, with routers that the flood had reached. Such a router was away for some time, so it may be left out.
-func Unbroken(own, measure *wire.History) *wire.History {
-	joined := *own
-	for i := 1; i < len(own)-1; i++ {
-		before, after := own[i-1], own[i+1]
-		forgiven := own[i] == 0 && (before == dark || before == frozen)
-		between := i > beforeEpoch && differ(before, measure[i-1]) && differ(after, measure[i+1]) && (before == frozen || after == frozen)
-		if forgiven || between {
-			joined[i] = dark
+// Unsound lists the slots of an epoch's history that this node did not see, or in which it saw the mesh lossy or swamped.
+// A swamp begins a slot before it shows, and three slots of elections follow.
+func (p *Presence) Unsound(e meshtime.EpochID) (slots Slots) {
+	swamped := p.swamped | p.swamped<<1 | p.swamped>>1 | p.swamped>>2 | p.swamped>>3
+	for i := range wire.HistorySlots {
+		slot := slotIn(e.LastSlot(), i)
+		lossy := p.lossUntil(slot) || p.lossUntil(slot+1)
+		if slot < p.slot && p.winnerOf(slot) <= frozen || lossy || slot <= p.slot && swamped>>(p.slot-slot)&1 != 0 {
+			slots |= 1 << i
 		}
 	}
-	return &joined
+	return slots
 }
 
-// BeganApart reports whether a router strayed in the first slot after its start. It cannot know how long that cut had lasted.
-func BeganApart(own, measure *wire.History) bool {
-	first := firstSlot(own)
-	return first > 0 && differ(own[first], measure[first])
+// lossUntil reports whether under a third of the links were clean in a slot and the one before. After a cut or a crash
+// the lost links are replaced within a slot, so if many nodes saw this, the whole mesh was losing packets.
+func (p *Presence) lossUntil(slot meshtime.Slot) bool {
+	if slot >= p.slot || p.winnerOf(slot) <= frozen || p.winnerOf(slot-1) <= frozen {
+		return false
+	}
+	a, b := p.evidenceOf(slot-1), p.evidenceOf(slot)
+	if a.links+b.links == 0 {
+		return a.inVain() && b.inVain()
+	}
+	return 3*(int(a.clean)+int(b.clean)) < int(a.links)+int(b.links)
 }
 
-// Unsure reports whether a router that agrees with the measure may have been away for long all the same. It began apart, or it was alone
-// beside a straying while the measure was asleep, or two cuts overlapped so that a winner crossed one after the other.
-func Unsure(own, measure *wire.History) bool {
-	alone := func(i int) bool { return own[i] == dark || own[i] == lone || own[i] == frozen }
-	strayed := func(i int) bool { return alone(i) || differ(own[i], measure[i]) }
-	for i := beforeEpoch; i < len(own); i++ {
-		if strayed(i) && (strayed(i-1) || strayed(i-2) && !alone(i) && !alone(i-2)) {
-			return true
+// SawLoss reports whether the node has seen loss in two slots running of an epoch's history.
+// One that has been alone throughout saw nothing, and a single link that falls silent has as likely stopped.
+func (p *Presence) SawLoss(e meshtime.EpochID) bool {
+	for slot := slotIn(e.LastSlot(), 1); slot < p.slot; slot++ {
+		if p.lossUntil(slot) && p.evidenceOf(slot-1).links != 1 {
+			return !p.solitary(e)
 		}
 	}
-	return BeganApart(own, measure)
+	return false
 }
 
-// Away reports whether a testimony proves a pause or a cut that bears on the epoch, so that the router need not be counted.
-func Away(own *wire.History) bool {
-	return own[0] == frozen && own[1] == frozen || slices.Contains(own[beforeEpoch:], frozen)
+// solitary reports whether the node has had no company since an epoch's history began.
+func (p *Presence) solitary(e meshtime.EpochID) bool {
+	return p.company&(2<<(p.slot-slotIn(e.LastSlot(), 0))-1) == 0
 }
 
-// Heard reports whether a router had company or a reply in every slot.
-func Heard(own *wire.History) bool {
-	return !slices.Contains(own[:], dark) && !slices.Contains(own[:], frozen)
-}
-
-// Regrouped reports whether a router may have been on a side that was lately cut off, though it strayed from the measure. Such a side is
-// in pieces for as long as its searches take, so a straying proves nothing if it began while the winner was changing, or before the history.
-// Nor does time in another piece, if the side has not yet answered. Silence from before the history counts only if the cut is recent.
-func Regrouped(own, measure *wire.History, answered, recent bool) bool {
-	const regrouping = 2
-	patched, straying := *own, recent || own[0] != dark
-	for i, tag := range own {
-		choosing := !OneWinner(measure[max(i-regrouping, 0):min(i+regrouping+1, len(measure))])
-		inPiece := !answered && tag != dark && tag != lone
-		if straying = differ(tag, measure[i]) && (straying || choosing || inPiece); straying {
-			patched[i] = 0
-		}
-	}
-	return Agree(&patched, measure) && !slices.Contains(patched[beforeEpoch:], dark)
-}
+// Untroubled reports whether the node has kept most of its links, awake, since before an epoch's history began.
+func (p *Presence) Untroubled(e meshtime.EpochID) bool { return p.troubledIn < slotIn(e.LastSlot(), 0) }

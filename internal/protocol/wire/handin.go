@@ -148,9 +148,7 @@ type HandIn struct {
 	Query bool
 	Lossy bool // the result should be sent more than once
 	// Blurred says that the sender's line has lately held packets for over E/30.
-	Blurred bool
-	// Queued says that it strayed from the measure only while its packets were held up, which proves no cut.
-	Queued   bool
+	Blurred  bool
 	Revision uint16
 	History  History
 	Record   Record // its name is the sender's
@@ -162,7 +160,7 @@ func (m *HandIn) code(c *codec) {
 	fixed(c, &m.Epoch, 2)
 	direct := m.Ward == 0
 	remembers := m.Memory.Epoch != 0
-	if flags(c, &m.Query, &m.Lossy, &m.Blurred, &direct, &remembers, &m.Queued); !direct {
+	if flags(c, &m.Query, &m.Lossy, &m.Blurred, &direct, &remembers); !direct {
 		fixed(c, &m.Ward, 8)
 	}
 	if !m.Query {

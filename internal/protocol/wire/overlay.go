@@ -150,7 +150,7 @@ const ResultBits = 6
 // Beat carries a flood over a link.
 type Beat struct {
 	Slot  uint16
-	Phase uint8 // how far into the slot it was sent, in 256ths
+	Phase uint8 // how far into the slot it was sent, in 256ths; the wire keeps even ones
 	// Winner is for the slot Back before Slot, or 0 for none. History is as that winner saw it.
 	Winner  Rank
 	Back    uint8
@@ -166,6 +166,7 @@ type Beat struct {
 	Loss     uint8
 	Faulty   bool
 	Slow     bool // its packets have lately been held up
+	Again    bool // it is not the first to this peer in this slot
 	Ask      bool // reply at once
 	HeardYou bool // in this slot or the last
 	Picked   bool // the sender wants this link
@@ -175,7 +176,12 @@ type Beat struct {
 
 func (m *Beat) code(c *codec) {
 	fixed(c, &m.Slot, 2)
-	fixed(c, &m.Phase, 1)
+	phase := m.Phase &^ 1
+	if m.Again {
+		phase++
+	}
+	fixed(c, &phase, 1)
+	m.Phase, m.Again = phase&^1, phase&1 != 0
 	fixed(c, &m.Questions, 1)
 	result := m.Grade<<ResultBits | m.Result&(1<<ResultBits-1)
 	fixed(c, &result, 1)

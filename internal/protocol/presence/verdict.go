@@ -1,0 +1,92 @@
+package presence
+
+import "tidepool.example/tidepool/internal/protocol/wire"
+
+// Verdict says whether an epoch covers a router.
+type Verdict uint8
+
+const (
+	// Doubt is the verdict without proof either way. The router's record widens the bound.
+	Doubt Verdict = iota
+	// In is for a router that no cut of over E/4 can have kept from the measure's side.
+	In
+	// Out is for one that strayed from the measure, and shows a pause, a cut or a poor line.
+	Out
+)
+
+// A testimony is a History in which each slot is 0 for one before the start, a winner's tag, or one of these.
+const (
+	// frozen is a slot that the process slept through.
+	frozen wire.Tag = 1
+	// dark is a slot without company, in which the router asked in vain.
+	dark wire.Tag = 8
+	// lone is any other slot without company.
+	lone wire.Tag = 16
+	// leastTag is above all of those, with any flags.
+	leastTag wire.Tag = 32
+)
+
+// Flags of a tag.
+const (
+	// firm is set in every winner's tag. A testimony clears it where a flood that failed could explain that winner as well as a cut.
+	firm wire.Tag = 2
+	// oneWay is set in the tag of a winner that hears a peer who does not hear it.
+	oneWay wire.Tag = 4
+)
+
+// beforeEpoch slots of a history lie before its epoch.
+const beforeEpoch = 2
+
+// Slots has bit i set for index i of a History.
+type Slots uint16
+
+// Judge weighs a router's testimony against its side's measure. In the unsound slots the mesh at large
+// was in trouble, so that neither silence nor another winner says anything about one router.
+func Judge(own, measure *wire.History, unsound Slots) Verdict {
+	if agree(own, measure, 0) {
+		return In
+	}
+	for i := range own {
+		// The first slot ends too long before the epoch for a pause in it to be a blur.
+		slept := own[i] == frozen && i > 0
+		if slept || unsound>>i&1 == 0 && wasAway(own[i], measure[i]) {
+			return Out
+		}
+	}
+	return Doubt
+}
+
+// agree reports whether a router has strayed in no two slots running, the excused aside.
+//
+// A cut of over E/4 covers two whole slots, in which the sides have different winners. Across a one-way
+// cut the first of the two can seem shared, so one slot is enough if its winner noticed such a cut.
+func agree(own, measure *wire.History, excused Slots) bool {
+	strayed := false
+	for i := range own {
+		strays := excused>>i&1 == 0 && straysIn(i, own[i], measure[i])
+		marked := i > 0 && (own[i]|measure[i])&oneWay != 0
+		if strays && (strayed || marked) {
+			return false
+		}
+		strayed = strays || own[i] == 0 // a router that begins apart cannot know how long that cut has lasted
+	}
+	return true
+}
+
+func straysIn(slot int, own, measure wire.Tag) bool {
+	switch {
+	case own == 0:
+		return false
+	case own == frozen:
+		return true
+	case measure == 0:
+		return own < leastTag && slot >= beforeEpoch // before the epoch, there may have been nobody to meet
+	}
+	return own|firm != measure
+}
+
+// wasAway reports whether one slot proves a cut or a poor line. None does in which the measure was not running.
+func wasAway(own, measure wire.Tag) bool {
+	elsewhere := own >= leastTag && own&firm != 0 && own != measure
+	return measure > frozen && (own&^oneWay == dark || elsewhere)
+}
