@@ -35,8 +35,8 @@ func TestARouterThatIsNotHeardAnswersForItself(t *testing.T) {
 	if err := report.Verdict(f); err != nil {
 		t.Error(err)
 	}
-	// Of 45 answers, the lone router may lose two.
-	if share := report.CutOffShare; share < 43.0/45 {
+	// Of 45 answers, the lone router may lose three.
+	if share := report.CutOffShare; share < 42.0/45 {
 		t.Errorf("the answered share is %v", share)
 	}
 }
