@@ -87,7 +87,7 @@ func (m *Mixer) issue() bool {
 		if len(m.view) > 0 && m.rounds < leastRounds || m.amidLoss() {
 			return false
 		}
-	case m.rounds < max(leastRounds, 3*int(depth)/2)+lateness || m.waited <= lateness || e.Now-m.acceptedAt > 2*max(m.hop(), e.Hop()),
+	case m.rounds < max(leastRounds, 3*int(depth)/2)+lateness || m.waited <= lateness || e.Now-m.acceptedAt > 2*e.Hop(),
 		m.near < nearExchanges && m.rounds < 2*m.patience(depth),
 		m.calm < calmExchanges+2*lateness && m.rounds < m.patience(depth)+lateness:
 		return false
@@ -114,7 +114,7 @@ func (m *Mixer) issue() bool {
 }
 
 func (m *Mixer) timetable(c *wire.Candidate) seal.Timetable {
-	return seal.NewTimetable(m.start().Add(m.fromUnits(c.Issued)), m.hopFor(m.fromUnits(c.Pace)), c.Depth)
+	return seal.NewTimetable(m.start().Add(m.fromUnits(c.Issued)), m.env.HopFor(m.fromUnits(c.Pace)), c.Depth)
 }
 
 // adopt begins a roll call for a candidate, and passes that on.

@@ -2,11 +2,13 @@ package mixing
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"tidepool.example/tidepool/internal/protocol/env"
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
@@ -22,7 +24,10 @@ const (
 	peersPerSwap = 2
 	// At 30% loss, darkOffers in a row seldom go unanswered, and at 75% they mostly do. By the handInTime-th part of an epoch, routers have given up.
 	darkOffers, handInTime = 6, 12
-	paceUnits              = 1 << 16
+	pacesKept              = 9
+	// A hop of over this part of an epoch is slow.
+	slowHop   = 150
+	paceUnits = 1 << 16
 )
 
 // exchanges is the state of the mixing.
@@ -34,11 +39,15 @@ type exchanges struct {
 	rounds, waited int
 	// roundAt is when the next offer is due, and queryAt when those without a reply are next looked at.
 	roundAt, queryAt time.Duration
-	// acceptedAt is when an offer was last accepted in time.
-	acceptedAt time.Duration
-	pacing
 	// unanswered counts the offers since any reply came.
 	unanswered int
+	// acceptedAt is when an offer was last accepted in time.
+	acceptedAt time.Duration
+	// paces holds the round trips that the latest partners have reported.
+	typical time.Duration
+	paces   []time.Duration
+	// leastPace is the hop of a roll call that the mixer could not keep up with.
+	leastPace time.Duration
 	// calm counts the exchanges in a row in which the partner's estimate was this mixer's own, and near those in which it was roughly so.
 	calm, near int
 	// strain tends to the share of mixers that had trouble while records were being handed in.
@@ -73,6 +82,26 @@ func (m *Mixer) noteRound() {
 
 func (m *Mixer) mayMix() bool {
 	return m.roll == nil && !m.over && m.admitted == int(m.attempt)-1 && len(m.lines) < maxLines
+}
+
+// pace is the round trip that is typical among the mixers, which no single one can move.
+func (m *Mixer) pace() time.Duration { return env.Median(append(m.paces, m.ownPace())) }
+
+func (m *Mixer) ownPace() time.Duration { return max(m.env.Pace(), m.leastPace) }
+
+func (m *Mixer) hop() time.Duration { return m.env.HopFor(cmp.Or(m.typical, m.env.Pace())) }
+
+// pressed reports whether time is short: in a further attempt, or on lines so slow that the pass hardly has room for one.
+// Otherwise haste would only get the candidate out before the last records are in.
+func (m *Mixer) pressed() bool { return m.attempt > 1 || m.hop() > m.env.Schedule.Part(slowHop) }
+
+// tempo is how many offers may be under way, and how long after one the next is due if no reply has come.
+func (m *Mixer) tempo() (offers int, gap time.Duration) {
+	e := m.env
+	if m.pressed() && !e.Congested() && e.Now-m.acceptedAt <= 2*m.hop() {
+		return 2, max(m.hop()/3, e.HopFor(0)/2)
+	}
+	return 1, m.offerTime()
 }
 
 // offerTime is how long an offer stays set aside.
@@ -216,12 +245,10 @@ func (m *Mixer) onOffer(from wire.Peer, offer *wire.Swap) {
 		m.setState(n, declined)
 	}
 	if n != nil && n.state == booked {
-		accept := wire.Accept{Swap: m.swap(n)}
-		accept.Again = offer.Empty
-		m.env.Send(from.Addr, &accept)
+		m.env.Send(from.Addr, &wire.Accept{Swap: m.swap(n)})
 		return
 	}
-	m.env.Send(from.Addr, &wire.Accept{Swap: wire.Swap{Head: m.head(), Sequence: offer.Sequence, Empty: true, Again: offer.Empty}})
+	m.env.Send(from.Addr, &wire.Accept{Swap: wire.Swap{Head: m.head(), Sequence: offer.Sequence, Empty: true}})
 	if m.roll != nil && !offer.Empty {
 		m.sendCandidate(from.Addr)
 	}
@@ -232,7 +259,7 @@ func (m *Mixer) busy() bool { return m.hub() && m.Turn.Exchanges > 3*int(m.seque
 
 // fresh is false for an offer that has been so long on its way that it would undo some of the mixing.
 func (m *Mixer) fresh(offer *wire.Swap) bool {
-	return m.elapsed()-m.fromUnits(offer.Sent) <= max(m.hop(), m.env.Hop())+m.env.Schedule.Part(400)
+	return m.elapsed()-m.fromUnits(offer.Sent) <= m.env.Hop()+m.env.Schedule.Part(400)
 }
 
 func (m *Mixer) elapsed() time.Duration { return time.Duration(m.env.Mesh() - m.start()) }
@@ -243,11 +270,8 @@ func (m *Mixer) onAccept(from wire.Peer, accept *wire.Swap) {
 		return
 	}
 	n, e := &m.lines[i], m.env
-	if n.queries == 0 && n.state != declined {
+	if m.unanswered = 0; n.queries == 0 && n.state != declined {
 		e.NoteTrip(e.Now - n.sentAt)
-	}
-	if m.unanswered = 0; !accept.Again {
-		m.noteTrip(e.Now - n.sentAt)
 	}
 	if n.state == setAside {
 		m.roundAt = min(m.roundAt, max(n.sentAt+m.hop()/2, e.Now))
@@ -279,7 +303,10 @@ func (m *Mixer) noteExchange(from wire.Peer, theirs *wire.Swap) {
 	m.forgive = m.forgive || theirs.Forgive
 	m.strain = (m.strain + float64(theirs.Strain)/math.MaxUint8) / 2
 	m.meetMemory(theirs.Memory, theirs.Left, theirs.Firsthand)
-	m.notePace(m.fromUnits(theirs.Pace))
+	if m.paces = append(m.paces, m.fromUnits(theirs.Pace)); len(m.paces) == pacesKept {
+		m.paces = slices.Delete(m.paces, 0, 1)
+	}
+	m.typical = m.pace()
 	m.heardFrom(from.Addr, theirs.Peers)
 	withPeer := 0
 	for i := range m.lines {

@@ -16,8 +16,6 @@ const (
 	meetsPerHop, enoughMet = 3, 6
 	maxMeetTries           = 4
 	peersPerMeet           = 5
-	// On slow lines the mixers begin sooner, so that they have meetingHops before routers reserve.
-	meetingHops = 14
 	// maxWards is far above the average of four, since all choose at once and some mixers are widely known.
 	maxWards = 64
 	// A mixer that hubBurden others have turned to is too widely known, and those who learn so forget it.
@@ -141,9 +139,6 @@ func (m *Mixer) Any(except wire.Address) wire.Address {
 
 func (m *Mixer) stepMeeting() {
 	e := m.env
-	if m.meetings == 0 && !e.Due(m.meetAt) && e.Reached(e.Schedule.Reserving(m.epoch).Add(-meetingHops*e.Hop())) {
-		m.meetAt = min(m.meetAt, e.Now+e.Within(e.Hop()))
-	}
 	complete := len(m.executors) == wire.MaxExecutors || m.locked
 	if complete && bits.OnesCount8(m.witnessed) == len(m.executors) || !e.Every(&m.meetAt, e.Hop()) {
 		return
