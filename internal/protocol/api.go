@@ -82,7 +82,9 @@ type Config struct {
 type Saved struct {
 	Contacts []Contact `json:"contacts"`
 	Memory   Memory    `json:"scope,omitzero"`
-	// Newcomer is set on a router that has only ever been on a minority.
+	// Born is the first epoch that ended after the router got its disk. It counts only beside a Memory, which comes with mesh time.
+	Born int64 `json:"born,omitempty"`
+	// Newcomer is what earlier programs held in place of Born. It is read, and never written.
 	Newcomer bool `json:"newcomer,omitempty"`
 }
 

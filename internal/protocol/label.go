@@ -30,25 +30,54 @@ func (n parts) Survey(e EpochID) (mixing.Reach, bool) {
 
 func (n parts) Memory() scope.Memory { return n.memory }
 
+// leave is a link's word that it is about to stop, and the first epoch that misses it.
+type leave struct {
+	name     NodeID
+	missedIn EpochID
+}
+
 func (n parts) Left(e EpochID) (routers uint32) {
-	for _, missedIn := range n.leaves {
-		if missedIn <= e {
+	for _, l := range n.leaves {
+		if EpochID(n.memory.Epoch) < l.missedIn && l.missedIn <= e {
 			routers++
 		}
 	}
 	return routers
 }
 
-// noteLeave takes a link's word that it is about to stop.
-func (n *Node) noteLeave() {
+// noteLeave counts each leave once. The network may repeat the word, at once or when the side has long taken it off.
+func (n *Node) noteLeave(name NodeID, sentIn uint16) {
+	age := int16(uint16(n.presence.Slot()) - sentIn)
+	if age > 1 || slices.ContainsFunc(n.leaves, func(l leave) bool { return l.name == name }) {
+		return
+	}
 	missedIn := n.coming().epoch
 	if n.coming().begun {
 		missedIn++
 	}
 	if len(n.leaves) < mostLeaves {
-		n.leaves = append(n.leaves, missedIn)
+		n.leaves = append(n.leaves, leave{name, missedIn})
 	}
 }
+
+// unborn is the birth on a disk that no process has dated.
+const unborn = math.MaxInt64
+
+// birthOn reads a router's birth from its disk. Earlier programs kept only whether it was new.
+func birthOn(disk Saved) int64 {
+	if disk.Memory.Epoch == 0 || disk.Newcomer {
+		return unborn
+	}
+	return disk.Born
+}
+
+// birth is the first epoch that ended after the router got its disk. That was before this process began, whatever a wrong clock has written.
+func (n *Node) birth() int64 {
+	started := n.env.Clock.At(n.env.Born)
+	return min(n.born, int64(n.env.Schedule.Ended(started))+1)
+}
+
+func (n *Node) newcomer() bool { return n.memory.Newcomer(n.birth()) }
 
 // joining reports whether the process started too late to be counted for an epoch, but so long before its end that no earlier one can have been.
 func (n *Node) joining(e EpochID) bool {
@@ -70,8 +99,7 @@ func (n *Node) remember(m scope.Memory, counted bool) {
 	if m.Epoch < n.memory.Epoch && EpochID(n.memory.Epoch) < n.coming().epoch {
 		return
 	}
-	n.newcomer = n.newcomer && (m.Minority() || !counted && !n.joining(EpochID(m.Epoch)))
-	n.leaves = slices.DeleteFunc(n.leaves, func(missedIn EpochID) bool { return missedIn <= EpochID(m.Epoch) })
+	n.leaves = slices.DeleteFunc(n.leaves, func(l leave) bool { return l.missedIn < EpochID(m.Epoch) })
 	n.memory, n.included = m, n.included || counted
 	n.describeSide()
 }

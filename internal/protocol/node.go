@@ -34,10 +34,11 @@ type Node struct {
 	verify    func([]byte) (*mesh.Revision, error)
 
 	memory scope.Memory
-	// leaves has, for each link that has left politely since the memory's answer, the first epoch that misses it.
-	leaves []EpochID
-	// newcomer is set until the router has been counted or joining other than on a minority.
-	newcomer, forgive bool
+	// leaves has the links that have left politely, until the answer after the first that misses them.
+	leaves []leave
+	// born is the router's birth as its disk has it.
+	born    int64
+	forgive bool
 	// included is set once a count has included the router. Any number of others may have started with it, so until then no count limits the mesh's size.
 	included bool
 	// strainedAt is when the process last waited for the CPU or for queues or ran out of budget, and withheld the count by which the last shows.
@@ -50,7 +51,7 @@ func New(cfg Config, host Host, now Instant) *Node {
 	n := &Node{
 		env: env.New(cfg.ID, cfg.Epoch, host, now), host: host, turn: cfg.Turn,
 		record: cfg.Record, revisions: cfg.Revisions[:1:1], verify: cfg.Verify,
-		memory: cfg.Saved.Memory, newcomer: cfg.Saved.Memory.Epoch == 0 || cfg.Saved.Newcomer, strainedAt: now - 2*cfg.Epoch,
+		memory: cfg.Saved.Memory, born: birthOn(cfg.Saved), strainedAt: now - 2*cfg.Epoch,
 		included: cfg.Saved.Memory.Epoch != 0,
 		answers:  answers{keep: max(cfg.KeepResults, 2)},
 	}
@@ -79,7 +80,7 @@ func (n *Node) restart() {
 
 // Saved returns what the node wants back after a restart.
 func (n *Node) Saved() Saved {
-	saved := Saved{Memory: n.memory, Newcomer: n.newcomer, Contacts: []Contact{}}
+	saved := Saved{Memory: n.memory, Born: n.birth(), Contacts: []Contact{}}
 	if n.sampler.Joined() {
 		for _, c := range n.sampler.Contacts() {
 			saved.Contacts = append(saved.Contacts, Contact{c.Addr.AddrPort(), c.Kin})

@@ -95,7 +95,7 @@ func (n *Node) onBeat(from wire.Peer, m *wire.Beat) {
 		n.coming().hear(from.Addr, m.Hint, true)
 	}
 	if m.Bye && m.Picked && n.presence.Linked(from.ID) {
-		n.noteLeave()
+		n.noteLeave(from.ID, m.Slot)
 	}
 	n.presence.OnBeat(from, m)
 	if m.Bye || !n.presence.Linked(from.ID) {

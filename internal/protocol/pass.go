@@ -264,7 +264,7 @@ func (n *Node) start(p *pass) {
 	var record *wire.Record
 	if n.presence.Ran(p.epoch) || n.presence.Forgot(p.epoch) {
 		entry := tally.LayoutOf(revision.Questions).Entry(n.record, p.epoch.End(time.Duration(e.Schedule)))
-		record = &wire.Record{Name: e.ID, Newcomer: n.newcomer, Forgive: n.forgive, Entry: entry}
+		record = &wire.Record{Name: e.ID, Newcomer: n.newcomer(), Forgive: n.forgive, Entry: entry}
 	} else if n.joining(p.epoch) {
 		record = &wire.Record{Name: e.ID, Entry: tally.JoiningEntry()}
 	}

@@ -176,7 +176,7 @@ func (p *Presence) Alive(yield func(wire.NodeID) bool) {
 // Leave tells the links that the node is about to stop.
 func (p *Presence) Leave() {
 	for _, l := range p.links {
-		p.env.Send(l.Addr, &wire.Beat{Bye: true, Picked: true})
+		p.env.Send(l.Addr, &wire.Beat{Slot: uint16(p.slot), Bye: true, Picked: true})
 	}
 }
 
