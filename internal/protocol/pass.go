@@ -309,8 +309,7 @@ func (n *Node) inPass(p *pass, from wire.Peer, message wire.InPass) {
 	case *wire.Doubt:
 		if p.mixer == nil && !m.Relayed {
 			m.Relayed = true
-			n.env.Send(p.client.Mixer.Addr, m)
-			n.env.Send(p.client.Hints.For(p.client.Mixer.Addr).Addr, m)
+			n.env.Send(p.hintFor(from.Addr).Addr, m)
 		}
 	}
 	if p.mixer != nil {

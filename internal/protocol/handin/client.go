@@ -107,7 +107,7 @@ type Client struct {
 
 // New is the Client for an epoch's pass. before is that of the pass before.
 func New(e *env.Env, epoch meshtime.EpochID, before *Client) Client {
-	return Client{epoch: epoch, loss: loss{before: &before.loss}, mostReserves: maxReserves, dueAt: e.Clock.Instant(e.Schedule.Reserving(epoch)) + e.Within(e.Schedule.Part(50))}
+	return Client{epoch: epoch, loss: loss{before: before}, mostReserves: maxReserves, dueAt: e.Clock.Instant(e.Schedule.Reserving(epoch)) + e.Within(e.Schedule.Part(50))}
 }
 
 // Start fixes the record. It is nil if the router has not run for the whole epoch.
@@ -231,7 +231,9 @@ func (c *Client) sendReserve(e *env.Env) {
 // OnReservation takes a mixer's grant, or goes on to the mixer that it names.
 func (c *Client) OnReservation(p Parts, from wire.Peer, m *wire.Reservation) {
 	own := p.Presence.Measurer(c.epoch)
-	c.replies++
+	if len(c.replied) < len(c.asked) {
+		c.replied = append(c.replied, from.Addr)
+	}
 	switch {
 	case c.Mixer.ID != 0:
 	// A mixer with another measure is in another pass, and this side would not miss the record.

@@ -8,37 +8,47 @@ import (
 // A line that is slow and loses packets too has no time to try one thing after another, and must send many copies at once.
 // On one that is only slow, copies would lengthen the queue. Beats do not tell the two apart, but a queue lets every reply through in the end.
 
-// lossyPasses is for how long the loss of one pass's requests is remembered.
-const lossyPasses = 4
+const (
+	// Each pass's counts weigh lossMemory as much in the next.
+	lossMemory = 0.75
+	// A line is taken to lose packets if over leastLost requests, and lostShare of all, have had no reply. At 2% loss that is one line in 400.
+	leastLost, lostShare = 1.8, 0.33
+)
 
-// loss counts what becomes of one pass's requests for a reservation.
+// loss counts what becomes of the requests for a reservation. Only those to the mixer that granted one tell, since the others may be gone.
 type loss struct {
-	requests, replies int
-	// before is the last pass's, until this one has read it.
-	before *loss
-	// passes is for how many more the line counts as lossy.
-	passes uint8
+	asked, replied []wire.Address
+	// sent and lost sum up the earlier passes.
+	sent, lost float32
+	// before is the last pass's Client, until this one has read it.
+	before *Client
 	// hasty is set while many copies are sent at once.
 	hasty bool
 }
 
 func (l *loss) sendCounted(e *env.Env, to wire.Address, m *wire.Reserve) {
 	if e.Send(to, m) {
-		l.requests++
+		l.asked = append(l.asked, to)
 	}
 }
 
-// heavy reports whether a third of the requests, and more than one, have had no reply.
-func (l *loss) heavy() bool { return l.requests-l.replies >= max(2, (l.requests+2)/3) }
-
-// noteLoss decides how many copies to send. A line that is in no blur has answered by the pass's start unless it loses packets, and again by E/30 after it.
-func (c *Client) noteLoss(p Parts) {
-	if before := c.before; before != nil {
-		if c.before, c.passes = nil, max(before.passes, 1)-1; before.heavy() {
-			c.passes = lossyPasses
+func count(addresses []wire.Address, one wire.Address) (n float32) {
+	for _, a := range addresses {
+		if a == one {
+			n++
 		}
 	}
-	losing := c.passes > 0 || c.record != nil && (c.heavy() || c.overdue(p.Env))
-	c.hasty = losing && (c.tight || p.Env.Congested()) && !p.Presence.Recovering(c.epoch) && !p.Presence.Holds()
+	return n
+}
+
+// noteLoss decides how many copies to send. By E/30 after the pass's start, a line that is in no blur has had a reply unless it loses packets.
+func (c *Client) noteLoss(p Parts) {
+	if b := c.before; b != nil {
+		sent := count(b.asked, b.Mixer.Addr)
+		c.sent, c.lost, c.before = lossMemory*b.sent+sent, lossMemory*b.lost+max(sent-count(b.replied, b.Mixer.Addr), 0), nil
+	}
+	losing := c.lost > max(leastLost, lostShare*c.sent) || c.record != nil && c.overdue(p.Env)
+	ownQueue := (c.tight || p.Env.Congested()) && p.Presence.Fault() != "" && !p.Presence.Recovering(c.epoch)
+	c.hasty = losing && ownQueue && !p.Presence.Holds()
 	c.lossy = c.hasty || p.Presence.Lossy()
 }

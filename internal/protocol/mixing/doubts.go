@@ -8,43 +8,41 @@ import (
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
-const (
-	// More than maxDoubts at one mixer leave no bound.
-	maxDoubts = 64
-	// A doubt goes to each executor doubtCopies times, since none is acknowledged.
-	doubtCopies = 2
-)
+// More than maxDoubts at one mixer leave no bound.
+const maxDoubts = 64
 
-// onDoubt keeps a record that may or may not be in the pass, to widen every bound by it.
-// The executors get it at once, so that it outlasts this mixer. All report it under one name, so it counts once.
+// onDoubt takes a doubt of this mixer's own. The executors get it at once, so that it outlasts the mixer. A router gives its own doubt to several mixers itself.
 func (m *Mixer) onDoubt(d *wire.Doubt) {
+	if !m.keepDoubt(d) {
+		return
+	}
+	d.Epoch, d.Relayed = wire.Epoch(m.epoch), true
+	for _, addr := range m.executors {
+		m.env.Send(addr, d)
+	}
+}
+
+// keepDoubt keeps a record that may or may not be in the pass, to widen every bound by it, and reports whether that is news.
+// All mixers report it under one name, so it counts once.
+func (m *Mixer) keepDoubt(d *wire.Doubt) bool {
 	name := d.Record.Name
 	switch {
 	case d.Revision != uint16(m.revision.Digest) || !m.valid(d.Record):
-		return
+		return false
 	case d.Withdrawn && len(m.withdrawn) < 2*maxDoubts && !slices.Contains(m.withdrawn, name):
 		m.withdrawn = append(m.withdrawn, name) // which may overtake the doubt
 	case !d.Withdrawn && len(m.doubts) <= maxDoubts && indexOf(m.doubts, name) < 0:
 		d.Record.Entry = bytes.Clone(d.Record.Entry)
 		m.doubts = append(m.doubts, d.Record)
 	default:
-		return
-	}
-	if !d.Copy {
-		m.copyDoubt(*d)
+		return false
 	}
 	for _, r := range [...]*rollCall{m.roll, m.lastRoll} {
 		if r != nil {
 			m.reportDoubts(r)
 		}
 	}
-}
-
-func (m *Mixer) copyDoubt(d wire.Doubt) {
-	d.Epoch, d.Relayed, d.Copy = wire.Epoch(m.epoch), true, true
-	for _, addr := range slices.Repeat(m.executors, doubtCopies) {
-		m.env.Send(addr, &d)
-	}
+	return true
 }
 
 func (m *Mixer) reportDoubts(r *rollCall) {

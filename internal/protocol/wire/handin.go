@@ -196,15 +196,13 @@ type Doubt struct {
 	Epoch
 	// Withdrawn says that the record has turned out to be in the pass.
 	Relayed, Withdrawn bool
-	// Copy says that it comes from a mixer to its executor.
-	Copy     bool
-	Revision uint16
-	Record   Record
+	Revision           uint16
+	Record             Record
 }
 
 func (m *Doubt) code(c *codec) {
 	fixed(c, &m.Epoch, 2)
-	flags(c, &m.Relayed, &m.Withdrawn, &m.Copy)
+	flags(c, &m.Relayed, &m.Withdrawn)
 	fixed(c, &m.Revision, 2)
 	m.Record.code(c)
 }
