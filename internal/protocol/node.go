@@ -213,6 +213,7 @@ func (n *Node) beginSlot() {
 			}
 		}
 	}
+	n.standIn()
 	// One pass's queues must not leave the next with a few mixers to serve all.
 	if p := n.coming(); p.live && p.mixer == nil && p.epoch.LastSlot()-slot >= 3 && n.presence.Queued() {
 		n.offerTurn(p)
@@ -253,6 +254,9 @@ func (n *Node) dispatch(from wire.Peer, payload []byte) {
 		n.onBeat(from, m)
 	case wire.InPass:
 		if p := &n.passes[m.Pass()%2]; p.live && uint16(p.epoch) == m.Pass() {
+			if doubt, ok := m.(*wire.Doubt); ok {
+				n.noteDoubt(from, doubt)
+			}
 			n.inPass(p, from, m)
 		}
 	case *wire.Probe:
@@ -260,7 +264,7 @@ func (n *Node) dispatch(from wire.Peer, payload []byte) {
 	case *wire.Welcome:
 		n.onWelcome(from, m)
 	case *wire.Check:
-		n.sampler.OnCheck(from, m, n.presence.RandomLink())
+		n.sampler.OnCheck(from, m, n.presence.Links)
 	case *wire.Result:
 		n.onResult(from, m)
 	case *wire.Fetch:

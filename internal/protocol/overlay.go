@@ -44,6 +44,8 @@ type overlay struct {
 	polled meshtime.Slot
 	// greeted is the last router whose probe was sealed at another time. Its beats do not get through.
 	greeted NodeID
+	// dependant is the last link that found no mixer for its record.
+	dependant NodeID
 	// bridged is the last slot in which a link was made to another side.
 	bridged meshtime.Slot
 }
@@ -51,7 +53,15 @@ type overlay struct {
 // parts is the Node as its parts see it.
 type parts struct{ *Node }
 
-func (n parts) Able() bool { return n.notMixing() == "" }
+func (n parts) Able() bool { return n.unable() == "" }
+
+// unable says why the router takes no turns at mixing, or is empty.
+func (n *Node) unable() string {
+	if n.sampler.Confined() {
+		return "many routers that its peers reach do not answer it, as behind a shared gateway without hairpin"
+	}
+	return n.notMixing()
+}
 
 func (n parts) Lost() { n.sampler.Search(!n.presence.Secure()) }
 

@@ -10,7 +10,7 @@ func (n *Node) Status(now Instant) Status {
 	e, coming := &n.env, n.coming().epoch
 	s := Status{
 		Joined: n.sampler.Joined(), Contacts: n.sampler.Count(), RoundTrip: e.RoundTrip(),
-		DialOutOnly: n.sampler.Undialable() && !n.reachable(), NotMixing: n.notMixing(), Overloaded: n.overloaded(now),
+		DialOutOnly: n.sampler.Undialable() && !n.reachable(), NotMixing: n.unable(), Overloaded: n.overloaded(now),
 		OtherQuestions: n.overlay.otherQuestions, Malformed: e.Malformed,
 		Active: n.revisions.For(coming - 1), Newest: n.revisions.Newest(), LastPass: n.answers.last,
 	}

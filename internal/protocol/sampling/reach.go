@@ -1,26 +1,35 @@
 package sampling
 
 import (
+	"math/bits"
+	"math/rand/v2"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 const (
-	// proofs are needed from peers that this router has sent to, since its NAT may let those in. One stranger is enough.
+	// proofs in a row are needed from peers that this router has sent to, since its NAT may let those in. One stranger is enough.
 	proofs = 3
 	// proofEpochs without a stranger's probe call for a new check. A listed router gets about two an epoch.
 	proofEpochs = 4
 	// slowestCheck is how many times the wait between failed checks may double.
 	slowestCheck = 9
+	// Fewer than shutAfter probes to one contact may all be under way.
+	shutAfter = 4
+	// A router is confined if confinedBy of the last eight links of its peers do not answer it.
+	confinedBy = 3
 )
 
 // reach finds out whether strangers can reach this router, by having links ask third nodes to try.
 type reach struct {
 	score, misses uint8
 	pending       bool
-	checkAt       time.Duration
-	provedAt      time.Duration
+	// shut has a bit for each of the last eight contacts that a peer named as its link, set if it does not answer this router.
+	shut     uint8
+	shutAt   time.Duration // when one was last set
+	checkAt  time.Duration
+	provedAt time.Duration
 }
 
 // Dialable reports whether strangers can reach this router.
@@ -28,6 +37,25 @@ func (s *Sampler) Dialable() bool { return s.reach.score >= proofs }
 
 // Undialable reports whether enough checks have failed to say that they cannot.
 func (s *Sampler) Undialable() bool { return !s.Dialable() && s.reach.misses >= slowestCheck-1 }
+
+// Confined reports whether many routers that are known to run do not answer this one, as behind a gateway that they share.
+func (s *Sampler) Confined() bool {
+	return bits.OnesCount8(s.reach.shut) >= confinedBy && s.env.Now-s.reach.shutAt < proofEpochs*s.env.Schedule.Part(1)
+}
+
+// noteLinked takes a peer's word that a contact runs.
+func (s *Sampler) noteLinked(a wire.Address) {
+	i, r := s.contacts.find(a), &s.reach
+	if i < 0 {
+		return
+	}
+	switch k := s.contacts.all[i]; {
+	case k.silences() >= shutAfter:
+		r.shut, r.shutAt = r.shut<<1|1, s.env.Now
+	case k.state&isMet != 0 && !silent(k):
+		r.shut <<= 1
+	}
+}
 
 func (r *reach) note(now time.Duration, checked, stranger bool) {
 	switch {
@@ -51,7 +79,7 @@ func (s *Sampler) stepCheck(link func() wire.Address) {
 		return
 	}
 	if r.pending {
-		if r.misses = min(r.misses+1, slowestCheck); r.misses >= proofs {
+		if r.misses = min(r.misses+1, slowestCheck); r.misses >= proofs || !s.Dialable() {
 			r.score = 0
 		}
 	}
@@ -60,17 +88,48 @@ func (s *Sampler) stepCheck(link func() wire.Address) {
 	e.Send(via, &wire.Check{})
 }
 
+// Links lists a router's links, and whether strangers can reach each.
+type Links func(yield func(peer wire.Peer, dialable bool) bool)
+
 // OnCheck probes the router that a link names, or passes on the link's own request to a third node.
-func (s *Sampler) OnCheck(from wire.Peer, m *wire.Check, link wire.Address) {
+func (s *Sampler) OnCheck(from wire.Peer, m *wire.Check, links Links) {
 	if m.Addr.Valid() {
 		s.probe(m.Addr, -1, wire.Probe{Checked: true})
 		return
 	}
-	i := s.contacts.draw(s.env.Rand, func(k contact) bool { return !silent(k) })
-	if i >= 0 && (link == from.Addr || s.env.Rand.IntN(len(s.contacts.all)+4) >= 4) {
-		link = s.contacts.address(i)
+	var proved bool
+	var anyLink, hidden draw
+	for link, dialable := range links {
+		if link.ID == from.ID {
+			proved = dialable
+			continue
+		}
+		anyLink.offer(s.env.Rand, link.Addr)
+		// Two routers behind NAT that tried each other would open a way, so their ids let only one of them try.
+		if !dialable && int64(link.ID-from.ID) > 0 {
+			hidden.offer(s.env.Rand, link.Addr)
+		}
 	}
-	if link != from.Addr {
-		s.env.Send(link, &wire.Check{Addr: from.Addr})
+	third := anyLink.addr
+	switch contact := s.Random(); {
+	case !proved && hidden.addr.Valid():
+		third = hidden.addr // it is nobody's contact, so the asker has never sent to it
+	case contact.Valid() && contact != from.Addr && s.env.Rand.IntN(len(s.contacts.all)+anyLink.offers) >= anyLink.offers:
+		third = contact
+	}
+	if !s.env.Send(third, &wire.Check{Addr: from.Addr}) && proved {
+		s.probe(from.Addr, -1, wire.Probe{Checked: true}) // the lack of a third disproves nothing
+	}
+}
+
+// draw is one of the addresses offered, each as likely as the others.
+type draw struct {
+	addr   wire.Address
+	offers int
+}
+
+func (d *draw) offer(r *rand.Rand, a wire.Address) {
+	if d.offers++; r.IntN(d.offers) == 0 {
+		d.addr = a
 	}
 }

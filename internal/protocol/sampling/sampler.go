@@ -15,6 +15,8 @@ const (
 	youngSteps = 18
 	// fewContacts come with an ordinary probe, which renews a full table in half an hour.
 	fewContacts = 5
+	// A sample begins with leadingLinks of the sender's links, which are known to run, or with fewer and an empty contact.
+	leadingLinks = 2
 	// greetings go out in each slot, until a router of a small mesh has met all.
 	greetings = 12
 	// A nonce is the time of sending in these units, masked by the process's id.
@@ -120,7 +122,10 @@ func (s *Sampler) OnProbe(from wire.Peer, m *wire.Probe, linked bool, links []wi
 	w := s.Greeting()
 	if want := min(int(m.Want), wire.MaxSample); want > 0 {
 		s.env.Rand.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
-		w.Contacts = s.sample(links[:min(len(links), want, 3)], want, m.Kin)
+		if links = links[:min(len(links), want, 3)]; len(links) < leadingLinks {
+			links = append(links, wire.Contact{})
+		}
+		w.Contacts = s.sample(links, want, m.Kin)
 	}
 	return w
 }
@@ -162,6 +167,12 @@ func (s *Sampler) OnWelcome(from wire.Peer, m *wire.Welcome) Meeting {
 	s.noteSeed(from.Addr, m)
 	if m.Dialable || s.contacts.find(from.Addr) >= 0 {
 		met.Renew = s.heard(wire.Contact{Addr: from.Addr, Kin: m.Kin})
+	}
+	for _, c := range m.Contacts[:min(len(m.Contacts), leadingLinks)] {
+		if !c.Addr.Valid() {
+			break
+		}
+		s.noteLinked(c.Addr)
 	}
 	news := 0
 	for _, c := range m.Contacts {

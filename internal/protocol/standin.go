@@ -1,0 +1,28 @@
+package protocol
+
+import "tidepool.example/tidepool/internal/protocol/wire"
+
+// Hints lead to the nearest mixer, which not every router can dial. One that finds none doubts in every pass, and in
+// a mesh of under a few thousand that costs every id. But all can dial their links, so a link stands in.
+
+// noteDoubt remembers a link that has found no mixer.
+func (n *Node) noteDoubt(from wire.Peer, m *wire.Doubt) {
+	switch {
+	case m.Relayed || !n.presence.Linked(from.ID):
+	case !m.Withdrawn:
+		n.overlay.dependant = from.ID
+	case n.overlay.dependant == from.ID:
+		n.overlay.dependant = 0
+	}
+}
+
+// standIn takes a turn in every pass while that link lasts. Links are renewed within a few epochs, unless a router can reach no other.
+func (n *Node) standIn() {
+	p := n.coming()
+	needed := p.live && p.mixer == nil && n.presence.Linked(n.overlay.dependant)
+	fit := n.reachable() && !n.sampler.Confined() && !n.hampered()
+	if needed && fit && n.env.Mesh() < n.env.Schedule.Meeting(p.epoch) {
+		n.takeTurn(p)
+		p.lastResort = true
+	}
+}
