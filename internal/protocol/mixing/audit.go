@@ -57,15 +57,19 @@ type watch struct {
 	// unheard are those whose sketches have not come, and need is how many more must.
 	unheard []wire.Address
 	need    int
-	// ofWard is set if this mixer is one of the family.
+	// about is the family's mixer, or 0 in a partner's watch. The word of an executor that it has audited that one meets the watch too.
+	about wire.ShortID
+	// ofWard is set if this mixer is such an executor. Otherwise deputy is one to ask for that word: the ward that
+	// named the family, or else the latest member whose sketch came without it.
 	ofWard bool
-	// deputy is the ward that keeps this watch too, or nil. Its word that it is met is enough.
-	deputy *wire.Peer
+	deputy wire.Address
 }
 
 // audit is one mixer's watches in one roll call.
 type audit struct {
 	watches []watch
+	// audited lists the wards whose watches are met.
+	audited []wire.ShortID
 	// words holds those that came before the watches were set.
 	words []word
 	// round counts the rounds of asking, and replies those to the latest.
@@ -75,8 +79,8 @@ type audit struct {
 
 // word is what a mixer has said of the sketch that it sent.
 type word struct {
-	wire.Peer
-	audited bool
+	from    wire.Address
+	audited []wire.ShortID
 }
 
 // setWatches lists all whose reports this mixer must see.
@@ -90,23 +94,30 @@ func (m *Mixer) setWatches(r *rollCall) {
 	for i := range r.partners {
 		m.watchPartner(r, &r.partners[i])
 	}
+	r.dropMet()
 	for _, w := range r.words {
 		r.strike(w)
 	}
 	r.words, r.roundAt = nil, m.env.Now+r.Hop/2
 }
 
-// watchWard needs one more of the family, unless the clearance of one has come.
+// watchWard needs one more of the family, unless this executor knows that it has all there is.
 func (m *Mixer) watchWard(r *rollCall, w *ward) {
-	if !w.hasFullWill() || w.inSeal.cleared && w.estate == nil {
+	if !w.hasFullWill() {
 		return
 	}
 	others := slices.Delete(slices.Clone(w.executors), w.place, w.place+1)
-	need := quorum - 1
-	if w.isIn() && w.inSeal.bond == nil {
-		need++ // the bond is with others, and this mixer has had nothing to report in its place
+	next := watch{unheard: append(others, w.Addr), need: quorum - 1, about: wire.ShortID(w.ID), ofWard: true}
+	switch s := &w.inSeal; {
+	case s.cleared && w.estate == nil: // by the sketch of another
+		next.need = 0
+	case w.isIn() && s.bond == nil: // the bond is with others, and this executor has had nothing to report in its place
+		next.need = quorum
+	case w.pledged && w.copied[0] >= w.held:
+		// The ward has outlived the hand-in. One that has lost three executors cannot enter the seal, and that must not make four.
+		next.need = 0
 	}
-	r.watches = append(r.watches, watch{unheard: append(others, w.Addr), need: need, ofWard: true})
+	r.watches = append(r.watches, next)
 }
 
 // watchFamily stands behind a ward's own watch, in case that ward fails with the rest of the family.
@@ -114,7 +125,7 @@ func (m *Mixer) watchFamily(r *rollCall, deputy *ward, f wire.Family) {
 	if w := m.ward(f.ID); w != nil && w.hasFullWill() {
 		return
 	}
-	next := watch{unheard: slices.Clone(f.Executors), need: quorum - 1, deputy: &deputy.Peer}
+	next := watch{unheard: slices.Clone(f.Executors), need: quorum - 1, about: wire.ShortID(f.ID), deputy: deputy.Addr}
 	if f.ID != m.env.ID {
 		next.unheard, next.need = append(next.unheard, f.Addr), quorum
 	}
@@ -144,7 +155,7 @@ func (r *rollCall) hear(from wire.Peer, swap *wire.Seal) {
 	if !swap.Ask && int(swap.Turn) == firstAuditTurn+r.round {
 		r.replies++
 	}
-	switch w := (word{from, swap.Audited}); {
+	switch w := (word{from.Addr, swap.Audited}); {
 	case !swap.Reported:
 	case r.phase >= auditing:
 		r.strike(w)
@@ -156,19 +167,28 @@ func (r *rollCall) hear(from wire.Peer, swap *wire.Seal) {
 func (a *audit) strike(w word) {
 	for i := range a.watches {
 		switch n := &a.watches[i]; {
-		case w.audited && n.deputy != nil && n.deputy.ID == w.ID:
+		case n.about != 0 && slices.Contains(w.audited, n.about):
 			n.need = 0
-		case slices.Contains(n.unheard, w.Addr):
-			n.unheard = slices.DeleteFunc(n.unheard, func(a wire.Address) bool { return a == w.Addr })
-			n.need--
+		case slices.Contains(n.unheard, w.from):
+			n.unheard = slices.DeleteFunc(n.unheard, func(a wire.Address) bool { return a == w.from })
+			if n.need--; n.deputy.Valid() {
+				n.deputy = w.from
+			}
 		}
 	}
-	a.watches = slices.DeleteFunc(a.watches, func(n watch) bool { return n.need <= 0 })
+	a.dropMet()
 }
 
-// hasAudited reports whether the families of this mixer's own wards are accounted for in its sketch.
-func (r *rollCall) hasAudited() bool {
-	return r.hasReported() && !slices.ContainsFunc(r.watches, func(n watch) bool { return n.ofWard })
+func (a *audit) dropMet() {
+	open := a.watches[:0]
+	for _, n := range a.watches {
+		if n.need > 0 {
+			open = append(open, n)
+		} else if n.ofWard && len(a.audited) < wire.MaxWards {
+			a.audited = append(a.audited, n.about)
+		}
+	}
+	a.watches = open
 }
 
 // stepAudit asks for the sketches that have not come, and in the end reports an infinite term for them.
@@ -206,10 +226,10 @@ func (a *audit) awaited() (all []wire.Address) {
 		}
 	}
 	for _, n := range a.watches {
-		if n.deputy != nil {
-			add(n.deputy.Addr)
+		if n.deputy.Valid() {
+			add(n.deputy)
 		}
-		if n.deputy == nil || a.round > 1 {
+		if !n.deputy.Valid() || a.round > 1 {
 			add(n.unheard...)
 		}
 	}

@@ -35,6 +35,9 @@ type ward struct {
 	forwards  int
 	// heard is set once a copy has come from the ward, which is its invitation.
 	heard bool
+	// pledged is set once a pledge has come, and held is the most records that one has named.
+	pledged bool
+	held    int
 
 	// consented is the latest attempt that this executor has let the ward into, or -1.
 	consented int
@@ -172,6 +175,7 @@ func (m *Mixer) onPledge(from wire.Peer, p *wire.Pledge) {
 	if w == nil || m.roll.releasesLedger() || m.env.Mesh() >= m.roll.Forfeit {
 		return
 	}
+	w.pledged, w.held = true, max(w.held, int(p.Records))
 	if s := &w.inSeal; p.In || w.mayConsent() && s.bond == nil {
 		w.Addr, w.consented, s.bond, s.consents = from.Addr, int(m.attempt), p, s.consents|1<<w.place
 	}
@@ -247,7 +251,7 @@ func (m *Mixer) answerForWards(r *rollCall) {
 	}
 	m.become(r, auditing)
 	m.setWatches(r)
-	m.sendSketch(r, wire.Seal{Turn: unasked}, m.executors...)
+	m.sendSketch(r, wire.Seal{Turn: unasked, Audited: r.audited}, m.executors...)
 }
 
 // wardsCovered reports whether the sketch has all that this mixer knows to be owed for its wards.

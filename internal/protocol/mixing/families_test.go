@@ -104,6 +104,16 @@ func TestMostOfAFamilyFailsAndThePassAnswers(t *testing.T) {
 	}
 }
 
+// The mixer cannot enter the seal then, so four of the five are silent. Among 60,000 mixers that happens in many passes.
+// It gets no heir, and its lines are too large for so small a mesh, but they are finite.
+func TestThreeExecutorsOfALiveMixerFail(t *testing.T) {
+	for seed := range *seedsPerCase {
+		if o := mustBeRight(t, amongMany(seed, start.plus(16*hop).kill(executors&^executor3))); o.seals == 0 || o.boundless > 0 {
+			t.Errorf("seed %d: %d of %d seals had an infinite term", seed, o.boundless, o.seals)
+		}
+	}
+}
+
 // drawFamily makes a history in which the ward fails, and then most or all of its executors, at once or in turn. A crowd
 // may go with them, as if a wide cut had taken them by chance. The outlier's copies are lost on one path at most.
 func drawFamily(seed uint64) history {

@@ -18,8 +18,8 @@ type outcome struct {
 	wrong []string
 	// complete counts the routers that served the count, the mean and the fractions, and heirs the wards that got one.
 	complete, heirs int
-	// seals counts the sketches that mixers trusted.
-	seals int
+	// seals counts the sketches that mixers trusted, and boundless those with an infinite term.
+	seals, boundless int
 	// alive is set if the pass was answered, or the one before it, which had no fault.
 	alive      bool
 	candidates map[uint32]uint8 // with their attempts
@@ -110,6 +110,9 @@ func (j *judge) watch(r *router) {
 		}
 		if roll.Sealed && !j.sealed[own] {
 			j.sealed[own] = true
+			if roll.Sketch[0][0] == wire.Unbounded {
+				j.boundless++
+			}
 			j.bounds = append(j.bounds, sealedBound{r, j.now, roll.Totals, uncapped(roll.Sketch)})
 		}
 	}

@@ -80,15 +80,19 @@ func (m *Mixer) sendSketch(r *rollCall, swap wire.Seal, to ...wire.Address) {
 }
 
 func (m *Mixer) sendSwap(r *rollCall, to wire.Address, swap *wire.Seal) {
-	swap.Sealing, swap.Reported, swap.Audited = m.sealing(r), r.hasReported(), r.hasAudited()
+	swap.Sealing, swap.Reported = m.sealing(r), r.hasReported()
 	m.env.Send(to, swap)
 }
 
 func (m *Mixer) onSeal(r *rollCall, from wire.Peer, swap *wire.Seal) {
 	reply := r.OnSeal(m.env, swap)
-	if r.hear(from, swap); reply != nil && !r.isOut() {
-		m.sendSwap(r, from.Addr, reply)
+	if r.hear(from, swap); reply == nil || r.isOut() {
+		return
 	}
+	if swap.Turn >= firstAuditTurn {
+		reply.Audited = r.audited
+	}
+	m.sendSwap(r, from.Addr, reply)
 }
 
 // finish puts a trusted sketch's bound on the candidate.

@@ -242,7 +242,7 @@ func (m *Mixer) freeze(r *rollCall) {
 }
 
 func (m *Mixer) pledge(r *rollCall) {
-	r.pledge.Sealing = m.sealing(r)
+	r.pledge.Sealing, r.pledge.Records = m.sealing(r), uint16(len(m.own.records))
 	for place, addr := range m.executors {
 		if r.consents>>place&1 == 0 || r.isIn() {
 			m.env.Send(addr, &r.pledge)

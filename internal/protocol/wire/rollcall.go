@@ -74,6 +74,8 @@ type Pledge struct {
 	Sealing
 	// In is set by a mixer that has its majority already, and is only lowering its bond.
 	In bool
+	// Records is how many the mixer holds.
+	Records uint16
 	// HandIns is void if the mixer has a majority, and each surety if that partner is in the seal with the same lines.
 	Base, HandIns Term
 	Sureties      []Surety
@@ -82,6 +84,7 @@ type Pledge struct {
 func (m *Pledge) code(c *codec) {
 	m.Sealing.code(c)
 	flags(c, &m.In)
+	fixed(c, &m.Records, 2)
 	m.Base.code(c)
 	m.HandIns.code(c)
 	list(c, &m.Sureties, MaxSureties, (*Surety).code)
@@ -221,20 +224,30 @@ func (m *Cleared) code(c *codec) {
 	m.Sketch.code(c)
 }
 
+// MaxWards is how many a Seal can name.
+const MaxWards = 64
+
+// ShortID is the low half of a NodeID, which tells a few mixers apart.
+type ShortID uint32
+
 // Seal swaps sketches. A reply leaves out the classes in which it has nothing to add.
 type Seal struct {
 	Sealing
 	Ask bool
-	// Reported says that the sender's sketch covers itself and its wards, and Audited that it has
-	// also merged the sketch of another of each ward's family, or reported an infinite term.
-	Reported, Audited bool
-	Turn              uint8 // echoed by the reply
-	Sketch            Sketch
+	// Reported says that the sender's sketch covers itself and all that it knows to be owed for its wards.
+	Reported bool
+	// Audited names the wards for which nothing else can be owed. Only the audit's swaps have them.
+	Audited []ShortID
+	Turn    uint8 // echoed by the reply
+	Sketch  Sketch
 }
 
 func (m *Seal) code(c *codec) {
 	m.Sealing.code(c)
-	flags(c, &m.Ask, &m.Reported, &m.Audited)
+	audited := len(m.Audited) > 0
+	if flags(c, &m.Ask, &m.Reported, &audited); audited {
+		list(c, &m.Audited, MaxWards, func(id *ShortID, c *codec) { fixed(c, id, 4) })
+	}
 	fixed(c, &m.Turn, 1)
 	m.Sketch.code(c)
 }

@@ -66,7 +66,7 @@ func examples() []Message {
 		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Strain: 20, Amount: Amount{amount.Rank, amount.Token, amount.Half, 0.5}, Executors: executors, Peers: []Address{v4}, Pace: 99, Forgive: true, Memory: memory, Left: 2}},
 		&Accept{Swap{Head: head, Sequence: 12, Empty: true}},
 		&Candidate{Head: head, Issued: 2185, ID: sealing.Candidate, Rank: 5, Pace: 99, Depth: 17, Result: result},
-		&Pledge{Sealing: sealing, In: true, Base: Term{0, 150, 160, Unbounded}, HandIns: Term{140}, Sureties: []Surety{{v4, 0xa1a2a3a5, Term{1: 130}}}},
+		&Pledge{Sealing: sealing, In: true, Records: 61, Base: Term{0, 150, 160, Unbounded}, HandIns: Term{140}, Sureties: []Surety{{v4, 0xa1a2a3a5, Term{1: 130}}}},
 		&Consent{Sealing: sealing, Place: 1, Given: true},
 		&Claim{Head: head, Ward: 9, Place: 1},
 		&Ballot{Claim{Head: head, Ward: 9, Place: 2}},
@@ -75,7 +75,7 @@ func examples() []Message {
 		&Standing{About: about, Consented: true, Place: 1},
 		&Bequest{About: about, Key: 0xa1a2a3a5, Gave: amount, Got: Amount{Rank: 4, Token: 1, Half: []byte("more")}, Executors: executors},
 		&Cleared{About: about, Heir: true, Place: 2, Keeper: 8, Lines: 0xa1a2a3a5, Executors: executors, Sketch: sketch},
-		&Seal{Sealing: sealing, Ask: true, Turn: 3, Sketch: sketch},
+		&Seal{Sealing: sealing, Ask: true, Reported: true, Audited: []ShortID{9}, Turn: 3, Sketch: sketch},
 	}
 }
 
