@@ -49,12 +49,13 @@ type Node struct {
 // New starts a node. It may send at once.
 func New(cfg Config, host Host, now Instant) *Node {
 	n := &Node{
-		env: env.New(cfg.ID, cfg.Epoch, host, now), host: host, turn: cfg.Turn,
+		host: host, turn: cfg.Turn,
 		record: cfg.Record, revisions: cfg.Revisions[:1:1], verify: cfg.Verify,
 		memory: cfg.Saved.Memory, born: birthOn(cfg.Saved), strainedAt: now - 2*cfg.Epoch,
 		included: cfg.Saved.Memory.Epoch != 0,
 		answers:  answers{keep: max(cfg.KeepResults, 2)},
 	}
+	n.env = env.New(cfg.ID, cfg.Epoch, parts{n}, now)
 	n.steerClock()
 	n.presence = presence.New(&n.env, parts{n})
 	for _, r := range cfg.Revisions[1:] {
@@ -249,6 +250,7 @@ func (n *Node) dispatch(from wire.Peer, payload []byte) {
 	}
 	message := wire.Decode(payload)
 	n.sampler.Heard(message)
+	n.noteMove(from)
 	switch m := message.(type) {
 	case *wire.Beat:
 		n.onBeat(from, m)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -61,6 +62,11 @@ func (n *Node) unable() string {
 		return "many routers that its peers reach do not answer it, as behind a shared gateway without hairpin"
 	}
 	return n.notMixing()
+}
+
+func (n parts) Send(to netip.AddrPort, payload []byte) {
+	n.sampler.Sent(wire.AddressOf(to))
+	n.host.Send(to, payload)
 }
 
 func (n parts) Lost() { n.sampler.Search(!n.presence.Secure()) }
@@ -127,6 +133,15 @@ func (n *Node) onBeat(from wire.Peer, m *wire.Beat) {
 	}
 }
 
+// noteMove keeps the address from which a link now sends. If this router moves too before their next beat, neither would know another.
+func (n *Node) noteMove(from wire.Peer) {
+	for link, dialable := range n.presence.Links {
+		if dialable && link.ID == from.ID && link.Addr != from.Addr {
+			n.sampler.Learn(from.Addr)
+		}
+	}
+}
+
 // poll asks a caller for a vote that the clock lacks. One that strangers cannot reach is no contact, so no other probe would.
 func (n *Node) poll(caller wire.Peer) {
 	if slot := n.presence.Slot(); n.overlay.polled != slot && !n.env.Congested() && n.env.Clock.Wants(caller.ID) {
@@ -177,7 +192,7 @@ func (n *Node) onProbe(from wire.Peer, m *wire.Probe) {
 			links = append(links, wire.Contact{Addr: link.Addr})
 		}
 	}
-	w := n.sampler.OnProbe(from, m, n.presence.Linked(from.ID), links)
+	w := n.sampler.OnProbe(from, m, links)
 	if m.NoMemory && !n.memory.Guessed {
 		w.Memory = n.memory
 	}
@@ -185,8 +200,7 @@ func (n *Node) onProbe(from wire.Peer, m *wire.Probe) {
 		w.Hint = n.preparing().hintFor(from.Addr)
 	}
 	n.welcome(from, m, w)
-	// One that was told to probe would take the poll for a stranger's, and itself for reachable.
-	if from.ID == n.overlay.greeted && !m.Checked {
+	if from.ID == n.overlay.greeted {
 		n.poll(from)
 	}
 }

@@ -43,7 +43,7 @@ func (n parts) Revision(e EpochID) *mesh.Revision { return n.revisions.For(e) }
 
 // Thorough does not take a line that loses nearly everything for a cut.
 func (n parts) Thorough(alone bool) bool {
-	return n.sampler.Thorough() && (!alone || n.sampler.Deserted(false, false))
+	return n.sampler.Thorough() && (!alone || n.sampler.Deserted())
 }
 
 func (n parts) AskForHints() { n.sampler.ProbeRandom(hintProbes, true) }

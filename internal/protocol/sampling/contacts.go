@@ -125,6 +125,9 @@ func (t *contacts) draw(r *rand.Rand, fits func(contact) bool) int {
 	return -1
 }
 
+// Learn adds the address of a router that strangers can reach.
+func (s *Sampler) Learn(a wire.Address) { s.learn(wire.Contact{Addr: a}) }
+
 // learn returns the place of a contact, which it adds if it is new.
 func (s *Sampler) learn(c wire.Contact) (i int, isNew bool) {
 	t := &s.contacts
@@ -172,8 +175,8 @@ func (s *Sampler) victim() int {
 	return t.draw(s.env.Rand, func(k contact) bool { return (!spareSilent || !silent(k)) && (!spareKin || k.kin != s.side.Kin) })
 }
 
-// sample adds contacts until there are want, first some of one kin. Only a joiner's
-// large sample has silent ones, since they may be the far side of a cut.
+// sample adds contacts until there are want, first some of one kin. A joiner's large sample has
+// silent ones, since they may be the far side of a cut, and so has any for which too few are alive.
 func (s *Sampler) sample(into []wire.Contact, want int, kin uint8) []wire.Contact {
 	t := &s.contacts
 	if len(t.all) == 0 {
@@ -181,12 +184,13 @@ func (s *Sampler) sample(into []wire.Contact, want int, kin uint8) []wire.Contac
 	}
 	// A small side that is short passes them on however long the cut has lasted, unless they would crowd out the living.
 	longLost := s.side.Partition && s.small() && !s.Outgrown(s.side.Usual)
+	scarce := s.Live() < fewContacts
 	ofKin := len(into) + (want-len(into)+1)/2
 	for _, kinOnly := range []bool{true, false} {
 		start := s.env.Rand.IntN(len(t.all))
 		for step := 0; step < len(t.all) && len(into) < want && (!kinOnly || kin != 0 && len(into) < ofKin); step++ {
 			i := (start + step) % len(t.all)
-			if k := t.all[i]; (!silent(k) || want > fewContacts && (longLost || k.silences() < maxSilences)) && (kin != 0 && k.kin == kin) == kinOnly {
+			if k := t.all[i]; (!silent(k) || scarce || want > fewContacts && (longLost || k.silences() < maxSilences)) && (kin != 0 && k.kin == kin) == kinOnly {
 				into = append(into, wire.Contact{Addr: t.address(i), Kin: k.kin})
 			}
 		}

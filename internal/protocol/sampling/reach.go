@@ -98,23 +98,25 @@ func (s *Sampler) OnCheck(from wire.Peer, m *wire.Check, links Links) {
 		return
 	}
 	var proved bool
-	var anyLink, hidden draw
+	var open, hidden draw
 	for link, dialable := range links {
 		if link.ID == from.ID {
 			proved = dialable
 			continue
 		}
-		anyLink.offer(s.env.Rand, link.Addr)
+		if dialable {
+			open.offer(s.env.Rand, link.Addr)
+		}
 		// Two routers behind NAT that tried each other would open a way, so their ids let only one of them try.
 		if !dialable && int64(link.ID-from.ID) > 0 {
 			hidden.offer(s.env.Rand, link.Addr)
 		}
 	}
-	third := anyLink.addr
+	third := open.addr
 	switch contact := s.Random(); {
 	case !proved && hidden.addr.Valid():
 		third = hidden.addr // it is nobody's contact, so the asker has never sent to it
-	case contact.Valid() && contact != from.Addr && s.env.Rand.IntN(len(s.contacts.all)+anyLink.offers) >= anyLink.offers:
+	case contact.Valid() && contact != from.Addr && s.env.Rand.IntN(len(s.contacts.all)+open.offers) >= open.offers:
 		third = contact
 	}
 	if !s.env.Send(third, &wire.Check{Addr: from.Addr}) && proved {

@@ -51,7 +51,7 @@ func TestARouterIsAloneOnlyInAnEpochWithoutAReply(t *testing.T) {
 		for i := range c.probes {
 			s.Probe(contactAt(i%10+1).Addr, 0)
 		}
-		if s.env.Now = start + time.Minute; s.Deserted(true, false) != c.alone {
+		if s.env.Now = start + time.Minute; s.Deserted() != c.alone {
 			t.Errorf("after %s, alone should be %v", name, c.alone)
 		}
 	}

@@ -47,7 +47,7 @@ func (s *Sampler) Swept() bool { return s.sinceHeard >= len(s.contacts.all) }
 
 // Deserted reports whether the router may count itself alone in the epoch whose pass is under way:
 // nobody has replied since that epoch began, though it has asked often enough.
-func (s *Sampler) Deserted(_, _ bool) bool {
+func (s *Sampler) Deserted() bool {
 	e := s.env
 	epoch := e.Schedule.Ended(e.Mesh().Add(e.Schedule.Part(30)))
 	// A reply may have been on its way when a cut began with the epoch.
