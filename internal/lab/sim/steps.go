@@ -14,7 +14,7 @@ type image struct {
 	disk   any
 	record scenario.Record
 	seeds  []netip.AddrPort
-	from   int32
+	book   addressBook
 	rooted bool // its router had reached the mesh
 }
 
@@ -27,12 +27,12 @@ func (w *world) apply(step scenario.Step) {
 	case scenario.Start:
 		w.start(h, step)
 	case scenario.SaveImage:
-		w.images[step.Index] = image{h.disk, h.record, h.seeds, h.index, h.rooted()}
+		w.images[step.Index] = image{h.disk, h.record, h.seeds, w.books.onDisk(h.index), h.rooted()}
 	case scenario.BeginCut, scenario.EndCut, scenario.BeginCondition, scenario.EndCondition:
 		w.links.Apply(step)
 	case scenario.ChangeAddress:
 		h.port++
-		w.books.forget(h.index)
+		w.forgetAddress(h.index)
 		h.gate.Move()
 	case scenario.StepClock, scenario.SpeedClock, scenario.UnsetClock:
 		w.spoilClock(h, step)
@@ -81,7 +81,7 @@ func (w *world) start(h *Host, step scenario.Step) {
 	if w.books != nil && blank {
 		clear(w.books[h.index])
 	} else if w.books != nil && step.Disk == scenario.ImageDisk {
-		w.books[h.index].addAll(w.books[w.images[step.Index].from])
+		copy(w.books[h.index], w.images[step.Index].book)
 	}
 	if blank && w.seedsCircle(h) && !w.memberReaches(h) {
 		h.seeds = slices.Concat(h.seeds, w.addressesOf(w.survivorBesides(h, (*Host).rooted)))

@@ -15,6 +15,8 @@ func (b addressBook) has(node int) bool { return b[node/64]>>(node%64)&1 == 1 }
 
 func (b addressBook) add(node int32) { b[node/64] |= 1 << (node % 64) }
 
+func (b addressBook) remove(node int32) { b[node/64] &^= 1 << (node % 64) }
+
 func (b addressBook) addAll(other addressBook) {
 	for i, word := range other {
 		b[i] |= word
@@ -32,10 +34,26 @@ func newAddressBooks(nodes int) addressBooks {
 	return books
 }
 
-// forget strikes out an address that has changed.
-func (b addressBooks) forget(node int32) {
-	for _, book := range b {
-		book[node/64] &^= 1 << (node % 64)
+// onDisk is what a copy of a router's disk can know, or nil if addresses are not followed. No disk holds the address of its own router.
+func (b addressBooks) onDisk(node int32) addressBook {
+	if b == nil {
+		return nil
+	}
+	book := slices.Clone(b[node])
+	book.remove(node)
+	return book
+}
+
+// forgetAddress strikes out one that has changed.
+func (w *world) forgetAddress(node int32) {
+	if w.books == nil {
+		return
+	}
+	for _, book := range w.books {
+		book.remove(node)
+	}
+	for _, copied := range w.images {
+		copied.book.remove(node)
 	}
 }
 

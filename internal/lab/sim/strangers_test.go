@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -70,6 +71,32 @@ func TestAnAddressCountsOnlyWhereItCouldGetAndBeUsed(t *testing.T) {
 		playOut(t, w)
 		const late = 3 * time.Minute
 		apart := slices.ContainsFunc(w.strangers, func(cut scenario.Cut) bool { return cut.From <= late && late < cut.To && cut.Blocks(1, 2) })
+		if apart != c.apart {
+			t.Errorf("%s: apart is %v, with %v", name, apart, w.strangers)
+		}
+	}
+}
+
+// Nodes 2 and 3 get copies of a disk at time 1, and node 0, through which they had heard of each other, fails.
+func TestACopiedDiskKnowsWhatItsSourceKnewOfOthers(t *testing.T) {
+	clone := func(nodes string, source int) string {
+		return fmt.Sprintf(`{"at": 1, "do": "restart_cloned_disk", "nodes": %q, "for": 0.5, "value": %d}, `, nodes, source)
+	}
+	const kill = `{"at": 1.2, "do": "kill", "nodes": "0-1"}`
+	for name, c := range map[string]struct {
+		events string
+		apart  bool
+	}{
+		"the source knew both":    {clone("2-3", 0) + kill, false},
+		"the source knew neither": {clone("2-3", 1) + kill, true},
+	} {
+		w := smallWorld(t, 4, c.events, callers{0: {2, 3}, 2: {0}, 3: {0}})
+		for node := range w.hosts[1:] {
+			w.hosts[1+node].seeds = w.addressesOf([]int{0})
+		}
+		playOut(t, w)
+		const late = 3 * time.Minute
+		apart := slices.ContainsFunc(w.strangers, func(cut scenario.Cut) bool { return cut.From <= late && late < cut.To && cut.Blocks(2, 3) })
 		if apart != c.apart {
 			t.Errorf("%s: apart is %v, with %v", name, apart, w.strangers)
 		}
