@@ -101,6 +101,7 @@ type Client struct {
 	heldUp bool
 	// doubters are those who were given the doubt.
 	doubters    []wire.Address
+	forewarned  bool
 	withdrawals uint8
 	withdrawAt  time.Duration
 }
@@ -115,7 +116,7 @@ func (c *Client) Start(e *env.Env, record *wire.Record, revision uint16, basis u
 	c.record, c.revision, c.basis = record, revision, basis
 	c.done, c.slow, c.reserves = record == nil, e.Congested(), min(c.reserves, c.mostReserves/2)
 	e.GrantAtLeast(copiesPerHop * lastCopy)
-	if c.dueAt = e.Now; c.invited == 0 && c.Mixer.ID != 0 && !c.hasty {
+	if c.dueAt = e.Now; c.invited == 0 && c.Mixer.ID != 0 && !c.hasty && !c.slow {
 		c.dueAt += inviteHops * e.CalmHop()
 	} else {
 		c.dueAt += e.CalmHop()/4 + e.Within(e.CalmHop()/2)
@@ -155,6 +156,7 @@ func (c *Client) Step(p Parts) {
 	}
 	c.dueAt, c.steppedAt, c.tight = e.Now+e.CalmHop(), e.Now, p.Presence.Tight()
 	c.noteLoss(p)
+	c.forewarn(p)
 	switch {
 	case !reserved:
 		c.reserve(p)
@@ -237,7 +239,7 @@ func (c *Client) OnReservation(p Parts, from wire.Peer, m *wire.Reservation) {
 	switch {
 	case c.Mixer.ID != 0:
 	// A mixer with another measure is in another pass, and this side would not miss the record.
-	case m.Granted && own != 0 && own != m.Winner && (c.strangers < otherSides || m.Winner != 0 && !p.Env.Congested()):
+	case m.Granted && own != 0 && own != m.Winner && !c.forewarned && (c.strangers < otherSides || m.Winner != 0 && !p.Env.Congested()):
 		c.strangers++
 		c.tries = reserveTries
 	case m.Granted:
@@ -352,10 +354,8 @@ func (c *Client) handIn(p Parts) {
 		Revision: c.revision, History: p.Presence.Testimony(c.epoch, c.Mixer.ID == e.ID), Record: *c.record, Memory: c.Memory,
 	}
 	copies := c.burst(e, c.rounds)
-	// The pass does not wait for a line that alone is slow, so its second try may come after the seal.
-	onlyTry := c.rounds == 1 && (c.slow || c.tight) && p.Presence.Fault() != ""
 	switch {
-	case c.rounds == 1 && c.lossy, onlyTry && !p.Presence.SwampedIn(c.epoch): // a second copy would only lengthen a queue that all share
+	case c.rounds == 1 && c.lossy:
 		copies = max(copies, 2)
 	case m.Query && (c.answered || c.rounds > lastQuery):
 		copies, c.done = 0, true
@@ -366,12 +366,6 @@ func (c *Client) handIn(p Parts) {
 	}
 	if c.dueAt += c.slack(e, copies); c.rounds == 1 && !c.hasty {
 		c.dueAt = e.Now + receiptHops*e.Hop()
-	}
-	// Nor would it have time to ask the executors for invitations once the mixer has failed.
-	if onlyTry {
-		for _, addr := range c.executors {
-			e.Send(addr, &wire.Invitation{Epoch: m.Epoch, Ask: true})
-		}
 	}
 	send := e.Send
 	if c.rounds == 1 {

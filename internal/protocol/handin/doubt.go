@@ -24,6 +24,27 @@ func (c *Client) withdraw(e *env.Env) {
 	}
 }
 
+// forewarn gives the record away as a doubt at once, if the router's line is so slow that its next try may come after the seal.
+// That takes no invitation and no reply. A mixer or an executor drops the doubt when it gets the record itself; any other router is told to.
+// A line that loses packets too might leave it standing, so that one sends many copies of the record instead.
+func (c *Client) forewarn(p Parts) {
+	e := p.Env
+	slow := c.slow || e.Rationed() || c.tight && p.Presence.Fault() != ""
+	if c.forewarned || !slow || c.record == nil || c.basis == 0 || c.held || c.lossy || p.Presence.Holds() || c.Mixer.ID == e.ID {
+		return
+	}
+	c.forewarned = true
+	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Relayed: c.Mixer.ID != 0, Revision: c.revision, Record: *c.record}
+	to := append([]wire.Address{c.Mixer.Addr}, c.executors[:min(len(c.executors), 1)]...)
+	if c.Mixer.ID == 0 {
+		to = []wire.Address{c.Hints.Nearest, p.Presence.RandomLink(), p.Presence.RandomLink()}
+		c.doubters = append(c.doubters, to...)
+	}
+	for _, addr := range to {
+		e.SendUnrationed(addr, &m)
+	}
+}
+
 // Doubted reports whether the router was in touch with others while no mixer was known to have its record.
 // The mixers may then have been cut off, and their answer be that of another side.
 func (c *Client) Doubted() bool {
@@ -67,7 +88,7 @@ func (c *Client) raiseDoubt(p Parts) {
 		enough = latePongs // it is about to give up, and many of its peers may have failed with its mixer
 	}
 	switch {
-	case c.basis == 0 || c.dark || len(c.doubters) == 2*doubtRounds:
+	case c.basis == 0 || c.dark || len(c.doubters) >= 2*doubtRounds:
 	case len(witnesses) < enough:
 		link := p.Presence.RandomLink()
 		c.pings += 2

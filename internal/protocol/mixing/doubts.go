@@ -9,7 +9,7 @@ import (
 )
 
 // More than maxDoubts at one mixer leave no bound.
-const maxDoubts = 64
+const maxDoubts = 512
 
 // onDoubt takes a doubt of this mixer's own. The executors get it at once, so that it outlasts the mixer. A router gives its own doubt to several mixers itself.
 func (m *Mixer) onDoubt(d *wire.Doubt) {
@@ -45,10 +45,15 @@ func (m *Mixer) keepDoubt(d *wire.Doubt) bool {
 	return true
 }
 
+// holds reports whether the mixer has a router's record, as its own or for a ward. It is then counted or reported like any other.
+func (m *Mixer) holds(name wire.NodeID) bool {
+	return indexOf(m.own.records, name) >= 0 || slices.ContainsFunc(m.wards, func(w *ward) bool { return indexOf(w.records, name) >= 0 })
+}
+
 func (m *Mixer) reportDoubts(r *rollCall) {
 	for ; r.doubts < len(m.doubts); r.doubts++ {
 		d := m.doubts[r.doubts]
-		if !slices.Contains(m.withdrawn, d.Name) {
+		if !slices.Contains(m.withdrawn, d.Name) && !m.holds(d.Name) {
 			m.report(r, r.loose(m.sum(d), 0), wire.Hash(uint64(d.Name), 1))
 		}
 		if r.doubts == maxDoubts {

@@ -194,7 +194,7 @@ func (m *Receipt) code(c *codec) {
 // Doubt is a record that may or may not be in the pass. A link relays it to its own mixer.
 type Doubt struct {
 	Epoch
-	// Withdrawn says that the record has turned out to be in the pass.
+	// Relayed says that it is meant for the receiver, as a mixer. Withdrawn says that the record has turned out to be in the pass.
 	Relayed, Withdrawn bool
 	Revision           uint16
 	Record             Record
