@@ -87,6 +87,8 @@ type Presence struct {
 	tenure, blemish uint8
 	// won is set if it won the last slot, and stood once its moment to stand in this one has passed.
 	won, stood bool
+	// passed is set once it has told its links of a winner for this slot.
+	passed bool
 	// troubledIn is the last slot in which it started, slept or lost half of its links.
 	troubledIn meshtime.Slot
 	// askAt is when unheard links are asked, and standAt when the node floods its own rank if none has come.
@@ -216,7 +218,7 @@ func (p *Presence) openSlot() {
 	if p.standAt = min(p.askAt+e.Hop()+p.stagger(), latest); p.won {
 		p.standAt = start
 	}
-	p.stood = false
+	p.stood, p.passed = false, false
 	e.BeginSlot(len(p.links), p.swamp.standing(), p.linksAreSlow())
 }
 
@@ -312,13 +314,27 @@ func (p *Presence) Step() {
 	}
 }
 
-// spread takes a new winner. The first of a slot is passed on at once, and better ones after a pause in which more may come.
-func (p *Presence) spread(slot meshtime.Slot, w winner) {
-	first := slot == p.slot && p.winners[slot%openSlots].rank == 0
+// spread takes a new winner, and reports whether it is the first of the slot, which is passed on at once. Better ones follow after a pause in which more may come.
+func (p *Presence) spread(slot meshtime.Slot, w winner) (first bool) {
 	p.record(slot, w)
-	if p.unsent |= 1 << (slot % openSlots); first {
+	p.unsent |= 1 << (slot % openSlots)
+	switch {
+	case slot != p.slot || p.passed:
+	case p.premature(w.rank):
+		p.passAt = p.askAt
+	default:
 		p.passOn(slot)
+		return true
 	}
+	return false
+}
+
+// premature reports whether a rank has come ahead of a better one that is in office and not yet overdue.
+// Among millions, some router that is back from a cut would otherwise flood the mesh in every slot.
+func (p *Presence) premature(r wire.Rank) bool {
+	incumbent := p.winners[(p.slot-1)%openSlots].rank
+	awaited := incumbent != 0 && incumbent&challenger == 0 && p.company&2 != 0 && p.env.Now < p.askAt
+	return awaited && r > incumbent && r.Tag() != incumbent.Tag() && !p.own(r)
 }
 
 // passOn sends a slot's winner to the links. That of an earlier slot goes only over
@@ -336,7 +352,7 @@ func (p *Presence) passOn(slot meshtime.Slot) {
 		}
 	}
 	if p.passAt = e.Now + e.Patience()/2; slot == p.slot {
-		p.callAt = max(p.callAt, e.Now+e.Patience())
+		p.callAt, p.passed = max(p.callAt, e.Now+e.Patience()), true
 	}
 }
 
@@ -397,9 +413,8 @@ func (p *Presence) hearWinner(l *link, slot meshtime.Slot, w winner) (told bool)
 	if w.rank&challenger == 0 && (p.calls == 0 || p.askedEarly) || held == 0 && p.Tight() {
 		p.floodTook = max(p.floodTook, into)
 	}
-	p.spread(slot, w)
 	p.spell.backAt = p.env.Now
-	if told = slot == p.slot && held == 0; told && w.rank&challenger != 0 {
+	if told = p.spread(slot, w); told && w.rank&challenger != 0 {
 		p.standAt = min(p.standAt, p.env.Now+p.stagger())
 	}
 	return told
