@@ -53,10 +53,14 @@ func (l *link) begin() {
 func (l *link) suspect() bool { return !l.proven && l.asks > suspectAfter }
 
 // wanted is the number of links that a node picks. Two connect a large mesh; a small one has few to spare.
+// A line that loses many packets needs more, or it would miss floods without being able to show why.
 func (p *Presence) wanted() int {
-	if p.Size == 0 && p.Crowded {
+	switch {
+	case p.line.loss >= weakLoss:
+		return 4
+	case p.Size == 0 && p.Crowded:
 		return 2
-	} else if p.Size == 0 {
+	case p.Size == 0:
 		return 3
 	}
 	return min(max(int(math.Round(5.4-math.Log10(float64(p.Size)))), 2), 4)
