@@ -8,8 +8,6 @@ const (
 	swampedShare = 0.99
 	// hearsayShare is for a router that was not there to see. To that, a few that were cut off look like a side.
 	hearsayShare = 0.75
-	// secondHandShare is for a result that has not come from the router's own mixer. A short cut at the end may have split the pass.
-	secondHandShare = 0.5
 	// anyShare still holds a router that has never been counted to its contacts.
 	anyShare = 0
 )
@@ -35,7 +33,7 @@ func (n parts) Believes(e EpochID, count float64) bool {
 func (n *Node) vouches(m *wire.Result, o *outcome) bool {
 	count, counted := m.Memory.Count, o.counted
 	switch {
-	case counted && n.presence.Witnessed(m) && (o.side == m.Side || n.believes(float64(count), secondHandShare)):
+	case counted && n.presence.Witnessed(m):
 		return true
 	case n.memory == m.Memory && o.reason == ReasonApart:
 		return false // a count is no evidence for itself

@@ -62,8 +62,7 @@ func (n parts) Holding(e EpochID, side uint64, records []wire.Record) {
 
 func (n parts) Sealed(r *wire.Result, counted bool) {
 	if counted {
-		o := n.outcome(EpochID(r.Memory.Epoch))
-		o.counted, o.side = true, r.Side
+		n.outcome(EpochID(r.Memory.Epoch)).counted = true
 	}
 	n.take(r)
 }

@@ -34,12 +34,10 @@ type outcome struct {
 	epoch                     EpochID
 	reason                    Reason
 	counted, doubted, fetched bool
-	// side is that of a result which the router has sealed, or got from its own mixer.
-	side       uint64
-	rejections uint8
-	took       time.Duration
-	result     *Result
-	message    *wire.Result
+	rejections                uint8
+	took                      time.Duration
+	result                    *Result
+	message                   *wire.Result
 }
 
 func (o *outcome) grade() seal.Grade { return seal.GradeOf(o.message.Bound) }
@@ -120,9 +118,6 @@ func (n *Node) onResult(from wire.Peer, m *wire.Result) {
 	if o != nil && from.ID != p.client.Mixer.ID && !n.believes(float64(m.Memory.Count), anyShare) {
 		o.rejections++
 		return
-	}
-	if p.epoch == e && from.ID == p.client.Mixer.ID {
-		n.outcome(e).side = m.Side
 	}
 	// A mixer that could not seal passes the result on to those who handed in to it.
 	if n.take(m) && p.epoch == e && p.mixer != nil {

@@ -2,6 +2,7 @@ package presence
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
@@ -64,7 +65,10 @@ func (p *Presence) Testimony(e meshtime.EpochID, mixing bool) wire.History {
 	measure, _ := p.Measure(e)
 	measured := mixing || p.Shared(e.LastSlot()-1) != 0
 	for i, tag := range own {
-		slot := slotIn(e.LastSlot(), i)
+		slot, mark := slotIn(e.LastSlot(), i), tag&oneWay
+		if slot <= p.slot && p.spell.answered>>(p.slot-slot)&1 != 0 {
+			mark = 0 // no cut has covered a slot in which a probe was answered
+		}
 		switch {
 		case tag == 0 && p.Forgot(e) && i < wire.HistorySlots-1:
 			own[i] = lone
@@ -73,13 +77,13 @@ func (p *Presence) Testimony(e meshtime.EpochID, mixing bool) wire.History {
 			if p.inOffice>>(p.slot-slot)&1 == 0 && !p.evidenceOf(slot).inVain() {
 				own[i] &^= firm
 			}
-		case slot == p.slot && !mixing && tag&oneWay == 0:
+		case slot == p.slot && !mixing && mark == 0:
 			own[i] = 0 // a hand-in that gets through is company enough
 		case measured && tag == measure[i]: // the node is the measure
 		case p.evidenceOf(slot).inVain():
-			own[i] = dark | tag&oneWay
+			own[i] = dark | mark
 		default:
-			own[i] = lone | tag&oneWay
+			own[i] = lone | mark
 		}
 	}
 	return own
@@ -134,5 +138,9 @@ func (p *Presence) solitary(e meshtime.EpochID) bool {
 	return p.company&(2<<(p.slot-slotIn(e.LastSlot(), 0))-1) == 0
 }
 
-// Untroubled reports whether the node has kept most of its links, awake, since before an epoch's history began.
-func (p *Presence) Untroubled(e meshtime.EpochID) bool { return p.troubledIn < slotIn(e.LastSlot(), 0) }
+// Untroubled reports whether the node has kept its winner and most of its links, awake, since before an epoch's history began.
+func (p *Presence) Untroubled(e meshtime.EpochID) bool {
+	own := p.History(e.LastSlot())
+	changed := slices.ContainsFunc(own[:], func(tag wire.Tag) bool { return tag != own[0] })
+	return !changed && p.troubledIn < slotIn(e.LastSlot(), 0)
+}
