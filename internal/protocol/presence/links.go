@@ -265,7 +265,7 @@ func (p *Presence) unheardByALink() bool {
 	if p.Lossy() {
 		links, times = 2, maxAsks
 	}
-	deaf, telling := 0, p.Size < fewToNotice || p.company&1 == 0
+	deaf, telling := 0, p.Size < fewToNotice && !p.Crowded || p.company&1 == 0
 	for i := range p.links {
 		if l := &p.links[i]; !l.proven && l.unheard >= times {
 			deaf, telling = deaf+1, telling || p.beyondLoss(l)
