@@ -52,24 +52,53 @@ func (m *Mixer) familiesFor(h *holding, place int) wire.Families {
 	return slices.Concat(all, all)[first:][:wire.MaxFamilies]
 }
 
-// watch is met by the sketches of some of a set of mixers, once each has reported.
+// watch is the wait for a sketch that covers one mixer.
 type watch struct {
-	// unheard are those whose sketches have not come, and need is how many more must.
+	kind  watchKind
+	about wire.ShortID
+	// unheard are those of its family whose sketches have not come, and need is how many more must.
 	unheard []wire.Address
 	need    int
-	// about is the family's mixer, or 0 in a partner's watch. The word of an executor that it has audited that one meets the watch too.
-	about wire.ShortID
-	// ofWard is set if this mixer is such an executor. Otherwise deputy is one to ask for that word: the ward that
-	// named the family, or else the latest member whose sketch came without it.
-	ofWard bool
+	// deputy is asked first in a watch of a family: the ward that named it, or the latest member whose sketch came without an account.
 	deputy wire.Address
+	// secured is how many records an executor must have had to meet a watch of a partner.
+	secured uint16
+}
+
+type watchKind uint8
+
+const (
+	ofWard    watchKind = iota // met by a quorum of the family, or by one of it that has audited the ward
+	ofFamily                   // the same, for a ward's ward
+	ofPartner                  // met by the partner itself, or by an executor that has all its records
+)
+
+// take counts a mixer's word towards the watch.
+func (n *watch) take(w word) {
+	var account *wire.Account
+	if i := slices.IndexFunc(w.accounts, func(a wire.Account) bool { return a.Ward == n.about }); i >= 0 {
+		account = &w.accounts[i]
+	}
+	switch {
+	case n.kind == ofPartner:
+		if w.from == n.unheard[0] || account != nil && account.Copied >= n.secured {
+			n.need = 0
+		}
+	case account != nil && account.Audited:
+		n.need = 0
+	case slices.Contains(n.unheard, w.from):
+		n.unheard = slices.DeleteFunc(n.unheard, func(a wire.Address) bool { return a == w.from })
+		if n.need--; n.kind == ofFamily {
+			n.deputy = w.from
+		}
+	}
 }
 
 // audit is one mixer's watches in one roll call.
 type audit struct {
 	watches []watch
-	// audited lists the wards whose watches are met.
-	audited []wire.ShortID
+	// accounts are those of the wards, as this mixer has reported them.
+	accounts []wire.Account
 	// words holds those that came before the watches were set.
 	words []word
 	// round counts the rounds of asking, and replies those to the latest.
@@ -79,13 +108,16 @@ type audit struct {
 
 // word is what a mixer has said of the sketch that it sent.
 type word struct {
-	from    wire.Address
-	audited []wire.ShortID
+	from     wire.Address
+	accounts []wire.Account
 }
 
 // setWatches lists all whose reports this mixer must see.
 func (m *Mixer) setWatches(r *rollCall) {
 	for _, w := range m.wards {
+		if w.place < wire.MaxExecutors && len(r.accounts) < wire.MaxWards {
+			r.accounts = append(r.accounts, wire.Account{Ward: wire.ShortID(w.ID), Copied: uint16(w.copied[0])})
+		}
 		m.watchWard(r, w)
 		for _, f := range w.families {
 			m.watchFamily(r, w, f)
@@ -107,7 +139,7 @@ func (m *Mixer) watchWard(r *rollCall, w *ward) {
 		return
 	}
 	others := slices.Delete(slices.Clone(w.executors), w.place, w.place+1)
-	next := watch{unheard: append(others, w.Addr), need: quorum - 1, about: wire.ShortID(w.ID), ofWard: true}
+	next := watch{kind: ofWard, about: wire.ShortID(w.ID), unheard: append(others, w.Addr), need: quorum - 1}
 	switch s := &w.inSeal; {
 	case s.cleared && w.estate == nil: // by the sketch of another
 		next.need = 0
@@ -125,29 +157,24 @@ func (m *Mixer) watchFamily(r *rollCall, deputy *ward, f wire.Family) {
 	if w := m.ward(f.ID); w != nil && w.hasFullWill() {
 		return
 	}
-	next := watch{unheard: slices.Clone(f.Executors), need: quorum - 1, about: wire.ShortID(f.ID), deputy: deputy.Addr}
+	next := watch{kind: ofFamily, about: wire.ShortID(f.ID), unheard: slices.Clone(f.Executors), need: quorum - 1, deputy: deputy.Addr}
 	if f.ID != m.env.ID {
 		next.unheard, next.need = append(next.unheard, f.Addr), quorum
 	}
 	r.watches = append(r.watches, next)
 }
 
-// watchPartner needs an executor that has all the records of an absent partner. Only partners know which have not.
+// watchPartner needs an executor that has all the records of an absent partner. Only partners know how many there are.
 func (m *Mixer) watchPartner(r *rollCall, p *partner) {
 	// This mixer may be one of them, and its own address may not work from inside.
 	if w := m.ward(p.ID); w != nil {
-		p.vouchedBy(w.place)
+		p.vouchedBy(w.copied[0])
 	}
 	if p.vouched {
 		return
 	}
-	next := watch{unheard: []wire.Address{p.Addr}, need: 1}
-	for place, addr := range p.executors {
-		if p.lagging>>place&1 == 0 {
-			next.unheard = append(next.unheard, addr)
-		}
-	}
-	r.watches = append(r.watches, next)
+	family := append([]wire.Address{p.Addr}, p.executors...)
+	r.watches = append(r.watches, watch{kind: ofPartner, about: wire.ShortID(p.ID), unheard: family, need: 1, secured: p.secured})
 }
 
 // hear notes whose sketch has been merged.
@@ -155,7 +182,7 @@ func (r *rollCall) hear(from wire.Peer, swap *wire.Seal) {
 	if !swap.Ask && int(swap.Turn) == firstAuditTurn+r.round {
 		r.replies++
 	}
-	switch w := (word{from.Addr, swap.Audited}); {
+	switch w := (word{from.Addr, swap.Accounts}); {
 	case !swap.Reported:
 	case r.phase >= auditing:
 		r.strike(w)
@@ -166,29 +193,18 @@ func (r *rollCall) hear(from wire.Peer, swap *wire.Seal) {
 
 func (a *audit) strike(w word) {
 	for i := range a.watches {
-		switch n := &a.watches[i]; {
-		case n.about != 0 && slices.Contains(w.audited, n.about):
-			n.need = 0
-		case slices.Contains(n.unheard, w.from):
-			n.unheard = slices.DeleteFunc(n.unheard, func(a wire.Address) bool { return a == w.from })
-			if n.need--; n.deputy.Valid() {
-				n.deputy = w.from
-			}
-		}
+		a.watches[i].take(w)
 	}
 	a.dropMet()
 }
 
 func (a *audit) dropMet() {
-	open := a.watches[:0]
-	for _, n := range a.watches {
-		if n.need > 0 {
-			open = append(open, n)
-		} else if n.ofWard && len(a.audited) < wire.MaxWards {
-			a.audited = append(a.audited, n.about)
-		}
+	for i := range a.accounts {
+		account := &a.accounts[i]
+		met := func(n watch) bool { return n.need <= 0 && n.kind == ofWard && n.about == account.Ward }
+		account.Audited = account.Audited || slices.ContainsFunc(a.watches, met)
 	}
-	a.watches = open
+	a.watches = slices.DeleteFunc(a.watches, func(n watch) bool { return n.need <= 0 })
 }
 
 // stepAudit asks for the sketches that have not come, and in the end reports an infinite term for them.

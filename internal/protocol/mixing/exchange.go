@@ -173,21 +173,21 @@ func (m *Mixer) half() wire.Amount {
 
 func (m *Mixer) swap(n *line) wire.Swap {
 	return wire.Swap{
-		Head: m.head(), Sequence: n.sequence, Sent: m.inUnits(m.elapsed()), Amount: n.gave, Executors: m.executors, Lagging: m.lagging(),
+		Head: m.head(), Sequence: n.sequence, Sent: m.inUnits(m.elapsed()), Amount: n.gave, Executors: m.executors, Secured: uint16(m.secured()),
 		Peers: m.introductions(peersPerSwap, n.partner.Addr), Pace: m.inUnits(m.ownPace()),
 		Strain: uint8(math.Round(m.strain * math.MaxUint8)), Forgive: m.forgive, Memory: m.memory, Firsthand: m.firsthand, Left: m.left,
 	}
 }
 
-// lagging has a bit for each executor that lacks a record which a majority holds. A receipt may go out without
-// them, so they cannot answer for this mixer's hand-ins.
-func (m *Mixer) lagging() (places uint8) {
-	for place := range m.executors {
-		if m.own.holders(m.own.copied[place])+1 >= m.executors.Majority() {
-			places |= 1 << place
+// secured counts the records that a majority holds. A receipt may go out for any of them, so an
+// executor that has fewer cannot answer for this mixer's hand-ins.
+func (m *Mixer) secured() (records int) {
+	for _, copied := range m.own.copied[:len(m.executors)] {
+		if m.own.holders(copied-1)+1 >= m.executors.Majority() {
+			records = max(records, copied)
 		}
 	}
-	return places
+	return records
 }
 
 func (m *Mixer) inUnits(d time.Duration) uint16 {
@@ -234,7 +234,7 @@ func (m *Mixer) onOffer(from wire.Peer, offer *wire.Swap) {
 		m.compare(offer.Amount)
 		m.noteVisitor(from.Addr)
 		gave := m.half()
-		m.write(line{partner: from, executors: offer.Executors, lagging: offer.Lagging, key: key, attempt: m.attempt, gave: gave, got: cloneAmount(offer.Amount), sequence: offer.Sequence}, booked)
+		m.write(line{partner: from, executors: offer.Executors, secured: offer.Secured, key: key, attempt: m.attempt, gave: gave, got: cloneAmount(offer.Amount), sequence: offer.Sequence}, booked)
 		n = &m.lines[len(m.lines)-1]
 		defer m.noteExchange(from, offer)
 	}
@@ -284,7 +284,7 @@ func (m *Mixer) onAccept(from wire.Peer, accept *wire.Swap) {
 	if n.state == setAside {
 		m.acceptedAt = e.Now
 	}
-	n.partner, n.executors, n.lagging, n.got = from, accept.Executors, accept.Lagging, cloneAmount(accept.Amount)
+	n.partner, n.executors, n.secured, n.got = from, accept.Executors, accept.Secured, cloneAmount(accept.Amount)
 	m.setState(n, booked)
 	m.noteExchange(from, accept)
 }

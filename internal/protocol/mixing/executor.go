@@ -251,7 +251,7 @@ func (m *Mixer) answerForWards(r *rollCall) {
 	}
 	m.become(r, auditing)
 	m.setWatches(r)
-	m.sendSketch(r, wire.Seal{Turn: unasked, Audited: r.audited}, m.executors...)
+	m.sendSketch(r, wire.Seal{Turn: unasked, Accounts: r.accounts}, m.executors...)
 }
 
 // wardsCovered reports whether the sketch has all that this mixer knows to be owed for its wards.

@@ -105,7 +105,7 @@ func (m *Mixer) inherit(w *ward) {
 	if m.roll != nil {
 		if p := m.roll.partner(w.ID); p != nil {
 			p.closed = true
-			p.vouchedBy(w.place)
+			p.vouchedBy(w.copied[0])
 		}
 	}
 	// Each heir has one heir, so an estate that the ward had inherited has one too.

@@ -27,7 +27,6 @@ const (
 
 	// A router may have these besides, unless it is the client.
 	partners // has swapped halves with the ward so far
-	informed // has heard from the ward that an executor lags
 	crowd    // drawn by chance
 	doubters // has been sent the client's doubt
 
@@ -40,7 +39,7 @@ func (r role) String() string {
 		return "anyone"
 	}
 	var names []string
-	for i, name := range strings.Fields("ward executor0 executor1 executor2 executor3 client deputy stranger others partners informed crowd doubters") {
+	for i, name := range strings.Fields("ward executor0 executor1 executor2 executor3 client deputy stranger others partners crowd doubters") {
 		if r>>i&1 != 0 {
 			names = append(names, name)
 		}
@@ -254,11 +253,8 @@ func (p *play) tagReceiver(k packet) {
 	case *wire.Doubt:
 		p.tag(k.to, doubters)
 	}
-	if swap == nil || swap.Empty || p.roles[k.from.index]&ward == 0 {
-		return
-	}
-	if p.tag(k.to, partners); swap.Lagging != 0 {
-		p.tag(k.to, informed)
+	if swap != nil && !swap.Empty && p.roles[k.from.index]&ward != 0 {
+		p.tag(k.to, partners)
 	}
 }
 

@@ -235,7 +235,7 @@ func (m *Mixer) stepReceipts() {
 		if holders+1 < m.executors.Majority() {
 			c.exchanges = m.Turn.Exchanges
 		}
-		told := m.Turn.Exchanges > c.exchanges || !outsiders || !m.mayMix() // a partner knows which executors lack the record
+		told := m.Turn.Exchanges > c.exchanges || !outsiders || !m.mayMix() // a partner knows how many records an executor must have
 		held := holders == len(m.executors) || holders+1 >= m.executors.Majority() && m.env.Due(c.heldAt+receiptHops*m.env.Hop()) && told
 		if c.receipted = held && missed; c.receipted {
 			m.env.Send(c.Addr, &wire.Receipt{Epoch: wire.Epoch(m.epoch), Held: true})

@@ -26,7 +26,7 @@ type ledger struct {
 type line struct {
 	partner   wire.Peer
 	executors wire.Executors // the partner's
-	lagging   uint8          // among them
+	secured   uint16         // the records that one of them must have, to answer for the partner
 	// key is the same at both ends.
 	key       uint32
 	gave, got wire.Amount

@@ -90,7 +90,7 @@ func (m *Mixer) onSeal(r *rollCall, from wire.Peer, swap *wire.Seal) {
 		return
 	}
 	if swap.Turn >= firstAuditTurn {
-		reply.Audited = r.audited
+		reply.Accounts = r.accounts
 	}
 	m.sendSwap(r, from.Addr, reply)
 }

@@ -52,8 +52,8 @@ type call struct {
 type partner struct {
 	wire.Peer
 	executors wire.Executors
-	// lagging has a bit for each of those that may lack a record, as of the latest line.
-	lagging uint8
+	// secured is how many records it may have given receipts for, as of the latest line.
+	secured uint16
 	heir    wire.Address
 	// own is the sum of the keys of the lines with it when the ledger was frozen. Bequests add lines later.
 	own uint32
@@ -65,10 +65,8 @@ type partner struct {
 	term            seal.Term // of the lines, each by itself, which covers any subset of them
 }
 
-// vouchedBy takes the report of the executor at a place, unless that one may lack a record.
-func (p *partner) vouchedBy(place int) {
-	p.vouched = p.vouched || place < wire.MaxExecutors && p.lagging>>place&1 == 0
-}
+// vouchedBy takes the report of an executor that has had so many of the partner's records.
+func (p *partner) vouchedBy(copied int) { p.vouched = p.vouched || copied >= int(p.secured) }
 
 func (r *rollCall) partner(id wire.NodeID) *partner {
 	for i := range r.partners {
@@ -230,7 +228,7 @@ func (m *Mixer) freeze(r *rollCall) {
 			r.partners = append(r.partners, partner{Peer: n.partner, executors: n.executors})
 		}
 		p := r.partner(n.partner.ID)
-		p.own, p.term, p.lagging = p.own+n.key, p.term.Plus(term), n.lagging
+		p.own, p.term, p.secured = p.own+n.key, p.term.Plus(term), max(p.secured, n.secured)
 	}
 	r.own = seal.Held(seal.WithRounding(r.totals.Residual(m.balance, r.token), moved), r.token)
 	slices.SortStableFunc(r.partners, func(a, b partner) int { return cmp.Compare(slices.Max(b.term[:]), slices.Max(a.term[:])) })
@@ -394,9 +392,9 @@ func (m *Mixer) clear(r *rollCall) {
 }
 
 func (m *Mixer) clearance(r *rollCall, of wire.NodeID) *wire.Cleared {
-	c := &wire.Cleared{About: m.about(of), In: true, Place: wire.MaxExecutors, Sketch: wire.Sketch(r.Sketch)}
+	c := &wire.Cleared{About: m.about(of), In: true, Sketch: wire.Sketch(r.Sketch)}
 	if w := m.ward(of); w != nil {
-		c.In, c.Place, c.Keeper = w.isIn() || w.inSeal.byWard, uint8(w.place), w.inSeal.keeper
+		c.In, c.Copied, c.Keeper = w.isIn() || w.inSeal.byWard, uint16(w.copied[0]), w.inSeal.keeper
 	}
 	return c
 }
@@ -440,7 +438,7 @@ func (m *Mixer) onCleared(from wire.Peer, c *wire.Cleared) {
 	}
 	// Any other executor has yet to report the records that the heir lacks.
 	if p.vouched = p.vouched || c.In; c.Heir {
-		p.vouchedBy(int(c.Place))
+		p.vouchedBy(int(c.Copied))
 	}
 	switch {
 	case !c.Heir || p.heard:
@@ -448,7 +446,7 @@ func (m *Mixer) onCleared(from wire.Peer, c *wire.Cleared) {
 		p.closed = true
 		for i := range m.lines {
 			if n := &m.lines[i]; n.partner.ID == p.ID && n.state == booked {
-				n.partner, n.executors, n.lagging = from, c.Executors, 0
+				n.partner, n.executors, n.secured = from, c.Executors, 0
 			}
 		}
 	case !p.closed && !p.heir.Valid():

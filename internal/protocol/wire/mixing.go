@@ -127,8 +127,8 @@ type Swap struct {
 	Sent      uint16
 	Amount    Amount
 	Executors Executors
-	// Lagging has a bit for each of them that may lack a record for which the sender has given a receipt.
-	Lagging uint8
+	// Secured is how many records a majority of the five holds. The sender has given receipts for no others.
+	Secured uint16
 	// The rest is gossip that no bound rests on.
 	Peers     []Address
 	Pace      uint16 // the sender's round trip, in 65536ths of an epoch
@@ -150,7 +150,7 @@ func (m *Swap) code(c *codec) {
 	fixed(c, &m.Sent, 2)
 	m.Amount.code(c)
 	m.Executors.code(c)
-	fixed(c, &m.Lagging, 1)
+	fixed(c, &m.Secured, 2)
 	list(c, &m.Peers, maxPeers, (*Address).code)
 	fixed(c, &m.Pace, 2)
 	fixed(c, &m.Strain, 1)

@@ -201,8 +201,8 @@ type Cleared struct {
 	Heir bool
 	// In is set if the mixer is known to have its majority.
 	In bool
-	// Place is the sender's among that mixer's executors, or MaxExecutors if it has none.
-	Place uint8
+	// Copied is how many records the sender has had from that mixer.
+	Copied uint16
 	// Keeper is the heir whose balance the sketch covers, if there is one.
 	Keeper    NodeID
 	Lines     uint32
@@ -212,7 +212,7 @@ type Cleared struct {
 
 func (m *Cleared) code(c *codec) {
 	m.About.code(c)
-	fixed(c, &m.Place, 1)
+	fixed(c, &m.Copied, 2)
 	inherited := m.Keeper != 0
 	if flags(c, &m.Heir, &m.In, &inherited); inherited {
 		fixed(c, &m.Keeper, 8)
@@ -230,23 +230,38 @@ const MaxWards = 64
 // ShortID is the low half of a NodeID, which tells a few mixers apart.
 type ShortID uint32
 
+// Account is how far an executor's sketch covers one of its wards.
+type Account struct {
+	Ward ShortID
+	// Copied is how many records the executor had had from the ward when it reported.
+	Copied uint16
+	// Audited says that no other of the family can have more to report.
+	Audited bool
+}
+
+func (a *Account) code(c *codec) {
+	fixed(c, &a.Ward, 4)
+	fixed(c, &a.Copied, 2)
+	flags(c, &a.Audited)
+}
+
 // Seal swaps sketches. A reply leaves out the classes in which it has nothing to add.
 type Seal struct {
 	Sealing
 	Ask bool
 	// Reported says that the sender's sketch covers itself and all that it knows to be owed for its wards.
 	Reported bool
-	// Audited names the wards for which nothing else can be owed. Only the audit's swaps have them.
-	Audited []ShortID
-	Turn    uint8 // echoed by the reply
-	Sketch  Sketch
+	// Accounts are those of the sender's wards. Only the audit's swaps have them.
+	Accounts []Account
+	Turn     uint8 // echoed by the reply
+	Sketch   Sketch
 }
 
 func (m *Seal) code(c *codec) {
 	m.Sealing.code(c)
-	audited := len(m.Audited) > 0
-	if flags(c, &m.Ask, &m.Reported, &audited); audited {
-		list(c, &m.Audited, MaxWards, func(id *ShortID, c *codec) { fixed(c, id, 4) })
+	accounts := len(m.Accounts) > 0
+	if flags(c, &m.Ask, &m.Reported, &accounts); accounts {
+		list(c, &m.Accounts, MaxWards, (*Account).code)
 	}
 	fixed(c, &m.Turn, 1)
 	m.Sketch.code(c)

@@ -74,8 +74,8 @@ func examples() []Message {
 		&Inquiry{About: about, Asker: Peer{ID: 7, Addr: executors[0]}},
 		&Standing{About: about, Consented: true, Place: 1},
 		&Bequest{About: about, Key: 0xa1a2a3a5, Gave: amount, Got: Amount{Rank: 4, Token: 1, Half: []byte("more")}, Executors: executors},
-		&Cleared{About: about, Heir: true, Place: 2, Keeper: 8, Lines: 0xa1a2a3a5, Executors: executors, Sketch: sketch},
-		&Seal{Sealing: sealing, Ask: true, Reported: true, Audited: []ShortID{9}, Turn: 3, Sketch: sketch},
+		&Cleared{About: about, Heir: true, Copied: 61, Keeper: 8, Lines: 0xa1a2a3a5, Executors: executors, Sketch: sketch},
+		&Seal{Sealing: sealing, Ask: true, Reported: true, Accounts: []Account{{9, 61, true}}, Turn: 3, Sketch: sketch},
 	}
 }
 
