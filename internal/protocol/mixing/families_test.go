@@ -54,6 +54,8 @@ var familyCases = []familyCase{
 		[]fault{lostToWard, neverKept}, []fault{at(ward, wire.KindCleared).plus(5*hop).cut(executors, 60*hop)}},
 	{"the executors that do not lag say that they stand by, and are cut off",
 		[]fault{twoLag, wardReceipt.kill(ward)}, []fault{at(executor0|executor1, wire.KindStanding).cut(executor0|executor1, 60*hop)}},
+	{"a family crashes, and then the first who were sent the doubt",
+		[]fault{start.kill(family)}, []fault{at(client, wire.KindDoubt).plus(hop / 2).kill(doubters)}},
 	{"a family is an island with its routers", nil, island(start)},
 	{"it becomes one after the first copy", nil, island(start.plus(115 * time.Millisecond))},
 }
@@ -109,6 +111,16 @@ func TestMostOfAFamilyFailsAndThePassAnswers(t *testing.T) {
 func TestThreeExecutorsOfALiveMixerFail(t *testing.T) {
 	for seed := range *seedsPerCase {
 		if o := mustBeRight(t, amongMany(seed, start.plus(16*hop).kill(executors&^executor3))); o.seals == 0 || o.boundless > 0 {
+			t.Errorf("seed %d: %d of %d seals had an infinite term", seed, o.boundless, o.seals)
+		}
+	}
+}
+
+// Two of the five are left, and neither has the record. Only the partners know that.
+func TestAMixerFailsWithTheExecutorsThatDoNotLag(t *testing.T) {
+	for seed := range *seedsPerCase {
+		o := mustBeRight(t, amongMany(seed, twoLag, wardReceipt.kill(ward|executor0|executor1)))
+		if o.seals == 0 || o.boundless < o.seals {
 			t.Errorf("seed %d: %d of %d seals had an infinite term", seed, o.boundless, o.seals)
 		}
 	}
