@@ -27,9 +27,12 @@ type Timetable struct {
 	Round time.Duration
 }
 
-// A term that is reported after Close goes to Witnesses at once. From there push-pull gossip doubles its holders in each
-// round, at a loss of 10%. spareSwaps cover a slow start and the last mixers: spread_test.go derives the chance that is left.
-const Witnesses, spareSwaps = 16, 5
+const (
+	// Witnesses get a term at once if it is reported after Close. From there push-pull gossip doubles its holders in each round, at a loss of 10%.
+	Witnesses = 16
+	// spareSwaps cover a slow start and the last mixers. spread_test.go derives the chance that is left.
+	spareSwaps = 5
+)
 
 // NewTimetable is for a candidate issued at a time among about 2^depth mixers.
 func NewTimetable(issued meshtime.Time, hop time.Duration, depth uint8) Timetable {
