@@ -1,6 +1,7 @@
 package sampling
 
 import (
+	"cmp"
 	"math/bits"
 	"math/rand/v2"
 	"time"
@@ -91,33 +92,31 @@ func (s *Sampler) stepCheck(link func() wire.Address) {
 // Links lists a router's links, and whether strangers can reach each.
 type Links func(yield func(peer wire.Peer, dialable bool) bool)
 
-// OnCheck probes the router that a link names, or passes on the link's own request to a third node.
+// OnCheck probes the router that a link names, or passes on the link's own request to another link.
+// A contact might be dead, and its silence would pass for the asker's NAT.
 func (s *Sampler) OnCheck(from wire.Peer, m *wire.Check, links Links) {
 	if m.Addr.Valid() {
 		s.probe(m.Addr, -1, wire.Probe{Checked: true})
 		return
 	}
 	var proved bool
-	var open, hidden draw
+	var hidden, open, other draw
 	for link, dialable := range links {
-		if link.ID == from.ID {
+		switch {
+		case link.ID == from.ID:
 			proved = dialable
-			continue
-		}
-		if dialable {
+		case dialable:
 			open.offer(s.env.Rand, link.Addr)
-		}
-		// Two routers behind NAT that tried each other would open a way, so their ids let only one of them try.
-		if !dialable && int64(link.ID-from.ID) > 0 {
+		case int64(link.ID-from.ID) > 0: // two behind NAT that tried each other would open a way, so their ids let only one try
 			hidden.offer(s.env.Rand, link.Addr)
+		default:
+			other.offer(s.env.Rand, link.Addr)
 		}
 	}
+	// A hidden router is nobody's contact, so the asker has never sent to it. But its line may be poor, which must cost no router its proof.
 	third := open.addr
-	switch contact := s.Random(); {
-	case !proved && hidden.addr.Valid():
-		third = hidden.addr // it is nobody's contact, so the asker has never sent to it
-	case contact.Valid() && contact != from.Addr && s.env.Rand.IntN(len(s.contacts.all)+open.offers) >= open.offers:
-		third = contact
+	if !proved {
+		third = cmp.Or(hidden.addr, open.addr, other.addr)
 	}
 	if !s.env.Send(third, &wire.Check{Addr: from.Addr}) && proved {
 		s.probe(from.Addr, -1, wire.Probe{Checked: true}) // the lack of a third disproves nothing
