@@ -258,7 +258,7 @@ func (m *Mixer) onWitness(w *wire.Witness) {
 // ready reports whether the mixer has all the executors that it is likely to get.
 func (m *Mixer) ready() bool {
 	if len(m.executors) == 0 {
-		return m.meetings > 0 && !m.answered && len(m.view) < wire.MaxExecutors && !slices.ContainsFunc(m.view, func(k known) bool { return k.silences < maxMeetTries })
+		return m.meetings > 0 && !m.answered && len(m.view) == 0
 	}
 	return bits.OnesCount8(m.witnessed)+1 >= m.executors.Majority() && (len(m.executors) == wire.MaxExecutors || m.meetings > 4 && !m.crowded())
 }
