@@ -9,6 +9,7 @@ import "tidepool.example/tidepool/internal/protocol/wire"
 func (n *Node) noteDoubt(from wire.Peer, m *wire.Doubt) {
 	switch {
 	case m.Relayed || !n.presence.Linked(from.ID):
+	case !m.Withdrawn && (m.Early || n.presence.Queued()): // where queues are the cause, more mixers would only add to them
 	case !m.Withdrawn:
 		n.overlay.dependant = from.ID
 	case n.overlay.dependant == from.ID:

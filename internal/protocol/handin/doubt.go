@@ -34,7 +34,7 @@ func (c *Client) forewarn(p Parts) {
 		return
 	}
 	c.forewarned = true
-	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Relayed: c.Mixer.ID != 0, Revision: c.revision, Record: *c.record}
+	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Relayed: c.Mixer.ID != 0, Early: true, Revision: c.revision, Record: *c.record}
 	to := append([]wire.Address{c.Mixer.Addr}, c.executors[:min(len(c.executors), 1)]...)
 	if c.Mixer.ID == 0 {
 		to = []wire.Address{c.Hints.Nearest, p.Presence.RandomLink(), p.Presence.RandomLink()}

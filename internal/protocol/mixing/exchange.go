@@ -130,7 +130,7 @@ func (m *Mixer) stepExchange() {
 		return
 	}
 	m.noteRound()
-	if m.rounds++; m.issue() || m.rounds > maxRounds || len(m.view) == 0 {
+	if m.rounds++; m.issue() || m.rounds > maxRounds || m.strained() || len(m.view) == 0 {
 		return
 	}
 	to := &m.view[e.Rand.IntN(len(m.view))]
@@ -144,7 +144,9 @@ func (m *Mixer) stepExchange() {
 		e.Send(to.addr, &wire.Meet{Epoch: wire.Epoch(m.epoch), Ask: true})
 		return
 	}
-	m.noteUnanswered()
+	if to.silences <= 2 { // one that stays silent may only be gone
+		m.noteUnanswered()
+	}
 	m.sequence++
 	n := line{partner: wire.Peer{Addr: to.addr}, key: keyOf(e.ID, m.sequence), attempt: m.attempt, gave: m.half(), offered: true, sequence: m.sequence, sentAt: e.Now}
 	m.write(n, setAside)
@@ -159,6 +161,9 @@ func (m *Mixer) noteUnanswered() {
 		m.strain = 1
 	}
 }
+
+// strained reports whether the pass is so plainly to be refused that further offers would only load the lines.
+func (m *Mixer) strained() bool { return m.strain > 2*mostStrain && m.rounds > 2*leastRounds }
 
 var halves = sync.Pool{New: func() any { return new([4096]byte) }}
 

@@ -196,13 +196,15 @@ type Doubt struct {
 	Epoch
 	// Relayed says that it is meant for the receiver, as a mixer. Withdrawn says that the record has turned out to be in the pass.
 	Relayed, Withdrawn bool
-	Revision           uint16
-	Record             Record
+	// Early says that the router has not failed to hand in, but fears that it may be late.
+	Early    bool
+	Revision uint16
+	Record   Record
 }
 
 func (m *Doubt) code(c *codec) {
 	fixed(c, &m.Epoch, 2)
-	flags(c, &m.Relayed, &m.Withdrawn)
+	flags(c, &m.Relayed, &m.Withdrawn, &m.Early)
 	fixed(c, &m.Revision, 2)
 	m.Record.code(c)
 }
