@@ -12,13 +12,14 @@ import (
 const (
 	// A line is poor if it completes under one round trip in poorTrips within E/30. A reply counts until E/promptTrip, which leaves room for the path.
 	poorTrips, promptTrip = 6, 20
-	// Fewer than vainAsks in a slot prove nothing by their silence.
-	vainAsks = 8
+	// Fewer than vainAsks prove nothing by their silence.
+	vainAsks = 12
 )
 
 // evidence is what a node saw in one slot, besides its winner.
 type evidence struct {
-	// asked counts its probes, and its asks of links if none of those replied. replied counts the probes that had a prompt reply.
+	// asked counts its probes and, without company, its asks of links and all that it has asked since it was last answered.
+	// replied counts the probes that had a prompt reply.
 	asked, replied uint8
 	// links counts those that it had from the slot before, and clean those of them that worked at the first try.
 	links, clean uint8
@@ -34,6 +35,9 @@ func (p *Presence) evidenceOf(slot meshtime.Slot) *evidence { return &p.evidence
 // reviewEvidence ends a slot.
 func (p *Presence) reviewEvidence() {
 	v, asked := p.evidenceOf(p.slot), p.env.Probes
+	if before := p.evidenceOf(p.slot - 1); p.company&3 == 0 && before.replied == 0 {
+		asked += int(before.asked)
+	}
 	for i := range p.links {
 		l := &p.links[i]
 		if p.company&1 == 0 {
