@@ -105,7 +105,7 @@ func (p *Presence) Unsound(e meshtime.EpochID) (slots Slots) {
 	swamped := p.swamped | p.swamped<<1 | p.swamped>>1 | p.swamped>>2 | p.swamped>>3
 	for i := range wire.HistorySlots {
 		slot := slotIn(e.LastSlot(), i)
-		lossy := p.lossUntil(slot) || p.lossUntil(slot+1)
+		lossy := p.lossUntil(slot, 0) || p.lossUntil(slot+1, 0)
 		if slot < p.slot && p.winnerOf(slot) <= frozen || lossy || slot <= p.slot && swamped>>(p.slot-slot)&1 != 0 {
 			slots |= 1 << i
 		}
@@ -113,9 +113,9 @@ func (p *Presence) Unsound(e meshtime.EpochID) (slots Slots) {
 	return slots
 }
 
-// lossUntil reports whether under a third of the links were clean in a slot and the one before. After a cut or a crash
-// the lost links are replaced within a slot, so if many nodes saw this, the whole mesh was losing packets.
-func (p *Presence) lossUntil(slot meshtime.Slot) bool {
+// lossUntil reports whether under a third of the links were clean in a slot and the one before, some spare ones aside. After a cut
+// or a crash the lost links are replaced within a slot, so if many nodes saw this, the whole mesh was losing packets.
+func (p *Presence) lossUntil(slot meshtime.Slot, spare int) bool {
 	if slot >= p.slot || p.winnerOf(slot) <= frozen || p.winnerOf(slot-1) <= frozen {
 		return false
 	}
@@ -123,14 +123,14 @@ func (p *Presence) lossUntil(slot meshtime.Slot) bool {
 	if a.links+b.links == 0 {
 		return a.inVain() && b.inVain()
 	}
-	return 3*(int(a.clean)+int(b.clean)) < int(a.links)+int(b.links)
+	return 3*(int(a.clean)+int(b.clean)) < int(a.links)+int(b.links)-2*spare
 }
 
 // SawLoss reports whether the node has seen loss in two slots running of an epoch's history.
-// One that has been alone throughout saw nothing, and a single link that falls silent has as likely stopped.
+// One that has been alone throughout saw nothing, and one link that falls silent has as likely stopped.
 func (p *Presence) SawLoss(e meshtime.EpochID) bool {
 	for slot := slotIn(e.LastSlot(), 1); slot < p.slot; slot++ {
-		if p.lossUntil(slot) && p.evidenceOf(slot-1).links != 1 {
+		if p.lossUntil(slot, 1) {
 			return !p.solitary(e)
 		}
 	}
