@@ -172,7 +172,7 @@ func (w *ward) mayConsent() bool { return w.vote < 0 && !w.heir.Valid() }
 
 func (m *Mixer) onPledge(from wire.Peer, p *wire.Pledge) {
 	w := m.ward(from.ID)
-	if w == nil || m.roll.releasesLedger() || m.env.Mesh() >= m.roll.Forfeit {
+	if w == nil || m.roll.phase >= auditing || m.env.Mesh() >= m.roll.Forfeit {
 		return
 	}
 	w.pledged, w.held = true, max(w.held, int(p.Records))

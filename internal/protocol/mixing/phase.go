@@ -84,5 +84,8 @@ func (r *rollCall) hasCleared() bool { return cleared <= r.phase && r.phase <= s
 // hasReported reports whether it covers the wards too.
 func (r *rollCall) hasReported() bool { return auditing <= r.phase && r.phase <= sealed }
 
-// releasesLedger reports whether a further attempt may begin.
-func (r *rollCall) releasesLedger() bool { return r.hasReported() || r.isOut() }
+// releasesLedger reports whether a further attempt may begin. A sketch only grows, so the wards need no report for
+// one that is hopeless already: whoever hears from this mixer gets that sketch, and to others it has failed.
+func (r *rollCall) releasesLedger() bool {
+	return r.hasReported() || r.isOut() || r.phase == answering && r.Hopeless()
+}

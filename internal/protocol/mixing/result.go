@@ -46,7 +46,7 @@ func (m *Mixer) stepSeal(r *rollCall) {
 	}
 	r.Step(e, func(to wire.Address, swap wire.Seal) { m.sendSketch(r, swap, to) })
 	// A sketch only grows, so one that is too large already calls for the next attempt while this one is being sealed.
-	if r == m.roll && r.hasReported() && !alone && r.Exceeds() && m.mayGoOn(r) {
+	if r == m.roll && r.releasesLedger() && !alone && r.Exceeds() && m.mayGoOn(r) {
 		m.advance(m.attempt + 1)
 	}
 	if r.phase == gossiping && r.token > 0 && (alone || r.Trusted(e)) {
@@ -185,7 +185,7 @@ func (m *Mixer) keepUp(from wire.Peer, message wire.AmongMixers) bool {
 	case m.over:
 		_, sealing := message.(*wire.Seal)
 		return sealing
-	case attempt > m.attempt && attempt <= maxAttempts && m.grade < seal.Everything && (m.roll == nil || m.env.Mesh() >= m.roll.Forfeit && m.roll.releasesLedger()):
+	case attempt > m.attempt && attempt <= maxAttempts && m.grade < seal.Everything && (m.roll == nil || m.env.Mesh() >= m.roll.Close && m.roll.releasesLedger()):
 		m.advance(attempt)
 	}
 	return true
