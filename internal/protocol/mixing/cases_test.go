@@ -2,6 +2,7 @@ package mixing_test
 
 import (
 	"flag"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -309,6 +310,25 @@ func TestRoutersThatStartTogetherAreOneSide(t *testing.T) {
 		h.Routers = 150
 		if o := mustBeRight(t, h); o.complete != h.Routers {
 			t.Errorf("seed %d: only %d routers answered", seed, o.complete)
+		}
+	}
+}
+
+// Claims that cross leave each executor with a vote or two. Votes that stayed where they are would cost every attempt.
+func TestExecutorsSplitTheirVotes(t *testing.T) {
+	for seed := range 10 * *seedsPerCase {
+		d := dice{Rand: rand.New(rand.NewPCG(seed, 6)), hop: hop}
+		faults := []fault{start.kill(ward)}
+		for from := range wire.MaxExecutors {
+			for to := range wire.MaxExecutors {
+				late := start.hold(delay, executor0<<from, executor0<<to, only(wire.KindClaim), time.Duration(d.Float64()*float64(7*hop)))
+				late.For = 14 * hop
+				faults = append(faults, late)
+			}
+		}
+		h := hardCase{faults: faults}.on(seed)
+		if met := mustBeRight(t, h).met(h.Routers); met&anHeir == 0 || met&anAnswer == 0 {
+			t.Errorf("seed %d: only expectations %04b were met", seed, met)
 		}
 	}
 }

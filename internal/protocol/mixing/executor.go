@@ -42,10 +42,11 @@ type ward struct {
 	// consented is the latest attempt that this executor has let the ward into, or -1.
 	consented int
 	// vote is the place of the executor that this one has voted heir, or -1. After that it consents to nothing.
-	vote    int
-	ballots uint8
-	claimAt time.Duration
-	claims  int
+	vote int
+	// ballots has a bit for each executor that has voted for this one, and yielded for each that will never inherit.
+	ballots, yielded uint8
+	claimAt          time.Duration
+	claims           int
 	// heir is the one that has last sent a copy. It changes when that one gets an heir in turn, and is then the former.
 	heir           wire.Address
 	heirID, former wire.NodeID

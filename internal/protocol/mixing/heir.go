@@ -13,6 +13,9 @@ import (
 //
 // The mixer may be alive. But an heir needs a majority of the five, an executor that has voted never
 // consents again, and a mixer needs a majority to enter any seal: the two are never in one seal.
+//
+// Claims that cross can split the votes. So an executor that has voted yields to any claimant ahead of it,
+// and those who had voted for it may vote again. One that has yielded never inherits, so there is still one heir at most.
 
 const (
 	maxClaims = 12
@@ -32,8 +35,16 @@ func (m *Mixer) suspicion() (attempt int, from meshtime.Time, hop time.Duration)
 func (m *Mixer) mayInherit(w *ward) bool {
 	attempt, _, _ := m.suspicion()
 	outvoted := w.consented < attempt || bits.OnesCount8(w.ballots) >= w.executors.Majority()
-	return outvoted && m.admitted == attempt && w.estate == nil && !w.heir.Valid() && (w.vote < 0 || w.ballots != 0) && !w.inSeal.cleared &&
-		len(w.executors) >= leastVoters && (m.roll == nil || m.roll.takesEstates(m.env.Mesh()))
+	vacant := w.estate == nil && !w.heir.Valid() && !w.inSeal.cleared && len(w.executors) >= leastVoters
+	standing := !w.hasYielded(w.place) && (w.vote < 0 || w.ballots != 0)
+	return outvoted && vacant && standing && m.admitted == attempt && (m.roll == nil || m.roll.takesEstates(m.env.Mesh()))
+}
+
+func (w *ward) hasYielded(place int) bool { return w.yielded>>place&1 != 0 }
+
+// mayVoteAgain reports whether this executor's vote is with one that cannot use it.
+func (w *ward) mayVoteAgain() bool {
+	return w.vote >= 0 && w.estate == nil && w.hasYielded(w.vote)
 }
 
 func (r *rollCall) takesEstates(now meshtime.Time) bool {
@@ -46,7 +57,7 @@ func (m *Mixer) stepClaim(w *ward) {
 		return
 	}
 	w.claims++
-	claim := wire.Claim{Head: m.head(), Ward: w.ID, Place: uint8(w.place)}
+	claim := wire.Claim{Head: m.head(), Ward: w.ID, Place: uint8(w.place), Yielded: w.yielded}
 	claim.Attempt = uint8(attempt)
 	m.toOtherExecutors(w, &claim)
 }
@@ -59,11 +70,17 @@ func (m *Mixer) onClaim(from wire.Peer, c *wire.Claim) {
 	attempt, since, hop := m.suspicion()
 	// An executor ahead in the order that can inherit keeps its own vote, so that the votes do not split.
 	ahead := w.place < int(c.Place) && m.mayInherit(w) && m.env.Mesh() < since.Add(time.Duration(c.Place+2)*hop)
-	if w.mayConsent() && attempt == int(c.Attempt) && w.consented < attempt && m.env.Mesh() >= since.Add(-hop) && !ahead {
+	suspects := w.mayConsent() && attempt == int(c.Attempt) && w.consented < attempt && m.env.Mesh() >= since.Add(-hop)
+	w.yielded |= c.Yielded
+	if suspects && !ahead || w.mayVoteAgain() && !w.hasYielded(int(c.Place)) {
 		w.vote, w.forwards, w.inSeal.checked = int(c.Place), 0, false
 	}
-	if w.vote == int(c.Place) {
-		m.env.Send(from.Addr, &wire.Ballot{Claim: wire.Claim{Head: m.head(), Ward: w.ID, Place: uint8(w.place)}})
+	if w.vote >= 0 && w.estate == nil && int(c.Place) < w.place {
+		w.yielded |= 1 << w.place
+	}
+	if voted := w.vote == int(c.Place); voted || w.hasYielded(w.place) {
+		claim := wire.Claim{Head: m.head(), Ward: w.ID, Place: uint8(w.place), Yielded: w.yielded}
+		m.env.Send(from.Addr, &wire.Ballot{Claim: claim, Vote: voted})
 	}
 }
 
@@ -73,9 +90,11 @@ func (m *Mixer) onBallot(b *wire.Ballot) {
 		return
 	}
 	// The heir's own vote comes last, so an executor that was only cut off itself has spent nothing.
-	w.ballots |= 1 << b.Place
+	if w.yielded |= b.Yielded; b.Vote {
+		w.ballots |= 1 << b.Place
+	}
 	votes := bits.OnesCount8(w.ballots)
-	if w.vote < 0 {
+	if w.vote < 0 || w.mayVoteAgain() {
 		votes++
 	}
 	if m.mayInherit(w) && votes >= w.executors.Majority() {

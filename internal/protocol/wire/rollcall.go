@@ -108,16 +108,27 @@ type Claim struct {
 	Head
 	Ward  NodeID
 	Place uint8
+	// Yielded has a bit for each executor that is known to have given up its own claim for good.
+	Yielded uint8
 }
 
 func (m *Claim) code(c *codec) {
 	m.Head.code(c)
 	fixed(c, &m.Ward, 8)
 	fixed(c, &m.Place, 1)
+	fixed(c, &m.Yielded, 1)
 }
 
-// Ballot is the vote of the executor at Place. It is never taken back.
-type Ballot struct{ Claim }
+// Ballot answers a Claim for the executor at Place. A vote is only ever moved from one that has yielded.
+type Ballot struct {
+	Claim
+	Vote bool
+}
+
+func (m *Ballot) code(c *codec) {
+	m.Claim.code(c)
+	flags(c, &m.Vote)
+}
 
 // Call tells a partner that the sender is in the seal, and what lines it has with that partner.
 type Call struct {

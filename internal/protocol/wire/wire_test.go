@@ -69,7 +69,7 @@ func examples() []Message {
 		&Pledge{Sealing: sealing, In: true, Records: 61, Base: Term{0, 150, 160, Unbounded}, HandIns: Term{140}, Sureties: []Surety{{v4, 0xa1a2a3a5, Term{1: 130}}}},
 		&Consent{Sealing: sealing, Place: 1, Given: true},
 		&Claim{Head: head, Ward: 9, Place: 1},
-		&Ballot{Claim{Head: head, Ward: 9, Place: 2}},
+		&Ballot{Claim: Claim{Head: head, Ward: 9, Place: 2, Yielded: 4}, Vote: true},
 		&Call{Sealing: sealing, Lines: 0xa1a2a3a5, Ask: true, Ward: 9},
 		&Inquiry{About: about, Asker: Peer{ID: 7, Addr: executors[0]}},
 		&Standing{About: about, Consented: true, Place: 1},
