@@ -3,9 +3,12 @@ package protocol
 import (
 	"math"
 	"slices"
+	"time"
 
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/mixing"
 	"tidepool.example/tidepool/internal/protocol/scope"
+	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 // mostLeaves are remembered between two answers. Any more are a fall in a small mesh, and no shortfall in a large one.
@@ -45,14 +48,15 @@ func (n parts) Left(e EpochID) (routers uint32) {
 	return routers
 }
 
-// noteLeave counts each leave once. The network may repeat the word, at once or when the side has long taken it off.
-func (n *Node) noteLeave(name NodeID, sentIn uint16) {
-	age := int16(uint16(n.presence.Slot()) - sentIn)
-	if age > 1 || slices.ContainsFunc(n.leaves, func(l leave) bool { return l.name == name }) {
+// noteLeave counts each leave once, though the network may repeat the word. The sender's time decides the epoch, so that all links agree on it.
+func (n *Node) noteLeave(name NodeID, bye *wire.Beat) {
+	s, now := n.env.Schedule, n.presence.Slot()
+	slot := now + meshtime.Slot(int16(bye.Slot-uint16(now)))
+	if slot < now-1 || slices.ContainsFunc(n.leaves, func(l leave) bool { return l.name == name }) {
 		return
 	}
-	missedIn := n.coming().epoch
-	if n.coming().begun {
+	missedIn := slot.Coming()
+	if sent := s.SlotStart(slot).Add(s.SlotLength() * time.Duration(bye.Phase) / 256); sent >= s.PassStart(missedIn) {
 		missedIn++
 	}
 	if len(n.leaves) < mostLeaves {

@@ -111,7 +111,7 @@ func (n *Node) onBeat(from wire.Peer, m *wire.Beat) {
 		n.coming().hear(from.Addr, m.Hint, true)
 	}
 	if m.Bye && m.Picked && n.presence.Linked(from.ID) {
-		n.noteLeave(from.ID, m.Slot)
+		n.noteLeave(from.ID, m)
 	}
 	n.presence.OnBeat(from, m)
 	if m.Bye || !n.presence.Linked(from.ID) {

@@ -102,7 +102,7 @@ func (m *Mixer) issue() bool {
 		return false
 	}
 	c.Result.Measure = m.currentMeasure()
-	if !m.guessMemory(totals.Count()) || !m.node.Believes(m.epoch, totals.Count()) || !m.foundAll(totals.Count()) {
+	if !m.guessMemory(totals.Count(), totals.Joining()) || !m.node.Believes(m.epoch, totals.Count()) || !m.foundAll(totals.Count()) {
 		return false
 	}
 	census := scope.Census{

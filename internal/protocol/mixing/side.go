@@ -27,8 +27,8 @@ func (m *Mixer) covers(record *wire.Record, history *wire.History) bool {
 }
 
 // guessMemory finds out whether a side that has never been counted is a minority, and reports whether it knows yet.
-// Routers that are too young to be counted are present all the same, and those who reserved this mixer show how many.
-func (m *Mixer) guessMemory(count float64) bool {
+// Routers that are too young to be counted are present all the same.
+func (m *Mixer) guessMemory(count, joining float64) bool {
 	if m.memory.Epoch != 0 {
 		return true
 	}
@@ -37,13 +37,7 @@ func (m *Mixer) guessMemory(count float64) bool {
 	if !done || math.Round(count) <= 1 && reach.Poor() {
 		return false
 	}
-	old := 0
-	for _, c := range m.clients {
-		if c.expected {
-			old++
-		}
-	}
-	m.memory = scope.Heard(scope.Routers(reach.heard(count*float64(len(m.clients)+1)/float64(old+1))), int64(m.epoch))
+	m.memory = scope.Heard(scope.Routers(reach.heard(count+joining)), int64(m.epoch))
 	return true
 }
 

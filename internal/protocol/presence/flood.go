@@ -356,11 +356,17 @@ func (p *Presence) passOn(slot meshtime.Slot) {
 	}
 }
 
+// phase is how far into its slot the node is, in 256ths.
+func (p *Presence) phase() uint8 {
+	s := p.env.Schedule
+	into := time.Duration(p.env.Mesh() - s.SlotStart(p.slot))
+	return uint8(min(max(256*into/s.SlotLength(), 0), 255))
+}
+
 func (p *Presence) beat(l *link, slot meshtime.Slot, ask bool) {
 	e, w := p.env, &p.winners[slot%openSlots]
-	into := time.Duration(e.Mesh() - e.Schedule.SlotStart(p.slot))
 	m := wire.Beat{
-		Slot: uint16(p.slot), Phase: uint8(min(max(256*into/e.Schedule.SlotLength(), 0), 255)),
+		Slot: uint16(p.slot), Phase: p.phase(),
 		Winner: w.rank, Back: uint8(p.slot - slot), History: w.history,
 		Again: l.told, Ask: ask, HeardYou: l.heard&3 != 0, Picked: l.picked, Loss: uint8(min(p.line.loss*1000, wire.MaxLoss)), Faulty: p.ownFault() != "", Slow: p.slow(),
 	}

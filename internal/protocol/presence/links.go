@@ -180,7 +180,7 @@ func (p *Presence) Alive(yield func(wire.NodeID) bool) {
 // Leave tells the links that the node is about to stop.
 func (p *Presence) Leave() {
 	for _, l := range p.links {
-		p.env.Send(l.Addr, &wire.Beat{Slot: uint16(p.slot), Bye: true, Picked: true})
+		p.env.Send(l.Addr, &wire.Beat{Slot: uint16(p.slot), Phase: p.phase(), Bye: true, Picked: true})
 	}
 }
 
