@@ -241,15 +241,11 @@ func (n *Node) onWelcome(from wire.Peer, m *wire.Welcome) {
 		n.checkClock()
 	}
 	if n.size() > 0 {
-		e.Clock.Keep(max(n.size()-1, n.presence.Count(), 1), e.Now-e.Schedule.Part(2))
+		e.Clock.Keep(max(n.size()-1, n.presence.Count(), 1))
 	}
 	n.keepTime()
 	if n.memory.Epoch == 0 && m.Memory.Epoch != 0 {
 		n.remember(m.Memory, false)
-	}
-	// A peer on another time drops beats, and they would use up its allowance for the probes that can settle the matter.
-	if time.Duration(offset-e.Clock.At(0)).Abs() > e.Schedule.Part(2) {
-		return
 	}
 	for i := range n.passes {
 		n.passes[i].client.OnWelcome(e, from.Addr, m.Nonce, trip)

@@ -80,12 +80,9 @@ func (c *Clock) Forget(before time.Duration) {
 	c.samples = slices.DeleteFunc(c.samples, func(s Sample) bool { return s.At < before })
 }
 
-// Keep drops all but the newest few votes, since a side with few routers has no more. Those taken since an instant stay,
-// or routers that a wrong clock has split off would go by the count of their own piece.
-func (c *Clock) Keep(count int, since time.Duration) {
-	for len(c.samples) > count && c.samples[0].At < since {
-		c.samples = slices.Delete(c.samples, 0, 1)
-	}
+// Keep drops all but the newest few votes, since a side with few routers has no more.
+func (c *Clock) Keep(count int) {
+	c.samples = slices.Delete(c.samples, 0, max(len(c.samples)-count, 0))
 }
 
 // Votes is how many peers vote.

@@ -127,7 +127,7 @@ func TestAnOutvotedClockDoesNotRuleUntilItIsSet(t *testing.T) {
 		clock.Add(vote(peer, right, right))
 		clock.Steer(right+hour, true, voters, 0, near)
 	}
-	clock.Keep(0, time.Second)
+	clock.Keep(0)
 	if clock.Steer(right+hour, true, 0, 0, near); clock.At(0) != right {
 		t.Errorf("alone, mesh time is %v out", time.Duration(clock.At(0)-right))
 	}
@@ -157,7 +157,7 @@ func TestOneVoteRulesOnlyWhereFewCanVote(t *testing.T) {
 	for peers, want := range map[int]Time{1: right + hour, voters: right} {
 		var clock Clock
 		clock.Add(vote(0, right, 0))
-		clock.Keep(0, time.Second)
+		clock.Keep(0)
 		clock.Add(vote(1, right+hour, 0))
 		if clock.Steer(0, false, peers, 0, near); clock.At(0) != want {
 			t.Errorf("among %d peers, mesh time is %v out", peers, time.Duration(clock.At(0)-want))
