@@ -44,6 +44,8 @@ const (
 	lossyWithdrawals = 4
 	// A mixer that is silent for reserveTries is given up. One on another side is too, but only otherSides times if it has no winner or floods come late.
 	reserveTries, otherSides = 2, 3
+	// A slow line reserves up to the headStart-th part of an epoch early.
+	headStart = 25
 	// After an overload there may be no mixer at all, and a full search for one would bring the overload back.
 	maxReserves, easedReserves = 40, 8
 )
@@ -142,6 +144,10 @@ func (c *Client) Step(p Parts) {
 	e := p.Env
 	c.withdraw(e)
 	reserved := c.Mixer.ID != 0
+	// A slow line needs the time, and its request reaches the mixer no sooner than the others.
+	if c.reserves == 0 && e.Congested() && e.Reached(e.Schedule.Reserving(c.epoch).Add(-min(2*e.Lag, e.Schedule.Part(headStart)))) {
+		c.dueAt = min(c.dueAt, e.Now)
+	}
 	if reserved && (c.done || c.record == nil) || e.Mesh() >= e.Schedule.Closing(c.epoch) || !e.Due(c.dueAt) {
 		return
 	}
