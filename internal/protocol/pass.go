@@ -270,7 +270,7 @@ func (n *Node) start(p *pass) {
 	var basis uint32
 	own := n.presence.Testimony(p.epoch, p.mixer != nil)
 	measure, ok := n.presence.Measure(p.epoch)
-	if ok && presence.Judge(&own, &measure, 0) != presence.Out && n.presence.Settled(p.epoch.LastSlot()-1) != 0 {
+	if ok && presence.Judge(&own, &measure, presence.Hearing{}) != presence.Out && n.presence.Settled(p.epoch.LastSlot()-1) != 0 {
 		basis = mixing.Basis(&measure, revision)
 	}
 	if p.mixer != nil && !p.mixer.Begin(record) || !ok && n.presence.Shared(p.epoch.LastSlot()-1) != 0 && !p.client.Joining {

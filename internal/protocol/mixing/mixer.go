@@ -109,7 +109,8 @@ func (m *Mixer) open() bool {
 		return false
 	}
 	m.revision, m.memory = m.node.Revision(m.epoch), m.node.Memory()
-	if m.presence.SawLoss(m.epoch) {
+	// Another mixer may have been lucky, and would take silence for proof.
+	if len(m.executors) > 0 && m.presence.SawLoss(m.epoch) {
 		m.strain = 1
 	}
 	m.layout, m.basis = tally.LayoutOf(m.revision.Questions), Basis(&measure, m.revision)

@@ -12,6 +12,8 @@ import (
 const (
 	// The history of the regroupingIDs-th epoch after a side's last answer begins E/3 or more after the cut that followed that answer.
 	regroupingIDs = 4
+	// One bad line keeps a side of a few routers troubled for ever, so after overdueIDs without an answer it answers all the same.
+	overdueIDs = 8
 	// Fewer than manyLossy routers are all a mixer's neighbours, and seldom fail to find it.
 	manyLossy = 8
 )
@@ -19,7 +21,7 @@ const (
 // covers reports whether the epoch covers a router. One that it does not is doubted, unless it is out by proof.
 func (m *Mixer) covers(record *wire.Record, history *wire.History) bool {
 	measure := m.currentMeasure()
-	verdict := presence.Judge(history, &measure, m.presence.Unsound(m.epoch))
+	verdict := presence.Judge(history, &measure, m.presence.Hearing(m.epoch))
 	if verdict == presence.Doubt {
 		m.onDoubt(&wire.Doubt{Revision: uint16(m.revision.Digest), Record: *record})
 	}
@@ -86,6 +88,10 @@ func (m *Mixer) foundAll(count float64) bool {
 		return m.node.Thorough(false)
 	}
 	// The cut must lie before the whole history, by the last answer's date and by this mixer's own links.
-	regrouped := last.Count == 0 || m.epoch >= meshtime.EpochID(last.Epoch)+regroupingIDs
-	return regrouped && m.presence.Untroubled(m.epoch) && m.node.Thorough(false)
+	waited, running := m.epoch-meshtime.EpochID(last.Epoch), m.epoch-m.env.Schedule.Ended(m.env.Clock.At(m.env.Born))
+	if last.Count == 0 || waited < 0 { // mesh time may have gone back
+		waited = overdueIDs
+	}
+	calm := m.presence.Untroubled(m.epoch) || min(waited, running) >= overdueIDs
+	return waited >= regroupingIDs && calm && m.node.Thorough(false)
 }

@@ -123,7 +123,7 @@ func (p *Presence) Leading() bool { return p.tenure > 0 }
 // NewlyElected reports whether the node has won the last slot, in company, and not the one before.
 func (p *Presence) NewlyElected() bool { return p.tenure == 1 && p.company&2 != 0 }
 
-// Restart forgets the history, at the start or because mesh time has leapt. The slot under way is left blank.
+// Restart forgets the history, at the start or because mesh time has leapt. The slot under way may stay blank.
 func (p *Presence) Restart() {
 	e := p.env
 	p.slot, p.since, p.awake = e.Schedule.SlotAt(e.Mesh()), e.Mesh(), 0
@@ -272,10 +272,12 @@ func (p *Presence) candidacy() winner {
 
 func (p *Presence) record(slot meshtime.Slot, w winner) {
 	p.winners[slot%openSlots] = w
-	if w.rank&challenger == 0 {
+	inOffice := w.rank&challenger == 0
+	if inOffice {
 		p.inOffice |= 1 << (p.slot - slot)
 	}
-	if p.env.Schedule.SlotStart(slot) >= p.since {
+	// In the slot of its start the node may miss an election, but a winner in office shows on which side it began.
+	if inOffice || p.env.Schedule.SlotStart(slot) >= p.since {
 		p.tags[slot%keptSlots] = w.rank.Tag()
 	}
 	if !p.own(w.rank) && w.rank.Tag() == p.lot.Tag() {

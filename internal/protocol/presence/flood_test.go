@@ -63,7 +63,7 @@ func TestWhatAMixerMakesOfItsLinks(t *testing.T) {
 		{"alone throughout", "00000000000000", false, 1<<13 - 1},
 	} {
 		p, epoch := seen(c.clean)
-		if loss, unsound := p.SawLoss(epoch), p.Unsound(epoch); loss != c.loss || unsound != c.unsound {
+		if loss, unsound := p.SawLoss(epoch), p.unsound(epoch); loss != c.loss || unsound != c.unsound {
 			t.Errorf("%s: loss %v in slots %b, want %v in %b", c.name, loss, unsound, c.loss, c.unsound)
 		}
 	}

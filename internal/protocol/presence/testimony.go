@@ -99,9 +99,14 @@ func (p *Presence) Forgot(e meshtime.EpochID) bool {
 	return p.forgot && !p.Ran(e) && p.awake == 0 && p.spell.metAt != 0 && p.env.Clock.At(p.spell.metAt) <= start
 }
 
-// Unsound lists the slots of an epoch's history that this node did not see, or in which it saw the mesh lossy or swamped.
+// Hearing is how things stand for a testimony that comes to this node now.
+func (p *Presence) Hearing(e meshtime.EpochID) Hearing {
+	return Hearing{Unsound: p.unsound(e), Late: p.slot > e.LastSlot()+1}
+}
+
+// unsound lists the slots of an epoch's history that this node did not see, or in which it saw the mesh lossy or swamped.
 // A swamp begins a slot before it shows, and three slots of elections follow.
-func (p *Presence) Unsound(e meshtime.EpochID) (slots Slots) {
+func (p *Presence) unsound(e meshtime.EpochID) (slots Slots) {
 	swamped := p.swamped | p.swamped<<1 | p.swamped>>1 | p.swamped>>2 | p.swamped>>3
 	for i := range wire.HistorySlots {
 		slot := slotIn(e.LastSlot(), i)
@@ -127,11 +132,11 @@ func (p *Presence) lossUntil(slot meshtime.Slot, spare int) bool {
 }
 
 // SawLoss reports whether the node has seen loss in two slots running of an epoch's history.
-// One that has been alone throughout saw nothing, and one link that falls silent has as likely stopped.
+// One that has been alone throughout or whose line is always lossy saw nothing, and one link that falls silent has as likely stopped.
 func (p *Presence) SawLoss(e meshtime.EpochID) bool {
 	for slot := slotIn(e.LastSlot(), 1); slot < p.slot; slot++ {
 		if p.lossUntil(slot, 1) {
-			return !p.solitary(e)
+			return !p.solitary(e) && p.line.loss < weakLoss
 		}
 	}
 	return false

@@ -40,16 +40,25 @@ const beforeEpoch = 2
 // Slots has bit i set for index i of a History.
 type Slots uint16
 
-// Judge weighs a router's testimony against its side's measure. In the unsound slots the mesh at large
-// was in trouble, so that neither silence nor another winner says anything about one router.
-func Judge(own, measure *wire.History, unsound Slots) Verdict {
-	if agree(own, measure, 0) {
+// Hearing is what the judge knows besides the measure.
+type Hearing struct {
+	// In the Unsound slots the mesh at large may have been in trouble, so neither silence nor another winner says anything about one router.
+	Unsound Slots
+	// Late is set once the slot after the epoch is over. A cut may then have covered it and the epoch's last, and have healed.
+	Late bool
+}
+
+// Judge weighs a router's testimony against its side's measure.
+func Judge(own, measure *wire.History, h Hearing) Verdict {
+	const last = wire.HistorySlots - 1
+	endedApart := h.Late && straysIn(last, own[last], measure[last])
+	if agree(own, measure, 0) && !endedApart {
 		return In
 	}
 	for i := range own {
 		// The first slot ends too long before the epoch for a pause in it to be a blur.
 		slept := own[i] == frozen && i > 0
-		if slept || unsound>>i&1 == 0 && wasAway(own[i], measure[i]) {
+		if slept || h.Unsound>>i&1 == 0 && wasAway(own[i], measure[i]) {
 			return Out
 		}
 	}

@@ -19,6 +19,15 @@ func history(slots string) (h wire.History) {
 	return h
 }
 
+func TestALateTestimonyMustAgreeInTheLastSlot(t *testing.T) {
+	measure := history("aaaaaaaaaaaaaa")
+	for slots, want := range map[string]Verdict{"aaaaaaaaaaaaba": In, "aaaaaaaaaaaaaB": Doubt, "aaaaaaaaaaaaa-": Out} {
+		if own := history(slots); Judge(&own, &measure, Hearing{Late: true}) != want {
+			t.Errorf("%s: want verdict %d", slots, want)
+		}
+	}
+}
+
 func TestJudge(t *testing.T) {
 	const calm = "aaaaaaaaaaaaaa"
 	for _, c := range []struct {
@@ -58,7 +67,7 @@ func TestJudge(t *testing.T) {
 		{"a slow start", calm, "..~aaaaaaaaaaa", 0, Doubt},
 	} {
 		router, measure := history(c.router), history(c.measure)
-		if got := Judge(&router, &measure, c.unsound); got != c.want {
+		if got := Judge(&router, &measure, Hearing{Unsound: c.unsound}); got != c.want {
 			t.Errorf("%s: verdict %d, want %d", c.name, got, c.want)
 		}
 	}
