@@ -84,7 +84,7 @@ func (m *Mixer) foundAll(count float64) bool {
 		return true
 	case count <= 1: // whoever else has come by was not with it for the epoch
 		return m.node.Thorough(true)
-	case last.Count != 0 && 4*count >= 3*float64(last.Count): // most of a side that has answered before
+	case last.Count != 0 && float64(last.Count)-count <= max(float64(last.Count)/4, 1): // most of a side that has answered before
 		return m.node.Thorough(false)
 	}
 	// The cut must lie before the whole history, by the last answer's date and by this mixer's own links.

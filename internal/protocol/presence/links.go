@@ -261,17 +261,13 @@ func (p *Presence) Secure() bool {
 // unheardByALink reports whether a peer keeps saying that it does not hear this node, and loss does not explain it.
 // In a large mesh loss would do so for somebody in every election, so a node that has company to tell needs better evidence.
 func (p *Presence) unheardByALink() bool {
-	links, times := 1, uint8(3)
-	if p.Lossy() {
-		links, times = 2, maxAsks
-	}
 	deaf, telling := 0, p.Size < fewToNotice && !p.Crowded || p.company&1 == 0
 	for i := range p.links {
-		if l := &p.links[i]; !l.proven && l.unheard >= times {
+		if l := &p.links[i]; !l.proven && l.unheard > suspectAfter {
 			deaf, telling = deaf+1, telling || p.beyondLoss(l)
 		}
 	}
-	return deaf >= links && (telling || deaf >= 2 && 2*deaf >= len(p.links))
+	return deaf > 0 && (telling || deaf >= 2 && 2*deaf >= len(p.links))
 }
 
 // beyondLoss reports whether a link has had no blackout, and lines at both ends that are no worse than the others.
