@@ -110,7 +110,7 @@ func (m *Mixer) open() bool {
 	}
 	m.revision, m.memory = m.node.Revision(m.epoch), m.node.Memory()
 	// Another mixer may have been lucky, and would take silence for proof.
-	if len(m.executors) > 0 && m.presence.SawLoss(m.epoch) {
+	if len(m.executors) > 0 && m.presence.SawLoss(m.epoch) || m.wentDark() {
 		m.strain = 1
 	}
 	m.layout, m.basis = tally.LayoutOf(m.revision.Questions), Basis(&measure, m.revision)
@@ -120,6 +120,12 @@ func (m *Mixer) open() bool {
 	m.Turn = &Turn{Epoch: m.epoch}
 	m.grant(packetsPerTurn)
 	return true
+}
+
+// wentDark reports whether the mixer has just lost its company. If most have, so have the routers that should be reserving.
+func (m *Mixer) wentDark() bool {
+	last := m.epoch.LastSlot()
+	return m.presence.Shared(last) == 0 && m.presence.Shared(last-1)|m.presence.Shared(last-2) != 0
 }
 
 // grant adds to the budget, for each datagram that a half takes.
