@@ -49,13 +49,12 @@ type Node struct {
 // New starts a node. It may send at once.
 func New(cfg Config, host Host, now Instant) *Node {
 	n := &Node{
-		host: host, turn: cfg.Turn,
+		env: env.New(cfg.ID, cfg.Epoch, host, now), host: host, turn: cfg.Turn,
 		record: cfg.Record, revisions: cfg.Revisions[:1:1], verify: cfg.Verify,
 		memory: cfg.Saved.Memory, born: birthOn(cfg.Saved), strainedAt: now - 2*cfg.Epoch,
 		included: cfg.Saved.Memory.Epoch != 0,
 		answers:  answers{keep: max(cfg.KeepResults, 2)},
 	}
-	n.env = env.New(cfg.ID, cfg.Epoch, parts{n}, now)
 	n.steerClock()
 	n.presence = presence.New(&n.env, parts{n})
 	for _, r := range cfg.Revisions[1:] {
@@ -266,7 +265,7 @@ func (n *Node) dispatch(from wire.Peer, payload []byte) {
 	case *wire.Welcome:
 		n.onWelcome(from, m)
 	case *wire.Check:
-		n.sampler.OnCheck(from, m, n.presence.Links)
+		n.sampler.OnCheck(from, m, n.presence.RandomLink())
 	case *wire.Result:
 		n.onResult(from, m)
 	case *wire.Fetch:

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -62,11 +61,6 @@ func (n *Node) unable() string {
 		return "many routers that its peers reach do not answer it, as behind a shared gateway without hairpin"
 	}
 	return n.notMixing()
-}
-
-func (n parts) Send(to netip.AddrPort, payload []byte) {
-	n.sampler.Sent(wire.AddressOf(to))
-	n.host.Send(to, payload)
 }
 
 func (n parts) Lost() { n.sampler.Search(!n.presence.Secure()) }
@@ -192,7 +186,7 @@ func (n *Node) onProbe(from wire.Peer, m *wire.Probe) {
 			links = append(links, wire.Contact{Addr: link.Addr})
 		}
 	}
-	w := n.sampler.OnProbe(from, m, links)
+	w := n.sampler.OnProbe(from, m, n.presence.Linked(from.ID), links)
 	if m.NoMemory && !n.memory.Guessed {
 		w.Memory = n.memory
 	}
@@ -200,7 +194,8 @@ func (n *Node) onProbe(from wire.Peer, m *wire.Probe) {
 		w.Hint = n.preparing().hintFor(from.Addr)
 	}
 	n.welcome(from, m, w)
-	if from.ID == n.overlay.greeted {
+	// One that was told to probe would take the poll for a stranger's, and itself for reachable.
+	if from.ID == n.overlay.greeted && !m.Checked {
 		n.poll(from)
 	}
 }

@@ -1,16 +1,14 @@
 package sampling
 
 import (
-	"cmp"
 	"math/bits"
-	"math/rand/v2"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 const (
-	// proofs in a row are needed from peers that this router has sent to, since its NAT may let those in. One stranger is enough.
+	// proofs are needed from peers that this router has sent to, since its NAT may let those in. One stranger is enough.
 	proofs = 3
 	// proofEpochs without a stranger's probe call for a new check. A listed router gets about two an epoch.
 	proofEpochs = 4
@@ -80,7 +78,7 @@ func (s *Sampler) stepCheck(link func() wire.Address) {
 		return
 	}
 	if r.pending {
-		if r.misses = min(r.misses+1, slowestCheck); r.misses >= proofs || !s.Dialable() {
+		if r.misses = min(r.misses+1, slowestCheck); r.misses >= proofs {
 			r.score = 0
 		}
 	}
@@ -89,48 +87,17 @@ func (s *Sampler) stepCheck(link func() wire.Address) {
 	e.Send(via, &wire.Check{})
 }
 
-// Links lists a router's links, and whether strangers can reach each.
-type Links func(yield func(peer wire.Peer, dialable bool) bool)
-
-// OnCheck probes the router that a link names, or passes on the link's own request to another link.
-// A contact might be dead, and its silence would pass for the asker's NAT.
-func (s *Sampler) OnCheck(from wire.Peer, m *wire.Check, links Links) {
+// OnCheck probes the router that a link names, or passes on the link's own request to a third node.
+func (s *Sampler) OnCheck(from wire.Peer, m *wire.Check, link wire.Address) {
 	if m.Addr.Valid() {
 		s.probe(m.Addr, -1, wire.Probe{Checked: true})
 		return
 	}
-	var proved bool
-	var hidden, open, other draw
-	for link, dialable := range links {
-		switch {
-		case link.ID == from.ID:
-			proved = dialable
-		case dialable:
-			open.offer(s.env.Rand, link.Addr)
-		case int64(link.ID-from.ID) > 0: // two behind NAT that tried each other would open a way, so their ids let only one try
-			hidden.offer(s.env.Rand, link.Addr)
-		default:
-			other.offer(s.env.Rand, link.Addr)
-		}
+	i := s.contacts.draw(s.env.Rand, func(k contact) bool { return !silent(k) })
+	if i >= 0 && (link == from.Addr || s.env.Rand.IntN(len(s.contacts.all)+4) >= 4) {
+		link = s.contacts.address(i)
 	}
-	// A hidden router is nobody's contact, so the asker has never sent to it. But its line may be poor, which must cost no router its proof.
-	third := open.addr
-	if !proved {
-		third = cmp.Or(hidden.addr, open.addr, other.addr)
-	}
-	if !s.env.Send(third, &wire.Check{Addr: from.Addr}) && proved {
-		s.probe(from.Addr, -1, wire.Probe{Checked: true}) // the lack of a third disproves nothing
-	}
-}
-
-// draw is one of the addresses offered, each as likely as the others.
-type draw struct {
-	addr   wire.Address
-	offers int
-}
-
-func (d *draw) offer(r *rand.Rand, a wire.Address) {
-	if d.offers++; r.IntN(d.offers) == 0 {
-		d.addr = a
+	if link != from.Addr {
+		s.env.Send(link, &wire.Check{Addr: from.Addr})
 	}
 }

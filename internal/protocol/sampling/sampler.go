@@ -41,7 +41,6 @@ type Sampler struct {
 	self     wire.Address // once the node has heard itself
 	joining
 	reach  reach
-	called called
 	search search
 	survey survey
 	news   news
@@ -69,6 +68,9 @@ func New(e *env.Env, side Side, saved []wire.Contact, port uint16) Sampler {
 
 // SetSide updates what the Sampler knows of the node.
 func (s *Sampler) SetSide(side Side) {
+	if s.side.Usual == 0 && side.Usual > 0 && side.Usual <= MostContacts {
+		s.reach.misses, s.reach.checkAt = 0, s.env.Now // a check proves something from now on
+	}
 	s.side = side
 }
 
@@ -109,9 +111,10 @@ func (s *Sampler) ProbeRandom(count int, forHint bool) {
 }
 
 // OnProbe notes a probe from a peer, and begins the Welcome for it. links are those that strangers can reach.
-func (s *Sampler) OnProbe(from wire.Peer, m *wire.Probe, links []wire.Contact) wire.Welcome {
+func (s *Sampler) OnProbe(from wire.Peer, m *wire.Probe, linked bool, links []wire.Contact) wire.Welcome {
 	i := s.contacts.find(from.Addr)
-	s.reach.note(s.env.Now, m.Checked, !s.called.has(from.Addr, s.env.Now))
+	// A small mesh may have no stranger.
+	s.reach.note(s.env.Now, m.Checked && s.small(), !linked && !s.isSeed(from.Addr) && (i < 0 || s.contacts.all[i].state&isMet == 0))
 	// A router that probes many would crowd out the others, so a full table takes none on its own word.
 	if i >= 0 || m.Dialable && (len(s.contacts.all) < s.capacity()) {
 		s.heard(wire.Contact{Addr: from.Addr, Kin: m.Kin})
