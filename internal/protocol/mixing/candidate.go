@@ -27,6 +27,8 @@ const (
 	standInRounds = 5
 	idleHops      = 9
 	fanOut        = 3
+	// Under lingerShare of the last answer's routers, the mixing goes on until the lingerTime-th part of an epoch, with an offer every lingerHops.
+	lingerShare, lingerTime, lingerHops = 0.98, 9, 2
 )
 
 // lateness is how many rounds after the leader this mixer would issue a candidate, and how many mixers there seem to be.
@@ -70,6 +72,14 @@ func (m *Mixer) patience(depth uint8) int {
 	return rounds
 }
 
+// awaitsMissing reports whether the mixer's estimate misses so many routers that it waits for them. A legal line may need
+// several round trips of E/30 to get a record or a doubt through, above all if its mixer's is as slow. A calm pass does not wait for that.
+func (m *Mixer) awaitsMissing() bool {
+	token, before := m.token(m.lead), float64(m.memory.Count+m.memory.Joining)-float64(m.left)
+	short := m.balance.Weight()+m.balance.Joining() < token*min(lingerShare*before, before-0.5)
+	return short && m.elapsed() < m.env.Schedule.Part(lingerTime)
+}
+
 // issue ends the mixing with this mixer's estimate, if its moment has come.
 func (m *Mixer) issue() bool {
 	e, token := m.env, m.token(m.lead)
@@ -90,6 +100,10 @@ func (m *Mixer) issue() bool {
 	case m.rounds < max(leastRounds, 3*int(depth)/2)+lateness || m.waited <= lateness || e.Now-m.acceptedAt > 2*e.Hop(),
 		m.near < nearExchanges && m.rounds < 2*m.patience(depth),
 		m.calm < calmExchanges+2*lateness && m.rounds < m.patience(depth)+lateness:
+		return false
+	}
+	if m.lingering = m.awaitsMissing(); m.lingering {
+		m.rounds, m.roundAt = m.rounds-1, e.Now+lingerHops*m.hop()
 		return false
 	}
 	c := wire.Candidate{
@@ -125,6 +139,7 @@ func (m *Mixer) adopt(c *wire.Candidate, from wire.Address) bool {
 		return false
 	}
 	c.Result.Candidate = bytes.Clone(c.Result.Candidate)
+	m.lingering = false
 	m.roll, m.since = &rollCall{candidate: c, totals: totals, Seal: seal.Seal{Timetable: m.timetable(c)}}, nil
 	m.roll.freezeAt = m.env.Now + m.roll.Hop
 	// A mixer that has not been mixing stays out for an heir, who can.

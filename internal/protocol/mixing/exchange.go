@@ -53,6 +53,7 @@ type exchanges struct {
 	// strain tends to the share of mixers that had trouble while records were being handed in.
 	strain       float64
 	forgive      bool
+	lingering    bool // it would issue a candidate, but waits for the missing
 	attentive    bool // it was in touch while records were being handed in
 	silenceNoted bool
 	receiptsSent int
@@ -278,7 +279,7 @@ func (m *Mixer) onAccept(from wire.Peer, accept *wire.Swap) {
 	if m.unanswered = 0; n.queries == 0 && n.state != declined {
 		e.NoteTrip(e.Now - n.sentAt)
 	}
-	if n.state == setAside {
+	if n.state == setAside && !m.lingering {
 		m.roundAt = min(m.roundAt, max(n.sentAt+m.hop()/2, e.Now))
 	}
 	if accept.Empty {
