@@ -4,8 +4,9 @@
 //	holding.go   records are handed in, and copied to the executors
 //	exchange.go  mixers swap halves, and write each exchange in a ledger (ledger.go)
 //	candidate.go one mixer's estimate ends the mixing, if its side has found all of itself (side.go)
-//	rollcall.go  each mixer accounts for its balance and its lines
+//	rollcall.go  each mixer accounts for its balance and its lines, in the phases of phase.go
 //	executor.go  executors answer for the mixers that do not, and heir.go takes over what they held
+//	audit.go     their own executors make sure that those reports have got out
 //	result.go    the sealed bound makes a result, or calls for another attempt
 package mixing
 
