@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"cmp"
 	"slices"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
@@ -148,11 +149,20 @@ func (p *Presence) Stamped(r *wire.Result) *wire.Result {
 	return &stamped
 }
 
+// followsWinnerOf is for a router that started after the epoch, which can check only that its winner is still the last that a result knows of.
+func (p *Presence) followsWinnerOf(r *wire.Result) bool {
+	theirs := cmp.Or(r.After[1], r.After[0], r.Measure[wire.HistorySlots-1])
+	return cmp.Or(p.winners[p.slot%openSlots].rank, p.winners[(p.slot-1)%openSlots].rank).Tag() == theirs
+}
+
 // WasWith reports whether the node may serve a result: it was on that side, or asleep, or not yet started.
 // A cut that begins late in the epoch shows only in the slots after it, which are over before the result can cross.
 func (p *Presence) WasWith(r *wire.Result, counted bool) bool {
 	last := meshtime.EpochID(r.Memory.Epoch).LastSlot()
 	if p.forgot && p.since > p.env.Schedule.SlotStart(slotIn(last, beforeEpoch)) {
+		return false
+	}
+	if p.since > p.env.Schedule.SlotStart(last+1) && !p.followsWinnerOf(r) {
 		return false
 	}
 	agrees := func(until meshtime.Slot, theirs *wire.History) bool {
