@@ -64,6 +64,7 @@ The test of the second rule found a wrong count in 3 of 150 runs. A mixer that c
 | A list of under 16 contacts is written again when it lacks one and the count has settled, by itself | `stale-contacts-on-disk` | 3 of 700 wrong | 1, and that in `scope` |
 | A link's new address is kept from any packet | Two routers move 0.01 E apart | 5 of 100 | 0 |
 | A sample with under five live contacts is filled with silent ones | A joiner behind a cut loses its seed | 14 of 100 | 1 |
+| A router that has not joined probes whoever sends it a beat, by itself | `wiped-with-a-hidden-seed` and two like it | 40 of 315 | 0 |
 
 ## Hubs
 

@@ -107,6 +107,10 @@ func (n *Node) onBeat(from wire.Peer, m *wire.Beat) {
 	if m.Bye && m.Picked && n.presence.Linked(from.ID) {
 		n.noteLeave(from.ID, m)
 	}
+	// A link of the process before may be the only way in for a router whose disk was wiped, and whose seeds cannot be dialled.
+	if !n.sampler.Joined() && !n.presence.Linked(from.ID) {
+		n.sampler.Probe(from.Addr, wire.MaxSample)
+	}
 	n.presence.OnBeat(from, m)
 	if m.Bye || !n.presence.Linked(from.ID) {
 		return
