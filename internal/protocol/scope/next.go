@@ -96,6 +96,8 @@ func (m Memory) minorityAfter(c Census, from uint32) (of uint32, guessed bool) {
 		return m.MinorityOf, true
 	case !m.Guessed && underHalf(c.Count-min(c.Count, c.Newcomers), m.MinorityOf):
 		return m.MinorityOf, false
+	case underHalf(c.Count, m.Falls[0].Routers): // a larger fall may have taken its place, but not its Base
+		return m.Falls[0].Routers, false
 	case underHalf(c.Count, from):
 		return from, false
 	}

@@ -113,6 +113,7 @@ func TestNewcomersAreThoseBornSinceTheFall(t *testing.T) {
 		"a fall that is over":                {[]step{whole(60), whole(100).newcomer(40).repeat(5), whole(40)}, 5},
 		"joiners that the side has lost":     {[]step{whole(100).joining(200), whole(100).joining(200), whole(100)}, 1},
 		"a minority that grows, and falls":   {[]step{whole(100), whole(40), whole(900).newcomer(860).repeat(9), whole(400).newcomer(360)}, 0},
+		"a larger fall after a first":        {[]step{whole(100), whole(60).joining(50).repeat(9), whole(40)}, 0},
 		"the second fall outlasts the first": {[]step{whole(90).repeat(day / 2), whole(80).repeat(day/2 + 9)}, day / 2},
 	} {
 		m := play(was, c.steps...)
