@@ -105,6 +105,9 @@ func (n *Node) remember(m scope.Memory, counted bool) {
 	}
 	n.leaves = slices.DeleteFunc(n.leaves, func(l leave) bool { return l.missedIn < EpochID(m.Epoch) })
 	n.memory, n.included = m, n.included || counted
+	if next := &n.passes[(m.Epoch+1)&1]; counted && next.epoch == EpochID(m.Epoch+1) && next.mixer != nil {
+		next.mixer.Recall()
+	}
 	n.describeSide()
 }
 
