@@ -104,7 +104,7 @@ func (m Memory) minorityAfter(c Census, from uint32) (of uint32, guessed bool) {
 	return 0, false
 }
 
-// baseOf is the Base of the next memory. A fall is from an answer of an epoch before, or from the last one if that is older.
+// baseOf is the Base of the next memory. A fall is from an answer of an epoch before, or from the last one or the recent most if those are older.
 func (m Memory) baseOf(next Memory) int64 {
 	switch next.fellFrom() {
 	case 0:
@@ -112,7 +112,11 @@ func (m Memory) baseOf(next Memory) int64 {
 	case m.fellFrom():
 		return m.Base
 	}
-	return min(m.Epoch, next.Falls[0].Epoch-2)
+	base := min(m.Epoch, next.Falls[0].Epoch-2)
+	if fromMost := next.fellFrom() > max(m.Count, m.Before); fromMost && next.Most.Routers != 0 {
+		return min(base, next.Most.Epoch)
+	}
+	return base
 }
 
 func underHalf(count, of uint32) bool { return 2*uint64(count) < uint64(of) }

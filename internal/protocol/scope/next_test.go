@@ -114,6 +114,7 @@ func TestNewcomersAreThoseBornSinceTheFall(t *testing.T) {
 		"joiners that the side has lost":     {[]step{whole(100).joining(200), whole(100).joining(200), whole(100)}, 1},
 		"a minority that grows, and falls":   {[]step{whole(100), whole(40), whole(900).newcomer(860).repeat(9), whole(400).newcomer(360)}, 0},
 		"a larger fall after a first":        {[]step{whole(100), whole(60).joining(50).repeat(9), whole(40)}, 0},
+		"slowly to under half":               {[]step{whole(100), whole(99).repeat(9), whole(98).repeat(9), whole(49)}, 1},
 		"the second fall outlasts the first": {[]step{whole(90).repeat(day / 2), whole(80).repeat(day/2 + 9)}, day / 2},
 	} {
 		m := play(was, c.steps...)
