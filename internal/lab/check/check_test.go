@@ -174,3 +174,13 @@ func FuzzAnswer(f *testing.F) {
 		}
 	})
 }
+
+// Node 1 is blurred, and its loss is the mean of the others', so it adds nothing to their squared deviations.
+func TestABlurredValueAtTheMeanLeavesTheVarianceItsValue(t *testing.T) {
+	f := newFixture(100)
+	f.Stop(0, at(2.5))
+	f.Stop(1, at(3.01))
+	expectKind(t, "the right variance", f.grade(2, answerOf(3, Whole, f.without(0, 1))), "")
+	off := func(f *Field) { f.Variance = exact(f.Variance.Value * (1 - 1e-12)) }
+	expectKind(t, "one that is a little low", f.grade(2, answerOf(3, Whole, f.without(0, 1)).changeField("loss", off)), KindInconsistent)
+}

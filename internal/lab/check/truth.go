@@ -113,8 +113,9 @@ func (t *truth) of(f figure) interval {
 	case measureMean:
 		return t.mean(f.index, over).within(t.powerMean(f.index, 1, over))
 	default:
-		// Adding a value never lowers the sum of squared deviations.
-		spread := interval{t.sure.fields[f.index].deviations().low / over.high, t.all.fields[f.index].deviations().high / over.low}
+		// Adding a value never lowers the sum of squared deviations, though rounding may.
+		least := t.sure.fields[f.index].deviations().low
+		spread := interval{least / over.high, max(least, t.all.fields[f.index].deviations().high) / over.low}
 		mean, squares := t.powerMean(f.index, 1, over), t.powerMean(f.index, 2, over)
 		return spread.within(interval{squares.low - mean.high*mean.high, squares.high - mean.low*mean.low})
 	}
