@@ -95,7 +95,7 @@ func (v *view) lends(node int, at time.Duration) bool {
 }
 
 // bars reports whether a process that runs at a moment knew itself cut off from the view:
-// for a long spell of the epoch, while it was awake, or ever since it started.
+// for a long spell of the epoch, while it was awake, or by a long spell ever since it started.
 func (v *view) bars(node int, at time.Duration) bool {
 	l, life := &v.nodes[node], always
 	if r := l.runAt(at); r != nil {
@@ -110,7 +110,7 @@ func (v *view) bars(node int, at time.Duration) bool {
 	if keepsOut(v.window, awake, life) {
 		return true
 	}
-	sinceStart := func(s span) bool { return s.From < life.From && at < s.To-v.Slack }
+	sinceStart := func(s span) bool { return length(s) > v.shortAbsence() && s.From < life.From && at < s.To-v.Slack }
 	return life.From > v.From && (slices.ContainsFunc(v.apartFrom(node).certain, sinceStart) || slices.ContainsFunc(v.lineSpells(node), sinceStart))
 }
 

@@ -1,0 +1,19 @@
+package check
+
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/lab/cases"
+)
+
+// Behind a short cut a router may hold the others' answer, and one that starts beside it may get it from there.
+func TestARouterThatStartsBehindACutMayServeTheOthersAnswerOnlyIfTheCutIsShort(t *testing.T) {
+	healed := func(name string, at float64, broken cases.Promise) cases.Case {
+		return cases.Case{
+			Name: name, Nodes: 100, Broken: broken,
+			Faults:  []cases.Fault{{Do: cases.Cut, Nodes: sequence(0, 2), At: 2.9, Until: at}, {Do: cases.Crash, Nodes: []int{0}, At: 2.95, Until: 3.05}},
+			Replies: []cases.Reply{{By: 0, End: 3, Covers: sequence(2, 100), Scope: wholeWith(0)}},
+		}
+	}
+	try(t, []cases.Case{healed("a cut of 0.24", 3.14, ""), healed("a cut of 0.26", 3.16, cases.Numbers)})
+}
