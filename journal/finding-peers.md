@@ -20,6 +20,7 @@ It must also have asked 160 times, or 640 if packets still come unasked, and it 
 | `lines-turn-lossy`: wrong | 8 of 100 | 0 of 100 | 0 of 42, from 3 |
 | `restart-behind-a-one-way-cut`: slow | 100 of 100 | 4 of 100 | 0 of 105, from 105 |
 
+The slow runs that remained, 9 of 300, came from a request to check a router's reach, which crosses a one-way cut and passed for a reply. There are now none in 300.
 The cost: a last survivor first answers for the third id after its peers have gone, and behind a one-way cut for the fourth.
 
 ## A wrong clock among a few

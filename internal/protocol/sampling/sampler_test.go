@@ -42,6 +42,7 @@ func TestARouterIsAloneOnlyInAnEpochWithoutAReply(t *testing.T) {
 		"a beat that has heard it":     {&wire.Beat{HeardYou: true}, during, heardProbes, false},
 		"a beat across a one-way cut":  {&wire.Beat{}, during, heardProbes, true},
 		"a probe across a one-way cut": {&wire.Probe{}, during, heardProbes, true},
+		"a check across a one-way cut": {&wire.Check{}, during, heardProbes, true},
 		"a probe over a bad line":      {&wire.Probe{}, during, heardProbes - 1, false},
 	} {
 		s := samplerOf(Side{Size: 11, Usual: 11}, 10)

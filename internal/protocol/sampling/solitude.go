@@ -34,7 +34,7 @@ func (s *Sampler) Heard(m wire.Message) {
 // mayBeReply leaves out only what keeps coming across a one-way cut.
 func mayBeReply(m wire.Message) bool {
 	switch m := m.(type) {
-	case *wire.Probe:
+	case *wire.Probe, *wire.Check:
 		return false
 	case *wire.Beat:
 		return m.HeardYou
