@@ -78,6 +78,9 @@ func printSwarm(w io.Writer, s *swarm.Summary, examples int, replayOptions strin
 		s.Scenarios, s.EpochsChecked, s.AnswersChecked, s.Wrong, 100*s.AnsweredShare)
 	fmt.Fprintf(w, "%d answers had only the weaker check; %d of %d node-epochs were in large meshes\n", s.WeaklyChecked, s.LargeNodeEpochs, s.NodeEpochs)
 	fmt.Fprintf(w, "ids refused for no fault: %d of %d on even lines, %d of %d on uneven ones\n", s.Even.Unexplained, s.Even.IDs, s.Uneven.Unexplained, s.Uneven.IDs)
+	if s.TooSlow.Scenarios > 0 {
+		fmt.Fprintln(w, s.TooSlow)
+	}
 	if s.Odd.Pairs > 0 {
 		fmt.Fprintln(w, s.Odd)
 	}

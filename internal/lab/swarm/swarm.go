@@ -56,6 +56,8 @@ type Summary struct {
 	Even   Refusals `json:"even"`
 	Uneven Refusals `json:"uneven"`
 	Odd    OddCost  `json:"odd_routers"`
+	// TooSlow takes the place of Even and Uneven for lines that are too slow for the epoch.
+	TooSlow TooSlow `json:"too_slow"`
 	// AnsweredShare is taken over all pairs of a node and an epoch, in the thick of the faults too.
 	AnsweredShare float64                  `json:"answered_share"`
 	Failures      map[check.Kind]*Failures `json:"failures"`
@@ -85,6 +87,8 @@ type outcome struct {
 	odd      OddCost
 	kind     check.Kind
 	detail   string
+	// tooSlow is set if its lines are, and short if it would otherwise have failed for want of answers.
+	tooSlow, short bool
 }
 
 // Run simulates the swarm. If the context ends first, it returns the summary so far with the error.
@@ -171,26 +175,36 @@ func (o Options) play(ctx context.Context, f scenario.File) (outcome, error) {
 		return outcome{kind: KindPanic, detail: p.Cause}, nil
 	}
 	if err == nil {
-		result.grade(f)
+		result.grade(f, o.Epoch)
 	}
 	return result, err
 }
 
 // grade keeps the gravest way in which a scenario failed.
-func (o *outcome) grade(f scenario.File) {
+func (o *outcome) grade(f scenario.File, epoch time.Duration) {
+	o.tooSlow = tooSlow(f, epoch)
 	fail := func(kind check.Kind, detail string) {
 		if o.kind == "" && detail != "" {
 			o.kind, o.detail = kind, detail
 		}
 	}
-	if finding, found := o.Gravest(); found {
+	lack := func(kind check.Kind, detail string) {
+		if !o.tooSlow {
+			fail(kind, detail)
+		} else if detail != "" {
+			o.short = true
+		}
+	}
+	if finding, found := o.Gravest(); found && finding.Kind == check.KindUnrecovered {
+		lack(finding.Kind, finding.String())
+	} else if found {
 		fail(finding.Kind, finding.String())
 	}
 	var ends []float64
 	if o.refusals, ends = unexplainedRefusals(f, o.Epochs); o.refusals.tooMany() {
-		fail(KindRefused, fmt.Sprintf("the majority refused the epochs that end at %v, beyond what the faults may cost", ends))
+		lack(KindRefused, fmt.Sprintf("the majority refused the epochs that end at %v, beyond what the faults may cost", ends))
 	}
-	fail(KindSlowMinority, slowMinority(f, o.Epochs))
+	lack(KindSlowMinority, slowMinority(f, o.Epochs))
 	fail(KindWithheld, o.odd.excess())
 }
 
@@ -220,9 +234,12 @@ func (s *Summary) add(f scenario.File, result outcome) {
 	if s.NodeEpochs += f.Nodes * result.EpochsChecked; f.Nodes >= large {
 		s.LargeNodeEpochs += f.Nodes * result.EpochsChecked
 	}
-	if s.Odd.add(result.odd); f.Uneven() {
+	switch s.Odd.add(result.odd); {
+	case result.tooSlow:
+		s.TooSlow.add(result)
+	case f.Uneven():
 		s.Uneven.add(result.refusals)
-	} else {
+	default:
 		s.Even.add(result.refusals)
 	}
 	for _, epoch := range result.Epochs {
