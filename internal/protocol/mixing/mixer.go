@@ -111,7 +111,7 @@ func (m *Mixer) open() bool {
 	}
 	m.revision, m.memory = m.node.Revision(m.epoch), m.node.Memory()
 	// Another mixer may have been lucky, and would take silence for proof.
-	if len(m.executors) > 0 && m.presence.SawLoss(m.epoch) || m.wentDark() {
+	if m.presence.SawLoss(m.epoch) || m.wentDark() {
 		m.strain = 1
 	}
 	m.layout, m.basis = tally.LayoutOf(m.revision.Questions), Basis(&measure, m.revision)

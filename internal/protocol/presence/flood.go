@@ -166,8 +166,8 @@ func (p *Presence) Advance(to meshtime.Slot) {
 
 func (p *Presence) closeSlot() {
 	w := &p.winners[p.slot%openSlots]
-	if w.rank == 0 || p.company&1 == 0 && p.unheardByALink() {
-		p.record(p.slot, p.candidacy())
+	if w.rank == 0 || p.company&1 == 0 && p.unheardByALink(false) {
+		p.record(p.slot, p.candidacy(false))
 	}
 	p.reviewEvidence()
 	p.blemish -= min(p.blemish, 1)
@@ -260,10 +260,10 @@ func (p *Presence) rank() wire.Rank {
 	return r
 }
 
-// candidacy is the node's own rank and history for the present slot.
-func (p *Presence) candidacy() winner {
+// candidacy is the node's own rank and history for the present slot, to flood or only to keep.
+func (p *Presence) candidacy(flooding bool) winner {
 	w := winner{p.rank(), p.History(p.slot)}
-	if w.rank&challenger != 0 && p.unheardByALink() {
+	if w.rank&challenger != 0 && p.unheardByALink(flooding) {
 		w.rank = w.rank&^twoWay | wire.Rank(oneWay)
 	}
 	w.history[wire.HistorySlots-1] = w.rank.Tag()
@@ -288,10 +288,10 @@ func (p *Presence) record(slot meshtime.Slot, w winner) {
 // Step floods the node's own rank if that is due, and asks the links that it has not heard.
 func (p *Presence) Step() {
 	e, w := p.env, &p.winners[p.slot%openSlots]
-	if (w.rank == 0 || w.rank&challenger != 0) && (!p.stood || w.rank&twoWay != 0 && p.unheardByALink()) && e.Due(p.standAt) {
+	if (w.rank == 0 || w.rank&challenger != 0) && (!p.stood || w.rank&twoWay != 0 && p.unheardByALink(true)) && e.Due(p.standAt) {
 		// A winner that is held back gives way to any that is held back less.
 		p.stood = true
-		if own := p.candidacy(); w.rank == 0 || own.rank&^lotMask < w.rank&^lotMask {
+		if own := p.candidacy(true); w.rank == 0 || own.rank&^lotMask < w.rank&^lotMask {
 			p.spread(p.slot, own)
 		}
 	}
@@ -398,7 +398,7 @@ func (p *Presence) OnBeat(from wire.Peer, m *wire.Beat) {
 	slot, told := p.slot-meshtime.Slot(age)-meshtime.Slot(m.Back), false
 	// A beat that is two slots late may be a copy of one that a cut had stopped, and one for an earlier slot may cross a cut that has healed.
 	fresh := age <= 1 && slot > p.slot-openSlots && l.heard>>(p.slot-slot)&1 != 0
-	if m.HeardYou && fresh && p.winnerOf(slot) != frozen {
+	if m.HeardYou && fresh && p.winnerOf(slot) != frozen && (m.Back == 0 || p.Shared(slot) != 0) {
 		if m.Back == 0 {
 			p.company |= 1 << age
 		}

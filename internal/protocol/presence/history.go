@@ -177,6 +177,9 @@ func (p *Presence) WasWith(r *wire.Result, counted bool) bool {
 		}
 		return agree(&own, theirs, excused)
 	}
+	if own := p.History(last); !counted && beganApart(&own, &r.Measure) {
+		return false
+	}
 	var later wire.History
 	after := later[copy(later[:], r.Measure[len(r.After):]):]
 	for i, tag := range r.After {

@@ -131,7 +131,7 @@ func (p *Presence) add(peer wire.Peer) *link {
 // Pick makes a link of a peer that has just answered a probe. The oldest is given up once it is no longer needed.
 func (p *Presence) Pick(peer wire.Peer, dialable bool) {
 	if l := p.add(peer); l != nil && (!l.picked || !l.proven) {
-		l.picked, l.dialable, l.heard, l.asks = true, dialable, l.heard|1, 0
+		l.picked, l.dialable, l.heard, l.asks = true, dialable, l.heard|1<<p.spell.replyAge, 0 // the reply may be a replay
 		p.beat(l, p.slot, true)
 		p.callAt = max(p.callAt, p.env.Now+p.env.Patience())
 	}
@@ -259,15 +259,15 @@ func (p *Presence) Secure() bool {
 }
 
 // unheardByALink reports whether a peer keeps saying that it does not hear this node, and loss does not explain it.
-// In a large mesh loss would do so for somebody in every election, so a node that has company to tell needs better evidence.
-func (p *Presence) unheardByALink() bool {
-	deaf, telling := 0, p.Size < fewToNotice && !p.Crowded || p.company&1 == 0
+// In a large mesh loss would do so for somebody in every election, so a node that is to flood it needs better evidence.
+func (p *Presence) unheardByALink(flooding bool) bool {
+	deaf, telling := 0, !flooding || p.Size < fewToNotice && !p.Crowded
 	for i := range p.links {
 		if l := &p.links[i]; !l.proven && l.unheard > suspectAfter {
 			deaf, telling = deaf+1, telling || p.beyondLoss(l)
 		}
 	}
-	return deaf > 0 && (telling || deaf >= 2 && 2*deaf >= len(p.links))
+	return deaf > 0 && (telling || deaf >= 2 && 2*deaf >= len(p.links) && !p.Lossy())
 }
 
 // beyondLoss reports whether a link has had no blackout, and lines at both ends that are no worse than the others.

@@ -26,6 +26,8 @@ type spell struct {
 	// metAt is when the first reply came.
 	metAt  time.Duration
 	checks int
+	// replyAge is how many slots ago the probe was sent whose reply came last.
+	replyAge meshtime.Slot
 	// answered has bit i set if a probe that was sent i slots ago has had its reply, and brief if that slot was the second of a spell of under E/4.
 	answered, brief uint32
 }
@@ -48,6 +50,7 @@ func (p *Presence) Answered(sentAt time.Duration) (overtaken bool) {
 	p.spell.provedAt = max(p.spell.provedAt, sentAt)
 	age := max(p.slot-p.env.Schedule.SlotAt(p.env.Clock.At(sentAt)), 0)
 	p.spell.answered, p.seeking.replied = p.spell.answered|1<<age, p.seeking.replied|1<<age
+	p.spell.replyAge = age
 	p.noteReply(sentAt)
 	return overtaken
 }

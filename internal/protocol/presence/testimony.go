@@ -14,6 +14,8 @@ const (
 	poorTrips, promptTrip = 6, 20
 	// Fewer than vainAsks prove nothing by their silence.
 	vainAsks = 12
+	// A process that has met nobody yet may hold only dead contacts, so it takes searchAsks.
+	searchAsks = 128
 )
 
 // evidence is what a node saw in one slot, besides its winner.
@@ -23,6 +25,8 @@ type evidence struct {
 	asked, replied uint8
 	// links counts those that it had from the slot before, and clean those of them that worked at the first try.
 	links, clean uint8
+	// heard is set if any beat came.
+	heard bool
 }
 
 func (v *evidence) inVain() bool {
@@ -43,6 +47,7 @@ func (p *Presence) reviewEvidence() {
 		if p.company&1 == 0 {
 			asked += int(l.asks)
 		}
+		v.heard = v.heard || l.late != 0
 		if l.since < p.slot {
 			v.links++
 		}
@@ -68,29 +73,39 @@ func (p *Presence) Testimony(e meshtime.EpochID, mixing bool) wire.History {
 	own := p.History(e.LastSlot())
 	measure, _ := p.Measure(e)
 	measured := mixing || p.Shared(e.LastSlot()-1) != 0
+	// A line that is poor only before the epoch is in no blur, so there only a complete silence shows anything.
+	first := slotIn(e.LastSlot(), 0)
+	beganSilent := !p.evidenceOf(first).heard && !p.evidenceOf(first+1).heard
 	for i, tag := range own {
 		slot, mark := slotIn(e.LastSlot(), i), tag&oneWay
 		if slot <= p.slot && p.spell.answered>>(p.slot-slot)&1 != 0 {
 			mark = 0 // no cut has covered a slot in which a probe was answered
 		}
+		vain := p.askedInVain(slot) && (i >= beforeEpoch || beganSilent)
 		switch {
 		case tag == 0 && p.Forgot(e) && i < wire.HistorySlots-1:
 			own[i] = lone
 		case tag <= frozen:
 		case p.Shared(slot) != 0:
-			if p.inOffice>>(p.slot-slot)&1 == 0 && !p.evidenceOf(slot).inVain() {
+			if p.inOffice>>(p.slot-slot)&1 == 0 && !vain {
 				own[i] &^= firm
 			}
 		case slot == p.slot && !mixing && mark == 0:
 			own[i] = 0 // a hand-in that gets through is company enough
 		case measured && tag == measure[i]: // the node is the measure
-		case p.evidenceOf(slot).inVain():
+		case vain:
 			own[i] = dark | mark
 		default:
 			own[i] = lone | mark
 		}
 	}
 	return own
+}
+
+func (p *Presence) askedInVain(slot meshtime.Slot) bool {
+	v, e := p.evidenceOf(slot), p.env
+	met := p.spell.metAt != 0 && e.Schedule.SlotAt(e.Clock.At(p.spell.metAt)) < slot
+	return v.inVain() && (met || v.asked >= searchAsks)
 }
 
 // Forgot reports whether the node may have been in the mesh for all of an epoch, but lost its history of that when its clock leapt.
@@ -131,15 +146,14 @@ func (p *Presence) lossUntil(slot meshtime.Slot, spare int) bool {
 	return 3*(int(a.clean)+int(b.clean)) < int(a.links)+int(b.links)-2*spare
 }
 
-// SawLoss reports whether the node has seen loss in two slots running of an epoch's history.
+// SawLoss reports whether the node has seen loss in two slots running of an epoch's history, or is calling in vain in the present one.
 // One that has been alone throughout or whose line is always lossy saw nothing, and one link that falls silent has as likely stopped.
 func (p *Presence) SawLoss(e meshtime.EpochID) bool {
+	saw := p.company&1 == 0 && p.calls >= maxAsks && len(p.links) > 1
 	for slot := slotIn(e.LastSlot(), 1); slot < p.slot; slot++ {
-		if p.lossUntil(slot, 1) {
-			return !p.solitary(e) && p.line.loss < weakLoss
-		}
+		saw = saw || p.lossUntil(slot, 1)
 	}
-	return false
+	return saw && !p.solitary(e) && p.line.loss < weakLoss
 }
 
 // solitary reports whether the node has had no company since an epoch's history began.

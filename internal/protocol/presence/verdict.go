@@ -53,6 +53,9 @@ func Judge(own, measure *wire.History, h Hearing) Verdict {
 	const last = wire.HistorySlots - 1
 	endedApart := h.Late && straysIn(last, own[last], measure[last])
 	if agree(own, measure, 0) && !endedApart {
+		if beganApart(own, measure) {
+			return Doubt
+		}
 		return In
 	}
 	for i := range own {
@@ -77,9 +80,19 @@ func agree(own, measure *wire.History, excused Slots) bool {
 		if strays && (strayed || marked) {
 			return false
 		}
-		strayed = strays || own[i] == 0 // a router that begins apart cannot know how long that cut has lasted
+		strayed = strays
 	}
 	return true
+}
+
+// beganApart reports whether a router strayed in the first slot in which both it and the measure ran. Neither knows how long that cut had lasted.
+func beganApart(own, measure *wire.History) bool {
+	for i := range own {
+		if own[i] != 0 && measure[i] != 0 {
+			return i > 0 && straysIn(i, own[i], measure[i])
+		}
+	}
+	return false
 }
 
 func straysIn(slot int, own, measure wire.Tag) bool {

@@ -55,7 +55,7 @@ func TestJudge(t *testing.T) {
 		{"a long pause, whatever befell the mesh", calm, "aaazzaaaaaaaaa", 0b11000, Out},
 		{"a pause shared with the winner", "aaazzaaaaaaaaa", "aaazzaaaaaaaaa", 0, Out},
 		{"a blackout that outlasts the mesh's loss", calm, "aaaa---aaaaaaa", 0b110000, Out},
-		{"a start on another side", calm, "..baaaaaaaaaaa", 0, Out},
+		{"a start on another side", calm, ".bbaaaaaaaaaaa", 0, Out},
 
 		{"an election that did not reach all", calm, "aaaaaBBaaaaaaa", 0, Doubt},
 		{"slow to find new links", calm, "aaaaa~~aaaaaaa", 0, Doubt},
@@ -64,6 +64,8 @@ func TestJudge(t *testing.T) {
 		{"another winner while the mesh was swamped", calm, "aaaabbaaaaaaaa", 0b110000, Doubt},
 		{"silence while the others slept", "aaazzaaaaaaaaa", "aaa--aaaaaaaaa", 0, Doubt},
 		{"a pause that ended too early to be a blur", calm, "z~aaaaaaaaaaaa", 0, Doubt},
+		{"a start beside a short cut", calm, "..baaaaaaaaaaa", 0, Doubt},
+		{"a measure that began apart", ".aaaaaaaaaaaaa", "bbaaaaaaaaaaaa", 0, Doubt},
 		{"a slow start", calm, "..~aaaaaaaaaaa", 0, Doubt},
 	} {
 		router, measure := history(c.router), history(c.measure)
