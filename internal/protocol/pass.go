@@ -308,7 +308,9 @@ func (n *Node) inPass(p *pass, from wire.Peer, message wire.InPass) {
 	case *wire.Doubt:
 		if p.mixer == nil && !m.Relayed {
 			m.Relayed = true
-			n.env.Send(p.hintFor(from.Addr).Addr, m)
+			for range p.client.Copies() {
+				n.env.Send(p.hintFor(from.Addr).Addr, m)
+			}
 		}
 	}
 	if p.mixer != nil {

@@ -40,8 +40,8 @@ const (
 	slowTrip = 18
 	// doubtRounds of a doubt go to those who answered, and withdrawRounds take it back.
 	doubtRounds, withdrawRounds = 3, 3
-	// With lossyWithdrawals in each round, a line that loses 60% leaves a doubt standing once in 500 times.
-	lossyWithdrawals = 4
+	// With lossyCopies in each round, a line that loses 60% leaves a doubt standing once in 500 times.
+	lossyCopies = 4
 	// A mixer that is silent for reserveTries is given up. One on another side is too, but only otherSides times if it has no winner or floods come late.
 	reserveTries, otherSides = 2, 3
 	// A slow line reserves up to the headStart-th part of an epoch early.
@@ -102,10 +102,11 @@ type Client struct {
 	// heldUp is set by a reply so slow that the line may be in a blur.
 	heldUp bool
 	// doubters are those who were given the doubt.
-	doubters    []wire.Address
-	forewarned  bool
-	withdrawals uint8
-	withdrawAt  time.Duration
+	doubters []wire.Address
+	// forewarned is set once it has been given early, and failed once for good reason.
+	forewarned, failed bool
+	withdrawals        uint8
+	withdrawAt         time.Duration
 }
 
 // New is the Client for an epoch's pass. before is that of the pass before.

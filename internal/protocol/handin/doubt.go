@@ -9,18 +9,22 @@ import (
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
+// Copies is how often to send a doubt over this router's line, since none is acknowledged.
+func (c *Client) Copies() int {
+	if c.lossy {
+		return lossyCopies
+	}
+	return 1
+}
+
 // withdraw takes a doubt back once the record is held. One that stood would cost a small mesh its answer.
 func (c *Client) withdraw(e *env.Env) {
 	if !c.held || !c.answered || len(c.doubters) == 0 || c.withdrawals == withdrawRounds || !e.Every(&c.withdrawAt, 3*e.Hop()) {
 		return
 	}
 	c.withdrawals++
-	copies := 1
-	if c.lossy {
-		copies = lossyWithdrawals
-	}
-	for _, to := range slices.Repeat(c.doubters, copies) {
-		e.SendUnrationed(to, &wire.Doubt{Epoch: wire.Epoch(c.epoch), Withdrawn: true, Revision: c.revision, Record: *c.record})
+	for _, to := range slices.Repeat(c.doubters, c.Copies()) {
+		e.SendUnrationed(to, &wire.Doubt{Epoch: wire.Epoch(c.epoch), Withdrawn: true, Early: !c.failed, Revision: c.revision, Record: *c.record})
 	}
 }
 
@@ -99,10 +103,13 @@ func (c *Client) raiseDoubt(p Parts) {
 		if len(c.doubters) == 0 {
 			c.reserves = min(c.reserves, c.mostReserves/2)
 		}
+		c.failed = true
 		m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Revision: c.revision, Record: *c.record}
 		for range 2 {
 			to := witnesses[len(c.doubters)%len(witnesses)]
-			p.Env.SendUnrationed(to, &m)
+			for range c.Copies() {
+				p.Env.SendUnrationed(to, &m)
+			}
 			c.doubters = append(c.doubters, to)
 		}
 	}

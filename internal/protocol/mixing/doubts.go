@@ -11,12 +11,12 @@ import (
 // More than maxDoubts at one mixer leave no bound.
 const maxDoubts = 512
 
-// onDoubt takes a doubt of this mixer's own. The executors get it at once, so that it outlasts the mixer. A router gives its own doubt to several mixers itself.
+// onDoubt takes a doubt. The executors get it at once, so that it outlasts the mixer. An early one has gone to several already.
 func (m *Mixer) onDoubt(d *wire.Doubt) {
-	if !m.keepDoubt(d) {
+	if !m.keepDoubt(d) || d.Copy || d.Early {
 		return
 	}
-	d.Epoch, d.Relayed = wire.Epoch(m.epoch), true
+	d.Epoch, d.Relayed, d.Copy = wire.Epoch(m.epoch), true, true
 	for _, addr := range m.executors {
 		m.env.Send(addr, d)
 	}

@@ -267,7 +267,7 @@ func (m *Mixer) Receive(from wire.Peer, message wire.InPass) {
 		}
 	case *wire.Doubt:
 		if m.open() && !m.over {
-			m.keepDoubt(message)
+			m.onDoubt(message)
 		}
 	case wire.AmongMixers:
 		if m.open() && m.agrees(message.Header()) && m.keepUp(from, message) {

@@ -196,6 +196,8 @@ type Doubt struct {
 	Epoch
 	// Relayed says that it is meant for the receiver, as a mixer. Withdrawn says that the record has turned out to be in the pass.
 	Relayed, Withdrawn bool
+	// Copy says that it comes from a mixer to its executor.
+	Copy bool
 	// Early says that the router has not failed to hand in, but fears that it may be late.
 	Early    bool
 	Revision uint16
@@ -204,7 +206,7 @@ type Doubt struct {
 
 func (m *Doubt) code(c *codec) {
 	fixed(c, &m.Epoch, 2)
-	flags(c, &m.Relayed, &m.Withdrawn, &m.Early)
+	flags(c, &m.Relayed, &m.Withdrawn, &m.Early, &m.Copy)
 	fixed(c, &m.Revision, 2)
 	m.Record.code(c)
 }
