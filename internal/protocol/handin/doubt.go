@@ -34,7 +34,7 @@ func (c *Client) withdraw(e *env.Env) {
 func (c *Client) forewarn(p Parts) {
 	e := p.Env
 	slow := c.slow || e.Rationed() || c.tight && p.Presence.Fault() != ""
-	if c.forewarned || !slow || c.record == nil || c.basis == 0 || c.held || c.lossy || p.Presence.Holds() || c.Mixer.ID == e.ID {
+	if c.forewarned || !slow || c.record == nil || c.basis == 0 || c.held || c.lossy || c.poor(p) || c.Mixer.ID == e.ID {
 		return
 	}
 	c.forewarned = true
@@ -58,6 +58,9 @@ func (c *Client) Doubted() bool {
 
 // OnWelcome notes a reply to a probe of the router's own line.
 func (c *Client) OnWelcome(e *env.Env, from wire.Address, nonce uint64, trip time.Duration) {
+	if c.lateness--; trip > e.Schedule.Part(15) {
+		c.lateness += 2
+	}
 	switch {
 	case nonce == c.ping && len(c.pongs) < pongs:
 		c.pongs = append(c.pongs, from)

@@ -20,6 +20,8 @@ type loss struct {
 	asked, replied []wire.Address
 	// sent and lost sum up the earlier passes.
 	sent, lost float32
+	// lateness counts the replies to probes that have taken over E/15, less those that have not.
+	lateness float32
 	// before is the last pass's Client, until this one has read it.
 	before *Client
 	// hasty is set while many copies are sent at once.
@@ -41,14 +43,18 @@ func count(addresses []wire.Address, one wire.Address) (n float32) {
 	return n
 }
 
+// poor reports whether the line holds packets for over E/30, which is a blur.
+func (c *Client) poor(p Parts) bool { return p.Presence.Holds() || c.lateness > 0 }
+
 // noteLoss decides how many copies to send. By E/30 after the pass's start, a line that is in no blur has had a reply unless it loses packets.
 func (c *Client) noteLoss(p Parts) {
 	if b := c.before; b != nil {
+		c.lateness = b.lateness * lossMemory
 		sent := count(b.asked, b.Mixer.Addr)
 		c.sent, c.lost, c.before = lossMemory*b.sent+sent, lossMemory*b.lost+max(sent-count(b.replied, b.Mixer.Addr), 0), nil
 	}
 	losing := c.lost > max(leastLost, lostShare*c.sent) || c.record != nil && c.overdue(p.Env)
 	ownQueue := (c.tight || p.Env.Congested()) && p.Presence.Fault() != "" && !p.Presence.Recovering(c.epoch)
-	c.hasty = losing && ownQueue && !p.Presence.Holds()
+	c.hasty = losing && ownQueue && !c.poor(p)
 	c.lossy = c.hasty || p.Presence.Lossy()
 }

@@ -64,7 +64,7 @@ type Mixer struct {
 	wards     []*ward
 	legacy    legacy
 	withdrawn []wire.NodeID
-	doubts    []wire.Record
+	doubts    []doubt
 	ledger
 	exchanges
 
