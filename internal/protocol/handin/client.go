@@ -46,6 +46,8 @@ const (
 	reserveTries, otherSides = 2, 3
 	// A slow line reserves up to the headStart-th part of an epoch early.
 	headStart = 25
+	// An overdraft of packets pays for a reservation, an invitation and the record twice over, one in each overdraftGap-th part of an epoch.
+	overdraft, overdraftGap = 8, 80
 	// After an overload there may be no mixer at all, and a full search for one would bring the overload back.
 	maxReserves, easedReserves = 40, 8
 )
@@ -90,6 +92,7 @@ type Client struct {
 	invited      uint8
 	receipts     uint8 // a bit for each executor that holds the record
 	done, resent bool
+	overdrawn    uint8
 	// silent counts the rounds in a row in which no packet has come, and dark is set once they have been too many.
 	silent    uint8
 	dark      bool
@@ -174,6 +177,9 @@ func (c *Client) Step(p Parts) {
 	}
 	if c.record != nil && !c.done && !c.answered && (c.invited == 0 || c.rounds > 2) {
 		c.raiseDoubt(p)
+	}
+	if e.Muzzled() && c.record != nil {
+		c.dueAt = max(c.dueAt, e.Now+e.Schedule.Part(overdraftGap)) // or the rounds would run out with nothing sent
 	}
 	e.Due(c.dueAt)
 }
@@ -268,6 +274,15 @@ func (c *Client) OnReservation(p Parts, from wire.Peer, m *wire.Reservation) {
 	}
 }
 
+// send goes beyond the rations a few times in a pass. Those are for a queue that all share, and a router may be wrong about that.
+func (c *Client) send(e *env.Env, to wire.Address, m wire.Message) bool {
+	if c.record != nil && c.overdrawn < overdraft && e.Muzzled() && to.Valid() {
+		c.overdrawn++
+		return e.SendUnrationed(to, m)
+	}
+	return e.Send(to, m)
+}
+
 // member is the address of the mixer, for 0, or of an executor.
 func (c *Client) member(i int) wire.Address {
 	if i == 0 {
@@ -291,13 +306,15 @@ func (c *Client) knock(e *env.Env) {
 	count := c.burst(e, c.knocks)
 	c.dueAt += c.slack(e, count)
 	for range count {
-		e.Send(c.member(c.next()), &wire.Invitation{Epoch: wire.Epoch(c.epoch), Ask: true})
+		c.send(e, c.member(c.next()), &wire.Invitation{Epoch: wire.Epoch(c.epoch), Ask: true})
 	}
 }
 
 // burst is how many packets go out in a round of retries.
 func (c *Client) burst(e *env.Env, round uint8) int {
 	switch {
+	case e.Muzzled():
+		return 1
 	case c.pings >= 4 && 3*len(c.pongs) >= 2*c.pings && !c.lossy:
 		return 1 // the line is clean, so the mixers are busy or gone, and a doubt will follow
 	case c.hasty:
@@ -374,10 +391,6 @@ func (c *Client) handIn(p Parts) {
 	if c.dueAt += c.slack(e, copies); c.rounds == 1 && !c.hasty {
 		c.dueAt = e.Now + receiptHops*e.Hop()
 	}
-	send := e.Send
-	if c.rounds == 1 {
-		send = e.SendUnrationed // reserving may have used up the ration
-	}
 	for n := range copies {
 		member := 0
 		if c.rounds > 2 && (!c.hasty || n%2 == 1) {
@@ -389,9 +402,9 @@ func (c *Client) handIn(p Parts) {
 		}
 		if member == 0 {
 			m.Ward = 0
-			send(c.Mixer.Addr, &m)
+			c.send(e, c.Mixer.Addr, &m)
 		} else if m.Ward = c.Mixer.ID; c.receipts>>(member-1)&1 == 0 {
-			send(c.member(member), &m)
+			c.send(e, c.member(member), &m)
 		}
 	}
 }

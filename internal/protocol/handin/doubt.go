@@ -34,13 +34,16 @@ func (c *Client) withdraw(e *env.Env) {
 func (c *Client) forewarn(p Parts) {
 	e := p.Env
 	slow := c.slow || e.Rationed() || c.tight && p.Presence.Fault() != ""
-	if c.forewarned || !slow || c.record == nil || c.basis == 0 || c.held || c.lossy || c.poor(p) || c.Mixer.ID == e.ID {
+	if c.forewarned || !slow || c.record == nil || c.basis == 0 || c.held || c.lossy || c.poor(p) {
 		return
 	}
 	c.forewarned = true
 	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Relayed: c.Mixer.ID != 0, Early: true, Revision: c.revision, Record: *c.record}
 	to := append([]wire.Address{c.Mixer.Addr}, c.executors[:min(len(c.executors), 1)]...)
-	if c.Mixer.ID == 0 {
+	switch c.Mixer.ID {
+	case e.ID:
+		to = c.executors
+	case 0:
 		to = []wire.Address{c.Hints.Nearest, p.Presence.RandomLink(), p.Presence.RandomLink()}
 		c.doubters = append(c.doubters, to...)
 	}

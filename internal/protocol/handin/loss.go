@@ -28,9 +28,9 @@ type loss struct {
 	hasty bool
 }
 
-func (l *loss) sendCounted(e *env.Env, to wire.Address, m *wire.Reserve) {
-	if e.Send(to, m) {
-		l.asked = append(l.asked, to)
+func (c *Client) sendCounted(e *env.Env, to wire.Address, m *wire.Reserve) {
+	if c.send(e, to, m) {
+		c.asked = append(c.asked, to)
 	}
 }
 
