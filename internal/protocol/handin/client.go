@@ -46,8 +46,8 @@ const (
 	reserveTries, otherSides = 2, 3
 	// A slow line reserves up to the headStart-th part of an epoch early.
 	headStart = 25
-	// An overdraft of packets pays for a reservation, an invitation and the record twice over, one in each overdraftGap-th part of an epoch.
-	overdraft, overdraftGap = 8, 80
+	// An overdraft of packets pays for a reservation and an invitation, and another for the record, one in each overdraftGap-th part of an epoch.
+	overdraft, overdraftGap = 4, 80
 	// After an overload there may be no mixer at all, and a full search for one would bring the overload back.
 	maxReserves, easedReserves = 40, 8
 )
@@ -92,7 +92,9 @@ type Client struct {
 	invited      uint8
 	receipts     uint8 // a bit for each executor that holds the record
 	done, resent bool
-	overdrawn    uint8
+	// out is set once a mixer has found it out by proof.
+	out       bool
+	overdrawn uint8
 	// silent counts the rounds in a row in which no packet has come, and dark is set once they have been too many.
 	silent    uint8
 	dark      bool
@@ -104,8 +106,8 @@ type Client struct {
 	tight            bool
 	// heldUp is set by a reply so slow that the line may be in a blur.
 	heldUp bool
-	// doubters are those who were given the doubt.
-	doubters []wire.Address
+	// doubters are those who were given the doubt. warned are its own mixer and executors if they were, who need no withdrawal once they have the record.
+	doubters, warned []wire.Address
 	// forewarned is set once it has been given early, and failed once for good reason.
 	forewarned, failed bool
 	withdrawals        uint8
@@ -276,7 +278,7 @@ func (c *Client) OnReservation(p Parts, from wire.Peer, m *wire.Reservation) {
 
 // send goes beyond the rations a few times in a pass. Those are for a queue that all share, and a router may be wrong about that.
 func (c *Client) send(e *env.Env, to wire.Address, m wire.Message) bool {
-	if c.record != nil && c.overdrawn < overdraft && e.Muzzled() && to.Valid() {
+	if c.record != nil && c.overdrawn < overdraft*(1+min(c.invited, 1)) && e.Muzzled() && to.Valid() {
 		c.overdrawn++
 		return e.SendUnrationed(to, m)
 	}
@@ -301,8 +303,11 @@ func (c *Client) overdue(e *env.Env) bool {
 }
 
 func (c *Client) knock(e *env.Env) {
+	if c.knocks == lastKnock {
+		c.dueAt += e.Hop() // an invitation may still be on its way
+		return
+	}
 	c.knocks++
-	c.done = c.knocks == lastKnock
 	count := c.burst(e, c.knocks)
 	c.dueAt += c.slack(e, count)
 	for range count {
@@ -436,7 +441,7 @@ func (c *Client) OnReceipt(e *env.Env, from wire.Peer, m *wire.Receipt) {
 			c.answered = c.answered || !c.held
 		}
 	case !c.held && (c.basis == 0 || c.basis == m.Basis || m.Basis == 0):
-		c.Refused, c.answered = true, true
+		c.Refused, c.answered, c.out = true, true, m.Out
 		c.done = c.done || from.ID == c.Mixer.ID
 	}
 }

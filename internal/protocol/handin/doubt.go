@@ -17,9 +17,12 @@ func (c *Client) Copies() int {
 	return 1
 }
 
-// withdraw takes a doubt back once the record is held. One that stood would cost a small mesh its answer.
+// withdraw takes a doubt back once the record is held, or out by proof. One that stood would cost a small mesh its answer.
 func (c *Client) withdraw(e *env.Env) {
-	if !c.held || !c.answered || len(c.doubters) == 0 || c.withdrawals == withdrawRounds || !e.Every(&c.withdrawAt, 3*e.Hop()) {
+	if c.out {
+		c.doubters, c.warned = append(c.doubters, c.warned...), nil
+	}
+	if !c.held && !c.out || !c.answered || len(c.doubters) == 0 || c.withdrawals == withdrawRounds || !e.Every(&c.withdrawAt, 3*e.Hop()) {
 		return
 	}
 	c.withdrawals++
@@ -44,8 +47,12 @@ func (c *Client) forewarn(p Parts) {
 	case e.ID:
 		to = c.executors
 	case 0:
-		to = []wire.Address{c.Hints.Nearest, p.Presence.RandomLink(), p.Presence.RandomLink()}
+		// A link would pass the doubt on to one mixer, and perhaps its withdrawal to another.
+		to = []wire.Address{cmp.Or(c.Hints.Nearest, p.Presence.RandomLink()), cmp.Or(c.Hints.Other, p.Presence.RandomLink())}
 		c.doubters = append(c.doubters, to...)
+	}
+	if c.Mixer.ID != 0 {
+		c.warned = to
 	}
 	for _, addr := range to {
 		e.SendUnrationed(addr, &m)
@@ -56,7 +63,7 @@ func (c *Client) forewarn(p Parts) {
 // The mixers may then have been cut off, and their answer be that of another side.
 func (c *Client) Doubted() bool {
 	inTouch := c.basis != 0 && c.record != nil && !c.Refused && (c.slow || len(c.pongs) >= latePongs)
-	return !c.held && (len(c.doubters) > 0 || inTouch)
+	return !c.held && !c.out && (len(c.doubters) > 0 || inTouch)
 }
 
 // OnWelcome notes a reply to a probe of the router's own line.

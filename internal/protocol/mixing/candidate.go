@@ -72,13 +72,12 @@ func (m *Mixer) patience(depth uint8) int {
 	return rounds
 }
 
-// awaitsMissing reports whether the mixer waits for slow lines, as when its estimate misses many routers. A legal line may need
+// awaitsMissing reports whether the mixer's estimate misses so many routers that it waits for them. A legal line may need
 // several round trips of E/30 to get a record or a doubt through, above all if its mixer's is as slow. A calm pass does not wait for that.
 func (m *Mixer) awaitsMissing() bool {
 	token, before := m.token(m.lead), float64(m.memory.Count+m.memory.Joining)-float64(m.left)
 	short := m.balance.Weight()+m.balance.Joining() < token*min(lingerShare*before, before-0.5)
-	last := m.attempt == usualAttempts && m.env.Mesh() < m.env.Schedule.Closing(m.epoch) // early doubts lapse then
-	return last || short && m.elapsed() < m.env.Schedule.Part(lingerTime)
+	return short && m.elapsed() < m.env.Schedule.Part(lingerTime)
 }
 
 // issue ends the mixing with this mixer's estimate, if its moment has come.

@@ -11,13 +11,6 @@ import (
 // More than maxDoubts at one mixer leave no bound.
 const maxDoubts = 512
 
-// doubt is a record that may or may not be in the pass.
-type doubt struct {
-	wire.Record
-	// An early one only keeps the seal from coming before a slow line's record. It lapses when no more records are handed in, so that a poor line has no veto.
-	early bool
-}
-
 // onDoubt takes a doubt. The executors get it at once, so that it outlasts the mixer. An early one has gone to several already.
 func (m *Mixer) onDoubt(d *wire.Doubt) {
 	if !m.keepDoubt(d) || d.Copy || d.Early {
@@ -33,15 +26,14 @@ func (m *Mixer) onDoubt(d *wire.Doubt) {
 // All mixers report it under one name, so it counts once.
 func (m *Mixer) keepDoubt(d *wire.Doubt) bool {
 	name := d.Record.Name
-	same := func(kept doubt) bool { return kept.Name == name && kept.early == d.Early }
 	switch {
 	case d.Revision != uint16(m.revision.Digest) || !m.valid(d.Record):
 		return false
 	case d.Withdrawn && len(m.withdrawn) < 2*maxDoubts && !slices.Contains(m.withdrawn, name):
 		m.withdrawn = append(m.withdrawn, name) // which may overtake the doubt
-	case !d.Withdrawn && len(m.doubts) <= maxDoubts && !slices.ContainsFunc(m.doubts, same):
+	case !d.Withdrawn && len(m.doubts) <= maxDoubts && indexOf(m.doubts, name) < 0:
 		d.Record.Entry = bytes.Clone(d.Record.Entry)
-		m.doubts = append(m.doubts, doubt{d.Record, d.Early})
+		m.doubts = append(m.doubts, d.Record)
 	default:
 		return false
 	}
@@ -61,9 +53,8 @@ func (m *Mixer) holds(name wire.NodeID) bool {
 func (m *Mixer) reportDoubts(r *rollCall) {
 	for ; r.doubts < len(m.doubts); r.doubts++ {
 		d := m.doubts[r.doubts]
-		lapsed := d.early && m.env.Mesh() >= m.env.Schedule.Closing(m.epoch)
-		if !lapsed && !slices.Contains(m.withdrawn, d.Name) && !m.holds(d.Name) {
-			m.report(r, r.loose(m.sum(d.Record), 0), wire.Hash(uint64(d.Name), 1))
+		if !slices.Contains(m.withdrawn, d.Name) && !m.holds(d.Name) {
+			m.report(r, r.loose(m.sum(d), 0), wire.Hash(uint64(d.Name), 1))
 		}
 		if r.doubts == maxDoubts {
 			m.report(r, seal.Boundless, 0)

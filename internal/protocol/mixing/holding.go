@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidepool.example/tidepool/internal/protocol/presence"
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
 )
@@ -148,7 +149,12 @@ func (m *Mixer) onHandIn(from wire.Peer, h *wire.HandIn) {
 	if h.Revision != uint16(m.revision.Digest) {
 		receipt.Basis = 0
 	}
-	covered := !h.Query && receipt.Basis != 0 && (joining(h.Record) || m.covers(&h.Record, &h.History))
+	verdict := presence.Out
+	if !h.Query && receipt.Basis != 0 {
+		verdict = m.judge(&h.Record, &h.History)
+	}
+	covered := verdict == presence.In
+	receipt.Out = verdict == presence.Out
 	if covered && !m.valid(h.Record) {
 		return
 	}

@@ -64,7 +64,7 @@ type Mixer struct {
 	wards     []*ward
 	legacy    legacy
 	withdrawn []wire.NodeID
-	doubts    []doubt
+	doubts    []wire.Record
 	ledger
 	exchanges
 
@@ -154,7 +154,7 @@ func (m *Mixer) Begin(record *wire.Record) (covered bool) {
 	}
 	m.begun = true
 	own := m.presence.Testimony(m.epoch, true)
-	if covered = record != nil && (joining(*record) || m.covers(record, &own)); covered {
+	if covered = record != nil && m.judge(record, &own) == presence.In; covered {
 		m.hold(&m.own, *record)
 	}
 	if m.hasEntry(m.env.ID) {

@@ -18,14 +18,17 @@ const (
 	manyLossy = 8
 )
 
-// covers reports whether the epoch covers a router. One that it does not is doubted, unless it is out by proof.
-func (m *Mixer) covers(record *wire.Record, history *wire.History) bool {
+// judge says whether the epoch covers a router, and doubts it if that is the verdict.
+func (m *Mixer) judge(record *wire.Record, history *wire.History) presence.Verdict {
+	if joining(*record) {
+		return presence.In
+	}
 	measure := m.currentMeasure()
 	verdict := presence.Judge(history, &measure, m.presence.Hearing(m.epoch))
 	if verdict == presence.Doubt {
 		m.onDoubt(&wire.Doubt{Revision: uint16(m.revision.Digest), Record: *record})
 	}
-	return verdict == presence.In
+	return verdict
 }
 
 // guessMemory finds out whether a side that has never been counted is a minority, and reports whether it knows yet.

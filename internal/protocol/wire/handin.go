@@ -177,6 +177,8 @@ type Receipt struct {
 	Epoch
 	// Held says that the record is in the pass. Refused says that the epoch does not cover it, by the basis Basis, or 0 if it answers other questions.
 	Held, Refused bool
+	// Out says that it is not in doubt either.
+	Out bool
 	// Pending says that the mixer has it, and is waiting for its executors.
 	Pending bool
 	// Heir is set if the sender has inherited the record, and its own executors have it.
@@ -186,7 +188,7 @@ type Receipt struct {
 
 func (m *Receipt) code(c *codec) {
 	fixed(c, &m.Epoch, 2)
-	if flags(c, &m.Held, &m.Refused, &m.Heir, &m.Pending); m.Refused {
+	if flags(c, &m.Held, &m.Refused, &m.Heir, &m.Pending, &m.Out); m.Refused {
 		fixed(c, &m.Basis, 4)
 	}
 }
