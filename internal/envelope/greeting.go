@@ -16,6 +16,9 @@ import (
 // where the time would. A prober takes one greeting and one answer for each probe, and so a recorded one draws nothing.
 var greetingName, answerName = name{greetingKind}, name{answerKind}
 
+// VouchKind is the first byte of a vouch's payload.
+const VouchKind = 0xfd
+
 // VouchBytes is the size of a vouch's payload: a tell, and then the low 48 bits of the time and of the mark.
 const VouchBytes = len(name{}) + 12
 

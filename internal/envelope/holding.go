@@ -13,7 +13,7 @@ import (
 // A held probe is greeted instead, and its sender vouches for it.
 //
 // These are the first bytes of those three payloads. None of the protocol's begins so.
-const vouch, ask, tell = 0xfd, 0xfe, 0xff
+const vouch, ask, tell = VouchKind, 0xfe, 0xff
 
 // maxHeldBytes covers all the probes that the allowance lets in at once, or a full datagram from each of 500
 // routers. Past it the oldest goes. Each counts as its payload and heldLetterBytes.

@@ -26,9 +26,6 @@ func (m *member) receiveUnbound(now time.Duration, from netip.AddrPort, sender u
 	m.node.ReceiveUnbound(now, from, protocol.NodeID(sender), payload)
 }
 
-// vouchKind is the first byte of a vouch.
-const vouchKind = 0xfd
-
 // stamp is what an envelope adds to a packet.
 type stamp struct {
 	// sealedAt is the sender's mesh time, in nanoseconds since 1970.
@@ -53,7 +50,7 @@ type doorway struct {
 
 // stampNow seals a packet that the router is sending.
 func (h *Host) stampNow(payload []byte) (s stamp) {
-	if kind := wire.Kind(payload[0]); kind == wire.KindWelcome || kind == vouchKind {
+	if kind := wire.Kind(payload[0]); kind == wire.KindWelcome || kind == envelope.VouchKind {
 		s.held = h.shard.answering
 	}
 	if process, ok := h.process.(enveloped); ok {
@@ -72,7 +69,7 @@ func (h *Host) open(p *packet) {
 	}
 	process, ok := h.process.(enveloped)
 	switch kind := wire.Kind(p.payload[0]); {
-	case p.held != nil && kind == vouchKind:
+	case p.held != nil && kind == envelope.VouchKind:
 		h.takeVouch(p.held, from)
 	case p.held != nil:
 		h.takeGreeting(process, p, from)
@@ -110,7 +107,7 @@ func (h *Host) takeGreeting(process enveloped, p *packet, from netip.AddrPort) {
 		return
 	}
 	process.receiveUnbound(h.monotonic(), from, p.sender, p.payload)
-	vouch := [envelope.VouchBytes]byte{vouchKind}
+	vouch := [envelope.VouchBytes]byte{envelope.VouchKind}
 	h.shard.answering = p.held
 	h.Send(from, vouch[:])
 	h.shard.answering = nil

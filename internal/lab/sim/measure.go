@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"tidepool.example/tidepool/internal/envelope"
 	"tidepool.example/tidepool/internal/lab/check"
 )
 
@@ -147,7 +148,7 @@ func (w *world) addTraffic(r *Report) {
 }
 
 func (w *world) kindName(kind byte) string {
-	if kind == vouchKind {
+	if kind == envelope.VouchKind {
 		return "vouch"
 	}
 	if names := w.protocol.Kinds(); int(kind) < len(names) {
