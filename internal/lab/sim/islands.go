@@ -8,7 +8,7 @@ import (
 )
 
 // noteIslands records a cut for as long as blocked pairs leave no path between running
-// nodes that are on one side of every other cut. That happens on sides of two or three.
+// nodes that are on one side of every other cut. That happens where only two or three can be dialed.
 func (w *world) noteIslands(now time.Duration) {
 	w.islands = withSides(w.islands, now, w.findIslands(now))
 }
@@ -27,18 +27,24 @@ func withSides(cuts []scenario.Cut, now time.Duration, sides []int32) []scenario
 	return cuts
 }
 
-// fewForIslands running nodes are searched for islands even if no cut divides them. Blocked pairs do not split more.
+// With up to fewForIslands running nodes that can be dialed, islands are searched for even if no cut divides them. Blocked pairs do not split more.
 const fewForIslands = 16
 
-func moreUp(up []bool, than int) bool {
-	for _, running := range up {
-		if running {
+func (w *world) moreDialable(than int) bool {
+	for node, running := range w.up {
+		if running && w.links.Dialable(&w.hosts[node].gate) {
 			if than--; than < 0 {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// canDial reports whether NAT leaves two routers a way to each other: one can be dialed, or both have a hole open.
+func (w *world) canDial(a, b int, now time.Duration) bool {
+	here, there := &w.hosts[a].gate, &w.hosts[b].gate
+	return w.links.Dialable(here) || w.links.Dialable(there) || w.links.LetsIn(here, now, b) && w.links.LetsIn(there, now, a)
 }
 
 // findIslands numbers the islands of each side from 0, or returns nil if no side has two.
@@ -48,7 +54,7 @@ func (w *world) findIslands(now time.Duration) []int32 {
 		return nil
 	}
 	cuts := w.separationsAt(now)
-	if len(cuts) == 0 && moreUp(w.up, fewForIslands) {
+	if len(cuts) == 0 && w.moreDialable(fewForIslands) {
 		return nil
 	}
 	var left, last []int
@@ -63,7 +69,7 @@ func (w *world) findIslands(now time.Duration) []int32 {
 	// An unknown joiner belongs to an island that it could reach, but no path between others leads through it.
 	left = append(left, last...)
 	linked := func(a, b int) bool {
-		return (!unknown[a] || unknown[b]) && !w.links.Blocks(a, b) && !w.links.Blocks(b, a)
+		return (!unknown[a] || unknown[b]) && !w.links.Blocks(a, b) && !w.links.Blocks(b, a) && w.canDial(a, b, now)
 	}
 	numbers := make([]int32, len(w.hosts))
 	for len(left) > 0 {

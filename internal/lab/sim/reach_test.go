@@ -78,6 +78,34 @@ func TestBlockedPairsAreACutOnlyWhereTheyLeaveNoPath(t *testing.T) {
 	}
 }
 
+// Nodes 0 and 1 are blocked from each other from 2 to 3. All but node 0 may be behind NAT.
+func TestARouterBehindNATIsCutOffIfBlockedFromAllThatItCanDial(t *testing.T) {
+	const block = `{"at": 2, "do": "block_pairs", "nodes": "0-1", "value": 1, "for": 1}`
+	for name, c := range map[string]struct {
+		nodes  int
+		hidden string
+		calls  callers
+		apart  bool
+	}{
+		"the others are behind NAT":   {3, "1-2", callers{}, true},
+		"many others are behind NAT":  {30, "1-29", callers{}, true},
+		"it can dial another":         {30, "1-28", callers{}, false},
+		"the others can dial it":      {3, "2", callers{}, false},
+		"two keep a hole open":        {3, "1-2", callers{1: {2}, 2: {1}}, false},
+		"only one of them ever sends": {3, "1-2", callers{1: {2}}, true},
+	} {
+		w := smallWorld(t, c.nodes, `{"at": 1, "do": "dial_out_only", "nodes": "`+c.hidden+`"}, `+block, c.calls)
+		var want []scenario.Cut
+		if c.apart {
+			want = []scenario.Cut{{Span: scenario.Span{From: 2 * time.Minute, To: 3 * time.Minute}, Side: make([]int32, c.nodes)}}
+			want[0].Side[1] = 1
+		}
+		if playOut(t, w); !reflect.DeepEqual(w.islands, want) {
+			t.Errorf("%s: got %v, want %v", name, w.islands, want)
+		}
+	}
+}
+
 // Nodes 0 and 1 are cut off from node 2 at time 1, and blocked from each other from 2 to 3. Node 3 joins on their side.
 func TestAJoinerIsAGoBetweenUnlessNobodyCanKnowIt(t *testing.T) {
 	const (
