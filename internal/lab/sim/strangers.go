@@ -81,10 +81,13 @@ func (w *world) bookSeeds(h *Host) {
 	}
 }
 
-// couldCall reports whether one router could get a packet to another, cuts aside.
+// couldCall reports whether one router could get a packet to another.
 // A NAT lets it in only if the router behind it has sent first, or could have.
 func (w *world) couldCall(from, to int, now time.Duration) bool {
-	return w.books[from].has(to) && (w.links.LetsIn(&w.hosts[to].gate, now, from) || w.books[to].has(from))
+	if !w.books[from].has(to) || w.links.Blocks(from, to) {
+		return false
+	}
+	return w.links.LetsIn(&w.hosts[to].gate, now, from) || w.books[to].has(from)
 }
 
 // passesWord reports whether a router can be a go-between.

@@ -48,6 +48,7 @@ func TestAnAddressCountsOnlyWhereItCouldGetAndBeUsed(t *testing.T) {
 		moveUntold = `{"at": 1, "do": "partition", "nodes": 1, "for": 1}, {"at": 1.5, "do": "change_address", "nodes": 2}, `
 		moveTold   = `{"at": 1, "do": "change_address", "nodes": 2}, `
 		hide       = `{"at": 2, "do": "dial_out_only", "nodes": 1}, `
+		block      = `{"at": 2, "do": "block_pairs", "nodes": "0-1", "value": 1}`
 		moveBoth   = `{"at": 1.5, "do": "change_address", "nodes": 1}, `
 	)
 	star := callers{0: {1, 2}, 1: {0}, 2: {0}}
@@ -62,6 +63,8 @@ func TestAnAddressCountsOnlyWhereItCouldGetAndBeUsed(t *testing.T) {
 		"they need no go-between across the cut":          {3, moveUntold + cutBoth, false},
 		"the one whose address is known is behind NAT":    {3, moveUntold + hide + kill, true},
 		"the one behind NAT has been told of the other":   {3, moveTold + hide + kill, false},
+		"it is blocked from the only one that it knows":   {3, moveUntold + hide + block, true},
+		"it is blocked from one of two that it knows":     {3, moveTold + hide + block, false},
 		"both moved, in a mesh of a few hundred":          {200, moveUntold + moveBoth + `{"at": 2, "do": "kill", "nodes": "3-199"}, ` + kill, true},
 		"one moved, in a mesh of a few hundred":           {200, moveUntold + `{"at": 2, "do": "kill", "nodes": "3-199"}, ` + kill, false},
 		"both moved, and their go-between is still there": {3, moveUntold + strings.TrimSuffix(moveBoth, ", "), false},
