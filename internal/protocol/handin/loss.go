@@ -49,7 +49,7 @@ func (c *Client) poor(p Parts) bool { return p.Presence.Holds() || c.lateness > 
 // noteLoss decides how many copies to send. By E/30 after the pass's start, a line that is in no blur has had a reply unless it loses packets.
 func (c *Client) noteLoss(p Parts) {
 	if b := c.before; b != nil {
-		c.lateness = b.lateness * lossMemory
+		c.lateness += b.lateness * lossMemory
 		sent := count(b.asked, b.Mixer.Addr)
 		c.sent, c.lost, c.before = lossMemory*b.sent+sent, lossMemory*b.lost+max(sent-count(b.replied, b.Mixer.Addr), 0), nil
 	}
