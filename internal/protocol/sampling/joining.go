@@ -7,8 +7,8 @@ import (
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
-// foundingRounds of replies let word of a silent seed pass along a chain of joiners.
-const foundingRounds = 8
+// foundingRounds of replies let word of a silent seed pass along a chain of joiners. It goes no further, so that it dies out in a ring.
+const foundingRounds = 32
 
 // joining keeps routers that have only met each other from passing for the mesh.
 type joining struct {
@@ -16,7 +16,7 @@ type joining struct {
 	port   uint16
 	seeds  []seed
 	seedAt time.Duration
-	// rounds counts the probes of the seeds, and calm those in a row in which none was silent or waiting.
+	// rounds counts the probes of the seeds, and calm those since all have answered.
 	rounds, calm int
 }
 
@@ -24,6 +24,7 @@ type seed struct {
 	addr wire.Address
 	// ready is set if its last Welcome was not Waiting.
 	ready, answered, own bool
+	hops                 uint8 // from it to a silent seed, unless it is ready
 }
 
 // Joined reports whether the node has met the mesh, or has begun one.
@@ -85,17 +86,27 @@ func (s *Sampler) Awaited() (silent []wire.Address) {
 func (s *Sampler) noteSeed(from wire.Address, m *wire.Welcome) {
 	s.joined = s.joined || m.Joined
 	if k := s.seed(from); k != nil {
-		k.answered, k.ready = true, !m.Waiting
+		k.answered, k.ready, k.hops = true, !m.Waiting, m.WaitHops
 		s.learn(wire.Contact{Addr: from, Kin: m.Kin})
 		s.found()
 	}
 }
 
-// waiting is set for a while after a silent seed has answered, so that the word dies out along a ring of joiners too.
-func (s *Sampler) waiting() bool {
-	return !s.joined && slices.ContainsFunc(s.seeds, func(k seed) bool {
-		return !k.answered || !k.ready && s.calm > foundingRounds/2
-	})
+// waiting reports whether a chain of seeds leads to a silent one, and how many lie between.
+func (s *Sampler) waiting() (hops uint8, waiting bool) {
+	hops = foundingRounds
+	for _, k := range s.seeds {
+		switch {
+		case !k.answered:
+			hops = 0
+		case !k.ready && k.hops < hops:
+			hops = k.hops + 1
+		}
+	}
+	if s.joined || hops == foundingRounds {
+		return 0, false
+	}
+	return hops, true
 }
 
 // stepJoining probes the seeds until the node has joined, and then while it has no link.
@@ -112,7 +123,9 @@ func (s *Sampler) stepJoining(lacking bool) {
 	if !slices.ContainsFunc(s.seeds, func(k seed) bool { return !k.answered }) {
 		s.calm++
 	}
-	s.joined = s.joined || s.calm > 4*foundingRounds && !s.waiting()
+	if _, waiting := s.waiting(); s.calm > foundingRounds && !waiting {
+		s.joined = true
+	}
 	for _, k := range s.seeds {
 		if !k.own && (!s.joined || s.rounds == 1 || s.contacts.find(k.addr) < 0) {
 			s.Probe(k.addr, fewContacts)

@@ -132,7 +132,8 @@ func (s *Sampler) OnProbe(from wire.Peer, m *wire.Probe, linked bool, links []wi
 
 // Greeting is the least of a Welcome.
 func (s *Sampler) Greeting() wire.Welcome {
-	return wire.Welcome{Joined: s.joined, Waiting: s.waiting(), Dialable: s.Dialable(), Kin: s.side.Kin}
+	hops, waiting := s.waiting()
+	return wire.Welcome{Joined: s.joined, Waiting: waiting, WaitHops: hops, Dialable: s.Dialable(), Kin: s.side.Kin}
 }
 
 // heard notes that a contact is alive, and reports whether it had been silent.

@@ -57,9 +57,11 @@ type Welcome struct {
 	Synced, HasWall bool
 	// Joined is unset until the sender has met the mesh, and Waiting is set while it or a seed of its has a silent seed.
 	Joined, Waiting bool
-	Dialable, Able  bool
-	Room            bool // for another link
-	Kin             uint8
+	// WaitHops counts the seeds between the sender and that one.
+	WaitHops       uint8
+	Dialable, Able bool
+	Room           bool // for another link
+	Kin            uint8
 	// Winner is the sender's for the slot before the present one.
 	Winner   Tag
 	Hint     Hint
@@ -75,6 +77,9 @@ func (m *Welcome) code(c *codec) {
 	varint(c, &ahead)
 	m.WallAhead = int64(ahead>>1) ^ -int64(ahead&1)
 	flags(c, &m.Questions.Signed, &m.Synced, &m.HasWall, &m.Joined, &m.Waiting, &m.Dialable, &m.Able, &m.Room)
+	if m.Waiting {
+		fixed(c, &m.WaitHops, 1)
+	}
 	fixed(c, &m.Kin, 1)
 	fixed(c, &m.Winner, tagBytes)
 	m.Hint.code(c)
