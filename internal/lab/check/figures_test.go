@@ -61,3 +61,17 @@ func TestAgeAndAnsweredShare(t *testing.T) {
 		t.Errorf("no answer within two epochs of the calm: %+v", r)
 	}
 }
+
+func TestRecoveryIsDueUnlessEveryPeersLineStillFails(t *testing.T) {
+	for failing, unrecovered := range []int{1, 1, 0} {
+		f := newFixture(3)
+		f.Calm = at(3)
+		for peer := 1; peer <= failing; peer++ {
+			f.mishaps(peer).blackouts = []span{{From: at(3.6), To: at(3.7)}}
+		}
+		g := NewGrader(f.History)
+		if g.Observe(0, f.steady(3.5, 4, 4.5)); g.Report().Unrecovered != unrecovered {
+			t.Errorf("with %d of 2 peers in a blackout: %+v", failing, g.Report())
+		}
+	}
+}

@@ -18,7 +18,7 @@ func (g *Grader) checkRecovery(node int, sightings []Sighting) {
 	}) {
 		return
 	}
-	if h.LineFails(node, widen(calm, h.Epoch)) || h.poorAt(node, due.From) || h.poorAt(node, due.To) {
+	if h.LineFails(node, widen(calm, h.Epoch)) || h.poorAt(node, due.From) || h.poorAt(node, due.To) || h.allPeersFail(node, widen(calm, h.Epoch)) {
 		return
 	}
 	if g.report.Unrecovered++; g.report.Unrecovered == 1 {
@@ -29,4 +29,18 @@ func (g *Grader) checkRecovery(node int, sightings []Sighting) {
 		})
 	}
 	g.report.Findings[0].Nodes = g.report.Unrecovered
+}
+
+// allPeersFail reports whether a node has running peers, and the line of each is down at some moment of a time.
+// To the node that is the same as its own line failing, or as loss on every line, in which it must refuse.
+func (h *History) allPeersFail(node int, during span) (all bool) {
+	for peer := range h.nodes {
+		if peer == node || !h.nodes[peer].upThrough(instant(during.To-h.Epoch)) {
+			continue
+		}
+		if all = h.LineFails(peer, during); !all {
+			return false
+		}
+	}
+	return all
 }
