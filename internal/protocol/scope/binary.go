@@ -69,5 +69,6 @@ func (m *Memory) walk(carry func(int64) int64) {
 	}
 	if m.Guessed = carry(guessed) != 0; m.fellFrom() != 0 {
 		date(&m.Base)
+		routers(&m.Newcomers, 0)
 	}
 }

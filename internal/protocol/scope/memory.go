@@ -27,6 +27,8 @@ type Memory struct {
 	Guessed bool `json:"guessed,omitempty"`
 	// Base is the last epoch before the side fell from fellFrom. Routers that are younger cannot be among those that it lost.
 	Base int64 `json:"base,omitempty"`
+	// Newcomers is how many of Count were new, if there is a Base.
+	Newcomers uint32 `json:"newcomers,omitempty"`
 }
 
 // Size is a number of routers, and the epoch from which it ages.

@@ -40,21 +40,39 @@ func Routers(estimate float64) uint32 {
 // Next is a side's memory after a census, in a mesh whose epochs have the given length.
 func Next(was Memory, c Census, length time.Duration) Memory {
 	was = was.datedBefore(c.Epoch)
-	is := Memory{Epoch: c.Epoch, Count: c.Count, Joining: c.Joining, Weight: was.weightAfter(c)}
+	// A refusal hides no fall to under half, though new routers have made up the number since.
+	if stayed, replaced := was.stayed(c); replaced {
+		if low := was.after(stayed, length); low.Minority() {
+			was, c.Left = low, 0
+		}
+	}
+	return was.after(c, length)
+}
+
+// stayed is the census of the id before, without the routers that are younger than the last answer. None of those can be counted within an epoch of it.
+func (m Memory) stayed(c Census) (_ Census, replaced bool) {
+	young := min(c.Count, c.Newcomers-min(c.Newcomers, m.Newcomers))
+	return Census{Epoch: c.Epoch - 1, Count: c.Count - young, Left: c.Left}, young > 0 && c.Epoch > m.Epoch+2 && !m.Minority()
+}
+
+func (m Memory) after(c Census, length time.Duration) Memory {
+	is := Memory{Epoch: c.Epoch, Count: c.Count, Joining: c.Joining, Weight: m.weightAfter(c)}
 	if c.Forgive {
 		return is
 	}
 	var most uint32
-	most, is.Most = was.recentMost(c, length)
-	is.Before, is.Falls = was.Count, was.fallsAfter(c, most, length)
-	is.MinorityOf, is.Guessed = was.minorityAfter(c, is.Falls[0].Routers)
-	is.Base = was.baseOf(is)
+	most, is.Most = m.recentMost(c, length)
+	is.Before, is.Falls = m.Count, m.fallsAfter(c, most, length)
+	is.MinorityOf, is.Guessed = m.minorityAfter(c, is.Falls[0].Routers)
+	if is.Base = m.baseOf(is); is.fellFrom() != 0 {
+		is.Newcomers = c.Newcomers
+	}
 	is.Usual = max(is.Falls[0].Routers, is.MinorityOf)
 	if float64(most)-float64(c.Count) > shortShare*float64(most) {
 		is.Usual = max(is.Usual, most)
 	}
 	if is.Usual != 0 {
-		is.Since = cmp.Or(was.Since, max(was.Epoch+1, c.Epoch-mostRefused))
+		is.Since = cmp.Or(m.Since, max(m.Epoch+1, c.Epoch-mostRefused))
 	}
 	return is
 }
