@@ -71,6 +71,10 @@ func (m Memory) after(c Census, length time.Duration) Memory {
 	if float64(most)-float64(c.Count) > shortShare*float64(most) {
 		is.Usual = max(is.Usual, most)
 	}
+	// A minority cannot tell whether those of a later fall are back, or new routers have made up the number.
+	if is.Minority() && is.MinorityOf == m.MinorityOf {
+		is.Usual = max(is.Usual, m.Usual)
+	}
 	if is.Usual != 0 {
 		is.Since = cmp.Or(m.Since, max(m.Epoch+1, c.Epoch-mostRefused))
 	}

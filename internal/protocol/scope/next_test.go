@@ -76,6 +76,7 @@ func TestLabels(t *testing.T) {
 		"too soon to be replaced":  {settled(7), []step{whole(7).after(1).newcomer(4)}},
 		"replaced after a fall":    {settled(8), []step{short(5, 8), short(8, 8).after(3).newcomer(5), short(8, 8).newcomer(5).repeat(2 * day)}},
 		"replaced in plain sight":  {settled(100), []step{short(80, 100), short(80, 100).newcomer(60).repeat(hour), whole(100).after(3).newcomer(80)}},
+		"a minority's second fall": {settled(10), []step{short(4, 10), short(30, 10).newcomer(26).repeat(3), short(12, 30).newcomer(8), short(30, 30).newcomer(26), whole(36).newcomer(26)}},
 		"the operator's word":      {settled(100), []step{short(10, 100), whole(10).forgiven(), whole(10).repeat(3), short(9, 10)}},
 		"a polite leave":           {settled(4), []step{whole(3).left(1), whole(3).repeat(3), short(2, 3)}},
 		"a leave and a crash":      {settled(10), []step{short(8, 9).left(1)}},
