@@ -109,7 +109,7 @@ func (j *judge) findLeeway(s *standing, v *view, node int, parents []*standing) 
 		}
 		s.merge(heard)
 	}
-	if s.scope.Kind == Whole || s.label != nil && s.label.until == always.To && j.falseUsual(s, s.duty, v) == "" {
+	if s.scope.Kind == Whole {
 		return
 	}
 	for _, parent := range parents {

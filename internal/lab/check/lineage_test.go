@@ -91,3 +91,20 @@ func TestAfterAPowerCutASideNeedKnowOnlyTheLeastThatItsDisksMayHold(t *testing.T
 		tried(history(8.2), "the joiner was saved", cases.Label, saidBy([]int{0, 1}, 10, wholeWith(0))),
 	})
 }
+
+func TestAShortfallAfterRefusalsHidesNoWipeDuringThem(t *testing.T) {
+	// Router 0 comes back last, so the first answer after the wipe is one short.
+	history := func(wiped int) cases.Case {
+		first := shortOf(6, 1.5)
+		first.Joining = 1
+		return cases.Case{Nodes: 6, Faults: []cases.Fault{
+			{Do: cases.Wipe, Nodes: []int{0}, At: 1.2, Until: 2.2}, {Do: cases.Wipe, Nodes: sequence(1, wiped), At: 1.2, Until: 1.3},
+		}, Replies: []cases.Reply{
+			saidBy(sequence(0, 6), 1, wholeWith(0)), saidBy(sequence(1, 6), 3, first), saidBy(sequence(0, 6), 3.5, shortOf(6, 1.5)),
+		}}
+	}
+	try(t, []cases.Case{
+		tried(history(4), "four of six were wiped", "", saidBy(sequence(0, 6), 7, shortOf(6, 1.5))),
+		tried(history(2), "two of six were wiped", cases.Label, saidBy(sequence(0, 6), 7, shortOf(6, 1.5))),
+	})
+}
