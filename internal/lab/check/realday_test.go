@@ -19,6 +19,17 @@ func TestRoutersBehindNATNeedAGoBetweenToBeOneSide(t *testing.T) {
 	}
 }
 
+func TestARouterThatOnlyDialsOutIsNoGoBetween(t *testing.T) {
+	for until, want := range map[float64]Kind{1.9: KindCoverage, 2.5: ""} {
+		f := newFixture(2)
+		f.plan.Lines = []scenario.Line{{}, {NAT: scenario.PortPerPeer}}
+		f.plan.Conditions = []scenario.Condition{{Kind: scenario.DoDialOutOnly, Span: scenario.Span{From: at(1), To: at(until)}}}
+		alone := answerOf(3, Whole, f.records[1:])
+		alone.Baseline = true
+		expectKind(t, fmt.Sprint("the open router is hidden until ", until), f.grade(1, alone), want)
+	}
+}
+
 func TestRoutersBehindOneDeadUplinkNeedAGoBetweenToo(t *testing.T) {
 	for nat, want := range map[scenario.NAT]Kind{scenario.Open: KindCoverage, scenario.ReplyOnly: ""} {
 		f, uplink := newFixture(6), scenario.Uplink{First: 4, End: 6}

@@ -50,11 +50,18 @@ func (v *view) lacksGoBetween(members []int32) (lacks bool) {
 		switch node := int(member); {
 		case v.plan.Line(node).NAT != scenario.Open:
 			lacks = lacks || v.runThrough(node) != nil
-		case !v.lostIn(node, during) && !v.poorLine(node):
+		case !v.lostIn(node, during) && !v.poorLine(node) && !v.dialsOutOnly(node, during):
 			return false
 		}
 	}
 	return lacks
+}
+
+// dialsOutOnly reports whether an event has put an open router behind NAT at some moment of a time.
+func (h *History) dialsOutOnly(node int, during span) bool {
+	return slices.ContainsFunc(h.plan.Conditions, func(c scenario.Condition) bool {
+		return c.Kind == scenario.DoDialOutOnly && c.Covers(node) && touches(c.Span, during)
+	})
 }
 
 // viewsFor lists the views whose answer a node may serve at a moment. The first is its own.
