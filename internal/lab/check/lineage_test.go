@@ -93,14 +93,15 @@ func TestAfterAPowerCutASideNeedKnowOnlyTheLeastThatItsDisksMayHold(t *testing.T
 }
 
 func TestAShortfallAfterRefusalsHidesNoWipeDuringThem(t *testing.T) {
-	// Router 0 comes back last, so the first answer after the wipe is one short.
+	// Router 0 comes back last, so the first answer after the wipe is one short of the recent most, and shows no fall.
 	history := func(wiped int) cases.Case {
 		first := shortOf(6, 1.5)
 		first.Joining = 1
-		return cases.Case{Nodes: 6, Faults: []cases.Fault{
+		return cases.Case{Nodes: 5, Faults: []cases.Fault{
+			{Do: cases.Join, Nodes: []int{5}, At: 0.6},
 			{Do: cases.Wipe, Nodes: []int{0}, At: 1.2, Until: 2.2}, {Do: cases.Wipe, Nodes: sequence(1, wiped), At: 1.2, Until: 1.3},
 		}, Replies: []cases.Reply{
-			saidBy(sequence(0, 6), 1, wholeWith(0)), saidBy(sequence(1, 6), 3, first), saidBy(sequence(0, 6), 3.5, shortOf(6, 1.5)),
+			saidBy(sequence(0, 5), 1, wholeWith(1)), saidBy(sequence(1, 6), 3, first), saidBy(sequence(0, 6), 3.5, shortOf(6, 1.5)),
 		}}
 	}
 	try(t, []cases.Case{
