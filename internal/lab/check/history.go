@@ -37,8 +37,10 @@ type History struct {
 	// Queues holds those of each shared machine, in order of time. Node i of M machines is on i mod M.
 	Queues [][]Queue
 
-	plan  *scenario.Plan
-	nodes []life
+	// outages holds the drops of an uplink that most of the mesh is behind, which are cuts.
+	outages []scenario.Cut
+	plan    *scenario.Plan
+	nodes   []life
 	// Both hold, by node, since when.
 	badClocks, unwatched map[int]time.Duration
 	// reached holds, by the end of an epoch, what NoteReached was told.

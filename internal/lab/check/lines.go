@@ -19,11 +19,30 @@ func (h *History) readLines() {
 		}
 	}
 	for _, drop := range h.plan.Drops {
+		if h.holdsMost(drop.Uplink) {
+			h.outages = append(h.outages, cutOf(drop))
+			continue
+		}
 		for node := int(drop.First); node < min(int(drop.End), len(h.nodes)); node++ {
 			m := h.mishaps(node)
 			m.drops = append(m.drops, drop.Span)
 		}
 	}
+}
+
+// holdsMost reports whether over half of the mesh's first routers are behind an uplink. When that drops, it is the others that are cut off.
+func (h *History) holdsMost(u scenario.Uplink) bool {
+	founders := h.plan.File.Nodes
+	return 2*(min(int(u.End), founders)-int(u.First)) > founders
+}
+
+// cutOf puts the routers behind a dropped uplink on side 1.
+func cutOf(drop scenario.Drop) scenario.Cut {
+	c := scenario.Cut{Span: drop.Span, Side: make([]int32, drop.End)}
+	for node := drop.First; node < drop.End; node++ {
+		c.Side[node] = 1
+	}
+	return c
 }
 
 // offline lists the stretches, around a time, in which a node's line or its uplink kept it from the mesh at large.
@@ -38,7 +57,8 @@ func (l *life) offline(during span) []span {
 
 // LineFails reports whether a node's line or uplink is down at some moment of a time.
 func (h *History) LineFails(node int, during scenario.Span) bool {
-	return len(h.nodes[node].offline(during)) > 0
+	behind := func(c scenario.Cut) bool { return c.SideOf(node) == 1 && touches(c.Span, during) }
+	return len(h.nodes[node].offline(during)) > 0 || slices.ContainsFunc(h.outages, behind)
 }
 
 // findLoners lists, by node, the cuts and the drops in which no other running node was on its side.
@@ -63,8 +83,8 @@ func (h *History) findLoners() map[int][]span {
 			}
 		}
 	}
-	for i, c := range h.Cuts {
-		find(c.Span, 0, len(h.nodes), h.Cuts[i].SideOf)
+	for _, c := range slices.Concat(h.Cuts, h.outages) {
+		find(c.Span, 0, len(h.nodes), c.SideOf)
 	}
 	for _, drop := range h.plan.Drops {
 		find(drop.Span, int(drop.First), int(drop.End), func(int) int32 { return 0 })

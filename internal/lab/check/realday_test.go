@@ -42,6 +42,30 @@ func TestRoutersBehindOneDeadUplinkNeedAGoBetweenToo(t *testing.T) {
 	}
 }
 
+func TestARouterOutsideTheUplinkOfMostIsTheOneCutOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		first int32
+		until float64
+		want  Kind
+	}{
+		"five of six, briefly":  {1, 3.04, ""},
+		"five of six, for long": {1, 3.2, KindOtherSide},
+		"two of six, briefly":   {4, 3.04, KindCoverage},
+	} {
+		f := newFixture(6)
+		uplink := scenario.Uplink{First: c.first, End: 6}
+		f.plan.File.Nodes, f.plan.Lines = 6, make([]scenario.Line, 6)
+		for node := c.first; node < 6; node++ {
+			f.plan.Lines[node].Uplink = uplink
+		}
+		f.plan.Drops = []scenario.Drop{{Span: scenario.Span{From: at(2.83), To: at(c.until)}, Uplink: uplink}}
+		f.readLines()
+		theirs := answerOf(3, Whole, f.records[c.first:])
+		theirs.Baseline = true
+		expectKind(t, name, f.grade(0, theirs), c.want)
+	}
+}
+
 // realDay plays the plan's starts and stops, and makes up answers that cover every node that they may.
 func realDay(tb testing.TB, nodes int) (*History, []Sighting) {
 	tb.Helper()

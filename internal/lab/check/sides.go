@@ -23,11 +23,12 @@ type cut struct {
 }
 
 func (h *History) cutsAround(w window) []cut {
+	const possible = 1
 	var cuts []cut
-	for kind, list := range [][]scenario.Cut{h.Cuts, h.PossibleCuts} {
+	for kind, list := range [][]scenario.Cut{h.Cuts, h.PossibleCuts, h.outages} {
 		for i := range list {
 			if touches(list[i].Span, h.bearing(w)) {
-				cuts = append(cuts, cut{Cut: &list[i], certain: kind == 0})
+				cuts = append(cuts, cut{Cut: &list[i], certain: kind != possible})
 			}
 		}
 	}
