@@ -102,7 +102,7 @@ func (v *view) lends(node int, at time.Duration) bool {
 }
 
 // bars reports whether a process that runs at a moment knew itself cut off from the view:
-// for a long spell of the epoch, while it was awake, or by a long spell ever since it started.
+// for a long spell of the epoch, while it was awake, or ever since it started, by a long spell or by a blackout, which leaves it no neighbour to ask.
 func (v *view) bars(node int, at time.Duration) bool {
 	l, life := &v.nodes[node], always
 	if r := l.runAt(at); r != nil {
@@ -117,8 +117,11 @@ func (v *view) bars(node int, at time.Duration) bool {
 	if keepsOut(v.window, awake, life) {
 		return true
 	}
-	sinceStart := func(s span) bool { return length(s) > v.shortAbsence() && s.From < life.From && at < s.To-v.Slack }
-	return life.From > v.From && (slices.ContainsFunc(v.apartFrom(node).certain, sinceStart) || slices.ContainsFunc(v.lineSpells(node), sinceStart))
+	sinceStart := func(s span) bool { return s.From < life.From && at < s.To-v.Slack }
+	barring := func(s span) bool {
+		return sinceStart(s) && (length(s) > v.shortAbsence() || slices.ContainsFunc(l.trouble().blackouts, sinceStart))
+	}
+	return life.From > v.From && (slices.ContainsFunc(v.apartFrom(node).certain, barring) || slices.ContainsFunc(v.lineSpells(node), barring))
 }
 
 func (v *view) apartFrom(node int) apartness {

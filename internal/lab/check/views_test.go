@@ -17,3 +17,12 @@ func TestARouterThatStartsBehindACutMayServeTheOthersAnswerOnlyIfTheCutIsShort(t
 	}
 	try(t, []cases.Case{healed("a cut of 0.24", 3.14, ""), healed("a cut of 0.26", 3.16, cases.Numbers)})
 }
+
+// A process whose line has been dark since it started can have the others' answer only from its disk.
+func TestARouterThatStartsInAShortBlackoutMayNotServeTheOthersAnswer(t *testing.T) {
+	try(t, []cases.Case{{
+		Name: "a blackout of 0.24", Nodes: 100, Broken: cases.Numbers,
+		Faults:  []cases.Fault{{Do: cases.Blackout, Nodes: []int{0}, At: 2.9, Until: 3.14}, {Do: cases.Crash, Nodes: []int{0}, At: 2.95, Until: 3.05}},
+		Replies: []cases.Reply{{By: 0, End: 3, Covers: sequence(1, 100), Scope: wholeWith(0)}},
+	}})
+}
