@@ -20,8 +20,8 @@ type judge struct {
 	servings map[int][]serving
 	// unserved holds, by node, the standings of its own side's answers since the last that it served.
 	unserved map[int][]*standing
-	// earlier holds the standings of all epochs that have been graded.
-	earlier []*standing
+	// earlier holds the groups of all epochs that have been graded, if they have a standing.
+	earlier []*group
 	// peaks holds, by an epoch's end, the most that a side can have counted, or has stated with its joiners.
 	peaks map[time.Duration]float64
 	// unanswered holds, by their ends, earlier epochs that were made again for a side that had refused them.
@@ -104,9 +104,11 @@ func (j *judge) gradeEpoch(e *epoch, groups []*group) {
 		}
 	}
 	for i, s := range standings {
-		if s != nil && slices.Index(standings, s) == i {
+		if s == nil {
+			continue
+		}
+		if j.earlier = append(j.earlier, groups[i]); slices.Index(standings, s) == i {
 			j.noteUnserved(s, views[i], groups[i].got)
-			j.earlier = append(j.earlier, s)
 		}
 	}
 }

@@ -60,7 +60,7 @@ func (j *judge) rule(grp *group, v *view) ruling {
 	binding := h.binding(now.count)
 	followed := slices.MinFunc(binding, func(a, b *standing) int { return duties[a].compare(duties[b], v) })
 	s.duty, s.parent = duties[followed], followed
-	j.findLeeway(s, v, grp.node, h.allowing(now.count, j.earlier))
+	j.findLeeway(s, v, grp.node, j.allowing(v, now.count))
 	r := ruling{s, v.falseJoining(now)}
 	if a.Scope.Kind == Whole {
 		s.dips, s.label, s.guessed = nil, nil, false // a side that has said whole has no fall to go back to

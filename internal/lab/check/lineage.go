@@ -151,14 +151,15 @@ func (h *heritage) binding(count interval) []*standing {
 }
 
 // allowing lists the standings that a side may take its label from. A smaller side that returns never labels one that was whole.
-// One that has never been counted may have heard of any earlier answer, and a copied disk may hold any.
-func (h *heritage) allowing(count interval, earlier []*standing) []*standing {
+// One that has never been counted may have heard of an earlier answer, and a copied disk may hold one.
+func (j *judge) allowing(v *view, count interval) []*standing {
+	h := j.heritageOf(v)
 	binding := h.binding(count)
 	switch {
 	case h.lead != nil && h.lead.scope.Kind == Partition:
 		return h.all
 	case h.lead == nil && (h.copied || slices.Contains(binding, nil)):
-		return slices.Concat(binding, earlier)
+		return slices.Concat(binding, j.heardOf(v))
 	}
 	return binding
 }
