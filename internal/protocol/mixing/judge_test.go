@@ -1,9 +1,11 @@
 package mixing_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"testing"
 	"time"
 
 	"tidepool.example/tidepool"
@@ -73,9 +75,10 @@ func run(h history, audits ...func(*judge, *router)) outcome {
 	}
 	j.runUntil(end + epoch/2 - time.Second)
 	if j.count(func(r *router) bool { return r.blurred }) > mostBlurred {
+		j.checkServed(j.withinExtremes)
 		j.checkOutlier(j.with(h.Outlier)[0])
 	} else {
-		j.checkServed()
+		j.checkServed(j.describesSome)
 		j.checkBounds()
 	}
 	j.complete, j.seals = j.count(j.servedAll), len(j.bounds)
@@ -166,14 +169,18 @@ func (j *judge) anyTruth(holds func(covered []*router) bool) bool {
 	return choose(nil, j.routers)
 }
 
-func (j *judge) checkServed() {
+func (j *judge) describesSome(f tidepool.Figures) bool {
+	return j.anyTruth(func(covered []*router) bool { return describes(f, covered) })
+}
+
+func (j *judge) checkServed(isRight func(tidepool.Figures) bool) {
 	layout, right := tally.LayoutOf(questions().Questions), map[string]bool{}
 	for _, s := range j.served {
 		f, key := layout.Figures(s.Totals), fmt.Sprint(s.Totals)
 		if s.by.apart {
 			continue
 		}
-		if right[key] = right[key] || j.anyTruth(func(covered []*router) bool { return describes(f, covered) }); !right[key] {
+		if right[key] = right[key] || isRight(f); !right[key] {
 			j.fail("served: %s has count %v and mean %v, of %d routers", j.name(s.by), f.Count, *f.Fields["x"].Mean, j.Routers)
 		}
 	}
@@ -196,6 +203,45 @@ func (j *judge) servedAll(r *router) bool {
 
 // With over mostBlurred routers that may count either way, the sets are too many to try.
 const mostBlurred = 14
+
+// withinExtremes reports whether, for some one number of blurred routers, each figure is between the least and the most that so many can give.
+func (j *judge) withinExtremes(f tidepool.Figures) bool {
+	blurred := slices.DeleteFunc(slices.Clone(j.routers), func(r *router) bool { return !r.blurred })
+	sure := slices.DeleteFunc(slices.Clone(j.routers), func(r *router) bool { return r.blurred })
+	meets := func(n tidepool.Number, least, most float64) bool {
+		return !n.Served || n.Low-1e-9 <= most && least <= n.High+1e-9
+	}
+	for in := range len(blurred) + 1 {
+		count, x := float64(len(sure)+in), f.Fields["x"]
+		isMean := func(n tidepool.Number, of func(*router) float64) bool {
+			slices.SortFunc(blurred, func(a, b *router) int { return cmp.Compare(of(a), of(b)) })
+			return meets(n, (sum(sure, of)+sum(blurred[:in], of))/count, (sum(sure, of)+sum(blurred[len(blurred)-in:], of))/count)
+		}
+		isOff := func(region string) bool {
+			return !isMean(f.Fields["region"].Fractions[region], func(r *router) float64 { return map[string]float64{region: 1}[r.region] })
+		}
+		// Adding a value never lowers the sum of squared deviations.
+		if meets(f.Count, count, count) && meets(x.Count, count, count) && isMean(*x.Mean, valueOf) &&
+			meets(*x.Variance, deviations(sure)/count, deviations(j.routers)/count) && !slices.ContainsFunc(regions, isOff) {
+			return true
+		}
+	}
+	return false
+}
+
+func valueOf(r *router) float64 { return r.x }
+
+func sum(routers []*router, of func(*router) float64) (total float64) {
+	for _, r := range routers {
+		total += of(r)
+	}
+	return total
+}
+
+func deviations(routers []*router) float64 {
+	mean := sum(routers, valueOf) / float64(len(routers))
+	return sum(routers, func(r *router) float64 { return (r.x - mean) * (r.x - mean) })
+}
 
 // checkOutlier tests only that each trusted sketch leaves room for the outlier, unless that is in a blur itself.
 func (j *judge) checkOutlier(outlier *router) {
@@ -255,5 +301,21 @@ func (j *judge) checkBounds() {
 			j.fail("sealed: %s bounds a count of %v by %.3g at %v; the whole mesh is %.3g away",
 				j.name(b.by), b.totals.Count(), b.bound, (b.at - passStart).Round(time.Millisecond), miss(b, j.routers))
 		}
+	}
+}
+
+func TestAnAnswerIsJudgedThoughManyRoutersAreBlurred(t *testing.T) {
+	j := &judge{play: stage(hardCase{}.on(1))}
+	for _, r := range j.routers[:mostBlurred+1] {
+		r.blurred = true
+	}
+	figuresOf := func(covered []*router) tidepool.Figures {
+		exactly := func(x float64) tidepool.Number { return tidepool.Number{Served: true, Value: x, Low: x, High: x} }
+		count := float64(len(covered))
+		mean := exactly(sum(covered, valueOf) / count)
+		return tidepool.Figures{Count: exactly(count), Fields: map[string]tidepool.FieldFigures{"x": {Mean: &mean, Variance: &tidepool.Number{}}}}
+	}
+	if !j.withinExtremes(figuresOf(j.routers[5:])) || j.withinExtremes(figuresOf(j.routers[mostBlurred+2:])) {
+		t.Error("an answer may lack blurred routers, and no other")
 	}
 }
