@@ -75,3 +75,15 @@ func TestRecoveryIsDueUnlessEveryPeersLineStillFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeersBlackoutThatTouchesNoDueEpochExcusesNothing(t *testing.T) {
+	for _, from := range []float64{2.1, 5.8} {
+		f := newFixture(2)
+		f.Calm = at(3)
+		f.mishaps(1).blackouts = []span{{From: at(from), To: at(from + 0.01)}}
+		g := NewGrader(f.History)
+		if g.Observe(0, f.steady(3.5, 4, 4.5)); g.Report().Unrecovered != 1 {
+			t.Errorf("with a blackout at %v: %+v", from, g.Report())
+		}
+	}
+}

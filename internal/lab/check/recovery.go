@@ -18,7 +18,7 @@ func (g *Grader) checkRecovery(node int, sightings []Sighting) {
 	}) {
 		return
 	}
-	if h.LineFails(node, widen(calm, h.Epoch)) || h.poorAt(node, due.From) || h.poorAt(node, due.To) || h.allPeersFail(node, widen(calm, h.Epoch)) {
+	if h.LineFails(node, widen(calm, h.Epoch)) || h.poorAt(node, due.From) || h.poorAt(node, due.To) || h.allPeersFail(node, span{From: calm.From - h.shortAbsence(), To: calm.To}) {
 		return
 	}
 	if g.report.Unrecovered++; g.report.Unrecovered == 1 {
@@ -35,7 +35,7 @@ func (g *Grader) checkRecovery(node int, sightings []Sighting) {
 // To the node that is the same as its own line failing, or as loss on every line, in which it must refuse.
 func (h *History) allPeersFail(node int, during span) (all bool) {
 	for peer := range h.nodes {
-		if peer == node || !h.nodes[peer].upThrough(instant(during.To-h.Epoch)) {
+		if peer == node || !h.nodes[peer].upThrough(instant(during.To)) {
 			continue
 		}
 		if all = h.LineFails(peer, during); !all {
