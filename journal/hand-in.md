@@ -4,7 +4,7 @@
 `joining` and 37 a wrong set of routers. `strays-on-slow-lines` left a router out in about 4 seeds of 1,000, and had been given a rule of its own that did not move that rate.
 
 The method was the same for each change: play one scenario under thousands of seeds, print what the missing router's client had sent and got, and switch each rule off by itself.
-A generator of three-epoch scenarios with one or two faults on 3 to 30 routers found wrong answers about 20 times faster than the swarm.
+A generator of three-epoch scenarios with one or two faults on 3 to 30 routers found wrong answers about ten times faster than the swarm.
 
 ## What was kept
 
