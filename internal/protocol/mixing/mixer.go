@@ -79,6 +79,8 @@ type Mixer struct {
 	grade          seal.Grade
 
 	begun, over bool
+	// deferring is set if the executors are to judge the mixer's own record.
+	deferring bool
 	// Turn is what the turn has done so far.
 	Turn *Turn
 }
@@ -147,14 +149,17 @@ func (m *Mixer) start() meshtime.Time { return m.env.Schedule.PassStart(m.epoch)
 func (m *Mixer) rankOf(id wire.NodeID) uint64 { return wire.Hash(uint64(id), uint64(m.epoch)) }
 
 // Begin starts the pass with the mixer's own record, which is nil if the router has not run for the whole epoch.
-// It reports whether the epoch covers that record.
-func (m *Mixer) Begin(record *wire.Record) (covered bool) {
+// It reports whether the epoch may cover that record. A mixer that has strayed missed those slots, and cannot
+// tell what they prove. So it leaves that to its executors, to whom the router hands in like any other.
+func (m *Mixer) Begin(record *wire.Record) bool {
 	if !m.open() {
 		return false
 	}
 	m.begun = true
 	own := m.presence.Testimony(m.epoch, true)
-	if covered = record != nil && m.judge(record, &own) == presence.In; covered {
+	m.deferring = record != nil && len(m.executors) > 0 && m.verdict(record, &own) == presence.Doubt
+	covered := record != nil && !m.deferring && m.judge(record, &own) == presence.In
+	if covered {
 		m.hold(&m.own, *record)
 	}
 	if m.hasEntry(m.env.ID) {
@@ -163,7 +168,7 @@ func (m *Mixer) Begin(record *wire.Record) (covered bool) {
 	if len(m.executors) == 0 {
 		m.admitted = 0
 	}
-	return covered
+	return covered || m.deferring
 }
 
 func (m *Mixer) currentMeasure() wire.History {
@@ -176,7 +181,7 @@ func (m *Mixer) currentMeasure() wire.History {
 
 // Admitted reports whether the executors hold the mixer's own record.
 func (m *Mixer) Admitted() bool {
-	return m.admitted >= 0 && m.own.holders(indexOf(m.own.records, m.env.ID))+1 >= m.executors.Majority()
+	return !m.deferring && m.admitted >= 0 && m.own.holders(indexOf(m.own.records, m.env.ID))+1 >= m.executors.Majority()
 }
 
 // Executors are the mixer's own.

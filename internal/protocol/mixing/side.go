@@ -20,15 +20,19 @@ const (
 
 // judge says whether the epoch covers a router, and doubts it if that is the verdict.
 func (m *Mixer) judge(record *wire.Record, history *wire.History) presence.Verdict {
-	if joining(*record) {
-		return presence.In
-	}
-	measure := m.currentMeasure()
-	verdict := presence.Judge(history, &measure, m.presence.Hearing(m.epoch))
+	verdict := m.verdict(record, history)
 	if verdict == presence.Doubt {
 		m.onDoubt(&wire.Doubt{Revision: uint16(m.revision.Digest), Record: *record})
 	}
 	return verdict
+}
+
+func (m *Mixer) verdict(record *wire.Record, history *wire.History) presence.Verdict {
+	if joining(*record) {
+		return presence.In
+	}
+	measure := m.currentMeasure()
+	return presence.Judge(history, &measure, m.presence.Hearing(m.epoch))
 }
 
 // guessMemory finds out whether a side that has never been counted is a minority, and reports whether it knows yet.
