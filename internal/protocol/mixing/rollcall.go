@@ -105,8 +105,12 @@ func (m *Mixer) report(r *rollCall, t seal.Term, name uint64) {
 	if name == 0 {
 		name = m.env.Rand.Uint64()
 	}
-	before := r.Sketch
 	r.reported = r.reported.Plus(t)
+	r.add(t, name)
+}
+
+func (r *rollCall) add(t seal.Term, name uint64) {
+	before := r.Sketch
 	r.Add(t, wire.Hash(name, uint64(r.candidate.ID)))
 	r.news = r.news || r.phase >= answering && r.Sketch != before
 }
@@ -278,7 +282,7 @@ func (m *Mixer) retry(r *rollCall) {
 		if p.closed || p.heir.Valid() {
 			continue
 		}
-		e.Send(p.Addr, &wire.Call{Sealing: m.sealing(r), Lines: p.own, Ask: true})
+		e.Send(p.Addr, &wire.Call{Sealing: m.sealing(r), Lines: p.own, Held: r.own.Pack(), Ask: true})
 		if e.Mesh() < r.Suspect {
 			continue
 		}
@@ -298,7 +302,7 @@ func (m *Mixer) onConsent(c *wire.Consent) {
 func (m *Mixer) enter(r *rollCall) {
 	m.become(r, calling)
 	r.dueAt, m.admitted = max(m.env.Now+r.Hop*3/2, m.env.Clock.Instant(r.Reached)+r.Hop), int(m.attempt)
-	m.report(r, r.own, 0)
+	m.report(r, r.own, balanceName(m.env.ID))
 	m.noteHolding(r)
 	// Estates from before are in that balance, so their executors need not wait for a mixer that may yet fail.
 	for _, w := range m.wards {
@@ -308,13 +312,18 @@ func (m *Mixer) enter(r *rollCall) {
 	}
 	for i := range r.partners {
 		p := &r.partners[i]
-		m.env.Send(p.Addr, &wire.Call{Sealing: m.sealing(r), Lines: p.own})
+		m.env.Send(p.Addr, &wire.Call{Sealing: m.sealing(r), Lines: p.own, Held: r.own.Pack()})
 		m.match(r, p)
 	}
 }
 
+// balanceName is that of a mixer's balance, under which it and its partners report the term.
+func balanceName(id wire.NodeID) uint64 { return wire.Hash(uint64(id), 5) }
+
+// onCall takes the caller's term along with its lines. A cut may part the two mixers before any sketch has passed between them.
 func (m *Mixer) onCall(from wire.Peer, c *wire.Call) {
 	r := m.roll
+	r.add(seal.Unpack(c.Held), balanceName(from.ID))
 	caller := call{from, c.Lines}
 	if c.Ward != 0 {
 		if caller.Peer = (wire.Peer{ID: c.Ward}); !c.Ask {
@@ -330,7 +339,7 @@ func (m *Mixer) onCall(from wire.Peer, c *wire.Call) {
 	}
 	m.noteCall(r, caller)
 	if r.entered() && c.Ask {
-		reply := wire.Call{Sealing: m.sealing(r), Ward: c.Ward}
+		reply := wire.Call{Sealing: m.sealing(r), Held: r.own.Pack(), Ward: c.Ward}
 		if p := r.partner(caller.ID); p != nil {
 			reply.Lines = p.own
 		}

@@ -135,6 +135,8 @@ type Call struct {
 	Sealing
 	Lines uint32 // the sum of their keys
 	Ask   bool
+	// Held is the term of the sender's balance. It is nearly always zero, and then takes no room.
+	Held Term
 	// Ward is set in an executor's call for a mixer that has its majority but has gone silent, and in the reply.
 	Ward NodeID
 }
@@ -142,9 +144,12 @@ type Call struct {
 func (m *Call) code(c *codec) {
 	m.Sealing.code(c)
 	fixed(c, &m.Lines, 4)
-	proxy := m.Ward != 0
-	if flags(c, &m.Ask, &proxy); proxy {
+	proxy, held := m.Ward != 0, m.Held != Term{}
+	if flags(c, &m.Ask, &proxy, &held); proxy {
 		fixed(c, &m.Ward, 8)
+	}
+	if held {
+		m.Held.code(c)
 	}
 }
 
