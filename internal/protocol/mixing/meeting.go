@@ -258,9 +258,15 @@ func (m *Mixer) onWitness(w *wire.Witness) {
 // ready reports whether the mixer has all the executors that it is likely to get.
 func (m *Mixer) ready() bool {
 	if len(m.executors) == 0 {
-		return m.meetings > 0 && !m.answered && len(m.view) == 0
+		return m.meetings > 0 && !m.answered && (len(m.view) == 0 || m.leftAlone())
 	}
 	return bits.OnesCount8(m.witnessed)+1 >= m.executors.Majority() && (len(m.executors) == wire.MaxExecutors || m.meetings > 4 && !m.crowded())
+}
+
+// leftAlone reports whether a cut has taken away the few other mixers, and left this one some routers to serve.
+func (m *Mixer) leftAlone() bool {
+	awaited := slices.ContainsFunc(m.view, func(k known) bool { return k.silences < maxMeetTries })
+	return !awaited && !m.crowded() && m.askedBy == 0 && m.presence.CutDown(m.epoch)
 }
 
 // hub reports whether the mixer is far more widely known than most, as one is whose hint went round with the first flood.

@@ -161,6 +161,11 @@ func (p *Presence) solitary(e meshtime.EpochID) bool {
 	return p.company&(2<<(p.slot-slotIn(e.LastSlot(), 0))-1) == 0
 }
 
+// CutDown reports whether the node has lost half of its links since an epoch's history began, and has had company without loss since.
+func (p *Presence) CutDown(e meshtime.EpochID) bool {
+	return p.troubledIn >= slotIn(e.LastSlot(), 0) && p.company&0b110 == 0b110 && !p.SawLoss(e) && !p.Queued()
+}
+
 // Untroubled reports whether the node has kept its winner and most of its links, awake, since before an epoch's history began.
 func (p *Presence) Untroubled(e meshtime.EpochID) bool {
 	own := p.History(e.LastSlot())
