@@ -194,6 +194,9 @@ A model's reading, not a person's. Where a judge was too loose, a made-up histor
 | Only a long spell bars a router that started behind it | **Too loose**, and mended | In a short blackout it has no neighbour to ask, so the others' answer can only be from its disk |
 | Word is followed backward | Kept | A test compares it with the forward search |
 | Blocked pairs behind NAT make sides | Kept | Routers that cannot dial each other are separate sides. An open hole or one usable address ends it |
+| A router that only dials out is no go-between | **Too loose**, and mended | Hidden for a moment, it let its side fall apart for the whole epoch. It must now last as long as a cut that may be noticed |
+| The drop of an uplink with most of the mesh behind it is a cut | Kept | The rules for cuts then hold, and a long drop still bars the others' answer |
+| A side may know of a fall in the epochs that it refused, though it is short anyway | Kept | Those are the true counts, and a wipe of two of six still does not keep the label |
 | No recovery is due where every peer has blackouts | **Looser**, and narrowed | It followed a failing seed, 26. Any blackout within four epochs excused; now it must come between E/4 before the calm and the deadline. One short blackout of its only peer still excuses a router |
 | The swarm counts missing answers apart on lines too slow for the epoch | Kept, looser | It rests on the assumption of 130 round trips, which is older. At 60 s only the newly drawn queues meet it. Wrong answers still fail |
 | With over 14 blurred routers, the roll call's judge checks only the outlier | **Too loose**, and mended | Nothing that was served was looked at. Each figure must now lie between the extremes for some one count. Sketches still get only the outlier's check there |

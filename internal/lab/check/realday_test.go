@@ -166,3 +166,12 @@ func BenchmarkRealDay(b *testing.B) {
 		})
 	}
 }
+
+func TestAGoBetweenThatIsHiddenForAMomentStillJoinsItsSide(t *testing.T) {
+	f := newFixture(2)
+	f.plan.Lines = []scenario.Line{{}, {NAT: scenario.PortPerPeer}}
+	f.plan.Conditions = []scenario.Condition{{Kind: scenario.DoDialOutOnly, Span: scenario.Span{From: at(2.4), To: at(2.48)}}}
+	alone := answerOf(3, Whole, f.records[1:])
+	alone.Baseline = true
+	expectKind(t, "hidden for 0.08", f.grade(1, alone), KindCoverage)
+}

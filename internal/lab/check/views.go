@@ -57,10 +57,10 @@ func (v *view) lacksGoBetween(members []int32) (lacks bool) {
 	return lacks
 }
 
-// dialsOutOnly reports whether an event has put an open router behind NAT at some moment of a time.
-func (h *History) dialsOutOnly(node int, during span) bool {
-	return slices.ContainsFunc(h.plan.Conditions, func(c scenario.Condition) bool {
-		return c.Kind == scenario.DoDialOutOnly && c.Covers(node) && touches(c.Span, during)
+// dialsOutOnly reports whether an event has put an open router behind NAT during a time, for as long as a noticeable cut.
+func (e *epoch) dialsOutOnly(node int, during span) bool {
+	return slices.ContainsFunc(e.plan.Conditions, func(c scenario.Condition) bool {
+		return c.Kind == scenario.DoDialOutOnly && c.Covers(node) && len(e.noticeable(touching([]span{c.Span}, during), e.atEnd())) > 0
 	})
 }
 
