@@ -218,4 +218,4 @@ A router that starts alone behind a short cut may serve the others' answer, as i
 | `wiped-behind-nat` | 0.88 | 0.85; it had been lowered to 0.84 | 170 of 200 |
 | `joiners-fill-a-former-minority` | 0.88 | 0.77, **which is too low** | 0.81: one more id for each of 16 routers, of 224 answers |
 
-That last case answers 0.777 at its seed and 0.801 over 20, where it used to answer 0.938. At its seed, 12 routers refuse the second id of a heal that brings back 4.
+That last case answers 0.806 over 20 seeds and 0.777 at worst, where it used to answer 0.938. At worst, 12 routers refuse the second id of a heal that brings back 4.
