@@ -4,6 +4,7 @@ package audit
 
 import (
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -45,6 +46,15 @@ func (g *geography) mayRefuse(r *run, end float64) bool {
 	return view.node != mainland && !slices.ContainsFunc(g.candidatesOf(view), func(c candidate) bool { return !c.optional })
 }
 
+// regrouping reports whether a process is in a minority that has not answered yet, and whose fourth id is still to come.
+func (v *verdict) regrouping(r *run, end float64) bool {
+	return slices.ContainsFunc(v.cuts, func(c *cut) bool {
+		fourth := math.Floor(2*c.began.to)/2 + 2
+		since := func(s *served) bool { return s.end > c.began.to+edgeBlur && s.end < end }
+		return c.surely().contains(instant(end)) && end < fourth && !v.holdsHalf(c, r.node) && !slices.ContainsFunc(v.rightOf[r], since)
+	})
+}
+
 // attend keeps refusals honest. It notes each complete answer that is missing for a calm epoch.
 func (v *verdict) attend(end float64, uneven bool) (a attendance) {
 	calm, id := v.calm(end, uneven), v.epochID(end)
@@ -61,7 +71,7 @@ func (v *verdict) attend(end float64, uneven bool) (a attendance) {
 			}
 		}
 		a.up, a.answered = a.up+1, a.answered+answered
-		if !calm || v.mayRefuse(r, end) {
+		if !calm || v.mayRefuse(r, end) || v.regrouping(r, end) {
 			continue
 		}
 		if a.calm, a.calmAnswered = a.calm+1, a.calmAnswered+answered; answered == 0 {
