@@ -8,13 +8,18 @@ One entry for each design decision: the problem, the options tried with their nu
 | --- | --- |
 | [gossip-engine](gossip-engine.md) | Why did gossip replace the tree, and who mixes? |
 | [presence](presence.md) | Who was connected, and which side may serve what? |
+| [verdict](verdict.md) | Is a router that strayed in, out or in doubt? |
+| [hand-in](hand-in.md) | How does every record reach a mixer, or leave a trace? |
+| [finding-peers](finding-peers.md) | When is a router alone, whose clock rules among a few, and who mixes for a router that reaches few? |
 | [addresses](addresses.md) | Why had routers of one side not heard of each other? |
-| [left-out](left-out.md) | Why were connected routers missing, and why did one doubt cost an id? |
-| [hidden-cuts](hidden-cuts.md) | How did a long cut leave only one stray slot, and why did a lone clock leap? |
+| [left-out](left-out.md) | History: why were connected routers missing, and why did one doubt cost an id? |
+| [hidden-cuts](hidden-cuts.md) | History: how did a long cut leave only one stray slot, and why did a lone clock leap? |
 | [label-two-reasons](label-two-reasons.md) | When is a side a partition? |
+| [label-by-dates](label-by-dates.md) | What made labels wrong, and which findings were the checker's? |
 | [label-from-counts](label-from-counts.md) | History: why was a label from falls alone not enough? |
 | [roll-call](roll-call.md) | How is the error bounded when mixers fail? |
 | [roll-call-search](roll-call-search.md) | Where did that argument break? |
+| [bound-holes](bound-holes.md) | What if all who would report a term fail? |
 | [lost-ids](lost-ids.md) | Why did one failed mixer cost everyone an id? |
 | [collapse](collapse.md) | Why did a swamped mesh stay swamped, and serve counts of one? |
 | [age-and-traffic](age-and-traffic.md) | Where do the seconds and the bytes go? |

@@ -17,6 +17,7 @@ A generator of three-epoch scenarios with one or two faults on 3 to 30 routers f
 | A count that has fallen by 2% is issued no sooner than E/9 into the pass | Doubts from behind a slow hub came after the seal | Six amplified scenarios: 120 wrong sets in 6,000 runs to 21. At 25 routers the real day's p50 rises 0.8 s, and its traffic 7% |
 | A mixer that lost its company just before the pass, or whose first six offers got no reply, counts as strained | After 98% loss from −0.16 E to 0, whoever met first counted only themselves | The first half: 201 of 300 seeds wrong to 0. The second was not measured by itself, but for costing nothing in three scenarios |
 | Many copies over a line whose own queue has lost requests | Beats do not show loss on a slow line, so it sent one copy after another | `outlier-on-a-poor-line`: 98.8% to 100% answered, 2,104 to 1,934 B/s. `shared-machines`: 95% to 89% over 12 seeds, which is within its noise |
+| A mixer that has strayed leaves the verdict on its own record to its executors | It had missed the very slots that it judged, so it doubted itself | Real day at 25 routers: 145 lost ids of 4,000 to 12 |
 | A slow line reserves up to E/25 sooner | Unreserved routers' early doubts forced second attempts | One run at 30,000 routers: 15 such doubts to 4 |
 | One more turn for every six links behind NAT | With 95% behind NAT, five mixers served 1,000 routers | With the doubts' copies, `nat-95` went from 67% to 93% answered |
 
