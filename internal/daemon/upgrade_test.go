@@ -34,17 +34,20 @@ func openCopy(t *testing.T, folder string) *Daemon {
 
 func TestTheSizeAndLabelOfEarlierProgramsCarryOver(t *testing.T) {
 	fell := func(epoch int64) scope.Falls { return scope.Falls{{Routers: 10, Epoch: epoch}} }
-	most := scope.Size{Routers: 10, Epoch: 899669002}
+	most := func(epoch int64) scope.Size { return scope.Size{Routers: 10, Epoch: epoch} }
 	for folder, want := range map[string]scope.Memory{
 		"format-1/whole":    {Epoch: 1, Count: 10},
 		"format-1/majority": {Epoch: 899625280, Count: 7, Usual: 10, Since: 899625280, Falls: fell(899625280)},
 		"format-1/minority": {Epoch: 899625348, Count: 3, Usual: 10, Since: 899625348, Falls: fell(899625348), MinorityOf: 10},
 		"format-2/whole":    {Epoch: 899668995, Count: 10},
-		"format-2/majority": {Epoch: 899669003, Count: 7, Before: 10, Most: most, Usual: 10, Since: 899669003, Falls: fell(899669003)},
-		"format-2/minority": {Epoch: 899669004, Count: 3, Before: 10, Most: most, Usual: 10, Since: 899669003, Falls: fell(899669004), MinorityOf: 10},
+		"format-2/majority": {Epoch: 899669003, Count: 7, Before: 10, Most: most(899669002), Usual: 10, Since: 899669003, Falls: fell(899669003)},
+		"format-2/minority": {Epoch: 899669004, Count: 3, Before: 10, Most: most(899669002), Usual: 10, Since: 899669003, Falls: fell(899669004), MinorityOf: 10},
+		"format-3/whole":    {Epoch: 899678790, Count: 10, Weight: 3402},
+		"format-3/majority": {Epoch: 899678899, Count: 7, Before: 10, Most: most(899678898), Weight: 3383, Usual: 10, Since: 899678899, Falls: fell(899678899)},
+		"format-3/minority": {Epoch: 899678900, Count: 3, Before: 10, Most: most(899678898), Weight: 3294, Usual: 10, Since: 899678899, Falls: fell(899678900), MinorityOf: 10},
 	} {
 		d := openCopy(t, folder)
-		if got := d.node.Saved(); got.Memory != want || got.Newcomer || len(got.Contacts) != 9 || len(d.store.Faults()) > 0 {
+		if got := d.node.Saved(); got.Memory != want || got.Memory.Newcomer(got.Born) || len(got.Contacts) != 9 || len(d.store.Faults()) > 0 {
 			t.Errorf("%s: %+v, faults %v", folder, got, d.store.Faults())
 		}
 	}
@@ -69,12 +72,14 @@ func TestTheRestOfItsDataFolderCarriesOver(t *testing.T) {
 	}
 }
 
-func TestTheRestOfAFolderOfPacketFormat2CarriesOver(t *testing.T) {
-	d := openCopy(t, "format-2/minority")
-	if token, err := store.ReadToken("testdata/format-2/minority"); err != nil || token != d.token {
-		t.Errorf("the token is another: %v", err)
-	}
-	if state := d.saver.OnDisk(); d.record.Len() != 2 || state.Budget.Owed == 0 || state.Counts != nil {
-		t.Errorf("the record is %+v and the state %+v", d.record, state)
+func TestTheRestOfAFolderOfPacketFormat2Or3CarriesOver(t *testing.T) {
+	for _, folder := range []string{"format-2/minority", "format-3/minority"} {
+		d := openCopy(t, folder)
+		if token, err := store.ReadToken(filepath.Join("testdata", folder)); err != nil || token != d.token {
+			t.Errorf("%s: the token is another: %v", folder, err)
+		}
+		if state := d.saver.OnDisk(); d.record.Len() != 2 || state.Budget.Owed == 0 || state.Counts != nil {
+			t.Errorf("%s: the record is %+v and the state %+v", folder, d.record, state)
+		}
 	}
 }
