@@ -198,8 +198,10 @@ func checkHistory(m *mesh, id int64, records []record) {
 	}
 	var reply struct{ Points []point }
 	m.decode(&reply, 0, http.MethodGet, "/v1/history", "")
-	// Short epochs are thinned, so any point up to that epoch will do.
-	points := slices.DeleteFunc(reply.Points, func(p point) bool { return p.Epoch > id || p.Epoch < m.epochID(1) })
+	// Short epochs are thinned, so any point up to that epoch will do, once all the founders must be counted.
+	founded := m.running[len(records)-1].began.to
+	first := m.epochID(max(math.Ceil(2*(founded+edgeBlur))/2, 0) + 1)
+	points := slices.DeleteFunc(reply.Points, func(p point) bool { return p.Epoch > id || p.Epoch < first })
 	if len(points) == 0 {
 		m.t.Error("the history has no point")
 	}
