@@ -220,7 +220,7 @@ func (n *Node) prepare(p *pass) {
 		p.lastResort, p.lone = !parts{n}.Able(), n.presence.Shared(n.presence.Slot()) == 0
 		n.presence.Announce()
 	case m == nil:
-	case m.Idle() && p.lone && (hinted || n.presence.Shared(n.presence.Slot()) != 0),
+	case m.Idle() && p.lone && (hinted || n.presence.Shared(n.presence.Slot()) != 0 && !n.intimate()),
 		m.Idle() && hinted && !p.lastResort && e.Reached(s.Meeting(p.epoch).Add(-1)) && n.presence.Fault() != "",
 		e.Reached(s.PassStart(p.epoch).Add(-2*e.Hop())) && m.Stranded():
 		p.mixer = nil
