@@ -104,6 +104,8 @@ type audit struct {
 	// round counts the rounds of asking, and replies those to the latest.
 	round, replies int
 	roundAt        time.Duration
+	// behind is set if one that is awaited has replied in this round, but has yet to report. This mixer's clock may be ahead.
+	behind bool
 }
 
 // word is what a mixer has said of the sketch that it sent.
@@ -184,6 +186,7 @@ func (r *rollCall) hear(from wire.Peer, swap *wire.Seal) {
 	}
 	switch w := (word{from.Addr, swap.Accounts}); {
 	case !swap.Reported:
+		r.behind = r.behind || slices.Contains(r.awaited(), from.Addr)
 	case r.phase >= auditing:
 		r.strike(w)
 	case len(r.words) < 2*maxWards:
@@ -213,7 +216,7 @@ func (m *Mixer) stepAudit(r *rollCall) {
 	if len(r.watches) == 0 || !e.Due(r.roundAt) {
 		return
 	}
-	if r.round >= insistentRound && r.replies >= leastReplies {
+	if r.round >= insistentRound && r.replies >= leastReplies && !r.behind {
 		r.watches = nil
 		m.report(r, seal.Boundless, 0)
 		return
@@ -222,7 +225,7 @@ func (m *Mixer) stepAudit(r *rollCall) {
 		m.become(r, droppedOut)
 		return
 	}
-	r.round, r.replies = r.round+1, 0
+	r.round, r.replies, r.behind = r.round+1, 0, false
 	asked, wait := r.awaited(), r.Hop*3/4
 	if r.round >= insistentRound {
 		asked, wait = slices.Concat(slices.Repeat(asked, insistentCopies), r.somePeers(m.env)), r.Hop*3/2
