@@ -228,6 +228,9 @@ func (n *Node) onWelcome(from wire.Peer, m *wire.Welcome) {
 		n.preparing().hear(from.Addr, m.Hint, false)
 	}
 	met := n.sampler.OnWelcome(from, m)
+	if met.Back {
+		n.presence.ContactIsBack()
+	}
 	offset := meshtime.Time(m.Mesh * int64(time.Millisecond)).Add(trip/2 - e.Now)
 	e.Clock.Add(meshtime.Sample{
 		Peer: from, At: e.Now, Mesh: offset, Wall: offset.Add(time.Duration(m.WallAhead) * time.Millisecond),

@@ -24,8 +24,10 @@ type spell struct {
 	// the last slot in company, and backAt when this slot's winner came.
 	provedAt, beforeAt, backAt time.Duration
 	// metAt is when the first reply came.
-	metAt  time.Duration
-	checks int
+	metAt time.Duration
+	// contactBack is set if a silent contact had been heard by then.
+	contactBack bool
+	checks      int
 	// replyAge is how many slots ago the probe was sent whose reply came last.
 	replyAge meshtime.Slot
 	// answered has bit i set if a probe that was sent i slots ago has had its reply, and brief if that slot was the second of a spell of under E/4.

@@ -46,6 +46,9 @@ type Sampler struct {
 	news   news
 	solitude
 
+	// back is set once a contact has been heard after a silence.
+	back bool
+
 	// The walk probes a link of the peer that it probed before.
 	walkTo    wire.Address
 	walkNonce uint64
@@ -144,6 +147,7 @@ func (s *Sampler) heard(c wire.Contact) (wasSilent bool) {
 	}
 	k := &s.contacts.all[i]
 	wasSilent = k.silences() > 1
+	s.back = s.back || wasSilent
 	k.state, k.kin = k.state&^maxSilences|isMet, c.Kin
 	return wasSilent
 }
@@ -158,6 +162,8 @@ func (s *Sampler) RoundTrip(m *wire.Welcome) (d time.Duration, ok bool) {
 type Meeting struct {
 	// Renew is set if the peer should replace the oldest link: it is where the walk has got to, or is back after a silence.
 	Renew bool
+	// Back is set once any contact has been heard after a silence.
+	Back bool
 	// Scarce is set if so few peers answer that any will do for a link.
 	Scarce bool
 }
@@ -169,6 +175,7 @@ func (s *Sampler) OnWelcome(from wire.Peer, m *wire.Welcome) Meeting {
 	if m.Dialable || s.contacts.find(from.Addr) >= 0 {
 		met.Renew = s.heard(wire.Contact{Addr: from.Addr, Kin: m.Kin})
 	}
+	met.Back = s.back
 	for _, c := range m.Contacts[:min(len(m.Contacts), leadingLinks)] {
 		if !c.Addr.Valid() {
 			break
