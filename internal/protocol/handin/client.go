@@ -195,19 +195,7 @@ func (c *Client) reserve(p Parts) {
 		c.reserves = c.mostReserves
 		return // but a doubt may still be raised
 	}
-	// Once the pass has started there is no backing off: a record or a doubt that came late would be left out.
-	if c.hasty {
-		c.dueAt += e.CalmHop()
-	} else if c.record == nil {
-		if c.tight {
-			c.dueAt += e.Hop() * time.Duration(min(c.reserves/2, 3))
-		}
-		if c.dueAt += e.Patience() - e.CalmHop()/2; !c.lossy {
-			c.dueAt += e.CalmHop() * time.Duration(c.reserves/3) // the mixers may be too few, or not yet ready
-		}
-	} else {
-		c.waited, c.dueAt = c.waited+1, c.dueAt+e.Hop()-e.CalmHop()
-	}
+	c.scheduleReserve(e)
 	if c.tries >= reserveTries && (!c.hasty || c.reserves%4 == 0) || !c.target.Valid() {
 		if c.tries >= reserveTries && c.Hints.Other.Valid() {
 			c.Hints.Forget(c.target)
@@ -233,6 +221,23 @@ func (c *Client) reserve(p Parts) {
 		c.tryAlso(e, c.Hints.Other)
 	} else if c.record != nil {
 		c.tryAlso(e, c.Hints.Other) // a slow line has no time to try one mixer after another
+	}
+}
+
+// scheduleReserve sets when to ask again. Once the pass has started there is no backing off: a record or a doubt that came late would be left out.
+func (c *Client) scheduleReserve(e *env.Env) {
+	switch {
+	case c.hasty:
+		c.dueAt += e.CalmHop()
+	case c.record != nil:
+		c.waited, c.dueAt = c.waited+1, c.dueAt+e.Hop()-e.CalmHop()
+	default:
+		if c.tight {
+			c.dueAt += e.Hop() * time.Duration(min(c.reserves/2, 3))
+		}
+		if c.dueAt += e.Patience() - e.CalmHop()/2; !c.lossy {
+			c.dueAt += e.CalmHop() * time.Duration(c.reserves/3) // the mixers may be too few, or not yet ready
+		}
 	}
 }
 
