@@ -174,6 +174,6 @@ func (p *Presence) CutDown(e meshtime.EpochID) bool {
 // Untroubled reports whether the node has kept its winner and most of its links, awake, since before an epoch's history began.
 func (p *Presence) Untroubled(e meshtime.EpochID) bool {
 	own := p.History(e.LastSlot())
-	changed := slices.ContainsFunc(own[:], func(tag wire.Tag) bool { return tag != own[0] })
+	changed := slices.ContainsFunc(own[1:], func(tag wire.Tag) bool { return tag != own[1] })
 	return !changed && p.troubledIn < slotIn(e.LastSlot(), 0)
 }
