@@ -10,6 +10,7 @@ func (n *Node) noteDoubt(from wire.Peer, m *wire.Doubt) {
 	switch {
 	case m.Relayed || !n.presence.Linked(from.ID):
 	case !m.Withdrawn && (m.Early || n.presence.Queued()): // where queues are the cause, more mixers would only add to them
+	case !m.Withdrawn && n.presence.LatelyThinned(): // after a cut or a mass restart many find none once, and most routers would mix
 	case !m.Withdrawn:
 		n.overlay.dependant = from.ID
 	case n.overlay.dependant == from.ID:

@@ -91,6 +91,8 @@ type Presence struct {
 	passed bool
 	// troubledIn is the last slot in which it started, slept or lost half of its links.
 	troubledIn meshtime.Slot
+	// thinnedIn is the last slot in which any link failed.
+	thinnedIn meshtime.Slot
 	// askAt is when unheard links are asked, and standAt when the node floods its own rank if none has come.
 	askAt, standAt time.Duration
 	// floodTook is about the longest that the winner in office has lately taken to arrive.
@@ -131,7 +133,7 @@ func (p *Presence) Restart() {
 		p.since = e.Clock.At(e.Born) // learning the time is part of starting
 	}
 	p.tags, p.evidence, p.winners, p.company, p.tenure = [keptSlots]wire.Tag{}, [keptSlots]evidence{}, [openSlots]winner{}, 0, 0
-	p.troubledIn, p.won = p.slot, false
+	p.troubledIn, p.thinnedIn, p.won = p.slot, 0, false
 	p.drawLot()
 	p.openSlot()
 }

@@ -278,6 +278,9 @@ func (p *Presence) beyondLoss(l *link) bool {
 // works takes a late beat for proof while all are late.
 func (p *Presence) works(l *link) bool { return l.proven || p.env.Swamped() && l.late != 0 }
 
+// LatelyThinned reports whether a link has failed within half an epoch.
+func (p *Presence) LatelyThinned() bool { return p.slot-p.thinnedIn <= meshtime.SlotsPerPass }
+
 // reviewLinks ends a slot: it drops the links that are dead or spare, and reports whether half of all were lost, or it had none.
 func (p *Presence) reviewLinks() (troubled bool) {
 	old, dark, spare := p.left, p.left, -p.wanted()
@@ -292,6 +295,9 @@ func (p *Presence) reviewLinks() (troubled bool) {
 		if l.picked && p.works(l) {
 			spare++
 		}
+	}
+	if dark > 0 {
+		p.thinnedIn = p.slot
 	}
 	p.reviewLoss()
 	p.reviewLine(old > 0 && p.company&1 == 0)
