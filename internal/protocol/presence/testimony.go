@@ -27,6 +27,8 @@ type evidence struct {
 	links, clean uint8
 	// heard is set if any beat came.
 	heard bool
+	// lopsided is set by either view of a one-way cut: a link kept saying that it did not hear the node, or half were silent for a second slot.
+	lopsided bool
 }
 
 func (v *evidence) inVain() bool {
@@ -38,7 +40,7 @@ func (p *Presence) evidenceOf(slot meshtime.Slot) *evidence { return &p.evidence
 
 // reviewEvidence ends a slot.
 func (p *Presence) reviewEvidence() {
-	v, asked := p.evidenceOf(p.slot), p.env.Probes
+	v, asked, silent := p.evidenceOf(p.slot), p.env.Probes, 0
 	if before := p.evidenceOf(p.slot - 1); p.company&3 == 0 && before.replied == 0 {
 		asked += int(before.asked)
 	}
@@ -48,6 +50,10 @@ func (p *Presence) reviewEvidence() {
 			asked += int(l.asks)
 		}
 		v.heard = v.heard || l.late != 0
+		v.lopsided = v.lopsided || !l.proven && l.unheard > 0
+		if l.since < p.slot && l.heard&3 == 0 {
+			silent++
+		}
 		if l.since < p.slot {
 			v.links++
 		}
@@ -55,6 +61,7 @@ func (p *Presence) reviewEvidence() {
 			v.clean++
 		}
 	}
+	v.lopsided = v.lopsided || silent > 0 && 2*silent >= int(v.links)
 	v.asked, p.env.Probes = uint8(min(asked, math.MaxUint8)), 0
 }
 
@@ -78,8 +85,8 @@ func (p *Presence) Testimony(e meshtime.EpochID, mixing bool) wire.History {
 	beganSilent := !p.evidenceOf(first).heard && !p.evidenceOf(first+1).heard
 	for i, tag := range own {
 		slot, mark := slotIn(e.LastSlot(), i), tag&oneWay
-		if slot <= p.slot && p.spell.answered>>(p.slot-slot)&1 != 0 {
-			mark = 0 // no cut has covered a slot in which a probe was answered
+		if slot <= p.slot && p.evidenceOf(slot).replied > 0 {
+			mark = 0 // a probe was answered in that slot. A late reply may be that of a router which slept behind the same cut
 		}
 		vain := p.askedInVain(slot) && (i >= beforeEpoch || beganSilent)
 		switch {
@@ -90,6 +97,10 @@ func (p *Presence) Testimony(e meshtime.EpochID, mixing bool) wire.History {
 			if p.inOffice>>(p.slot-slot)&1 == 0 && !vain {
 				own[i] &^= firm
 			}
+			// Its winner may have noticed nothing, or have stayed in office on this side of the cut.
+			if tag != measure[i] && measure[i] != 0 && p.evidenceOf(slot).lopsided {
+				own[i] |= oneWay
+			}
 		case slot == p.slot && !mixing && mark == 0:
 			own[i] = 0 // a hand-in that gets through is company enough
 		case measured && tag == measure[i]: // the node is the measure
@@ -99,12 +110,25 @@ func (p *Presence) Testimony(e meshtime.EpochID, mixing bool) wire.History {
 			own[i] = lone | mark
 		}
 	}
+	if p.partedAfter(e) {
+		own[wire.HistorySlots-1] = lone | oneWay
+	}
 	return own
 }
 
 // ContactIsBack says that a contact has been heard after a silence. If that was by the first reply, the silence was not that of the dead.
 func (p *Presence) ContactIsBack() {
 	p.spell.contactBack = p.spell.contactBack || p.spell.metAt == p.env.Now
+}
+
+// partedAfter reports whether the node had company in an epoch's last slot, and another side or a one-way cut in the next.
+// Across such a cut the first slot seems shared, so it may have covered both, and have healed in time for a late hand-in.
+func (p *Presence) partedAfter(e meshtime.EpochID) bool {
+	last := e.LastSlot()
+	if p.slot <= last+1 || p.Shared(last) == 0 || p.winnerOf(last+1) == p.winnerOf(last) {
+		return false
+	}
+	return p.Shared(last+1) != 0 || p.winnerOf(last+1)&oneWay != 0
 }
 
 func (p *Presence) askedInVain(slot meshtime.Slot) bool {
@@ -121,7 +145,13 @@ func (p *Presence) Forgot(e meshtime.EpochID) bool {
 
 // Hearing is how things stand for a testimony that comes to this node now.
 func (p *Presence) Hearing(e meshtime.EpochID) Hearing {
-	return Hearing{Unsound: p.unsound(e), Late: p.slot > e.LastSlot()+1}
+	h := Hearing{Unsound: p.unsound(e), Late: p.slot > e.LastSlot()+1, Parted: p.partedAfter(e)}
+	for i := 1; i < wire.HistorySlots; i++ {
+		if slot := slotIn(e.LastSlot(), i); slot < p.slot && p.evidenceOf(slot).lopsided {
+			h.Lopsided |= 1 << i
+		}
+	}
+	return h
 }
 
 // unsound lists the slots of an epoch's history that this node did not see, or in which it saw the mesh lossy or swamped.

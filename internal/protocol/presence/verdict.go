@@ -46,6 +46,10 @@ type Hearing struct {
 	Unsound Slots
 	// Late is set once the slot after the epoch is over. A cut may then have covered it and the epoch's last, and have healed.
 	Late bool
+	// Parted is set if the judge changed sides in that slot, so that the last one proves nothing.
+	Parted bool
+	// In the Lopsided slots the judge saw signs of a one-way cut, so one of them with another winner may be all that it shows.
+	Lopsided Slots
 }
 
 // Judge weighs a router's testimony against its side's measure.
@@ -53,7 +57,7 @@ func Judge(own, measure *wire.History, h Hearing) Verdict {
 	const last = wire.HistorySlots - 1
 	endedApart := h.Late && straysIn(last, own[last], measure[last])
 	if agree(own, measure, 0) && !endedApart {
-		if beganApart(own, measure) {
+		if beganApart(own, measure) || h.Parted || elsewhereIn(h.Lopsided, own, measure) {
 			return Doubt
 		}
 		return In
@@ -90,6 +94,16 @@ func beganApart(own, measure *wire.History) bool {
 	for i := range own {
 		if own[i] != 0 && measure[i] != 0 {
 			return i > 0 && straysIn(i, own[i], measure[i])
+		}
+	}
+	return false
+}
+
+// elsewhereIn reports whether a router had another winner in any of some slots.
+func elsewhereIn(slots Slots, own, measure *wire.History) bool {
+	for i := range own {
+		if slots>>i&1 != 0 && own[i] >= leastTag && straysIn(i, own[i], measure[i]) {
+			return true
 		}
 	}
 	return false
