@@ -62,10 +62,11 @@ func Judge(own, measure *wire.History, h Hearing) Verdict {
 		}
 		return In
 	}
+	unsound := h.Unsound | searching(own, measure, h.Lopsided)
 	for i := range own {
 		// The first slot ends too long before the epoch for a pause in it to be a blur.
 		slept := own[i] == frozen && i > 0
-		if slept || h.Unsound>>i&1 == 0 && wasAway(own[i], measure[i]) {
+		if slept || unsound>>i&1 == 0 && wasAway(own[i], measure[i]) {
 			return Out
 		}
 	}
@@ -99,10 +100,22 @@ func beganApart(own, measure *wire.History) bool {
 	return false
 }
 
-// elsewhereIn reports whether a router had another winner in any of some slots.
+// searching lists the slots of a spell alone that began just as the judge lost its winner and half of its links.
+// The same cut has then taken the router's links, and it may ask in vain for long before it meets the few on its side.
+func searching(own, measure *wire.History, lopsided Slots) (slots Slots) {
+	for i := 1; i < len(own); i++ {
+		began := own[i-1] >= leastTag && measure[i] != measure[i-1] && lopsided>>i&0b11 != 0
+		if own[i] < leastTag && (began || slots>>(i-1)&1 != 0) {
+			slots |= 1 << i
+		}
+	}
+	return slots
+}
+
+// elsewhereIn reports whether a router had another winner in any of some slots, or missed a new one.
 func elsewhereIn(slots Slots, own, measure *wire.History) bool {
-	for i := range own {
-		if slots>>i&1 != 0 && own[i] >= leastTag && straysIn(i, own[i], measure[i]) {
+	for i := 1; i < len(own); i++ {
+		if slots>>i&1 != 0 && (own[i] >= leastTag || measure[i] != measure[i-1]) && straysIn(i, own[i], measure[i]) {
 			return true
 		}
 	}
