@@ -48,7 +48,6 @@ type meeting struct {
 	// invitations counts the rounds of them, and inviteAt is when the next is due.
 	invitations int
 	inviteAt    time.Duration
-	measure     *wire.History
 }
 
 // known is a mixer in the view.

@@ -56,6 +56,9 @@ type Mixer struct {
 	layout   *tally.Layout
 	basis    uint32
 	memory   scope.Memory
+	measure  wire.History
+	// measured is set once the measure is final.
+	measured bool
 	// left is the most polite leaves that any one mixer has heard since the memory's answer.
 	left uint32
 	// firsthand is set if the memory is that of a router which the epoch covers.
@@ -111,7 +114,7 @@ func (m *Mixer) open() bool {
 	if m.over = !ok; m.over {
 		return false
 	}
-	m.revision, m.memory = m.node.Revision(m.epoch), m.node.Memory()
+	m.revision, m.memory, m.measure = m.node.Revision(m.epoch), m.node.Memory(), measure
 	// Another mixer may have been lucky, and would take silence for proof.
 	if m.presence.SawLoss(m.epoch) || m.wentDark() {
 		m.strain = 1
@@ -171,12 +174,17 @@ func (m *Mixer) Begin(record *wire.Record) bool {
 	return covered || m.deferring
 }
 
+// currentMeasure follows Presence until the last slot is over. A mixer that has slept until Presence
+// has forgotten the measure keeps the one that it opened with: a blank one would agree with every router.
 func (m *Mixer) currentMeasure() wire.History {
-	if m.measure != nil {
-		return *m.measure
+	if m.measured {
+		return m.measure
 	}
-	measure, _ := m.presence.Measure(m.epoch)
-	return measure
+	if measure, ok := m.presence.Measure(m.epoch); ok {
+		m.measure = measure
+	}
+	m.measured = m.presence.Slot() > m.epoch.LastSlot()
+	return m.measure
 }
 
 // Admitted reports whether the executors hold the mixer's own record.
@@ -230,9 +238,8 @@ func (m *Mixer) Step() {
 
 // noteMeasure keeps the measure once its last slot is over, since Presence soon forgets it.
 func (m *Mixer) noteMeasure() {
-	if m.measure == nil && m.presence.Slot() > m.epoch.LastSlot() {
-		measure, _ := m.presence.Measure(m.epoch)
-		m.measure = &measure
+	if m.presence.Slot() > m.epoch.LastSlot() {
+		m.currentMeasure()
 	}
 }
 
