@@ -175,7 +175,7 @@ func (p *Presence) WasWith(r *wire.Result, counted bool) bool {
 				excused |= 1 << i
 			}
 		}
-		return agree(&own, theirs, excused)
+		return agree(&own, theirs, excused) && !elsewhereIn(p.lopsided(until)&^excused, &own, theirs)
 	}
 	if own := p.History(last); !counted && beganApart(&own, &r.Measure) {
 		return false

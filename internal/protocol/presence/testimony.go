@@ -85,7 +85,8 @@ func (p *Presence) Testimony(e meshtime.EpochID, mixing bool) wire.History {
 	beganSilent := !p.evidenceOf(first).heard && !p.evidenceOf(first+1).heard
 	for i, tag := range own {
 		slot, mark := slotIn(e.LastSlot(), i), tag&oneWay
-		if slot <= p.slot && p.evidenceOf(slot).replied > 0 {
+		v := p.evidenceOf(slot)
+		if slot <= p.slot && v.replied > 0 {
 			mark = 0 // a probe was answered in that slot. A late reply may be that of a router which slept behind the same cut
 		}
 		vain := p.askedInVain(slot) && (i >= beforeEpoch || beganSilent)
@@ -98,12 +99,14 @@ func (p *Presence) Testimony(e meshtime.EpochID, mixing bool) wire.History {
 				own[i] &^= firm
 			}
 			// Its winner may have noticed nothing, or have stayed in office on this side of the cut.
-			if tag != measure[i] && measure[i] != 0 && p.evidenceOf(slot).lopsided {
+			if tag != measure[i] && measure[i] != 0 && v.lopsided {
 				own[i] |= oneWay
 			}
 		case slot == p.slot && !mixing && mark == 0:
 			own[i] = 0 // a hand-in that gets through is company enough
 		case measured && tag == measure[i]: // the node is the measure
+		case vain && v.heard && v.lopsided && v.replied == 0:
+			own[i] = dark | oneWay
 		case vain:
 			own[i] = dark | mark
 		default:
@@ -145,13 +148,17 @@ func (p *Presence) Forgot(e meshtime.EpochID) bool {
 
 // Hearing is how things stand for a testimony that comes to this node now.
 func (p *Presence) Hearing(e meshtime.EpochID) Hearing {
-	h := Hearing{Unsound: p.unsound(e), Late: p.slot > e.LastSlot()+1, Parted: p.partedAfter(e)}
-	for i := 1; i < wire.HistorySlots; i++ {
-		if slot := slotIn(e.LastSlot(), i); slot < p.slot && p.evidenceOf(slot).lopsided {
-			h.Lopsided |= 1 << i
+	return Hearing{Unsound: p.unsound(e), Late: p.slot > e.LastSlot()+1, Parted: p.partedAfter(e), Lopsided: p.lopsided(e.LastSlot())}
+}
+
+// lopsided lists the slots of a history in which the node saw signs of a one-way cut.
+func (p *Presence) lopsided(last meshtime.Slot) (slots Slots) {
+	for i := range wire.HistorySlots {
+		if slot := slotIn(last, i); slot < p.slot && p.evidenceOf(slot).lopsided {
+			slots |= 1 << i
 		}
 	}
-	return h
+	return slots
 }
 
 // unsound lists the slots of an epoch's history that this node did not see, or in which it saw the mesh lossy or swamped.

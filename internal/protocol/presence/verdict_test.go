@@ -28,6 +28,28 @@ func TestALateTestimonyMustAgreeInTheLastSlot(t *testing.T) {
 	}
 }
 
+func TestTheJudgesOwnSignsOfACut(t *testing.T) {
+	const calm, elected, sign = "aaaaaaaaaaaaaa", "aaaaabbbbbbbbb", Slots(1 << 5)
+	for _, c := range []struct {
+		name, measure, router string
+		hearing               Hearing
+		want                  Verdict
+	}{
+		{"another winner beside a one-way cut", calm, "aaaaaBaaaaaaaa", Hearing{Lopsided: sign}, Doubt},
+		{"another winner at another time", calm, "aaaaaaaBaaaaaa", Hearing{Lopsided: sign}, In},
+		{"a short blackout beside it", calm, "aaaaa-aaaaaaaa", Hearing{Lopsided: sign}, In},
+		{"alone while the judge's side elected", elected, "aaaaa~bbbbbbbb", Hearing{Lopsided: sign}, Doubt},
+		{"searching since the judge's own cut", elected, "aaaaa-----bbbb", Hearing{Lopsided: sign}, Doubt},
+		{"a blackout that began later", elected, "aaaaabb---bbbb", Hearing{Lopsided: sign}, Out},
+		{"a judge that changed sides after the end", calm, calm, Hearing{Late: true, Parted: true}, Doubt},
+	} {
+		router, measure := history(c.router), history(c.measure)
+		if got := Judge(&router, &measure, c.hearing); got != c.want {
+			t.Errorf("%s: verdict %d, want %d", c.name, got, c.want)
+		}
+	}
+}
+
 func TestJudge(t *testing.T) {
 	const calm = "aaaaaaaaaaaaaa"
 	for _, c := range []struct {
