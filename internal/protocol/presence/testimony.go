@@ -28,6 +28,7 @@ type evidence struct {
 	// heard is set if any beat came.
 	heard bool
 	// lopsided is set by either view of a one-way cut: a link kept saying that it did not hear the node, or half were silent for a second slot.
+	// A lossy line at either end shows the same too often to count.
 	lopsided bool
 }
 
@@ -50,7 +51,7 @@ func (p *Presence) reviewEvidence() {
 			asked += int(l.asks)
 		}
 		v.heard = v.heard || l.late != 0
-		v.lopsided = v.lopsided || !l.proven && l.unheard > 0
+		v.lopsided = v.lopsided || !l.proven && l.unheard > 0 && l.loss < 1000*notableLoss
 		if l.since < p.slot && l.heard&3 == 0 {
 			silent++
 		}
@@ -61,7 +62,7 @@ func (p *Presence) reviewEvidence() {
 			v.clean++
 		}
 	}
-	v.lopsided = v.lopsided || silent > 0 && 2*silent >= int(v.links)
+	v.lopsided = (v.lopsided || silent > 0 && 2*silent >= int(v.links)) && !p.Lossy()
 	v.asked, p.env.Probes = uint8(min(asked, math.MaxUint8)), 0
 }
 
@@ -86,8 +87,8 @@ func (p *Presence) Testimony(e meshtime.EpochID, mixing bool) wire.History {
 	for i, tag := range own {
 		slot, mark := slotIn(e.LastSlot(), i), tag&oneWay
 		v := p.evidenceOf(slot)
-		if slot <= p.slot && v.replied > 0 {
-			mark = 0 // a probe was answered in that slot. A late reply may be that of a router which slept behind the same cut
+		if slot <= p.slot && p.spell.answered>>(p.slot-slot)&1 != 0 {
+			mark = 0 // no cut has covered a slot in which a probe was answered
 		}
 		vain := p.askedInVain(slot) && (i >= beforeEpoch || beganSilent)
 		switch {
@@ -106,7 +107,7 @@ func (p *Presence) Testimony(e meshtime.EpochID, mixing bool) wire.History {
 			own[i] = 0 // a hand-in that gets through is company enough
 		case measured && tag == measure[i]: // the node is the measure
 		case vain && v.heard && v.lopsided && v.replied == 0:
-			own[i] = dark | oneWay
+			own[i] = dark | oneWay // a late reply may be that of a router which slept behind the same cut
 		case vain:
 			own[i] = dark | mark
 		default:
