@@ -299,6 +299,7 @@ func (m *Mixer) Idle() bool { return len(m.clients)+len(m.wards)+len(m.executors
 
 func (m *Mixer) onReserve(from wire.Peer, r *wire.Reserve) {
 	m.Learn(r.Other)
+	m.Forget(from.Addr) // if it had a turn, it has given that up
 	reply := wire.Reservation{Epoch: r.Epoch, Winner: m.presence.Shared(m.epoch.LastSlot() - 1)}
 	other := m.Any(from.Addr)
 	open := !m.over && (m.roll == nil && m.attempt == 1 || r.Doubted && m.admitted >= 0) && len(m.clients) < maxClients && (m.locked || m.ready())
