@@ -56,8 +56,11 @@ type Hearing struct {
 func Judge(own, measure *wire.History, h Hearing) Verdict {
 	const last = wire.HistorySlots - 1
 	endedApart := h.Late && straysIn(last, own[last], measure[last])
-	if agree(own, measure, 0) && !endedApart {
-		if beganApart(own, measure) || h.Parted || elsewhereIn(h.Lopsided, own, measure) {
+	// A router that began by asking in vain was in a blur, however short.
+	apart := beganApart(own, measure)
+	beganDark := apart && own[firstShared(own, measure)] == dark
+	if agree(own, measure, 0) && !endedApart && !beganDark {
+		if apart || h.Parted || elsewhereIn(h.Lopsided, own, measure) {
 			return Doubt
 		}
 		return In
@@ -92,12 +95,18 @@ func agree(own, measure *wire.History, excused Slots) bool {
 
 // beganApart reports whether a router strayed in the first slot in which both it and the measure ran. Neither knows how long that cut had lasted.
 func beganApart(own, measure *wire.History) bool {
+	i := firstShared(own, measure)
+	return i > 0 && straysIn(i, own[i], measure[i])
+}
+
+// firstShared is the first slot in which both ran, or 0.
+func firstShared(own, measure *wire.History) int {
 	for i := range own {
 		if own[i] != 0 && measure[i] != 0 {
-			return i > 0 && straysIn(i, own[i], measure[i])
+			return i
 		}
 	}
-	return false
+	return 0
 }
 
 // searching lists the slots of a spell alone that began just as the judge lost its winner and half of its links.

@@ -77,6 +77,7 @@ func TestJudge(t *testing.T) {
 		{"a long pause, whatever befell the mesh", calm, "aaazzaaaaaaaaa", 0b11000, Out},
 		{"a pause shared with the winner", "aaazzaaaaaaaaa", "aaazzaaaaaaaaa", 0, Out},
 		{"a blackout that outlasts the mesh's loss", calm, "aaaa---aaaaaaa", 0b110000, Out},
+		{"a start behind a cut", calm, "..-aaaaaaaaaaa", 0, Out},
 		{"a start on another side", calm, ".bbaaaaaaaaaaa", 0, Out},
 
 		{"an election that did not reach all", calm, "aaaaaBBaaaaaaa", 0, Doubt},
