@@ -166,10 +166,14 @@ func (p *Presence) lopsided(last meshtime.Slot) (slots Slots) {
 // A swamp begins a slot before it shows, and three slots of elections follow.
 func (p *Presence) unsound(e meshtime.EpochID) (slots Slots) {
 	swamped := p.swamped | p.swamped<<1 | p.swamped>>1 | p.swamped>>2 | p.swamped>>3
+	firstLossy := wire.HistorySlots
 	for i := range wire.HistorySlots {
 		slot := slotIn(e.LastSlot(), i)
-		lossy := p.lossUntil(slot, 0) || p.lossUntil(slot+1, 0)
-		if slot < p.slot && p.winnerOf(slot) <= frozen || lossy || slot <= p.slot && swamped>>(p.slot-slot)&1 != 0 {
+		if p.lossUntil(slot, 0) || p.lossUntil(slot+1, 0) {
+			firstLossy = min(firstLossy, i)
+			slots |= 2<<i - 1<<firstLossy // clean slots amid loss are this node's luck
+		}
+		if slot < p.slot && p.winnerOf(slot) <= frozen || slot <= p.slot && swamped>>(p.slot-slot)&1 != 0 {
 			slots |= 1 << i
 		}
 	}
