@@ -46,12 +46,28 @@ func (g *geography) mayRefuse(r *run, end float64) bool {
 	return view.node != mainland && !slices.ContainsFunc(g.candidatesOf(view), func(c candidate) bool { return !c.optional })
 }
 
+// makesMinority reports whether a cut takes routers from a node's side and, with the cuts already in force, leaves it under half.
+func (g *geography) makesMinority(c *cut, node int) bool {
+	running, kept, lost := g.runningAt(c.began.from), 0, 0
+	for _, r := range running {
+		earlier := func(o *cut) bool { return o != c && o.surely().contains(c.began) && o.divides(node, r.node) }
+		switch {
+		case slices.ContainsFunc(g.cuts, earlier):
+		case c.divides(node, r.node):
+			lost++
+		default:
+			kept++
+		}
+	}
+	return lost > 0 && 2*kept < len(running)
+}
+
 // regrouping reports whether a process is in a minority that has not answered yet, and whose fourth id is still to come.
 func (v *verdict) regrouping(r *run, end float64) bool {
 	return slices.ContainsFunc(v.cuts, func(c *cut) bool {
 		fourth := math.Floor(2*c.began.to)/2 + 2
 		since := func(s *served) bool { return s.end > c.began.to+edgeBlur && s.end < end }
-		return c.surely().contains(instant(end)) && end < fourth && !v.holdsHalf(c, r.node) && !slices.ContainsFunc(v.rightOf[r], since)
+		return c.surely().contains(instant(end)) && end < fourth && v.makesMinority(c, r.node) && !slices.ContainsFunc(v.rightOf[r], since)
 	})
 }
 
