@@ -50,9 +50,39 @@ The second rule covers every such router, and leaves an election alone. We did n
 - We let a sole mixer ignore the loss that it saw. A burst that covers the mixers' meeting makes every mixer sole.
 - A side that must be calm before its first answer never is, if one of its three lines is bad. It now answers after eight ids in any case.
 
+## A second round
+
+We printed each router's links and evidence for the slots of a wrong answer. Most of what had passed for a missed mark had another cause.
+
+| History | Cause | Rule now |
+| --- | --- | --- |
+| `cuts-overlap` served 25 of 24 routers, in 1 seed of 240 | Not the verdict, but the bound. Two whole families called each other, and were parted before any sketch had crossed. The one that matched the candidate sealed it | A call carries the term of the caller's balance. It costs 4 bytes, and only if that is not zero |
+| `cut-down-one-by-one` lost an id, in 1 seed of 400 | The only mixer waited for one that the cut had taken | After a cut, a mixer whose few others all stay silent serves alone. One that asks for a reservation is no longer waited for |
+| A one-way cut covers the last slot and the next, and heals before the pass closes | The last slot seems shared, and a testimony ends there | If the router or its judge changed sides in the next slot, a late hand-in is a doubt |
+| A one-way cut shows in one slot, without a mark | The winner behind it was in office, or had no link across | A router's own signs of such a cut, or its judge's, stand for the mark, in the verdict and in serving |
+| A router behind a one-way cut has a probe answered | The reply came late, from one that had slept behind the same cut | Asks in vain to links that do not hear keep the mark |
+| Routers served another side's answer after a pause | Its mixers had slept until the measure was forgotten, and a blank one agrees with all | A mixer keeps the measure that it opened with |
+| A router searches for its side from the slot of a cut | Its silence passed for proof | Not if it began as the judge lost its winner and half of its links |
+| A joiner is out under 60% loss, in 1 seed of 264 | Its judge had three clean slots amid the loss | No slot between two lossy ones is sound |
+
+Short scenarios with a one-way cut of 0.25 to 0.3 E, and in most a second fault, on 3 to 30 routers:
+
+| Rules | Scenarios | Wrong |
+| --- | --- | --- |
+| None | 3,569 | 16 |
+| The three for one-way cuts, in the verdict only | The same | 10, of which 8 served a count that had rightly left them out |
+| All | 2,982 new ones | 0. One of the 10 stays wrong |
+
+The last three rules of the first table were each checked on one seed only. `cut-down-one-by-one` lost no id in 1,000 new seeds.
+The real day at 1,000 routers (12 seeds, 324 ids) lost 1 id before these rules for the verdict and 2 after, at the same 179 B/s. That is too few to tell them apart.
+
+**Wrong guesses.** We first let only a prompt reply take a mark away, and took any link's word that it did not hear. The real day then lost 6 ids: slow lines kept their marks, and lossy ones gave the signs.
+
 ## Left
 
 - **Two histories that look the same.** A line loses 70% until an epoch starts, and by chance no beat comes in the two slots before. Or it is down from before those slots until E/20 into the epoch.
   The first router must be in and the second out. Doubting both would doubt every blackout that ends there, which we estimate at one router in 700.
-- A router that takes five slots to find a minority of a tenth, after several cuts, has asked in vain and is left out. From inside that is a blackout.
-- A one-way cut of just over E/4 shows only by a mark, and a mark can be missed.
+- A router that is still searching for a minority when an epoch's history begins has asked in vain, and is left out (`swarm:11108064`). Its testimony is that of a router whose line was down
+  until the same moment, which must be out. Doubting both would keep a large minority from ever answering, since some line is always coming back. The slot in which the silence began would tell most of them apart, but no hand-in carries it.
+- Two mixers behind a one-way cut that hold each other's records take themselves for counted. They may then serve the other side's answer for the epoch in whose last slot the cut began.
+- A call carries a term for one step. A group of whole families that matches a wrong candidate, as do all of its partners, could still seal it if it were parted at that moment. We have not seen that.
