@@ -86,10 +86,11 @@ func newMesh(t *testing.T, s scenario, program string, seed uint64) *mesh {
 	m.head = m.newHead("audit") + s.settings
 	m.writeFile("mesh.toml", m.head+m.revisions[0].toml())
 	m.drawLines(s, seed)
+	device := m.openDevice()
 
 	half, ready := int64(s.length/2), time.Now().Add(time.Duration(s.nodes)*launchTime+s.length/4)
 	m.origin = time.Unix(0, (ready.UnixNano()/half+1)*half)
-	m.openNetwork()
+	m.openNetwork(device)
 	t.Cleanup(m.stopAll)
 	m.start(sequence(0, s.nodes)...)
 	return m

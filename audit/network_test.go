@@ -47,13 +47,17 @@ func (m *mesh) drawLines(s scenario, seed uint64) {
 	}
 }
 
-// openNetwork carries the peers' packets from now on.
-func (m *mesh) openNetwork() {
+// openDevice can take seconds on a busy machine, so time 0 is chosen after it.
+func (m *mesh) openDevice() badnet.Device {
 	device, err := badnet.OpenDevice()
 	must(m.t, err)
 	// On a busy machine, threads that wait for each other's locks forward far less than one alone.
 	must(m.t, device[1:].Close())
-	device = device[:1]
+	return device[:1]
+}
+
+// openNetwork carries the peers' packets from now on.
+func (m *mesh) openNetwork(device badnet.Device) {
 	m.wire = &wiretap{history: &m.history, first: map[delivery]float64{}, last: map[[2]int]float64{}, replies: map[int][]float64{}}
 	m.net, m.reached = badnet.NewForwarder(m.plan, m.origin, firstPeerPort), m.wire.reached
 	m.net.Tap, m.replied = m.wire.note, m.wire.replied
