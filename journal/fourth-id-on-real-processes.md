@@ -18,3 +18,5 @@ Neither rule was shown to shorten a recovery: `overload-passes` was slow in 6 of
 - **`moves`.** A minority that has not answered yet loses one more id if most of its routers restart, or die, in the E/6 before an epoch. The others cannot tell that from a second cut. The audit calls that epoch calm, and fails.
 - **`labels-4`.** A router that had served 6 for over 2E crashed, and alone gave a usual count of 5. Many labels had come before, and a count is written only while four writes are left. That was inferred, not traced.
 - **`uneven-changes`** once gave 593 of 745 calm answers, and under the same seed on another machine 741 of 741. The refusals were not traced.
+- **With both changes, on a machine with more work than cores,** `partitions` missed the same fourth id again, so the simulator's cause is not the only one. `labels-9` missed a fourth id for three routers,
+  and `interfaces` and `changes-while-cut` each refused one calm id. None of these was traced, and `large-upgrade` was not run again.
