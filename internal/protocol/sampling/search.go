@@ -112,8 +112,9 @@ func (s *Sampler) stepSearch(lacking bool) {
 // recall probes silent contacts, in case a cut has healed. The fewer routers a side has, the more each must try.
 func (s *Sampler) recall(lacking bool) {
 	t := &s.contacts
-	// A long blackout uses up the budget, and the router must still find out soon that it is over.
-	if lacking && !s.env.Spare() && !s.env.Rationed() && s.Swept() {
+	// A long blackout or a long pass uses up the budget, and the router must still find out soon who is there.
+	answered := s.repliedAt > s.env.Now-s.env.Schedule.SlotLength() && !s.env.Congested()
+	if lacking && !s.env.Spare() && !s.env.Rationed() && (s.Swept() || answered) {
 		for range min(firstBatch, len(t.all)) {
 			i := s.env.Rand.IntN(len(t.all))
 			s.probe(t.address(i), i, wire.Probe{})
