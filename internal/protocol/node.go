@@ -256,7 +256,7 @@ func (n *Node) dispatch(from wire.Peer, payload []byte) {
 	case wire.InPass:
 		if p := &n.passes[m.Pass()%2]; p.live && uint16(p.epoch) == m.Pass() {
 			if doubt, ok := m.(*wire.Doubt); ok {
-				n.noteDoubt(from, doubt)
+				n.noteDoubt(p, from, doubt)
 			}
 			n.inPass(p, from, m)
 		}

@@ -6,15 +6,23 @@ import "tidepool.example/tidepool/internal/protocol/wire"
 // a mesh of under a few thousand that costs every id. But all can dial their links, so a link stands in.
 
 // noteDoubt remembers a link that has found no mixer.
-func (n *Node) noteDoubt(from wire.Peer, m *wire.Doubt) {
+func (n *Node) noteDoubt(p *pass, from wire.Peer, m *wire.Doubt) {
 	switch {
 	case m.Relayed || !n.presence.Linked(from.ID):
 	case !m.Withdrawn && (m.Early || n.presence.Queued()): // where queues are the cause, more mixers would only add to them
 	case !m.Withdrawn && n.presence.LatelyThinned(): // after a cut or a mass restart many find none once, and most routers would mix
 	case !m.Withdrawn:
 		n.overlay.dependant = from.ID
+		n.introduce(p.client.Mixer.Addr, from.Addr)
 	case n.overlay.dependant == from.ID:
 		n.overlay.dependant = 0
+	}
+}
+
+// introduce has a mixer probe a router, which opens the mixer's NAT to it. Among a few there is no stranger to show a mixer that it has one.
+func (n *Node) introduce(mixer, router wire.Address) {
+	if mixer.Valid() && n.intimate() {
+		n.env.Send(mixer, &wire.Check{Addr: router})
 	}
 }
 
