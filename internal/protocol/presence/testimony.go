@@ -25,7 +25,7 @@ type evidence struct {
 	asked, replied uint8
 	// links counts those that it had from the slot before, and clean those of them that worked at the first try.
 	links, clean uint8
-	// heard is set if any beat came.
+	// heard is set if any beat came, or any probe was answered, however late.
 	heard bool
 	// lopsided is set by either view of a one-way cut: a link kept saying that it did not hear the node, or half were silent for a second slot.
 	// A lossy line at either end shows the same too often to count.
@@ -70,6 +70,7 @@ func (p *Presence) reviewEvidence() {
 func (p *Presence) noteReply(sentAt time.Duration) {
 	e := p.env
 	v := p.evidenceOf(min(e.Schedule.SlotAt(e.Clock.At(sentAt)), p.slot))
+	v.heard = true
 	if e.Now-sentAt <= e.Schedule.Part(promptTrip) && v.replied < math.MaxUint8 {
 		v.replied++
 	}
