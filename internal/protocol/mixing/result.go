@@ -108,10 +108,14 @@ func (m *Mixer) finish(r *rollCall) {
 // giveUp goes on from a seal that is overdue. If others have finished it, the first offer brings their result.
 // If a burst of delay has put so many out that nobody can, the next attempt is slower.
 func (m *Mixer) giveUp(r *rollCall) {
-	if r != nil && r.phase != sealed && r.releasesLedger() && m.admitted == int(m.attempt) && m.mayGoOn(r) && m.env.Reached(r.Overdue()) {
+	if r != nil && r.phase != sealed && r.releasesLedger() && (m.admitted == int(m.attempt) || m.paired()) && m.mayGoOn(r) && m.env.Reached(r.Overdue()) {
 		m.advance(m.attempt + 1)
 	}
 }
+
+// paired reports whether the mixer has one executor. Neither enters a seal without the other, so a blackout of one keeps both out.
+// One executor cannot inherit, so the balance is still the mixer's own after an attempt that it has missed.
+func (m *Mixer) paired() bool { return m.admitted >= 0 && len(m.executors) == 1 }
 
 func (m *Mixer) mayGoOn(r *rollCall) bool {
 	further := m.attempt < usualAttempts || m.attempt < maxAttempts && r.candidate.Depth > crowdDepth && r.Hopeless()
@@ -159,6 +163,9 @@ func (m *Mixer) advance(attempt uint8) {
 		if m.lastRoll = m.roll; m.roll.isOut() {
 			m.leastPace = m.roll.Hop
 		}
+	}
+	if m.paired() {
+		m.admitted = int(attempt) - 1
 	}
 	if attempt > usualAttempts {
 		m.grant(packetsPerTurn / usualAttempts)
