@@ -47,6 +47,7 @@ func (g *geography) mayRefuse(r *run, end float64) bool {
 }
 
 // makesMinority reports whether a cut takes routers from a node's side and, with the cuts already in force, leaves it under half.
+// A side that was under half already must go on if it loses only a few.
 func (g *geography) makesMinority(c *cut, node int) bool {
 	running, kept, lost := g.runningAt(c.began.from), 0, 0
 	for _, r := range running {
@@ -59,7 +60,8 @@ func (g *geography) makesMinority(c *cut, node int) bool {
 			kept++
 		}
 	}
-	return lost > 0 && 2*kept < len(running)
+	settled, few := 2*(kept+lost) < len(running), 4*lost < kept+lost || 100*lost <= len(running)
+	return lost > 0 && 2*kept < len(running) && (!settled || !few)
 }
 
 // regrouping reports whether a process is in a minority that has not answered yet, and whose fourth id is still to come.

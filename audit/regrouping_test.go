@@ -33,3 +33,21 @@ func TestOnlyANewMinorityMayWaitForItsFourthID(t *testing.T) {
 		}
 	}
 }
+
+// Of 200 routers, the first 40 are cut off at 3.2, and some of those from the rest at 9.2.
+func TestASettledMinorityMustGoOnWithoutAFew(t *testing.T) {
+	for lost, mayWait := range map[int]bool{1: false, 9: false, 10: true} {
+		h, nodes := &history{}, make([]int, 200)
+		for node := range nodes {
+			nodes[node], h.runs = node, append(h.runs, &run{node: node, spell: spell{instant(0), never}})
+		}
+		h.cuts = []*cut{
+			{spell: spell{instant(3.2), never}, side: sidesOf(nodes[:40])},
+			{spell: spell{instant(9.2), never}, side: sidesOf(nodes[:lost])},
+		}
+		v := &verdict{geography: newGeography(h)}
+		if got := v.regrouping(h.runs[39], 10.5); got != mayWait {
+			t.Errorf("without %d of 40: may wait is %v", lost, got)
+		}
+	}
+}
