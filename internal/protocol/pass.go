@@ -64,7 +64,7 @@ func (n parts) Sealed(r *wire.Result, counted bool) {
 	if counted {
 		n.outcome(EpochID(r.Memory.Epoch)).counted = true
 	}
-	n.take(r)
+	n.take(r, 0)
 }
 
 // coming is the pass for the next epoch to end.

@@ -120,13 +120,13 @@ func (n *Node) onResult(from wire.Peer, m *wire.Result) {
 		return
 	}
 	// A mixer that could not seal passes the result on to those who handed in to it.
-	if n.take(m) && p.epoch == e && p.mixer != nil {
+	if n.take(m, from.ID) && p.epoch == e && p.mixer != nil {
 		p.mixer.Deliver(m)
 	}
 }
 
 // take serves a result if it is fresh, better than the one held, and of this node's own side.
-func (n *Node) take(m *wire.Result) bool {
+func (n *Node) take(m *wire.Result, from wire.NodeID) bool {
 	e, s := EpochID(m.Memory.Epoch), n.env.Schedule
 	if !n.sampler.Joined() || !n.fresh(e, n.env.Now) || n.env.Mesh() < s.PassStart(e) {
 		return false
@@ -135,7 +135,7 @@ func (n *Node) take(m *wire.Result) bool {
 	if o.result == nil && n.overdue(e) || o.result != nil && (seal.GradeOf(m.Bound) <= o.grade() || m.Measure != o.message.Measure) {
 		return false
 	}
-	o.counted = o.counted || p.epoch == e && p.client.Held
+	o.counted = o.counted || p.epoch == e && p.client.HeldFor(from)
 	label := m.Memory.Label()
 	r := &Result{
 		Epoch: e, Revision: n.revisions.For(e), Side: m.Side, Totals: tally.Totals{Candidate: m.Candidate, Bound: seal.GapOf(m.Bound)},

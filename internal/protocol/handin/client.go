@@ -143,6 +143,12 @@ func (c *Client) Settle() {
 	}
 }
 
+// HeldFor reports whether the receipt speaks for a result that some router has sent. A mixer with too few executors
+// for an heir has its records in no result but its own, and those few may all be on one side of a cut.
+func (c *Client) HeldFor(sender wire.NodeID) bool {
+	return c.Held && (len(c.executors) >= wire.LeastVoters || sender == c.Mixer.ID)
+}
+
 func (c *Client) noteHeld() { c.held, c.Held = true, !tally.Entry(c.record.Entry).Joining() }
 
 // Step sends what is due.

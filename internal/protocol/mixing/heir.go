@@ -17,11 +17,7 @@ import (
 // Claims that cross can split the votes. So an executor that has voted yields to any claimant ahead of it,
 // and those who had voted for it may vote again. One that has yielded never inherits, so there is still one heir at most.
 
-const (
-	maxClaims = 12
-	// A will may grow after two executors have seen it, and only a vote of three meets every majority of the longer one.
-	leastVoters = 3
-)
+const maxClaims = 12
 
 // suspicion is the attempt in which a ward is missing, and from when. That is attempt 0 if it has sent no first copy.
 func (m *Mixer) suspicion() (attempt int, from meshtime.Time, hop time.Duration) {
@@ -35,7 +31,7 @@ func (m *Mixer) suspicion() (attempt int, from meshtime.Time, hop time.Duration)
 func (m *Mixer) mayInherit(w *ward) bool {
 	attempt, _, _ := m.suspicion()
 	outvoted := w.consented < attempt || bits.OnesCount8(w.ballots) >= w.executors.Majority()
-	vacant := w.estate == nil && !w.heir.Valid() && !w.inSeal.cleared && len(w.executors) >= leastVoters
+	vacant := w.estate == nil && !w.heir.Valid() && !w.inSeal.cleared && len(w.executors) >= wire.LeastVoters
 	standing := !w.hasYielded(w.place) && (w.vote < 0 || w.ballots != 0)
 	return outvoted && vacant && standing && m.admitted == attempt && (m.roll == nil || m.roll.takesEstates(m.env.Mesh()))
 }

@@ -25,6 +25,9 @@ func (e Epoch) Pass() uint16 { return uint16(e) }
 // Executors are the mixers that hold a copy of one mixer's hand-ins, in the order in which they may inherit.
 type Executors []Address
 
+// LeastVoters executors are needed for an heir. A will may grow after two have seen it, and only a vote of three meets every majority of the longer one.
+const LeastVoters = 3
+
 // Majority is of a mixer and its executors together. Any two majorities share a member.
 func (x Executors) Majority() int { return (len(x)+1)/2 + 1 }
 
