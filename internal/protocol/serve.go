@@ -125,7 +125,7 @@ func (n *Node) onResult(from wire.Peer, m *wire.Result) {
 	}
 }
 
-// take serves a result if it is fresh, better than the one held, and of this node's own side.
+// take serves a result if it is fresh, better than the one held, and of this node's own side. from is 0 for one from its own turn.
 func (n *Node) take(m *wire.Result, from wire.NodeID) bool {
 	e, s := EpochID(m.Memory.Epoch), n.env.Schedule
 	if !n.sampler.Joined() || !n.fresh(e, n.env.Now) || n.env.Mesh() < s.PassStart(e) {
@@ -142,7 +142,9 @@ func (n *Node) take(m *wire.Result, from wire.NodeID) bool {
 		Partition: label.Partition, UsualCount: label.UsualCount, Since: EpochID(label.Since), Joining: m.Memory.Joining,
 	}
 	o.doubted = o.doubted || p.epoch == e && p.client.Doubted()
-	if reason := n.objection(r, m, o); reason != ReasonNone {
+	// If routers are missing from a result that did not come from this one's mixer, its whole family may be among them.
+	sure := o.counted && (from == 0 || from == p.client.Mixer.ID || n.believes(float64(m.Memory.Count), unfallenShare))
+	if reason := n.objection(r, m, o, sure); reason != ReasonNone {
 		if o.rejections++; o.result == nil {
 			o.reason = reason
 		}
@@ -164,13 +166,13 @@ func (n *Node) take(m *wire.Result, from wire.NodeID) bool {
 	return true
 }
 
-func (n *Node) objection(r *Result, m *wire.Result, o *outcome) Reason {
+func (n *Node) objection(r *Result, m *wire.Result, o *outcome, surelyCounted bool) Reason {
 	if m.Revision != uint32(r.Revision.Digest) {
 		n.overlay.otherQuestions++
 		return ReasonOutOfStep
 	}
 	switch count := tally.LayoutOf(r.Revision.Questions).Count(r.Totals); {
-	case !n.presence.WasWith(m, o.counted), o.doubted && !o.counted:
+	case !n.presence.WasWith(m, surelyCounted), o.doubted && !o.counted:
 		return ReasonApart
 	case !count.Served:
 		return ReasonDoubt
