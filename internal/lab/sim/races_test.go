@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -15,16 +16,21 @@ func TestRace(t *testing.T) {
 	forEachFile(t, "testdata/races", func(t *testing.T, path string, f scenario.File) {
 		needFloor(t, f)
 		for f.Seed = 1; f.Seed <= raceSeeds; f.Seed++ {
-			report := simulate(t, f, NoSabotage, 1)
-			if err := report.Verdict(f); err != nil || report.AnswersChecked == 0 {
-				t.Fatalf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim internal/lab/sim/%s --seed %d", f.Why, err, path, f.Seed)
-			}
+			seeded := f
+			t.Run(fmt.Sprint(f.Seed), func(t *testing.T) {
+				t.Parallel()
+				report := simulate(t, seeded, NoSabotage, 1)
+				if err := report.Verdict(seeded); err != nil || report.AnswersChecked == 0 {
+					t.Errorf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim internal/lab/sim/%s --seed %d", seeded.Why, err, path, seeded.Seed)
+				}
+			})
 		}
 	})
 }
 
 // forEachFile plays each scenario file of a folder as a parallel subtest.
 func forEachFile(t *testing.T, dir string, play func(t *testing.T, path string, f scenario.File)) {
+	t.Parallel()
 	paths, err := filepath.Glob(dir + "/*.json")
 	if err != nil || len(paths) == 0 {
 		t.Fatal("no scenario files were found", err)
