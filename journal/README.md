@@ -9,6 +9,8 @@ One entry for each design decision: the problem, the options tried with their nu
 | [gossip-engine](gossip-engine.md) | Why did gossip replace the tree, and who mixes? |
 | [presence](presence.md) | Who was connected, and which side may serve what? |
 | [verdict](verdict.md) | Is a router that strayed in, out or in doubt? |
+| [last-causes](last-causes.md) | What does a receipt prove, and which of the last mends gained anything by rate? |
+| [fourth-id-on-real-processes](fourth-id-on-real-processes.md) | What did the audit show of a minority's wait? |
 | [hand-in](hand-in.md) | How does every record reach a mixer, or leave a trace? |
 | [finding-peers](finding-peers.md) | When is a router alone, whose clock rules among a few, and who mixes for a router that reaches few? |
 | [addresses](addresses.md) | Why had routers of one side not heard of each other? |

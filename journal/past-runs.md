@@ -59,3 +59,20 @@ The real day had a 40 s epoch. The swarm (`--max-nodes 60 --seed 97000000 --epoc
 | 200 | Every able router | 39 | 0 | 99.99% | 14.3, 25.3 s | 1,559, 2,610 |
 | 1,000 |  | 19 | 0 | 99.99% | 15.9, 41.5 s | 2,415, 4,071 |
 | 10,000 |  | 7 | 0 | 99.98% | 19.1, 35.2 s | 4,228, 7,374 |
+
+## The real day and the swarm at 81f6c7e
+
+The swarm had 30 scenarios with wrong figures, 82 with a wrong label or `joining` and 44 slow ones in 22,654. It then drew no bursts of loss, poor lines, heavy NAT or double faults.
+With those, the same protocol had 88 wrong scenarios in 6,870.
+
+| Routers | Epoch | Ids | Wrong answers | Answered | Age p50, p99 | B/s: mean, busiest |
+| --- | --- | --- | --- | --- | --- | --- |
+| 25 | 48 s | 399 | 0 | 99.99% | 15.4, 27.2 s | 1,096, 1,475 |
+| 200 | 48 s | 399 | 0 | 99.73% | 15.7, 29.1 s | 451, 1,071 |
+| 3,000 | 48 s | 199 | 0 | 99.47% | 16.6, 42.1 s | 188, 1,228 |
+| 100,000 | 48 s | 15 | 0 | 99.96% | 17.6, 31.9 s | 194, 1,607 |
+| 10,000 | 40 s | 39 | 0 | 99.97% | 15.4, 31.3 s | 229, 1,569 |
+| 300,000 | 40 s | 7 | 0 | 99.97% | 16.0, 30.2 s | 265, 2,922 |
+| 10,000, every able router | 40 s | 7 | 0 | 99.97% | 18.5, 34.8 s | 4,538, 8,497 |
+
+The audit at `5fade94`, with seed 418270113, had no wrong answer among 129,517 in 40 scenarios, and 51,343 of 52,261 calm answers. `real-day`, `uneven-random` and `labels-40` failed by refusing.

@@ -219,3 +219,14 @@ A router that starts alone behind a short cut may serve the others' answer, as i
 | `joiners-fill-a-former-minority` | 0.88 | 0.77, **which is too low** | 0.81: one more id for each of 16 routers, of 224 answers |
 
 That last case answers 0.806 over 20 seeds and 0.777 at worst, where it used to answer 0.938. At worst, 12 routers refuse the second id of a heal that brings back 4.
+
+## The audit's fourth id, read by another model
+
+| Change | Finding | What was done |
+| --- | --- | --- |
+| A minority may refuse its third id (`305860a`) | Looser. It is a weakened promise, and no replacement of equal strictness | Kept, and stated in the promises and the changelog |
+| Overlapping cuts (`d11c453`) | Cutting one router from a settled minority excused all the rest for three ids | Such a side must now go on unless it loses a quarter of itself and over 1% of the mesh (`eaac0a6`). Nobody else has read that |
+| The history is checked from the first epoch that must count all founders (`3385072`) | As strict if they start on time. Earlier points are not checked at all | Kept |
+| The harness's time 0 (`a4f3c90`), the folders of `81f6c7e` (`77abadf`) | As strict, and stricter | Kept |
+
+The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated promise explains only 0.81. Its 64 seeds answer 79.7% on average, so the system does not meet the stricter one.

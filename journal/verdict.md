@@ -84,5 +84,5 @@ The real day at 1,000 routers (12 seeds, 324 ids) lost 1 id before these rules f
   The first router must be in and the second out. Doubting both would doubt every blackout that ends there, which we estimate at one router in 700.
 - A router that is still searching for a minority when an epoch's history begins has asked in vain, and is left out (`swarm:11108064`). Its testimony is that of a router whose line was down
   until the same moment, which must be out. Doubting both would keep a large minority from ever answering, since some line is always coming back. The slot in which the silence began would tell most of them apart, but no hand-in carries it.
-- Two mixers behind a one-way cut served the other side's answer for the epoch in whose last slot the cut began. The likely cause, which was not confirmed: they hold each other's records, and so take themselves for counted.
+- Two mixers behind a one-way cut served the other side's answer for the epoch in whose last slot the cut began. They held each other's records, and so took themselves for counted: see [last-causes](last-causes.md).
 - A call carries a term for one step. A group of whole families that matches a wrong candidate, as do all of its partners, could still seal it if it were parted at that moment. We have not seen that.
