@@ -13,7 +13,7 @@ The rates below are of one change by itself.
 | A router could not reach the only mixer | Among four there is no stranger to show a router its NAT, so it mixed | A link has the mixer probe that router (`f1931e9`) | **No gain that could be measured:** from −0.06 to +0.13 points in seven families of 1,500 to 3,000 seeds |
 
 **The last two are weak.** Their causes were seen in traces, and each makes one of CI's seeds pass. By rate neither earns its place, since the situation is rare and the stand-in already mends the second from the next id on.
-If either gets in the way, take it out and expect `stale-contacts-on-disk` or `checker-address-change` to fail on one seed. Both cases fail 2 to 5 new seeds in 1,000, by slow recovery, with or without them.
+If either gets in the way, take it out and expect `stale-contacts-on-disk` or `checker-address-change` to fail on one seed. Both cases failed 1 to 5 new seeds in 1,000, mostly by slow recovery.
 
 ## Wrong guesses
 
@@ -21,6 +21,22 @@ If either gets in the way, take it out and expect `stale-contacts-on-disk` or `c
 - `983ae9a`, which forgets a mixer that asks for a reservation, was taken out when a bisection showed that it had redrawn one failing seed. Without it another seed failed, with no mixer at all, and the rate was 0.3 points worse. It was put back.
 - Letting a pair begin another attempt did nothing at first, because mixing also demands that the last attempt had let the mixer in.
 - The first rule on receipts refused any fetched result to the routers of a mixer with few executors. Three routers of a minority of 200 then had no answer, though nobody was missing.
+
+## What the doubts cost
+
+The real day with 10,000 routers and a 40 s epoch, on the same 24 seeds (200 to 223) and 648 ids:
+
+| | Ids lost | Answered | Age p99, mean of the seeds | B/s |
+| --- | --- | --- | --- | --- |
+| Before the verdict | 1 | 99.81% | 33.6 s | 227 |
+| `eac7830` | 14 | 97.82% | 39.4 s | 229 |
+
+Runs at 30,000 and above had hidden this, since one doubt matters less there. Four of the 14 were traced, and all had one cause: a router without company in the two slots before the epoch, which had heard something in them.
+That is either a poor line, which must be counted, or a cut that reaches into the epoch, which must not. It is doubted, and one doubt in a small region makes that region's figure too wide.
+How much of this is due to `940aa81` was not measured. Two ways out, neither tried:
+
+- Hand in *when* company came back. If that was within E/30 of the epoch's start, both histories allow the router in.
+- Make a poor line in the E/6 before an epoch a blur. That changes the promise.
 
 ## Left
 
