@@ -40,6 +40,8 @@ How much of this is due to `940aa81` was not measured. Two ways out, neither tri
 
 ## Left
 
+- The swarm at `eac7830` had 27 wrong scenarios in 24,025, and at `af7121b` 35 in 24,208. Nearly all leave out a connected router, and none was traced. The 27, for `tidepool-lab sim swarm:SEED`:
+  4000022, 4006128, 4012004, 4026186, 4038052, 4044135, 4046139, 4052194, 4064187, 4080071, 4084144, 4086184, 4094082, 4098030, 4098074, 4140174, 4142027, 4148005, 4154133, 4154189, 4164072, 4174167, 4176192, 4182014, 4214155, 4220072, 4234016.
 - A family behind a one-way cut still trusts its receipts if the side is under 2% of the mesh, or if joiners make up the count.
 - In a new mesh of two routers that both have blackouts, the first epoch was wrong in 3 of 1,500 seeds: a router served a count of one that was not itself. It was not traced.
 - The scenarios `overload-passes` (up to half of new seeds), `joiners-meet-a-member-briefly` (a quarter) and `clock-fast-few-left` (one in seven) pass with their own seed and fail others, nearly always by refusing.
