@@ -127,3 +127,8 @@ Since `3851b68` and `d87cce8` a router that gets probes counts itself alone only
 [The audit's page](../docs/audit.md#the-latest-run) has the full run. Beside it, a reader who had only the documents wrote a new harness: three meshes of 26 processes in all, for 330 s at a 6 s epoch,
 with 51 kills, 17 polite stops, 21 pauses, 12 wipes and 10 cuts. Each router had a category value of its own, so coverage was checked by name. There was no breach in 38,664 replies with 351 distinct answers,
 all 62 acknowledged records survived, and 7 folders of `7d73c8b` opened. Its check of the bounds did not fire on a falsified log, so that one proves little. It ran before the last two small changes to the protocol.
+
+## The run at `af7121b`
+
+Seed 77310562. Of 40 scenarios that ended, 37 passed, and none of 132,512 answers was wrong. `large-cuts` and `moves` failed by refusing, and `large-upgrade` had no calm epoch.
+The judge of `real-day` was still at work after 25 minutes and was stopped, so that scenario has no verdict. Why it took so long was not looked into.
