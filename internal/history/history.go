@@ -22,8 +22,10 @@ type History struct {
 	// columns and measures say what each point's counts and figures are of.
 	columns  []column
 	measures []measure
-	regions  vantage
-	cuts     cuts
+	// unasked follows them in each point.
+	unasked unasked
+	regions vantage
+	cuts    cuts
 	// completeAt is the end of the newest epoch whose answer was complete.
 	completeAt time.Time
 	saving     saving
@@ -55,27 +57,13 @@ func (h *History) Add(answer *tidepool.Answer, q *mesh.Questions) {
 	now := censusOf(answer, q)
 	h.regions.note(now, h.baselineOf)
 	h.cuts.note(now, h.epoch)
-	p := pointOf(answer, q, h.columns, h.measures)
+	p := h.unasked.pad(pointOf(answer, q, h.columns, h.measures))
 	h.hour.add(p)
 	h.hour.widen(p.End)
 	h.day.add(p)
 	if h.month.add(p) {
 		h.saving.newSteps++
 	}
-}
-
-// arrange keeps the counts and figures that new questions share with the old.
-func (h *History) arrange(columns []column, measures []measure) {
-	if slices.Equal(columns, h.columns) && slices.Equal(measures, h.measures) {
-		return
-	}
-	for _, s := range []*series{&h.hour, &h.day, &h.month} {
-		for i := range s.points {
-			s.points[i].Counts = rearrange(s.points[i].Counts, h.columns, columns)
-			s.points[i].Figures = s.points[i].Figures.rearranged(h.measures, measures)
-		}
-	}
-	h.columns, h.measures = columns, measures
 }
 
 // baselineOf finds the newest point from before a partition at which the mesh had its usual count.

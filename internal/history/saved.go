@@ -52,7 +52,8 @@ func (h *History) Due(now time.Time, uptime time.Duration) (Saved, bool) {
 	}
 	h.saving = saving{at: now, notBefore: uptime + saveEvery}
 	return Saved{
-		At: now, Columns: h.columns, Measures: h.measures, Month: slices.Clone(h.month.points),
+		At: now, Month: slices.Clone(h.month.points),
+		Columns: slices.Concat(h.columns, h.unasked.columns), Measures: slices.Concat(h.measures, h.unasked.measures),
 		Cuts: slices.Clone(h.cuts.all), Past: h.regions.ended(),
 	}, true
 }

@@ -10,35 +10,54 @@ import (
 // maxPoints is about what a phone's screen can tell apart.
 const maxPoints = 120
 
+// sparePoints lie before the period. They let widen see that it is full, and leave first if a wrong clock adds points.
+const sparePoints = 3
+
 // series holds at most one point for each step, in order of time.
 type series struct {
 	period, step time.Duration
 	// keepFewest makes a step keep its answer with the fewest routers, instead of its newest.
 	keepFewest bool
 	points     []point
+	// begun is the step that was last given its first point.
+	begun int64
 }
 
 func (s *series) stepOf(p point) int64 { return p.End.UnixMicro() / s.step.Microseconds() }
 
-// add reports whether p is the first of its step. Points leave only to make room, the one
-// farthest from p first, so that a clock that is wrong for a while cannot wipe the month.
+// add reports whether p is the first of its step. Points leave only to make room, so that a clock that is wrong for a while cannot wipe the month.
 func (s *series) add(p point) (first bool) {
-	i, found := slices.BinarySearchFunc(s.points, s.stepOf(p), func(q point, step int64) int { return cmp.Compare(s.stepOf(q), step) })
+	step := s.stepOf(p)
+	i, found := slices.BinarySearchFunc(s.points, step, func(q point, step int64) int { return cmp.Compare(s.stepOf(q), step) })
 	if found {
-		if !s.keepFewest || p.outweighs(s.points[i]) {
+		// A clock that has gone back must not rewrite a step that is over.
+		if open := step == s.begun || i == len(s.points)-1; !s.keepFewest || open && p.outweighs(s.points[i]) {
 			s.points[i] = p
 		}
 		return false
 	}
-	s.points = slices.Insert(s.points, i, p)
-	if last := len(s.points) - 1; last > maxPoints { // one is spare, for widen to see
-		farthest := 0
-		if s.points[last].End.Sub(p.End) > p.End.Sub(s.points[0].End) {
-			farthest = last
-		}
-		s.points = slices.Delete(s.points, farthest, farthest+1)
+	if s.points, s.begun = slices.Insert(s.points, i, p), step; len(s.points) > maxPoints+sparePoints {
+		leaving := s.leastMissed(i)
+		s.points = slices.Delete(s.points, leaving, leaving+1)
 	}
 	return true
+}
+
+// leastMissed finds the point that makes room for the one just added. It is the oldest of its own
+// stretch of time, which would be the next to leave if the new point's clock turned out to be wrong.
+func (s *series) leastMissed(added int) int {
+	if s.points[added].End.Sub(s.points[0].End) >= s.period {
+		return 0
+	}
+	for i := added + 1; i < len(s.points); i++ {
+		if s.points[i].End.Sub(s.points[i-1].End) > s.period {
+			return i
+		}
+	}
+	if added == 0 {
+		return 1
+	}
+	return 0
 }
 
 // widen doubles the step, keeping the newer point of each pair, until the period fits.

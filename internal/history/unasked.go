@@ -1,0 +1,47 @@
+package history
+
+import "slices"
+
+// unasked lists the counts and figures that earlier points have and the present questions lack. They are
+// kept but not served, since the questions may come back: after a wrong clock, or a revision made in error.
+type unasked struct {
+	columns  []column
+	measures []measure
+}
+
+// pad gives a new point the shape of the earlier ones.
+func (u unasked) pad(p point) point {
+	p.Counts = append(p.Counts, make([]count, len(u.columns))...)
+	p.Figures = append(p.Figures, make(figures, figureBytes*len(u.measures))...)
+	return p
+}
+
+// arrange puts first in each point what the present questions ask.
+func (h *History) arrange(columns []column, measures []measure) {
+	if slices.Equal(columns, h.columns) && slices.Equal(measures, h.measures) {
+		return
+	}
+	oldColumns, oldMeasures := slices.Concat(h.columns, h.unasked.columns), slices.Concat(h.measures, h.unasked.measures)
+	h.columns, h.measures = columns, measures
+	h.unasked = unasked{
+		leftOver(oldColumns, columns, maxColumns, h.month.points, func(p point, i int) bool { return p.Counts[i] != count{} }),
+		leftOver(oldMeasures, measures, maxMeasures, h.month.points, func(p point, i int) bool { return figure(p.Figures[i*figureBytes:]) != figure{} }),
+	}
+	columns, measures = slices.Concat(columns, h.unasked.columns), slices.Concat(measures, h.unasked.measures)
+	for _, s := range []*series{&h.hour, &h.day, &h.month} {
+		for i := range s.points {
+			s.points[i].Counts = rearrange(s.points[i].Counts, oldColumns, columns)
+			s.points[i].Figures = s.points[i].Figures.rearranged(oldMeasures, measures)
+		}
+	}
+}
+
+// leftOver lists up to most of old that are not asked, and that some point has a number for.
+func leftOver[T comparable](old, asked []T, most int, points []point, has func(p point, i int) bool) (left []T) {
+	for i, item := range old {
+		if len(left) < most && !slices.Contains(asked, item) && slices.ContainsFunc(points, func(p point) bool { return has(p, i) }) {
+			left = append(left, item)
+		}
+	}
+	return left
+}
