@@ -21,14 +21,18 @@ func covarianceOf(x, y *moments) float64 {
 	return y.products/y.n - meanX*meanY
 }
 
+// describePairs is describesValues for the two cells of a pair, with their covariance.
+func describePairs(x, y *moments) bool {
+	return x.describesValues() && y.describesValues() && math.Abs(covarianceOf(x, y)) <= mostMean*mostMean
+}
+
 func (w *bitWriter) halfOfProducts(x, y *moments) {
-	covariance := covarianceOf(x, y)
-	raw := !(x.describesValues() && y.describesValues() && math.Abs(covariance) <= mostMean*mostMean)
+	raw := !describePairs(x, y)
 	w.flag(raw)
 	if raw {
-		w.float(within(y.products/2, mostSquares), mantissaBits)
+		w.rawHalf(y.products, y.n)
 	} else {
-		w.float(covariance, variancePrecision)
+		w.float(covarianceOf(x, y), variancePrecision)
 	}
 }
 

@@ -76,7 +76,7 @@ func (v *Vector) appendHalf(dst []byte, coarseness uint) Half {
 	w.float(within(v.joining/2, mostCount), joiningPrecision)
 	w.put(uint64(coarseness), coarsenessBits)
 	for i := range v.moments {
-		w.halfOf(&v.moments[i])
+		w.halfOf(&v.moments[i], v.travelsRaw(i))
 		if l.endsPair(i) {
 			w.halfOfProducts(&v.moments[i-1], &v.moments[i])
 		}
@@ -105,9 +105,24 @@ func rounded(x float64, precision uint) float64 {
 	return math.Copysign(magnitude(magnitudeCode(x, precision), precision), x)
 }
 
-func (w *bitWriter) halfOf(m *moments) {
+// travelsRaw reports whether a cell's sums travel as they are. Beside raw products they must:
+// one field's rounded mean would move the covariance in proportion to the other's mean.
+func (v *Vector) travelsRaw(cell int) bool {
+	m := &v.moments[cell]
+	switch {
+	case m.mark.kind != markMixed:
+		return false
+	case v.layout.endsPair(cell):
+		return !describePairs(&v.moments[cell-1], m)
+	case cell+1 < len(v.moments) && v.layout.endsPair(cell+1):
+		return !describePairs(m, &v.moments[cell+1])
+	}
+	return !m.describesValues()
+}
+
+func (w *bitWriter) halfOf(m *moments, raw bool) {
 	form := uint64(m.mark.kind)
-	if !m.describesValues() {
+	if raw {
 		form = formRaw
 	}
 	w.put(form, formBits)
@@ -123,9 +138,19 @@ func (w *bitWriter) halfOf(m *moments) {
 		w.meanAndVariance(m.meanAndVariance())
 	default:
 		w.places(m.mark.places)
-		w.float(within(m.sum/2, mostSquares), mantissaBits)
-		w.float(within(m.squares/2, mostSquares), mantissaBits)
+		w.rawHalf(m.sum, m.n)
+		w.rawHalf(m.squares, m.n)
 	}
+}
+
+// rawHalf writes the same share of a sum over n values as rounding leaves of n. An exact half
+// would move their mean by n's rounding, which can be many times their deviation.
+func (w *bitWriter) rawHalf(sum, n float64) {
+	share := 0.5
+	if size := math.Abs(n / 2); leastCount < size && size < mostCount {
+		share = rounded(n/2, headline.precision) / n
+	}
+	w.float(within(sum*share, mostSquares), mantissaBits)
 }
 
 // meanAndVariance rounds the mean by less than 2^-14 of itself and about 2^-9 of the deviation.

@@ -266,3 +266,27 @@ func TestMixingDoesNotAllocate(t *testing.T) {
 		t.Errorf("%v allocations", n)
 	}
 }
+
+// Rounding can leave the sums of nearly equal values with a variance below 0, and then they travel raw.
+func TestNearlyEqualValuesSpoilNoOtherFigure(t *testing.T) {
+	l := layoutFor(t, richQuestions)
+	for seed := range uint64(60) {
+		rng := rand.New(rand.NewPCG(seed, 141))
+		centre := []float64{1799379000, 0.1, -52.520008, 1.8e12}[seed%4]
+		spread, near, other := centre*math.Pow10(-6-rng.IntN(9)), "x", "y"
+		if seed%3 == 0 {
+			near, other = other, near
+		}
+		p := newPool(l, rng, 16, 16, func(i int) mesh.Record {
+			return mesh.NewRecord(map[string]mesh.Value{
+				near:    mesh.Number(centre + spread*rng.Float64()),
+				other:   mesh.Number(20 * math.Exp(rng.NormFloat64())),
+				"group": mesh.Category([]string{"a", "b"}[i%2]),
+			})
+		})
+		p.mix(t, 20)
+		if bound := p.seal(t).Bound; slices.Max(bound[:]) > 0.2 {
+			t.Errorf("with %s at %g + %.1g the bound settles at %.2g", near, centre, spread, bound)
+		}
+	}
+}
