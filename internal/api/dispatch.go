@@ -8,6 +8,8 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -47,8 +49,11 @@ func fail(code int, format string, args ...any) error {
 
 func (s *Server) handler(readOnly bool) http.Handler {
 	mux := http.NewServeMux()
-	methods := map[string][]string{}
+	methods, writes := map[string][]string{}, newWriteQueue()
 	for _, route := range append(s.routes(readOnly), pageRoutes()...) {
+		if route.access == bearer {
+			route.serve = writes.inTurn(route.serve)
+		}
 		methods[route.path] = append(methods[route.path], route.method)
 		mux.HandleFunc(route.method+" "+route.path, func(w http.ResponseWriter, r *http.Request) {
 			answer, err := s.dispatch(route, readOnly, r)
@@ -79,6 +84,9 @@ func (s *Server) dispatch(route route, readOnly bool, r *http.Request) (reply, e
 		return reply{}, fail(http.StatusUnauthorized,
 			`a write needs the header "Authorization: Bearer" with the text of the file "token" in the node's data folder`)
 	}
+	if err := checkQuery(r.URL.RawQuery); err != nil {
+		return reply{}, err
+	}
 	if route.method == http.MethodGet {
 		return route.serve(r, nil)
 	}
@@ -87,6 +95,20 @@ func (s *Server) dispatch(route route, readOnly bool, r *http.Request) (reply, e
 		return reply{}, err
 	}
 	return route.serve(r, body)
+}
+
+// checkQuery refuses what URL.Query would drop in silence, so that no request is answered as if it were another.
+func checkQuery(text string) error {
+	query, err := url.ParseQuery(text)
+	if err != nil {
+		return fail(http.StatusBadRequest, "the query cannot be read: %v", err)
+	}
+	for name, values := range query {
+		if len(slices.Compact(values)) > 1 {
+			return fail(http.StatusBadRequest, "the query gives several values for %.64q", name)
+		}
+	}
+	return nil
 }
 
 func (s *Server) authorized(r *http.Request) bool {

@@ -48,11 +48,17 @@ func newGate(limit int) *gate {
 	return &gate{limit: limit, freed: make(chan struct{}, 1), guests: map[net.Conn]*guest{}}
 }
 
-type connKey struct{}
+// place is one connection's place within a gate.
+type place struct {
+	gate *gate
+	conn net.Conn
+}
+
+type placeKey struct{}
 
 // remember is an http.Server's ConnContext hook.
-func (*gate) remember(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, conn)
+func (g *gate) remember(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, placeKey{}, place{g, conn})
 }
 
 // track is an http.Server's ConnState hook. The server reports a new connection
@@ -159,9 +165,9 @@ func (g *gate) open() {
 // watch follows each request's progress, and makes its connection give up its place after the reply if a newcomer is waiting.
 func (g *gate) watch(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		conn := r.Context().Value(connKey{}).(net.Conn)
-		g.work(conn)
-		defer g.waitFor(conn, nil)
+		place := r.Context().Value(placeKey{}).(place)
+		g.work(place.conn)
+		defer g.waitFor(place.conn, nil)
 		// On one core a few eager connections can keep the scheduler to themselves for
 		// over 100 ms. Yielding puts each request behind whatever else is ready to run.
 		runtime.Gosched()
@@ -169,7 +175,7 @@ func (g *gate) watch(next http.Handler) http.Handler {
 			w.Header().Set("Connection", "close")
 		}
 		watched := *r
-		watched.Body = watchedBody{r.Body, g, conn}
-		next.ServeHTTP(watchedWriter{w, g, conn}, &watched)
+		watched.Body = &watchedBody{ReadCloser: r.Body, place: place}
+		next.ServeHTTP(watchedWriter{w, place}, &watched)
 	})
 }

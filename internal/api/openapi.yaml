@@ -5,7 +5,8 @@ info:
   description: >-
     The HTTP interface of one router. Replies may gain keys in later versions;
     those listed here keep their meaning. Any path answers 421 to a host name that
-    is neither the router's own nor listed by its operator.
+    is neither the router's own nor listed by its operator, 400 to a query that cannot
+    be decoded or gives a parameter two values, and 431 to headers over 12 KiB.
 servers:
   - url: /
 

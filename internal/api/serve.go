@@ -13,6 +13,7 @@ import (
 const (
 	// maxConnections keeps buffers and stacks, some 25 KiB a connection, under 2 MiB.
 	maxConnections = 64
+	// maxHeaderBytes is what net/http is told. It allows a buffer more, or two on a reused connection.
 	maxHeaderBytes = 8 << 10
 	readTimeout    = 5 * time.Second
 	// writeTimeout includes the wait for slow flash.
@@ -26,7 +27,7 @@ const (
 func Serve(ctx context.Context, l net.Listener, handler http.Handler, names HostNames, log *slog.Logger) error {
 	gate := newGate(maxConnections)
 	server := &http.Server{
-		Handler:        gate.watch(names.guard(handler)),
+		Handler:        gate.watch(limitHeaders(names.guard(handler))),
 		ConnContext:    gate.remember,
 		ConnState:      gate.track,
 		MaxHeaderBytes: maxHeaderBytes,

@@ -2,32 +2,38 @@ package api
 
 import (
 	"io"
-	"net"
 	"net/http"
 	"slices"
+	"time"
 )
 
-// pieceBytes is how much of a reply a client must take to show that it is still reading.
+// pieceBytes is how much a client must send or take to show that it is not keeping the server waiting.
 const pieceBytes = 8 << 10
 
 // watchedBody tells the gate when a handler waits for its client to send.
 type watchedBody struct {
 	io.ReadCloser
-	gate *gate
-	conn net.Conn
+	place
+	// The wait for the current piece began at since, and so many of its bytes have come.
+	since time.Time
+	come  int
 }
 
-func (b watchedBody) Read(p []byte) (int, error) {
-	b.gate.waitFor(b.conn, nil)
+func (b *watchedBody) Read(p []byte) (int, error) {
+	if b.since.IsZero() || b.come >= pieceBytes {
+		b.since, b.come = time.Now(), 0
+	}
+	b.gate.update(b.conn, b.since, nil)
 	defer b.gate.work(b.conn)
-	return b.ReadCloser.Read(p)
+	n, err := b.ReadCloser.Read(p)
+	b.come += n
+	return n, err
 }
 
 // watchedWriter tells the gate when a handler waits for its client to read, and what it holds meanwhile.
 type watchedWriter struct {
 	http.ResponseWriter
-	gate *gate
-	conn net.Conn
+	place
 }
 
 func (w watchedWriter) Write(body []byte) (written int, err error) {

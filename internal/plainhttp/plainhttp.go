@@ -6,11 +6,13 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 )
 
@@ -27,21 +29,31 @@ type Client struct {
 
 // Do is like http.Client's, and its errors are a *url.Error too.
 func (c Client) Do(request *http.Request) (*http.Response, error) {
-	ctx, cancel := context.WithCancel(request.Context())
-	if c.Timeout > 0 {
-		timer := time.AfterFunc(c.Timeout, cancel)
-		context.AfterFunc(ctx, func() { timer.Stop() })
-	}
+	ctx, cancel := c.limit(request.Context())
 	response, err := exchange(ctx, request)
 	if err != nil {
-		if ctx.Err() != nil {
-			err = cmp.Or(request.Context().Err(), context.DeadlineExceeded)
-		}
-		cancel()
-		return nil, &url.Error{Op: request.Method, URL: request.URL.Redacted(), Err: err}
+		defer cancel()
+		return nil, &url.Error{Op: request.Method, URL: request.URL.Redacted(), Err: cmp.Or(ctx.Err(), err)}
 	}
-	response.Body = body{response.Body, cancel}
+	response.Body = body{response.Body, ctx.Err, cancel}
 	return response, nil
+}
+
+func (c Client) limit(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.Timeout > 0 {
+		return context.WithTimeout(ctx, c.Timeout)
+	}
+	return context.WithCancel(ctx)
+}
+
+// Exposed reports whether a request to this URL could leave the machine in clear text.
+func Exposed(ctx context.Context, target string) (bool, error) {
+	u, err := url.Parse(target)
+	if err != nil || u.Scheme == "https" || u.Hostname() == "" {
+		return false, err
+	}
+	addrs, err := net.DefaultResolver.LookupIP(ctx, "ip", u.Hostname())
+	return slices.ContainsFunc(addrs, func(ip net.IP) bool { return !ip.IsLoopback() && !ip.IsUnspecified() }), err
 }
 
 // exchange keeps its connection until ctx ends.
@@ -60,8 +72,17 @@ func exchange(ctx context.Context, request *http.Request) (*http.Response, error
 }
 
 type body struct {
-	io.Reader
+	source io.Reader
+	ended  func() error // why the connection was closed, if it was
 	cancel context.CancelFunc
+}
+
+func (b body) Read(p []byte) (int, error) {
+	n, err := b.source.Read(p)
+	if errors.Is(err, net.ErrClosed) {
+		err = cmp.Or(b.ended(), err)
+	}
+	return n, err
 }
 
 func (b body) Close() error {
