@@ -7,7 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"maps"
+	"math"
 	"strings"
 
 	"tidepool.example/tidepool"
@@ -65,15 +65,17 @@ func recordToClassify(ctx context.Context, client *tidepool.Client, operands []s
 	if err != nil {
 		return nil, err
 	}
-	questions, err := questionsOf(ctx, client)
+	answer, err := client.Stats(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// The record may hold values that a revision no longer allows, which the node would refuse as input.
-	maps.DeleteFunc(own, func(name string, value any) bool {
-		field := questions.Field(name)
-		return field == nil || !field.Allows(valueOf(value))
-	})
+	ranks, err := client.Ranks(ctx, answer.Epoch.ID)
+	if err != nil {
+		return nil, err
+	}
+	for _, lapse := range ranks.Lapses {
+		delete(own, lapse.Field)
+	}
 	return json.Marshal(own)
 }
 
@@ -89,7 +91,7 @@ func printPrediction(w io.Writer, p tidepool.Prediction) error {
 	}
 	fmt.Fprintln(t)
 	for _, class := range p.Probabilities {
-		fmt.Fprintf(t, "  %s\t%5.1f %%\t(%.1f to %.1f)\n", class.Class, 100*class.Value, 100*class.Low, 100*class.High)
+		fmt.Fprintf(t, "  %s\t%5.1f %%\t(%.1f to %.1f)\n", class.Class, 100*class.Value, math.Floor(1000*class.Low)/10, math.Ceil(1000*class.High)/10)
 	}
 	return t.Flush()
 }

@@ -26,6 +26,9 @@ func historyCommand(env Env, flags *flag.FlagSet) action {
 		if *asJSON && *asCSV {
 			return usageError("choose one of --json and --csv")
 		}
+		if !slices.Contains([]tidepool.Period{tidepool.Hour, tidepool.Day, tidepool.Month}, tidepool.Period(*period)) {
+			return usageError("--period must be hour, day or month")
+		}
 		losses, err := client.Losses(ctx)
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"strings"
 
 	"tidepool.example/tidepool"
@@ -20,15 +21,14 @@ func keyNewCommand(env Env, _ *flag.FlagSet) action {
 }
 
 func keyListCommand(env Env, flags *flag.FlagSet) action {
-	client := reader(flags)
-	return func(ctx context.Context, _ []string) error {
+	keys := func(client *tidepool.Client, ctx context.Context) ([]tidepool.Key, error) {
 		status, err := client.Status(ctx)
-		if err != nil {
-			return err
-		}
-		fmt.Fprintln(env.Stdout, describeKeys(status.Keys))
-		return nil
+		return status.Keys, err
 	}
+	return printReply(env, flags, keys, func(w io.Writer, keys []tidepool.Key) error {
+		_, err := fmt.Fprintln(w, describeKeys(keys))
+		return err
+	})
 }
 
 // keyInstallCommand reads the key from a file, since any user can see a command's arguments.

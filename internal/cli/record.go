@@ -74,13 +74,8 @@ func changeOf(ctx context.Context, client *tidepool.Client, operands []string) (
 }
 
 func recordFieldsCommand(env Env, flags *flag.FlagSet) action {
-	client := reader(flags)
-	return func(ctx context.Context, _ []string) error {
-		questions, err := client.Questions(ctx)
-		if err != nil {
-			return err
-		}
-		t := newTable(env.Stdout)
+	return printReply(env, flags, (*tidepool.Client).Questions, func(w io.Writer, questions tidepool.Questions) error {
+		t := newTable(w)
 		for _, name := range sortedKeys(questions.Fields) {
 			f := questions.Fields[name]
 			takes := cmp.Or(strings.Join(f.Values, ", "), f.Unit)
@@ -90,7 +85,7 @@ func recordFieldsCommand(env Env, flags *flag.FlagSet) action {
 			fmt.Fprintf(t, "%s\t%s\t%s\n", name, f.Type, takes)
 		}
 		return t.Flush()
-	}
+	})
 }
 
 func isObject(operands []string) bool {

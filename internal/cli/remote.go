@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -84,6 +85,15 @@ func findData() string {
 }
 
 func nobodyListens(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
+
+// outOfReach reports whether a call failed on the way to or from the node, as it does while a router boots.
+func outOfReach(err error) bool {
+	if _, mistyped := errors.AsType[*net.AddrError](err); mistyped {
+		return false
+	}
+	_, onTheWay := errors.AsType[*net.OpError](err)
+	return onTheWay || nobodyListens(err) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.DeadlineExceeded)
+}
 
 func explainFailure(err error) error {
 	if failure, ok := errors.AsType[*tidepool.Error](err); ok && failure.Code == http.StatusUnauthorized {

@@ -74,12 +74,23 @@ func newestRevision(ctx context.Context, client *tidepool.Client) (*mesh.Revisio
 	return newest, status, err
 }
 
+// shownRevision is what `revision show --json` prints.
+type shownRevision struct {
+	tidepool.Revisions
+	// Text is the newest questions, as in a mesh file.
+	Text string `json:"text"`
+}
+
 func revisionShowCommand(env Env, flags *flag.FlagSet) action {
 	client := reader(flags)
+	asJSON := flags.Bool("json", false, "print the revisions' numbers and the newest questions as JSON")
 	return func(ctx context.Context, _ []string) error {
 		newest, status, err := newestRevision(ctx, client)
 		if err != nil {
 			return err
+		}
+		if *asJSON {
+			return printJSON(env.Stdout, shownRevision{status.Revision, newest.Questions.Text()})
 		}
 		_, err = fmt.Fprintf(env.Stdout, "# The newest questions of %q, which is on %s.\n"+
 			"# Edit them, then run `tidepool revision preview` on this file.\n"+

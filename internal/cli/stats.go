@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net/http"
 	"time"
 
 	"tidepool.example/tidepool"
@@ -13,6 +14,8 @@ import (
 
 // pollEvery is how often --wait and --watch ask once an answer is due.
 const pollEvery = 200 * time.Millisecond
+
+var errRestarted = errors.New("the node restarted while it was being asked")
 
 type stats struct {
 	env       Env
@@ -43,34 +46,54 @@ func statsCommand(env Env, flags *flag.FlagSet) action {
 		case *watch:
 			return s.watch(until)
 		case *wait:
-			answer, err := s.wait(until)
-			return s.print(ctx, answer, err)
+			return s.print(s.wait(until))
 		default:
-			answer, err := s.fetch(until)
-			return s.print(ctx, answer, err)
+			return s.print(s.fetch(until))
 		}
 	}
 }
 
-func (s *stats) fetch(ctx context.Context) (*tidepool.Answer, error) {
+// fetch gets all that one printout needs.
+func (s *stats) fetch(ctx context.Context) (r *report, err error) {
+	r = &report{all: s.all}
 	if s.epoch != 0 {
-		return s.client.StatsFor(ctx, s.epoch)
+		r.answer, err = s.client.StatsFor(ctx, s.epoch)
+	} else {
+		r.answer, err = s.client.Stats(ctx)
 	}
-	return s.client.Stats(ctx)
+	if err != nil || s.json {
+		return r, err
+	}
+	if r.questions, err = questionsOf(ctx, s.client); err != nil {
+		return nil, err
+	}
+	r.ranks, err = s.client.Ranks(ctx, r.answer.Epoch.ID)
+	if failure, ok := errors.AsType[*tidepool.Error](err); ok && failure.Code == http.StatusNotFound {
+		return nil, errRestarted
+	}
+	if err != nil || s.epoch != 0 { // the node says the rest only of its newest answer
+		return r, err
+	}
+	if r.losses, err = s.client.Losses(ctx); err != nil {
+		return nil, err
+	}
+	status, err := s.client.Status(ctx)
+	r.notes = notesOn(status)
+	return r, err
 }
 
 // wait returns the first answer, or if ctx ends first, the last thing that stood in its way.
-func (s *stats) wait(ctx context.Context) (*tidepool.Answer, error) {
+func (s *stats) wait(ctx context.Context) (*report, error) {
 	var last error
 	for {
-		answer, err := s.fetch(ctx)
+		found, err := s.fetch(ctx)
 		_, refused := errors.AsType[*tidepool.Refusal](err)
 		switch {
 		case err != nil && ctx.Err() != nil && last != nil:
 			return nil, last
-		case !refused && !nobodyListens(err):
-			return answer, err
-		case last == nil || nobodyListens(last) != nobodyListens(err): // once, and again when the node comes up or goes
+		case !refused && !outOfReach(err) && !errors.Is(err, errRestarted):
+			return found, err
+		case last == nil || outOfReach(last) != outOfReach(err): // once, and again when the node comes up or goes
 			fmt.Fprintln(s.env.Stderr, "Waiting:", explain(err))
 		}
 		last = err
@@ -82,7 +105,7 @@ func (s *stats) wait(ctx context.Context) (*tidepool.Answer, error) {
 func (s *stats) watch(ctx context.Context) error {
 	var shown string
 	for {
-		answer, err := s.fetch(ctx)
+		found, err := s.fetch(ctx)
 		select {
 		case <-ctx.Done():
 			return nil // the only way that a watch ends
@@ -92,12 +115,13 @@ func (s *stats) watch(ctx context.Context) error {
 		if refusal, refused := errors.AsType[*tidepool.Refusal](err); refused {
 			news = fmt.Sprint(refusal.Epoch.ID, refusal.Reason)
 		} else if err == nil {
+			answer := found.answer
 			news = fmt.Sprint(answer.Heading)
 			next = max(next, answer.Epoch.End.Sub(answer.Epoch.Start)/2-answer.Age)
 		}
 		if news != shown {
 			shown = news
-			if printErr := s.print(ctx, answer, err); err == nil && printErr != nil && ctx.Err() == nil {
+			if printErr := s.print(found, err); err == nil && printErr != nil {
 				return printErr
 			}
 			s.separate(err)
@@ -125,7 +149,7 @@ func explain(err error) string {
 }
 
 // print writes the outcome of one fetch and passes its error on.
-func (s *stats) print(ctx context.Context, answer *tidepool.Answer, err error) error {
+func (s *stats) print(found *report, err error) error {
 	if refusal, refused := errors.AsType[*tidepool.Refusal](err); refused && s.json {
 		return errors.Join(err, printJSON(s.env.Stdout, refusal))
 	}
@@ -133,24 +157,7 @@ func (s *stats) print(ctx context.Context, answer *tidepool.Answer, err error) e
 	case err != nil:
 		return err
 	case s.json:
-		return printJSON(s.env.Stdout, answer)
+		return printJSON(s.env.Stdout, found.answer)
 	}
-	report := report{answer: answer, all: s.all}
-	if report.questions, err = questionsOf(ctx, s.client); err != nil {
-		return err
-	}
-	if report.ranks, err = s.client.Ranks(ctx, answer.Epoch.ID); err != nil {
-		return err
-	}
-	if s.epoch == 0 { // the node says the rest only of its newest answer
-		if report.losses, err = s.client.Losses(ctx); err != nil {
-			return err
-		}
-		status, err := s.client.Status(ctx)
-		if err != nil {
-			return err
-		}
-		report.notes = notesOn(status)
-	}
-	return report.print(s.env.Stdout)
+	return found.print(s.env.Stdout)
 }
