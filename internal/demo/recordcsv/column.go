@@ -1,7 +1,6 @@
 package recordcsv
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -40,54 +39,6 @@ func (c column) readNumbers() (*mesh.Field, []*mesh.Value, error) {
 		values[i] = new(mesh.Number(x))
 	}
 	return f, values, nil
-}
-
-// marks is the first number with a decimal comma and the first with a point. A mark is proven
-// to be decimal by a number, such as 0,5 or 1.25, in which it cannot separate thousands.
-type marks struct {
-	comma, point             cell
-	commaProven, pointProven bool
-}
-
-func (c column) marks() (m marks) {
-	for _, at := range c.cells {
-		switch {
-		case !strings.ContainsAny(at.text, ",.") || !isPlainNumber(at.text):
-		case strings.Contains(at.text, ","):
-			m.comma, m.commaProven = cmp.Or(m.comma, at), m.commaProven || !mayBeGrouped(at.text)
-		default:
-			m.point, m.pointProven = cmp.Or(m.point, at), m.pointProven || !mayBeGrouped(at.text)
-		}
-	}
-	return m
-}
-
-// checkDecimalMarks refuses a column of numbers in which a comma or a point might separate thousands.
-// A point is taken as decimal unless the file uses decimal commas elsewhere.
-func checkDecimalMarks(columns []column) error {
-	all, commas := make([]marks, len(columns)), false
-	for i, c := range columns {
-		if c.kind == mesh.KindNumber {
-			all[i] = c.marks()
-			commas = commas || all[i].commaProven
-		}
-	}
-	for i, m := range all {
-		ambiguous := func(at cell, name, mark string) error {
-			return columns[i].errorAt(at, "the %s in %q could mark decimals or thousands; write %s0 or %s",
-				name, at.text, at.text, strings.Replace(at.text, mark, "", 1))
-		}
-		switch {
-		case m.comma.text != "" && m.point.text != "":
-			return columns[i].errorAt(m.comma, "%.64q has a comma, but %.64q on line %d has a point; use one decimal mark and no thousands separator",
-				m.comma.text, m.point.text, m.point.line)
-		case m.comma.text != "" && !commas:
-			return ambiguous(m.comma, "comma", ",")
-		case m.point.text != "" && !m.pointProven && commas:
-			return ambiguous(m.point, "point", ".")
-		}
-	}
-	return nil
 }
 
 // readCategory merges values that differ only in letter case or width, under their commonest spelling.

@@ -23,12 +23,12 @@ func isPlainNumber(text string) bool {
 	return !errors.Is(err, strconv.ErrSyntax) && only(text, digits+"+-.,eE")
 }
 
-// looksNumeric also accepts thousands separators, currencies, percentages, signs in other forms, dates and times.
+// looksNumeric also accepts thousands separators, currencies, percentages, signs in other forms, "<5", dates and times.
 func looksNumeric(text string) bool {
 	currencyOr := func(others string) func(rune) bool {
 		return func(r rune) bool { return unicode.Is(unicode.Sc, r) || strings.ContainsRune(others, r) }
 	}
-	text = strings.TrimRightFunc(strings.TrimLeftFunc(text, currencyOr("-+−(' ")), currencyOr(" %)-"))
+	text = strings.TrimRightFunc(strings.TrimLeftFunc(text, currencyOr("-+−–(' <>≤≥~≈")), currencyOr(" %)-"))
 	if text != "" && only(text[:1], ".,") {
 		text = text[1:]
 	}
@@ -36,12 +36,15 @@ func looksNumeric(text string) bool {
 	return strings.IndexAny(text, digits) == 0 && (exponent == "" || only(exponent[:1], "eE") && isPlainNumber("1"+exponent))
 }
 
-// hasUnit accepts "18 Mbit/s" and "1.5ms", but not "4G".
+// hasUnit accepts "18 Mbit/s", "10Mbps" and "21 °C", but not "4G" or "3a".
 func hasUnit(text string) bool {
-	rest := strings.TrimRightFunc(text, func(r rune) bool { return unicode.IsLetter(r) || r == '/' })
+	rest := strings.TrimRightFunc(strings.TrimSuffix(text, "."), func(r rune) bool { return unicode.IsLetter(r) || strings.ContainsRune("/°℃℉‰²³", r) })
+	unit := strings.TrimSuffix(text[len(rest):], ".")
 	number, spaced := strings.CutSuffix(rest, " ")
-	decimal := isPlainNumber(number) && !strings.ContainsAny(number, "eE") && only(number[len(number)-1:], digits)
-	return rest != text && decimal && (spaced || strings.ContainsAny(number, ".,"))
+	if unit == "" || !looksNumeric(number) || strings.ContainsAny(number, "eE") || !only(number[len(number)-1:], digits) {
+		return false
+	}
+	return spaced || strings.ContainsAny(number, ".,") || len(unit) > 1 || only(unit, "kKMsmhdVW")
 }
 
 // mayBeGrouped reports whether a plain number, such as "1,250", reads as well with a thousands separator as with a decimal mark.

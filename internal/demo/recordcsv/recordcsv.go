@@ -4,6 +4,7 @@
 package recordcsv
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strconv"
@@ -35,14 +36,21 @@ func Load(path string, types Types) (Table, error) {
 }
 
 func (t Types) parse(text string) (Table, error) {
-	columns, err := readColumns(text)
+	if isJSON(text) {
+		return Table{}, errors.New("this is JSON; save it as CSV, with a row of column names and then a row for each router")
+	}
+	separator, text := findSeparator(text)
+	columns, err := readColumns(text, separator)
 	if err != nil {
 		return Table{}, err
 	}
 	if err := t.assign(columns); err != nil {
 		return Table{}, err
 	}
-	if err := checkDecimalMarks(columns); err != nil {
+	if err := checkDecimalMarks(columns, separator); err != nil {
+		return Table{}, err
+	}
+	if err := checkAllAreRouters(columns); err != nil {
 		return Table{}, err
 	}
 	fields, values := make([]*mesh.Field, len(columns)), make([][]*mesh.Value, len(columns))
@@ -111,7 +119,7 @@ func roundEdge(x, width float64) float64 {
 	return rounded + 0 // never -0
 }
 
-// ask adds the breakdowns and the model, unless they would pass the limit on numbers.
+// ask adds the breakdowns and the model. To keep within the limit on numbers it does without them, and then without histograms.
 func ask(fields []*mesh.Field) (*mesh.Questions, error) {
 	model := &mesh.Model{Smoothing: 1}
 	for _, f := range fields {
@@ -134,6 +142,12 @@ func ask(fields []*mesh.Field) (*mesh.Questions, error) {
 		if q, err := mesh.NewQuestions(detailed, []*mesh.Model{model}); err == nil {
 			return q, nil
 		}
+	}
+	if q, err := mesh.NewQuestions(fields, nil); err == nil {
+		return q, nil
+	}
+	for _, f := range fields {
+		f.Histogram, f.Percentiles = nil, nil
 	}
 	return mesh.NewQuestions(fields, nil)
 }

@@ -215,3 +215,61 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestNothingIsMisreadInSilence(t *testing.T) {
+	const head, rows = "region,uplink\n", "north,10\nsouth,20\nnorth,30\n"
+	for text, want := range map[string]string{
+		head + rows + "Total,60\nSource: survey,\n":            `line 5: region: "Total" looks like a summary`,
+		head + "Total,60\n" + rows:                             `line 2: region: "Total" looks like a summary`,
+		head + rows + "Total,60\nAverage,20\nMax,30\n":         `line 5: region: "Total" looks like a summary`,
+		head + rows + "Max,30\n":                               `line 5: region: "Max" looks like a summary`,
+		head + rows + "Total,65\nwest,5\n":                     `line 5: region: "Total" looks like a summary`,
+		head + rows + "Average,20\nwest,5\n":                   `line 5: region: "Average" looks like a summary`,
+		head + rows + "Subtotal,60\n" + rows + "Subtotal,60\n": `line 5: region: "Subtotal" looks like a summary`,
+		head + rows + ",60\n":                                  `line 5: uplink: "60" looks like a summary`,
+		head + rows + ",20\n":                                  `line 5: uplink: "20" looks like a summary`,
+		head + rows + "Yhteensä,60\n":                          `line 5: uplink: "60" looks like a summary`,
+		head + rows + "Source: survey,\n":                      `line 5: region: "Source: survey" looks like a note`,
+		"region;kbit\nnorth;1.200\nsouth;950\n":                `line 2: kbit: the point in "1.200"`,
+		"region;kbit\nnorth;1.250\nsouth;16.384\n":             `line 2: kbit: the point in "1.250"`,
+		"region\tkbit\nnorth\t1.024\nsouth\t950\n":             `line 2: kbit: the point in "1.024"`,
+		"kbit,loss\n950,0.5\n16.000,0\n":                       `line 3: kbit: the point in "16.000"`,
+		"kbit,bands\n\"1,200\",\"2,5\"\n950,5\n":               `line 2: kbit: the comma in "1,200"`,
+		head + "north,10Mbps\nsouth,20Mbps\n":                  `line 2: uplink: "10Mbps" is not a plain number`,
+		head + "north,10 °C\nsouth,20 °C\n":                    `line 2: uplink: "10 °C" is not a plain number`,
+		head + "north,<5\nsouth,~20\n":                         `line 2: uplink: "<5" is not a plain number`,
+	} {
+		if _, _, err := read(text); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+func TestRoutersThatResembleSomethingElseAreKept(t *testing.T) {
+	for _, text := range []string{
+		"uplink,loss\n10,0.1\n-,-\n20,0.2\n",
+		"region,uplink\nnorth,10\nsouth,20\neast,30\n",
+		"region,uplink\nnorth,10\nsouth,20\neast,30\nnorth,60\n",
+		"region,uplink\nnorth,0\nsouth,0\neast,0\n,0\n",
+		"grade,uplink\npoor,1\naverage,20\ngood,90\n",
+		"region,uplink\nnorth,1.125\nsouth,2\nwest,\n",
+		"uplink;loss\n1.125;0.5\n2;0\n",
+	} {
+		if _, records, err := read(text); err != nil || len(records) != strings.Count(text, "\n")-1 {
+			t.Errorf("%q: got %d records, %v", text, len(records), err)
+		}
+	}
+}
+
+func TestTheWidestFileIsRead(t *testing.T) {
+	var text strings.Builder
+	for i := range MaxColumns {
+		fmt.Fprintf(&text, "x%d,", i)
+	}
+	for row := range bins {
+		text.WriteString("\n" + strings.Repeat(fmt.Sprint(row, ","), MaxColumns))
+	}
+	if q, _, err := read(text.String()); err != nil || len(q.Fields) != MaxColumns {
+		t.Error(err)
+	}
+}

@@ -47,12 +47,13 @@ func (r row) filled() int {
 	return n
 }
 
+// isRuler tells a line drawn across the table from a router whose every value is a dash for "unknown".
+func (r row) isRuler() bool {
+	return only(strings.Join(r.cells, ""), "-–—=") && slices.ContainsFunc(r.cells, func(text string) bool { return !isBlank(text) })
+}
+
 // readColumns finds the header and returns the columns under it, all of one length.
-func readColumns(text string) ([]column, error) {
-	if isJSON(text) {
-		return nil, errors.New("this is JSON; save it as CSV, with a row of column names and then a row for each router")
-	}
-	separator, text := findSeparator(text)
+func readColumns(text string, separator rune) ([]column, error) {
 	rows, err := readRows(text, separator, MaxRecords)
 	if err != nil {
 		return nil, err
@@ -73,8 +74,7 @@ func readColumns(text string) ([]column, error) {
 			columns[i].cells = append(columns[i].cells, cell{r.line, r.cells[i]})
 		}
 	}
-	columns = slices.DeleteFunc(columns, func(c column) bool { return c.name == "" })
-	return columns, checkLastRow(columns)
+	return slices.DeleteFunc(columns, func(c column) bool { return c.name == "" }), nil
 }
 
 // isJSON also recognizes a file with an object on each line. A title such as "[2027] Lines" is no record.
@@ -84,20 +84,6 @@ func isJSON(text string) bool {
 		return false
 	}
 	return first[0] == '{' || first[0] == '[' && json.Valid([]byte(text))
-}
-
-// checkLastRow refuses a spreadsheet's row of totals, which would pass for a router. Its
-// label is told from a category's value by standing in no other row.
-func checkLastRow(columns []column) error {
-	labels := []string{"total", "totals", "grand total", "sum", "average", "mean"}
-	for _, c := range columns {
-		above, last := c.cells[:len(c.cells)-1], c.cells[len(c.cells)-1]
-		if len(columns) > 1 && slices.Contains(labels, strings.TrimSuffix(strings.ToLower(last.text), ":")) &&
-			!slices.ContainsFunc(above, func(at cell) bool { return strings.EqualFold(at.text, last.text) }) {
-			return c.errorAt(last, "%q looks like a summary of the rows above; remove the row, or move it up if it is a router", last.text)
-		}
-	}
-	return nil
 }
 
 // findSeparator obeys a spreadsheet's "sep=" line, which it blanks. Otherwise it picks the separator that
@@ -125,7 +111,7 @@ func findSeparator(text string) (rune, string) {
 	return best, text
 }
 
-// readRows returns the rows up to the first error, without those that are empty or only dashes.
+// readRows returns the rows up to the first error, without those that are empty or rulers.
 // It tidies spaces, and composes accents, which some systems store apart from their letters.
 func readRows(text string, separator rune, limit int) ([]row, error) {
 	reader := csv.NewReader(strings.NewReader(text))
@@ -146,8 +132,8 @@ func readRows(text string, separator rune, limit int) ([]row, error) {
 			cells[i] = norm.NFC.String(strings.Join(strings.Fields(cells[i]), " "))
 		}
 		line, _ := reader.FieldPos(0)
-		if strings.Trim(strings.Join(cells, ""), "-–—=") != "" {
-			rows = append(rows, row{line, cells})
+		if r := (row{line, cells}); r.filled() > 0 && !r.isRuler() {
+			rows = append(rows, r)
 		}
 		if len(rows) > limit+1 {
 			return rows, fmt.Errorf("line %d: the file has more than the limit of %d records", line, limit)

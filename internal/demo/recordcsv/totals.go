@@ -1,0 +1,183 @@
+package recordcsv
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"tidepool.example/tidepool/internal/mesh"
+)
+
+var (
+	// sumWords mark a row of totals from anywhere in a cell, as in "North total".
+	sumWords = strings.Fields("total totals subtotal sum summe gesamt")
+	// figureWords do so only as the whole cell.
+	figureWords = strings.Fields("average avg mean median max maximum min minimum count all overall")
+)
+
+func isSummaryLabel(text string) bool {
+	name := fieldName(text)
+	return slices.Contains(figureWords, name) || slices.ContainsFunc(strings.Split(name, "_"), func(word string) bool { return slices.Contains(sumWords, word) })
+}
+
+// body is the rows under the header, by the kind of their columns.
+type body struct {
+	numbers, texts []column
+	// labeled marks the rows that have a summary's label.
+	labeled []bool
+	// first and last are the outermost of the other rows that have a number.
+	first, last int
+}
+
+// checkAllAreRouters refuses a spreadsheet's totals and footnotes, which would pass for routers.
+func checkAllAreRouters(columns []column) error {
+	b := newBody(columns)
+	const advice = "%.64q looks like a summary of the rows above or below; remove the row, or move it if it is a router"
+	for _, c := range columns {
+		if row, found := b.findLabeledSummary(c); found && len(columns) > 1 {
+			return c.errorAt(c.cells[row], advice, c.cells[row].text)
+		}
+	}
+	for _, row := range []int{b.first, b.last} {
+		if b.isBareSummary(row) {
+			return b.numbers[0].errorAt(b.numbers[0].cells[row], advice, b.numbers[0].cells[row].text)
+		}
+	}
+	for row := b.last + 1; row < len(b.labeled) && len(columns) > 1; row++ {
+		if at := columns[0].cells[row]; isNote(at.text) && !anyFilled(columns[1:], row) {
+			return columns[0].errorAt(at, "%.64q looks like a note; remove the row, or move it up if it is a router", at.text)
+		}
+	}
+	return nil
+}
+
+func isNote(text string) bool {
+	const mostWords = 4
+	return strings.Contains(text, ": ") || strings.IndexAny(text, "*#©(") == 0 || len(strings.Fields(text)) > mostWords
+}
+
+func anyFilled(columns []column, row int) bool {
+	return slices.ContainsFunc(columns, func(c column) bool { return !isBlank(c.cells[row].text) })
+}
+
+func newBody(columns []column) body {
+	rows := len(columns[0].cells)
+	b := body{labeled: make([]bool, rows), first: -1, last: rows - 2}
+	for _, c := range columns {
+		if c.kind == mesh.KindNumber {
+			b.numbers = append(b.numbers, c)
+		} else {
+			b.texts = append(b.texts, c)
+		}
+	}
+	for row := range rows {
+		b.labeled[row] = slices.ContainsFunc(b.texts, func(c column) bool { return isSummaryLabel(c.cells[row].text) })
+		if b.labeled[row] || !anyFilled(b.numbers, row) {
+			continue
+		}
+		if b.first < 0 {
+			b.first = row
+		}
+		b.last = row
+	}
+	return b
+}
+
+// findLabeledSummary tells "Total" from a category's value by its row's numbers, or by its standing once, outside the other rows.
+func (b body) findLabeledSummary(c column) (row int, found bool) {
+	const rounding = 0.005
+	uses, firsts := map[string]int{}, []int{}
+	for row, at := range c.cells {
+		if !b.labeled[row] || !isSummaryLabel(at.text) {
+			continue
+		}
+		if uses[fold(at.text)]++; uses[fold(at.text)] == 1 && len(firsts) < maxValues {
+			firsts = append(firsts, row)
+		}
+	}
+	for _, row := range firsts {
+		once := uses[fold(c.cells[row].text)] == 1
+		if once && (row < b.first || row > b.last) {
+			return row, true
+		}
+		above, below := b.runsBeside(row)
+		for _, over := range []span{above, below, {0, len(b.labeled)}} {
+			if b.summarizes(row, over, func(x float64, t tally) bool {
+				return t.nonzero >= 2 && (near(x, t.sum, rounding) || once && over == above && near(x, t.mean(), rounding))
+			}) {
+				return row, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// isBareSummary wants closer proof, for a row whose label is missing or in another language.
+func (b body) isBareSummary(row int) bool {
+	const rounding = 1e-9
+	shared := func(c column) bool {
+		return slices.ContainsFunc(c.cells, func(at cell) bool { return at != c.cells[row] && strings.EqualFold(at.text, c.cells[row].text) })
+	}
+	if b.first < 0 || len(b.texts) > 0 && shared(b.texts[0]) {
+		return false
+	}
+	nameless := len(b.texts) > 0 && !anyFilled(b.texts, row)
+	return b.summarizes(row, span{0, len(b.labeled)}, func(x float64, t tally) bool {
+		return t.nonzero >= 3 && (near(x, t.sum, rounding) || nameless && near(x, t.mean(), rounding))
+	})
+}
+
+// span is the rows from one up to another.
+type span struct{ from, to int }
+
+// runsBeside returns the unlabeled rows just above and just below one.
+func (b body) runsBeside(row int) (above, below span) {
+	above, below = span{row, row}, span{row + 1, row + 1}
+	for above.from > 0 && !b.labeled[above.from-1] {
+		above.from--
+	}
+	for below.to < len(b.labeled) && !b.labeled[below.to] {
+		below.to++
+	}
+	return above, below
+}
+
+// tally adds up some of a column's numbers.
+type tally struct {
+	sum             float64
+	filled, nonzero int
+}
+
+func (t tally) mean() float64 { return t.sum / float64(t.filled) }
+
+func near(x, y, share float64) bool { return math.Abs(x-y) <= share*math.Abs(y) }
+
+// summarizes reports whether a row has numbers other than 0, and each matches the other unlabeled rows of a span.
+func (b body) summarizes(row int, over span, matches func(float64, tally) bool) (some bool) {
+	for _, c := range b.numbers {
+		x, filled := c.numberIn(row)
+		if !filled || x == 0 {
+			continue
+		}
+		var t tally
+		for other := over.from; other < over.to; other++ {
+			y, filled := c.numberIn(other)
+			if !filled || other == row || b.labeled[other] {
+				continue
+			}
+			if t.sum, t.filled = t.sum+y, t.filled+1; y != 0 {
+				t.nonzero++
+			}
+		}
+		if !matches(x, t) {
+			return false
+		}
+		some = true
+	}
+	return some
+}
+
+func (c column) numberIn(row int) (float64, bool) {
+	x, err := parseNumber(c.cells[row].text)
+	return x, err == nil && !math.IsNaN(x)
+}
