@@ -143,3 +143,18 @@ func TestEstimatesAreDrawnClosingInOnTheTruth(t *testing.T) {
 		t.Errorf("got\n%s", &out)
 	}
 }
+
+func TestNoNodeStartsInTheInstantOfAnotherChange(t *testing.T) {
+	made := 0
+	change := func() error { made++; return nil }
+	s := &show{
+		Options:   Options{Nodes: 8, Churn: MaxChurn, Epoch: shortEpoch},
+		localMesh: &localMesh{running: []member{{Process: &fleet.Process{}}}},
+		pending:   []func() error{change, change},
+	}
+	for _, want := range [][2]int{{1, 0}, {2, 0}, {2, 2}} {
+		if p, err := s.prepare(1); err != nil || [2]int{made, p.replaced} != want {
+			t.Fatalf("%d changes and %d replaced, want %v; %v", made, p.replaced, want, err)
+		}
+	}
+}

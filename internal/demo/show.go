@@ -28,7 +28,7 @@ type show struct {
 	Options
 	*localMesh
 	out io.Writer
-	// pending holds the user's changes until the next moment midway between two epochs' ends.
+	// pending holds the user's changes, each until a moment midway between two epochs' ends.
 	pending []func() error
 	// owed is the part of a node that churn has yet to replace.
 	owed float64
@@ -137,19 +137,22 @@ func (s *show) prepare(epoch protocol.EpochID) (*poll, error) {
 		return nil, err
 	}
 	p := &poll{epoch: epoch, start: epoch.Start(s.Epoch), end: epoch.End(s.Epoch), wantTurns: !s.estimatesShown}
-	if !s.isCut() { // a newcomer could not be told which side to find
+	// One change at a time: a node that started in the same instant as a cut or a kill could lose all of its contacts.
+	var err error
+	switch {
+	case len(s.pending) > 0:
+		err = s.pending[0]()
+		s.pending = s.pending[1:]
+	case !s.isCut(): // a newcomer could not be told which side to find
 		s.owed += s.Churn * float64(s.Nodes) / 2
 		p.replaced = int(s.owed)
 		s.owed -= float64(p.replaced)
-	}
-	err := s.replace(p.replaced)
-	for _, change := range s.pending {
-		err = errors.Join(err, change())
+		err = s.replace(p.replaced)
 	}
 	if late := time.Until(p.end) < s.Epoch/30; late {
 		s.blur(0, "the machine is too busy; try fewer --nodes or a longer --epoch")
 	}
-	s.pending, p.members = nil, slices.Clone(s.running)
+	p.members = slices.Clone(s.running)
 	return p, err
 }
 
