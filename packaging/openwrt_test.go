@@ -1,6 +1,8 @@
 package packaging
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -50,5 +52,29 @@ func TestInitScriptTurnsSettingsIntoCommands(t *testing.T) {
 				run(t, programs[words[1]], append(words[2:], "--help")...)
 			}
 		})
+	}
+}
+
+func TestAnUpgradeLeavesTheServiceEnabledOrNotAsItWas(t *testing.T) {
+	for _, inPlace := range []string{"PKG_UPGRADE=1", "PKG_UPGRADE=0"} {
+		etc := t.TempDir()
+		service := filepath.Join(etc, "init.d", "tidepool")
+		check(t, os.Mkdir(filepath.Dir(service), 0o700))
+		writeScript(t, service, `case $1 in enable | disable) echo $1 >$0.state ;; enabled) grep -q enable $0.state ;; show) cat $0.state ;; esac`)
+		hook := func(name, setting string) {
+			text, err := os.ReadFile("openwrt/" + name)
+			check(t, err)
+			run(t, "env", setting, "sh", "-c", strings.ReplaceAll(string(text), "/etc/", etc+"/"))
+		}
+		hook("postinst", "PKG_UPGRADE=0")
+		run(t, service, "enabled")
+		for _, choice := range []string{"disable", "enable"} {
+			run(t, service, choice)
+			hook("prerm", inPlace)
+			hook("postinst", inPlace)
+			if got := strings.TrimSpace(run(t, service, "show")); got != choice {
+				t.Errorf("with %s a service that was %sd is %sd", inPlace, choice, got)
+			}
+		}
 	}
 }
