@@ -4,9 +4,27 @@
 groups:
   - name: tidepool
     rules:
-      # A node that refuses keeps its last count for two minutes, so that a smaller side does not speak for it.
+      # The last count of each node that is still scraped.
+      - record: tidepool:last_count:low
+        expr: |
+          last_over_time(tidepool_nodes{bound="low"}[6h])
+          and on (job, instance) last_over_time(tidepool_converged[2m])
+          unless on (job, instance) tidepool_alone == 1
+
+      # A node that refuses keeps that count for two minutes or eight epochs, so that a smaller side does
+      # not speak for it. After that the mesh may have shrunk, so it silences only a side of under half.
       - record: tidepool:largest_side:low
-        expr: max by (mesh) (last_over_time(tidepool_nodes{bound="low"}[2m]) and on (job, instance) tidepool_converged)
+        expr: |
+          max by (mesh) (
+            tidepool:last_count:low and on (job, instance) (
+              last_over_time(tidepool_nodes{bound="low"}[2m])
+              or (
+                  max by (mesh) (tidepool_answer_end_timestamp_seconds)
+                - on (mesh) group_right last_over_time(tidepool_answer_end_timestamp_seconds[6h])
+              ) < 8 * tidepool_epoch_seconds
+            )
+            or tidepool:last_count:low / 2
+          )
 
       # The regions as the largest side of a cut sees them. A node that is alone knows nothing of them.
       # Change "region" if your mesh file calls the field something else.
@@ -41,12 +59,13 @@ groups:
             They are down, or cut off from the largest side that Prometheus scrapes.
 
       # A refusal leaves a gap in the series, which must not end the alert in the middle of a cut.
-      # A node that has stopped answering scrapes, or is alone, has an alert of its own.
+      # A node that has stopped answering scrapes, or has no link, has an alert of its own.
       - alert: TidepoolPartition
         expr: |
           last_over_time(tidepool_answer_partition[1d]) == 1
           and on (job, instance) last_over_time(tidepool_converged[10m])
           unless on (job, instance) last_over_time(tidepool_alone[10m]) == 1
+          unless on (job, instance) last_over_time(tidepool_links[10m]) == 0
         labels:
           severity: warning
         annotations:
@@ -55,8 +74,9 @@ groups:
             Its figures cover only the routers that it can reach. If the missing ones
             are gone for good, run "tidepool accept-losses" on the larger side.
 
+      # A node that has started while cut off has not joined, so it has no answer to say that it is alone.
       - alert: TidepoolNodeAlone
-        expr: tidepool_alone == 1
+        expr: tidepool_alone == 1 or (tidepool_links == 0 and tidepool_joined == 0 and ignoring (kind) tidepool_problem{kind="no_peers"})
         labels:
           severity: warning
         annotations:

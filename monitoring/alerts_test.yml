@@ -132,3 +132,17 @@ tests:
       - expr: count by (category) (ALERTS{alertname="TidepoolRegionDrop"})
         eval_time: 8m
         exp_samples: [{labels: '{category="west"}', value: 1}]
+
+  - name: a lone node that restarts is still alone, and no partition
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_converged{instance="a",mesh="m"}', values: 1x4 0x5}
+      - {series: 'tidepool_joined{instance="a",mesh="m"}', values: 1x4 0x5}
+      - {series: 'tidepool_alone{instance="a",mesh="m"}', values: 1x4 0x5}
+      - {series: 'tidepool_links{instance="a",mesh="m"}', values: 0x10}
+      - {series: 'tidepool_problem{instance="a",mesh="m",kind="no_peers"}', values: 1x10}
+      - {series: 'tidepool_answer_partition{instance="a",mesh="m"}', values: 1x4 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="TidepoolNodeAlone"}', value: 1}]

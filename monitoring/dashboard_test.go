@@ -49,7 +49,7 @@ func (p prometheus) awaitDashboard() {
 func scraped(instance string, routers, uplink, partition, alone float64) map[string]float64 {
 	series := map[string]float64{fmt.Sprintf(`up{job="tidepool",instance=%q}`, instance): 1}
 	for name, value := range map[string]float64{
-		`converged{`: 1, `answer_partition{`: partition, `alone{`: alone, `nodes{bound="value",`: routers,
+		`converged{`: 1, `answer_partition{`: partition, `alone{`: alone, `nodes{bound="value",`: routers, `nodes{bound="low",`: routers, `nodes{bound="high",`: routers,
 		`category_nodes{field="region",category="north",bound="value",`:              routers,
 		`category_nodes{field="region",category="north",bound="low",`:                routers,
 		`category_nodes{field="region",category="north",bound="high",`:               routers,
@@ -103,10 +103,49 @@ func TestDashboardShowsOneSideAndIsNeverGreenForLackOfData(t *testing.T) {
 		for panel, value := range c.want {
 			text += fmt.Sprintf("  - {expr: %q, exp_samples: [{labels: '{}', value: %v}]}\n", "sum("+dashboardQueries(t)[panel]+")", value)
 		}
-		path := filepath.Join(t.TempDir(), "test.yml")
-		check(t, os.WriteFile(path, []byte(text), 0o600))
-		if out, err := exec.CommandContext(t.Context(), promtool, "test", "rules", path).CombinedOutput(); err != nil {
+		if out, err := testRules(t, promtool, text); err != nil {
 			t.Errorf("%s: %v\n%s", name, err, out)
 		}
 	}
+}
+
+func TestNoSmallerSideSpeaksWhileTheLargerRefuses(t *testing.T) {
+	promtool := testenv.NeedProgram(t, "promtool")
+	rules, err := filepath.Abs("alerts.yml")
+	check(t, err)
+	for _, c := range []struct {
+		small, minutes int
+		speaks         bool
+	}{{4, 1, false}, {4, 60, false}, {8, 6, false}, {8, 12, true}} {
+		text := fmt.Sprintf("rule_files: [%q]\ntests:\n- interval: 1m\n  input_series:\n", rules)
+		add := func(series, values string) { text += fmt.Sprintf("  - {series: %q, values: %q}\n", series, values) }
+		for series, value := range scraped("large", 12, 20, 1, 0) {
+			if strings.Contains(series, "bound=") {
+				add(series, fmt.Sprint(value, " stale"))
+			} else {
+				add(series, fmt.Sprint(value, "x60"))
+			}
+		}
+		for series, value := range scraped("small", float64(c.small), 20, 1, 0) {
+			add(series, fmt.Sprint(value, "x60"))
+		}
+		add(`tidepool_epoch_seconds{job="tidepool",instance="large",mesh="lanternmesh"}`, "60x60")
+		add(`tidepool_answer_end_timestamp_seconds{job="tidepool",instance="large",mesh="lanternmesh"}`, "0 stale")
+		add(`tidepool_answer_end_timestamp_seconds{job="tidepool",instance="small",mesh="lanternmesh"}`, "0+60x60")
+		text += "  promql_expr_test:\n"
+		panels := dashboardQueries(t)
+		for _, query := range []string{panels["Routers (stat A)"], panels["Routers by $category (timeseries A)"], `ALERTS{alertname="TidepoolRegionDrop"}`} {
+			text += fmt.Sprintf("  - {expr: %q, eval_time: %dm, exp_samples: [%s]}\n", "count("+query+")", c.minutes, map[bool]string{true: "{labels: '{}', value: 1}"}[c.speaks])
+		}
+		if out, err := testRules(t, promtool, text); err != nil {
+			t.Errorf("%+v: %v\n%s", c, err, out)
+		}
+	}
+}
+
+func testRules(t *testing.T, promtool, text string) ([]byte, error) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "test.yml")
+	check(t, os.WriteFile(path, []byte(text), 0o600))
+	return exec.CommandContext(t.Context(), promtool, "test", "rules", path).CombinedOutput()
 }

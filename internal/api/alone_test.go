@@ -32,6 +32,10 @@ func TestEveryInterfaceShowsThatARouterIsAlone(t *testing.T) {
 	expect("on a side of two", false)
 	node.serve(node.side(firstEpoch+2, fourLines[:1], 4, firstEpoch+1))
 	expect("cut off", true)
+	beside := node.side(firstEpoch+2, fourLines[:1], 2, firstEpoch+1)
+	beside.Joining = 1
+	node.serve(beside)
+	expect("beside a peer that has restarted", false)
 	node.serve(node.result(firstEpoch+3, fourLines[:1], nil))
 	expect("as a founder whose first peer is not counted yet", false)
 

@@ -31,6 +31,6 @@ func AnswerOf(r *protocol.Result, length time.Duration) *tidepool.Answer {
 		Heading: headingOf(r, length),
 		Figures: tally.LayoutOf(r.Revision.Questions).Figures(r.Totals),
 	}
-	answer.Scope.Alone = r.Partition && answer.Count.AtMostOne()
+	answer.Scope.Alone = r.Partition && answer.Count.AtMostOne() && r.Joining == 0
 	return answer
 }

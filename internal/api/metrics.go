@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 )
 
@@ -34,20 +35,20 @@ type sampleCache struct {
 	text   []byte
 }
 
-func (c *sampleCache) of(served *rendered, mesh string) []byte {
+func (c *sampleCache) of(served *rendered, meshName string) []byte {
 	if served == nil {
 		return nil
 	}
 	if c.result != served.result {
-		e := &exposition{mesh: mesh, text: make([]byte, 0, len(c.text)+len(c.text)/16)}
+		e := &exposition{mesh: meshName, text: make([]byte, 0, len(c.text)+len(c.text)/16)}
 		*c = sampleCache{}
-		e.answer(served.answer)
+		e.answer(served.answer, served.result.Revision.Questions)
 		*c = sampleCache{served.result, e.text}
 	}
 	return c.text
 }
 
-func (e *exposition) answer(a *tidepool.Answer) {
+func (e *exposition) answer(a *tidepool.Answer, questions *mesh.Questions) {
 	e.gauge("answer_end_timestamp_seconds", "End of the answer's epoch, in mesh time.").sample(float64(a.Epoch.End.UnixMilli()) / 1000)
 	e.gauge("answer_partition", "1 if the answer covers only one side of a cut.").flag(a.Scope.Kind == tidepool.ScopePartition)
 	e.gauge("answer_revision", "Revision of the questions that the answer is for.").sample(float64(a.Revision))
@@ -55,7 +56,7 @@ func (e *exposition) answer(a *tidepool.Answer) {
 
 	var fields, groups []labeledFigures
 	for _, name := range sortedKeys(a.Fields) {
-		field := a.Fields[name]
+		field := withZeros(a.Fields[name], questions.Field(name))
 		fields = append(fields, labeledFigures{field, []string{"field", name}})
 		for _, by := range sortedKeys(field.By) {
 			for _, category := range sortedKeys(field.By[by]) {
@@ -67,6 +68,17 @@ func (e *exposition) answer(a *tidepool.Answer) {
 	e.correlations(fields)
 	e.figures("field_", ".", fields)
 	e.figures("group_", ", within one category.", groups)
+}
+
+// withZeros gives counts to a category that no router has, since an absent series would mean a refusal.
+func withZeros(figures tidepool.FieldFigures, field *mesh.Field) tidepool.FieldFigures {
+	if figures.Counts == nil {
+		figures.Counts = make(map[string]tidepool.Number, len(field.Values))
+		for _, value := range field.Values {
+			figures.Counts[value] = figures.Count
+		}
+	}
+	return figures
 }
 
 // labeledFigures is a field's figures, for the mesh or for one category, with the labels that say which.

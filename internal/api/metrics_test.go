@@ -85,3 +85,9 @@ func TestScrapesOfOneAnswerShareItsSamples(t *testing.T) {
 		t.Error("each client holds its own copy of the answer's samples")
 	}
 }
+
+func TestACategoryThatNobodyHasCountsZeros(t *testing.T) {
+	node, client := servingFourLines(t)
+	node.serve(node.result(firstEpoch+1, make([]mesh.Record, 3), nil))
+	send(t, client, "GET", "/metrics", "").want(t, 200, `tidepool_category_nodes{mesh="lanternmesh",field="region",category="north",bound="high"} 0`+"\n")
+}
