@@ -105,7 +105,7 @@ type image struct {
 func (m *mesh) imageOf(node int) image {
 	img := image{map[string][]byte{}, m.disks[node], fmt.Sprintf("node %d at %.3f", node, m.now())}
 	img.copied = &diskCopy{node: node, taken: m.now()}
-	for _, name := range []string{"record", "token", "state", "keys"} {
+	for _, name := range []string{"record", "token", "state", "keys", "keys.spare", "revisions", "join", "accepted"} {
 		if data, err := os.ReadFile(filepath.Join(m.dataDir(node), name)); !os.IsNotExist(err) {
 			must(m.t, err)
 			img.files[name] = data

@@ -80,9 +80,10 @@ func (s *Server) dispatch(route route, readOnly bool, r *http.Request) (reply, e
 	if readOnly && route.access != anyone {
 		return reply{}, fail(http.StatusForbidden, "this listener is read-only; use the node's --http address")
 	}
-	if route.access == bearer && !s.authorized(r) {
-		return reply{}, fail(http.StatusUnauthorized,
-			`a write needs the header "Authorization: Bearer" with the text of the file "token" in the node's data folder`)
+	if route.access == bearer {
+		if err := s.authorize(r); err != nil {
+			return reply{}, err
+		}
 	}
 	if err := checkQuery(r.URL.RawQuery); err != nil {
 		return reply{}, err
@@ -111,11 +112,18 @@ func checkQuery(text string) error {
 	return nil
 }
 
-func (s *Server) authorized(r *http.Request) bool {
+func (s *Server) authorize(r *http.Request) error {
+	want, err := s.cfg.Token()
+	if err != nil {
+		return err
+	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	want := strings.TrimSpace(s.cfg.Token)
-	return want != "" && strings.EqualFold(scheme, "Bearer") &&
-		subtle.ConstantTimeCompare([]byte(strings.TrimSpace(token)), []byte(want)) == 1
+	if want = strings.TrimSpace(want); want != "" && strings.EqualFold(scheme, "Bearer") &&
+		subtle.ConstantTimeCompare([]byte(strings.TrimSpace(token)), []byte(want)) == 1 {
+		return nil
+	}
+	return fail(http.StatusUnauthorized,
+		`a write needs the header "Authorization: Bearer" with the text of the file "token" in the node's data folder`)
 }
 
 var errTooLarge = fail(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", maxBodyBytes)

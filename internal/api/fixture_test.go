@@ -169,20 +169,27 @@ func (n *fakeNode) Record() (record mesh.Record) {
 	return record
 }
 
-func (n *fakeNode) PutRecord(object []byte) error   { return n.store(mesh.Record{}, object) }
-func (n *fakeNode) PatchRecord(object []byte) error { return n.store(n.Record(), object) }
+func (n *fakeNode) Unready() error { return nil }
 
-func (n *fakeNode) store(base mesh.Record, object []byte) error {
+func (n *fakeNode) PutRecord(object []byte) (mesh.Record, error) {
+	return n.store(mesh.Record{}, object)
+}
+
+func (n *fakeNode) PatchRecord(object []byte) (mesh.Record, error) {
+	return n.store(n.Record(), object)
+}
+
+func (n *fakeNode) store(base mesh.Record, object []byte) (mesh.Record, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	record, err := n.file.Revision.Questions.Patch(base, object, n.now)
 	if err != nil {
-		return Invalid(err)
+		return record, Invalid(err)
 	}
 	if n.diskErr == nil {
 		n.record = record
 	}
-	return n.diskErr
+	return record, n.diskErr
 }
 
 func (n *fakeNode) AcceptLosses() error {
@@ -208,8 +215,12 @@ func (n *fakeNode) SubmitRevision(document []byte) error {
 	return Invalid(err)
 }
 
+func tokenOf(text string) func() (string, error) {
+	return func() (string, error) { return text, nil }
+}
+
 func (n *fakeNode) server() *Server {
-	return NewServer(Config{Node: n, Epoch: testEpoch, Token: testToken + "\n", History: n.history, Log: quiet})
+	return NewServer(Config{Node: n, Epoch: testEpoch, Token: tokenOf(testToken + "\n"), History: n.history, Log: quiet})
 }
 
 // connect serves handler and returns a client that fails the test on any reply that openapi.yaml does not allow.

@@ -26,11 +26,13 @@ type Node interface {
 	// Gossip returns the latest turn at mixing, if the node has had one.
 	Gossip() (turn tidepool.Gossip, ok bool)
 
+	// Unready says why Record and Revisions do not know what the disk holds yet, or is nil.
+	Unready() error
 	Record() mesh.Record
-	// PutRecord replaces the record with a JSON object, and returns once it is on disk.
-	PutRecord(object []byte) error
+	// PutRecord replaces the record with a JSON object, and returns the new one once it is on disk.
+	PutRecord(object []byte) (mesh.Record, error)
 	// PatchRecord changes only the fields that the JSON object names; null removes one.
-	PatchRecord(object []byte) error
+	PatchRecord(object []byte) (mesh.Record, error)
 
 	// AcceptLosses declares that the routers missing from this side are gone for good.
 	AcceptLosses() error

@@ -70,6 +70,7 @@ paths:
         "200":
           description: Types, units, values and bin edges.
           content: {application/json: {schema: {$ref: "#/components/schemas/Questions"}}}
+        "500": {$ref: "#/components/responses/Failed"}
 
   /v1/history:
     get:
@@ -114,6 +115,7 @@ paths:
       summary: This router's record
       responses:
         "200": {$ref: "#/components/responses/Record"}
+        "500": {$ref: "#/components/responses/Failed"}
     put:
       operationId: putRecord
       summary: Replace the record; the reply comes once it is on disk
@@ -163,6 +165,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Revision"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "500": {$ref: "#/components/responses/Failed"}
     post:
       operationId: submitRevision
       summary: Hand the mesh a signed revision

@@ -6,26 +6,31 @@ import (
 	"net/netip"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 // The endpoints that read or change the node itself. A write answers with the state that it leaves.
 
 func (s *Server) getRecord(*http.Request, []byte) (reply, error) {
+	if err := s.cfg.Node.Unready(); err != nil {
+		return reply{}, err
+	}
 	return jsonReply(http.StatusOK, s.cfg.Node.Record())
 }
 
-func (s *Server) putRecord(r *http.Request, body []byte) (reply, error) {
-	if err := s.cfg.Node.PutRecord(body); err != nil {
-		return reply{}, err
-	}
-	return s.getRecord(r, nil)
+func (s *Server) putRecord(_ *http.Request, body []byte) (reply, error) {
+	return recordReply(s.cfg.Node.PutRecord(body))
 }
 
-func (s *Server) patchRecord(r *http.Request, body []byte) (reply, error) {
-	if err := s.cfg.Node.PatchRecord(body); err != nil {
+func (s *Server) patchRecord(_ *http.Request, body []byte) (reply, error) {
+	return recordReply(s.cfg.Node.PatchRecord(body))
+}
+
+func recordReply(written mesh.Record, err error) (reply, error) {
+	if err != nil {
 		return reply{}, err
 	}
-	return s.getRecord(r, nil)
+	return jsonReply(http.StatusOK, written)
 }
 
 func (s *Server) getStatus(*http.Request, []byte) (reply, error) {
@@ -55,6 +60,9 @@ func (s *Server) acceptLosses(r *http.Request, _ []byte) (reply, error) {
 }
 
 func (s *Server) getRevision(*http.Request, []byte) (reply, error) {
+	if err := s.cfg.Node.Unready(); err != nil {
+		return reply{}, err
+	}
 	active, newest := s.cfg.Node.Revisions()
 	return jsonReply(http.StatusOK, tidepool.RevisionReply{
 		Revisions: tidepool.Revisions{Active: active.Number, Newest: newest.Number, NewestFrom: newest.FromEpoch},

@@ -8,6 +8,9 @@ import (
 )
 
 func (s *Server) getQuestions(*http.Request, []byte) (reply, error) {
+	if err := s.cfg.Node.Unready(); err != nil {
+		return reply{}, err
+	}
 	active, _ := s.cfg.Node.Revisions()
 	out := tidepool.Questions{Revision: active.Number, Fields: map[string]tidepool.Field{}, Models: map[string]tidepool.Model{}, Text: active.Questions.Text()}
 	for _, field := range active.Questions.Fields {

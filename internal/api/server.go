@@ -13,8 +13,8 @@ import (
 type Config struct {
 	Node  Node
 	Epoch time.Duration
-	// Token must accompany every write. If it is empty, no write is accepted.
-	Token string
+	// Token must accompany every write. If it is empty or not known yet, no write is accepted.
+	Token func() (string, error)
 	// History is fed by the node with each result that it begins to serve.
 	History *history.History
 	Log     *slog.Logger

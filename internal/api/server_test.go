@@ -128,7 +128,7 @@ func TestWritesNeedTheTokenAndTheFullListener(t *testing.T) {
 	node := newFakeNode(t)
 	before, server := node.Record(), node.server()
 	full, lan := connect(t, server.Handler()), connect(t, server.ReadOnlyHandler())
-	tokenless := connect(t, NewServer(Config{Node: node, Log: quiet}).Handler())
+	tokenless := connect(t, NewServer(Config{Node: node, Token: tokenOf(""), Log: quiet}).Handler())
 	tokenless.Token = " "
 	for _, route := range server.routes(false) {
 		if route.method == http.MethodGet || strings.HasSuffix(route.path, "/predict") {

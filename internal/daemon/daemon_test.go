@@ -152,7 +152,7 @@ func TestHubThatHasNeverReachedTheOtherRefusesAndSaysSo(t *testing.T) {
 	}
 }
 
-func TestRepeatingARecordWritesOnlyADateThatIsNeeded(t *testing.T) {
+func TestTheDiskHoldsEachConfirmedRecordWithItsDates(t *testing.T) {
 	d := run(t, Config{})
 	await(t, d, "knew the time", func(s tidepool.Status) bool { return s.Joined })
 	for _, step := range []struct {
@@ -162,28 +162,32 @@ func TestRepeatingARecordWritesOnlyADateThatIsNeeded(t *testing.T) {
 		{`{}`, true}, // or a restart would bring in --record
 		{`{}`, false},
 		{`{"loss": 0.5}`, true},
-		{`{"loss": 0.5}`, false},
+		{`{"loss": 0.5}`, true}, // a revision may yet give it a max_age
 		{`{"loss": 0.25}`, true},
 		{`{"fresh": 1}`, true},
 		{`{"fresh": 1}`, true},
-		{`{"loss": 0.25, "region": null}`, false},
+		{`{"region": null}`, false},
 		{`{"loss": null}`, true},
 	} {
 		time.Sleep(2 * time.Millisecond) // dates are in milliseconds
 		path := filepath.Join(d.cfg.Dir, string(store.Record))
 		before, _ := os.Stat(path)
-		if err := d.PatchRecord([]byte(step.object)); err != nil {
+		confirmed, err := d.PatchRecord([]byte(step.object))
+		if err != nil {
 			t.Fatal(err)
 		}
 		if after, _ := os.Stat(path); after == nil || os.SameFile(before, after) == step.writes {
 			t.Errorf("%s: want a write to be %v", step.object, step.writes)
+		}
+		if stored, _ := store.Load[mesh.StoredRecord](d.store, store.Record); !confirmed.Equal(mesh.Record(stored)) {
+			t.Errorf("%s: confirmed %+v, and the disk has %+v", step.object, confirmed, stored)
 		}
 	}
 }
 
 func TestReadOnlyListenerRefusesTheToken(t *testing.T) {
 	d := run(t, Config{ReadOnlyHTTP: "127.0.0.1:0"})
-	client := tidepool.Client{Addr: d.readOnly.Addr().String(), Token: d.token}
+	client := tidepool.Client{Addr: d.readOnly.Addr().String(), Token: *d.token.Load()}
 	if _, err := client.Status(t.Context()); err != nil {
 		t.Error(err)
 	}
@@ -194,7 +198,7 @@ func TestReadOnlyListenerRefusesTheToken(t *testing.T) {
 
 func BenchmarkRecordUpdate(b *testing.B) {
 	d := run(b, Config{})
-	client := tidepool.Client{Addr: d.http.Addr().String(), Token: d.token}
+	client := tidepool.Client{Addr: d.http.Addr().String(), Token: *d.token.Load()}
 	for b.Loop() {
 		if _, err := client.PatchRecord(b.Context(), []byte(`{"loss": 0.01}`)); err != nil {
 			b.Fatal(err)

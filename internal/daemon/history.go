@@ -6,11 +6,16 @@ import (
 )
 
 func (d *Daemon) loadHistory() {
-	saved, _ := store.Load[history.Saved](d.store, store.History) // the store reports damage
-	d.history.Restore(saved)
+	if saved, found := store.Load[history.Saved](d.store, store.History); found != store.Unread { // the store reports faults
+		d.history.Restore(saved)
+		d.historyRead.Store(true)
+	}
 }
 
 func (d *Daemon) saveHistory() {
+	if !d.historyRead.Load() {
+		return
+	}
 	if saved, due := d.history.Due(d.MeshTime(), d.clock.now()); due {
 		_ = d.store.Save(store.History, saved) // the store reports a failure, and the next day tries again
 	}

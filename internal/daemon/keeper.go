@@ -2,10 +2,11 @@ package daemon
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool"
-	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 )
@@ -14,22 +15,21 @@ import (
 func (d *Daemon) keep(ctx context.Context) {
 	ticker := time.NewTicker(saving.Period(d.cfg.Mesh.Epoch))
 	defer ticker.Stop()
-	var logged map[string]bool
-	retryIn := d.cfg.Mesh.Epoch
-	retryAt := retryIn
+	var retries backoff
 	for {
 		active, _ := d.Revisions()
 		d.stampRecord(active.Questions)
+		d.saveRevisions()
+		if retries.due(d.clock.now(), d.writeFailed()) {
+			d.store.Retry()
+		}
 		d.saveState()
 		d.saveHistory()
-		logged = d.logChanges(logged, d.Status().Problems)
-		if now := d.clock.now(); now >= retryAt {
-			d.retryWrites()
-			retryIn = min(4*retryIn, 24*time.Hour) // soon in case the disk was only full at boot, then rarely
-			retryAt = now + retryIn
-		}
 		select {
 		case <-ctx.Done():
+			d.store.Retry()
+			d.saveRevisions()
+			d.saver.Hurry()
 			d.saveState()
 			return
 		case <-ticker.C:
@@ -38,10 +38,33 @@ func (d *Daemon) keep(ctx context.Context) {
 	}
 }
 
+// backoff spaces out attempts on a failing disk: soon in case it was only full for a moment, then rarely.
+type backoff struct {
+	wait time.Duration
+	at   protocol.Instant
+}
+
+func (b *backoff) due(now protocol.Instant, failing bool) bool {
+	if !failing {
+		*b = backoff{}
+	}
+	if !failing || now < b.at {
+		return false
+	}
+	b.wait = min(2*b.wait+time.Second, time.Hour)
+	b.at = now + b.wait
+	return true
+}
+
+// writeFailed reports whether the store may owe a write. The state and the history are retried by their own rules.
+func (d *Daemon) writeFailed() bool {
+	return slices.ContainsFunc(d.store.Faults(), func(f store.Fault) bool {
+		return f.Trouble == store.CannotWrite && f.File != store.State && f.File != store.History
+	})
+}
+
 // saveState offers the saver the node's state.
 func (d *Daemon) saveState() {
-	d.saving.Lock()
-	defer d.saving.Unlock()
 	now := d.enter()
 	current := saving.StateOf(d.node, d.cfg.Join, now)
 	d.exit(now)
@@ -49,26 +72,26 @@ func (d *Daemon) saveState() {
 }
 
 func (d *Daemon) nudgeKeeper() {
-	select {
-	case d.nudges <- struct{}{}:
-	default:
+	for _, wake := range [...]chan struct{}{d.nudges, d.news} {
+		select {
+		case wake <- struct{}{}:
+		default:
+		}
 	}
 }
 
-// retryWrites writes the token, the record and the keys in use again if the disk refused them. That also
-// takes back a refused change whose file was in place when its sync failed. A failure stays among the faults.
-func (d *Daemon) retryWrites() {
-	d.changing.Lock()
-	defer d.changing.Unlock()
-	for _, fault := range d.store.Faults() {
-		switch {
-		case fault.Damaged:
-		case fault.File == store.Token:
-			_ = d.store.SaveToken(d.token)
-		case fault.File == store.Record:
-			_ = d.store.Save(store.Record, mesh.StoredRecord(d.record))
-		case fault.File == store.Keys:
-			_ = d.store.Save(store.Keys, d.keys)
+// logProblems looks at the status as often as keep runs, but apart from it, so that a disk that hangs is logged too.
+func (d *Daemon) logProblems(ctx context.Context) {
+	ticker := time.NewTicker(saving.Period(d.cfg.Mesh.Epoch))
+	defer ticker.Stop()
+	var logged map[string]bool
+	for {
+		logged = d.logChanges(logged, d.Status().Problems)
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-d.news:
 		}
 	}
 }

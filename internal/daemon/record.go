@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,28 +11,25 @@ import (
 	"tidepool.example/tidepool/internal/store"
 )
 
-// loadRecord reads the record, or saves the first one. After damage the record stays
-// missing: the first record may be years old, and a missing value misleads nobody.
-func (d *Daemon) loadRecord(revisions []*mesh.Revision) error {
-	stored, found := store.Load[mesh.StoredRecord](d.store, store.Record)
-	d.record, d.recordSaved = mesh.Record(stored), found != store.Absent
-	if found != store.Absent || d.cfg.FirstRecord == "" {
-		return nil
+// firstRecord is the stored record, or else the configured one, which it saves. After damage the record
+// stays missing: the configured one may be years old, and a missing value misleads nobody.
+func (d *Daemon) firstRecord(f folder, revisions []*mesh.Revision, hasContacts bool) (mesh.Record, error) {
+	if f.recordFound != store.Absent || d.cfg.FirstRecord == "" {
+		return mesh.Record(f.record), nil
 	}
-	first, err := d.parseFirstRecord(revisions)
+	first, err := d.parseFirstRecord(revisions, hasContacts)
 	if err != nil {
-		return fmt.Errorf("the first record: %w", err)
+		return first, fmt.Errorf("the first record: %w", err)
 	}
-	d.record, d.recordSaved = first, true
-	_ = d.store.Save(store.Record, mesh.StoredRecord(first)) // the store reports the fault and the keeper retries
-	return nil
+	d.store.Keep(store.Record, mesh.StoredRecord(first))
+	return first, nil
 }
 
 // parseFirstRecord is lenient on a router that has yet to hear the mesh's revisions from its contacts.
-func (d *Daemon) parseFirstRecord(revisions []*mesh.Revision) (mesh.Record, error) {
+func (d *Daemon) parseFirstRecord(revisions []*mesh.Revision, hasContacts bool) (mesh.Record, error) {
 	object := []byte(d.cfg.FirstRecord)
 	first, objection := patchUnder(revisions, mesh.Record{}, object, time.Time{})
-	if objection == nil || len(d.cfg.Mesh.Signers) == 0 || len(d.seeds) == 0 {
+	if objection == nil || len(d.cfg.Mesh.Signers) == 0 || !hasContacts {
 		return first, objection
 	}
 	first, err := revisions[len(revisions)-1].Questions.ParseRecordAhead(object)
@@ -63,47 +59,32 @@ func (d *Daemon) Record() mesh.Record {
 	return d.record
 }
 
-// PutRecord replaces the record, and returns once it is on disk.
-func (d *Daemon) PutRecord(object []byte) error {
-	d.changing.Lock()
-	defer d.changing.Unlock()
-	return d.patchRecord(mesh.Record{}, object)
+// PutRecord replaces the record, and returns the new one once it is on disk.
+func (d *Daemon) PutRecord(object []byte) (mesh.Record, error) {
+	return d.patchRecord(func() mesh.Record { return mesh.Record{} }, object)
 }
 
-// PatchRecord changes the fields that the object names, and returns once the record is on disk.
-func (d *Daemon) PatchRecord(object []byte) error {
-	d.changing.Lock()
-	defer d.changing.Unlock()
-	return d.patchRecord(d.record, object)
+// PatchRecord changes the fields that the object names, and returns the new record once it is on disk.
+func (d *Daemon) PatchRecord(object []byte) (mesh.Record, error) {
+	return d.patchRecord(d.Record, object)
 }
 
-func (d *Daemon) patchRecord(base mesh.Record, object []byte) error {
+func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Record, error) {
+	if err := d.beginChange(); err != nil {
+		return mesh.Record{}, err
+	}
+	defer d.changing.Unlock()
 	active, newest := d.Revisions()
-	revisions := []*mesh.Revision{newest, active}
-	patched, err := patchUnder(revisions, base, object, d.trustedTime())
+	patched, err := patchUnder([]*mesh.Revision{newest, active}, base(), object, d.trustedTime())
 	if err != nil {
-		return api.Invalid(err)
+		return mesh.Record{}, api.Invalid(err)
 	}
 	// The disk comes first, so that no answer holds a record that a power cut could take back.
-	if !d.diskHolds(patched, revisions) {
-		if err := d.store.Save(store.Record, mesh.StoredRecord(patched)); err != nil {
-			return err
-		}
-		d.recordSaved = true
+	if err := d.store.Confirm(store.Record, mesh.StoredRecord(patched)); err != nil {
+		return mesh.Record{}, err
 	}
 	d.useRecord(patched)
-	return nil
-}
-
-// diskHolds reports whether the saved record is as good as r: it has the same values, and the same
-// dates wherever a max_age reads them. A script may then repeat itself without wearing the flash.
-func (d *Daemon) diskHolds(r mesh.Record, revisions []*mesh.Revision) bool {
-	faulty := slices.ContainsFunc(d.store.Faults(), func(f store.Fault) bool { return f.File == store.Record })
-	if !d.recordSaved || faulty || !maps.Equal(maps.Collect(r.All()), maps.Collect(d.record.All())) {
-		return false
-	}
-	redated := func(f *mesh.Field) bool { return f.MaxAge > 0 && !r.SetAt(f.Name).Equal(d.record.SetAt(f.Name)) }
-	return !slices.ContainsFunc(revisions, func(v *mesh.Revision) bool { return slices.ContainsFunc(v.Questions.Fields, redated) })
+	return patched, nil
 }
 
 func (d *Daemon) useRecord(r mesh.Record) {
@@ -131,7 +112,7 @@ func (d *Daemon) stampRecord(q *mesh.Questions) {
 	}
 	if at := d.trustedTime(); !at.IsZero() {
 		stamped := d.record.Stamped(at)
-		_ = d.store.Save(store.Record, mesh.StoredRecord(stamped)) // values must age on a full disk too
-		d.useRecord(stamped)
+		d.useRecord(stamped) // values must age on a full disk too
+		d.store.Keep(store.Record, mesh.StoredRecord(stamped))
 	}
 }

@@ -22,6 +22,9 @@ const (
 	lookupTimeout = time.Minute
 )
 
+// neverAnswers is a contact to which nothing is sent.
+var neverAnswers = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
+
 // A Resolver looks up host names; *net.Resolver is one.
 type Resolver interface {
 	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
@@ -69,7 +72,7 @@ func (all seeds) addresses() []netip.AddrPort {
 	var addrs []netip.AddrPort
 	for _, s := range all {
 		if addrs = append(addrs, s.addrs...); len(s.addrs) == 0 {
-			addrs = append(addrs, netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
+			addrs = append(addrs, neverAnswers)
 		}
 	}
 	sort.Slice(addrs, func(i, j int) bool { return addrs[i].Compare(addrs[j]) < 0 })

@@ -55,7 +55,7 @@ func TestTheSizeAndLabelOfEarlierProgramsCarryOver(t *testing.T) {
 
 func TestTheRestOfItsDataFolderCarriesOver(t *testing.T) {
 	d := openCopy(t, "format-1/whole")
-	if token, err := store.ReadToken("testdata/format-1/whole"); err != nil || token != d.token {
+	if token, err := store.ReadToken("testdata/format-1/whole"); err != nil || token != *d.token.Load() {
 		t.Errorf("the token is another: %v", err)
 	}
 	if d.record.Len() != 3 || d.record.SetAt("ping_ms").Unix() != 1799250558 {
@@ -75,7 +75,7 @@ func TestTheRestOfItsDataFolderCarriesOver(t *testing.T) {
 func TestTheRestOfAFolderOfPacketFormat2Or3CarriesOver(t *testing.T) {
 	for _, folder := range []string{"format-2/minority", "format-3/minority"} {
 		d := openCopy(t, folder)
-		if token, err := store.ReadToken(filepath.Join("testdata", folder)); err != nil || token != d.token {
+		if token, err := store.ReadToken(filepath.Join("testdata", folder)); err != nil || token != *d.token.Load() {
 			t.Errorf("%s: the token is another: %v", folder, err)
 		}
 		if state := d.saver.OnDisk(); d.record.Len() != 2 || state.Budget.Owed == 0 || state.Counts != nil {

@@ -8,11 +8,8 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 )
 
-const (
-	// maxKeys bounds the decryptions that one junk datagram can cost.
-	maxKeys    = 1 + mesh.MaxAcceptKeys
-	maxRetired = 32
-)
+// maxKeys bounds the decryptions that one junk datagram can cost.
+const maxKeys = 1 + mesh.MaxAcceptKeys
 
 // Keyring is a node's keys as an operator's commands have left them. It is a value: each step
 // returns a new one, so a step that cannot be saved changes nothing. Every step may be repeated.
@@ -23,20 +20,60 @@ type Keyring struct {
 	Retired []string `json:"retired,omitempty"`
 	// FileKeys holds the fingerprints of the mesh file's keys when the ring was last resumed.
 	FileKeys []string `json:"file_keys"`
+	// Untried holds the fingerprints of keys that the node accepts and has never sent under.
+	Untried []string `json:"untried,omitempty"`
+	// Revived is set if the first of FileKeys was retired, and then installed again.
+	Revived bool `json:"revived,omitempty"`
 }
 
 // Resume returns the ring that a node starts with, given its mesh file's keys. The receiver is the
 // saved ring, or zero. A mesh file whose keys have changed since then is the operator's later word,
-// and wins unless it would send under a retired key.
+// and wins unless it would send under a retired key, or only follows the steps.
 func (r Keyring) Resume(fileKeys []mesh.Key) Keyring {
-	var prints []string
-	for _, key := range fileKeys {
-		prints = append(prints, key.String())
-	}
+	prints := fingerprints(fileKeys)
 	if len(r.Keys) > 0 && (slices.Equal(prints, r.FileKeys) || r.retired(fileKeys[0])) {
 		return r
 	}
-	return Keyring{Keys: slices.DeleteFunc(slices.Clone(fileKeys), r.retired), Retired: r.Retired, FileKeys: prints}
+	next := Keyring{Keys: fileKeys[:1:1], Retired: r.Retired, FileKeys: prints}
+	if r.cameBy(prints[0]) {
+		takenOut := func(key mesh.Key) bool {
+			i := slices.Index(r.FileKeys, key.String())
+			return (i > 0 || i == 0 && !r.Revived) && key != r.Keys[0] && !slices.Contains(fileKeys, key)
+		}
+		next.Keys, next.Untried = slices.DeleteFunc(slices.Clone(r.Keys), takenOut), r.Untried
+	}
+	for _, key := range fileKeys {
+		if !next.Knows(key.String()) {
+			next = next.accepting(key)
+		}
+	}
+	return next
+}
+
+// cameBy reports whether steps have led to a key, so that putting it in the mesh file says nothing new. That is the
+// last step of a replacement, and the node hears of it only at its next start, when the next one may be under way.
+func (r Keyring) cameBy(fingerprint string) bool {
+	editDue := r.Revived || len(r.FileKeys) > 0 && slices.Contains(r.Retired, r.FileKeys[0])
+	i := r.index(fingerprint)
+	return i == 0 || i > 0 && editDue && !slices.Contains(r.Untried, fingerprint)
+}
+
+func fingerprints(keys []mesh.Key) []string {
+	prints := make([]string, len(keys))
+	for i, key := range keys {
+		prints[i] = key.String()
+	}
+	return prints
+}
+
+func without(prints []string, fingerprint string) []string {
+	return slices.DeleteFunc(slices.Clone(prints), func(p string) bool { return p == fingerprint })
+}
+
+func (r Keyring) accepting(key mesh.Key) Keyring {
+	r.Keys = append(slices.Clone(r.Keys), key)
+	r.Untried = append(without(r.Untried, key.String()), key.String())
+	return r
 }
 
 func (r Keyring) retired(key mesh.Key) bool { return slices.Contains(r.Retired, key.String()) }
@@ -54,10 +91,10 @@ func (r Keyring) Install(key mesh.Key) (Keyring, error) {
 	case len(r.Keys) >= maxKeys:
 		return r, fmt.Errorf("%d keys are installed already; retire one first", len(r.Keys))
 	}
-	r.Keys = append(slices.Clone(r.Keys), key)
 	// An operator who retired a key too early must be able to undo it.
-	r.Retired = slices.DeleteFunc(slices.Clone(r.Retired), func(p string) bool { return p == key.String() })
-	return r, nil
+	r.Retired = without(r.Retired, key.String())
+	r.Revived = r.Revived || slices.Index(r.FileKeys, key.String()) == 0
+	return r.accepting(key), nil
 }
 
 // Use makes the node send under the installed key with that fingerprint.
@@ -67,6 +104,7 @@ func (r Keyring) Use(fingerprint string) (Keyring, error) {
 		return r, fmt.Errorf("no key %s is installed; install it on every router first", fingerprint)
 	}
 	r.Keys = slices.Concat(r.Keys[i:i+1], r.Keys[:i], r.Keys[i+1:])
+	r.Untried = without(r.Untried, fingerprint)
 	return r, nil
 }
 
@@ -77,7 +115,7 @@ func (r Keyring) Retire(fingerprint string) (Keyring, error) {
 		return r, errors.New("that key is in use; use another on every router first")
 	case i > 0:
 		r.Keys = slices.Concat(r.Keys[:i], r.Keys[i+1:])
-		r.Retired = slices.Concat(r.Retired[max(0, len(r.Retired)+1-maxRetired):], []string{fingerprint})
+		r.Retired, r.Untried = append(slices.Clone(r.Retired), fingerprint), without(r.Untried, fingerprint)
 	case !slices.Contains(r.Retired, fingerprint):
 		return r, fmt.Errorf("no key %s is installed", fingerprint)
 	}

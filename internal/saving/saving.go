@@ -9,11 +9,15 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/store"
 )
 
-// retryWriteAfter spaces out attempts on a disk that has failed, so that they do not empty the budget.
-const retryWriteAfter = 2 * time.Hour
+// The wait after a failed write grows from the first of these to the second.
+const (
+	firstRetry = time.Second
+	lastRetry  = 2 * time.Hour
+)
 
 // With under fewContacts, a router saves its links too. In a tiny mesh there may be no stranger to prove that they can be dialed.
 const fewContacts = 8
@@ -23,7 +27,7 @@ const enoughContacts = 16
 
 // StateOf is what a node would have saved now.
 func StateOf(node *protocol.Node, join []string, now protocol.Instant) State {
-	current := State{Saved: node.Saved(), Join: join}
+	current := State{Saved: node.Saved(), Join: join, Revisions: Documents(node)}
 	if count := len(current.Contacts); count > 0 && count < fewContacts {
 		for _, link := range node.Status(now).Links {
 			if !slices.ContainsFunc(current.Contacts, func(c protocol.Contact) bool { return c.Addr == link }) {
@@ -31,21 +35,26 @@ func StateOf(node *protocol.Node, join []string, now protocol.Instant) State {
 			}
 		}
 	}
-	for _, revision := range node.Revisions() {
-		if revision.Document != nil {
-			current.Revisions = append(current.Revisions, string(revision.Document))
-		}
-	}
 	return current
 }
 
+// Documents lists the signed revisions that a node holds, oldest first.
+func Documents(node *protocol.Node) (documents []string) {
+	for _, revision := range node.Revisions() {
+		if revision.Document != nil {
+			documents = append(documents, string(revision.Document))
+		}
+	}
+	return documents
+}
+
 // Period is how often a Saver is to be offered the state. It is also offered it at the start,
-// at the first link, after each result or revision, and at a polite leave.
+// at the first link, after each result, and at a polite leave.
 func Period(epoch time.Duration) time.Duration { return epoch / 4 }
 
-// TrustedTime is mesh time, or zero while the node has only its own clock, which may be wrong by years.
+// TrustedTime is mesh time, or zero while the node has only its own clock, which may be wrong by years, or no clock backs it.
 func TrustedTime(node *protocol.Node, now protocol.Instant) time.Time {
-	if Isolated(node.Status(now)) {
+	if Isolated(node.Status(now)) || !meshtime.Known(node.MeshTime(now)) {
 		return time.Time{}
 	}
 	return node.MeshTime(now)
@@ -62,6 +71,8 @@ type Saver struct {
 	damaged bool
 	// spentAt is when onDisk.Budget was loaded or last charged.
 	spentAt, retryAt protocol.Instant
+	// retryIn is the wait that followed the last write, if that failed.
+	retryIn time.Duration
 }
 
 // New is the Saver of a process that found onDisk when its clock read now.
@@ -82,14 +93,20 @@ func (s *Saver) Consider(current State, now protocol.Instant, meshTime time.Time
 	if !allowed {
 		return
 	}
-	// A failed write wears the flash too, so it is charged either way.
-	s.onDisk.Budget, current.Budget, s.spentAt = budget, budget, now
-	if err := s.write(current); err != nil {
-		s.retryAt = now + retryWriteAfter // the store reports the fault
-		return
+	current.Budget = budget
+	switch err := s.write(current); { // the store reports a fault
+	case err == nil:
+		s.onDisk, s.damaged, s.spentAt, s.retryIn = current, false, now, 0
+	case store.NoRoom(err):
+		s.retryIn = min(2*s.retryIn+firstRetry, lastRetry)
+	default: // This may have worn the flash, so it is charged, and attempts must not empty the budget.
+		s.onDisk.Budget, s.spentAt, s.retryIn = budget, now, min(30*s.retryIn+firstRetry, lastRetry)
 	}
-	s.onDisk, s.damaged = current, false
+	s.retryAt = now + s.retryIn
 }
+
+// Hurry ends the wait after a failed write, for a process that is about to stop.
+func (s *Saver) Hurry() { s.retryAt = 0 }
 
 func (s *Saver) urgency(current State) (urgency store.Urgency, due bool) {
 	was, is := s.onDisk.Memory, current.Memory
@@ -98,9 +115,8 @@ func (s *Saver) urgency(current State) (urgency store.Urgency, due bool) {
 		return store.ForPartition, true
 	case was.Usual != 0 && is.Usual == 0:
 		return store.ForWhole, true
-	case slices.ContainsFunc(current.Revisions, s.lacks), !slices.Equal(s.onDisk.Join, current.Join),
-		len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0:
-		return store.ForRevision, true
+	case len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0:
+		return store.ForFirstContact, true
 	case countMoved(was.Count, is.Count) && !mayWait(was, is):
 		return store.ForCount, true
 	default:
@@ -120,8 +136,6 @@ func gravity(m protocol.Memory) int {
 	}
 	return 0
 }
-
-func (s *Saver) lacks(document string) bool { return !slices.Contains(s.onDisk.Revisions, document) }
 
 // countMoved reports whether a count on disk is far enough out to blur the label after a power cut.
 func countMoved(from, to uint32) bool { return math.Abs(float64(to)-float64(from)) > float64(from)/200 }

@@ -16,11 +16,11 @@ type Urgency int
 // The urgencies. Only a new partition may take the last write, so the
 // disk is never stuck saying "whole" on a side that has been cut off.
 const (
-	ForPartition Urgency = 0
-	ForWhole     Urgency = 1
-	ForRevision  Urgency = 2
-	ForCount     Urgency = 4
-	ForContacts  Urgency = 6
+	ForPartition    Urgency = 0
+	ForWhole        Urgency = 1
+	ForFirstContact Urgency = 2
+	ForCount        Urgency = 4
+	ForContacts     Urgency = 6
 )
 
 // Budget rations writes of the state file. It is saved in that file, so a crash loop earns nothing.
@@ -28,22 +28,24 @@ const (
 type Budget struct {
 	// Owed is the time that must pass to pay for the writes made so far.
 	Owed time.Duration `json:"owed"`
-	// Mark is the latest mesh time ever seen at a write. It never goes back,
-	// so a clock that jumps to and fro is paid only once.
+	// Mark is the mesh time up to which the budget has been paid, or zero if none was ever known.
+	// It never goes back, so a clock that jumps to and fro is paid only once.
 	Mark time.Time `json:"mark"`
 }
 
 // Spend returns the budget after one more write, and whether that write is allowed.
-// ran is how long this process has run since b was saved or loaded.
+// ran is how long this process has run since b was saved or loaded. meshTime is zero if it is not known.
 func (b Budget) Spend(u Urgency, ran time.Duration, meshTime time.Time) (Budget, bool) {
-	// Mesh time also covers earlier runs, which a router that reboots every hour needs.
-	owed := max(0, b.Owed-max(ran, meshTime.Sub(b.Mark))) + refill
-	if owed > time.Duration(burst-u)*refill {
+	next, earned := Budget{Mark: meshTime}, ran
+	if !b.Mark.IsZero() {
+		// Mesh time also covers earlier runs, which a router that reboots every hour needs.
+		if paidTo := b.Mark.Add(ran); paidTo.After(meshTime) {
+			next.Mark = paidTo
+		}
+		earned = next.Mark.Sub(b.Mark)
+	}
+	if next.Owed = max(0, b.Owed-earned) + refill; next.Owed > time.Duration(burst-u)*refill {
 		return b, false
 	}
-	b.Owed = owed
-	if meshTime.After(b.Mark) {
-		b.Mark = meshTime
-	}
-	return b, true
+	return next, true
 }

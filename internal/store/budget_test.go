@@ -50,7 +50,7 @@ func TestNoDayHoldsMoreThan22Writes(t *testing.T) {
 
 func TestEachUrgencyLeavesWritesForTheNext(t *testing.T) {
 	var budget Budget
-	for _, u := range []Urgency{ForContacts, ForCount, ForRevision, ForWhole, ForPartition} {
+	for _, u := range []Urgency{ForContacts, ForCount, ForFirstContact, ForWhole, ForPartition} {
 		writes := 0
 		for ok := true; ok; writes++ {
 			budget, ok = budget.Spend(u, 0, someDay)

@@ -33,6 +33,7 @@ func TestFolderIsMadeOnceTheDiskAllows(t *testing.T) {
 		t.Error("the folder was not locked")
 	}
 
+	Load[record](late, Record)
 	owner := open(t, late.dir)
 	must(t, owner.Save(Record, record{"a": 1}))
 	must(t, owner.Close())
@@ -75,11 +76,9 @@ func TestFileThatMayNotBeReadIsKeptForTheNextStart(t *testing.T) {
 	_, denied := Load[record](s, Record)
 	must(t, syscall.Setfsuid(0))
 
-	if got, found := Load[record](s, Record); denied != Damaged || found != Intact || got["a"] != 1 {
-		t.Errorf("found %v without the right, then %v and %v", denied, found, got)
+	refused := s.Save(Record, record{})
+	if got, found := Load[record](s, Record); denied != Unread || refused == nil || found != Intact || got["a"] != 1 {
+		t.Errorf("found %v without the right, and after a write (%v) %v and %v", denied, refused, found, got)
 	}
 	must(t, s.Save(Record, record{}))
-	if kept, _ := Load[record](s, Record+asideSuffix); kept["a"] != 1 {
-		t.Errorf("a write left %v of the unread file", kept)
-	}
 }

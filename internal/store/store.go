@@ -1,19 +1,20 @@
-// Package store keeps a node's data folder: its token, record, saved state, installed keys and history.
+// Package store keeps a node's data folder: its token, record, keys, revisions, saved state and history.
 //
-// Nobody is there to mend a router's disk, so a Store opens whatever it finds. A damaged file is
-// set aside, a failed write leaves a whole file in place, and both show up in Faults. Nothing here
-// identifies a node, so a folder may be wiped, rolled back or cloned.
+// Nobody is there to mend a router's disk, so a Store opens whatever it finds. A damaged file is set aside, one that
+// cannot be read is left alone, a failed write leaves a whole file in place, and all three show up in Faults.
+// Nothing here identifies a node, so a folder may be wiped, rolled back or cloned.
 package store
 
 import (
 	"errors"
 	"fmt"
-	"maps"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // File names one file of the data folder.
@@ -21,38 +22,51 @@ type File string
 
 // The files.
 const (
-	Token   File = "token"
-	Record  File = "record"
-	State   File = "state"
-	Keys    File = "keys"
-	History File = "history"
+	Token     File = "token"
+	Record    File = "record"
+	State     File = "state"
+	Keys      File = "keys"
+	SpareKeys File = "keys.spare"
+	Revisions File = "revisions"
+	Join      File = "join"
+	Word      File = "accepted"
+	History   File = "history"
 )
 
-// A Fault is a file that was found damaged or could not be written.
-// It lasts until that file is next written.
-type Fault struct {
-	File File
-	// Damaged is true for a file that could not be read, false for one that could not be written.
-	Damaged bool
-	Err     error
+// Files lists them all.
+func Files() []File {
+	return []File{Token, Record, State, Keys, SpareKeys, Revisions, Join, Word, History}
 }
 
-// A Store is an open data folder. Different files may be used from different goroutines.
+// A Store is an open data folder. It may be used from several goroutines.
 type Store struct {
 	dir string
 
-	writing    sync.Mutex // held through each write; guards the next two
+	writing    sync.Mutex // held through each write; guards the next three
 	lock       *os.File   // nil while the disk will not even hold the folder
 	pathSynced bool
+	// owed has what files must hold and may not. Nil stands for no file.
+	owed map[File][]byte
 
-	mu     sync.Mutex // never held while waiting for the disk
-	faults map[File]Fault
-	writes uint64
+	mu        sync.Mutex // never held while waiting for the disk
+	unread    map[File]error
+	damaged   map[File]error
+	replaced  map[File]error // was damaged, and has been written since
+	unwritten map[File]error
+	// absent has the files that Load did not find.
+	absent map[File]bool
+	// underWay is the file being written, if any, since began.
+	underWay File
+	began    time.Time
+	writes   uint64
 }
 
 // Open creates the folder if need be and locks it against a second node.
 func Open(dir string) (*Store, error) {
-	s := &Store{dir: dir, faults: map[File]Fault{}}
+	s := &Store{
+		dir: dir, owed: map[File][]byte{}, absent: map[File]bool{},
+		unread: map[File]error{}, damaged: map[File]error{}, replaced: map[File]error{}, unwritten: map[File]error{},
+	}
 	lock, err := lockDir(dir)
 	switch {
 	case diskFailed(err):
@@ -96,7 +110,7 @@ func (s *Store) claim() error {
 	if err != nil {
 		return err
 	}
-	if names, _ := lock.Readdirnames(1); len(names) > 0 {
+	if slices.ContainsFunc(Files(), s.appeared) {
 		_ = lock.Close() // as on a disk mounted late: the node has not read these, and must not replace them
 		return errors.New("the data folder appeared with files in it after the node started; restart the node")
 	}
@@ -104,10 +118,18 @@ func (s *Store) claim() error {
 	return nil
 }
 
+// appeared reports whether a file may exist that Load did not find.
+func (s *Store) appeared(f File) bool {
+	_, err := os.Lstat(s.path(f))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.absent[f] && !errors.Is(err, fs.ErrNotExist)
+}
+
 // sync makes a rename in the folder last. The first time it does the same for the folder's path, which
 // may be just as new: an init script's mkdir syncs nothing, and an overlay makes its copy at the first write.
 func (s *Store) sync() error {
-	if err := s.lock.Sync(); err != nil || s.pathSynced {
+	if err := syncPath(s.dir); err != nil || s.pathSynced {
 		return err
 	}
 	dir, err := filepath.Abs(s.dir)
@@ -119,17 +141,22 @@ func (s *Store) sync() error {
 	}
 	for dir != filepath.Dir(dir) {
 		dir = filepath.Dir(dir)
-		parent, err := os.Open(dir)
-		if err == nil {
-			err = errors.Join(parent.Sync(), parent.Close())
-		}
 		// A folder that the node may not read, or on a read-only root, holds nothing new.
-		if diskFailed(err) && !errors.Is(err, syscall.EROFS) {
+		if err := syncPath(dir); diskFailed(err) && !errors.Is(err, syscall.EROFS) {
 			return err
 		}
 	}
 	s.pathSynced = true
 	return nil
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
 }
 
 // diskFailed tells a disk's fault, which a node must outlive, from a mistake in its command line.
@@ -146,7 +173,7 @@ func isAny(err error, errnos ...syscall.Errno) bool {
 func (s *Store) removeLeftovers() {
 	names, _ := s.lock.Readdirnames(-1) // a leftover that stays only wastes space
 	for _, name := range names {
-		for _, f := range []File{Token, Record, State, Keys, History} {
+		for _, f := range Files() {
 			if leftover, _ := filepath.Match("."+string(f)+"[0-9]*", name); leftover {
 				_ = os.Remove(filepath.Join(s.dir, name))
 			}
@@ -162,17 +189,6 @@ func (s *Store) Close() error {
 		return nil
 	}
 	return s.lock.Close()
-}
-
-// Faults lists what is wrong with the folder, by file name.
-func (s *Store) Faults() []Fault {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var faults []Fault
-	for _, f := range slices.Sorted(maps.Keys(s.faults)) {
-		faults = append(faults, s.faults[f])
-	}
-	return faults
 }
 
 // Writes counts the writes attempted since Open.

@@ -103,7 +103,7 @@ func TestDamagedFileIsSetAsideAndReportedUntilRewritten(t *testing.T) {
 			}
 			s := open(t, dir)
 			Load[record](s, Record)
-			must(t, s.Save(Record, record{}))
+			must(t, s.Confirm(Record, record{}))
 			if _, found := Load[record](s, Record); found != Intact || len(s.Faults()) != 0 {
 				t.Errorf("after a write: %v, faults %v", found, s.Faults())
 			}

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
-	"io/fs"
 	"path/filepath"
 	"strings"
 )
@@ -17,6 +16,10 @@ func ReadToken(dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	return parseToken(raw)
+}
+
+func parseToken(raw []byte) (string, error) {
 	token := strings.TrimSpace(string(raw))
 	// A truncated token must not pass: a short one could be guessed.
 	if secret, err := hex.DecodeString(token); err != nil || len(secret) != tokenBytes {
@@ -25,22 +28,19 @@ func ReadToken(dir string) (string, error) {
 	return token, nil
 }
 
-// LoadToken returns the folder's token, making one if it is absent or damaged.
-// If the disk will not take it, the token still guards the node and Faults says why nobody can read it.
-func (s *Store) LoadToken() string {
-	token, err := ReadToken(s.dir)
-	if err == nil {
+// LoadToken returns the folder's token, making one if it is absent or damaged, or "" if it is Unread.
+// If the disk will not take a new one, that still guards the node and Faults says why nobody can read it.
+func (s *Store) LoadToken() (token string) {
+	found := s.load(Token, func(raw []byte) (err error) {
+		token, err = parseToken(raw)
+		return err
+	})
+	if found == Intact || found == Unread {
 		return token
-	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		s.setAside(Token, err)
 	}
 	secret := make([]byte, tokenBytes)
 	_, _ = rand.Read(secret) // never fails
 	token = hex.EncodeToString(secret)
-	_ = s.SaveToken(token) // reported through Faults
+	s.keep(Token, []byte(token)) // as bare text, ready for an Authorization header
 	return token
 }
-
-// SaveToken writes the token as bare text, ready for an Authorization header.
-func (s *Store) SaveToken(token string) error { return s.write(Token, []byte(token)) }

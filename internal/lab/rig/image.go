@@ -20,7 +20,7 @@ func (k *keeper) saveImage(index int) error {
 	if err := errors.Join(os.RemoveAll(image), os.RemoveAll(draft), os.Mkdir(draft, 0o700)); err != nil {
 		return err
 	}
-	for _, file := range []store.File{store.Token, store.Record, store.State, store.Keys} {
+	for _, file := range store.Files() {
 		err := os.Link(filepath.Join(k.dir, string(file)), filepath.Join(draft, string(file)))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

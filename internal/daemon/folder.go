@@ -1,0 +1,153 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/envelope"
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/saving"
+	"tidepool.example/tidepool/internal/sleep"
+	"tidepool.example/tidepool/internal/store"
+)
+
+// firstReread is the wait after a first failed read. It doubles, up to the keeper's period.
+const firstReread = 10 * time.Millisecond
+
+// folder is what a node must know of its disk before it takes part. Without any one of these it could hand in
+// a record that is not its own, accept a retired key, ask withdrawn questions, or take itself for the whole mesh.
+type folder struct {
+	keys        envelope.Keyring
+	state       saving.State
+	stateFound  store.Found
+	record      mesh.StoredRecord
+	recordFound store.Found
+	revisions   shelved
+	join        ofMesh[[]string]
+}
+
+// ofMesh is the content of a file that means nothing once the router has been moved to another mesh.
+type ofMesh[T any] struct {
+	Mesh  string `json:"mesh"`
+	Value T      `json:"value"`
+}
+
+// readFolder reports whether it could read all. It writes nothing.
+func (d *Daemon) readFolder() (f folder, complete bool) {
+	f.keys, complete = d.readKeys()
+	var revisions, join store.Found
+	f.state, f.stateFound = store.Load[saving.State](d.store, store.State)
+	f.record, f.recordFound = store.Load[mesh.StoredRecord](d.store, store.Record)
+	f.revisions, revisions = store.Load[shelved](d.store, store.Revisions)
+	f.join, join = store.Load[ofMesh[[]string]](d.store, store.Join)
+	return f, complete && !slices.Contains([]store.Found{f.stateFound, f.recordFound, revisions, join}, store.Unread)
+}
+
+// standBy gives the daemon a node that sends nothing and refuses every epoch, until begin replaces it.
+func (d *Daemon) standBy() {
+	now := d.clock.now()
+	d.watchdog.lastRan = now
+	d.node = protocol.New(protocol.Config{
+		ID: d.wire.box.ID(), Epoch: d.cfg.Mesh.Epoch, Revisions: []*mesh.Revision{d.cfg.Mesh.Revision},
+		Seeds: []netip.AddrPort{neverAnswers},
+	}, host{d}, now)
+}
+
+// begin starts the node from what its disk held.
+func (d *Daemon) begin(f folder) error {
+	file := d.cfg.Mesh
+	keys := f.keys.Resume(file.Keys())
+	state := f.state.For(file.Name, keys.Knows)
+	join := d.joinFrom(f, state)
+	contacts, err := parseSeeds(slices.Concat(file.Contacts, join))
+	if err != nil {
+		return err
+	}
+	revisions := d.verified(slices.Concat(state.Revisions, f.revisions.Documents))
+	record, err := d.firstRecord(f, revisions, len(contacts) > 0)
+	if err != nil {
+		return err
+	}
+	if d.cfg.Join = join; len(join) > 0 {
+		d.store.Keep(store.Join, ofMesh[[]string]{file.Name, join})
+	}
+	d.keepKeys(f.keys)
+	d.keysAtRestart, d.keptRevisions = keys, f.revisions
+	d.saver = saving.New(state, f.stateFound == store.Damaged, d.clock.now(), func(s saving.State) error {
+		s.Mesh, s.Key = file.Name, keys.Keys[0].String()
+		return d.store.Save(store.State, s)
+	})
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := d.clock.now()
+	d.watchdog.lastRan = now
+	d.keys, d.seeds, d.record = keys, contacts, record
+	d.wire.box.SetKeys(keys.Keys)
+	d.node = protocol.New(protocol.Config{
+		ID:          d.wire.box.ID(),
+		Epoch:       file.Epoch,
+		Turn:        file.Turn,
+		Revisions:   revisions,
+		Verify:      file.Verify,
+		Record:      record,
+		Seeds:       contacts.addresses(),
+		Port:        d.wire.socket.local.Port(),
+		Saved:       state.Saved,
+		KeepResults: keepResults,
+	}, host{d}, now)
+	d.begun.Store(true)
+	d.wake(now, now)
+	return nil
+}
+
+// joinFrom is the last --join given. Earlier programs kept it only in the state.
+func (d *Daemon) joinFrom(f folder, state saving.State) []string {
+	switch {
+	case len(d.cfg.Join) > 0:
+		return d.cfg.Join
+	case f.join.Mesh == d.cfg.Mesh.Name:
+		return f.join.Value
+	}
+	return state.Join
+}
+
+// tryToBegin begins if the folder can be read. Its errors are mistakes in the options.
+func (d *Daemon) tryToBegin() error {
+	f, complete := d.readFolder()
+	if !complete {
+		return nil
+	}
+	if err := d.begin(f); err != nil {
+		return err
+	}
+	d.logStart()
+	return nil
+}
+
+// reread repeats a read, ever less often, until it is done. It returns false if ctx ended first.
+func (d *Daemon) reread(ctx context.Context, done func() bool, read func()) bool {
+	for wait := firstReread; !done(); wait = min(2*wait, saving.Period(d.cfg.Mesh.Epoch)) {
+		if !sleep.For(ctx, wait) {
+			return false
+		}
+		read()
+	}
+	return true
+}
+
+// Unready says why the node does not know its own record, keys or revisions yet, or is nil.
+func (d *Daemon) Unready() error {
+	if d.begun.Load() {
+		return nil
+	}
+	var cause error
+	for _, f := range store.Files() {
+		cause = cmp.Or(cause, d.store.ReadError(f))
+	}
+	return cmp.Or(cause, errStillReading)
+}

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+)
+
+const asideSuffix = ".damaged"
+
+// Found is what Load found.
+type Found uint8
+
+// The outcomes of Load.
+const (
+	Intact  Found = iota
+	Absent        // never written
+	Damaged       // set aside now, or at an earlier start and not written since
+	// Unread says nothing of the content. The file cannot be written until Load has found something else.
+	Unread
+)
+
+// Load reads a file's JSON. Unless it is Intact, the value is T's zero.
+func Load[T any](s *Store, f File) (T, Found) {
+	var value, zero T
+	if found := s.load(f, func(raw []byte) error { return decode(raw, &value) }); found != Intact {
+		return zero, found
+	}
+	return value, Intact
+}
+
+func (s *Store) load(f File, parse func(raw []byte) error) Found {
+	found, fault := examine(s.path(f), parse)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.unread, f)
+	s.absent[f] = found == Absent
+	switch {
+	case found == Unread:
+		s.unread[f] = fmt.Errorf("%s cannot be read, and is left as it is: %w", s.path(f), fault)
+	case found == Damaged && s.damaged[f] == nil:
+		s.damaged[f] = fault
+	}
+	return found
+}
+
+// examine parses a file, and sets it aside if its content is at fault.
+func examine(path string, parse func(raw []byte) error) (Found, error) {
+	aside := path + asideSuffix
+	raw, err := readFile(path)
+	switch {
+	case err == nil:
+		if err = parse(raw); err == nil {
+			return Intact, nil
+		}
+	case errors.Is(err, fs.ErrNotExist):
+		if _, err := os.Lstat(aside); errors.Is(err, fs.ErrNotExist) {
+			return Absent, nil
+		} else if err != nil {
+			return Unread, err
+		}
+		return Damaged, fmt.Errorf("%s was damaged at an earlier start and set aside as %s", path, aside)
+	case !errors.Is(err, syscall.EISDIR):
+		return Unread, err
+	}
+	outcome := "was set aside as " + aside
+	if err := os.Rename(path, aside); err != nil {
+		outcome = "could not be set aside: " + err.Error()
+	}
+	return Damaged, fmt.Errorf("%s is damaged (%w) and %s", path, err, outcome)
+}

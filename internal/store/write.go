@@ -1,0 +1,164 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+)
+
+// The three ways to write differ only in what follows a failure. After success the file survives a
+// power cut, and after a power cut in the middle it is wholly old or wholly new.
+
+// Save replaces a file with value's JSON, and never tries again. It is for files whose writes are rationed.
+func (s *Store) Save(f File, value any) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	raw, err := encode(value)
+	if err != nil {
+		return s.endWrite(f, false, err)
+	}
+	return s.write(f, raw, func([]byte) {})
+}
+
+// Confirm replaces a file for someone who waits to hear whether it worked. After an error the
+// file holds what it did before, and Retry makes sure of that.
+func (s *Store) Confirm(f File, value any) error {
+	raw, err := encode(value)
+	if err != nil {
+		return fmt.Errorf("encoding %s: %w", s.path(f), err)
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	err = s.write(f, raw, func(old []byte) {
+		if _, behind := s.owed[f]; !behind {
+			s.owed[f] = old
+		}
+	})
+	if err == nil {
+		s.forgetReplaced()
+	}
+	return err
+}
+
+// Keep replaces a file with what the node already goes by. A failure shows in Faults, and Retry makes up for it.
+func (s *Store) Keep(f File, value any) {
+	raw, err := encode(value)
+	if err == nil {
+		s.keep(f, raw)
+		return
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	_ = s.endWrite(f, false, err)
+}
+
+func (s *Store) keep(f File, raw []byte) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.ReadError(f) == nil {
+		s.owed[f] = raw
+		s.settle(f)
+	}
+}
+
+// Retry writes what earlier failures of Keep and Confirm have left owing.
+func (s *Store) Retry() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	for f := range s.owed {
+		s.settle(f)
+	}
+}
+
+func (s *Store) settle(f File) {
+	_ = s.write(f, s.owed[f], func([]byte) {}) // a failure stays owed, and among the faults
+}
+
+// NoRoom reports whether a write failed before it could wear the flash.
+func NoRoom(err error) bool { return isAny(err, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS) }
+
+// write makes a file hold raw, or removes it if that is nil. If it fails, it tells failed what the file held, if that is known.
+func (s *Store) write(f File, raw []byte, failed func(old []byte)) error {
+	if err := s.ReadError(f); err != nil {
+		return err
+	}
+	// Once a sync has failed, the next may succeed without writing anything.
+	doubtful := s.beginWrite(f)
+	if err := s.claim(); err != nil {
+		return s.endWrite(f, true, err)
+	}
+	old, readErr := readFile(s.path(f))
+	absent := errors.Is(readErr, fs.ErrNotExist)
+	// A repetition need not wear the flash. But whoever wrote the file may have been killed before its sync.
+	held := !doubtful && readErr == nil && bytes.Equal(old, raw) && private(s.path(f))
+	var err error
+	switch {
+	case raw == nil:
+		err = s.remove(f)
+	case held:
+		err = errors.Join(syncPath(s.path(f)), s.sync())
+	default:
+		err = s.replace(f, raw, absent)
+	}
+	if err == nil {
+		if delete(s.owed, f); raw != nil {
+			s.noteReplaced(f)
+		}
+	} else if readErr == nil || absent {
+		failed(old)
+	}
+	return s.endWrite(f, !held, err)
+}
+
+func private(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().Perm()&0o077 == 0
+}
+
+func (s *Store) remove(f File) error {
+	if err := os.Remove(s.path(f)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.sync()
+}
+
+func (s *Store) replace(f File, raw []byte, absent bool) error {
+	// This file is private. renameio.WriteFile would copy the old one's mode, however open.
+	pending, err := renameio.NewPendingFile(s.path(f), renameio.WithTempDir(s.dir), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = pending.Cleanup() }() // else a leftover, for the next start
+	if _, err := pending.Write(raw); err != nil {
+		return err
+	}
+	undo := func() error { return os.Remove(s.path(f)) }
+	if !absent {
+		// Under a second name the old file can be put back on a disk that takes no more data.
+		former := pending.Name() + "0"
+		if err := os.Link(s.path(f), former); diskFailed(err) {
+			return err
+		} // FAT has no second names, so there the undo fails and is left to Retry
+		defer os.Remove(former)
+		undo = func() error { return os.Rename(former, s.path(f)) }
+	}
+	if err := pending.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	// renameio syncs the data but not the folder, without which a power cut can undo the rename.
+	if err = s.sync(); err == nil {
+		return nil
+	}
+	if undo() != nil || s.sync() != nil {
+		return fmt.Errorf("%w; %w", err, ErrInDoubt)
+	}
+	return err
+}
+
+// ErrInDoubt comes with the error of a disk that failed at the last step of a write, and again as that was taken back.
+var ErrInDoubt = errors.New("the disk failed again as the change was taken back, so until it works a restart may find either version")
