@@ -25,6 +25,8 @@ type Revision struct {
 	// Digest covers all of the above and the mesh's name, but not who signed.
 	Digest   uint64
 	Document []byte
+	// Signer is the public key that signed the document, as bytes.
+	Signer string
 }
 
 // Supersedes reports whether r replaces other. Of two with one number the greater digest wins, on every node alike.
@@ -108,34 +110,35 @@ func (f *File) Verify(document []byte) (*Revision, error) {
 		return nil, err
 	}
 	header, body, _ := strings.Cut(text, "\n")
-	if err := f.checkSignature(header, body); err != nil {
+	signer, err := f.checkSignature(header, body)
+	if err != nil {
 		return nil, err
 	}
 	r, err := readTOML(text, f.readRevision)
 	if err != nil {
 		return nil, err
 	}
-	r.Digest, r.Document = digestOf(body), []byte(text)
+	r.Digest, r.Document, r.Signer = digestOf(body), []byte(text), string(signer)
 	return r, nil
 }
 
-func (f *File) checkSignature(header, body string) error {
+func (f *File) checkSignature(header, body string) (ed25519.PublicKey, error) {
 	header, ok := strings.CutPrefix(header, signaturePrefix)
 	if !ok {
-		return ErrUnsigned
+		return nil, ErrUnsigned
 	}
 	signerText, signatureText, _ := strings.Cut(header, " ")
 	signer, signerErr := ParseSigner(signerText)
 	signature, signatureErr := decodeBase64(signatureText, ed25519.SignatureSize)
 	switch {
 	case signerErr != nil || signatureErr != nil:
-		return fmt.Errorf("%w: its first line is damaged", ErrBadSignature)
+		return nil, fmt.Errorf("%w: its first line is damaged", ErrBadSignature)
 	case !slices.ContainsFunc(f.Signers, func(known ed25519.PublicKey) bool { return known.Equal(signer) }):
-		return fmt.Errorf("%w: %s", ErrUnknownSigner, FormatSigner(signer))
+		return nil, fmt.Errorf("%w: %s", ErrUnknownSigner, FormatSigner(signer))
 	case !ed25519.Verify(signer, []byte(signingContext+body), signature):
-		return ErrBadSignature
+		return nil, ErrBadSignature
 	}
-	return nil
+	return signer, nil
 }
 
 var revisionKeys = []string{"mesh", "revision", "from_epoch", "locality", "fields", "models"}

@@ -84,6 +84,8 @@ type Saved struct {
 	Memory   Memory    `json:"scope,omitzero"`
 	// Born is the first epoch that ended after the router got its disk. It counts only beside a Memory, which comes with mesh time.
 	Born int64 `json:"born,omitempty"`
+	// Begun has the digests of the revisions that most of the mesh has answered under. They stay in force whatever the clocks say.
+	Begun []uint64 `json:"begun,omitempty"`
 	// Newcomer is what earlier programs held in place of Born. It is read, and never written.
 	Newcomer bool `json:"newcomer,omitempty"`
 }

@@ -1,8 +1,9 @@
-// Package revision knows which questions are in force for each epoch.
+// Package revision knows which questions are in force for each epoch, and fetches the revisions that a node lacks.
 package revision
 
 import (
-	"bytes"
+	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"tidepool.example/tidepool/internal/mesh"
@@ -10,39 +11,76 @@ import (
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
-const (
-	// maxHeld bounds the revisions in force, recently in force, or waiting.
-	maxHeld = 6
-	// recentEpochs is how long a replaced revision may still have answers to serve.
-	recentEpochs = 4
-)
+// maxWaiting revisions may be submitted ahead of their epochs. A shelf has room for those of four sides of a cut.
+const maxWaiting = 5
 
-// Shelf holds a node's revisions, sorted so that each supersedes those before it. It is never empty, and never modified.
-type Shelf []*mesh.Revision
+// Shelf holds the mesh file's questions and then a node's revisions, sorted so that none supersedes a later one.
+// It is never modified. What it keeps depends on no clock, since any may turn out to be wrong.
+type Shelf []held
+
+type held struct {
+	*mesh.Revision
+	wire.Title
+}
+
+// NewShelf takes the mesh file's questions and then any revisions, with the digests of those that have begun.
+func NewShelf(revisions []*mesh.Revision, begun []uint64) Shelf {
+	s := Shelf{{Revision: revisions[0]}}
+	for _, r := range revisions[1:] {
+		s, _ = s.With(r, slices.Contains(begun, r.Digest))
+	}
+	return s
+}
 
 // Newest may still be waiting for its epoch.
-func (s Shelf) Newest() *mesh.Revision { return s[len(s)-1] }
+func (s Shelf) Newest() *mesh.Revision { return s[len(s)-1].Revision }
 
-// From lists the revision in force for an epoch, then those still to come.
-func (s Shelf) From(e meshtime.EpochID) Shelf {
+// from lists the revision in force for an epoch, then those still to come.
+func (s Shelf) from(e meshtime.EpochID) Shelf {
 	i := len(s) - 1
-	for i > 0 && meshtime.EpochID(s[i].FromEpoch) > e {
+	for i > 0 && !s[i].Begun && meshtime.EpochID(s[i].FromEpoch) > e {
 		i--
 	}
 	return s[i:]
 }
 
-// For is the best revision that has taken effect by an epoch.
-func (s Shelf) For(e meshtime.EpochID) *mesh.Revision { return s.From(e)[0] }
+// For is the best revision that has taken effect by an epoch. One that has begun stays in force if mesh time goes back.
+func (s Shelf) For(e meshtime.EpochID) *mesh.Revision { return s.from(e)[0].Revision }
 
-// Digest differs between nodes that have something to tell each other.
-func (s Shelf) Digest(e meshtime.EpochID) uint8 {
-	var h uint64
-	for _, r := range s.From(e) {
-		h = wire.Hash(h, r.Digest)
+// Revisions lists all that NewShelf needs back.
+func (s Shelf) Revisions() (all []*mesh.Revision) {
+	for _, h := range s {
+		all = append(all, h.Revision)
 	}
-	return uint8(wire.Hash(h, uint64(e))) // a collision lasts for one pass
+	return all
 }
+
+// Begun lists the digests that NewShelf needs back.
+func (s Shelf) Begun() (digests []uint64) {
+	for _, h := range s {
+		if h.Begun {
+			digests = append(digests, h.Digest)
+		}
+	}
+	return digests
+}
+
+// Mark is what a beat says of its sender's shelf. The low bits stand for the questions in force, and the rest for those that wait.
+type Mark uint8
+
+const inForceBits Mark = 1<<6 - 1
+
+// Mark differs between nodes that have something to tell each other. A collision lasts only as long as the salt.
+func (s Shelf) Mark(e meshtime.EpochID, salt uint64) Mark {
+	coming, waiting := s.from(e), wire.Hash(salt)
+	for _, h := range coming[1:] {
+		waiting = wire.Hash(waiting, h.Digest)
+	}
+	return Mark(wire.Hash(salt, coming[0].Digest))&inForceBits | Mark(waiting)&^inForceBits
+}
+
+// AsksOtherThan reports whether two marks of one salt show different questions in force.
+func (m Mark) AsksOtherThan(other Mark) bool { return (m^other)&inForceBits != 0 }
 
 // Questions describes the revision in force to a stranger.
 func (s Shelf) Questions(e meshtime.EpochID) wire.Questions {
@@ -53,27 +91,88 @@ func (s Shelf) Questions(e meshtime.EpochID) wire.Questions {
 // Compatible reports whether two nodes ask the same, or can come to by passing on a signed revision.
 func Compatible(a, b wire.Questions) bool { return a.Signed || b.Signed || a.Digest == b.Digest }
 
-// Holds reports whether a document is that of one of the revisions.
-func (s Shelf) Holds(document []byte) bool {
-	return slices.ContainsFunc(s, func(r *mesh.Revision) bool { return bytes.Equal(r.Document, document) })
+func idOf(document []byte) wire.DocumentID { return wire.DocumentID(crc32.ChecksumIEEE(document)) }
+
+func (s Shelf) find(id wire.DocumentID) *held {
+	for i := 1; i < len(s); i++ {
+		if s[i].ID == id {
+			return &s[i]
+		}
+	}
+	return nil
 }
 
-// With keeps a revision unless a better one takes effect no later, so nodes
-// that have seen the same ones agree on every epoch, in whatever order they came.
-func (s Shelf) With(r *mesh.Revision, now meshtime.EpochID) (shelf Shelf, added bool) {
-	beaten := func(old, by *mesh.Revision) bool {
-		return by.Supersedes(old) && by.FromEpoch <= max(old.FromEpoch, int64(now)-recentEpochs)
+// Catalog names the signed revisions to a peer.
+func (s Shelf) Catalog() *wire.Catalog {
+	var c wire.Catalog
+	for _, h := range s[1:] {
+		c.Titles = append(c.Titles, h.Title)
 	}
-	if r.Number == 0 || slices.ContainsFunc(s, func(held *mesh.Revision) bool {
-		return held.Number == r.Number && held.Digest == r.Digest || beaten(r, held)
-	}) {
+	return &c
+}
+
+// Check says why an operator cannot submit a revision while an epoch is the coming one.
+func (s Shelf) Check(r *mesh.Revision, coming meshtime.EpochID) error {
+	switch newest := s.Newest(); {
+	case r.Number == newest.Number:
+		return fmt.Errorf("the node already holds a revision %d; to change it, start again from `tidepool revision show`", r.Number)
+	case r.Number < newest.Number:
+		return fmt.Errorf("revision %d does not supersede revision %d, which this node already holds", r.Number, newest.Number)
+	}
+	if with, _ := s.With(r, false); len(with.from(coming)) > 1+maxWaiting {
+		return fmt.Errorf("at most %d revisions can wait for their epochs; submit this one once another has applied, "+
+			"or sign it with --from-epoch %d so that it takes the place of revision %d", maxWaiting, s.Newest().FromEpoch, s.Newest().Number)
+	}
+	return nil
+}
+
+// replaces reports whether another revision can never be in force again. One of another signer can, if this one's is withdrawn.
+func (h held) replaces(old held) bool {
+	return h.Signer == old.Signer && h.Supersedes(old.Revision) && (h.Begun || h.FromEpoch <= old.FromEpoch && !old.Begun)
+}
+
+// With adds a revision, or the news that it has begun: that most of the mesh has answered under it.
+// Nodes that have seen the same ones agree on every epoch, in whatever order they came.
+func (s Shelf) With(r *mesh.Revision, begun bool) (shelf Shelf, changed bool) {
+	added := held{r, wire.Title{Begun: begun}}
+	same := func(h held) bool { return h.Number == r.Number && h.Digest == r.Digest && h.Signer == r.Signer }
+	if r.Number == 0 || slices.ContainsFunc(s, func(h held) bool { return same(h) && (h.Begun || !begun) || h.replaces(added) }) {
 		return s, false
 	}
-	kept := slices.DeleteFunc(slices.Clone(s), func(held *mesh.Revision) bool { return beaten(held, r) })
-	i := slices.IndexFunc(kept, func(held *mesh.Revision) bool { return held.Supersedes(r) })
+	added.ID = idOf(r.Document)
+	kept := slices.DeleteFunc(slices.Clone(s), func(h held) bool { return h.Number > 0 && (same(h) || added.replaces(h)) })
+	i := slices.IndexFunc(kept, func(h held) bool { return h.Supersedes(r) })
 	if i < 0 {
 		i = len(kept)
 	}
-	kept = slices.Insert(kept, i, r)
-	return kept[max(len(kept)-maxHeld, 0):], true
+	if kept = slices.Insert(kept, i, added); len(kept) <= 1+wire.MaxTitles {
+		return kept, true
+	}
+	spare := kept.spare()
+	return slices.Delete(kept, spare, spare+1), spare != i
+}
+
+// spare is what a full shelf gives up: the lowest revision of the signer who has the most, but not one that has begun while that signer has others.
+func (s Shelf) spare() int {
+	signed := map[string]int{}
+	for _, h := range s[1:] {
+		signed[h.Signer]++
+	}
+	spare := 1
+	for i := 2; i < len(s); i++ {
+		if signed[s[i].Signer] > signed[s[spare].Signer] || s[i].Signer == s[spare].Signer && s[spare].Begun {
+			spare = i
+		}
+	}
+	return spare
+}
+
+// WithNewsOf takes from a peer's catalog which revisions have begun.
+func (s Shelf) WithNewsOf(c *wire.Catalog) Shelf {
+	for _, t := range c.Titles {
+		if h := s.find(t.ID); h != nil {
+			s, _ = s.With(h.Revision, t.Begun)
+		}
+	}
+	return s
 }

@@ -33,17 +33,30 @@ func (m *Fragment) code(c *codec) {
 	c.require(m.index < m.count && m.count <= maxFragments && len(m.piece) > 0)
 }
 
-// Split passes a payload to send, in fragments if it is over MaxPayload.
-func Split(payload []byte, send func([]byte)) {
-	if len(payload) <= MaxPayload {
-		send(payload)
-		return
+// Datagrams is how many a payload of some length takes.
+func Datagrams(length int) int {
+	if length <= MaxPayload {
+		return 1
 	}
-	m := Fragment{checksum: crc32.ChecksumIEEE(payload), count: uint8((len(payload) + fragmentBytes - 1) / fragmentBytes)}
+	return (length + fragmentBytes - 1) / fragmentBytes
+}
+
+// Split passes a payload to send, in fragments if it is over MaxPayload. It sends nothing, and reports so, if those would be too many.
+func Split(payload []byte, send func([]byte)) (fits bool) {
+	count := Datagrams(len(payload))
+	if count == 1 {
+		send(payload)
+		return true
+	}
+	if count > maxFragments {
+		return false
+	}
+	m := Fragment{checksum: crc32.ChecksumIEEE(payload), count: uint8(count)}
 	for m.piece = range slices.Chunk(payload, fragmentBytes) {
 		Encode(&m, send)
 		m.index++
 	}
+	return true
 }
 
 // Assembler puts fragments together again.
@@ -58,7 +71,7 @@ type assembly struct {
 	pieces   [][]byte
 }
 
-// Add returns the whole payload if m was its last missing piece.
+// Add returns the whole payload if m was its last missing piece, and the checksum holds.
 func (a *Assembler) Add(sender NodeID, m *Fragment) []byte {
 	i := slices.IndexFunc(a.open, func(o assembly) bool {
 		return o.sender == sender && o.checksum == m.checksum && len(o.pieces) == int(m.count)
@@ -75,7 +88,10 @@ func (a *Assembler) Add(sender NodeID, m *Fragment) []byte {
 		return nil
 	}
 	a.drop(i)
-	return bytes.Join(pieces, nil)
+	if whole := bytes.Join(pieces, nil); crc32.ChecksumIEEE(whole) == m.checksum {
+		return whole
+	}
+	return nil
 }
 
 func (a *Assembler) drop(i int) {

@@ -46,14 +46,15 @@ func examples() []Message {
 		&Check{v4},
 		&Beat{Slot: 513, Phase: 8, Winner: 1<<40 | 6, Back: 1, History: history, Questions: 9, Result: 4, Loss: 15, Faulty: true, Grade: 3, Hint: Hint{Hops: 1}, HeardYou: true},
 		&Beat{Slot: 513, Dialable: true, News: []Contact{{v4, 3}, {v6, 4}}},
-		&Revision{[]byte("signed")},
+		&Revision{Begun: true, Document: []byte("signed")},
+		&Catalog{Ask: true, Titles: []Title{{0xe1e2e3e4, true}}, Want: []DocumentID{5}},
 		&Fragment{checksum: 0xf1f2f3f4, index: 1, count: 2, piece: []byte("piece")},
 		&Fetch{0x8700},
 		&result,
-		&Meet{Epoch: 0x8700, Ask: true, Wards: 3, Peers: executors},
+		&Meet{Epoch: 0x8700, Questions: 7, Ask: true, Wards: 3, Peers: executors},
 		&Will{Epoch: 0x8700, Executors: executors, Place: 1},
 		&Witness{Epoch: 0x8700, Place: 1, Named: 2},
-		&Reserve{Epoch: 0x8700, Insist: true, Other: v4},
+		&Reserve{Epoch: 0x8700, Questions: 7, Insist: true, Other: v4},
 		&Reservation{Epoch: 0x8700, Granted: true, Winner: 6, Executors: executors},
 		&HandIn{Epoch: 0x8700, Ward: 9, Lossy: true, Memory: memory, Revision: 7, History: history, Record: Record{Forgive: true, Entry: record.Entry}},
 		&HandIn{Epoch: 0x8700, Query: true},
@@ -176,5 +177,19 @@ func TestFragmentsAddUpInAnyOrder(t *testing.T) {
 		if a.Add(2, fragments[0]) != nil || !bytes.Equal(a.Add(1, fragments[0]), whole) {
 			t.Errorf("%d bytes: the sender's last piece, and no other's, must complete the payload", size)
 		}
+	}
+}
+
+func TestAPayloadOfTooManyFragmentsIsNotSent(t *testing.T) {
+	for _, fragments := range []int{maxFragments + 1, 258} {
+		if Split(make([]byte, fragments*fragmentBytes), func([]byte) { t.Fatalf("one of %d fragments was sent", fragments) }) {
+			t.Errorf("%d fragments are said to fit", fragments)
+		}
+	}
+}
+
+func TestFragmentsMustMatchTheirChecksum(t *testing.T) {
+	if new(Assembler).Add(1, &Fragment{checksum: 1, count: 1, piece: []byte("piece")}) != nil {
+		t.Error("a payload with another checksum is accepted")
 	}
 }
