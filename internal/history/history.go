@@ -13,11 +13,18 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 )
 
+const monthStep = 6 * time.Hour
+
 // History is safe for concurrent use.
 type History struct {
 	epoch time.Duration
 
-	mu               sync.Mutex
+	mu sync.Mutex
+	notes
+}
+
+// notes is all that a History has gathered.
+type notes struct {
 	hour, day, month series
 	// columns and measures say what each point's counts and figures are of.
 	columns  []column
@@ -34,13 +41,12 @@ type History struct {
 // New returns an empty history for a mesh whose epochs have the given length.
 func New(epoch time.Duration) *History {
 	const day = 24 * time.Hour
-	return &History{
-		epoch:   epoch,
+	return &History{epoch: epoch, notes: notes{
 		regions: vantage{losses: losses{epoch: epoch}},
 		hour:    series{period: time.Hour, step: epoch / 2},
 		day:     series{period: day, step: max(epoch/2, 15*time.Minute), keepFewest: true},
-		month:   series{period: 30 * day, step: 6 * time.Hour, keepFewest: true},
-	}
+		month:   series{period: 30 * day, step: monthStep, keepFewest: true},
+	}}
 }
 
 // Add notes an answer to the given questions that the node has begun to serve.

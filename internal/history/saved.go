@@ -23,27 +23,29 @@ type Saved struct {
 
 // saving rations the writes.
 type saving struct {
-	// newSteps counts the month's steps begun since the last write or start.
+	// newSteps counts the month's steps begun since the last write or start. What was restored counts as one.
 	newSteps int
 	at       time.Time
 	// notBefore is an uptime, and holds however mesh time jumps.
 	notBefore time.Duration
 }
 
-// Restore takes back what an earlier run saved. It must come before the first Add.
+// Restore takes back what an earlier run saved. It forgets what this run has added so far.
 func (h *History) Restore(s Saved) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.notes = New(h.epoch).notes
 	h.columns, h.measures, h.regions.past, h.cuts.all, h.saving.at = s.Columns, s.Measures, s.Past, s.Cuts, s.At
 	for _, p := range s.Month {
 		if len(p.Counts) == len(s.Columns) && len(p.Figures) == figureBytes*len(s.Measures) {
 			h.month.add(p)
+			h.saving.newSteps = 1
 		}
 	}
 }
 
 // Due returns what to save if a write is due, and counts that write as made. One is
-// due at most once a day, and only when this run has seen a step of the month end.
+// due at most once a day, and only when a step of the month has ended.
 func (h *History) Due(now time.Time, uptime time.Duration) (Saved, bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -51,9 +53,13 @@ func (h *History) Due(now time.Time, uptime time.Duration) (Saved, bool) {
 		return Saved{}, false
 	}
 	h.saving = saving{at: now, notBefore: uptime + saveEvery}
+	return h.saved(h.month.points), true
+}
+
+func (h *History) saved(month []point) Saved {
 	return Saved{
-		At: now, Month: slices.Clone(h.month.points),
+		At: h.saving.at, Month: slices.Clone(month),
 		Columns: slices.Concat(h.columns, h.unasked.columns), Measures: slices.Concat(h.measures, h.unasked.measures),
 		Cuts: slices.Clone(h.cuts.all), Past: h.regions.ended(),
-	}, true
+	}
 }
