@@ -103,6 +103,9 @@ func expectOpenWrtFiles(t *testing.T, root string) {
 			t.Errorf("a sysupgrade would lose %s", path)
 		}
 	}
+	if !strings.Contains(string(keep), "\n/lib/upgrade/keep.d/tidepool\n") {
+		t.Error("a sysupgrade would lose the list, and a second one the data")
+	}
 }
 
 // expectSizeInBytes checks the figure by which opkg refuses a flash that is too small.
