@@ -56,3 +56,45 @@ func TestStepsOutOfOrderAreRefused(t *testing.T) {
 		t.Error("installed a fifth key")
 	}
 }
+
+// A service that gets a copy of the mesh file at its start cannot see whether an edit came before a step.
+func TestAnEditThatOnlyFollowsTheStepsTakesNoneBack(t *testing.T) {
+	must := func(r Keyring, err error) Keyring {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r
+	}
+	installed := must(rotated(t).Install(keyC))
+	used := must(installed.Use(keyC.String()))
+	undone := must(must(rotated(t).Install(keyA)).Use(keyA.String()))
+	unretired := must(must(Keyring{}.Resume([]mesh.Key{keyA}).Install(keyB)).Use(keyB.String()))
+	for name, c := range map[string]struct {
+		ring       Keyring
+		file, want []mesh.Key
+	}{
+		"the next key is installed":        {installed, []mesh.Key{keyB}, []mesh.Key{keyB, keyC}},
+		"the next key is in use":           {used, []mesh.Key{keyB}, []mesh.Key{keyC, keyB}},
+		"the replacement was undone":       {undone, []mesh.Key{keyB}, []mesh.Key{keyA, keyB}},
+		"the file is ahead of the steps":   {installed, []mesh.Key{keyC, keyB}, []mesh.Key{keyC, keyB}},
+		"the file drops the old key":       {unretired, []mesh.Key{keyB}, []mesh.Key{keyB}},
+		"the file overrules an undone use": {must(unretired.Use(keyA.String())), []mesh.Key{keyB}, []mesh.Key{keyB}},
+	} {
+		if got := c.ring.Resume(c.file).Keys; !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAKeyStaysRetiredHoweverManyFollow(t *testing.T) {
+	ring := rotated(t)
+	for i := range 100 {
+		key := mesh.Key{0, byte(i)}
+		ring, _ = ring.Install(key)
+		ring, _ = ring.Retire(key.String())
+	}
+	if got := ring.Resume([]mesh.Key{keyA, keyB}).Keys; len(ring.Retired) != 101 || slices.Contains(got, keyA) {
+		t.Errorf("%d are retired, and the keys are %v", len(ring.Retired), got)
+	}
+}

@@ -42,9 +42,9 @@ func (q *Queue) Drain(report func(lines uint32)) {
 	for e := range q.entries {
 		if e.reached != nil {
 			close(e.reached)
-			continue
+		} else {
+			_, _ = q.to.Write(e.line) // there is nowhere else to say so
 		}
-		_, _ = q.to.Write(e.line) // there is nowhere else to say so
 		if len(q.entries) == 0 && q.lost.Load() > 0 {
 			report(q.lost.Swap(0))
 		}

@@ -17,6 +17,12 @@ func TestNoDayHoldsMoreThan22Writes(t *testing.T) {
 		"steady":     {1 << 30, func(_ int, d time.Duration) time.Time { return someDay.Add(d) }, 120},
 		"crash loop": {1, func(_ int, d time.Duration) time.Time { return someDay.Add(d) }, 120},
 		"no clock":   {1 << 30, func(int, time.Duration) time.Time { return time.Time{} }, 120},
+		"cut off for hours at a time": {1 << 30, func(_ int, d time.Duration) time.Time {
+			if d/(7*time.Hour)%2 == 0 {
+				return time.Time{}
+			}
+			return someDay.Add(d)
+		}, 120},
 		"crash loop with a clock that swings by years": {1, func(i int, d time.Duration) time.Time {
 			return someDay.AddDate(-10*(i%2), 0, 0).Add(d)
 		}, 100},

@@ -76,6 +76,7 @@ func Open(dir string) (*Store, error) {
 	}
 	s.lock = lock
 	s.removeLeftovers()
+	_ = lock.Sync() // the last node may have been killed between a rename and its sync; a failing disk shows at the next write
 	return s, nil
 }
 
