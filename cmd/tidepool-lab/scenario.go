@@ -61,7 +61,9 @@ func (s *scenarioFlags) plan(name string) (*scenario.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan.Turn = int(min(s.turn, math.MaxInt32))
+	if s.turn != 0 {
+		plan.Turn = int(min(s.turn, math.MaxInt32))
+	}
 	return plan, nil
 }
 

@@ -16,6 +16,8 @@ type Event struct {
 	For   float64         `json:"for,omitempty"`
 	Sides []float64       `json:"sides,omitempty"`
 	Value json.RawMessage `json:"value,omitempty"`
+	// Groups makes block_pairs spare the pairs within a group. Node i is in group i mod Groups.
+	Groups int `json:"groups,omitempty"`
 	// UpTo is the longest time by which delay and replay hold a packet.
 	UpTo float64 `json:"up_to,omitempty"`
 	// Spread hits each node at its own random moment within this long after At.
@@ -101,6 +103,7 @@ func (e Event) validate(regions int) error {
 		within("spread", e.Spread, 0, MaxEpochs),
 		within("every", e.Every, 0, MaxEpochs),
 		within("repeat", e.Repeat, 0, maxRepeat),
+		within("groups", e.Groups, 0, MaxNodes),
 		e.validateNodes(g),
 		e.validateValue(g, regions))
 }
@@ -112,6 +115,8 @@ func (e Event) validateNodes(g grammar) error {
 		return errors.New("nodes is missing")
 	case e.Nodes.aim != "" && !g.aimable:
 		return fmt.Errorf("it cannot be aimed at %q", e.Nodes.aim)
+	case e.Groups != 0 && e.Do != DoBlockPairs:
+		return errors.New("only block_pairs takes groups")
 	case e.Do == DoJoin && e.Nodes.kind != selectShare && e.Nodes.kind != selectCount:
 		return errors.New("nodes must be random:P% or random:N")
 	case cuts && e.Nodes.IsZero() == (len(e.Sides) == 0), len(e.Sides) == 1:

@@ -14,12 +14,14 @@ import (
 
 // File is a scenario as written. Its times are in epoch lengths.
 type File struct {
-	Name        string     `json:"name"`
-	Why         string     `json:"why,omitempty"`
-	Scale       bool       `json:"scale,omitempty"`
-	Seed        uint64     `json:"seed"`
-	Nodes       int        `json:"nodes"`
-	Epochs      int        `json:"epochs"`
+	Name   string `json:"name"`
+	Why    string `json:"why,omitempty"`
+	Scale  bool   `json:"scale,omitempty"`
+	Seed   uint64 `json:"seed"`
+	Nodes  int    `json:"nodes"`
+	Epochs int    `json:"epochs"`
+	// Turn is the mesh file's, or 0 for none.
+	Turn        int        `json:"turn,omitempty"`
 	Records     Population `json:"records"`
 	Network     Network    `json:"network"`
 	Lines       Lines      `json:"lines,omitzero"`
@@ -78,6 +80,7 @@ func (f File) Validate() error {
 	errs := []error{
 		within("nodes", f.Nodes, 1, MaxNodes),
 		within("epochs", f.Epochs, 1, MaxEpochs),
+		within("turn", f.Turn, 0, MaxNodes),
 		within("min_answered", f.MinAnswered, 0, 1),
 		within("calm_after", f.CalmAfter, 0, MaxEpochs),
 		within("network.loss", f.Network.Loss, 0, 1),

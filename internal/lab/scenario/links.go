@@ -62,7 +62,7 @@ func (l *Links) Blocks(from, to int) bool {
 		switch c := &l.plan.Conditions[i]; {
 		case c.Kind == DoSetLoss && c.Share == 1 && (c.Covers(from) || c.Covers(to)):
 			return true
-		case c.Kind == DoBlockPairs && c.Covers(from) && c.Covers(to):
+		case c.Kind == DoBlockPairs && c.Covers(from) && c.Covers(to) && (c.Groups == 0 || from%c.Groups != to%c.Groups):
 			if pair := NewStream(l.plan.File.Seed, uint64(min(from, to)+1)<<32|uint64(max(from, to))); pair.Chance(c.Share) {
 				return true
 			}

@@ -131,7 +131,9 @@ func (o Options) simulate(ctx context.Context, f scenario.File) (sim.Report, err
 	if err != nil {
 		return sim.Report{}, err
 	}
-	plan.Turn = o.Turn
+	if o.Turn != 0 {
+		plan.Turn = o.Turn
+	}
 	protocol, err := o.Protocol(plan)
 	if err != nil {
 		return sim.Report{}, err
