@@ -43,7 +43,7 @@ func (d *Daemon) MeshTime() time.Time {
 func (d *Daemon) AcceptLosses() error {
 	now := d.enter()
 	defer d.exit(now)
-	d.node.AcceptLosses(now)
+	d.node.AcceptLosses(now, d.node.WordFor(now))
 	d.nudgeKeeper()
 	return nil
 }

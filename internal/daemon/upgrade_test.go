@@ -47,7 +47,7 @@ func TestTheSizeAndLabelOfEarlierProgramsCarryOver(t *testing.T) {
 		"format-3/minority": {Epoch: 899678900, Count: 3, Before: 10, Most: most(899678898), Weight: 3294, Usual: 10, Since: 899678899, Falls: fell(899678900), MinorityOf: 10},
 	} {
 		d := openCopy(t, folder)
-		if got := d.node.Saved(); got.Memory != want || got.Memory.Newcomer(got.Born) || len(got.Contacts) != 9 || len(d.store.Faults()) > 0 {
+		if got := d.node.Saved(); got.Memory != want || got.Memory.Newcomer(got.Origin) || len(got.Contacts) != 9 || len(d.store.Faults()) > 0 {
 			t.Errorf("%s: %+v, faults %v", folder, got, d.store.Faults())
 		}
 	}

@@ -33,6 +33,8 @@ type (
 	Turn = mixing.Turn
 	// Memory is what a side remembers of its size.
 	Memory = scope.Memory
+	// Word is an operator's, that the missing are gone for good.
+	Word = scope.Word
 )
 
 // EndedBy returns the newest epoch that has ended by t, in a mesh whose epochs have the given length.
@@ -80,14 +82,14 @@ type Config struct {
 
 // Saved is what a node wants back after a restart. Losing it costs time and the partition label, never a number.
 type Saved struct {
-	Contacts []Contact `json:"contacts"`
-	Memory   Memory    `json:"scope,omitzero"`
-	// Born is the first epoch that ended after the router got its disk. It counts only beside a Memory, which comes with mesh time.
+	Contacts []Contact    `json:"contacts"`
+	Memory   Memory       `json:"scope,omitzero"`
+	Origin   scope.Origin `json:"origin,omitzero"`
+	// Born and Newcomer are what earlier programs held in place of Origin. They are read, and never written.
 	Born int64 `json:"born,omitempty"`
 	// Begun has the digests of the revisions that most of the mesh has answered under. They stay in force whatever the clocks say.
-	Begun []uint64 `json:"begun,omitempty"`
-	// Newcomer is what earlier programs held in place of Born. It is read, and never written.
-	Newcomer bool `json:"newcomer,omitempty"`
+	Begun    []uint64 `json:"begun,omitempty"`
+	Newcomer bool     `json:"newcomer,omitempty"`
 }
 
 // Contact is an address at which a member was once known to run.

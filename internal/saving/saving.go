@@ -117,6 +117,8 @@ func (s *Saver) urgency(current State) (urgency store.Urgency, due bool) {
 		return store.ForWhole, true
 	case len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0:
 		return store.ForFirstContact, true
+	case current.Origin.Outdates(s.onDisk.Origin):
+		return store.ForFirstContact, true
 	case countMoved(was.Count, is.Count) && !mayWait(was, is):
 		return store.ForCount, true
 	default:

@@ -2,73 +2,217 @@ package scope
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 )
 
-// ErrMalformed is returned for bytes that are no Memory.
+// ErrMalformed is returned for bytes that are not what they should be.
 var ErrMalformed = errors.New("malformed memory")
 
-// AppendBinary appends the memory's bytes: one if it knows nothing, and about a dozen for a whole side. It never fails.
-func (m Memory) AppendBinary(b []byte) ([]byte, error) { return m.appendTo(b), nil }
-
-func (m Memory) appendTo(b []byte) []byte {
-	m.walk(func(n int64) int64 {
-		b = binary.AppendVarint(b, n)
-		return n
-	})
-	return b
+// coder reads or writes numbers, so that one walk over a value serves for both. Most go as differences, which are short.
+type coder struct {
+	bytes   []byte
+	reading bool
+	err     error
 }
 
-// Parse reads a memory from the start of b, and returns the bytes after it.
-func Parse(b []byte) (m Memory, rest []byte, err error) {
-	m.walk(func(int64) int64 {
-		n, size := binary.Varint(b)
-		if size <= 0 {
-			err = ErrMalformed
-			return 0
-		}
-		b = b[size:]
+func (c *coder) number(n int64) int64 {
+	if !c.reading {
+		c.bytes = binary.AppendVarint(c.bytes, n)
 		return n
-	})
-	if err != nil {
-		return Memory{}, nil, err
 	}
-	return m, b, nil
+	n, size := binary.Varint(c.bytes)
+	if size <= 0 {
+		c.err = ErrMalformed
+		return 0
+	}
+	c.bytes = c.bytes[size:]
+	return n
 }
 
-// walk replaces each number by what carry makes of it, and so serves for both writing and reading. Most go as differences, which are short.
-func (m *Memory) walk(carry func(int64) int64) {
-	routers := func(n *uint32, base uint32) { *n = base + uint32(carry(int64(*n)-int64(base))) }
-	date := func(e *int64) { *e = m.Epoch - carry(m.Epoch-*e) }
+func (c *coder) routers(n *uint32, base uint32) { *n = base + uint32(c.number(int64(*n)-int64(base))) }
+
+func (c *coder) date(e *int64, base int64) { *e = base - c.number(base-*e) }
+
+// flagged carries a count and some flags as one number.
+func (c *coder) flagged(n *uint32, flags ...*bool) {
+	packed := int64(*n) << len(flags)
+	for i, flag := range flags {
+		if *flag {
+			packed |= 1 << i
+		}
+	}
+	packed = c.number(packed)
+	for i, flag := range flags {
+		*flag = packed>>i&1 != 0
+	}
+	*n = uint32(packed >> len(flags))
+}
+
+// sized carries the length of a list.
+func sized[T any](c *coder, list *[]T, limit int64) {
+	switch length := c.number(int64(len(*list))); {
+	case length < 0 || length > limit:
+		c.err = ErrMalformed
+	case c.reading && length > 0:
+		*list = make([]T, length)
+	}
+}
+
+// writable is a copy of a value that is being sent, since that may be shared.
+func writable[T any](c *coder, v *T) *T {
+	if c.reading {
+		return v
+	}
+	own := *v
+	return &own
+}
+
+// Coded is a value that travels in packets.
+type Coded interface{ code(c *coder) }
+
+// Append appends a value's bytes. Those of a Memory are one if it knows nothing, and about a dozen for a whole side.
+func Append(b []byte, v Coded) []byte {
+	c := coder{bytes: b}
+	v.code(&c)
+	return c.bytes
+}
+
+// Parse reads a value from the start of b into a zero one, and returns the bytes after it.
+func Parse(b []byte, v Coded) (rest []byte, err error) {
+	c := coder{bytes: b, reading: true}
+	v.code(&c)
+	return c.bytes, c.err
+}
+
+func (m *Memory) code(c *coder) {
+	m = writable(c, m)
+	if m.Epoch = c.number(m.Epoch); m.Epoch == 0 {
+		return
+	}
 	size := func(s *Size) {
-		if routers(&s.Routers, m.Count); s.Routers != 0 {
-			date(&s.Epoch)
+		if c.routers(&s.Routers, m.Count); s.Routers != 0 {
+			c.date(&s.Epoch, m.Date())
 		}
 	}
-	if m.Epoch = carry(m.Epoch); m.Epoch == 0 {
+	c.routers(&m.Count, 0)
+	ahead, booked, gapped := m.Ahead != 0, m.Books != "", m.Gap != Gap{}
+	if c.flagged(&m.Joining, &ahead, &booked); ahead {
+		m.Ahead = c.number(m.Ahead)
+	}
+	c.routers(&m.Before, m.Count)
+	if size(&m.Most); booked {
+		m.Books.code(c)
+	}
+	c.routers(&m.Weight, 0)
+	if c.routers(&m.Usual, 0); m.Usual == 0 {
 		return
 	}
-	routers(&m.Count, 0)
-	routers(&m.Joining, 0)
-	routers(&m.Before, m.Count)
-	size(&m.Most)
-	routers(&m.Weight, 0)
-	if routers(&m.Usual, 0); m.Usual == 0 {
-		return
-	}
-	date(&m.Since)
+	c.date(&m.Since, m.Date())
 	for i := range m.Falls {
 		if size(&m.Falls[i]); m.Falls[i].Routers == 0 {
 			break
 		}
 	}
-	routers(&m.MinorityOf, 0)
-	var guessed int64
-	if m.Guessed {
-		guessed = 1
+	if c.flagged(&m.MinorityOf, &m.Guessed, &gapped); m.Guessed {
+		c.routers(&m.Known, 0)
 	}
-	if m.Guessed = carry(guessed) != 0; m.fellFrom() != 0 {
-		date(&m.Base)
-		routers(&m.Newcomers, 0)
+	if gapped {
+		c.date(&m.Gap.Until, m.Date())
+		c.date(&m.Gap.Rank, m.rank())
+	}
+	if m.fellFrom() != 0 {
+		c.date(&m.Base, m.Date())
+		c.routers(&m.Newcomers, 0)
+	}
+}
+
+func (text *Books) code(c *coder) {
+	if !c.reading {
+		c.bytes = append(c.bytes, *text...)
+		return
+	}
+	var b books
+	b.code(c)
+	*text = b.bytes()
+}
+
+func (b books) bytes() Books { return Books(Append(nil, &b)) }
+
+func (text Books) open() books {
+	if text == "" {
+		return books{}
+	}
+	var b books
+	_, _ = Parse([]byte(text), &b) // only bytes makes one
+	return b
+}
+
+// MarshalJSON writes the books out, so that a state file can be read.
+func (text Books) MarshalJSON() ([]byte, error) { return json.Marshal(text.open()) }
+
+// UnmarshalJSON is the reverse of MarshalJSON.
+func (text *Books) UnmarshalJSON(data []byte) error {
+	var b books
+	if err := json.Unmarshal(data, &b); err != nil {
+		return err
+	}
+	_, err := Parse([]byte(b.bytes()), text)
+	return err
+}
+
+func (b *books) code(c *coder) {
+	var base int64
+	sized(c, &b.Sizes, mostSizes)
+	for i := range b.Sizes {
+		k := &b.Sizes[i]
+		c.routers(&k.Routers, 0)
+		c.date(&k.Epoch, base)
+		c.date(&k.From, k.Epoch)
+		c.date(&k.To, k.Epoch)
+		c.flagged(&k.Unnamed, &k.Lost)
+		base = k.Epoch
+	}
+	codeMoves(c, &b.Leaves, mostNamed, base)
+}
+
+func codeMoves(c *coder, moves *[]Move, limit, base int64) {
+	sized(c, moves, limit)
+	for i := range *moves {
+		(*moves)[i].codeFrom(c, base)
+		base = (*moves)[i].From
+	}
+}
+
+func (l *Move) code(c *coder) { l.codeFrom(c, 0) }
+
+func (l *Move) codeFrom(c *coder, base int64) {
+	l = writable(c, l)
+	leaves := l.Until != 0
+	c.flagged(&l.Tag, &leaves, &l.Unsure, &l.Back)
+	if c.date(&l.From, base); leaves {
+		c.date(&l.Until, l.From)
+	}
+}
+
+func (n *News) code(c *coder) {
+	if c.flagged(&n.Word.Count, &n.Mixed); n.Word.Count != 0 {
+		c.date(&n.Word.Date, 0)
+	}
+	codeMoves(c, &n.Moves, MostMoves, 0)
+	n.Recalled.code(c)
+}
+
+func (v *Council) code(c *coder) {
+	v.Memory.code(c)
+	lead, dissents, tells := uint32(v.Vote.Lead), v.Vote.For != v.Memory, !v.News.Empty()
+	c.flagged(&lead, &v.Firsthand, &dissents, &tells)
+	if v.Vote.Lead = uint16(lead); dissents {
+		v.Vote.For.code(c)
+	} else {
+		v.Vote.For = v.Memory
+	}
+	if tells {
+		v.News.code(c)
 	}
 }

@@ -5,15 +5,22 @@ import (
 	"testing"
 )
 
+func parse(b []byte) (m Memory, rest []byte, err error) {
+	if rest, err = Parse(b, &m); err != nil {
+		return Memory{}, nil, err
+	}
+	return m, rest, nil
+}
+
 func TestAMemoryIsReadAsWritten(t *testing.T) {
 	for seed := range uint64(100) {
 		for _, m := range lineage(seed) {
-			b, _ := m.AppendBinary(nil)
-			if got, rest, err := Parse(append(b, "rest"...)); got != m || string(rest) != "rest" || err != nil {
+			b := m.bytes()
+			if got, rest, err := parse(append(b, "rest"...)); got != m || string(rest) != "rest" || err != nil {
 				t.Fatalf("%+v was read as %+v, %q, %v", m, got, rest, err)
 			}
 			for size := range b {
-				if _, _, err := Parse(b[:size]); err == nil {
+				if _, _, err := parse(b[:size]); err == nil {
 					t.Fatalf("%+v is accepted with %d of its %d bytes", m, size, len(b))
 				}
 			}
@@ -27,7 +34,7 @@ func TestAMemoryIsReadAsWritten(t *testing.T) {
 
 func TestAWholeSideTakesFewBytes(t *testing.T) {
 	for most, m := range map[int]Memory{1: {}, 12: settled(10), 16: settled(4_000_000)} {
-		if size := len(m.appendTo(nil)); size > most {
+		if size := len(m.bytes()); size > most {
 			t.Errorf("%+v takes %d bytes, want at most %d", m, size, most)
 		}
 	}
@@ -35,12 +42,12 @@ func TestAWholeSideTakesFewBytes(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	for _, m := range lineage(0) {
-		f.Add(m.appendTo(nil))
+		f.Add(m.bytes())
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		m, _, _ := Parse(b)
+		m, _, _ := parse(b)
 		for _, m := range []Memory{m, Next(m, Census{Epoch: first, Count: 10}, length)} {
-			if got, _, err := Parse(m.appendTo(nil)); got != m || err != nil {
+			if got, _, err := parse(m.bytes()); got != m || err != nil {
 				t.Errorf("%+v was passed on as %+v, %v", m, got, err)
 			}
 		}

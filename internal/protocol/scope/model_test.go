@@ -25,7 +25,7 @@ type modelFall struct {
 func (m *model) hours(from, to int64) float64 { return float64(to-from) / 2 * m.length.Hours() }
 
 func (m *model) recentMost(now Census) (most float64) {
-	left := float64(now.Left)
+	left := float64(len(now.Moves))
 	for i, a := range slices.Backward(m.answers) {
 		aged, off := a.Epoch, left
 		// After refusals or a restart, a count may be compared with the last answer as it was. The polite need not be taken off.
@@ -37,14 +37,16 @@ func (m *model) recentMost(now Census) (most float64) {
 		if a.Epoch <= now.Epoch-2 {
 			most = max(most, math.Ceil(float64(a.Count+a.Joining)*math.Pow(0.9, m.hours(aged, now.Epoch)))-off)
 		}
-		left += float64(a.Left)
+		left += float64(len(a.Moves))
 	}
 	return most
 }
 
 func (m *model) partition(now Census) bool {
-	if now.Forgive {
-		m.answers, m.falls = nil, nil
+	if w := now.Word; w.Count != 0 {
+		last := m.answers[len(m.answers)-1]
+		last.Moves = nil
+		m.answers, m.falls = []Census{{Epoch: w.Date - 1, Count: w.Count}, last}, nil
 	}
 	fall, shortfall := 0.02, 0.05
 	if m.lax {
@@ -95,12 +97,14 @@ func wander(r *rand.Rand, ids int) []Census {
 		case 5:
 			c.Joining = part
 		case 6:
-			c.Left = min(c.Count-1, 1+r.Uint32N(3))
-			c.Count -= c.Left
+			c.Moves = leaves(min(c.Count-1, 1+r.Uint32N(3)), c.Epoch)
+			c.Count -= uint32(len(c.Moves))
 		case 7:
 			c.Epoch += r.Int64N(6)
 		case 8:
-			c.Forgive = r.IntN(4) == 0
+			if r.IntN(4) == 0 && len(all) > 0 {
+				c.Word = Word{c.Epoch - 1, c.Count}
+			}
 		}
 		all = append(all, c)
 	}

@@ -16,7 +16,8 @@ const (
 type step struct {
 	Census
 	refused, times int64
-	short          uint32
+	short, leaves  uint32
+	forgives       bool
 }
 
 func whole(count uint32) step         { return step{Census: Census{Count: count}} }
@@ -25,16 +26,27 @@ func (s step) repeat(ids int64) step  { s.times = ids; return s }
 func (s step) after(ids int64) step   { s.refused = ids; return s }
 func (s step) joining(n uint32) step  { s.Joining = n; return s }
 func (s step) newcomer(n uint32) step { s.Newcomers = n; return s }
-func (s step) left(n uint32) step     { s.Left = n; return s }
-func (s step) forgiven() step         { s.Forgive = true; return s }
+func (s step) left(n uint32) step     { s.leaves = n; return s }
+func (s step) forgiven() step         { s.forgives = true; return s }
 
 func (s step) from(m Memory) Memory {
 	s.Epoch = max(m.Epoch, first) + s.refused
+	if s.Moves = leaves(s.leaves, s.Epoch+1); s.forgives {
+		s.Word = Word{m.Date(), m.Count}
+	}
 	for range max(s.times, 1) {
 		s.Epoch++
 		m = Next(m, s.Census, length)
 	}
 	return m
+}
+
+// leaves are those of routers that have been in every answer.
+func leaves(routers uint32, until int64) (moves []Move) {
+	for i := range routers {
+		moves = append(moves, Move{Tag: TagOf(uint64(until)*MostMoves + uint64(i)), From: 1, Until: until})
+	}
+	return moves
 }
 
 func play(m Memory, steps ...step) Memory {
@@ -82,10 +94,10 @@ func TestLabels(t *testing.T) {
 		"a leave and a crash":      {settled(10), []step{short(8, 9).left(1)}},
 		"three leaves are a fall":  {settled(10), []step{short(7, 10).left(3)}},
 		"a disk from last month":   {settled(4), []step{short(2, 4).after(30 * day), short(2, 4)}},
-		"heard of":                 {Heard(100, first+1), []step{short(30, 100).newcomer(30).repeat(2 * day), whole(63).newcomer(63)}},
-		"heard of, and joining":    {Heard(100, first+1), []step{whole(5).joining(95)}},
-		"heard of none":            {Heard(0, first+1), []step{whole(1)}},
-		"a fall on a guessed side": {Heard(100, first+1), []step{short(50, 100), short(20, 100), whole(100).newcomer(100)}},
+		"heard of":                 {Heard(100, 100, first+1), []step{short(30, 100).newcomer(30).repeat(2 * day), whole(63).newcomer(63)}},
+		"heard of, and joining":    {Heard(100, 100, first+1), []step{whole(5).joining(95)}},
+		"heard of none":            {Heard(0, 0, first+1), []step{whole(1)}},
+		"a fall on a guessed side": {Heard(100, 100, first+1), []step{short(50, 100), short(20, 100), whole(100).newcomer(100)}},
 	} {
 		m := c.was
 		for i, s := range c.steps {
@@ -124,7 +136,7 @@ func TestNewcomersAreThoseBornSinceTheFall(t *testing.T) {
 		"the second fall outlasts the first": {[]step{whole(90).repeat(day / 2), whole(80).repeat(day/2 + 9)}, day / 2},
 	} {
 		m := play(was, c.steps...)
-		if born := was.Epoch + c.youngest; m.Newcomer(born) || !m.Newcomer(born+1) {
+		if born := was.Epoch + c.youngest; m.Newcomer(Origin{Born: born}) || !m.Newcomer(Origin{Born: born + 1}) {
 			t.Errorf("%s: the base is %d ids on, want %d", name, m.Base-was.Epoch, c.youngest)
 		}
 	}
@@ -133,7 +145,7 @@ func TestNewcomersAreThoseBornSinceTheFall(t *testing.T) {
 func TestAWrongClockDoesNotMakeALabelLast(t *testing.T) {
 	m := play(settled(100), whole(100).after(1000*day), whole(60))
 	m = Next(m, Census{Epoch: first, Count: 60}, length)
-	if !m.Label().Partition || m.Since > first {
+	if !m.Label().Partition || m.Label().Since > first {
 		t.Errorf("with the clock set right: %+v", m)
 	}
 	if m = whole(60).repeat(day + 1).from(m); m.Label().Partition {

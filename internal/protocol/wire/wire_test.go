@@ -29,7 +29,9 @@ func examples() []Message {
 			Epoch: 60_000_000, Count: 1000, Joining: 7, Before: 2000, Most: scope.Size{Routers: 4002, Epoch: 59_999_980}, Weight: 12_000, Usual: 4001, Since: 59_999_990,
 			Falls: scope.Falls{{Routers: 4001, Epoch: 59_999_991}, {Routers: 2000, Epoch: 60_000_000}}, MinorityOf: 4000, Guessed: true,
 		}
-		record  = Record{Name: 0x0102030405060708, Newcomer: true, Forgive: true, Late: 2, Entry: []byte("entry")}
+		leave   = scope.Move{Tag: 77, From: 59_999_000, Until: 60_000_001, Unsure: true}
+		news    = scope.News{Word: scope.Word{Date: 59_999_999, Count: 9}, Moves: []scope.Move{{Tag: 5, From: 59_999_998}, leave}, Recalled: scope.Memory{Epoch: 59_000_000, Count: 10}, Mixed: true}
+		record  = Record{Name: 0x0102030405060708, Newcomer: true, Late: 2, Entry: []byte("entry")}
 		result  = Result{Memory: memory, Revision: 7, Side: 1<<48 - 2, Measure: history, After: [2]Tag{0x102}, Bound: [Classes]uint8{16, 17, 64, Unbounded}, Forgave: true, Candidate: []byte("totals")}
 		head    = Head{Epoch: 0x8700, Basis: 0xb1b2b3b5, Winners: [2]uint16{6, 10}, Attempt: 2}
 		sealing = Sealing{head, 0xc1c2c3c5}
@@ -46,6 +48,7 @@ func examples() []Message {
 		&Check{v4},
 		&Beat{Slot: 513, Phase: 8, Winner: 1<<40 | 6, Back: 1, History: history, Questions: 9, Result: 4, Loss: 15, Faulty: true, Grade: 3, Hint: Hint{Hops: 1}, HeardYou: true},
 		&Beat{Slot: 513, Dialable: true, News: []Contact{{v4, 3}, {v6, 4}}},
+		&Beat{Slot: 513, Bye: true, Picked: true, Leave: &leave},
 		&Revision{Begun: true, Document: []byte("signed")},
 		&Catalog{Ask: true, Titles: []Title{{0xe1e2e3e4, true}}, Want: []DocumentID{5}},
 		&Fragment{checksum: 0xf1f2f3f4, index: 1, count: 2, piece: []byte("piece")},
@@ -56,7 +59,7 @@ func examples() []Message {
 		&Witness{Epoch: 0x8700, Place: 1, Named: 2},
 		&Reserve{Epoch: 0x8700, Questions: 7, Insist: true, Other: v4},
 		&Reservation{Epoch: 0x8700, Granted: true, Winner: 6, Executors: executors},
-		&HandIn{Epoch: 0x8700, Ward: 9, Lossy: true, Memory: memory, Revision: 7, History: history, Record: Record{Forgive: true, Entry: record.Entry}},
+		&HandIn{Epoch: 0x8700, Ward: 9, Lossy: true, Memory: memory, News: news, Revision: 7, History: history, Record: Record{Newcomer: true, Entry: record.Entry}},
 		&HandIn{Epoch: 0x8700, Query: true},
 		&Invitation{Epoch: 0x8700, Ask: true},
 		&Receipt{Epoch: 0x8700, Refused: true, Basis: head.Basis},
@@ -64,7 +67,7 @@ func examples() []Message {
 		&Copy{Head: head, Ward: 9, From: 300, Records: []Record{record}, Estates: []Estate{{8, executors}}},
 		&Copied{Head: head, Ward: 9, Place: 1, Count: 301, Estates: 1, Consent: true},
 		&Forward{Head: head, Ward: 9, Records: []Record{record}},
-		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Strain: 20, Shaken: 30, Amount: Amount{amount.Rank, amount.Token, amount.Half, 0.5}, Executors: executors, Peers: []Address{v4}, Pace: 99, Forgive: true, Memory: memory, Left: 2}},
+		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Strain: 20, Shaken: 30, Amount: Amount{amount.Rank, amount.Token, amount.Half, 0.5}, Executors: executors, Peers: []Address{v4}, Pace: 99, Council: scope.Council{Memory: memory, Firsthand: true, Vote: scope.Vote{For: news.Recalled, Lead: 300}, News: news}}},
 		&Accept{Swap{Head: head, Sequence: 12, Empty: true}},
 		&Candidate{Head: head, Issued: 2185, ID: sealing.Candidate, Rank: 5, Pace: 99, Depth: 17, Wary: true, Result: result},
 		&Pledge{Sealing: sealing, In: true, Records: 61, Base: Term{0, 150, 160, Unbounded}, HandIns: Term{140}, Sureties: []Surety{{v4, 0xa1a2a3a5, Term{1: 130}}}},

@@ -1,0 +1,141 @@
+package labeltest
+
+import (
+	"slices"
+	"testing"
+)
+
+// replace takes routers out and new ones in so that the count never moves.
+func (w *world) replace(old, fresh []int) {
+	w.phase(0.1)
+	w.start(fresh...)
+	w.run(1.25)
+	w.stop(old...)
+}
+
+func TestReplacementsAreNotNewAfterARestartOfAll(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(5)
+		w.replace(span(2, 4), span(5, 7))
+		w.await(0, whole(5))
+		w.stop(0, 1, 5, 6, 7)
+		w.run(1)
+		w.start(0, 1, 5, 6, 7)
+		w.await(0, whole(5))
+	})
+}
+
+func TestReplacementsAreNotNewWhoeverBootsFirst(t *testing.T) {
+	for name, set := range map[string]bool{"clocks set": true, "clocks unset": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(5)
+				for i := 1; i <= 4; i++ {
+					w.replace([]int{i}, []int{i + 4})
+					w.await(0, whole(5))
+				}
+				w.crash(0, 5, 6, 7, 8)
+				w.clocks(set)
+				for _, i := range []int{0, 5, 6, 7, 8} {
+					w.run(4)
+					w.start(i)
+				}
+				w.await(0, whole(5))
+			})
+		})
+	}
+}
+
+func TestNewRoutersMakeUpNoHalfThroughAnyRestart(t *testing.T) {
+	play(t, func(w *world) {
+		side := slices.Concat(span(0, 2), span(10, 16))
+		w.launch(10)
+		w.move(1, span(3, 9)...)
+		w.await(0, shortOf(10))
+		w.start(span(10, 16)...)
+		w.await(0, shortOf(10))
+		for _, set := range []bool{true, false} {
+			w.crash(side...)
+			w.clocks(set)
+			w.start(side...)
+			w.await(0, shortOf(10))
+		}
+		w.clocks(true)
+		w.await(0, shortOf(10))
+		w.move(0, span(3, 9)...)
+		w.await(0, whole(17))
+	})
+}
+
+func TestTheFirstRouterUpOverridesNoLaterDisk(t *testing.T) {
+	for name, apart := range map[string]float64{"the rest together": 0, "the rest one by one": 3} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				for i := range 10 {
+					w.start(i)
+					w.await(0, whole(i+1))
+				}
+				w.crash(span(0, 9)...)
+				w.run(60)
+				w.start(0)
+				w.run(5)
+				for _, i := range []int{9, 1, 2, 6, 7, 8} {
+					w.start(i)
+					w.run(apart)
+				}
+				w.await(0, shortOf(10))
+				w.start(3, 4, 5)
+				w.await(0, whole(10))
+				w.stop(4)
+				w.await(0, whole(9))
+			})
+		})
+	}
+}
+
+func TestAPowerCutWithUnsetClocksLeavesTheMeshWhole(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(5)
+		w.crash(span(0, 4)...)
+		w.clocks(false)
+		w.launch(5)
+		w.clocks(true)
+		w.run(4)
+		w.await(0, whole(5))
+	})
+}
+
+func TestUnsetClocksEndNoLabel(t *testing.T) {
+	for name, set := range map[string]bool{"cut with the time known": true, "cut before it was": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.clocks(false)
+				w.launch(8)
+				w.crash(span(0, 7)...)
+				w.clocks(set)
+				w.launch(8)
+				w.crash(5, 6, 7)
+				w.await(0, shortOf(8))
+				w.throughout(0, []string{shortOf(8)}, func() {
+					w.crash(span(0, 4)...)
+					w.clocks(false)
+					w.start(span(0, 4)...)
+					w.await(0, shortOf(8))
+					w.clocks(true)
+					w.run(8)
+				})
+			})
+		})
+	}
+}
+
+func TestALoneUnsetBootIsLabeledFromItsFirstAnswer(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(3)
+		w.crash(2)
+		w.move(1, 2)
+		w.routers[2].unsetClock = true
+		w.start(2)
+		w.throughout(2, []string{shortOf(3)}, func() { w.run(8) })
+	})
+}

@@ -1,0 +1,75 @@
+package labeltest
+
+import "testing"
+
+func TestPoliteRestartsEndNoLabel(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.move(1, 8, 9)
+		w.await(0, shortOf(10))
+		w.throughout(0, []string{shortOf(9), shortOf(10)}, func() {
+			for _, i := range []int{1, 1, 2, 3, 1} {
+				w.stop(i)
+				w.start(i)
+				w.run(2.3)
+			}
+		})
+		w.await(0, shortOf(10))
+	})
+}
+
+func TestAVisitorsLeaveEndsNoLabel(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.move(1, 9)
+		for i, stay := range []float64{0.2, 0.8, 4, 4, 4, 4} {
+			w.await(0, shortOf(10))
+			w.start(10 + i)
+			w.run(stay)
+			w.stop(10 + i)
+		}
+		w.await(0, shortOf(10))
+	})
+}
+
+func TestALeaveIsTakenOffOnlyUntilThatRouterIsBack(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.stop(1)
+		w.await(0, whole(9))
+		w.crash(2)
+		w.await(0, shortOf(9))
+		w.start(2)
+		w.await(0, whole(9))
+		w.move(1, 3)
+		w.await(0, shortOf(9))
+		w.start(1)
+		w.await(0, shortOf(10))
+	})
+}
+
+func TestAPoliteLeaveAtAnyMomentKeepsTheMeshWhole(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.throughout(0, []string{whole(9), whole(10)}, func() {
+			for _, after := range []float64{-0.001, 0.0001, 0.0005, 0.001, 0.002, 0.004, 0.02, 0.1, 0.3} {
+				w.phase(after - 1.0/40)
+				w.stop(9)
+				w.run(1.8)
+				w.start(9)
+				w.run(2)
+			}
+		})
+	})
+}
+
+func TestRoutersLeaveOneByOneWhereFewMix(t *testing.T) {
+	play(t, func(w *world) {
+		w.turn = 32
+		w.launch(20)
+		for i := 19; i > 4; i-- {
+			w.stop(i)
+			w.throughout(0, []string{whole(i), whole(i + 1)}, func() { w.run(2) })
+		}
+	})
+}

@@ -1,0 +1,225 @@
+// Package labeltest plays the histories that once gave a wrong label, on whole nodes with the disks that real ones would have.
+package labeltest
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/saving"
+)
+
+const (
+	epoch = time.Minute
+	delay = 20 * time.Millisecond
+)
+
+var someDay = time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
+
+// world is a few routers on a network that loses nothing. Router 0 is the hub.
+type world struct {
+	*testing.T
+	rng     *rand.Rand
+	file    *mesh.File
+	turn    int
+	now     time.Duration
+	routers [24]router
+	packets []packet
+}
+
+type packet struct {
+	at       time.Duration
+	from, to int
+	sender   protocol.NodeID
+	payload  []byte
+}
+
+type router struct {
+	*world
+	index, side int
+	id          protocol.NodeID
+	node        *protocol.Node
+	saver       *saving.Saver
+	disk        []byte
+	unsetClock  bool
+	// said has the label of each answer that it has served.
+	said []string
+}
+
+// play runs a history under two seeds.
+func play(t *testing.T, history func(*world)) {
+	t.Helper()
+	t.Parallel()
+	file, err := mesh.Load("testdata/mesh.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			w := &world{T: t, rng: rand.New(rand.NewPCG(seed, 0)), file: file, now: epoch / 20}
+			for i := range w.routers {
+				w.routers[i] = router{world: w, index: i}
+			}
+			history(w)
+		})
+	}
+}
+
+func address(index int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(index + 1)}), 7400)
+}
+
+func (r *router) Send(to netip.AddrPort, payload []byte) {
+	r.packets = append(r.packets, packet{r.now + delay, r.index, int(to.Addr().As4()[3]) - 1, r.id, slices.Clone(payload)})
+}
+
+func (r *router) Wall() (time.Time, bool) {
+	if r.unsetClock {
+		return time.Time{}, false
+	}
+	return someDay.Add(r.now), true
+}
+
+func (r *router) Serving(result *protocol.Result) {
+	label := whole(int(result.UsualCount))
+	if result.Partition {
+		label = shortOf(int(result.UsualCount))
+	}
+	r.said = append(r.said, label)
+}
+
+func whole(count int) string   { return fmt.Sprint("whole ", count) }
+func shortOf(usual int) string { return fmt.Sprint("short of ", usual) }
+
+func span(first, last int) (routers []int) {
+	for i := first; i <= last; i++ {
+		routers = append(routers, i)
+	}
+	return routers
+}
+
+func (w *world) start(routers ...int) {
+	for _, i := range routers {
+		r := &w.routers[i]
+		var onDisk saving.State
+		if r.disk != nil {
+			if err := json.Unmarshal(r.disk, &onDisk); err != nil {
+				w.Fatal(err)
+			}
+		}
+		r.id = protocol.NodeID(w.rng.Uint64() | 1)
+		r.saver = saving.New(onDisk, false, w.now, func(s saving.State) (err error) {
+			r.disk, err = json.Marshal(s)
+			return err
+		})
+		cfg := protocol.Config{ID: r.id, Epoch: epoch, Turn: w.turn, Revisions: []*mesh.Revision{w.file.Revision}, Saved: onDisk.Saved}
+		if i != 0 {
+			cfg.Seeds = []netip.AddrPort{address(0)}
+		}
+		r.node = protocol.New(cfg, r, w.now)
+	}
+}
+
+func (w *world) crash(routers ...int) {
+	for _, i := range routers {
+		w.routers[i].node = nil
+	}
+}
+
+func (w *world) stop(routers ...int) {
+	for _, i := range routers {
+		w.routers[i].node.Leave(w.now)
+	}
+	w.crash(routers...)
+}
+
+// move puts routers on a side. All begin on side 0.
+func (w *world) move(side int, routers ...int) {
+	for _, i := range routers {
+		w.routers[i].side = side
+	}
+}
+
+func (w *world) clocks(set bool) {
+	for i := range w.routers {
+		w.routers[i].unsetClock = !set
+	}
+}
+
+func (w *world) acceptLosses(i int) protocol.Word {
+	word := w.routers[i].node.WordFor(w.now)
+	w.routers[i].node.AcceptLosses(w.now, word)
+	return word
+}
+
+// launch starts a mesh, and waits until it is whole.
+func (w *world) launch(routers int) {
+	w.Helper()
+	w.start(span(0, routers-1)...)
+	w.await(0, whole(routers))
+}
+
+func (w *world) run(epochs float64) {
+	for end := w.now + time.Duration(epochs*float64(epoch)); w.now < end; {
+		next := end
+		if len(w.packets) > 0 {
+			next = min(next, w.packets[0].at)
+		}
+		for i := range w.routers {
+			if node := w.routers[i].node; node != nil {
+				next = min(next, node.NextTick())
+			}
+		}
+		saves := next/saving.Period(epoch) != w.now/saving.Period(epoch)
+		w.now = next
+		w.step(saves)
+	}
+}
+
+func (w *world) step(saves bool) {
+	for len(w.packets) > 0 && w.packets[0].at <= w.now {
+		p := w.packets[0]
+		w.packets = w.packets[1:]
+		if to := &w.routers[p.to]; to.node != nil && to.side == w.routers[p.from].side {
+			to.node.Receive(w.now, address(p.from), p.sender, p.payload)
+		}
+	}
+	for i := range w.routers {
+		r := &w.routers[i]
+		if r.node != nil && r.node.NextTick() <= w.now {
+			r.node.Tick(w.now)
+		}
+		if r.node != nil && saves {
+			r.saver.Consider(saving.StateOf(r.node, nil, w.now), w.now, saving.TrustedTime(r.node, w.now))
+		}
+	}
+}
+
+// phase runs until some part of an epoch after the next id's end.
+func (w *world) phase(part float64) {
+	w.run(float64(epoch-w.now%(epoch/2))/float64(epoch) + part)
+}
+
+// await gives the mesh time to settle, and wants a label of a router's last answer.
+func (w *world) await(i int, want string) {
+	w.Helper()
+	w.run(4)
+	w.throughout(i, []string{want}, func() { w.run(1) })
+}
+
+// throughout wants a router to answer while something happens, and only with some labels.
+func (w *world) throughout(i int, allowed []string, happen func()) {
+	w.Helper()
+	before := len(w.routers[i].said)
+	happen()
+	said := w.routers[i].said[before:]
+	if len(said) == 0 || slices.ContainsFunc(said, func(label string) bool { return !slices.Contains(allowed, label) }) {
+		w.Fatalf("router %d said %q, want %q", i, said, allowed)
+	}
+}

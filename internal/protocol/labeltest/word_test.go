@@ -1,0 +1,75 @@
+package labeltest
+
+import "testing"
+
+func TestAWordCoversNoLaterCut(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(12)
+		w.crash(9, 10, 11)
+		w.await(1, shortOf(12))
+		w.acceptLosses(1)
+		w.move(1, 1, 2)
+		w.await(1, shortOf(9))
+		w.move(0, 1, 2)
+		w.await(0, whole(9))
+	})
+}
+
+func TestAnOldWordCoversNoNewLoss(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(12)
+		w.crash(9, 10, 11)
+		w.await(1, shortOf(12))
+		word := w.acceptLosses(1)
+		w.await(0, whole(9))
+		w.start(9, 10, 11)
+		w.await(0, whole(12))
+		w.crash(1, 6, 7, 8)
+		w.start(1)
+		w.routers[1].node.AcceptLosses(w.now, word)
+		w.await(0, shortOf(12))
+	})
+}
+
+func TestAWordEndsTheLabelOfAWipedMesh(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(8)
+		w.crash(span(2, 7)...)
+		w.start(span(8, 13)...)
+		w.await(0, shortOf(8))
+		w.acceptLosses(9)
+		w.await(0, whole(8))
+	})
+}
+
+func TestOneReturningRouterLabelsNoWholeSide(t *testing.T) {
+	for name, alone := range map[string]float64{"after answering alone": 3, "straight from the larger side": 0} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(16)
+				w.move(1, span(5, 15)...)
+				w.await(0, shortOf(16))
+				w.acceptLosses(0)
+				w.await(0, whole(5))
+				w.crash(span(6, 15)...)
+				w.run(alone)
+				w.move(0, 5)
+				w.throughout(0, []string{whole(5), whole(6)}, func() { w.await(5, whole(6)) })
+			})
+		})
+	}
+}
+
+func TestOneReturningRouterEndsNoLabel(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(16)
+		w.move(1, span(5, 15)...)
+		w.await(0, shortOf(16))
+		w.crash(span(6, 15)...)
+		w.run(3)
+		w.acceptLosses(5)
+		w.run(1.5)
+		w.move(0, 5)
+		w.await(5, shortOf(16))
+	})
+}

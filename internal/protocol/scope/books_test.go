@@ -1,0 +1,117 @@
+package scope
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// fleet is routers with names, which a side's memory does not have.
+type fleet struct {
+	routers []member
+	// answers lists the routers that each answer had, counted or joining.
+	answers [][]int
+	memory  Memory
+}
+
+type member struct {
+	// from is the first answer of its process, or 0 if it is off. away is set from a polite leave until it is counted again.
+	from int64
+	away bool
+}
+
+// answer has one router start, leave or crash, if it is one of the fleet. It returns the least that the recent most may be.
+func (f *fleet) answer(router int, politely bool) (most int) {
+	c := Census{Epoch: first + int64(len(f.answers))}
+	if router < len(f.routers) {
+		switch r := &f.routers[router]; {
+		case r.from == 0:
+			r.from = c.Epoch
+		case politely:
+			c.Moves, *r = []Move{{Tag: uint32(router + 1), From: r.from, Until: c.Epoch}}, member{away: true}
+		default:
+			r.from = 0
+		}
+	}
+	var had []int
+	for i, r := range f.routers {
+		if r.from == 0 {
+			continue
+		}
+		if had = append(had, i); r.from > c.Epoch-2 {
+			c.Joining++
+			continue
+		}
+		if c.Count, f.routers[i].away = c.Count+1, false; f.memory.Awaits(uint32(i + 1)) {
+			c.Moves = append(c.Moves, Move{Tag: uint32(i + 1), From: r.from})
+		}
+	}
+	for _, old := range f.answers[:max(len(f.answers)-1, 0)] {
+		most = max(most, len(slices.DeleteFunc(slices.Clone(old), func(i int) bool { return f.routers[i].away })))
+	}
+	// The epoch is so short that nothing fades.
+	f.answers, f.memory = append(f.answers, had), Next(f.memory, c, time.Millisecond)
+	return most
+}
+
+func TestLeavesHideNoShortfallAndCauseNone(t *testing.T) {
+	var required, polite, needless int
+	for seed := range uint64(600) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		f, crashes := fleet{routers: make([]member, 12)}, seed%2 == 0
+		for i := range 9 {
+			f.routers[i].from = 1
+		}
+		f.answer(len(f.routers), true)
+		for range 60 {
+			// Four routers stay, so that the count is never none.
+			most := f.answer(4+r.IntN(30), !crashes || r.IntN(4) > 0)
+			short, label := int(f.memory.Count) < most, f.memory.Label()
+			if short && (!label.Partition || int(label.UsualCount) < most) {
+				t.Fatalf("seed %d: %d of at least %d say %+v, by %+v", seed, f.memory.Count, most, label, f.memory.books())
+			}
+			if short {
+				required++
+			} else if !crashes {
+				if polite++; label.Partition && f.memory.Falls.Latest() == 0 {
+					needless++
+				}
+			}
+		}
+	}
+	t.Logf("the label was required %d times; with no crash it was given needlessly %d times of %d", required, needless, polite)
+	if required < 3000 || needless > polite/50 {
+		t.Fail()
+	}
+}
+
+func TestAMinorityDoesNotEndByRoutersThatJudgedByAnotherMemory(t *testing.T) {
+	minority := whole(4).repeat(8).from(settled(10))
+	e := minority.Epoch + 1
+	for name, c := range map[string]struct {
+		other Memory
+		mixed bool
+	}{
+		"a mesh of new routers": {whole(3).after(10).repeat(2).from(Memory{}), true},
+		"the rest of the mesh":  {whole(3).repeat(8).from(settled(10)), false},
+	} {
+		var council Council
+		council.Witness(minority, e)
+		council.Witness(c.other, e)
+		next := Next(council.Chosen(10, e), Census{Epoch: e, Count: 10, News: council.News}, length)
+		if next.Minority() != c.mixed {
+			t.Errorf("%s: %+v", name, next)
+		}
+		if again := Next(next, Census{Epoch: e + 1, Count: 10, News: council.News}, length); again.Minority() {
+			t.Errorf("%s: the doubt outlasts one id", name)
+		}
+	}
+}
+
+func TestAGuessNamesOnlyRoutersThatAreKnown(t *testing.T) {
+	m := whole(200).from(Heard(2311, 300, first+1))
+	if l := m.Label(); !l.Partition || l.UsualCount != 300 {
+		t.Errorf("200 routers that have heard of 300 say %+v", l)
+	}
+}

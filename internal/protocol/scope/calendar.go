@@ -1,0 +1,45 @@
+package scope
+
+import "time"
+
+// A side dates its past by a calendar of its own, in ids. That is mesh time, until mesh time goes back, as when all
+// routers boot with unset clocks. The calendar then runs on, ahead of it. So dates keep their order whatever the clocks do.
+
+// neverOff is longer than any mesh lies without power. A gap so long is a clock that has been set.
+const neverOff = 10 * 365 * 24
+
+// Date is that of the memory's answer.
+func (m Memory) Date() int64 { return m.Epoch + m.Ahead }
+
+// DateOf is the date of a later epoch. While the calendar is ahead, a long gap may be a leap, so it counts as a short one.
+func (m Memory) DateOf(epoch int64) int64 {
+	gap := epoch - m.Epoch
+	if gap <= 0 || gap > mostRefused {
+		gap = mostRefused + 1
+	}
+	return max(epoch, m.Date()+gap)
+}
+
+// aged is the memory as a census of some date finds it. Nothing fades or runs out by a clock's being set.
+func (m Memory) aged(date int64, length time.Duration) Memory {
+	m.Epoch, m.Ahead = m.Date(), 0
+	if m.Epoch == 0 || hoursBetween(m.Epoch, date, length) < neverOff {
+		return m
+	}
+	leap := date - m.Epoch - mostRefused
+	move := func(date *int64) {
+		if *date != 0 {
+			*date += leap
+		}
+	}
+	b := m.books()
+	for i := range b.Sizes {
+		move(&b.Sizes[i].Epoch)
+	}
+	m.Most, m.Books = b.closed(date, length)
+	for i := range m.Falls {
+		move(&m.Falls[i].Epoch)
+	}
+	move(&m.Since)
+	return m
+}

@@ -1,0 +1,50 @@
+package scope
+
+import (
+	"cmp"
+	"slices"
+)
+
+// News is what routers know that their side's memory does not. It goes in with their records, and mixers pass it on.
+type News struct {
+	Word  Word
+	Moves []Move
+	// Recalled is from a disk that knows better than the one that the side went on from: see Gap.
+	Recalled Memory
+	// Mixed is set if some router may have judged by another side's memory that it is no newcomer.
+	Mixed bool
+}
+
+// Empty reports whether there is nothing to tell.
+func (n News) Empty() bool {
+	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && !n.Mixed
+}
+
+// With returns what two know together, whatever their order. Leaves beyond MostMoves are not taken off.
+func (n News) With(other News) News {
+	if cmp.Or(cmp.Compare(other.Word.Date, n.Word.Date), cmp.Compare(other.Word.Count, n.Word.Count)) > 0 {
+		n.Word = other.Word
+	}
+	if other.Recalled.rank() > n.Recalled.rank() {
+		n.Recalled = other.Recalled
+	}
+	if n.Mixed = n.Mixed || other.Mixed; len(other.Moves) > 0 {
+		moves := slices.Concat(n.Moves, other.Moves)
+		slices.SortStableFunc(moves, func(a, b Move) int {
+			return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.From, b.From))
+		})
+		moves = slices.Compact(moves)
+		n.Moves = moves[:min(len(moves), MostMoves)]
+	}
+	return n
+}
+
+// Left counts the routers of a memory's answer that have left politely, in time to be missed in an epoch.
+func (n News) Left(m Memory, epoch int64) (routers uint32) {
+	for _, l := range n.Moves {
+		if l.From <= m.Date() && m.Date() < l.Until && l.Until <= m.DateOf(epoch) && !l.Unsure {
+			routers++
+		}
+	}
+	return routers
+}
