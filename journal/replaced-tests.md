@@ -230,3 +230,13 @@ That last case answers 0.806 over 20 seeds and 0.777 at worst, where it used to 
 | The harness's time 0 (`a4f3c90`), the folders of `81f6c7e` (`77abadf`) | As strict, and stricter | Kept |
 
 The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated promise explains only 0.81. Its 64 seeds answer 79.7% on average, so the system does not meet the stricter one.
+
+## Confirmed writes
+
+| Test | Why it was wrong | Now |
+| --- | --- | --- |
+| `TestRepeatingARecordWritesOnlyADateThatIsNeeded` | It required that a confirmed date is not written, which is bug 107 | `TestTheDiskHoldsEachConfirmedRecordWithItsDates` also compares the disk after each step |
+| `TestFileThatMayNotBeReadIsKeptForTheNextStart` | It let a write move an unread file aside, which is bug 104 | The write must be refused |
+| "revised" in `TestWhatIsWorthAWrite` | It put revisions under the budget, which is bug 102 | `TestARevisionFromAPeerAndJoinAreKeptOnASpentBudget` |
+| `TestDamagedFileIsSetAsideAndReportedUntilRewritten` | The node's own write ended the report, which is bug 111 | An operator's write does |
+| `TestFolderIsMadeOnceTheDiskAllows` | It left out the read that a node makes at its start | It makes that read, and asserts the same |

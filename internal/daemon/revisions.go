@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"fmt"
 	"slices"
 
 	"tidepool.example/tidepool/internal/api"
@@ -13,6 +12,8 @@ import (
 // shelved is the content of the revisions file.
 type shelved struct {
 	Documents []string `json:"documents"`
+	// Begun is that of protocol.Saved.
+	Begun []uint64 `json:"begun,omitempty"`
 }
 
 // verified returns the mesh file's questions, then the saved revisions that it trusts, each once.
@@ -68,28 +69,27 @@ func (d *Daemon) SubmitRevision(document []byte) error {
 	return api.Invalid(err)
 }
 
-// checkRevision refuses a revision that was made from an outdated file, and so would undo what others added.
+// checkRevision also refuses a revision that was made from an outdated file, and so would undo what others added.
 func (d *Daemon) checkRevision(revision *mesh.Revision) error {
-	_, newest := d.Revisions()
-	switch {
-	case revision.Number == newest.Number:
-		return fmt.Errorf("the node already holds a revision %d; to change it, start again from `tidepool revision show`", newest.Number)
-	case revision.Number < newest.Number:
-		return fmt.Errorf("revision %d does not supersede revision %d, which this node already holds", revision.Number, newest.Number)
+	now := d.enter()
+	newest, err := d.node.Status(now).Newest, d.node.CheckRevision(revision)
+	d.exit(now)
+	if err != nil {
+		return err
 	}
 	return mesh.CheckRemovals(newest, revision.Questions, revision.Removes)
 }
 
 func (d *Daemon) shelved() shelved {
 	defer d.exit(d.enter())
-	return shelved{Documents: saving.Documents(d.node)}
+	return shelved{saving.Documents(d.node), d.node.Saved().Begun}
 }
 
-// saveRevisions writes the node's revisions if one is new. Only a signer can cause that, so it needs no budget.
+// saveRevisions writes the node's revisions if one is new, or has begun. Only a signer can cause that, so it needs no budget.
 func (d *Daemon) saveRevisions() {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	if held := d.shelved(); anyNew(held.Documents, d.keptRevisions.Documents) {
+	if held := d.shelved(); anyNew(held.Documents, d.keptRevisions.Documents) || anyNew(held.Begun, d.keptRevisions.Begun) {
 		d.keepRevisions(held)
 	}
 }
