@@ -18,7 +18,7 @@ func (d *Daemon) keep(ctx context.Context) {
 	var retries backoff
 	for {
 		active, _ := d.Revisions()
-		d.stampRecord(active.Questions)
+		d.saveAges(active.Questions)
 		d.saveRevisions()
 		if retries.due(d.clock.now(), d.writeFailed()) {
 			d.store.Retry()
@@ -67,8 +67,9 @@ func (d *Daemon) writeFailed() bool {
 func (d *Daemon) saveState() {
 	now := d.enter()
 	current := saving.StateOf(d.node, d.cfg.Join, now)
+	meshTime := saving.TrustedTime(d.node, now)
 	d.exit(now)
-	d.saver.Consider(current, now, d.trustedTime())
+	d.saver.Consider(current, now, meshTime)
 }
 
 func (d *Daemon) nudgeKeeper() {

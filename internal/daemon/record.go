@@ -2,12 +2,11 @@ package daemon
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/saving"
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/store"
 )
 
@@ -15,13 +14,16 @@ import (
 // stays missing: the configured one may be years old, and a missing value misleads nobody.
 func (d *Daemon) firstRecord(f folder, revisions []*mesh.Revision, hasContacts bool) (mesh.Record, error) {
 	if f.recordFound != store.Absent || d.cfg.FirstRecord == "" {
+		d.ages.saved = f.record
 		return mesh.Record(f.record), nil
 	}
 	first, err := d.parseFirstRecord(revisions, hasContacts)
 	if err != nil {
 		return first, fmt.Errorf("the first record: %w", err)
 	}
-	d.store.Keep(store.Record, mesh.StoredRecord(first))
+	wall, _ := d.clock.wall()
+	d.ages.saved = first.Stored(mesh.Moment{Time: wall})
+	d.store.Keep(store.Record, d.ages.saved)
 	return first, nil
 }
 
@@ -52,11 +54,11 @@ func patchUnder(revisions []*mesh.Revision, r mesh.Record, object []byte, at tim
 	return patched, err
 }
 
-// Record returns the node's record.
+// Record returns the node's record, dated by mesh time.
 func (d *Daemon) Record() mesh.Record {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.record
+	now := d.enter()
+	defer d.exit(now)
+	return d.record.Dated(d.node.Moment(now))
 }
 
 // PutRecord replaces the record, and returns the new one once it is on disk.
@@ -66,7 +68,7 @@ func (d *Daemon) PutRecord(object []byte) (mesh.Record, error) {
 
 // PatchRecord changes the fields that the object names, and returns the new record once it is on disk.
 func (d *Daemon) PatchRecord(object []byte) (mesh.Record, error) {
-	return d.patchRecord(d.Record, object)
+	return d.patchRecord(func() mesh.Record { return d.record }, object)
 }
 
 func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Record, error) {
@@ -75,14 +77,18 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	}
 	defer d.changing.Unlock()
 	active, newest := d.Revisions()
-	patched, err := patchUnder([]*mesh.Revision{newest, active}, base(), object, d.trustedTime())
+	now := d.recordMoment()
+	patched, err := patchUnder([]*mesh.Revision{newest, active}, base(), object, now.Time)
 	if err != nil {
 		return mesh.Record{}, api.Invalid(err)
 	}
+	patched = patched.Written(now)
+	stored := patched.Stored(now)
 	// The disk comes first, so that no answer holds a record that a power cut could take back.
-	if err := d.store.Confirm(store.Record, mesh.StoredRecord(patched)); err != nil {
+	if err := d.store.Confirm(store.Record, stored); err != nil {
 		return mesh.Record{}, err
 	}
+	d.ages = ages{saved: stored}
 	d.useRecord(patched)
 	return patched, nil
 }
@@ -94,25 +100,30 @@ func (d *Daemon) useRecord(r mesh.Record) {
 	d.node.SetRecord(now, r)
 }
 
-func (d *Daemon) trustedTime() time.Time {
+func (d *Daemon) recordMoment() mesh.Moment {
 	now := d.enter()
 	defer d.exit(now)
-	return saving.TrustedTime(d.node, now)
+	return d.node.Moment(now)
 }
 
-// stampRecord starts the max_age of values that were set before the node knew the time.
-func (d *Daemon) stampRecord(q *mesh.Questions) {
+// After promptAgeWrites since the record was set, a clock that keeps leaping costs the flash one write in slowAgeWrite.
+const promptAgeWrites, slowAgeWrite = 8, 12 * time.Hour
+
+// ages is what the disk knows of how old the record's values are.
+type ages struct {
+	saved     mesh.StoredRecord
+	writes    int
+	writtenAt protocol.Instant
+}
+
+// saveAges writes the record again if the time has become known or has leapt, or a value has aged in a way that its date may not show.
+func (d *Daemon) saveAges(q *mesh.Questions) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	unstamped := func(f *mesh.Field) bool {
-		return d.record.Has(f.Name) && f.MaxAge > 0 && d.record.SetAt(f.Name).IsZero()
-	}
-	if !slices.ContainsFunc(q.Fields, unstamped) {
-		return
-	}
-	if at := d.trustedTime(); !at.IsZero() {
-		stamped := d.record.Stamped(at)
-		d.useRecord(stamped) // values must age on a full disk too
-		d.store.Keep(store.Record, mesh.StoredRecord(stamped))
+	now, a := d.recordMoment(), &d.ages
+	stored := d.record.Stored(now)
+	if stored.Outdates(a.saved, q, now, d.cfg.Mesh.Epoch/30) && (a.writes < promptAgeWrites || now.Uptime-a.writtenAt >= slowAgeWrite) {
+		*a = ages{stored, a.writes + 1, now.Uptime}
+		d.store.Keep(store.Record, stored)
 	}
 }

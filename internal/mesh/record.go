@@ -21,6 +21,8 @@ type entry struct {
 	name  string
 	value Value
 	setAt int64 // Unix milliseconds; 0 if unknown
+	// setBy is the uptime by which it had been set, which is negative for a value from the disk.
+	setBy time.Duration
 }
 
 // NewRecord returns a record of the given values, with no times. It checks nothing.
@@ -85,9 +87,9 @@ func (r Record) All() iter.Seq2[string, Value] {
 // Equal reports whether two records have the same values, set at the same times.
 func (r Record) Equal(other Record) bool { return slices.Equal(r.entries, other.entries) }
 
-// With returns r with one value set at the given time. A value set at the zero time never gets too old.
+// With returns r with one value set at the given time. One set at the zero time ages from the process's start: see Dated.
 func (r Record) With(name string, v Value, at time.Time) Record {
-	e := entry{name, v, unixMilli(at)}
+	e := entry{name: name, value: v, setAt: unixMilli(at)}
 	i, ok := r.find(name)
 	rest := r.entries[i:]
 	if ok {
@@ -103,17 +105,6 @@ func (r Record) Without(name string) Record {
 		return r
 	}
 	return Record{slices.Concat(r.entries[:i], r.entries[i+1:])}
-}
-
-// Stamped returns r with every unknown time set to now: for values given before the router knew the time.
-func (r Record) Stamped(now time.Time) Record {
-	entries := slices.Clone(r.entries)
-	for i := range entries {
-		if entries[i].setAt == 0 {
-			entries[i].setAt = unixMilli(now)
-		}
-	}
-	return Record{entries}
 }
 
 func unixMilli(t time.Time) int64 {

@@ -128,11 +128,11 @@ fields.region = {type = "category", values = ["north"]}`)
 	wantJSON(t, revised.Current(r, noon.Add(24*time.Hour)), `{"uplink_mbps":18.5}`)
 }
 
-func TestUnknownTimesAgeOnceStamped(t *testing.T) {
+func TestUnknownTimesAgeOnceDated(t *testing.T) {
 	q := mustQuestions(t, `fields.x = {type = "number", max_age = "1h"}`)
 	r := NewRecord(map[string]Value{"x": Number(1)})
 	wantJSON(t, q.Current(r, noon), `{"x":1}`)
-	wantJSON(t, q.Current(r.Stamped(noon).Stamped(noon.Add(2*time.Hour)), noon.Add(2*time.Hour)), `{}`)
+	wantJSON(t, q.Current(r.Dated(Moment{Time: noon}).Dated(Moment{Time: noon.Add(2 * time.Hour)}), noon.Add(2*time.Hour)), `{}`)
 }
 
 func FuzzRecord(f *testing.F) {
@@ -154,7 +154,7 @@ func FuzzRecord(f *testing.F) {
 		if err := first(q.Check(r), json.Unmarshal(text, &plain), json.Unmarshal(saved, &stored)); err != nil {
 			t.Fatal(err)
 		}
-		if !r.Equal(Record(stored)) || !r.Equal(plain.Stamped(noon)) {
+		if !r.Equal(Record(stored)) || !r.Equal(plain.Dated(Moment{Time: noon})) {
 			t.Fatalf("%s did not come back", saved)
 		}
 	})

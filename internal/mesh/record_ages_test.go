@@ -1,0 +1,83 @@
+package mesh
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+)
+
+var in1970 = time.Unix(86400, 0)
+
+// aged is one value with a max_age of an hour, on a router whose clock a test moves.
+type aged struct {
+	t      *testing.T
+	q      *Questions
+	now    Moment
+	record Record
+	disk   StoredRecord
+	writes int
+}
+
+func setAt(t *testing.T, at time.Time) *aged {
+	a := &aged{t: t, q: mustQuestions(t, `fields.x = {type = "number", max_age = "1h"}`), now: Moment{at, 5 * time.Hour}}
+	a.record = Record{}.With("x", Number(1), at).Written(a.now)
+	a.disk = a.record.Stored(a.now)
+	return a
+}
+
+func (a *aged) run(minutes int) *aged {
+	for range minutes {
+		a.now = Moment{a.now.Time.Add(time.Minute), a.now.Uptime + time.Minute}
+		if stored := a.record.Stored(a.now); stored.Outdates(a.disk, a.q, a.now, time.Second) {
+			a.disk, a.writes = stored, a.writes+1
+		}
+	}
+	return a
+}
+
+func (a *aged) leap(to time.Time) *aged {
+	a.now.Time = to
+	return a
+}
+
+func (a *aged) reboot(at time.Time) *aged {
+	text, err := json.Marshal(a.disk)
+	if err := first(err, json.Unmarshal(text, &a.disk)); err != nil {
+		a.t.Fatal(err)
+	}
+	a.now, a.record = Moment{Time: at}, Record(a.disk)
+	return a
+}
+
+func (a *aged) counts() bool { return a.q.Current(a.record.Dated(a.now), a.now.Time).Has("x") }
+
+func TestAValueAgesFromItsWriteWhateverTheClockDoes(t *testing.T) {
+	misdated := setAt(t, noon)
+	misdated.disk = StoredRecord(Record{}.With("x", Number(1), in1970))
+	// Each is 55 minutes old.
+	for name, a := range map[string]*aged{
+		"a right clock":                    setAt(t, noon).run(55),
+		"set before the time is known":     setAt(t, in1970).run(30).leap(noon).run(25),
+		"and restarted afterwards":         setAt(t, in1970).run(30).leap(noon).run(1).reboot(noon.Add(25 * time.Minute)),
+		"set by a clock a year ahead":      setAt(t, noon.AddDate(1, 0, 0)).run(30).leap(noon).run(1).reboot(noon.Add(25 * time.Minute)),
+		"dated, then an unset boot":        setAt(t, noon).reboot(in1970).run(55),
+		"and the time comes back":          setAt(t, noon).reboot(in1970).run(20).leap(noon.Add(55 * time.Minute)),
+		"restarts that never get the time": setAt(t, in1970).run(32).reboot(in1970).run(16).reboot(in1970).run(7),
+		"dated 1970 on the disk":           misdated.reboot(noon).run(55),
+	} {
+		if fresh, stale := a.counts(), a.run(10).counts(); !fresh || stale {
+			t.Errorf("%s: it counts at 55 minutes: %v, and at 65: %v", name, fresh, stale)
+		}
+		if a.reboot(in1970).counts() {
+			t.Errorf("%s: an unset boot brought it back", name)
+		}
+	}
+}
+
+func TestADatedValueCostsOneWriteWhenItExpires(t *testing.T) {
+	a := setAt(t, noon)
+	before := a.run(59).writes
+	if after := a.run(600).writes; before != 0 || after != 1 {
+		t.Errorf("%d writes while it was fresh, and %d in all", before, after)
+	}
+}
