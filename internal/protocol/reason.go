@@ -14,6 +14,7 @@ const (
 	ReasonApart
 	ReasonOutOfStep
 	ReasonOverloaded
+	ReasonOtherTime
 	reasonCount
 )
 
@@ -26,6 +27,7 @@ var reasonTexts = [reasonCount]string{
 	ReasonDoubt:      "too many routers failed during the pass for its bounds to hold",
 	ReasonApart:      "this node was cut off during the epoch",
 	ReasonOutOfStep:  "the other routers ask other questions",
+	ReasonOtherTime:  "other routers keep another time, which this one may have to take",
 	ReasonOverloaded: "this router is overloaded: it is short of CPU, or has used up its budget of packets",
 }
 

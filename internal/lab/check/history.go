@@ -41,8 +41,10 @@ type History struct {
 	outages []scenario.Cut
 	plan    *scenario.Plan
 	nodes   []life
-	// Both hold, by node, since when.
-	badClocks, unwatched map[int]time.Duration
+	// unwatched holds, by node, since when.
+	unwatched map[int]time.Duration
+	// badClocks has the spells in which each router's clock was wrong.
+	badClocks map[int][]span
 	// reached holds, by the end of an epoch, what NoteReached was told.
 	reached map[time.Duration]map[int][]int
 	held    map[resultName]*nodeSet
@@ -217,16 +219,6 @@ func (h *History) NoteSilence(node int, during scenario.Span) {
 	if length(during) >= h.Epoch-2*h.edgeBlur() {
 		m := h.mishaps(node)
 		m.silences = append(m.silences, during)
-	}
-}
-
-// SpoilClock notes that a router's clock is wrong from a moment on.
-func (h *History) SpoilClock(node int, at time.Duration) {
-	if h.badClocks == nil {
-		h.badClocks = map[int]time.Duration{}
-	}
-	if _, spoiled := h.badClocks[node]; !spoiled {
-		h.badClocks[node] = at
 	}
 }
 

@@ -179,7 +179,7 @@ func (v *view) outvoted() bool {
 	wrong, right := 0, 0
 	for node := range v.candidates {
 		l := &v.nodes[node]
-		if since, bad := v.badClocks[node]; bad && since <= v.To+v.blur && l.ranIn(v.bearing(v.window)) {
+		if v.clockWasBad(node, span{From: v.From, To: v.To + v.blur}) && l.ranIn(v.bearing(v.window)) {
 			wrong++
 		} else if p, _ := v.presenceOf(node); p == in {
 			right++

@@ -107,6 +107,8 @@ func (b *biography) undergo(e event, at time.Duration) {
 		b.paused = e.Do == scenario.Pause
 	case scenario.SetRecord:
 		b.truth.SetRecord(b.node, at, b.script[e.Step].Record)
+	case scenario.SetClock:
+		b.truth.MendClock(b.node, at)
 	case scenario.StepClock, scenario.UnsetClock:
 		b.truth.SpoilClock(b.node, at)
 	default:

@@ -58,13 +58,19 @@ func (k *keeper) spoilClock(step scenario.Step) error {
 
 // writeClock writes the sum of the clock faults in some steps, so that it can be repeated.
 func (k *keeper) writeClock(steps []scenario.Step) error {
-	offset := k.plan.Line(k.node).ClockError
+	offset, unset := k.plan.Line(k.node).ClockError, false
 	for _, s := range steps {
-		if s.Do == scenario.StepClock {
+		switch s.Do {
+		case scenario.StepClock:
 			offset += time.Duration(s.Value * float64(time.Second))
+		case scenario.UnsetClock:
+			unset = true
+		case scenario.SetClock:
+			offset, unset = 0, false
+		default:
 		}
 	}
-	if slices.ContainsFunc(steps, func(s scenario.Step) bool { return s.Do == scenario.UnsetClock }) {
+	if unset {
 		offset = -time.Duration(k.origin.UnixNano())
 	}
 	return renameio.WriteFile(k.clockPath(), []byte(offset.String()), 0o600)

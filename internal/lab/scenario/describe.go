@@ -6,7 +6,7 @@ var actionNames = [...]string{
 	Start: "start", Crash: "crash", Leave: "leave", Pause: "pause", Resume: "resume", SetRecord: "set the record of",
 	SaveImage: "copy the disk of", BeginCut: "begin", EndCut: "end", BeginCondition: "begin", EndCondition: "end",
 	Starve: "starve", ChangeAddress: "change the address of", StepClock: "step the clock of",
-	SpeedClock: "speed the clock of", UnsetClock: "unset the clock of", Aimed: "aim",
+	SpeedClock: "speed the clock of", UnsetClock: "unset the clock of", SetClock: "set the clock of", Aimed: "aim",
 }
 
 // maxListed is how many nodes' sides a description spells out.

@@ -54,6 +54,7 @@ const (
 	DoStepClock         Verb = "step_clock"
 	DoSpeedClock        Verb = "speed_clock"
 	DoUnsetClock        Verb = "unset_clock"
+	DoSetClock          Verb = "set_clock"
 )
 
 // grammar says what a verb takes.
@@ -88,6 +89,7 @@ var grammars = map[Verb]grammar{
 	DoChangeAddress:     {needsNodes: true},
 	DoStepClock:         {needsNodes: true, number: true, low: -centurySeconds, high: centurySeconds},
 	DoSpeedClock:        {needsNodes: true, number: true, low: 0.5, high: 2},
+	DoSetClock:          {needsNodes: true},
 	DoUnsetClock:        {needsNodes: true},
 }
 

@@ -34,6 +34,8 @@ func (w *world) apply(step scenario.Step) {
 		h.port++
 		w.forgetAddress(h.index)
 		h.gate.Move()
+	case scenario.SetClock:
+		w.setClock(h, step)
 	case scenario.StepClock, scenario.SpeedClock, scenario.UnsetClock:
 		w.spoilClock(h, step)
 	case scenario.Aimed:
@@ -184,6 +186,14 @@ func (w *world) spoilClock(h *Host, step scenario.Step) {
 	}
 	if h.process != nil && h.pause == nil {
 		h.rearm()
+	}
+}
+
+// setClock leaves a clock that runs at the wrong rate among the bad ones.
+func (w *world) setClock(h *Host, step scenario.Step) {
+	h.clock.unset, h.clock.wallOffset = false, step.At-h.clock.read(step.At)
+	if h.clock.drift == 0 {
+		w.history.MendClock(step.Node, step.At)
 	}
 }
 

@@ -23,6 +23,9 @@ const large = 1000
 // Scenario is the random scenario of one seed: some epochs of faults, then two of calm.
 func Scenario(seed uint64) scenario.File {
 	g := generator{rng: rand.New(rand.NewPCG(seed, 0x737761726d))}
+	if seed >= FirstClockSeed {
+		return g.clockScenario(seed)
+	}
 	if g.rng.Float64() < oddShare {
 		return g.oddScenario(seed)
 	}

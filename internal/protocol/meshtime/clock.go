@@ -14,8 +14,8 @@ const (
 	quorum = 5
 	// No clock that keeps a router in step is slow by more than one part in slowestClock.
 	slowestClock = 100
-	// Wall clocks move the offset only to where most of them lie, to within spreadMargins or one part in leapShare of the way.
-	spreadMargins, leapShare = 120, 16
+	// A vote steers for steeringEpochs, in which the walk brings a router as many new ones as it holds.
+	steeringEpochs = 4
 	// unset is where mesh time starts on a router with no clock, clear of negative slots.
 	unset = Time(24 * time.Hour)
 )
@@ -23,11 +23,15 @@ const (
 // Clock is the monotonic clock plus an offset. The offset follows the median of the peers'
 // mesh times, which keeps nodes together, but stays between the quartiles of their wall
 // clocks, which keeps the mesh on wall time. A few bad clocks move neither.
+// That steering is gentle and loses nothing. Only the ballot makes the clock leap.
 type Clock struct {
 	offset Time
 	// Synced is set once the offset has come from the mesh, or this node has founded it.
 	Synced  bool
 	samples []Sample
+	ballot  ballot
+	// Slewing is set while the wall clocks draw the offset further than it may go ahead of the peers.
+	Slewing bool
 	// behind is how far the slowness of the votes may have left the offset behind the mesh's.
 	behind time.Duration
 	// boundAt is when votes last bounded that, or 0.
@@ -44,6 +48,7 @@ type Sample struct {
 	// Error is how far a slow reply may have put both offsets out.
 	Error           time.Duration
 	Synced, HasWall bool
+	Backing         wire.Backing
 	// latest is the most that the peer's mesh offset can be.
 	latest     Time
 	allowedOwn bool // the node's own time when it came
@@ -60,13 +65,21 @@ func (c *Clock) Instant(t Time) time.Duration { return time.Duration(t - c.offse
 
 // Add takes a vote. A router has one, however often it restarts or moves.
 func (c *Clock) Add(s Sample) {
-	c.samples = slices.DeleteFunc(c.samples, func(old Sample) bool { return old.Peer.ID == s.Peer.ID || old.Peer.Addr == s.Peer.Addr })
+	same := func(p wire.Peer) bool { return p.ID == s.Peer.ID || p.Addr == s.Peer.Addr }
+	c.samples = slices.DeleteFunc(c.samples, func(old Sample) bool { return same(old.Peer) })
 	if len(c.samples) == voters {
 		c.samples = slices.Delete(c.samples, 0, 1)
 	}
 	if !c.Synced {
 		c.offset, c.Synced = s.Mesh, true
 	}
+	if c.ballot = slices.DeleteFunc(c.ballot, func(old vote) bool { return same(old.peer) }); len(c.ballot) == Electorate {
+		c.ballot = slices.Delete(c.ballot, 0, 1)
+	}
+	c.ballot = append(c.ballot, vote{
+		peer: s.Peer, synced: s.Synced, hasWall: s.HasWall, backing: s.Backing,
+		at: s.At, mesh: time.Duration(s.Mesh - c.offset), wall: time.Duration(s.Wall - c.offset), error: s.Error,
+	})
 	// A slow reply votes for the time nearest to this node's own that it allows.
 	nearest := func(t Time) Time { return min(max(c.offset, t.Add(-s.Error)), t.Add(s.Error)) }
 	s.latest = s.Mesh.Add(s.Error)
@@ -93,68 +106,83 @@ func (c *Clock) Wants(peer wire.NodeID) bool {
 	return len(c.samples) < quorum && !slices.ContainsFunc(c.samples, func(s Sample) bool { return s.Peer.ID == peer })
 }
 
-// Steer sets the offset from the votes and from the router's own wall clock, as an offset too.
-// Clocks within margin of each other agree. peers is how many could vote, as far as is known.
-func (c *Clock) Steer(wall Time, hasWall bool, peers int, now, margin time.Duration) {
-	was, meshes := c.offset, append(make([]Time, 0, voters+1), c.offset)
-	walls := make([]Time, 0, voters+1)
-	// A router that loses its line must not go back to a clock that it knows to be wrong, unless that has been set since.
-	if hasWall && (len(c.samples) >= quorum || !c.stillWrong(wall)) {
-		walls = append(walls, wall)
+// Steer sets the offset from the votes of the peers on the node's own time, and from the router's wall clock.
+func (c *Clock) Steer(v View) {
+	c.Forget(v.Now - steeringEpochs*v.Schedule.Part(1))
+	c.Recount(v.Now - v.Schedule.Part(1))
+	if !c.Synced && v.HasWall {
+		c.offset = v.Wall
 	}
-	voting := 0
+	was, margin := c.offset, v.margin()
+	meshes, walls, voting := make([]Time, 0, voters+1), make([]Time, 0, voters+1), 0
+	near := func(t Time, limit time.Duration) bool { return time.Duration(t-was).Abs() <= limit }
+	if c.ownWallVotes(len(c.samples), v) && near(v.Wall, v.Schedule.Part(1)) {
+		walls = append(walls, v.Wall)
+	}
 	for _, s := range c.samples {
 		// A slow reply that allows the node's own time abstains. Half of those would outvote every prompt one.
 		if s.Error > margin && s.allowedOwn {
 			continue
 		}
-		if voting++; s.Synced {
+		if voting++; s.Synced && near(s.Mesh, v.reach()) {
 			meshes = append(meshes, s.Mesh)
 		}
-		if s.HasWall {
+		if s.HasWall && near(s.Wall, v.Schedule.Part(1)) {
 			walls = append(walls, s.Wall)
 		}
 	}
-	slices.Sort(meshes)
-	slices.Sort(walls)
-	// Of two, the later prevails, so that a pair agrees. Where there are more to ask, one fast clock must not carry the node off.
-	if later := meshes[len(meshes)/2]; len(meshes) != 2 || peers < quorum || time.Duration(later-c.offset) <= 4*margin {
-		c.offset = later
+	// Most of a few wall clocks may be wrong by chance, so they take a node no further from its peers than clocks may differ.
+	anchor, leash := was, v.reach()/2
+	if slices.Sort(meshes); len(meshes) > 0 {
+		anchor, leash = meshes[len(meshes)/2], margin
 	}
-	// But a peer whose time is this node's wall clock is a second witness to that. It may have outvoted its own, with peers that this node cannot ask.
-	if len(meshes) == 2 && hasWall && time.Duration(wall-was).Abs() > 4*margin {
-		if theirs := meshes[0] + meshes[1] - was; time.Duration(wall-theirs).Abs() <= margin {
-			c.offset = theirs
-		}
-	}
+	c.followPeers(meshes, v)
 	// One wall clock among peers that have none may be anything, so it does not rule them.
-	if 2*len(walls) > voting+1 && voting >= min(max(peers, len(c.samples)), quorum) {
-		c.followWalls(walls, margin)
-		if voting >= quorum {
-			if c.outvoted = 0; hasWall && time.Duration(wall-c.offset).Abs() > 4*margin {
-				c.outvoted = wall
-			}
+	if c.Slewing = false; 2*len(walls) > voting+1 && voting >= min(max(v.Peers, len(c.samples)), quorum) {
+		target := c.amongWalls(walls, margin)
+		c.offset = min(max(target, min(c.offset, anchor.Add(-leash))), max(c.offset, anchor.Add(leash)))
+		c.Slewing = c.offset != target
+	}
+	if c.Backing(v).Clocks >= quorum-1 {
+		if c.outvoted = 0; c.WallDiffers(v) {
+			c.outvoted = v.Wall
 		}
 	}
-	c.offset = max(c.offset, unset.Add(-now))
+	c.offset = max(c.offset, unset.Add(-v.Now))
 	if time.Duration(c.offset-was).Abs() > margin/4 {
 		c.boundAt = 0
 	}
-	c.boundLag(now, margin)
+	c.boundLag(v.Now, margin)
 }
 
-// followWalls keeps the offset between the quartiles of the sorted wall clocks.
-func (c *Clock) followWalls(walls []Time, margin time.Duration) {
+// followPeers takes the median of the peers' offsets and the node's own.
+func (c *Clock) followPeers(meshes []Time, v View) {
+	if len(meshes) != 1 {
+		meshes = append(meshes, c.offset)
+		slices.Sort(meshes)
+		c.offset = meshes[len(meshes)/2]
+		return
+	}
+	theirs := meshes[0]
+	// Of two, the later prevails, so that a pair agrees. Where there are more to ask, one fast clock must not carry the node off.
+	later := theirs > c.offset && (v.Peers < quorum || time.Duration(theirs-c.offset) <= 4*v.margin())
+	// A peer whose time is this node's wall clock is a second witness to that.
+	witness := c.WallDiffers(v) && time.Duration(v.Wall-theirs).Abs() <= v.margin()
+	if later || witness || v.Leaf {
+		c.offset = theirs
+	}
+}
+
+// amongWalls is the nearest offset between the quartiles of the wall clocks.
+func (c *Clock) amongWalls(walls []Time, margin time.Duration) Time {
+	slices.Sort(walls)
 	quarter, middle := (len(walls)+1)/4, walls[len(walls)/2]
 	target := min(max(c.offset, walls[quarter]), walls[len(walls)-1-quarter])
 	// The quartiles may reach to a second bad clock, which must not hold out against a majority that agrees.
 	if time.Duration(target-middle).Abs() > margin && mostWithin(walls, middle, margin) {
-		target = middle
+		return middle
 	}
-	// Among a few clocks that all differ, the middle one is as likely to be wrong as any.
-	if leap := time.Duration(target - c.offset).Abs(); mostWithin(walls, target, max(leap/leapShare, spreadMargins*margin)) {
-		c.offset = target
-	}
+	return target
 }
 
 func mostWithin(walls []Time, t Time, margin time.Duration) bool {
@@ -167,8 +195,16 @@ func mostWithin(walls []Time, t Time, margin time.Duration) bool {
 	return 2*near > len(walls)
 }
 
-func (c *Clock) stillWrong(wall Time) bool {
-	return c.outvoted != 0 && time.Duration(wall-c.outvoted).Abs() < time.Duration(c.offset-c.outvoted).Abs()/2
+// WallDiffers reports whether the router's own clock is set, and is further from mesh time than a failure can be timed.
+func (c *Clock) WallDiffers(v View) bool {
+	return v.HasWall && time.Duration(v.Wall-c.offset).Abs() > 4*v.margin()
+}
+
+// ownWallVotes reports whether the router's clock counts among so many peers' votes. One that
+// loses its line must not go back to a clock that it knows to be wrong, unless that has been set since.
+func (c *Clock) ownWallVotes(votes int, v View) bool {
+	stillWrong := c.outvoted != 0 && c.WallDiffers(v) && time.Duration(v.Wall-c.outvoted).Abs() < time.Duration(c.offset-c.outvoted).Abs()/2
+	return v.HasWall && (votes >= quorum || !stillWrong)
 }
 
 // boundLag goes by the tightest of the votes that agree with the node's own time. A spell of slow ones does not undo what prompt ones have shown.

@@ -9,13 +9,23 @@ import (
 )
 
 const (
-	right = Time(1_800_000_000 * time.Second)
-	hour  = Time(time.Hour)
-	near  = time.Second / 2
+	right  = Time(1_800_000_000 * time.Second)
+	hour   = Time(time.Hour)
+	minute = Schedule(time.Minute)
 )
 
-func vote(peer int, mesh, wall Time) Sample {
+func sample(peer int, mesh, wall Time) Sample {
 	return Sample{Peer: wire.Peer{ID: wire.NodeID(peer + 1), Addr: wire.Address{Port: uint16(peer + 1)}}, Mesh: mesh, Wall: wall, Synced: true, HasWall: wall != 0}
+}
+
+// steer does as a node whose peers would vote the same if they were asked again.
+func steer(c *Clock, wall Time, hasWall bool, peers int, now time.Duration) {
+	v := View{Now: now, Schedule: minute, Wall: wall, HasWall: hasWall, Peers: peers, Routers: peers + 1}
+	c.Steer(v)
+	if rival, found := c.Rival(v); found && (rival.Sure || c.Votes() >= peers) {
+		c.Leap(rival)
+		c.Steer(v)
+	}
 }
 
 func TestSteer(t *testing.T) {
@@ -35,10 +45,10 @@ func TestSteer(t *testing.T) {
 		{"one wall clock among none", right + hour, many(8, right, 0), right},
 	} {
 		var clock Clock
-		clock.Steer(c.own, c.own != 0, 0, 0, near)
+		steer(&clock, c.own, c.own != 0, 0, 0)
 		for i, p := range c.peers {
-			clock.Add(vote(i, p[0], p[1]))
-			clock.Steer(c.own, c.own != 0, 0, 0, near)
+			clock.Add(sample(i, p[0], p[1]))
+			steer(&clock, c.own, c.own != 0, 0, 0)
 		}
 		if got := clock.At(0); got != c.want {
 			t.Errorf("%s: mesh time is %v out", c.name, time.Duration(got-c.want))
@@ -48,27 +58,27 @@ func TestSteer(t *testing.T) {
 
 func TestARouterHasOneVote(t *testing.T) {
 	var clock Clock
-	clock.Add(vote(0, right, right))
-	clock.Add(vote(1, right, right))
+	clock.Add(sample(0, right, right))
+	clock.Add(sample(1, right, right))
 	for restarts := range 20 {
-		s := vote(2, right+hour, right+hour)
+		s := sample(2, right+hour, right+hour)
 		s.Peer.ID += wire.NodeID(restarts)
 		clock.Add(s)
 	}
-	if clock.Steer(right, true, 0, 0, near); clock.Votes() != 3 || clock.At(0) != right {
+	if steer(&clock, right, true, 0, 0); clock.Votes() != 3 || clock.At(0) != right {
 		t.Errorf("%d votes put mesh time %v out", clock.Votes(), time.Duration(clock.At(0)-right))
 	}
 }
 
 func TestSlowRepliesDoNotMoveTheClock(t *testing.T) {
 	var clock Clock
-	clock.Add(vote(0, right, right))
+	clock.Add(sample(0, right, right))
 	for peer := range voters {
-		s := vote(peer, right.Add(-4*time.Second), right.Add(-4*time.Second))
+		s := sample(peer, right.Add(-4*time.Second), right.Add(-4*time.Second))
 		s.Error = 5 * time.Second
 		clock.Add(s)
 	}
-	if clock.Steer(right, true, 0, 0, near); clock.Instant(right) != 0 {
+	if steer(&clock, right, true, 0, 0); clock.Instant(right) != 0 {
 		t.Errorf("mesh time is %v behind", clock.Instant(right))
 	}
 }
@@ -91,13 +101,13 @@ func TestARouterOnASlowLineAllowsForBeingBehind(t *testing.T) {
 	const slow = 4 * time.Second
 	var prompt, late Clock
 	for peer := range voters {
-		prompt.Add(vote(peer, right, 0))
-		s := vote(peer, right.Add(-slow), 0) // each reply took all of the round trip
+		prompt.Add(sample(peer, right, 0))
+		s := sample(peer, right.Add(-slow), 0) // each reply took all of the round trip
 		s.Error = slow
 		late.Add(s)
 	}
-	prompt.Steer(0, false, 0, 0, near)
-	late.Steer(0, false, 0, 0, near)
+	steer(&prompt, 0, false, 0, 0)
+	steer(&late, 0, false, 0, 0)
 	if late.At(0) >= right || late.Latest(0) != right || prompt.Latest(0) != right {
 		t.Errorf("the slow router is %v out, and %v at the latest; the prompt one %v", late.At(0)-right, late.Latest(0)-right, prompt.Latest(0)-right)
 	}
@@ -107,15 +117,15 @@ func TestSlowRepliesNeitherOutvotePromptOnesNorLeaveAWrongWallClockInCharge(t *t
 	const drift = 2 * time.Second
 	for prompt, want := range map[int]Time{0: right.Add(drift), 3: right} {
 		var clock Clock
-		clock.Add(vote(0, right.Add(drift), 0))
+		clock.Add(sample(0, right.Add(drift), 0))
 		for peer := range voters {
-			s := vote(peer, right, right)
+			s := sample(peer, right, right)
 			if peer >= prompt {
 				s.Error = 2 * drift
 			}
 			clock.Add(s)
 		}
-		if clock.Steer(right+hour, true, 0, 0, near); clock.At(0) != want {
+		if steer(&clock, right+hour, true, 0, 0); clock.At(0) != want {
 			t.Errorf("with %d prompt votes, mesh time is %v out", prompt, time.Duration(clock.At(0)-want))
 		}
 	}
@@ -124,14 +134,15 @@ func TestSlowRepliesNeitherOutvotePromptOnesNorLeaveAWrongWallClockInCharge(t *t
 func TestAnOutvotedClockDoesNotRuleUntilItIsSet(t *testing.T) {
 	var clock Clock
 	for peer := range voters {
-		clock.Add(vote(peer, right, right))
-		clock.Steer(right+hour, true, voters, 0, near)
+		clock.Add(sample(peer, right, right))
+		steer(&clock, right+hour, true, voters, 0)
 	}
 	clock.Keep(0)
-	if clock.Steer(right+hour, true, 0, 0, near); clock.At(0) != right {
+	clock.Recount(1)
+	if steer(&clock, right+hour, true, 0, 0); clock.At(0) != right {
 		t.Errorf("alone, mesh time is %v out", time.Duration(clock.At(0)-right))
 	}
-	if clock.Steer(right-hour, true, 0, 0, near); clock.At(0) != right-hour {
+	if steer(&clock, right-hour, true, 0, 0); clock.At(0) != right-hour {
 		t.Errorf("mesh time is %v from the clock that was set", time.Duration(clock.At(0)-right+hour))
 	}
 }
@@ -140,12 +151,12 @@ func TestSlowVotesDoNotUndoAPromptOne(t *testing.T) {
 	for _, c := range []struct{ first, least, most time.Duration }{{0, 0, time.Second / 10}, {time.Second, time.Second, time.Second}} {
 		var clock Clock
 		for peer := range voters + 1 {
-			sample := vote(peer, right, right)
-			if sample.Error = time.Second; peer == 0 {
-				sample.Error = c.first
+			s := sample(peer, right, right)
+			if s.Error = time.Second; peer == 0 {
+				s.Error = c.first
 			}
-			clock.Add(sample)
-			clock.Steer(right, true, voters, time.Duration(peer+1)*time.Second, near)
+			clock.Add(s)
+			steer(&clock, right, true, voters, time.Duration(peer+1)*time.Second)
 		}
 		if lag := time.Duration(clock.Latest(0) - right); lag < c.least || lag > c.most {
 			t.Errorf("after a first vote within %v, the clock may lag by %v", c.first, lag)
@@ -156,10 +167,11 @@ func TestSlowVotesDoNotUndoAPromptOne(t *testing.T) {
 func TestOneVoteRulesOnlyWhereFewCanVote(t *testing.T) {
 	for peers, want := range map[int]Time{1: right + hour, voters: right} {
 		var clock Clock
-		clock.Add(vote(0, right, 0))
+		clock.Add(sample(0, right, 0))
 		clock.Keep(0)
-		clock.Add(vote(1, right+hour, 0))
-		if clock.Steer(0, false, peers, 0, near); clock.At(0) != want {
+		clock.Recount(1)
+		clock.Add(sample(1, right+hour, 0))
+		if steer(&clock, 0, false, peers, 0); clock.At(0) != want {
 			t.Errorf("among %d peers, mesh time is %v out", peers, time.Duration(clock.At(0)-want))
 		}
 	}
@@ -167,9 +179,9 @@ func TestOneVoteRulesOnlyWhereFewCanVote(t *testing.T) {
 
 func TestTheMiddleOfThreeClocksThatAllDifferDoesNotRule(t *testing.T) {
 	var clock Clock
-	clock.Add(vote(0, right, right))
-	clock.Add(vote(1, right, right+hour))
-	if clock.Steer(right+3*hour, true, 2, 0, near); clock.At(0) != right {
+	clock.Add(sample(0, right, right))
+	clock.Add(sample(1, right, right+hour))
+	if steer(&clock, right+3*hour, true, 2, 0); clock.At(0) != right {
 		t.Errorf("mesh time is %v out", time.Duration(clock.At(0)-right))
 	}
 }
@@ -177,8 +189,10 @@ func TestTheMiddleOfThreeClocksThatAllDifferDoesNotRule(t *testing.T) {
 func TestARouterFollowsItsOnlyPeerBackToItsOwnWallClock(t *testing.T) {
 	var clock Clock
 	for _, mesh := range []Time{right + hour, right} { // the peer's own clock is outvoted in between
-		clock.Add(vote(0, mesh, right+hour))
-		if clock.Steer(right, true, 1, 0, near); clock.At(0) != mesh {
+		s := sample(0, mesh, right+hour)
+		s.Backing = wire.Backing{Routers: 2, Clocks: 2, Life: backingLife}
+		clock.Add(s)
+		if steer(&clock, right, true, 1, 0); clock.At(0) != mesh {
 			t.Errorf("mesh time is %v from the peer's", time.Duration(clock.At(0)-mesh))
 		}
 	}

@@ -1,0 +1,69 @@
+package meshtime
+
+import (
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+func TestWhichTimeTheVotesFavour(t *testing.T) {
+	type bloc struct {
+		peers      int
+		mesh, wall Time
+		heard      uint8 // routers and clocks that each has heard of on its time
+	}
+	for _, c := range []struct {
+		name    string
+		routers int
+		blocs   []bloc // the node has the first one's mesh time, and a right clock
+		after   time.Duration
+		want    Rival
+	}{
+		{"five wrong clocks of eight are no proof", 40, []bloc{{3, right, right, 0}, {5, right, right + hour, 0}}, 0, Rival{Lead: time.Hour}},
+		{"a wide sample is", 40, []bloc{{8, right, right, 0}, {24, right, right + hour, 0}}, 0, Rival{Lead: time.Hour, Sure: true}},
+		{"two wrong hubs know of twelve right clocks", 14, []bloc{{2, right, right - hour, 12}}, 0, Rival{}},
+		{"their word runs out", 14, []bloc{{2, right, right - hour, 12}}, 31 * time.Second, Rival{Lead: -time.Hour}},
+		{"the earlier time is better backed", 12, []bloc{{1, right + hour, 0, 0}, {1, right, 0, 9}}, 0, Rival{Lead: -time.Hour, Kept: true, Sure: true}},
+		{"a side that is all wrong comes back", 1000, []bloc{{25, right, right, 0}, {2, right + hour, right + hour, 33}}, 0, Rival{}},
+		{"two clocks are set in a mesh of 1970", 12, []bloc{{10, unset, 0, 0}, {1, unset, right, 0}}, 0, Rival{Lead: time.Duration(right - unset), Sure: true}},
+	} {
+		var clock Clock
+		peer := 0
+		for _, b := range c.blocs {
+			for range b.peers {
+				s := sample(peer, b.mesh, b.wall)
+				s.Backing, peer = wire.Backing{Routers: b.heard, Clocks: b.heard, Life: backingLife}, peer+1
+				clock.Add(s)
+			}
+		}
+		got, found := clock.Rival(View{Now: c.after, Schedule: minute, Wall: right, HasWall: true, Routers: c.routers})
+		if found != (c.want != Rival{}) || found && got != c.want {
+			t.Errorf("%s: they favour %+v (%v), want %+v", c.name, got, found, c.want)
+		}
+	}
+}
+
+func TestAnEchoDoesNotKeepABackingAlive(t *testing.T) {
+	var clock Clock
+	s := sample(0, right, 0)
+	s.Backing = wire.Backing{Routers: 9, Clocks: 9, Life: backingLife}
+	for range backingLife {
+		clock.Add(s)
+		s.Backing = clock.Backing(View{Schedule: minute})
+	}
+	if s.Backing.Clocks != 0 {
+		t.Errorf("%+v is still going round", s.Backing)
+	}
+}
+
+func TestSlightlyWrongClocksTakeANodeOnlyAMarginFromItsPeers(t *testing.T) {
+	var clock Clock
+	for peer := range voters {
+		clock.Add(sample(peer, right, right.Add(3*time.Second)))
+		steer(&clock, right, true, voters, 0)
+	}
+	if lead := time.Duration(clock.At(0) - right); lead != minute.Part(120) || !clock.Slewing {
+		t.Errorf("it is %v ahead of its peers", lead)
+	}
+}

@@ -1,0 +1,59 @@
+package sampling
+
+import (
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// A router behind NAT is asked for its vote for callerEpochs after it has called.
+const callerEpochs = 2
+
+// caller is a router that is no contact, since strangers cannot reach it, but that has opened its NAT to this one.
+type caller struct {
+	addr wire.Address
+	at   time.Duration
+}
+
+func (s *Sampler) noteCaller(addr wire.Address) {
+	s.callers = slices.DeleteFunc(s.callers, func(c caller) bool { return c.addr == addr || s.lapsed(c) })
+	if len(s.callers) == meshtime.Electorate {
+		s.callers = slices.Delete(s.callers, 0, 1)
+	}
+	s.callers = append(s.callers, caller{addr, s.env.Now})
+}
+
+func (s *Sampler) lapsed(c caller) bool { return s.env.Now-c.at > callerEpochs*s.env.Schedule.Part(1) }
+
+// Poll asks a peer for its time.
+func (s *Sampler) Poll(to wire.Address, why wire.Poll) {
+	s.probe(to, s.contacts.find(to), wire.Probe{Poll: why})
+}
+
+// Voters lists up to most peers, each once: the given ones, then those that have called lately, then contacts, of which the silent come last.
+func (s *Sampler) Voters(first []wire.Address, most int) (voters []wire.Address) {
+	add := func(a wire.Address) {
+		if len(voters) < most && !slices.Contains(voters, a) {
+			voters = append(voters, a)
+		}
+	}
+	for _, a := range first {
+		add(a)
+	}
+	for _, c := range slices.Backward(s.callers) {
+		if !s.lapsed(c) {
+			add(c.addr)
+		}
+	}
+	order := s.env.Rand.Perm(len(s.contacts.all))
+	for _, quiet := range []bool{false, true} {
+		for _, i := range order {
+			if silent(s.contacts.all[i]) == quiet {
+				add(s.contacts.address(i))
+			}
+		}
+	}
+	return voters
+}
