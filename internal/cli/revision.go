@@ -142,9 +142,6 @@ func submitCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
-		if err := checkNumberIsFree(ctx, client, document); err != nil {
-			return err
-		}
 		reply, err := client.SubmitRevision(ctx, document)
 		if err != nil {
 			return err
@@ -152,17 +149,4 @@ func submitCommand(env Env, flags *flag.FlagSet) action {
 		fmt.Fprintf(env.Stdout, "Accepted. The node is on %s.\n", describeRevisions(reply.Revisions))
 		return nil
 	}
-}
-
-// checkNumberIsFree catches two revisions signed from one draft, of which the mesh would keep either.
-func checkNumberIsFree(ctx context.Context, client *tidepool.Client, document []byte) error {
-	held, err := client.Revision(ctx)
-	if err != nil {
-		return err
-	}
-	// The node is the one to say what is wrong with a document that cannot be read.
-	if offered, err := mesh.ReadUnverified(document); err == nil && offered.Number == held.Newest {
-		return fmt.Errorf("the node already holds a revision %d; to change it, start again from `tidepool revision show`", held.Newest)
-	}
-	return nil
 }

@@ -28,6 +28,7 @@ type folder struct {
 	recordFound store.Found
 	revisions   shelved
 	join        ofMesh[[]string]
+	word        ofMesh[protocol.Word]
 }
 
 // ofMesh is the content of a file that means nothing once the router has been moved to another mesh.
@@ -39,12 +40,13 @@ type ofMesh[T any] struct {
 // readFolder reports whether it could read all. It writes nothing.
 func (d *Daemon) readFolder() (f folder, complete bool) {
 	f.keys, complete = d.readKeys()
-	var revisions, join store.Found
+	var revisions, join, word store.Found
 	f.state, f.stateFound = store.Load[saving.State](d.store, store.State)
 	f.record, f.recordFound = store.Load[mesh.StoredRecord](d.store, store.Record)
 	f.revisions, revisions = store.Load[shelved](d.store, store.Revisions)
 	f.join, join = store.Load[ofMesh[[]string]](d.store, store.Join)
-	return f, complete && !slices.Contains([]store.Found{f.stateFound, f.recordFound, revisions, join}, store.Unread)
+	f.word, word = store.Load[ofMesh[protocol.Word]](d.store, store.Word)
+	return f, complete && !slices.Contains([]store.Found{f.stateFound, f.recordFound, revisions, join, word}, store.Unread)
 }
 
 // standBy gives the daemon a node that sends nothing and refuses every epoch, until begin replaces it.
@@ -68,6 +70,7 @@ func (d *Daemon) begin(f folder) error {
 		return err
 	}
 	revisions := d.verified(slices.Concat(state.Revisions, f.revisions.Documents))
+	state.Begun = slices.Concat(state.Begun, f.revisions.Begun)
 	record, err := d.firstRecord(f, revisions, len(contacts) > 0)
 	if err != nil {
 		return err
@@ -100,6 +103,9 @@ func (d *Daemon) begin(f folder) error {
 		Saved:       state.Saved,
 		KeepResults: keepResults,
 	}, host{d}, now)
+	if f.word.Mesh == file.Name {
+		d.node.AcceptLosses(now, f.word.Value)
+	}
 	d.begun.Store(true)
 	d.wake(now, now)
 	return nil

@@ -6,6 +6,7 @@ import (
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/store"
 )
 
 // Latest returns the newest unexpired result, or nil and the reason.
@@ -39,11 +40,20 @@ func (d *Daemon) MeshTime() time.Time {
 	return d.node.MeshTime(now)
 }
 
-// AcceptLosses declares that the routers missing from this side are gone for good.
+// AcceptLosses declares that the routers missing from this side are gone for good, and returns once that is on disk.
 func (d *Daemon) AcceptLosses() error {
+	if err := d.beginChange(); err != nil {
+		return err
+	}
+	defer d.changing.Unlock()
 	now := d.enter()
+	word := d.node.WordFor(now)
+	d.exit(now)
+	if err := d.store.Confirm(store.Word, ofMesh[protocol.Word]{d.cfg.Mesh.Name, word}); err != nil {
+		return err
+	}
+	now = d.enter()
 	defer d.exit(now)
-	d.node.AcceptLosses(now, d.node.WordFor(now))
-	d.nudgeKeeper()
+	d.node.AcceptLosses(now, word)
 	return nil
 }
