@@ -72,10 +72,14 @@ func (n *Node) keepTime() {
 func (n *Node) takeVote(from wire.Peer, m *wire.Welcome, trip time.Duration) {
 	e := &n.env
 	offset := meshtime.Time(m.Mesh * int64(time.Millisecond)).Add(trip/2 - e.Now)
+	was := e.Mesh()
 	e.Clock.Add(meshtime.Sample{
-		Peer: from, At: e.Now, Mesh: offset, Wall: offset.Add(time.Duration(m.WallAhead) * time.Millisecond),
+		Peer: from, Nonce: m.Nonce, At: e.Now, Mesh: offset, Wall: offset.Add(time.Duration(m.WallAhead) * time.Millisecond),
 		Error: max(trip-e.Schedule.Part(300), 0) / 2, Synced: m.Synced, HasWall: m.HasWall, Backing: m.Backing,
 	})
+	if time.Duration(e.Mesh()-was).Abs() > e.Schedule.Part(120)+trip/2 {
+		n.restart() // its own clock has misdated its start
+	}
 	// A prompt reply with another time shows that it is the clock, and no queue, that makes the beats look late.
 	if e.Congested() && trip <= e.CalmHop() && time.Duration(offset-e.Clock.At(0)).Abs() > e.CalmHop() && n.steering.misjudged != n.presence.Slot() {
 		n.steering.misjudged, n.steering.checks, n.steering.checkAt = n.presence.Slot(), 0, e.Now

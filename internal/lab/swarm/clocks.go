@@ -22,6 +22,11 @@ func (g *generator) clockScenario(seed uint64) scenario.File {
 	}
 	g.regions = f.Records.Regions
 	f.Events = pick(g, powerCut, powerCut, sharedError, fastHub)(g)
+	if g.rng.IntN(4) == 0 {
+		e := cut(g)
+		e.At = g.between(0, 4)
+		f.Events = append(f.Events, e)
+	}
 	slices.SortStableFunc(f.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
 	for _, e := range f.Events {
 		f.CalmAfter = max(f.CalmAfter, round(lastMoment(e)+1)) // votes last for an epoch
@@ -37,11 +42,18 @@ func powerCut(g *generator) []scenario.Event {
 	all, at, dark := selector("0-%d", g.nodes-1), g.drawTime(), g.between(0.3, 1)
 	lost := pick(g, scenario.Event{Do: scenario.DoUnsetClock}, scenario.Event{Do: scenario.DoStepClock, Value: value(-86400)})
 	lost.At, lost.Nodes = round(at+dark/2), pick(g, all, all, selector("0-%d", g.nodes*3/4))
-	return []scenario.Event{
+	events := []scenario.Event{
 		{Do: scenario.DoRestart, Nodes: all, At: at, For: dark, Spread: pick(g, 0.001, 0.1)},
 		lost,
 		{Do: scenario.DoSetClock, Nodes: all, At: round(at + dark + g.between(0, 3)), Spread: pick(g, 0.01, 0.3, 2)},
 	}
+	// OpenWrt starts from the date of its newest file, which differs from router to router.
+	if lost.Do == scenario.DoStepClock && g.rng.IntN(2) == 0 {
+		for node := range g.nodes {
+			events = append(events, scenario.Event{Do: scenario.DoStepClock, Nodes: selector("%d", node), At: lost.At, Value: value(-g.rng.IntN(7200))})
+		}
+	}
+	return events
 }
 
 // sharedError puts up to 30% of the clocks out alike, as a wrong time zone does. The first routers are the likeliest to be open.

@@ -62,6 +62,8 @@ func costs(e scenario.Event, f scenario.File) (blows, spells []reach) {
 	for i := range max(e.Repeat, 1) {
 		from := e.At + float64(i)*e.Every
 		switch to := from + e.For + e.Spread + e.UpTo; {
+		case e.Do == scenario.DoSetClock && e.Spread > 0: // until the time arrives after a power cut, answers bear the ids of another time
+			spells = append(spells, reachOf(f.Events[0].At, to))
 		case e.Spread > 0, e.Nodes.IsZero() && !isCut(e):
 			spells = append(spells, reachOf(from, to))
 		case isCut(e), e.Do == scenario.DoPause:

@@ -40,6 +40,7 @@ type ballot []vote
 // vote has a peer's clocks as leads over the node's mesh time, so that it does not drift with the node's own clock.
 type vote struct {
 	peer              wire.Peer
+	nonce             uint64
 	synced, hasWall   bool
 	backing           wire.Backing
 	at                time.Duration
@@ -52,6 +53,18 @@ func (k *vote) keeps(lead time.Duration, v View) bool {
 }
 
 func (k *vote) dissents(v View) bool { return k.synced && !k.keeps(0, v) }
+
+// repeats takes only the backing from a second reply that says the same as the first, which was timed better.
+func (c *Clock) repeats(s Sample) bool {
+	for i := range c.ballot {
+		k := &c.ballot[i]
+		if k.peer == s.Peer && k.nonce == s.Nonce && k.synced == s.Synced && (time.Duration(s.Mesh-c.offset)-k.mesh).Abs() < s.At-k.at {
+			k.backing = s.Backing
+			return true
+		}
+	}
+	return false
+}
 
 // Rival is a time that is better backed than the node's own.
 type Rival struct {

@@ -42,7 +42,9 @@ type Clock struct {
 
 // Sample holds one peer's clocks as offsets from this node's monotonic clock.
 type Sample struct {
-	Peer       wire.Peer
+	Peer wire.Peer
+	// Nonce is that of the probe, which a peer on another time answers twice.
+	Nonce      uint64
 	At         time.Duration
 	Mesh, Wall Time
 	// Error is how far a slow reply may have put both offsets out.
@@ -65,6 +67,9 @@ func (c *Clock) Instant(t Time) time.Duration { return time.Duration(t - c.offse
 
 // Add takes a vote. A router has one, however often it restarts or moves.
 func (c *Clock) Add(s Sample) {
+	if c.repeats(s) {
+		return
+	}
 	same := func(p wire.Peer) bool { return p.ID == s.Peer.ID || p.Addr == s.Peer.Addr }
 	c.samples = slices.DeleteFunc(c.samples, func(old Sample) bool { return same(old.Peer) })
 	if len(c.samples) == voters {
@@ -77,7 +82,7 @@ func (c *Clock) Add(s Sample) {
 		c.ballot = slices.Delete(c.ballot, 0, 1)
 	}
 	c.ballot = append(c.ballot, vote{
-		peer: s.Peer, synced: s.Synced, hasWall: s.HasWall, backing: s.Backing,
+		peer: s.Peer, nonce: s.Nonce, synced: s.Synced, hasWall: s.HasWall, backing: s.Backing,
 		at: s.At, mesh: time.Duration(s.Mesh - c.offset), wall: time.Duration(s.Wall - c.offset), error: s.Error,
 	})
 	// A slow reply votes for the time nearest to this node's own that it allows.
