@@ -510,6 +510,10 @@ components:
               counts: {$ref: "#/components/schemas/Numbers"}
               alone: {type: boolean, description: The router reached no other. The point has only its count.}
               means: {$ref: "#/components/schemas/Means"}
+              dips:
+                description: A region's lowest count in the point's step, where another answer had at least 2% fewer than counts.
+                type: object
+                additionalProperties: {$ref: "#/components/schemas/Number"}
               group_means: {$ref: "#/components/schemas/Means"}
 
     Means:
@@ -531,6 +535,7 @@ components:
         since: {type: string, format: date-time}
         until: {type: string, format: date-time}
         undated: {type: boolean, description: It may have begun before since.}
+        end_unseen: {type: boolean, description: It may have ended after until.}
         minority: {type: boolean, description: This router's side held under half.}
         alone: {type: boolean}
         fewest: {$ref: "#/components/schemas/Number"}
@@ -560,6 +565,8 @@ components:
         since: {type: string, format: date-time}
         until: {type: string, format: date-time}
         undated: {type: boolean, description: The fall came at an unknown time between before_at and since.}
+        last_seen: {type: string, format: date-time, description: Set if it ended at an unknown time between this and until.}
+        written_off: {type: boolean, description: The routers had not come back at until.}
         partial: {type: boolean, description: The region may have lacked routers already at before_at.}
         later:
           description: The parts of missing that fell after since.

@@ -72,7 +72,7 @@ func TestPageShowsWhichRegionLostRoutersAndWhen(t *testing.T) {
 	}
 	lost := fmt.Sprintf("east: all %d routers missing ", len(lines)-len(withoutEast))
 	page := node.openPage(t)
-	page.Shows("Whole mesh", "1,000", "Typical of routers in north", "The middle router in north has", "90th percentile", "part of the mesh only", "no figures", lost+"from")
+	page.Shows("Whole mesh", "1,000", "Typical of routers in north", "The middle router in north has", "90th percentile", "part of the mesh only", "no figures", lost+"at worst, in an outage from")
 	page.Shows("this router looks most like those whose region is north", "That matches its record")
 	page.Hides(protocolWords...)
 	page.Count("path.line", 2)
@@ -296,4 +296,24 @@ func TestPageOfAJoinerInAnOutageSaysWhatItDoesNotKnow(t *testing.T) {
 	node.serve(node.side(firstEpoch+1, lines[:7], 14, firstEpoch-10))
 	page.Shows("south: 1 more missing since", "does not know the region of the other 6", "1 or more missing")
 	page.Check("joiner")
+}
+
+func TestPageStatesOnlyTheTimesThatTheRouterSawAndTellsFieldsApart(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	fields := "\n[fields.down_min]\ntype = 'number'\nunit = 'Mbit/s'\n[fields.down_max]\ntype = 'number'\nunit = 'Mbit/s'\n"
+	node.file = must(mesh.Parse(append(node.file.Text(), fields...)))
+	wide := mesh.NewRecord(map[string]mesh.Value{"down_min": mesh.Number(1), "down_max": mesh.Number(2), "region": mesh.Category("north")})
+	lines := slices.Concat(slices.Repeat([]mesh.Record{wide}, 12), slices.Repeat([]mesh.Record{line(10, 0, "west")}, 6))
+	e := firstEpoch
+	for _, routers := range []int{18, 17, 12, 1, 18} {
+		for range 10 {
+			if e++; routers == len(lines) {
+				node.serve(node.result(e, lines, nil))
+			} else {
+				node.serve(node.side(e, lines[:routers], 18, firstEpoch+11))
+			}
+		}
+	}
+	node.openPage(t).Shows("west: all 6 routers missing at worst", "until some time between", "5 of them only from", "own min", "own max")
 }

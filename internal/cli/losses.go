@@ -79,11 +79,11 @@ func describeLoss(l tidepool.Loss) string {
 	case l.Undated && l.Until.IsZero():
 		text += "; this router does not know since when"
 	case l.Undated:
-		text += ", until " + formatTime(l.Until)
+		text += ", until " + describeEnd(l)
 	case l.Until.IsZero():
 		text += ", since " + formatTime(l.Since)
 	default:
-		text += fmt.Sprintf(" at worst, from %s until %s", formatTime(l.Since), formatTime(l.Until))
+		text += fmt.Sprintf(" at worst, from %s until %s", formatTime(l.Since), describeEnd(l))
 	}
 	for _, fall := range l.Later {
 		when := "a time unknown"
@@ -93,6 +93,16 @@ func describeLoss(l tidepool.Loss) string {
 		text += fmt.Sprintf("; %s of them since %s", formatMissing(fall.Missing), when)
 	}
 	return text
+}
+
+func describeEnd(l tidepool.Loss) string {
+	switch {
+	case l.WrittenOff:
+		return "they were written off by " + formatTime(l.Until)
+	case !l.LastSeen.IsZero():
+		return fmt.Sprintf("some time between %s and %s", formatTime(l.LastSeen), formatTime(l.Until))
+	}
+	return formatTime(l.Until)
 }
 
 // describeCut tells of a time when this router was on a smaller side.
@@ -107,5 +117,9 @@ func describeCut(c tidepool.Cut) string {
 	if c.Until.IsZero() {
 		return text + ", since " + since
 	}
-	return fmt.Sprintf("%s, from %s until %s", text, since, formatTime(c.Until))
+	text = fmt.Sprintf("%s, from %s until %s", text, since, formatTime(c.Until))
+	if c.EndUnseen {
+		text += " or later"
+	}
+	return text
 }

@@ -21,6 +21,8 @@ type census struct {
 	total    tidepool.Number
 	by       string
 	groups   map[string]tidepool.Number
+	// moved adds up, over the answers so far, the routers that have left each region only by changing their record.
+	moved map[string]float64
 }
 
 func censusOf(answer *tidepool.Answer, q *mesh.Questions) census {
@@ -55,6 +57,43 @@ func (c census) changedAt(last census, epoch time.Duration) (at time.Time, ok bo
 		return c.at, false
 	}
 	return at, true
+}
+
+// movesSince carries on the last answer's moves. If nobody came or went, each change in a region is one.
+func (c census) movesSince(last census) map[string]float64 {
+	if gone := shortfall(last.total, c.total); gone.Low != 0 || gone.High != 0 || last.scope.Joining > 0 {
+		return last.moved
+	}
+	moved := map[string]float64{}
+	for group, n := range c.groups {
+		moved[group] = max(0, last.moved[group]+shortfall(last.groups[group], n).Low)
+	}
+	return moved
+}
+
+// level is one region in one answer.
+type level struct {
+	count tidepool.Number
+	moved float64
+}
+
+func (c census) level(group string) level { return level{c.groups[group], c.moved[group]} }
+
+// lostSince bounds the routers that have gone missing since an earlier level.
+func (l level) lostSince(before level) tidepool.Span {
+	lost := shortfall(before.count, l.count)
+	if moved := l.moved - before.moved; lost.Served && moved > 0 {
+		lost.Low, lost.High = lost.Low-moved, lost.High-moved
+	}
+	return lost
+}
+
+// gainsSince is the least that the regions which have grown since an earlier answer have gained in all.
+func (c census) gainsSince(before census) (gains float64) {
+	for group, n := range c.groups {
+		gains += max(0, shortfall(n, before.groups[group]).Low)
+	}
+	return gains
 }
 
 // shortfall bounds how far a count lies below an earlier one.

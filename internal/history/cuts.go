@@ -23,11 +23,11 @@ func (c *cuts) note(now census, epoch time.Duration) {
 	if now.at.Before(c.last.at) {
 		c.open, c.last, dated = false, census{}, false
 	}
-	if c.open {
+	if c.last.partition() { // the newest cut is open, or was when it was saved
 		cut := &c.all[len(c.all)-1]
 		sameSide := cut.Alone == now.scope.Alone && cut.Minority == now.minority
 		c.open = now.partition() && sameSide && (dated || now.scope.Since.Equal(c.last.scope.Since))
-		if c.open || dated {
+		if cut.EndUnseen = !c.open && !dated; !cut.EndUnseen {
 			cut.Until = now.at
 		}
 		if c.open && now.total.Value < cut.Fewest.Value {
@@ -54,6 +54,29 @@ func (c *cuts) begin(now census, since time.Time, dated bool) {
 		Since: since, Until: now.at, Undated: !dated, Minority: now.minority, Alone: now.scope.Alone,
 		Fewest: now.total, UsualCount: now.scope.UsualCount,
 	})
+}
+
+// saved returns the cuts as a restart leaves them, and the label's own time if the newest is open.
+func (c *cuts) saved() (all []tidepool.Cut, labeledSince time.Time) {
+	all = slices.Clone(c.all)
+	if c.last.partition() {
+		all[len(all)-1].EndUnseen, labeledSince = true, c.last.scope.Since
+	}
+	return all, labeledSince
+}
+
+func restoreCuts(s Saved, epoch time.Duration) cuts {
+	c := cuts{all: slices.Clone(s.Cuts)}
+	if len(c.all) == 0 {
+		return c
+	}
+	newest := &c.all[len(c.all)-1]
+	// A file without the mark may have been written in a cut that seems to end with the write.
+	newest.EndUnseen = newest.EndUnseen || s.At.Sub(newest.Until).Abs() <= epoch
+	if !s.LabeledSince.IsZero() {
+		c.last = census{at: newest.Until, scope: tidepool.Scope{Kind: tidepool.ScopePartition, Since: s.LabeledSince}}
+	}
+	return c
 }
 
 // public returns the cuts that are wanted, oldest first.

@@ -64,10 +64,10 @@ func (h *History) Add(answer *tidepool.Answer, q *mesh.Questions) {
 	h.regions.note(now, h.baselineOf)
 	h.cuts.note(now, h.epoch)
 	p := h.unasked.pad(pointOf(answer, q, h.columns, h.measures))
-	h.hour.add(p)
+	h.hour.add(p, h.columns)
 	h.hour.widen(p.End)
-	h.day.add(p)
-	if h.month.add(p) {
+	h.day.add(p, h.columns)
+	if h.month.add(p, h.columns) {
 		h.saving.newSteps++
 	}
 }

@@ -268,3 +268,33 @@ func TestCompactFiguresHoldTheirBoundsOrAreDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartNeitherEndsNorSplitsACut(t *testing.T) {
+	for _, lasts := range []bool{false, true} {
+		f := newFeed(t, time.Minute, 2)
+		f.run(day, 40, 8)
+		f.fall(48)
+		f.run(time.Hour, 40, 0)
+		saved, _ := f.Due(f.now, day)
+		f.restart(saved)
+		if f.skip(time.Hour); lasts {
+			f.run(time.Hour, 40, 0)
+		}
+		f.heal()
+		f.run(f.epoch/2, 40, 8)
+		if cuts := f.trend(tidepool.Month).Cuts; len(cuts) != 1 || cuts[0].EndUnseen == lasts || cuts[0].Until.Equal(f.now) != lasts {
+			t.Errorf("lasting %v: %+v", lasts, cuts)
+		}
+	}
+}
+
+func TestTwoOutagesInOneStepBothShow(t *testing.T) {
+	f := newFeed(t, time.Minute, 3)
+	for _, routers := range [][]float64{{5, 0, 6}, {5, 4, 0}, {5, 2, 6}, {1, 4, 6}, {5, 4, 6}} {
+		f.run(time.Minute, routers...)
+	}
+	points := f.trend(tidepool.Day).Points
+	if p := points[0]; len(points) != 1 || p.Counts["r2"].High != 0 || len(p.Dips) != 2 || p.Dips["r0"].High != 1 || p.Dips["r1"].High != 0 {
+		t.Errorf("got %+v", points)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"tidepool.example/tidepool"
@@ -23,23 +22,7 @@ const (
 	// forgetAfter ends a loss in a mesh that is labeled whole, as the label itself ends.
 	forgetAfter = 24 * time.Hour
 	maxPast     = 8
-	maxFalls    = 8
 )
-
-// fall is a further drop in a region that already lacks routers.
-type fall struct {
-	since time.Time // zero if the node did not see it
-	from  tidepool.Number
-}
-
-// openLoss is a loss that has not ended.
-type openLoss struct {
-	tidepool.Loss
-	worst tidepool.Span
-	// fellAt is when the node saw the newest fall. One fall can show over a whole epoch.
-	fellAt time.Time
-	later  []fall // oldest first; shared with clones, so never changed in place
-}
 
 // baselineFinder looks for an earlier answer of the whole mesh from which a partition has fallen.
 type baselineFinder func(now census) (census, bool)
@@ -76,6 +59,9 @@ func (l *losses) note(now census, earlier baselineFinder) {
 	}
 	l.late = l.late && now.partition()
 	if len(l.recent) > 0 {
+		if now.moved = l.newest().moved; now.at.Sub(l.newest().at) <= l.epoch/2 {
+			now.moved = now.movesSince(l.newest())
+		}
 		since, dated := l.changedAt(now)
 		l.follow(now, dated)
 		l.begin(now, since, dated)
@@ -105,7 +91,7 @@ func (l *losses) leadsTo(now census) bool {
 
 // startOver is for a node that comes upon the mesh as it is.
 func (l *losses) startOver(now census, earlier baselineFinder) {
-	l.forget(now.at)
+	l.forget(now)
 	if !now.partition() {
 		return
 	}
@@ -115,82 +101,76 @@ func (l *losses) startOver(now census, earlier baselineFinder) {
 	}
 }
 
-func (l *losses) forget(at time.Time) {
-	for _, group := range slices.Sorted(maps.Keys(l.open)) {
-		l.end(l.open[group], at)
-	}
+func (l *losses) forget(now census) {
+	l.end(now, false, func(openLoss) bool { return true })
 	l.recent = nil
 }
 
 // follow updates the open losses and ends those that are over.
 func (l *losses) follow(now census, dated bool) {
 	// The label ends when the routers are back, or are taken to be gone for good.
-	if l.newest().partition() && !now.partition() {
-		l.forget(now.at)
-		return
+	last := l.newest()
+	labelEnded := last.partition() && !now.partition()
+	l.end(now, dated, func(loss openLoss) bool {
+		_, listed := now.groups[loss.Group]
+		return labelEnded || !listed || loss.recovered(now) || !now.partition() && now.at.Sub(loss.Since) > forgetAfter
+	})
+	if labelEnded {
+		l.recent = []census{last}
 	}
 	for group, loss := range l.open {
-		n, listed := now.groups[group]
-		loss.Missing = shortfall(loss.Before, n)
-		recovered := loss.Missing.Served && !exceeds(loss.Missing, loss.Before, slightShare, 1)
-		if !listed || recovered || !now.partition() && now.at.Sub(loss.Since) > forgetAfter {
-			l.end(loss, now.at)
-			continue
-		}
-		if loss.Missing.Low > loss.worst.Low {
-			loss.worst = loss.Missing
-		}
-		l.noteFalls(&loss, now, dated)
-		l.open[group] = loss
+		l.open[group] = loss.next(last, now, dated, l.epoch)
 	}
 }
 
-// noteFalls gives a further fall its own time, and drops those that have been made good.
-func (l *losses) noteFalls(loss *openLoss, now census, dated bool) {
-	n, last := now.groups[loss.Group], l.newest().groups[loss.Group]
-	below := func(from tidepool.Number) bool { return exceeds(shortfall(from, n), loss.Before, slightShare, 1) }
-	for n.Served && len(loss.later) > 0 && !below(loss.later[len(loss.later)-1].from) {
-		loss.later = loss.later[:len(loss.later)-1]
+// end closes the losses that are over. Together they must be more than a reboot or two, which would push outages off the list.
+func (l *losses) end(now census, dated bool, over func(openLoss) bool) {
+	var ended []tidepool.Loss
+	routers, wholeRegion := 0.0, false
+	for _, group := range slices.Sorted(maps.Keys(l.open)) {
+		if loss := l.open[group]; over(loss) {
+			delete(l.open, group)
+			past := loss.closed(now, dated)
+			ended, routers = append(ended, past), routers+past.Missing.Low
+			wholeRegion = wholeRegion || !past.Partial && exceeds(past.Missing, past.Before, 1, 1)
+		}
 	}
-	if !below(last) || now.at.Sub(loss.fellAt) <= l.epoch {
-		return
+	if routers >= suddenRouters || wholeRegion {
+		slices.SortStableFunc(ended, greatestFirst)
+		l.past = slices.Concat(ended, l.past)[:min(len(ended)+len(l.past), maxPast)]
 	}
-	next := fall{from: last}
-	if dated {
-		next.since = now.at
-	}
-	loss.fellAt, loss.later = now.at, append(slices.Clip(loss.later[max(0, len(loss.later)+1-maxFalls):]), next)
-}
-
-func (l *losses) end(loss openLoss, at time.Time) {
-	delete(l.open, loss.Group)
-	wholeRegion := !loss.Partial && exceeds(loss.worst, loss.Before, 1, 1)
-	if !exceeds(loss.worst, loss.Before, slightShare, suddenRouters) && !wholeRegion {
-		return // a reboot or two must not push an outage off the list
-	}
-	loss.Missing, loss.Until = loss.worst, at
-	l.past = append([]tidepool.Loss{loss.Loss}, l.past[:min(len(l.past), maxPast-1)]...)
 }
 
 // begin opens a loss for each region that has fallen from its recent best.
 func (l *losses) begin(now census, since time.Time, dated bool) {
-	if len(l.recent) == 0 {
-		return
-	}
-	for group, n := range now.groups {
+	for group := range now.groups {
 		best := slices.MaxFunc(l.recent, func(a, b census) int {
-			return cmp.Or(cmp.Compare(a.groups[group].Low, b.groups[group].Low), a.at.Compare(b.at))
+			return cmp.Or(cmp.Compare(a.groups[group].Low+a.moved[group], b.groups[group].Low+b.moved[group]), a.at.Compare(b.at))
 		})
-		before := best.groups[group]
-		missing := shortfall(before, n)
-		fell := exceeds(missing, before, suddenShare, suddenRouters) || now.partition() && exceeds(missing, before, slightShare, 1)
-		moved := shortfall(best.total, now.total).High < missing.Low/2 // routers that only changed their region are still in the total
-		if _, open := l.open[group]; open || !fell || moved {
+		before, reached := best.level(group), now.level(group)
+		missing := reached.lostSince(before)
+		fell := exceeds(missing, before.count, suddenShare, suddenRouters) || now.partition() && exceeds(missing, before.count, slightShare, 1)
+		if _, open := l.open[group]; open || !fell || l.mayBeAShift(missing, best, now, dated) {
 			continue
 		}
-		loss := tidepool.Loss{Group: group, Before: before, BeforeAt: best.at, Missing: missing, Since: since, Undated: !dated, Partial: l.late}
-		l.open[group] = openLoss{Loss: loss, worst: missing, fellAt: now.at}
+		loss := tidepool.Loss{Group: group, Before: before.count, BeforeAt: best.at, Missing: missing, Since: since, Undated: !dated, Partial: l.late}
+		l.open[group] = openLoss{Loss: loss, before: before, reached: reached, worst: depth{missing: missing}, fellAt: now.at, seenAt: now.at}
 	}
+}
+
+// mayBeAShift reports whether a region's fall may only be a change in where the routers are.
+func (l *losses) mayBeAShift(missing tidepool.Span, before, now census, dated bool) bool {
+	if !dated && missing.Low <= now.gainsSince(before) {
+		return true
+	}
+	// Routers that changed their region are still in the total, but so are newcomers.
+	var joined int64
+	for _, c := range l.recent {
+		if !c.at.Before(before.at) {
+			joined += c.scope.Joining
+		}
+	}
+	return shortfall(before.total, now.total).High+float64(joined) < missing.Low/2
 }
 
 // agreeWith gives the fall that began the label the label's own time, so that one outage has one.
@@ -205,20 +185,15 @@ func (l *losses) agreeWith(scope tidepool.Scope) {
 
 // current lists the open losses, the greatest first.
 func (l *losses) current() (out []tidepool.Loss) {
-	for group, loss := range l.open {
-		for i, f := range loss.later {
-			to := l.newest().groups[group]
-			if i+1 < len(loss.later) {
-				to = loss.later[i+1].from
-			}
-			loss.Later = append(loss.Later, tidepool.Fall{Missing: shortfall(f.from, to), Since: f.since})
-		}
+	for _, loss := range l.open {
 		out = append(out, loss.Loss)
 	}
-	sort.Slice(out, func(i, j int) bool {
-		return cmp.Or(cmp.Compare(out[j].Missing.Low, out[i].Missing.Low), cmp.Compare(out[i].Group, out[j].Group)) < 0
-	})
+	slices.SortStableFunc(out, greatestFirst)
 	return out
+}
+
+func greatestFirst(a, b tidepool.Loss) int {
+	return cmp.Or(cmp.Compare(b.Missing.Low, a.Missing.Low), cmp.Compare(a.Group, b.Group))
 }
 
 // empty lists the regions that have no router and no open loss: all that a latecomer can tell of where an outage is.

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // expect compares the losses, with times in minutes from the start.
@@ -28,6 +30,12 @@ func (f *feed) expect(want string) {
 			size = "more"
 		}
 		text := fmt.Sprintf("%s %.0f-%.0f %s%s", l.Group, l.Missing.Low, l.Missing.High, size, when(l.Since, l.Until, l.Undated))
+		if !l.LastSeen.IsZero() {
+			text += fmt.Sprintf(" or from %g", l.LastSeen.Sub(start).Minutes())
+		}
+		if l.WrittenOff {
+			text += " written off"
+		}
 		for _, fall := range l.Later {
 			text += fmt.Sprintf(", %.0f%s", fall.Missing.Low, when(fall.Since, time.Time{}, fall.Since.IsZero()))
 		}
@@ -68,7 +76,7 @@ func TestLossesNameTheRegionAndTheLabelsTimeAcrossRefusals(t *testing.T) {
 	f.expect("r2 6-6 of 12 since 12")
 	f.heal() // as after accept-losses
 	f.run(10*time.Minute, 20, 16, 6)
-	f.expect("r2 12-12 of 12 since 12 until 41")
+	f.expect("r2 12-12 of 12 since 12 until 41 written off")
 }
 
 func TestAFallThatShowsBeforeTheLabelTakesItsTime(t *testing.T) {
@@ -101,7 +109,7 @@ func TestARegionTooSmallToMoveTheLabelIsALossForADay(t *testing.T) {
 	f.run(day, 3_996_000, 0)
 	f.expect("r1 4990-5010 of 5000 since 11")
 	f.run(time.Hour, 3_996_000, 0)
-	f.expect("r1 4990-5010 of 5000 since 11 until 1452")
+	f.expect("r1 4990-5010 of 5000 since 11 until 1452 written off")
 }
 
 func TestChurnDoubtAndMovesBetweenRegionsAreNoLoss(t *testing.T) {
@@ -191,12 +199,86 @@ func TestASmallSideRemembersItsOwnCutAndNotAnOutageOfEveryRegion(t *testing.T) {
 	f.expect("r2 12-12 of 12 undated; on a side of 2 since 11 until 21")
 }
 
-func TestTheLossOfOneLargeRegionKeepsItsName(t *testing.T) {
+func TestACutOfTheSmallerOfTwoRegionsIsNoLossOfTheLarger(t *testing.T) {
 	f := newFeed(t, 2*time.Minute, 2)
 	f.run(10*time.Minute, 10, 40)
 	f.fall(50)
 	f.run(10*time.Minute, 10, 0)
 	f.heal()
 	f.run(10*time.Minute, 10, 40)
-	f.expect("r1 40-40 of 40 since 11 until 21; on a side of 10 since 11 until 21")
+	f.expect("on a side of 10 since 11 until 21")
+}
+
+func TestAFallIsNamedThoughOthersComeInTheSameAnswer(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(9*time.Minute, 8, 16, 12)
+	f.scope.Joining = 12
+	f.run(time.Minute, 8, 16, 12)
+	f.scope.Joining = 0
+	f.run(10*time.Minute, 20, 16, 0)
+	f.expect("r2 12-12 of 12 since 21; r0 12-12 of 20 since 11 until 21")
+}
+
+func TestAPastLossKeepsTheTimeOfEachFall(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 11)
+	f.run(2*time.Minute, 20, 16, 0)
+	f.heal()
+	f.run(time.Minute, 20, 16, 12)
+	f.expect("r2 12-12 of 12 since 11 until 23, 11 since 21")
+}
+
+func TestAReturnThatTheRouterMissedHasARange(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(5*time.Minute, 20, 16, 0)
+	f.run(30*time.Minute, 1, 0, 0)
+	f.heal()
+	f.run(time.Minute, 20, 16, 12)
+	f.expect("r2 12-12 of 12 since 11 until 46 or from 15; on a side of 1 since 16 until 46")
+}
+
+func TestARestartBlamesNoRegionThatMayOnlyHaveShrunkSinceTheSave(t *testing.T) {
+	f := newFeed(t, 20*time.Minute, 3)
+	f.run(day, 9, 3, 6)
+	saved, _ := f.Due(f.now, day)
+	f.restart(saved)
+	f.skip(3 * time.Hour)
+	f.fall(18)
+	f.run(time.Hour, 11, 1, 0)
+	f.expect("r2 6-6 of 6 undated")
+}
+
+func TestARouterThatChangesRegionInAnOutageIsNotMissing(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(2*time.Minute, 20, 16, 6)
+	f.run(10*time.Minute, 22, 15, 5)
+	f.expect("r2 6-6 of 12 since 11")
+}
+
+func TestRegionsThatReturnTogetherAreAllListed(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 17, 14, 11)
+	f.heal()
+	f.run(time.Minute, 20, 16, 12)
+	f.expect("r0 3-3 of 20 since 11 until 21; r1 2-2 of 16 since 11 until 21; r2 1-1 of 12 since 11 until 21")
+}
+
+func TestAnOutageOfOverHalfKeepsItsRegions(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(9*time.Minute, 20, 0, 0)
+	f.scope.Joining = 28 // they have restarted, so they were not merely out of reach
+	f.run(time.Minute, 20, 0, 0)
+	f.heal()
+	f.run(time.Minute, 20, 16, 12)
+	var failure error
+	if past := f.Losses().Past; len(past) != 2 {
+		failure = fmt.Errorf("the past losses are %+v", past)
+	}
+	testenv.KnownBug(t, 40, failure)
 }

@@ -13,12 +13,14 @@ const saveEvery = 24 * time.Hour
 // Saved is the part of a history that outlasts a restart.
 type Saved struct {
 	// At is the mesh time of the write. It is saved, so a crash loop earns no more writes.
-	At       time.Time       `json:"at"`
-	Columns  []column        `json:"columns,omitempty"`
-	Measures []measure       `json:"measures,omitempty"`
-	Cuts     []tidepool.Cut  `json:"cuts,omitempty"`
-	Month    []point         `json:"month"`
-	Past     []tidepool.Loss `json:"past_losses,omitempty"`
+	At       time.Time      `json:"at"`
+	Columns  []column       `json:"columns,omitempty"`
+	Measures []measure      `json:"measures,omitempty"`
+	Cuts     []tidepool.Cut `json:"cuts,omitempty"`
+	// LabeledSince is the label's time, if the last of the cuts was open.
+	LabeledSince time.Time       `json:"labeled_since,omitzero"`
+	Month        []point         `json:"month"`
+	Past         []tidepool.Loss `json:"past_losses,omitempty"`
 }
 
 // saving rations the writes.
@@ -35,10 +37,10 @@ func (h *History) Restore(s Saved) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.notes = New(h.epoch).notes
-	h.columns, h.measures, h.regions.past, h.cuts.all, h.saving.at = s.Columns, s.Measures, s.Past, s.Cuts, s.At
+	h.columns, h.measures, h.regions.past, h.cuts, h.saving.at = s.Columns, s.Measures, s.Past, restoreCuts(s, h.epoch), s.At
 	for _, p := range s.Month {
 		if len(p.Counts) == len(s.Columns) && len(p.Figures) == figureBytes*len(s.Measures) {
-			h.month.add(p)
+			h.month.add(p, h.columns)
 			h.saving.newSteps = 1
 		}
 	}
@@ -57,9 +59,10 @@ func (h *History) Due(now time.Time, uptime time.Duration) (Saved, bool) {
 }
 
 func (h *History) saved(month []point) Saved {
+	cuts, labeledSince := h.cuts.saved()
 	return Saved{
 		At: h.saving.at, Month: slices.Clone(month),
 		Columns: slices.Concat(h.columns, h.unasked.columns), Measures: slices.Concat(h.measures, h.unasked.measures),
-		Cuts: slices.Clone(h.cuts.all), Past: h.regions.ended(),
+		Cuts: cuts, LabeledSince: labeledSince, Past: h.regions.ended(),
 	}
 }

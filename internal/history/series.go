@@ -26,13 +26,15 @@ type series struct {
 func (s *series) stepOf(p point) int64 { return p.End.UnixMicro() / s.step.Microseconds() }
 
 // add reports whether p is the first of its step. Points leave only to make room, so that a clock that is wrong for a while cannot wipe the month.
-func (s *series) add(p point) (first bool) {
+func (s *series) add(p point, columns []column) (first bool) {
 	step := s.stepOf(p)
 	i, found := slices.BinarySearchFunc(s.points, step, func(q point, step int64) int { return cmp.Compare(s.stepOf(q), step) })
 	if found {
-		// A clock that has gone back must not rewrite a step that is over.
-		if open := step == s.begun || i == len(s.points)-1; !s.keepFewest || open && p.outweighs(s.points[i]) {
+		switch {
+		case !s.keepFewest:
 			s.points[i] = p
+		case step == s.begun || i == len(s.points)-1: // a clock that has gone back must not rewrite a step that is over
+			s.points[i] = merge(s.points[i], p, columns)
 		}
 		return false
 	}

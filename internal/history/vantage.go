@@ -7,10 +7,8 @@ import "tidepool.example/tidepool"
 type vantage struct {
 	losses
 	// kept is the state from before the router was left on a side of under half, or nil if it is not on one.
-	kept *losses
-	// cutOff is set once that side has lacked routers of all regions but its own.
-	cutOff bool
-	alone  bool
+	kept  *losses
+	alone bool
 }
 
 func (v *vantage) note(now census, earlier baselineFinder) {
@@ -21,37 +19,22 @@ func (v *vantage) note(now census, earlier baselineFinder) {
 		v.rejoin(now)
 	}
 	if v.alone = now.scope.Alone; v.alone {
-		v.cutOff, v.away = true, true
+		v.away = true
 		return
 	}
 	v.losses.note(now, earlier)
-	v.cutOff = v.cutOff || now.minority && v.everywhere(now)
-}
-
-// everywhere reports whether several regions have lost routers, and at most one has been spared.
-func (v *vantage) everywhere(now census) bool {
-	spared := 0
-	for group, n := range now.groups {
-		if _, lost := v.open[group]; !lost && n.High > 0 {
-			spared++
-		}
-	}
-	return len(v.open) > 1 && spared <= 1
 }
 
 func (v *vantage) rejoin(now census) {
-	if v.cutOff {
-		v.losses, v.away = *v.kept, true
-		if len(v.recent) > 0 && 2*now.total.High < v.newest().total.Low {
-			v.forget(now.at) // nobody came back: the losses were accepted
-		}
+	v.losses, v.away, v.kept = *v.kept, true, nil
+	if len(v.recent) > 0 && 2*now.total.High < v.newest().total.Low {
+		v.forget(now) // nobody came back: the losses were accepted
 	}
-	v.kept, v.cutOff = nil, false
 }
 
 // ended lists the losses that are over, the latest first.
 func (v *vantage) ended() []tidepool.Loss {
-	if v.cutOff {
+	if v.kept != nil {
 		return v.kept.past
 	}
 	return v.past

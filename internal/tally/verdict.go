@@ -22,7 +22,7 @@ func groupInWords(group string, partial bool) string {
 // rankInWords speaks from the end that the value is nearer: the fastest line is "faster than", not "slower than 0–5%".
 func rankInWords(r Rank, f *mesh.Field, group string, oneBin bool) (verdict, text string) {
 	if oneBin { // "0–100%" would say nothing
-		return "typical of routers in " + group, "in the same range as all routers in " + group
+		return "not told apart from the others in " + group, "in the same range as all routers in " + group
 	}
 	word, opposite := f.Comparatives()
 	beaten := r.Higher
@@ -39,6 +39,8 @@ func rankInWords(r Rank, f *mesh.Field, group string, oneBin bool) (verdict, tex
 		verdict = fmt.Sprintf("%s than most in %s", word, group)
 	case low == 50 && high == 100:
 		verdict = fmt.Sprintf("%s than at least half in %s", word, group)
+	case high > 80: // the bin reaches so far to one side that the value may be an extreme
+		verdict = "in the same range as many in " + group
 	default:
 		verdict = "typical of routers in " + group
 	}

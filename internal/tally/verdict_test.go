@@ -15,6 +15,7 @@ func TestVerdictsClaimNoMoreThanTheRankProves(t *testing.T) {
 		{0.9, 1, "slower", "slower than almost all in north", "slower than 90–100%"},
 		{0.7, 0.8, "slower", "slower than most in north", "slower than 70–80%"},
 		{0.51, 0.58, "slower", "typical of routers in north", "slower than 51–58%"},
+		{0, 0.8, "", "in the same range as many in north", "higher than 20–100%"},
 		{0.35, 0.79, "", "typical of routers in north", "lower than 35–79%"},
 		{0, 0.5, "slower", "faster than at least half in north", "faster than 50–100%"},
 		{0.5, 1, "better", "better than at least half in north", "better than 50–100%"},

@@ -8,7 +8,7 @@ import * as words from "./words.js";
 
 const countFigure = (group) => ({
   label: group === undefined ? "Routers" : `Routers in ${group}`,
-  of: (p) => (group === undefined ? p.count : own(p.counts, group)),
+  of: (p) => (group === undefined ? p.count : (own(p.dips, group) ?? own(p.counts, group))),
   describe: words.count,
   whole: true,
 });
@@ -45,6 +45,7 @@ export function history(data, view) {
   const figure = mean ? fieldFigure(data, mean, summed ? "sum" : "mean") : countFigure(group);
   const series = points.map((p) => ({ time: Date.parse(p.end), partition: p.scope === "partition", ...(p.alone ? { alone: true } : figure.of(p)) }));
   const drawn = series.some(words.served);
+  const showsOutages = !mean && (group === undefined || data.historyQuery.by === data.losses.by);
   const worst = data.losses.current?.[0];
   const offered = view.group ?? (worst && { by: data.losses.by, group: worst.group });
   const end = Math.max(Date.parse((data.refusal ?? data.answer).epoch.end), series.at(-1)?.time ?? 0);
@@ -59,6 +60,6 @@ export function history(data, view) {
       ? trend(view, series.filter((p) => p.alone || words.served(p)), { ...figure, cuts, stepMs: step_seconds * 1000, end })
       : html("p.note.empty", `This router has no record of that for the last ${period}.`),
     figure.caveat && note(figure.caveat),
-    period !== "hour" && drawn && note(`Each point is the moment with the fewest routers in ${words.span(step_seconds)}, so that no outage is hidden.`),
+    period !== "hour" && drawn && note(`Each point is the moment with the fewest routers in ${words.span(step_seconds)}${showsOutages ? ", so that no outage is hidden" : ""}.`),
     earlier(data));
 }

@@ -11,13 +11,21 @@ function howMany({ missing, before, partial }) {
   return all && before.high > 1 ? `all ${about(before)} routers` : `${some(missing)} of ${about(before)}`;
 }
 
+// ending gives a duration only if the router saw the loss both begin and end.
+function ending(l, at) {
+  if (l.written_off) return `not back when they were written off, by ${at(l.until)}`;
+  if (l.last_seen) return `until some time between ${at(l.last_seen)} and ${at(l.until)}`;
+  return l.undated ? `until ${at(l.until)}` : lasting(l.since, l.until);
+}
+
 // loss writes times with the function at.
 export function loss(l, at) {
-  const later = (l.later ?? []).map((fall) => `; ${some(fall.missing)} of them since ${fall.since ? at(fall.since) : "a time unknown"}`).join("");
+  const later = (l.later ?? []).map((fall) => `; ${some(fall.missing)} of them ${l.until ? "only from" : "since"} ${fall.since ? at(fall.since) : "a time unknown"}`).join("");
   if (l.undated) {
-    return `${l.group}: ${some(l.missing)} fewer than the ${about(l.before)} at ${at(l.before_at)}${l.until ? `, until ${at(l.until)}` : ` (this router does not know since when)${later}`}.`;
+    return `${l.group}: ${some(l.missing)} fewer than the ${about(l.before)} at ${at(l.before_at)}${l.until ? `, ${ending(l, at)}` : " (this router does not know since when)"}${later}.`;
   }
-  return `${l.group}: ${howMany(l)} missing ${l.until ? `from ${at(l.since)}, ${lasting(l.since, l.until)}` : `since ${at(l.since)}${later}`}.`;
+  if (!l.until) return `${l.group}: ${howMany(l)} missing since ${at(l.since)}${later}.`;
+  return `${l.group}: ${howMany(l)} missing at worst, in an outage from ${at(l.since)}, ${ending(l, at)}${later}.`;
 }
 
 export function unplaced({ unplaced: n, late, by, current }) {
@@ -27,9 +35,10 @@ export function unplaced({ unplaced: n, late, by, current }) {
 
 export const empty = ({ empty: groups }) => groups && `It reaches no router in ${groups.join(", ")}.`;
 
-export function cutOff({ alone, fewest, usual_count, since, until, undated }, at) {
+export function cutOff({ alone, fewest, usual_count, since, until, undated, end_unseen }, at) {
   const how = alone ? "was cut off from all others" : `reached only ${about(fewest)} of the usual ${usual_count.toLocaleString("en")}`;
-  return `This router ${how} from ${at(since)}${undated ? ` or earlier, until ${at(until)}` : `, ${lasting(since, until)}`}.`;
+  const end = undated || end_unseen ? `until ${at(until)}${end_unseen ? " or later" : ""}` : lasting(since, until);
+  return `This router ${how} from ${at(since)}${undated ? " or earlier" : ""}, ${end}.`;
 }
 
 // timesOf gives times to the minute, or to the second in a mesh that answers several times a minute.

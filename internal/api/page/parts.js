@@ -10,9 +10,14 @@ export const partial = (data) => data.answer?.scope.kind === "partition";
 export const everyone = (data) => (partial(data) ? "all routers in reach" : "all routers");
 // The answer is asked for first, so it and the status can be a moment apart.
 export const alone = (data) => data.status.alone || (!data.refusal && data.answer.scope.alone);
-export const titleOf = (data, name) => title(name, unitOf(data, name));
 export const fieldsWith = (data, key) => Object.entries(data.answer.fields).filter(([, field]) => field[key]);
 export const heading = (text, ...beside) => html("div.heading", html("h2", text), beside);
+
+// titleOf keeps the unit in a name that another field would share without it.
+export function titleOf(data, name) {
+  const short = (field) => title(field, unitOf(data, field));
+  return Object.keys(data.questions.fields).some((other) => other !== name && short(other) === short(name)) ? title(name) : short(name);
+}
 
 // groupOf gives the value under which this router is counted: an open category takes any that it does not list for "other".
 export function groupOf(data, name) {

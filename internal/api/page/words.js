@@ -114,6 +114,8 @@ export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 // title turns a field's name into a heading. A suffix that only repeats a declared unit is dropped.
 export function title(name, unit) {
   const words = name.split("_");
-  if (unit && words.length > 1 && words.at(-1)[0]?.toLowerCase() === unit[0].toLowerCase() && words.at(-1).length <= unit.length) words.pop();
+  const plain = unit?.toLowerCase() ?? "";
+  const spellings = [plain.split("/")[0], plain.replace(/[^a-z]/g, ""), plain.replace(/b(it)?\/s$/, "bps")];
+  if (unit && words.length > 1 && spellings.includes(words.at(-1).toLowerCase())) words.pop();
   return sentence(words.join(" "));
 }
