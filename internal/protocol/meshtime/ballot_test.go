@@ -67,3 +67,15 @@ func TestSlightlyWrongClocksTakeANodeOnlyAMarginFromItsPeers(t *testing.T) {
 		t.Errorf("it is %v ahead of its peers", lead)
 	}
 }
+
+func TestAClockThatWasJustSetIsNotOutvotedByOldVotes(t *testing.T) {
+	var clock Clock
+	for peer := range voters {
+		clock.Add(sample(peer, right-hour, right-hour))
+		steer(&clock, right-hour, true, voters, 0)
+	}
+	steer(&clock, right, true, voters, time.Second)
+	if steer(&clock, right, true, 0, 2*time.Minute); clock.At(0) != right {
+		t.Errorf("alone with a right clock, mesh time is %v out", time.Duration(clock.At(0)-right))
+	}
+}

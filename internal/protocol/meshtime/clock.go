@@ -38,6 +38,9 @@ type Clock struct {
 	boundAt time.Duration
 	// outvoted is the offset of the node's own wall clock when a quorum last found that wrong, or 0.
 	outvoted Time
+	// wall is that offset as last read, and steppedAt when it last changed, or 0.
+	wall      Time
+	steppedAt time.Duration
 }
 
 // Sample holds one peer's clocks as offsets from this node's monotonic clock.
@@ -148,11 +151,7 @@ func (c *Clock) Steer(v View) {
 		c.offset = min(max(target, min(c.offset, anchor.Add(-leash))), max(c.offset, anchor.Add(leash)))
 		c.Slewing = c.offset != target
 	}
-	if c.Backing(v).Clocks >= quorum-1 {
-		if c.outvoted = 0; c.WallDiffers(v) {
-			c.outvoted = v.Wall
-		}
-	}
+	c.judgeWall(v)
 	c.offset = max(c.offset, unset.Add(-v.Now))
 	if time.Duration(c.offset-was).Abs() > margin/4 {
 		c.boundAt = 0
@@ -203,6 +202,26 @@ func mostWithin(walls []Time, t Time, margin time.Duration) bool {
 // WallDiffers reports whether the router's own clock is set, and is further from mesh time than a failure can be timed.
 func (c *Clock) WallDiffers(v View) bool {
 	return v.HasWall && time.Duration(v.Wall-c.offset).Abs() > 4*v.margin()
+}
+
+// judgeWall notes whether enough other clocks contradict the router's own. Votes from before that was stepped
+// say nothing, as all may have been set together. The node's own are renewed at once, but its peers' word lingers.
+func (c *Clock) judgeWall(v View) {
+	if c.wall != 0 && time.Duration(v.Wall-c.wall).Abs() > 4*v.margin() {
+		c.steppedAt = v.Now
+	}
+	c.wall = v.Wall
+	var others wire.Backing
+	if steady := v.Now - c.steppedAt; c.steppedAt == 0 || steady > v.Schedule.Part(2)*3 {
+		others = c.Backing(v)
+	} else if steady > v.Schedule.SlotLength() {
+		others = c.count(0, v)
+	}
+	if others.Clocks >= quorum-1 {
+		if c.outvoted = 0; c.WallDiffers(v) {
+			c.outvoted = v.Wall
+		}
+	}
 }
 
 // ownWallVotes reports whether the router's clock counts among so many peers' votes. One that
