@@ -75,9 +75,9 @@ func (w *world) finish(t *testing.T, truth ...int) int {
 	return len(answered)
 }
 
-func atLeast(t *testing.T, share float64, answered, routers int) {
+func atLeast(t *testing.T, share float64, answered, due int) {
 	t.Helper()
-	if t.Logf("%d of %d routers answered", answered, routers); float64(answered) < share*float64(routers) {
+	if t.Logf("%d answers of %d", answered, due); float64(answered) < share*float64(due) {
 		t.Errorf("that is under %v", share)
 	}
 }
@@ -179,4 +179,30 @@ func TestAMixerCopiesManyWideRecords(t *testing.T) {
 		}
 	}
 	atLeast(t, 1, answered, seeds*routers)
+}
+
+func TestAWideRecordGetsOverALossyLine(t *testing.T) {
+	t.Parallel()
+	const ids, routers, clean = 10, 10, 7
+	answered, r := 0, revised(t, firstEpoch, 1150, 300)
+	w := unstarted(setting{Routers: routers, Latency: 20 * time.Millisecond})
+	w.meddle = func(p packet) []time.Duration {
+		if p.from.index >= clean && w.rand.Float64() < 0.55 || p.to.index >= clean && w.rand.Float64() < 0.4 {
+			return nil
+		}
+		return []time.Duration{0}
+	}
+	for _, each := range w.routers {
+		each.boot(holding(r), w.filling(r))
+	}
+	for id := range meshtime.EpochID(ids) {
+		w.runUntil(end + time.Duration(id+1)*epoch/2)
+		if result, _, _ := w.routers[0].node.ResultFor(w.now, trialEpoch+id); result != nil {
+			answered++
+			if count := tally.LayoutOf(r.Questions).Count(result.Totals); count.Low > routers || count.High < routers {
+				t.Errorf("id %d has a count of %v", id, count)
+			}
+		}
+	}
+	atLeast(t, 0.8, answered, ids)
 }

@@ -1,0 +1,36 @@
+package mixing_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAJoinerWhoseLineComesUpLateCostsNoAnswer(t *testing.T) {
+	t.Parallel()
+	const seeds, routers = 40, 8
+	answered, r := 0, revised(t, firstEpoch, 1, 300)
+	for seed := range uint64(seeds) {
+		w := unstarted(setting{Seed: seed, Routers: routers + 1, Turn: 1, Latency: 50 * time.Millisecond})
+		joiner, start := w.routers[routers], end-epoch-time.Duration(w.rand.Int64N(int64(epoch/4)))
+		up := end - epoch + epoch/10 + time.Duration(w.rand.Int64N(int64(epoch*3/4)))
+		w.meddle = func(p packet) []time.Duration {
+			if w.now < up && (p.from == joiner || p.to == joiner) {
+				return nil
+			}
+			return []time.Duration{0}
+		}
+		for _, each := range w.routers[:routers] {
+			each.boot(holding(r))
+		}
+		w.runUntil(start)
+		joiner.boot(holding(r))
+		w.runUntil(up + epoch/10)
+		promised := w.now + joiner.node.Status(w.now).FirstAnswerIn
+		answered += w.finish(t, 0, routers)
+		w.runUntil(max(w.now, promised))
+		if result, why := joiner.node.Latest(w.now); result == nil {
+			t.Errorf("seed %d: at the end of its countdown the joiner says: %v", seed, why.Reason)
+		}
+	}
+	atLeast(t, 1, answered, seeds*routers)
+}
