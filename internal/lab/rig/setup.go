@@ -150,7 +150,7 @@ func (p *play) obstacle(e scenario.Event, ownsNetwork bool) string {
 		return "only the simulator can choose nodes by their role"
 	}
 	switch e.Do {
-	case scenario.DoSpeedClock:
+	case scenario.DoSpeedClock, scenario.DoRevise, scenario.DoAcceptLosses:
 		return "only the simulator can play it"
 	case scenario.DoRestartClonedDisk:
 		if p.Machines > 1 {

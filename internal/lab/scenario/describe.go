@@ -7,6 +7,7 @@ var actionNames = [...]string{
 	SaveImage: "copy the disk of", BeginCut: "begin", EndCut: "end", BeginCondition: "begin", EndCondition: "end",
 	Starve: "starve", ChangeAddress: "change the address of", StepClock: "step the clock of",
 	SpeedClock: "speed the clock of", UnsetClock: "unset the clock of", SetClock: "set the clock of", Aimed: "aim",
+	Revise: "submit a revision to", AcceptLosses: "accept the losses at",
 }
 
 // maxListed is how many nodes' sides a description spells out.

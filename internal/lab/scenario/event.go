@@ -35,6 +35,7 @@ const (
 	DoKill              Verb = "kill"
 	DoLeave             Verb = "leave"
 	DoRestart           Verb = "restart"
+	DoRestartPolitely   Verb = "restart_politely"
 	DoRestartEmptyDisk  Verb = "restart_empty_disk"
 	DoRestartOldDisk    Verb = "restart_old_disk"
 	DoRestartClonedDisk Verb = "restart_cloned_disk"
@@ -55,6 +56,8 @@ const (
 	DoSpeedClock        Verb = "speed_clock"
 	DoUnsetClock        Verb = "unset_clock"
 	DoSetClock          Verb = "set_clock"
+	DoRevise            Verb = "revise"
+	DoAcceptLosses      Verb = "accept_losses"
 )
 
 // grammar says what a verb takes.
@@ -71,6 +74,7 @@ var grammars = map[Verb]grammar{
 	DoKill:              {needsNodes: true, aimable: true},
 	DoLeave:             {needsNodes: true, aimable: true},
 	DoRestart:           {needsNodes: true, aimable: true},
+	DoRestartPolitely:   {needsNodes: true},
 	DoRestartEmptyDisk:  {needsNodes: true},
 	DoRestartOldDisk:    {needsNodes: true},
 	DoRestartClonedDisk: {needsNodes: true, number: true, high: MaxNodes},
@@ -87,6 +91,8 @@ var grammars = map[Verb]grammar{
 	DoBlockPairs:        {number: true, high: 1},
 	DoDialOutOnly:       {needsNodes: true},
 	DoChangeAddress:     {needsNodes: true},
+	DoRevise:            {needsNodes: true, number: true, high: MaxEpochs},
+	DoAcceptLosses:      {needsNodes: true},
 	DoStepClock:         {needsNodes: true, number: true, low: -centurySeconds, high: centurySeconds},
 	DoSpeedClock:        {needsNodes: true, number: true, low: 0.5, high: 2},
 	DoSetClock:          {needsNodes: true},

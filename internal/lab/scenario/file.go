@@ -20,6 +20,8 @@ type File struct {
 	Seed   uint64 `json:"seed"`
 	Nodes  int    `json:"nodes"`
 	Epochs int    `json:"epochs"`
+	// Ballast is how many number fields a revise event adds, which every record fills.
+	Ballast int `json:"ballast,omitempty"`
 	// Turn is the mesh file's, or 0 for none.
 	Turn        int        `json:"turn,omitempty"`
 	Records     Population `json:"records"`
@@ -56,6 +58,7 @@ const (
 	MaxNodes     = 16_000_000 // the simulator numbers nodes within 10.0.0.0/8
 	MaxEpochs    = 100_000
 	MaxRegions   = 250
+	maxBallast   = 400 // more would not fit in a revision
 	maxRepeat    = 10_000
 	maxDelayMs   = 3_600_000
 	maxFileBytes = 64 << 20
@@ -80,6 +83,7 @@ func (f File) Validate() error {
 	errs := []error{
 		within("nodes", f.Nodes, 1, MaxNodes),
 		within("epochs", f.Epochs, 1, MaxEpochs),
+		within("ballast", f.Ballast, 0, maxBallast),
 		within("turn", f.Turn, 0, MaxNodes),
 		within("min_answered", f.MinAnswered, 0, 1),
 		within("calm_after", f.CalmAfter, 0, MaxEpochs),

@@ -47,7 +47,13 @@ func newKeeper(m *member, boot Boot, now time.Duration) *keeper {
 
 func (k *keeper) offer(now time.Duration) {
 	k.nudged = false
-	k.saver.Consider(saving.StateOf(k.node, k.join, now), now, saving.TrustedTime(k.node, now))
+	current := saving.StateOf(k.node, k.join, now)
+	k.saver.Consider(current, now, saving.TrustedTime(k.node, now))
+	// The revisions have a file of their own, which no budget holds back.
+	if onDisk, ok := k.disk.(saving.State); ok && len(current.Revisions) > 0 {
+		onDisk.Revisions, onDisk.Begun = current.Revisions, current.Begun
+		k.disk = onDisk
+	}
 }
 
 func (k *keeper) Receive(now time.Duration, from netip.AddrPort, sender uint64, payload []byte) {

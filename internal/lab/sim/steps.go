@@ -59,6 +59,8 @@ func (h *Host) applyToProcess(step scenario.Step) {
 		h.freeze(step.Do == scenario.Starve)
 	case scenario.Resume:
 		h.thaw()
+	case scenario.Revise, scenario.AcceptLosses:
+		h.operate(step)
 	default:
 		h.setRecord(step.Record)
 	}

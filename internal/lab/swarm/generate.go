@@ -23,6 +23,9 @@ const large = 1000
 // Scenario is the random scenario of one seed: some epochs of faults, then two of calm.
 func Scenario(seed uint64) scenario.File {
 	g := generator{rng: rand.New(rand.NewPCG(seed, 0x737761726d))}
+	if seed >= FirstUpkeepSeed {
+		return g.upkeepScenario(seed)
+	}
 	if seed >= FirstClockSeed {
 		return g.clockScenario(seed)
 	}
@@ -43,15 +46,20 @@ func Scenario(seed uint64) scenario.File {
 	for i := range kinds {
 		kinds[i] = pick(&g, blows()...)
 	}
+	g.storm(&f, kinds)
+	return f
+}
+
+// storm draws a file's events from some kinds of blow, and its length.
+func (g *generator) storm(f *scenario.File, kinds []blow) {
 	f.CalmAfter = float64(g.stormy)
 	for range 1 + g.rng.IntN(2*g.stormy) {
-		for _, e := range pick(&g, kinds...)(&g) {
+		for _, e := range pick(g, kinds...)(g) {
 			f.Events, f.CalmAfter = append(f.Events, e), max(f.CalmAfter, lastMoment(e))
 		}
 	}
 	slices.SortStableFunc(f.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
 	f.Epochs = int(math.Ceil(f.CalmAfter)) + 2
-	return f
 }
 
 type generator struct {

@@ -79,7 +79,8 @@ func TestAScenarioThatNeverEndsFailsWithItsSeed(t *testing.T) {
 }
 
 func TestScenariosAreValidFilesThatEndCalmly(t *testing.T) {
-	for seed := range uint64(500) {
+	for i := range uint64(1000) {
+		seed := i/2 + i%2*FirstUpkeepSeed
 		f := Scenario(seed)
 		read, err := scenario.Parse(f.Text())
 		if err != nil || !bytes.Equal(read.Text(), f.Text()) {
