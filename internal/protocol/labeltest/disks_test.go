@@ -3,6 +3,7 @@ package labeltest
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // replace takes routers out and new ones in so that the count never moves.
@@ -137,5 +138,18 @@ func TestALoneUnsetBootIsLabeledFromItsFirstAnswer(t *testing.T) {
 		w.routers[2].unsetClock = true
 		w.start(2)
 		w.throughout(2, []string{shortOf(3)}, func() { w.run(8) })
+	})
+}
+
+func TestALeapOfAllClocksEndsNoLabel(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(8)
+		w.crash(5, 6, 7)
+		w.await(0, shortOf(8))
+		for _, w.ahead = range []time.Duration{72 * time.Hour, 0, -72 * time.Hour, 0} {
+			w.throughout(0, []string{shortOf(8)}, func() { w.run(8) })
+		}
+		w.start(5, 6, 7)
+		w.await(0, whole(8))
 	})
 }

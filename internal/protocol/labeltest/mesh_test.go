@@ -25,12 +25,13 @@ var someDay = time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
 // world is a few routers on a network that loses nothing. Router 0 is the hub.
 type world struct {
 	*testing.T
-	rng     *rand.Rand
-	file    *mesh.File
-	turn    int
-	now     time.Duration
-	routers [24]router
-	packets []packet
+	rng  *rand.Rand
+	file *mesh.File
+	turn int
+	// ahead is how far all clocks are.
+	now, ahead time.Duration
+	routers    [24]router
+	packets    []packet
 }
 
 type packet struct {
@@ -83,7 +84,7 @@ func (r *router) Wall() (time.Time, bool) {
 	if r.unsetClock {
 		return time.Time{}, false
 	}
-	return someDay.Add(r.now), true
+	return someDay.Add(r.now + r.ahead), true
 }
 
 func (r *router) Serving(result *protocol.Result) {

@@ -196,7 +196,7 @@ func (l *Move) codeFrom(c *coder, base int64) {
 }
 
 func (n *News) code(c *coder) {
-	if c.flagged(&n.Word.Count, &n.Mixed); n.Word.Count != 0 {
+	if c.flagged(&n.Word.Count, &n.Mixed, &n.Leapt); n.Word.Count != 0 {
 		c.date(&n.Word.Date, 0)
 	}
 	codeMoves(c, &n.Moves, MostMoves, 0)

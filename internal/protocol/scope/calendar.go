@@ -20,13 +20,13 @@ func (m Memory) DateOf(epoch int64) int64 {
 	return max(epoch, m.Date()+gap)
 }
 
-// aged is the memory as a census of some date finds it. Nothing fades or runs out by a clock's being set.
-func (m Memory) aged(date int64, length time.Duration) Memory {
+// aged is the memory as a census finds it. Nothing fades or runs out by a clock's being set.
+func (m Memory) aged(c Census, length time.Duration) Memory {
 	m.Epoch, m.Ahead = m.Date(), 0
-	if m.Epoch == 0 || hoursBetween(m.Epoch, date, length) < neverOff {
+	leap := c.Epoch - m.Epoch - mostRefused
+	if m.Epoch == 0 || leap <= 0 || !c.Leapt && hoursBetween(m.Epoch, c.Epoch, length) < neverOff {
 		return m
 	}
-	leap := date - m.Epoch - mostRefused
 	move := func(date *int64) {
 		if *date != 0 {
 			*date += leap
@@ -36,7 +36,7 @@ func (m Memory) aged(date int64, length time.Duration) Memory {
 	for i := range b.Sizes {
 		move(&b.Sizes[i].Epoch)
 	}
-	m.Most, m.Books = b.closed(date, length)
+	m.Most, m.Books = b.closed(c.Epoch, length)
 	for i := range m.Falls {
 		move(&m.Falls[i].Epoch)
 	}

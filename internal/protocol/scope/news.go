@@ -13,11 +13,13 @@ type News struct {
 	Recalled Memory
 	// Mixed is set if some router may have judged by another side's memory that it is no newcomer.
 	Mixed bool
+	// Leapt is set if mesh time has leapt ahead since some router's last answer.
+	Leapt bool
 }
 
 // Empty reports whether there is nothing to tell.
 func (n News) Empty() bool {
-	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && !n.Mixed
+	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && !n.Mixed && !n.Leapt
 }
 
 // With returns what two know together, whatever their order. Leaves beyond MostMoves are not taken off.
@@ -28,7 +30,7 @@ func (n News) With(other News) News {
 	if other.Recalled.rank() > n.Recalled.rank() {
 		n.Recalled = other.Recalled
 	}
-	if n.Mixed = n.Mixed || other.Mixed; len(other.Moves) > 0 {
+	if n.Mixed, n.Leapt = n.Mixed || other.Mixed, n.Leapt || other.Leapt; len(other.Moves) > 0 {
 		moves := slices.Concat(n.Moves, other.Moves)
 		slices.SortStableFunc(moves, func(a, b Move) int {
 			return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.From, b.From))
