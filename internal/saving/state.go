@@ -9,9 +9,8 @@ import (
 // State is the content of the state file.
 type State struct {
 	protocol.Saved
-	// Mesh is the name of the mesh that the rest is about, and Key the fingerprint of a key that it has used.
+	// Mesh is the name of the mesh that the rest is about.
 	Mesh string `json:"mesh,omitempty"`
-	Key  string `json:"key,omitempty"`
 	// Standing and Counts are what earlier programs held in place of Memory. They are read, and never written.
 	Standing *standing `json:"standing,omitempty"`
 	Counts   *counts   `json:"memory,omitempty"`
@@ -23,15 +22,17 @@ type State struct {
 	Budget    store.Budget `json:"budget"`
 }
 
-// For is what a router of the named mesh may use of a state file. One that has
-// been moved from another mesh keeps only its budget of writes. Under a key that is new to it, the mesh
-// may be another of the same name, so it forgets the size, which its peers can tell it.
-func (s State) For(mesh string, knowsKey func(fingerprint string) bool) State {
+// Cloned is what a router may use of the state in a disk image. It is not the router that the image was taken from, and has its own flash to wear.
+func (s State) Cloned() State {
+	s.Memory, s.Origin, s.Standing, s.Counts, s.Budget = scope.Memory{}, scope.Origin{}, nil, nil, store.Budget{}
+	return s
+}
+
+// For is what a router of the named mesh may use of a state file. One that has been moved from another mesh keeps only its budget of writes.
+func (s State) For(mesh string) State {
 	switch {
 	case s.Mesh != "" && s.Mesh != mesh:
 		return State{Budget: s.Budget}
-	case s.Key != "" && !knowsKey(s.Key):
-		s.Memory, s.Newcomer = scope.Memory{}, false
 	case s.Counts != nil:
 		s.Memory = s.Counts.memory()
 	case s.Standing != nil:
