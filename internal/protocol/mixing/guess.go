@@ -11,8 +11,11 @@ const (
 	guessedShare = 0.55
 )
 
-// Reach is how many of a router's contacts answered a survey.
-type Reach struct{ Answered, Asked int }
+// Reach is how many of a router's contacts answered a survey. Routers is the fewest that all of its contacts can be.
+type Reach struct{ Answered, Asked, Routers int }
+
+// known counts the routers that this one has heard of, and itself.
+func (r Reach) known() int { return min(r.Asked, r.Routers) + 1 }
 
 // Poor reports whether so few answered that the router may be on a minority.
 func (r Reach) Poor() bool { return r.Asked >= leastSample && r.share() < mostShare }
@@ -21,9 +24,9 @@ func (r Reach) share() float64 { return float64(r.Answered+1) / float64(r.Asked+
 
 // heard is the size of the mesh, as a side that has never been counted can tell it from the routers present. It is 0 unless the side seems to be a minority.
 func (r Reach) heard(present float64) float64 {
-	share, known := r.share(), float64(r.Asked+1)
+	share, sample, known := r.share(), float64(r.Asked+1), float64(r.known())
 	// There is no error if the contacts that answered are the whole side.
-	margin := deviations * math.Sqrt(share*(1-share)/known*max(1-share*known/max(present, 1), 0))
+	margin := deviations * math.Sqrt(share*(1-share)/sample*max(1-share*known/max(present, 1), 0))
 	switch {
 	case r.Poor() && share-margin < 0.5:
 		return max(known, present/min(share+margin, guessedShare))

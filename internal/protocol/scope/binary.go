@@ -189,7 +189,7 @@ func (l *Move) code(c *coder) { l.codeFrom(c, 0) }
 func (l *Move) codeFrom(c *coder, base int64) {
 	l = writable(c, l)
 	leaves := l.Until != 0
-	c.flagged(&l.Tag, &leaves, &l.Unsure, &l.Back)
+	c.flagged(&l.Tag, &leaves, &l.Unsure, &l.Back, &l.Starts)
 	if c.date(&l.From, base); leaves {
 		c.date(&l.Until, l.From)
 	}

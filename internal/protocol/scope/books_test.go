@@ -21,15 +21,15 @@ type member struct {
 	away bool
 }
 
-// answer has one router start, leave or crash, if it is one of the fleet. It returns the least that the recent most may be.
-func (f *fleet) answer(router int, politely bool) (most int) {
+// answer has some routers start, leave or crash, if they are of the fleet. It returns the least that the recent most may be.
+func (f *fleet) answer(politely bool, routers ...int) (most int) {
 	c := Census{Epoch: first + int64(len(f.answers))}
-	if router < len(f.routers) {
+	for _, router := range slices.DeleteFunc(slices.Compact(routers), func(i int) bool { return i >= len(f.routers) }) {
 		switch r := &f.routers[router]; {
 		case r.from == 0:
-			r.from = c.Epoch
+			c.Moves, r.from = append(c.Moves, Move{From: c.Epoch, Starts: true}), c.Epoch
 		case politely:
-			c.Moves, *r = []Move{{Tag: uint32(router + 1), From: r.from, Until: c.Epoch}}, member{away: true}
+			c.Moves, *r = append(c.Moves, Move{Tag: uint32(router + 1), From: r.from, Until: c.Epoch}), member{away: true}
 		default:
 			r.from = 0
 		}
@@ -44,7 +44,7 @@ func (f *fleet) answer(router int, politely bool) (most int) {
 			continue
 		}
 		if c.Count, f.routers[i].away = c.Count+1, false; f.memory.Awaits(uint32(i + 1)) {
-			c.Moves = append(c.Moves, Move{Tag: uint32(i + 1), From: r.from})
+			c.Moves = append(c.Moves, Move{Tag: uint32(i + 1), From: r.from, Back: true})
 		}
 	}
 	for _, old := range f.answers[:max(len(f.answers)-1, 0)] {
@@ -63,10 +63,10 @@ func TestLeavesHideNoShortfallAndCauseNone(t *testing.T) {
 		for i := range 9 {
 			f.routers[i].from = 1
 		}
-		f.answer(len(f.routers), true)
+		f.answer(true)
 		for range 60 {
 			// Four routers stay, so that the count is never none.
-			most := f.answer(4+r.IntN(30), !crashes || r.IntN(4) > 0)
+			most := f.answer(!crashes || r.IntN(4) > 0, 4+r.IntN(40), 4+r.IntN(40))
 			short, label := int(f.memory.Count) < most, f.memory.Label()
 			if short && (!label.Partition || int(label.UsualCount) < most) {
 				t.Fatalf("seed %d: %d of at least %d say %+v, by %+v", seed, f.memory.Count, most, label, f.memory.books())
@@ -80,9 +80,8 @@ func TestLeavesHideNoShortfallAndCauseNone(t *testing.T) {
 			}
 		}
 	}
-	t.Logf("the label was required %d times; with no crash it was given needlessly %d times of %d", required, needless, polite)
-	if required < 3000 || needless > polite/50 {
-		t.Fail()
+	if required < 3000 || needless > 0 {
+		t.Errorf("the label was required %d times; with no crash it was given needlessly %d times of %d", required, needless, polite)
 	}
 }
 

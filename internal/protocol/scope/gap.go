@@ -22,3 +22,13 @@ func (m Memory) YieldsTo(other Memory) bool {
 	within := other.Date() < m.Gap.Until && other.rank() > m.Gap.Rank && other.Count > m.Count && !other.Guessed
 	return within && (m.Since >= m.Gap.Until-mostRefused || max(other.Count, other.Usual) > m.Usual)
 }
+
+// ResumedFrom is the date of the last answer before the gap, if that is among the sizes and a router is older than the gap's end. Otherwise it is 0.
+func (m Memory) ResumedFrom(o Origin) (date int64) {
+	for _, k := range m.books().Sizes {
+		if k.To < m.Gap.Until && o.Born < m.Gap.Until-mostRefused {
+			date = max(date, k.From)
+		}
+	}
+	return date
+}

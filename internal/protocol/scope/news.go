@@ -33,12 +33,23 @@ func (n News) With(other News) News {
 	if n.Mixed, n.Leapt = n.Mixed || other.Mixed, n.Leapt || other.Leapt; len(other.Moves) > 0 {
 		moves := slices.Concat(n.Moves, other.Moves)
 		slices.SortStableFunc(moves, func(a, b Move) int {
-			return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.From, b.From))
+			return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.From, b.From))
 		})
 		moves = slices.Compact(moves)
 		n.Moves = moves[:min(len(moves), MostMoves)]
 	}
 	return n
+}
+
+// rank puts returns first and starts last, by the harm of losing one.
+func (l Move) rank() int {
+	switch {
+	case l.Back:
+		return 0
+	case l.Starts:
+		return 2
+	}
+	return 1
 }
 
 // Left counts the routers of a memory's answer that have left politely, in time to be missed in an epoch.

@@ -1,0 +1,12 @@
+package mixing
+
+import "testing"
+
+func TestARouterWithTwoAddressesIsHeardOfOnce(t *testing.T) {
+	if heard := (Reach{Answered: 19, Asked: 23, Routers: 11}).heard(10); heard != 0 {
+		t.Errorf("10 of 12 take themselves for a minority of %v", heard)
+	}
+	if heard := (Reach{Answered: 7, Asked: 23, Routers: 11}).heard(4); heard != 12 {
+		t.Errorf("4 of 12 take the mesh for %v", heard)
+	}
+}
