@@ -215,6 +215,7 @@ func (m *Mixer) freeze(r *rollCall) {
 	m.takeBack()
 	m.noteRound()
 	m.reportDoubts(r)
+	m.reportCircles(r)
 	r.token, m.since = m.token(r.candidate.Rank), m.layout.NewVector()
 	m.become(r, pledging)
 	r.AllowFor(m.fromUnits(r.candidate.Pace))

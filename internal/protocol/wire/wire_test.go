@@ -32,7 +32,7 @@ func examples() []Message {
 		leave   = scope.Move{Tag: 77, From: 59_999_000, Until: 60_000_001, Unsure: true}
 		news    = scope.News{Word: scope.Word{Date: 59_999_999, Count: 9}, Moves: []scope.Move{{Tag: 5, From: 59_999_998}, leave}, Recalled: scope.Memory{Epoch: 59_000_000, Count: 10}, Mixed: true}
 		record  = Record{Name: 0x0102030405060708, Newcomer: true, Late: 2, Entry: []byte("entry")}
-		result  = Result{Memory: memory, Revision: 7, Side: 1<<48 - 2, Measure: history, After: [2]Tag{0x102}, Bound: [Classes]uint8{16, 17, 64, Unbounded}, Forgave: true, Candidate: []byte("totals")}
+		result  = Result{Memory: memory, Revision: 7, Side: 1<<48 - 2, Circle: 5, Measure: history, After: [2]Tag{0x102}, Bound: [Classes]uint8{16, 17, 64, Unbounded}, Forgave: true, Candidate: []byte("totals")}
 		head    = Head{Epoch: 0x8700, Basis: 0xb1b2b3b5, Winners: [2]uint16{6, 10}, Attempt: 2}
 		sealing = Sealing{head, 0xc1c2c3c5}
 		about   = About{sealing, 9}
@@ -70,6 +70,7 @@ func examples() []Message {
 		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Strain: 20, Shaken: 30, Amount: Amount{amount.Rank, amount.Token, amount.Half, 0.5}, Executors: executors, Peers: []Address{v4}, Pace: 99, Council: scope.Council{Memory: memory, Firsthand: true, Vote: scope.Vote{For: news.Recalled, Lead: 300}, News: news}}},
 		&Accept{Swap{Head: head, Sequence: 12, Empty: true}},
 		&Candidate{Head: head, Issued: 2185, ID: sealing.Candidate, Rank: 5, Pace: 99, Depth: 17, Wary: true, Result: result},
+		&Canvass{Head: head, Circle: 5, Leg: ToMixer},
 		&Pledge{Sealing: sealing, In: true, Records: 61, Base: Term{0, 150, 160, Unbounded}, HandIns: Term{140}, Sureties: []Surety{{v4, 0xa1a2a3a5, Term{1: 130}}}},
 		&Consent{Sealing: sealing, Place: 1, Given: true},
 		&Claim{Head: head, Ward: 9, Place: 1},

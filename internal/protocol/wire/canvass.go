@@ -1,0 +1,38 @@
+package wire
+
+// Circle names the mixers that have mixed with each other: it is the low bits of the lowest rank among them, made odd.
+type Circle uint32
+
+// Strays stands for routers whose records may be with no mixer that anyone would miss.
+const Strays Circle = 2
+
+// CircleOf is that of the mixers whose lowest rank is lead.
+func CircleOf(lead uint64) Circle { return Circle(lead) | 1 }
+
+// Leg is how far a Canvass has come.
+type Leg uint8
+
+// A canvass goes from a mixer to the routers that reserved it, over their links, and on to the mixers of those and their executors.
+const (
+	ToRouter Leg = iota
+	ToLink
+	ToMixer
+	ToExecutor
+)
+
+// Canvass says that the mixing of a circle has converged.
+type Canvass struct {
+	Head
+	Circle Circle
+	Leg    Leg
+}
+
+func (m *Canvass) code(c *codec) {
+	m.Head.code(c)
+	fixed(c, &m.Circle, 4)
+	fixed(c, &m.Leg, 1)
+	c.require(m.Leg <= ToExecutor)
+}
+
+// On is the canvass for another leg.
+func (m *Canvass) On(leg Leg) *Canvass { return &Canvass{m.Head, m.Circle, leg} }
