@@ -90,3 +90,33 @@ func TestOnlyASmallMeshPassesNewsOnAndOnlyForTwoSlots(t *testing.T) {
 		}
 	}
 }
+
+// probed counts the datagrams for one address.
+type probed struct {
+	addr  wire.Address
+	count int
+}
+
+func (p *probed) Send(to netip.AddrPort, _ []byte) {
+	if to == p.addr.AddrPort() {
+		p.count++
+	}
+}
+
+func TestASilentSeedIsRetriedForEverButNotFlooded(t *testing.T) {
+	const slots = 1000
+	for size, want := range map[int][2]int{3: {slots - 2, slots + 2}, 40: {slots / 20, slots / 5}, 4_000_000: {1, 2}} {
+		seed := probed{addr: contactAt(7440).Addr}
+		e := env.New(1, time.Minute, &seed, time.Hour)
+		s := New(&e, Side{Size: size, Usual: size}, []wire.Contact{contactAt(1)}, 0)
+		s.SetSeeds([]wire.Address{seed.addr})
+		for range slots {
+			s.BeginSlot(e.Schedule.SlotAt(e.Mesh()))
+			e.Now += e.Schedule.SlotLength()
+			s.Step(false, func() wire.Address { return wire.Address{} })
+		}
+		if seed.count < want[0] || seed.count > want[1] {
+			t.Errorf("one of %d routers sent it %d probes in %d slots, want %v", size, seed.count, slots, want)
+		}
+	}
+}
