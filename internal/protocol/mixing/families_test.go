@@ -21,6 +21,8 @@ var (
 	twoLag      = afterCopy.drop(ward, executor2|executor3, only(wire.KindCopy), long)
 	wardsCall   = at(ward, wire.KindCall)
 	wardReceipt = at(ward, wire.KindReceipt)
+
+	onlyThreeHold = []fault{start.drop(client, ward|executor3, only(wire.KindHandIn), long), neverKept}
 )
 
 // familyCase is a setup that the pass must survive with an answer or a bound, and a blow that takes all who know of the outlier.
@@ -56,6 +58,16 @@ var familyCases = []familyCase{
 		[]fault{twoLag, wardReceipt.kill(ward)}, []fault{at(executor0|executor1, wire.KindStanding).cut(executor0|executor1, 60*hop)}},
 	{"a family crashes, and then the first who were sent the doubt",
 		[]fault{start.kill(family)}, []fault{at(client, wire.KindDoubt).plus(hop / 2).kill(doubters)}},
+	{"a mixer crashes with its partners and the executors that do not lag",
+		[]fault{twoLag}, []fault{wardReceipt.kill(ward | executor0 | executor1 | partners)}},
+	{"the only three who have a record are cut off before the roll call",
+		onlyThreeHold, []fault{at(executor2, wire.KindReceipt).plus(3*hop).cut(executors&^executor3, long)}},
+	{"they are cut off in the roll call",
+		onlyThreeHold, []fault{wardsCall.cut(executors&^executor3, long)}},
+	{"a family crashes, and then all who were sent the doubt",
+		[]fault{start.kill(family)}, []fault{at(client, wire.KindDoubt).plus(4 * hop).kill(holders)}},
+	{"a family crashes, and the relayed doubts are held up",
+		[]fault{start.kill(family)}, []fault{{At: start, Do: delay, Who: anyone &^ client, To: anyone, Kinds: only(wire.KindDoubt), For: long, Hold: 6 * time.Second}}},
 	{"a family is an island with its routers", nil, island(start)},
 	{"it becomes one after the first copy", nil, island(start.plus(115 * time.Millisecond))},
 }

@@ -216,6 +216,7 @@ func (m *Mixer) freeze(r *rollCall) {
 	m.noteRound()
 	m.reportDoubts(r)
 	m.reportCircles(r)
+	m.tellLacking()
 	r.token, m.since = m.token(r.candidate.Rank), m.layout.NewVector()
 	m.become(r, pledging)
 	r.AllowFor(m.fromUnits(r.candidate.Pace))

@@ -63,6 +63,7 @@ func examples() []Message {
 		&HandIn{Epoch: 0x8700, Query: true},
 		&Invitation{Epoch: 0x8700, Ask: true},
 		&Receipt{Epoch: 0x8700, Refused: true, Basis: head.Basis},
+		&Receipt{Epoch: 0x8700, Held: true, Lagging: 0b1100},
 		&Doubt{Epoch: 0x8700, Relayed: true, Revision: 7, Record: record},
 		&Copy{Head: head, Ward: 9, From: 300, Records: []Record{record}, Estates: []Estate{{8, executors}}},
 		&Copied{Head: head, Ward: 9, Place: 1, Count: 301, Estates: 1, Consent: true},

@@ -1,0 +1,84 @@
+package handin
+
+import (
+	"cmp"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/env"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// However a hand-in has gone, it ends in a receipt, a verdict or a doubt, unless the router knows itself to be in a blur.
+
+const (
+	// A router that has neither after the lastWordTime-th part of an epoch gives lastWordRounds of doubts, the lastWordGap-th part apart.
+	lastWordTime, lastWordRounds, lastWordGap = 15, 3, 120
+	// It gives mostReplies more to links whose mixers turn out to be alive.
+	mostReplies = 3
+)
+
+type lastWord struct {
+	// kept is set by the receipt of the mixer or its heir, and lacked while only executors have the record and the mixer says so.
+	kept, lacked bool
+	// lagging has a bit for each executor that is still to be sent the record, because the mixer's copies have not reached it.
+	lagging            uint8
+	lastWords, replies uint8
+	lastWordAt         time.Duration
+}
+
+// unsettled reports whether the record may be neither counted nor judged. A mixer without executors has nobody to hear from.
+func (c *Client) unsettled(e *env.Env) bool {
+	sole := c.Mixer.ID == e.ID && len(c.executors) == 0
+	return c.record != nil && (c.basis != 0 || c.Silent) && !sole && !c.Refused && (!c.held || !c.answered || c.lacked)
+}
+
+// unheard reports whether the router has gone without a packet for E/30 of the pass.
+func (c *Client) unheard(p Parts) bool {
+	return c.dark || p.Env.Now-p.Sampler.HeardAt > p.Env.Schedule.Part(30)
+}
+
+func (c *Client) sayLastWord(p Parts) {
+	e, s := p.Env, p.Env.Schedule
+	if !c.unsettled(e) || c.lastWords == lastWordRounds || e.Mesh() >= s.Closing(c.epoch) {
+		return
+	}
+	due := c.lacked || e.Reached(s.PassStart(c.epoch).Add(s.Part(lastWordTime)))
+	if !due || !e.Every(&c.lastWordAt, s.Part(lastWordGap)) {
+		return
+	}
+	c.lastWords++
+	for range 2 {
+		c.giveLastWord(p, cmp.Or(p.Presence.RandomLink(), p.Sampler.Random()))
+	}
+}
+
+// OnCanvass gives the doubt to a link whose mixer has come as far as a candidate. Those that had it may have failed since.
+func (c *Client) OnCanvass(p Parts, link wire.Address) {
+	if c.unsettled(p.Env) && (c.failed || c.lastWords > 0) && c.replies < mostReplies {
+		c.replies++
+		c.giveLastWord(p, link)
+	}
+}
+
+// giveLastWord takes silence for a blur only in a calm pass, as a mixer does. Otherwise its peers may have crashed.
+func (c *Client) giveLastWord(p Parts, to wire.Address) {
+	if !to.Valid() || c.poor(p) {
+		return
+	}
+	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Silent: c.basis == 0 || c.unheard(p), Revision: c.revision, Record: *c.record}
+	if sendDoubt(p.Env, to, &m, c.Copies(&m)); !m.Silent {
+		c.doubters, c.failed, c.done = append(c.doubters, to), true, c.lacked
+	}
+}
+
+// fillIn sends the record to the executors that lag, so that any two of the five have it between them.
+func (c *Client) fillIn(p Parts) {
+	for place, addr := range c.executors {
+		if c.lagging>>place&1 != 0 {
+			m := c.message(p)
+			m.Ward = c.Mixer.ID
+			c.sendRecord(p.Env, addr, &m)
+		}
+	}
+	c.lagging = 0
+}
