@@ -7,6 +7,8 @@ const (
 	deviations, mostShare = 3, 0.6
 	// Fewer contacts than leastSample are no sample, but all routers that can be dialed.
 	leastSample = 24
+	// Under manyRouters may be all that there are, so their number is not scaled up.
+	manyRouters = 120
 	// A minority takes itself for at most guessedShare of the mesh.
 	guessedShare = 0.55
 )
@@ -28,6 +30,8 @@ func (r Reach) heard(present float64) float64 {
 	// There is no error if the contacts that answered are the whole side.
 	margin := deviations * math.Sqrt(share*(1-share)/sample*max(1-share*known/max(present, 1), 0))
 	switch {
+	case r.Poor() && share-margin < 0.5 && r.Routers < manyRouters:
+		return known
 	case r.Poor() && share-margin < 0.5:
 		return max(known, present/min(share+margin, guessedShare))
 	case r.Answered < r.Asked && 2*present < known:

@@ -10,3 +10,9 @@ func TestARouterWithTwoAddressesIsHeardOfOnce(t *testing.T) {
 		t.Errorf("4 of 12 take the mesh for %v", heard)
 	}
 }
+
+func TestFewContactsAreNotScaledUp(t *testing.T) {
+	if heard := (Reach{Answered: 4, Asked: 56, Routers: 39}).heard(40); heard > 40 {
+		t.Errorf("40 routers, most behind NAT, take the mesh for %v", heard)
+	}
+}

@@ -1,8 +1,20 @@
 package sampling
 
-// Routers is the fewest that the contacts can be. A router with IPv4 and IPv6 is two contacts, and this one's other address may be among them.
+import "slices"
+
+// Routers is the fewest that the contacts can be. One router may show several ports, as behind NAT,
+// and may have both IPv4 and IPv6. This one's other address may then be among them too.
 func (s *Sampler) Routers() int {
-	wide := s.contacts.count(func(k contact) bool { return k.state&isWide != 0 })
-	narrow := len(s.contacts.all) - wide
+	var narrow, wide int
+	var seen [][16]byte
+	for i := range s.contacts.all {
+		switch a := s.contacts.address(i); {
+		case slices.Contains(seen, a.IP):
+		case a.Is4():
+			seen, narrow = append(seen, a.IP), narrow+1
+		default:
+			seen, wide = append(seen, a.IP), wide+1
+		}
+	}
 	return max(wide, narrow) - min(wide, narrow, 1)
 }
