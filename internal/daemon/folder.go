@@ -87,6 +87,10 @@ func (d *Daemon) begin(f folder) error {
 		s.Mesh = file.Name
 		return d.store.Save(store.State, s)
 	})
+	if f.state.Mesh != file.Name {
+		d.movedFrom = f.state.Mesh
+	}
+	d.loadHistory()
 
 	d.mu.Lock()
 	defer d.mu.Unlock()

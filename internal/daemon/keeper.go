@@ -24,7 +24,7 @@ func (d *Daemon) keep(ctx context.Context) {
 			d.store.Retry()
 		}
 		d.saveState()
-		d.saveHistory()
+		d.keepHistory()
 		select {
 		case <-ctx.Done():
 			d.store.Retry()
@@ -69,6 +69,7 @@ func (d *Daemon) saveState() {
 	current := saving.StateOf(d.node, d.cfg.Join, now)
 	meshTime := saving.TrustedTime(d.node, now)
 	d.exit(now)
+	current.Month = d.latestMonth()
 	d.saver.Consider(current, now, meshTime)
 }
 

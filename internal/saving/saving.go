@@ -121,6 +121,8 @@ func (s *Saver) urgency(current State) (urgency store.Urgency, due bool) {
 		return store.ForFirstContact, true
 	case countMoved(was.Count, is.Count) && !mayWait(was, is):
 		return store.ForCount, true
+	case current.Month.Outdates(s.onDisk.Month):
+		return store.ForContacts, true
 	default:
 		return store.ForContacts, s.damaged || outdated(s.onDisk.Contacts, current.Contacts, is.Count != 0 && !countMoved(is.Before, is.Count))
 	}

@@ -1,6 +1,7 @@
 package saving
 
 import (
+	"tidepool.example/tidepool/internal/history"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/scope"
 	"tidepool.example/tidepool/internal/store"
@@ -14,12 +15,11 @@ type State struct {
 	// Standing and Counts are what earlier programs held in place of Memory. They are read, and never written.
 	Standing *standing `json:"standing,omitempty"`
 	Counts   *counts   `json:"memory,omitempty"`
-	// Join is the last --join given. Without it, a router that restarted before
-	// any contact answered would take itself for the founder of a mesh.
-	Join []string `json:"join,omitempty"`
-	// Revisions holds signed documents, oldest first.
-	Revisions []string     `json:"revisions,omitempty"`
-	Budget    store.Budget `json:"budget"`
+	// Join, the last --join given, and Revisions, the signed documents, have files of their own. Earlier programs had only these copies.
+	Join      []string       `json:"join,omitempty"`
+	Revisions []string       `json:"revisions,omitempty"`
+	Month     history.Latest `json:"month,omitzero"`
+	Budget    store.Budget   `json:"budget"`
 }
 
 // Cloned is what a router may use of the state in a disk image. It is not the router that the image was taken from, and has its own flash to wear.

@@ -1,0 +1,221 @@
+package durability
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/daemon"
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv/faultydisk"
+)
+
+func (r *router) hasKeys(want ...mesh.Key) {
+	r.t.Helper()
+	status, err := r.Status(r.t.Context())
+	if !slices.EqualFunc(status.Keys, want, func(got tidepool.Key, want mesh.Key) bool { return got.Fingerprint == want.String() }) {
+		r.t.Errorf("the keys are %v (%v), want %v", status.Keys, err, want)
+	}
+}
+
+func TestOfAnEditAndAKeyStepTheLaterStands(t *testing.T) {
+	install, use := tidepool.KeyInstall, tidepool.KeyUse
+	for name, c := range map[string]struct {
+		do   func(testMesh, *router)
+		want []mesh.Key
+	}{
+		"a second replacement": {func(m testMesh, r *router) {
+			r.replaceKey(keyA, keyB)
+			m.putKeys(r.t, keyB)
+			must(r.t, cmp.Or(r.key(install, keyC), r.key(use, keyC)))
+		}, []mesh.Key{keyC, keyB}},
+		"steps after an edit that adds a key": {func(m testMesh, r *router) {
+			m.putKeys(r.t, keyA, keyD)
+			must(r.t, cmp.Or(r.key(install, keyB), r.key(use, keyB)))
+		}, []mesh.Key{keyB, keyA, keyD}},
+		"a step against an edit": {func(m testMesh, r *router) {
+			must(r.t, r.key(install, keyB))
+			m.putKeys(r.t, keyD)
+			must(r.t, r.key(use, keyB))
+		}, []mesh.Key{keyB, keyA}},
+		"an edit after the steps": {func(m testMesh, r *router) {
+			must(r.t, cmp.Or(r.key(install, keyB), r.key(use, keyB)))
+			m.putKeys(r.t, keyA, keyD)
+		}, []mesh.Key{keyA, keyD}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, disk := newMesh(t), emptyDisk(t)
+			r := m.start(t, disk)
+			c.do(m, r)
+			r.kill()
+			m.start(t, disk.AfterPowerCut(t)).hasKeys(c.want...)
+		})
+	}
+}
+
+func TestARevisionFromAPeerAndJoinAreKeptOnASpentBudget(t *testing.T) {
+	t.Parallel()
+	m, disk := newMesh(t), spentDisk(t)
+	hub := m.start(t, emptyDisk(t))
+	r := m.start(t, disk, "--join", hub.Addr)
+	r.awaitAnswer(2, tidepool.ScopeWhole)
+	must(t, errOf(hub.SubmitRevision(t.Context(), m.revision(t, 1, 10))))
+	r.await("wrote the revision", func() bool { return errOf(os.Stat(filepath.Join(disk.AfterPowerCut(t).Dir, "revisions"))) == nil })
+	r.kill()
+	must(t, hub.cmd.Process.Signal(syscall.SIGSTOP))
+	if r = m.start(t, disk.AfterPowerCut(t)); !strings.Contains(r.holdings(), "revision 1") {
+		t.Errorf("after a power cut it has %s", r.holdings())
+	}
+	must(t, hub.cmd.Process.Signal(syscall.SIGCONT))
+	r.awaitAnswer(2, tidepool.ScopeWhole) // on a new address, which only --join leads from
+}
+
+func TestWhatAFullDiskRefusedIsWrittenOnceItHasRoom(t *testing.T) {
+	t.Parallel()
+	m, disk := newMesh(t), emptyDisk(t)
+	hub := m.start(t, emptyDisk(t))
+	disk.Decide(func(c faultydisk.Call) faultydisk.Fate { return when(c.Name == "write", faultydisk.Full) })
+	r := m.start(t, disk, "--join", hub.Addr)
+	r.await("reported the full disk", func() bool { return r.reports("disk_write", store.State) })
+	disk.Decide(nil)
+	r.await("caught up", func() bool { return !r.reports("disk_write", "") })
+	r.kill()
+	m.start(t, disk.AfterPowerCut(t)).awaitAnswer(2, tidepool.ScopeWhole)
+}
+
+func TestARouterIsCountedWithItsOwnRecordOnceItCanReadIt(t *testing.T) {
+	t.Parallel()
+	m, disk := newMesh(t), emptyDisk(t)
+	m.start(t, disk, "--record", `{"uplink_mbps": 8}`).kill()
+	hub := m.start(t, emptyDisk(t))
+	disk.Decide(func(c faultydisk.Call) faultydisk.Fate { return when(c.File == "record", faultydisk.Fails) })
+	r := m.start(t, disk, "--join", hub.Addr)
+	hub.awaitAnswer(1, tidepool.ScopeWhole)
+	r.takesNoPart()
+	disk.Decide(nil)
+	if mean := r.awaitAnswer(2, tidepool.ScopeWhole).Fields["uplink_mbps"].Mean; mean == nil || mean.Low > 8 || mean.High < 8 {
+		t.Errorf("the mean is %v", mean)
+	}
+}
+
+func TestAcceptedLossesOutlastAPowerCut(t *testing.T) {
+	t.Parallel()
+	m, disk := newMesh(t), emptyDisk(t)
+	hub := m.start(t, emptyDisk(t))
+	r, lost := m.start(t, disk, "--join", hub.Addr), m.start(t, emptyDisk(t), "--join", hub.Addr)
+	first := r.awaitAnswer(3, tidepool.ScopeWhole)
+	r.await("had three for an epoch", func() bool { return r.awaitAnswer(3, tidepool.ScopeWhole).Epoch.ID >= first.Epoch.ID+2 })
+	lost.kill()
+	r.awaitAnswer(2, tidepool.ScopePartition)
+	must(t, r.AcceptLosses(t.Context()))
+	r.kill()
+	m.start(t, disk.AfterPowerCut(t)).awaitAnswer(2, tidepool.ScopeWhole)
+}
+
+// The commands are those of docs/operations.md.
+func TestABackupBringsBackWhatWasConfirmedAndNoRetiredKey(t *testing.T) {
+	m, backup := newMesh(t), filepath.Join(t.TempDir(), "backup")
+	disk, confirmed := m.usedDisk(t)
+	shell := func(script string) {
+		t.Helper()
+		cmd := exec.Command("sh", "-c", script)
+		cmd.Env = append(cmd.Environ(), "DIR="+disk.Dir, "BACKUP="+backup)
+		must(t, cmd.Run())
+	}
+	const restore = `mkdir -p -m 700 "$DIR" && cp -p "$BACKUP"/* "$DIR" && sync`
+	shell(`mkdir -m 700 "$BACKUP" && cp -p "$DIR"/* "$BACKUP"`)
+	r := m.start(t, disk)
+	must(t, errOf(r.PutRecord(t.Context(), []byte(`{}`))))
+	r.stop(syscall.SIGTERM)
+	shell(restore)
+	if r = m.start(t, disk); r.holdings() != confirmed {
+		t.Errorf("got %s, want %s", r.holdings(), confirmed)
+	}
+	r.replaceKey(keyB, keyC)
+	m.putKeys(t, keyC)
+	r.stop(syscall.SIGTERM)
+	shell(restore)
+	m.start(t, disk).hasKeys(keyC)
+}
+
+func TestAHungDiskIsReportedAndHoldsUpNeitherARefusalNorAStop(t *testing.T) {
+	t.Parallel()
+	disk := emptyDisk(t)
+	r := newMesh(t).start(t, disk)
+	disk.Decide(func(c faultydisk.Call) faultydisk.Fate { return when(c.Name == "sync", faultydisk.Hangs) })
+	outcomes := make(chan error, 2)
+	for range cap(outcomes) {
+		go func() { outcomes <- errOf(r.PutRecord(t.Context(), []byte(`{}`))) }()
+	}
+	r.await("reported the write, and refused the other", func() bool { return r.reports("disk_write", store.Record) && len(outcomes) > 0 })
+	if err := <-outcomes; err == nil || !strings.Contains(err.Error(), "waiting") {
+		t.Errorf("the second write gave %v", err)
+	}
+	r.stop(syscall.SIGTERM)
+}
+
+func TestAStalledLogHoldsUpNothing(t *testing.T) {
+	t.Parallel()
+	reader, writer, err := os.Pipe()
+	must(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	size, err := unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)
+	must(t, cmp.Or(err, errOf(writer.Write(make([]byte, size)))))
+	disk := emptyDisk(t)
+	r := newMesh(t).plan(t, disk)
+	r.cmd.Stderr = writer
+	must(t, r.start().key(tidepool.KeyInstall, keyB))
+	r.await("saved its count", func() bool { return errOf(os.Stat(filepath.Join(disk.Dir, "state"))) == nil })
+	r.stop(syscall.SIGTERM)
+}
+
+func TestAHangupIsAPoliteStop(t *testing.T) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // or under nohup the router would inherit that
+	defer signal.Reset(syscall.SIGHUP)
+	newMesh(t).start(t, emptyDisk(t)).stop(syscall.SIGHUP)
+}
+
+func TestAPointSinceTheDailyWriteOutlastsAPowerCut(t *testing.T) {
+	t.Parallel()
+	m, disk, clock := newMesh(t), emptyDisk(t), filepath.Join(t.TempDir(), "clock")
+	const step = 6 * time.Hour
+	intoStep := time.Since(time.Now().Truncate(step))
+	enterStep := func(i int) {
+		must(t, renameio.WriteFile(clock, fmt.Append(nil, time.Duration(i)*step+time.Hour-intoStep), 0o600))
+	}
+	start := func(disk *faultydisk.Disk) *router {
+		r := m.plan(t, disk)
+		r.cmd.Env = append(r.cmd.Environ(), daemon.ClockFaultVariable+"="+clock)
+		return r.start()
+	}
+	points := func(r *router) int {
+		month, err := r.History(t.Context(), tidepool.HistoryQuery{Period: tidepool.Month})
+		must(t, err)
+		return len(month.Points)
+	}
+	enterStep(0)
+	r := start(disk)
+	for i := range 3 { // the daily write comes with the second
+		enterStep(i)
+		r.await(fmt.Sprint("had point ", i), func() bool { return points(r) == i+1 })
+	}
+	time.Sleep(epoch / 2) // twice the keeper's period
+	r.kill()
+	if got := points(start(disk.AfterPowerCut(t))); got != 3 {
+		t.Errorf("the month has %d of 3 points", got)
+	}
+}

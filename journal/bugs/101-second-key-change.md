@@ -1,0 +1,22 @@
+# 101: a restart during a second key change dropped the confirmed key
+
+Status: fixed.
+
+**Found by** a model testing the operator's tools. After one replacement by the guide, a router that restarted between `use` and `retire` of the next came back on the previous key, and was cut off.
+
+**Cause.** A mesh file whose keys differed from those at the last start counted as the later word. The guide's fourth step edits that file and restarts nothing, so the edit lay in wait until after later steps.
+
+**Fix.** Two rules, since the node cannot always see the file.
+
+- A key step reads the mesh file again, and saves what a restart followed by that step would give. The running node takes only the step. The order is then exact.
+- The Debian service gets a copy of the file at its start, and so sees no edit. There an edit that only follows the steps takes none back: its key is in use, or has been since the file's earlier key was retired. Any other edit wins, as before.
+
+The list of retired keys also lost its oldest entry after 32, in silence. It now has no limit.
+
+**Test.** `TestOfAnEditAndAKeyStepTheLaterStands` in `internal/daemon/durability`; `TestAnEditThatOnlyFollowsTheStepsTakesNoneBack` and `TestAKeyStaysRetiredHoweverManyFollow` in `internal/envelope`.
+
+**On the way.** Reading the file again looked sufficient until the service's unit was read. The file's date is no help on a router that boots in 1970. "An edit that names only known keys is old" would have broken replacing a key by mesh files alone.
+
+**What remains.** Under the Debian service, an edit that brings a key of its own and is followed by steps without a restart still wins at the next start. The guide's steps never do that.
+
+**Cost.** One read of the mesh file for each step.
