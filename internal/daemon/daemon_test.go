@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -166,7 +167,7 @@ func TestTheDiskHoldsEachConfirmedRecordWithItsDates(t *testing.T) {
 		{`{"loss": 0.25}`, true},
 		{`{"fresh": 1}`, true},
 		{`{"fresh": 1}`, true},
-		{`{"region": null}`, false},
+		{`{"region": null}`, true}, // the ages have grown
 		{`{"loss": null}`, true},
 	} {
 		time.Sleep(2 * time.Millisecond) // dates are in milliseconds
@@ -179,8 +180,15 @@ func TestTheDiskHoldsEachConfirmedRecordWithItsDates(t *testing.T) {
 		if after, _ := os.Stat(path); after == nil || os.SameFile(before, after) == step.writes {
 			t.Errorf("%s: want a write to be %v", step.object, step.writes)
 		}
-		if stored, _ := store.Load[mesh.StoredRecord](d.store, store.Record); !confirmed.Equal(mesh.Record(stored)) {
+		stored, _ := store.Load[mesh.StoredRecord](d.store, store.Record)
+		onDisk, inUse := mesh.Record(stored), d.Record()
+		if !maps.Equal(maps.Collect(onDisk.All()), maps.Collect(confirmed.All())) {
 			t.Errorf("%s: confirmed %+v, and the disk has %+v", step.object, confirmed, stored)
+		}
+		for name := range confirmed.All() {
+			if onDisk.SetAt(name).Sub(inUse.SetAt(name)).Abs() > time.Millisecond {
+				t.Errorf("%s: %s was set at %v, and the disk says %v", step.object, name, inUse.SetAt(name), onDisk.SetAt(name))
+			}
 		}
 	}
 }
