@@ -1,0 +1,15 @@
+# 166: a replaced hub ran a second mesh without end
+
+Status: fixed.
+
+**Found by** a model testing the operator's tools. A contact's name was pointed at a new hub, which was switched on ten epochs later. Eleven routers served `11 whole`, and three `3 whole`.
+
+**Cause.** A router that had joined probed a new seed once. A seed becomes a contact only by answering, and only contacts were recalled.
+
+**Fix.** A side probes each seed that is not in a router's table four times a slot, shared out by its size. That also covers a hub which answered once, left the tables of a large mesh, and was wiped.
+
+**Not chosen.** Each router retrying by itself would send a dead hub's address a million probes a second in the full mesh.
+
+**Test.** `TestASilentSeedIsRetriedForEverButNotFlooded`. In the finder's script all 14 are counted within six seconds.
+
+**Cost.** A hub answers four more probes a slot.
