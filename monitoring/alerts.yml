@@ -59,13 +59,14 @@ groups:
             They are down, or cut off from the largest side that Prometheus scrapes.
 
       # A refusal leaves a gap in the series, which must not end the alert in the middle of a cut.
-      # A node that has stopped answering scrapes, or has no link, has an alert of its own.
+      # A node that has stopped answering scrapes, has no link or last counted only itself has an alert of its own.
       - alert: TidepoolPartition
         expr: |
           last_over_time(tidepool_answer_partition[1d]) == 1
           and on (job, instance) last_over_time(tidepool_converged[10m])
           unless on (job, instance) last_over_time(tidepool_alone[10m]) == 1
           unless on (job, instance) last_over_time(tidepool_links[10m]) == 0
+          unless on (job, instance) last_over_time(tidepool_nodes{bound="high"}[1d]) < 2
         labels:
           severity: warning
         annotations:

@@ -146,3 +146,13 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{alertname="TidepoolNodeAlone"}', value: 1}]
+
+  - name: a lone node that comes back is no partition while it waits for an answer
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_converged{instance="a",mesh="m"}', values: 1x4 0x5}
+      - {series: 'tidepool_alone{instance="a",mesh="m"}', values: 1x4 0x5}
+      - {series: 'tidepool_nodes{instance="a",mesh="m",bound="high"}', values: 1x4 stale}
+      - {series: 'tidepool_answer_partition{instance="a",mesh="m"}', values: 1x4 stale}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 6m, exp_samples: []}

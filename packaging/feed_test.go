@@ -131,6 +131,7 @@ func TestFeederReadsReports(t *testing.T) {
 	}{
 		"iputils":         {"ping", "200 packets transmitted, 150 received, +2 errors, 25% packet loss, time 9ms", 0, 0.25},
 		"busybox":         {"ping", "200 packets transmitted, 199 packets received, 0% packet loss", 0, 0.005},
+		"redirected":      {"ping", "From 192.0.2.1 icmp_seq=200 Redirect Host\n200 packets transmitted, 199 received, +1 errors", 0, 0.0},
 		"no reply":        {"ping", "200 packets transmitted, 0 received, 100% packet loss, time 9ms", 1, nil},
 		"no summary":      {"ping", "ping: bad address", 1, nil},
 		"what arrived":    {"iperf3", fmt.Sprintf(upload, "18500"), 0, 18.5},

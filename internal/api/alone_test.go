@@ -84,3 +84,16 @@ func TestNobodyIsRankedAgainstThemselvesAndNoSideSpeaksForTheMesh(t *testing.T) 
 	node.serve(node.side(firstEpoch+2, fourLines[3:], 9, firstEpoch+1))
 	ranks().lacks(t, `"ranks"`)
 }
+
+func TestAPastAnswerStaysAloneWhenAPeerJoins(t *testing.T) {
+	node, client := servingFourLines(t)
+	node.change(func() { node.adjust = func(s *tidepool.Status) { s.Links = nil } })
+	for e := range protocol.EpochID(3) {
+		node.serve(node.result(firstEpoch+e, fourLines[:1], nil))
+		must(client.Stats(t.Context()))
+		node.change(func() { node.adjust = nil })
+	}
+	if scope := must(client.StatsFor(t.Context(), int64(firstEpoch))).Scope; !scope.Alone {
+		t.Errorf("the scope has become %+v", scope)
+	}
+}

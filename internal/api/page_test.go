@@ -317,3 +317,12 @@ func TestPageStatesOnlyTheTimesThatTheRouterSawAndTellsFieldsApart(t *testing.T)
 	}
 	node.openPage(t).Shows("west: all 6 routers missing at worst", "until some time between", "5 of them only from", "own min", "own max")
 }
+
+func TestPageRoundsNoEdgeOfABin(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.file = must(mesh.Parse(append(node.file.Text(), "\n[fields.up]\ntype = 'number'\nmin = 0\nmax = 1\nhistogram = [0.99999]\n"...)))
+	node.record = mesh.NewRecord(map[string]mesh.Value{"up": mesh.Number(0.999991)})
+	node.serve(node.result(firstEpoch, slices.Repeat([]mesh.Record{node.record}, 3), nil))
+	node.openPage(t).Shows("has 99.999% or more")
+}

@@ -87,6 +87,21 @@ type answerCache struct {
 
 	mu     sync.Mutex
 	recent [2]*rendered // most recent first
+	// unlinked outlasts the 32 epochs that a node keeps, so that an answer reads the same each time.
+	unlinked [64]struct {
+		epoch protocol.EpochID
+		was   bool
+	}
+}
+
+// wasUnlinked reports whether the router had no link when an epoch was first asked for.
+// A mesh of one is labeled whole, and only the router knows whether others are about to be counted.
+func (c *answerCache) wasUnlinked(epoch protocol.EpochID) bool {
+	entry := &c.unlinked[uint64(epoch)%uint64(len(c.unlinked))]
+	if entry.epoch != epoch {
+		entry.epoch, entry.was = epoch, len(c.node.Status().Links) == 0
+	}
+	return entry.was
 }
 
 func (c *answerCache) get(result *protocol.Result) (*rendered, error) {
@@ -99,8 +114,7 @@ func (c *answerCache) get(result *protocol.Result) (*rendered, error) {
 		}
 	}
 	answer := AnswerOf(result, c.epoch)
-	// A mesh of one is labeled whole, and only the router knows whether others are about to be counted.
-	if answer.Count.AtMostOne() && len(c.node.Status().Links) == 0 {
+	if answer.Count.AtMostOne() && c.wasUnlinked(result.Epoch) {
 		answer.Scope.Alone = true
 	}
 	out, err := jsonReply(http.StatusOK, answer)

@@ -23,7 +23,7 @@ func describeHeading(h tidepool.Heading) string {
 // report is an answer with what a member needs to read it.
 type report struct {
 	answer *tidepool.Answer
-	// questions only lend units, since the answer may be from before the revision in force.
+	// questions only lend units, and may be empty.
 	questions *mesh.Questions
 	ranks     tidepool.Ranks
 	losses    tidepool.Losses

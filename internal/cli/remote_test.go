@@ -23,7 +23,13 @@ func (cannedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var reply any = struct{}{}
 	switch r.URL.Path {
 	case "/v1/questions":
-		reply = tidepool.Questions{Text: "fields.x.type = 'number'"}
+		reply = tidepool.Questions{Text: "fields.x.type = 'number'\nfields.x.unit = 'ms'", Revision: 1}
+	case "/v1/stats":
+		answer := tidepool.Answer{Figures: tidepool.Figures{Fields: map[string]tidepool.FieldFigures{"x": {}}}}
+		if !r.URL.Query().Has("epoch") {
+			answer.Revision = 1
+		}
+		reply = answer
 	case "/v1/status":
 		reply = tidepool.Status{Joined: true, Keys: []tidepool.Key{{InUse: true}}}
 	case "/v1/record":
@@ -49,6 +55,16 @@ func TestClassifyRoundsOutwardAndSkipsExpiredValues(t *testing.T) {
 		if !strings.Contains(out, want) {
 			t.Errorf("no %s in\n%s", want, out)
 		}
+	}
+}
+
+func TestAnAnswerTakesNoUnitsFromAnotherRevision(t *testing.T) {
+	node := httptest.NewServer(cannedNode{})
+	defer node.Close()
+	newest, _ := runCommand(t, "stats", "--http", node.URL)
+	older, _ := runCommand(t, "stats", "--epoch", "7", "--http", node.URL)
+	if !strings.Contains(newest, "\nx (ms)\n") || !strings.Contains(older, "\nx\n") {
+		t.Errorf("got\n%s\n%s", newest, older)
 	}
 }
 

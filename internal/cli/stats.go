@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/sleep"
 )
 
@@ -64,7 +65,7 @@ func (s *stats) fetch(ctx context.Context) (r *report, err error) {
 	if err != nil || s.json {
 		return r, err
 	}
-	if r.questions, err = questionsOf(ctx, s.client); err != nil {
+	if r.questions, err = s.questionsFor(ctx, r.answer); err != nil {
 		return nil, err
 	}
 	r.ranks, err = s.client.Ranks(ctx, r.answer.Epoch.ID)
@@ -80,6 +81,15 @@ func (s *stats) fetch(ctx context.Context) (r *report, err error) {
 	status, err := s.client.Status(ctx)
 	r.notes = notesOn(status)
 	return r, err
+}
+
+// questionsFor returns none for an answer to other questions than those in force, whose units may have changed.
+func (s *stats) questionsFor(ctx context.Context, answer *tidepool.Answer) (*mesh.Questions, error) {
+	inForce, err := s.client.Questions(ctx)
+	if err != nil || inForce.Revision != answer.Revision {
+		return &mesh.Questions{}, err
+	}
+	return mesh.ParseQuestions([]byte(inForce.Text))
 }
 
 // wait returns the first answer, or if ctx ends first, the last thing that stood in its way.

@@ -94,7 +94,7 @@ func (h *History) Trend(now time.Time, q tidepool.HistoryQuery) (tidepool.Trend,
 	}
 	trend := tidepool.Trend{StepSeconds: s.step.Seconds(), Points: []tidepool.Point{}}
 	for _, p := range s.within(now) {
-		trend.Points = append(trend.Points, p.public(h.columns, h.measures, q))
+		trend.Points = append(trend.Points, p.public(h.columns, slices.Concat(h.measures, h.unasked.measures), q))
 	}
 	trend.Cuts = h.cuts.public(func(c tidepool.Cut) bool { return c.Until.After(now.Add(-s.period)) && !c.Since.After(now) })
 	return trend, nil

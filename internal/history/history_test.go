@@ -298,3 +298,20 @@ func TestTwoOutagesInOneStepBothShow(t *testing.T) {
 		t.Errorf("got %+v", points)
 	}
 }
+
+func TestANinthFieldLeavesEarlierSumsAlone(t *testing.T) {
+	f := newFeed(t, time.Minute, 2)
+	f.run(time.Minute, 6, 8)
+	want, text := f.trend(tidepool.Hour).Points[0], f.questions.Text()
+	for i := range maxMeans {
+		text += fmt.Sprintf("[fields.a%d]\ntype = 'number'\n", i)
+	}
+	var err error
+	if f.questions, err = mesh.ParseQuestions([]byte(text)); err != nil {
+		t.Fatal(err)
+	}
+	f.run(time.Minute, 6, 8)
+	if got := f.trend(tidepool.Hour).Points[0]; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}

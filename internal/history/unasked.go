@@ -3,7 +3,7 @@ package history
 import "slices"
 
 // unasked lists the counts and figures that earlier points have and the present questions lack. They are
-// kept but not served, since the questions may come back: after a wrong clock, or a revision made in error.
+// kept since the questions may come back: after a wrong clock, or a revision made in error. Meanwhile the counts are not served.
 type unasked struct {
 	columns  []column
 	measures []measure

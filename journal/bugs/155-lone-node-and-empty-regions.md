@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** Both alerts also go by the node's links. The metrics give 0 for each value of a category that nobody has.
 
-**Test.** The last case of `monitoring/alerts_test.yml`, and `TestACategoryThatNobodyHasCountsZeros` in `internal/api`.
+**Test.** A case of `monitoring/alerts_test.yml`, and `TestACategoryThatNobodyHasCountsZeros` in `internal/api`.
 
 **On the way.** Setting the status's `alone` before a node has joined would have replaced the page's more useful "Not joined yet".
 

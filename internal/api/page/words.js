@@ -29,10 +29,13 @@ export function range(n, digits = 4) {
   return low === high ? low : `${low}${n.low < 0 || low.length + high.length > 18 ? " to " : "–"}${high}`;
 }
 
+// edge shows the edge of a bin with all its digits.
+const edge = (x) => format(x, 15);
+
 // binRange is range for a span of bins, of which the outer two are open.
 export function binRange(span, edges = []) {
-  if (span.low >= edges.at(-1)) return `${format(span.low)} or more`;
-  return span.high <= edges[0] && span.low < 0 ? `under ${format(span.high)}` : range(span);
+  if (span.low >= edges.at(-1)) return `${edge(span.low)} or more`;
+  return span.high <= edges[0] && span.low < 0 ? `under ${edge(span.high)}` : range(span);
 }
 
 // count shows a number of routers as the range that holds it, which is one number when it is exact.
@@ -83,9 +86,9 @@ export function bound(n) {
 }
 
 export function binName(edges, bin, unit) {
-  if (bin === 0) return `Under ${withUnit(format(edges[0]), unit)}`;
-  if (bin === edges.length) return `${withUnit(format(edges[bin - 1]), unit)} or more`;
-  return `${format(edges[bin - 1])} to under ${withUnit(format(edges[bin]), unit)}`;
+  if (bin === 0) return `Under ${withUnit(edge(edges[0]), unit)}`;
+  if (bin === edges.length) return `${withUnit(edge(edges[bin - 1]), unit)} or more`;
+  return `${edge(edges[bin - 1])} to under ${withUnit(edge(edges[bin]), unit)}`;
 }
 
 // wait rounds up, so that the time it gives is not missed.

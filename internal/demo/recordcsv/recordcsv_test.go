@@ -190,6 +190,8 @@ func TestTablesWithoutAModel(t *testing.T) {
 		"x\n-1.5\n2\n":                         `[{"x":-1.5},{"x":2}]`,
 		"re\u0301gion\nZürich\nZu\u0308rich\n": `[{"région":"Zürich"},{"région":"Zürich"}]`,
 		"outage,x\ntotal,1\ntotal,1\n":         `[{"outage":"total","x":1},{"outage":"total","x":1}]`,
+		"x\nNA\n-\n10\n":                       `[{},{},{"x":10}]`,
+		"a, s;b, s\n18,5;12,5\n":               `[{"a_s":18.5,"b_s":12.5}]`,
 		"Title\nx\n1\n":                        `[{"x":1}]`,
 		"link\n4G\n5G\nNA\n4g\n":               `[{"link":"4G"},{"link":"5G"},{"link":"NA"},{"link":"4G"}]`,
 	} {

@@ -87,25 +87,25 @@ func isJSON(text string) bool {
 }
 
 // findSeparator obeys a spreadsheet's "sep=" line, which it blanks. Otherwise it picks the separator that
-// gives the widest header that the first records fit. The comma comes last, since it may be a decimal mark.
+// gives the widest header that the first records fit. The comma may be a decimal mark, so it yields to one that fits as many rows.
 func findSeparator(text string) (rune, string) {
 	const sampleRows = 50
 	first, _, _ := strings.Cut(text, "\n")
 	if declared, ok := strings.CutPrefix(strings.ToLower(strings.Trim(first, `"`)), "sep="); ok && len(declared) == 1 {
 		return rune(declared[0]), text[len(first):]
 	}
-	best, bestScore := ',', 0
+	best, bestFits, bestScore := ',', 0, 0
 	for _, separator := range "\t;|," {
 		rows, _ := readRows(text, separator, sampleRows) // the full read reports any error
 		rows = fromHeader(rows)
-		score := 0
+		fits, score := 0, 0
 		for _, r := range rows {
 			if rows[0].filled() > 1 && checkShape(r, rows[0]) == nil {
-				score += rows[0].filled()
+				fits, score = fits+1, score+rows[0].filled()
 			}
 		}
-		if score > bestScore {
-			best, bestScore = separator, score
+		if score > bestScore && (separator != ',' || fits > bestFits) {
+			best, bestFits, bestScore = separator, fits, score
 		}
 	}
 	return best, text
@@ -167,6 +167,9 @@ func findHeader(rows []row) int {
 	}
 	if number := slices.IndexFunc(top, func(r row) bool { return looksNumeric(r.cells[0]) }); width == 1 && number > 0 {
 		if !slices.ContainsFunc(top[number:], func(r row) bool { return r.filled() > 1 || !looksNumeric(r.cells[0]) }) {
+			for number > 1 && isBlank(top[number-1].cells[0]) {
+				number--
+			}
 			return number - 1
 		}
 	}

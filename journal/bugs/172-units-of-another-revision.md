@@ -1,0 +1,15 @@
+# 172: an older answer was printed in a new revision's units
+
+Status: fixed.
+
+**Found by** a second model testing the clients. After loss had changed from per cent to a fraction, `stats --epoch` gave a median of 20 to 50% for 0.3%.
+
+**Cause.** Units came from the questions in force.
+
+**Fix.** The command and the page use no units for an answer of another revision. `classify`, which failed for a moment in the same way, was mended with bug 149.
+
+**Test.** `TestAnAnswerTakesNoUnitsFromAnotherRevision` in `internal/cli`.
+
+**On the way.** History points name no revision, so a chart across a change of unit still has one axis. A new unit is better given a new field.
+
+**Cost.** Nothing measurable.
