@@ -78,9 +78,10 @@ func (d *Daemon) begin(f folder) error {
 	if err != nil {
 		return err
 	}
-	if d.cfg.Join = join; len(join) > 0 {
+	if len(join) > 0 || len(d.cfg.Join) > 0 {
 		d.store.Keep(store.Join, ofMesh[[]string]{file.Name, join})
 	}
+	d.cfg.Join = join
 	d.keepKeys(f.keys)
 	d.keysAtRestart, d.keptRevisions = keys, f.revisions
 	d.saver = saving.New(state, f.stateFound == store.Damaged, d.clock.now(), func(s saving.State) error {
@@ -121,6 +122,8 @@ func (d *Daemon) begin(f folder) error {
 // joinFrom is the last --join given. Earlier programs kept it only in the state.
 func (d *Daemon) joinFrom(f folder, state saving.State) []string {
 	switch {
+	case slices.Equal(d.cfg.Join, []string{NoJoin}):
+		return nil
 	case len(d.cfg.Join) > 0:
 		return d.cfg.Join
 	case f.join.Mesh == d.cfg.Mesh.Name:

@@ -29,23 +29,38 @@ type Budget struct {
 	// Owed is the time that must pass to pay for the writes made so far.
 	Owed time.Duration `json:"owed"`
 	// Mark is the mesh time up to which the budget has been paid, or zero if none was ever known.
-	// It never goes back, so a clock that jumps to and fro is paid only once.
 	Mark time.Time `json:"mark"`
+	// Left is the same on the clock from which mesh time last leapt back, so that one which jumps to and fro is paid only once.
+	Left time.Time `json:"left,omitzero"`
 }
+
+// Times within sameClock of each other are taken for one clock's. A mark that is less far ahead is just waited for.
+const sameClock = 24 * time.Hour
 
 // Spend returns the budget after one more write, and whether that write is allowed.
 // ran is how long this process has run since b was saved or loaded. meshTime is zero if it is not known.
 func (b Budget) Spend(u Urgency, ran time.Duration, meshTime time.Time) (Budget, bool) {
-	next, earned := Budget{Mark: meshTime}, ran
-	if !b.Mark.IsZero() {
-		// Mesh time also covers earlier runs, which a router that reboots every hour needs.
-		if paidTo := b.Mark.Add(ran); paidTo.After(meshTime) {
-			next.Mark = paidTo
-		}
-		earned = next.Mark.Sub(b.Mark)
-	}
+	next, earned := b.paidTo(ran, meshTime)
 	if next.Owed = max(0, b.Owed-earned) + refill; next.Owed > time.Duration(burst-u)*refill {
 		return b, false
 	}
 	return next, true
+}
+
+// paidTo moves the marks to the present, and returns the time that has passed since they were set.
+func (b Budget) paidTo(ran time.Duration, meshTime time.Time) (next Budget, earned time.Duration) {
+	switch {
+	case b.Mark.IsZero():
+		return Budget{Mark: meshTime}, ran
+	case !meshTime.IsZero() && b.Mark.Sub(meshTime) > sameClock:
+		return Budget{Mark: meshTime, Left: b.Mark.Add(ran)}, ran
+	case !b.Left.IsZero() && b.Left.Sub(meshTime) <= sameClock:
+		b = Budget{Mark: b.Left}
+	}
+	// Mesh time also covers earlier runs, which a router that reboots every hour needs.
+	earned = max(ran, meshTime.Sub(b.Mark))
+	if next.Mark = b.Mark.Add(earned); !b.Left.IsZero() {
+		next.Left = b.Left.Add(earned)
+	}
+	return next, earned
 }

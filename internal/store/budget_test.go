@@ -23,6 +23,9 @@ func TestNoDayHoldsMoreThan22Writes(t *testing.T) {
 			}
 			return someDay.Add(d)
 		}, 120},
+		"crash loop after one write a year ahead": {1, func(i int, d time.Duration) time.Time {
+			return someDay.AddDate(1-min(i, 1), 0, 0).Add(d)
+		}, 120},
 		"crash loop with a clock that swings by years": {1, func(i int, d time.Duration) time.Time {
 			return someDay.AddDate(-10*(i%2), 0, 0).Add(d)
 		}, 100},

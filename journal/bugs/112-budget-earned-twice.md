@@ -10,7 +10,4 @@ Status: fixed.
 
 **Test.** The case "cut off for hours at a time" of `TestNoDayHoldsMoreThan22Writes` in `internal/store`.
 
-**What remains.** After a write under a mesh time far ahead, only uptime pays until the clocks reach that mark. A router that then never runs for two hours stops saving contacts and counts once its budget is spent. Nothing confirmed depends on it.
-Letting the mark go back would pay a swinging clock at every swing.
-
 **Cost.** Nothing beyond the promised limit.
