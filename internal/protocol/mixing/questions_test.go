@@ -206,3 +206,32 @@ func TestAWideRecordGetsOverALossyLine(t *testing.T) {
 	}
 	atLeast(t, 0.8, answered, ids)
 }
+
+// misclocked is a router's host with a wall clock that is out by so much.
+type misclocked struct {
+	*router
+	by time.Duration
+}
+
+func (m misclocked) Wall() (time.Time, bool) {
+	wall, ok := m.router.Wall()
+	return wall.Add(m.by), ok
+}
+
+func TestAWrongClockAtBootMovesNoRevision(t *testing.T) {
+	t.Parallel()
+	inForce, waiting := revised(t, firstEpoch, 1, 300), revised(t, trialEpoch+120, 2, 400)
+	waiting.Number, waiting.Digest = 2, 3
+	w := unstarted(setting{Routers: 3, Latency: 50 * time.Millisecond})
+	for _, each := range w.routers {
+		each.boot(holding(inForce), holding(waiting))
+	}
+	w.finish(t, 0, 3)
+	node := w.routers[0].node
+	for _, by := range []time.Duration{-30 * 24 * time.Hour, 2 * time.Hour, 0} {
+		node = protocol.New(protocol.Config{ID: 1, Epoch: epoch, Revisions: node.Revisions(), Saved: node.Saved()}, misclocked{w.routers[0], by}, w.now)
+		if active := node.Status(w.now).Active; by <= 0 && active != inForce {
+			t.Errorf("a boot with the clock %v out has revision %d in force", by, active.Number)
+		}
+	}
+}
