@@ -246,3 +246,10 @@ The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated 
 | Test | Why it was wrong | Now |
 | --- | --- | --- |
 | "a short pause" in `TestJudge` | It required that a router is counted which slept through one slot. That slot may be the only one to show a long one-way cut, which is bug 143. The promises allow either verdict for a pause | The same history must be out, and a pause before the epoch must still be in |
+
+## The shelf of revisions
+
+| Test | Why it went | What stands for it |
+| --- | --- | --- |
+| `TestAShelfIsBounded` | It required a shelf of the newest six, which is [bug 127](bugs/127-sixth-waiting-revision.md) | `TestAFullShelfKeepsTheRevisionInForceAndOtherSigners`: the same flood, a bound of 24, and the revision in force must stay |
+| `TestShelvesAgreeWhateverTheOrder` | The shelf takes no clock now | `TestShelvesAgreeWhateverTheOrderAndWhoeverIsWithdrawn`: the same property over more epochs, more revisions and two signers |
