@@ -1,0 +1,20 @@
+package swarm
+
+import (
+	"runtime"
+	"testing"
+
+	"tidepool.example/tidepool/internal/lab/sim"
+)
+
+func TestASliceOfTheScenariosWithBadClocks(t *testing.T) {
+	o := options(1000, runtime.GOMAXPROCS(0), sim.NoSabotage)
+	o.FirstSeed, o.MaxNodes = FirstClockSeed, 50
+	summary := run(t, o)
+	if err := summary.Verdict(); err != nil {
+		t.Error(err)
+	}
+	for kind, group := range summary.Failures {
+		t.Errorf("%s; replay: go run ./cmd/tidepool-lab sim swarm:%d\n%s", kind, group.Examples[0].Seed, group.Examples[0].Detail)
+	}
+}
