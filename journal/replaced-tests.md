@@ -253,3 +253,11 @@ The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated 
 | --- | --- | --- |
 | `TestAShelfIsBounded` | It required a shelf of the newest six, which is [bug 127](bugs/127-sixth-waiting-revision.md) | `TestAFullShelfKeepsTheRevisionInForceAndOtherSigners`: the same flood, a bound of 24, and the revision in force must stay |
 | `TestShelvesAgreeWhateverTheOrder` | The shelf takes no clock now | `TestShelvesAgreeWhateverTheOrderAndWhoeverIsWithdrawn`: the same property over more epochs, more revisions and two signers |
+
+## Clocks
+
+| Test | Why it changed | Now |
+| --- | --- | --- |
+| Those in `meshtime_test.go` | `Steer` no longer leaps | A helper steers and then takes the leap that the votes favour. Every expected time is the same. Two tests that drop all votes also empty the ballot |
+| `TestARouterFollowsItsOnlyPeerBackToItsOwnWallClock` | A peer that has outvoted its own clock now says so | Its vote carries that backing of two clocks |
+| `TestUnknownTimesAgeOnceStamped`, `FuzzRecord` | `Stamped` is gone | The same with `Dated` |

@@ -2,8 +2,11 @@ package mesh
 
 import (
 	"encoding/json"
+	"errors"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 var in1970 = time.Unix(86400, 0)
@@ -80,4 +83,12 @@ func TestADatedValueCostsOneWriteWhenItExpires(t *testing.T) {
 	if after := a.run(600).writes; before != 0 || after != 1 {
 		t.Errorf("%d writes while it was fresh, and %d in all", before, after)
 	}
+}
+
+func TestAValueExpiresOnTimeAfterABootWithoutTheDate(t *testing.T) {
+	var failure error
+	if setAt(t, noon).run(50).reboot(in1970).run(20).counts() {
+		failure = errors.New("a value with a max_age of an hour counts after 70 minutes")
+	}
+	testenv.KnownBug(t, 210, failure)
 }

@@ -1,0 +1,40 @@
+# Steering and leaping
+
+One rule used to move mesh time by a millisecond or by 57 years: the median of up to eight votes. That suits the millisecond, where a mistake costs nothing. A leap costs a router its history, and past half an epoch its peers' packets no longer open. Bugs [120](bugs/120-minority-of-fast-clocks.md) to [123](bugs/123-fast-hub-strands-routers.md) were four ways in which routers with different samples leapt differently, and stayed apart.
+
+**Steering** is the old rule, among peers within a slot. Wall clocks may take a router only E/120 from its peers, so an unlucky sample does no harm, and a true error is slewed away.
+
+**Leaping** goes by one order that all routers share, so that of two times that meet, one gives way.
+
+| Rule | Without it |
+| --- | --- |
+| More wall clocks prevail, then more routers, then the later time | "The later" alone never lets a router come back |
+| One clock counts as two routers | One wrong clock would rule a mesh of unset ones, or a lone router would ignore its own |
+| A reply carries the best backing that its sender has heard, which lasts E/2 and loses life at each hop | A router behind NAT judges by its hubs' clocks. Sums in place of the best would count routers twice |
+| Only votes taken since the dispute began decide it, from up to 32 links, callers and contacts | Old votes hold a hub back, and eight are too few for 30% |
+| A router that can dial few asks its peers to ask theirs | A calm hub's backing is as small as its idle sample. Asking all the time would cost every router traffic |
+| If most of 17 or more voters both keep and show a time, no word of another counts | Backings stop at 33, so a returning region with one wrong time zone could carry off millions |
+| An unsure router waits one slot to follow, and three to go first | Its peers' answers would come too late |
+| A router that leaps tells its peers, and one that is about to follow takes no result | Those left behind would count themselves exactly |
+| A poll is marked, and proves no reach | A router behind NAT would take it for a stranger's, and mix |
+
+The right-hand column is reasoning, but for its first, third and fourth rows, which are the bugs. The rules were built together and not measured one by one.
+
+| Considered | Why not |
+| --- | --- |
+| Numbered terms, the highest prevailing | Any cut-off pair with wrong clocks would raise the term, and take the mesh with it at the heal |
+| A majority of three quarters | A mesh on a wrong time with 70% right clocks would leap in part, for ever |
+| Timing a leap by the full reply to a greeted probe | Built first. That reply comes a round trip after the greeting, and put routers 200 ms out. It now gives only its backing |
+
+## Cost
+
+A reply is three bytes longer, and a greeting one. On the real day with 1,000 routers and 40 s epochs, eight seeds just before and after gave 270 and 271 bytes a second, 94.4% and 95.8% answered, and a median age of 15.0 and 14.8 s. An error of under a slot and a half is now slewed away, where it was stepped.
+
+## The swarm's second family
+
+Seeds from 1000000000000 cross power cuts, shared errors and a fast hub with NAT and cuts. They draw no `max_age` and no revisions, which the simulator's checker does not know. Of the first 479 scenarios, before cuts were added, 11 had a wrong count under the old rule and 1 under the new. The family then showed two more faults:
+
+| Fault | Cause | Rule now |
+| --- | --- | --- |
+| A router was counted though it had started 0.04 E into the epoch | Its clock was 3 s slow, and the first vote moved it too little to date its start again | Any first vote that moves the clock does |
+| A router that was cut off just after NTP had answered kept the wrong time | Its peers' older votes had outvoted its clock | Votes from before a step do not judge it |
