@@ -65,12 +65,16 @@ paths:
   /v1/questions:
     get:
       operationId: getQuestions
-      summary: The fields and models in force
+      summary: The fields and models in force, or those of one recent answer
+      parameters: [{$ref: "#/components/parameters/epoch"}]
       responses:
         "200":
           description: Types, units, values and bin edges.
           content: {application/json: {schema: {$ref: "#/components/schemas/Questions"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "500": {$ref: "#/components/responses/Failed"}
+        "503": {$ref: "#/components/responses/NotConverged"}
 
   /v1/history:
     get:

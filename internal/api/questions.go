@@ -7,11 +7,18 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 )
 
-func (s *Server) getQuestions(*http.Request, []byte) (reply, error) {
+func (s *Server) getQuestions(r *http.Request, _ []byte) (reply, error) {
 	if err := s.cfg.Node.Unready(); err != nil {
 		return reply{}, err
 	}
 	active, _ := s.cfg.Node.Revisions()
+	if r.URL.Query().Has("epoch") {
+		served, err := s.requested(r)
+		if err != nil {
+			return reply{}, err
+		}
+		active = served.result.Revision
+	}
 	out := tidepool.Questions{Revision: active.Number, Fields: map[string]tidepool.Field{}, Models: map[string]tidepool.Model{}, Text: active.Questions.Text()}
 	for _, field := range active.Questions.Fields {
 		described := tidepool.Field{Type: string(field.Kind), Unit: field.Unit, Values: field.Values, Open: field.Open, Fraction: field.IsFraction()}

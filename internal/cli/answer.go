@@ -22,8 +22,7 @@ func describeHeading(h tidepool.Heading) string {
 
 // report is an answer with what a member needs to read it.
 type report struct {
-	answer *tidepool.Answer
-	// questions only lend units, and may be empty.
+	answer    *tidepool.Answer
 	questions *mesh.Questions
 	ranks     tidepool.Ranks
 	losses    tidepool.Losses

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -23,12 +24,11 @@ func (cannedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var reply any = struct{}{}
 	switch r.URL.Path {
 	case "/v1/questions":
-		reply = tidepool.Questions{Text: "fields.x.type = 'number'\nfields.x.unit = 'ms'", Revision: 1}
+		unit := map[bool]string{true: "s", false: "ms"}[r.URL.Query().Get("epoch") == "7"]
+		reply = tidepool.Questions{Text: "fields.x = {type = 'number', unit = '" + unit + "'}"}
 	case "/v1/stats":
 		answer := tidepool.Answer{Figures: tidepool.Figures{Fields: map[string]tidepool.FieldFigures{"x": {}}}}
-		if !r.URL.Query().Has("epoch") {
-			answer.Revision = 1
-		}
+		answer.Epoch.ID, _ = strconv.ParseInt(r.URL.Query().Get("epoch"), 10, 64)
 		reply = answer
 	case "/v1/status":
 		reply = tidepool.Status{Joined: true, Keys: []tidepool.Key{{InUse: true}}}
@@ -63,7 +63,7 @@ func TestAnAnswerTakesNoUnitsFromAnotherRevision(t *testing.T) {
 	defer node.Close()
 	newest, _ := runCommand(t, "stats", "--http", node.URL)
 	older, _ := runCommand(t, "stats", "--epoch", "7", "--http", node.URL)
-	if !strings.Contains(newest, "\nx (ms)\n") || !strings.Contains(older, "\nx\n") {
+	if !strings.Contains(newest, "\nx (ms)\n") || !strings.Contains(older, "\nx (s)\n") {
 		t.Errorf("got\n%s\n%s", newest, older)
 	}
 }

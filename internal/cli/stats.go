@@ -65,10 +65,7 @@ func (s *stats) fetch(ctx context.Context) (r *report, err error) {
 	if err != nil || s.json {
 		return r, err
 	}
-	if r.questions, err = s.questionsFor(ctx, r.answer); err != nil {
-		return nil, err
-	}
-	r.ranks, err = s.client.Ranks(ctx, r.answer.Epoch.ID)
+	err = s.describe(ctx, r)
 	if failure, ok := errors.AsType[*tidepool.Error](err); ok && failure.Code == http.StatusNotFound {
 		return nil, errRestarted
 	}
@@ -83,13 +80,17 @@ func (s *stats) fetch(ctx context.Context) (r *report, err error) {
 	return r, err
 }
 
-// questionsFor returns none for an answer to other questions than those in force, whose units may have changed.
-func (s *stats) questionsFor(ctx context.Context, answer *tidepool.Answer) (*mesh.Questions, error) {
-	inForce, err := s.client.Questions(ctx)
-	if err != nil || inForce.Revision != answer.Revision {
-		return &mesh.Questions{}, err
+// describe adds the units and ranks that go with a report's answer.
+func (s *stats) describe(ctx context.Context, r *report) error {
+	questions, err := s.client.QuestionsFor(ctx, r.answer.Epoch.ID)
+	if err != nil {
+		return err
 	}
-	return mesh.ParseQuestions([]byte(inForce.Text))
+	if r.questions, err = mesh.ParseQuestions([]byte(questions.Text)); err != nil {
+		return err
+	}
+	r.ranks, err = s.client.Ranks(ctx, r.answer.Epoch.ID)
+	return err
 }
 
 // wait returns the first answer, or if ctx ends first, the last thing that stood in its way.

@@ -6,10 +6,10 @@ Status: fixed.
 
 **Cause.** Units came from the questions in force.
 
-**Fix.** The command and the page use no units for an answer of another revision. `classify`, which failed for a moment in the same way, was mended with bug 149.
+**Fix.** The command and the page ask for the answer's own questions, with `?epoch=`. `classify`, which failed for a moment in the same way, was mended with bug 149.
 
 **Test.** `TestAnAnswerTakesNoUnitsFromAnotherRevision` in `internal/cli`.
 
-**On the way.** History points name no revision, so a chart across a change of unit still has one axis. A new unit is better given a new field.
+**On the way.** Dropping the units of such an answer came first. It was true, but left a figure that nobody could read. History points name no revision, so a chart across a change of unit still has one axis. A new unit is better given a new field.
 
-**Cost.** Nothing measurable.
+**Cost.** A new parameter and a new method of the client.

@@ -38,12 +38,6 @@ async function placeOf(record, answer) {
   return { ranks: ranks?.ranks ?? [], lapses, predictions: predictions.filter(Boolean) };
 }
 
-// withoutUnits is for the moment when the answer is still to earlier questions.
-const withoutUnits = (questions) => ({
-  ...questions,
-  fields: Object.fromEntries(Object.entries(questions.fields).map(([name, field]) => [name, { ...field, unit: undefined, fraction: false }])),
-});
-
 // load rejects if the node does not reply. While it has no answer, the result has none either.
 export async function load(historyQuery) {
   const stats = await request("stats");
@@ -53,12 +47,11 @@ export async function load(historyQuery) {
   const [status, record] = await Promise.all([required("status"), required("record")]);
   const moment = [status.node_id, body.epoch, stats.ok];
   const [questions, losses, history, place] = await Promise.all([
-    once("questions", [status.node_id, status.revision.active], () => required("questions")),
+    once("questions", [status.node_id, answer?.revision ?? status.revision.active], () => required(answer ? `questions?epoch=${answer.epoch.id}` : "questions")),
     once("losses", moment, () => required("losses")),
     once("history", [moment, historyQuery], () => optional(`history?${new URLSearchParams(historyQuery)}`)),
     answer && once("place", [moment, record], () => placeOf(record, answer)),
   ]);
-  const outdated = answer && answer.revision !== questions.revision;
-  const shared = { status, record, questions: outdated ? withoutUnits(questions) : questions, losses, history, historyQuery, now: Date.parse(status.mesh_time) };
+  const shared = { status, record, questions, losses, history, historyQuery, now: Date.parse(status.mesh_time) };
   return inPercent(answer ? { ...shared, answer, endedAt, ...place } : { ...shared, refusal: body });
 }
