@@ -73,3 +73,16 @@ func TestRoutersLeaveOneByOneWhereFewMix(t *testing.T) {
 		}
 	})
 }
+
+func TestARollingRestartHidesNoCrash(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(14)
+		for i := range 14 {
+			w.stop(i)
+			w.start(i)
+			w.run(0.08)
+		}
+		w.crash(3)
+		w.await(0, shortOf(14))
+	})
+}

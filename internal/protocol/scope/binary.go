@@ -188,10 +188,13 @@ func (l *Move) code(c *coder) { l.codeFrom(c, 0) }
 
 func (l *Move) codeFrom(c *coder, base int64) {
 	l = writable(c, l)
-	leaves := l.Until != 0
-	c.flagged(&l.Tag, &leaves, &l.Unsure, &l.Back, &l.Starts)
+	leaves, due := l.Until != 0, l.Due != 0
+	c.flagged(&l.Tag, &leaves, &l.Unsure, &l.Back, &l.Starts, &due)
 	if c.date(&l.From, base); leaves {
 		c.date(&l.Until, l.From)
+	}
+	if due {
+		c.date(&l.Due, l.Until)
 	}
 }
 
