@@ -105,6 +105,22 @@ func TestAnOperatorsWordEndsBothReasons(t *testing.T) {
 	}
 }
 
+func TestAnOperatorsWordCoversNoLaterCut(t *testing.T) {
+	for scope, wrong := range map[cases.Scope]bool{{Kind: "partition", Side: "b", Usual: 9, Since: 4.5}: false, {Kind: "whole", Side: "b"}: true} {
+		h := historyOf(t, cases.Case{Nodes: 12, Faults: []cases.Fault{
+			{Do: cases.Crash, Nodes: sequence(9, 12), At: 1.2}, {Do: cases.Cut, Nodes: []int{0, 1}, At: 4.25},
+		}, Replies: []cases.Reply{
+			{Everyone: true, End: 1, Covers: sequence(0, 12), Scope: cases.Scope{Kind: "whole", Side: "a"}},
+			{Everyone: true, End: 4, Covers: sequence(0, 9), Scope: cases.Scope{Kind: "partition", Side: "a", Usual: 12, Since: 1.5}},
+			{End: 9, Covers: []int{0, 1}, Scope: scope},
+		}})
+		h.accepted = []span{instant(4.2)}
+		if found := judge(h).findings["label"]; (len(found) > 0) != wrong {
+			t.Errorf("%s: the judge found %q", scope.Kind, found)
+		}
+	}
+}
+
 func try(t *testing.T, all []cases.Case) {
 	checks := map[cases.Promise][]string{cases.Numbers: {"figures"}, cases.Label: {"label", "usual", "joining", "sides"}, "form": {"form"}}
 	for _, c := range all {
@@ -182,9 +198,10 @@ func (e *enactment) enact(t *testing.T, f cases.Fault) {
 	}
 	for _, node := range f.Nodes {
 		switch r := e.latest[node]; f.Do {
-		case cases.Leave:
-			r.ended, e.leaves = instant(f.At), append(e.leaves, instant(f.At))
-		case cases.Crash:
+		case cases.Leave, cases.Crash:
+			if f.Do == cases.Leave {
+				e.leaves = append(e.leaves, r)
+			}
 			if r.ended = instant(f.At); f.Until != 0 {
 				e.start(node, f.Until, r.remembers)
 			}

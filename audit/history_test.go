@@ -144,7 +144,7 @@ type history struct {
 	lines     map[int]line
 	revisions []revision // by number
 	accepted  []span     // each accept-losses
-	leaves    []span     // each polite one
+	leaves    []*run     // each process that ended politely
 	heavyLoss []spell    // 2% or more, in the whole mesh
 	stalls    []span     // the whole machine stood still, so every node was paused
 	// reached lists the peers that a node got a packet to, from an epoch's end until a moment soon after.

@@ -280,7 +280,7 @@ func (m *mesh) stop(verb string, signal func(*fleet.Process), polite bool, nodes
 				m.t.Error(err)
 			}
 			if m.running[node].ended.to = m.now(); polite {
-				m.leaves = append(m.leaves, m.running[node].ended)
+				m.leaves = append(m.leaves, m.running[node].run)
 			}
 		}
 	})

@@ -19,17 +19,34 @@ func steep(from, to float64) bool { return from-to >= 3 && 50*(from-to) >= from 
 
 // recentMost is the range of what an earlier count adds to the recent most of a later one. Its age is known to within an epoch.
 func (v *verdict) recentMost(earlier, later headcount) (least, most float64) {
-	age, left := later.end()-earlier.end(), 0.0
+	age := later.end() - earlier.end()
 	if age < 1 {
 		return 0, 0
 	}
-	for _, leave := range v.leaves {
-		if leave.touches(span{earlier.end() - edgeBlur, later.end() + 0.5}) {
-			left++
+	least = (earlier.least+earlier.joining())*math.Pow(0.9, v.hours(age+1)) - v.left(earlier, later)
+	return math.Ceil(least), math.Ceil((earlier.most + earlier.joining()) * math.Pow(0.9, v.hours(age-1)))
+}
+
+// left counts the routers that may be taken off an earlier count: each once, if that may have had it, and until an id after it is back with its disk.
+func (v *verdict) left(earlier, later headcount) float64 {
+	gone := map[int]bool{}
+	for _, leaver := range v.leaves {
+		wasIn := func(r *run) bool {
+			return r.node == leaver.node && r.began.from <= earlier.end()+edgeBlur && r.ended.to >= earlier.end()-edgeBlur
+		}
+		if !leaver.ended.touches(span{earlier.end() - edgeBlur, later.end() + 0.5}) || !slices.ContainsFunc(v.runs, wasIn) {
+			continue
+		}
+		gone[leaver.node] = true
+		for _, c := range v.candidatesOf(later.view) {
+			r := c.run
+			if !c.optional && r.node == leaver.node && r.remembers == leaver.remembers && r.copied == leaver.copied && !leaver.legacy &&
+				r.began.to <= later.end()-1.5 && r.ended.from > later.end()+0.5 {
+				delete(gone, r.node)
+			}
 		}
 	}
-	least = (earlier.least+earlier.joining())*math.Pow(0.9, v.hours(age+1)) - left
-	return math.Ceil(least), math.Ceil((earlier.most + earlier.joining()) * math.Pow(0.9, v.hours(age-1)))
+	return float64(len(gone))
 }
 
 // newcomers bounds the routers in a count whose disks are newer than an earlier count.
@@ -58,8 +75,12 @@ type reason struct {
 // demands lists the reasons that surely hold at the end of a past: its earliest fall that stands, and its shortfall.
 func (v *verdict) demands(p past, at float64) (reasons []reason) {
 	for _, word := range v.accepted {
-		if word.from <= at {
-			p = slices.DeleteFunc(slices.Clone(p), func(c headcount) bool { return c.end() < word.to+2 })
+		// The side starts afresh from its last answer before the word.
+		for i, c := range slices.Backward(p) {
+			if word.from <= at && c.answer != nil && c.end() <= word.to+edgeBlur {
+				p = p[i:]
+				break
+			}
 		}
 	}
 	answers := slices.DeleteFunc(slices.Clone(p), func(c headcount) bool { return c.answer == nil })

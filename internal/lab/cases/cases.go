@@ -50,7 +50,7 @@ type Verb string
 const (
 	Crash          Verb = "crash" // with Until, it restarts then with its own disk
 	Wipe           Verb = "wipe"  // a crash, and a start at Until with an empty disk
-	Leave          Verb = "leave" // politely, for good
+	Leave          Verb = "leave" // as Crash, but politely
 	Join           Verb = "join"
 	Pause          Verb = "pause"
 	Cut            Verb = "cut"             // Nodes reach each other and nobody else

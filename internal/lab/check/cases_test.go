@@ -109,9 +109,10 @@ func historyOf(c cases.Case) *History {
 
 func (h *History) undergo(node int, do cases.Verb, during span) {
 	switch do {
-	case cases.Leave:
-		h.Leave(node, during.From)
-	case cases.Crash, cases.Wipe:
+	case cases.Leave, cases.Crash, cases.Wipe:
+		if do == cases.Leave {
+			h.Leave(node, during.From)
+		}
 		h.Stop(node, during.From)
 		if during.To != scenario.Forever {
 			h.Start(node, during.To, recordOf(node), map[bool]scenario.Disk{true: scenario.EmptyDisk}[do == cases.Wipe])

@@ -6,7 +6,6 @@
 package check
 
 import (
-	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
@@ -48,7 +47,8 @@ type History struct {
 	// reached holds, by the end of an epoch, what NoteReached was told.
 	reached map[time.Duration]map[int][]int
 	held    map[resultName]*nodeSet
-	leaves  []time.Duration // in order
+	leaves  []deed // in order
+	words   []deed
 }
 
 // NewHistory starts an empty history for a plan. Its cuts and lines are as planned.
@@ -121,21 +121,6 @@ func (h *History) Start(node int, at time.Duration, record scenario.Record, disk
 		l.runs = append(l.runs, run{span: span{From: at, To: scenario.Forever}, ownDisk: disk == scenario.OwnDisk, copiedDisk: disk == scenario.ImageDisk, savedAt: -scenario.Forever})
 		h.SetRecord(node, at, record)
 	}
-}
-
-// Leave notes a polite leave.
-func (h *History) Leave(node int, at time.Duration) {
-	if h.life(node).running() {
-		i, _ := slices.BinarySearch(h.leaves, at)
-		h.leaves = slices.Insert(h.leaves, i, at)
-	}
-	h.Stop(node, at)
-}
-
-func (h *History) leavesIn(during span) int {
-	first, _ := slices.BinarySearch(h.leaves, during.From)
-	end, _ := slices.BinarySearch(h.leaves, during.To)
-	return end - first
 }
 
 // NoteSaved notes that a process wrote its disk. It may be called for different nodes of the plan at once.

@@ -39,12 +39,12 @@ type showing struct {
 }
 
 // most is the range of what it adds to the recent most of a later answer. Its age is known to within an epoch.
-func (s showing) most(h *History, end time.Duration) interval {
+func (s showing) most(v *view) interval {
 	faded := func(count float64, age time.Duration) float64 {
 		return (count + s.joining) * math.Pow(keptPerHour, age.Hours())
 	}
-	left := float64(h.leavesIn(span{From: s.end - h.edgeBlur(), To: end + h.Epoch/2}))
-	return interval{math.Ceil(faded(s.count.low, end-s.end+h.Epoch) - left), math.Ceil(faded(s.count.high, end-s.end-h.Epoch))}
+	left := float64(v.leftSince(s.end))
+	return interval{math.Ceil(faded(s.count.low, v.To-s.end+v.Epoch) - left), math.Ceil(faded(s.count.high, v.To-s.end-v.Epoch))}
 }
 
 // showings holds a side's answers, oldest first, without those that can no longer matter.
@@ -91,6 +91,7 @@ func (d duty) binds() bool { return len(d.falls) > 0 || d.short > 0 }
 
 // after adds an answer of a view. fast says whether a loss since an answer of over an epoch ago was surely a fall.
 func (d duty) after(v *view, now showing, fast func(last showing) bool) duty {
+	d = d.forgiven(v)
 	next, count := duty{past: d.past.with(v.History, now)}, now.count.high
 	for _, f := range d.falls {
 		if f.underHalf {
@@ -109,7 +110,7 @@ func (d duty) after(v *view, now showing, fast func(last showing) bool) duty {
 	most := 0.0
 	old, _ := d.past.split(v.History, now.end)
 	for _, s := range old {
-		if m := s.most(v.History, now.end).low; m >= most {
+		if m := s.most(v).low; m >= most {
 			from, most = s, m
 		}
 	}
@@ -194,7 +195,7 @@ func (l leeway) after(v *view, now showing) leeway {
 	old, young := l.past.split(v.History, now.end)
 	recentMost := 0.0
 	for _, s := range old {
-		most := s.most(v.History, now.end)
+		most := s.most(v)
 		recentMost = max(recentMost, most.high)
 		if below(count, most.high, allowedShortShare) {
 			allow(old[len(old)-1], most.low, always.To) // an older shortfall is in the label that is carried on

@@ -25,6 +25,7 @@ func (h *Host) operate(step scenario.Step) {
 	if step.Do == scenario.Revise {
 		process.Revise(h.monotonic(), h.shard.plan.Time(step.Value))
 	} else {
+		h.shard.history.AcceptLosses(int(h.index), h.shard.now)
 		process.AcceptLosses(h.monotonic())
 	}
 	h.rearm()

@@ -23,6 +23,9 @@ const large = 1000
 // Scenario is the random scenario of one seed: some epochs of faults, then two of calm.
 func Scenario(seed uint64) scenario.File {
 	g := generator{rng: rand.New(rand.NewPCG(seed, 0x737761726d))}
+	if seed >= FirstLabelSeed {
+		return g.labelScenario(seed)
+	}
 	if seed >= FirstUpkeepSeed {
 		return g.upkeepScenario(seed)
 	}

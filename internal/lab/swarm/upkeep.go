@@ -28,7 +28,7 @@ func (g *generator) upkeepScenario(seed uint64) scenario.File {
 	g.regions = f.Records.Regions
 	upkeep := []blow{revision, revisionAtAHeal, joinersAfterARevision, politeRestarts, replacement, staggeredBoot, bridgedGroups}
 	g.storm(&f, []blow{pick(g, upkeep...), pick(g, upkeep...), pick(g, pick(g, upkeep, blows())...)})
-	// The checker knows of no operator's word. One that is given while no router is missing must change nothing.
+	// An operator's word that is given while no router is missing must change nothing.
 	if !f.Uneven() && g.rng.IntN(3) == 0 {
 		word := scenario.Event{Do: scenario.DoAcceptLosses, Nodes: selector("random:1"), At: max(round(f.Events[0].At-g.between(0.05, 0.5)), 0)}
 		f.Events = append([]scenario.Event{word}, f.Events...)
