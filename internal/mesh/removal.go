@@ -21,33 +21,42 @@ func Removals(old, revised *Questions) []string {
 		kept := revised.parts(after[i])
 		for _, part := range old.parts(s) {
 			if !slices.Contains(kept, part) {
-				removed = append(removed, s.name+"."+part)
+				removed = append(removed, s.name+"."+part.name)
 			}
 		}
 	}
 	return removed
 }
 
-func (q *Questions) parts(s section) []string {
-	var parts []string
+// part is of a field or a model. A category's value may have the name of a setting.
+type part struct {
+	name    string
+	isValue bool
+}
+
+func (q *Questions) parts(s section) []part {
+	var parts []part
 	for _, each := range s.settings {
 		if each.key != "by" && each.key != "correlate" && each.key != "categories" { // their items are named instead
-			parts = append(parts, each.key)
+			parts = append(parts, part{name: each.key})
 		}
 	}
 	if s.kind == "field" {
 		f := q.Field(s.name)
 		for _, by := range f.By {
-			parts = append(parts, "by."+by)
+			parts = append(parts, part{name: "by." + by})
 		}
 		for _, with := range f.Correlate {
-			parts = append(parts, "correlate."+with)
+			parts = append(parts, part{name: "correlate." + with})
 		}
-		return append(parts, f.Values...)
+		for _, value := range f.Values {
+			parts = append(parts, part{value, true})
+		}
+		return parts
 	}
 	for _, feature := range q.Model(s.name).Features {
 		if feature.Edges == nil {
-			parts = append(parts, "categories."+feature.Field)
+			parts = append(parts, part{name: "categories." + feature.Field})
 		}
 	}
 	return parts

@@ -235,3 +235,15 @@ func TestAWrongClockAtBootMovesNoRevision(t *testing.T) {
 		}
 	}
 }
+
+func TestQuestionsWhoseDigestsEndAlikeAreToldApart(t *testing.T) {
+	t.Parallel()
+	const routers = 8
+	w, r := unstarted(setting{Routers: routers, Turn: 1, Latency: 50 * time.Millisecond}), *questions()
+	r.Number, r.FromEpoch, r.Digest, r.Document = 1, int64(trialEpoch), r.Digest+1<<16, []byte("signed")
+	for _, each := range w.routers[:routers-1] {
+		each.boot(holding(&r))
+	}
+	w.routers[routers-1].boot()
+	atLeast(t, 1, w.finish(t, 1, routers-1), routers-1)
+}
