@@ -119,10 +119,13 @@ func (s *Saver) urgency(current State) (urgency store.Urgency, due bool) {
 		return store.ForFirstContact, true
 	case current.Origin.Outdates(s.onDisk.Origin):
 		return store.ForFirstContact, true
-	case countMoved(was.Count, is.Count) && !mayWait(was, is):
+	case countMoved(was.Count, is.Count) && !mayWait(was, is),
+		is.Joining == 0 && was.JoinersOutgrow(is): // they have gone, or taken others' places
 		return store.ForCount, true
 	case current.Month.Outdates(s.onDisk.Month):
 		return store.ForContacts, true
+	case is.JoinersOutgrow(was):
+		return store.ForContacts, true // they will cost another write once they are counted
 	default:
 		return store.ForContacts, s.damaged || outdated(s.onDisk.Contacts, current.Contacts, is.Count != 0 && !countMoved(is.Before, is.Count))
 	}

@@ -152,3 +152,14 @@ func TestWhichCountsAreWrittenBeforeTheySettle(t *testing.T) {
 		}
 	}
 }
+
+func TestJoinersAreWrittenIfTheirLossWouldBeAShortfall(t *testing.T) {
+	for joining, written := range map[uint32]bool{2: false, 6: true} {
+		s, joined := restarted(openStore(t)), stateOf(1, 20, 100, 100)
+		s.Consider(joined, 0, someDay)
+		joined.Memory.Joining = joining
+		if s.Consider(joined, 0, someDay); (s.OnDisk().Memory == joined.Memory) != written {
+			t.Errorf("%d joiners: written should be %v", joining, written)
+		}
+	}
+}

@@ -153,3 +153,35 @@ func TestALeapOfAllClocksEndsNoLabel(t *testing.T) {
 		w.await(0, whole(8))
 	})
 }
+
+func TestADiskThatMissedAHealLabelsNothing(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(6)
+		for range 6 {
+			w.move(1, 2, 3)
+			w.move(2, 4, 5)
+			w.await(0, shortOf(6))
+			w.move(0, span(2, 5)...)
+			w.await(0, whole(6))
+		}
+		if !w.routers[0].saver.OnDisk().Memory.Minority() {
+			w.Fatal("the writes never ran out")
+		}
+		w.crash(span(0, 5)...)
+		w.throughout(0, []string{whole(6)}, func() { w.launch(6) })
+	})
+}
+
+func TestADiskThatHoldsNoAnswerHoldsItsBirth(t *testing.T) {
+	play(t, func(w *world) {
+		w.start(0, 1, 2)
+		w.run(0.5)
+		early := [][]byte{w.routers[1].disk, w.routers[2].disk}
+		w.await(0, whole(3))
+		w.crash(1, 2)
+		w.await(0, shortOf(3))
+		w.routers[1].disk, w.routers[2].disk = early[0], early[1]
+		w.start(1, 2)
+		w.await(0, whole(3))
+	})
+}

@@ -49,6 +49,8 @@ type router struct {
 	saver       *saving.Saver
 	disk        []byte
 	unsetClock  bool
+	// echoes is set if the router's address sends every packet back.
+	echoes bool
 	// said has the label of each answer that it has served.
 	said []string
 }
@@ -187,7 +189,9 @@ func (w *world) step(saves bool) {
 	for len(w.packets) > 0 && w.packets[0].at <= w.now {
 		p := w.packets[0]
 		w.packets = w.packets[1:]
-		if to := &w.routers[p.to]; to.node != nil && to.side == w.routers[p.from].side {
+		if to := &w.routers[p.to]; to.echoes {
+			w.packets = append(w.packets, packet{w.now + delay, p.to, p.from, p.sender, p.payload})
+		} else if to.node != nil && to.side == w.routers[p.from].side {
 			to.node.Receive(w.now, address(p.from), p.sender, p.payload)
 		}
 	}

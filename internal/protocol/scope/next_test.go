@@ -31,7 +31,7 @@ func (s step) forgiven() step         { s.forgives = true; return s }
 
 func (s step) from(m Memory) Memory {
 	s.Epoch = max(m.Epoch, first) + s.refused
-	if s.Moves = leaves(s.leaves, s.Epoch+1); s.forgives {
+	if s.Moves = append(leaves(s.leaves, s.Epoch+1), s.Moves...); s.forgives {
 		s.Word = Word{m.Date(), m.Count}
 	}
 	for range max(s.times, 1) {
@@ -157,5 +157,16 @@ func TestTooManyFallsAreJoinedWhereThatCostsLeast(t *testing.T) {
 	got := packed([]Size{{100, 10}, {90, 50}, {80, 53}, {70, 90}, {60, 200}})
 	if want := []Size{{100, 10}, {90, 53}, {70, 90}, {60, 200}}; !slices.Equal(got[:], want) || got.Latest() != 200 {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestRoutersThatMissedTheAnswerWhichHadThemAreNotTakenForReplacements(t *testing.T) {
+	was, missed := whole(3).joining(4).repeat(2).from(settled(3)), whole(7).after(4).newcomer(4)
+	was = whole(7).from(was)
+	for tag := range uint32(4) {
+		missed.Moves = append(missed.Moves, Move{Tag: tag + 1, From: was.Epoch - 2, Starts: true, Unsure: true})
+	}
+	if err := labeled(missed.from(was), false); err != nil {
+		t.Error(err)
 	}
 }

@@ -1,0 +1,51 @@
+package labeltest
+
+import (
+	"fmt"
+	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// knownBug expects a router to go on to give some label other than the right one, if there is a right one.
+func (w *world) knownBug(bug, i int, right string) {
+	w.Helper()
+	w.routers[i].said = nil
+	w.run(8)
+	var failure error
+	if said := w.routers[i].said; len(said) > 0 && said[len(said)-1] != right {
+		failure = fmt.Errorf("router %d said %q", i, said)
+	}
+	testenv.KnownBug(w, bug, failure)
+}
+
+func TestADiskHoldsTheCountHoweverOftenThatChanged(t *testing.T) {
+	play(t, func(w *world) {
+		for i := range 10 {
+			w.start(i)
+			w.await(0, whole(i+1))
+		}
+		w.crash(span(0, 9)...)
+		w.start(0)
+		w.knownBug(31, 0, shortOf(10))
+	})
+}
+
+func TestAWipedHubBehindACutFoundsNoSecondMesh(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(5)
+		w.crash(0)
+		w.move(1, 0)
+		w.routers[0].disk = nil
+		w.start(0)
+		w.knownBug(38, 0, shortOf(5))
+	})
+}
+
+func TestAContactThatEchoesFoundsNoMesh(t *testing.T) {
+	play(t, func(w *world) {
+		w.routers[0].echoes = true
+		w.start(1)
+		w.knownBug(64, 1, "")
+	})
+}
