@@ -1,7 +1,7 @@
 package mesh
 
 import (
-	"slices"
+	"strings"
 	"testing"
 )
 
@@ -16,10 +16,10 @@ func TestAValueAndASettingOfOneNameAreRemovedApart(t *testing.T) {
 	old := parse("values = ['open', 'type', 'wep']\nopen = true")
 	for settings, want := range map[string]string{
 		"values = ['type', 'wep']\nopen = true": "wifi.open",
-		"values = ['open', 'type', 'wep']":      "wifi.open",
+		"values = ['open', 'type', 'wep']":      "wifi.open wifi.other",
 		"values = ['open', 'wep']\nopen = true": "wifi.type",
 	} {
-		if got := Removals(old, parse(settings)); !slices.Equal(got, []string{want}) {
+		if got := Removals(old, parse(settings)); strings.Join(got, " ") != want {
 			t.Errorf("%q removes %v, want %s", settings, got, want)
 		}
 	}
