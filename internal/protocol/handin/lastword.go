@@ -2,6 +2,7 @@ package handin
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/env"
@@ -66,6 +67,9 @@ func (c *Client) giveLastWord(p Parts, to wire.Address) {
 		return
 	}
 	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Silent: c.basis == 0 || c.unheard(p), Revision: c.revision, Record: *c.record}
+	if m.Silent {
+		m.Unanswered = max(p.Presence.Unanswered(c.epoch), uint8(min(c.pings/(len(c.pongs)+len(c.slowPongs)+1), math.MaxUint8)))
+	}
 	if sendDoubt(p.Env, to, &m, c.Copies(&m)); !m.Silent {
 		c.doubters, c.failed, c.done = append(c.doubters, to), true, c.lacked
 	}
@@ -76,7 +80,7 @@ func (c *Client) fillIn(p Parts) {
 	for place, addr := range c.executors {
 		if c.lagging>>place&1 != 0 {
 			m := c.message(p)
-			m.Ward = c.Mixer.ID
+			m.Ward, m.Kept = c.Mixer.ID, true
 			c.sendRecord(p.Env, addr, &m)
 		}
 	}
