@@ -18,7 +18,7 @@ func (d *Daemon) keep(ctx context.Context) {
 	var retries backoff
 	for {
 		active, _ := d.Revisions()
-		d.saveAges(active.Questions)
+		d.saveAges(active.Questions, false)
 		d.saveRevisions()
 		if retries.due(d.clock.now(), d.writeFailed()) {
 			d.store.Retry()
@@ -27,6 +27,7 @@ func (d *Daemon) keep(ctx context.Context) {
 		d.keepHistory()
 		select {
 		case <-ctx.Done():
+			d.saveAges(active.Questions, true)
 			d.store.Retry()
 			d.saveRevisions()
 			d.saver.Hurry()

@@ -13,16 +13,17 @@ import (
 // firstRecord is the stored record, or else the configured one, which it saves. After damage the record
 // stays missing: the configured one may be years old, and a missing value misleads nobody.
 func (d *Daemon) firstRecord(f folder, revisions []*mesh.Revision, hasContacts bool) (mesh.Record, error) {
+	wall, _ := d.clock.wall()
+	d.ages.process = mesh.Process{Boot: bootID(), Began: sinceBoot(), Alone: true}
 	if f.recordFound != store.Absent || d.cfg.FirstRecord == "" {
 		d.ages.saved = f.record
-		return mesh.Record(f.record), nil
+		return f.record.Resumed(d.ages.process, wall), nil
 	}
 	first, err := d.parseFirstRecord(revisions, hasContacts)
 	if err != nil {
 		return first, fmt.Errorf("the first record: %w", err)
 	}
-	wall, _ := d.clock.wall()
-	d.ages.saved = first.Stored(mesh.Moment{Time: wall})
+	d.ages.saved = first.Stored(mesh.Moment{Time: wall}, d.ages.process)
 	d.store.Keep(store.Record, d.ages.saved)
 	return first, nil
 }
@@ -83,12 +84,12 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 		return mesh.Record{}, api.Invalid(err)
 	}
 	patched = patched.Written(now)
-	stored := patched.Stored(now)
+	stored := patched.Stored(now, d.ages.process)
 	// The disk comes first, so that no answer holds a record that a power cut could take back.
 	if err := d.store.Confirm(store.Record, stored); err != nil {
 		return mesh.Record{}, err
 	}
-	d.ages = ages{saved: stored}
+	d.ages.saved, d.ages.writes = stored, 0
 	d.useRecord(patched)
 	return patched, nil
 }
@@ -100,9 +101,11 @@ func (d *Daemon) useRecord(r mesh.Record) {
 	d.node.SetRecord(now, r)
 }
 
+// recordMoment is the present, for a write of the record.
 func (d *Daemon) recordMoment() mesh.Moment {
 	now := d.enter()
 	defer d.exit(now)
+	d.ages.process.Alone = !d.linked
 	return d.node.Moment(now)
 }
 
@@ -111,19 +114,21 @@ const promptAgeWrites, slowAgeWrite = 8, 12 * time.Hour
 
 // ages is what the disk knows of how old the record's values are.
 type ages struct {
+	process   mesh.Process
 	saved     mesh.StoredRecord
 	writes    int
 	writtenAt protocol.Instant
 }
 
 // saveAges writes the record again if the time has become known or has leapt, or a value has aged in a way that its date may not show.
-func (d *Daemon) saveAges(q *mesh.Questions) {
+func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	now, a := d.recordMoment(), &d.ages
-	stored := d.record.Stored(now)
-	if stored.Outdates(a.saved, q, now, d.cfg.Mesh.Epoch/30) && (a.writes < promptAgeWrites || now.Uptime-a.writtenAt >= slowAgeWrite) {
-		*a = ages{stored, a.writes + 1, now.Uptime}
+	stored := d.record.Stored(now, a.process)
+	due := stored.Redates(a.saved, d.cfg.Mesh.Epoch/30) || stored.AgedSince(a.saved, q, now, stopping)
+	if due && (stopping || a.writes < promptAgeWrites || now.Uptime-a.writtenAt >= slowAgeWrite) {
+		a.saved, a.writes, a.writtenAt = stored, a.writes+1, now.Uptime
 		d.store.Keep(store.Record, stored)
 	}
 }

@@ -23,6 +23,8 @@ type entry struct {
 	setAt int64 // Unix milliseconds; 0 if unknown
 	// setBy is the uptime by which it had been set, which is negative for a value from the disk.
 	setBy time.Duration
+	// saved is what the disk holds beside the date. Without it, as from an earlier program, a date is taken as it stands.
+	saved *savedAge
 }
 
 // NewRecord returns a record of the given values, with no times. It checks nothing.

@@ -11,8 +11,10 @@ import (
 // Only a value from the disk goes by a date, and only while mesh time is a date too.
 
 const (
-	// While no date can be had, a value's age is saved ageSteps times in its max_age.
-	ageSteps = 4
+	// A value's age is saved ageSteps times in its max_age, and at a stop if it has grown by one part in stopSteps.
+	ageSteps, stopSteps = 4, 16
+	// While there is a date, the age is only a reserve for a boot without one, and is not worth more frequent writes.
+	shortestDatedStep = 6 * time.Hour
 	// The uptime and mesh time drift apart by less than one part in driftShare.
 	driftShare = 100
 )
@@ -21,6 +23,24 @@ const (
 type Moment struct {
 	Time   time.Time
 	Uptime time.Duration
+}
+
+// Process is what lets the next one carry on an age.
+type Process struct {
+	// Boot names the system's present run, if it is not empty, and Began is how far into that the uptime began.
+	Boot  string
+	Began time.Duration
+	// Alone is set until it has met another router, and so has only its own clock to date by.
+	Alone bool
+}
+
+// savedAge is the age that a value had reached, SinceBoot into the system's run Boot.
+type savedAge struct {
+	Age       time.Duration `json:"age"`
+	Boot      string        `json:"boot,omitempty"`
+	SinceBoot time.Duration `json:"since_boot,omitzero"`
+	// OwnClock is set if the value's date is only that of the router's own clock.
+	OwnClock bool `json:"own_clock,omitempty"`
 }
 
 func (r Record) edited(edit func(*entry)) Record {
@@ -35,7 +55,7 @@ func (r Record) edited(edit func(*entry)) Record {
 func (r Record) Written(now Moment) Record {
 	return r.edited(func(e *entry) {
 		if e.setAt == now.Time.UnixMilli() {
-			e.setAt, e.setBy = 0, now.Uptime
+			e.setAt, e.setBy, e.saved = 0, now.Uptime, nil
 		}
 	})
 }
@@ -46,35 +66,73 @@ func (r Record) Dated(now Moment) Record {
 }
 
 func (e *entry) dated(now Moment) int64 {
-	if meshtime.Known(now.Time) && meshtime.Known(time.UnixMilli(e.setAt)) {
+	if e.setAt != 0 && (meshtime.Known(now.Time) || e.saved == nil) {
 		return e.setAt
 	}
 	return now.Time.Add(e.setBy - now.Uptime).UnixMilli()
 }
 
 // Stored is what the next process needs of r: each value's date if there is one, and the age that it has reached.
-func (r Record) Stored(now Moment) StoredRecord {
+func (r Record) Stored(now Moment, p Process) StoredRecord {
+	known := meshtime.Known(now.Time)
 	return StoredRecord(r.edited(func(e *entry) {
+		if !known && e.setAt != 0 && e.saved == nil {
+			return
+		}
 		setAt := e.dated(now)
-		if e.setBy = -max(now.Time.Sub(time.UnixMilli(setAt)), 0).Truncate(time.Millisecond); meshtime.Known(now.Time) {
+		e.saved = &savedAge{Age: max(now.Time.Sub(time.UnixMilli(setAt)), 0), Boot: p.Boot, SinceBoot: p.Began + now.Uptime, OwnClock: p.Alone && e.setAt == 0}
+		if known {
 			e.setAt = setAt
 		}
 	}))
 }
 
-// Outdates reports whether a restart would judge some value's age better by s than by saved, which holds the same values. Dates within slack agree.
-func (s StoredRecord) Outdates(saved StoredRecord, q *Questions, now Moment, slack time.Duration) bool {
+// Resumed is the record with which a process begins, when the router's own clock shows wall.
+func (s StoredRecord) Resumed(p Process, wall time.Time) Record {
+	return Record(s).edited(func(e *entry) {
+		if e.saved == nil {
+			return
+		}
+		age, sameBoot := e.saved.Age, p.Boot != "" && p.Boot == e.saved.Boot
+		// A date that no peer has borne out may be wrong by years, but the same clock still tells how long ago that was.
+		ownDate := e.saved.OwnClock && e.setAt != 0 && (sameBoot || meshtime.Known(wall))
+		if sameBoot {
+			age += max(p.Began-e.saved.SinceBoot, 0)
+		} else if ownDate {
+			age = max(age, wall.Sub(time.UnixMilli(e.setAt)))
+		}
+		if e.setBy = -age; ownDate {
+			e.setAt = 0
+		}
+	})
+}
+
+// Redates reports whether s has better dates than saved, which holds the same values. Dates within slack agree.
+func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 	for i, is := range s.entries {
 		was := saved.entries[i]
-		age, savedAge := -is.setBy, -was.setBy
-		if time.UnixMilli(is.setAt).Sub(time.UnixMilli(was.setAt)).Abs() > slack+age/driftShare {
+		moved := time.UnixMilli(is.setAt).Sub(time.UnixMilli(was.setAt)).Abs()
+		if is.saved != nil && (was.saved == nil || was.saved.OwnClock && !is.saved.OwnClock || moved > slack+is.saved.Age/driftShare) {
 			return true
 		}
-		f := q.Field(is.name)
-		if f == nil || f.MaxAge == 0 {
+	}
+	return false
+}
+
+// AgedSince reports whether some value has aged so much since saved that a boot without the date would misjudge it.
+func (s StoredRecord) AgedSince(saved StoredRecord, q *Questions, now Moment, stopping bool) bool {
+	for i, e := range s.entries {
+		f, is, was := q.Field(e.name), e.saved, saved.entries[i].saved
+		if f == nil || f.MaxAge == 0 || is == nil || was == nil {
 			continue
 		}
-		if (age > f.MaxAge) != (savedAge > f.MaxAge) || !meshtime.Known(now.Time) && savedAge <= f.MaxAge && age-savedAge > f.MaxAge/ageSteps {
+		step := f.MaxAge / ageSteps
+		if stopping {
+			step = f.MaxAge / stopSteps
+		} else if meshtime.Known(now.Time) {
+			step = max(step, shortestDatedStep)
+		}
+		if (is.Age > f.MaxAge) != (was.Age > f.MaxAge) || was.Age <= f.MaxAge && is.Age-was.Age > step {
 			return true
 		}
 	}
