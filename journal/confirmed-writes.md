@@ -15,7 +15,7 @@ Each caller had its own idea of what follows a failure. The store now has three,
 ## A file for each thing that is confirmed
 
 `state` has a budget because the network can make it change without end. Nothing that an operator confirms is like that, so none of it belongs under a budget.
-One file for all of them would have let one damaged block take everything. `state` still carries the revisions and `--join` whenever it is written anyway:
+One file for all of them would have let one damaged block take everything. `state` still carries the revisions and `--join`, as its budget allows:
 that is how earlier folders are read, so no migration can be cut short, and it covers damage to the new files.
 
 ## Testing each system call

@@ -237,7 +237,6 @@ The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated 
 | --- | --- | --- |
 | `TestRepeatingARecordWritesOnlyADateThatIsNeeded` | It required that a confirmed date is not written, which is bug 107 | `TestTheDiskHoldsEachConfirmedRecordWithItsDates` also compares the disk after each step. A patch that changes nothing may write too, since the file now holds ages |
 | `TestFileThatMayNotBeReadIsKeptForTheNextStart` | It let a write move an unread file aside, which is bug 104 | The write must be refused |
-| "revised" in `TestWhatIsWorthAWrite` | It put revisions under the budget, which is bug 102 | `TestARevisionFromAPeerAndJoinAreKeptOnASpentBudget` |
 | `TestDamagedFileIsSetAsideAndReportedUntilRewritten` | The node's own write ended the report, which is bug 111 | An operator's write does |
 | `TestFolderIsMadeOnceTheDiskAllows` | It left out the read that a node makes at its start | It makes that read, and asserts the same |
 

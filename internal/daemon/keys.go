@@ -11,10 +11,10 @@ import (
 	"tidepool.example/tidepool/internal/store"
 )
 
-// readKeys returns the saved ring, or the spare one after damage, since nobody else can tell the router which keys it has retired.
+// readKeys returns the saved ring, or the spare one if that is lost, since nobody else can tell the router which keys it has retired.
 func (d *Daemon) readKeys() (ring envelope.Keyring, known bool) {
 	ring, found := store.Load[envelope.Keyring](d.store, store.Keys)
-	if found == store.Damaged {
+	if found == store.Damaged || found == store.Absent {
 		ring, found = store.Load[envelope.Keyring](d.store, store.SpareKeys)
 	}
 	return ring, found != store.Unread

@@ -20,7 +20,7 @@ type Keyring struct {
 	Retired []string `json:"retired,omitempty"`
 	// FileKeys holds the fingerprints of the mesh file's keys when the ring was last resumed.
 	FileKeys []string `json:"file_keys"`
-	// Untried holds the fingerprints of keys that the node accepts and has never sent under.
+	// Untried holds the fingerprints of keys, retired or not, that the node has never sent under.
 	Untried []string `json:"untried,omitempty"`
 	// Revived is set if the first of FileKeys was retired, and then installed again.
 	Revived bool `json:"revived,omitempty"`
@@ -90,11 +90,13 @@ func (r Keyring) Install(key mesh.Key) (Keyring, error) {
 		return r, nil
 	case len(r.Keys) >= maxKeys:
 		return r, fmt.Errorf("%d keys are installed already; retire one first", len(r.Keys))
+	case !r.retired(key):
+		return r.accepting(key), nil
 	}
 	// An operator who retired a key too early must be able to undo it.
-	r.Retired = without(r.Retired, key.String())
+	r.Keys, r.Retired = append(slices.Clone(r.Keys), key), without(r.Retired, key.String())
 	r.Revived = r.Revived || slices.Index(r.FileKeys, key.String()) == 0
-	return r.accepting(key), nil
+	return r, nil
 }
 
 // Use makes the node send under the installed key with that fingerprint.
@@ -115,7 +117,7 @@ func (r Keyring) Retire(fingerprint string) (Keyring, error) {
 		return r, errors.New("that key is in use; use another on every router first")
 	case i > 0:
 		r.Keys = slices.Concat(r.Keys[:i], r.Keys[i+1:])
-		r.Retired, r.Untried = append(slices.Clone(r.Retired), fingerprint), without(r.Untried, fingerprint)
+		r.Retired = append(slices.Clone(r.Retired), fingerprint)
 	case !slices.Contains(r.Retired, fingerprint):
 		return r, fmt.Errorf("no key %s is installed", fingerprint)
 	}

@@ -1,6 +1,7 @@
 package envelope
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -96,5 +97,35 @@ func TestAKeyStaysRetiredHoweverManyFollow(t *testing.T) {
 	}
 	if got := ring.Resume([]mesh.Key{keyA, keyB}).Keys; len(ring.Retired) != 101 || slices.Contains(got, keyA) {
 		t.Errorf("%d are retired, and the keys are %v", len(ring.Retired), got)
+	}
+}
+
+// The operator takes steps in any order, and puts a key in the mesh file whenever it is the only one left.
+func TestNoRestartChangesTheKeysOfAnOperatorWhoFollowsTheGuide(t *testing.T) {
+	keys := []mesh.Key{keyA, keyB, keyC, {9}}
+	for seed := range uint64(2000) {
+		rng, file := rand.New(rand.NewPCG(seed, 0)), keys[:1]
+		ring := Keyring{}.Resume(file)
+		for range 60 {
+			switch key := keys[rng.IntN(len(keys))]; rng.IntN(8) { // a step that is refused changes nothing
+			case 0:
+				ring, _ = ring.Install(key)
+			case 1, 2:
+				ring, _ = ring.Use(key.String())
+			case 3, 4, 5:
+				ring, _ = ring.Retire(key.String())
+			case 6:
+				if len(ring.Keys) == 1 {
+					file = ring.Keys
+				}
+			}
+			restarted := ring.Resume(file)
+			if !slices.Equal(restarted.Keys, ring.Keys) {
+				t.Fatalf("seed %d: with %v in the file, %+v became %v", seed, file, ring, restarted.Keys)
+			}
+			if rng.IntN(20) == 0 {
+				ring = restarted
+			}
+		}
 	}
 }

@@ -119,6 +119,8 @@ func (s *Saver) urgency(current State) (urgency store.Urgency, due bool) {
 		return store.ForFirstContact, true
 	case current.Origin.Outdates(s.onDisk.Origin):
 		return store.ForFirstContact, true
+	case s.lacksCopyOf(current):
+		return store.ForCount, true
 	case countMoved(was.Count, is.Count) && !mayWait(was, is),
 		is.Joining == 0 && was.JoinersOutgrow(is): // they have gone, or taken others' places
 		return store.ForCount, true
@@ -142,6 +144,12 @@ func gravity(m protocol.Memory) int {
 		return 1
 	}
 	return 0
+}
+
+// lacksCopyOf reports whether the disk has no second copy of a revision, or of a --join that has led somewhere.
+func (s *Saver) lacksCopyOf(current State) bool {
+	lacks := func(document string) bool { return !slices.Contains(s.onDisk.Revisions, document) }
+	return slices.ContainsFunc(current.Revisions, lacks) || len(current.Contacts) > 0 && !slices.Equal(s.onDisk.Join, current.Join)
 }
 
 // countMoved reports whether a count on disk is far enough out to blur the label after a power cut.

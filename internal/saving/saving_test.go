@@ -78,7 +78,7 @@ func TestWhatIsWorthAWrite(t *testing.T) {
 		{"now a minority", shortOf(1200, stateOf(15, 20, 300, 799)), true},
 		{"still a minority", shortOf(1200, stateOf(15, 20, 300, 300)), false},
 		{"healed", stateOf(15, 20, 1200), true},
-		{"revised, which has a file of its own", revised, false},
+		{"revised", revised, true},
 		{"nothing new", revised, false},
 	} {
 		before, now := disk.Writes(), time.Duration(i)*time.Hour

@@ -1,12 +1,12 @@
 # 062: the record and the keys could be lost with their only copy
 
-Status: open, tried.
+Status: open, not tried.
 
 **Found by** reading the guides, which admitted three ways. Two are fixed.
 
 **A second `sysupgrade`** without the package lost the data folder, since the list of what to keep went with the package. The list now names itself. The test of the OpenWrt package checks the list; no real `sysupgrade` was run.
 
-**A damaged `keys`** brought back the mesh file's keys, and with them a retired one. Each step now also writes `keys.spare`, which is used only when `keys` is damaged. Removing `keys` still goes back to the mesh file.
+**A damaged `keys`** brought back the mesh file's keys, and with them a retired one. Each step now also writes `keys.spare`, which is used when `keys` is damaged or gone.
 `TestDamageIsReportedThoughTheNodeMendsIt` in `internal/daemon/durability` shows it. It costs a second write for each step.
 
 **A damaged `record` is still missing until it is set again**, and the status says so. `TestADamagedRecordComesBack` is expected to fail.

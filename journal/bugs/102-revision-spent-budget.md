@@ -12,4 +12,4 @@ Status: fixed.
 
 **On the way.** Reserving more of the budget for revisions would only have moved the count at which one is lost.
 
-**Cost.** Two writes a router for each revision: when it arrives, and when the mesh has first answered under it. `state` keeps its copy, so a revision takes twice the room.
+**Cost.** Two writes a router for each revision: when it arrives, and when the mesh has first answered under it. `state` keeps its copy, within its budget, so a revision takes twice the room.

@@ -149,3 +149,10 @@ func TestADamagedRecordComesBack(t *testing.T) {
 	}
 	testenv.KnownBug(t, 62, lost)
 }
+
+func TestTheSpareKeysServeIfTheOthersAreGone(t *testing.T) {
+	m := newMesh(t)
+	disk, _ := m.usedDisk(t)
+	must(t, os.Remove(filepath.Join(disk.Dir, string(store.Keys))))
+	m.start(t, disk).hasKeys(keyB)
+}

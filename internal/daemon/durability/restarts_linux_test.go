@@ -20,6 +20,7 @@ import (
 	"tidepool.example/tidepool/internal/daemon"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
 	"tidepool.example/tidepool/internal/testenv/faultydisk"
 )
 
@@ -125,29 +126,51 @@ func TestAcceptedLossesOutlastAPowerCut(t *testing.T) {
 	m.start(t, disk.AfterPowerCut(t)).awaitAnswer(2, tidepool.ScopeWhole)
 }
 
-// The commands are those of docs/operations.md.
-func TestABackupBringsBackWhatWasConfirmedAndNoRetiredKey(t *testing.T) {
-	m, backup := newMesh(t), filepath.Join(t.TempDir(), "backup")
-	disk, confirmed := m.usedDisk(t)
-	shell := func(script string) {
-		t.Helper()
-		cmd := exec.Command("sh", "-c", script)
-		cmd.Env = append(cmd.Environ(), "DIR="+disk.Dir, "BACKUP="+backup)
-		must(t, cmd.Run())
+// guided runs the line of the operator's guide that holds some words.
+func guided(t *testing.T, words, dir, backup string) {
+	t.Helper()
+	guide, err := os.ReadFile(filepath.Join(testenv.Root(t), "docs", "operations.md"))
+	must(t, err)
+	for line := range strings.Lines(string(guide)) {
+		if strings.Contains(line, words) {
+			cmd := exec.Command("sh", "-c", line)
+			cmd.Env = append(cmd.Environ(), "DIR="+dir, "BACKUP="+backup)
+			must(t, cmd.Run())
+			return
+		}
 	}
-	const restore = `mkdir -p -m 700 "$DIR" && cp -p "$BACKUP"/* "$DIR" && sync`
-	shell(`mkdir -m 700 "$BACKUP" && cp -p "$DIR"/* "$BACKUP"`)
+	t.Fatalf("the guide lacks %s", words)
+}
+
+// backUp copies a running router's folder. Restoring it stops the router.
+func (r *router) backUp() (restore func()) {
+	backup := filepath.Join(r.t.TempDir(), "backup")
+	guided(r.t, `cp -p "$DIR"`, r.disk.Dir, backup)
+	return func() {
+		r.stop(syscall.SIGTERM)
+		guided(r.t, `cp -p "$BACKUP"`, r.disk.Dir, backup)
+	}
+}
+
+func TestARestoreBringsBackJustWhatTheBackupHeld(t *testing.T) {
+	m, disk := newMesh(t), emptyDisk(t)
+	r := m.start(t, disk, "--record", `{"loss": 0.5}`)
+	before, restore := r.holdings(), r.backUp()
+	r.replaceKey(keyA, keyB)
+	must(t, cmp.Or(errOf(r.PutRecord(t.Context(), []byte(`{}`))), errOf(r.SubmitRevision(t.Context(), m.revision(t, 1, 10)))))
+	if restore(); m.holdingsOf(t, disk) != before {
+		t.Errorf("got %s, want %s", m.holdingsOf(t, disk), before)
+	}
+}
+
+func TestARestoreUnderTheCurrentMeshFileRevivesNoKey(t *testing.T) {
+	m := newMesh(t)
+	disk, _ := m.usedDisk(t)
 	r := m.start(t, disk)
-	must(t, errOf(r.PutRecord(t.Context(), []byte(`{}`))))
-	r.stop(syscall.SIGTERM)
-	shell(restore)
-	if r = m.start(t, disk); r.holdings() != confirmed {
-		t.Errorf("got %s, want %s", r.holdings(), confirmed)
-	}
+	restore := r.backUp()
 	r.replaceKey(keyB, keyC)
 	m.putKeys(t, keyC)
-	r.stop(syscall.SIGTERM)
-	shell(restore)
+	restore()
 	m.start(t, disk).hasKeys(keyC)
 }
 
