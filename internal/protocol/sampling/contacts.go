@@ -198,11 +198,18 @@ func (s *Sampler) sample(into []wire.Contact, want int, kin uint8) []wire.Contac
 	return into
 }
 
-// Contacts lists all contacts, for saving.
+// Contacts lists all contacts, for saving. Those that were heard last come first.
 func (s *Sampler) Contacts() []wire.Contact {
 	all := make([]wire.Contact, len(s.contacts.all))
 	for i, k := range s.contacts.all {
 		all[i] = wire.Contact{Addr: s.contacts.address(i), Kin: k.kin}
+	}
+	front := 0
+	for _, a := range s.recent {
+		if i := slices.IndexFunc(all, func(c wire.Contact) bool { return c.Addr == a }); i >= 0 {
+			all[front], all[i] = all[i], all[front]
+			front++
+		}
 	}
 	return all
 }

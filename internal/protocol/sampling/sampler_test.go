@@ -120,3 +120,24 @@ func TestASilentSeedIsRetriedForEverButNotFlooded(t *testing.T) {
 		}
 	}
 }
+
+func TestTheContactLostLastIsNotLostAmongTheDead(t *testing.T) {
+	const contacts, slots = 600, 100
+	side, lost := Side{Size: 4, Usual: 4}, contactAt(contacts/2)
+	before := samplerOf(side, contacts)
+	before.heard(lost)
+	sent := probed{addr: lost.Addr}
+	e := env.New(1, time.Minute, &sent, time.Hour)
+	restarted := New(&e, side, before.Contacts(), 0)
+	for port := range contacts {
+		restarted.Probe(contactAt(port+1).Addr, 0)
+	}
+	for slot := range slots {
+		sent.count = 0
+		restarted.BeginSlot(e.Schedule.SlotAt(e.Mesh()))
+		e.Now += e.Schedule.SlotLength()
+		if restarted.Step(true, func() wire.Address { return wire.Address{} }); sent.count == 0 {
+			t.Fatalf("it was not probed in slot %d", slot)
+		}
+	}
+}
