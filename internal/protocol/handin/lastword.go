@@ -16,6 +16,8 @@ const (
 	lastWordTime, lastWordRounds, lastWordGap = 15, 3, 120
 	// It gives mostReplies more to links whose mixers turn out to be alive.
 	mostReplies = 3
+	// A line that is in no blur completes one round trip in six, and seldom needs vainPings.
+	vainPings = 16
 )
 
 type lastWord struct {
@@ -24,7 +26,9 @@ type lastWord struct {
 	// lagging has a bit for each executor that is still to be sent the record, because the mixer's copies have not reached it.
 	lagging            uint8
 	lastWords, replies uint8
-	lastWordAt         time.Duration
+	// pinged counts all probes of its own line in the pass, and welcomed the replies since the first.
+	pinged, welcomed int
+	lastWordAt       time.Duration
 }
 
 // unsettled reports whether the record may be neither counted nor judged. A mixer without executors has nobody to hear from.
@@ -33,9 +37,12 @@ func (c *Client) unsettled(e *env.Env) bool {
 	return c.record != nil && (c.basis != 0 || c.Silent) && !sole && !c.Refused && (!c.held || !c.answered || c.lacked)
 }
 
-// unheard reports whether the router has gone without a packet for E/30 of the pass.
+// pingsPerReply measures the router's own line during the pass.
+func (c *Client) pingsPerReply() uint8 { return uint8(min(c.pinged/(c.welcomed+1), math.MaxUint8)) }
+
+// unheard reports whether the router has gone without a packet for E/30 of the pass, or hardly any probe has been answered.
 func (c *Client) unheard(p Parts) bool {
-	return c.dark || p.Env.Now-p.Sampler.HeardAt > p.Env.Schedule.Part(30)
+	return c.dark || c.pingsPerReply() >= vainPings || p.Env.Now-p.Sampler.HeardAt > p.Env.Schedule.Part(30)
 }
 
 func (c *Client) sayLastWord(p Parts) {
@@ -68,7 +75,7 @@ func (c *Client) giveLastWord(p Parts, to wire.Address) {
 	}
 	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Silent: c.basis == 0 || c.unheard(p), Revision: c.revision, Record: *c.record}
 	if m.Silent {
-		m.Unanswered = max(p.Presence.Unanswered(c.epoch), uint8(min(c.pings/(len(c.pongs)+len(c.slowPongs)+1), math.MaxUint8)))
+		m.Unanswered = max(p.Presence.Unanswered(c.epoch), c.pingsPerReply())
 	}
 	if sendDoubt(p.Env, to, &m, c.Copies(&m)); !m.Silent {
 		c.doubters, c.failed, c.done = append(c.doubters, to), true, c.lacked

@@ -64,8 +64,8 @@ var familyCases = []familyCase{
 		onlyThreeHold, []fault{at(executor2, wire.KindReceipt).plus(3*hop).cut(executors&^executor3, long)}},
 	{"they are cut off in the roll call",
 		onlyThreeHold, []fault{wardsCall.cut(executors&^executor3, long)}},
-	{"a family crashes, and then all who were sent the doubt",
-		[]fault{start.kill(family)}, []fault{at(client, wire.KindDoubt).plus(4 * hop).kill(holders)}},
+	{"a family crashes, and none who are sent the first doubts gets them",
+		[]fault{start.kill(family)}, []fault{start.drop(client, anyone, only(wire.KindDoubt), 22*hop)}},
 	{"a family crashes, and the relayed doubts are held up",
 		[]fault{start.kill(family)}, []fault{{At: start, Do: delay, Who: anyone &^ client, To: anyone, Kinds: only(wire.KindDoubt), For: long, Hold: 6 * time.Second}}},
 	{"a family is an island with its routers", nil, island(start)},
@@ -85,11 +85,12 @@ func amongMany(seed uint64, faults ...fault) history {
 }
 
 func TestAFamilyFails(t *testing.T) {
+	const mostSeeds = 12 // some blows stop every second pass before its seal
 	for _, c := range familyCases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			seals := 0
-			for seed := range *seedsPerCase {
+			for seed := uint64(0); seed < *seedsPerCase || seals == 0 && seed < mostSeeds; seed++ {
 				seals += mustBeRight(t, amongMany(seed, slices.Concat(c.setup, c.blow)...)).seals
 			}
 			if seals == 0 {

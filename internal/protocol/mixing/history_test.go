@@ -28,8 +28,7 @@ const (
 	// A router may have these besides, unless it is the client.
 	partners // has swapped halves with the ward so far
 	crowd    // drawn by chance
-	doubters // has been sent a doubt
-	holders  // has been sent the client's doubt
+	doubters // has been sent the client's doubt
 
 	executors = executor0 | executor1 | executor2 | executor3
 	anyone    = others<<1 - 1
@@ -40,7 +39,7 @@ func (r role) String() string {
 		return "anyone"
 	}
 	var names []string
-	for i, name := range strings.Fields("ward executor0 executor1 executor2 executor3 client deputy stranger others partners crowd doubters holders") {
+	for i, name := range strings.Fields("ward executor0 executor1 executor2 executor3 client deputy stranger others partners crowd doubters") {
 		if r>>i&1 != 0 {
 			names = append(names, name)
 		}
@@ -253,9 +252,6 @@ func (p *play) tagReceiver(k packet) {
 		swap = &m.Swap
 	case *wire.Doubt:
 		p.tag(k.to, doubters)
-		if m.Record.Name == p.with(client)[0].id() {
-			p.tag(k.to, holders)
-		}
 	}
 	if swap != nil && !swap.Empty && p.roles[k.from.index]&ward != 0 {
 		p.tag(k.to, partners)
