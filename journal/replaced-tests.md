@@ -235,7 +235,7 @@ The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated 
 
 | Test | Why it was wrong | Now |
 | --- | --- | --- |
-| `TestRepeatingARecordWritesOnlyADateThatIsNeeded` | It required that a confirmed date is not written, which is bug 107 | `TestTheDiskHoldsEachConfirmedRecordWithItsDates` also compares the disk after each step. A patch that changes nothing may write too, since the file now holds ages |
+| `TestRepeatingARecordWritesOnlyADateThatIsNeeded` | It required that a confirmed date is not written, which is bug 107 | `TestTheDiskHoldsEachConfirmedRecordWithItsDates` also compares the disk after each step. Every step must now write, even a repeated one (bug 106) |
 | `TestFileThatMayNotBeReadIsKeptForTheNextStart` | It let a write move an unread file aside, which is bug 104 | The write must be refused |
 | `TestDamagedFileIsSetAsideAndReportedUntilRewritten` | The node's own write ended the report, which is bug 111 | An operator's write does |
 | `TestFolderIsMadeOnceTheDiskAllows` | It left out the read that a node makes at its start | It makes that read, and asserts the same |

@@ -156,38 +156,34 @@ func TestHubThatHasNeverReachedTheOtherRefusesAndSaysSo(t *testing.T) {
 func TestTheDiskHoldsEachConfirmedRecordWithItsDates(t *testing.T) {
 	d := run(t, Config{})
 	await(t, d, "knew the time", func(s tidepool.Status) bool { return s.Joined })
-	for _, step := range []struct {
-		object string
-		writes bool
-	}{
-		{`{}`, true}, // or a restart would bring in --record
-		{`{}`, false},
-		{`{"loss": 0.5}`, true},
-		{`{"loss": 0.5}`, true}, // a revision may yet give it a max_age
-		{`{"loss": 0.25}`, true},
-		{`{"fresh": 1}`, true},
-		{`{"fresh": 1}`, true},
-		{`{"region": null}`, true}, // the ages have grown
-		{`{"loss": null}`, true},
+	for _, object := range []string{
+		`{}`, // or a restart would bring in --record
+		`{"loss": 0.5}`,
+		`{"loss": 0.5}`, // a revision may yet give it a max_age
+		`{"loss": 0.25}`,
+		`{"fresh": 1}`,
+		`{"fresh": 1}`,
+		`{"region": null}`,
+		`{"loss": null}`,
 	} {
 		time.Sleep(2 * time.Millisecond) // dates are in milliseconds
 		path := filepath.Join(d.cfg.Dir, string(store.Record))
 		before, _ := os.Stat(path)
-		confirmed, err := d.PatchRecord([]byte(step.object))
+		confirmed, err := d.PatchRecord([]byte(object))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if after, _ := os.Stat(path); after == nil || os.SameFile(before, after) == step.writes {
-			t.Errorf("%s: want a write to be %v", step.object, step.writes)
+		if after, _ := os.Stat(path); after == nil || os.SameFile(before, after) {
+			t.Errorf("%s was not written", object)
 		}
 		stored, _ := store.Load[mesh.StoredRecord](d.store, store.Record)
 		onDisk, inUse := mesh.Record(stored), d.Record()
 		if !maps.Equal(maps.Collect(onDisk.All()), maps.Collect(confirmed.All())) {
-			t.Errorf("%s: confirmed %+v, and the disk has %+v", step.object, confirmed, stored)
+			t.Errorf("%s: confirmed %+v, and the disk has %+v", object, confirmed, stored)
 		}
 		for name := range confirmed.All() {
 			if onDisk.SetAt(name).Sub(inUse.SetAt(name)).Abs() > time.Millisecond {
-				t.Errorf("%s: %s was set at %v, and the disk says %v", step.object, name, inUse.SetAt(name), onDisk.SetAt(name))
+				t.Errorf("%s: %s was set at %v, and the disk says %v", object, name, inUse.SetAt(name), onDisk.SetAt(name))
 			}
 		}
 	}

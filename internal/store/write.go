@@ -22,7 +22,7 @@ func (s *Store) Save(f File, value any) error {
 	if err != nil {
 		return s.endWrite(f, false, err)
 	}
-	return s.write(f, raw, func([]byte) {})
+	return s.write(f, raw, false)
 }
 
 // Confirm replaces a file for someone who waits to hear whether it worked. After an error the
@@ -34,12 +34,7 @@ func (s *Store) Confirm(f File, value any) error {
 	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	err = s.write(f, raw, func(old []byte) {
-		if _, behind := s.owed[f]; !behind {
-			s.owed[f] = old
-		}
-	})
-	if err == nil {
+	if err = s.write(f, raw, true); err == nil {
 		s.forgetReplaced()
 	}
 	return err
@@ -76,14 +71,14 @@ func (s *Store) Retry() {
 }
 
 func (s *Store) settle(f File) {
-	_ = s.write(f, s.owed[f], func([]byte) {}) // a failure stays owed, and among the faults
+	_ = s.write(f, s.owed[f], false) // a failure stays owed, and among the faults
 }
 
 // NoRoom reports whether a write failed before it could wear the flash.
 func NoRoom(err error) bool { return isAny(err, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS) }
 
-// write makes a file hold raw, or removes it if that is nil. If it fails, it tells failed what the file held, if that is known.
-func (s *Store) write(f File, raw []byte, failed func(old []byte)) error {
+// write makes a file hold raw, or removes it if that is nil. If one that was to be confirmed fails, what the file held is owed.
+func (s *Store) write(f File, raw []byte, toConfirm bool) error {
 	if err := s.ReadError(f); err != nil {
 		return err
 	}
@@ -94,8 +89,8 @@ func (s *Store) write(f File, raw []byte, failed func(old []byte)) error {
 	}
 	old, readErr := readFile(s.path(f))
 	absent := errors.Is(readErr, fs.ErrNotExist)
-	// A repetition need not wear the flash. But whoever wrote the file may have been killed before its sync.
-	held := !doubtful && readErr == nil && bytes.Equal(old, raw) && private(s.path(f))
+	// A start need not wear the flash with what it finds. But no confirmation may rest on an earlier process's write, whose sync may have failed.
+	held := !toConfirm && !doubtful && readErr == nil && bytes.Equal(old, raw) && private(s.path(f))
 	var err error
 	switch {
 	case raw == nil:
@@ -109,8 +104,8 @@ func (s *Store) write(f File, raw []byte, failed func(old []byte)) error {
 		if delete(s.owed, f); raw != nil {
 			s.noteReplaced(f)
 		}
-	} else if readErr == nil || absent {
-		failed(old)
+	} else if _, behind := s.owed[f]; toConfirm && !behind && (readErr == nil || absent) {
+		s.owed[f] = old
 	}
 	return s.endWrite(f, !held, err)
 }

@@ -6,10 +6,11 @@ Status: fixed.
 
 **Cause.** To spare the flash, a write was skipped if the record in memory was the same. After the restart, memory held what the page cache held.
 
-**Fix.** Only the store may skip a write, by comparing with the file itself, and it then still syncs the file and the folder. It never skips after a failed write, since a sync that has failed may succeed the next time without writing. A start syncs the folder too.
+**Fix.** What is confirmed is always written and synced. A start syncs the folder too.
 
 **Test.** Each kill in `TestEveryWriteAgainstAMishapAtEachSystemCall` (`internal/daemon/durability`) is followed by a second try and a power cut.
 
-**On the way.** The sync at the start was added for revisions: a second try is told that the node already holds that number, which an operator will take as success.
+**On the way.** The first fix compared with the file itself, and then only synced. But a sync that has failed may succeed the next time without writing, and a new process cannot know of that failure.
+The sync at the start was added for revisions: a second try is told that the node already holds that number, which an operator will take as success.
 
-**Cost.** Two syncs of clean files for a repeated write, and one for a start.
+**Cost.** A repeated change costs a write, and is refused on a full disk.

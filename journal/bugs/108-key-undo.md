@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** The refused file stayed in place ([61](061-refused-change-takes-effect.md)), and the undo was skipped because it matched the ring in memory.
 
-**Fix.** A refused step is taken back at once, and every step goes to the store, which compares with the file ([106](106-retry-not-synced.md)).
+**Fix.** A refused step is taken back at once, and every step is written ([106](106-retry-not-synced.md)).
 
 **Test.** The three key steps in `TestEveryWriteAgainstAMishapAtEachSystemCall`, and `TestAnUndoIsWrittenThoughItChangesNothingInMemory`, in `internal/daemon/durability`.
 
-**Cost.** A repeated step syncs, and still wears no flash.
+**Cost.** A repeated step costs a write.
