@@ -54,7 +54,10 @@ func (c *Client) sayLastWord(p Parts) {
 	if !due || !e.Every(&c.lastWordAt, s.Part(lastWordGap)) {
 		return
 	}
-	c.lastWords++
+	// Where queues are the cause, an early doubt is on its way, and more would keep them full.
+	if c.lastWords++; c.lastWords > 1 && c.forewarned && !c.lossy {
+		return
+	}
 	for range 2 {
 		c.giveLastWord(p, cmp.Or(p.Presence.RandomLink(), p.Sampler.Random()))
 	}
@@ -70,7 +73,7 @@ func (c *Client) OnCanvass(p Parts, link wire.Address) {
 
 // giveLastWord takes silence for a blur only in a calm pass, as a mixer does. Otherwise its peers may have crashed.
 func (c *Client) giveLastWord(p Parts, to wire.Address) {
-	if !to.Valid() || c.poor(p) {
+	if !to.Valid() || c.poor(p) || p.Presence.Recovering(c.epoch) { // after an overload, no mixer issues a count that has fallen
 		return
 	}
 	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Silent: c.basis == 0 || c.unheard(p), Revision: c.revision, Record: *c.record}
@@ -82,10 +85,10 @@ func (c *Client) giveLastWord(p Parts, to wire.Address) {
 	}
 }
 
-// fillIn sends the record to the executors that lag, so that any two of the five have it between them.
+// fillIn sends the record to the executors that lag, so that any two of the five have it between them. A queue loses no copy.
 func (c *Client) fillIn(p Parts) {
 	for place, addr := range c.executors {
-		if c.lagging>>place&1 != 0 {
+		if c.lagging>>place&1 != 0 && !p.Presence.Tight() {
 			m := c.message(p)
 			m.Ward, m.Kept = c.Mixer.ID, true
 			c.sendRecord(p.Env, addr, &m)
