@@ -260,3 +260,9 @@ The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated 
 | Those in `meshtime_test.go` | `Steer` no longer leaps | A helper steers and then takes the leap that the votes favour. Every expected time is the same. Two tests that drop all votes also empty the ballot |
 | `TestARouterFollowsItsOnlyPeerBackToItsOwnWallClock` | A peer that has outvoted its own clock now says so | Its vote carries that backing of two clocks |
 | `TestUnknownTimesAgeOnceStamped`, `FuzzRecord` | `Stamped` is gone | The same with `Dated` |
+
+## A family that fails
+
+| Test | Why it was wrong | Now |
+| --- | --- | --- |
+| `TestAFamilyFails` | Its guard against testing nothing wanted a seal within two seeds. The crash of the first who were sent the doubt takes so many mixers that 4 of 12 seeds sealed nothing at `3d43e06`, and 6 of 12 since, so one change in four to nine failed it by chance | It plays the same seeds, and further ones, up to 12, until one has sealed. Each must be right |
