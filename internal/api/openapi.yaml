@@ -570,7 +570,7 @@ components:
         until: {type: string, format: date-time}
         undated: {type: boolean, description: The fall came at an unknown time between before_at and since.}
         last_seen: {type: string, format: date-time, description: Set if it ended at an unknown time between this and until.}
-        written_off: {type: boolean, description: The routers had not come back at until.}
+        still_missing: {description: Those that had not come back at until., allOf: [{$ref: "#/components/schemas/Span"}]}
         partial: {type: boolean, description: The region may have lacked routers already at before_at.}
         later:
           description: The parts of missing that fell after since.

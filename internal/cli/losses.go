@@ -97,8 +97,8 @@ func describeLoss(l tidepool.Loss) string {
 
 func describeEnd(l tidepool.Loss) string {
 	switch {
-	case l.WrittenOff:
-		return "they were written off by " + formatTime(l.Until)
+	case l.StillMissing != nil:
+		return fmt.Sprintf("%s, when %s had not come back", formatTime(l.Until), formatMissing(*l.StillMissing))
 	case !l.LastSeen.IsZero():
 		return fmt.Sprintf("some time between %s and %s", formatTime(l.LastSeen), formatTime(l.Until))
 	}

@@ -23,6 +23,8 @@ type census struct {
 	groups   map[string]tidepool.Number
 	// moved adds up, over the answers so far, the routers that have left each region only by changing their record.
 	moved map[string]float64
+	// arrived likewise adds up those that may have joined or come back.
+	arrived float64
 }
 
 func censusOf(answer *tidepool.Answer, q *mesh.Questions) census {
@@ -59,16 +61,27 @@ func (c census) changedAt(last census, epoch time.Duration) (at time.Time, ok bo
 	return at, true
 }
 
-// movesSince carries on the last answer's moves. If nobody came or went, each change in a region is one.
-func (c census) movesSince(last census) map[string]float64 {
-	if gone := shortfall(last.total, c.total); gone.Low != 0 || gone.High != 0 || last.scope.Joining > 0 {
-		return last.moved
+// after accounts for the step from the last answer, in which some losses were open.
+func (c census) after(last census, open map[string]openLoss, epoch time.Duration) census {
+	expected := float64(last.scope.Joining)
+	for group, loss := range open {
+		expected += min(max(0, shortfall(c.groups[group], last.groups[group]).High), loss.Missing.High)
 	}
-	moved := map[string]float64{}
+	c.arrived, c.moved = last.arrived+min(expected, c.gainsSince(last)), last.moved
+	gone := shortfall(last.total, c.total)
+	nobodyLeft := gone.Low == gone.High && gone.High+max(0, float64(last.scope.Joining-c.scope.Joining)) <= 0
+	if !nobodyLeft || c.at.Sub(last.at) > epoch/2 {
+		return c
+	}
+	c.moved = map[string]float64{}
 	for group, n := range c.groups {
-		moved[group] = max(0, last.moved[group]+shortfall(last.groups[group], n).Low)
+		drop := shortfall(last.groups[group], n).Low
+		if expected > 0 && drop >= suddenRouters {
+			drop = 0 // arrivals may be hiding an outage
+		}
+		c.moved[group] = max(0, last.moved[group]+drop)
 	}
-	return moved
+	return c
 }
 
 // level is one region in one answer.

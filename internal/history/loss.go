@@ -88,7 +88,10 @@ func (o *openLoss) noteFalls(n level, at time.Time, seen bool, epoch time.Durati
 // closed is the loss at its worst, as ended by an answer.
 func (o openLoss) closed(now census, dated bool) tidepool.Loss {
 	past := o.Loss
-	past.Missing, past.Later, past.Until, past.WrittenOff = o.worst.missing, o.worst.later, now.at, !o.recovered(now)
+	past.Missing, past.Later, past.Until = o.worst.missing, o.worst.later, now.at
+	if !o.recovered(now) {
+		past.StillMissing = new(now.level(o.Group).lostSince(o.before))
+	}
 	if !dated {
 		past.LastSeen = o.seenAt
 	}

@@ -59,9 +59,7 @@ func (l *losses) note(now census, earlier baselineFinder) {
 	}
 	l.late = l.late && now.partition()
 	if len(l.recent) > 0 {
-		if now.moved = l.newest().moved; now.at.Sub(l.newest().at) <= l.epoch/2 {
-			now.moved = now.movesSince(l.newest())
-		}
+		now = now.after(l.newest(), l.open, l.epoch)
 		since, dated := l.changedAt(now)
 		l.follow(now, dated)
 		l.begin(now, since, dated)
@@ -150,7 +148,7 @@ func (l *losses) begin(now census, since time.Time, dated bool) {
 		before, reached := best.level(group), now.level(group)
 		missing := reached.lostSince(before)
 		fell := exceeds(missing, before.count, suddenShare, suddenRouters) || now.partition() && exceeds(missing, before.count, slightShare, 1)
-		if _, open := l.open[group]; open || !fell || l.mayBeAShift(missing, best, now, dated) {
+		if _, open := l.open[group]; open || !fell || mayBeAShift(missing, best, now, dated) {
 			continue
 		}
 		loss := tidepool.Loss{Group: group, Before: before.count, BeforeAt: best.at, Missing: missing, Since: since, Undated: !dated, Partial: l.late}
@@ -159,18 +157,12 @@ func (l *losses) begin(now census, since time.Time, dated bool) {
 }
 
 // mayBeAShift reports whether a region's fall may only be a change in where the routers are.
-func (l *losses) mayBeAShift(missing tidepool.Span, before, now census, dated bool) bool {
+func mayBeAShift(missing tidepool.Span, before, now census, dated bool) bool {
 	if !dated && missing.Low <= now.gainsSince(before) {
 		return true
 	}
 	// Routers that changed their region are still in the total, but so are newcomers.
-	var joined int64
-	for _, c := range l.recent {
-		if !c.at.Before(before.at) {
-			joined += c.scope.Joining
-		}
-	}
-	return shortfall(before.total, now.total).High+float64(joined) < missing.Low/2
+	return shortfall(before.total, now.total).High+now.arrived-before.arrived < missing.Low/2
 }
 
 // agreeWith gives the fall that began the label the label's own time, so that one outage has one.

@@ -33,8 +33,8 @@ func (f *feed) expect(want string) {
 		if !l.LastSeen.IsZero() {
 			text += fmt.Sprintf(" or from %g", l.LastSeen.Sub(start).Minutes())
 		}
-		if l.WrittenOff {
-			text += " written off"
+		if l.StillMissing != nil {
+			text += fmt.Sprintf(" less %.0f", l.StillMissing.Low)
 		}
 		for _, fall := range l.Later {
 			text += fmt.Sprintf(", %.0f%s", fall.Missing.Low, when(fall.Since, time.Time{}, fall.Since.IsZero()))
@@ -76,7 +76,7 @@ func TestLossesNameTheRegionAndTheLabelsTimeAcrossRefusals(t *testing.T) {
 	f.expect("r2 6-6 of 12 since 12")
 	f.heal() // as after accept-losses
 	f.run(10*time.Minute, 20, 16, 6)
-	f.expect("r2 12-12 of 12 since 12 until 41 written off")
+	f.expect("r2 12-12 of 12 since 12 until 41 less 6")
 }
 
 func TestAFallThatShowsBeforeTheLabelTakesItsTime(t *testing.T) {
@@ -109,7 +109,7 @@ func TestARegionTooSmallToMoveTheLabelIsALossForADay(t *testing.T) {
 	f.run(day, 3_996_000, 0)
 	f.expect("r1 4990-5010 of 5000 since 11")
 	f.run(time.Hour, 3_996_000, 0)
-	f.expect("r1 4990-5010 of 5000 since 11 until 1452 written off")
+	f.expect("r1 4990-5010 of 5000 since 11 until 1452 less 4990")
 }
 
 func TestChurnDoubtAndMovesBetweenRegionsAreNoLoss(t *testing.T) {
@@ -281,4 +281,36 @@ func TestAnOutageOfOverHalfKeepsItsRegions(t *testing.T) {
 		failure = fmt.Errorf("the past losses are %+v", past)
 	}
 	testenv.KnownBug(t, 40, failure)
+}
+
+func TestAMoveBesideAJoinerIsNoLoss(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 6)
+	f.scope.Joining = 1
+	f.run(time.Minute, 20, 16, 6)
+	f.run(time.Minute, 21, 15, 6)
+	f.scope.Joining = 0
+	f.run(10*time.Minute, 22, 15, 6)
+	f.expect("r2 6-6 of 12 since 11")
+}
+
+func TestAHealHidesNoOutage(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 6)
+	f.run(10*time.Minute, 20, 10, 12)
+	f.expect("r1 6-6 of 16 since 21; r2 6-6 of 12 since 11 until 21")
+}
+
+func TestLeavesThatARouterMissedAreNoLoss(t *testing.T) {
+	f := threeRegions(t)
+	f.skip(time.Hour) // two leave r1, two join r2, and then r2 fails
+	f.fall(48)
+	f.run(time.Minute, 20, 14, 0)
+	var failure error
+	if current := f.Losses().Current; len(current) > 1 {
+		failure = fmt.Errorf("the losses are %+v", current)
+	}
+	testenv.KnownBug(t, 257, failure)
 }

@@ -34,7 +34,7 @@ func (c chronicle) refute(l tidepool.Loss, now time.Time, blur time.Duration) st
 			return "a later fall's time"
 		}
 	}
-	seenBack := !l.Until.IsZero() && !l.WrittenOff && l.LastSeen.IsZero()
+	seenBack := !l.Until.IsZero() && l.StillMissing == nil && l.LastSeen.IsZero()
 	switch {
 	case c.size(l.Group, l.BeforeAt) != l.Before.Value:
 		return "the size before"
@@ -42,6 +42,8 @@ func (c chronicle) refute(l tidepool.Loss, now time.Time, blur time.Duration) st
 		return "the number missing"
 	case first < 0 || !l.Undated && c.changeNear(l.Group, l.Since, blur, 1) < first:
 		return "the first fall's time"
+	case l.StillMissing != nil && l.StillMissing.Low != l.Before.Value-c.size(l.Group, l.Until):
+		return "the number still missing"
 	case seenBack && (c.size(l.Group, l.Until) < l.Before.Value || c.changeNear(l.Group, l.Until, blur, -1) == 0):
 		return "the return"
 	}

@@ -13,7 +13,7 @@ function howMany({ missing, before, partial }) {
 
 // ending gives a duration only if the router saw the loss both begin and end.
 function ending(l, at) {
-  if (l.written_off) return `not back when they were written off, by ${at(l.until)}`;
+  if (l.still_missing) return `until ${at(l.until)}, when ${some(l.still_missing)} had not come back`;
   if (l.last_seen) return `until some time between ${at(l.last_seen)} and ${at(l.until)}`;
   return l.undated ? `until ${at(l.until)}` : lasting(l.since, l.until);
 }
