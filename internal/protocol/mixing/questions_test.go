@@ -247,3 +247,25 @@ func TestQuestionsWhoseDigestsEndAlikeAreToldApart(t *testing.T) {
 	w.routers[routers-1].boot()
 	atLeast(t, 1, w.finish(t, 1, routers-1), routers-1)
 }
+
+func TestThoseWhoHearOfARevisionLastServeNoShortAnswer(t *testing.T) {
+	t.Parallel()
+	const seeds, routers = 20, 24
+	for seed := range uint64(seeds) {
+		w, r := unstarted(setting{Seed: seed, Routers: routers, Turn: 3, Latency: 50 * time.Millisecond}), revised(t, firstEpoch, 1, 300)
+		w.meddle = func(p packet) []time.Duration {
+			if p.kind() == wire.KindRevision && p.to.index > 3 {
+				return []time.Duration{epoch / 6}
+			}
+			return []time.Duration{0}
+		}
+		for _, each := range w.routers {
+			each.boot(trusting(r))
+		}
+		w.runUntil(passStart - time.Second)
+		if err := w.routers[0].node.Revise(w.now, r); err != nil {
+			t.Fatal(err)
+		}
+		w.finish(t, routers, routers)
+	}
+}

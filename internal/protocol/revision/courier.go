@@ -13,8 +13,8 @@ const (
 	// A node asks one peer at a time, at most asksPerEpoch times.
 	asksPerEpoch = 60
 	// A peer is asked catalogTries times for its catalog, and documentTries times for a document.
-	// Only one peer's fragments add up, so it gets triesInARow before another has its turn.
-	catalogTries, documentTries, triesInARow = 4, 48, 12
+	// Only one peer's fragments add up, so one that has sent any gets triesInARow before another has its turn.
+	catalogTries, documentTries, triesInARow = 4, 48, 4
 	// maxSources is the most links that a router has.
 	maxSources = 64
 )
@@ -35,13 +35,20 @@ type Courier struct {
 type source struct {
 	wire.Peer
 	// want is empty until its catalog has come.
-	want  []wire.DocumentID
-	tries int
+	want []wire.DocumentID
+	// inARow of its tries are left before the next source has its turn.
+	tries, inARow int
 	// With no tries left, it is left in peace until forgetAt.
 	forgetAt time.Duration
 }
 
-func (s *source) rest(e *env.Env, d time.Duration) { s.want, s.tries, s.forgetAt = nil, 0, e.Now+d }
+func (s *source) rest(e *env.Env, d time.Duration) { *s = source{Peer: s.Peer, forgetAt: e.Now + d} }
+
+func (s *source) ask(e *env.Env, shelf Shelf) {
+	m := shelf.Catalog()
+	m.Ask, m.Want, s.tries = true, s.want, s.tries-1
+	e.SendRevisions(s.Addr, m)
+}
 
 // Suspect notes a peer that seems to hold other revisions.
 func (c *Courier) Suspect(peer wire.Peer) {
@@ -55,7 +62,7 @@ func (c *Courier) put(s source) {
 	c.sources = slices.DeleteFunc(c.sources, func(old source) bool { return old.ID == s.ID })
 	c.sources = c.sources[:min(len(c.sources), maxSources-1)]
 	i := 0
-	for i < len(c.sources) && len(c.sources[i].want) > 0 {
+	for i < len(c.sources) && c.sources[i].inARow > 0 {
 		i++
 	}
 	c.sources = slices.Insert(c.sources, i, s)
@@ -71,10 +78,9 @@ func (c *Courier) Step(e *env.Env, shelf Shelf) {
 	if i < 0 || !e.Every(&c.askAt, max(e.Schedule.Part(asksPerEpoch), e.Patience())) {
 		return
 	}
-	s, m := c.sources[i], shelf.Catalog()
-	m.Ask, m.Want = true, s.want
-	e.SendRevisions(s.Addr, m)
-	if s.tries--; len(s.want) > 0 && s.tries%triesInARow != 0 {
+	s := c.sources[i]
+	s.ask(e, shelf)
+	if s.inARow = max(s.inARow-1, 0); s.inARow > 0 && s.tries > 0 {
 		c.sources[i] = s
 		return
 	}
@@ -107,12 +113,24 @@ func (c *Courier) OnCatalog(e *env.Env, shelf Shelf, from wire.Peer, m *wire.Cat
 	switch {
 	case len(s.want) == 0:
 		s.rest(e, e.Schedule.Part(1))
-	case slices.ContainsFunc(c.sources, func(old source) bool { return old.Peer == from && slices.Equal(old.want, s.want) }):
+		c.put(s)
 		return
-	case !slices.ContainsFunc(c.sources, func(other source) bool { return len(other.want) > 0 }):
-		c.askAt = e.Now
+	case len(m.Want) == 0 && !slices.ContainsFunc(c.sources, func(other source) bool { return other.inARow > 0 }):
+		s.ask(e, shelf) // the sources before it may be behind a one-way cut
 	}
-	c.put(s)
+	if !slices.ContainsFunc(c.sources, func(old source) bool { return old.Peer == from && slices.Equal(old.want, s.want) }) {
+		c.put(s)
+	}
+}
+
+// OnFragment keeps to a source that seems to be sending a document, unless another is.
+func (c *Courier) OnFragment(from wire.NodeID) {
+	i := slices.IndexFunc(c.sources, func(s source) bool { return s.inARow > 0 || s.ID == from && len(s.want) > 0 })
+	if i >= 0 && c.sources[i].ID == from {
+		s := c.sources[i]
+		s.inARow = triesInARow
+		c.put(s)
+	}
 }
 
 // OnRevision returns a peer's revision, or nil if the shelf has it or it is refused.
