@@ -112,7 +112,8 @@ func (d *Daemon) begin(f folder) error {
 		KeepResults: keepResults,
 	}, host{d}, now)
 	if f.word.Mesh == file.Name {
-		d.node.AcceptLosses(now, f.word.Value)
+		d.keptWord = f.word.Value
+		d.node.AcceptLosses(now, d.keptWord)
 	}
 	d.begun.Store(true)
 	d.wake(now, now)

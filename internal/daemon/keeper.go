@@ -24,6 +24,7 @@ func (d *Daemon) keep(ctx context.Context) {
 			d.store.Retry()
 		}
 		d.saveState()
+		d.retireWord()
 		d.keepHistory()
 		select {
 		case <-ctx.Done():
@@ -32,6 +33,7 @@ func (d *Daemon) keep(ctx context.Context) {
 			d.saveRevisions()
 			d.saver.Hurry()
 			d.saveState()
+			d.retireWord()
 			return
 		case <-ticker.C:
 		case <-d.nudges:

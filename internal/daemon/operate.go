@@ -54,6 +54,20 @@ func (d *Daemon) AcceptLosses() error {
 	}
 	now = d.enter()
 	defer d.exit(now)
+	d.keptWord = word
 	d.node.AcceptLosses(now, word)
 	return nil
+}
+
+// retireWord clears a word that has done its work, so that no later start gives it to another side.
+func (d *Daemon) retireWord() {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	now := d.enter()
+	needed := d.node.Needs(d.keptWord, d.saver.OnDisk().Memory)
+	d.exit(now)
+	if d.keptWord.Count != 0 && !needed {
+		d.keptWord = protocol.Word{}
+		d.store.Keep(store.Word, ofMesh[protocol.Word]{})
+	}
 }

@@ -185,3 +185,33 @@ func TestADiskThatHoldsNoAnswerHoldsItsBirth(t *testing.T) {
 		w.await(0, whole(3))
 	})
 }
+
+func TestRoutersReplacedUnderAFallAreNotNewToALaterMinority(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.move(1, 7, 8, 9)
+		w.await(0, shortOf(10))
+		for i := 1; i <= 6; i++ {
+			w.stop(i)
+			w.start(i + 9)
+			w.run(2.5)
+		}
+		w.move(2, 13, 14, 15)
+		w.await(0, shortOf(10))
+		w.move(0, span(7, 15)...)
+		w.await(0, whole(10))
+	})
+}
+
+func TestAWipedHubThatIsUpFirstOverridesNoDisks(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.crash(span(0, 9)...)
+		w.routers[0].disk = nil
+		w.launch(1)
+		w.start(span(1, 6)...)
+		w.await(0, shortOf(10))
+		w.start(7, 8, 9)
+		w.await(0, whole(10))
+	})
+}

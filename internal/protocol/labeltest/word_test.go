@@ -73,3 +73,32 @@ func TestOneReturningRouterEndsNoLabel(t *testing.T) {
 		w.await(5, shortOf(16))
 	})
 }
+
+func TestAWordThatAWrongClockDatedMasksNoOtherAndNeverComesDue(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		word := w.routers[1].node.WordFor(w.now)
+		word.Date, word.Count = word.Date+40, 1
+		w.routers[1].node.AcceptLosses(w.now, word)
+		w.crash(7, 8, 9)
+		w.await(0, shortOf(10))
+		w.acceptLosses(0)
+		w.await(0, whole(7))
+		w.move(1, 0, 1)
+		w.run(10)
+		w.await(0, shortOf(7))
+	})
+}
+
+func TestAWordActsThoughItsSideHasDoubledSince(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.crash(span(3, 9)...)
+		w.await(1, shortOf(10))
+		word := w.routers[1].node.WordFor(w.now)
+		w.start(span(10, 16)...)
+		w.run(3)
+		w.routers[1].node.AcceptLosses(w.now, word)
+		w.await(0, whole(10))
+	})
+}

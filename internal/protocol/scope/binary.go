@@ -97,14 +97,17 @@ func (m *Memory) code(c *coder) {
 	}
 	c.routers(&m.Count, 0)
 	ahead, booked, gapped := m.Ahead != 0, m.Books != "", m.Gap != Gap{}
-	if c.flagged(&m.Joining, &ahead, &booked); ahead {
+	if c.flagged(&m.Joining, &ahead, &booked, &gapped); ahead {
 		m.Ahead = c.number(m.Ahead)
 	}
 	c.routers(&m.Before, m.Count)
 	if size(&m.Most); booked {
 		m.Books.code(c)
 	}
-	c.routers(&m.Weight, 0)
+	if c.routers(&m.Weight, 0); gapped {
+		c.date(&m.Gap.Until, m.Date())
+		c.date(&m.Gap.Rank, m.rank())
+	}
 	if c.routers(&m.Usual, 0); m.Usual == 0 {
 		return
 	}
@@ -114,12 +117,8 @@ func (m *Memory) code(c *coder) {
 			break
 		}
 	}
-	if c.flagged(&m.MinorityOf, &m.Guessed, &gapped); m.Guessed {
+	if c.flagged(&m.MinorityOf, &m.Guessed); m.Guessed {
 		c.routers(&m.Known, 0)
-	}
-	if gapped {
-		c.date(&m.Gap.Until, m.Date())
-		c.date(&m.Gap.Rank, m.rank())
 	}
 	if m.fellFrom() != 0 {
 		c.date(&m.Base, m.Date())
@@ -201,6 +200,7 @@ func (l *Move) codeFrom(c *coder, base int64) {
 func (n *News) code(c *coder) {
 	if c.flagged(&n.Word.Count, &n.Mixed, &n.Leapt); n.Word.Count != 0 {
 		c.date(&n.Word.Date, 0)
+		c.date(&n.Word.Since, n.Word.Date)
 	}
 	codeMoves(c, &n.Moves, MostMoves, 0)
 	n.Recalled.code(c)

@@ -1,6 +1,11 @@
 package scope
 
-// Gap is a time that a labeled side knows nothing of, since it went on from a disk. The first router up after
+import "time"
+
+// Only hubs and the new routers around them begin a mesh while others' disks hold one. More than fewFounders are a launch.
+const fewFounders = 8
+
+// Gap is a time that a side knows nothing of, since it went on from a disk or from none. The first router up after
 // a power cut may have the oldest disk of all, and must not override what those of the others hold.
 type Gap struct {
 	// Rank is that of the memory on that disk, and Until the date of the first answer after it.
@@ -8,12 +13,20 @@ type Gap struct {
 	Until int64 `json:"until"`
 }
 
-// gapAfter is the Gap of the next memory, if that is labeled.
-func (m Memory) gapAfter(c Census) Gap {
-	if m.Gap == (Gap{}) && m.Count != 0 && c.Epoch-m.Epoch > mostRefused {
-		return Gap{m.rank(), c.Epoch}
+// gapAfter is the Gap of the next memory. It lasts as long as the label, and on a whole side of a few routers for a day.
+func (m Memory) gapAfter(c Census, next Memory, length time.Duration) Gap {
+	gap, labeled := m.Gap, next.Usual != 0
+	switch {
+	case m.Since != 0 && gap != Gap{}:
+	case m.Epoch == 0 && c.Count < fewFounders, m.Count != 0 && c.Epoch-m.Epoch > mostRefused:
+		gap = Gap{m.rank(), c.Epoch}
+	case labeled:
+		return Gap{}
 	}
-	return m.Gap
+	if !labeled && (c.Count >= fewRouters || hoursBetween(gap.Until, c.Epoch, length) > fallHours) {
+		return Gap{}
+	}
+	return gap
 }
 
 // YieldsTo reports whether another memory is of a larger side within the gap, and would have prevailed had its router been up first.

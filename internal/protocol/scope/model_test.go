@@ -103,7 +103,7 @@ func wander(r *rand.Rand, ids int) []Census {
 			c.Epoch += r.Int64N(6)
 		case 8:
 			if r.IntN(4) == 0 && len(all) > 0 {
-				c.Word = Word{c.Epoch - 1, c.Count}
+				c.Word = Word{Date: c.Epoch - 1, Count: c.Count}
 			}
 		}
 		all = append(all, c)
