@@ -197,3 +197,17 @@ func TestARouterFollowsItsOnlyPeerBackToItsOwnWallClock(t *testing.T) {
 		}
 	}
 }
+
+func TestRoutersThatReturnFrom1970DragNobodyThere(t *testing.T) {
+	var clock Clock
+	for peer := range 2 * voters {
+		if peer < voters {
+			clock.Add(sample(peer, right, right))
+		} else {
+			clock.Add(sample(peer, unset, 0))
+		}
+		if steer(&clock, right, true, voters, 0); clock.At(0) != right {
+			t.Fatalf("after %d votes, mesh time is %v out", peer+1, time.Duration(clock.At(0)-right))
+		}
+	}
+}
