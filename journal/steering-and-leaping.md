@@ -38,3 +38,5 @@ Seeds from 1000000000000 cross power cuts, shared errors and a fast hub with NAT
 | --- | --- | --- |
 | A router was counted though it had started 0.04 E into the epoch | Its clock was 3 s slow, and the first vote moved it too little to date its start again | Any first vote that moves the clock does |
 | A router that was cut off just after NTP had answered kept the wrong time | Its peers' older votes had outvoted its clock | Votes from before a step do not judge it |
+
+On 50,012 epochs that had guided no fix (`swarm --seed 1000000100000 --epochs 50000 --max-nodes 50`), no answer was wrong. One scenario of the 3,864 never answered again, which was [bug 211](bugs/211-links-from-the-future.md). After its fix, 50,001 epochs from seed 1000000200000 had no wrong answer either. One scenario of 3,843 refused too many ids (1000000201309: three routers, a cut and a clock a year out; not traced), and on even lines 21 of 7,406 ids were refused beyond what the faults explain.

@@ -5,7 +5,7 @@ Status: fixed.
 
 **Cause.** A date was taken from mesh time as soon as the router had a link, and never revised. The mirror image had not been reported: after a power cut, a mesh that ran in 1970 dropped every value with a true date, as lying too far ahead.
 
-**Fix.** A value ages by the process's uptime, and its date is derived: see [the ages of values](../ages-of-values.md). A date before 2025 on a disk is no date, so what 3d43e06 misdated counts again, from the upgrade on.
+**Fix.** A value ages by the process's uptime, and its date is derived: see [the ages of values](../ages-of-values.md). What 3d43e06 misdated must be set again: reviving it was [bug 185](185-upgrade-revives-expired.md).
 
 **Tests.** `TestValuesSetBeforeTheTimeIsKnownGetTheirDates` in the daemon, and `TestAValueAgesFromItsWriteWhateverTheClockDoes`. Both reproductions pass on real processes.
 
