@@ -75,8 +75,10 @@ func (c *claimedMoments) widen(g *Gap, in grade, m *moments, token float64) {
 	case c.mark.kind == markMixed:
 		d1 := m.sum - c.mean*m.n
 		d2 := m.squares - c.mean*(m.sum+d1) - c.variance*m.n
-		g[in.mean] = max(g[in.mean], math.Abs(d1)/c.meanUnit)
-		g[in.spread] = max(g[in.spread], math.Abs(d1)/c.centreUnit, math.Abs(d2)/c.varianceUnit)
+		// Values far beyond the claimed scale may cancel in the sum, and round others away. Their squares still show them.
+		off := math.Abs(d1) + slack*math.Sqrt(math.Abs(d2)*max(math.Abs(m.n), 1))
+		g[in.mean] = max(g[in.mean], off/c.meanUnit)
+		g[in.spread] = max(g[in.spread], off/c.centreUnit, math.Abs(d2)/c.varianceUnit)
 	}
 }
 
