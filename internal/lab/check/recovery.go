@@ -18,7 +18,11 @@ func (g *Grader) checkRecovery(node int, sightings []Sighting) {
 	}) {
 		return
 	}
-	if h.LineFails(node, widen(calm, h.Epoch)) || h.poorAt(node, due.From) || h.poorAt(node, due.To) || h.allPeersFail(node, span{From: calm.From - h.shortAbsence(), To: calm.To}) {
+	if h.LineFails(node, widen(calm, h.Epoch)) || h.poorAt(node, due.From) || h.poorAt(node, due.To) {
+		return
+	}
+	if h.allPeersFail(node, span{From: calm.From - h.shortAbsence(), To: calm.To}) {
+		g.report.Stranded++
 		return
 	}
 	if g.report.Unrecovered++; g.report.Unrecovered == 1 {

@@ -1,0 +1,27 @@
+package history
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+func TestChurnUnderTheLabelIsNoLoss(t *testing.T) {
+	f := newFeed(t, 2*time.Minute, 2)
+	f.run(10*time.Minute, 50, 55)
+	f.fall(105)
+	f.run(10*time.Minute, 50, 53)
+	f.run(10*time.Minute, 48, 20)
+	f.run(10*time.Minute, 48, 15)
+	current := f.Losses().Current
+	if len(current) == 0 || current[0].Group != "r1" || current[0].Missing.Low != 40 {
+		t.Fatalf("the losses are %+v", current)
+	}
+	var failure error
+	if len(current) > 1 {
+		failure = fmt.Errorf("%s is listed too, with %v missing", current[1].Group, current[1].Missing.Low)
+	}
+	testenv.KnownBug(t, 80, failure)
+}
