@@ -3,6 +3,8 @@ package mixing_test
 import (
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 func TestAJoinerWhoseLineComesUpLateCostsNoAnswer(t *testing.T) {
@@ -24,6 +26,9 @@ func TestAJoinerWhoseLineComesUpLateCostsNoAnswer(t *testing.T) {
 		}
 		w.runUntil(start)
 		joiner.boot(holding(r))
+		if w.runUntil(up); seed%2 == 1 { // a link of the router that it replaces calls before its seed has answered
+			wire.Encode(&wire.Beat{}, func(beat []byte) { packet{w.routers[1], joiner, beat}.deliver() })
+		}
 		w.runUntil(up + epoch/10)
 		promised := w.now + joiner.node.Status(w.now).FirstAnswerIn
 		answered += w.finish(t, 0, routers)
