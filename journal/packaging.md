@@ -102,6 +102,18 @@ The protocol's growth took it to 8,978,625 bytes at `cc7e1e0`, 64 KiB over the l
 | Writing HTTP requests by hand, in place of `Request.Write` | 40 KB | Not enough, and 30 more lines to get right |
 | No demo on MIPS (`nodemo`) | 278 KB | **Taken:** 8,650,945 bytes. Its 50 processes need about 200 MiB. The command says where to run it |
 
+## The MIPS binary lacks the TLS client
+
+The fixes after `3d43e06` took it to 9,109,697 bytes, with no feature left to drop. TLS was still the largest unused code.
+
+| Option | Bytes | |
+| --- | --- | --- |
+| Overlay `net/http` without its one call of `tls.Client` | 9,109,697 | The earlier guess was wrong too. The server names `*tls.Conn`, whose `Read` can renegotiate, and that links the handshake |
+| Overlay `crypto/tls` so that `clientHandshake` returns an error | 8,388,801 | **Taken** |
+
+It edits one line of the standard library at build time, which is a cost. But it fails closed, the program opens no TLS connection,
+and if a later Go renames the function, the edit does nothing and the size test says so.
+
 ## Pings that cannot be sent
 
 BusyBox's ping ends at the first, with no summary. One process a ping would be simplest, but is 200 processes and 200 lookups.
