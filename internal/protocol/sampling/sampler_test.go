@@ -104,8 +104,8 @@ func (p *probed) Send(to netip.AddrPort, _ []byte) {
 }
 
 func TestASilentSeedIsRetriedForEverButNotFlooded(t *testing.T) {
-	const slots = 1000
-	for size, want := range map[int][2]int{3: {slots - 2, slots + 2}, 40: {slots / 20, slots / 5}, 4_000_000: {1, 2}} {
+	const slots = 3 * ownRecalls
+	for size, want := range map[int][2]int{3: {slots - 2, slots + 2}, 80: {slots - 2, slots + 2}, 4_000_000: {ownRecalls, ownRecalls + 2}} {
 		seed := probed{addr: contactAt(7440).Addr}
 		e := env.New(1, time.Minute, &seed, time.Hour)
 		s := New(&e, Side{Size: size, Usual: size}, []wire.Contact{contactAt(1)}, 0)
