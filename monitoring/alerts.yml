@@ -4,15 +4,18 @@
 groups:
   - name: tidepool
     rules:
-      # The last count of each node that is still scraped.
+      # The last count of each node that is still scraped. One that was last on a side of a cut may be restarting.
       - record: tidepool:last_count:low
         expr: |
           last_over_time(tidepool_nodes{bound="low"}[6h])
-          and on (job, instance) last_over_time(tidepool_converged[2m])
+          and on (job, instance) (
+            tidepool_converged
+            or last_over_time(tidepool_converged[2m]) and last_over_time(tidepool_answer_partition[6h]) == 1
+          )
           unless on (job, instance) tidepool_alone == 1
 
-      # A node that refuses keeps that count for two minutes or eight epochs, so that a smaller side does
-      # not speak for it. After that the mesh may have shrunk, so it silences only a side of under half.
+      # A node that refuses keeps that count for two minutes, or eight epochs if it was labeled, so that a smaller
+      # side does not speak for it. After that the mesh may have shrunk, so it silences only a side of under half.
       - record: tidepool:largest_side:low
         expr: |
           max by (mesh) (
@@ -21,7 +24,7 @@ groups:
               or (
                   max by (mesh) (tidepool_answer_end_timestamp_seconds)
                 - on (mesh) group_right last_over_time(tidepool_answer_end_timestamp_seconds[6h])
-              ) < 8 * tidepool_epoch_seconds
+              ) < 8 * tidepool_epoch_seconds and last_over_time(tidepool_answer_partition[6h]) == 1
             )
             or tidepool:last_count:low / 2
           )

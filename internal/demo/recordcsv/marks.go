@@ -39,10 +39,10 @@ func (m marks) pointMayGroup(file marks, separator rune) bool {
 		return false
 	case file.commaProven || m.bare && m.padded:
 		return true
-	case file.pointProven || separator == ',':
+	case separator == ',': // spreadsheets that group with points use another
 		return false
 	}
-	return m.bare || separator == ';' // the separator of spreadsheets that group with points
+	return m.bare || !file.pointProven
 }
 
 // checkDecimalMarks refuses a column of numbers in which a comma or a point might separate thousands.

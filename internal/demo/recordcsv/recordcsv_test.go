@@ -229,6 +229,12 @@ func TestNothingIsMisreadInSilence(t *testing.T) {
 		head + rows + "Average,20\nwest,5\n":                   `line 5: region: "Average" looks like a summary`,
 		head + rows + "Subtotal,60\n" + rows + "Subtotal,60\n": `line 5: region: "Subtotal" looks like a summary`,
 		head + rows + ",60\n":                                  `line 5: uplink: "60" looks like a summary`,
+		head + rows + "Overall average,20\n":                   `line 5: region: "Overall average" looks like a summary`,
+		head + rows + "All regions,21\n":                       `line 5: region: "All regions" looks like a summary`,
+		head + rows + ",60.1\n,20\n":                           `line 5: uplink: "60.1" looks like a summary`,
+		head + rows + "Measured in January,\n":                 `line 5: region: "Measured in January" looks like a note`,
+		"kbit;loss\n1.024;0.5\n768;0\n":                        `line 2: kbit: the point in "1.024"`,
+		"region\tkbit\nnorth\t16.000\n":                        `line 2: kbit: the point in "16.000"`,
 		head + rows + ",20\n":                                  `line 5: uplink: "20" looks like a summary`,
 		head + rows + "Yhteensä,60\n":                          `line 5: uplink: "60" looks like a summary`,
 		head + rows + "Source: survey,\n":                      `line 5: region: "Source: survey" looks like a note`,
@@ -255,7 +261,7 @@ func TestRoutersThatResembleSomethingElseAreKept(t *testing.T) {
 		"region,uplink\nnorth,0\nsouth,0\neast,0\n,0\n",
 		"grade,uplink\npoor,1\naverage,20\ngood,90\n",
 		"region,uplink\nnorth,1.125\nsouth,2\nwest,\n",
-		"uplink;loss\n1.125;0.5\n2;0\n",
+		"uplink;loss\n1.125;0.5\n2.000;0\n",
 	} {
 		if _, records, err := read(text); err != nil || len(records) != strings.Count(text, "\n")-1 {
 			t.Errorf("%q: got %d records, %v", text, len(records), err)

@@ -8,11 +8,14 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 )
 
+// rounding is the share by which a summary of rounded cells may be off.
+const rounding = 0.005
+
 var (
 	// sumWords mark a row of totals from anywhere in a cell, as in "North total".
-	sumWords = strings.Fields("total totals subtotal sum summe gesamt")
+	sumWords = strings.Fields("total totals subtotal sum summe gesamt average avg mean overall all")
 	// figureWords do so only as the whole cell.
-	figureWords = strings.Fields("average avg mean median max maximum min minimum count all overall")
+	figureWords = strings.Fields("median max maximum min minimum count")
 )
 
 func isSummaryLabel(text string) bool {
@@ -38,7 +41,11 @@ func checkAllAreRouters(columns []column) error {
 			return c.errorAt(c.cells[row], advice, c.cells[row].text)
 		}
 	}
-	for _, row := range []int{b.first, b.last} {
+	foot := b.last // the first of the nameless rows at the bottom
+	for foot > b.first && b.nameless(foot) && foot > 0 && b.nameless(foot-1) {
+		foot--
+	}
+	for _, row := range []int{b.first, foot} {
 		if b.isBareSummary(row) {
 			return b.numbers[0].errorAt(b.numbers[0].cells[row], advice, b.numbers[0].cells[row].text)
 		}
@@ -52,7 +59,7 @@ func checkAllAreRouters(columns []column) error {
 }
 
 func isNote(text string) bool {
-	const mostWords = 4
+	const mostWords = 2
 	return strings.Contains(text, ": ") || strings.IndexAny(text, "*#©(") == 0 || len(strings.Fields(text)) > mostWords
 }
 
@@ -85,7 +92,6 @@ func newBody(columns []column) body {
 
 // findLabeledSummary tells "Total" from a category's value by its row's numbers, or by its standing once, outside the other rows.
 func (b body) findLabeledSummary(c column) (row int, found bool) {
-	const rounding = 0.005
 	uses, firsts := map[string]int{}, []int{}
 	for row, at := range c.cells {
 		if !b.labeled[row] || !isSummaryLabel(at.text) {
@@ -114,18 +120,24 @@ func (b body) findLabeledSummary(c column) (row int, found bool) {
 
 // isBareSummary wants closer proof, for a row whose label is missing or in another language.
 func (b body) isBareSummary(row int) bool {
-	const rounding = 1e-9
+	const lastBits = 1e-9
+	others := span{0, row}
+	if row == b.first {
+		others = span{row + 1, len(b.labeled)}
+	}
 	shared := func(c column) bool {
-		return slices.ContainsFunc(c.cells, func(at cell) bool { return at != c.cells[row] && strings.EqualFold(at.text, c.cells[row].text) })
+		return slices.ContainsFunc(c.cells[others.from:others.to], func(at cell) bool { return strings.EqualFold(at.text, c.cells[row].text) })
 	}
 	if b.first < 0 || len(b.texts) > 0 && shared(b.texts[0]) {
 		return false
 	}
-	nameless := len(b.texts) > 0 && !anyFilled(b.texts, row)
-	return b.summarizes(row, span{0, len(b.labeled)}, func(x float64, t tally) bool {
-		return t.nonzero >= 3 && (near(x, t.sum, rounding) || nameless && near(x, t.mean(), rounding))
+	return b.summarizes(row, others, func(x float64, t tally) bool {
+		roughly := near(x, t.sum, rounding) || near(x, t.mean(), rounding)
+		return t.nonzero >= 3 && (near(x, t.sum, lastBits) || b.nameless(row) && roughly)
 	})
 }
+
+func (b body) nameless(row int) bool { return len(b.texts) > 0 && !anyFilled(b.texts, row) }
 
 // span is the rows from one up to another.
 type span struct{ from, to int }
