@@ -55,17 +55,35 @@ func TestInitScriptTurnsSettingsIntoCommands(t *testing.T) {
 	}
 }
 
+// hooked is a root folder with the list for sysupgrade and a stand-in for the service, and a way to run the package's hooks in it.
+func hooked(t *testing.T) (service, lists string, hook func(name, setting string)) {
+	root := t.TempDir()
+	service, lists = filepath.Join(root, "etc/init.d/tidepool"), filepath.Join(root, "lib/upgrade/keep.d")
+	run(t, "mkdir", "-p", filepath.Dir(service), lists)
+	run(t, "cp", "openwrt/keep", filepath.Join(lists, "tidepool"))
+	writeScript(t, service, `case $1 in enable | disable) echo $1 >$0.state ;; enabled) grep -q enable $0.state ;; show) cat $0.state ;; esac`)
+	return service, lists, func(name, setting string) {
+		text, err := os.ReadFile("openwrt/" + name)
+		check(t, err)
+		run(t, "env", setting, "sh", "-c", strings.NewReplacer("/etc/", root+"/etc/", "/lib/", root+"/lib/").Replace(string(text)))
+	}
+}
+
+func TestASysupgradeKeepsTheDataOfARemovedPackage(t *testing.T) {
+	_, lists, hook := hooked(t)
+	hook("prerm", "PKG_UPGRADE=0")
+	check(t, os.Remove(filepath.Join(lists, "tidepool")))
+	left := filepath.Join(lists, "tidepool-removed")
+	for _, path := range []string{"/etc/tidepool/", "/lib/upgrade/keep.d/tidepool-removed"} {
+		run(t, "grep", "-qxF", path, left)
+	}
+	hook("postinst", "PKG_UPGRADE=0")
+	run(t, "test", "!", "-e", left)
+}
+
 func TestAnUpgradeLeavesTheServiceEnabledOrNotAsItWas(t *testing.T) {
 	for _, inPlace := range []string{"PKG_UPGRADE=1", "PKG_UPGRADE=0"} {
-		etc := t.TempDir()
-		service := filepath.Join(etc, "init.d", "tidepool")
-		check(t, os.Mkdir(filepath.Dir(service), 0o700))
-		writeScript(t, service, `case $1 in enable | disable) echo $1 >$0.state ;; enabled) grep -q enable $0.state ;; show) cat $0.state ;; esac`)
-		hook := func(name, setting string) {
-			text, err := os.ReadFile("openwrt/" + name)
-			check(t, err)
-			run(t, "env", setting, "sh", "-c", strings.ReplaceAll(string(text), "/etc/", etc+"/"))
-		}
+		service, _, hook := hooked(t)
 		hook("postinst", "PKG_UPGRADE=0")
 		run(t, service, "enabled")
 		for _, choice := range []string{"disable", "enable"} {

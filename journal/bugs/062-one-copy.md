@@ -5,6 +5,7 @@ Status: open, not tried.
 **Found by** reading the guides, which admitted three ways. Two are fixed.
 
 **A second `sysupgrade`** without the package lost the data folder, since the list of what to keep went with the package. The list now names itself. The test of the OpenWrt package checks the list; no real `sysupgrade` was run.
+Removing the package, as the guide advises for a small flash, still took the list away, as a model testing the fix pointed out. The removal now leaves a copy, until the next install: `TestASysupgradeKeepsTheDataOfARemovedPackage` runs the hooks.
 
 **A damaged `keys`** brought back the mesh file's keys, and with them a retired one. Each step now also writes `keys.spare`, which is used when `keys` is damaged or gone.
 `TestDamageIsReportedThoughTheNodeMendsIt` in `internal/daemon/durability` shows it. It costs a second write for each step.

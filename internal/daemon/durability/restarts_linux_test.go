@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"slices"
@@ -20,7 +19,6 @@ import (
 	"tidepool.example/tidepool/internal/daemon"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/store"
-	"tidepool.example/tidepool/internal/testenv"
 	"tidepool.example/tidepool/internal/testenv/faultydisk"
 )
 
@@ -126,29 +124,13 @@ func TestAcceptedLossesOutlastAPowerCut(t *testing.T) {
 	m.start(t, disk.AfterPowerCut(t)).awaitAnswer(2, tidepool.ScopeWhole)
 }
 
-// guided runs the line of the operator's guide that holds some words.
-func guided(t *testing.T, words, dir, backup string) {
-	t.Helper()
-	guide, err := os.ReadFile(filepath.Join(testenv.Root(t), "docs", "operations.md"))
-	must(t, err)
-	for line := range strings.Lines(string(guide)) {
-		if strings.Contains(line, words) {
-			cmd := exec.Command("sh", "-c", line)
-			cmd.Env = append(cmd.Environ(), "DIR="+dir, "BACKUP="+backup)
-			must(t, cmd.Run())
-			return
-		}
-	}
-	t.Fatalf("the guide lacks %s", words)
-}
-
 // backUp copies a running router's folder. Restoring it stops the router.
 func (r *router) backUp() (restore func()) {
 	backup := filepath.Join(r.t.TempDir(), "backup")
-	guided(r.t, `cp -p "$DIR"`, r.disk.Dir, backup)
+	must(r.t, guided(r.t, "", backUpLine, r.disk.Dir, backup))
 	return func() {
 		r.stop(syscall.SIGTERM)
-		guided(r.t, `cp -p "$BACKUP"`, r.disk.Dir, backup)
+		must(r.t, guided(r.t, "", restoreLine, r.disk.Dir, backup))
 	}
 }
 
