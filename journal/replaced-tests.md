@@ -266,3 +266,11 @@ The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated 
 | Test | Why it was wrong | Now |
 | --- | --- | --- |
 | `TestAFamilyFails` | Its guard against testing nothing wanted a seal within two seeds. The crash of the first who were sent the doubt takes so many mixers that 4 of 12 seeds sealed nothing at `3d43e06`, and 6 of 12 since, so one change in four to nine failed it by chance | It plays the same seeds, and further ones, up to 12, until one has sealed. Each must be right |
+
+## The label
+
+| Test | Why it changed | Now |
+| --- | --- | --- |
+| The last check of `TestAMovedRouterForgetsTheSizeOfItsOldMesh` | It required [bug 136](bugs/136-new-key-forgets-label.md) | `TestWhichFoldersKeepTheirLabel` wants the opposite |
+| The helpers and the model in `internal/protocol/scope` | A leave and a word are no longer a number and a bit | The same histories, with named leaves and dated words. Every expected label and floor is the same |
+| `TestAWrongClockDoesNotMakeALabelLast` | It read a date that is now on the side's calendar | It reads the `since` that is served |

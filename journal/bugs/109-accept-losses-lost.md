@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** The word was a flag in memory until the next hand-in.
 
-**Fix.** The word is synced to the file `accepted` before the node hears it, and is given to the node again at every start. It is dated, so one that has been acted on does nothing, and the file never needs clearing. It names its mesh, and means nothing in another.
+**Fix.** The word is synced to the file `accepted` before the node hears it, and is given to the node again at every start. It is dated, so one that has been acted on does nothing, and the file is [cleared](251-future-word.md) once the state holds its effect. It names its mesh, and means nothing in another.
 
 **Test.** `TestAcceptedLossesOutlastAPowerCut` and `TestEveryWriteAgainstAMishapAtEachSystemCall` in `internal/daemon/durability`.
 

@@ -26,3 +26,7 @@ func TestEachOfFiveFallsEndsAfterItsOwnDay(t *testing.T) {
 func TestAFallThatStraddlesEpochsIsLabeled(t *testing.T) {
 	testenv.KnownBug(t, 37, labeled(play(settled(1000), whole(991), whole(989), whole(980)), true))
 }
+
+func TestAGuessThatWasFarTooHighEndsOnACompleteMesh(t *testing.T) {
+	testenv.KnownBug(t, 35, labeled(whole(1288).repeat(hour).from(Heard(2311, 257, first+1)), false))
+}

@@ -1,0 +1,13 @@
+# 035: a guessed usual_count was too high, and a guessed label wrong
+
+Status: open, tried.
+
+**Known from** the project's own records. With 95% behind NAT, 1,288 routers took themselves for 2,311. A model mending the clocks found complete meshes of 21 to 40 that guessed twice their size after a restart before any answer.
+
+**Cause.** The count was scaled by the share of contacts that answered. Routers behind NAT had got among the contacts, some with several ports, and were silent.
+
+**Tried.** `usual_count` now names only routers that were counted or heard of, and under 120 of them are not scaled up. The five seeds that showed it no longer do, though other changes redrew them too. See also [167](167-dual-stack-partition.md) and [261](261-shared-address-minority-whole.md). A longer list is only a sample, so the label itself still goes by the scaled figure. If that is over 1.6 times the truth, it needs `accept-losses`. Ending a guess after a day would call a true minority whole. A router that changed its address before the first answer is still heard of twice.
+
+**Test.** `TestAGuessNamesOnlyRoutersThatAreKnown` and `TestFewContactsAreNotScaledUp` pass. `TestAGuessThatWasFarTooHighEndsOnACompleteMesh` in `internal/protocol/scope` is expected to fail.
+
+**Cost.** A small minority that was never counted gets no label if it has five eighths of the routers that it has heard of, as it may with many behind NAT.

@@ -1,0 +1,11 @@
+# 038: wiped contacts found a second mesh
+
+Status: open, tried.
+
+**Known from** the project's own records. They reach only each other, and say `whole`.
+
+**Cause.** Their disks, options and packets are just those of a launch, which must answer.
+
+**Tried.** No rule can tell the two apart while the cut lasts. [253](253-whole-first-up-overrides-disks.md) makes such a mesh yield to the disks of those that then come.
+
+**Test.** `TestAWipedHubBehindACutFoundsNoSecondMesh` in `internal/protocol/labeltest` is expected to fail.
