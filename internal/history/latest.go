@@ -27,11 +27,17 @@ func (l Latest) hasStepOf(p point) bool {
 	return slices.ContainsFunc(l.Month, func(q point) bool { return q.End.Truncate(monthStep).Equal(p.End.Truncate(monthStep)) })
 }
 
-// With brings a daily write up to date, if l followed it and its points are of the same columns.
+// With brings a daily write up to date, if l followed it.
 func (s Saved) With(l Latest) Saved {
-	if s.At.IsZero() || l.At.Before(s.At) || !slices.Equal(s.Columns, l.Columns) || !slices.Equal(s.Measures, l.Measures) {
+	if s.At.IsZero() || l.At.Before(s.At) {
 		return s
 	}
-	l.At, l.Month = s.At, append(slices.DeleteFunc(slices.Clone(s.Month), l.hasStepOf), l.Month...)
+	var earlier []point
+	for _, p := range s.Month {
+		if s.fits(p) && !l.hasStepOf(p) {
+			earlier = append(earlier, p.rearranged(layout{s.Columns, s.Measures}, layout{l.Columns, l.Measures}))
+		}
+	}
+	l.At, l.Month = s.At, append(earlier, l.Month...)
 	return Saved(l)
 }

@@ -23,6 +23,10 @@ type Saved struct {
 	Past         []tidepool.Loss `json:"past_losses,omitempty"`
 }
 
+func (s Saved) fits(p point) bool {
+	return len(p.Counts) == len(s.Columns) && len(p.Figures) == figureBytes*len(s.Measures)
+}
+
 // saving rations the writes.
 type saving struct {
 	// newSteps counts the month's steps begun since the last write or start. What was restored counts as one.
@@ -39,7 +43,7 @@ func (h *History) Restore(s Saved) {
 	h.notes = New(h.epoch).notes
 	h.columns, h.measures, h.regions.past, h.cuts, h.saving.at = s.Columns, s.Measures, s.Past, restoreCuts(s, h.epoch), s.At
 	for _, p := range s.Month {
-		if len(p.Counts) == len(s.Columns) && len(p.Figures) == figureBytes*len(s.Measures) {
+		if s.fits(p) {
 			h.month.add(p, h.columns)
 			h.saving.newSteps = 1
 		}

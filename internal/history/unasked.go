@@ -4,10 +4,7 @@ import "slices"
 
 // unasked lists the counts and figures that earlier points have and the present questions lack. They are
 // kept since the questions may come back: after a wrong clock, or a revision made in error. Meanwhile the counts are not served.
-type unasked struct {
-	columns  []column
-	measures []measure
-}
+type unasked layout
 
 // pad gives a new point the shape of the earlier ones.
 func (u unasked) pad(p point) point {
@@ -29,11 +26,21 @@ func (h *History) arrange(columns []column, measures []measure) {
 	}
 	columns, measures = slices.Concat(columns, h.unasked.columns), slices.Concat(measures, h.unasked.measures)
 	for _, s := range []*series{&h.hour, &h.day, &h.month} {
-		for i := range s.points {
-			s.points[i].Counts = rearrange(s.points[i].Counts, oldColumns, columns)
-			s.points[i].Figures = s.points[i].Figures.rearranged(oldMeasures, measures)
+		for i, p := range s.points {
+			s.points[i] = p.rearranged(layout{oldColumns, oldMeasures}, layout{columns, measures})
 		}
 	}
+}
+
+// layout says what a point's counts and figures are of.
+type layout struct {
+	columns  []column
+	measures []measure
+}
+
+func (p point) rearranged(from, to layout) point {
+	p.Counts, p.Figures = rearrange(p.Counts, from.columns, to.columns), p.Figures.rearranged(from.measures, to.measures)
+	return p
 }
 
 // leftOver lists up to most of old that are not asked, and that some point has a number for.
