@@ -85,12 +85,11 @@ func amongMany(seed uint64, faults ...fault) history {
 }
 
 func TestAFamilyFails(t *testing.T) {
-	const mostSeeds = 12 // some blows stop every second pass before its seal
 	for _, c := range familyCases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			seals := 0
-			for seed := uint64(0); seed < *seedsPerCase || seals == 0 && seed < mostSeeds; seed++ {
+			for seed := range *seedsPerCase {
 				seals += mustBeRight(t, amongMany(seed, slices.Concat(c.setup, c.blow)...)).seals
 			}
 			if seals == 0 {

@@ -42,6 +42,8 @@ func TestShelvesAgreeWhateverTheOrderAndWhoeverIsWithdrawn(t *testing.T) {
 		all := make([]*mesh.Revision, 1+random.IntN(wire.MaxTitles))
 		for i := range all {
 			all[i] = signed([]string{"a", "b"}[random.IntN(2)], 1+random.Uint32N(9), now-8+random.Int64N(16))
+			all[i].Digest = random.Uint64() // two may differ in nothing but their questions
+			all[i].Document = fmt.Append(all[i].Document, " ", all[i].Digest)
 		}
 		shelves := [2]Shelf{shelfOf(), shelfOf()}
 		for s := range shelves {
