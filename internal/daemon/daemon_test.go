@@ -127,16 +127,22 @@ func TestRouterWithNoWayToReachAnyoneSaysSo(t *testing.T) {
 	}
 }
 
-func TestHubThatHasNeverReachedTheOtherRefusesAndSaysSo(t *testing.T) {
+func freeAddresses(t *testing.T, count int) []string {
+	t.Helper()
 	var ports fleet.Ports
-	hubs := make([]string, 2)
-	for i := range hubs {
+	addresses := make([]string, count)
+	for i := range addresses {
 		addr, err := ports.Next()
 		if err != nil {
 			t.Fatal(err)
 		}
-		hubs[i] = addr
+		addresses[i] = addr
 	}
+	return addresses
+}
+
+func TestHubThatHasNeverReachedTheOtherRefusesAndSaysSo(t *testing.T) {
+	hubs := freeAddresses(t, 2)
 	first := run(t, Config{Listen: hubs[0], Join: hubs})
 	home := run(t, Config{Join: hubs})
 	await(t, first, "ran for three epochs", func(s tidepool.Status) bool { return s.UptimeSeconds > 3*s.EpochSeconds })

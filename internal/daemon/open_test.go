@@ -5,21 +5,12 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool"
-	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestTwoHubsOfThreeBeginAMesh(t *testing.T) {
-	var ports fleet.Ports
-	hubs := make([]string, 3)
-	for i := range hubs {
-		addr, err := ports.Next()
-		if err != nil {
-			t.Fatal(err)
-		}
-		hubs[i] = addr
-	}
+	hubs := freeAddresses(t, 3)
 	first := run(t, Config{Listen: hubs[0], Join: hubs})
 	run(t, Config{Listen: hubs[1], Join: hubs})
 	await(t, first, "ran for three epochs", func(s tidepool.Status) bool { return s.UptimeSeconds > 3*s.EpochSeconds })

@@ -1,6 +1,8 @@
 # 061: a refused change took effect at a restart
 
-Status: fixed.
+Status: open, tried.
+
+The case that was found is fixed. A narrower one remains.
 
 **Found by** a model checking the platform, with `EIO` at the folder's sync. The guide only warned of it.
 
@@ -10,6 +12,7 @@ Status: fixed.
 
 **What cannot be fixed.** Some one call makes a change last. If that call fails and the disk takes nothing more, no program can know or settle which version it holds; a commit record would only move that call. The 500 then says so.
 The running node keeps the old value, and writes it back when the disk recovers.
+`TestAWriteRefusedByADiskThatDiesIsGoneAfterARestart` shows it, and is expected to fail.
 
 **Test.** `TestEveryWriteAgainstAMishapAtEachSystemCall` and `TestARefusedWriteIsTakenBackThoughNoSyncWorks` in `internal/daemon/durability`.
 

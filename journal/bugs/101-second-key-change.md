@@ -1,6 +1,8 @@
 # 101: a restart during a second key change dropped the confirmed key
 
-Status: fixed.
+Status: open, tried.
+
+The case that was found is fixed. A narrower one remains.
 
 **Found by** a model testing the operator's tools. After one replacement by the guide, a router that restarted between `use` and `retire` of the next came back on the previous key, and was cut off.
 
@@ -18,5 +20,6 @@ The list of retired keys also lost its oldest entry after 32, in silence. It now
 **On the way.** Reading the file again looked sufficient until the service's unit was read. The file's date is no help on a router that boots in 1970. "An edit that names only known keys is old" would have broken replacing a key by mesh files alone.
 
 **What remains.** Under the Debian service, an edit that brings a key of its own and is followed by steps without a restart still wins at the next start. The guide's steps never do that.
+`TestAKeyStepOutlastsAnEarlierEditThatTheRouterCouldNotSee` in `internal/daemon/durability` is expected to fail.
 
 **Cost.** One read of the mesh file for each step.

@@ -1,6 +1,8 @@
 # 110: a second revision replaced a confirmed one of the same number
 
-Status: fixed.
+Status: open, tried.
+
+The case that was found is fixed. A narrower one remains.
 
 **Found by** a model testing the operator's tools, with `POST /v1/revision`.
 
@@ -11,5 +13,6 @@ Status: fixed.
 **Test.** `TestASecondRevisionOfOneNumberIsRefused` in `internal/daemon/durability`.
 
 **What remains.** Two revisions of one number that are submitted to two routers before either has spread are both confirmed, and the mesh keeps one. Refusing that would take agreement across a cut.
+`TestOnlyOneOfTwoRoutersConfirmsARevisionOfOneNumber` is expected to fail.
 
 **Cost.** Nothing.

@@ -1,6 +1,8 @@
 # 179: one write with the clock far ahead stopped downtime from refilling the budget
 
-Status: fixed.
+Status: open, tried.
+
+The case that was found is fixed. A narrower one remains.
 
 **Found by** a model testing the operator's tools. A founder ran once a year ahead, and then briefly each day. Its eighth revision was accepted and lost.
 
@@ -12,5 +14,6 @@ The clock that it left keeps a mark of its own, so a return to that one earns no
 **Test.** The case "crash loop after one write a year ahead" of `TestNoDayHoldsMoreThan22Writes` in `internal/store`.
 
 **What remains.** The mark moves with a write. If the whole budget was spent under the wrong time, that takes one run of two hours or more.
+`TestDowntimeRefillsABudgetThatWasSpentAYearAhead` is expected to fail.
 
 **Cost.** A mesh time that keeps cycling among three dates, each over a day from the others, could earn extra writes.

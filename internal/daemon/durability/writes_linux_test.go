@@ -22,6 +22,15 @@ func when(strikes bool, fate faultydisk.Fate) faultydisk.Fate {
 	return faultydisk.Works
 }
 
+func deadAfterARename() func(faultydisk.Call) faultydisk.Fate {
+	dead := false
+	return func(c faultydisk.Call) faultydisk.Fate {
+		fate := when(dead, faultydisk.Fails)
+		dead = dead || c.Name == "rename"
+		return fate
+	}
+}
+
 var mishaps = map[string]mishap{
 	"one failure": func(since int, _ faultydisk.Call) faultydisk.Fate { return when(since == 0, faultydisk.Fails) },
 	"a kill":      func(int, faultydisk.Call) faultydisk.Fate { return faultydisk.Kills },
@@ -164,15 +173,9 @@ func TestASecondRevisionOfOneNumberIsRefused(t *testing.T) {
 
 func TestAnUndoIsWrittenThoughItChangesNothingInMemory(t *testing.T) {
 	m, disk := newMesh(t), emptyDisk(t)
-	r, renames := m.start(t, disk), 0
+	r := m.start(t, disk)
 	must(t, r.key(tidepool.KeyInstall, keyB))
-	disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
-		dead := renames > 0
-		if c.Name == "rename" {
-			renames++
-		}
-		return when(dead, faultydisk.Fails)
-	})
+	disk.Decide(deadAfterARename())
 	if r.key(tidepool.KeyUse, keyB) == nil {
 		t.Fatal("the step was confirmed")
 	}

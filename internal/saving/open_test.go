@@ -1,0 +1,38 @@
+package saving
+
+import (
+	"encoding/json"
+	"errors"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+func TestAStepOfTheMonthIsSavedAfterLabelsHaveSpentTheBudget(t *testing.T) {
+	saved := func(flaps bool) bool {
+		disk, whole := openStore(t), stateOf(1, 20, 100, 100)
+		s := restarted(disk)
+		for now := time.Duration(0); now < 11*time.Hour; now += 10 * time.Minute {
+			if now == 5*time.Hour {
+				if err := json.Unmarshal([]byte(`{"month": [{"end": "2027-01-05T05:00:00Z"}]}`), &whole.Month); err != nil {
+					t.Fatal(err)
+				}
+			}
+			current := whole
+			if flaps && now < 2*time.Hour && now%(20*time.Minute) != 0 {
+				current = shortOf(110, whole)
+			}
+			s.Consider(current, now, someDay.Add(now))
+		}
+		return !whole.Month.Outdates(restarted(disk).OnDisk().Month)
+	}
+	if !saved(false) {
+		t.Fatal("the step is not saved on a calm day")
+	}
+	var failure error
+	if !saved(true) {
+		failure = errors.New("a restart six hours into the step finds no point of it")
+	}
+	testenv.KnownBug(t, 63, failure)
+}
