@@ -22,3 +22,6 @@ func (p *Presence) noteWaking(from *link, m *wire.Beat) {
 	v := p.evidenceOf(p.slot - 1)
 	v.nap = v.nap || vouching > 0 && 4*vouching >= 3*old
 }
+
+// Dozed says that the process has stood still for part of the present slot.
+func (p *Presence) Dozed() { p.evidenceOf(p.slot).dozed = true }
