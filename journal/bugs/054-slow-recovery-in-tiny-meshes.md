@@ -1,0 +1,11 @@
+# 054: a tiny mesh can take over two epochs to answer again
+
+Status: open, not tried.
+
+**Found by** a model tracing the swarm ([slow-recoveries](../slow-recoveries.md)).
+
+**Rate.** 6 of 1,000 seeds with paused go-betweens, and 4 of 500 of `stale-contacts-on-disk`.
+
+**Cause.** A router behind NAT is never told of a live one, or a mixer is hidden.
+
+**Test.** `TestOpenMissingAnswer/54-` in `internal/lab/sim`, expected to fail.
