@@ -219,3 +219,8 @@ func (s *Sampler) Live() int { return len(s.contacts.all) - s.contacts.count(sil
 
 // Count is the number of contacts.
 func (s *Sampler) Count() int { return len(s.contacts.all) }
+
+// Answering is the number that have been heard since they were last probed.
+func (s *Sampler) Answering() int {
+	return s.contacts.count(func(k contact) bool { return k.state&isMet != 0 && !silent(k) })
+}
