@@ -10,6 +10,8 @@ Status: fixed.
 
 **Not chosen.** A mixer that lacks a record could demand more sketches. A third of the mixers of the full mesh lack one, and we estimate that this would cost one id in ten.
 
+**Wrong guess.** We first let every mixer say so. One that was back from a blackout lacked all its records, which its heir had, and 64 needless doubts cost 4 of 75 ids among 10,000. Only one that has been in touch and lacks few says it now.
+
 **Test.** Two cases of `TestAFamilyFails`. With the cut before the roll call 4 of 20 seeds were wrong, and with it in the roll call all 20. Now none is. It was not run on real processes.
 
 **Cost.** Three small packets to each router that reserved and did not hand in, in each attempt.

@@ -13,4 +13,6 @@ Status: fixed.
 
 **Test.** `TestCase/small-sides-are-reconnected`, with pairs and single routers: 1 of 6 seeds wrong before, and 0 of 40 after. In the finder's script 96 of 100 routers answered that epoch, and all the next, each with 4.
 
+**Found on the way.** Two epochs after a launch, two of the 160 did not know each other yet. A router of a small mesh now takes up to 18 more samples, one a slot, while its table is short of the count.
+
 **Cost.** Such a router sends a ninth of its contacts a probe in each slot: 18 for 12 among 160, and 72 among 640. The case answers 88.0% for 90.7%. A small minority refuses up to two ids when a router returns to it. Majorities are not affected.

@@ -41,6 +41,7 @@ var wrongAnswers = []openBug{
 	{number: 16, file: open + "joiners-hide-a-one-way-cut", seeds: 400, shows: finding(check.KindOtherSide)},
 	{number: 17, file: open + "pair-founded-amid-blackouts", seeds: 30_000, shows: finding(check.KindCoverage)},
 	{number: 51, file: scenarios + "/joiners-meet-a-member-briefly", seeds: 1200, shows: finding(check.KindCoverage)},
+	{number: 240, file: open + "bridge-without-a-link", seeds: 120, shows: finding(check.KindCoverage)},
 }
 
 var missingAnswers = []openBug{
