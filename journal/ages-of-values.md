@@ -4,21 +4,30 @@
 
 `meshtime.Known` is the one test of whether a time is a date: mesh time that no clock has set runs from 1970, and never reaches 2025.
 
-| The value | Its age |
-| --- | --- |
-| Was set in this process | Uptime since the write. No leap touches it |
-| Came from the disk with a date, and mesh time is a date | The difference |
-| Was dated by an earlier program | The difference, whatever the time |
-| Was dated before its process had met a peer | What the same clock has added since, then the uptime |
-| Any other from the disk | The age saved with it, plus the system's uptime since. After a reboot that is a lower bound |
+Two rounds of fixes went case by case, and each broke a case that had worked. Now there is one rule: **a value counts until evidence shows it too old.**
 
-The disk gets the date as derived from the age, again whenever that moves. It gets the age when a value expires, so that a boot in 1970 does not revive it, at a polite stop, and four times in a `max_age`, so that reboots do not keep it young. After eight such writes for one record there is one in 12 hours.
+| Evidence | What it is worth |
+| --- | --- |
+| The system's uptime, in the boot of the write | The exact age, across restarts of the program too. No clock is asked |
+| The uptimes that were saved since | A proved least age. No clock makes a value younger |
+| Two dates on mesh time | The age, with the time spent off, unless that is less than is proved. It is asked anew each time, so a wrong time does harm only while it lasts |
+| Two readings of a mesh time that no clock has set | A least age, since that time may have begun again |
+| The clock of a router that has yet to meet its mesh | Nothing that is saved. A founder is its own mesh |
+| None | The time adds nothing |
+
+A value gets its date, and likewise its *mark* on an unset time, in the first boot in which the mesh has such a time. During that boot it follows from the age, and moves with each leap. After it, it is evidence and never changes.
+
+The disk gets the age when a value expires, at a polite stop, four times in a `max_age`, and after a start each time that the uptime doubles, from a 64th of `max_age` on. After 16 such writes for one record there is one in 12 hours.
+
+`TestAgesHoldThroughRandomLives` plays writes, links, restarts, reboots, power cuts and right, wrong and unset clocks against the true age. The age must be exact in the boot of the write, at least the running time less a bounded loss for each crash, never too high unless the time was wrong, and no further off than in 3d43e06 wherever that compared two readings of one time. The code before broke one of these in 2,205 of 3,000 lives, and this breaks none in 60,000. The test also caught a slip in the first draft: a date that was on disk but not in memory was lost at a leap to 1970.
 
 | Option | Why not |
 | --- | --- |
 | Shift the dates at each leap | It must tell dates of this process from those of the disk anyway, and every holder of a date needs the hook |
-| Drop a value of unknown age | After a power cut every measured field would read 0 routers until NTP answers. That is what 3d43e06 did |
+| Drop a value of unknown age | After a power cut every measured field would read 0 routers until NTP answers. That is what 3d43e06 did, and it was right by chance for those that had expired |
 | Refuse while an age is unknown | A doubt covers a whole record, so the count would be refused too, just when the members want it |
 | Leave out the kernel's boot id, as no help across a reboot | Built first. But upgrades and changes of options restart the program far more often. Bugs [184](bugs/184-stale-clock-dates-record.md) to [187](bugs/187-unset-boot-resets-age.md) were all in what one process hands to the next |
+| Take the time off from a lone router's clock | Built second, and was bug [264](bugs/264-stale-date-still-final.md) |
+| Let an age only grow | One spell of a mesh time that is ahead would expire every value for good |
 
-**What is left.** A value that expired while its router was off, or that was near its end, counts too long while the whole side has no date. One that was set without a date and rebooted before it got one is too young by the time spent off, and by up to a quarter of its `max_age`. One that was dated by a wrong mesh time keeps that date if the router restarts before the time is put right.
+**What is left** is time without power that nothing has measured: bugs [188](bugs/188-undated-value-sleeps-fresh.md), [210](bugs/210-age-unknown-without-a-date.md) and [263](bugs/263-right-date-thrown-away.md). And a value that was dated by a wrong mesh time keeps that date if the router reboots before the time is put right.

@@ -274,3 +274,10 @@ The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated 
 | The last check of `TestAMovedRouterForgetsTheSizeOfItsOldMesh` | It required [bug 136](bugs/136-new-key-forgets-label.md) | `TestWhichFoldersKeepTheirLabel` wants the opposite |
 | The helpers and the model in `internal/protocol/scope` | A leave and a word are no longer a number and a bit | The same histories, with named leaves and dated words. Every expected label and floor is the same |
 | `TestAWrongClockDoesNotMakeALabelLast` | It read a date that is now on the side's calendar | It reads the `since` that is served |
+
+## The ages of values
+
+| Test | Why it was wrong | Now |
+| --- | --- | --- |
+| "alone with a stale clock, twice" in `TestAValueAgesFromItsWriteWhateverTheClockDoes` | It wanted a lone clock's step across a reboot taken for age, which is bug 264 | The router runs for those 30 minutes. The same time spent off is bug 263, expected to fail |
+| `TestAValueAgesOnARouterWithoutALink` | It wanted a lone clock's date on disk | It checks the date that the node serves |

@@ -46,5 +46,7 @@ func TestAValueAgesOnARouterWithoutALink(t *testing.T) {
 		t.Fatal(err)
 	}
 	await(t, d, "let the value lapse", hasProblem("value_missing"))
-	awaitDate(t, d, "loss", time.Now())
+	if at := d.Record().SetAt("loss"); time.Since(at).Abs() > time.Minute {
+		t.Errorf("the first record is dated %v", at)
+	}
 }

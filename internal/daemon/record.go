@@ -7,23 +7,23 @@ import (
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 )
 
 // firstRecord is the stored record, or else the configured one, which it saves. After damage the record
 // stays missing: the configured one may be years old, and a missing value misleads nobody.
 func (d *Daemon) firstRecord(f folder, revisions []*mesh.Revision, hasContacts bool) (mesh.Record, error) {
-	wall, _ := d.clock.wall()
 	d.ages.process = mesh.Process{Boot: bootID(), Began: sinceBoot(), Alone: true}
 	if f.recordFound != store.Absent || d.cfg.FirstRecord == "" {
 		d.ages.saved = f.record
-		return f.record.Resumed(d.ages.process, wall), nil
+		return f.record.Resumed(d.ages.process), nil
 	}
 	first, err := d.parseFirstRecord(revisions, hasContacts)
 	if err != nil {
 		return first, fmt.Errorf("the first record: %w", err)
 	}
-	d.ages.saved = first.Stored(mesh.Moment{Time: wall}, d.ages.process)
+	d.ages.saved = first.Stored(mesh.Moment{}, d.ages.process)
 	d.store.Keep(store.Record, d.ages.saved)
 	return first, nil
 }
@@ -90,7 +90,7 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 		return mesh.Record{}, err
 	}
 	d.ages.saved, d.ages.writes = stored, 0
-	d.useRecord(patched)
+	d.useRecord(mesh.Record(stored))
 	return patched, nil
 }
 
@@ -105,12 +105,12 @@ func (d *Daemon) useRecord(r mesh.Record) {
 func (d *Daemon) recordMoment() mesh.Moment {
 	now := d.enter()
 	defer d.exit(now)
-	d.ages.process.Alone = !d.linked
+	d.ages.process.Alone = !d.linked && saving.Isolated(d.node.Status(now))
 	return d.node.Moment(now)
 }
 
 // After promptAgeWrites since the record was set, a clock that keeps leaping costs the flash one write in slowAgeWrite.
-const promptAgeWrites, slowAgeWrite = 8, 12 * time.Hour
+const promptAgeWrites, slowAgeWrite = 16, 12 * time.Hour
 
 // ages is what the disk knows of how old the record's values are.
 type ages struct {
@@ -130,5 +130,8 @@ func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	if due && (stopping || a.writes < promptAgeWrites || now.Uptime-a.writtenAt >= slowAgeWrite) {
 		a.saved, a.writes, a.writtenAt = stored, a.writes+1, now.Uptime
 		d.store.Keep(store.Record, stored)
+		if !stopping {
+			d.useRecord(mesh.Record(stored))
+		}
 	}
 }

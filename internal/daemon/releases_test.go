@@ -25,8 +25,8 @@ func TestAFolderOfEachReleaseOpensWhole(t *testing.T) {
 			if got := fmt.Sprint(d.keys.Keys, d.keys.Retired); got != keys {
 				t.Errorf("the keys, and those retired, are %s", got)
 			}
-			if d.record.Len() != 4 || d.record.SetAt("clients").Year() != 2027 {
-				t.Errorf("the record is %+v", d.record)
+			if d.Record().Len() != 4 || d.Record().SetAt("clients").Year() != 2027 {
+				t.Errorf("the record is %+v", d.Record())
 			}
 			if _, newest := d.Revisions(); newest.Number != 1 || !slices.Equal(d.cfg.Join, []string{"127.0.0.1:7440"}) {
 				t.Errorf("the newest revision is %d, and --join %v", newest.Number, d.cfg.Join)

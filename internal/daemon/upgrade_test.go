@@ -58,8 +58,8 @@ func TestTheRestOfItsDataFolderCarriesOver(t *testing.T) {
 	if token, err := store.ReadToken("testdata/format-1/whole"); err != nil || token != *d.token.Load() {
 		t.Errorf("the token is another: %v", err)
 	}
-	if d.record.Len() != 3 || d.record.SetAt("ping_ms").Unix() != 1799250558 {
-		t.Errorf("the record is %+v", d.record)
+	if d.Record().Len() != 3 || d.Record().SetAt("ping_ms").Unix() != 1799250558 {
+		t.Errorf("the record is %+v", d.Record())
 	}
 	if keys := d.keys.Keys; len(keys) != 2 || keys[0].String() != "2e49fed4" || keys[1].String() != "ad06e661" {
 		t.Errorf("the keys are %v", keys)
@@ -78,8 +78,8 @@ func TestTheRestOfAFolderOfPacketFormat2Or3CarriesOver(t *testing.T) {
 		if token, err := store.ReadToken(filepath.Join("testdata", folder)); err != nil || token != *d.token.Load() {
 			t.Errorf("%s: the token is another: %v", folder, err)
 		}
-		if state := d.saver.OnDisk(); d.record.Len() != 2 || state.Budget.Owed == 0 || state.Counts != nil {
-			t.Errorf("%s: the record is %+v and the state %+v", folder, d.record, state)
+		if state := d.saver.OnDisk(); d.Record().Len() != 2 || state.Budget.Owed == 0 || state.Counts != nil {
+			t.Errorf("%s: the record is %+v and the state %+v", folder, d.Record(), state)
 		}
 	}
 }

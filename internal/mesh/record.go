@@ -21,9 +21,9 @@ type entry struct {
 	name  string
 	value Value
 	setAt int64 // Unix milliseconds; 0 if unknown
-	// setBy is the uptime by which it had been set, which is negative for a value from the disk.
-	setBy time.Duration
-	// saved is what the disk holds beside the date. Without it, as from an earlier program, a date is taken as it stands.
+	// since is the uptime at which it was set, or at which saved was true. That is negative for an earlier process.
+	since time.Duration
+	// saved is what the disk holds beside the date.
 	saved *savedAge
 }
 

@@ -7,12 +7,13 @@ import (
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 )
 
-// A value's age is measured on the process's own uptime, which no leap of mesh time touches.
-// Only a value from the disk goes by a date, and only while mesh time is a date too.
+// A value counts until evidence shows it too old. The uptime is proof: of the whole age within the boot
+// of the write, and of a least age after it. Time without power shows only between two readings of mesh time,
+// both dates or both not, and those never make a value younger than is proved. See journal/ages-of-values.md.
 
 const (
-	// A value's age is saved ageSteps times in its max_age, and at a stop if it has grown by one part in stopSteps.
-	ageSteps, stopSteps = 4, 16
+	// A value's age is saved ageSteps times in its max_age. At a stop, and after a start, one part in fineSteps is worth a write.
+	ageSteps, fineSteps = 4, 64
 	// While there is a date, the age is only a reserve for a boot without one, and is not worth more frequent writes.
 	shortestDatedStep = 6 * time.Hour
 	// The uptime and mesh time drift apart by less than one part in driftShare.
@@ -30,17 +31,23 @@ type Process struct {
 	// Boot names the system's present run, if it is not empty, and Began is how far into that the uptime began.
 	Boot  string
 	Began time.Duration
-	// Alone is set until it has met another router, and so has only its own clock to date by.
+	// Alone is set while it has yet to meet its mesh. Its own clock may be stale by years, so nothing that is saved rests on that.
 	Alone bool
 }
 
-// savedAge is the age that a value had reached, SinceBoot into the system's run Boot.
+// savedAge is what was known of a value's age, SinceBoot into the system's run Boot.
 type savedAge struct {
+	// Age is the best estimate, and Proved the part of it that the uptime has measured.
 	Age       time.Duration `json:"age"`
+	Proved    time.Duration `json:"proved"`
 	Boot      string        `json:"boot,omitempty"`
 	SinceBoot time.Duration `json:"since_boot,omitzero"`
-	// OwnClock is set if the value's date is only that of the router's own clock.
-	OwnClock bool `json:"own_clock,omitempty"`
+	// Mark stands in for the date on a mesh time that no clock has set. It is in milliseconds; 0 if unknown.
+	Mark int64 `json:"mark,omitzero"`
+	// The date and the mark are open during the boot that gave them: they follow from the age, and move when mesh time leaps.
+	// After that they are evidence, and never change.
+	DateOpen bool `json:"date_open,omitempty"`
+	MarkOpen bool `json:"mark_open,omitempty"`
 }
 
 func (r Record) edited(edit func(*entry)) Record {
@@ -54,8 +61,8 @@ func (r Record) edited(edit func(*entry)) Record {
 // Written returns r with the values that were set at now.Time aging by the uptime.
 func (r Record) Written(now Moment) Record {
 	return r.edited(func(e *entry) {
-		if e.setAt == now.Time.UnixMilli() {
-			e.setAt, e.setBy, e.saved = 0, now.Uptime, nil
+		if e.saved == nil && e.setAt == now.Time.UnixMilli() {
+			e.setAt, e.since = 0, now.Uptime
 		}
 	})
 }
@@ -66,60 +73,87 @@ func (r Record) Dated(now Moment) Record {
 }
 
 func (e *entry) dated(now Moment) int64 {
-	if e.setAt != 0 && (meshtime.Known(now.Time) || e.saved == nil) {
+	if e.onlyDated() {
 		return e.setAt
 	}
-	return now.Time.Add(e.setBy - now.Uptime).UnixMilli()
+	return now.Time.Add(-e.age(now)).UnixMilli()
 }
 
-// Stored is what the next process needs of r: each value's date if there is one, and the age that it has reached.
+// onlyDated reports whether a date is all that is known, as from an earlier program. It is then taken as it stands.
+func (e *entry) onlyDated() bool { return e.saved == nil && e.setAt != 0 }
+
+// carried is what is known of the age at a given uptime, without a look at any clock.
+func (e *entry) carried(uptime time.Duration) (s savedAge) {
+	if e.saved != nil {
+		s = *e.saved
+	}
+	s.Age += uptime - e.since
+	s.Proved += uptime - e.since
+	return s
+}
+
+func (e *entry) age(now Moment) time.Duration {
+	s, known := e.carried(now.Uptime), meshtime.Known(now.Time)
+	switch byDate := now.Time.Sub(time.UnixMilli(e.setAt)); {
+	case e.onlyDated():
+		return byDate
+	case known && e.setAt != 0 && !s.DateOpen && byDate >= s.Proved-s.Proved/driftShare:
+		return max(byDate, s.Proved)
+	case !known && s.Mark != 0 && !s.MarkOpen: // such a time may have begun again, so it can only add
+		return max(now.Time.Sub(time.UnixMilli(s.Mark)), s.Age)
+	}
+	return s.Age
+}
+
+// Stored is what the next process needs of r. As a Record, it lets this process go on from the same knowledge.
 func (r Record) Stored(now Moment, p Process) StoredRecord {
 	known := meshtime.Known(now.Time)
 	return StoredRecord(r.edited(func(e *entry) {
-		if !known && e.setAt != 0 && e.saved == nil {
+		if e.onlyDated() && (p.Alone || !known || e.age(now) < 0) {
 			return
 		}
-		setAt := e.dated(now)
-		e.saved = &savedAge{Age: max(now.Time.Sub(time.UnixMilli(setAt)), 0), Boot: p.Boot, SinceBoot: p.Began + now.Uptime, OwnClock: p.Alone && e.setAt == 0}
-		if known {
-			e.setAt = setAt
+		s := e.carried(now.Uptime)
+		s.Boot, s.SinceBoot = p.Boot, p.Began+now.Uptime
+		if !p.Alone {
+			s.Age = e.age(now)
+			if known && (e.setAt == 0 || s.DateOpen) {
+				e.setAt, s.DateOpen = e.dated(now), true
+			} else if !known && (s.Mark == 0 || s.MarkOpen) {
+				s.Mark, s.MarkOpen = e.dated(now), true
+			}
 		}
+		e.saved, e.since = &s, now.Uptime
 	}))
 }
 
-// Resumed is the record with which a process begins, when the router's own clock shows wall.
-func (s StoredRecord) Resumed(p Process, wall time.Time) Record {
+// Resumed is the record with which a process begins.
+func (s StoredRecord) Resumed(p Process) Record {
 	return Record(s).edited(func(e *entry) {
-		if e.saved == nil {
-			return
-		}
-		age, sameBoot := e.saved.Age, p.Boot != "" && p.Boot == e.saved.Boot
-		// A date that no peer has borne out may be wrong by years, but the same clock still tells how long ago that was.
-		ownDate := e.saved.OwnClock && e.setAt != 0 && (sameBoot || meshtime.Known(wall))
-		if sameBoot {
-			age += max(p.Began-e.saved.SinceBoot, 0)
-		} else if ownDate {
-			age = max(age, wall.Sub(time.UnixMilli(e.setAt)))
-		}
-		if e.setBy = -age; ownDate {
-			e.setAt = 0
+		switch {
+		case e.saved == nil:
+		case p.Boot != "" && p.Boot == e.saved.Boot:
+			e.since = min(e.saved.SinceBoot-p.Began, 0)
+		default:
+			e.saved, e.since = &savedAge{Age: e.saved.Age, Proved: e.saved.Proved, Mark: e.saved.Mark}, 0
 		}
 	})
 }
 
-// Redates reports whether s has better dates than saved, which holds the same values. Dates within slack agree.
+// Redates reports whether s has better dates or marks than saved, which holds the same values. Those within slack agree.
 func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 	for i, is := range s.entries {
 		was := saved.entries[i]
-		moved := time.UnixMilli(is.setAt).Sub(time.UnixMilli(was.setAt)).Abs()
-		if is.saved != nil && (was.saved == nil || was.saved.OwnClock && !is.saved.OwnClock || moved > slack+is.saved.Age/driftShare) {
+		moved := func(from, to int64) bool {
+			return (from == 0) != (to == 0) || time.UnixMilli(to).Sub(time.UnixMilli(from)).Abs() > slack+is.saved.Age/driftShare
+		}
+		if is.saved != nil && (was.saved == nil || moved(was.setAt, is.setAt) || moved(was.saved.Mark, is.saved.Mark)) {
 			return true
 		}
 	}
 	return false
 }
 
-// AgedSince reports whether some value has aged so much since saved that a boot without the date would misjudge it.
+// AgedSince reports whether some value has aged so much since saved that a boot without the right time would misjudge it.
 func (s StoredRecord) AgedSince(saved StoredRecord, q *Questions, now Moment, stopping bool) bool {
 	for i, e := range s.entries {
 		f, is, was := q.Field(e.name), e.saved, saved.entries[i].saved
@@ -127,12 +161,18 @@ func (s StoredRecord) AgedSince(saved StoredRecord, q *Questions, now Moment, st
 			continue
 		}
 		step := f.MaxAge / ageSteps
-		if stopping {
-			step = f.MaxAge / stopSteps
-		} else if meshtime.Known(now.Time) {
+		if meshtime.Known(now.Time) {
 			step = max(step, shortestDatedStep)
 		}
-		if (is.Age > f.MaxAge) != (was.Age > f.MaxAge) || was.Age <= f.MaxAge && is.Age-was.Age > step {
+		if stopping {
+			step = f.MaxAge / fineSteps
+		} else if is.Proved >= now.Uptime { // each time that the uptime doubles, so that short runs add up too
+			step = min(step, max(f.MaxAge/fineSteps, now.Uptime/2))
+		}
+		grown := func(from, to time.Duration) bool {
+			return (to > f.MaxAge) != (from > f.MaxAge) || from <= f.MaxAge && to-from > step
+		}
+		if grown(was.Age, is.Age) || grown(was.Proved, is.Proved) {
 			return true
 		}
 	}

@@ -33,7 +33,7 @@ func (a *aged) run(minutes int) *aged {
 	for range minutes {
 		a.now = Moment{a.now.Time.Add(time.Minute), a.now.Uptime + time.Minute}
 		if stored := a.record.Stored(a.now, a.process); stored.Redates(a.disk, time.Second) || stored.AgedSince(a.disk, a.q, a.now, false) {
-			a.disk, a.writes = stored, a.writes+1
+			a.disk, a.record, a.writes = stored, Record(stored), a.writes+1
 		}
 	}
 	return a
@@ -49,7 +49,7 @@ func (a *aged) reboot(at time.Time) *aged {
 	if err := first(err, json.Unmarshal(text, &a.disk)); err != nil {
 		a.t.Fatal(err)
 	}
-	a.now, a.record = Moment{Time: at}, a.disk.Resumed(a.process, at)
+	a.now, a.record = Moment{Time: at}, a.disk.Resumed(a.process)
 	return a
 }
 
@@ -86,7 +86,7 @@ func TestAValueAgesFromItsWriteWhateverTheClockDoes(t *testing.T) {
 		"restarts that never get the time":   setAt(t, in1970).run(32).reboot(in1970).run(16).reboot(in1970).run(7),
 		"a polite stop, then an unset boot":  setAt(t, noon).run(50).stop().reboot(in1970).run(5),
 		"a crash without a reboot or a date": setAt(t, in1970).savedBy(Process{Boot: "a"}).run(10).restart(45, noon),
-		"alone with a stale clock, twice":    setAt(t, noon).savedBy(Process{Alone: true}).reboot(noon.Add(30 * time.Minute)).leap(noon.AddDate(0, 1, 0)).run(25),
+		"alone with a stale clock, twice":    setAt(t, noon).savedBy(Process{Alone: true}).run(30).stop().reboot(noon.Add(30 * time.Minute)).leap(noon.AddDate(0, 1, 0)).run(25),
 	} {
 		if fresh, stale := a.counts(), a.run(10).counts(); !fresh || stale {
 			t.Errorf("%s: it counts at 55 minutes: %v, and at 65: %v", name, fresh, stale)
@@ -119,6 +119,20 @@ func TestAValueWithoutADateAgesWhileItsRouterIsOff(t *testing.T) {
 		failure = errors.New("it counts, however long the router was off")
 	}
 	testenv.KnownBug(t, 188, failure)
+}
+
+// The two routers read the same on every clock, so no rule is right for both.
+func TestAValueSetOffTheMeshAgesWhileItsRouterIsOff(t *testing.T) {
+	readings := func() *aged { return setAt(t, noon).savedBy(Process{Alone: true}).reboot(noon.AddDate(0, 1, 0)) }
+	staleClock, offForAMonth := readings(), readings()
+	if !staleClock.counts() {
+		t.Error("the setting of a stale clock was taken for age")
+	}
+	var failure error
+	if offForAMonth.counts() {
+		failure = errors.New("it counts, however long the router was off")
+	}
+	testenv.KnownBug(t, 263, failure)
 }
 
 func TestAnUpgradeRevivesNoValue(t *testing.T) {

@@ -5,7 +5,7 @@ Status: fixed.
 
 **Cause.** An undated value did not age, and was stamped with the time of stamping.
 
-**Fix.** Every value ages from its write, with or without a link or a `max_age`: see [the ages of values](../ages-of-values.md). A router without a link now dates by its own mesh time. That is safe because the date is written again if that time turns out wrong.
+**Fix.** Every value ages from its write, with or without a link or a `max_age`: see [the ages of values](../ages-of-values.md). The date follows from the age, once the router has met its mesh.
 
 **Test.** `TestAValueAgesOnARouterWithoutALink`. Both reproductions pass on real processes.
 

@@ -5,8 +5,8 @@ Status: fixed.
 
 **Cause.** The fix dated by the router's own time, and corrected that only within the same process.
 
-**Fix.** A date written before the process has met a peer is marked. The next process takes an age from it, by the system's uptime if there was no reboot and otherwise by the same clock, and dates the value afresh.
+**Fix.** No date is saved before the router has met its mesh. The first fix saved one and took an age from it, which was [bug 264](264-stale-date-still-final.md).
 
 **Test.** "alone with a stale clock, twice" in `TestAValueAgesFromItsWriteWhateverTheClockDoes`. The reproduction passes on real processes.
 
-**Cost.** One more write of such a record, at the first link. If the router reboots and its clock is set before the program starts, the step is taken for age, and the value is missing until it is set again.
+**Cost.** One more write of such a record, at the first link.

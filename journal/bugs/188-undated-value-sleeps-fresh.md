@@ -5,6 +5,6 @@ Status: open, tried.
 
 **Cause.** Nothing on such a router measures time without power.
 
-**Tried.** The system's uptime now carries the age across a restart of the program. That makes the reproduction pass, but only because it stops a process and reboots nothing. After a real reboot the value still counts, for at most one `max_age`. Dropping it would be wrong after every short reboot, and [a doubt would refuse the count too](../ages-of-values.md).
+**Tried.** The system's uptime now carries the age across a restart of the program. That makes the reproduction pass, but only because it stops a process and reboots nothing. So does mesh time, if it has run on unset meanwhile. After any other reboot the value still counts, for at most one `max_age`. Dropping it would be wrong after every short reboot, and [a doubt would refuse the count too](../ages-of-values.md).
 
 **Test.** `TestAValueWithoutADateAgesWhileItsRouterIsOff`, expected to fail.

@@ -1,0 +1,182 @@
+package mesh
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const lifeMaxAge, lifeTick = 64 * time.Hour, 30 * time.Minute
+
+// timeline is a clock, by what it shows when a life begins. The right one shows noon.
+type timeline struct{ origin time.Time }
+
+func (c timeline) dated() bool { return c.origin.Year() > 2000 }
+func (c timeline) wrong() bool { return c.dated() && !c.origin.Equal(noon) }
+
+// life is a router with one value, to which random things happen. It keeps its record as the daemon does.
+type life struct {
+	*rand.Rand
+	t                    *testing.T
+	q                    *Questions
+	now, booted, started time.Duration // true times
+	own, mesh            timeline
+	process              Process
+	record               Record
+	disk                 StoredRecord
+	value                valueTruth
+	story                []string
+}
+
+// valueTruth is what an onlooker knows of the value.
+type valueTruth struct {
+	written time.Duration
+	// ran is the running time that no crash can have taken away, and unsaved what the next one may take.
+	ran, unsaved     time.Duration
+	rebooted, misled bool
+	// Release 3d43e06 dated the value once, at its first link: at stamped, by stampedOn.
+	stamped   time.Duration
+	stampedOn timeline
+	// lastOn is the last time of the same kind that the mesh had in that boot, which has ended if settled is set.
+	lastOn  timeline
+	settled bool
+}
+
+func (l *life) note(what string, args ...any) {
+	l.story = append(l.story, fmt.Sprint("\n", l.now, " ")+fmt.Sprintf(what, args...))
+}
+
+func (l *life) span() time.Duration { return time.Duration(l.IntN(1<<l.IntN(9))) * lifeTick }
+
+func (l *life) clock() timeline {
+	switch l.IntN(5) {
+	case 0:
+		return timeline{noon.Add(time.Duration(l.IntN(21)-10) * l.span())}
+	case 1, 2:
+		return timeline{in1970.Add(time.Second - l.now)}
+	}
+	return timeline{noon}
+}
+
+func (l *life) moment() Moment {
+	if l.process.Alone {
+		return Moment{l.own.origin.Add(l.now), l.now - l.started}
+	}
+	return Moment{l.mesh.origin.Add(l.now), l.now - l.started}
+}
+
+func (l *life) write() {
+	l.note("write")
+	now := l.moment()
+	l.disk = l.record.With("x", Number(1), now.Time).Written(now).Stored(now, l.process)
+	l.record, l.value = Record(l.disk), valueTruth{written: l.now}
+}
+
+func (l *life) keep(stopping bool) {
+	now := l.moment()
+	if stored := l.record.Stored(now, l.process); stored.Redates(l.disk, time.Second) || stored.AgedSince(l.disk, l.q, now, stopping) {
+		l.disk, l.record = stored, Record(stored)
+	}
+	v := &l.value
+	if l.process.Alone {
+		return
+	}
+	if v.misled = v.misled || l.mesh.wrong(); v.stampedOn == (timeline{}) {
+		v.stamped, v.stampedOn = l.now, l.mesh
+	}
+	if !v.settled && l.mesh.dated() == v.stampedOn.dated() {
+		v.lastOn = l.mesh
+	}
+}
+
+func (l *life) restart(polite, reboot bool) {
+	v, lost := &l.value, lifeMaxAge/4
+	if polite {
+		l.keep(true)
+		lost = lifeMaxAge / 64
+	} else if v.written < l.started {
+		lost = min(lost, max(lifeMaxAge/64, (l.now-l.started)/2))
+	}
+	v.ran, v.unsaved = v.ran+max(v.unsaved-lost, 0), 0
+	l.note("down: polite %v, reboot %v", polite, reboot)
+	if l.now += l.span(); reboot {
+		l.booted, l.own, l.process.Boot = l.now, l.clock(), fmt.Sprint(l.Uint64())
+		v.rebooted, v.settled = true, v.stampedOn != timeline{}
+	}
+	l.started, l.process.Began, l.process.Alone = l.now, l.now-l.booted, true
+	text, err := json.Marshal(l.disk)
+	if err := first(err, json.Unmarshal(text, &l.disk)); err != nil {
+		l.t.Fatal(err)
+	}
+	l.record = l.disk.Resumed(l.process)
+	l.note("up at %v with %s", l.moment().Time, text)
+}
+
+func (l *life) step() {
+	switch l.IntN(16) {
+	case 0:
+		l.write()
+	case 1:
+		l.own = l.clock()
+		l.note("own clock from %v", l.own.origin)
+	case 2:
+		l.mesh = l.clock()
+		l.note("mesh time from %v", l.mesh.origin)
+	case 3, 4, 5:
+		l.restart(l.IntN(3) == 0, l.IntN(3) > 0)
+	case 6, 7, 8, 9, 10:
+		l.process.Alone = false
+		l.note("link")
+	default:
+		for range l.span() / lifeTick {
+			l.now, l.value.unsaved = l.now+lifeTick, l.value.unsaved+lifeTick
+			l.keep(false)
+		}
+	}
+	l.keep(false)
+}
+
+// fault says which rule the value's age breaks, if any.
+func (l *life) fault() string {
+	now, v := l.moment(), l.value
+	age, truth := now.Time.Sub(l.record.Dated(now).SetAt("x")), l.now-v.written
+	drift := truth/driftShare + time.Second // a leap this small is not saved
+	// On any other time, the release's date is right only by chance.
+	sameTime := !l.process.Alone && l.mesh == v.stampedOn && l.mesh == v.lastOn
+	l.note("is %v old, and taken for %v", truth, age)
+	switch {
+	case !v.rebooted && age != truth:
+		return "not exact within the boot of the write"
+	case age < min(v.ran+v.unsaved, lifeMaxAge+lifeTick):
+		return "younger than its running time"
+	case age > truth+drift && (sameTime || !v.misled && (!l.process.Alone || !l.own.wrong())):
+		return "too old, though no wrong time is to blame"
+	case sameTime && age < l.now-v.stamped-drift:
+		return "further from the truth than in 3d43e06"
+	}
+	return ""
+}
+
+func TestAgesHoldThroughRandomLives(t *testing.T) {
+	q := mustQuestions(t, `fields.x = {type = "number", max_age = "64h"}`)
+	faults := map[string]int{}
+	for seed := range uint64(3000) {
+		l := &life{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, q: q, process: Process{Boot: "first", Alone: true}}
+		l.own, l.mesh = l.clock(), l.clock()
+		l.write()
+		for range 60 {
+			l.step()
+			if fault := l.fault(); fault != "" {
+				if faults[fault]++; faults[fault] == 1 {
+					t.Logf("seed %d: %s: %s", seed, fault, l.story)
+				}
+				break
+			}
+		}
+	}
+	if len(faults) > 0 {
+		t.Errorf("lives by their first fault: %v", faults)
+	}
+}
