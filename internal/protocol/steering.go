@@ -87,7 +87,8 @@ func (n *Node) takeVote(from wire.Peer, m *wire.Welcome, trip time.Duration) {
 		n.checkClock()
 	}
 	if n.size() > 0 {
-		e.Clock.Keep(max(n.size()-1, n.presence.Count(), 1))
+		// The count may be from before a crash, and votes that nobody renews drift with this node's own clock.
+		e.Clock.Keep(max(n.clockView().Peers, n.presence.Count(), 1))
 	}
 	n.keepTime()
 }

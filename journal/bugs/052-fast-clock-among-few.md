@@ -1,11 +1,15 @@
-# 052: three routers, one with a fast clock, refuse calm ids
+# 052: three routers, one with a fast clock, refused calm ids
 
-Status: open, not tried.
+Status: fixed.
 
-**Found by** a model playing `clock-fast-few-left` under new seeds ([last-causes](../last-causes.md)).
+**Found by** a model playing `clock-fast-few-left` under new seeds ([last-causes](../last-causes.md)). It had passed CI by its own seed.
 
-**Rate.** The mean of 100 seeds is 77%, against a floor of 80%, and the least 59%. None is wrong.
+**Cause.** A router kept as many votes as the last count had peers. After six of nine died, their old votes drifted along with the fast clock, and outvoted the living. So the fast router began its pass early, took the late hand-ins for trouble, and refused. Only a new count would have dropped those votes.
 
-**Cause.** Not traced.
+My first guess was that the drift passed for an overload.
 
-**Test.** `TestOpenMissingAnswer/52-` in `internal/lab/sim`, expected to fail.
+**Fix.** It keeps no more votes than it has live contacts or links.
+
+**Test.** `TestStrictLimit` plays 20 seeds. The mean of 100 went from 77.4% to 82.4%, and the least from 58.8% to 82.4%, which is all that a new minority can answer. It was not run on real processes.
+
+**Cost.** None was seen.

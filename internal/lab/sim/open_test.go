@@ -52,7 +52,6 @@ var missingAnswers = []openBug{
 	{number: 47, file: open + "round-trips-of-600ms", epoch: 48 * time.Second, seeds: 8, shows: answersUnder(0.97)},
 	{number: 48, file: open + "turn-1-on-shared-machines", nodes: 400, turn: 1, epoch: 4 * time.Minute, seeds: 4, shows: answersUnder(0.97)},
 	{number: 49, file: scenarios + "/overload-passes", seeds: 40, shows: finding(check.KindUnrecovered)},
-	{number: 52, file: scenarios + "/clock-fast-few-left", seeds: 200, shows: answersUnder(0.8)},
 	{number: 53, file: open + "few-open-routers-left", seeds: 200, shows: aSideRefusesFrom(4)},
 	{number: 54, file: open + "checker-paused-go-between", seeds: 4000, shows: finding(check.KindUnrecovered)},
 	{number: 59, file: open + "crowd-joins-at-once", seeds: 8, shows: answersUnder(0.5)},
@@ -168,11 +167,12 @@ func stranded(r Report) error {
 	return errorIf(r.Stranded > 0, "%d routers on sound lines had no new answer for an epoch", r.Stranded)
 }
 
-// TestStrictLimit holds the scenarios that still meet their former limits to them.
+// TestStrictLimit holds scenarios to their former limits, or to their own under more seeds.
 func TestStrictLimit(t *testing.T) {
 	t.Parallel()
 	for _, c := range []openBug{
 		{file: scenarios + "/cut-even", seeds: 2, shows: refusesOver(4)},
+		{file: scenarios + "/clock-fast-few-left", seeds: 20, shows: answersUnder(0.8)},
 		{file: "testdata/races/one-way-after-flapping", seeds: 8, shows: answersUnder(0.42)},
 	} {
 		f := c.load(t)
