@@ -6,12 +6,12 @@ Status: fixed.
 
 **Cause.** A node threw replaced questions away by its own clock, before it had mesh time. And the revision in force was a function of the epoch's id alone, which goes back when the clocks do.
 
-**Fix.** The shelf prunes by no clock. A revision has *begun* once a side of over half has answered under it. That is saved and passed on, it keeps the revision in force at any time, and only it lets older ones go. [changing-questions](../changing-questions.md) has the alternatives.
+**Fix.** The shelf prunes by no clock. A revision has *begun* once a side of over half has answered under it, by a time that most clocks show ([258](258-one-fast-clock-begins-a-revision.md), [259](259-lone-founder-begins-a-revision.md)). That is saved and passed on, it keeps the revision in force at any time, and only it lets older ones go. [changing-questions](../changing-questions.md) has the alternatives.
 
 **Test.** `TestARevisionThatHasBegunOutlastsAnUnsetClock` in `internal/protocol/revision`, and `TestAWrongClockAtBootMovesNoRevision` in `internal/protocol/mixing`. Both cases pass on real processes.
 
 **On the way.** Without the saved mark, all eight agreed and were counted, but under the old questions until the time came.
 
-**What is left.** A revision that only a minority has answered under is not marked, so that side goes back while its clocks are unset. If most of a mesh answers by a clock that is ahead, a waiting revision applies early and stays. In both cases each answer names its revision and is exact.
+**What is left.** A revision that only a minority has answered under is not marked, so that side goes back while its clocks are unset. If most of the clocks are ahead alike, a waiting revision applies early and stays. In both cases each answer names its revision and is exact.
 
 **Cost.** One more write on each router for each revision.

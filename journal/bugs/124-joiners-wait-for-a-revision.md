@@ -10,6 +10,6 @@ Status: fixed.
 
 **Test.** `TestJoinersGetTheRevisionForTheirFirstEpoch` in `internal/protocol/mixing`: 24 joiners behind NAT, one router without the signer, documents of up to 24 KiB, and a third of their fragments lost. 200 seeds gave no wrong answer and one refusal. Both cases pass on real processes.
 
-**On the way.** The first version asked its sources in turn. Fragments add up only by sender, and a receiver has room for ten long documents, so a joiner with more sources never finished one: up to 3 of 24. It now asks one source twelve times before the next.
+**On the way.** The first version asked its sources in turn. Fragments add up only by sender, and a receiver has room for ten long documents, so a joiner with more sources never finished one: up to 3 of 24. It then asked each twelve times in a row, which brought [220](220-revision-across-a-healing-cut.md).
 
 **Cost.** A revision takes three one-way trips for each step of its spread, where it took one.
