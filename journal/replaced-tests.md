@@ -265,7 +265,7 @@ The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated 
 
 | Test | Why it was wrong | Now |
 | --- | --- | --- |
-| `TestAFamilyFails` | Its guard against testing nothing wanted a seal within two seeds. The crash of the first who were sent the doubt takes so many mixers that 4 of 12 seeds sealed nothing at `3d43e06`, and 6 of 12 since, so one change in four to nine failed it by chance | It plays the same seeds, and further ones, up to 12, until one has sealed. Each must be right |
+| `TestAFamilyFails` | Its guard against testing nothing wanted a seal within two seeds. The crash of the first who were sent the doubt takes so many mixers that 4 of 12 seeds sealed nothing at `3d43e06`, and 6 of 12 since, so one change in four to nine failed it by chance | It plays the same seeds, and further ones, up to 12, until one has sealed. Each must be right. [Since undone](#the-changes-since-3d43e06-read-by-a-second-model) |
 
 ## The label
 
@@ -281,3 +281,29 @@ The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated 
 | --- | --- | --- |
 | "alone with a stale clock, twice" in `TestAValueAgesFromItsWriteWhateverTheClockDoes` | It wanted a lone clock's step across a reboot taken for age, which is bug 264 | The router runs for those 30 minutes. The same time spent off is bug 263, expected to fail |
 | `TestAValueAgesOnARouterWithoutALink` | It wanted a lone clock's date on disk | It checks the date that the node serves |
+
+## The changes since `3d43e06`, read by a second model
+
+A model that wrote none of them read each change to an existing test, test file or judge, up to `0809ced`. No file in `scenarios` changed.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `TestAFamilyFails` plays further seeds until one seals | **Looser**; restored | One seal in 12 seeds would do, where it was one in two. Every case seals within its own two. A redraw can still fail it by chance |
+| The shelves' property | **Looser** in one way; restored | The digest followed from the number and the epoch, so two revisions never differed in their questions alone |
+| The checker has no floor for `usual_count` after an operator's word, unless a label is required | **A new excuse**; removed | It held for the rest of the run. The label's slice passes without it, as do 178 of that family's scenarios |
+| Under another key, a router forgets its size | **Reversed, at the cost of a wrong label** | Bug 136 needs the opposite. But a router from a mesh of 8, moved to a new lone hub of the same mesh name, now makes the two say `partition` of 8, in both runs on real processes. `3d43e06` says `whole`, and the promises let such a router matter only through the count. With an older hub, or two routers there, it stays `whole`. No test shows this |
+| `TestASilentSeedIsRetriedForEverButNotFlooded`, itself new | **Looser** than its first form | A router among four million could probe a dead seed twice in 1,000 slots, and now does so in each of them. That is what [bug 166](bugs/166-seed-probed-once.md) costs after a restart of all. No promise limits it |
+| `TestTheLossOfOneLargeRegionKeepsItsName` | Reversed; kept | A router's own cut must not be a loss (bug 151). The same answers also fit a true outage of the larger region, which `3d43e06` named, so bug 40 has grown |
+| A repeated record is not written | Reversed; kept | Confirmed dates must last. Each repeat now wears the flash |
+| The other three tests of confirmed writes | Kept | An unread file is now never replaced, and the other assertions are the same |
+| `TestAShelfIsBounded`; a digest shows a waiting revision | Kept, looser by design | The bound is 24 for 6, and the revision in force must stay. A mark shows a waiting revision under three salts in four, where the digest always did. No promise names either figure |
+| `meshtime_test.go` | Kept | Three tests fail without their added steps. Two empty the ballot, as an epoch's passing does, so those leaps may come that much later. In the third, a peer's bare word no longer outvotes a router's own clock |
+| "a short pause" in `TestJudge` | Kept | The old row is back, and in. Only a pause that no link vouches for is out |
+| The swarm allows refusals until `set_clock` has reached all | A new excuse; kept | No older scenario has that verb, and wrong answers still fail. It excuses 16 of 892 ids in 116 scenarios |
+| Both judges on polite leaves; the audit's on an operator's word; `usual_count` under `whole`; mended clocks | Stricter | A leaver is taken off once and until it is back, and a word covers no later cut |
+| The two tests of values' ages, themselves new | Kept, looser | What one of them passed is now expected to fail, as bug 263. No rule is right for both that and bug 264 |
+| `scope`, `wire`, `api`, the upgrade tests, the disk images and the simulator's disk | Kept | New signatures, fields and files under the same expectations. The swarm's old seeds draw the same scenarios |
+| `nat-95` and `slow-to-find-its-side` | Stricter | No test ran them. The first is held to its floor only in the median of five seeds |
+| The marks of known bugs | Kept | None is on a test of `3d43e06`. Those for bugs 40, 57, 58, 65, 66, 80 and 257 were run on it, and the scenarios of 45, 46 and 51 and two of 79: each shows there too. The others were not |
+
+The swarm's family of operators' work is only checked to be valid files: no test plays it.
