@@ -240,12 +240,6 @@ The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated 
 | `TestDamagedFileIsSetAsideAndReportedUntilRewritten` | The node's own write ended the report, which is bug 111 | An operator's write does |
 | `TestFolderIsMadeOnceTheDiskAllows` | It left out the read that a node makes at its start | It makes that read, and asserts the same |
 
-## Sleep
-
-| Test | Why it was wrong | Now |
-| --- | --- | --- |
-| "a short pause" in `TestJudge` | It required that a router is counted which slept through one slot. That slot may be the only one to show a long one-way cut, which is bug 143. The promises allow either verdict for a pause | The same history must be out, and a pause before the epoch must still be in |
-
 ## The shelf of revisions
 
 | Test | Why it went | What stands for it |
