@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the model that fixed [124](124-joiners-wait-for-a-revision.md), on repeating that case: 24 routers behind NAT join two, after a revision. In 7 of 15 runs on real processes no answer came for as long as they were watched, up to ten epochs.
+**Found by** the model that fixed [124](124-joiners-wait-for-a-revision.md), on repeating that case: 24 routers behind NAT join two, after a revision. In 7 of 14 runs on real processes no answer came for as long as they were watched, up to ten epochs.
 
 **Cause.** A router that is linked to the whole mesh takes itself for reachable. The joiners went by the count of two that they had been told, so they mixed, and the two hubs chose them as executors. Those could not meet each other, and the hubs never got a majority. More joiners mixed in each pass, and without an answer the count stayed two. The runs without a revision did not show it, probably because a joiner that lacks the revision hears of no mixer, and volunteers.
 
