@@ -72,6 +72,9 @@ func (d *Daemon) begin(f folder) error {
 	if err != nil {
 		return err
 	}
+	for i, contact := range join {
+		contacts[len(file.Contacts)+i].private = !slices.Contains(file.Contacts, contact)
+	}
 	revisions := d.verified(slices.Concat(state.Revisions, f.revisions.Documents))
 	state.Begun = slices.Concat(state.Begun, f.revisions.Begun)
 	record, err := d.firstRecord(f, revisions, len(contacts) > 0)
@@ -100,16 +103,17 @@ func (d *Daemon) begin(f folder) error {
 	d.keys, d.seeds, d.record = keys, contacts, record
 	d.wire.box.SetKeys(keys.Keys)
 	d.node = protocol.New(protocol.Config{
-		ID:          d.wire.box.ID(),
-		Epoch:       file.Epoch,
-		Turn:        file.Turn,
-		Revisions:   revisions,
-		Verify:      file.Verify,
-		Record:      record,
-		Seeds:       contacts.addresses(),
-		Port:        d.wire.socket.local.Port(),
-		Saved:       state.Saved,
-		KeepResults: keepResults,
+		ID:           d.wire.box.ID(),
+		Epoch:        file.Epoch,
+		Turn:         file.Turn,
+		Revisions:    revisions,
+		Verify:       file.Verify,
+		Record:       record,
+		Seeds:        contacts.addresses(),
+		PrivateSeeds: contacts.private(),
+		Port:         d.wire.socket.local.Port(),
+		Saved:        state.Saved,
+		KeepResults:  keepResults,
 	}, host{d}, now)
 	if f.word.Mesh == file.Name {
 		d.keptWord = f.word.Value

@@ -34,6 +34,8 @@ type Resolver interface {
 type seed struct {
 	name string // empty for a literal address
 	port uint16
+	// private is set unless the mesh file names it.
+	private bool
 	// addrs outlives a failed lookup: the name server is often on the far side of a cut.
 	addrs []netip.AddrPort
 	err   error
@@ -77,6 +79,11 @@ func (all seeds) addresses() []netip.AddrPort {
 	}
 	sort.Slice(addrs, func(i, j int) bool { return addrs[i].Compare(addrs[j]) < 0 })
 	return slices.Compact(addrs)
+}
+
+// private lists the addresses that other routers may not know.
+func (all seeds) private() []netip.AddrPort {
+	return slices.DeleteFunc(slices.Clone(all), func(s seed) bool { return !s.private }).addresses()
 }
 
 // unresolved returns the error of a name that has never had an address, if there is one.
@@ -173,7 +180,7 @@ func (d *Daemon) updateSeed(i int, s seed) {
 	before := d.seeds.addresses()
 	d.seeds[i] = s
 	if after := d.seeds.addresses(); !slices.Equal(before, after) {
-		d.node.SetSeeds(now, after)
+		d.node.SetSeeds(now, after, d.seeds.private())
 	}
 }
 

@@ -73,6 +73,8 @@ type Config struct {
 	// Seeds are retried for ever. A node with no seeds but itself and no saved contacts founds a mesh.
 	// A seed with port 0 stands for one whose name has not resolved yet.
 	Seeds []netip.AddrPort
+	// PrivateSeeds are those of them that the mesh file does not name.
+	PrivateSeeds []netip.AddrPort
 	// Port is the one that the node listens on, or 0 if unknown. A seed on another port is never taken for the node itself.
 	Port  uint16
 	Saved Saved

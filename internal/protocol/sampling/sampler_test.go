@@ -103,20 +103,36 @@ func (p *probed) Send(to netip.AddrPort, _ []byte) {
 	}
 }
 
+// probesOfASilentSeed counts those that one router of a side sends in some slots.
+func probesOfASilentSeed(size, slots int, private bool) int {
+	seed := probed{addr: contactAt(7440).Addr}
+	e := env.New(1, time.Minute, &seed, time.Hour)
+	s := New(&e, Side{Size: size, Usual: size}, []wire.Contact{contactAt(1)}, 0)
+	if s.SetSeeds([]wire.Address{seed.addr}); private {
+		s.SetPrivateSeeds([]wire.Address{seed.addr})
+	}
+	for range slots {
+		s.BeginSlot(e.Schedule.SlotAt(e.Mesh()))
+		e.Now += e.Schedule.SlotLength()
+		s.Step(false, func() wire.Address { return wire.Address{} })
+	}
+	return seed.count
+}
+
 func TestASilentSeedIsRetriedForEverButNotFlooded(t *testing.T) {
-	const slots = 3 * ownRecalls
-	for size, want := range map[int][2]int{3: {slots - 2, slots + 2}, 80: {slots - 2, slots + 2}, 4_000_000: {ownRecalls, ownRecalls + 2}} {
-		seed := probed{addr: contactAt(7440).Addr}
-		e := env.New(1, time.Minute, &seed, time.Hour)
-		s := New(&e, Side{Size: size, Usual: size}, []wire.Contact{contactAt(1)}, 0)
-		s.SetSeeds([]wire.Address{seed.addr})
-		for range slots {
-			s.BeginSlot(e.Schedule.SlotAt(e.Mesh()))
-			e.Now += e.Schedule.SlotLength()
-			s.Step(false, func() wire.Address { return wire.Address{} })
+	const slots = 1000
+	for size, want := range map[int][2]int{3: {slots - 2, slots + 2}, 40: {slots / 20, slots / 5}, 4_000_000: {1, 2}} {
+		if sent := probesOfASilentSeed(size, slots, false); sent < want[0] || sent > want[1] {
+			t.Errorf("one of %d routers sent it %d probes in %d slots, want %v", size, sent, slots, want)
 		}
-		if seed.count < want[0] || seed.count > want[1] {
-			t.Errorf("one of %d routers sent it %d probes in %d slots, want %v", size, seed.count, slots, want)
+	}
+}
+
+func TestASeedThatNoOtherRouterKnowsIsWaitedFor(t *testing.T) {
+	const slots = 3 * ownRecalls
+	for size, want := range map[int]int{80: slots, 4_000_000: ownRecalls} {
+		if sent := probesOfASilentSeed(size, slots, true); sent < want-2 || sent > want+2 {
+			t.Errorf("one of %d routers sent it %d probes in %d slots, want %d", size, sent, slots, want)
 		}
 	}
 }
