@@ -2,6 +2,20 @@
 
 One entry for each design decision: the problem, the options tried with their numbers, and what went wrong. Figures are as measured then; [the manual](../README.md#documentation) describes today's product.
 
+[bugs](bugs) has a file for each numbered bug, fixed or open: who found it, its cause, what was tried, its test and what the fix cost.
+
+## Correctness after `3d43e06`
+
+| Entry | Question |
+| --- | --- |
+| [confirmed-writes](confirmed-writes.md) | What does an acknowledgement prove, and what if a file cannot be read? |
+| [ages-of-values](ages-of-values.md) | How old is a value, when no clock can be trusted? |
+| [steering-and-leaping](steering-and-leaping.md) | When may mesh time leap? |
+| [changing-questions](changing-questions.md) | When is a revision in force? |
+| [label-by-names](label-by-names.md) | Whom do a leave, an operator's word and a birth speak of? |
+| [wary-passes](wary-passes.md) | When does silence prove nothing? |
+| [canvass](canvass.md) | How do mixers that have not met hear of each other? |
+
 ## The gossip engine
 
 | Entry | Question |

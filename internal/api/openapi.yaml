@@ -499,7 +499,7 @@ components:
       type: object
       required: [step_seconds, points]
       properties:
-        step_seconds: {type: number, description: Points twice this far apart have refusals between them.}
+        step_seconds: {type: number, description: Points twice this far apart have refusals or a restart between them.}
         cuts: {type: array, items: {$ref: "#/components/schemas/Cut"}}
         points:
           type: array
