@@ -10,8 +10,9 @@ import (
 // State is the content of the state file.
 type State struct {
 	protocol.Saved
-	// Mesh is the name of the mesh that the rest is about.
+	// Mesh is the name of the mesh that the rest is about, and Key the fingerprint of a key that it has used.
 	Mesh string `json:"mesh,omitempty"`
+	Key  string `json:"key,omitempty"`
 	// Standing and Counts are what earlier programs held in place of Memory. They are read, and never written.
 	Standing *standing `json:"standing,omitempty"`
 	Counts   *counts   `json:"memory,omitempty"`
@@ -29,7 +30,8 @@ func (s State) Cloned() State {
 }
 
 // For is what a router of the named mesh may use of a state file. One that has been moved from another mesh keeps only its budget of writes.
-func (s State) For(mesh string) State {
+// Under a key that is new to it, the mesh may be another of the same name, which only its peers can show.
+func (s State) For(mesh string, knowsKey func(fingerprint string) bool) State {
 	switch {
 	case s.Mesh != "" && s.Mesh != mesh:
 		return State{Budget: s.Budget}
@@ -39,6 +41,7 @@ func (s State) For(mesh string) State {
 		s.Memory = s.Standing.counts().memory()
 	}
 	s.Standing, s.Counts = nil, nil
+	s.Rekeyed = s.Rekeyed || s.Key != "" && !knowsKey(s.Key)
 	return s
 }
 

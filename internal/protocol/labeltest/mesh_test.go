@@ -49,6 +49,8 @@ type router struct {
 	saver       *saving.Saver
 	disk        []byte
 	unsetClock  bool
+	// hub is its seed, and key stands for that in its mesh file.
+	hub, key int
 	// echoes is set if the router's address sends every packet back.
 	echoes bool
 	// said has the label of each answer that it has served.
@@ -116,14 +118,16 @@ func (w *world) start(routers ...int) {
 				w.Fatal(err)
 			}
 		}
+		onDisk = onDisk.For("", func(key string) bool { return key == fmt.Sprint(r.key) })
 		r.id = protocol.NodeID(w.rng.Uint64() | 1)
 		r.saver = saving.New(onDisk, false, w.now, func(s saving.State) (err error) {
+			s.Key = fmt.Sprint(r.key)
 			r.disk, err = json.Marshal(s)
 			return err
 		})
 		cfg := protocol.Config{ID: r.id, Epoch: epoch, Turn: w.turn, Revisions: []*mesh.Revision{w.file.Revision}, Saved: onDisk.Saved}
-		if i != 0 {
-			cfg.Seeds = []netip.AddrPort{address(0)}
+		if i != r.hub {
+			cfg.Seeds = []netip.AddrPort{address(r.hub)}
 		}
 		r.node = protocol.New(cfg, r, w.now)
 	}
@@ -191,7 +195,7 @@ func (w *world) step(saves bool) {
 		w.packets = w.packets[1:]
 		if to := &w.routers[p.to]; to.echoes {
 			w.packets = append(w.packets, packet{w.now + delay, p.to, p.from, p.sender, p.payload})
-		} else if to.node != nil && to.side == w.routers[p.from].side {
+		} else if to.node != nil && to.side == w.routers[p.from].side && to.key == w.routers[p.from].key {
 			to.node.Receive(w.now, address(p.from), p.sender, p.payload)
 		}
 	}
