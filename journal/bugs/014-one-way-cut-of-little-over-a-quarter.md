@@ -1,11 +1,15 @@
-# 014: a router behind a short one-way cut serves the other side's answer
+# 014: a router behind a short one-way cut is counted, or serves the other side's answer
 
-Status: open, not tried.
+Status: open, tried.
 
 **Found by** a model tracing the swarm ([verdict](../verdict.md)).
 
-**Rate.** 32 of 200 seeds, where a cut of 0.28 E begins just before an epoch's end, and one of six routers has a blackout within it. That is about as often as both hit the same router. With a crash, a restart or loss as the second fault, 0 of 500 drawn timings. [With a pause](143-one-way-cut-with-a-pause.md) it is fixed.
+**Cause.** The first slot of a one-way cut seems shared, so one slot may be all that shows it. If the cut began just before an epoch's end and a blackout hid that slot's mark, the router fetched the other side's result after the heal.
 
-**Cause.** The first slot of a one-way cut seems shared, and the blackout hides the next. The router fetches the result once the cut heals.
+**Fix.** For that form: a router that was not counted refuses a result if it strayed in the last slot that the result knows of. [With a pause](143-one-way-cut-with-a-pause.md) it is fixed too.
 
-**Test.** `TestOpenWrongAnswer/14-` in `internal/lab/sim`, expected to fail.
+**Test.** `TestCase/one-way-cut-with-a-blackout`: 45 of 300 seeds wrong before, and none after. It was not run on real processes.
+
+**Cost.** None on the real day, with [16](016-joiners-hide-a-one-way-cut.md): 99.75% answered among 25 routers and 99.97% among 200, before and after.
+
+**Left.** When seven of 400 are not heard for 0.29 E, an epoch that begins in the cut counts one of them in 2 of 10 seeds. That was not traced. `TestOpenWrongAnswer/14-` in `internal/lab/sim`, expected to fail.
