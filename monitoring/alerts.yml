@@ -4,14 +4,15 @@
 groups:
   - name: tidepool
     rules:
-      # The last count of each node that is still scraped. One that was last on a side of a cut may be restarting.
+      # For each scraped node, 1 if any side of its mesh is labeled.
+      - record: tidepool:in_cut
+        expr: 0 * tidepool_converged + on (mesh) group_left max by (mesh) (tidepool_answer_partition)
+
+      # The last count of each node that is still scraped. One that went during a cut may be restarting.
       - record: tidepool:last_count:low
         expr: |
           last_over_time(tidepool_nodes{bound="low"}[6h])
-          and on (job, instance) (
-            tidepool_converged
-            or last_over_time(tidepool_converged[2m]) and last_over_time(tidepool_answer_partition[6h]) == 1
-          )
+          and on (job, instance) (tidepool_converged or last_over_time(tidepool:in_cut[2m]) == 1)
           unless on (job, instance) tidepool_alone == 1
 
       # A node that refuses keeps that count for two minutes, or eight epochs if it was labeled, so that a smaller

@@ -115,11 +115,11 @@ func TestNoSmallerSideSpeaksWhileTheLargerRefuses(t *testing.T) {
 	check(t, err)
 	for _, c := range []struct {
 		small, minutes int
-		speaks, gone   bool
+		speaks, gone   bool // a larger side that is gone had accepted its losses
 	}{{4, 1, false, false}, {4, 1, false, true}, {4, 60, false, false}, {8, 6, false, false}, {8, 12, true, false}} {
 		text := fmt.Sprintf("rule_files: [%q]\ntests:\n- interval: 1m\n  input_series:\n", rules)
 		add := func(series, values string) { text += fmt.Sprintf("  - {series: %q, values: %q}\n", series, values) }
-		for series, value := range scraped("large", 12, 20, 1, 0) {
+		for series, value := range scraped("large", 12, 20, map[bool]float64{false: 1}[c.gone], 0) {
 			if c.gone || strings.Contains(series, "bound=") {
 				add(series, fmt.Sprint(value, " stale"))
 			} else {

@@ -63,23 +63,22 @@ func (c census) changedAt(last census, epoch time.Duration) (at time.Time, ok bo
 
 // after accounts for the step from the last answer, in which some losses were open.
 func (c census) after(last census, open map[string]openLoss, epoch time.Duration) census {
-	expected := float64(last.scope.Joining)
+	returned, gains, drops := 0.0, c.gainsSince(last), last.gainsSince(c)
 	for group, loss := range open {
-		expected += min(max(0, shortfall(c.groups[group], last.groups[group]).High), loss.Missing.High)
+		returned += min(max(0, shortfall(c.groups[group], last.groups[group]).High), loss.Missing.High)
 	}
-	c.arrived, c.moved = last.arrived+min(expected, c.gainsSince(last)), last.moved
+	expected := returned + float64(last.scope.Joining)
+	c.arrived, c.moved = last.arrived+min(expected, gains), last.moved
 	gone := shortfall(last.total, c.total)
 	nobodyLeft := gone.Low == gone.High && gone.High+max(0, float64(last.scope.Joining-c.scope.Joining)) <= 0
-	if !nobodyLeft || c.at.Sub(last.at) > epoch/2 {
+	// Arrivals may be hiding an outage, unless it would be tiny and returns are not what makes up for it.
+	mayHideAnOutage := expected > 0 && (drops >= suddenRouters || gone.High < 0 && drops > gains-returned)
+	if !nobodyLeft || mayHideAnOutage || c.at.Sub(last.at) > epoch/2 {
 		return c
 	}
 	c.moved = map[string]float64{}
 	for group, n := range c.groups {
-		drop := shortfall(last.groups[group], n).Low
-		if expected > 0 && drop >= suddenRouters {
-			drop = 0 // arrivals may be hiding an outage
-		}
-		c.moved[group] = max(0, last.moved[group]+drop)
+		c.moved[group] = max(0, last.moved[group]+max(shortfall(last.groups[group], n).Low, -drops))
 	}
 	return c
 }

@@ -314,3 +314,12 @@ func TestLeavesThatARouterMissedAreNoLoss(t *testing.T) {
 	}
 	testenv.KnownBug(t, 257, failure)
 }
+
+func TestAReturnHidesNoSmallFallAndUndoesNoMove(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 16, 16, 6)
+	f.run(10*time.Minute, 16, 18, 4)
+	f.run(10*time.Minute, 14, 18, 10)
+	f.expect("r0 6-6 of 20 since 11, 2 since 31; r2 6-6 of 12 since 11 until 31")
+}

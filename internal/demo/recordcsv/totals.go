@@ -13,14 +13,17 @@ const rounding = 0.005
 
 var (
 	// sumWords mark a row of totals from anywhere in a cell, as in "North total".
-	sumWords = strings.Fields("total totals subtotal sum summe gesamt average avg mean overall all")
-	// figureWords do so only as the whole cell.
-	figureWords = strings.Fields("median max maximum min minimum count")
+	sumWords = strings.Fields("total totals subtotal sum summe gesamt")
+	// figureWords do so as the whole cell. Within a longer one, such as "All Saints", they need the row's numbers to agree.
+	figureWords = strings.Fields("average avg mean median max maximum min minimum count all overall")
 )
 
 func isSummaryLabel(text string) bool {
-	name := fieldName(text)
-	return slices.Contains(figureWords, name) || slices.ContainsFunc(strings.Split(name, "_"), func(word string) bool { return slices.Contains(sumWords, word) })
+	return slices.Contains(figureWords, fieldName(text)) || hasWord(text, sumWords)
+}
+
+func hasWord(text string, words []string) bool {
+	return slices.ContainsFunc(strings.Split(fieldName(text), "_"), func(word string) bool { return slices.Contains(words, word) })
 }
 
 // body is the rows under the header, by the kind of their columns.
@@ -36,7 +39,7 @@ type body struct {
 func checkAllAreRouters(columns []column) error {
 	b := newBody(columns)
 	const advice = "%.64q looks like a summary of the rows above or below; remove the row, or move it if it is a router"
-	for _, c := range columns {
+	for _, c := range b.texts {
 		if row, found := b.findLabeledSummary(c); found && len(columns) > 1 {
 			return c.errorAt(c.cells[row], advice, c.cells[row].text)
 		}
@@ -45,7 +48,7 @@ func checkAllAreRouters(columns []column) error {
 	for foot > b.first && b.nameless(foot) && foot > 0 && b.nameless(foot-1) {
 		foot--
 	}
-	for _, row := range []int{b.first, foot} {
+	for _, row := range []int{b.first, foot, b.last} {
 		if b.isBareSummary(row) {
 			return b.numbers[0].errorAt(b.numbers[0].cells[row], advice, b.numbers[0].cells[row].text)
 		}
@@ -59,7 +62,7 @@ func checkAllAreRouters(columns []column) error {
 }
 
 func isNote(text string) bool {
-	const mostWords = 2
+	const mostWords = 3
 	return strings.Contains(text, ": ") || strings.IndexAny(text, "*#©(") == 0 || len(strings.Fields(text)) > mostWords
 }
 
@@ -94,7 +97,7 @@ func newBody(columns []column) body {
 func (b body) findLabeledSummary(c column) (row int, found bool) {
 	uses, firsts := map[string]int{}, []int{}
 	for row, at := range c.cells {
-		if !b.labeled[row] || !isSummaryLabel(at.text) {
+		if !hasWord(at.text, sumWords) && !hasWord(at.text, figureWords) {
 			continue
 		}
 		if uses[fold(at.text)]++; uses[fold(at.text)] == 1 && len(firsts) < maxValues {
@@ -103,7 +106,7 @@ func (b body) findLabeledSummary(c column) (row int, found bool) {
 	}
 	for _, row := range firsts {
 		once := uses[fold(c.cells[row].text)] == 1
-		if once && (row < b.first || row > b.last) {
+		if once && isSummaryLabel(c.cells[row].text) && (row < b.first || row > b.last) {
 			return row, true
 		}
 		above, below := b.runsBeside(row)
@@ -128,7 +131,7 @@ func (b body) isBareSummary(row int) bool {
 	shared := func(c column) bool {
 		return slices.ContainsFunc(c.cells[others.from:others.to], func(at cell) bool { return strings.EqualFold(at.text, c.cells[row].text) })
 	}
-	if b.first < 0 || len(b.texts) > 0 && shared(b.texts[0]) {
+	if b.first < 0 || len(b.texts) > 0 && !b.nameless(row) && shared(b.texts[0]) {
 		return false
 	}
 	return b.summarizes(row, others, func(x float64, t tally) bool {

@@ -1,0 +1,15 @@
+# 283: CSV rows such as "All Saints" were refused
+
+Status: fixed.
+
+**Found by** a model testing the later fixes of the clients. The released program read them.
+
+**Cause.** The fix of bug 269 took `all` or `average` anywhere in a first or last row's cell for a summary, and three words for a footnote.
+
+**Fix.** Within a longer cell those words need the row to be the sum or mean of its neighbours. A footnote needs four words.
+
+**Test.** `TestRoutersThatResembleSomethingElseAreKept` in `internal/demo/recordcsv`.
+
+**On the way.** Each widening of these rules has refused real rows, and each narrowing has let a summary through. A summary with neither a known label nor matching numbers still passes for a router; the demo prints each column's rows and mean.
+
+**Cost.** Two of the finder's files stay refused, with their line, because they can be read in two ways: tabs with three decimals throughout, and a last row with no name and exactly the mean.
