@@ -75,6 +75,15 @@ func TestABackupIsWholeOrAbsentAndCanBeRepeated(t *testing.T) {
 	}
 }
 
+func TestABackupsNameMayEndInASlash(t *testing.T) {
+	for _, end := range []string{"/", "//"} {
+		dir, backup := folderOf(t, "old"), filepath.Join(t.TempDir(), "a copy")+end
+		if err := guided(t, "", backUpLine, dir, backup); err != nil || !maps.Equal(textsIn(backup), textsIn(dir)) {
+			t.Errorf("to %s: %v, leaving %v", backup, err, textsIn(backup))
+		}
+	}
+}
+
 func TestAnInterruptedRestoreLeavesEveryFileWholeAndCanBeRepeated(t *testing.T) {
 	backup := folderOf(t, "old")
 	want := textsIn(backup)
