@@ -15,11 +15,11 @@ Two rounds of fixes went case by case, and each broke a case that had worked. No
 | The clock of a router that has yet to meet its mesh | Nothing that is saved. A founder is its own mesh |
 | None | The time adds nothing |
 
-A value gets its date, and likewise its *mark* on an unset time, in the first boot in which the mesh has such a time. During that boot it follows from the age, and moves with each leap. After it, it is evidence and never changes.
+A value gets its date, and likewise its *mark* on an unset time, in the first boot in which the mesh has such a time. During that boot it follows from the age, and moves with each leap. After it, it is evidence and never changes. So are up to four that leaps replaced, since a leap may be to a wrong time ([281](bugs/281-wrong-time-overwrites-right-date.md)): the age is the least that any of them gives and that is not under the proved one. A return to a former time drops those since.
 
 The disk gets the age when a value expires, at a polite stop, four times in a `max_age`, and after a start each time that the uptime doubles, from a 64th of `max_age` on. After 16 such writes for one record there is one in 12 hours.
 
-`TestAgesHoldThroughRandomLives` plays writes, links, restarts, reboots, power cuts and right, wrong and unset clocks against the true age. The age must be exact in the boot of the write, at least the running time less a bounded loss for each crash, never too high unless the time was wrong, and no further off than in 3d43e06 wherever that compared two readings of one time. The code before broke one of these in 2,205 of 3,000 lives, and this breaks none in 60,000. The test also caught a slip in the first draft: a date that was on disk but not in memory was lost at a leap to 1970.
+`TestAgesHoldThroughRandomLives` plays writes, links, restarts, reboots, power cuts and right, wrong and unset clocks against the true age. The age must be exact in the boot of the write, at least the running time less a bounded loss for each crash, never too high unless the time was wrong, and no further off than in 3d43e06 wherever that compared two readings of one time, bug 291 aside. The code before broke one of these in 2,205 of 3,000 lives, and this breaks none. The test also caught a slip in the first draft: a date that was on disk but not in memory was lost at a leap to 1970.
 
 | Option | Why not |
 | --- | --- |
@@ -30,4 +30,4 @@ The disk gets the age when a value expires, at a polite stop, four times in a `m
 | Take the time off from a lone router's clock | Built second, and was bug [264](bugs/264-stale-date-still-final.md) |
 | Let an age only grow | One spell of a mesh time that is ahead would expire every value for good |
 
-**What is left** is time without power that nothing has measured: bugs [188](bugs/188-undated-value-sleeps-fresh.md), [210](bugs/210-age-unknown-without-a-date.md) and [263](bugs/263-right-date-thrown-away.md). And a value that was dated by a wrong mesh time keeps that date if the router reboots before the time is put right.
+**What is left** is time without power that nothing has measured: bugs [188](bugs/188-undated-value-sleeps-fresh.md), [210](bugs/210-age-unknown-without-a-date.md), [263](bugs/263-right-date-thrown-away.md) and [291](bugs/291-time-ahead-hides-time-off.md). And a value that only a wrong mesh time has dated keeps that date if the router reboots before the time is put right.

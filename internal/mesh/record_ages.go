@@ -18,6 +18,8 @@ const (
 	shortestDatedStep = 6 * time.Hour
 	// The uptime and mesh time drift apart by less than one part in driftShare.
 	driftShare = 100
+	// A value keeps so many former dates, and as many former marks: the first and the latest.
+	maxFormer = 4
 )
 
 // Moment is one instant by mesh time and by the process's uptime.
@@ -48,6 +50,39 @@ type savedAge struct {
 	// After that they are evidence, and never change.
 	DateOpen bool `json:"date_open,omitempty"`
 	MarkOpen bool `json:"mark_open,omitempty"`
+	// A leap may as well be to a wrong time as from one, so what it replaces remains evidence.
+	FormerDates former `json:"former_dates,omitempty"`
+	FormerMarks former `json:"former_marks,omitempty"`
+}
+
+// former holds the instant of a write, in milliseconds, on each time that the mesh has leapt from, in that order.
+type former []int64
+
+// moved is f after the date or mark of a value of some age has moved. A return to a former time disproves those since.
+func (f former) moved(from, to int64, age time.Duration) former {
+	agrees := func(at int64) bool { return !leapt(at, to, age, time.Second) }
+	if i := slices.IndexFunc(f, agrees); i >= 0 {
+		return f[:i]
+	}
+	if from == 0 || agrees(from) {
+		return f
+	}
+	return append(slices.Clone(f[:min(len(f), maxFormer-1)]), from)
+}
+
+// leastAge is the least age by f and the last reading that is not below what is proved. ok is false if there is none.
+func (f former) leastAge(last int64, now time.Time, proved time.Duration) (least time.Duration, ok bool) {
+	for _, at := range append(former{last}, f...) {
+		if age := now.Sub(time.UnixMilli(at)); age >= proved-proved/driftShare && (!ok || age < least) {
+			least, ok = max(age, proved), true
+		}
+	}
+	return least, ok
+}
+
+// leapt reports whether two readings for one write differ by more than slack and the drift over its age.
+func leapt(from, to int64, age, slack time.Duration) bool {
+	return time.UnixMilli(to).Sub(time.UnixMilli(from)).Abs() > slack+age/driftShare
 }
 
 func (r Record) edited(edit func(*entry)) Record {
@@ -94,13 +129,16 @@ func (e *entry) carried(uptime time.Duration) (s savedAge) {
 
 func (e *entry) age(now Moment) time.Duration {
 	s, known := e.carried(now.Uptime), meshtime.Known(now.Time)
-	switch byDate := now.Time.Sub(time.UnixMilli(e.setAt)); {
+	switch {
 	case e.onlyDated():
-		return byDate
-	case known && e.setAt != 0 && !s.DateOpen && byDate >= s.Proved-s.Proved/driftShare:
-		return max(byDate, s.Proved)
+		return now.Time.Sub(time.UnixMilli(e.setAt))
+	case known && e.setAt != 0 && !s.DateOpen:
+		if byDate, ok := s.FormerDates.leastAge(e.setAt, now.Time, s.Proved); ok {
+			return byDate
+		}
 	case !known && s.Mark != 0 && !s.MarkOpen: // such a time may have begun again, so it can only add
-		return max(now.Time.Sub(time.UnixMilli(s.Mark)), s.Age)
+		byMark, _ := s.FormerMarks.leastAge(s.Mark, now.Time, s.Proved)
+		return max(byMark, s.Age)
 	}
 	return s.Age
 }
@@ -116,10 +154,10 @@ func (r Record) Stored(now Moment, p Process) StoredRecord {
 		s.Boot, s.SinceBoot = p.Boot, p.Began+now.Uptime
 		if !p.Alone {
 			s.Age = e.age(now)
-			if known && (e.setAt == 0 || s.DateOpen) {
-				e.setAt, s.DateOpen = e.dated(now), true
+			if at := e.dated(now); known && (e.setAt == 0 || s.DateOpen) {
+				e.setAt, s.DateOpen, s.FormerDates = at, true, s.FormerDates.moved(e.setAt, at, s.Age)
 			} else if !known && (s.Mark == 0 || s.MarkOpen) {
-				s.Mark, s.MarkOpen = e.dated(now), true
+				s.Mark, s.MarkOpen, s.FormerMarks = at, true, s.FormerMarks.moved(s.Mark, at, s.Age)
 			}
 		}
 		e.saved, e.since = &s, now.Uptime
@@ -134,7 +172,9 @@ func (s StoredRecord) Resumed(p Process) Record {
 		case p.Boot != "" && p.Boot == e.saved.Boot:
 			e.since = min(e.saved.SinceBoot-p.Began, 0)
 		default:
-			e.saved, e.since = &savedAge{Age: e.saved.Age, Proved: e.saved.Proved, Mark: e.saved.Mark}, 0
+			closed := *e.saved
+			closed.Boot, closed.SinceBoot, closed.DateOpen, closed.MarkOpen = "", 0, false, false
+			e.saved, e.since = &closed, 0
 		}
 	})
 }
@@ -144,7 +184,7 @@ func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 	for i, is := range s.entries {
 		was := saved.entries[i]
 		moved := func(from, to int64) bool {
-			return (from == 0) != (to == 0) || time.UnixMilli(to).Sub(time.UnixMilli(from)).Abs() > slack+is.saved.Age/driftShare
+			return (from == 0) != (to == 0) || leapt(from, to, is.saved.Age, slack)
 		}
 		if is.saved != nil && (was.saved == nil || moved(was.setAt, is.setAt) || moved(was.saved.Mark, is.saved.Mark)) {
 			return true

@@ -29,6 +29,13 @@ func setAt(t *testing.T, at time.Time) *aged {
 	return a
 }
 
+// confirmedAt goes on from what was saved, as the daemon does.
+func confirmedAt(t *testing.T, at time.Time) *aged {
+	a := setAt(t, at)
+	a.record = Record(a.disk)
+	return a
+}
+
 func (a *aged) run(minutes int) *aged {
 	for range minutes {
 		a.now = Moment{a.now.Time.Add(time.Minute), a.now.Uptime + time.Minute}
@@ -81,6 +88,9 @@ func TestAValueAgesFromItsWriteWhateverTheClockDoes(t *testing.T) {
 		"set before the time is known":       setAt(t, in1970).run(30).leap(noon).run(25),
 		"and restarted afterwards":           setAt(t, in1970).run(30).leap(noon).run(1).reboot(noon.Add(25 * time.Minute)),
 		"set by a clock a year ahead":        setAt(t, noon.AddDate(1, 0, 0)).run(30).leap(noon).run(1).reboot(noon.Add(25 * time.Minute)),
+		"a reboot while the time is behind":  confirmedAt(t, noon).run(30).leap(noon.AddDate(0, -1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
+		"a reboot while the time is ahead":   confirmedAt(t, noon).run(30).leap(noon.AddDate(0, 1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
+		"right between two wrong times":      confirmedAt(t, noon.AddDate(-1, 0, 0)).leap(noon).run(30).leap(noon.AddDate(0, -1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
 		"dated, then an unset boot":          setAt(t, noon).reboot(in1970).run(55),
 		"and the time comes back":            setAt(t, noon).reboot(in1970).run(20).leap(noon.Add(55 * time.Minute)),
 		"restarts that never get the time":   setAt(t, in1970).run(32).reboot(in1970).run(16).reboot(in1970).run(7),
@@ -133,6 +143,21 @@ func TestAValueSetOffTheMeshAgesWhileItsRouterIsOff(t *testing.T) {
 		failure = errors.New("it counts, however long the router was off")
 	}
 	testenv.KnownBug(t, 263, failure)
+}
+
+// These two read the same as well.
+func TestAValueAgesWhileItsRouterIsOffForAsLongAsTheTimeWasAhead(t *testing.T) {
+	later := noon.AddDate(0, 1, 0)
+	readings := func() *aged { return confirmedAt(t, noon).leap(later).run(1).reboot(later.Add(5 * time.Minute)) }
+	staleTimeSet, offForAMonth := readings(), readings()
+	if !staleTimeSet.counts() {
+		t.Error("the setting of a stale mesh time was taken for age")
+	}
+	var failure error
+	if offForAMonth.counts() {
+		failure = errors.New("it counts after a month without power")
+	}
+	testenv.KnownBug(t, 291, failure)
 }
 
 func TestAnUpgradeRevivesNoValue(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -28,6 +29,8 @@ type life struct {
 	disk                 StoredRecord
 	value                valueTruth
 	story                []string
+	// usual is a time to which the mesh keeps coming back, if it has one.
+	usual timeline
 }
 
 // valueTruth is what an onlooker knows of the value.
@@ -42,6 +45,8 @@ type valueTruth struct {
 	// lastOn is the last time of the same kind that the mesh had in that boot, which has ended if settled is set.
 	lastOn  timeline
 	settled bool
+	// leads are how far the times of that boot were ahead of stampedOn.
+	leads []time.Duration
 }
 
 func (l *life) note(what string, args ...any) {
@@ -86,8 +91,8 @@ func (l *life) keep(stopping bool) {
 	if v.misled = v.misled || l.mesh.wrong(); v.stampedOn == (timeline{}) {
 		v.stamped, v.stampedOn = l.now, l.mesh
 	}
-	if !v.settled && l.mesh.dated() == v.stampedOn.dated() {
-		v.lastOn = l.mesh
+	if !v.settled && l.mesh.dated() == v.stampedOn.dated() && l.mesh != v.lastOn {
+		v.lastOn, v.leads = l.mesh, append(v.leads, l.mesh.origin.Sub(v.stampedOn.origin))
 	}
 }
 
@@ -114,7 +119,30 @@ func (l *life) restart(polite, reboot bool) {
 	l.note("up at %v with %s", l.moment().Time, text)
 }
 
+// spell now and then takes the mesh off its usual time, or back to it.
+func (l *life) spell() (leapt bool) {
+	if !l.usual.dated() && l.mesh.dated() { // an unset time ends when it is set
+		l.usual = l.mesh
+	}
+	if l.IntN(4) > 0 {
+		return false
+	}
+	if l.mesh == l.usual {
+		l.mesh = l.clock()
+	} else {
+		l.mesh = l.usual
+		// To a mark on a later unset time, this one is ahead.
+		l.value.misled = l.value.misled || !l.usual.dated()
+	}
+	l.note("mesh time from %v", l.mesh.origin)
+	l.keep(false)
+	return true
+}
+
 func (l *life) step() {
+	if l.usual != (timeline{}) && l.spell() {
+		return
+	}
 	switch l.IntN(16) {
 	case 0:
 		l.write()
@@ -143,17 +171,22 @@ func (l *life) fault() string {
 	now, v := l.moment(), l.value
 	age, truth := now.Time.Sub(l.record.Dated(now).SetAt("x")), l.now-v.written
 	drift := truth/driftShare + time.Second // a leap this small is not saved
+	running := min(v.ran+v.unsaved, lifeMaxAge+lifeTick)
 	// On any other time, the release's date is right only by chance.
-	sameTime := !l.process.Alone && l.mesh == v.stampedOn && l.mesh == v.lastOn
+	sameTime := !l.process.Alone && l.mesh == v.stampedOn
+	// A leap ahead that lasted until the reboot reads like the setting of a stale time, if the router may have been off for as long.
+	mayBeSet := v.lastOn != v.stampedOn && slices.ContainsFunc(v.leads, func(lead time.Duration) bool {
+		return lead > 0 && lead <= truth-running+drift && age >= l.now-v.stamped-lead-drift
+	})
 	l.note("is %v old, and taken for %v", truth, age)
 	switch {
 	case !v.rebooted && age != truth:
 		return "not exact within the boot of the write"
-	case age < min(v.ran+v.unsaved, lifeMaxAge+lifeTick):
+	case age < running:
 		return "younger than its running time"
 	case age > truth+drift && (sameTime || !v.misled && (!l.process.Alone || !l.own.wrong())):
 		return "too old, though no wrong time is to blame"
-	case sameTime && age < l.now-v.stamped-drift:
+	case sameTime && !mayBeSet && age < l.now-v.stamped-drift:
 		return "further from the truth than in 3d43e06"
 	}
 	return ""
@@ -162,9 +195,12 @@ func (l *life) fault() string {
 func TestAgesHoldThroughRandomLives(t *testing.T) {
 	q := mustQuestions(t, `fields.x = {type = "number", max_age = "64h"}`)
 	faults := map[string]int{}
-	for seed := range uint64(3000) {
+	for seed := range uint64(6000) {
 		l := &life{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, q: q, process: Process{Boot: "first", Alone: true}}
 		l.own, l.mesh = l.clock(), l.clock()
+		if seed >= 3000 {
+			l.usual = l.mesh
+		}
 		l.write()
 		for range 60 {
 			l.step()
