@@ -117,8 +117,12 @@ func (m *Memory) code(c *coder) {
 			break
 		}
 	}
-	if c.flagged(&m.MinorityOf, &m.Guessed); m.Guessed {
+	slid := m.SlidTo != 0
+	if c.flagged(&m.MinorityOf, &m.Guessed, &slid); m.Guessed {
 		c.routers(&m.Known, 0)
+	}
+	if slid {
+		c.routers(&m.SlidTo, m.Count)
 	}
 	if m.fellFrom() != 0 {
 		c.date(&m.Base, m.Date())
