@@ -1,15 +1,20 @@
-# 014: a router behind a short one-way cut is counted, or serves the other side's answer
+# 014: a router behind a short one-way cut was counted, or served the other side's answer
 
 Status: open, tried.
 
 **Found by** a model tracing the swarm ([verdict](../verdict.md)).
 
-**Cause.** The first slot of a one-way cut seems shared, so one slot may be all that shows it. If the cut began just before an epoch's end and a blackout hid that slot's mark, the router fetched the other side's result after the heal.
+**Cause.** The first slot of a one-way cut seems shared, so one marked slot may be all that shows it. The mark was lost in two ways.
 
-**Fix.** For that form: a router that was not counted refuses a result if it strayed in the last slot that the result knows of. [With a pause](143-one-way-cut-with-a-pause.md) it is fixed too.
+| How | Fix | Test | Wrong seeds, before and after |
+| --- | --- | --- | --- |
+| One probe of 60 was answered, by a router behind the same cut, and any reply cleared the mark. This takes no second fault | The mark stays if the router asked in vain, though it heard its links | `TestCase/few-behind-a-one-way-cut` | 4 of 25; 0 of 50 |
+| A blackout hid it just after the epoch's end, and the router fetched the other side's result after the heal | A router that was not counted refuses a result if it strayed in the last slot that the result knows of | `TestCase/one-way-cut-with-a-blackout` | 45 of 300; 0 of 300 |
 
-**Test.** `TestCase/one-way-cut-with-a-blackout`: 45 of 300 seeds wrong before, and none after. It was not run on real processes.
+Neither was run on real processes. [With a pause](143-one-way-cut-with-a-pause.md) it is fixed too.
 
-**Cost.** None on the real day, with [16](016-joiners-hide-a-one-way-cut.md): 99.75% answered among 25 routers and 99.97% among 200, before and after.
+**Wrong guess.** I searched meshes of up to 12, and 500 timings showed nothing. There the routers behind a cut find each other at once.
 
-**Left.** When seven of 400 are not heard for 0.29 E, an epoch that begins in the cut counts one of them in 2 of 10 seeds. That was not traced. `TestOpenWrongAnswer/14-` in `internal/lab/sim`, expected to fail.
+**Cost.** None on the real day: 99.97% answered among 200 routers, before and after each.
+
+**Left.** A blackout or a second cut within the epoch still hides the mark. [15](015-overlapping-cuts.md) has the rate and the test.

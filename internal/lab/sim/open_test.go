@@ -37,7 +37,6 @@ var wrongAnswers = []openBug{
 	{number: 11, file: open + "joiners-just-before-a-cut", seeds: 20, shows: finding(check.KindCoverage)},
 	{number: 12, file: open + "only-dead-contacts", seeds: 200, shows: finding(check.KindCoverage)},
 	{number: 13, file: open + "nearly-all-packets-lost", seeds: 20, shows: finding(check.KindCoverage)},
-	{number: 14, file: open + "few-behind-a-one-way-cut", seeds: 150, shows: finding(check.KindCoverage)},
 	{number: 15, file: open + "cut-within-a-one-way-cut", seeds: 40, shows: finding(check.KindCoverage)},
 	{number: 16, file: open + "family-behind-a-one-way-cut", seeds: 100, shows: finding(check.KindOtherSide)},
 	{number: 17, file: open + "pair-founded-amid-blackouts", seeds: 30_000, shows: finding(check.KindCoverage)},
