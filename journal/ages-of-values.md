@@ -19,7 +19,7 @@ A value gets its date, and likewise its *mark* on an unset time, in the first bo
 
 The disk gets the age when a value expires, at a polite stop, four times in a `max_age`, and after a start each time that the uptime doubles, from a 64th of `max_age` on. After 16 such writes for one record there is one in 12 hours.
 
-`TestAgesHoldThroughRandomLives` plays writes, links, restarts, reboots, power cuts and right, wrong and unset clocks against the true age. The age must be exact in the boot of the write, at least the running time less a bounded loss for each crash, never too high unless the time was wrong, and no further off than in 3d43e06 wherever that compared two readings of one time, bug 291 aside. The code before broke one of these in 2,205 of 3,000 lives, and this breaks none. The test also caught a slip in the first draft: a date that was on disk but not in memory was lost at a leap to 1970.
+`TestAgesHoldThroughRandomLives` plays writes, links, restarts, reboots, power cuts and right, wrong and unset clocks against the true age. The age must be exact in the boot of the write, at least the running time less a bounded loss for each crash, never too high unless the time was wrong, and no further off than in 3d43e06 wherever that compared two readings of one time, bug 300 aside. The code before broke one of these in 2,205 of 3,000 lives, and this breaks none. The test also caught a slip in the first draft: a date that was on disk but not in memory was lost at a leap to 1970.
 
 | Option | Why not |
 | --- | --- |
@@ -30,4 +30,4 @@ The disk gets the age when a value expires, at a polite stop, four times in a `m
 | Take the time off from a lone router's clock | Built second, and was bug [264](bugs/264-stale-date-still-final.md) |
 | Let an age only grow | One spell of a mesh time that is ahead would expire every value for good |
 
-**What is left** is time without power that nothing has measured: bugs [188](bugs/188-undated-value-sleeps-fresh.md), [210](bugs/210-age-unknown-without-a-date.md), [263](bugs/263-right-date-thrown-away.md) and [291](bugs/291-time-ahead-hides-time-off.md). And a value that only a wrong mesh time has dated keeps that date if the router reboots before the time is put right.
+**What is left** is time without power that nothing has measured: bugs [188](bugs/188-undated-value-sleeps-fresh.md), [210](bugs/210-age-unknown-without-a-date.md), [263](bugs/263-right-date-thrown-away.md) and [300](bugs/300-time-ahead-hides-time-off.md). And a value that only a wrong mesh time has dated keeps that date if the router reboots before the time is put right.

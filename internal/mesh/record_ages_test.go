@@ -157,7 +157,7 @@ func TestAValueAgesWhileItsRouterIsOffForAsLongAsTheTimeWasAhead(t *testing.T) {
 	if offForAMonth.counts() {
 		failure = errors.New("it counts after a month without power")
 	}
-	testenv.KnownBug(t, 291, failure)
+	testenv.KnownBug(t, 300, failure)
 }
 
 func TestAnUpgradeRevivesNoValue(t *testing.T) {

@@ -9,8 +9,8 @@ Status: fixed.
 
 **Not built.** The finder proposed to keep a date that the router's own clock agreed with. But a stale founder's clock agrees too, and a router without a clock would gain nothing.
 
-**Test.** `TestAgesHoldThroughRandomLives` had excused every life whose boot ended on another time than it began. That excuse is now only [bug 291](291-time-ahead-hides-time-off.md), and 3,000 more lives keep returning to one time. The code before fails 211 of the 6,000. Three new rows of `TestAValueAgesFromItsWriteWhateverTheClockDoes` have a time that is behind, one that is ahead, and a right one between two wrong ones.
+**Test.** `TestAgesHoldThroughRandomLives` had excused every life whose boot ended on another time than it began. That excuse is now only [bug 300](300-time-ahead-hides-time-off.md), and 3,000 more lives keep returning to one time. The code before fails 211 of the 6,000. Three new rows of `TestAValueAgesFromItsWriteWhateverTheClockDoes` have a time that is behind, one that is ahead, and a right one between two wrong ones.
 
-**Cost.** No more writes. Up to 150 bytes on disk for a value that has seen leaps. And bug 291.
+**Cost.** No more writes. Up to 150 bytes on disk for a value that has seen leaps. And bug 300.
 
 The same model found that the guide's backup line failed if the folder's name ended in a slash. `TestABackupsNameMayEndInASlash` runs the mended line.

@@ -1,4 +1,4 @@
-# 291: a mesh time that was ahead can hide as much time without power
+# 300: a mesh time that was ahead can hide as much time without power
 Status: open, tried.
 
 **Found by** the model that fixed [281](281-wrong-time-overwrites-right-date.md), of which this is the rest. Mesh time is ahead during the boot in which a value is dated, and the router is later off for at least as long as it was ahead. The value is then too young by that much, and counts for at most one `max_age` more.
