@@ -115,11 +115,19 @@ func TestNoSmallerSideSpeaksWhileTheLargerRefuses(t *testing.T) {
 	check(t, err)
 	for _, c := range []struct {
 		small, minutes int
-		speaks, gone   bool // a larger side that is gone had accepted its losses
-	}{{4, 1, false, false}, {4, 1, false, true}, {4, 60, false, false}, {8, 6, false, false}, {8, 12, true, false}} {
+		speaks, gone   bool
+		labeled        float64 // 0 if the larger side has accepted its losses
+	}{
+		{4, 1, false, false, 1},
+		{4, 1, false, true, 1},
+		{4, 1, false, true, 0},
+		{4, 60, false, false, 1},
+		{8, 6, false, false, 1},
+		{8, 12, true, false, 1},
+	} {
 		text := fmt.Sprintf("rule_files: [%q]\ntests:\n- interval: 1m\n  input_series:\n", rules)
 		add := func(series, values string) { text += fmt.Sprintf("  - {series: %q, values: %q}\n", series, values) }
-		for series, value := range scraped("large", 12, 20, map[bool]float64{false: 1}[c.gone], 0) {
+		for series, value := range scraped("large", 12, 20, c.labeled, 0) {
 			if c.gone || strings.Contains(series, "bound=") {
 				add(series, fmt.Sprint(value, " stale"))
 			} else {
