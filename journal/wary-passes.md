@@ -36,4 +36,4 @@ The real day at a 48 s epoch: 42 seeds of 12 epochs at 200 routers, and 12 or 14
 | Those and the last word | 99.26%, 39.9 s | |
 | All as described here | 99.16%, 39.8 s | 98.31%, 39.3 s |
 
-At 10,000 routers, six seeds of 10 epochs answered 98.2%. It was not run at 100,000.
+At 10,000 routers, six seeds of 10 epochs answered 98.2%. At 100,000, one seed answered all of its 9 ids, on 99.98% of the routers.

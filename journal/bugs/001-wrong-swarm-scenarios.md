@@ -14,6 +14,6 @@ Status: open, tried.
 | The label's memory, or a guess | 1 | See bugs 30 and 35 | |
 | The checker's address books | 2 | Not the product's | |
 
-**Why it stays open.** The goal is no wrong answer in 300,000 epochs of all sizes, and no such run has been made since. One of 30,009 epochs in 2,347 new scenarios of up to 60 routers had none. Bugs 3, 14 and 240 are of the same kind, and have tests that are expected to fail.
+**Why it stays open.** The goal is no wrong answer in 300,000 epochs of all sizes, and no such run has been made since. One of 30,009 epochs in 2,347 new scenarios of up to 60 routers had none, halfway through the work. After it, neither had one of 12,008 epochs in 940 scenarios of up to 2,000, of which four were slow to recover. Bugs 3, 14 and 240 are of the same kind, and have tests that are expected to fail.
 
 **Cost.** See [wary passes](../wary-passes.md#cost).

@@ -8,6 +8,8 @@ Status: open, tried.
 
 **Cause.** The bridge has four to eight links, and all may lead into one group. Nothing then tells it from a real cut, until a router of the other group happens to probe it.
 
+Of 926 scenarios of operators' work, which also draw bridged groups, one was still wrong. There the paths failed just before a pass began. It was not traced further, and may have another cause.
+
 **Tried.** Routers ask their links for theirs, and keep one that reaches routers which they cannot. That keeps a link that exists, and took 41 routers from 7% to 1%.
 
 **Not tried.** Each router could sweep all of its contacts before its side answers after a fall. That is the burst which overloads shared machines, and it fails once the tables are only samples.
