@@ -236,6 +236,8 @@ func TestNothingIsMisreadInSilence(t *testing.T) {
 		"kbit;loss\n1.024;0.5\n768;0\n":                        `line 2: kbit: the point in "1.024"`,
 		"region\tkbit\nnorth\t16.000\n":                        `line 2: kbit: the point in "16.000"`,
 		head + rows + ",5\n,65\n":                              `line 6: uplink: "65" looks like a summary`,
+		head + rows + "All regions,21\n":                       `line 5: region: "All regions" looks like a summary`,
+		head + rows + "Measured in January,\n":                 `line 5: region: "Measured in January" looks like a note`,
 		head + rows + ",20\n":                                  `line 5: uplink: "20" looks like a summary`,
 		head + rows + "Yhteensä,60\n":                          `line 5: uplink: "60" looks like a summary`,
 		head + rows + "Source: survey,\n":                      `line 5: region: "Source: survey" looks like a note`,

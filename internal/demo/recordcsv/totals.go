@@ -15,7 +15,7 @@ var (
 	// sumWords mark a row of totals from anywhere in a cell, as in "North total".
 	sumWords = strings.Fields("total totals subtotal sum summe gesamt")
 	// figureWords do so as the whole cell. Within a longer one, such as "All Saints", they need the row's numbers to agree.
-	figureWords = strings.Fields("average avg mean median max maximum min minimum count all overall")
+	figureWords = strings.Fields("average avg mean median max maximum min minimum count all overall all_regions all_routers")
 )
 
 func isSummaryLabel(text string) bool {
@@ -54,7 +54,7 @@ func checkAllAreRouters(columns []column) error {
 		}
 	}
 	for row := b.last + 1; row < len(b.labeled) && len(columns) > 1; row++ {
-		if at := columns[0].cells[row]; isNote(at.text) && !anyFilled(columns[1:], row) {
+		if at := columns[0].cells[row]; isNote(at.text) && !anyFilled(columns[1:], row) && !columns[0].repeats(row, span{0, b.last + 1}) {
 			return columns[0].errorAt(at, "%.64q looks like a note; remove the row, or move it up if it is a router", at.text)
 		}
 	}
@@ -62,8 +62,10 @@ func checkAllAreRouters(columns []column) error {
 }
 
 func isNote(text string) bool {
-	const mostWords = 3
-	return strings.Contains(text, ": ") || strings.IndexAny(text, "*#©(") == 0 || len(strings.Fields(text)) > mostWords
+	// A name such as "New South Wales" has capitals throughout.
+	words := strings.Fields(text)
+	prose := len(words) > 3 || len(words) == 3 && words[1] == strings.ToLower(words[1])
+	return strings.Contains(text, ": ") || strings.IndexAny(text, "*#©(") == 0 || prose
 }
 
 func anyFilled(columns []column, row int) bool {
@@ -128,10 +130,7 @@ func (b body) isBareSummary(row int) bool {
 	if row == b.first {
 		others = span{row + 1, len(b.labeled)}
 	}
-	shared := func(c column) bool {
-		return slices.ContainsFunc(c.cells[others.from:others.to], func(at cell) bool { return strings.EqualFold(at.text, c.cells[row].text) })
-	}
-	if b.first < 0 || len(b.texts) > 0 && !b.nameless(row) && shared(b.texts[0]) {
+	if b.first < 0 || len(b.texts) > 0 && !b.nameless(row) && b.texts[0].repeats(row, others) {
 		return false
 	}
 	return b.summarizes(row, others, func(x float64, t tally) bool {
@@ -190,6 +189,11 @@ func (b body) summarizes(row int, over span, matches func(float64, tally) bool) 
 		some = true
 	}
 	return some
+}
+
+// repeats reports whether a row's text stands in some other rows too.
+func (c column) repeats(row int, others span) bool {
+	return slices.ContainsFunc(c.cells[others.from:others.to], func(at cell) bool { return strings.EqualFold(at.text, c.cells[row].text) })
 }
 
 func (c column) numberIn(row int) (float64, bool) {
