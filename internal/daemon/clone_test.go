@@ -41,9 +41,6 @@ func TestWhichFoldersKeepTheirLabel(t *testing.T) {
 				if got := d.node.Saved(); (got.Memory == was.node.Saved().Memory) != c.keeps || (got.Origin.Tag != 0) != c.keeps {
 					t.Errorf("at the %s start it has %+v and %+v", start, got.Memory, got.Origin)
 				}
-				if got := d.node.Saved().Rekeyed; got != (c.meshFile == "format-1") {
-					t.Errorf("at the %s start, its doubt about the mesh is %v", start, got)
-				}
 				d.close()
 			}
 		})

@@ -63,7 +63,7 @@ func (d *Daemon) standBy() {
 func (d *Daemon) begin(f folder) error {
 	file := d.cfg.Mesh
 	keys := f.keys.Resume(file.Keys())
-	state := f.state.For(file.Name, keys.Knows)
+	state := f.state.For(file.Name)
 	if d.cloned {
 		state = state.Cloned()
 	}
@@ -88,7 +88,7 @@ func (d *Daemon) begin(f folder) error {
 	d.keepKeys(f.keys)
 	d.keysAtRestart, d.keptRevisions = keys, f.revisions
 	d.saver = saving.New(state, f.stateFound == store.Damaged, d.clock.now(), func(s saving.State) error {
-		s.Mesh, s.Key = file.Name, keys.Keys[0].String()
+		s.Mesh = file.Name
 		return d.store.Save(store.State, s)
 	})
 	if f.state.Mesh != file.Name {

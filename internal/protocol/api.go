@@ -87,8 +87,6 @@ type Saved struct {
 	Contacts []Contact    `json:"contacts"`
 	Memory   Memory       `json:"scope,omitzero"`
 	Origin   scope.Origin `json:"origin,omitzero"`
-	// Rekeyed is set if all that is from under another key, so that it may be about another mesh of the same name.
-	Rekeyed bool `json:"rekeyed,omitempty"`
 	// Born and Newcomer are what earlier programs held in place of Origin. They are read, and never written.
 	Born int64 `json:"born,omitempty"`
 	// Begun has the digests of the revisions that most of the mesh has answered under. They stay in force whatever the clocks say.

@@ -117,7 +117,7 @@ func (s *Saver) urgency(current State) (urgency store.Urgency, due bool) {
 		return store.ForWhole, true
 	case len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0:
 		return store.ForFirstContact, true
-	case current.Origin.Outdates(s.onDisk.Origin), s.onDisk.Rekeyed && !current.Rekeyed:
+	case current.Origin.Outdates(s.onDisk.Origin):
 		return store.ForFirstContact, true
 	case s.lacksCopyOf(current):
 		return store.ForCount, true

@@ -133,16 +133,12 @@ func TestCrashLoopWithFlappingCutKeepsBudgetAndLabel(t *testing.T) {
 
 func TestAMovedRouterForgetsTheSizeOfItsOldMesh(t *testing.T) {
 	was := shortOf(100, stateOf(1, 20, 30))
-	was.Mesh, was.Key, was.Budget.Owed = "old", "2e49fed4", time.Hour
-	known, unknown := func(string) bool { return true }, func(string) bool { return false }
-	if is := was.For("old", known); !reflect.DeepEqual(is, was) {
+	was.Mesh, was.Budget.Owed = "old", time.Hour
+	if is := was.For("old"); !reflect.DeepEqual(is, was) {
 		t.Errorf("at home it keeps %+v", is)
 	}
-	if is := was.For("new", known); !reflect.DeepEqual(is, State{Budget: was.Budget}) {
+	if is := was.For("new"); !reflect.DeepEqual(is, State{Budget: was.Budget}) {
 		t.Errorf("under another name it keeps %+v", is)
-	}
-	if is := was.For("old", unknown).For("old", known); !is.Rekeyed || is.Memory != was.Memory || len(is.Contacts) != 20 {
-		t.Errorf("under another key it has %+v", is)
 	}
 }
 

@@ -10,9 +10,8 @@ import (
 // State is the content of the state file.
 type State struct {
 	protocol.Saved
-	// Mesh is the name of the mesh that the rest is about, and Key the fingerprint of a key that it has used.
+	// Mesh is the name of the mesh that the rest is about.
 	Mesh string `json:"mesh,omitempty"`
-	Key  string `json:"key,omitempty"`
 	// Standing and Counts are what earlier programs held in place of Memory. They are read, and never written.
 	Standing *standing `json:"standing,omitempty"`
 	Counts   *counts   `json:"memory,omitempty"`
@@ -30,8 +29,7 @@ func (s State) Cloned() State {
 }
 
 // For is what a router of the named mesh may use of a state file. One that has been moved from another mesh keeps only its budget of writes.
-// Under a key that is new to it, the mesh may be another of the same name, which only its peers can show.
-func (s State) For(mesh string, knowsKey func(fingerprint string) bool) State {
+func (s State) For(mesh string) State {
 	switch {
 	case s.Mesh != "" && s.Mesh != mesh:
 		return State{Budget: s.Budget}
@@ -41,7 +39,6 @@ func (s State) For(mesh string, knowsKey func(fingerprint string) bool) State {
 		s.Memory = s.Standing.counts().memory()
 	}
 	s.Standing, s.Counts = nil, nil
-	s.Rekeyed = s.Rekeyed || s.Key != "" && !knowsKey(s.Key)
 	return s
 }
 

@@ -1,15 +1,17 @@
 # 280: a moved router labeled a young mesh of the same name
 
-Status: fixed.
+Status: open, tried.
 
 **Found by** a model checking the replaced tests. A router of a mesh of 8 was moved to a new lone hub, with the same mesh name and another key. The two said `partition` of 8.
 
 **Cause.** Since the fix of [136](136-new-key-forgets-label.md) it kept its memory under any key, and since that of [253](253-whole-first-up-overrides-disks.md) a young hub yields to such a memory.
 
-**Fix.** The disk cannot tell a move from a new key, so it is only marked as in doubt, and the peers decide. A router gets into another mesh by a seed. So it becomes a new router if a seed that is none of its saved contacts remembers under half of its size, or nothing.
+**Why it is open.** From inside, this is the history of [302](302-new-key-and-hub-minority-whole.md), where `partition` is right. An empty data folder or another mesh name avoids it, and `accept-losses` ends it.
+
+**Tried**, and undone since it caused 302: [seed-tells-a-move.patch](../patches/seed-tells-a-move.patch). The disk cannot tell a move from a new key, so it is only marked as in doubt, and the peers decide. A router gets into another mesh by a seed. So it becomes a new router if a seed that is none of its saved contacts remembers under half of its size, or nothing.
 Until it has been counted, it takes that back if a seed that it knew answers under the new key, or most of its side, or eight of its contacts. The mark outlasts restarts, since the new hub may not be up yet.
 
-**Test.** `keys_test.go` in `internal/protocol/labeltest` has the moves, and 136 and [183](183-restored-routers-new-after-key-change.md) with old, wiped and new hubs. `TestARouterThatIsMovedToAMeshOfTheSameNameForgetsItsSize` in `internal/daemon/durability` plays one on real processes. The finders' scripts of all three bugs pass.
+**Test.** `TestMovedRoutersLabelNoYoungMeshOfTheSameName` and `TestARouterThatIsMovedBeforeItsHubIsUpLabelsNothingThere` in `internal/protocol/labeltest` are expected to fail. They pass with the patch, which also has a test on real processes.
 
 **On the way.**
 
@@ -17,7 +19,7 @@ Until it has been counted, it takes that back if a seed that it knew answers und
 - Three that moved together gave each other their old memory back, and their old contacts, by which a mesh that has never been counted guesses its size.
 - One that had been answering alone got its memory back from the pass under way.
 
-**Cost.** One write after a key that came by the mesh file. Some histories look the same from inside:
+**The patch's cost.** One write after a key that came by the mesh file. Some histories look the same from inside:
 
 - If most of a side moves together, or the new hub has a former contact's address, they keep their size and say `partition` until `accept-losses`.
 - If a mesh gets a new key and a new, empty hub at once, and its routers come one by one, it is taken for a new mesh, as by `3d43e06`. So is one with a wiped hub that was not among the saved contacts.

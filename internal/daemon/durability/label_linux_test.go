@@ -48,18 +48,3 @@ func TestAWordLeavesTheDiskOnlyOnceItHasDoneItsWork(t *testing.T) {
 		t.Errorf("every later start would hand in %+v", word)
 	}
 }
-
-func TestARouterThatIsMovedToAMeshOfTheSameNameForgetsItsSize(t *testing.T) {
-	t.Parallel()
-	former, m, disk := newMesh(t), newMesh(t), emptyDisk(t)
-	m.putKeys(t, keyB)
-	r := former.start(t, disk)
-	for range 4 {
-		former.start(t, emptyDisk(t), "--join", r.Addr)
-	}
-	r.awaitSaved(5)
-	r.kill()
-	hub := m.start(t, emptyDisk(t))
-	hub.awaitAnswer(1, tidepool.ScopeWhole)
-	m.start(t, disk, "--join", hub.Addr).awaitAnswer(2, tidepool.ScopeWhole)
-}

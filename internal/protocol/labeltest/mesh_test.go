@@ -118,10 +118,8 @@ func (w *world) start(routers ...int) {
 				w.Fatal(err)
 			}
 		}
-		onDisk = onDisk.For("", func(key string) bool { return key == fmt.Sprint(r.key) })
 		r.id = protocol.NodeID(w.rng.Uint64() | 1)
 		r.saver = saving.New(onDisk, false, w.now, func(s saving.State) (err error) {
-			s.Key = fmt.Sprint(r.key)
 			r.disk, err = json.Marshal(s)
 			return err
 		})

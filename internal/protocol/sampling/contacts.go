@@ -128,13 +128,6 @@ func (t *contacts) draw(r *rand.Rand, fits func(contact) bool) int {
 // Learn adds the address of a router that strangers can reach.
 func (s *Sampler) Learn(a wire.Address) { s.learn(wire.Contact{Addr: a}) }
 
-// Forget drops an address, if it is a contact.
-func (s *Sampler) Forget(a wire.Address) {
-	if i := s.contacts.find(a); i >= 0 {
-		s.contacts.remove(i)
-	}
-}
-
 // learn returns the place of a contact, which it adds if it is new.
 func (s *Sampler) learn(c wire.Contact) (i int, isNew bool) {
 	t := &s.contacts
