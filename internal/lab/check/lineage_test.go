@@ -109,3 +109,19 @@ func TestAShortfallAfterRefusalsHidesNoWipeDuringThem(t *testing.T) {
 		tried(history(2), "two of six were wiped", cases.Label, saidBy(sequence(0, 6), 7, shortOf(6, 1.5))),
 	})
 }
+
+func TestASideIsNotBoundByItsOwnPastThoughItsDutySkippedThat(t *testing.T) {
+	answer := func(end, count float64, parent, lead *standing) *standing {
+		return &standing{showing: showing{end: at(end), count: interval{count, count}}, parent: parent, lead: lead}
+	}
+	// A router that was cut off brings the first answer to the third, and one that refused the last two still has the second.
+	first := answer(1.5, 23, nil, nil)
+	second := answer(2.5, 23, first, first)
+	third := answer(3, 31, first, second)
+	last, otherSide := answer(3.5, 22, third, third), answer(2.5, 23, first, first)
+	otherSide.scope.Side = "b"
+	h := heritage{lead: last, all: []*standing{last, second, otherSide}}
+	if binding := h.binding(last.count); !slices.Equal(binding, []*standing{last, otherSide}) {
+		t.Errorf("%d answers bind it, where only its last and the other side's do", len(binding))
+	}
+}
