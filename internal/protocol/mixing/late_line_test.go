@@ -9,11 +9,20 @@ import (
 
 func TestAJoinerWhoseLineComesUpLateCostsNoAnswer(t *testing.T) {
 	t.Parallel()
-	const seeds, routers = 40, 8
+	t.Run("all mix", func(t *testing.T) { joinLate(t, 1) })
+	t.Run("few mix", func(t *testing.T) { joinLate(t, 0) })
+}
+
+// joinLate gives the joiner an id whose turn is due in the pass on trial.
+func joinLate(t *testing.T, turn int) {
+	const seeds, routers, usualTurn = 40, 8, 32
 	answered, r := 0, revised(t, firstEpoch, 1, 300)
 	for seed := range uint64(seeds) {
-		w := unstarted(setting{Seed: seed, Routers: routers + 1, Turn: 1, Latency: 50 * time.Millisecond})
+		w := unstarted(setting{Seed: seed, Routers: routers + 1, Turn: turn, Latency: 50 * time.Millisecond})
 		joiner, start := w.routers[routers], end-epoch-time.Duration(w.rand.Int64N(int64(epoch/4)))
+		for turn != 1 && (uint64(trialEpoch)+wire.Hash(uint64(joiner.id())))%usualTurn != 0 {
+			w.Seed += seeds
+		}
 		up := end - epoch + epoch/10 + time.Duration(w.rand.Int64N(int64(epoch*3/4)))
 		w.meddle = func(p packet) []time.Duration {
 			if w.now < up && (p.from == joiner || p.to == joiner) {
