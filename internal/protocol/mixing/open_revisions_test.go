@@ -1,0 +1,98 @@
+package mixing_test
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// A clock gives a router its host.
+type clock func(*router) protocol.Host
+
+func rightClock(r *router) protocol.Host { return r }
+func unsetClock(r *router) protocol.Host { return clockless{r} }
+
+func twoSetClocks(r *router) protocol.Host {
+	if r.index < 2 {
+		return r
+	}
+	return clockless{r}
+}
+
+// powerCycle restarts the first so many routers from what they have saved, lets them run without the rest, and returns the revision of the hub's answer.
+func (w *world) powerCycle(t *testing.T, routers int, host clock, held *mesh.Revision) uint32 {
+	t.Helper()
+	w.Seed++ // which gives the processes new ids
+	for _, r := range w.routers {
+		if r.dead = r.index >= routers; r.dead {
+			continue
+		}
+		cfg := protocol.Config{ID: r.id(), Epoch: epoch, Revisions: []*mesh.Revision{questions(), held}}
+		if r.index > 0 {
+			cfg.Seeds = []netip.AddrPort{w.routers[0].addr()}
+		}
+		if r.node != nil {
+			cfg.Saved = r.node.Saved()
+		}
+		r.node = protocol.New(cfg, host(r), w.now)
+		r.call(func() {})
+	}
+	w.runUntil(w.now + 5*epoch)
+	result, why := w.routers[0].node.Latest(w.now)
+	if result == nil {
+		t.Fatalf("the hub has no answer: %v", why.Reason)
+	}
+	return result.Revision.Number
+}
+
+func TestARevisionThatWasAnsweredUnderOutlastsUnsetClocks(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		routers, left int
+		clocks        clock
+		open          bool
+	}{
+		"a majority":            {8, 5, rightClock, false},
+		"a minority":            {8, 3, rightClock, true},
+		"most clocks never set": {8, 8, twoSetClocks, true},
+		"a mesh of one":         {1, 1, rightClock, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, r := unstarted(setting{Routers: c.routers, Latency: 50 * time.Millisecond}), revised(t, firstEpoch+13, 1, 300)
+			before, after := w.powerCycle(t, c.routers, c.clocks, r), w.powerCycle(t, c.left, c.clocks, r)
+			if before != 0 || after != 1 {
+				t.Fatalf("revision %d is in force before the epoch, and %d after", before, after)
+			}
+			var failure error
+			if w.powerCycle(t, c.left, unsetClock, r) != 1 {
+				failure = fmt.Errorf("%d of %d went back to the mesh file's questions", c.left, c.routers)
+			}
+			if c.open {
+				testenv.KnownBug(t, 286, failure)
+			} else if failure != nil {
+				t.Error(failure)
+			}
+			if w.powerCycle(t, c.left, c.clocks, r) != 1 {
+				t.Error("the revision did not come back with the time")
+			}
+		})
+	}
+}
+
+func TestClocksThatWereAheadAlikeLeaveARevisionWaiting(t *testing.T) {
+	t.Parallel()
+	const routers = 8
+	w, r := unstarted(setting{Routers: routers, Latency: 50 * time.Millisecond}), revised(t, firstEpoch+120, 1, 300)
+	fast := func(r *router) protocol.Host { return misclocked{r, 2 * time.Hour} }
+	w.powerCycle(t, routers, fast, r)
+	var failure error
+	if number := w.powerCycle(t, routers, rightClock, r); number != 0 {
+		failure = fmt.Errorf("with all clocks right again, revision %d is in force before its epoch", number)
+	}
+	testenv.KnownBug(t, 286, failure)
+}
