@@ -301,3 +301,11 @@ A model that wrote none of them read each change to an existing test, test file 
 | The marks of known bugs | Kept | None is on a test of `3d43e06`. Those for bugs 40, 57, 58, 65, 66, 80 and 257 were run on it, and the scenarios of 45, 46 and 51 and two of 79: each shows there too. The others were not |
 
 The swarm's family of operators' work is only checked to be valid files: no test plays it.
+
+## What a copied disk can know
+
+| Judge | Why it was wrong | Now |
+| --- | --- | --- |
+| The simulator's address books | A copy of a disk knew all that its router could know, even what came after the last write. Swarm seed 4154133 convicted two pairs that had no address of each other | It knows all that the router could at its last write. Never writing is no excuse, and a router's own disk is judged as before. `TestACopiedDiskKnowsNothingAfterItsLastWrite` has the twins |
+
+A packet still tells all that its sender could know. That seemed as wrong in seed 4220072, but a router can refuse there: it is [bug 11](bugs/011-joiners-count-only-themselves.md).

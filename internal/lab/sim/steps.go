@@ -27,7 +27,7 @@ func (w *world) apply(step scenario.Step) {
 	case scenario.Start:
 		w.start(h, step)
 	case scenario.SaveImage:
-		w.images[step.Index] = image{h.disk, h.record, h.seeds, w.books.onDisk(h.index), h.rooted()}
+		w.images[step.Index] = image{h.disk, h.record, h.seeds, w.imageBook(h), h.rooted()}
 	case scenario.BeginCut, scenario.EndCut, scenario.BeginCondition, scenario.EndCondition:
 		w.links.Apply(step)
 	case scenario.ChangeAddress:
@@ -74,10 +74,10 @@ func (w *world) start(h *Host, step scenario.Step) {
 	switch step.Disk {
 	case scenario.OwnDisk:
 	case scenario.EmptyDisk:
-		h.disk, h.record, h.seeds = nil, step.Record, w.addressesOf(w.withWorkingContact(h, step.Contacts))
+		h.disk, h.diskBook, h.record, h.seeds = nil, nil, step.Record, w.addressesOf(w.withWorkingContact(h, step.Contacts))
 	case scenario.ImageDisk:
 		saved := w.images[step.Index]
-		h.disk, h.record, h.seeds = saved.disk, saved.record, saved.seeds
+		h.disk, h.diskBook, h.record, h.seeds = saved.disk, slices.Clone(saved.book), saved.record, saved.seeds
 		if blank = !saved.rooted; blank {
 			h.rootedAt = scenario.Forever // the copy knows no more of the mesh than an empty disk
 		}

@@ -34,7 +34,7 @@ func newAddressBooks(nodes int) addressBooks {
 	return books
 }
 
-// onDisk is what a copy of a router's disk can know, or nil if addresses are not followed. No disk holds the address of its own router.
+// onDisk is what a router could write now, or nil if addresses are not followed. No disk holds the address of its own router.
 func (b addressBooks) onDisk(node int32) addressBook {
 	if b == nil {
 		return nil
@@ -44,13 +44,24 @@ func (b addressBooks) onDisk(node int32) addressBook {
 	return book
 }
 
+// imageBook is what a copy of a router's disk can know: all that the router could at its last write. Never to have written is no excuse.
+func (w *world) imageBook(h *Host) addressBook {
+	if h.diskBook == nil {
+		return w.books.onDisk(h.index)
+	}
+	return slices.Clone(h.diskBook)
+}
+
 // forgetAddress strikes out one that has changed.
 func (w *world) forgetAddress(node int32) {
 	if w.books == nil {
 		return
 	}
-	for _, book := range w.books {
+	for router, book := range w.books {
 		book.remove(node)
+		if written := w.hosts[router].diskBook; written != nil {
+			written.remove(node)
+		}
 	}
 	for _, copied := range w.images {
 		copied.book.remove(node)
