@@ -26,10 +26,11 @@ func (w *world) markDisks() {
 // keeper is a member that writes its disk when the daemon would, and by the daemon's rule. A crash saves nothing.
 type keeper struct {
 	*member
-	saver  *saving.Saver
-	join   []string
-	dueAt  time.Duration
-	linked bool
+	saver        *saving.Saver
+	join         []string
+	dueAt        time.Duration
+	linked       bool
+	acquaintance saving.Acquaintance
 }
 
 func newKeeper(m *member, boot Boot, now time.Duration) *keeper {
@@ -61,7 +62,7 @@ func (k *keeper) Receive(now time.Duration, from netip.AddrPort, sender uint64, 
 	if !k.linked && len(k.node.Status(now).Links) > 0 {
 		k.linked, k.nudged = true, true
 	}
-	if k.nudged {
+	if k.acquaintance.Grew(k.node.CountedContacts()) || k.nudged {
 		k.offer(now)
 	}
 }
