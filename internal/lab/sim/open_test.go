@@ -34,12 +34,10 @@ const open = "testdata/open/"
 var wrongAnswers = []openBug{
 	{number: 3, file: open + "very-poor-line-before-the-epoch", seeds: 200, shows: finding(check.KindCoverage)},
 	{number: 5, file: open + "slow-and-lossy-hub", seeds: 5000, shows: finding(check.KindCoverage)},
-	{number: 11, file: open + "joiners-just-before-a-cut", seeds: 20, shows: finding(check.KindCoverage)},
 	{number: 12, file: open + "only-dead-contacts", seeds: 200, shows: finding(check.KindCoverage)},
 	{number: 13, file: open + "nearly-all-packets-lost", seeds: 20, shows: finding(check.KindCoverage)},
 	{number: 15, file: open + "cut-within-a-one-way-cut", seeds: 40, shows: finding(check.KindCoverage)},
 	{number: 16, file: open + "family-behind-a-one-way-cut", seeds: 100, shows: finding(check.KindOtherSide)},
-	{number: 17, file: open + "pair-founded-amid-blackouts", seeds: 30_000, shows: finding(check.KindCoverage)},
 	{number: 51, file: scenarios + "/joiners-meet-a-member-briefly", seeds: 1200, shows: finding(check.KindCoverage)},
 	{number: 240, file: open + "bridge-without-a-link", seeds: 120, shows: finding(check.KindCoverage)},
 }

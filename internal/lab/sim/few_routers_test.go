@@ -1,0 +1,34 @@
+package sim
+
+import "testing"
+
+// These faults are too rare for the seeds of TestCase. Bugs 12 and 13 are still open, and must stay well under the 37% and 82% that they once were.
+func TestHowOftenAFewRoutersCountWrongly(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		file             string
+		seeds, mostWrong int
+		leastAnswered    float64
+	}{
+		{"testdata/pair-founded-amid-blackouts", 2000, 0, 0.35},
+		{open + "only-dead-contacts", 200, 36, 0.85},
+		{open + "nearly-all-packets-lost", 100, 40, 0},
+	} {
+		f := openBug{file: c.file}.load(t)
+		t.Run(f.Name, func(t *testing.T) {
+			t.Parallel()
+			var wrong []uint64
+			answered := 0.0
+			for range c.seeds {
+				report := simulate(t, f, NoSabotage, 1)
+				if answered += report.AnsweredShare / float64(c.seeds); report.Wrong > 0 {
+					wrong = append(wrong, f.Seed)
+				}
+				f.Seed++
+			}
+			if len(wrong) > c.mostWrong || answered < c.leastAnswered {
+				t.Errorf("seeds %v are wrong, and the answered share is %.3f", wrong, answered)
+			}
+		})
+	}
+}

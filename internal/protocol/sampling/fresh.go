@@ -1,0 +1,49 @@
+package sampling
+
+import (
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// In the freshTime-th part of an epoch a joiner's address has been proved and passed round, and it has heard of those that joined with it.
+// Where news is sent in haste, that takes the hastyFreshTime-th.
+const freshTime, hastyFreshTime = 6, 24
+
+// freshness lasts from a joiner's first reply until a router that is not fresh has answered it after that time.
+// Fresh routers that lose the mesh have no way to find each other, so their silent contacts do not show that they are a whole side.
+type freshness struct {
+	fresh    bool
+	joinedAt time.Duration
+}
+
+// noteFreshness takes a Welcome before that has made the router a member.
+func (s *Sampler) noteFreshness(m *wire.Welcome) {
+	switch {
+	case !m.Joined:
+	case !s.joined:
+		s.freshness = freshness{fresh: true, joinedAt: s.env.Now}
+	case !m.Fresh && s.hadTime():
+		s.Settle()
+	}
+}
+
+func (s *Sampler) hadTime() bool {
+	since := s.env.Now - s.joinedAt
+	return since >= s.env.Schedule.Part(freshTime) || s.small() && s.side.Usual <= fewForHaste && since >= s.env.Schedule.Part(hastyFreshTime)
+}
+
+// askToSettle probes a link, since the members that are left may all be behind NAT, and so be no contacts.
+func (s *Sampler) askToSettle(link func() wire.Address) {
+	if s.Orphaned(0) && s.hadTime() && s.env.Spare() {
+		s.Probe(link(), 0)
+	}
+}
+
+// Settle says that the router knows the mesh as well as it ever will.
+func (s *Sampler) Settle() { s.fresh = false }
+
+// Orphaned reports whether a router with so many links has lost most of its contacts while it was fresh.
+func (s *Sampler) Orphaned(links int) bool {
+	return s.fresh && max(s.Live(), links) < s.contacts.count(silent)
+}
