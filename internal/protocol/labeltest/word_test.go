@@ -102,3 +102,57 @@ func TestAWordActsThoughItsSideHasDoubledSince(t *testing.T) {
 		w.await(0, whole(10))
 	})
 }
+
+func TestARouterThatMissedAWordDoesNotUndoIt(t *testing.T) {
+	off, cut := func(w *world) { w.crash(6) }, func(w *world) { w.move(1, 6) }
+	for name, c := range map[string]struct {
+		away, back func(*world)
+		pause      float64
+	}{
+		"up first":                   {off, func(w *world) { w.start(6) }, 0},
+		"the rest return one by one": {off, func(w *world) { w.start(6) }, 2},
+		"after a wiped hub":          {off, func(w *world) { w.routers[0].disk = nil; w.start(0); w.run(3); w.start(6) }, 0},
+		"cut off, and never down":    {cut, func(w *world) { w.move(0, 6) }, 0},
+	} {
+		for ending, last := range map[string]int{"": 5, ", after a later loss": 4} {
+			t.Run(name+ending, func(t *testing.T) {
+				play(t, func(w *world) {
+					w.launch(10)
+					w.crash(7, 8, 9)
+					w.await(6, shortOf(10))
+					c.away(w)
+					w.run(3)
+					w.acceptLosses(1)
+					w.await(1, whole(6))
+					w.crash(span(last+1, 5)...)
+					w.run(3)
+					w.crash(span(0, 5)...)
+					c.back(w)
+					w.await(6, shortOf(10))
+					for i := range 6 {
+						if w.routers[i].node == nil {
+							w.start(i)
+							w.run(c.pause)
+						}
+					}
+					w.await(6, whole(7))
+				})
+			})
+		}
+	}
+}
+
+func TestOneDiskFromAForgivenSideEndsNoRunningSidesLabel(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(11)
+		w.move(1, span(5, 10)...)
+		w.await(5, shortOf(11))
+		w.acceptLosses(6)
+		w.await(5, whole(6))
+		w.crash(span(5, 10)...)
+		w.run(3)
+		w.move(0, 5)
+		w.start(5)
+		w.await(0, shortOf(11))
+	})
+}

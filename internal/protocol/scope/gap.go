@@ -30,10 +30,27 @@ func (m Memory) gapAfter(c Census, next Memory, length time.Duration) Gap {
 }
 
 // YieldsTo reports whether another memory is of a larger side within the gap, and would have prevailed had its router been up first.
-// A label from before the gap may be that of a cut with the other on its far side, so it yields only to a larger size.
+// A label from before the gap may be that of a cut with the other on its far side, so it yields only to a larger size, or to its own end.
 func (m Memory) YieldsTo(other Memory) bool {
 	within := other.Date() < m.Gap.Until && other.rank() > m.Gap.Rank && other.Count > m.Count && !other.Guessed
-	return within && (m.Since >= m.Gap.Until-mostRefused || max(other.Count, other.Usual) > m.Usual)
+	return within && (m.Since >= m.Gap.Until-mostRefused || max(other.Count, other.Usual) > m.Usual || m.EndedBy(other))
+}
+
+// EndedBy reports whether a larger side has been whole at less than the usual size since the label began.
+// It has then written off losses that this side still waits for, by an operator's word or by time.
+func (m Memory) EndedBy(other Memory) bool {
+	wholeAt := other.Date()
+	if other.Usual != 0 {
+		wholeAt = other.Since - mostRefused // two sides may date one cut so far apart
+	}
+	return m.Since < wholeAt && other.Date() < m.Date() && !other.Guessed && other.Count > m.Count && max(other.Count, other.Usual) < m.Usual
+}
+
+// recalls reports whether a pass goes on from the memory that was recalled in it.
+// A side that is whole, or whose label rests on no gap, gives way only if as many routers have come as it had.
+func (m Memory) recalls(c Census) bool {
+	doubled := uint64(c.Count)+uint64(c.Joining) >= 2*uint64(m.Count)
+	return m.YieldsTo(c.Recalled) && (m.Usual != 0 || doubled) || m.EndedBy(c.Recalled) && doubled
 }
 
 // ResumedFrom is the date of the last answer before the gap, if that is among the sizes and a router is older than the gap's end. Otherwise it is 0.
