@@ -285,7 +285,7 @@ A model that wrote none of them read each change to an existing test, test file 
 | `TestAFamilyFails` plays further seeds until one seals | **Looser**; restored | One seal in 12 seeds would do, where it was one in two. Every case seals within its own two. A redraw can still fail it by chance |
 | The shelves' property | **Looser** in one way; restored | The digest followed from the number and the epoch, so two revisions never differed in their questions alone |
 | The checker has no floor for `usual_count` after an operator's word, unless a label is required | **A new excuse**; removed | It held for the rest of the run. The label's slice passes without it, as do 178 of that family's scenarios |
-| Under another key, a router forgets its size | **Reversed, at the cost of a wrong label** | Bug 136 needs the opposite. But a router from a mesh of 8, moved to a new lone hub of the same mesh name, now makes the two say `partition` of 8, in both runs on real processes. `3d43e06` says `whole`, and the promises let such a router matter only through the count. With an older hub, or two routers there, it stays `whole`. That is [bug 280](bugs/280-moved-router-labels-a-namesake.md), since fixed. The check is back, and wants the disk marked as in doubt |
+| Under another key, a router forgets its size | **Reversed, at the cost of a wrong label** | Bug 136 needs the opposite. But a router from a mesh of 8, moved to a new lone hub of the same mesh name, now makes the two say `partition` of 8, in both runs on real processes. `3d43e06` says `whole`, and the promises let such a router matter only through the count. With an older hub, or two routers there, it stays `whole`. That is [bug 280](bugs/280-moved-router-labels-a-namesake.md), whose fix caused [302](bugs/302-new-key-and-hub-minority-whole.md) and was undone. Its two tests in `labeltest` are now expected to fail. The checks of the disk's mark and the test on real processes went into the patch |
 | `TestASilentSeedIsRetriedForEverButNotFlooded`, itself new | **Looser** than its first form | A router among four million could probe a dead seed twice in 1,000 slots, and now does so in each of them. That is what [bug 166](bugs/166-seed-probed-once.md) costs after a restart of all. No promise limits it |
 | `TestTheLossOfOneLargeRegionKeepsItsName` | Reversed; kept | A router's own cut must not be a loss (bug 151). The same answers also fit a true outage of the larger region, which `3d43e06` named, so bug 40 has grown |
 | A repeated record is not written | Reversed; kept | Confirmed dates must last. Each repeat now wears the flash |

@@ -8,7 +8,7 @@ Status: open, tried.
 
 **Why it is open.** From inside, this is the history of [302](302-new-key-and-hub-minority-whole.md), where `partition` is right. An empty data folder or another mesh name avoids it, and `accept-losses` ends it.
 
-**Tried**, and undone since it caused 302: [seed-tells-a-move.patch](../patches/seed-tells-a-move.patch). The disk cannot tell a move from a new key, so it is only marked as in doubt, and the peers decide. A router gets into another mesh by a seed. So it becomes a new router if a seed that is none of its saved contacts remembers under half of its size, or nothing.
+**Tried**, and undone since it caused 302: [seed-tells-a-move.patch](../patches/seed-tells-a-move.patch), against `1e6d892`. The disk cannot tell a move from a new key, so it is only marked as in doubt, and the peers decide. A router gets into another mesh by a seed. So it becomes a new router if a seed that is none of its saved contacts remembers under half of its size, or nothing.
 Until it has been counted, it takes that back if a seed that it knew answers under the new key, or most of its side, or eight of its contacts. The mark outlasts restarts, since the new hub may not be up yet.
 
 **Test.** `TestMovedRoutersLabelNoYoungMeshOfTheSameName` and `TestARouterThatIsMovedBeforeItsHubIsUpLabelsNothingThere` in `internal/protocol/labeltest` are expected to fail. They pass with the patch, which also has a test on real processes.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** That fix is undone. Three routers that move to a new mesh of the same name have the same disks and get the same packets, so no rule can be right in both cases, and the label must err toward `partition`.
 
-**Test.** `TestAMinorityWithANewKeyAndANewHubIsLabeled` in `internal/protocol/labeltest`.
+**Test.** `TestAMinorityWithANewKeyAndANewHubIsLabeled` in `internal/protocol/labeltest`. The finder's script passes on real processes.
 
 **On the way.** Forgetting only beside a hub that has already answered was rejected on paper. An operator who replaces a hub would start it first too.
 
