@@ -309,3 +309,28 @@ The swarm's family of operators' work is only checked to be valid files: no test
 | The simulator's address books | A copy of a disk knew all that its router could know, even what came after the last write. Swarm seed 4154133 convicted two pairs that had no address of each other | It knows all that the router could at its last write. Never writing is no excuse, and a router's own disk is judged as before. `TestACopiedDiskKnowsNothingAfterItsLastWrite` has the twins |
 
 A packet still tells all that its sender could know. That seemed as wrong in seed 4220072, but a router can refuse there: it is [bug 11](bugs/011-joiners-count-only-themselves.md).
+
+## The changes since `0809ced`, read by a second model
+
+A model that wrote none of them read each change to an existing test, scenario or judge up to `29e738b`, and those under [the ages of values](#the-ages-of-values).
+It ran the old forms of the first two rows against the new code. The other verdicts are from reading. No file in `scenarios` changed.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| Two inputs of `TestNothingIsMisreadInSilence` | **Looser**; since restored | They had been changed to suit the fix of bug 283, under which `All regions,21` and a footnote of three words passed for routers |
+| The side that is gone in `TestNoSmallerSideSpeaksWhileTheLargerRefuses` | **Looser**; restored | The case of bug 284 had replaced that of 268. Both now run, and pass |
+| The tests of moved routers, themselves new | **Looser**: expected to fail | The fix of bug 280 was undone, and its test on real processes went with it. Unlike other marks, this one is on a fault that `3d43e06` lacks |
+| A copied disk knows nothing after its last write | **A new excuse**; kept | No disk can hold more. But a router that saved its contacts too late is now excused in its copies. Its own disk is judged as before |
+| `pair-founded-amid-blackouts` must pass | Stricter, but thin | It has 2,000 seeds, where the search for bug 17 was allowed 30,000. So rare a fault could return unseen |
+| The three cases of one-way cuts and `joiners-just-before-a-cut` must pass | Stricter | Same events and first seeds, no wrong answer, and a floor on answers |
+| The checker binds no side by its own past (`3f3b29c`) | Kept | It only takes standings from those that a side may follow. Its test keeps another side's answer of the same id binding |
+| Bug 49 is sought in 80 seeds, for 40 | Kept | The limits are the same, and a wrong answer still fails |
+| `TestASilentSeedIsRetriedForEverButNotFlooded` | Stricter | The first limits are back for a seed of the mesh file. One from `--join` keeps the 1,000 probes, in a test of its own |
+| Every seed in the simulator is private | Kept, with a gap | It plays what it did. So no scenario has the rarer retries of a mesh file's seed |
+| The simulator saves at a new contact | Kept | The daemon does, by the same rule |
+| `awaitSaved`, the hubs and keys of `labeltest`, `joinLate`, the wire's examples | Kept | The old cases and assertions are the same |
+| "alone with a stale clock, twice" | **Looser**; kept | Time off became time running. The first is bug 263, which `3d43e06` has too, and whose test also forbids bug 264 |
+| `TestAValueAgesOnARouterWithoutALink` | **Looser**; kept | The date on disk was wrong to demand, but nothing took its place: this test would pass if the daemon saved no age for a lone router. The lapse is still required |
+| The upgrade tests read `Record()` | Kept | The same dates, now as they are served |
+
+Nobody else has read this model's own change to `TestAgesHoldThroughRandomLives`, for [bug 281](bugs/281-wrong-time-overwrites-right-date.md). It plays the same 3,000 lives under a narrower excuse, and 3,000 more.
