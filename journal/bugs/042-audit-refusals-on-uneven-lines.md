@@ -4,7 +4,7 @@ Status: open, not tried.
 
 **Found by** a model running the audit ([audit](../audit.md)).
 
-**Rate.** 645 and 1,558 calm answers under seed 90417733. The simulator refuses 2.7% at that size.
+**Rate.** 645 and 1,558 calm answers under seed 90417733. The simulator refuses 1.5% at that size.
 
 **Cause.** Not traced on real processes; probably [41](041-ordinary-day-refusals.md).
 
