@@ -17,8 +17,9 @@ One rule used to move mesh time by a millisecond or by 57 years: the median of u
 | An unsure router waits one slot to follow, and three to go first | Its peers' answers would come too late |
 | A router that leaps tells its peers, and one that is about to follow takes no result | Those left behind would count themselves exactly |
 | A poll is marked, and proves no reach | A router behind NAT would take it for a stranger's, and mix |
+| Among fewer than five votes, outvoted clocks only bear out one that is not | Two outvoted routers that were cut off together leapt to each other's clocks ([303](bugs/303-outvoted-pair-leaps.md)) |
 
-The right-hand column is reasoning, but for its first, third and fourth rows, which are the bugs. The rules were built together and not measured one by one.
+The right-hand column is reasoning, but for its first, third, fourth and last rows, which are the bugs. The rules were built together and not measured one by one.
 
 | Considered | Why not |
 | --- | --- |

@@ -75,7 +75,7 @@ func (n *Node) takeVote(from wire.Peer, m *wire.Welcome, trip time.Duration) {
 	was := e.Mesh()
 	e.Clock.Add(meshtime.Sample{
 		Peer: from, Nonce: m.Nonce, At: e.Now, Mesh: offset, Wall: offset.Add(time.Duration(m.WallAhead) * time.Millisecond),
-		Error: max(trip-e.Schedule.Part(300), 0) / 2, Synced: m.Synced, HasWall: m.HasWall, Backing: m.Backing,
+		Error: max(trip-e.Schedule.Part(300), 0) / 2, Synced: m.Synced, HasWall: m.HasWall, Outvoted: m.Outvoted, Backing: m.Backing,
 	})
 	if time.Duration(e.Mesh()-was).Abs() > e.Schedule.Part(120)+trip/2 {
 		n.restart() // its own clock has misdated its start

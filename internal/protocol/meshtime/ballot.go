@@ -42,6 +42,7 @@ type vote struct {
 	peer              wire.Peer
 	nonce             uint64
 	synced, hasWall   bool
+	outvoted          bool
 	backing           wire.Backing
 	at                time.Duration
 	mesh, wall, error time.Duration
@@ -82,8 +83,11 @@ func (c *Clock) count(lead time.Duration, v View) wire.Backing {
 	if lead == 0 {
 		b.Routers++
 	}
+	// Among few voters, clocks that were outvoted only bear out one that was not. Else routers that are cut off together would go back to each other's.
+	credible := len(c.ballot) >= quorum
 	if c.ownWallVotes(len(c.ballot), v) && (time.Duration(v.Wall-c.offset)-lead).Abs() <= v.reach() {
 		b.Clocks++
+		credible = true
 	}
 	for i := range c.ballot {
 		k := &c.ballot[i]
@@ -92,7 +96,11 @@ func (c *Clock) count(lead time.Duration, v View) wire.Backing {
 		}
 		if k.hasWall && (k.wall-lead).Abs() <= v.reach()+k.error {
 			b.Clocks++
+			credible = credible || !k.outvoted
 		}
+	}
+	if !credible {
+		b.Clocks = 0
 	}
 	b.Routers = max(b.Routers, 1) // the node would be the first
 	return b

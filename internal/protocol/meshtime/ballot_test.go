@@ -79,3 +79,20 @@ func TestAClockThatWasJustSetIsNotOutvotedByOldVotes(t *testing.T) {
 		t.Errorf("alone with a right clock, mesh time is %v out", time.Duration(clock.At(0)-right))
 	}
 }
+
+func TestOutvotedClocksOfPeersNeedAQuorumOrAnotherClock(t *testing.T) {
+	for _, c := range []struct {
+		outvoted, others int
+		leaps            bool
+	}{{1, 0, false}, {quorum - 1, 0, false}, {quorum, 0, true}, {3, 1, true}} {
+		var clock Clock
+		for peer := range c.outvoted + c.others {
+			s := sample(peer, right, right+hour)
+			s.Outvoted = peer < c.outvoted
+			clock.Add(s)
+		}
+		if _, found := clock.Rival(View{Schedule: minute}); found != c.leaps {
+			t.Errorf("with %d outvoted clocks and %d others an hour ahead, a leap is due: %v", c.outvoted, c.others, found)
+		}
+	}
+}

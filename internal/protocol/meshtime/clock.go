@@ -54,6 +54,8 @@ type Sample struct {
 	Error           time.Duration
 	Synced, HasWall bool
 	Backing         wire.Backing
+	// Outvoted is set if the peer knows its wall clock to be wrong.
+	Outvoted bool
 	// latest is the most that the peer's mesh offset can be.
 	latest     Time
 	allowedOwn bool // the node's own time when it came
@@ -85,7 +87,7 @@ func (c *Clock) Add(s Sample) {
 		c.ballot = slices.Delete(c.ballot, 0, 1)
 	}
 	c.ballot = append(c.ballot, vote{
-		peer: s.Peer, nonce: s.Nonce, synced: s.Synced, hasWall: s.HasWall, backing: s.Backing,
+		peer: s.Peer, nonce: s.Nonce, synced: s.Synced, hasWall: s.HasWall, outvoted: s.Outvoted, backing: s.Backing,
 		at: s.At, mesh: time.Duration(s.Mesh - c.offset), wall: time.Duration(s.Wall - c.offset), error: s.Error,
 	})
 	// A slow reply votes for the time nearest to this node's own that it allows.
@@ -227,8 +229,12 @@ func (c *Clock) judgeWall(v View) {
 // ownWallVotes reports whether the router's clock counts among so many peers' votes. One that
 // loses its line must not go back to a clock that it knows to be wrong, unless that has been set since.
 func (c *Clock) ownWallVotes(votes int, v View) bool {
-	stillWrong := c.outvoted != 0 && c.WallDiffers(v) && time.Duration(v.Wall-c.outvoted).Abs() < time.Duration(c.offset-c.outvoted).Abs()/2
-	return v.HasWall && (votes >= quorum || !stillWrong)
+	return v.HasWall && (votes >= quorum || !c.Outvoted(v))
+}
+
+// Outvoted reports whether a quorum has found the router's clock wrong, and it has not been set since.
+func (c *Clock) Outvoted(v View) bool {
+	return c.outvoted != 0 && c.WallDiffers(v) && time.Duration(v.Wall-c.outvoted).Abs() < time.Duration(c.offset-c.outvoted).Abs()/2
 }
 
 // boundLag goes by the tightest of the votes that agree with the node's own time. A spell of slow ones does not undo what prompt ones have shown.
