@@ -24,4 +24,6 @@ The last two rows have other seeds. The third and fourth were not kept: a single
 
 **Test.** `TestScenario/overload-passes` answered nothing without the change. For what is left, `TestOpenMissingAnswer/49-` in `internal/lab/sim`, expected to fail.
 
+Later fixes redrew the scenario's own seed, which now collapses in the same way, before the overload too, and answers 7.7%. That one failure is marked as expected, with its seed and limits as they were. On eight new seeds from 61000, `3d43e06` fails two and answers 33%; this code fails two and answers 39%.
+
 **Cost.** Twelve routers, all on slow lines and some turning lossy, answered 12.8% for 14.8% in 300 seeds, with no wrong answer either way.

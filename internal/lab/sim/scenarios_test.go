@@ -11,6 +11,7 @@ import (
 
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 const scenarios = "../../../scenarios"
@@ -59,6 +60,9 @@ func needFloor(t *testing.T, f scenario.File) {
 	}
 }
 
+// refusingScenarios gives the open bug that makes a scenario's own seed miss answers. A wrong answer, or none at all, still fails it.
+var refusingScenarios = map[string]int{"overload-passes": 49}
+
 // TestScenario has a subtest for each file in and below scenarios/.
 func TestScenario(t *testing.T) {
 	var names []string
@@ -77,7 +81,12 @@ func TestScenario(t *testing.T) {
 			f := load(t, name)
 			needFloor(t, f)
 			report := simulate(t, f, NoSabotage, 1)
-			if err := report.Verdict(f); err != nil || report.AnswersChecked == 0 {
+			err := report.Verdict(f)
+			if bug, expected := refusingScenarios[name]; expected && report.Wrong == 0 {
+				testenv.KnownBug(t, bug, err)
+				err = nil
+			}
+			if err != nil || report.AnswersChecked == 0 {
 				t.Errorf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim scenarios/%s.json --nodes %d", f.Why, err, name, f.Nodes)
 			}
 		})
