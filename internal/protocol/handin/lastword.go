@@ -29,6 +29,8 @@ type lastWord struct {
 	// pinged counts all probes of its own line in the pass, and welcomed the replies since the first.
 	pinged, welcomed int
 	lastWordAt       time.Duration
+	// cutOff is set by a blackout that began before the pass and lasted well into it.
+	cutOff bool
 }
 
 // unsettled reports whether the record may be neither counted nor judged. A mixer without executors has nobody to hear from.
@@ -40,9 +42,15 @@ func (c *Client) unsettled(e *env.Env) bool {
 // pingsPerReply measures the router's own line during the pass.
 func (c *Client) pingsPerReply() uint8 { return uint8(min(c.pinged/(c.welcomed+1), math.MaxUint8)) }
 
-// unheard reports whether the router has gone without a packet for E/30 of the pass, or hardly any probe has been answered.
+// noteCutOff looks for a slot without a packet, in which the router has asked in vain for a mixer, and then for anybody.
+func (c *Client) noteCutOff(p Parts) {
+	inVain := len(c.asked) >= vainPings && len(c.replied) == 0 && c.silent > lateRounds
+	c.cutOff = c.cutOff || inVain && !c.slow && p.Env.Now-p.Sampler.HeardAt > p.Env.Schedule.SlotLength()
+}
+
+// unheard reports whether the router has been cut off, or gone without a packet for E/30 of the pass, or hardly any probe has been answered.
 func (c *Client) unheard(p Parts) bool {
-	return c.dark || c.pingsPerReply() >= vainPings || p.Env.Now-p.Sampler.HeardAt > p.Env.Schedule.Part(30)
+	return c.dark || c.cutOff || c.pingsPerReply() >= vainPings || p.Env.Now-p.Sampler.HeardAt > p.Env.Schedule.Part(30)
 }
 
 func (c *Client) sayLastWord(p Parts) {
