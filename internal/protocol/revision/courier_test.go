@@ -38,3 +38,22 @@ func TestSourcesThatDoNotDeliverHoldUpNoOther(t *testing.T) {
 		t.Errorf("the one source that delivers is not kept to: %v", sent)
 	}
 }
+
+func TestEachOfferIsAnsweredAtOnceAndAFragmentEarnsSeveralTries(t *testing.T) {
+	const peers = 10
+	sent, shelf, offer := asks{}, shelfOf(), shelfOf(signed("a", 1, now)).Catalog()
+	e, c := env.New(1, time.Minute, sent, 0), Courier{}
+	for port := uint16(1); port <= peers; port++ {
+		if c.OnCatalog(&e, shelf, wire.Peer{ID: wire.NodeID(port), Addr: wire.Address{Port: port}}, offer); sent[port] != 1 {
+			t.Fatalf("offer %d has to wait: %v", port, sent)
+		}
+	}
+	c.OnFragment(1)
+	for range 2 * triesInARow {
+		e.Now += 5 * time.Second
+		c.Step(&e, shelf)
+	}
+	if sent[1] != 1+triesInARow {
+		t.Errorf("after one fragment from the first peer, the requests are %v", sent)
+	}
+}

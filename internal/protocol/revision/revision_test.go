@@ -139,3 +139,9 @@ func TestCheckRefusesAHeldNumberAndASixthThatWouldWait(t *testing.T) {
 		t.Error("the refusal's advice does not work")
 	}
 }
+
+func TestADormantRevisionIsOffered(t *testing.T) {
+	if titles := shelfOf(signed("a", 1, now), signed("b", 2, now-9)).Catalog().Titles; len(titles) != 2 {
+		t.Errorf("a joiner is offered %v", titles)
+	}
+}

@@ -95,9 +95,10 @@ func TestAMinorityDoesNotEndByRoutersThatJudgedByAnotherMemory(t *testing.T) {
 		"a mesh of new routers": {whole(3).after(10).repeat(2).from(Memory{}), true},
 		"the rest of the mesh":  {whole(3).repeat(8).from(settled(10)), false},
 	} {
-		var council Council
-		council.Witness(minority, e)
-		council.Witness(c.other, e)
+		var partner, council Council
+		partner.Witness(minority, e)
+		partner.Witness(c.other, e)
+		council.Exchange(partner, e)
 		next := Next(council.Chosen(10, e), Census{Epoch: e, Count: 10, News: council.News}, length)
 		if next.Minority() != c.mixed {
 			t.Errorf("%s: %+v", name, next)

@@ -1,0 +1,56 @@
+package labeltest
+
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/protocol"
+)
+
+// fastWord is one that a lone router has dated so many ids ahead.
+func (w *world) fastWord(i int, ids int64) protocol.Word {
+	word := w.routers[i].node.WordFor(w.now)
+	word.Date, word.Count = word.Date+ids, 1
+	return word
+}
+
+func TestAWordFromAheadIsDroppedThoughNoOtherIsGiven(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(7)
+		w.routers[1].node.AcceptLosses(w.now, w.fastWord(1, 16))
+		w.move(1, 0, 1)
+		w.run(6)
+		w.await(0, shortOf(7))
+	})
+}
+
+func TestAWordFromAheadMasksNoOtherWhileItIsHeld(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(7)
+		fast := w.fastWord(1, 400)
+		w.crash(5, 6)
+		w.await(0, shortOf(7))
+		w.acceptLosses(0)
+		hold := func() {
+			for range 100 {
+				w.routers[1].node.AcceptLosses(w.now, fast)
+				w.run(0.02)
+			}
+		}
+		hold()
+		w.throughout(0, []string{whole(5)}, hold)
+	})
+}
+
+func TestAWordIsNeededUntilTheDiskHoldsItsEffect(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(3)
+		w.crash(2)
+		w.await(0, shortOf(3))
+		r := &w.routers[0]
+		labeled, word := r.saver.OnDisk().Memory, w.acceptLosses(0)
+		w.await(0, whole(2))
+		if before, after := r.node.Needs(word, labeled), r.node.Needs(word, r.saver.OnDisk().Memory); !before || after {
+			w.Errorf("it is needed beside the labeled disk: %v, and beside the whole one: %v", before, after)
+		}
+	})
+}
