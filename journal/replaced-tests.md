@@ -300,7 +300,7 @@ A model that wrote none of them read each change to an existing test, test file 
 | `nat-95` and `slow-to-find-its-side` | Stricter | No test ran them. The first is held to its floor only in the median of five seeds |
 | The marks of known bugs | Kept | None is on a test of `3d43e06`. Those for bugs 40, 57, 58, 65, 66, 80 and 257 were run on it, and the scenarios of 45, 46 and 51 and two of 79: each shows there too. The others were not |
 
-The swarm's family of operators' work is only checked to be valid files: no test plays it.
+`TestASliceOfAnOperatorsWork` plays 20 small scenarios of the swarm's family of operators' work, none with bridged groups. With new seeds for the same scenarios, it failed 1 of 151 times. That run, of `swarm:2000000000020`, left out a connected router whose line holds packets for up to 600 ms. Its seed was not kept, and it was not traced.
 
 ## What a copied disk can know
 
@@ -334,3 +334,7 @@ It ran the old forms of the first two rows against the new code. The other verdi
 | The upgrade tests read `Record()` | Kept | The same dates, now as they are served |
 
 Nobody else has read this model's own change to `TestAgesHoldThroughRandomLives`, for [bug 281](bugs/281-wrong-time-overwrites-right-date.md). It plays the same 3,000 lives under a narrower excuse, and 3,000 more.
+
+## A side's own past
+
+The simulator's checker could take an earlier answer of a side for another side's, and then convicted a right `since`: see [bug 36](bugs/036-since-or-joining.md). A side may no longer go on from such an answer.

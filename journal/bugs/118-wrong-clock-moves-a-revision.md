@@ -12,6 +12,6 @@ Status: fixed.
 
 **On the way.** Without the saved mark, all eight agreed and were counted, but under the old questions until the time came.
 
-**What is left.** A revision that only a minority has answered under is not marked, so that side goes back while its clocks are unset. If most of the clocks are ahead alike, a waiting revision applies early and stays. In both cases each answer names its revision and is exact.
+**What is left** is [286](286-clocks-still-move-a-revision.md).
 
 **Cost.** One more write on each router for each revision.

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Not built.** The router could begin its history when it joins. But at that moment it cannot know whether its line was down or is only lossy, and a lossy one must be counted.
 
-**What is left.** Where a small mesh has no turns due and the late router is the only volunteer, the id is lost: 4 of 100 in a mesh's second pass.
+**What it missed** is in [260](260-late-line-at-an-old-address.md) and [287](287-late-joiner-mixes-alone.md).
 
 **Cost.** A lossy router that starts in silence is doubted a little more often.

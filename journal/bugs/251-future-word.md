@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A router hands in no word that is ahead of its side's calendar, and drops it once counted, unless the side has the label that it was given under. The file is cleared when the word is dropped, or when the state holds its effect.
 
-**Test.** `TestAWordThatAWrongClockDatedMasksNoOtherAndNeverComesDue` in `internal/protocol/labeltest`. The clearing of the file has no Go test. The finder's script passes on real processes.
+**Test.** `TestAWordThatAWrongClockDatedMasksNoOtherAndNeverComesDue` in `internal/protocol/labeltest`. `TestAWordLeavesTheDiskOnlyOnceItHasDoneItsWork` in `internal/daemon/durability` shows the clearing of the file, and [three more](../undoing-the-fixes.md) the single parts. The finder's script passes on real processes.
 
 **Cost.** A second write for each word.
