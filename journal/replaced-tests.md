@@ -51,7 +51,7 @@ The twins here were tried on the judge before and after the change. Both loose r
 
 | Change | Verdict | Why |
 | --- | --- | --- |
-| A fall is measured from what was counted (`fb1d819`) | **Too loose** | Forgetting uncounted growth matches a [known gap](../docs/promises.md#known-gaps), though not the promise's letter. But the rule takes the lowest count of any unanswered id. Count 100, restart 30, answer nothing for three ids and lose 20: `whole` of 80 now passes, and the lab's checker misses it too. The floor should be the last count answered |
+| A fall is measured from what was counted (`fb1d819`) | **Too loose** | Forgetting uncounted growth matches a gap that the promises then listed, though not the promise's letter. But the rule takes the lowest count of any unanswered id. Count 100, restart 30, answer nothing for three ids and lose 20: `whole` of 80 now passes, and the lab's checker misses it too. The floor should be the last count answered |
 | A minority that was once half back is one no more | Kept | It keeps the majority's 24 hours: 100, 30, 55 may not say `whole`. A side that is outnumbered now still needs the label |
 | Churn before a fall lowers the usual count | Kept | Slow losses are churn, and its twin rejects a lower count. It was still too strict after an older, healed fall ([mended](judges.md)) |
 | A poor line may give any low usual count | **Too loose** | It may have missed some counts, but a router that served 100 may now call 1 usual for a side of 70. The lab's checker rejects that. The label itself is still required |
@@ -338,3 +338,18 @@ Nobody else has read this model's own change to `TestAgesHoldThroughRandomLives`
 ## A side's own past
 
 The simulator's checker could take an earlier answer of a side for another side's, and then convicted a right `since`: see [bug 36](bugs/036-since-or-joining.md). A side may no longer go on from such an answer.
+
+## The changes since `29e738b`, read by a second model
+
+A model that wrote none of them read each change to an existing test or judge up to `37297f9`, and two earlier ones. It ran the first row's scenario, on this code and on `3d43e06`. The other verdicts are from reading. No file in `scenarios` changed.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| The seed of `overload-passes` is expected to show [bug 49](bugs/049-overload-does-not-drain.md) (`fae90d2`) | **Looser**; allowed, and narrowed | `3d43e06` has the same finding, for the same id and all 600 routers, in seeds 61001 and 61003 of eight. Five forms of a fix were measured, and the seed and limits are untouched. But the mark excused any failure without a wrong answer; it now needs the slow recovery. With that it still excuses the floor, at 7.7% for 30%, so a further fall would go unseen. Unlike the other marks, it is on a test that `3d43e06` had |
+| The checker binds no side by its own past (`3f3b29c`) | Kept | It only removes answers that the side's own majority had carried and moved on from, and the latest always binds. As the most lenient duty is followed, fewer choices are no looser for that answer. Its test builds the standings directly, so it would pass if `rule` never set `lead` |
+| The wire's example of a `Welcome` has an outvoted clock (`2f5c07a`) | Kept, with a twin | The fixed bytes are the same. The old example had a clock's lead and no clock, which no router sends. But none was left without a clock, so `TestAWelcomeTellsNoClockFromACredibleAndAnOutvotedOne` has all three states |
+| `TestALaunchWithNearlyAllBehindNAT` | Kept | No test ran that file at `3d43e06`. It starts at the file's seed, and any finding in five seeds fails it. The floor is looser than the file's: two of the five could answer nothing |
+| `TestAMinorityDoesNotEndByRoutersThatJudgedByAnotherMemory` | Kept | The same cases and expectations, which must now survive an exchange too |
+| The tests of ballots, couriers and shelves | Stricter | Additions only |
+
+Nobody else has read this model's own two edits, the narrower mark and the twin.

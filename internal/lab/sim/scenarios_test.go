@@ -60,7 +60,8 @@ func needFloor(t *testing.T, f scenario.File) {
 	}
 }
 
-// refusingScenarios gives the open bug that makes a scenario's own seed miss answers. A wrong answer, or none at all, still fails it.
+// refusingScenarios gives the open bug that makes a scenario's own seed recover late, and so miss its floor.
+// A wrong answer, none at all, or a missed floor by itself still fails it.
 var refusingScenarios = map[string]int{"overload-passes": 49}
 
 // TestScenario has a subtest for each file in and below scenarios/.
@@ -82,7 +83,7 @@ func TestScenario(t *testing.T) {
 			needFloor(t, f)
 			report := simulate(t, f, NoSabotage, 1)
 			err := report.Verdict(f)
-			if bug, expected := refusingScenarios[name]; expected && report.Wrong == 0 {
+			if bug, expected := refusingScenarios[name]; expected && report.Wrong == 0 && (err == nil || report.Unrecovered > 0) {
 				testenv.KnownBug(t, bug, err)
 				err = nil
 			}

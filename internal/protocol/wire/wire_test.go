@@ -135,6 +135,15 @@ func TestEachKindIsReadAsWritten(t *testing.T) {
 	}
 }
 
+func TestAWelcomeTellsNoClockFromACredibleAndAnOutvotedOne(t *testing.T) {
+	for _, m := range []*Welcome{{}, {HasWall: true}, {HasWall: true, WallAhead: -250}, {HasWall: true, WallAhead: -250, Outvoted: true}} {
+		got, ok := Decode(encoded(m)).(*Welcome)
+		if !ok || got.HasWall != m.HasWall || got.Outvoted != m.Outvoted || got.WallAhead != m.WallAhead {
+			t.Errorf("got %+v, want %+v", got, m)
+		}
+	}
+}
+
 func TestImpossibleValuesAreMalformed(t *testing.T) {
 	nan := float32(math.NaN())
 	for name, m := range map[string]Message{
