@@ -17,3 +17,5 @@ Status: open, tried.
 **Why it stays open.** The goal is no wrong answer in 300,000 epochs of all sizes, and no such run has been made since. One of 30,009 epochs in 2,347 new scenarios of up to 60 routers had none, halfway through the work. After it, neither had one of 12,008 epochs in 940 scenarios of up to 2,000, of which four were slow to recover. Bugs 3, 14 and 240 are of the same kind, and have tests that are expected to fail.
 
 **Cost.** See [wary passes](../wary-passes.md#cost).
+
+**At `694a642`.** On the same 3,911 new scenarios of up to 200 routers ([the method](../../docs/performance.md#correctness)), `3d43e06` is wrong in 3 and answers 86.2%. This code is wrong in 2 and answers 85.1%. That is too few to show a gain. Both leave out a connected router, and neither is traced: `swarm:7171500317` (4 routers) and `swarm:7171800385` (159).

@@ -9,3 +9,5 @@ Status: open, not tried.
 **Cause.** One doubt makes a small region's figure too wide. In the four ids that were once traced, a router had no company in the two slots before the epoch.
 
 **Test.** `TestOpenMissingAnswer/41-` in `internal/lab/sim`, expected to fail.
+
+**At `694a642`.** `sim scenarios/real-day.json --nodes 10000 --epoch 40s --seed 200 --seeds 24` has 216 ids. `3d43e06` answers 97.7%, with a p99 age of 36.8 s at 232 B/s. This code answers 96.7%, with 39.2 s at 225 B/s. The difference is two ids.

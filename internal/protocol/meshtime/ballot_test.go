@@ -1,10 +1,12 @@
 package meshtime
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestWhichTimeTheVotesFavour(t *testing.T) {
@@ -95,4 +97,18 @@ func TestOutvotedClocksOfPeersNeedAQuorumOrAnotherClock(t *testing.T) {
 			t.Errorf("with %d outvoted clocks and %d others an hour ahead, a leap is due: %v", c.outvoted, c.others, found)
 		}
 	}
+}
+
+func TestRightClocksPrevailOnceThoseThatOutvotedThemAreGone(t *testing.T) {
+	clock := Clock{Synced: true, offset: right - hour, outvoted: right}
+	for peer := range 2 {
+		s := sample(peer, right-hour, right)
+		s.Outvoted = true
+		clock.Add(s)
+	}
+	var failure error
+	if _, found := clock.Rival(View{Schedule: minute, Wall: right, HasWall: true}); !found {
+		failure = errors.New("three right clocks leave mesh time an hour slow")
+	}
+	testenv.KnownBug(t, 306, failure)
 }
