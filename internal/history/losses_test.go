@@ -276,11 +276,18 @@ func TestAnOutageOfOverHalfKeepsItsRegions(t *testing.T) {
 	f.run(time.Minute, 20, 0, 0)
 	f.heal()
 	f.run(time.Minute, 20, 16, 12)
-	var failure error
-	if past := f.Losses().Past; len(past) != 2 {
-		failure = fmt.Errorf("the past losses are %+v", past)
-	}
-	testenv.KnownBug(t, 40, failure)
+	f.expect("r1 16-16 of 16 since 11 until 21; r2 12-12 of 12 since 11 until 21; on a side of 20 since 11 until 21")
+}
+
+func TestAFewJoinersDoNotMakeOwnCutAnOutage(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(9*time.Minute, 20, 0, 0)
+	f.scope.Joining = 5
+	f.run(time.Minute, 20, 0, 0)
+	f.heal()
+	f.run(time.Minute, 25, 16, 12)
+	f.expect("on a side of 20 since 11 until 21")
 }
 
 func TestAMoveBesideAJoinerIsNoLoss(t *testing.T) {

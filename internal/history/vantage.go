@@ -3,7 +3,7 @@ package history
 import "tidepool.example/tidepool"
 
 // vantage keeps this router's own cuts out of the regions' record. From a small side every other region
-// seems to fail at once. That is shown while it lasts, unless the router is alone, and forgotten afterwards.
+// seems to fail at once. That is shown while it lasts, unless the router is alone, and forgotten once the sides meet again.
 type vantage struct {
 	losses
 	// kept is the state from before the router was left on a side of under half, or nil if it is not on one.
@@ -26,10 +26,24 @@ func (v *vantage) note(now census, earlier baselineFinder) {
 }
 
 func (v *vantage) rejoin(now census) {
+	if v.grewByStarts(now) {
+		v.kept = nil
+		return
+	}
 	v.losses, v.away, v.kept = *v.kept, true, nil
 	if len(v.recent) > 0 && 2*now.total.High < v.newest().total.Low {
 		v.forget(now) // nobody came back: the losses were accepted
 	}
+}
+
+// grewByStarts reports whether the side is back at half by routers that had just started. Those were off, not merely out of reach.
+func (v *vantage) grewByStarts(now census) bool {
+	if v.away || len(v.recent) == 0 {
+		return false
+	}
+	last := v.newest()
+	gained := shortfall(now.total, last.total).Low
+	return now.at.Sub(last.at) <= blurEpochs*v.epoch && gained > 0 && gained <= float64(last.scope.Joining)
 }
 
 // ended lists the losses that are over, the latest first.
