@@ -2,8 +2,8 @@ package store
 
 import "time"
 
-// Any 24 hours hold at most burst + 24h/refill = 22 writes of the state file,
-// which leaves 2 of a router's 24 daily flash writes, for the token and the history.
+// A day holds at most 22 writes of the state file: the burst, one overdrawn, and the 11 that are earned before it is over.
+// That leaves 2 of a router's 24 daily flash writes, for the token and the history.
 const (
 	burst  = 10
 	refill = 2 * time.Hour
@@ -23,6 +23,9 @@ const (
 	ForContacts     Urgency = 6
 )
 
+// forMark overdraws the budget by one. Only a write can bring back a mark that a wrong clock has set, and until then downtime earns nothing.
+const forMark Urgency = -1
+
 // Budget rations writes of the state file. It is saved in that file, so a crash loop earns nothing.
 // The zero value is a full budget.
 type Budget struct {
@@ -41,10 +44,17 @@ const sameClock = 24 * time.Hour
 // ran is how long this process has run since b was saved or loaded. meshTime is zero if it is not known.
 func (b Budget) Spend(u Urgency, ran time.Duration, meshTime time.Time) (Budget, bool) {
 	next, earned := b.paidTo(ran, meshTime)
+	if b.leaptBack(meshTime) {
+		u = forMark
+	}
 	if next.Owed = max(0, b.Owed-earned) + refill; next.Owed > time.Duration(burst-u)*refill {
 		return b, false
 	}
 	return next, true
+}
+
+func (b Budget) leaptBack(meshTime time.Time) bool {
+	return !meshTime.IsZero() && b.Mark.Sub(meshTime) > sameClock
 }
 
 // paidTo moves the marks to the present, and returns the time that has passed since they were set.
@@ -52,7 +62,7 @@ func (b Budget) paidTo(ran time.Duration, meshTime time.Time) (next Budget, earn
 	switch {
 	case b.Mark.IsZero():
 		return Budget{Mark: meshTime}, ran
-	case !meshTime.IsZero() && b.Mark.Sub(meshTime) > sameClock:
+	case b.leaptBack(meshTime):
 		return Budget{Mark: meshTime, Left: b.Mark.Add(ran)}, ran
 	case !b.Left.IsZero() && b.Left.Sub(meshTime) <= sameClock:
 		b = Budget{Mark: b.Left}

@@ -69,3 +69,32 @@ func TestEachUrgencyLeavesWritesForTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestDowntimeRefillsABudgetThatWasSpentAYearAhead(t *testing.T) {
+	for _, u := range []Urgency{ForPartition, ForCount, ForContacts} {
+		var budget Budget
+		for allowed := true; allowed; {
+			budget, allowed = budget.Spend(ForPartition, 0, someDay.AddDate(1, 0, 0))
+		}
+		for day := range 30 {
+			var allowed bool
+			if budget, allowed = budget.Spend(u, time.Hour, someDay.AddDate(0, 0, day)); !allowed {
+				t.Fatalf("urgency %d: no write on day %d of running an hour a day", u, day)
+			}
+		}
+	}
+}
+
+func TestAClockThatKeepsLeapingBackOverdrawsOnce(t *testing.T) {
+	var budget Budget
+	writes := 0
+	for i := range 100 {
+		var allowed bool
+		if budget, allowed = budget.Spend(ForContacts, 0, someDay.AddDate(0, 0, -2*i)); allowed {
+			writes++
+		}
+	}
+	if writes != burst+1 {
+		t.Errorf("%d writes", writes)
+	}
+}

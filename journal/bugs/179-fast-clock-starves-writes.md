@@ -1,8 +1,6 @@
 # 179: one write with the clock far ahead stopped downtime from refilling the budget
 
-Status: open, tried.
-
-The case that was found is fixed. A narrower one remains.
+Status: fixed.
 
 **Found by** a model testing the operator's tools. A founder ran once a year ahead, and then briefly each day. Its eighth revision was accepted and lost.
 
@@ -13,7 +11,8 @@ The clock that it left keeps a mark of its own, so a return to that one earns no
 
 **Test.** The case "crash loop after one write a year ahead" of `TestNoDayHoldsMoreThan22Writes` in `internal/store`.
 
-**What remains.** The mark moves with a write. If the whole budget was spent under the wrong time, that takes one run of two hours or more.
-`TestDowntimeRefillsABudgetThatWasSpentAYearAhead` is expected to fail.
+**On the way.** The mark moves only with a write, so a budget that was wholly spent under the wrong time stayed spent on a router that never ran two hours. The write that brings the mark back may now overdraw by one.
+That keeps the limit: ten, one overdrawn, and eleven earned before a day is over. `TestDowntimeRefillsABudgetThatWasSpentAYearAhead` and `TestAClockThatKeepsLeapingBackOverdrawsOnce` show both sides.
+A second leap back before any time has been earned is not paid for: from the disk it looks like a crash loop.
 
 **Cost.** A mesh time that keeps cycling among three dates, each over a day from the others, could earn extra writes.
