@@ -353,3 +353,11 @@ A model that wrote none of them read each change to an existing test or judge up
 | The tests of ballots, couriers and shelves | Stricter | Additions only |
 
 Nobody else has read this model's own two edits, the narrower mark and the twin.
+
+## The record's spare
+
+| Change | Why |
+| --- | --- |
+| `TestDamagedDiskStillStarts` damages `record.spare` too | It is about a record that is lost, which now takes both. Its assertions are the same |
+| `TestADamagedRecordComesBack` became a case of `TestDamageIsReportedThoughTheNodeMendsIt` | That also requires the status |
+| Two tests of a disk that dies after a rename set their first record by a request, not `--record` | The node dates that one with a write of its own, whose rename could come first and kill the disk before the write under test |

@@ -26,7 +26,7 @@ func TestDamagedDiskStillStarts(t *testing.T) {
 	m := newMesh(t)
 	routers := m.grow(3)
 	routers[2].crash()
-	for _, name := range []string{"record", "state", "token"} {
+	for _, name := range []string{"record", "record.spare", "state", "token"} {
 		must(t, os.Truncate(filepath.Join(routers[2].Node.Dir, name), 40))
 	}
 	r := m.start(routers[2].Node)

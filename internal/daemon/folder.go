@@ -85,6 +85,7 @@ func (d *Daemon) begin(f folder) error {
 		d.store.Keep(store.Join, ofMesh[[]string]{file.Name, join})
 	}
 	d.cfg.Join = join
+	d.store.MendSpare()
 	d.keepKeys(f.keys)
 	d.keysAtRestart, d.keptRevisions = keys, f.revisions
 	d.saver = saving.New(state, f.stateFound == store.Damaged, d.clock.now(), func(s saving.State) error {

@@ -25,14 +25,14 @@ const (
 // Load reads a file's JSON. Unless it is Intact, the value is T's zero.
 func Load[T any](s *Store, f File) (T, Found) {
 	var value, zero T
-	if found := s.load(f, func(raw []byte) error { return decode(raw, &value) }); found != Intact {
+	if found := s.load(f, func(raw []byte) error { value = zero; return decode(raw, &value) }); found != Intact {
 		return zero, found
 	}
 	return value, Intact
 }
 
 func (s *Store) load(f File, parse func(raw []byte) error) Found {
-	found, fault := examine(s.path(f), parse)
+	found, fault := s.examine(f, parse)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.unread, f)
@@ -42,12 +42,15 @@ func (s *Store) load(f File, parse func(raw []byte) error) Found {
 		s.unread[f] = fmt.Errorf("%s cannot be read, and is left as it is: %w", s.path(f), fault)
 	case found == Damaged && s.damaged[f] == nil:
 		s.damaged[f] = fault
+	case found == Intact && fault != nil:
+		s.replaced[f] = fault
 	}
 	return found
 }
 
-// examine parses a file, and sets it aside if its content is at fault.
-func examine(path string, parse func(raw []byte) error) (Found, error) {
+// examine parses a file, and sets it aside if its content is at fault. One that its spare has made good is Intact, with an error.
+func (s *Store) examine(f File, parse func(raw []byte) error) (Found, error) {
+	path := s.path(f)
 	aside := path + asideSuffix
 	raw, err := readFile(path)
 	switch {
@@ -64,6 +67,11 @@ func examine(path string, parse func(raw []byte) error) (Found, error) {
 		return Damaged, fmt.Errorf("%s was damaged at an earlier start and set aside as %s", path, aside)
 	case !errors.Is(err, syscall.EISDIR):
 		return Unread, err
+	}
+	if spared, spareErr := s.useSpare(f, parse); spareErr != nil {
+		return Unread, spareErr
+	} else if spared {
+		return Intact, fmt.Errorf("%s was damaged (%w), and its spare was intact", path, err)
 	}
 	outcome := "was set aside as " + aside
 	if err := os.Rename(path, aside); err != nil {

@@ -22,20 +22,21 @@ type File string
 
 // The files.
 const (
-	Token     File = "token"
-	Record    File = "record"
-	State     File = "state"
-	Keys      File = "keys"
-	SpareKeys File = "keys.spare"
-	Revisions File = "revisions"
-	Join      File = "join"
-	Word      File = "accepted"
-	History   File = "history"
+	Token       File = "token"
+	Record      File = "record"
+	SpareRecord File = "record.spare"
+	State       File = "state"
+	Keys        File = "keys"
+	SpareKeys   File = "keys.spare"
+	Revisions   File = "revisions"
+	Join        File = "join"
+	Word        File = "accepted"
+	History     File = "history"
 )
 
 // Files lists them all.
 func Files() []File {
-	return []File{Token, Record, State, Keys, SpareKeys, Revisions, Join, Word, History}
+	return []File{Token, Record, SpareRecord, State, Keys, SpareKeys, Revisions, Join, Word, History}
 }
 
 // A Store is an open data folder. It may be used from several goroutines.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -107,7 +108,10 @@ func (s *Store) write(f File, raw []byte, toConfirm bool) error {
 	} else if _, behind := s.owed[f]; toConfirm && !behind && (readErr == nil || absent) {
 		s.owed[f] = old
 	}
-	return s.endWrite(f, !held, err)
+	if err = s.endWrite(f, !held, err); err == nil {
+		s.renewSpare(f, raw)
+	}
+	return err
 }
 
 func private(path string) bool {
@@ -116,10 +120,18 @@ func private(path string) bool {
 }
 
 func (s *Store) remove(f File) error {
-	if err := os.Remove(s.path(f)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := unlink(s.path(f)); err != nil {
 		return err
 	}
 	return s.sync()
+}
+
+// unlink removes a name, if there is one.
+func unlink(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (s *Store) replace(f File, raw []byte, absent bool) error {
@@ -146,7 +158,7 @@ func (s *Store) replace(f File, raw []byte, absent bool) error {
 		return err
 	}
 	// renameio syncs the data but not the folder, without which a power cut can undo the rename.
-	if err = s.sync(); err == nil {
+	if err = cmp.Or(s.dropSpare(f), s.sync()); err == nil {
 		return nil
 	}
 	if undo() != nil || s.sync() != nil {

@@ -12,7 +12,8 @@ import (
 
 func TestAWriteRefusedByADiskThatDiesIsGoneAfterARestart(t *testing.T) {
 	m, disk := newMesh(t), emptyDisk(t)
-	r := m.start(t, disk, "--record", `{"loss": 0.5}`)
+	r := m.start(t, disk)
+	must(t, errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0.5}`))))
 	before := r.holdings()
 	disk.Decide(deadAfterARename())
 	err := errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0}`)))

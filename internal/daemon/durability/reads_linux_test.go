@@ -3,7 +3,6 @@ package durability
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -13,7 +12,6 @@ import (
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/history"
 	"tidepool.example/tidepool/internal/store"
-	"tidepool.example/tidepool/internal/testenv"
 	"tidepool.example/tidepool/internal/testenv/faultydisk"
 )
 
@@ -124,7 +122,7 @@ func TestAFailureAtAnyCallOfAStartLosesNothing(t *testing.T) {
 func TestDamageIsReportedThoughTheNodeMendsIt(t *testing.T) {
 	m := newMesh(t)
 	base, confirmed := m.usedDisk(t)
-	for _, file := range []store.File{store.Token, store.State, store.Keys} {
+	for _, file := range []store.File{store.Token, store.Record, store.State, store.Keys} {
 		t.Run(string(file), func(t *testing.T) {
 			disk := base.AfterCrash(t)
 			path := filepath.Join(disk.Dir, string(file))
@@ -137,17 +135,6 @@ func TestDamageIsReportedThoughTheNodeMendsIt(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestADamagedRecordComesBack(t *testing.T) {
-	m := newMesh(t)
-	disk, confirmed := m.usedDisk(t)
-	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 40))
-	var lost error
-	if got := m.holdingsOf(t, disk); got != confirmed {
-		lost = fmt.Errorf("got %s, want %s", got, confirmed)
-	}
-	testenv.KnownBug(t, 62, lost)
 }
 
 func TestTheSpareKeysServeIfTheOthersAreGone(t *testing.T) {

@@ -145,7 +145,8 @@ func (tr *trial) run(t *testing.T, at int, strike mishap) {
 
 func TestARefusedWriteIsTakenBackThoughNoSyncWorks(t *testing.T) {
 	m, disk := newMesh(t), emptyDisk(t)
-	r := m.start(t, disk, "--record", `{"loss": 0.5}`)
+	r := m.start(t, disk)
+	must(t, errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0.5}`))))
 	before, failing := r.holdings(), false
 	disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
 		failing = failing || c.Name == "rename"

@@ -1,0 +1,67 @@
+package durability
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv/faultydisk"
+)
+
+func damage(t *testing.T, disk *faultydisk.Disk, files ...store.File) *faultydisk.Disk {
+	t.Helper()
+	for _, f := range files {
+		must(t, os.Truncate(filepath.Join(disk.Dir, string(f)), 40))
+	}
+	return disk
+}
+
+func TestEitherCopyOfTheRecordMendsTheOther(t *testing.T) {
+	m := newMesh(t)
+	disk, confirmed := m.usedDisk(t)
+	for _, file := range []store.File{store.Record, store.SpareRecord, store.Record, store.Record} {
+		if got := m.holdingsOf(t, damage(t, disk, file)); got != confirmed {
+			t.Fatalf("with %s damaged: %s, want %s", file, got, confirmed)
+		}
+	}
+}
+
+func TestARecordThatWasRemovedStaysAway(t *testing.T) {
+	m := newMesh(t)
+	disk, _ := m.usedDisk(t)
+	m.holdingsOf(t, damage(t, disk, store.Record)) // which leaves a file set aside
+	must(t, os.Remove(filepath.Join(disk.Dir, string(store.Record))))
+	record, err := m.start(t, disk).Record(t.Context())
+	if _, spareErr := os.Stat(filepath.Join(disk.Dir, string(store.SpareRecord))); err != nil || len(record) > 0 || spareErr == nil {
+		t.Errorf("the record is %v (%v), and the spare gives %v", record, err, spareErr)
+	}
+}
+
+func TestTheSpareNeverBringsBackAReplacedValue(t *testing.T) {
+	m, base := newMesh(t), spentDisk(t)
+	r := m.start(t, base)
+	must(t, errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0.5}`))))
+	r.kill()
+	tr := trial{mesh: m, base: base, write: func(r *router) error { return errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0}`))) }}
+	missing := m.holdingsOf(t, emptyDisk(t))
+	for at, call := range tr.rehearse(t) {
+		t.Run(fmt.Sprint("call ", at, " ", call.Name), func(t *testing.T) {
+			disk, calls := base.AfterPowerCut(t), 0
+			r := m.start(t, disk)
+			disk.Decide(func(faultydisk.Call) faultydisk.Fate {
+				calls++
+				return when(calls == at+1, faultydisk.Fails)
+			})
+			told := tr.after
+			if tr.write(r) != nil {
+				told = tr.before
+			}
+			disk.Decide(nil)
+			if got := m.holdingsOf(t, damage(t, disk.AfterPowerCut(t), store.Record)); got != told && got != missing {
+				t.Errorf("the router has %s, and had confirmed %s", got, told)
+			}
+		})
+	}
+}
