@@ -32,6 +32,9 @@ func printReport(out io.Writer, r *sim.Report, asJSON bool) error {
 		reasons[refusal.Epoch] = append(reasons[refusal.Epoch], fmt.Sprintf("%d: %s", refusal.Nodes, refusal.Reason))
 	}
 	printEpochs(w, r.Epochs, reasons)
+	for _, f := range r.Overlooked {
+		fmt.Fprintln(w, f)
+	}
 	return w.Flush()
 }
 

@@ -53,6 +53,10 @@ func (s seedsRun) print(out io.Writer, r *sim.Rates) error {
 	for _, f := range r.Failures {
 		fmt.Fprintf(w, ", %d (%s)", f.Seed, f.Kind)
 	}
+	fmt.Fprint(w, "\nseeds that overlook a router\t", len(r.Overlooked))
+	for _, f := range r.Overlooked {
+		fmt.Fprintf(w, ", %d", f.Seed)
+	}
 	fmt.Fprintf(w, "\nanswered share\t%.3f%% mean, %.3f%% least\n", 100*r.AnsweredShare, 100*r.LeastAnsweredShare)
 	fmt.Fprintf(w, "answer age\t%.1f s p50, %.1f s p99, means over the seeds\n", r.AgeP50Seconds, r.AgeP99Seconds)
 	fmt.Fprintf(w, "bytes sent a second\t%.0f mean\n", r.SentBytesPerSecondMean)

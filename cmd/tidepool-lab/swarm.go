@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/lab/sim"
 	"tidepool.example/tidepool/internal/lab/swarm"
@@ -84,11 +85,14 @@ func printSwarm(w io.Writer, s *swarm.Summary, examples int, replayOptions strin
 	if s.Odd.Pairs > 0 {
 		fmt.Fprintln(w, s.Odd)
 	}
-	for _, kind := range slices.Sorted(maps.Keys(s.Failures)) {
-		group := s.Failures[kind]
+	list := func(kind check.Kind, group *swarm.Failures) {
 		fmt.Fprintf(w, "\n%s: %d scenarios\n", kind, group.Scenarios)
 		for _, f := range group.Examples[:min(len(group.Examples), max(examples, 0))] {
 			fmt.Fprintf(w, "  tidepool-lab sim swarm:%d %s  # %d nodes, %d events\n    %s\n", f.Seed, replayOptions, f.Nodes, f.Events, f.Detail)
 		}
 	}
+	for _, kind := range slices.Sorted(maps.Keys(s.Failures)) {
+		list(kind, s.Failures[kind])
+	}
+	list(check.KindOverlooked, &s.Overlooked)
 }

@@ -57,6 +57,10 @@ type Auditor interface {
 	// Holding names records that are in a mixer's balance under the candidate whose Result.Side is side.
 	// It may be called several times, and the result holds the union. The names are only valid during the call.
 	Holding(e EpochID, side uint64, names []NodeID)
+	// Covering likewise names records that the bound answers for, whether or not the result holds them.
+	Covering(e EpochID, side uint64, names []NodeID)
+	// Bounded says that this node has sealed that result with a finite bound, which may be too wide to serve.
+	Bounded(e EpochID, side uint64)
 }
 
 // Config is what a Node starts from.

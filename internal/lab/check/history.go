@@ -47,7 +47,8 @@ type History struct {
 	// reached holds, by the end of an epoch, what NoteReached was told.
 	reached map[time.Duration]map[int][]int
 	held    map[resultName]*nodeSet
-	leaves  []deed // in order
+	bounds  map[int64]map[string]*bound // by epoch and side
+	leaves  []deed                      // in order
 	words   []deed
 }
 

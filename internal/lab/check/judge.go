@@ -49,8 +49,15 @@ func (j *judge) gradeAll(byEpoch map[int64][]*group) {
 		}
 	}
 	for id := first; id <= last; id++ {
-		j.gradeEpoch(newEpoch(j.History, j.window(id)), byEpoch[id])
+		e := newEpoch(j.History, j.window(id))
+		j.gradeEpoch(e, byEpoch[id])
+		j.findOverlooked(e, id)
 		clear(j.unanswered)
+	}
+	for id := last + 1; id <= j.epochEndingAt(time.Duration(j.Epochs)*j.Epoch); id++ {
+		if len(j.bounds[id]) > 0 {
+			j.findOverlooked(newEpoch(j.History, j.window(id)), id)
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(byEpoch)) {
 		if id >= first && id <= last {

@@ -32,6 +32,8 @@ type Rates struct {
 	LeastAnsweredShare float64 `json:"least_answered_share"`
 	// Failures holds the runs that had a finding or a panic, or refused more ids than the file allows.
 	Failures []SeedFailure `json:"failures"`
+	// Overlooked holds the first of check.Report.Overlooked for each run that has any.
+	Overlooked []SeedFailure `json:"overlooked,omitempty"`
 }
 
 // SeedFailure is how the run of one seed failed first.
@@ -131,6 +133,9 @@ func (r *Rates) add(f scenario.File, run *Report) {
 	r.AgeP99Seconds += run.AgeP99Seconds
 	r.SentBytesPerSecondMean += run.SentBytesPerSecondMean
 	r.LeastAnsweredShare = min(r.LeastAnsweredShare, run.AnsweredShare)
+	if len(run.Overlooked) > 0 {
+		r.Overlooked = append(r.Overlooked, SeedFailure{run.Seed, check.KindOverlooked, run.Overlooked[0].String()})
+	}
 	if finding, found := run.Gravest(); found {
 		r.Failures = append(r.Failures, SeedFailure{run.Seed, finding.Kind, finding.String()})
 	} else if f.MaxRefused != nil && len(run.RefusedEpochs) > *f.MaxRefused {

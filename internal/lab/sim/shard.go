@@ -34,6 +34,7 @@ type shard struct {
 	refusals     map[refusal]int
 	births       []birth
 	holdings     []holding
+	sealings     []sealing
 	failure      error
 	// answering is the probe that the node being run is greeting or vouching for.
 	answering *heldProbe

@@ -1,10 +1,22 @@
 package sim
 
+import "time"
+
 // holding is one mixer's word on the processes whose records a result holds.
 type holding struct {
 	epoch     int64
 	side      string
 	processes []uint64
+	// covered is set if they are only those that its bound answers for.
+	covered bool
+}
+
+// sealing is a node's word that a result has a finite bound.
+type sealing struct {
+	epoch int64
+	side  string
+	node  int32
+	at    time.Duration
 }
 
 // birth ties a process's id to its node.
@@ -16,7 +28,17 @@ type birth struct {
 // Hold reports that the answers with an epoch's id and a side's hold the records of some processes, by their Boot.ID.
 // The slice must not be changed afterwards.
 func (h *Host) Hold(epoch int64, side string, processes []uint64) {
-	h.shard.holdings = append(h.shard.holdings, holding{epoch, side, processes})
+	h.shard.holdings = append(h.shard.holdings, holding{epoch, side, processes, false})
+}
+
+// Cover is Hold for the processes that the result's bound answers for.
+func (h *Host) Cover(epoch int64, side string, processes []uint64) {
+	h.shard.holdings = append(h.shard.holdings, holding{epoch, side, processes, true})
+}
+
+// Seal reports that the process has put a finite bound on a result.
+func (h *Host) Seal(epoch int64, side string) {
+	h.shard.sealings = append(h.shard.sealings, sealing{epoch, side, h.index, h.shard.now})
 }
 
 // noteHoldings passes on to the checker what the shards have gathered since they last stood still.
@@ -36,8 +58,15 @@ func (w *world) noteHoldings() {
 					nodes = append(nodes, int(node))
 				}
 			}
-			w.history.NoteHeld(held.epoch, held.side, nodes)
+			if held.covered {
+				w.history.NoteCovered(held.epoch, held.side, nodes)
+			} else {
+				w.history.NoteHeld(held.epoch, held.side, nodes)
+			}
 		}
-		s.holdings = nil
+		for _, sealed := range s.sealings {
+			w.history.NoteSealed(sealed.epoch, sealed.side, int(sealed.node), sealed.at)
+		}
+		s.holdings, s.sealings = nil, nil
 	}
 }

@@ -61,6 +61,8 @@ type Summary struct {
 	// AnsweredShare is taken over all pairs of a node and an epoch, in the thick of the faults too.
 	AnsweredShare float64                  `json:"answered_share"`
 	Failures      map[check.Kind]*Failures `json:"failures"`
+	// Overlooked holds the scenarios with a result, served or not, in which a router was neither counted nor doubted.
+	Overlooked Failures `json:"overlooked"`
 
 	eligible, answered int
 }
@@ -249,6 +251,9 @@ func (s *Summary) add(f scenario.File, result outcome) {
 		s.answered += epoch.Answered
 	}
 	s.AnsweredShare = float64(s.answered) / float64(max(s.eligible, 1))
+	if len(result.Overlooked) > 0 {
+		s.Overlooked.add(f, result.Overlooked[0].String())
+	}
 	if result.kind == "" {
 		return
 	}
@@ -256,9 +261,12 @@ func (s *Summary) add(f scenario.File, result outcome) {
 	if s.Failures[result.kind] == nil {
 		s.Failures[result.kind] = &Failures{}
 	}
-	group := s.Failures[result.kind]
+	s.Failures[result.kind].add(f, result.detail)
+}
+
+func (group *Failures) add(f scenario.File, detail string) {
 	group.Scenarios++
-	group.Examples = append(group.Examples, Failure{f.Seed, f.Nodes, len(f.Events), result.detail})
+	group.Examples = append(group.Examples, Failure{f.Seed, f.Nodes, len(f.Events), detail})
 	slices.SortFunc(group.Examples, func(a, b Failure) int {
 		return cmp.Or(cmp.Compare(a.Events, b.Events), cmp.Compare(a.Nodes, b.Nodes), cmp.Compare(a.Seed, b.Seed))
 	})

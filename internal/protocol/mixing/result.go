@@ -99,7 +99,9 @@ func (m *Mixer) onSeal(r *rollCall, from wire.Peer, swap *wire.Seal) {
 func (m *Mixer) finish(r *rollCall) {
 	m.become(r, sealed)
 	result := r.candidate.Result
-	result.Bound = r.Bound()
+	if result.Bound = r.Bound(); r.Finite() {
+		m.node.Bounded(m.epoch, result.Side)
+	}
 	if seal.GradeOf(result.Bound) >= seal.Core || r == m.roll {
 		m.Deliver(&result)
 	}

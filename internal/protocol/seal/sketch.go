@@ -148,6 +148,9 @@ func (s *Sketch) Bound() (bound [wire.Classes]uint8) {
 	return bound
 }
 
+// Finite reports whether no term was Boundless. Bound does not tell, since it has no room for over four tolerances.
+func (s *Sketch) Finite() bool { return s[0][0] != wire.Unbounded }
+
 // Exceeds reports whether the bound misses some figure's tolerance.
 func (s *Sketch) Exceeds() bool { return GradeOf(s.Bound()) < Everything }
 
