@@ -128,13 +128,19 @@ func (n *Node) canvass(why wire.Poll) {
 
 // leap changes to another time and tells the peers. The node cannot say where it was in that time's epochs, so it starts afresh.
 func (n *Node) leap(to meshtime.Rival) {
-	n.env.Clock.Leap(to)
+	e := &n.env
+	returns := to.Kept && n.newest(e.Now) != nil && !isMajority(n.memory)
+	e.Clock.Leap(to)
 	n.dispute.rounds, n.dispute.deserted = 0, false
 	n.steerClock()
 	n.presence.Drifted()
 	n.restart()
-	n.env.Next = n.env.Clock.Instant(n.overlay.slotEnd)
-	if n.presence.Count() > 0 || n.env.Now-n.env.Born >= n.env.Schedule.SlotLength() {
+	// A minority that was answering on a time of its own was cut off until it met this one. It is out of the epochs that had begun by then, and not in doubt.
+	if returns && e.Schedule.Ended(e.Clock.At(n.dispute.since)) == e.Schedule.Ended(e.Mesh()) {
+		n.presence.Woke()
+	}
+	e.Next = e.Clock.Instant(n.overlay.slotEnd)
+	if n.presence.Count() > 0 || e.Now-e.Born >= e.Schedule.SlotLength() {
 		n.canvass(wire.PollLeapt)
 	}
 }

@@ -32,10 +32,14 @@ type steering struct {
 func (n *Node) clockView() meshtime.View {
 	wall, ok := n.host.Wall()
 	live, links := n.sampler.Live(), n.presence.Count()
-	return meshtime.View{
+	v := meshtime.View{
 		Now: n.env.Now, Schedule: n.env.Schedule, Wall: meshtime.Time(wall.UnixNano()).Add(-n.env.Now), HasWall: ok,
 		Peers: min(n.size()-1, live), Routers: max(n.size(), live+1, links+1), Leaf: n.size() > 2 && live == 1 && links == 1,
 	}
+	if n.memory.Usual == 0 {
+		v.Whole = n.size() + int(n.memory.Joining)
+	}
+	return v
 }
 
 // setsTheTime reports whether a node that has had no vote yet has waited long enough for one. Peers behind NAT, which it cannot ask, need time to call.

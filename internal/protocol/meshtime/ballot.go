@@ -13,6 +13,8 @@ const (
 	Electorate = 32
 	// A backing that is passed on lasts for backingLife parts in lifeParts of an epoch. Each router takes one off, so an echo cannot keep it alive.
 	backingLife, lifeParts = 120, 240
+	// So many outvoted clocks that agree are believed again, since those that outvoted them may be gone for good.
+	appellants = 3
 )
 
 // View is what a node knows beside its peers' votes.
@@ -26,6 +28,8 @@ type View struct {
 	Peers, Routers int
 	// Leaf is set if the node reaches a larger side through a single peer.
 	Leaf bool
+	// Whole is the size of the mesh, if the node's side is all of it. Otherwise it is 0.
+	Whole int
 }
 
 // margin is how far clocks may differ and still agree.
@@ -83,11 +87,11 @@ func (c *Clock) count(lead time.Duration, v View) wire.Backing {
 	if lead == 0 {
 		b.Routers++
 	}
-	// Among few voters, clocks that were outvoted only bear out one that was not. Else routers that are cut off together would go back to each other's.
+	// One or two clocks that were outvoted only bear out one that was not. Else a pair that is cut off would go back to each other's.
 	credible := len(c.ballot) >= quorum
-	if c.ownWallVotes(len(c.ballot), v) && (time.Duration(v.Wall-c.offset)-lead).Abs() <= v.reach() {
+	if v.HasWall && (time.Duration(v.Wall-c.offset)-lead).Abs() <= v.reach() {
 		b.Clocks++
-		credible = true
+		credible = c.ownWallVotes(len(c.ballot), v)
 	}
 	for i := range c.ballot {
 		k := &c.ballot[i]
@@ -99,7 +103,7 @@ func (c *Clock) count(lead time.Duration, v View) wire.Backing {
 			credible = credible || !k.outvoted
 		}
 	}
-	if !credible {
+	if !credible && b.Clocks < appellants {
 		b.Clocks = 0
 	}
 	b.Routers = max(b.Routers, 1) // the node would be the first
@@ -183,7 +187,7 @@ func (c *Clock) unkeptWalls(v View) (leads []time.Duration) {
 
 // Leap moves the clock to a rival's time.
 func (c *Clock) Leap(r Rival) {
-	c.offset, c.behind, c.boundAt = c.offset.Add(r.Lead), 0, 0
+	c.offset, c.behind, c.boundAt, c.borneOut = c.offset.Add(r.Lead), 0, 0, false
 	for i := range c.ballot {
 		c.ballot[i].mesh -= r.Lead
 		c.ballot[i].wall -= r.Lead

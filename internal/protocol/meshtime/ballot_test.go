@@ -1,12 +1,10 @@
 package meshtime
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestWhichTimeTheVotesFavour(t *testing.T) {
@@ -82,11 +80,11 @@ func TestAClockThatWasJustSetIsNotOutvotedByOldVotes(t *testing.T) {
 	}
 }
 
-func TestOutvotedClocksOfPeersNeedAQuorumOrAnotherClock(t *testing.T) {
+func TestOutvotedClocksOfPeersNeedAThirdOrAnotherClock(t *testing.T) {
 	for _, c := range []struct {
 		outvoted, others int
 		leaps            bool
-	}{{1, 0, false}, {quorum - 1, 0, false}, {quorum, 0, true}, {3, 1, true}} {
+	}{{1, 0, false}, {2, 0, false}, {3, 0, true}, {quorum, 0, true}, {1, 1, true}, {3, 1, true}} {
 		var clock Clock
 		for peer := range c.outvoted + c.others {
 			s := sample(peer, right, right+hour)
@@ -100,15 +98,20 @@ func TestOutvotedClocksOfPeersNeedAQuorumOrAnotherClock(t *testing.T) {
 }
 
 func TestRightClocksPrevailOnceThoseThatOutvotedThemAreGone(t *testing.T) {
-	clock := Clock{Synced: true, offset: right - hour, outvoted: right}
-	for peer := range 2 {
-		s := sample(peer, right-hour, right)
-		s.Outvoted = true
-		clock.Add(s)
+	for _, c := range []struct {
+		left, whole int
+		leaps       bool
+	}{{3, 0, true}, {5, 0, true}, {2, 2, true}, {1, 1, true}, {2, 0, false}, {1, 0, false}, {2, 8, false}} {
+		clock := Clock{Synced: true, offset: right - hour, outvoted: right}
+		view := View{Schedule: minute, Wall: right, HasWall: true, Whole: c.whole}
+		for peer := range c.left - 1 {
+			s := sample(peer, right-hour, right)
+			s.Outvoted = true
+			clock.Add(s)
+		}
+		clock.Steer(view)
+		if _, found := clock.Rival(view); found != c.leaps {
+			t.Errorf("with %d right clocks left and a whole mesh of %d, a leap is due: %v", c.left, c.whole, found)
+		}
 	}
-	var failure error
-	if _, found := clock.Rival(View{Schedule: minute, Wall: right, HasWall: true}); !found {
-		failure = errors.New("three right clocks leave mesh time an hour slow")
-	}
-	testenv.KnownBug(t, 306, failure)
 }

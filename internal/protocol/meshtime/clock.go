@@ -36,6 +36,8 @@ type Clock struct {
 	behind time.Duration
 	// boundAt is when votes last bounded that, or 0.
 	boundAt time.Duration
+	// borneOut is set once two wall clocks have shown this time.
+	borneOut bool
 	// outvoted is the offset of the node's own wall clock when a quorum last found that wrong, or 0.
 	outvoted Time
 	// wall is that offset as last read, and steppedAt when it last changed, or 0.
@@ -154,6 +156,7 @@ func (c *Clock) Steer(v View) {
 		c.Slewing = c.offset != target
 	}
 	c.judgeWall(v)
+	c.borneOut = c.borneOut || c.Backing(v).Clocks >= 2
 	c.offset = max(c.offset, unset.Add(-v.Now))
 	if time.Duration(c.offset-was).Abs() > margin/4 {
 		c.boundAt = 0
@@ -223,6 +226,8 @@ func (c *Clock) judgeWall(v View) {
 		if c.outvoted = 0; c.WallDiffers(v) {
 			c.outvoted = v.Wall
 		}
+	} else if 0 < v.Whole && v.Whole < quorum {
+		c.outvoted = 0 // the quorum is gone for good
 	}
 }
 

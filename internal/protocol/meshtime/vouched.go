@@ -12,3 +12,6 @@ func (c *Clock) Vouched(v View) bool {
 	}
 	return 2*agreeing > len(c.samples)+1
 }
+
+// BorneOut reports whether two wall clocks have shown mesh time since it last leapt.
+func (c *Clock) BorneOut() bool { return c.borneOut }
