@@ -6,25 +6,23 @@ import (
 
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/protocol"
-	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 )
 
 // firstRecord is the stored record, or else the configured one, which it saves. After damage the record
 // stays missing: the configured one may be years old, and a missing value misleads nobody.
 func (d *Daemon) firstRecord(f folder, revisions []*mesh.Revision, hasContacts bool) (mesh.Record, error) {
-	d.ages.process = mesh.Process{Boot: bootID(), Began: sinceBoot(), Alone: true}
+	d.ages.Process = mesh.Process{Boot: bootID(), Began: sinceBoot(), Alone: true}
 	if f.recordFound != store.Absent || d.cfg.FirstRecord == "" {
-		d.ages.saved = f.record
-		return f.record.Resumed(d.ages.process), nil
+		d.ages.Saved = f.record
+		return f.record.Resumed(d.ages.Process), nil
 	}
 	first, err := d.parseFirstRecord(revisions, hasContacts)
 	if err != nil {
 		return first, fmt.Errorf("the first record: %w", err)
 	}
-	d.ages.saved = first.Stored(mesh.Moment{}, d.ages.process)
-	d.store.Keep(store.Record, d.ages.saved)
+	d.ages.Saved = first.Stored(mesh.Moment{}, d.ages.Process)
+	d.store.Keep(store.Record, d.ages.Saved)
 	return first, nil
 }
 
@@ -84,12 +82,12 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 		return mesh.Record{}, api.Invalid(err)
 	}
 	patched = patched.Written(now)
-	stored := patched.Stored(now, d.ages.process)
+	stored := patched.Stored(now, d.ages.Process)
 	// The disk comes first, so that no answer holds a record that a power cut could take back.
 	if err := d.store.Confirm(store.Record, stored); err != nil {
 		return mesh.Record{}, err
 	}
-	d.ages.saved, d.ages.writes = stored, 0
+	d.ages.Confirmed(stored)
 	d.useRecord(mesh.Record(stored))
 	return patched, nil
 }
@@ -105,33 +103,17 @@ func (d *Daemon) useRecord(r mesh.Record) {
 func (d *Daemon) recordMoment() mesh.Moment {
 	now := d.enter()
 	defer d.exit(now)
-	d.ages.process.Alone = !d.linked && saving.Isolated(d.node.Status(now))
-	return d.node.Moment(now)
+	return d.ages.Moment(d.node, now, d.linked)
 }
 
-// After promptAgeWrites since the record was set, a clock that keeps leaping costs the flash one write in slowAgeWrite.
-const promptAgeWrites, slowAgeWrite = 16, 12 * time.Hour
-
-// ages is what the disk knows of how old the record's values are.
-type ages struct {
-	process   mesh.Process
-	saved     mesh.StoredRecord
-	writes    int
-	writtenAt protocol.Instant
-}
-
-// saveAges writes the record again if the time has become known or has leapt, or a value has aged in a way that its date may not show.
+// saveAges writes the record again if the disk is to know more of its values' ages.
 func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	now, a := d.recordMoment(), &d.ages
-	stored := d.record.Stored(now, a.process)
-	due := stored.Redates(a.saved, d.cfg.Mesh.Epoch/30) || stored.AgedSince(a.saved, q, now, stopping)
-	if due && (stopping || a.writes < promptAgeWrites || now.Uptime-a.writtenAt >= slowAgeWrite) {
-		a.saved, a.writes, a.writtenAt = stored, a.writes+1, now.Uptime
-		d.store.Keep(store.Record, stored)
+	if d.ages.Renew(d.record, q, d.recordMoment(), d.cfg.Mesh.Epoch, stopping) {
+		d.store.Keep(store.Record, d.ages.Saved)
 		if !stopping {
-			d.useRecord(mesh.Record(stored))
+			d.useRecord(mesh.Record(d.ages.Saved))
 		}
 	}
 }

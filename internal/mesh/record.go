@@ -25,6 +25,8 @@ type entry struct {
 	since time.Duration
 	// saved is what the disk holds beside the date.
 	saved *savedAge
+	// doubt is how much earlier than setAt it may have been set. Dated gives it.
+	doubt time.Duration
 }
 
 // NewRecord returns a record of the given values, with no times. It checks nothing.
@@ -116,13 +118,37 @@ func unixMilli(t time.Time) int64 {
 	return t.UnixMilli()
 }
 
-// Current returns the value that counts for the field at the given time: one that it allows and that is not too old.
-func (f *Field) Current(r Record, at time.Time) (Value, bool) {
-	v, ok := r.Get(f.Name)
-	if !ok || !f.Allows(v) || f.MaxAge != 0 && f.expired(r.SetAt(f.Name), at) {
-		return Value{}, false
+// Standing says whether a value counts.
+type Standing uint8
+
+// The standings.
+const (
+	Missing Standing = iota // absent, not allowed or too old
+	Unsure                  // perhaps too old
+	Counts
+)
+
+// Standing returns the field's value and whether it counts at the given time. At the zero time none is too old.
+func (f *Field) Standing(r Record, at time.Time) (Value, Standing) {
+	switch v, ok := r.Get(f.Name); {
+	case !ok || !f.Allows(v) || f.MaxAge != 0 && f.expired(r.SetAt(f.Name), at):
+		return Value{}, Missing
+	case f.mayHaveExpired(r, at):
+		return v, Unsure
+	default:
+		return v, Counts
 	}
-	return v, true
+}
+
+// Current returns the field's value, and whether it surely counts at the given time.
+func (f *Field) Current(r Record, at time.Time) (Value, bool) {
+	v, standing := f.Standing(r, at)
+	return v, standing == Counts
+}
+
+func (f *Field) mayHaveExpired(r Record, at time.Time) bool {
+	i, ok := r.find(f.Name)
+	return ok && f.MaxAge != 0 && !at.IsZero() && r.entries[i].doubt > max(f.MaxAge-at.Sub(r.SetAt(f.Name)), 0)
 }
 
 // expired also holds for a time far in the future, which a wrong clock would otherwise keep fresh for years.
@@ -151,6 +177,9 @@ func (q *Questions) Lapses(r Record, at time.Time) []tidepool.Lapse {
 		case f.MaxAge != 0 && f.expired(r.SetAt(name), at):
 			why = fmt.Sprintf("set at %s, which is more than its max_age of %s from now",
 				r.SetAt(name).Format(time.RFC3339), formatDuration(f.MaxAge))
+		case f.mayHaveExpired(r, at):
+			why = fmt.Sprintf("no clock shows how long the router was off, so it may be past its max_age of %s; "+
+				"until the mesh has the time or the value is set again, it widens the field's figures and may get them refused", formatDuration(f.MaxAge))
 		default:
 			continue
 		}

@@ -1,15 +1,15 @@
 package mesh
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 )
 
-// A value counts until evidence shows it too old. The uptime is proof: of the whole age within the boot
-// of the write, and of a least age after it. Time without power shows only between two readings of mesh time,
-// both dates or both not, and those never make a value younger than is proved. See journal/ages-of-values.md.
+// A value's age lies between two bounds. The uptime gives both within the boot of the write, and the lower after it.
+// Time without power shows only between two dates. A value whose max_age lies between the bounds is Unsure. See journal/ages-of-values.md.
 
 const (
 	// A value's age is saved ageSteps times in its max_age. At a stop, and after a start, one part in fineSteps is worth a write.
@@ -18,15 +18,23 @@ const (
 	shortestDatedStep = 6 * time.Hour
 	// The uptime and mesh time drift apart by less than one part in driftShare.
 	driftShare = 100
-	// A value keeps so many former dates, and as many former marks: the first and the latest.
+	// A value keeps so many former dates: the first and the latest.
 	maxFormer = 4
+	// Two dates that differ by less than jitter are one.
+	jitter = time.Second
+	// unmeasured is the doubt about an age that has no upper bound.
+	unmeasured = time.Duration(math.MaxInt64)
 )
 
 // Moment is one instant by mesh time and by the process's uptime.
 type Moment struct {
 	Time   time.Time
 	Uptime time.Duration
+	// Hearsay is set if Time rests on a single clock, which none of the router's peers bears out.
+	Hearsay bool
 }
+
+func (m Moment) isDate() bool { return meshtime.Known(m.Time) && !m.Hearsay }
 
 // Process is what lets the next one carry on an age.
 type Process struct {
@@ -39,28 +47,26 @@ type Process struct {
 
 // savedAge is what was known of a value's age, SinceBoot into the system's run Boot.
 type savedAge struct {
-	// Age is the best estimate, and Proved the part of it that the uptime has measured.
+	// Age is the least that it can be, and Proved the part of it that the uptime has measured.
 	Age       time.Duration `json:"age"`
 	Proved    time.Duration `json:"proved"`
 	Boot      string        `json:"boot,omitempty"`
 	SinceBoot time.Duration `json:"since_boot,omitzero"`
-	// Mark stands in for the date on a mesh time that no clock has set. It is in milliseconds; 0 if unknown.
-	Mark int64 `json:"mark,omitzero"`
-	// The date and the mark are open during the boot that gave them: they follow from the age, and move when mesh time leaps.
-	// After that they are evidence, and never change.
+	// Slept is set if the router was off before the value had a date, so that nothing bounds its age.
+	Slept bool `json:"slept,omitempty"`
+	// The date is open during the boot that gave it: it follows from the age, and moves when mesh time leaps.
+	// After that it is evidence, and never changes.
 	DateOpen bool `json:"date_open,omitempty"`
-	MarkOpen bool `json:"mark_open,omitempty"`
 	// A leap may as well be to a wrong time as from one, so what it replaces remains evidence.
 	FormerDates former `json:"former_dates,omitempty"`
-	FormerMarks former `json:"former_marks,omitempty"`
 }
 
 // former holds the instant of a write, in milliseconds, on each time that the mesh has leapt from, in that order.
 type former []int64
 
-// moved is f after the date or mark of a value of some age has moved. A return to a former time disproves those since.
+// moved is f after the date of a value of some age has moved. A return to a former time disproves those since.
 func (f former) moved(from, to int64, age time.Duration) former {
-	agrees := func(at int64) bool { return !leapt(at, to, age, time.Second) }
+	agrees := func(at int64) bool { return !leapt(at, to, age, jitter) }
 	if i := slices.IndexFunc(f, agrees); i >= 0 {
 		return f[:i]
 	}
@@ -70,14 +76,14 @@ func (f former) moved(from, to int64, age time.Duration) former {
 	return append(slices.Clone(f[:min(len(f), maxFormer-1)]), from)
 }
 
-// leastAge is the least age by f and the last reading that is not below what is proved. ok is false if there is none.
-func (f former) leastAge(last int64, now time.Time, proved time.Duration) (least time.Duration, ok bool) {
+// ages lists those by f and by the last date that are not below what is proved.
+func (f former) ages(last int64, now time.Time, proved time.Duration) (ages []time.Duration) {
 	for _, at := range append(former{last}, f...) {
-		if age := now.Sub(time.UnixMilli(at)); age >= proved-proved/driftShare && (!ok || age < least) {
-			least, ok = max(age, proved), true
+		if age := now.Sub(time.UnixMilli(at)); age >= proved-proved/driftShare-jitter {
+			ages = append(ages, max(age, proved))
 		}
 	}
-	return least, ok
+	return ages
 }
 
 // leapt reports whether two readings for one write differ by more than slack and the drift over its age.
@@ -104,17 +110,20 @@ func (r Record) Written(now Moment) Record {
 
 // Dated returns r with every value dated on mesh time as it runs now, to judge its age by.
 func (r Record) Dated(now Moment) Record {
-	return r.edited(func(e *entry) { e.setAt = e.dated(now) })
+	return r.edited(func(e *entry) {
+		if !e.standsAsDated(now) {
+			age, doubt := e.age(now)
+			e.setAt, e.doubt = now.Time.Add(-age).UnixMilli(), doubt
+		}
+	})
 }
 
-func (e *entry) dated(now Moment) int64 {
-	if e.onlyDated() {
-		return e.setAt
-	}
-	return now.Time.Add(-e.age(now)).UnixMilli()
+// standsAsDated reports whether an earlier program's date is taken as it is, since no better time to read it by can come.
+func (e *entry) standsAsDated(now Moment) bool {
+	return e.onlyDated() && (now.isDate() || !meshtime.Known(time.UnixMilli(e.setAt)))
 }
 
-// onlyDated reports whether a date is all that is known, as from an earlier program. It is then taken as it stands.
+// onlyDated reports whether a date is all that is known, as from an earlier program.
 func (e *entry) onlyDated() bool { return e.saved == nil && e.setAt != 0 }
 
 // carried is what is known of the age at a given uptime, without a look at any clock.
@@ -127,37 +136,35 @@ func (e *entry) carried(uptime time.Duration) (s savedAge) {
 	return s
 }
 
-func (e *entry) age(now Moment) time.Duration {
-	s, known := e.carried(now.Uptime), meshtime.Known(now.Time)
-	switch {
-	case e.onlyDated():
-		return now.Time.Sub(time.UnixMilli(e.setAt))
-	case known && e.setAt != 0 && !s.DateOpen:
-		if byDate, ok := s.FormerDates.leastAge(e.setAt, now.Time, s.Proved); ok {
-			return byDate
+// age is the least that the value's can be, and doubt how much more.
+func (e *entry) age(now Moment) (least, doubt time.Duration) {
+	s := e.carried(now.Uptime)
+	least = s.Age
+	if e.setAt != 0 && !s.DateOpen {
+		doubt = unmeasured
+		if ages := s.FormerDates.ages(e.setAt, now.Time, s.Proved); now.isDate() && len(ages) > 0 {
+			least, doubt = slices.Min(ages), slices.Max(ages)-slices.Min(ages)
 		}
-	case !known && s.Mark != 0 && !s.MarkOpen: // such a time may have begun again, so it can only add
-		byMark, _ := s.FormerMarks.leastAge(s.Mark, now.Time, s.Proved)
-		return max(byMark, s.Age)
 	}
-	return s.Age
+	if s.Slept {
+		doubt = unmeasured
+	}
+	return least, doubt
 }
 
 // Stored is what the next process needs of r. As a Record, it lets this process go on from the same knowledge.
 func (r Record) Stored(now Moment, p Process) StoredRecord {
-	known := meshtime.Known(now.Time)
+	dates := now.isDate() && !p.Alone
 	return StoredRecord(r.edited(func(e *entry) {
-		if e.onlyDated() && (p.Alone || !known || e.age(now) < 0) {
+		if e.onlyDated() && (!dates || now.Time.UnixMilli() < e.setAt) {
 			return
 		}
 		s := e.carried(now.Uptime)
 		s.Boot, s.SinceBoot = p.Boot, p.Began+now.Uptime
-		if !p.Alone {
-			s.Age = e.age(now)
-			if at := e.dated(now); known && (e.setAt == 0 || s.DateOpen) {
+		if dates {
+			s.Age, _ = e.age(now)
+			if at := now.Time.Add(-s.Age).UnixMilli(); e.setAt == 0 || s.DateOpen {
 				e.setAt, s.DateOpen, s.FormerDates = at, true, s.FormerDates.moved(e.setAt, at, s.Age)
-			} else if !known && (s.Mark == 0 || s.MarkOpen) {
-				s.Mark, s.MarkOpen, s.FormerMarks = at, true, s.FormerMarks.moved(s.Mark, at, s.Age)
 			}
 		}
 		e.saved, e.since = &s, now.Uptime
@@ -173,20 +180,17 @@ func (s StoredRecord) Resumed(p Process) Record {
 			e.since = min(e.saved.SinceBoot-p.Began, 0)
 		default:
 			closed := *e.saved
-			closed.Boot, closed.SinceBoot, closed.DateOpen, closed.MarkOpen = "", 0, false, false
+			closed.Boot, closed.SinceBoot, closed.DateOpen, closed.Slept = "", 0, false, closed.Slept || e.setAt == 0
 			e.saved, e.since = &closed, 0
 		}
 	})
 }
 
-// Redates reports whether s has better dates or marks than saved, which holds the same values. Those within slack agree.
+// Redates reports whether s has better dates than saved, which holds the same values. Those within slack agree.
 func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 	for i, is := range s.entries {
 		was := saved.entries[i]
-		moved := func(from, to int64) bool {
-			return (from == 0) != (to == 0) || leapt(from, to, is.saved.Age, slack)
-		}
-		if is.saved != nil && (was.saved == nil || moved(was.setAt, is.setAt) || moved(was.saved.Mark, is.saved.Mark)) {
+		if is.saved != nil && (was.saved == nil || leapt(was.setAt, is.setAt, is.saved.Age, slack)) {
 			return true
 		}
 	}
@@ -201,7 +205,7 @@ func (s StoredRecord) AgedSince(saved StoredRecord, q *Questions, now Moment, st
 			continue
 		}
 		step := f.MaxAge / ageSteps
-		if meshtime.Known(now.Time) {
+		if now.isDate() {
 			step = max(step, shortestDatedStep)
 		}
 		if stopping {

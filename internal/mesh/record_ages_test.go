@@ -2,11 +2,8 @@ package mesh
 
 import (
 	"encoding/json"
-	"errors"
 	"testing"
 	"time"
-
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 var in1970 = time.Unix(86400, 0)
@@ -23,7 +20,7 @@ type aged struct {
 }
 
 func setAt(t *testing.T, at time.Time) *aged {
-	a := &aged{t: t, q: mustQuestions(t, `fields.x = {type = "number", max_age = "1h"}`), now: Moment{at, 5 * time.Hour}}
+	a := &aged{t: t, q: mustQuestions(t, `fields.x = {type = "number", max_age = "1h"}`), now: Moment{Time: at, Uptime: 5 * time.Hour}}
 	a.record = Record{}.With("x", Number(1), at).Written(a.now)
 	a.disk = a.record.Stored(a.now, a.process)
 	return a
@@ -38,7 +35,7 @@ func confirmedAt(t *testing.T, at time.Time) *aged {
 
 func (a *aged) run(minutes int) *aged {
 	for range minutes {
-		a.now = Moment{a.now.Time.Add(time.Minute), a.now.Uptime + time.Minute}
+		a.now.Time, a.now.Uptime = a.now.Time.Add(time.Minute), a.now.Uptime+time.Minute
 		if stored := a.record.Stored(a.now, a.process); stored.Redates(a.disk, time.Second) || stored.AgedSince(a.disk, a.q, a.now, false) {
 			a.disk, a.record, a.writes = stored, Record(stored), a.writes+1
 		}
@@ -79,6 +76,16 @@ func (a *aged) restart(minutes int, at time.Time) *aged {
 	return a.reboot(at)
 }
 
+func (a *aged) joined() *aged {
+	a.process.Alone = false
+	return a
+}
+
+func (a *aged) standing() Standing {
+	_, standing := a.q.Field("x").Standing(a.record.Dated(a.now), a.now.Time)
+	return standing
+}
+
 func (a *aged) counts() bool { return a.q.Current(a.record.Dated(a.now), a.now.Time).Has("x") }
 
 func TestAValueAgesFromItsWriteWhateverTheClockDoes(t *testing.T) {
@@ -88,21 +95,31 @@ func TestAValueAgesFromItsWriteWhateverTheClockDoes(t *testing.T) {
 		"set before the time is known":       setAt(t, in1970).run(30).leap(noon).run(25),
 		"and restarted afterwards":           setAt(t, in1970).run(30).leap(noon).run(1).reboot(noon.Add(25 * time.Minute)),
 		"set by a clock a year ahead":        setAt(t, noon.AddDate(1, 0, 0)).run(30).leap(noon).run(1).reboot(noon.Add(25 * time.Minute)),
-		"a reboot while the time is behind":  confirmedAt(t, noon).run(30).leap(noon.AddDate(0, -1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
 		"a reboot while the time is ahead":   confirmedAt(t, noon).run(30).leap(noon.AddDate(0, 1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
-		"right between two wrong times":      confirmedAt(t, noon.AddDate(-1, 0, 0)).leap(noon).run(30).leap(noon.AddDate(0, -1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
-		"dated, then an unset boot":          setAt(t, noon).reboot(in1970).run(55),
 		"and the time comes back":            setAt(t, noon).reboot(in1970).run(20).leap(noon.Add(55 * time.Minute)),
-		"restarts that never get the time":   setAt(t, in1970).run(32).reboot(in1970).run(16).reboot(in1970).run(7),
-		"a polite stop, then an unset boot":  setAt(t, noon).run(50).stop().reboot(in1970).run(5),
 		"a crash without a reboot or a date": setAt(t, in1970).savedBy(Process{Boot: "a"}).run(10).restart(45, noon),
-		"alone with a stale clock, twice":    setAt(t, noon).savedBy(Process{Alone: true}).run(30).stop().reboot(noon.Add(30 * time.Minute)).leap(noon.AddDate(0, 1, 0)).run(25),
 	} {
-		if fresh, stale := a.counts(), a.run(10).counts(); !fresh || stale {
+		if fresh, stale := a.counts(), a.run(10).standing() != Missing; !fresh || stale {
 			t.Errorf("%s: it counts at 55 minutes: %v, and at 65: %v", name, fresh, stale)
 		}
-		if a.reboot(in1970).counts() {
+		if a.reboot(in1970).standing() != Missing {
 			t.Errorf("%s: an unset boot brought it back", name)
+		}
+	}
+}
+
+func TestAnUnsureValueStillExpiresOnTime(t *testing.T) {
+	// Each is at least 55 minutes old.
+	for name, a := range map[string]*aged{
+		"a reboot while the time is behind": confirmedAt(t, noon).run(30).leap(noon.AddDate(0, -1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
+		"right between two wrong times":     confirmedAt(t, noon.AddDate(-1, 0, 0)).leap(noon).run(30).leap(noon.AddDate(0, -1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
+		"dated, then an unset boot":         setAt(t, noon).reboot(in1970).run(55),
+		"restarts that never get the time":  setAt(t, in1970).run(32).reboot(in1970).run(16).reboot(in1970).run(7),
+		"a polite stop, then an unset boot": setAt(t, noon).run(50).stop().reboot(in1970).run(5),
+		"alone with a stale clock, twice":   setAt(t, noon).savedBy(Process{Alone: true}).run(30).stop().reboot(noon.Add(30 * time.Minute)).leap(noon.AddDate(0, 1, 0)).run(25),
+	} {
+		if before, after := a.standing(), a.run(10).standing(); before != Unsure || after != Missing || a.reboot(in1970).standing() != Missing {
+			t.Errorf("%s: its standing is %d at 55 minutes, %d at 65, and %d after an unset boot", name, before, after, a.standing())
 		}
 	}
 }
@@ -115,49 +132,38 @@ func TestADatedValueCostsOneWriteWhenItExpires(t *testing.T) {
 	}
 }
 
-func TestAValueExpiresOnTimeAfterABootWithoutTheDate(t *testing.T) {
-	var failure error
-	if setAt(t, noon).run(50).reboot(in1970).run(20).counts() {
-		failure = errors.New("a value with a max_age of an hour counts after 70 minutes")
+// Each history reads on every clock like one with a quick reboot, and like one with a month without power.
+func TestAValueIsUnsureIfNothingHasMeasuredItsTimeOff(t *testing.T) {
+	later, earlier := noon.AddDate(0, 1, 0), noon.AddDate(0, -1, 0)
+	for name, a := range map[string]*aged{
+		"a boot without the date":           setAt(t, noon).run(5).reboot(in1970),
+		"a boot with a date that is behind": setAt(t, noon).run(5).reboot(earlier),
+		"set without the date":              setAt(t, in1970).stop().reboot(noon),
+		"set off the mesh":                  setAt(t, noon).savedBy(Process{Alone: true}).reboot(later).joined(),
+		"the time leapt ahead":              confirmedAt(t, noon).leap(later).run(1).reboot(later.Add(5 * time.Minute)),
+		"the time leapt back":               confirmedAt(t, noon).leap(earlier).run(1).reboot(noon.Add(5 * time.Minute)),
+		"right between two wrong times":     confirmedAt(t, noon.AddDate(-1, 0, 0)).leap(noon).run(1).leap(earlier).run(1).reboot(noon.Add(5 * time.Minute)),
+		"an unset time that began again":    setAt(t, in1970).reboot(in1970.Add(time.Minute)),
+	} {
+		if a.run(20).stop().reboot(a.now.Time).standing() != Unsure {
+			t.Errorf("%s: its standing is %d", name, a.standing())
+		}
+		if a.run(45).standing() != Missing || a.reboot(in1970).standing() != Missing {
+			t.Errorf("%s: the doubt outlasts a max_age of running", name)
+		}
 	}
-	testenv.KnownBug(t, 210, failure)
 }
 
-func TestAValueWithoutADateAgesWhileItsRouterIsOff(t *testing.T) {
-	var failure error
-	if setAt(t, in1970).stop().reboot(noon).counts() {
-		failure = errors.New("it counts, however long the router was off")
+func TestOneClockNeitherExpiresAValueNorVouchesForIt(t *testing.T) {
+	for _, shown := range []time.Time{noon.AddDate(1, 0, 0), noon.Add(time.Minute)} {
+		a := setAt(t, noon).reboot(shown)
+		if a.now.Hearsay = true; a.run(5).standing() != Unsure {
+			t.Errorf("at %v its standing is %d", shown, a.standing())
+		}
+		if a.now.Hearsay = false; !a.leap(noon.Add(10 * time.Minute)).counts() {
+			t.Errorf("after %v it does not count on the right time", shown)
+		}
 	}
-	testenv.KnownBug(t, 188, failure)
-}
-
-// The two routers read the same on every clock, so no rule is right for both.
-func TestAValueSetOffTheMeshAgesWhileItsRouterIsOff(t *testing.T) {
-	readings := func() *aged { return setAt(t, noon).savedBy(Process{Alone: true}).reboot(noon.AddDate(0, 1, 0)) }
-	staleClock, offForAMonth := readings(), readings()
-	if !staleClock.counts() {
-		t.Error("the setting of a stale clock was taken for age")
-	}
-	var failure error
-	if offForAMonth.counts() {
-		failure = errors.New("it counts, however long the router was off")
-	}
-	testenv.KnownBug(t, 263, failure)
-}
-
-// These two read the same as well.
-func TestAValueAgesWhileItsRouterIsOffForAsLongAsTheTimeWasAhead(t *testing.T) {
-	later := noon.AddDate(0, 1, 0)
-	readings := func() *aged { return confirmedAt(t, noon).leap(later).run(1).reboot(later.Add(5 * time.Minute)) }
-	staleTimeSet, offForAMonth := readings(), readings()
-	if !staleTimeSet.counts() {
-		t.Error("the setting of a stale mesh time was taken for age")
-	}
-	var failure error
-	if offForAMonth.counts() {
-		failure = errors.New("it counts after a month without power")
-	}
-	testenv.KnownBug(t, 300, failure)
 }
 
 func TestAnUpgradeRevivesNoValue(t *testing.T) {

@@ -37,16 +37,11 @@ type life struct {
 type valueTruth struct {
 	written time.Duration
 	// ran is the running time that no crash can have taken away, and unsaved what the next one may take.
-	ran, unsaved     time.Duration
-	rebooted, misled bool
-	// Release 3d43e06 dated the value once, at its first link: at stamped, by stampedOn.
-	stamped   time.Duration
-	stampedOn timeline
-	// lastOn is the last time of the same kind that the mesh had in that boot, which has ended if settled is set.
-	lastOn  timeline
+	ran, unsaved                   time.Duration
+	rebooted, misled, sleptUndated bool
+	// datedOn are the dates of the first boot that had any, but for those that the mesh has come back from. settled is set once it has ended.
+	datedOn []timeline
 	settled bool
-	// leads are how far the times of that boot were ahead of stampedOn.
-	leads []time.Duration
 }
 
 func (l *life) note(what string, args ...any) {
@@ -67,9 +62,9 @@ func (l *life) clock() timeline {
 
 func (l *life) moment() Moment {
 	if l.process.Alone {
-		return Moment{l.own.origin.Add(l.now), l.now - l.started}
+		return Moment{Time: l.own.origin.Add(l.now), Uptime: l.now - l.started}
 	}
-	return Moment{l.mesh.origin.Add(l.now), l.now - l.started}
+	return Moment{Time: l.mesh.origin.Add(l.now), Uptime: l.now - l.started}
 }
 
 func (l *life) write() {
@@ -88,11 +83,10 @@ func (l *life) keep(stopping bool) {
 	if l.process.Alone {
 		return
 	}
-	if v.misled = v.misled || l.mesh.wrong(); v.stampedOn == (timeline{}) {
-		v.stamped, v.stampedOn = l.now, l.mesh
-	}
-	if !v.settled && l.mesh.dated() == v.stampedOn.dated() && l.mesh != v.lastOn {
-		v.lastOn, v.leads = l.mesh, append(v.leads, l.mesh.origin.Sub(v.stampedOn.origin))
+	if v.misled = v.misled || l.mesh.wrong(); !v.settled && l.mesh.dated() {
+		v.datedOn = append(v.datedOn, l.mesh)
+		same := func(c timeline) bool { return c.origin.Sub(l.mesh.origin).Abs() <= (l.now-v.written)/driftShare }
+		v.datedOn = v.datedOn[:slices.IndexFunc(v.datedOn, same)+1]
 	}
 }
 
@@ -108,7 +102,7 @@ func (l *life) restart(polite, reboot bool) {
 	l.note("down: polite %v, reboot %v", polite, reboot)
 	if l.now += l.span(); reboot {
 		l.booted, l.own, l.process.Boot = l.now, l.clock(), fmt.Sprint(l.Uint64())
-		v.rebooted, v.settled = true, v.stampedOn != timeline{}
+		v.rebooted, v.settled, v.sleptUndated = true, v.datedOn != nil, v.sleptUndated || v.datedOn == nil
 	}
 	l.started, l.process.Began, l.process.Alone = l.now, l.now-l.booted, true
 	text, err := json.Marshal(l.disk)
@@ -131,8 +125,6 @@ func (l *life) spell() (leapt bool) {
 		l.mesh = l.clock()
 	} else {
 		l.mesh = l.usual
-		// To a mark on a later unset time, this one is ahead.
-		l.value.misled = l.value.misled || !l.usual.dated()
 	}
 	l.note("mesh time from %v", l.mesh.origin)
 	l.keep(false)
@@ -169,25 +161,25 @@ func (l *life) step() {
 // fault says which rule the value's age breaks, if any.
 func (l *life) fault() string {
 	now, v := l.moment(), l.value
-	age, truth := now.Time.Sub(l.record.Dated(now).SetAt("x")), l.now-v.written
+	dated := l.record.Dated(now)
+	age, doubt, truth := now.Time.Sub(dated.SetAt("x")), dated.entries[0].doubt, l.now-v.written
 	drift := truth/driftShare + time.Second // a leap this small is not saved
 	running := min(v.ran+v.unsaved, lifeMaxAge+lifeTick)
-	// On any other time, the release's date is right only by chance.
-	sameTime := !l.process.Alone && l.mesh == v.stampedOn
-	// A leap ahead that lasted until the reboot reads like the setting of a stale time, if the router may have been off for as long.
-	mayBeSet := v.lastOn != v.stampedOn && slices.ContainsFunc(v.leads, func(lead time.Duration) bool {
-		return lead > 0 && lead <= truth-running+drift && age >= l.now-v.stamped-lead-drift
-	})
-	l.note("is %v old, and taken for %v", truth, age)
+	clock := timeline{now.Time.Add(-l.now)}
+	// Only a wrong date can put the truth outside the bounds: the present one, or those that the value has, if it has no other.
+	sound := !clock.wrong() && (!v.misled || slices.Contains(v.datedOn, timeline{noon}) && clock.dated())
+	l.note("is %v old, and taken for %v, or up to %v more", truth, age, doubt)
 	switch {
-	case !v.rebooted && age != truth:
+	case !v.rebooted && (age != truth || doubt != 0):
 		return "not exact within the boot of the write"
 	case age < running:
 		return "younger than its running time"
-	case age > truth+drift && (sameTime || !v.misled && (!l.process.Alone || !l.own.wrong())):
+	case sound && age > truth+drift:
 		return "too old, though no wrong time is to blame"
-	case sameTime && !mayBeSet && age < l.now-v.stamped-drift:
-		return "further from the truth than in 3d43e06"
+	case sound && truth-age-drift > doubt:
+		return "too young, though no wrong time is to blame"
+	case sound && clock.dated() && !v.misled && !v.sleptUndated && doubt != 0:
+		return "in doubt between two right dates"
 	}
 	return ""
 }

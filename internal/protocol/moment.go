@@ -2,7 +2,12 @@ package protocol
 
 import "tidepool.example/tidepool/internal/mesh"
 
-// Moment is the present as a record's ages are measured by it.
+// Moment is the present as a record's ages are measured by it. One clock is enough for a date only if it is that of a router on its own.
 func (n *Node) Moment(now Instant) mesh.Moment {
-	return mesh.Moment{Time: n.MeshTime(now), Uptime: now - n.env.Born}
+	m := mesh.Moment{Time: n.MeshTime(now), Uptime: now - n.env.Born}
+	if clock := &n.env.Clock; !clock.BorneOut() {
+		wall, set := n.host.Wall()
+		m.Hearsay = n.presence.Count() > 0 || !set || wall.Sub(m.Time).Abs() > n.env.Schedule.Part(1)
+	}
+	return m
 }

@@ -82,19 +82,24 @@ func (c claim) correlations(f *mesh.Field) (numbers map[string]Number) {
 	for _, name := range f.Correlate {
 		t := c.layout.table(mesh.PairSum(f, c.layout.questions.Field(name)))
 		p := c.pair(t)
-		if !p.varies() && !math.IsInf(c.bound[t.grade.spread], 1) {
+		unsureX, unsureY := c.unsurePairs(t.Sum)
+		if !p.varies() && unsureX.count.most() == 0 && !math.IsInf(c.bound[t.grade.spread], 1) {
 			continue
 		}
 		if numbers == nil {
 			numbers = make(map[string]Number, len(f.Correlate))
 		}
-		numbers[name] = p.correlation(c.bound, t)
+		numbers[name] = p.correlation(c.bound, t, unsureX, unsureY)
 	}
 	return numbers
 }
 
-func (p claimedPair) correlation(bound Gap, t *table) Number {
-	x, y := p.x.prove(bound, t.grade, t.Field.Range), p.y.prove(bound, t.grade, t.With.Range)
+func (p claimedPair) prove(bound Gap, t *table) (x, y proven) {
+	return p.x.prove(bound, t.grade, t.Field.Range), p.y.prove(bound, t.grade, t.With.Range)
+}
+
+func (p claimedPair) correlation(bound Gap, t *table, unsureX, unsureY proven) Number {
+	x, y := p.prove(bound, t)
 	if !(x.variance.low > 0 && y.variance.low > 0) {
 		return Number{}
 	}
@@ -105,5 +110,6 @@ func (p claimedPair) correlation(bound Gap, t *table) Number {
 		shrink(perDeviations(x.variance.high, y.variance.high)),
 		grow(perDeviations(x.variance.low, y.variance.low)),
 	})
-	return correlationTolerance.serve(interval{max(r.low, -1), min(r.high, 1)}, p.y.covariance*perDeviations(p.x.variance, p.y.variance))
+	moved := sway(x, y, unsureX, unsureY)
+	return correlationTolerance.serve(interval{max(r.low-moved, -1), min(r.high+moved, 1)}, p.y.covariance*perDeviations(p.x.variance, p.y.variance))
 }

@@ -125,7 +125,7 @@ type Estimate struct {
 func (v *Vector) Estimates() []Estimate {
 	var estimates []Estimate
 	for _, t := range v.layout.tables {
-		if t.Kind == mesh.SumMoments && t.By == nil {
+		if t.Kind == mesh.SumMoments && t.By == nil && !t.unsure {
 			estimates = append(estimates, Estimate{t.Field.Name, v.moments[t.start].sum, v.moments[t.start].n})
 		}
 	}

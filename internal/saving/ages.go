@@ -1,0 +1,38 @@
+package saving
+
+import (
+	"time"
+
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
+)
+
+// After promptAgeWrites since the record was set, a clock that keeps leaping costs the flash one write in slowAgeWrite.
+const promptAgeWrites, slowAgeWrite = 16, 12 * time.Hour
+
+// Ages is what the disk knows of how old the record's values are.
+type Ages struct {
+	Process   mesh.Process
+	Saved     mesh.StoredRecord
+	writes    int
+	writtenAt protocol.Instant
+}
+
+// Moment is the present, for a write of the record by a process that has or has not had a link yet.
+func (a *Ages) Moment(node *protocol.Node, now protocol.Instant, linked bool) mesh.Moment {
+	a.Process.Alone = !linked && Isolated(node.Status(now))
+	return node.Moment(now)
+}
+
+// Confirmed notes that a changed record is on disk.
+func (a *Ages) Confirmed(stored mesh.StoredRecord) { a.Saved, a.writes = stored, 0 }
+
+// Renew replaces Saved, and reports that it is to be written, if the time has become known or has leapt, or a value has aged in a way that its date may not show.
+func (a *Ages) Renew(r mesh.Record, q *mesh.Questions, now mesh.Moment, epoch time.Duration, stopping bool) bool {
+	stored := r.Stored(now, a.Process)
+	due := stored.Redates(a.Saved, epoch/30) || stored.AgedSince(a.Saved, q, now, stopping)
+	if due = due && (stopping || a.writes < promptAgeWrites || now.Uptime-a.writtenAt >= slowAgeWrite); due {
+		a.Saved, a.writes, a.writtenAt = stored, a.writes+1, now.Uptime
+	}
+	return due
+}
