@@ -40,6 +40,7 @@ type History struct {
 	outages []scenario.Cut
 	plan    *scenario.Plan
 	nodes   []life
+	maxAge  time.Duration
 	// unwatched holds, by node, since when.
 	unwatched map[int]time.Duration
 	// badClocks has the spells in which each router's clock was wrong.
@@ -57,7 +58,7 @@ func NewHistory(plan *scenario.Plan, origin time.Time) *History {
 	h := &History{
 		Origin: origin, Epoch: plan.Epoch, Epochs: plan.File.Epochs,
 		Cuts: plan.Separations(), Calm: plan.Time(plan.File.CalmAfter),
-		plan: plan, nodes: make([]life, len(plan.Records)),
+		plan: plan, nodes: make([]life, len(plan.Records)), maxAge: plan.Time(plan.File.MaxAge),
 	}
 	for region := range plan.Regions() {
 		h.Regions = append(h.Regions, scenario.RegionName(region))
@@ -73,6 +74,8 @@ type life struct {
 	runs    []run
 	records []heldRecord
 	mishaps *mishaps // nil for most nodes
+	// writtenAt is when its record was last set.
+	writtenAt time.Duration
 }
 
 // run is one process.
@@ -120,7 +123,10 @@ func (l *life) running() bool {
 func (h *History) Start(node int, at time.Duration, record scenario.Record, disk scenario.Disk) {
 	if l := h.life(node); !l.running() {
 		l.runs = append(l.runs, run{span: span{From: at, To: scenario.Forever}, ownDisk: disk == scenario.OwnDisk, copiedDisk: disk == scenario.ImageDisk, savedAt: -scenario.Forever})
-		h.SetRecord(node, at, record)
+		if len(l.runs) == 1 || disk != scenario.OwnDisk {
+			l.writtenAt = at
+		}
+		h.hold(l, at, record)
 	}
 }
 
@@ -151,7 +157,8 @@ func (h *History) NoteReached(end time.Duration, peers map[int][]int) {
 // SetRecord notes a record that the node acknowledged.
 func (h *History) SetRecord(node int, at time.Duration, record scenario.Record) {
 	l := h.life(node)
-	l.records = append(l.records, heldRecord{at, record})
+	l.writtenAt = at
+	h.hold(l, at, record)
 }
 
 // Pause notes that a process was frozen.

@@ -22,6 +22,8 @@ type File struct {
 	Epochs int    `json:"epochs"`
 	// Ballast is how many number fields a revise event adds, which every record fills.
 	Ballast int `json:"ballast,omitempty"`
+	// MaxAge is that of both number fields, or 0 for none.
+	MaxAge float64 `json:"max_age,omitempty"`
 	// Turn is the mesh file's, or 0 for none.
 	Turn        int        `json:"turn,omitempty"`
 	Records     Population `json:"records"`
@@ -84,6 +86,7 @@ func (f File) Validate() error {
 		within("nodes", f.Nodes, 1, MaxNodes),
 		within("epochs", f.Epochs, 1, MaxEpochs),
 		within("ballast", f.Ballast, 0, maxBallast),
+		within("max_age", f.MaxAge, 0, MaxEpochs),
 		within("turn", f.Turn, 0, MaxNodes),
 		within("min_answered", f.MinAnswered, 0, 1),
 		within("calm_after", f.CalmAfter, 0, MaxEpochs),

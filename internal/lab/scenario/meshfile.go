@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
 )
@@ -13,7 +14,11 @@ func (p *Plan) MeshFile(key mesh.Key) []byte {
 	if p.Turn > 0 {
 		turn = fmt.Appendf(nil, "turn = %d\n", p.Turn)
 	}
-	return append(turn, mesh.Reference(p.Regions(), p.Epoch, key)...)
+	text := mesh.Reference(p.Regions(), p.Epoch, key)
+	if number := []byte(`type = "number"`); p.File.MaxAge > 0 {
+		text = bytes.ReplaceAll(text, number, fmt.Appendf(nil, "%s\nmax_age = %q", number, p.Time(p.File.MaxAge).Round(time.Millisecond)))
+	}
+	return append(turn, text...)
 }
 
 // OtherRevision makes what an OddOtherRevision router starts with: the run's mesh file with a signer

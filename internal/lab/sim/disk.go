@@ -11,7 +11,7 @@ import (
 
 // markDisks finds the routers whose disks the run may read. An aimed restart can hit any.
 func (w *world) markDisks() {
-	if slices.ContainsFunc(w.plan.File.Events, func(e scenario.Event) bool { return e.Do == scenario.DoRestart && e.Nodes.Aim() != "" }) {
+	if w.plan.File.MaxAge > 0 || slices.ContainsFunc(w.plan.File.Events, func(e scenario.Event) bool { return e.Do == scenario.DoRestart && e.Nodes.Aim() != "" }) {
 		for node := range w.hosts {
 			w.hosts[node].keepsDisk = true
 		}
@@ -31,6 +31,7 @@ type keeper struct {
 	dueAt        time.Duration
 	linked       bool
 	acquaintance saving.Acquaintance
+	aging        *aging // nil without a max_age
 }
 
 func newKeeper(m *member, boot Boot, now time.Duration) *keeper {
@@ -43,11 +44,15 @@ func newKeeper(m *member, boot Boot, now time.Duration) *keeper {
 	for _, seed := range boot.Seeds {
 		k.join = append(k.join, seed.String())
 	}
+	if m.shard.plan.File.MaxAge > 0 {
+		k.resumeRecord(boot, now)
+	}
 	return k
 }
 
 func (k *keeper) offer(now time.Duration) {
 	k.nudged = false
+	k.saveAges(now, false)
 	current := saving.StateOf(k.node, k.join, now)
 	k.saver.Consider(current, now, saving.TrustedTime(k.node, now))
 	// The revisions have a file of their own, which no budget holds back.
@@ -82,6 +87,7 @@ func (k *keeper) Tick(now time.Duration) {
 func (k *keeper) NextTick() time.Duration { return min(k.member.NextTick(), k.dueAt) }
 
 func (k *keeper) Leave(now time.Duration) {
+	k.saveAges(now, true)
 	k.member.Leave(now)
 	k.offer(now)
 }

@@ -70,6 +70,9 @@ func (w *world) start(h *Host, step scenario.Step) {
 	if h.process != nil {
 		return
 	}
+	if step.Disk != scenario.OwnDisk {
+		h.storedRecord = nil
+	}
 	blank := step.Disk == scenario.EmptyDisk
 	switch step.Disk {
 	case scenario.OwnDisk:

@@ -27,12 +27,17 @@ func (g *generator) clockScenario(seed uint64) scenario.File {
 		e.At = g.between(0, 4)
 		f.Events = append(f.Events, e)
 	}
+	calmClocks(&f)
+	return f
+}
+
+// calmClocks puts a file's events in order, and gives it the length that they need.
+func calmClocks(f *scenario.File) {
 	slices.SortStableFunc(f.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
 	for _, e := range f.Events {
 		f.CalmAfter = max(f.CalmAfter, round(lastMoment(e)+1)) // votes last for an epoch
 	}
 	f.Epochs = int(math.Ceil(f.CalmAfter)) + 2
-	return f
 }
 
 func (g *generator) clockError() float64 { return pick(g, -1.0, 1) * pick(g, 3.0, 20, 3600, 3600, 3e7) }

@@ -7,9 +7,13 @@ import (
 	"tidepool.example/tidepool/internal/lab/sim"
 )
 
-func TestASliceOfTheScenariosWithBadClocks(t *testing.T) {
+func TestASliceOfTheScenariosWithBadClocks(t *testing.T) { playClockSlice(t, FirstClockSeed) }
+
+func TestASliceOfThoseWithAgesAndRevisions(t *testing.T) { playClockSlice(t, FirstDateSeed) }
+
+func playClockSlice(t *testing.T, firstSeed uint64) {
 	o := options(1000, runtime.GOMAXPROCS(0), sim.NoSabotage)
-	o.FirstSeed, o.MaxNodes = FirstClockSeed, 50
+	o.FirstSeed, o.MaxNodes = firstSeed, 50
 	summary := run(t, o)
 	if err := summary.Verdict(); err != nil {
 		t.Error(err)

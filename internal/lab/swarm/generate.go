@@ -29,6 +29,9 @@ func Scenario(seed uint64) scenario.File {
 	if seed >= FirstUpkeepSeed {
 		return g.upkeepScenario(seed)
 	}
+	if seed >= FirstDateSeed {
+		return g.dateScenario(seed)
+	}
 	if seed >= FirstClockSeed {
 		return g.clockScenario(seed)
 	}
