@@ -178,8 +178,8 @@ func (q *Questions) Lapses(r Record, at time.Time) []tidepool.Lapse {
 			why = fmt.Sprintf("set at %s, which is more than its max_age of %s from now",
 				r.SetAt(name).Format(time.RFC3339), formatDuration(f.MaxAge))
 		case f.mayHaveExpired(r, at):
-			why = fmt.Sprintf("no clock shows how long the router was off, so it may be past its max_age of %s; "+
-				"until the mesh has the time or the value is set again, it widens the field's figures and may get them refused", formatDuration(f.MaxAge))
+			why = fmt.Sprintf("it may be past its max_age of %s, since nothing shows how long the router was off; "+
+				"the field's figures allow for it either way, or are refused, so set it again", formatDuration(f.MaxAge))
 		default:
 			continue
 		}
