@@ -1,11 +1,8 @@
 package check
 
 import (
-	"cmp"
-	"fmt"
 	"maps"
 	"slices"
-	"time"
 )
 
 // A router that had to be in, and is neither counted nor doubted, makes a wrong answer only if the result is served.
@@ -15,10 +12,8 @@ import (
 type bound struct {
 	// covered are the nodes that it answers for, whether or not the result holds them.
 	covered nodeSet
-	// sealed is set once a mixer has found it finite. sealer was the first, at sealedAt.
-	sealed   bool
-	sealer   int
-	sealedAt time.Duration
+	// sealed is set once a mixer has found it finite.
+	sealed bool
 }
 
 func (h *History) boundOf(epoch int64, side string) *bound {
@@ -42,31 +37,41 @@ func (h *History) NoteCovered(epoch int64, side string, nodes []int) {
 	}
 }
 
-// NoteSealed says that a node has put a finite bound on a result.
-func (h *History) NoteSealed(epoch int64, side string, node int, at time.Duration) {
-	if b := h.boundOf(epoch, side); !b.sealed || cmp.Or(cmp.Compare(at, b.sealedAt), cmp.Compare(node, b.sealer)) < 0 {
-		b.sealed, b.sealer, b.sealedAt = true, node, at
+// NoteSealed says that a mixer has put a finite bound on a result.
+func (h *History) NoteSealed(epoch int64, side string) { h.boundOf(epoch, side).sealed = true }
+
+// findOverlooked reports each sealed result of an epoch that overlooks a router, in every view that one of its routers may take.
+func (j *judge) findOverlooked(e *epoch, id int64) {
+	for _, side := range slices.Sorted(maps.Keys(j.bounds[id])) {
+		b, held := j.bounds[id][side], j.held[resultName{id, side}]
+		if !b.sealed || held == nil {
+			continue
+		}
+		if nodes := e.fewestOverlooked(held, &b.covered); len(nodes) > 0 {
+			detail := j.describe(nodes[0], e.window) + " is neither counted nor doubted"
+			j.report.Overlooked = append(j.report.Overlooked, Finding{KindOverlooked, id, j.lengths(e.To), nodes[0], len(nodes), detail})
+		}
 	}
 }
 
-// findOverlooked reports each sealed result of an epoch that overlooks a router, from whichever view its sealer may take.
-func (j *judge) findOverlooked(e *epoch, id int64) {
-	for _, side := range slices.Sorted(maps.Keys(j.bounds[id])) {
-		b := j.bounds[id][side]
-		if !b.sealed {
+func (e *epoch) fewestOverlooked(held, covered *nodeSet) (fewest []int) {
+	members := slices.Sorted(held.all)
+	if len(members) == 0 {
+		return nil
+	}
+	for _, v := range e.viewsFor(members[0], e.To) {
+		if v.reach != wholeSide && len(v.island) < len(members) {
 			continue
 		}
-		var fewest []int
-		for i, v := range e.viewsFor(b.sealer, b.sealedAt) {
-			if nodes := v.overlooked(cmp.Or(j.held[resultName{id, side}], &nodeSet{}), &b.covered); i == 0 || len(nodes) < len(fewest) {
-				fewest = nodes
-			}
+		nodes := v.overlooked(held, covered)
+		if len(nodes) == 0 {
+			return nil
 		}
-		if len(fewest) > 0 {
-			detail := fmt.Sprintf("%s is neither counted nor doubted in what node %d sealed at %.3f", j.describe(fewest[0], e.window), b.sealer, j.lengths(b.sealedAt))
-			j.report.Overlooked = append(j.report.Overlooked, Finding{KindOverlooked, id, j.lengths(e.To), fewest[0], len(fewest), detail})
+		if fewest == nil || len(nodes) < len(fewest) {
+			fewest = nodes
 		}
 	}
+	return fewest
 }
 
 // mostOverlooked are listed. Thousands of routers of a large mesh answer for themselves alone, and each is first held to the whole.

@@ -15,7 +15,7 @@ func TestARefusedResultShowsWhomItOverlooks(t *testing.T) {
 	} {
 		f := newFixture(4)
 		f.NoteHeld(6, "refused", []int{0, 1, 2})
-		f.NoteSealed(6, "refused", 0, at(3.2))
+		f.NoteSealed(6, "refused")
 		c.prepare(f)
 		got := NewGrader(f.History).Report().Overlooked
 		if len(got) != c.want || c.want > 0 && got[0].Node != 3 {

@@ -1,7 +1,5 @@
 package sim
 
-import "time"
-
 // holding is one mixer's word on the processes whose records a result holds.
 type holding struct {
 	epoch     int64
@@ -15,8 +13,6 @@ type holding struct {
 type sealing struct {
 	epoch int64
 	side  string
-	node  int32
-	at    time.Duration
 }
 
 // birth ties a process's id to its node.
@@ -38,7 +34,7 @@ func (h *Host) Cover(epoch int64, side string, processes []uint64) {
 
 // Seal reports that the process has put a finite bound on a result.
 func (h *Host) Seal(epoch int64, side string) {
-	h.shard.sealings = append(h.shard.sealings, sealing{epoch, side, h.index, h.shard.now})
+	h.shard.sealings = append(h.shard.sealings, sealing{epoch, side})
 }
 
 // noteHoldings passes on to the checker what the shards have gathered since they last stood still.
@@ -65,7 +61,7 @@ func (w *world) noteHoldings() {
 			}
 		}
 		for _, sealed := range s.sealings {
-			w.history.NoteSealed(sealed.epoch, sealed.side, int(sealed.node), sealed.at)
+			w.history.NoteSealed(sealed.epoch, sealed.side)
 		}
 		s.holdings, s.sealings = nil, nil
 	}
