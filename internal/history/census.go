@@ -23,7 +23,9 @@ type census struct {
 	groups   map[string]tidepool.Number
 	// moved adds up, over the answers so far, the routers that have left each region only by changing their record.
 	moved map[string]float64
-	// arrived likewise adds up those that may have joined or come back.
+	// unsure is the part of moved that may instead have stopped as another router started.
+	unsure map[string]float64
+	// arrived adds up those that may have joined or come back.
 	arrived float64
 }
 
@@ -64,21 +66,33 @@ func (c census) changedAt(last census, epoch time.Duration) (at time.Time, ok bo
 // after accounts for the step from the last answer, in which some losses were open.
 func (c census) after(last census, open map[string]openLoss, epoch time.Duration) census {
 	returned, gains, drops := 0.0, c.gainsSince(last), last.gainsSince(c)
+	gone := shortfall(last.total, c.total)
 	for group, loss := range open {
-		returned += min(max(0, shortfall(c.groups[group], last.groups[group]).High), loss.Missing.High)
+		gain := shortfall(c.groups[group], last.groups[group]).High
+		if gone.Low >= 0 { // then those who had moved away are the likelier ones
+			gain -= last.moved[group] - last.unsure[group]
+		}
+		returned += min(max(0, gain), loss.Missing.High)
 	}
 	expected := returned + float64(last.scope.Joining)
-	c.arrived, c.moved = last.arrived+min(expected, gains), last.moved
-	gone := shortfall(last.total, c.total)
+	c.arrived = last.arrived + min(expected, gains)
 	nobodyLeft := gone.Low == gone.High && gone.High+max(0, float64(last.scope.Joining-c.scope.Joining)) <= 0
 	// Arrivals may be hiding an outage, unless it would be tiny and returns are not what makes up for it.
 	mayHideAnOutage := expected > 0 && (drops >= suddenRouters || gone.High < 0 && drops > gains-returned)
-	if !nobodyLeft || mayHideAnOutage || c.at.Sub(last.at) > epoch/2 {
-		return c
+	dropsAreMoves := nobodyLeft && !mayHideAnOutage && c.at.Sub(last.at) <= epoch/2
+	// Gains that the total does not show are of routers that were counted before, in another region or in none.
+	shifted := max(drops, gains+gone.Low)
+	if mayHideAnOutage {
+		shifted -= drops
 	}
-	c.moved = map[string]float64{}
+	c.moved, c.unsure = map[string]float64{}, map[string]float64{}
 	for group, n := range c.groups {
-		c.moved[group] = max(0, last.moved[group]+max(shortfall(last.groups[group], n).Low, -drops))
+		back := max(0, min(shortfall(n, last.groups[group]).Low, shifted+last.unsure[group]))
+		c.moved[group], c.unsure[group] = max(0, last.moved[group]-back), max(0, last.unsure[group]-back)
+		if drop := shortfall(last.groups[group], n).Low; drop > 0 && dropsAreMoves {
+			c.moved[group] += drop
+			c.unsure[group] += min(drop, expected)
+		}
 	}
 	return c
 }

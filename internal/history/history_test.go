@@ -26,6 +26,8 @@ type feed struct {
 	scope     tidepool.Scope
 	// doubt is the relative half-width of every count.
 	doubt float64
+	// regionless routers are only in the count.
+	regionless float64
 }
 
 func newFeed(t *testing.T, epoch time.Duration, regions int) *feed {
@@ -46,7 +48,7 @@ func (f *feed) run(length time.Duration, routers ...float64) {
 	number := func(x float64) tidepool.Number {
 		return tidepool.Number{Value: x, Low: x * (1 - f.doubt), High: x * (1 + f.doubt), Served: true}
 	}
-	counts, total := map[string]tidepool.Number{}, 0.0
+	counts, total := map[string]tidepool.Number{}, f.regionless
 	uplinks := map[string]tidepool.FieldFigures{}
 	for i, n := range routers {
 		uplinks[fmt.Sprint("r", i)] = tidepool.FieldFigures{Mean: new(number(float64(10 + i))), Sum: new(number(n * float64(10+i)))}

@@ -330,3 +330,31 @@ func TestAReturnHidesNoSmallFallAndUndoesNoMove(t *testing.T) {
 	f.run(10*time.Minute, 14, 18, 10)
 	f.expect("r0 6-6 of 20 since 11, 2 since 31; r2 6-6 of 12 since 11 until 31")
 }
+
+func TestRebootsInTurnEndNoOutage(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	for range 4 {
+		f.run(10*time.Minute, 20, 16, 9)
+		f.run(2*time.Minute, 19, 16, 9)
+		f.run(2*time.Minute, 20, 16, 8)
+	}
+	f.run(10*time.Minute, 20, 16, 9)
+	f.expect("r2 3-3 of 12 since 11")
+}
+
+func TestRoutersThatComeBackToTheirRegionEndNoOutage(t *testing.T) {
+	for _, elsewhere := range []float64{3, 0} { // or else in no region
+		for _, refusals := range []time.Duration{0, 3 * time.Minute} {
+			f := threeRegions(t)
+			f.fall(48)
+			f.run(10*time.Minute, 20, 16, 9)
+			f.regionless = 3 - elsewhere
+			f.run(10*time.Minute, 20+elsewhere, 16, 6)
+			f.regionless = 0
+			f.skip(refusals)
+			f.run(10*time.Minute, 20, 16, 9)
+			f.expect("r2 3-3 of 12 since 11")
+		}
+	}
+}
