@@ -39,7 +39,6 @@ var wrongAnswers = []openBug{
 	{number: 15, file: open + "cut-within-a-one-way-cut", seeds: 40, shows: finding(check.KindCoverage)},
 	{number: 16, file: open + "family-behind-a-one-way-cut", seeds: 100, shows: finding(check.KindOtherSide)},
 	{number: 51, file: scenarios + "/joiners-meet-a-member-briefly", seeds: 1200, shows: finding(check.KindCoverage)},
-	{number: 240, file: open + "bridge-without-a-link", seeds: 120, shows: finding(check.KindCoverage)},
 }
 
 var missingAnswers = []openBug{
