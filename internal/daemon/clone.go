@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 )
@@ -19,6 +20,9 @@ func (d *Daemon) shedOriginal() {
 		return
 	}
 	d.cloned = true
+	if _, found := store.Load[ofMesh[protocol.Word]](d.store, store.Word); found == store.Intact {
+		d.store.Keep(store.Word, ofMesh[protocol.Word]{})
+	}
 	if state, found := store.Load[saving.State](d.store, store.State); found == store.Intact {
 		_ = d.store.Save(store.State, state.Cloned()) // the store reports a fault, and the first count makes up for it
 	}

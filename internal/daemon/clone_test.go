@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -44,5 +45,34 @@ func TestWhichFoldersKeepTheirLabel(t *testing.T) {
 				d.close()
 			}
 		})
+	}
+}
+
+func TestACloneDoesNotBringItsOriginalsWord(t *testing.T) {
+	file, err := mesh.Load("testdata/format-3/mesh.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	cfg := Config{Mesh: file, Dir: t.TempDir(), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)}
+	if err := os.CopyFS(cfg.Dir, os.DirFS("testdata/format-3/minority")); err != nil {
+		t.Fatal(err)
+	}
+	for start, holdsWord := range []bool{false, true, false, false} {
+		d, err := Open(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if (d.keptWord.Count != 0) != holdsWord {
+			t.Errorf("at start %d the word is %+v", start, d.keptWord)
+		}
+		switch start {
+		case 0:
+			err = d.AcceptLosses()
+		case 1:
+			err = errors.Join(os.Remove(filepath.Join(cfg.Dir, "token")), os.Remove(filepath.Join(cfg.Dir, "record")))
+		}
+		if d.close(); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

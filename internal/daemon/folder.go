@@ -86,7 +86,7 @@ func (d *Daemon) begin(f folder) error {
 	}
 	d.cfg.Join = join
 	d.store.MendSpare()
-	d.keepKeys(f.keys)
+	d.keepKeys(f.keys.AfterStart(file.Keys()))
 	d.keysAtRestart, d.keptRevisions = keys, f.revisions
 	d.saver = saving.New(state, f.stateFound == store.Damaged, d.clock.now(), func(s saving.State) error {
 		s.Mesh = file.Name
@@ -116,7 +116,7 @@ func (d *Daemon) begin(f folder) error {
 		Saved:        state.Saved,
 		KeepResults:  keepResults,
 	}, host{d}, now)
-	if f.word.Mesh == file.Name {
+	if f.word.Mesh == file.Name && !d.cloned {
 		d.keptWord = f.word.Value
 		d.node.AcceptLosses(now, d.keptWord)
 	}

@@ -11,12 +11,12 @@ import (
 	"tidepool.example/tidepool/internal/store"
 )
 
-// keep does the chores that may block, after each result and every quarter epoch, until ctx ends.
-func (d *Daemon) keep(ctx context.Context) {
+// keep does the chores that may block, after each result and every quarter epoch, until ctx ends or the data folder is supplanted.
+func (d *Daemon) keep(ctx context.Context) error {
 	ticker := time.NewTicker(saving.Period(d.cfg.Mesh.Epoch))
 	defer ticker.Stop()
 	var retries backoff
-	for {
+	for !d.store.Supplanted() {
 		active, _ := d.Revisions()
 		d.saveAges(active.Questions, false)
 		d.saveRevisions()
@@ -34,11 +34,12 @@ func (d *Daemon) keep(ctx context.Context) {
 			d.saver.Hurry()
 			d.saveState()
 			d.retireWord()
-			return
+			return nil
 		case <-ticker.C:
 		case <-d.nudges:
 		}
 	}
+	return store.ErrSupplanted
 }
 
 // backoff spaces out attempts on a failing disk: soon in case it was only full for a moment, then rarely.

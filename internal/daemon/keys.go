@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"fmt"
+	"os"
 	"strings"
 
 	"tidepool.example/tidepool"
@@ -61,6 +62,9 @@ func (d *Daemon) ChangeKey(step tidepool.KeyStep, text string) error {
 
 // keysAfterEdits is the ring that the node would start with now.
 func (d *Daemon) keysAfterEdits() envelope.Keyring {
+	if info, err := os.Stat(d.cfg.MeshPath); err == nil && !info.Mode().IsRegular() {
+		return d.keysAtRestart // a pipe has been read once and for all
+	}
 	file, err := mesh.Load(d.cfg.MeshPath)
 	if err != nil {
 		return d.keysAtRestart // no node starts from such a file, so an edit is still to come

@@ -24,6 +24,8 @@ type Keyring struct {
 	Untried []string `json:"untried,omitempty"`
 	// Revived is set if the first of FileKeys was retired, and then installed again.
 	Revived bool `json:"revived,omitempty"`
+	// Overruled is set once a start has gone by an edit instead. The ring then serves only with a file whose key is retired.
+	Overruled bool `json:"overruled,omitempty"`
 }
 
 // Resume returns the ring that a node starts with, given its mesh file's keys. The receiver is the
@@ -31,7 +33,8 @@ type Keyring struct {
 // and wins unless it would send under a retired key, or only follows the steps.
 func (r Keyring) Resume(fileKeys []mesh.Key) Keyring {
 	prints := fingerprints(fileKeys)
-	if len(r.Keys) > 0 && (slices.Equal(prints, r.FileKeys) || r.retired(fileKeys[0])) {
+	if len(r.Keys) > 0 && (slices.Equal(prints, r.FileKeys) && !r.Overruled || r.retired(fileKeys[0])) {
+		r.Overruled = false
 		return r
 	}
 	next := Keyring{Keys: fileKeys[:1:1], Retired: r.Retired, FileKeys: prints}
@@ -50,12 +53,23 @@ func (r Keyring) Resume(fileKeys []mesh.Key) Keyring {
 	return next
 }
 
+// AfterStart is what the disk is to hold after a start with these keys, so that the next can tell whether the file has changed again.
+// Keys that an edit overruled are kept, since it may have been the wrong file, and the right one may name a retired key.
+func (r Keyring) AfterStart(fileKeys []mesh.Key) Keyring {
+	next := r.Resume(fileKeys)
+	if r.retired(fileKeys[0]) || r.cameBy(fileKeys[0].String()) || slices.Equal(next.FileKeys, r.FileKeys) {
+		return next
+	}
+	r.Overruled = true
+	return r
+}
+
 // cameBy reports whether steps have led to a key, so that putting it in the mesh file says nothing new. That is the
 // last step of a replacement, and the node hears of it only at its next start, when the next one may be under way.
 func (r Keyring) cameBy(fingerprint string) bool {
 	editDue := r.Revived || len(r.FileKeys) > 0 && slices.Contains(r.Retired, r.FileKeys[0])
 	i := r.index(fingerprint)
-	return i == 0 || i > 0 && editDue && !slices.Contains(r.Untried, fingerprint)
+	return !r.Overruled && (i == 0 || i > 0 && editDue && !slices.Contains(r.Untried, fingerprint))
 }
 
 func fingerprints(keys []mesh.Key) []string {

@@ -103,10 +103,10 @@ func lockDir(dir string) (*os.File, error) {
 	return lock, nil
 }
 
-// claim makes the folder that the disk refused at start, if it did.
+// claim makes sure that the folder is the one that was read, and makes it if the disk refused that at the start.
 func (s *Store) claim() error {
 	if s.lock != nil {
-		return nil
+		return s.covered()
 	}
 	lock, err := lockDir(s.dir)
 	if err != nil {
@@ -114,7 +114,7 @@ func (s *Store) claim() error {
 	}
 	if slices.ContainsFunc(Files(), s.appeared) {
 		_ = lock.Close() // as on a disk mounted late: the node has not read these, and must not replace them
-		return errors.New("the data folder appeared with files in it after the node started; restart the node")
+		return ErrSupplanted
 	}
 	s.lock = lock
 	return nil

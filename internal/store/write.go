@@ -141,6 +141,9 @@ func (s *Store) replace(f File, raw []byte, absent bool) error {
 		return err
 	}
 	defer func() { _ = pending.Cleanup() }() // else a leftover, for the next start
+	if err := s.covered(); err != nil {      // from here on, a mount makes the rename fail
+		return err
+	}
 	if _, err := pending.Write(raw); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tidepool.example/tidepool/internal/store"
@@ -41,7 +42,7 @@ func failingCopy(after int) string {
 func folderOf(t *testing.T, text string) string {
 	dir := t.TempDir()
 	must(t, os.Mkdir(filepath.Join(dir, "lost+found"), 0o700))
-	for _, f := range []store.File{store.Token, store.Record, store.State, store.Keys, store.SpareKeys, store.Revisions, store.Join, store.Word, store.History} {
+	for _, f := range store.Files() {
 		must(t, os.WriteFile(filepath.Join(dir, string(f)), []byte(text), 0o600))
 	}
 	return dir
@@ -114,5 +115,18 @@ func TestARestoreFromNoBackupOrFromItselfLosesNothing(t *testing.T) {
 	}
 	if must(t, guided(t, "", restoreLine, dir, folderOf(t, "old"))); textsIn(dir)["mesh.toml"] == "" {
 		t.Error("a file that is not the node's was removed")
+	}
+}
+
+func TestARestoreGivesTheFilesToTheFoldersOwner(t *testing.T) {
+	const owner = 4242
+	dir := t.TempDir()
+	testenv.Need(t, os.Chown(dir, owner, -1) == nil, "the right to give away a folder")
+	must(t, guided(t, "", restoreLine, dir, folderOf(t, "saved")))
+	for _, f := range store.Files() {
+		var info syscall.Stat_t
+		if err := syscall.Stat(filepath.Join(dir, string(f)), &info); err != nil || info.Uid != owner {
+			t.Errorf("%s belongs to %d (%v)", f, info.Uid, err)
+		}
 	}
 }

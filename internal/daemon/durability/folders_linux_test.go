@@ -1,0 +1,69 @@
+package durability
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/store"
+)
+
+// Renaming a folder over another does to its path what a mount does.
+func TestAFolderThatIsMountedLateIsReadAndNotOverwritten(t *testing.T) {
+	t.Parallel()
+	m, mountPoint := newMesh(t), emptyDisk(t)
+	disk, confirmed := m.usedDisk(t)
+	r := m.start(t, mountPoint, "--record", `{"loss": 0.125}`)
+	must(t, os.Rename(mountPoint.Dir, filepath.Join(t.TempDir(), "hidden")))
+	must(t, os.Rename(disk.Dir, mountPoint.Dir))
+	if errOf(r.PutRecord(t.Context(), []byte(`{}`))) == nil {
+		t.Error("a write was confirmed over a record that the router has not read")
+	}
+	r.Token, _ = store.ReadToken(mountPoint.Dir)
+	r.await("took the disk's token", func() bool { return errOf(r.PatchRecord(t.Context(), []byte(`{}`))) == nil })
+	if got := r.holdings(); got != confirmed {
+		t.Errorf("got %s, want %s", got, confirmed)
+	}
+}
+
+func TestAnEditBackToAnEarlierKeyIsAnEdit(t *testing.T) {
+	for name, c := range map[string]struct {
+		retire        bool
+		between, want mesh.Key
+	}{
+		"after one that followed the steps": {false, keyB, keyA},
+		"after one that overruled them":     {false, keyD, keyA},
+		"but not to a retired one":          {true, keyD, keyB},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, disk := newMesh(t), emptyDisk(t)
+			r := m.start(t, disk)
+			must(t, cmp.Or(r.key(tidepool.KeyInstall, keyB), r.key(tidepool.KeyUse, keyB)))
+			if c.retire {
+				must(t, r.key(tidepool.KeyRetire, keyA))
+			}
+			for _, key := range []mesh.Key{c.between, c.between, keyA, keyA} {
+				r.kill()
+				m.putKeys(t, key)
+				if r = m.start(t, disk); key == keyA {
+					key = c.want
+				}
+				r.hasKeys(key)
+			}
+		})
+	}
+}
+
+func TestAKeyStepDoesNotWaitForAMeshFileThatCameThroughAPipe(t *testing.T) {
+	m := newMesh(t)
+	text, err := os.ReadFile(m.path)
+	must(t, cmp.Or(err, os.Remove(m.path), syscall.Mkfifo(m.path, 0o600)))
+	go func() { _ = os.WriteFile(m.path, text, 0o600) }() // else the router does not start
+	r := m.start(t, emptyDisk(t))
+	must(t, r.key(tidepool.KeyInstall, keyB))
+	r.hasKeys(keyA, keyB)
+}
