@@ -67,8 +67,10 @@ func (a *Allowance) Spend(now protocol.Instant, from netip.AddrPort, sender prot
 	accounts := accountsOf(from, sender)
 	var paid [len(accounts)]protocol.Instant
 	for i, each := range accounts {
-		until, _ := a.accounts.Get(now, each.name)
-		if paid[i] = max(until, now) + a.price(each.rate); paid[i] > limit {
+		until, known := a.accounts.Get(now, each.name)
+		// The last epoch's worth is kept for each process's first datagram, so that recordings of a few cannot take it.
+		reserved := known && each.name[0] == processKind && total > limit-a.epoch
+		if paid[i] = max(until, now) + a.price(each.rate); paid[i] > limit || reserved {
 			return false
 		}
 	}

@@ -133,6 +133,21 @@ func TestStaleProbesShutNobodyOut(t *testing.T) {
 	}
 }
 
+func TestRecordingsOfHundredsOfProcessesSpareAJoinersFirstProbe(t *testing.T) {
+	_, contact := pair()
+	sources := contact.crowd(500, "10.0.%d.%d:9")
+	for round, joiner := range contact.crowd(60, "10.1.%d.%d:9") {
+		contact.now += epoch / 10
+		for _, source := range sources {
+			source.skew = -time.Hour
+			_, _ = contact.Open(contact.at(), Arrival{source.seal(contact, probe), source.public, contact.local})
+		}
+		joiner.skew = time.Hour
+		joiner.send(contact, probe)
+		contact.expect(t, fmt.Sprint("round ", round), "unbound probe", "probe")
+	}
+}
+
 func TestRecordingsFromEverywhereAreBoundedAndSpareARightClock(t *testing.T) {
 	a, b := pair()
 	answered := 0
