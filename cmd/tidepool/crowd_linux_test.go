@@ -101,6 +101,14 @@ func (c crowded) play(from standIn, datagrams [][]byte) (status tidepool.Status)
 	return status
 }
 
+// introduce answers the question that a router puts to the first stranger after its start.
+func (c crowded) introduce(s standIn) tidepool.Status {
+	s.write(c.addr, s.Seal(nil, s.at(), c.addr, []byte("no kind of message")))
+	question, err := s.read()
+	must(c.t, err)
+	return c.play(s, [][]byte{s.SealReply(nil, s.at(), question.Reply)})
+}
+
 func (s standIn) record(count int, to netip.AddrPort, payload []byte) (recording [][]byte) {
 	for range count {
 		recording = append(recording, s.Seal(nil, s.at(), to, payload))
@@ -122,10 +130,11 @@ func TestRecordedWelcomesDrawNoReply(t *testing.T) {
 func TestAPacketIsAcceptedOnceAfterAnyNumberOfOthers(t *testing.T) {
 	c := newCrowded(t)
 	member := c.standIn(0, time.Second)
+	before := c.introduce(member).Rejected["malformed"]
 	recording := member.record(20_000, c.addr, []byte("no kind of message"))
 	first, second := c.play(member, recording).Rejected["malformed"], c.play(member, recording).Rejected["malformed"]
-	if first < 19_990 || second != first {
-		t.Errorf("the protocol got %d of the originals and %d repeats", first, second-first)
+	if first-before < 19_990 || second != first {
+		t.Errorf("the protocol got %d of the originals and %d repeats", first-before, second-first)
 	}
 }
 

@@ -62,6 +62,8 @@ type Box struct {
 	// names are the addresses at which peers have said that they see this router, the latest used first.
 	names []name
 	held  holding
+	// inStep is set once a peer has sealed a datagram for this very process on its own time. Until then that may be the time of a recording.
+	inStep bool
 	// The forms have marks of their own, so that no crowd of strangers costs a known peer a datagram.
 	shortMarks, longMarks marks
 	// unbound has the marks of what was held. One is true if it was delivered as bound though sealed at another time.
@@ -141,6 +143,7 @@ func (b *Box) Open(at Moment, a Arrival) (Opened, error) {
 	if err != nil {
 		return Opened{}, err
 	}
+	b.inStep = b.inStep || !l.long || b.fits(&l, b.tick(at.Mesh), processName(b.id))
 	var reply Reply
 	switch {
 	case l.sender == b.id:
@@ -166,7 +169,7 @@ func (b *Box) sinceStart(at Moment, l *letter) bool {
 
 // meantHere reports whether a long datagram was sealed for this router since the process began.
 func (b *Box) meantHere(at Moment, l *letter, local netip.AddrPort) bool {
-	if !b.sinceStart(at, l) {
+	if !b.inStep || !b.sinceStart(at, l) {
 		return false
 	}
 	now := b.tick(at.Mesh)

@@ -31,7 +31,9 @@ type router struct {
 }
 
 func (w *world) router(local, public string) *router {
-	return &router{Box: box(keyA), world: w, local: netip.MustParseAddrPort(local), public: netip.MustParseAddrPort(public), born: w.now}
+	r := &router{Box: box(keyA), world: w, local: netip.MustParseAddrPort(local), public: netip.MustParseAddrPort(public), born: w.now}
+	r.inStep = true // it has met some peer; one that restarts has not
+	return r
 }
 
 func pair() (a, b *router) {
@@ -218,7 +220,8 @@ func TestARetryReachesARestartedPeer(t *testing.T) {
 	b.send(a, beat)
 	b.restart()
 	a.send(b, probe)
-	b.expect(t, "at once", "probe")
+	b.expect(t, "at once", "unbound probe", "probe")
+	b.restart()
 	for range 2 {
 		a.now += epoch / 7
 		a.send(b, beat)

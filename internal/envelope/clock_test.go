@@ -10,10 +10,28 @@ import (
 
 func TestARecordingIsNotBoundAtARouterThatBootsAtItsTime(t *testing.T) {
 	a, b := pair()
-	recording := a.seal(b, probe)
+	recording := [][]byte{a.seal(b, probe), a.seal(b, beat)}
 	a.now += 100 * epoch
 	b.restart()
 	b.skew = -100 * epoch
+	for _, datagram := range recording {
+		b.take(a, datagram)
+	}
+	b.expect(t, "the recording", "unbound probe")
+	a.send(b, probe)
+	b.expect(t, "a live probe of the same sender", "unbound probe", "probe")
+}
+
+func TestARecordingIsNotBoundInAMeshThatBootsAtItsTime(t *testing.T) {
+	a, b := pair()
+	recording := a.seal(b, probe)
+	a.now += 100 * epoch
+	for _, r := range []*router{a, b} {
+		r.restart()
+		r.skew = -100 * epoch
+	}
+	a.send(b, beat)
+	b.expect(t, "a live peer", "beat")
 	var failure error
 	if b.take(a, recording); slices.Contains(b.got, "probe") {
 		failure = fmt.Errorf("it was delivered as %v", b.got)

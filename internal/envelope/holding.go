@@ -129,7 +129,7 @@ func (b *Box) release(at Moment, sender protocol.NodeID, n name) {
 	b.learn(n)
 	now := b.tick(at.Mesh)
 	for _, h := range b.held.take(func(h *heldLetter) bool { return h.sender == sender && b.fits(&h.letter, now, n) }) {
-		if b.sinceStart(at, &h.letter) && b.deliverHeld(at, h, h.sent(now)) {
+		if b.inStep && b.sinceStart(at, &h.letter) && b.deliverHeld(at, h, h.sent(now)) {
 			b.allowance.Refund(at.Uptime, h.from, sender)
 		}
 	}
