@@ -75,6 +75,7 @@ func TestAClockThatWasJustSetIsNotOutvotedByOldVotes(t *testing.T) {
 		steer(&clock, right-hour, true, voters, 0)
 	}
 	steer(&clock, right, true, voters, time.Second)
+	steer(&clock, right, true, voters, 20*time.Second) // it has lost its line, so no vote is renewed
 	if steer(&clock, right, true, 0, 2*time.Minute); clock.At(0) != right {
 		t.Errorf("alone with a right clock, mesh time is %v out", time.Duration(clock.At(0)-right))
 	}

@@ -220,7 +220,10 @@ func (c *Clock) judgeWall(v View) {
 	if steady := v.Now - c.steppedAt; c.steppedAt == 0 || steady > v.Schedule.Part(2)*3 {
 		others = c.Backing(v)
 	} else if steady > v.Schedule.SlotLength() {
-		others = c.count(0, v)
+		since := *c
+		since.ballot = slices.Clone(c.ballot)
+		since.Recount(c.steppedAt)
+		others = since.count(0, v)
 	}
 	if others.Clocks >= quorum-1 {
 		if c.outvoted = 0; c.WallDiffers(v) {
