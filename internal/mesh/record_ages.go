@@ -32,6 +32,8 @@ type Moment struct {
 	Uptime time.Duration
 	// Hearsay is set if Time rests on a single clock, which none of the router's peers bears out.
 	Hearsay bool
+	// WentBack is set if the side has known a later time. One of the two was wrong.
+	WentBack bool
 }
 
 func (m Moment) isDate() bool { return meshtime.Known(m.Time) && !m.Hearsay }
@@ -54,6 +56,8 @@ type savedAge struct {
 	SinceBoot time.Duration `json:"since_boot,omitzero"`
 	// Slept is set if the router was off before the value had a date, so that nothing bounds its age.
 	Slept bool `json:"slept,omitempty"`
+	// Stale is set if the date is on a time that had gone back. It may then make the value look older by any amount.
+	Stale bool `json:"stale,omitempty"`
 	// The date is open during the boot that gave it: it follows from the age, and moves when mesh time leaps.
 	// After that it is evidence, and never changes.
 	DateOpen bool `json:"date_open,omitempty"`
@@ -143,7 +147,10 @@ func (e *entry) age(now Moment) (least, doubt time.Duration) {
 	if e.setAt != 0 && !s.DateOpen {
 		doubt = unmeasured
 		if ages := s.FormerDates.ages(e.setAt, now.Time, s.Proved); now.isDate() && len(ages) > 0 {
-			least, doubt = slices.Min(ages), slices.Max(ages)-slices.Min(ages)
+			if least = slices.Min(ages); s.Stale {
+				least = s.Proved
+			}
+			doubt = slices.Max(ages) - least
 		}
 	}
 	if s.Slept {
@@ -165,6 +172,7 @@ func (r Record) Stored(now Moment, p Process) StoredRecord {
 			s.Age, _ = e.age(now)
 			if at := now.Time.Add(-s.Age).UnixMilli(); e.setAt == 0 || s.DateOpen {
 				e.setAt, s.DateOpen, s.FormerDates = at, true, s.FormerDates.moved(e.setAt, at, s.Age)
+				s.Stale = now.WentBack
 			}
 		}
 		e.saved, e.since = &s, now.Uptime

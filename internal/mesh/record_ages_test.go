@@ -2,8 +2,11 @@ package mesh
 
 import (
 	"encoding/json"
+	"errors"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 var in1970 = time.Unix(86400, 0)
@@ -152,6 +155,30 @@ func TestAValueIsUnsureIfNothingHasMeasuredItsTimeOff(t *testing.T) {
 			t.Errorf("%s: the doubt outlasts a max_age of running", name)
 		}
 	}
+}
+
+func TestADateOnATimeThatWentBackExpiresNoValue(t *testing.T) {
+	for later, want := range map[time.Duration]Standing{time.Minute: Counts, 24 * time.Hour: Unsure} {
+		a := setAt(t, noon)
+		a.now.WentBack = true
+		if got := a.savedBy(Process{}).reboot(noon.Add(later)).run(5).standing(); got != want {
+			t.Errorf("%v later by the dates, its standing is %d, want %d", later, got, want)
+		}
+	}
+}
+
+// Doubting both would refuse a small mesh's figures whenever a router comes back from a holiday.
+func TestAValueThatOnlyAWrongTimeHasDatedIsNotDropped(t *testing.T) {
+	readings := func() *aged { return confirmedAt(t, noon).reboot(noon.AddDate(0, 1, 0)) }
+	offForAMonth, clocksSetWhileOff := readings(), readings()
+	if offForAMonth.standing() != Missing {
+		t.Error("two right dates did not expire a value")
+	}
+	var failure error
+	if clocksSetWhileOff.standing() == Missing {
+		failure = errors.New("a fresh value is missing")
+	}
+	testenv.KnownBug(t, 420, failure)
 }
 
 func TestOneClockNeitherExpiresAValueNorVouchesForIt(t *testing.T) {
