@@ -49,38 +49,3 @@ func TestAContactThatEchoesFoundsNoMesh(t *testing.T) {
 		w.knownBug(64, 1, "")
 	})
 }
-
-func TestRoutersFromABenchEndNoMinoritysLabel(t *testing.T) {
-	play(t, func(w *world) {
-		bench := []int{20, 21, 22}
-		install := func(hub int) {
-			for _, i := range bench {
-				w.routers[i].hub = hub
-			}
-			w.start(bench...)
-		}
-		w.launch(14)
-		w.move(1, 12, 13, 20, 21, 22)
-		w.await(13, shortOf(14))
-		install(20)
-		w.await(21, whole(3))
-		w.crash(bench...)
-		w.run(1)
-		install(13)
-		w.run(4)
-		w.knownBug(305, 13, shortOf(14))
-	})
-}
-
-func TestAWordEndsTheLabelOfJoinersThatLostTheMesh(t *testing.T) {
-	play(t, func(w *world) {
-		w.launch(3)
-		w.start(3, 4)
-		w.run(0.03)
-		w.crash(0, 1, 2)
-		w.run(3)
-		w.acceptLosses(3)
-		w.run(4)
-		w.knownBug(307, 3, whole(2))
-	})
-}

@@ -1,6 +1,9 @@
 package labeltest
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestAWordCoversNoLaterCut(t *testing.T) {
 	play(t, func(w *world) {
@@ -155,4 +158,65 @@ func TestOneDiskFromAForgivenSideEndsNoRunningSidesLabel(t *testing.T) {
 		w.start(5)
 		w.await(0, shortOf(11))
 	})
+}
+
+func TestRoutersThatRanOnWithoutAWordYieldThoughTheRestReturnOneByOne(t *testing.T) {
+	for _, stayers := range [][]int{{7, 8}, {5, 6, 7, 8}} {
+		t.Run(fmt.Sprint(stayers), func(t *testing.T) {
+			play(t, func(w *world) {
+				rest := span(0, stayers[0]-1)
+				w.launch(12)
+				w.crash(9, 10, 11)
+				w.await(8, shortOf(12))
+				w.move(1, stayers...)
+				w.await(8, shortOf(12))
+				w.acceptLosses(1)
+				w.await(1, whole(len(rest)))
+				w.crash(rest...)
+				w.move(0, stayers...)
+				for _, i := range rest {
+					w.run(2.5)
+					w.start(i)
+				}
+				w.await(8, whole(9))
+			})
+		})
+	}
+}
+
+func TestAWordEndsTheLabelOfJoinersThatLostTheMesh(t *testing.T) {
+	for _, members := range []int{3, 12} {
+		for _, after := range []float64{0.003, 0.01, 0.03} {
+			t.Run(fmt.Sprint(members, " die after ", after), func(t *testing.T) {
+				play(t, func(w *world) {
+					w.launch(members)
+					w.start(20, 21)
+					w.run(after)
+					w.crash(span(0, members-1)...)
+					w.run(3)
+					w.acceptLosses(20)
+					side := 1 + len(w.routers[20].node.Status(w.now).Links)
+					w.await(20, whole(side))
+					w.await(19+side, whole(side))
+				})
+			})
+		}
+	}
+}
+
+func TestAWordBeforeTheFirstAnswerCoversTheSilentAndNoOthers(t *testing.T) {
+	for want, later := range map[string][]int{whole(4): nil, shortOf(4): {2, 3}} {
+		t.Run(want, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(10)
+				w.crash(span(0, 9)...)
+				w.run(5)
+				w.start(0, 1, 2, 3)
+				w.run(0.5)
+				w.acceptLosses(1)
+				w.crash(later...)
+				w.await(0, want)
+			})
+		})
+	}
 }

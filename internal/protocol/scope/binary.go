@@ -96,9 +96,15 @@ func (m *Memory) code(c *coder) {
 		}
 	}
 	c.routers(&m.Count, 0)
-	ahead, booked, gapped := m.Ahead != 0, m.Books != "", m.Gap != Gap{}
-	if c.flagged(&m.Joining, &ahead, &booked, &gapped); ahead {
+	ahead, booked, gapped, founded, shrank := m.Ahead != 0, m.Books != "", m.Gap != Gap{}, m.Founding != 0, m.Shrank != 0
+	if c.flagged(&m.Joining, &ahead, &booked, &gapped, &founded, &shrank); ahead {
 		m.Ahead = c.number(m.Ahead)
+	}
+	if founded {
+		m.Founding = Founding(c.number(int64(m.Founding)))
+	}
+	if shrank {
+		c.date(&m.Shrank, m.Date())
 	}
 	c.routers(&m.Before, m.Count)
 	if size(&m.Most); booked {
@@ -106,6 +112,7 @@ func (m *Memory) code(c *coder) {
 	}
 	if c.routers(&m.Weight, 0); gapped {
 		c.date(&m.Gap.Until, m.Date())
+		c.date(&m.Gap.From, m.Gap.Until)
 		c.date(&m.Gap.Rank, m.rank())
 	}
 	if c.routers(&m.Usual, 0); m.Usual == 0 {
@@ -207,7 +214,9 @@ func (n *News) code(c *coder) {
 		c.date(&n.Word.Since, n.Word.Date)
 	}
 	codeMoves(c, &n.Moves, MostMoves, 0)
-	n.Recalled.code(c)
+	if n.Recalled.code(c); n.Recalled.Epoch != 0 {
+		c.routers(&n.Met, 0)
+	}
 }
 
 func (v *Council) code(c *coder) {

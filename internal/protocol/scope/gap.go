@@ -1,6 +1,9 @@
 package scope
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Only hubs and the new routers around them begin a mesh while others' disks hold one. More than fewFounders are a launch.
 const fewFounders = 8
@@ -8,8 +11,9 @@ const fewFounders = 8
 // Gap is a time that a side knows nothing of, since it went on from a disk or from none. The first router up after
 // a power cut may have the oldest disk of all, and must not override what those of the others hold.
 type Gap struct {
-	// Rank is that of the memory on that disk, and Until the date of the first answer after it.
+	// Rank and From are the rank and date of the memory on that disk, and Until is the date of the first answer after it.
 	Rank  int64 `json:"rank"`
+	From  int64 `json:"from"`
 	Until int64 `json:"until"`
 }
 
@@ -19,7 +23,7 @@ func (m Memory) gapAfter(c Census, next Memory, length time.Duration) Gap {
 	switch {
 	case m.Since != 0 && gap != Gap{}:
 	case m.Epoch == 0 && c.Count < fewFounders, m.Count != 0 && c.Epoch-m.Epoch > mostRefused:
-		gap = Gap{m.rank(), c.Epoch}
+		gap = Gap{m.rank(), m.Epoch, c.Epoch}
 	case labeled:
 		return Gap{}
 	}
@@ -33,24 +37,27 @@ func (m Memory) gapAfter(c Census, next Memory, length time.Duration) Gap {
 // A label from before the gap may be that of a cut with the other on its far side, so it yields only to a larger size, or to its own end.
 func (m Memory) YieldsTo(other Memory) bool {
 	within := other.Date() < m.Gap.Until && other.rank() > m.Gap.Rank && other.Count > m.Count && !other.Guessed
-	return within && (m.Since >= m.Gap.Until-mostRefused || max(other.Count, other.Usual) > m.Usual || m.EndedBy(other))
+	return within && (other.size() > m.Usual || m.Since >= m.Gap.Until-mostRefused && other.accountsFor(m, m.Gap.From) || m.EndedBy(other, m.Count))
 }
 
 // EndedBy reports whether a larger side has been whole at less than the usual size since the label began.
 // It has then written off losses that this side still waits for, by an operator's word or by time.
-func (m Memory) EndedBy(other Memory) bool {
+// met is this side's count before the other's routers began to come.
+func (m Memory) EndedBy(other Memory, met uint32) bool {
 	wholeAt := other.Date()
 	if other.Usual != 0 {
 		wholeAt = other.Since - mostRefused // two sides may date one cut so far apart
 	}
-	return m.Since < wholeAt && other.Date() < m.Date() && !other.Guessed && other.Count > m.Count && max(other.Count, other.Usual) < m.Usual
+	larger := other.Count > met && uint64(m.Count) <= uint64(met)+uint64(other.Count)
+	return larger && m.Since < wholeAt && other.Date() < m.Date() && !other.Guessed && other.size() < m.Usual && other.accountsFor(m, m.Since)
 }
 
 // recalls reports whether a pass goes on from the memory that was recalled in it.
 // A side that is whole, or whose label rests on no gap, gives way only if as many routers have come as it had.
 func (m Memory) recalls(c Census) bool {
-	doubled := uint64(c.Count)+uint64(c.Joining) >= 2*uint64(m.Count)
-	return m.YieldsTo(c.Recalled) && (m.Usual != 0 || doubled) || m.EndedBy(c.Recalled) && doubled
+	doubled := func(count uint32) bool { return uint64(c.Count)+uint64(c.Joining) >= 2*uint64(count) }
+	met := min(cmp.Or(c.Met, m.Count), m.Count)
+	return m.YieldsTo(c.Recalled) && (m.Usual != 0 || doubled(m.Count)) || m.EndedBy(c.Recalled, met) && doubled(met)
 }
 
 // ResumedFrom is the date of the last answer before the gap, if that is among the sizes and a router is older than the gap's end. Otherwise it is 0.

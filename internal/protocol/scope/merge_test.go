@@ -14,6 +14,7 @@ func lineage(seed uint64) []Memory {
 	}
 	all := []Memory{m}
 	for _, c := range wander(r, 60) {
+		c.Founding = FoundingOf(seed)
 		m = Next(m, c, length)
 		all = append(all, m)
 	}

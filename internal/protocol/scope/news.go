@@ -11,6 +11,8 @@ type News struct {
 	Moves []Move
 	// Recalled is from a disk that knows better than the one that the side went on from: see Gap.
 	Recalled Memory
+	// Met is the side's count when the first router came whose disk would end its label, or 0. It goes with Recalled.
+	Met uint32
 	// Mixed is set if some router may have judged by another side's memory that it is no newcomer.
 	Mixed bool
 	// Leapt is set if mesh time has leapt ahead since some router's last answer.
@@ -30,6 +32,7 @@ func (n News) With(other News) News {
 	if other.Recalled.rank() > n.Recalled.rank() {
 		n.Recalled = other.Recalled
 	}
+	n.Met = min(cmp.Or(n.Met, other.Met), cmp.Or(other.Met, n.Met))
 	if n.Mixed, n.Leapt = n.Mixed || other.Mixed, n.Leapt || other.Leapt; len(other.Moves) > 0 {
 		moves := slices.Concat(n.Moves, other.Moves)
 		slices.SortStableFunc(moves, func(a, b Move) int {
