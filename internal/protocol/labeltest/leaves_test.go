@@ -1,6 +1,9 @@
 package labeltest
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestPoliteRestartsEndNoLabel(t *testing.T) {
 	play(t, func(w *world) {
@@ -85,4 +88,24 @@ func TestARollingRestartHidesNoCrash(t *testing.T) {
 		w.crash(3)
 		w.await(0, shortOf(14))
 	})
+}
+
+func TestASecondLeaveOfAJoinerHidesNoCrash(t *testing.T) {
+	for _, phase := range []float64{0.03, 0.05} {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(10)
+				w.phase(0.2)
+				w.stop(1)
+				w.start(1)
+				w.run(0.7)
+				w.crash(2)
+				w.throughout(0, []string{shortOf(9)}, func() {
+					w.run(0.1 + phase)
+					w.stop(1)
+					w.run(3)
+				})
+			})
+		})
+	}
 }
