@@ -96,7 +96,7 @@ func TestAnOperatorsWordEndsBothReasons(t *testing.T) {
 				{Everyone: true, End: 2, Covers: sequence(0, 5), Scope: short}, {End: 7, Covers: sequence(0, 5), Scope: scope},
 			}})
 			if said {
-				h.accepted = []span{instant(4)}
+				h.accepted = []word{{span: instant(4)}}
 			}
 			if found := judge(h).findings["label"]; (len(found) > 0) != (said == wrongAfterTheWord) {
 				t.Errorf("%s, with the word said %v: the judge found %q", scope.Kind, said, found)
@@ -114,7 +114,7 @@ func TestAnOperatorsWordCoversNoLaterCut(t *testing.T) {
 			{Everyone: true, End: 4, Covers: sequence(0, 9), Scope: cases.Scope{Kind: "partition", Side: "a", Usual: 12, Since: 1.5}},
 			{End: 9, Covers: []int{0, 1}, Scope: scope},
 		}})
-		h.accepted = []span{instant(4.2)}
+		h.accepted = []word{{span: instant(4.2)}}
 		if found := judge(h).findings["label"]; (len(found) > 0) != wrong {
 			t.Errorf("%s: the judge found %q", scope.Kind, found)
 		}
@@ -218,6 +218,8 @@ func (e *enactment) enact(t *testing.T, f cases.Fault) {
 			e.changeLine(node, func(l *line) { l.poor = append(l.poor, during) })
 		case cases.OtherQuestions: // the audit keeps such a router out of its history
 			e.runs = slices.DeleteFunc(e.runs, func(other *run) bool { return other == r })
+		case cases.AcceptLosses:
+			e.accepted = append(e.accepted, word{instant(f.At), node})
 		case cases.WrongClock:
 			e.changeLine(node, func(l *line) { l.clockErrors = []float64{60} })
 		default:

@@ -140,7 +140,7 @@ func (m *mesh) setClock(node int, offset time.Duration) {
 }
 
 func (m *mesh) acceptLosses(node int) {
-	m.accepted = append(m.accepted, m.timed("accept losses", func() { m.command(node, "", "accept-losses") }))
+	m.accepted = append(m.accepted, word{m.timed("accept losses", func() { m.command(node, "", "accept-losses") }), node})
 }
 
 // revise hands one node the next revision, which applies from the epoch with a given end.

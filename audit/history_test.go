@@ -51,6 +51,12 @@ type run struct {
 	records []*heldRecord
 }
 
+// word is an accept-losses at a node.
+type word struct {
+	span
+	node int
+}
+
 // diskCopy says whose disk was copied, when, and when the copy was put in use.
 type diskCopy struct {
 	node           int
@@ -143,10 +149,10 @@ type history struct {
 	cuts      []*cut
 	lines     map[int]line
 	revisions []revision // by number
-	accepted  []span     // each accept-losses
-	leaves    []*run     // each process that ended politely
-	heavyLoss []spell    // 2% or more, in the whole mesh
-	stalls    []span     // the whole machine stood still, so every node was paused
+	accepted  []word
+	leaves    []*run  // each process that ended politely
+	heavyLoss []spell // 2% or more, in the whole mesh
+	stalls    []span  // the whole machine stood still, so every node was paused
 	// reached lists the peers that a node got a packet to, from an epoch's end until a moment soon after.
 	reached func(node int, s span) []int
 	// replied reports whether any reply reached a node in a span.

@@ -98,6 +98,9 @@ func (v *verdict) checkLabel(s *served) {
 		if len(demanded) > 0 {
 			v.convict("label", s, "it says whole, but has been short of %v since %v", demanded[0].usual, demanded[0].to)
 		}
+		if count := s.answer.figures["/count"]; scope.UsualCount != 0 && (scope.UsualCount < math.Floor(count.low) || scope.UsualCount > math.Ceil(count.high)) {
+			v.convict("usual", s, "it says whole with a usual count of %v", scope.UsualCount)
+		}
 		return
 	}
 	allowed, most := v.leeway(s, o)

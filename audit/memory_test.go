@@ -117,9 +117,40 @@ func (v *verdict) forebearsOf(s *served) (f forebears) {
 	})
 	// A smaller side that returns never labels one that was whole without it.
 	if f.allowing = f.all; lead.answer.Scope.Kind == "whole" {
-		f.allowing = f.binding
+		f.allowing = slices.DeleteFunc(slices.Clone(f.binding), func(other *served) bool {
+			return other.answer.Scope.Kind == "partition" && other.end <= lead.end && float64(2*carriers[lead.answer]) > statedBy(s).most
+		})
+	}
+	if disks := v.laterDisks(lead, s); len(disks) > 0 {
+		f.all = append(f.all, disks...)
+		f.binding, f.allowing = disks, f.all
 	}
 	return f
+}
+
+// laterDisks lists what the disks hold of routers that have just come to a side, if they are at least as many
+// as it had, and all remember a larger side from while it was off. The first routers up do not override those.
+func (v *verdict) laterDisks(lead, s *served) (held []*served) {
+	side, routers := v.candidatesOf(lead.view), 0.0
+	unhelpful := func(disk *served) bool {
+		ran := func(r *run) bool {
+			return slices.ContainsFunc(side, func(c candidate) bool { return c.run.node == r.node })
+		}
+		return statedBy(disk).least <= statedBy(lead).most || slices.ContainsFunc(v.runningAt(disk.end), ran) ||
+			slices.ContainsFunc(v.outlookOf(lead).bound, func(c headcount) bool { return c.answer != nil && math.Abs(c.end()-disk.end) <= 1 })
+	}
+	for _, c := range v.candidatesOf(s.view) {
+		if c.optional || c.run.began.from < lead.end-1+edgeBlur {
+			continue
+		}
+		if known, blank := v.onDiskOf(c.run); !blank && !slices.ContainsFunc(known, unhelpful) {
+			routers, held = routers+1, append(held, known...)
+		}
+	}
+	if routers < statedBy(lead).most {
+		return nil
+	}
+	return held
 }
 
 // servedBy lists some of a process's right answers, newest first.

@@ -75,10 +75,18 @@ type reason struct {
 // demands lists the reasons that surely hold at the end of a past: its earliest fall that stands, and its shortfall.
 func (v *verdict) demands(p past, at float64) (reasons []reason) {
 	for _, word := range v.accepted {
-		// The side starts afresh from its last answer before the word.
+		if v.cutOffFrom(word, p.now().view.node, at) {
+			continue
+		}
+		// The side starts afresh from its last answer before the word, less the routers that had gone since.
 		for i, c := range slices.Backward(p) {
 			if word.from <= at && c.answer != nil && c.end() <= word.to+edgeBlur {
-				p = p[i:]
+				p = slices.Clone(p[i:])
+				for _, member := range v.candidatesOf(c.view) {
+					if !member.optional && member.run.ended.from < word.to {
+						p[0].least--
+					}
+				}
 				break
 			}
 		}
@@ -104,6 +112,12 @@ func (v *verdict) demands(p past, at float64) (reasons []reason) {
 		}
 	}
 	return reasons
+}
+
+// cutOffFrom reports whether a cut has kept a word from a node until a moment.
+func (v *verdict) cutOffFrom(w word, node int, until float64) bool {
+	since := span{w.from, until}
+	return slices.ContainsFunc(v.apart(w.node, node, since), func(k *cut) bool { return k.surely().contains(since) })
 }
 
 func (v *verdict) surelyMost(earlier past, c headcount) (from headcount, most float64) {
@@ -160,7 +174,7 @@ func (v *verdict) stands(from headcount, usual float64, answers past) bool {
 // allowances lists the reasons that may have held within two epochs of a moment. A side that has said whole has no fall to go back to.
 func (v *verdict) allowances(p past, at float64) (reasons []reason) {
 	for _, word := range v.accepted {
-		if word.to+2 < at {
+		if word.to+2 < at && !v.cutOffFrom(word, p.now().view.node, at-2) {
 			p = slices.DeleteFunc(slices.Clone(p), func(c headcount) bool { return c.end() < word.from-1.5 })
 		}
 	}
@@ -176,10 +190,10 @@ func (v *verdict) allowances(p past, at float64) (reasons []reason) {
 			if c.least < most && 40*(most-c.least) >= most && recent(k+1) {
 				reasons = append(reasons, reason{least, span{max(from.end(), lastWhole-0.5), c.end()}})
 			}
-			if 2*c.least < most && recent(k+v.mayStandFor(from, most, p[k:])) {
+			if 2*c.least < most && recent(k+v.mayStandFor(from, most, p, k)) {
 				reasons = append(reasons, reason{least, span{from.end(), c.end()}})
 			}
-			if !answeredSince && c.least < from.most && 100*(from.most-c.least) >= from.most && recent(k+v.mayStandFor(from, from.most, p[k:])) {
+			if !answeredSince && c.least < from.most && 100*(from.most-c.least) >= from.most && recent(k+v.mayStandFor(from, from.most, p, k)) {
 				reasons = append(reasons, reason{from.least, span{from.end(), c.end()}})
 			}
 			answeredSince = answeredSince || from.answer != nil && c.end()-from.end() >= 1
@@ -188,14 +202,30 @@ func (v *verdict) allowances(p past, at float64) (reasons []reason) {
 	return reasons
 }
 
-// mayStandFor is how many of some counts come before one that surely ends a fall.
-func (v *verdict) mayStandFor(from headcount, usual float64, counts past) int {
+// mayStandFor is how many counts of a past, from the k-th on, come before one that surely ends a fall.
+func (v *verdict) mayStandFor(from headcount, usual float64, p past, k int) int {
+	counts, fell := p[k:], p[k]
+	if i := slices.IndexFunc(p, func(c headcount) bool { return c.end() > from.end() && usual-c.most > near(usual) }); i >= 0 {
+		fell = p[i]
+	}
 	for i, c := range counts {
 		_, newcomers := v.newcomers(from, c)
 		known := c.answer != nil || counts[0].answer == nil // a fall that an answer showed takes another to end
-		if own := c.least - newcomers; known && 2*own >= usual && (own >= usual-near(usual) || v.hours(c.end()-1-from.end()) > 24) {
+		if own := c.least - newcomers; known && 2*own >= usual && (min(own+v.replaced(from, fell, c), c.least) >= usual-near(usual) || v.hours(c.end()-1-from.end()) > 24) {
 			return i
 		}
 	}
 	return len(counts)
+}
+
+// replaced counts the routers that outlasted a fall between two counts, and had stopped before a later one.
+// New routers that take their places do not stand in for those that were lost.
+func (v *verdict) replaced(from, to, later headcount) (gone float64) {
+	running := v.runningAt(later.end() - edgeBlur)
+	for _, c := range v.candidatesOf(to.view) {
+		if !c.optional && c.run.began.to < from.end()-1-edgeBlur && !slices.ContainsFunc(running, func(r *run) bool { return r.node == c.run.node }) {
+			gone++
+		}
+	}
+	return gone
 }

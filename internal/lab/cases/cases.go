@@ -59,6 +59,7 @@ const (
 	PoorLine       Verb = "poor_line"       // each node's own line loses 90%
 	Unanswered     Verb = "unanswered"      // a PoorLine over which no reply gets through
 	OtherQuestions Verb = "other_questions" // from the beginning
+	AcceptLosses   Verb = "accept_losses"   // the operator gives the word at each node
 	WrongClock     Verb = "wrong_clock"     // an hour ahead, from the beginning
 )
 

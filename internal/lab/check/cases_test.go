@@ -126,6 +126,8 @@ func (h *History) undergo(node int, do cases.Verb, during span) {
 		h.mishaps(node).blackouts = append(h.mishaps(node).blackouts, during)
 	case cases.Unanswered:
 		h.NoteSilence(node, during)
+	case cases.AcceptLosses:
+		h.AcceptLosses(node, during.From)
 	case cases.WrongClock:
 		h.SpoilClock(node, at(cases.Founded))
 	default:

@@ -14,7 +14,7 @@ type Grader struct {
 	report       Report
 	answers      map[*Answer]*answerNotes
 	byEpoch      map[int64][]*group
-	servings     map[int][]serving // of the nodes that were restarted
+	servings     map[int][]serving // see History.follows
 	ages, delays *histogram
 	cuts         [][]cut        // by graded epoch
 	loners       map[int][]span // by node, the cuts that left it alone
@@ -124,7 +124,7 @@ func (g *Grader) enroll(node int, s Sighting, notes *answerNotes) {
 		g.byEpoch[s.Answer.Epoch.ID] = append(g.byEpoch[s.Answer.Epoch.ID], grp)
 	}
 	grp.nodes++
-	if grp.members.add(node); len(h.nodes[node].runs) > 1 {
+	if grp.members.add(node); h.follows(node) {
 		g.servings[node] = append(g.servings[node], serving{s.First, grp})
 	}
 	grp.seen = span{From: min(grp.seen.From, seen.From), To: max(grp.seen.To, seen.To)}

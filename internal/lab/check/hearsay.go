@@ -5,15 +5,53 @@ import (
 	"time"
 )
 
-// heardOf lists the earlier answers of which word can have come to a view: the newest that can have, and all before it.
+// heardOf lists the earlier answers of which word can have come to a view: the newest that can have, and those before it that some router may still have held.
 func (j *judge) heardOf(v *view) (heard []*standing) {
-	newest := j.newestWord(v)
+	oldest, newest := j.forgottenBefore(), j.newestWord(v)
 	for _, grp := range j.earlier {
-		if grp.standing.end <= newest && !slices.Contains(heard, grp.standing) {
+		if end := grp.standing.end; oldest <= end && end <= newest && !slices.Contains(heard, grp.standing) {
 			heard = append(heard, grp.standing)
 		}
 	}
 	return heard
+}
+
+// forgottenBefore is the end of the last epoch whose answers took the place of all earlier ones, in every router and on every disk.
+func (j *judge) forgottenBefore() time.Duration {
+	var servers nodeSet
+	for i, grp := range slices.Backward(j.earlier) {
+		for node := range grp.members.all {
+			servers.add(node)
+		}
+		if end := grp.standing.end; i == 0 || j.earlier[i-1].standing.end != end {
+			if !j.outlasted(end, &servers) {
+				return end
+			}
+			servers = nodeSet{}
+		}
+	}
+	return always.From
+}
+
+// outlasted reports whether an answer from before an epoch may have been kept, though some routers served that epoch.
+func (h *History) outlasted(end time.Duration, servers *nodeSet) bool {
+	served := span{From: end, To: end + h.Epoch}
+	for node := range h.nodes {
+		stale := false
+		for _, r := range h.nodes[node].runs {
+			switch {
+			case r.From > served.To:
+				if stale = r.copiedDisk || stale && r.ownDisk; stale {
+					return true
+				}
+			case r.To > served.To && (!servers.has(node) || r.From > served.From):
+				return true
+			default:
+				stale = h.savedBy(r) < served.To
+			}
+		}
+	}
+	return false
 }
 
 // newestWord follows word backward from a view, in steps, until it meets an answer being served or a disk being copied.

@@ -22,3 +22,24 @@ func TestRoutersCannotGoByAnAnswerOfWhichNoWordCanHaveCome(t *testing.T) {
 		history("the third is cut off before", cases.Label, third(cases.Cut, 1.4)),
 	})
 }
+
+func TestWordOfOneAnswerAllowsNoneThatAllHadForgotten(t *testing.T) {
+	// Six lose three, and write them off. Much later two are wiped, and hear only from the third.
+	three, two := sequence(0, 3), []int{0, 1}
+	c := cases.Case{Nodes: 6, Faults: []cases.Fault{
+		{Do: cases.Crash, Nodes: sequence(3, 6), At: 1.2}, {Do: cases.AcceptLosses, Nodes: []int{2}, At: 2.2},
+		{Do: cases.Wipe, Nodes: two, At: 9.2, Until: 9.3}, {Do: cases.Crash, Nodes: []int{2}, At: 9.4}, {Do: cases.Join, Nodes: []int{6}, At: 9.3},
+	}, Replies: []cases.Reply{saidBy(sequence(0, 6), 1, wholeWith(0)), saidBy(three, 2, shortOf(6, 1.5)), saidBy(three, 5, wholeWith(0))}}
+	j := newJudge(historyOf(c), &Report{}, nil)
+	for _, reply := range c.Replies {
+		grp := &group{got: at(reply.ServedAt()), standing: &standing{showing: showing{end: at(reply.End)}}}
+		for _, node := range reply.Covers {
+			grp.members.add(node)
+		}
+		j.earlier = append(j.earlier, grp)
+	}
+	e := newEpoch(j.History, j.window(j.epochEndingAt(at(11))))
+	if heard := j.heardOf(e.viewOf(e.sideOf[0])); len(heard) != 1 || heard[0].end != at(5) {
+		t.Errorf("they may go by %d answers, where all that they can have met held the last", len(heard))
+	}
+}

@@ -15,7 +15,7 @@ const maxFindings = 6
 type judge struct {
 	*History
 	report *Report
-	// carried holds, by node, the standing of the last answer that it served. servings has more on those that were restarted.
+	// carried holds, by node, the standing of the last answer that it served. servings has more on some: see History.follows.
 	carried  []*standing
 	servings map[int][]serving
 	// unserved holds, by node, the standings of its own side's answers since the last that it served.
@@ -243,7 +243,7 @@ func (j *judge) gradeUndated(grp *group, figures []figure, first verdict) verdic
 		f := view.fit(grp.answer, figures)
 		v := cmp.Or(gradeForm(grp.answer, figures, j.Regions), verdict{f.kind, f.detail, view, f})
 		if v.kind == "" {
-			return v
+			return cmp.Or(j.undatedLabel(grp, view), v)
 		}
 		if first.view == nil {
 			first = v

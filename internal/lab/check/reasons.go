@@ -36,6 +36,8 @@ type showing struct {
 	joining float64
 	// hearsay marks the routers that a side had heard of by the pass of its first answer, an epoch after end.
 	hearsay bool
+	// stayed holds, in a dip, the routers that the first answer after it surely had.
+	stayed *nodeSet
 }
 
 // most is the range of what it adds to the recent most of a later answer. Its age is known to within an epoch.
@@ -201,12 +203,13 @@ func (l leeway) after(v *view, now showing) leeway {
 			allow(old[len(old)-1], most.low, always.To) // an older shortfall is in the label that is carried on
 		}
 		if 2*count < most.high {
-			next.addDip(showing{end: s.end, count: most, hearsay: s.hearsay})
+			next.addDip(showing{end: s.end, count: most, hearsay: s.hearsay, stayed: v.surelyIn()})
 		}
 	}
 	old = slices.DeleteFunc(slices.Clone(old), func(s showing) bool { return s.end < old[len(old)-1].end })
 	for _, s := range slices.Concat(old, young) {
 		if below(count, s.count.high, allowedFallShare) {
+			s.stayed = v.surelyIn()
 			next.addDip(s)
 			allow(s, s.count.low, now.end+2*v.Epoch)
 		}
@@ -217,7 +220,8 @@ func (l leeway) after(v *view, now showing) leeway {
 			known = from.end + 3*v.Epoch/2
 		}
 		own := count - v.bornAfter(known).high
-		return 2*own >= from.count.high && (isBack(from.count.high, own) || now.end-from.end > fallLasts+v.Epoch)
+		return 2*own >= from.count.high && (isBack(from.count.high, own) || now.end-from.end > fallLasts+v.Epoch ||
+			isBack(from.count.high, count) && isBack(from.count.high, own+v.goneSince(known, from.stayed)))
 	})
 	for _, from := range next.dips {
 		allow(from, from.count.low, always.To)
@@ -226,6 +230,23 @@ func (l leeway) after(v *view, now showing) leeway {
 		next.label.most = max(next.label.most, recentMost)
 	}
 	return next
+}
+
+func (v *view) surelyIn() *nodeSet {
+	v.truth()
+	in := v.expected.in
+	return &in
+}
+
+// goneSince counts those of some routers that ran at a moment, and have stopped before the view's epoch ended.
+// New routers that take their places do not stand in for any that were lost in a fall.
+func (v *view) goneSince(moment time.Duration, routers *nodeSet) (gone float64) {
+	for node := range routers.all {
+		if l := &v.nodes[node]; l.ranIn(instant(moment)) && !l.ranIn(v.atEnd()) {
+			gone++
+		}
+	}
+	return gone
 }
 
 func (l *leeway) addDip(from showing) {

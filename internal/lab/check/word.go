@@ -8,11 +8,36 @@ import (
 // AcceptLosses notes an operator's word.
 func (h *History) AcceptLosses(node int, at time.Duration) { h.words = append(h.words, deed{node, at}) }
 
+func (h *History) gaveWord(node int) bool {
+	return slices.ContainsFunc(h.words, func(word deed) bool { return word.node == node })
+}
+
 func (v *view) mayHaveHeard(word deed) bool {
 	return word.at <= v.To+v.Epoch/2 && slices.Contains(slices.Collect(v.inTouch), word.node)
 }
 
-// forgiven starts a duty afresh from its last answer before each word that may have reached a view. Later losses still bind.
+// thereFor counts the routers that a word surely does not cover: they had been with its router for long enough to be known.
+func (h *History) thereFor(word deed) (routers float64) {
+	lately := span{From: word.at - h.shortAbsence(), To: word.at + h.edgeBlur()}
+	var cuts []cut
+	for i, c := range h.Cuts {
+		if touches(c.Span, lately) {
+			cuts = append(cuts, cut{Cut: &h.Cuts[i]})
+		}
+	}
+	there := func(node int) bool {
+		l := &h.nodes[node]
+		return l.upThrough(lately) && !anyTouches(l.trouble().hampered, lately) && placeOf(node, cuts) == placeOf(word.node, cuts)
+	}
+	for node := range h.nodes {
+		if node == word.node || there(word.node) && there(node) {
+			routers++
+		}
+	}
+	return routers
+}
+
+// forgiven starts a duty afresh from its last answer before each word that may have reached a view, less the routers that had gone since. Later losses still bind.
 func (d duty) forgiven(v *view) duty {
 	for _, word := range v.words {
 		if !v.mayHaveHeard(word) {
@@ -23,10 +48,62 @@ func (d duty) forgiven(v *view) duty {
 		for len(d.past) > 0 && d.past[0].end <= given-v.Epoch/2 {
 			d.past = d.past[1:]
 		}
+		if len(d.past) > 0 && d.past[0].end <= given {
+			d.past = slices.Clone(d.past)
+			last, there := &d.past[0], v.thereFor(word)
+			last.count.low = min(last.count.low, there)
+			last.joining = min(last.joining, there-last.count.low)
+		}
 		d.falls = slices.DeleteFunc(slices.Clone(d.falls), func(f fall) bool { return f.before <= given-v.Epoch/2 })
 		if d.shortSince <= given+v.Epoch {
 			d.short = 0
 		}
 	}
 	return d
+}
+
+// leastUsual is the floor under a label's usual count, which a word may have lowered.
+func (l *labelLeeway) leastUsual(v *view) float64 {
+	least := l.usual
+	for _, word := range v.words {
+		if word.at >= l.since && v.mayHaveHeard(word) {
+			least = min(least, v.thereFor(word))
+		}
+	}
+	return least
+}
+
+// leewayOf is what a standing leaves to a view. Once a word has surely reached that, the side was no larger before than in the answer that the word's router served.
+func (j *judge) leewayOf(parent *standing, v *view) leeway {
+	l := parent.leeway
+	for _, word := range j.words {
+		answer := j.answerAt(word)
+		if answer == nil || parent.end > word.at+j.Epoch || parent != answer && !parent.supersedes(answer) || !v.surelyHeard(word) {
+			continue
+		}
+		before := func(s showing) bool { return s.end < answer.end }
+		l.past = slices.Insert(slices.DeleteFunc(slices.Clone(l.past), before), 0, showing{end: answer.end - j.Epoch/2, count: answer.count})
+		l.dips = slices.DeleteFunc(slices.Clone(l.dips), before)
+		if l.label != nil {
+			label := *l.label
+			label.until = min(label.until, max(word.at, parent.end)+2*j.Epoch)
+			l.label = &label
+		}
+	}
+	return l
+}
+
+func (v *view) surelyHeard(word deed) bool {
+	v.truth()
+	return word.at < v.To-v.blur && v.expected.in.has(word.node) && !v.lostIn(word.node, span{From: word.at, To: v.To + v.Epoch/2})
+}
+
+// answerAt is the unexpired answer that a word's router held, if any.
+func (j *judge) answerAt(word deed) *standing {
+	for _, s := range slices.Backward(j.servings[word.node]) {
+		if s.at < word.at && s.standing != nil && word.at < s.standing.end+j.Epoch-j.edgeBlur() && j.nodes[word.node].upThrough(span{From: s.at, To: word.at}) {
+			return s.standing
+		}
+	}
+	return nil
 }

@@ -1,0 +1,55 @@
+package check
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+// follows reports whether a node's answers are needed in the order in which it served them.
+func (h *History) follows(node int) bool {
+	return len(h.nodes[node].runs) > 1 || h.gaveWord(node) || len(h.badClocks[node]) > 0
+}
+
+// undatedLabel holds an answer whose id dates nothing to the one that each of its routers served before, by the true time between them.
+func (j *judge) undatedLabel(grp *group, v *view) verdict {
+	if grp.answer.Scope.Kind != Whole || len(j.words) > 0 {
+		return verdict{}
+	}
+	least, count := math.Inf(1), math.Floor(grp.answer.Count.High+1e-6)
+	for node := range grp.members.all {
+		if j.follows(node) {
+			least = min(least, j.sizeKnownTo(node, grp, count))
+		}
+	}
+	if math.IsInf(least, 1) || !below(count, least, shortShare) {
+		return verdict{}
+	}
+	return verdict{kind: KindUnlabeled, detail: fmt.Sprintf("it says whole, but counts %v where its routers knew of at least %v", count, least), view: v}
+}
+
+// sizeKnownTo is the least recent most that a node can have brought to a group's answer of some count.
+func (j *judge) sizeKnownTo(node int, grp *group, count float64) float64 {
+	servings, runs := j.servings[node], j.nodes[node].runs
+	now := slices.IndexFunc(servings, func(s serving) bool { return s.group == grp })
+	at, least := servings[now].at, math.Inf(1)
+	for _, s := range slices.Backward(servings[:now]) {
+		size := math.Ceil(s.answer.Count.Low - 1e-6)
+		if count <= size { // or those that it was short of may have come
+			size = max(size, s.answer.Scope.UsualCount-1) // which was rounded up
+		}
+		left := j.leavesBefore(at) - j.leavesBefore(s.at-j.Epoch)
+		least = min(least, math.Ceil(size*math.Pow(keptPerHour, (at-s.at+j.Epoch).Hours()))-float64(left))
+		later := slices.IndexFunc(runs, func(r run) bool { return r.From > s.at })
+		if later < 0 || runs[later].From > at {
+			return least
+		}
+		if slices.ContainsFunc(runs[later:], func(r run) bool { return !r.ownDisk && r.From <= at }) {
+			return 0
+		}
+		if s.at <= j.savedBy(runs[later-1]) {
+			return least
+		}
+	}
+	return 0
+}
