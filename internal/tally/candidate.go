@@ -180,8 +180,7 @@ func (c *Candidate) Joining() float64 { return c.joining }
 // of its slots does. It is a seminorm in v and token, so the residuals of any vectors that add up to the truth,
 // with tokens that add up to 1, add up to a Bound. It is +Inf where v holds a value that the candidate rules out.
 func (c *Candidate) Residual(v *Vector, token float64) Gap {
-	var g Gap
-	l := c.layout
+	g, l := c.Shift(v), c.layout
 	g[classCount] = max(math.Abs(v.weight-token*c.weight)/headline.unit(c.weight), math.Abs(v.joining-token*c.joining)/joiningUnit(c.weight))
 	if !(g[classCount] <= math.MaxFloat64) {
 		return unbounded()
@@ -189,10 +188,8 @@ func (c *Candidate) Residual(v *Vector, token float64) Gap {
 	for i := range l.tables[:l.momentTables] {
 		t := &l.tables[i]
 		for cell := t.start; cell < t.end(); cell++ {
-			c.moments[cell].widen(&g, t.grade, &v.moments[cell], token)
-		}
-		if t.Kind == mesh.SumPair {
-			g[t.grade.spread] = max(g[t.grade.spread], c.pair(t).residual(&v.moments[t.start], &v.moments[t.start+1]))
+			claimed := &c.moments[cell]
+			g[t.grade.count] = max(g[t.grade.count], math.Abs(v.moments[cell].n-token*claimed.n)/claimed.countUnit)
 		}
 	}
 	for i := range l.countTables() {
@@ -204,6 +201,20 @@ func (c *Candidate) Residual(v *Vector, token float64) Gap {
 			}
 		}
 		g[t.grade.count] = worst
+	}
+	return g
+}
+
+// Shift is the part of a Residual that is not of counts: how far v's values draw the means, variances and correlations.
+func (c *Candidate) Shift(v *Vector) (g Gap) {
+	for i := range c.layout.momentTables {
+		t := &c.layout.tables[i]
+		for cell := t.start; cell < t.end(); cell++ {
+			c.moments[cell].widen(&g, t.grade, &v.moments[cell])
+		}
+		if t.Kind == mesh.SumPair {
+			g[t.grade.spread] = max(g[t.grade.spread], c.pair(t).residual(&v.moments[t.start], &v.moments[t.start+1]))
+		}
 	}
 	return g
 }

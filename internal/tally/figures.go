@@ -8,7 +8,7 @@ import (
 func (l *Layout) Figures(t Totals) Figures {
 	c := l.claim(t)
 	figures := Figures{
-		Count:  headline.bounds(c.weight, c.bound[classCount]).serve(countTolerance),
+		Count:  headline.bounds(c.weight, c.bound[classCount]).orMore(float64(len(t.Doubted))).serve(countTolerance),
 		Fields: make(map[string]FieldFigures, len(l.questions.Fields)),
 		Models: make(map[string]ModelFigures, len(l.questions.Models)),
 	}

@@ -70,7 +70,7 @@ func (l *Layout) vectorOf(records ...mesh.Record) *Vector {
 
 // totalsOf claims the records' own totals, with every class bounded by gap.
 func (l *Layout) totalsOf(gap float64, records ...mesh.Record) Totals {
-	return Totals{l.vectorOf(records...).Candidate(1), Gap{gap, gap, gap, gap}}
+	return Totals{Candidate: l.vectorOf(records...).Candidate(1), Bound: Gap{gap, gap, gap, gap}}
 }
 
 // richQuestions use every kind of sum.

@@ -36,6 +36,8 @@ type claimedMoments struct {
 	mark              mark
 	// covariance is claimed in the second cell of a pair.
 	covariance float64
+	// doubted is how many more values there may be than the bound allows for.
+	doubted float64
 	// The units of n, of D1 for the mean, of D1 for the variance, and of D2.
 	countUnit, meanUnit, centreUnit, varianceUnit float64
 }
@@ -66,9 +68,8 @@ func (c *claimedMoments) setUnits(t *table, limits mesh.Range) {
 	}
 }
 
-// widen raises g to the residuals of m.
-func (c *claimedMoments) widen(g *Gap, in grade, m *moments, token float64) {
-	g[in.count] = max(g[in.count], math.Abs(m.n-token*c.n)/c.countUnit)
+// widen raises g to the residuals of m, but for that of their count.
+func (c *claimedMoments) widen(g *Gap, in grade, m *moments) {
 	switch {
 	case c.mark.join(m.mark) != c.mark:
 		g[in.mean], g[in.spread] = math.Inf(1), math.Inf(1)
@@ -119,7 +120,7 @@ func (p *proven) snap(places uint8) {
 var anything = interval{math.Inf(-1), math.Inf(1)}
 
 func (c *claimedMoments) prove(bound Gap, in grade, limits mesh.Range) proven {
-	p := proven{count: in.bounds(c.n, bound[in.count]), mean: anything, variance: anything, drift: math.Inf(1)}
+	p := proven{count: in.bounds(c.n, bound[in.count]).orMore(c.doubted), mean: anything, variance: anything, drift: math.Inf(1)}
 	if p.count.Sure == 0 || math.IsInf(min(bound[in.mean], bound[in.spread]), 1) {
 		return p
 	}

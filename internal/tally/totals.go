@@ -11,22 +11,35 @@ import (
 type Totals struct {
 	Candidate []byte
 	Bound     Gap
+	// Doubted are records that the truth may have besides. Bound covers how they Shift it, but not their counts.
+	Doubted []Entry
 }
 
 // claim is Totals, unpacked.
 type claim struct {
 	*Candidate
-	bound Gap
+	bound   Gap
+	doubted *Vector
 }
 
 func (l *Layout) claim(t Totals) claim {
 	c, err := l.ParseCandidate(t.Candidate)
 	if err != nil {
 		c, _ = l.ParseCandidate(l.NewVector().Candidate(1))
-		return claim{c, unbounded()}
+		return claim{c, unbounded(), l.NewVector()}
 	}
-	return claim{c, t.bound()}
+	doubted := l.NewVector()
+	for _, entry := range t.Doubted {
+		doubted.AddEntry(entry)
+	}
+	for i := range c.moments {
+		c.moments[i].doubted = doubted.moments[i].n
+	}
+	return claim{c, t.bound(), doubted}
 }
+
+// orMore widens a count by some routers that may be missing from it.
+func (c Count) orMore(routers float64) Count { return c.plus(Count{Doubt: uint64(routers)}) }
 
 // bound returns the bounds, with +Inf for any that is no distance.
 func (t Totals) bound() Gap {
@@ -45,7 +58,7 @@ func (l *Layout) Count(t Totals) Number {
 	if r.bad || r.at > 8*uint(len(r.buf)) {
 		return Number{}
 	}
-	return headline.bounds(weight, t.bound()[classCount]).serve(countTolerance)
+	return headline.bounds(weight, t.bound()[classCount]).orMore(float64(len(t.Doubted))).serve(countTolerance)
 }
 
 // counts returns one row of a table of counts.
@@ -62,7 +75,7 @@ func (c claim) counts(s mesh.Sum, row int) []Count {
 func (c claim) row(t *table, row int) []Count {
 	counts := make([]Count, t.Columns())
 	for i, n := range c.layout.slots(c.Candidate.counts, t)[row*len(counts):][:len(counts)] {
-		counts[i] = t.grade.bounds(n, c.bound[t.grade.count])
+		counts[i] = t.grade.bounds(n, c.bound[t.grade.count]).orMore(c.layout.slots(c.doubted.counts, t)[row*len(counts)+i])
 	}
 	return counts
 }

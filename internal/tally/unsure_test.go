@@ -61,7 +61,7 @@ func TestAnUnsureValueCostsOnlyItsOwnFigures(t *testing.T) {
 	l := layoutFor(t, agingQuestions)
 	v := l.vectorOf(record(10, "a"), record(20, "a"), record(30, "b"))
 	v.AddEntry(l.unsureEntry(record(500, "b")))
-	f := l.Figures(Totals{v.Candidate(1), Gap{0.25, 0.25, 0.25, 0.25}})
+	f := l.Figures(Totals{Candidate: v.Candidate(1), Bound: Gap{0.25, 0.25, 0.25, 0.25}})
 	x := f.Fields["x"]
 	if x.Count.Served || x.Mean.Served || x.By["group"]["b"].Mean.Served {
 		t.Errorf("the field is served as %+v", x)

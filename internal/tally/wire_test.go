@@ -91,7 +91,7 @@ func takeAnyBytes(t *testing.T, l *Layout, b []byte, token float64) {
 				t.Fatalf("%x has the residual %v", b, g)
 			}
 		}
-		if _, err := json.Marshal(l.Figures(Totals{candidate, Gap{0.3, 0.3, 0.3, 0.3}})); err != nil {
+		if _, err := json.Marshal(l.Figures(Totals{Candidate: candidate, Bound: Gap{0.3, 0.3, 0.3, 0.3}})); err != nil {
 			t.Fatalf("%x: %v", candidate, err)
 		}
 	}

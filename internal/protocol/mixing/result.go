@@ -73,7 +73,7 @@ func (m *Mixer) stepWatches(r *rollCall) {
 
 // sendSketch sends a swap with the whole sketch.
 func (m *Mixer) sendSketch(r *rollCall, swap wire.Seal, to ...wire.Address) {
-	swap.Sketch = wire.Sketch(r.Sketch)
+	swap.Sketch, swap.Listed = wire.Sketch(r.Unlisted), r.Listed(nil)
 	for _, addr := range to {
 		m.sendSwap(r, addr, &swap)
 	}
@@ -85,6 +85,7 @@ func (m *Mixer) sendSwap(r *rollCall, to wire.Address, swap *wire.Seal) {
 }
 
 func (m *Mixer) onSeal(r *rollCall, from wire.Peer, swap *wire.Seal) {
+	m.list(r, swap.Listed...)
 	reply := r.OnSeal(m.env, swap)
 	if r.hear(from, swap); reply == nil || r.isOut() {
 		return
@@ -103,7 +104,7 @@ func (m *Mixer) finish(r *rollCall) {
 		m.node.Bounded(m.epoch, result.Side)
 	}
 	if seal.GradeOf(result.Bound) >= seal.Core || r == m.roll {
-		m.Deliver(&result)
+		m.Deliver(m.itemized(r, &result))
 	}
 }
 
@@ -126,7 +127,7 @@ func (m *Mixer) mayGoOn(r *rollCall) bool {
 
 // Deliver gives a result to this node and to those who handed in, unless they have had as good a one.
 func (m *Mixer) Deliver(result *wire.Result) {
-	grade := seal.GradeOf(result.Bound)
+	grade := seal.ResultGrade(result)
 	if m.result != nil && grade <= m.grade {
 		return
 	}

@@ -110,10 +110,13 @@ func (m *Mixer) report(r *rollCall, t seal.Term, name uint64) {
 }
 
 func (r *rollCall) add(t seal.Term, name uint64) {
-	before := r.Sketch
-	r.Add(t, wire.Hash(name, uint64(r.candidate.ID)))
-	r.news = r.news || r.phase >= answering && r.Sketch != before
+	before := r.Unlisted
+	r.Add(t, r.key(name))
+	r.news = r.news || r.phase >= answering && r.Unlisted != before
 }
+
+// key gives a name other draws under each candidate.
+func (r *rollCall) key(name uint64) uint64 { return wire.Hash(name, uint64(r.candidate.ID)) }
 
 // reportChanges reports what has entered the balance since it was last reported.
 func (m *Mixer) reportChanges(r *rollCall) {
@@ -403,7 +406,7 @@ func (m *Mixer) clear(r *rollCall) {
 }
 
 func (m *Mixer) clearance(r *rollCall, of wire.NodeID) *wire.Cleared {
-	c := &wire.Cleared{About: m.about(of), In: true, Sketch: wire.Sketch(r.Sketch)}
+	c := &wire.Cleared{About: m.about(of), In: true, Sketch: wire.Sketch(r.Unlisted), Listed: r.Listed(nil)}
 	if w := m.ward(of); w != nil {
 		c.In, c.Copied, c.Keeper = w.isIn() || w.inSeal.byWard, uint16(w.copied[0]), w.inSeal.keeper
 	}
@@ -437,6 +440,7 @@ func (m *Mixer) bequeath(p *partner) {
 func (m *Mixer) onCleared(from wire.Peer, c *wire.Cleared) {
 	r := m.roll
 	r.Merge(&c.Sketch)
+	m.list(r, c.Listed...)
 	if w := m.ward(c.Ward); w != nil {
 		s := &w.inSeal
 		if s.cleared, s.byWard = true, s.byWard || c.In; s.keeper == 0 && c.Keeper != 0 {

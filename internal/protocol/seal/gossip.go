@@ -20,7 +20,10 @@ const (
 // Seal is one mixer's sketch for one candidate, and its gossip.
 type Seal struct {
 	Timetable
+	// Sketch has every term. It travels as Unlisted and the Listed doubts.
 	Sketch
+	Unlisted Sketch
+	listed   []Doubt
 	// Peers are the mixers to swap with: those that answered the roll call, where there are any.
 	Peers []wire.Address
 
@@ -64,11 +67,11 @@ func (s *Seal) InTouch(e *env.Env) bool {
 	return s.prompt[0] != 0 && e.Now-s.prompt[0] <= touchHops*s.Hop
 }
 
-// OnSeal merges a peer's sketch, and returns the reply if one is due.
+// OnSeal merges a peer's sketch, and returns the reply if one is due. Its doubts must have been listed.
 func (s *Seal) OnSeal(e *env.Env, m *wire.Seal) *wire.Seal {
 	lacked := s.Merge(&m.Sketch)
 	if m.Ask {
-		return &wire.Seal{Turn: m.Turn, Sketch: lacked}
+		return &wire.Seal{Turn: m.Turn, Sketch: lacked, Listed: s.Listed(m.Listed)}
 	}
 	if int(m.Turn) >= len(s.asked) || !s.asked[m.Turn].open {
 		return nil

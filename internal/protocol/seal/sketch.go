@@ -133,7 +133,10 @@ func (s *Sketch) Merge(other *wire.Sketch) (lacked wire.Sketch) {
 }
 
 // Bound is the allowance plus the terms, as a result carries it.
-func (s *Sketch) Bound() (bound [wire.Classes]uint8) {
+func (s *Sketch) Bound() [wire.Classes]uint8 { return s.boundWith(Term{}) }
+
+// boundWith adds a term that is known exactly.
+func (s *Sketch) boundWith(known Term) (bound [wire.Classes]uint8) {
 	for class := range s {
 		var terms float64
 		if s[class][0] != 0 {
@@ -143,7 +146,10 @@ func (s *Sketch) Bound() (bound [wire.Classes]uint8) {
 			}
 			terms = gammaQuantile / reciprocals
 		}
-		bound[class] = uint8(min(math.Ceil((Allowance+terms)*boundUnits), wire.Unbounded))
+		bound[class] = wire.Unbounded
+		if units := math.Ceil((Allowance + terms + known[class]) * boundUnits); units < wire.Unbounded { // which NaN is not
+			bound[class] = uint8(units)
+		}
 	}
 	return bound
 }
@@ -167,6 +173,15 @@ func GapOf(bound [wire.Classes]uint8) (gap tally.Gap) {
 	return gap
 }
 
+// TotalsOf reads a result's figures.
+func TotalsOf(r *wire.Result) tally.Totals {
+	totals := tally.Totals{Candidate: r.Candidate, Bound: GapOf(r.Bound)}
+	for _, entry := range r.Doubted {
+		totals.Doubted = append(totals.Doubted, entry)
+	}
+	return totals
+}
+
 // Grade is how much of an answer a bound serves.
 type Grade uint8
 
@@ -177,6 +192,14 @@ const (
 	Core            // the count, the means and the fractions
 	Everything
 )
+
+// ResultGrade grades a result. One with doubted entries is sent only if it serves the Core, and may not serve more.
+func ResultGrade(r *wire.Result) Grade {
+	if len(r.Doubted) > 0 {
+		return Core
+	}
+	return GradeOf(r.Bound)
+}
 
 // GradeOf grades a result's bound.
 func GradeOf(bound [wire.Classes]uint8) Grade {

@@ -43,6 +43,14 @@ func (s *Sketch) code(c *codec) {
 	}
 }
 
+// MaxListed doubts travel beside a sketch, or with a result.
+const MaxListed = 12
+
+// Listed are doubted records that a sketch or a bound leaves out.
+type Listed []Record
+
+func (l *Listed) code(c *codec) { list(c, (*[]Record)(l), MaxListed, (*Record).code) }
+
 // Term is a term for each class, on the scale of a sketch's registers.
 type Term [Classes]uint8
 
@@ -224,20 +232,23 @@ type Cleared struct {
 	Lines     uint32
 	Executors Executors
 	Sketch    Sketch
+	Listed    Listed
 }
 
 func (m *Cleared) code(c *codec) {
 	m.About.code(c)
 	fixed(c, &m.Copied, 2)
-	inherited := m.Keeper != 0
-	if flags(c, &m.Heir, &m.In, &inherited); inherited {
+	inherited, lists := m.Keeper != 0, len(m.Listed) > 0
+	if flags(c, &m.Heir, &m.In, &inherited, &lists); inherited {
 		fixed(c, &m.Keeper, 8)
 	}
 	if m.Heir {
 		fixed(c, &m.Lines, 4)
 		m.Executors.code(c)
 	}
-	m.Sketch.code(c)
+	if m.Sketch.code(c); lists {
+		m.Listed.code(c)
+	}
 }
 
 // MaxWards is how many a Seal can name.
@@ -271,16 +282,19 @@ type Seal struct {
 	Accounts []Account
 	Turn     uint8 // echoed by the reply
 	Sketch   Sketch
+	Listed   Listed
 }
 
 func (m *Seal) code(c *codec) {
 	m.Sealing.code(c)
-	accounts := len(m.Accounts) > 0
-	if flags(c, &m.Ask, &m.Reported, &accounts); accounts {
+	accounts, lists := len(m.Accounts) > 0, len(m.Listed) > 0
+	if flags(c, &m.Ask, &m.Reported, &accounts, &lists); accounts {
 		list(c, &m.Accounts, MaxWards, (*Account).code)
 	}
 	fixed(c, &m.Turn, 1)
-	m.Sketch.code(c)
+	if m.Sketch.code(c); lists {
+		m.Listed.code(c)
+	}
 }
 
 // MaxFamilies is how many wards one copy names.

@@ -1,0 +1,44 @@
+package mixing
+
+import (
+	"bytes"
+
+	"tidepool.example/tidepool/internal/protocol/seal"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// recordName is the name under which all mixers report a record, so that it counts once.
+func recordName(r wire.Record) uint64 { return wire.Hash(uint64(r.Name), 1) }
+
+// reportDoubt reports a record that may be missing from the total, but cannot be in it twice.
+func (m *Mixer) reportDoubt(r *rollCall, record wire.Record) {
+	r.reported = r.reported.Plus(r.loose(m.sum(record), 0))
+	r.news = r.news || r.phase >= answering && !r.Lists(record.Name)
+	m.list(r, record)
+}
+
+// list puts doubted records into the seal. Only the bound limits the number of joiners, so those are terms.
+func (m *Mixer) list(r *rollCall, records ...wire.Record) {
+	for _, record := range records {
+		switch {
+		case r.Lists(record.Name):
+		case !m.valid(record):
+			r.add(seal.Boundless, recordName(record))
+		case joining(record):
+			r.add(r.loose(m.sum(record), 0), recordName(record))
+		default:
+			record.Entry = bytes.Clone(record.Entry)
+			v := m.sum(record)
+			r.List(seal.Doubt{Record: record, Term: r.loose(v, 0), Shift: seal.Term(r.totals.Shift(v)), Key: r.key(recordName(record))})
+		}
+	}
+}
+
+// itemized lists the doubts in a result, if that alone lets it serve the count, the means and the fractions.
+func (m *Mixer) itemized(r *rollCall, result *wire.Result) *wire.Result {
+	listed := r.Itemized(*result)
+	if len(listed.Doubted) > 0 && r.Hopeless() && m.layout.Figures(seal.TotalsOf(listed)).Complete() {
+		return listed
+	}
+	return result
+}

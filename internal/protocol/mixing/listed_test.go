@@ -1,0 +1,31 @@
+package mixing_test
+
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// neverHandsIn is a mesh whose smallest region has about 70 routers, and one router that can only raise a doubt.
+func neverHandsIn(seed uint64, excess float64) history {
+	h := hardCase{faults: []fault{start.drop(client, anyone, only(wire.KindHandIn), epoch)}}.on(seed)
+	h.Routers, h.Turn, h.Excess = 320, 10, excess
+	return h
+}
+
+func TestOneDoubtCostsNoAnswer(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedsPerCase {
+		h := neverHandsIn(seed, 1)
+		if o := mustBeRight(t, h); o.complete < h.Routers-1 {
+			t.Errorf("seed %d: %d of %d routers have an answer", seed, o.complete, h.Routers)
+		}
+	}
+}
+
+func TestADoubtedOutlierStillCostsTheMean(t *testing.T) {
+	t.Parallel()
+	if o := mustBeRight(t, neverHandsIn(0, 5000)); o.complete > 0 {
+		t.Errorf("%d routers serve a mean that one record would move by 15%%", o.complete)
+	}
+}
