@@ -21,6 +21,7 @@ type wire struct {
 	socket  *socket
 	box     *envelope.Box
 	sources sources
+	loops   []loop
 	out     [protocol.MaxDatagram]byte
 	// outbox is what the protocol has sent in the present call, and payloads their bytes in a row.
 	outbox   []outgoing
@@ -114,6 +115,9 @@ func (w *wire) fail(to netip.AddrPort, err error) {
 
 // open returns what a datagram leads to, which is nothing if it is rejected.
 func (w *wire) open(at envelope.Moment, a envelope.Arrival) envelope.Opened {
+	if w.takeToken(a.Datagram) {
+		return envelope.Opened{}
+	}
 	opened, err := w.box.Open(at, a)
 	seen := sighting{a.From, at.Uptime}
 	switch {
@@ -121,6 +125,7 @@ func (w *wire) open(at envelope.Moment, a envelope.Arrival) envelope.Opened {
 		w.traffic.ReceivedPackets++
 		w.traffic.ReceivedBytes += wireBytes(a.From, a.Datagram)
 		w.sources.note(seen, a.To.Addr())
+		opened.Deliveries = slices.DeleteFunc(opened.Deliveries, func(m envelope.Delivery) bool { return w.mayBeEcho(a, m) })
 		return opened
 	case errors.Is(err, envelope.ErrReplayed):
 		w.replayed++

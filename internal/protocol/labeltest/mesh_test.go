@@ -51,8 +51,6 @@ type router struct {
 	unsetClock  bool
 	// hub is its seed, and key stands for that in its mesh file.
 	hub, key int
-	// echoes is set if the router's address sends every packet back.
-	echoes bool
 	// said has the label of each answer that it has served.
 	said []string
 }
@@ -191,9 +189,7 @@ func (w *world) step(saves bool) {
 	for len(w.packets) > 0 && w.packets[0].at <= w.now {
 		p := w.packets[0]
 		w.packets = w.packets[1:]
-		if to := &w.routers[p.to]; to.echoes {
-			w.packets = append(w.packets, packet{w.now + delay, p.to, p.from, p.sender, p.payload})
-		} else if to.node != nil && to.side == w.routers[p.from].side && to.key == w.routers[p.from].key {
+		if to := &w.routers[p.to]; to.node != nil && to.side == w.routers[p.from].side && to.key == w.routers[p.from].key {
 			to.node.Receive(w.now, address(p.from), p.sender, p.payload)
 		}
 	}

@@ -41,11 +41,3 @@ func TestAWipedHubBehindACutFoundsNoSecondMesh(t *testing.T) {
 		w.knownBug(38, 0, shortOf(5))
 	})
 }
-
-func TestAContactThatEchoesFoundsNoMesh(t *testing.T) {
-	play(t, func(w *world) {
-		w.routers[0].echoes = true
-		w.start(1)
-		w.knownBug(64, 1, "")
-	})
-}
