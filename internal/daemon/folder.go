@@ -77,6 +77,7 @@ func (d *Daemon) begin(f folder) error {
 	}
 	revisions := d.verified(slices.Concat(state.Revisions, f.revisions.Documents))
 	state.Begun = slices.Concat(state.Begun, f.revisions.Begun)
+	state.Answered = f.revisions.Answered
 	record, err := d.firstRecord(f, revisions, len(contacts) > 0)
 	if err != nil {
 		return err

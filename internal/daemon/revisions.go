@@ -12,8 +12,9 @@ import (
 // shelved is the content of the revisions file.
 type shelved struct {
 	Documents []string `json:"documents"`
-	// Begun is that of protocol.Saved.
-	Begun []uint64 `json:"begun,omitempty"`
+	// Begun and Answered are those of protocol.Saved.
+	Begun    []uint64 `json:"begun,omitempty"`
+	Answered []uint64 `json:"answered,omitempty"`
 }
 
 // verified returns the mesh file's questions, then the saved revisions that it trusts, each once.
@@ -82,14 +83,16 @@ func (d *Daemon) checkRevision(revision *mesh.Revision) error {
 
 func (d *Daemon) shelved() shelved {
 	defer d.exit(d.enter())
-	return shelved{saving.Documents(d.node), d.node.Saved().Begun}
+	saved := d.node.Saved()
+	return shelved{saving.Documents(d.node), saved.Begun, saved.Answered}
 }
 
-// saveRevisions writes the node's revisions if one is new, or has begun. Only a signer can cause that, so it needs no budget.
+// saveRevisions writes the node's revisions if one is new, or has come into force. Only a signer can cause that, or a leap across its epoch, so it needs no budget.
 func (d *Daemon) saveRevisions() {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	if held := d.shelved(); anyNew(held.Documents, d.keptRevisions.Documents) || anyNew(held.Begun, d.keptRevisions.Begun) {
+	held, kept := d.shelved(), d.keptRevisions
+	if anyNew(held.Documents, kept.Documents) || anyNew(held.Begun, kept.Begun) || !slices.Equal(held.Answered, kept.Answered) {
 		d.keepRevisions(held)
 	}
 }

@@ -94,7 +94,9 @@ type Saved struct {
 	// Born and Newcomer are what earlier programs held in place of Origin. They are read, and never written.
 	Born int64 `json:"born,omitempty"`
 	// Begun has the digests of the revisions that most of the mesh has answered under. They stay in force whatever the clocks say.
-	Begun    []uint64 `json:"begun,omitempty"`
+	Begun []uint64 `json:"begun,omitempty"`
+	// Answered has those of the others that a side has answered under. They stay in force while mesh time is no date.
+	Answered []uint64 `json:"answered,omitempty"`
 	Newcomer bool     `json:"newcomer,omitempty"`
 }
 

@@ -57,7 +57,7 @@ func (k *keeper) offer(now time.Duration) {
 	k.saver.Consider(current, now, saving.TrustedTime(k.node, now))
 	// The revisions have a file of their own, which no budget holds back.
 	if onDisk, ok := k.disk.(saving.State); ok && len(current.Revisions) > 0 {
-		onDisk.Revisions, onDisk.Begun = current.Revisions, current.Begun
+		onDisk.Revisions, onDisk.Begun, onDisk.Answered = current.Revisions, current.Begun, current.Answered
 		k.disk = onDisk
 	}
 }

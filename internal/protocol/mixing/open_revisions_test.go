@@ -55,12 +55,11 @@ func TestARevisionThatWasAnsweredUnderOutlastsUnsetClocks(t *testing.T) {
 	for name, c := range map[string]struct {
 		routers, left int
 		clocks        clock
-		open          bool
 	}{
-		"a majority":            {8, 5, rightClock, false},
-		"a minority":            {8, 3, rightClock, true},
-		"most clocks never set": {8, 8, twoSetClocks, true},
-		"a mesh of one":         {1, 1, rightClock, true},
+		"a majority":            {8, 5, rightClock},
+		"a minority":            {8, 3, rightClock},
+		"most clocks never set": {8, 8, twoSetClocks},
+		"a mesh of one":         {1, 1, rightClock},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, r := unstarted(setting{Routers: c.routers, Latency: 50 * time.Millisecond}), revised(t, firstEpoch+13, 1, 300)
@@ -68,14 +67,14 @@ func TestARevisionThatWasAnsweredUnderOutlastsUnsetClocks(t *testing.T) {
 			if before != 0 || after != 1 {
 				t.Fatalf("revision %d is in force before the epoch, and %d after", before, after)
 			}
-			var failure error
 			if w.powerCycle(t, c.left, unsetClock, r) != 1 {
-				failure = fmt.Errorf("%d of %d went back to the mesh file's questions", c.left, c.routers)
+				t.Errorf("%d of %d went back to the mesh file's questions", c.left, c.routers)
 			}
-			if c.open {
-				testenv.KnownBug(t, 286, failure)
-			} else if failure != nil {
-				t.Error(failure)
+			w.powerCycle(t, c.routers, unsetClock, r)
+			for _, each := range w.routers {
+				if result, _ := each.node.Latest(w.now); result == nil || result.Revision != r || result.Partition {
+					t.Errorf("with all back and no date, %v serves %+v", each, result)
+				}
 			}
 			if w.powerCycle(t, c.left, c.clocks, r) != 1 {
 				t.Error("the revision did not come back with the time")
@@ -95,4 +94,21 @@ func TestClocksThatWereAheadAlikeLeaveARevisionWaiting(t *testing.T) {
 		failure = fmt.Errorf("with all clocks right again, revision %d is in force before its epoch", number)
 	}
 	testenv.KnownBug(t, 286, failure)
+}
+
+func TestAMinoritysFastClocksLeaveARevisionWaiting(t *testing.T) {
+	t.Parallel()
+	const routers = 8
+	fast := func(r *router) protocol.Host { return misclocked{r, 2 * time.Hour} }
+	for few, clocks := range map[int][]clock{1: {unsetClock}, 3: {rightClock, unsetClock}} {
+		w, r := unstarted(setting{Routers: routers, Latency: 50 * time.Millisecond}), revised(t, firstEpoch+120, 1, 300)
+		if w.powerCycle(t, routers, rightClock, r) != 0 || w.powerCycle(t, few, fast, r) != 1 {
+			t.Fatal("the clocks did not move the revision")
+		}
+		for _, clock := range clocks {
+			if w.powerCycle(t, routers, clock, r) != 0 {
+				t.Errorf("%d fast clocks have put it in force for all", few)
+			}
+		}
+	}
 }

@@ -96,7 +96,7 @@ func (c *Courier) OnCatalog(e *env.Env, shelf Shelf, from wire.Peer, m *wire.Cat
 	for _, id := range m.Want {
 		if h := shelf.find(id); h != nil {
 			served++
-			e.SendRevisions(from.Addr, &wire.Revision{Begun: h.Begun, Document: h.Document})
+			e.SendRevisions(from.Addr, &wire.Revision{Begun: h.Begun, Answered: h.Answered, Document: h.Document})
 		}
 	}
 	if m.Ask && served < max(len(m.Want), 1) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol/meshtime"
@@ -21,6 +22,8 @@ type Shelf []held
 type held struct {
 	*mesh.Revision
 	wire.Title
+	// epoch is the mesh's, once the revision is Answered. It tells which ids are dates.
+	epoch time.Duration
 }
 
 // NewShelf takes the mesh file's questions and then any revisions, with the digests of those that have begun.
@@ -38,7 +41,7 @@ func (s Shelf) Newest() *mesh.Revision { return s[len(s)-1].Revision }
 // from lists the revision in force for an epoch, then those still to come.
 func (s Shelf) from(e meshtime.EpochID) Shelf {
 	i := len(s) - 1
-	for i > 0 && !s[i].Begun && meshtime.EpochID(s[i].FromEpoch) > e {
+	for i > 0 && !s[i].Begun && !s[i].outlastsTheDate(e) && meshtime.EpochID(s[i].FromEpoch) > e {
 		i--
 	}
 	return s[i:]
@@ -128,15 +131,21 @@ func (s Shelf) Check(r *mesh.Revision, coming meshtime.EpochID) error {
 
 // replaces reports whether another revision can never be in force again. One of another signer can, if this one's is withdrawn.
 func (h held) replaces(old held) bool {
-	return h.Signer == old.Signer && h.Supersedes(old.Revision) && (h.Begun || h.FromEpoch <= old.FromEpoch && !old.Begun)
+	return h.Signer == old.Signer && h.Supersedes(old.Revision) && (h.Begun || h.FromEpoch <= old.FromEpoch && !old.Begun && (h.Answered || !old.Answered))
 }
 
 // With adds a revision, or the news that it has begun: that most of the mesh has answered under it.
 // Nodes that have seen the same ones agree on every epoch, in whatever order they came.
 func (s Shelf) With(r *mesh.Revision, begun bool) (shelf Shelf, changed bool) {
-	added := held{r, wire.Title{Begun: begun}}
+	return s.with(held{Revision: r, Title: wire.Title{Begun: begun}})
+}
+
+func (s Shelf) with(added held) (shelf Shelf, changed bool) {
+	r := added.Revision
 	same := func(h held) bool { return h.Number == r.Number && h.Digest == r.Digest && h.Signer == r.Signer }
-	if r.Number == 0 || slices.ContainsFunc(s, func(h held) bool { return same(h) && (h.Begun || !begun) || h.replaces(added) }) {
+	if r.Number == 0 || slices.ContainsFunc(s, func(h held) bool {
+		return same(h) && (h.Begun || !added.Begun && (h.Answered || !added.Answered)) || h.replaces(added)
+	}) {
 		return s, false
 	}
 	added.ID = idOf(r.Document)

@@ -11,13 +11,13 @@ func (id *DocumentID) code(c *codec) { fixed(c, id, 4) }
 // Title names a signed revision.
 type Title struct {
 	ID DocumentID
-	// Begun says that most of the mesh has answered under it.
-	Begun bool
+	// Begun says that most of the mesh has answered under it, and Answered that some side has.
+	Begun, Answered bool
 }
 
 func (t *Title) code(c *codec) {
 	t.ID.code(c)
-	flags(c, &t.Begun)
+	flags(c, &t.Begun, &t.Answered)
 }
 
 // Catalog lists the sender's revisions. With Ask, it asks for the documents in Want, or else for the receiver's catalog.
@@ -35,11 +35,11 @@ func (m *Catalog) code(c *codec) {
 
 // Revision is a signed document with new questions.
 type Revision struct {
-	Begun    bool
-	Document []byte
+	Begun, Answered bool
+	Document        []byte
 }
 
 func (m *Revision) code(c *codec) {
-	flags(c, &m.Begun)
+	flags(c, &m.Begun, &m.Answered)
 	blob(c, &m.Document)
 }

@@ -50,7 +50,7 @@ func examples() []Message {
 		&Beat{Slot: 513, Dialable: true, News: []Contact{{v4, 3}, {v6, 4}}},
 		&Beat{Slot: 513, Bye: true, Picked: true, Leave: &leave},
 		&Revision{Begun: true, Document: []byte("signed")},
-		&Catalog{Ask: true, Titles: []Title{{0xe1e2e3e4, true}}, Want: []DocumentID{5}},
+		&Catalog{Ask: true, Titles: []Title{{ID: 0xe1e2e3e4, Begun: true}}, Want: []DocumentID{5}},
 		&Fragment{checksum: 0xf1f2f3f4, index: 1, count: 2, piece: []byte("piece")},
 		&Fetch{0x8700},
 		&result,
