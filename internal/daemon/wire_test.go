@@ -28,11 +28,26 @@ func sendTo(t *testing.T, d *Daemon, datagrams ...[]byte) {
 	}
 }
 
+// introduce shows a node that has just started a live peer on its own time.
+func introduce(t *testing.T, d *Daemon, member *envelope.Box) {
+	t.Helper()
+	at, addr, payload := envelope.Moment{Mesh: d.MeshTime()}, netip.MustParseAddrPort("192.0.2.1:1"), []byte("hello")
+	defer d.exit(d.enter())
+	asked, err := member.Open(at, envelope.Arrival{Datagram: d.wire.box.Seal(nil, at, addr, payload), From: addr})
+	if err == nil {
+		_, err = d.wire.box.Open(at, envelope.Arrival{Datagram: member.SealReply(nil, at, asked.Reply), From: addr})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestStatusNamesAnotherFormatWhileItLasts(t *testing.T) {
 	t.Parallel()
 	d := run(t, Config{})
 	formatOne := bytes.Repeat([]byte{0xd1}, 60)
 	member := envelope.NewBox(d.cfg.Mesh.Name, d.cfg.Mesh.Epoch, d.cfg.Mesh.Keys())
+	introduce(t, d, member)
 	sendTo(t, d, formatOne, formatOne, member.Seal(nil, envelope.Moment{Mesh: d.MeshTime()}, d.wire.socket.local, []byte("no kind of message")))
 	await(t, d, "named the envelope's format", hasProblem("other_format"))
 	await(t, d, "named the message's", hasProblem("malformed"))
