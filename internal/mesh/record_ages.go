@@ -9,7 +9,8 @@ import (
 )
 
 // A value's age lies between two bounds. The uptime gives both within the boot of the write, and the lower after it.
-// Time without power shows only between two dates. A value whose max_age lies between the bounds is Unsure. See journal/ages-of-values.md.
+// Time without power shows only between two dates. A value whose max_age lies between the bounds is Unsure.
+// Only a fault of the mesh's time may part them, or one router could have its fields refused for all. See journal/ages-of-values.md.
 
 const (
 	// A value's age is saved ageSteps times in its max_age. At a stop, and after a start, one part in fineSteps is worth a write.
@@ -32,7 +33,9 @@ type Moment struct {
 	Uptime time.Duration
 	// Hearsay is set if Time rests on a single clock, which none of the router's peers bears out.
 	Hearsay bool
-	// WentBack is set if the side has known a later time. One of the two was wrong.
+	// Lone is set if Time is a date only by the clock of a router on its own.
+	Lone bool
+	// WentBack is set if the side has known a later date. One of the two was wrong.
 	WentBack bool
 }
 
@@ -54,9 +57,11 @@ type savedAge struct {
 	Proved    time.Duration `json:"proved"`
 	Boot      string        `json:"boot,omitempty"`
 	SinceBoot time.Duration `json:"since_boot,omitzero"`
-	// Slept is set if the router was off before the value had a date, so that nothing bounds its age.
+	// Slept is set if the router was off before a side that had lost the date could give the value one, so that nothing bounds its age.
 	Slept bool `json:"slept,omitempty"`
-	// Stale is set if the date is on a time that had gone back. It may then make the value look older by any amount.
+	// Lone is set while no other router's clock has borne out any of the dates.
+	Lone bool `json:"lone,omitempty"`
+	// Stale is set if the side's time had gone back. A date may then make the value look older by any amount.
 	Stale bool `json:"stale,omitempty"`
 	// The date is open during the boot that gave it: it follows from the age, and moves when mesh time leaps.
 	// After that it is evidence, and never changes.
@@ -147,7 +152,10 @@ func (e *entry) age(now Moment) (least, doubt time.Duration) {
 	if e.setAt != 0 && !s.DateOpen {
 		doubt = unmeasured
 		if ages := s.FormerDates.ages(e.setAt, now.Time, s.Proved); now.isDate() && len(ages) > 0 {
-			if least = slices.Min(ages); s.Stale {
+			if least = slices.Min(ages); s.Lone {
+				return least, 0
+			}
+			if s.Stale && !now.WentBack {
 				least = s.Proved
 			}
 			doubt = slices.Max(ages) - least
@@ -168,11 +176,17 @@ func (r Record) Stored(now Moment, p Process) StoredRecord {
 		}
 		s := e.carried(now.Uptime)
 		s.Boot, s.SinceBoot = p.Boot, p.Began+now.Uptime
+		open := e.setAt == 0 || s.DateOpen
+		if open && !p.Alone {
+			s.Stale = now.WentBack
+		}
 		if dates {
 			s.Age, _ = e.age(now)
-			if at := now.Time.Add(-s.Age).UnixMilli(); e.setAt == 0 || s.DateOpen {
-				e.setAt, s.DateOpen, s.FormerDates = at, true, s.FormerDates.moved(e.setAt, at, s.Age)
-				s.Stale = now.WentBack
+			if at := now.Time.Add(-s.Age).UnixMilli(); open {
+				if s.FormerDates = s.FormerDates.moved(e.setAt, at, s.Age); s.Lone && !now.Lone {
+					s.FormerDates = nil
+				}
+				e.setAt, s.DateOpen, s.Lone = at, true, now.Lone && (s.Lone || e.setAt == 0)
 			}
 		}
 		e.saved, e.since = &s, now.Uptime
@@ -188,7 +202,7 @@ func (s StoredRecord) Resumed(p Process) Record {
 			e.since = min(e.saved.SinceBoot-p.Began, 0)
 		default:
 			closed := *e.saved
-			closed.Boot, closed.SinceBoot, closed.DateOpen, closed.Slept = "", 0, false, closed.Slept || e.setAt == 0
+			closed.Boot, closed.SinceBoot, closed.DateOpen, closed.Slept = "", 0, false, closed.Slept || closed.Stale && e.setAt == 0
 			e.saved, e.since = &closed, 0
 		}
 	})
@@ -198,7 +212,7 @@ func (s StoredRecord) Resumed(p Process) Record {
 func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 	for i, is := range s.entries {
 		was := saved.entries[i]
-		if is.saved != nil && (was.saved == nil || leapt(was.setAt, is.setAt, is.saved.Age, slack)) {
+		if is.saved != nil && (was.saved == nil || was.saved.Lone != is.saved.Lone || leapt(was.setAt, is.setAt, is.saved.Age, slack)) {
 			return true
 		}
 	}

@@ -79,9 +79,10 @@ func (a *aged) restart(minutes int, at time.Time) *aged {
 	return a.reboot(at)
 }
 
-func (a *aged) joined() *aged {
-	a.process.Alone = false
-	return a
+// wentBack has the write take place on a side that has known a later date.
+func (a *aged) wentBack() *aged {
+	a.now.WentBack = true
+	return a.savedBy(a.process)
 }
 
 func (a *aged) standing() Standing {
@@ -100,6 +101,8 @@ func TestAValueAgesFromItsWriteWhateverTheClockDoes(t *testing.T) {
 		"set by a clock a year ahead":        setAt(t, noon.AddDate(1, 0, 0)).run(30).leap(noon).run(1).reboot(noon.Add(25 * time.Minute)),
 		"a reboot while the time is ahead":   confirmedAt(t, noon).run(30).leap(noon.AddDate(0, 1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
 		"and the time comes back":            setAt(t, noon).reboot(in1970).run(20).leap(noon.Add(55 * time.Minute)),
+		"restarts that never get the time":   setAt(t, in1970).run(32).reboot(in1970).run(16).reboot(in1970).run(7),
+		"alone with a stale clock, twice":    setAt(t, noon).savedBy(Process{Alone: true}).run(30).stop().reboot(noon.Add(30 * time.Minute)).leap(noon.AddDate(0, 1, 0)).run(25),
 		"a crash without a reboot or a date": setAt(t, in1970).savedBy(Process{Boot: "a"}).run(10).restart(45, noon),
 	} {
 		if fresh, stale := a.counts(), a.run(10).standing() != Missing; !fresh || stale {
@@ -117,9 +120,7 @@ func TestAnUnsureValueStillExpiresOnTime(t *testing.T) {
 		"a reboot while the time is behind": confirmedAt(t, noon).run(30).leap(noon.AddDate(0, -1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
 		"right between two wrong times":     confirmedAt(t, noon.AddDate(-1, 0, 0)).leap(noon).run(30).leap(noon.AddDate(0, -1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
 		"dated, then an unset boot":         setAt(t, noon).reboot(in1970).run(55),
-		"restarts that never get the time":  setAt(t, in1970).run(32).reboot(in1970).run(16).reboot(in1970).run(7),
 		"a polite stop, then an unset boot": setAt(t, noon).run(50).stop().reboot(in1970).run(5),
-		"alone with a stale clock, twice":   setAt(t, noon).savedBy(Process{Alone: true}).run(30).stop().reboot(noon.Add(30 * time.Minute)).leap(noon.AddDate(0, 1, 0)).run(25),
 	} {
 		if before, after := a.standing(), a.run(10).standing(); before != Unsure || after != Missing || a.reboot(in1970).standing() != Missing {
 			t.Errorf("%s: its standing is %d at 55 minutes, %d at 65, and %d after an unset boot", name, before, after, a.standing())
@@ -139,14 +140,12 @@ func TestADatedValueCostsOneWriteWhenItExpires(t *testing.T) {
 func TestAValueIsUnsureIfNothingHasMeasuredItsTimeOff(t *testing.T) {
 	later, earlier := noon.AddDate(0, 1, 0), noon.AddDate(0, -1, 0)
 	for name, a := range map[string]*aged{
-		"a boot without the date":           setAt(t, noon).run(5).reboot(in1970),
-		"a boot with a date that is behind": setAt(t, noon).run(5).reboot(earlier),
-		"set without the date":              setAt(t, in1970).stop().reboot(noon),
-		"set off the mesh":                  setAt(t, noon).savedBy(Process{Alone: true}).reboot(later).joined(),
-		"the time leapt ahead":              confirmedAt(t, noon).leap(later).run(1).reboot(later.Add(5 * time.Minute)),
-		"the time leapt back":               confirmedAt(t, noon).leap(earlier).run(1).reboot(noon.Add(5 * time.Minute)),
-		"right between two wrong times":     confirmedAt(t, noon.AddDate(-1, 0, 0)).leap(noon).run(1).leap(earlier).run(1).reboot(noon.Add(5 * time.Minute)),
-		"an unset time that began again":    setAt(t, in1970).reboot(in1970.Add(time.Minute)),
+		"a boot without the date":              setAt(t, noon).run(5).reboot(in1970),
+		"a boot with a date that is behind":    setAt(t, noon).run(5).reboot(earlier),
+		"set while the mesh had lost the date": setAt(t, in1970).wentBack().reboot(noon),
+		"the time leapt ahead":                 confirmedAt(t, noon).leap(later).run(1).reboot(later.Add(5 * time.Minute)),
+		"the time leapt back":                  confirmedAt(t, noon).leap(earlier).run(1).reboot(noon.Add(5 * time.Minute)),
+		"right between two wrong times":        confirmedAt(t, noon.AddDate(-1, 0, 0)).leap(noon).run(1).leap(earlier).run(1).reboot(noon.Add(5 * time.Minute)),
 	} {
 		if a.run(20).stop().reboot(a.now.Time).standing() != Unsure {
 			t.Errorf("%s: its standing is %d", name, a.standing())
@@ -157,11 +156,37 @@ func TestAValueIsUnsureIfNothingHasMeasuredItsTimeOff(t *testing.T) {
 	}
 }
 
+// Each history reads the same after a quick reboot and after a month without power, and a doubt would give the router a veto.
+func TestAValueThatNoMeshHasDatedAgesWhileItsRouterIsOff(t *testing.T) {
+	for bug, a := range map[int]*aged{
+		188: setAt(t, in1970).stop().reboot(noon),
+		263: setAt(t, noon).savedBy(Process{Alone: true}).reboot(noon.AddDate(0, 1, 0)),
+	} {
+		var failure error
+		if a.counts() {
+			failure = errors.New("it counts, however long the router was off")
+		} else {
+			t.Error("after a quick reboot, a fresh value is missing or has its field refused")
+		}
+		testenv.KnownBug(t, bug, failure)
+	}
+}
+
+func TestAFoundersStaleClockLeavesNoDoubt(t *testing.T) {
+	for _, joined := range []bool{false, true} {
+		a := setAt(t, noon.AddDate(0, -1, 0))
+		a.now.Lone = true
+		a.record = Record(a.savedBy(Process{}).disk)
+		a.leap(noon).run(1).now.Lone = !joined
+		if !a.run(1).reboot(noon.Add(5 * time.Minute)).counts() {
+			t.Errorf("joined by others: %v; its standing is %d", joined, a.standing())
+		}
+	}
+}
+
 func TestADateOnATimeThatWentBackExpiresNoValue(t *testing.T) {
 	for later, want := range map[time.Duration]Standing{time.Minute: Counts, 24 * time.Hour: Unsure} {
-		a := setAt(t, noon)
-		a.now.WentBack = true
-		if got := a.savedBy(Process{}).reboot(noon.Add(later)).run(5).standing(); got != want {
+		if got := setAt(t, noon).wentBack().reboot(noon.Add(later)).run(5).standing(); got != want {
 			t.Errorf("%v later by the dates, its standing is %d, want %d", later, got, want)
 		}
 	}

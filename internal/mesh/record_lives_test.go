@@ -176,7 +176,7 @@ func (l *life) fault() string {
 		return "younger than its running time"
 	case sound && age > truth+drift:
 		return "too old, though no wrong time is to blame"
-	case sound && truth-age-drift > doubt:
+	case sound && !v.sleptUndated && truth-age-drift > doubt:
 		return "too young, though no wrong time is to blame"
 	case sound && clock.dated() && !v.misled && !v.sleptUndated && doubt != 0:
 		return "in doubt between two right dates"

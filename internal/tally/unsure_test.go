@@ -13,12 +13,13 @@ import (
 
 var (
 	agingQuestions = strings.NewReplacer("plausible_max", "max_age = '1h'\nplausible_max", "open = true", "open = true\nmax_age = '1h'").Replace(richQuestions)
-	afterAReboot   = mesh.Moment{Time: time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)}
+	afterAReboot   = mesh.Moment{Time: time.Unix(86400, 0)}
+	beforeIt       = mesh.Moment{Time: time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)}
 )
 
-// unsureEntry is that of a router which was off before its record had a date.
+// unsureEntry is that of a router whose mesh has lost the date.
 func (l *Layout) unsureEntry(r mesh.Record) Entry {
-	return l.Entry(r.Stored(mesh.Moment{}, mesh.Process{}).Resumed(mesh.Process{}).Dated(afterAReboot), afterAReboot.Time)
+	return l.Entry(r.Stored(beforeIt, mesh.Process{}).Resumed(mesh.Process{}).Dated(afterAReboot), afterAReboot.Time)
 }
 
 func TestFiguresHoldWhicheverUnsureValuesCount(t *testing.T) {
