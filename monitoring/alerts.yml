@@ -4,9 +4,15 @@
 groups:
   - name: tidepool
     rules:
-      # For each scraped node, 1 if any side of its mesh is labeled.
+      # For each scraped node, 1 if its mesh is labeled, unless all scraped nodes serve the same count.
       - record: tidepool:in_cut
-        expr: 0 * tidepool_converged + on (mesh) group_left max by (mesh) (tidepool_answer_partition)
+        expr: |
+          0 * tidepool_converged + on (mesh) group_left () (
+            max by (mesh) (tidepool_answer_partition) * (
+              1 + min by (mesh) (tidepool_converged == 0)
+              or max by (mesh) (tidepool_nodes{bound="low"}) > bool min by (mesh) (tidepool_nodes{bound="high"})
+            )
+          )
 
       # The last count of each node that is still scraped. One that went during a cut may be restarting.
       - record: tidepool:last_count:low

@@ -171,3 +171,18 @@ tests:
       - expr: count by (category) (ALERTS{alertname="TidepoolRegionDrop"})
         eval_time: 5m
         exp_samples: [{labels: '{category="north"}', value: 1}]
+
+  - name: a region that fails with a scraped node in it has dropped at once, though an earlier loss had labeled the mesh
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_converged{instance="dead",mesh="m"}', values: 1x4 stale}
+      - {series: 'tidepool_answer_partition{instance="dead",mesh="m"}', values: 1x4 stale}
+      - {series: 'tidepool_nodes{instance="dead",mesh="m",bound="low"}', values: 16x4 stale}
+      - {series: 'tidepool_converged{instance="a",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_nodes{instance="a",mesh="m",bound="high"}', values: 16x4 11x5}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="north",bound="low"}', values: 5x4 0x5}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="north",bound="high"}', values: 5x4 0x5}
+    promql_expr_test:
+      - expr: count by (category) (ALERTS{alertname="TidepoolRegionDrop"})
+        eval_time: 5m
+        exp_samples: [{labels: '{category="north"}', value: 1}]
