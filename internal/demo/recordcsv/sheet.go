@@ -160,6 +160,10 @@ func findHeader(rows []row) int {
 		numeric := slices.ContainsFunc(r.cells, looksNumeric)
 		switch {
 		case !numeric && r.filled() > width:
+			asWide := func(above row) bool { return above.filled() >= max(2, r.filled()) }
+			if first := slices.IndexFunc(top[:i], asWide); first >= 0 {
+				return first // that is no title, and this may be a record with its numbers missing
+			}
 			header, width = i, r.filled()
 		case numeric && width > 1 && r.filled() >= width:
 			return header
