@@ -60,17 +60,21 @@ func historyColumns(points []tidepool.Point, group string) []historyColumn {
 	if group != "" {
 		meansOf, within = func(p tidepool.Point) []tidepool.Mean { return p.GroupMeans }, " in "+group
 	}
-	groups, summed := map[string]bool{}, map[string]bool{}
+	dipped, summed := map[string]bool{}, map[string]bool{}
 	for _, p := range points {
 		for group := range p.Counts {
-			groups[group] = true
+			dipped[group] = dipped[group] || p.Dips[group].Served
 		}
 		for _, m := range meansOf(p) {
 			summed[m.Field] = summed[m.Field] || m.Sum != nil
 		}
 	}
 	columns := []historyColumn{{"routers", "routers", true, func(p tidepool.Point) tidepool.Number { return p.Count }}}
-	for _, group := range sortedKeys(groups) {
+	var dips []historyColumn
+	for _, group := range sortedKeys(dipped) {
+		if fewest := "fewest in " + group; dipped[group] {
+			dips = append(dips, historyColumn{fewest, fewest, true, func(p tidepool.Point) tidepool.Number { return p.Dips[group] }})
+		}
 		columns = append(columns, historyColumn{group, "routers in " + group, true, func(p tidepool.Point) tidepool.Number { return p.Counts[group] }})
 	}
 	var sums []historyColumn
@@ -87,7 +91,7 @@ func historyColumns(points []tidepool.Point, group string) []historyColumn {
 			sums = append(sums, historyColumn{sum, sum, false, func(p tidepool.Point) tidepool.Number { return *cmp.Or(find(p).Sum, &tidepool.Number{}) }})
 		}
 	}
-	return append(columns, sums...)
+	return slices.Concat(columns, sums, dips)
 }
 
 func printHistory(w io.Writer, trend tidepool.Trend, group string, losses tidepool.Losses) error {

@@ -143,3 +143,16 @@ func TestRanksAndPercentilesHaveUnitsAndSayWhichWayIsBetter(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryShowsARegionsDipWithinAStep(t *testing.T) {
+	south := func(n float64) map[string]tidepool.Number {
+		return map[string]tidepool.Number{"south": number(n, n, n)}
+	}
+	trend := tidepool.Trend{Points: []tidepool.Point{{End: noon, Scope: "whole", Count: number(9, 9, 9), Counts: south(3), Dips: south(0)}}}
+	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, "", tidepool.Losses{}) }); !strings.HasSuffix(got, "fewest in south\n2027-01-05 12:00:00 whole 9 3 0") {
+		t.Errorf("got\n%s", got)
+	}
+	if got := printed(t, func(w *strings.Builder) error { return printHistoryCSV(w, trend, "") }); !strings.HasSuffix(got, ",3,3,3,0,0,0") {
+		t.Errorf("got\n%s", got)
+	}
+}
