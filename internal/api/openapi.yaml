@@ -530,6 +530,7 @@ components:
           field: {type: string}
           mean: {$ref: "#/components/schemas/Number"}
           sum: {$ref: "#/components/schemas/Number"}
+          unit: {type: string, description: "The one that the field had then, if any is known."}
 
     Cut:
       description: A spell of answers labeled partition.

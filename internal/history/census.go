@@ -64,7 +64,7 @@ func (c census) changedAt(last census, epoch time.Duration) (at time.Time, ok bo
 }
 
 // after accounts for the step from the last answer, in which some losses were open.
-func (c census) after(last census, open map[string]openLoss, epoch time.Duration) census {
+func (c census) after(last census, open map[string]openLoss, late bool, epoch time.Duration) census {
 	returned, gains, drops := 0.0, c.gainsSince(last), last.gainsSince(c)
 	gone := shortfall(last.total, c.total)
 	for group, loss := range open {
@@ -73,6 +73,9 @@ func (c census) after(last census, open map[string]openLoss, epoch time.Duration
 			gain -= last.moved[group] - last.unsure[group]
 		}
 		returned += min(max(0, gain), loss.Missing.High)
+	}
+	if late && gone.High < 0 { // the node cannot tell where the missing belong
+		returned = gains
 	}
 	expected := returned + float64(last.scope.Joining)
 	c.arrived = last.arrived + min(expected, gains)

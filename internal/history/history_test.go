@@ -317,3 +317,16 @@ func TestANinthFieldLeavesEarlierSumsAlone(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
+
+func TestAMeanKeepsTheUnitOfItsOwnQuestions(t *testing.T) {
+	f := newFeed(t, 20*time.Minute, 2)
+	for _, unit := range []string{"Mbit/s", "Gbit/s"} {
+		f.questions.Field("uplink_mbps").Unit = unit
+		f.run(day, 3, 1)
+	}
+	f.restart(f.saved(f.month.points))
+	points := f.trend(tidepool.Month).Points
+	if first, last := points[0].Means[1], points[len(points)-1].Means[1]; first.Unit != "Mbit/s" || last.Unit != "Gbit/s" {
+		t.Errorf("the month goes from %+v to %+v", first, last)
+	}
+}

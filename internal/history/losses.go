@@ -57,9 +57,10 @@ func (l *losses) note(now census, earlier baselineFinder) {
 	} else if !l.leadsTo(now) {
 		l.startOver(now, earlier)
 	}
+	wasLate := l.late
 	l.late = l.late && now.partition()
 	if len(l.recent) > 0 {
-		now = now.after(l.newest(), l.open, l.epoch)
+		now = now.after(l.newest(), l.open, wasLate, l.epoch)
 		since, dated := l.changedAt(now)
 		l.follow(now, dated)
 		l.begin(now, since, dated)

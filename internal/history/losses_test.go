@@ -358,3 +358,12 @@ func TestRoutersThatComeBackToTheirRegionEndNoOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestAHealHidesNoOutageFromALatecomer(t *testing.T) {
+	f := newFeed(t, 2*time.Minute, 3)
+	f.fall(48)
+	f.skip(10 * time.Minute)
+	f.run(10*time.Minute, 20, 16, 0)
+	f.run(10*time.Minute, 20, 10, 12)
+	f.expect("r1 6-6 more since 21")
+}

@@ -16,14 +16,19 @@ const countFigure = (group) => ({
 // fieldFigure is a field's "mean" or "sum": in the chosen group if the history has that, and else plainly of all routers.
 function fieldFigure(data, name, kind) {
   const { by, group } = data.historyQuery;
-  const find = (means) => means?.find((m) => m.field === name)?.[kind];
+  const unit = unitOf(data, name);
+  const inOtherUnit = (m) => m.field === name && m.unit !== undefined && m.unit !== unit;
+  const find = (means) => means?.find((m) => m.field === name && !inOtherUnit(m))?.[kind];
   const grouped = data.history.points.some((p) => find(p.group_means));
   const what = `${kind === "sum" ? "Total" : "Mean"} ${titleOf(data, name).toLowerCase()}`;
   return {
     label: group === undefined ? what : grouped ? `${what} in ${group}` : `${what}, all routers`,
     of: (p) => find(grouped ? p.group_means : p.means),
-    describe: (n) => words.withUnit(words.range(n, 5), unitOf(data, name)),
-    caveat: group !== undefined && !grouped && `This figure is not kept by ${by.replaceAll("_", " ")}.`,
+    describe: (n) => words.withUnit(words.range(n, 5), unit),
+    caveat: [
+      group !== undefined && !grouped && `This figure is not kept by ${by.replaceAll("_", " ")}.`,
+      data.history.points.some((p) => p.means?.some(inOtherUnit)) && "Figures in another unit are left out.",
+    ].filter(Boolean).join(" "),
   };
 }
 
