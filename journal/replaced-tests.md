@@ -361,3 +361,14 @@ Nobody else has read this model's own two edits, the narrower mark and the twin.
 | `TestDamagedDiskStillStarts` damages `record.spare` too | It is about a record that is lost, which now takes both. Its assertions are the same |
 | `TestADamagedRecordComesBack` became a case of `TestDamageIsReportedThoughTheNodeMendsIt` | That also requires the status |
 | Two tests of a disk that dies after a rename set their first record by a request, not `--record` | The node dates that one with a write of its own, whose rename could come first and kill the disk before the write under test |
+
+## Unsure values, outvoted clocks and a process's first stranger
+
+| Change | Why |
+| --- | --- |
+| Four rows of `TestAValueAgesFromItsWriteWhateverTheClockDoes` moved to `TestAnUnsureValueStillExpiresOnTime` | They wanted a value counted in histories that read like bugs 210 and 300. It must now be unsure, and still missing on time |
+| `TestAgesHoldThroughRandomLives` no longer compares with 3d43e06 | It requires the true age within the bounds, and has lost the excuse for bug 300. It is looser in that two readings of one unset or wrong time need not give the age |
+| `TestOutvotedClocksOfPeersNeedAThirdOrAnotherClock` has two clocks that must not leap, where it had four | Four was bug 306 |
+| The fixed bytes of a half and a candidate in `internal/tally` | Their questions have a `max_age`, and so a twin |
+| The envelope's test routers begin in step, and the members in `TestAPacketIsAcceptedOnceAfterAnyNumberOfOthers` and `TestStatusNamesAnotherFormatWhileItLasts` introduce themselves | They needed a stranger's first packet bound at a new process, which is bug 65. Their assertions are the same |
+| `TestARetryReachesARestartedPeer` expects a greeting first, and restarts the peer again for its second half | The same. The greeting tells the new id, which would make that half trivial |

@@ -17,7 +17,7 @@ One rule used to move mesh time by a millisecond or by 57 years: the median of u
 | An unsure router waits one slot to follow, and three to go first | Its peers' answers would come too late |
 | A router that leaps tells its peers, and one that is about to follow takes no result | Those left behind would count themselves exactly |
 | A poll is marked, and proves no reach | A router behind NAT would take it for a stranger's, and mix |
-| Among fewer than five votes, outvoted clocks only bear out one that is not | Two outvoted routers that were cut off together leapt to each other's clocks ([303](bugs/303-outvoted-pair-leaps.md)) |
+| Among fewer than five votes, one or two outvoted clocks only bear out one that is not | Two outvoted routers that were cut off together leapt to each other's clocks ([303](bugs/303-outvoted-pair-leaps.md)) |
 
 The right-hand column is reasoning, but for its first, third, fourth and last rows, which are the bugs. The rules were built together and not measured one by one.
 
@@ -33,7 +33,7 @@ A reply is three bytes longer, and a greeting one. On the real day with 1,000 ro
 
 ## The swarm's second family
 
-Seeds from 1000000000000 cross power cuts, shared errors and a fast hub with NAT and cuts. They draw no `max_age` and no revisions, which the simulator's checker does not know. Of the first 479 scenarios, before cuts were added, 11 had a wrong count under the old rule and 1 under the new. The family then showed two more faults:
+Seeds from 1000000000000 cross power cuts, shared errors and a fast hub with NAT and cuts. Of the first 479 scenarios, before cuts were added, 11 had a wrong count under the old rule and 1 under the new. The family then showed two more faults:
 
 | Fault | Cause | Rule now |
 | --- | --- | --- |

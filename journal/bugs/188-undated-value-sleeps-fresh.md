@@ -5,6 +5,8 @@ Status: open, tried.
 
 **Cause.** Nothing on such a router measures time without power.
 
-**Tried.** The system's uptime now carries the age across a restart of the program. That makes the reproduction pass, but only because it stops a process and reboots nothing. So does mesh time, if it has run on unset meanwhile. After any other reboot the value still counts, for at most one `max_age`. Dropping it would be wrong after every short reboot, and [a doubt would refuse the count too](../ages-of-values.md).
+**Tried.** The system's uptime now carries the age across a restart of the program. That makes the reproduction pass, but only because it stops a process and reboots nothing. If the router's mesh had lost the date, the value is now [unsure](../ages-of-values.md). If the router had no mesh, or one that never had a date, it still counts, for at most one `max_age`.
 
-**Test.** `TestAValueWithoutADateAgesWhileItsRouterIsOff`, expected to fail.
+**Why that stays.** A short reboot and a long one leave the same disk and clocks. Dropping the value is wrong after the first, and counting it after the second. Doubting it was built, and gave one router a veto ([324](324-unknown-age-withholds-means.md)).
+
+**Test.** `TestAValueThatNoMeshHasDatedAgesWhileItsRouterIsOff`, expected to fail.

@@ -1,10 +1,12 @@
-# 210: after a reboot, a value may count past its `max_age` until the mesh has the date
-Status: open, tried.
+# 210: after a reboot, a value counted past its `max_age` until the mesh had the date
+Status: fixed.
 
-**Found by** the model that fixed [114](114-values-dated-1970.md), by reasoning. It needs a side on which no two routers have the time, as after a power cut of all and before NTP answers, and ends when they get it.
+**Found by** the model that fixed [114](114-values-dated-1970.md), by reasoning. It needs a side on which no two routers have the time, as after a power cut of all and before NTP answers.
 
-**Cause.** Nothing tells how long the router was off, or how long it ran after the record's last write.
+**Cause.** Nothing tells how long the router was off. 3d43e06 dropped every dated value then, and the first fix counted each by the age that it was known to have reached.
 
-**Tried.** 3d43e06 dropped every dated value then, which is wrong for nearly all. Now a value counts by the age that it is known to have reached, and an expiry is saved. That leaves those that expire during the outage or the wait for the time. [The ages of values](../ages-of-values.md) has the other options.
+**Fix.** Such a value is [unsure](../ages-of-values.md) until the mesh has a date that two clocks show and the uptime does not disprove. A stale date that passes both is [420](420-stale-time-misjudges-ages.md).
 
-**Test.** `TestAValueExpiresOnTimeAfterABootWithoutTheDate`, expected to fail.
+**Test.** `TestAValueIsUnsureIfNothingHasMeasuredItsTimeOff`, `TestOneClockNeitherExpiresAValueNorVouchesForIt`, and the swarm's scenarios with dates. On real processes, the reproduction of 186 shows the refusal.
+
+**Cost.** After such a power cut, fields with a `max_age` are refused until the time comes. The count, the label and the other fields are served.

@@ -5,7 +5,7 @@ Status: open, tried.
 
 **Cause.** The router cannot tell that its clock was right. One that is set up with a clock a month stale, unplugged and plugged in at once has the same disk and reads the same clocks as one that was right and lay off for a month.
 
-**Tried.** Believing the date was bug 184. Believing it only against the router's own clock at the next start was [264](264-stale-date-still-final.md). Both drop fresh values that 3d43e06 counted, after an ordinary setup on a bench, so [the rule](../ages-of-values.md) sides with those.
+**Tried.** Believing the date was bug 184. Believing it only against the router's own clock at the next start was [264](264-stale-date-still-final.md). Both drop fresh values that 3d43e06 counted, after an ordinary setup on a bench, so [the rule](../ages-of-values.md) sides with those. Doubting the value was built, and gave one router a veto ([324](324-unknown-age-withholds-means.md)).
 Asking the kernel whether NTP has set the clock would be real evidence, and was not built: the Debian unit's filter leaves out the clock calls, and the test machine's kernel says no although its clock is right.
 
-**Test.** `TestAValueSetOffTheMeshAgesWhileItsRouterIsOff` plays both routers, and is expected to fail for this one. The reproduction still shows it.
+**Test.** `TestAValueThatNoMeshHasDatedAgesWhileItsRouterIsOff` plays both routers, and is expected to fail for this one. The reproduction still shows it.

@@ -5,7 +5,7 @@ Status: fixed.
 
 **Cause.** The age was saved only after a quarter of `max_age` in one run. And mesh time was ignored for being no date, though the other routers had kept it running. 3d43e06 went by it.
 
-**Fix.** A value has a mark on such a time, which gives a least age. For cuts of all routers at once, the age is also saved each time that the uptime doubles, so a run loses at most half of itself or a 64th of `max_age`. See [the ages of values](../ages-of-values.md).
+**Fix.** The age is saved each time that the uptime doubles, so a run loses at most half of itself or a 64th of `max_age`. See [the ages of values](../ages-of-values.md).
 
 **Test.** `TestAgesHoldThroughRandomLives`. The reproduction passes on real processes.
 

@@ -2,17 +2,18 @@
 
 Status: open, tried.
 
-**Found by** the model that fixed [118](118-wrong-clock-moves-a-revision.md), as that fix's limits. Each shows in every run of its test. It was not played on real processes.
+**Found by** the model that fixed [118](118-wrong-clock-moves-a-revision.md), as that fix's limits. It was not played on real processes. The first point is fixed, and the second is open.
 
-- After a power cut with unset clocks, the earlier questions come back until the time does: if only a minority had answered under the revision, if most clocks are never set, or in a mesh of one that restarted while it waited.
+- After a power cut with unset clocks, the earlier questions came back until the time did: if only a minority had answered under the revision, if most clocks are never set, or in a mesh of one that restarted while it waited.
 - If most clocks are ahead alike, a waiting revision applies early, and stays when they are set right.
 
 Each answer names its revision, and is exact for it.
 
-**Cause.** A revision is kept in force only once a majority has answered under it, by most clocks. The first three never get that far, and the last does by mistake.
+**Cause.** A revision was kept in force only once a majority had answered under it, by most clocks. The first three never get that far, and the last does by mistake.
 
-**Tried.** Keeping it on less evidence was the first fix of 118, and caused [258](258-one-fast-clock-begins-a-revision.md) and [259](259-lone-founder-begins-a-revision.md). Clocks that were ahead and are now right look just like clocks that were right and are now behind.
+**Fix of the first.** Keeping it for good on less evidence had caused [258](258-one-fast-clock-begins-a-revision.md) and [259](259-lone-founder-begins-a-revision.md). So any answer now gives a second, weaker mark, which holds only while mesh time is no date. Peers take it over only then, and an answer at an earlier date clears it. It costs such a router one write for each revision, and no bytes.
+One clock in a larger mesh gives no mark: a lone router with a right clock reads like one with a fast clock, which must not revise the others.
 
-**Not tried.** While mesh time is unknown, a router could go by the revision of its last answer. Routers from different sides would then need a rule to agree.
+**Why the second stays.** Clocks that were ahead and are now right leave the same disks and votes as clocks that were right and are now behind. The revision must go back in the first case, and stay in the second (bug 118), which a power cut makes far likelier.
 
-**Test.** `TestARevisionThatWasAnsweredUnderOutlastsUnsetClocks` and `TestClocksThatWereAheadAlikeLeaveARevisionWaiting` in `internal/protocol/mixing` expect those four failures, and got them under each of 40 other seeds.
+**Tests.** `TestARevisionThatWasAnsweredUnderOutlastsUnsetClocks` and `TestAMinoritysFastClocksLeaveARevisionWaiting` in `internal/protocol/mixing`. `TestClocksThatWereAheadAlikeLeaveARevisionWaiting` is expected to fail. The reproductions of 258 and 259 still pass on real processes.
