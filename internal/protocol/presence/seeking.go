@@ -1,12 +1,19 @@
 package presence
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A router on a slow line asks its links too seldom to notice in time that all have failed, and cannot tell that from a blackout.
-// So in a slot without company it probes some strangers. A reply brings it a new link, and silence shows that its own line is down.
+// One on a lossy line may miss a flood, and would be doubted. So while no link has brought a slot's winner, they ask again and probe some strangers.
+// A reply brings it a new link, and silence shows that its own line is down.
 
 // seekPoints are the parts of a slot, in sixteenths, at which it does. The first is only for a slot that follows one alone.
-var seekPoints = [...]int{3, 13}
+var seekPoints = [...]int{3, 9, 11, 13, 15}
+
+// seekLinks are asked at each, beyond the rations.
+const seekLinks = 4
 
 type seeking struct {
 	// passed counts this slot's seekPoints so far.
@@ -19,19 +26,28 @@ func (s *seeking) advance() {
 	*s = seeking{sought: s.sought << 1, replied: s.replied << 1}
 }
 
-// SeekDue reports when to probe. Where the links are slow too, more packets would only lengthen the queues.
-func (p *Presence) SeekDue() bool {
+// Seek asks the links when that is due, and reports that it is time to probe. Where the links are slow too, more packets would only lengthen the queues.
+func (p *Presence) Seek() bool {
 	e, s := p.env, &p.seeking
 	if p.company&2 != 0 {
 		s.passed = max(s.passed, 1)
 	}
-	if s.passed == len(seekPoints) || p.company&1 != 0 || p.company&0b1110 == 0 && s.replied&0b110 == 0 ||
-		!e.Congested() && !p.Tight() || p.linksAreSlow() || !p.reachedPart(seekPoints[s.passed]) {
+	if s.passed == len(seekPoints) || p.reached() || p.company&0b1110 == 0 && s.replied&0b110 == 0 ||
+		!e.Congested() && !p.Tight() && !p.Lossy() || p.linksAreSlow() || !p.reachedPart(seekPoints[s.passed]) {
 		return false
 	}
 	s.passed, s.sought = s.passed+1, s.sought|1
+	for i := max(len(p.links)-seekLinks, 0); i < len(p.links); i++ {
+		l := &p.links[i]
+		l.told = e.SendUnrationed(l.Addr, p.beatFor(l, p.slot, true)) || l.told
+	}
 	e.Due(e.Now + 1)
 	return true
+}
+
+// reached reports whether a link has named a winner for the present slot.
+func (p *Presence) reached() bool {
+	return slices.ContainsFunc(p.links, func(l link) bool { return l.winner != 0 })
 }
 
 func (p *Presence) reachedPart(sixteenths int) bool {
