@@ -14,6 +14,10 @@ import (
 const (
 	// A router that has neither after the lastWordTime-th part of an epoch gives lastWordRounds of doubts, the lastWordGap-th part apart.
 	lastWordTime, lastWordRounds, lastWordGap = 15, 3, 120
+	// It goes on, the insistGap-th part apart, until they are noted enoughNotes times, or for mostRounds in all.
+	insistGap, enoughNotes, mostRounds = 50, 2, 16
+	// With fewLinks, slow ones say little of the mesh at large.
+	fewLinks = 2
 	// It gives mostReplies more to links whose mixers turn out to be alive.
 	mostReplies = 3
 	// A line that is in no blur completes one round trip in six, and seldom needs vainPings.
@@ -26,17 +30,21 @@ type lastWord struct {
 	// lagging has a bit for each executor that is still to be sent the record, because the mixer's copies have not reached it.
 	lagging            uint8
 	lastWords, replies uint8
+	// notes counts the acknowledgements since the router first spoke up, with a doubt that is not Silent, or else of all.
+	notes   uint8
+	spokeUp bool
 	// pinged counts all probes of its own line in the pass, and welcomed the replies since the first.
 	pinged, welcomed int
 	lastWordAt       time.Duration
-	// cutOff is set by a blackout that began before the pass and lasted well into it.
+	// cutOff is set by a blackout that has lasted well into the pass.
 	cutOff bool
 }
 
-// unsettled reports whether the record may be neither counted nor judged. A mixer without executors has nobody to hear from.
+// unsettled reports whether the record may be neither counted nor out by proof. A judge's doubt may fail with the judge.
+// A mixer without executors has nobody to hear from.
 func (c *Client) unsettled(e *env.Env) bool {
 	sole := c.Mixer.ID == e.ID && len(c.executors) == 0
-	return c.record != nil && (c.basis != 0 || c.Silent) && !sole && !c.Refused && (!c.held || !c.answered || c.lacked)
+	return c.record != nil && (c.basis != 0 || c.Silent) && !sole && !c.out && (!c.held || !c.answered || c.lacked)
 }
 
 // pingsPerReply measures the router's own line during the pass.
@@ -55,19 +63,53 @@ func (c *Client) unheard(p Parts) bool {
 
 func (c *Client) sayLastWord(p Parts) {
 	e, s := p.Env, p.Env.Schedule
-	if !c.unsettled(e) || c.lastWords == lastWordRounds || e.Mesh() >= s.Closing(c.epoch) {
+	insisting := c.lastWords >= lastWordRounds
+	if !c.unsettled(e) || c.lastWords == mostRounds || insisting && c.notes >= enoughNotes || c.lastWords == 0 && e.Mesh() >= s.Closing(c.epoch) {
 		return
+	}
+	gap, links := s.Part(lastWordGap), 2
+	if insisting {
+		gap, links = s.Part(insistGap), 1
 	}
 	due := c.lacked || e.Reached(s.PassStart(c.epoch).Add(s.Part(lastWordTime)))
-	if !due || !e.Every(&c.lastWordAt, s.Part(lastWordGap)) {
+	if !due || !e.Every(&c.lastWordAt, gap) {
 		return
+	}
+	if c.lastWords++; c.lastWords == lastWordRounds && !c.spokeUp {
+		c.cutOff = c.unheard(p) // a line that comes back later has been in a blur all the same
 	}
 	// Where queues are the cause, an early doubt is on its way, and more would keep them full.
-	if c.lastWords++; c.lastWords > 1 && c.forewarned && !c.lossy {
+	if !insisting && c.lastWords > 1 && c.forewarned && !c.lossy {
 		return
 	}
-	for range 2 {
-		c.giveLastWord(p, cmp.Or(p.Presence.RandomLink(), p.Sampler.Random()))
+	// After an overload no mixer issues a count that has fallen. One that was spared it would canvass.
+	if p.Presence.Recovering(c.epoch) && p.Presence.Count() > fewLinks {
+		return
+	}
+	for range links {
+		c.giveLastWord(p, cmp.Or(p.Presence.RandomLink(), p.Sampler.Random(), c.Mixer.Addr))
+	}
+	// Its line works, so no record of it gets to a mixer, or none to a seal. A canvass carries no record, and goes over every link.
+	if insisting && c.spokeUp && c.notes == 0 && c.basis != 0 && len(c.pongs) >= latePongs && !c.tight {
+		p.Presence.CallStrays(c.epoch, c.basis)
+	}
+}
+
+// OnNoted takes a mixer's word that it keeps the doubt.
+func (c *Client) OnNoted(m *wire.Noted) {
+	if c.basis == 0 || c.basis == m.Basis {
+		c.notes = min(c.notes+1, enoughNotes)
+	}
+}
+
+// Relay sends another router's doubt. That one relies on a last word, so it is always paid for.
+func (c *Client) Relay(e *env.Env, mixer wire.Address, m *wire.Doubt) {
+	if m.Ask {
+		sendDoubt(e, mixer, m, c.Copies(m))
+		return
+	}
+	for range c.Copies(m) {
+		e.Send(mixer, m)
 	}
 }
 
@@ -81,15 +123,18 @@ func (c *Client) OnCanvass(p Parts, link wire.Address) {
 
 // giveLastWord takes silence for a blur only in a calm pass, as a mixer does. Otherwise its peers may have crashed.
 func (c *Client) giveLastWord(p Parts, to wire.Address) {
-	if !to.Valid() || c.poor(p) || p.Presence.Recovering(c.epoch) { // after an overload, no mixer issues a count that has fallen
+	if !to.Valid() || c.poor(p) {
 		return
 	}
-	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Silent: c.basis == 0 || c.unheard(p), Revision: c.revision, Record: *c.record}
+	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Ask: true, Silent: !c.Refused && (c.basis == 0 && !c.Unproven || c.unheard(p)), Revision: c.revision, Record: *c.record}
 	if m.Silent {
 		m.Unanswered = max(p.Presence.Unanswered(c.epoch), c.pingsPerReply())
 	}
 	if sendDoubt(p.Env, to, &m, c.Copies(&m)); !m.Silent {
-		c.doubters, c.failed, c.done = append(c.doubters, to), true, c.lacked
+		c.doubters, c.failed, c.done = append(c.doubters, to), true, c.lacked || c.Refused && c.done
+		if !c.spokeUp {
+			c.spokeUp, c.notes = true, 0
+		}
 	}
 }
 

@@ -1,12 +1,10 @@
 package mixing_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // loneDoubt loses a router's hand-ins. For a while its doubts reach only one executor, which is then cut off.
@@ -25,11 +23,7 @@ func TestTheFirstDoubtsReachOneExecutorThatIsCutOff(t *testing.T) {
 }
 
 func TestAllDoubtsReachOneExecutorThatIsCutOff(t *testing.T) {
-	var failure error
-	for seed := uint64(0); seed < 20 && failure == nil; seed++ {
-		if wrong := run(loneDoubt(long).on(seed)).wrong; len(wrong) > 0 {
-			failure = errors.New(wrong[0])
-		}
+	for seed := range 3 * *seedsPerCase {
+		mustBeRight(t, loneDoubt(long).on(seed))
 	}
-	testenv.KnownBug(t, 6, failure)
 }

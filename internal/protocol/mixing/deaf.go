@@ -1,0 +1,29 @@
+package mixing
+
+import "time"
+
+// A router that hears nobody for E/30 of its hand-in takes its own line for the cause. If many mixers hear nobody either, it was the mesh's.
+
+// deafRounds without a word from another mixer are no chance.
+const deafRounds = 6
+
+// hearing is when the last word from another mixer came.
+type hearing struct {
+	heardAt    time.Duration
+	heardRound int
+}
+
+func (m *Mixer) noteHearing() {
+	s, now := m.env.Schedule, m.elapsed()
+	deaf := now-m.heardAt > s.Part(30) && m.rounds-m.heardRound >= deafRounds
+	// Of two mixers, one's blackout would pass for the mesh's.
+	if deaf && m.attempt == 1 && m.heardAt < s.Part(15) && len(m.executors) > 1 {
+		m.strain = 1
+	}
+	m.hearing = hearing{now, m.rounds}
+}
+
+// KeepsDoubts reports whether a doubt that the mixer gets now is likely to reach a seal, and of which basis.
+func (m *Mixer) KeepsDoubts() (basis uint32, keeps bool) {
+	return m.basis, m.basis != 0 && !m.over && m.admitted >= int(m.attempt)-1 && (m.roll == nil || !m.roll.isOut())
+}

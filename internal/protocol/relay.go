@@ -1,0 +1,42 @@
+package protocol
+
+import "tidepool.example/tidepool/internal/protocol/wire"
+
+// A doubt goes from its router over a link to that link's mixer, whose acknowledgement comes back the same way.
+
+func (n *Node) onDoubt(p *pass, from wire.Peer, m *wire.Doubt) {
+	if p.mixer == nil {
+		n.relay(p, from, m, p.hintFor(from.Addr).Addr)
+		return
+	}
+	asks, router := m.Ask, m.From
+	basis, keeps := p.mixer.KeepsDoubts()
+	if asks && !keeps {
+		n.relay(p, from, m, p.mixer.Any(from.Addr))
+	}
+	m.Ask = false
+	if p.mixer.Receive(from, m); asks && keeps {
+		n.sendNoted(from.Addr, &wire.Noted{Epoch: m.Epoch, Basis: basis, For: router})
+	}
+}
+
+// relay passes a router's doubt on to a mixer, unless it was meant for this node as one.
+func (n *Node) relay(p *pass, from wire.Peer, m *wire.Doubt, mixer wire.Address) {
+	if !m.Relayed {
+		m.Relayed, m.From, p.circles.entrusted = true, from.Addr, p.circles.entrusted || !m.Early && !m.Withdrawn && !m.Silent
+		p.client.Relay(&n.env, mixer, m)
+	}
+}
+
+func (n *Node) onNoted(p *pass, m *wire.Noted) {
+	if m.For.Valid() {
+		n.sendNoted(m.For, &wire.Noted{Epoch: m.Epoch, Basis: m.Basis})
+	} else {
+		p.client.OnNoted(m)
+	}
+}
+
+func (n *Node) sendNoted(to wire.Address, m *wire.Noted) {
+	n.env.GrantMore(1)
+	n.env.SendUnrationed(to, m)
+}
