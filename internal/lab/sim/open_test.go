@@ -32,8 +32,6 @@ type symptom func(Report) error
 const open = "testdata/open/"
 
 var wrongAnswers = []openBug{
-	{number: 3, file: open + "very-poor-line-before-the-epoch", seeds: 200, shows: finding(check.KindCoverage)},
-	{number: 5, file: open + "slow-and-lossy-hub", seeds: 5000, shows: finding(check.KindCoverage)},
 	{number: 12, file: open + "only-dead-contacts", seeds: 200, shows: finding(check.KindCoverage)},
 	{number: 13, file: open + "nearly-all-packets-lost", seeds: 20, shows: finding(check.KindCoverage)},
 	{number: 15, file: open + "cut-within-a-one-way-cut", seeds: 40, shows: finding(check.KindCoverage)},

@@ -41,10 +41,10 @@ type lastWord struct {
 }
 
 // unsettled reports whether the record may be neither counted nor out by proof. A judge's doubt may fail with the judge.
-// A mixer without executors has nobody to hear from.
+// A mixer without executors has nobody to hear from, but if it had company and has met nobody, its links hand in elsewhere.
 func (c *Client) unsettled(e *env.Env) bool {
-	sole := c.Mixer.ID == e.ID && len(c.executors) == 0
-	return c.record != nil && (c.basis != 0 || c.Silent) && !sole && !c.out && (!c.held || !c.answered || c.lacked)
+	sole := c.Mixer.ID == e.ID && len(c.executors) == 0 && (!c.Lone || c.basis == 0)
+	return c.record != nil && (c.basis != 0 || c.Silent || c.Unproven) && !sole && !c.out && (!c.held || !c.answered || c.lacked)
 }
 
 // pingsPerReply measures the router's own line during the pass.

@@ -39,3 +39,21 @@ func TestABlackoutFromBeforeThePassLeavesOnlyASilentDoubt(t *testing.T) {
 		}
 	}
 }
+
+// A line that seemed queued gets few copies, and may lose them all.
+func TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt(t *testing.T) {
+	isLastWord := func(m *wire.Doubt) bool { return !m.Early && !m.Withdrawn }
+	for _, lag := range []time.Duration{0, epochLength / 100} {
+		r := newRouter(lag)
+		r.run(epochLength / 8)
+		for range enoughNotes {
+			r.OnNoted(&wire.Noted{Basis: 3})
+		}
+		for notes := range enoughNotes + 1 {
+			if to := recipients(r.run(epochLength/20), isLastWord); len(to) > 0 != (notes < enoughNotes) {
+				t.Errorf("with a lag of %v and %d notes, the doubt went to %v", lag, notes, to)
+			}
+			r.OnNoted(&wire.Noted{Basis: 1})
+		}
+	}
+}

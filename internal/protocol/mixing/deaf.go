@@ -27,3 +27,6 @@ func (m *Mixer) noteHearing() {
 func (m *Mixer) KeepsDoubts() (basis uint32, keeps bool) {
 	return m.basis, m.basis != 0 && !m.over && m.admitted >= int(m.attempt)-1 && (m.roll == nil || !m.roll.isOut())
 }
+
+// Lone reports whether the mixer has had to do with nobody since the pass began.
+func (m *Mixer) Lone() bool { return m.lone() }
