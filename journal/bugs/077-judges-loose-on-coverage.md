@@ -8,6 +8,6 @@ Status: open, not tried.
 
 **Fix.** None yet.
 
-**Test.** None: no history has been written that the judges pass wrongly on coverage. Bug 78's test does that for the label.
+**Test.** `TestAMissingRouterCannotHideAmongManyBlurredOnes` in `internal/lab/check`, expected to fail. It concerns real processes; in the simulator a witness names the routers that an answer holds.
 
 **Cost.** None.
