@@ -19,6 +19,7 @@ func TestRevisionSpreadsSurvivesAndReachesARouterThatWasOff(t *testing.T) {
 
 	questions := m.edited("new.toml", `["north", "south", "east", "west"]`, `["south", "east", "west", "isles"]`)
 	contains(t, r.query("revision", "preview", questions, "--remove", "region.north"), "isles", "Traffic a month")
+	contains(t, r.query("revision", "preview", questions, "--remove", "region.north", "--json"), `"changes":[`, "isles", `"monthly_bytes":`)
 	document := r.query("revision", "sign", questions, "--remove", "region.north", "--in", epoch.String())
 	r.refuses("not signed", "revision", "submit", questions)
 	r.refuses("changed after", "revision", "submit", m.write("forged", strings.Replace(document, "isles", "islet", 1)))

@@ -26,15 +26,34 @@ const (
 	growthOverhead = 1.25
 )
 
+// preview is what `revision preview --json` prints. Changes and traffic need a node.
+type preview struct {
+	Changes []string `json:"changes,omitempty"`
+	// Routers is the size of mesh that the bytes are for.
+	Routers uint64 `json:"routers,omitempty"`
+	Current cost   `json:"current,omitzero"`
+	Revised cost   `json:"revised,omitzero"`
+}
+
+// cost is that of one set of questions.
+type cost struct {
+	Numbers      int64   `json:"numbers"`
+	HalfBytes    int     `json:"half_bytes"`
+	ResultBytes  int     `json:"result_bytes"`
+	MonthlyBytes float64 `json:"monthly_bytes,omitempty"`
+}
+
+func costOf(q *mesh.Questions, routers uint64) cost {
+	size := sizesOf(q, routers)
+	return cost{Numbers: q.Numbers(), HalfBytes: size.Half, ResultBytes: size.Candidate}
+}
+
 func previewCommand(env Env, flags *flag.FlagSet) action {
 	client := reader(flags)
 	removes := removalsFlag(flags)
-	return func(ctx context.Context, operands []string) error {
-		draft, err := readDraft(env, operands)
-		if err != nil {
-			return err
-		}
-		revised := draft.questions
+	asJSON := flags.Bool("json", false, "print the changes, sizes and traffic as JSON")
+	var p preview
+	explain := func(ctx context.Context, w io.Writer, revised *mesh.Questions) error {
 		newest, status, err := newestRevision(ctx, client)
 		away := awayFromNodes(flags, err)
 		if err != nil && !away {
@@ -44,15 +63,30 @@ func previewCommand(env Env, flags *flag.FlagSet) action {
 			return err
 		}
 		if away {
-			printSizes(env.Stdout, assumedRouters, revised)
-			fmt.Fprintln(env.Stdout, "The changes and the traffic need a node: run this on a router, or name one with --http.")
+			p.Routers, p.Revised = assumedRouters, costOf(revised, assumedRouters)
+			printSizes(w, p.Routers, p.Revised)
+			fmt.Fprintln(w, "The changes and the traffic need a node: run this on a router, or name one with --http.")
 			return nil
 		}
-		differ := printChanges(env.Stdout, newest, revised)
+		p.Changes = mesh.Diff(newest.Questions, revised)
+		differ := printChanges(w, newest, revised)
 		if err := mesh.CheckRemovals(newest, revised, removes.has); err != nil || !differ {
 			return err
 		}
-		return printCost(ctx, env.Stdout, client, status, revised)
+		return p.estimateCost(ctx, w, client, status, revised)
+	}
+	return func(ctx context.Context, operands []string) error {
+		draft, err := readDraft(env, operands)
+		if err != nil {
+			return err
+		}
+		if !*asJSON {
+			return explain(ctx, env.Stdout, draft.questions)
+		}
+		if err := explain(ctx, io.Discard, draft.questions); err != nil {
+			return err
+		}
+		return printJSON(env.Stdout, p)
 	}
 }
 
@@ -61,39 +95,42 @@ func sizesOf(q *mesh.Questions, routers uint64) tally.Sizes {
 }
 
 // printSizes gives each figure for each set of questions in turn.
-func printSizes(w io.Writer, routers uint64, inTurn ...*mesh.Questions) {
+func printSizes(w io.Writer, routers uint64, inTurn ...cost) {
 	var numbers, halves, results, then string
-	for _, q := range inTurn {
-		size := sizesOf(q, routers)
-		numbers += fmt.Sprintf("%s%d", then, q.Numbers())
-		halves += fmt.Sprintf("%s%d", then, size.Half)
-		results += fmt.Sprintf("%s%d", then, size.Candidate)
+	for _, c := range inTurn {
+		numbers += fmt.Sprintf("%s%d", then, c.Numbers)
+		halves += fmt.Sprintf("%s%d", then, c.HalfBytes)
+		results += fmt.Sprintf("%s%d", then, c.ResultBytes)
 		then = ", then "
 	}
 	fmt.Fprintf(w, "Numbers kept: %s.\nBytes in a half: %s. In a result: %s. That is for a mesh of %d.\n", numbers, halves, results, routers)
 }
 
-// printCost compares with the questions in force, since those are what the node has been sending.
-func printCost(ctx context.Context, w io.Writer, client *tidepool.Client, status tidepool.Status, revised *mesh.Questions) error {
+// estimateCost compares with the questions in force, since those are what the node has been sending.
+func (p *preview) estimateCost(ctx context.Context, w io.Writer, client *tidepool.Client, status tidepool.Status, revised *mesh.Questions) error {
 	current, err := questionsOf(ctx, client)
 	if err != nil {
 		return err
 	}
 	answer, err := client.Stats(ctx)
-	if err != nil || !status.Counted || answer.Count.Value < 2 {
-		printSizes(w, assumedRouters, current, revised)
-		fmt.Fprintln(w, "Traffic a month: unknown until this router is counted with others.")
-		return nil //nolint:nilerr // a refusal costs only the estimate
+	counted := err == nil && status.Counted && answer.Count.Value >= 2 // a refusal costs only the estimate
+	if p.Routers = assumedRouters; counted {
+		p.Routers = uint64(answer.Count.Value)
 	}
-	routers := uint64(answer.Count.Value)
-	printSizes(w, routers, current, revised)
+	p.Current, p.Revised = costOf(current, p.Routers), costOf(revised, p.Routers)
+	printSizes(w, p.Routers, p.Current, p.Revised)
+	if !counted {
+		fmt.Fprintln(w, "Traffic a month: unknown until this router is counted with others.")
+		return nil
+	}
 	seen, err := observe(ctx, w, client, status)
 	if err != nil {
 		return err
 	}
+	p.Current.MonthlyBytes = seen.monthly(seen.bytes)
+	p.Revised.MonthlyBytes = seen.monthly(seen.bytesWith(sizesOf(current, p.Routers), sizesOf(revised, p.Routers)))
 	fmt.Fprintf(w, "Traffic a month: this router sends %s at its rate over the last %v, and would send about %s.\n",
-		formatBytes(seen.monthly(seen.bytes)), seen.span.Round(time.Second),
-		formatBytes(seen.monthly(seen.bytesWith(sizesOf(current, routers), sizesOf(revised, routers)))))
+		formatBytes(p.Current.MonthlyBytes), seen.span.Round(time.Second), formatBytes(p.Revised.MonthlyBytes))
 	if seen.exchanges == 0 {
 		fmt.Fprintln(w, "It did not mix in that time. Routers that do will send more.")
 	}
