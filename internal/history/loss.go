@@ -38,8 +38,11 @@ func (o openLoss) below(now, earlier level) bool {
 	return exceeds(now.lostSince(earlier), o.Before, slightShare, 1)
 }
 
+// recovered goes by the least that the region holds, so doubt alone is never a return.
 func (o openLoss) recovered(now census) bool {
-	return now.groups[o.Group].Served && !o.below(now.level(o.Group), o.before)
+	least := now.level(o.Group)
+	least.count.High = least.count.Low
+	return least.count.Served && !o.below(least, o.before)
 }
 
 // next is the loss as of another answer that shows it.

@@ -367,3 +367,12 @@ func TestAHealHidesNoOutageFromALatecomer(t *testing.T) {
 	f.run(10*time.Minute, 20, 10, 12)
 	f.expect("r1 6-6 more since 21")
 }
+
+func TestWideBoundsEndNoLoss(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	for _, f.doubt = range []float64{0, 0.04, 0} {
+		f.run(10*time.Minute, 19, 16, 6)
+	}
+	f.expect("r2 6-6 of 12 since 11; r0 1-1 of 20 since 11")
+}
