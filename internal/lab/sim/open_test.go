@@ -34,8 +34,6 @@ const open = "testdata/open/"
 var wrongAnswers = []openBug{
 	{number: 12, file: open + "only-dead-contacts", seeds: 200, shows: finding(check.KindCoverage)},
 	{number: 13, file: open + "nearly-all-packets-lost", seeds: 20, shows: finding(check.KindCoverage)},
-	{number: 15, file: open + "cut-within-a-one-way-cut", seeds: 40, shows: finding(check.KindCoverage)},
-	{number: 16, file: open + "family-behind-a-one-way-cut", seeds: 100, shows: finding(check.KindOtherSide)},
 	{number: 51, file: scenarios + "/joiners-meet-a-member-briefly", seeds: 1200, shows: finding(check.KindCoverage)},
 }
 

@@ -7,7 +7,7 @@ import "tidepool.example/tidepool/internal/protocol/wire"
 
 // noteWaking takes a beat of the present slot. A few links may be behind the same cut, so three in four must vouch.
 func (p *Presence) noteWaking(from *link, m *wire.Beat) {
-	if p.winnerOf(p.slot-1) != frozen || p.Shared(p.slot-2) == 0 || !m.HeardYou || !m.MissedYou {
+	if p.winnerOf(p.slot-1) != frozen || p.Shared(p.slot-2) == 0 || !m.HeardYou || m.MissedYou {
 		return
 	}
 	from.vouches = true

@@ -1,0 +1,52 @@
+package presence
+
+import "tidepool.example/tidepool/internal/protocol/meshtime"
+
+// A beat fills a slot if its sender heard the node in the slot before, so the first slot of a one-way cut seems shared.
+// The second may then be the only one to stray, and a further cut can hide from it all that would mark it.
+// So links that fail in a slot must say in the next that they heard the node in that slot or the one before.
+
+// vouching is what has become of the links that were heard in the slot before, and did not work in this one.
+type vouching struct {
+	// unvouched counts those that have not said so since, and denied is set once one has said the opposite.
+	unvouched uint8
+	denied    bool
+}
+
+// awaitVouchers ends a slot.
+func (p *Presence) awaitVouchers() {
+	v := p.evidenceOf(p.slot)
+	for i := range p.links {
+		l := &p.links[i]
+		if l.awaited = l.since < p.slot && l.heard&2 != 0 && !l.proven; l.awaited {
+			v.unvouched++
+		}
+	}
+}
+
+// noteVoucher takes a link's word, in the present slot, on whether it heard the node in the last two.
+func (p *Presence) noteVoucher(l *link, heard bool) {
+	if v := p.evidenceOf(p.slot - 1); l.awaited && v.unvouched > 0 {
+		if l.awaited = false; heard {
+			v.unvouched--
+		} else {
+			v.denied = true
+		}
+	}
+}
+
+// mayHideACut reports whether the slot before this one may only have seemed shared.
+// Links that stay silent may have died, so for a node alone the reply to a probe does as well. In company that may be from behind the same cut.
+func (p *Presence) mayHideACut(slot meshtime.Slot) bool {
+	v := p.evidenceOf(slot)
+	if slot >= p.slot || 4*int(v.unvouched) <= int(v.links) {
+		return false
+	}
+	return v.denied || p.Shared(slot) != 0 || p.spell.answered>>(p.slot-slot)&3 == 0
+}
+
+// wasUnheard is the stronger evidence that it takes to doubt a node that was alone: most links are wanting, and one has denied it.
+func (p *Presence) wasUnheard(slot meshtime.Slot) bool {
+	v := p.evidenceOf(slot)
+	return slot < p.slot && v.denied && 2*int(v.unvouched) > int(v.links) && !p.Lossy()
+}
