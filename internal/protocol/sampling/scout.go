@@ -52,6 +52,9 @@ func (s *Sampler) Unlinked(peer wire.Address, silent bool) {
 	}
 }
 
+// StopScouting is for a router that has lately met queues. Those silence its links too, and more probes would keep them full.
+func (s *Sampler) StopScouting() { s.scout = scout{} }
+
 func (s *Sampler) beginErrand(peer wire.Address, tries uint8) {
 	if c := &s.scout; len(c.errands) < mostErrands && !s.env.Congested() && !s.env.Rationed() {
 		c.errands = append(c.errands, errand{peer: peer, tries: tries})
