@@ -14,7 +14,11 @@ func (h *History) hold(l *life, at time.Duration, record scenario.Record) {
 		l.records = append(l.records, heldRecord{at, record})
 		return
 	}
-	l.records = slices.DeleteFunc(l.records, func(r heldRecord) bool { return r.since > at })
+	// A record that is replaced just before an epoch's end may count as the old one, which may have expired by that end.
+	l.records = slices.DeleteFunc(l.records, func(r heldRecord) bool { return r.since > at+h.Epoch/30 })
+	if last := len(l.records) - 1; last >= 0 {
+		l.records[last].since = min(l.records[last].since, at)
+	}
 	expiry := l.writtenAt + h.maxAge
 	if at < expiry {
 		l.records = append(l.records, heldRecord{at, record})
