@@ -18,14 +18,14 @@ const (
 // caseEpochs holds what a scenario file cannot say.
 var caseEpochs = map[string]time.Duration{"outlier-on-a-poor-line": 48 * time.Second}
 
-// rareCases need more seeds to show their bugs.
-var rareCases = map[string]int{"slow-and-lossy-hub": 300}
+// ownSeeds is for the cases whose bugs show in very few runs, or in all.
+var ownSeeds = map[string]int{"slow-and-lossy-hub": 300, "hub-outgrows-255-links": 3}
 
 // TestCase plays each history that once gave a wrong answer, or none.
 func TestCase(t *testing.T) { forEachFile(t, "testdata/cases", playCase) }
 
 func playCase(t *testing.T, path string, f scenario.File) {
-	seeds := cmp.Or(rareCases[f.Name], caseSeeds)
+	seeds := cmp.Or(ownSeeds[f.Name], caseSeeds)
 	if f.Nodes >= largeCase {
 		seeds = fewSeeds
 	}

@@ -40,7 +40,7 @@ func seen(clean string) (*Presence, meshtime.EpochID) {
 		if p.company <<= 1; n == '.' {
 			continue
 		}
-		p.tags[slot%keptSlots], *p.evidenceOf(slot) = history("a")[0], evidence{links: 6, clean: uint8(n - '0')}
+		p.tags[slot%keptSlots], *p.evidenceOf(slot) = history("a")[0], evidence{links: 6, clean: uint16(n - '0')}
 		if n != '0' {
 			p.company |= 1
 		}
