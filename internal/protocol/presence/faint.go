@@ -2,7 +2,6 @@ package presence
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
@@ -90,5 +89,5 @@ func (p *Presence) Weak() bool { return p.line.loss >= weakLoss }
 // WasDark reports whether the node has asked in vain, alone, in some slot of an epoch's history.
 func (p *Presence) WasDark(e meshtime.EpochID) bool {
 	own := p.Testimony(e, false)
-	return slices.ContainsFunc(own[:], func(tag wire.Tag) bool { return tag&^oneWay == dark })
+	return DarkIn(&own) != 0
 }

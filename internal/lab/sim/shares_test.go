@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/lab/scenario"
+)
+
+// An id is answered by nearly all routers or by none, so these floors apply to the mean of some seeds.
+func TestAnsweredShare(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		openBug
+		least float64
+	}{
+		{openBug{file: scenarios + "/real-day", nodes: 900, epochs: 12, epoch: 40 * time.Second, seeds: 24}, 0.99},
+		{openBug{file: "testdata/ten-slow-and-lossy", epoch: 48 * time.Second, seeds: 16}, 0.99},
+		{openBug{file: "testdata/blackout-after-a-fall", seeds: 100}, 0.85},
+	} {
+		f := c.load(t)
+		t.Run(fmt.Sprintf("%s-%d", f.Name, f.Nodes), func(t *testing.T) {
+			t.Parallel()
+			plan, err := scenario.Expand(f, cmp.Or(c.epoch, time.Minute))
+			if err != nil {
+				t.Fatal(err)
+			}
+			shipped := func(p *scenario.Plan) (Protocol, error) { return Shipped(p, NoSabotage) }
+			rates, err := RunSeeds(t.Context(), plan, int(c.seeds), shipped, Options{Cores: 8})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if rates.WrongScenarios > 0 || rates.AnsweredShare < c.least {
+				t.Errorf("%d seeds are wrong, and the answered share is %.4f, want %v: %v", rates.WrongScenarios, rates.AnsweredShare, c.least, rates.Failures)
+			}
+		})
+	}
+}
