@@ -54,6 +54,7 @@ func examples() []Message {
 		&Fragment{checksum: 0xf1f2f3f4, index: 1, count: 2, piece: []byte("piece")},
 		&Fetch{0x8700},
 		&result,
+		&Result{Candidate: result.Candidate, Doubted: [][]byte{record.Entry}},
 		&Meet{Epoch: 0x8700, Questions: 7, Ask: true, Wards: 3, Peers: executors},
 		&Will{Epoch: 0x8700, Executors: executors, Place: 1},
 		&Witness{Epoch: 0x8700, Place: 1, Named: 2},
@@ -72,7 +73,7 @@ func examples() []Message {
 		&Copy{Head: head, Ward: 9, From: 300, Records: []Record{record}, Estates: []Estate{{8, executors}}},
 		&Copied{Head: head, Ward: 9, Place: 1, Count: 301, Estates: 1, Consent: true},
 		&Forward{Head: head, Ward: 9, Records: []Record{record}},
-		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Strain: 20, Shaken: 30, Amount: Amount{amount.Rank, amount.Token, amount.Half, 0.5}, Executors: executors, Peers: []Address{v4}, Pace: 99, Council: scope.Council{Memory: memory, Firsthand: true, Vote: scope.Vote{For: news.Recalled, Lead: 300}, News: news}}},
+		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Settled: []NodeID{record.Name}, Strain: 20, Shaken: 30, Amount: Amount{amount.Rank, amount.Token, amount.Half, 0.5}, Executors: executors, Peers: []Address{v4}, Pace: 99, Council: scope.Council{Memory: memory, Firsthand: true, Vote: scope.Vote{For: news.Recalled, Lead: 300}, News: news}}},
 		&Accept{Swap{Head: head, Sequence: 12, Empty: true}},
 		&Candidate{Head: head, Issued: 2185, ID: sealing.Candidate, Rank: 5, Pace: 99, Depth: 17, Shaken: true, Missing: 80, Result: result},
 		&Canvass{Head: head, Circle: 5, Leg: ToMixer},
@@ -84,8 +85,8 @@ func examples() []Message {
 		&Inquiry{About: about, Asker: Peer{ID: 7, Addr: executors[0]}},
 		&Standing{About: about, Consented: true, Place: 1},
 		&Bequest{About: about, Key: 0xa1a2a3a5, Gave: amount, Got: Amount{Rank: 4, Token: 1, Half: []byte("more")}, Executors: executors},
-		&Cleared{About: about, Heir: true, Copied: 61, Keeper: 8, Lines: 0xa1a2a3a5, Executors: executors, Sketch: sketch},
-		&Seal{Sealing: sealing, Ask: true, Reported: true, Accounts: []Account{{9, 61, true}}, Turn: 3, Sketch: sketch},
+		&Cleared{About: about, Heir: true, Copied: 61, Keeper: 8, Lines: 0xa1a2a3a5, Executors: executors, Sketch: sketch, Listed: Listed{record}},
+		&Seal{Sealing: sealing, Ask: true, Reported: true, Accounts: []Account{{9, 61, true}}, Turn: 3, Sketch: sketch, Listed: Listed{record}},
 	}
 }
 
