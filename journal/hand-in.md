@@ -36,7 +36,7 @@ The unit of the joining is chosen so that no new class is needed: the widest gap
 **My wrong guess** was that the omissions on slow lines came from the seal being early. Most came from the client: rations meant for a shared queue, and counts of rounds meant for a fast line.
 
 **One doubt costs more than it seems.** A term is the largest part over all slots, so doubts in 16 regions add up as if all were in one, and the sketch doubles that.
-The real day can afford a standing doubt from about one router in 10,000 at any size. Every rule that raises one was judged against that.
+The real day can afford a standing doubt from about one router in 10,000 at any size. Every rule that raises one was judged against that. [A few are now cheaper](cheap-doubts.md).
 
 ## Left
 

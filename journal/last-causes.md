@@ -33,7 +33,7 @@ The real day with 10,000 routers and a 40 s epoch, on the same 24 seeds (200 to 
 
 Runs at 30,000 and above had hidden this, since one doubt matters less there. Four of the 14 were traced, and all had one cause: a router without company in the two slots before the epoch, which had heard something in them.
 That is either a poor line, which must be counted, or a cut that reaches into the epoch, which must not. It is doubted, and one doubt in a small region makes that region's figure too wide.
-How much of this is due to `940aa81` was not measured. Two ways out, neither tried:
+How much of this is due to `940aa81` was not measured. Two ways out, of which [the first was built later](cheap-doubts.md):
 
 - Hand in *when* company came back. If that was within E/30 of the epoch's start, both histories allow the router in.
 - Make a poor line in the E/6 before an epoch a blur. That changes the promise.

@@ -372,3 +372,10 @@ Nobody else has read this model's own two edits, the narrower mark and the twin.
 | The fixed bytes of a half and a candidate in `internal/tally` | Their questions have a `max_age`, and so a twin |
 | The envelope's test routers begin in step, and the members in `TestAPacketIsAcceptedOnceAfterAnyNumberOfOthers` and `TestStatusNamesAnotherFormatWhileItLasts` introduce themselves | They needed a stranger's first packet bound at a new process, which is bug 65. Their assertions are the same |
 | `TestARetryReachesARestartedPeer` expects a greeting first, and restarts the peer again for its second half | The same. The greeting tells the new id, which would make that half trivial |
+
+## The answered share
+
+| Change | Why |
+| --- | --- |
+| `TestOpenMissingAnswer/41-` and `/45-` became floors of 99% on the mean of 24 and 16 seeds, in `TestAnsweredShare` | They took one lost id in 1,380 or 580 for the bug. The target is a share of 99%. The scenarios, sizes and first seeds are the same |
+| `TestOpenABlackoutAfterAFallCostsLittle` became `TestAnsweredShare/blackout-after-a-fall` | It took one slow recovery in 2,000 seeds for the regression, and `3d43e06` has three. The new scenario has the cause in every seed |

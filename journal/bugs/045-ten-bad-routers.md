@@ -1,11 +1,16 @@
 # 045: ten slow and lossy routers cost the others answers
 
-Status: open, not tried.
+Status: fixed.
 
-**Found by** a model testing promise 6 ([left-out](../left-out.md)).
+**Found by** a model testing promise 6 ([left-out](../left-out.md)). The other 990 answered 91.6% of 203 ids, where the promise is 99%.
 
-**Rate.** The other 990 answer 92.4% of 145 ids at `50be07a`, where the promise is 99%. I took that for a fall from the recorded 97.8%, but `3d43e06` answers 91.0% under the same seeds.
+**Cause.** Each lost id that was traced had a standing doubt of one of the ten.
 
-**Cause.** Not traced. A doubt that such a router cannot withdraw would cost the id.
+- It missed a slot's flood. A slow line asked only once or twice in a slot, with rationed beats, and one that was lossy but not slow just then did not seek at all. Its own winner bore the mark of a one-way cut, so its judge doubted it for two ids.
+- Its record was counted, but its line lost the receipts or the withdrawal, so its own doubt stood.
 
-**Test.** `TestOpenMissingAnswer/45-` in `internal/lab/sim`, expected to fail.
+**Fix.** While no link has named a winner, a slow or lossy line asks four links and four strangers, four times a slot. A mixer that has given a receipt settles the router's doubt among the mixers. What is left is [listed](../cheap-doubts.md), which has each part's gain.
+
+**Test.** `TestAnsweredShare/ten-slow` in `internal/lab/sim`, `TestWhoSeeksTheWinner` in `presence`, `TestADoubtWhoseReceiptsAreLostCostsNoAnswer` in `mixing`. It was not run on real processes.
+
+**Cost.** Up to 40 small packets in a slot without a winner, on such a line only, and none where its links are slow too. The scenario's traffic is the same, 291 B/s for 292. `overload-passes` failed 1 of 7 seeds with the seeking and 3 without.

@@ -1,11 +1,25 @@
 # 291: one blackout costs a small mesh up to three answers if it has just lost many routers
 
-Status: open, not tried.
+Status: fixed.
 
-**Found by** a model tracing [290](290-old-loss-taken-for-fresh.md), which has the rates.
+**Found by** a model tracing [290](290-old-loss-taken-for-fresh.md).
 
-**Cause.** The 17 seeds were sorted by their passes' terms. In 12, a pass doubts a router that had a blackout, since a real fall [would explain its silence](../wary-passes.md). That is new since `3d43e06`, and the price of not leaving such a router out wrongly. It lasts longer than it must: a fall is dated by the first answer that shows it, again by the next, and again if the count passes under half meanwhile. In the other five, a side of under half waits to regroup or its mixers are strained. Three of those fail in `3d43e06` too.
+**Cause.** A pass doubted a router that had had a blackout, since a real fall [would explain its silence](../wary-passes.md): it might have asked only the dead.
 
-**A lead.** Date the loss by when the mixers' links fell silent, so that refused ids age it too. It must be judged on `links-die` and `full-hubs`.
+**Fix.** In a small mesh the judge is mostly one of that router's links. If it asked the router four times in vain in that slot, on a good line and on the measure's side, the dead do not explain the silence, and the proof stands.
 
-**Test.** `TestOpenABlackoutAfterAFallCostsLittle` in `internal/lab/sim`, expected to fail.
+**Not tried.** Dating the fall by when the links fell silent. That would shorten the doubt, where this removes it.
+
+| `sole-mixer-blacked-out`, 3,000 seeds from 20000 | Wrong | Slow to recover | Answered |
+| --- | --- | --- | --- |
+| `3d43e06` | 0 | 5 | 92.4% |
+| Before | 0 | 17 | 90.2% |
+| With the fixes of 41 and 45, 1,000 of those seeds | 0 | 3 | 90.4% |
+| With this one too | 0 | 6 | 91.7% |
+
+`links-die` and `full-hubs`, for which the wary passes were made, give the same figures on 21 new seeds each.
+
+**Test.** `TestAnsweredShare/blackout-after-a-fall` in `internal/lab/sim`: 89% answered, and 42% without the fix. It was not run on real processes.
+It fell to 75% when last words began to be repeated, since the rule at first covered only hand-ins.
+
+**Left.** A judge that was no link of the router still doubts it. **Cost.** No packet; 16 bytes of memory for each silent link and slot.
