@@ -69,8 +69,8 @@ func (c census) after(last census, open map[string]openLoss, late bool, epoch ti
 	gone := shortfall(last.total, c.total)
 	for group, loss := range open {
 		gain := shortfall(c.groups[group], last.groups[group]).High
-		if gone.Low >= 0 { // then those who had moved away are the likelier ones
-			gain -= last.moved[group] - last.unsure[group]
+		if gone.Low == 0 { // then those who have moved away during the loss are the likelier ones
+			gain -= max(0, last.moved[group]-last.unsure[group]-loss.before.moved)
 		}
 		returned += min(max(0, gain), loss.Missing.High)
 	}

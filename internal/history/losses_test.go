@@ -376,3 +376,12 @@ func TestWideBoundsEndNoLoss(t *testing.T) {
 	}
 	f.expect("r2 6-6 of 12 since 11; r0 1-1 of 20 since 11")
 }
+
+func TestAnOldMoveLetsNoHealHideAnOutage(t *testing.T) {
+	f := threeRegions(t)
+	f.run(10*time.Minute, 26, 16, 6)
+	f.fall(48)
+	f.run(10*time.Minute, 26, 16, 0)
+	f.run(10*time.Minute, 26, 10, 6)
+	f.expect("r1 6-6 of 16 since 31; r2 6-6 of 6 since 21 until 31")
+}
