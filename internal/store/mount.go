@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strconv"
 )
 
 // ErrSupplanted refuses a write to a folder that the node has not read.
@@ -20,7 +21,14 @@ func (s *Store) Supplanted() bool {
 	if s.lock == nil {
 		return slices.ContainsFunc(Files(), func(f File) bool { return exists(f) && s.appeared(f) })
 	}
-	return s.covered() != nil && slices.ContainsFunc(Files(), exists)
+	// A disk that has dropped out lays bare what is under it, which is never the later folder.
+	return s.covered() != nil && placeOf(s.lock) == s.place && slices.ContainsFunc(Files(), exists)
+}
+
+// placeOf is where Linux has an open folder. A mount over it leaves that the same, and an unmount does not.
+func placeOf(folder *os.File) string {
+	place, _ := os.Readlink("/proc/self/fd/" + strconv.Itoa(int(folder.Fd()))) // other systems cannot tell the two apart
+	return place
 }
 
 // covered fails if the path leads to a folder other than the one that was locked.

@@ -79,3 +79,6 @@ func (s *Store) examine(f File, parse func(raw []byte) error) (Found, error) {
 	}
 	return Damaged, fmt.Errorf("%s is damaged (%w) and %s", path, err, outcome)
 }
+
+// ForgetDamage deletes what was set aside of a file, which is Absent again if it has been removed.
+func (s *Store) ForgetDamage(f File) error { return unlink(s.path(f) + asideSuffix) }

@@ -43,8 +43,9 @@ func Files() []File {
 type Store struct {
 	dir string
 
-	writing    sync.Mutex // held through each write; guards the next three
+	writing    sync.Mutex // held through each write; guards the next four
 	lock       *os.File   // nil while the disk will not even hold the folder
+	place      string     // of lock, when it was taken
 	pathSynced bool
 	// owed has what files must hold and may not. Nil stands for no file.
 	owed map[File][]byte
@@ -75,7 +76,7 @@ func Open(dir string) (*Store, error) {
 	case err != nil:
 		return nil, err
 	}
-	s.lock = lock
+	s.lock, s.place = lock, placeOf(lock)
 	s.removeLeftovers()
 	_ = lock.Sync() // the last node may have been killed between a rename and its sync; a failing disk shows at the next write
 	return s, nil
@@ -116,7 +117,7 @@ func (s *Store) claim() error {
 		_ = lock.Close() // as on a disk mounted late: the node has not read these, and must not replace them
 		return ErrSupplanted
 	}
-	s.lock = lock
+	s.lock, s.place = lock, placeOf(lock)
 	return nil
 }
 

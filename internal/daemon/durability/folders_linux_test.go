@@ -3,23 +3,25 @@ package durability
 import (
 	"cmp"
 	"os"
-	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
-// Renaming a folder over another does to its path what a mount does.
 func TestAFolderThatIsMountedLateIsReadAndNotOverwritten(t *testing.T) {
 	t.Parallel()
 	m, mountPoint := newMesh(t), emptyDisk(t)
 	disk, confirmed := m.usedDisk(t)
 	r := m.start(t, mountPoint, "--record", `{"loss": 0.125}`)
-	must(t, os.Rename(mountPoint.Dir, filepath.Join(t.TempDir(), "hidden")))
-	must(t, os.Rename(disk.Dir, mountPoint.Dir))
+	testenv.Need(t, syscall.Mount(disk.Dir, mountPoint.Dir, "", syscall.MS_BIND, "") == nil, "the right to mount")
+	unmount := sync.OnceFunc(func() { must(t, syscall.Unmount(mountPoint.Dir, syscall.MNT_DETACH)) })
+	defer unmount()
 	if errOf(r.PutRecord(t.Context(), []byte(`{}`))) == nil {
 		t.Error("a write was confirmed over a record that the router has not read")
 	}
@@ -27,6 +29,12 @@ func TestAFolderThatIsMountedLateIsReadAndNotOverwritten(t *testing.T) {
 	r.await("took the disk's token", func() bool { return errOf(r.PatchRecord(t.Context(), []byte(`{}`))) == nil })
 	if got := r.holdings(); got != confirmed {
 		t.Errorf("got %s, want %s", got, confirmed)
+	}
+	confirmed = r.shown()
+	unmount()
+	time.Sleep(epoch / 2)
+	if got, err := r.shown(), errOf(r.PutRecord(t.Context(), []byte(`{}`))); got != confirmed || err == nil {
+		t.Errorf("without its disk the router has %s, and a write gives %v", got, err)
 	}
 }
 

@@ -65,3 +65,15 @@ func TestTheSpareNeverBringsBackAReplacedValue(t *testing.T) {
 		})
 	}
 }
+
+func TestACloneTakesItsFirstRecordThoughTheOriginalsWasOnceDamaged(t *testing.T) {
+	m := newMesh(t)
+	disk, _ := m.usedDisk(t)
+	m.holdingsOf(t, damage(t, disk, store.Record))
+	for _, f := range []store.File{store.Token, store.Record} {
+		must(t, os.Remove(filepath.Join(disk.Dir, string(f))))
+	}
+	if record, err := m.start(t, disk, "--record", `{"loss": 0.125}`).Record(t.Context()); fmt.Sprint(record) != "map[loss:0.125]" {
+		t.Errorf("the record is %v (%v)", record, err)
+	}
+}
