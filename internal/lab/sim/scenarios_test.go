@@ -11,7 +11,6 @@ import (
 
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 const scenarios = "../../../scenarios"
@@ -60,10 +59,6 @@ func needFloor(t *testing.T, f scenario.File) {
 	}
 }
 
-// refusingScenarios gives the open bug that makes a scenario's own seed recover late, and so miss its floor.
-// A wrong answer, none at all, or a missed floor by itself still fails it.
-var refusingScenarios = map[string]int{"overload-passes": 49}
-
 // TestScenario has a subtest for each file in and below scenarios/.
 func TestScenario(t *testing.T) {
 	var names []string
@@ -82,12 +77,7 @@ func TestScenario(t *testing.T) {
 			f := load(t, name)
 			needFloor(t, f)
 			report := simulate(t, f, NoSabotage, 1)
-			err := report.Verdict(f)
-			if bug, expected := refusingScenarios[name]; expected && report.Wrong == 0 && (err == nil || report.Unrecovered > 0) {
-				testenv.KnownBug(t, bug, err)
-				err = nil
-			}
-			if err != nil || report.AnswersChecked == 0 {
+			if err := report.Verdict(f); err != nil || report.AnswersChecked == 0 {
 				t.Errorf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim scenarios/%s.json --nodes %d", f.Why, err, name, f.Nodes)
 			}
 		})

@@ -54,7 +54,7 @@ func (c *Client) noteLoss(p Parts) {
 		c.sent, c.lost, c.before = lossMemory*b.sent+sent, lossMemory*b.lost+max(sent-count(b.replied, b.Mixer.Addr), 0), nil
 	}
 	losing := c.lost > max(leastLost, lostShare*c.sent) || c.record != nil && c.overdue(p.Env)
-	ownQueue := (c.tight || p.Env.Congested()) && p.Presence.Fault() != "" && !p.Presence.Recovering(c.epoch)
+	ownQueue := (c.tight || p.Env.Congested()) && p.Presence.Fault() != "" && !p.Presence.Recovering(c.epoch) && !p.Presence.Thronged()
 	c.hasty = losing && ownQueue && !c.poor(p)
 	c.lossy = c.hasty || p.Presence.Lossy()
 }
