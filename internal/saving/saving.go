@@ -19,6 +19,9 @@ const (
 	lastRetry  = 2 * time.Hour
 )
 
+// A count that has stood for settledAfter is taken for the last of a run of changes.
+const settledAfter = 10 * time.Minute
+
 // With under fewContacts, a router saves its links too. In a tiny mesh there may be no stranger to prove that they can be dialed.
 const fewContacts = 8
 
@@ -73,6 +76,9 @@ type Saver struct {
 	spentAt, retryAt protocol.Instant
 	// retryIn is the wait that followed the last write, if that failed.
 	retryIn time.Duration
+	// count has stood since countAt.
+	count   uint32
+	countAt protocol.Instant
 }
 
 // New is the Saver of a process that found onDisk when its clock read now.
@@ -85,7 +91,10 @@ func (s *Saver) OnDisk() State { return s.onDisk }
 
 // Consider writes current if it differs enough from the disk and the budget allows.
 func (s *Saver) Consider(current State, now protocol.Instant, meshTime time.Time) {
-	urgency, due := s.urgency(current)
+	if countMoved(s.count, current.Memory.Count) {
+		s.count, s.countAt = current.Memory.Count, now
+	}
+	urgency, due := s.urgency(current, now)
 	if !due || now < s.retryAt {
 		return
 	}
@@ -108,7 +117,7 @@ func (s *Saver) Consider(current State, now protocol.Instant, meshTime time.Time
 // Hurry ends the wait after a failed write, for a process that is about to stop.
 func (s *Saver) Hurry() { s.retryAt = 0 }
 
-func (s *Saver) urgency(current State) (urgency store.Urgency, due bool) {
+func (s *Saver) urgency(current State, now protocol.Instant) (urgency store.Urgency, due bool) {
 	was, is := s.onDisk.Memory, current.Memory
 	switch {
 	case gravity(is) > gravity(was):
@@ -119,6 +128,8 @@ func (s *Saver) urgency(current State) (urgency store.Urgency, due bool) {
 		return store.ForFirstContact, true
 	case current.Origin.Outdates(s.onDisk.Origin):
 		return store.ForFirstContact, true
+	case countMoved(was.Count, is.Count) && now-s.countAt >= settledAfter:
+		return store.ForSettledCount, true
 	case s.lacksCopyOf(current):
 		return store.ForCount, true
 	case countMoved(was.Count, is.Count) && !mayWait(was, is),

@@ -18,6 +18,7 @@ type Urgency int
 const (
 	ForPartition    Urgency = 0
 	ForWhole        Urgency = 1
+	ForSettledCount Urgency = 1
 	ForFirstContact Urgency = 2
 	ForCount        Urgency = 4
 	ForContacts     Urgency = 6

@@ -215,3 +215,16 @@ func TestAWipedHubThatIsUpFirstOverridesNoDisks(t *testing.T) {
 		w.await(0, whole(10))
 	})
 }
+
+func TestADiskHoldsTheCountSoonAfterARunOfChanges(t *testing.T) {
+	play(t, func(w *world) {
+		for i := range 10 {
+			w.start(i)
+			w.await(0, whole(i+1))
+		}
+		w.run(8)
+		w.crash(span(0, 9)...)
+		w.start(0)
+		w.await(0, shortOf(10))
+	})
+}
