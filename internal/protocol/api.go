@@ -91,6 +91,7 @@ type Saved struct {
 	Contacts []Contact    `json:"contacts"`
 	Memory   Memory       `json:"scope,omitzero"`
 	Origin   scope.Origin `json:"origin,omitzero"`
+	Ledger   scope.Ledger `json:"ledger,omitempty"`
 	// Born and Newcomer are what earlier programs held in place of Origin. They are read, and never written.
 	Born int64 `json:"born,omitempty"`
 	// Begun has the digests of the revisions that most of the mesh has answered under. They stay in force whatever the clocks say.

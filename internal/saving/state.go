@@ -25,6 +25,7 @@ type State struct {
 // Cloned is what a router may use of the state in a disk image. It is not the router that the image was taken from, and has its own flash to wear.
 func (s State) Cloned() State {
 	s.Memory, s.Origin, s.Standing, s.Counts, s.Budget = scope.Memory{}, scope.Origin{}, nil, nil, store.Budget{}
+	s.Ledger = nil
 	return s
 }
 

@@ -97,7 +97,8 @@ func (m *Memory) code(c *coder) {
 	}
 	c.routers(&m.Count, 0)
 	ahead, booked, gapped, founded, shrank := m.Ahead != 0, m.Books != "", m.Gap != Gap{}, m.Founding != 0, m.Shrank != 0
-	if c.flagged(&m.Joining, &ahead, &booked, &gapped, &founded, &shrank); ahead {
+	sliding := m.Earlier != 0
+	if c.flagged(&m.Joining, &ahead, &booked, &gapped, &founded, &shrank, &sliding); ahead {
 		m.Ahead = c.number(m.Ahead)
 	}
 	if founded {
@@ -106,7 +107,9 @@ func (m *Memory) code(c *coder) {
 	if shrank {
 		c.date(&m.Shrank, m.Date())
 	}
-	c.routers(&m.Before, m.Count)
+	if c.routers(&m.Before, m.Count); sliding {
+		c.routers(&m.Earlier, m.Before)
+	}
 	if size(&m.Most); booked {
 		m.Books.code(c)
 	}

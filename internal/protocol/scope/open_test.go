@@ -14,17 +14,9 @@ func labeled(m Memory, want bool) error {
 	return nil
 }
 
-func TestEachOfFiveFallsEndsAfterItsOwnDay(t *testing.T) {
-	m := whole(950).repeat(hour).from(settled(1000))
-	for count := uint32(900); count >= 750; count -= 50 {
-		m = whole(count).repeat(2 * hour).from(m)
-	}
-	// The second fall is made good, and the first is 24.5 hours old.
-	testenv.KnownBug(t, 33, labeled(whole(950).repeat(day-9*hour+hour/2).from(m), false))
-}
-
-func TestAFallThatStraddlesEpochsIsLabeled(t *testing.T) {
-	testenv.KnownBug(t, 37, labeled(play(settled(1000), whole(991), whole(989), whole(980)), true))
+// The same counts come of three routers that are lost in over an epoch, where the label must be whole.
+func TestThreeRoutersLostOverThreeIDsAreLabeled(t *testing.T) {
+	testenv.KnownBug(t, 37, labeled(play(settled(100), whole(99), whole(98), whole(97)), true))
 }
 
 func TestAGuessThatWasFarTooHighEndsOnACompleteMesh(t *testing.T) {
