@@ -5,10 +5,11 @@ package protocol
 func (n *Node) WordFor(now Instant) Word {
 	m := n.memory
 	if m.Epoch == 0 || n.newest(now) != nil {
-		return Word{Date: m.Date(), Count: m.Count, Since: m.Since}
+		return Word{Date: m.Date(), Count: m.Count, Since: m.Since, Newcomers: m.Newcomers + m.Joining}
 	}
 	date := n.dateOf(n.env.Schedule.Ended(n.env.Clock.At(now))) - 1
-	return Word{Date: max(date, m.Date()), Count: min(uint32(n.mayBeThere()), m.Count+m.Joining), Since: m.Since}
+	count := min(uint32(n.mayBeThere()), m.Count+m.Joining)
+	return Word{Date: max(date, m.Date()), Count: count, Since: m.Since, Newcomers: count}
 }
 
 // mayBeThere is how many routers a side without an answer can have. One that is no contact, as behind NAT, is not known to be missing.

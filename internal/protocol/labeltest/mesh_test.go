@@ -12,6 +12,7 @@ import (
 
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/saving"
 )
 
@@ -30,7 +31,7 @@ type world struct {
 	turn int
 	// ahead is how far all clocks are.
 	now, ahead time.Duration
-	routers    [24]router
+	routers    [30]router
 	packets    []packet
 }
 
@@ -51,6 +52,8 @@ type router struct {
 	unsetClock  bool
 	// hub is its seed, and key stands for that in its mesh file.
 	hub, key int
+	// loses, if set, tells which of its packets are lost.
+	loses func(wire.Kind) bool
 	// said has the label of each answer that it has served.
 	said []string
 }
@@ -79,6 +82,9 @@ func address(index int) netip.AddrPort {
 }
 
 func (r *router) Send(to netip.AddrPort, payload []byte) {
+	if r.loses != nil && r.loses(wire.Kind(payload[0])) {
+		return
+	}
 	r.packets = append(r.packets, packet{r.now + delay, r.index, int(to.Addr().As4()[3]) - 1, r.id, slices.Clone(payload)})
 }
 

@@ -1,6 +1,7 @@
 package labeltest
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 )
@@ -219,4 +220,50 @@ func TestAWordBeforeTheFirstAnswerCoversTheSilentAndNoOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnOldWordLetsNoLaterRoutersMakeUpAHalf(t *testing.T) {
+	for _, missing := range [][]int{nil, {7, 8, 9}} {
+		for _, late := range []float64{0, 4} {
+			t.Run(fmt.Sprint("without ", missing, ", handed in after ", late), func(t *testing.T) {
+				play(t, func(w *world) {
+					w.launch(10)
+					w.crash(missing...)
+					w.run(5)
+					word := w.acceptLosses(2)
+					w.crash(span(0, 9)...)
+					w.run(3)
+					w.start(append(span(10, 16), 0, 1)...)
+					w.run(late)
+					w.start(2)
+					w.routers[2].node.AcceptLosses(w.now, word)
+					w.await(0, shortOf(10-len(missing)))
+				})
+			})
+		}
+	}
+}
+
+func TestAWordCountsTheJoinersOfAnOlderDiskOnce(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.crash(span(5, 9)...)
+		w.await(0, shortOf(10))
+		w.start(5, 6)
+		for w.routers[0].node.Saved().Memory.Joining == 0 {
+			w.run(0.25)
+		}
+		var old [7][]byte
+		for i := range old {
+			old[i], _ = json.Marshal(w.routers[i].node.Saved())
+		}
+		w.await(0, shortOf(10))
+		word := w.acceptLosses(1)
+		for i, disk := range old {
+			w.routers[i].disk = disk
+			w.start(i)
+		}
+		w.routers[1].node.AcceptLosses(w.now, word)
+		w.await(0, whole(7))
+	})
 }

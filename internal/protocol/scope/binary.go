@@ -215,6 +215,7 @@ func (n *News) code(c *coder) {
 	if c.flagged(&n.Word.Count, &n.Mixed, &n.Leapt); n.Word.Count != 0 {
 		c.date(&n.Word.Date, 0)
 		c.date(&n.Word.Since, n.Word.Date)
+		c.routers(&n.Word.Newcomers, 0)
 	}
 	codeMoves(c, &n.Moves, MostMoves, 0)
 	if n.Recalled.code(c); n.Recalled.Epoch != 0 {

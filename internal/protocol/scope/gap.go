@@ -56,8 +56,19 @@ func (m Memory) EndedBy(other Memory, met uint32) bool {
 // A side that is whole, or whose label rests on no gap, gives way only if as many routers have come as it had.
 func (m Memory) recalls(c Census) bool {
 	doubled := func(count uint32) bool { return uint64(c.Count)+uint64(c.Joining) >= 2*uint64(count) }
-	met := min(cmp.Or(c.Met, m.Count), m.Count)
+	met := m.met(c)
 	return m.YieldsTo(c.Recalled) && (m.Usual != 0 || doubled(m.Count)) || m.EndedBy(c.Recalled, met) && doubled(met)
+}
+
+func (m Memory) met(c Census) uint32 { return min(cmp.Or(c.Met, m.Count), m.Count) }
+
+// recalled is that memory. If it had given this side's routers up, they are back, and make up for none of its own.
+func (m Memory) recalled(c Census) Memory {
+	other := c.Recalled
+	if met := m.met(c); m.EndedBy(other, met) {
+		other.Count = min(other.Count+met-min(met, m.Newcomers), m.Usual)
+	}
+	return other
 }
 
 // ResumedFrom is the date of the last answer before the gap, if that is among the sizes and a router is older than the gap's end. Otherwise it is 0.

@@ -32,7 +32,7 @@ func (s step) forgiven() step         { s.forgives = true; return s }
 func (s step) from(m Memory) Memory {
 	s.Epoch = max(m.Epoch, first) + s.refused
 	if s.Moves = append(leaves(s.leaves, s.Epoch+1), s.Moves...); s.forgives {
-		s.Word = Word{m.Date(), m.Count, m.Since}
+		s.Word = Word{m.Date(), m.Count, m.Since, m.Newcomers}
 	}
 	for range max(s.times, 1) {
 		s.Epoch++

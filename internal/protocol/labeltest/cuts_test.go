@@ -1,0 +1,56 @@
+package labeltest
+
+import (
+	"fmt"
+	"testing"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+func TestALeaveAroundAShortCutIsTakenOffOnce(t *testing.T) {
+	for _, leaver := range []int{5, 8} {
+		for step := range 5 {
+			t.Run(fmt.Sprint("router ", leaver, " at step ", step), func(t *testing.T) {
+				play(t, func(w *world) {
+					w.launch(9)
+					w.phase(0.2)
+					// The cut covers an epoch's end, so the three hear of an answer that they may not serve.
+					for i, side := range []int{0, 1, 1, 0, 0} {
+						if w.move(side, 6, 7, 8); i == step {
+							w.stop(leaver)
+						}
+						w.run(0.11)
+					}
+					w.run(2)
+					w.crash(1, 2)
+					w.run(1)
+					w.throughout(6, []string{shortOf(8), shortOf(9)}, func() { w.run(2) })
+				})
+			})
+		}
+	}
+}
+
+func TestAJoinerWhoseEntryIsLostIsNotMissedInSilence(t *testing.T) {
+	for name, lost := range map[string]func(wire.Kind) bool{
+		"its hand-ins":          func(k wire.Kind) bool { return k == wire.KindHandIn },
+		"its reservations, too": func(k wire.Kind) bool { return k == wire.KindHandIn || k == wire.KindReserve },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.turn = 4
+				w.launch(9)
+				w.phase(0.15)
+				w.routers[9].loses = lost
+				w.start(9)
+				w.run(0.8)
+				ended := someDay.Add(w.now).Truncate(epoch / 2)
+				if r, _ := w.routers[0].node.Latest(w.now); r != nil && r.Epoch.End(epoch).Equal(ended) && r.Joining != 1 {
+					w.Errorf("%d are joining", r.Joining)
+				}
+				w.routers[9].loses = nil
+				w.await(0, whole(10))
+			})
+		})
+	}
+}
