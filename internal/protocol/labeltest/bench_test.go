@@ -105,3 +105,22 @@ func TestRoutersFromABenchBelongToTheMeshThatHasCountedThem(t *testing.T) {
 		w.await(0, whole(8))
 	})
 }
+
+func TestRoutersFromABenchOutvoteNoMinority(t *testing.T) {
+	bench := span(12, 14)
+	for name, meet := range map[string]func(*world){
+		"all boot together":     func(w *world) { w.install(11, bench); w.start(10, 11) },
+		"their line comes late": func(w *world) { w.startAt(11, bench...); w.run(1); w.move(0, bench...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(12)
+				w.crash(span(0, 9)...)
+				w.await(11, shortOf(12))
+				w.bench(bench)
+				meet(w)
+				w.await(11, shortOf(12))
+			})
+		})
+	}
+}

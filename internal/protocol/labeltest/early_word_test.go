@@ -54,3 +54,17 @@ func TestAWordIsNeededUntilTheDiskHoldsItsEffect(t *testing.T) {
 		}
 	})
 }
+
+func TestAWordWithoutAnAnswerActsThoughItsRoutersClockIsFast(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.crash(span(0, 9)...)
+		w.run(3)
+		w.ahead = 30 * epoch
+		w.start(0)
+		w.acceptLosses(0)
+		w.ahead = 0
+		w.start(span(1, 5)...)
+		w.await(1, whole(6))
+	})
+}

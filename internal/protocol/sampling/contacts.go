@@ -224,3 +224,8 @@ func (s *Sampler) Count() int { return len(s.contacts.all) }
 func (s *Sampler) Answering() int {
 	return s.contacts.count(func(k contact) bool { return k.state&isMet != 0 && !silent(k) })
 }
+
+// Unanswering counts the contacts that have left more than one probe unanswered. A single one may be on its way.
+func (s *Sampler) Unanswering() int {
+	return s.contacts.count(func(k contact) bool { return k.silences() > 1 })
+}

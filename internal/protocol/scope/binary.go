@@ -212,10 +212,14 @@ func (l *Move) codeFrom(c *coder, base int64) {
 }
 
 func (n *News) code(c *coder) {
-	if c.flagged(&n.Word.Count, &n.Mixed, &n.Leapt); n.Word.Count != 0 {
+	dated := n.Since != 0
+	if c.flagged(&n.Word.Count, &n.Mixed, &n.Leapt, &dated, &n.Word.Unsure); n.Word.Count != 0 {
 		c.date(&n.Word.Date, 0)
 		c.date(&n.Word.Since, n.Word.Date)
 		c.routers(&n.Word.Newcomers, 0)
+	}
+	if dated {
+		n.Since = c.number(n.Since)
 	}
 	codeMoves(c, &n.Moves, MostMoves, 0)
 	if n.Recalled.code(c); n.Recalled.Epoch != 0 {

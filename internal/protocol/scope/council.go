@@ -70,6 +70,9 @@ func (c *Council) meet(other Memory, firsthand bool, epoch int64) {
 	if c.News.Mixed = c.News.Mixed || other.misleads(c.Memory); c.Memory.YieldsTo(other) {
 		c.News = c.News.With(News{Recalled: other})
 	}
+	if m := c.Memory; m.Usual == 0 && epoch-m.Epoch > mostRefused && other.Epoch > m.Epoch && other.Ahead == m.Ahead {
+		c.News.Since = least(c.News.Since, other.Since)
+	}
 }
 
 // Chosen is the memory that a pass goes on from, once it has its count. Merge knows how large each side was, and not
@@ -77,6 +80,9 @@ func (c *Council) meet(other Memory, firsthand bool, epoch int64) {
 func (c Council) Chosen(count uint32, epoch int64) Memory {
 	heaviest, most := c.Memory, c.Vote.For
 	if c.Vote.Lead == 0 || most.Guessed || alike(most, heaviest) || 2*uint64(most.total()) <= uint64(count) {
+		return heaviest
+	}
+	if most.Founding != heaviest.Founding && most.size() < heaviest.size() { // it has never known those that the other misses
 		return heaviest
 	}
 	apart := most.Epoch >= heaviest.Epoch || most.Usual == 0 && heaviest.Usual != 0 && most.Epoch >= heaviest.Label().Since

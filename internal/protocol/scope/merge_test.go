@@ -77,3 +77,17 @@ func TestWhichMemoryPrevails(t *testing.T) {
 		}
 	}
 }
+
+func TestAStaleMemoryThatPrevailsDoesNotMoveSinceOn(t *testing.T) {
+	// A joiner has heard the mesh's last answer, which the router beside it had missed before both were cut off.
+	before := settled(1000)
+	heard, own := whole(1010).from(before), whole(1).after(1).repeat(8).from(before)
+	c, epoch := Council{}, own.Epoch+1
+	c.Witness(own, epoch)
+	if c.Witness(heard, epoch); c.Chosen(2, epoch) != heard {
+		t.Fatal("the stale memory has not prevailed")
+	}
+	if is := Next(heard, Census{Epoch: epoch, Count: 2, News: c.News}, length); is.Since > own.Since+1 {
+		t.Errorf("since has moved on by %d ids", is.Since-own.Since)
+	}
+}

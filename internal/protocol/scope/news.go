@@ -13,6 +13,8 @@ type News struct {
 	Recalled Memory
 	// Met is the side's count when the first router came whose disk would end its label, or 0. It goes with Recalled.
 	Met uint32
+	// Since is that of a label whose memory has given way to one that is too old to date a label, or 0.
+	Since int64
 	// Mixed is set if some router may have judged by another side's memory that it is no newcomer.
 	Mixed bool
 	// Leapt is set if mesh time has leapt ahead since some router's last answer.
@@ -21,7 +23,7 @@ type News struct {
 
 // Empty reports whether there is nothing to tell.
 func (n News) Empty() bool {
-	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && !n.Mixed && !n.Leapt
+	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && n.Since == 0 && !n.Mixed && !n.Leapt
 }
 
 // With returns what two know together, whatever their order. Leaves beyond MostMoves are not taken off.
@@ -32,7 +34,7 @@ func (n News) With(other News) News {
 	if other.Recalled.rank() > n.Recalled.rank() {
 		n.Recalled = other.Recalled
 	}
-	n.Met = min(cmp.Or(n.Met, other.Met), cmp.Or(other.Met, n.Met))
+	n.Met, n.Since = least(n.Met, other.Met), least(n.Since, other.Since)
 	if n.Mixed, n.Leapt = n.Mixed || other.Mixed, n.Leapt || other.Leapt; len(other.Moves) > 0 {
 		moves := slices.Concat(n.Moves, other.Moves)
 		slices.SortStableFunc(moves, func(a, b Move) int {
@@ -43,6 +45,9 @@ func (n News) With(other News) News {
 	}
 	return n
 }
+
+// least is the lesser of two numbers of which 0 is none.
+func least[T uint32 | int64](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // rank puts returns first and starts last, by the harm of losing one.
 func (l Move) rank() int {

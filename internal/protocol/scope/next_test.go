@@ -32,7 +32,7 @@ func (s step) forgiven() step         { s.forgives = true; return s }
 func (s step) from(m Memory) Memory {
 	s.Epoch = max(m.Epoch, first) + s.refused
 	if s.Moves = append(leaves(s.leaves, s.Epoch+1), s.Moves...); s.forgives {
-		s.Word = Word{m.Date(), m.Count, m.Since, m.Newcomers}
+		s.Word = Word{Date: m.Date(), Count: m.Count, Since: m.Since, Newcomers: m.Newcomers}
 	}
 	for range max(s.times, 1) {
 		s.Epoch++
@@ -168,5 +168,13 @@ func TestRoutersThatMissedTheAnswerWhichHadThemAreNotTakenForReplacements(t *tes
 	}
 	if err := labeled(missed.from(was), false); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAWordByTheSilentCoversNoneThatTheNextAnswerFinds(t *testing.T) {
+	was, found := settled(15), whole(10).joining(5).after(5)
+	found.Word = Word{Date: was.Date() + 1, Count: 13, Unsure: true}
+	if l := found.from(was).Label(); l.UsualCount != 15 {
+		t.Errorf("all 15 are there, and the side says %+v", l)
 	}
 }
