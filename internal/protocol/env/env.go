@@ -45,6 +45,7 @@ type Env struct {
 	trips     []time.Duration
 	roundTrip time.Duration
 	budget
+	detours
 }
 
 // New is the Env of a process that starts now. Its id seeds every random choice.

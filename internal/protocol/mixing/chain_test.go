@@ -1,12 +1,10 @@
 package mixing_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/tally"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // answersBesideAChain counts the ids, of six, in which the first router has a count without a doubt.
@@ -25,7 +23,7 @@ func answersBesideAChain(seed uint64, direct bool) (answers int) {
 	for id := trialEpoch + 4; id < trialEpoch+10; id++ {
 		w.runUntil(time.Duration(id+1-firstEpoch) * epoch / 2)
 		if r, _, _ := w.routers[0].node.ResultFor(w.now, id); r != nil {
-			if count := tally.LayoutOf(r.Revision.Questions).Count(r.Totals); count.High-count.Low < 1 {
+			if count := tally.LayoutOf(r.Revision.Questions).Count(r.Totals); count.High-count.Low < 1 && count.Low > last {
 				answers++
 			}
 		}
@@ -43,9 +41,7 @@ func TestARouterBehindTwoGoBetweensWithholdsNoAnswer(t *testing.T) {
 	if t.Logf("of %d ids, %d were answered, and %d with one go-between", 6*seeds, chained, direct); direct < 3*seeds {
 		t.Error("one go-between cost over half of the answers")
 	}
-	var failure error
 	if chained < 3*seeds {
-		failure = errors.New("two go-betweens cost over half of the answers")
+		t.Error("two go-betweens cost over half of the answers")
 	}
-	testenv.KnownBug(t, 199, failure)
 }

@@ -77,6 +77,7 @@ func examples() []Message {
 		&Accept{Swap{Head: head, Sequence: 12, Empty: true}},
 		&Candidate{Head: head, Issued: 2185, ID: sealing.Candidate, Rank: 5, Pace: 99, Depth: 17, Shaken: true, Missing: 80, Result: result},
 		&Canvass{Head: head, Circle: 5, Leg: ToMixer},
+		&Carried{Peer: Peer{ID: 7}, Payload: []byte{byte(KindReceipt), 1}},
 		&Pledge{Sealing: sealing, In: true, Records: 61, Base: Term{0, 150, 160, Unbounded}, HandIns: Term{140}, Sureties: []Surety{{v4, 0xa1a2a3a5, Term{1: 130}}}},
 		&Consent{Sealing: sealing, Place: 1, Given: true},
 		&Claim{Head: head, Ward: 9, Place: 1},
