@@ -12,13 +12,13 @@ import (
 // A cut then takes its family and a crowd away, at some moment of the roll call.
 func TestThoseWhoMatchAWrongCandidateAreParted(t *testing.T) {
 	swaps := only(wire.KindOffer, wire.KindAccept)
-	for _, hops := range []time.Duration{0, 3, 6, 9, 13} {
-		t.Run(fmt.Sprint(int(hops), " hops after the first pledge"), func(t *testing.T) {
+	for _, hops := range []int{0, 3, 6, 9, 13} {
+		t.Run(fmt.Sprint(hops, " hops after the first pledge"), func(t *testing.T) {
 			t.Parallel()
 			seals := 0
 			for seed := range *seedsPerCase {
 				h := amongMany(seed, start.drop(ward, anyone, swaps, long), start.drop(anyone, ward, swaps, long),
-					at(anyone, wire.KindPledge).plus(hops*hop).cut(family|deputy|crowd, long))
+					at(anyone, wire.KindPledge).plus(time.Duration(hops)*hop).cut(family|deputy|crowd, long))
 				h.Crowd = 0.2 * float64(seed%5)
 				seals += mustBeRight(t, h).seals
 			}
