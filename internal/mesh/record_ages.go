@@ -212,7 +212,7 @@ func (s StoredRecord) Resumed(p Process) Record {
 func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 	for i, is := range s.entries {
 		was := saved.entries[i]
-		if is.saved != nil && (was.saved == nil || was.saved.Lone != is.saved.Lone || leapt(was.setAt, is.setAt, is.saved.Age, slack)) {
+		if is.saved != nil && (was.saved == nil || was.saved.Lone != is.saved.Lone || was.saved.Stale != is.saved.Stale || leapt(was.setAt, is.setAt, is.saved.Age, slack)) {
 			return true
 		}
 	}

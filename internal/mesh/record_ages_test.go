@@ -172,6 +172,14 @@ func TestAValueThatNoMeshHasDatedAgesWhileItsRouterIsOff(t *testing.T) {
 	}
 }
 
+func TestMeetingAMeshThatHasLostTheDateIsSaved(t *testing.T) {
+	a := setAt(t, in1970)
+	a.now.WentBack = true
+	if got := a.run(1).reboot(noon).standing(); got != Unsure {
+		t.Errorf("its standing is %d", got)
+	}
+}
+
 func TestAFoundersStaleClockLeavesNoDoubt(t *testing.T) {
 	for _, joined := range []bool{false, true} {
 		a := setAt(t, noon.AddDate(0, -1, 0))
