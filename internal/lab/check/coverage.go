@@ -38,10 +38,10 @@ func newEpoch(h *History, w window) *epoch {
 
 func (e *epoch) atEnd() span { return widen(instant(e.To), e.blur) }
 
-// runThrough is the process that may have run from the epoch's start to its end, or nil.
+// runThrough is the process that may have run from the epoch's start to its end, or nil. If the epoch has no date, it is the latest.
 func (e *epoch) runThrough(node int) *run {
 	runs := e.nodes[node].runs
-	for i := range runs {
+	for i := len(runs) - 1; i >= 0; i-- {
 		if r := &runs[i]; r.From <= e.From+e.blur && r.To >= e.To-e.blur && length(r.span) >= e.Epoch-2*e.edgeBlur() {
 			return r
 		}
