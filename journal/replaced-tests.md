@@ -379,3 +379,9 @@ Nobody else has read this model's own two edits, the narrower mark and the twin.
 | --- | --- |
 | `TestOpenMissingAnswer/41-` and `/45-` became floors of 99% on the mean of 24 and 16 seeds, in `TestAnsweredShare` | They took one lost id in 1,380 or 580 for the bug. The target is a share of 99%. The scenarios, sizes and first seeds are the same |
 | `TestOpenABlackoutAfterAFallCostsLittle` became `TestAnsweredShare/blackout-after-a-fall` | It took one slow recovery in 2,000 seeds for the regression, and `3d43e06` has three. The new scenario has the cause in every seed |
+
+## Routers that count only themselves
+
+| Change | Why |
+| --- | --- |
+| `nearly-all-packets-lost` may have no wrong seed of 100, where it could have 40. `TestOpenWrongAnswer/13-` plays a pair instead | Eight routers no longer show bug 13 |

@@ -4,21 +4,27 @@ Status: open, tried.
 
 **Found by** a model tracing the swarm ([finding peers](../finding-peers.md)).
 
-**Cause.** At 98% loss one round trip in 2,500 succeeds, so 640 unanswered probes look like a one-way cut.
+**Cause.** At 98% loss one round trip in 2,500 succeeds, so 640 unanswered probes look like a one-way cut. But one packet in 50 does arrive.
 
-**Kept.** One packet in 50 does arrive. A router without replies that gets a probe spends its own probes on that sender, marked `HeardYou`. The mark counts as a reply, and cannot cross a one-way cut.
-Its receiver then knows the silence for loss, and is not alone until replies come steadily again, or nothing has come for three epochs.
+**First rule.** A router without replies that gets a probe spends its own probes on that sender, marked `HeardYou`, which cannot cross a one-way cut. That still takes two packets through the loss, and took 89 wrong seeds of 100 to 27.
 
-| Rules | Wrong, of 100 seeds at 98% | For seven epochs | At 95% |
-| --- | --- | --- | --- |
-| Neither | 82 | 100 | 3 |
-| The mark | 50 | Not run | 1 |
-| And remembering it | 15 | 21 | 0 |
+**Second rule.** Each probe says whether its sender has gone unanswered for two slots. One such packet shows a router in the same state that the trouble is not its own. Across a one-way cut they keep coming, so a sender that is heard for eight slots running ends that.
+So do steady replies, or three epochs without a sign. Meanwhile the router keeps probing, so that the others get their signs.
 
-On 100 new seeds, 89 became 27. Eight real processes at 98% served a count of one before and none after, in one run each.
+| Routers | Loss | Epochs | Wrong seeds with the first rule, of 100 | With both |
+| --- | --- | --- | --- | --- |
+| 8 | 98% | 2.5 | 25 | 0 of 500 |
+| 3 | 98% | 7.5 | 14 | 0 of 100 |
+| 30 | 98% | 3.5 | 100 | 0 of 100 |
+| 8 | 99% | 3.5 | 77 | 1 of 100 |
+| 2 | 98% | 7.5 | 98 | 6 of 100 |
 
-**Left.** A router that no mark reaches, because budgets run out. Any number of probes has a loss that defeats it, so only a router that never answers alone would always be right.
+The second rule was not run on real processes.
 
-**Cost.** No packets or bytes. If the others really fail during such loss, the survivor answers up to three epochs later.
+**Wrong guess.** "Unanswered" first went by anything that might be a reply. Stray requests for a reservation then unmarked most probes, and one seed in 100 stayed wrong.
 
-**Tests.** `TestOpenWrongAnswer/13-` is expected to fail. `TestHowOftenAFewRoutersCountWrongly` holds the gain.
+**Left.** A pair has few packets to go by, and a chance run of them passes for a steady stream. Some loss defeats any number of probes, so only a router that never answers alone would always be right.
+
+**Cost.** No bytes in a calm mesh. If the others really fail during such loss, the survivor answers up to three epochs later.
+
+**Tests.** `TestHowOftenAFewRoutersCountWrongly` allows no wrong seed among eight. `TestOpenWrongAnswer/13-` has the pair, and is expected to fail.

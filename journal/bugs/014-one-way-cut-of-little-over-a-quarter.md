@@ -1,6 +1,6 @@
 # 014: a router behind a short one-way cut was counted, or served the other side's answer
 
-Status: open, tried.
+Status: fixed.
 
 **Found by** a model tracing the swarm ([verdict](../verdict.md)).
 
@@ -17,4 +17,4 @@ Neither was run on real processes. [With a pause](143-one-way-cut-with-a-pause.m
 
 **Cost.** None on the real day: 99.97% answered among 200 routers, before and after each.
 
-**Left.** A blackout or a second cut within the epoch still hides the mark. [15](015-overlapping-cuts.md) has the rate and the test.
+**Later.** A blackout or a second cut within the epoch still hid the mark. [15](015-overlapping-cuts.md) has the rule that ended that, and its test.

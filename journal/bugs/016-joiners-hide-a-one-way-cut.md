@@ -1,13 +1,15 @@
 # 016: a family behind a one-way cut serves the other side's answer
 
-Status: open, tried.
+Status: fixed.
 
 **Found by** a model reading the rules ([last-causes](../last-causes.md)).
 
-**Cause.** A receipt is trusted unless 2% are missing from the result, and joiners could make up for those.
+**Cause.** A receipt excused a router's slots alone after the epoch's end, though whoever gave it may have been behind the same cut.
 
-**Fix.** For that form: the routers that were joining in the last answer are expected too.
+**What failed.** The receipt was trusted unless 2% were missing from the result. Joiners could make up for those, which we mended first. But a family is under 2% of any mesh of over 250.
 
-**Test.** `TestCase/joiners-hide-a-one-way-cut`: 22 of 160 seeds wrong before, and none after, with the same share answered. It was not run on real processes.
+**Fix.** No share is guessed. The excuse holds only for a result that comes from the giver of the receipt, who has itself been with that side. A router that has refused a result asks that one next.
 
-**Left.** A family that is under 2% of the mesh: 1 of 4 seeds among 400. `TestOpenWrongAnswer/16-` in `internal/lab/sim`, expected to fail.
+**Tests.** `TestCase/family-behind-a-one-way-cut`, wrong in 4 of 12 seeds before, and `TestCase/joiners-hide-a-one-way-cut`. Neither was run on real processes.
+
+**Cost.** A router that is alone for the two slots after an epoch's end loses that id if it was a mixer, or its mixer has failed. It was measured with [15](015-overlapping-cuts.md).

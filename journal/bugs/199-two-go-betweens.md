@@ -1,11 +1,16 @@
 # 199: one router that is two go-betweens from the rest stops every answer
 
-Status: open, not tried.
+Status: fixed.
 
 **Found by** a model trying to break the fix of [bug 138](138-one-bridge.md), on 24 real processes. One router had a path only to a second, and that one only to a third. None of 12 ids got a complete answer, and none a wrong one. `3d43e06` does the same.
 
-**Cause,** by reading only. The floods put the router on the side. But a record must go straight to a mixer, and its one neighbour cannot find the executors to be one. So it is in doubt in every pass.
+**Cause.** The floods put the router on the side. But a record had to go straight to a mixer, and its one neighbour cannot find the executors to be one. So it was in doubt in every pass.
 
-**What would mend it.** A link would have to carry the hand-in and its receipt. Leaving the router out instead would be a wrong answer.
+**Fix.** A router that has found no mixer in a calm pass also sends its next requests by way of a link. Both ends then reply the way that they were reached, for that pass. It goes on while the grant comes that way first.
+The link passes on the sender's name and keeps nothing, so the hand-in is the usual one.
 
-**Test.** `TestARouterBehindTwoGoBetweensWithholdsNoAnswer` is expected to fail.
+**Wrong guess.** Carrying only the hand-in's own messages passed the test. But the router must also relay a canvass to its mixer, or two circles could miss each other.
+
+**Test.** `TestARouterBehindTwoGoBetweensWithholdsNoAnswer`: 48 of 48 ids are answered.
+
+**Cost.** The first pass is still lost.
