@@ -34,7 +34,6 @@ const open = "testdata/open/"
 var wrongAnswers = []openBug{
 	{number: 12, file: open + "only-dead-contacts", seeds: 200, shows: finding(check.KindCoverage)},
 	{number: 13, file: open + "pair-loses-nearly-all-packets", seeds: 400, shows: finding(check.KindCoverage)},
-	{number: 51, file: scenarios + "/joiners-meet-a-member-briefly", seeds: 1200, shows: finding(check.KindCoverage)},
 }
 
 var missingAnswers = []openBug{

@@ -182,8 +182,8 @@ func (s *Sampler) sample(into []wire.Contact, want int, kin uint8) []wire.Contac
 	if len(t.all) == 0 {
 		return into
 	}
-	// A small side that is short passes them on however long the cut has lasted, unless they would crowd out the living.
-	longLost := s.side.Partition && s.small() && !s.Outgrown(s.side.Usual)
+	// A small side that is short, or has not been counted since it lost links, passes them on however long the cut has lasted, unless they would crowd out the living.
+	longLost := (s.side.Partition || s.search.urgent && !s.search.counted) && s.small() && !s.Outgrown(s.side.Usual)
 	scarce := s.Live() < fewContacts
 	ofKin := len(into) + (want-len(into)+1)/2
 	for _, kinOnly := range []bool{true, false} {

@@ -15,6 +15,8 @@ const freshTime, hastyFreshTime = 6, 24
 type freshness struct {
 	fresh    bool
 	joinedAt time.Duration
+	// briefings counts the full samples that it has asked settled routers for.
+	briefings uint8
 }
 
 // noteFreshness takes a Welcome before that has made the router a member.
@@ -25,6 +27,22 @@ func (s *Sampler) noteFreshness(m *wire.Welcome) {
 		s.freshness = freshness{fresh: true, joinedAt: s.env.Now}
 	case !m.Fresh && s.hadTime():
 		s.Settle()
+	}
+}
+
+// mostBriefings make up for loss.
+const mostBriefings = 3
+
+// askForBriefing gets a small mesh's addresses from the first members that answer. They may fail soon, and a walk may meet only other joiners.
+func (s *Sampler) askForBriefing(from wire.Address, m *wire.Welcome) {
+	size := max(s.side.Usual, int(m.Memory.Count))
+	switch {
+	case !s.fresh || !m.Joined || m.Fresh || s.briefings == mostBriefings || size == 0 || size > MostContacts:
+	case len(m.Contacts) > fewContacts:
+		s.briefings = mostBriefings
+	case !s.env.Congested():
+		s.briefings++
+		s.probe(from, -1, wire.Probe{Want: wire.MaxSample}) // it has just answered, so it does not count as silent
 	}
 }
 
