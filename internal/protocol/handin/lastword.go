@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/env"
+	"tidepool.example/tidepool/internal/protocol/presence"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
@@ -59,6 +60,12 @@ func (c *Client) noteCutOff(p Parts) {
 // unheard reports whether the router has been cut off, or gone without a packet for E/30 of the pass, or hardly any probe has been answered.
 func (c *Client) unheard(p Parts) bool {
 	return c.dark || c.cutOff || c.pingsPerReply() >= vainPings || p.Env.Now-p.Sampler.HeardAt > p.Env.Schedule.Part(30)
+}
+
+// fewWitnesses reports whether a burst of loss on all lines may spare the hand-ins of all others, and so pass for this router's blackout.
+// A mixer that misses its only router refuses anyway.
+func fewWitnesses(p Parts) bool {
+	return p.Presence.Size > 2 && p.Presence.Size-1 < presence.LeastWitnesses
 }
 
 func (c *Client) sayLastWord(p Parts) {
@@ -126,7 +133,7 @@ func (c *Client) giveLastWord(p Parts, to wire.Address) {
 	if !to.Valid() || c.poor(p) {
 		return
 	}
-	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Ask: true, Silent: !c.Refused && (c.basis == 0 && !c.Unproven || c.unheard(p)), Revision: c.revision, Record: *c.record}
+	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Ask: true, Silent: !c.Refused && (c.basis == 0 && !c.Unproven || c.unheard(p) && !fewWitnesses(p)), Revision: c.revision, Record: *c.record}
 	if m.Silent {
 		m.Unanswered = max(p.Presence.Unanswered(c.epoch), c.pingsPerReply())
 	}

@@ -23,6 +23,9 @@ const (
 	edgeSlots = beforeEpoch + 2
 )
 
+// LeastWitnesses are hardly all spared by a burst of loss on every line that silences one more router.
+const LeastWitnesses = 4
+
 // lineTest is the test of one slot.
 type lineTest struct {
 	slot   meshtime.Slot
