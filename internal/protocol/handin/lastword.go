@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/env"
-	"tidepool.example/tidepool/internal/protocol/presence"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
@@ -44,7 +43,7 @@ type lastWord struct {
 // unsettled reports whether the record may be neither counted nor out by proof. A judge's doubt may fail with the judge.
 // A mixer without executors has nobody to hear from, but if it had company and has met nobody, its links hand in elsewhere.
 func (c *Client) unsettled(e *env.Env) bool {
-	sole := c.Mixer.ID == e.ID && len(c.executors) == 0 && (!c.Lone || c.basis == 0)
+	sole := c.Mixer.ID == e.ID && len(c.executors) == 0 && (!c.Lone || c.basis == 0 && !c.Unproven)
 	return c.record != nil && (c.basis != 0 || c.Silent || c.Unproven) && !sole && !c.out && (!c.held || !c.answered || c.lacked)
 }
 
@@ -60,12 +59,6 @@ func (c *Client) noteCutOff(p Parts) {
 // unheard reports whether the router has been cut off, or gone without a packet for E/30 of the pass, or hardly any probe has been answered.
 func (c *Client) unheard(p Parts) bool {
 	return c.dark || c.cutOff || c.pingsPerReply() >= vainPings || p.Env.Now-p.Sampler.HeardAt > p.Env.Schedule.Part(30)
-}
-
-// fewWitnesses reports whether a burst of loss on all lines may spare the hand-ins of all others, and so pass for this router's blackout.
-// A mixer that misses its only router refuses anyway.
-func fewWitnesses(p Parts) bool {
-	return p.Presence.Size > 2 && p.Presence.Size-1 < presence.LeastWitnesses
 }
 
 func (c *Client) sayLastWord(p Parts) {
@@ -133,7 +126,7 @@ func (c *Client) giveLastWord(p Parts, to wire.Address) {
 	if !to.Valid() || c.poor(p) {
 		return
 	}
-	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Ask: true, Silent: !c.Refused && (c.basis == 0 && !c.Unproven || c.unheard(p) && !fewWitnesses(p)), Revision: c.revision, Record: *c.record}
+	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Ask: true, Silent: !c.Refused && (c.basis == 0 && !c.Unproven || c.unheard(p) && !p.Presence.FewWitnesses()), Revision: c.revision, Record: *c.record}
 	if m.Silent {
 		m.Unanswered = max(p.Presence.Unanswered(c.epoch), c.pingsPerReply())
 	}

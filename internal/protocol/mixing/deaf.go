@@ -28,5 +28,7 @@ func (m *Mixer) KeepsDoubts() (basis uint32, keeps bool) {
 	return m.basis, m.basis != 0 && !m.over && m.admitted >= int(m.attempt)-1 && (m.roll == nil || !m.roll.isOut())
 }
 
-// Lone reports whether the mixer has had to do with nobody since the pass began.
-func (m *Mixer) Lone() bool { return m.lone() }
+// Lone reports whether the mixer has met no other, and has no record but its own.
+func (m *Mixer) Lone() bool {
+	return m.begun && m.result == nil && len(m.executors)+m.Turn.Exchanges == 0 && len(m.own.records) <= 1
+}

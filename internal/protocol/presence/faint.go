@@ -26,6 +26,9 @@ const (
 // LeastWitnesses are hardly all spared by a burst of loss on every line that silences one more router.
 const LeastWitnesses = 4
 
+// FewWitnesses reports whether the side has others, but fewer than that.
+func (p *Presence) FewWitnesses() bool { return p.Size > 1 && p.Size-1 < LeastWitnesses }
+
 // lineTest is the test of one slot.
 type lineTest struct {
 	slot   meshtime.Slot
@@ -81,9 +84,10 @@ func (p *Presence) mended(first meshtime.Slot) bool {
 	return wasPoor && 2*clean > links && 2*slow < wire.HistorySlots-edgeSlots
 }
 
-// Frayed reports whether the node missed beats in half of a history's slots. Floods then fail for a slot or two without any cut.
+// Frayed reports whether the node missed beats in half of a history's slots, or in any among a few. Floods then fail for a slot or two without any cut.
 func (p *Presence) Frayed(e meshtime.EpochID) bool {
-	return 2*bits.OnesCount16(uint16(p.Rough(e)|p.unsound(e))) > wire.HistorySlots
+	rough := bits.OnesCount16(uint16(p.Rough(e) | p.unsound(e)))
+	return 2*rough > wire.HistorySlots || rough > 0 && p.FewWitnesses()
 }
 
 // Weak reports whether the line loses more than chance explains.
