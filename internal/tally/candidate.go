@@ -37,7 +37,9 @@ func wholeCount(x float64) float64 {
 
 // Candidate encodes v divided by token, as the totals of a mesh whose tokens add up to 1.
 // The result always parses; if token is not above 0 it claims that the mesh is empty.
-func (v *Vector) Candidate(token float64) []byte {
+func (v *Vector) Candidate(token float64) []byte { return v.candidate(token, false) }
+
+func (v *Vector) candidate(token float64, fine bool) []byte {
 	l, w, scale := v.layout, newBitWriter(nil), 0.0
 	if token > 0 {
 		scale = 1 / token
@@ -60,6 +62,9 @@ func (v *Vector) Candidate(token float64) []byte {
 	for _, t := range l.countTables() {
 		w.claimOfCounts(l.slots(counts, &t), &t, weight)
 	}
+	if fine {
+		w.flag(true)
+	}
 	return bytes.Clone(w.bytes())
 }
 
@@ -68,7 +73,7 @@ func (w *bitWriter) claimOf(m *moments, scale float64, limits mesh.Range) {
 	if m.mark.kind == markEmpty {
 		return
 	}
-	w.float(wholeCount(m.n*scale), headline.precision)
+	w.float(wholeCount(m.n.value()*scale), headline.precision)
 	if m.mark.kind == markEqual {
 		w.number(m.mark.value)
 		return
@@ -140,7 +145,7 @@ func (l *Layout) ParseCandidate(b []byte) (*Candidate, error) {
 			perUnit[i] = 1 / t.grade.unit(counts[i])
 		}
 	}
-	if !r.whole() {
+	if r.fineness(c); !r.whole() {
 		return nil, errCandidate
 	}
 	return c, nil
@@ -189,7 +194,7 @@ func (c *Candidate) Residual(v *Vector, token float64) Gap {
 		t := &l.tables[i]
 		for cell := t.start; cell < t.end(); cell++ {
 			claimed := &c.moments[cell]
-			g[t.grade.count] = max(g[t.grade.count], math.Abs(v.moments[cell].n-token*claimed.n)/claimed.countUnit)
+			g[t.grade.count] = max(g[t.grade.count], math.Abs(v.moments[cell].n.value()-token*claimed.n)/claimed.countUnit)
 		}
 	}
 	for i := range l.countTables() {

@@ -12,13 +12,15 @@ import (
 const (
 	pairVarianceUnit = 0.021
 	covarianceUnit   = 0.015
+	// leastPairDeviation replaces leastDeviation, since the sum of products is a plain float.
+	leastPairDeviation = 0x1p-17
 )
 
 // covarianceOf may return anything, NaN too, as meanAndVariance may.
 func covarianceOf(x, y *moments) float64 {
 	meanX, _ := x.meanAndVariance()
 	meanY, _ := y.meanAndVariance()
-	return y.products/y.n - meanX*meanY
+	return y.products/y.n.value() - meanX*meanY
 }
 
 // describePairs is describesValues for the two cells of a pair, with their covariance.
@@ -30,7 +32,7 @@ func (w *bitWriter) halfOfProducts(x, y *moments) {
 	raw := !describePairs(x, y)
 	w.flag(raw)
 	if raw {
-		w.rawHalf(y.products, y.n)
+		w.rawHalf(wide{high: y.products}, y.n)
 	} else {
 		w.float(covarianceOf(x, y), variancePrecision)
 	}
@@ -39,11 +41,11 @@ func (w *bitWriter) halfOfProducts(x, y *moments) {
 // products reads the sum of products that goes with two cells that were just read.
 func (r *bitReader) products(x, y *moments) float64 {
 	if r.flag() {
-		return r.float(mantissaBits, mostSquares)
+		return r.rawHalf().high
 	}
-	products := float64(y.n * r.float(variancePrecision, mostMean*mostMean))
-	if x.n != 0 {
-		products += float64(x.sum / x.n * y.sum)
+	products := float64(y.n.high * r.float(variancePrecision, mostMean*mostMean))
+	if x.n.high != 0 {
+		products += float64(x.sum.high / x.n.high * y.sum.high)
 	}
 	r.require(math.Abs(products) <= mostSquares)
 	return products
@@ -68,13 +70,16 @@ func (c *Candidate) pair(t *table) claimedPair {
 func (p claimedPair) varies() bool { return p.x.mark.kind == markMixed && p.y.mark.kind == markMixed }
 
 // unit returns the unit of Dxy.
-func (p claimedPair) unit() float64 { return covarianceUnit * p.x.scale() * p.y.scale() * p.y.fewest() }
+func (p claimedPair) unit() float64 {
+	return covarianceUnit * p.x.deviation * p.y.deviation * p.y.fewest()
+}
 
 func (p claimedPair) residual(x, y *moments) float64 {
 	if !p.varies() {
 		return 0
 	}
-	return math.Abs(y.products-p.x.mean*y.sum-p.y.mean*(x.sum-p.x.mean*y.n)-p.y.covariance*y.n) / p.unit()
+	n := y.n.value()
+	return math.Abs(y.products-p.x.mean*y.sum.value()-p.y.mean*(x.sum.value()-p.x.mean*n)-p.y.covariance*n) / p.unit()
 }
 
 // correlations returns those of a field's correlations that may exist, or nil.

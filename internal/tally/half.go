@@ -18,9 +18,11 @@ const (
 	variancePrecision = 10
 	// The joining must be right to a share of the count, and may be many times as many.
 	joiningPrecision = 24
-	// A mean has at least meanPrecision bits, and up to 15 more if it is large beside the deviation.
+	// A mean has at least meanPrecision bits, and more if it is large beside the deviation. The last code stands for all of them.
 	meanPrecision = 13
 	meanExtraBits = 4
+	// lowPrecision is for what a float lacks of a raw sum. It keeps the least variance that is served to 2^-16.
+	lowPrecision = 34
 
 	// A half's coarseness is how many bits of mantissa the counts of classDetail give up.
 	coarsenessBits = 3
@@ -142,7 +144,7 @@ func (w *bitWriter) halfOf(m *moments, raw bool) {
 	if m.mark.kind == markEmpty {
 		return
 	}
-	w.float(within(m.n/2, mostCount), headline.precision)
+	w.float(within(m.n.value()/2, mostCount), headline.precision)
 	switch form {
 	case uint64(markEqual):
 		w.number(m.mark.value)
@@ -158,12 +160,22 @@ func (w *bitWriter) halfOf(m *moments, raw bool) {
 
 // rawHalf writes the same share of a sum over n values as rounding leaves of n. An exact half
 // would move their mean by n's rounding, which can be many times their deviation.
-func (w *bitWriter) rawHalf(sum, n float64) {
-	share := 0.5
+func (w *bitWriter) rawHalf(sum, count wide) {
+	half, n := sum.times(0.5), count.value()
 	if size := math.Abs(n / 2); leastCount < size && size < mostCount {
-		share = rounded(n/2, headline.precision) / n
+		sent := rounded(n/2, headline.precision)
+		share := sent / n
+		rest := wide{high: sent}.plus(count.times(-share)).value() / n
+		half = sum.times(share).plus(sum.times(rest))
 	}
-	w.float(within(sum*share, mostSquares), mantissaBits)
+	high := half.value()
+	w.float(within(high, mostSquares), mantissaBits)
+	w.float(within(half.plus(wide{high: -high}).value(), mostSquares), lowPrecision)
+}
+
+func (r *bitReader) rawHalf() wide {
+	high := r.float(mantissaBits, mostSquares)
+	return wide{high, r.float(lowPrecision, mostSquares)}
 }
 
 // meanAndVariance rounds the mean by less than 2^-14 of itself and about 2^-9 of the deviation.
@@ -171,12 +183,19 @@ func (w *bitWriter) meanAndVariance(mean, variance float64) {
 	ratio := magnitudeCode(mean, 0) - exponentBias - (magnitudeCode(variance, 0)-exponentBias)/2
 	extra := uint(min(max(ratio+10-meanPrecision, 0), 1<<meanExtraBits-1))
 	w.put(uint64(extra), meanExtraBits)
-	w.float(mean, meanPrecision+extra)
+	w.float(mean, meanBits(extra))
 	w.float(variance, variancePrecision)
 }
 
+func meanBits(extra uint) uint {
+	if extra == 1<<meanExtraBits-1 {
+		return mantissaBits
+	}
+	return meanPrecision + extra
+}
+
 func (r *bitReader) meanAndVariance() (mean, variance float64) {
-	mean = r.float(meanPrecision+uint(r.get(meanExtraBits)), mostMean)
+	mean = r.float(meanBits(uint(r.get(meanExtraBits))), mostMean)
 	variance = r.float(variancePrecision, mostMean*mostMean)
 	r.require(variance >= 0)
 	return mean, variance
@@ -197,8 +216,8 @@ func (r *bitReader) moments() moments {
 		mean, variance := r.meanAndVariance()
 		return momentsOf(n, mean, variance, m)
 	}
-	sum := r.float(mantissaBits, mostSquares)
-	return moments{n: n, sum: sum, squares: r.float(mantissaBits, mostSquares), mark: m}
+	sum := r.rawHalf()
+	return moments{n: wide{high: n}, sum: sum, squares: r.rawHalf(), mark: m}
 }
 
 // AddHalf adds a half with a sign of +1 or -1. The half must come from AppendHalf or have passed CheckHalf.

@@ -19,6 +19,8 @@ type pool struct {
 	tokens  []float64
 	// longest is the longest half so far; bytes and halves add up all since the last round began.
 	longest, bytes, halves int
+	// fine makes the candidates so.
+	fine bool
 }
 
 func newPool(l *Layout, rng *rand.Rand, mixers, routers int, recordOf func(router int) mesh.Record) *pool {
@@ -79,7 +81,7 @@ func (p *pool) lend() {
 }
 
 func (p *pool) bound(t testing.TB, leader *Vector, token float64, vectors []*Vector, tokens []float64) Totals {
-	totals := Totals{Candidate: leader.Candidate(token)}
+	totals := Totals{Candidate: leader.candidate(token, p.fine)}
 	c, err := p.ParseCandidate(totals.Candidate)
 	if err != nil {
 		t.Fatal(err)
@@ -213,13 +215,15 @@ func TestHardFiguresDoNotSpoilTheirClass(t *testing.T) {
 		"a mean of 0":            {func(i int) float64 { return float64(i%2)*10 - 5 }, 20, true, true},
 		"a mean of 0, of tenths": {func(i int) float64 { return []float64{-0.7, 0.1, 0.2, 0.4}[i%4] }, 20, true, true},
 		"a mean of 0, of ±π":     {func(i int) float64 { return float64(i%2*2-1) * math.Pi }, 60, true, true},
-		"a tiny variance":        {func(i int) float64 { return 1e9 + float64(i%2) }, 20, true, false},
+		"a tiny variance":        {func(i int) float64 { return 1e9 + float64(i%2) }, 20, true, true},
+		"a variance of rounding": {func(i int) float64 { return 1e13 + float64(i%2) }, 20, true, false},
 		"940 ± 2":                {func(i int) float64 { return 938 + float64(i%5) }, 20, true, true},
 	} {
 		p := newPool(l, rand.New(rand.NewPCG(6, 6)), 50, 500, func(i int) mesh.Record {
 			return mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(c.x(i)), "plain": mesh.Number(float64(i))})
 		})
 		p.mix(t, c.rounds)
+		p.fine = c.rounds > 20 // as a mixer would have found
 		totals := p.seal(t)
 		if slices.Max(totals.Bound[:]) > 0.1 {
 			t.Errorf("%s: the bound is %v", name, totals.Bound)

@@ -17,12 +17,9 @@ const (
 	varianceUnit = 0.042
 
 	// Where values can cancel, a mean counts as at least leastMean deviations when its unit is set, and any
-	// deviation as at least leastDeviation of the mean. A figure below that is refused alone, and its class goes on.
+	// deviation as at least leastDeviation of the mean. A smaller mean has a second unit (fine.go), and a smaller variance is refused alone.
 	leastMean      = 0x1p-6
-	leastDeviation = 0x1p-17
-	// A mean that mixing has brought within nearZero of 0 has zeroUnit instead, so that it can be served as 0.
-	nearZero = 1e-11
-	zeroUnit = 3.5e-10
+	leastDeviation = 0x1p-35
 	// leastScale keeps units and their squares clear of underflow.
 	leastScale = 1e-140
 
@@ -40,11 +37,11 @@ type claimedMoments struct {
 	doubted float64
 	// The units of n, of D1 for the mean, of D1 for the variance, and of D2.
 	countUnit, meanUnit, centreUnit, varianceUnit float64
-}
-
-// scale returns the deviation that sets the units.
-func (c *claimedMoments) scale() float64 {
-	return max(math.Sqrt(c.variance), leastDeviation*math.Abs(c.mean), leastScale)
+	// deviation is the one that sets them.
+	deviation float64
+	// fineUnit is a second unit of D1, or 0. It applies if fine is set.
+	fineUnit float64
+	fine     bool
 }
 
 // fewest returns the least that n can be at a gap of 1, if there are any values.
@@ -55,12 +52,15 @@ func cancels(limits mesh.Range) bool { return limits.Min < 0 && limits.Max > 0 }
 
 func (c *claimedMoments) setUnits(t *table, limits mesh.Range) {
 	c.countUnit = t.grade.unit(c.n)
-	n, deviation, size := c.fewest(), c.scale(), max(math.Abs(c.mean), leastScale)
+	least := leastDeviation
+	if t.Kind == mesh.SumPair {
+		least = leastPairDeviation
+	}
+	c.deviation = max(math.Sqrt(c.variance), least*math.Abs(c.mean), leastScale)
+	c.fineUnit = c.fineUnitFor(t, limits)
+	n, deviation, size := c.fewest(), c.deviation, max(math.Abs(c.mean), leastScale)
 	if cancels(limits) {
 		size = max(size, leastMean*deviation)
-		if math.Abs(c.mean) < nearZero && slack*deviation < zeroUnit/4 {
-			size = min(size, zeroUnit/meanUnit)
-		}
 	}
 	c.meanUnit, c.centreUnit, c.varianceUnit = meanUnit*size*n, centreUnit*deviation*n, varianceUnit*deviation*deviation*n
 	if t.Kind == mesh.SumPair {
@@ -74,10 +74,14 @@ func (c *claimedMoments) widen(g *Gap, in grade, m *moments) {
 	case c.mark.join(m.mark) != c.mark:
 		g[in.mean], g[in.spread] = math.Inf(1), math.Inf(1)
 	case c.mark.kind == markMixed:
-		d1 := m.sum - c.mean*m.n
-		d2 := m.squares - c.mean*(m.sum+d1) - c.variance*m.n
+		n := m.n.value()
+		d1, d2 := m.about(c.mean)
+		d2 -= c.variance * n
 		// Values far beyond the claimed scale may cancel in the sum, and round others away. Their squares still show them.
-		off := math.Abs(d1) + slack*math.Sqrt(math.Abs(d2)*max(math.Abs(m.n), 1))
+		off := math.Abs(d1) + slack*math.Sqrt(math.Abs(d2)*max(math.Abs(n), 1))
+		if c.fine {
+			g[classDetail] = max(g[classDetail], off/c.fineUnit)
+		}
 		g[in.mean] = max(g[in.mean], off/c.meanUnit)
 		g[in.spread] = max(g[in.spread], off/c.centreUnit, math.Abs(d2)/c.varianceUnit)
 	}
@@ -103,7 +107,9 @@ func (p proven) sum() interval {
 
 // snap narrows the mean if only one sum with so many decimal places is within its bounds.
 func (p *proven) snap(places uint8) {
-	sum, scale, rounding := p.sum(), math.Pow10(int(places)), slack*p.size
+	// A stored value is within a roundoff of its decimal, and so their mean is within one of their root mean square.
+	rounding := 8 * roundoff * (math.Sqrt(p.variance.high) + max(-p.mean.low, p.mean.high))
+	sum, scale := p.sum(), math.Pow10(int(places))
 	reach := 2 * rounding * float64(p.count.most())
 	digits := math.Ceil((sum.low - reach) * scale)
 	if digits != math.Floor((sum.high+reach)*scale) {
@@ -131,14 +137,20 @@ func (c *claimedMoments) prove(bound Gap, in grade, limits mesh.Range) proven {
 	// Rounding is a share of the sums, so a mean's share of it is greatest if the values are fewest.
 	n := float64(p.count.Sure)
 	p.size = math.Sqrt((c.mean*c.mean + c.variance) * max(c.n/n, 1))
-	p.drift = grow(min(bound[in.mean]*c.meanUnit, bound[in.spread]*c.centreUnit)/n) + slack*p.size + underflow
+	d1 := min(bound[in.mean]*c.meanUnit, bound[in.spread]*c.centreUnit)
+	if c.fine {
+		d1 = min(d1, bound[classDetail]*c.fineUnit)
+	}
+	p.drift = grow(d1/n) + slack*p.size + underflow
 	p.mean = around(c.mean, p.drift, p.drift)
 	p.mean = interval{max(p.mean.low, limits.Min), min(p.mean.high, limits.Max)}
+	// The sums are wide, so their rounding is the square of a float's.
+	rounding := 4 * slack * (c.variance*max(c.n/n, 1) + slack*p.size*p.size)
+	reach := grow(bound[in.spread]*c.varianceUnit/n) + rounding + underflow*underflow
+	p.variance = around(c.variance, grow(reach+p.drift*p.drift), reach)
+	p.variance.low = max(p.variance.low, 0)
 	if c.mark.places != anyPlaces {
 		p.snap(c.mark.places)
 	}
-	reach := grow(bound[in.spread]*c.varianceUnit/n) + 4*slack*p.size*p.size + underflow*underflow
-	p.variance = around(c.variance, grow(reach+p.drift*p.drift), reach)
-	p.variance.low = max(p.variance.low, 0)
 	return p
 }

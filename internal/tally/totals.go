@@ -33,7 +33,7 @@ func (l *Layout) claim(t Totals) claim {
 		doubted.AddEntry(entry)
 	}
 	for i := range c.moments {
-		c.moments[i].doubted = doubted.moments[i].n
+		c.moments[i].doubted = doubted.moments[i].n.value()
 	}
 	return claim{c, t.bound(), doubted}
 }

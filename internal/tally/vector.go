@@ -17,22 +17,23 @@ type Vector struct {
 
 // moments holds the sums of 1, x and x² over some values.
 type moments struct {
-	n, sum, squares float64
+	n, sum, squares wide
 	// products is the sum of x·y, in the second cell of a pair. Elsewhere it is 0.
 	products float64
 	mark     mark
 }
 
 // momentsOf returns the moments of n values with this mean and variance.
-// The conversions forbid fused multiply-adds, so that every processor gets the same bits.
 func momentsOf(n, mean, variance float64, m mark) moments {
-	return moments{n: n, sum: n * mean, squares: n * (float64(mean*mean) + variance), mark: m}
+	count := wide{high: n}
+	sum := count.times(mean)
+	return moments{n: count, sum: sum, squares: sum.times(mean).plus(count.times(variance)), mark: m}
 }
 
 func (m *moments) add(o moments, sign float64) {
-	m.n += sign * o.n
-	m.sum += sign * o.sum
-	m.squares += sign * o.squares
+	m.n = m.n.plus(o.n.signed(sign))
+	m.sum = m.sum.plus(o.sum.signed(sign))
+	m.squares = m.squares.plus(o.squares.signed(sign))
 	m.products += sign * o.products
 	m.mark = m.mark.join(o.mark)
 }
@@ -44,8 +45,16 @@ func (m *moments) meanAndVariance() (mean, variance float64) {
 	if m.mark.kind != markMixed {
 		return m.mark.value, 0
 	}
-	mean = m.sum / m.n
-	return mean, m.squares/m.n - float64(mean*mean)
+	n := m.n.value()
+	mean = m.sum.value() / n
+	_, d2 := m.about(mean)
+	return mean, d2 / n
+}
+
+// about returns the sums of x - centre and of its square.
+func (m *moments) about(centre float64) (d1, d2 float64) {
+	off := m.sum.plus(m.n.times(-centre))
+	return off.value(), m.squares.plus(m.sum.plus(off).times(-centre)).value()
 }
 
 // describesValues reports whether the sums can travel as a mean and a variance without cancelling each other.
@@ -126,7 +135,7 @@ func (v *Vector) Estimates() []Estimate {
 	var estimates []Estimate
 	for _, t := range v.layout.tables {
 		if t.Kind == mesh.SumMoments && t.By == nil && !t.unsure {
-			estimates = append(estimates, Estimate{t.Field.Name, v.moments[t.start].sum, v.moments[t.start].n})
+			estimates = append(estimates, Estimate{t.Field.Name, v.moments[t.start].sum.value(), v.moments[t.start].n.value()})
 		}
 	}
 	return estimates

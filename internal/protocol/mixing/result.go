@@ -173,7 +173,7 @@ func (m *Mixer) advance(attempt uint8) {
 	if attempt > usualAttempts {
 		m.grant(packetsPerTurn / usualAttempts)
 	}
-	m.attempt, m.roll, m.since, m.rounds, m.waited, m.calm = attempt, nil, nil, 0, 0, 0
+	m.attempt, m.roll, m.since, m.rounds, m.waited, m.calm, m.fineness = attempt, nil, nil, 0, 0, 0, fineness{}
 	for i := range m.lines {
 		m.lines[i].queries = 0
 	}
