@@ -385,3 +385,4 @@ Nobody else has read this model's own two edits, the narrower mark and the twin.
 | Change | Why |
 | --- | --- |
 | `nearly-all-packets-lost` may have no wrong seed of 100, where it could have 40. `TestOpenWrongAnswer/13-` plays a pair instead | Eight routers no longer show bug 13 |
+| `TestHardFiguresDoNotSpoilTheirClass` wants its tiny variance served, and has a smaller one that is refused. Its mean of ±π, and `TestFiguresNearZeroAreServed`, use a fine candidate, the latter after 50 rounds in place of 20 | [57](bugs/057-figures-near-zero.md): mixers now go on for such a mean. The latter test also checks the bound, which it used to assume |
