@@ -386,3 +386,14 @@ Nobody else has read this model's own two edits, the narrower mark and the twin.
 | --- | --- |
 | `nearly-all-packets-lost` may have no wrong seed of 100, where it could have 40. `TestOpenWrongAnswer/13-` plays a pair instead | Eight routers no longer show bug 13 |
 | `TestHardFiguresDoNotSpoilTheirClass` wants its tiny variance served, and has a smaller one that is refused. Its mean of ±π, and `TestFiguresNearZeroAreServed`, use a fine candidate, the latter after 50 rounds in place of 20 | [57](bugs/057-figures-near-zero.md): mixers now go on for such a mean. The latter test also checks the bound, which it used to assume |
+
+
+## The label's judges
+
+| Change | Why |
+| --- | --- |
+| The lab's two tests of the word became `wordCases` | The same histories, now for both judges, and the label must end sooner |
+| `TestAContactThatEchoesFoundsNoMesh` moved to `internal/daemon` | The fix needs a second socket |
+| The expected failure of bug 33 became `TestEachOfManyFallsEndsAfterItsOwnDay` | The fix needs the router's own list. It plays 300 such histories |
+| **Looser:** a word covers routers that had gone before an answer showed it | The promise covers those missing when it was given. A later cut is still convicted |
+| **Looser:** a merged side keeps the other's `since` though its `usual_count` moves on | Each may be that of any of the sides. The count is still graded |

@@ -1,11 +1,15 @@
 # 029: usual_count one too low after a leave around a short cut
 
-Status: open, tried.
+Status: fixed.
 
 **Known from** the project's own records. The checker convicted one scenario, which was not kept.
 
-**Cause.** The leave was taken off an answer that the routers had heard and not served.
+**Cause.** A leave was a bare number, so routers that had heard an answer without serving it could take it off again.
 
-**Tried.** Nine routers, a cut of 0.22 E and a leave within E/4 of it gave no wrong answer in 300 seeds, before or after [129](129-polite-restarts-end-label.md), which replaced that code. So it is neither shown nor shown to be gone.
+**Fix.** That of [129](129-polite-restarts-end-label.md): a leave has a name and dates, and comes off each size once, whoever tells it and however often.
 
-**Test.** None: there is no history that fails.
+**Test.** `TestALeaveAroundAShortCutIsTakenOffOnce` in `internal/protocol/labeltest` plays a leave on either side at five moments around such a cut. The checker found nothing in 900 random histories of a short cut, leaves and a crash among 4 to 12 routers.
+
+**Not shown.** `3d43e06` gave no wrong label in 2,000 of those histories either, so the first scenario has not been found again. The test shows that its recorded cause is gone.
+
+**Cost.** Within that of 129.

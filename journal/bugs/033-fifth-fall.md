@@ -1,11 +1,13 @@
 # 033: a label outlasts its 24 hours after over four falls
 
-Status: open, tried.
+Status: fixed.
 
-**Known from** the project's own records. Two falls are joined, and end with the later.
+**Known from** the project's own records. Two falls were joined, and ended with the later.
 
 **Cause.** Each fall ends at its own count and hour, and a memory holds four.
 
-**Tried.** Only by argument. A side can fall at every id, so being exact needs a list of hundreds in every swap, and any fixed length only moves the limit. Ending the joined fall early would say `whole` wrongly.
+**Fix.** A longer list in every swap would only move the limit. But each router has seen the falls, so it keeps its own list, without limit and with its state. The mixer that moves the memory on parts the joined falls by that list.
 
-**Test.** `TestEachOfFiveFallsEndsAfterItsOwnDay` in `internal/protocol/scope` is expected to fail.
+**Test.** `TestEachOfManyFallsEndsAfterItsOwnDay` in `internal/protocol/scope` holds up to 14 falls to the promise's model. `TestTheFirstOfFiveFallsEndsAfterItsOwnDay` in `internal/protocol/labeltest` goes through power cuts. Not seen on real processes, where it takes a day.
+
+**Cost.** No bytes and no writes. A mixer that missed the answer in which a fall began cannot part it, so the label lasts until one that saw it has its turn.

@@ -1,15 +1,17 @@
 # 036: since or joining wrong amid overlapping cuts
 
-Status: open, tried.
+Status: fixed.
 
-**Known from** the project's own records. `joining` was wrong in 2 of 18,212 scenarios, and `since` in two older seeds.
+**Known from** the project's own records. `joining` was wrong in 2 of 18,212 scenarios, and `since` in two older seeds. A model mending one-way cuts saw `since` move again, on a joiner behind a dropped uplink.
 
-**Cause.** Not traced. `joining` is too low if a joiner's entry is lost, since joiners raise no doubt.
+**Cause of `since`.** A router can bring a later answer of the whole mesh to a side that is already labeled. That memory is the heavier, and the label began anew from it, two epochs before the present.
 
-**Tried.** Joiners amid two overlapping cuts (400 seeds) and joiners whose mixer dies after a short cut (300) gave no wrong answer. Nothing was changed for it.
+**Fix.** A label whose memory gives way to one that is too old to date it passes its `since` on.
 
-**A false lead.** `swarm:2000000030539` was convicted for its `since`, which was right. The side was short from 1, whole at 3, lost ten routers, and said since 3.5.
-The checker had let its duty go on from a router that came back from a cut, and so skipped the answer for 2.5. Another router still held that, and it passed for a larger side's, short since 1.
-The checker now also knows a side's past by what most of its routers carried, which leaves a side fewer answers to go on from. The same run then has 0 wrong answers for 81. `TestASideIsNotBoundByItsOwnPastThoughItsDutySkippedThat` in `internal/lab/check` has the case. The two older seeds were not replayed.
+**`joining`.** No cause was found. The guess that a joiner's lost entry raises no doubt was wrong: it widens the bound, and the answer is refused.
 
-**Test.** None: there is no history that fails.
+**Test.** `TestAStaleMemoryThatPrevailsDoesNotMoveSinceOn` in `internal/protocol/scope`, and `TestAJoinerWhoseEntryIsLostIsNotMissedInSilence` in `internal/protocol/labeltest`. The checker found no wrong scope in 3,200 random histories of two to four overlapping cuts with joiners, even before the fix. The older seeds, 90002085 and 90005673, pass here and at `3d43e06`. So no recorded run is known to have had this cause.
+
+**Two false leads** were the checker's. In `swarm:2000000030539` it took a side's own past for another side's: see `TestASideIsNotBoundByItsOwnPastThoughItsDutySkippedThat`. In `swarm:9000002000595` it let a merged side keep the other's `since` only while its `usual_count` stood still.
+
+**Cost.** Four bytes in the swaps of such a pass.

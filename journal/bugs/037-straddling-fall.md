@@ -4,8 +4,14 @@ Status: open, tried.
 
 **Known from** the project's own records. Counts of 1,000, 991, 989 and 980 can hide one.
 
-**Cause.** The side sees a count every E/2, and nothing between.
+**Cause.** The side sees a count every E/2, and nothing between. A fall within E can be spread over three ids.
 
-**Tried.** A threshold of 1% would catch that example. It was built and run on one real day of 250 routers, which was too little to tell its cost, and taken out: it leaves no room for a count's error above the 1% that must not be labeled. Nor is it a cure. Counts of 100, 99, 98 and 97 may be three routers within E, which must be labeled, or a slow loss.
+**Mended from 300 routers on.** Of 2% over three ids, either the first takes over 1%, or the last two take 1%. The first is now a fall, and so is the second if the three add up to 1.75%. Both lie where either label is right. `TestAFallThatStraddlesEpochsIsLabeled` in `internal/protocol/scope` tries every way to spread 20 of 1,000.
 
-**Test.** `TestAFallThatStraddlesEpochsIsLabeled` in `internal/protocol/scope` is expected to fail.
+**Left.** In a smaller mesh, no epoch may show three routers lost. Counts of 100, 99, 98 and 97 may be three routers within E, which must be labeled, or three in 1.4 E, which must not. Labeling them would also label a polite rolling restart, so no rule is right in both.
+
+**On the way.** A plain threshold of 1% labels a steady loss of 1% an epoch for a day.
+
+**Test.** `TestThreeRoutersLostOverThreeIDsAreLabeled` is expected to fail.
+
+**Cost.** A loss of 1% to 1.75% and three routers in one id is now labeled, for up to a day. One to three bytes in a memory after a drop or a refusal.
