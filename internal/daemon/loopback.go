@@ -1,58 +1,61 @@
 package daemon
 
 import (
+	"cmp"
 	"crypto/rand"
-	"net"
 	"net/netip"
 	"slices"
 
 	"tidepool.example/tidepool/internal/envelope"
 )
 
-// mostLoops covers two families on several lines.
-const mostLoops = 8
+const (
+	// mostLoops covers two families on several lines.
+	mostLoops = 8
+	// tokenHops lead to a gateway and back. An echo starts afresh, with 64 or more.
+	tokenHops = 16
+)
 
 // loop is an address that is not the socket's, and from which its own datagram has come back. That may be a gateway's
-// forward to this node, or an echo. A token that is sent there from another port reaches the node only by a forward.
+// forward to this node, or an echo. A token that is sent there with few hops returns with as few only by a forward.
 type loop struct {
 	addr     netip.AddrPort
 	token    string
 	forwards bool
 }
 
-// mayBeEcho reports whether the node could take an echo's address for its own, and so begin a mesh. It then sends the token.
-func (w *wire) mayBeEcho(a envelope.Arrival, m envelope.Delivery) bool {
-	if m.Sender != w.box.ID() || m.From == a.To || m.From.Port() != a.To.Port() {
+// mayBeEcho reports whether a node whose own datagram has come from an address must not take that for its own yet. It then sends the token.
+func (w *wire) mayBeEcho(a envelope.Arrival, from netip.AddrPort) bool {
+	if from == a.To || from.Port() != a.To.Port() {
 		return false
 	}
-	i := slices.IndexFunc(w.loops, func(l loop) bool { return l.addr == m.From })
+	i := slices.IndexFunc(w.loops, func(l loop) bool { return l.addr == from })
 	if i < 0 {
-		i, w.loops = 0, append([]loop{{addr: m.From, token: rand.Text()}}, w.loops[:min(len(w.loops), mostLoops-1)]...)
+		i, w.loops = 0, append([]loop{{addr: from, token: rand.Text()}}, w.loops[:min(len(w.loops), mostLoops-1)]...)
 	}
 	l := w.loops[i]
 	if !l.forwards {
-		if err := l.sendToken(a.To.Addr()); err != nil {
+		if err := w.socket.sendToken(l); err != nil {
 			w.fail(l.addr, err)
 		}
 	}
 	return !l.forwards
 }
 
-func (l loop) sendToken(from netip.Addr) error {
-	conn, err := net.DialUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(from, 0)), net.UDPAddrFromAddrPort(l.addr))
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	_, err = conn.Write([]byte(l.token))
-	return err
+func (s *socket) sendToken(l loop) error {
+	var sendErr error
+	err := s.raw.Control(func(fd uintptr) {
+		ipv4 := l.addr.Addr().Is4()
+		sendErr = cmp.Or(askForHops(int(fd), ipv4), s.out.send(fd, []byte(l.token), withHops(tokenHops, ipv4), l.addr, s.ipv4()))
+	})
+	return cmp.Or(err, sendErr)
 }
 
-// takeToken reports whether a datagram is a token, and notes what it proves.
+// takeToken reports whether the datagram that was last read is a token, and notes what it proves.
 func (w *wire) takeToken(datagram []byte) bool {
 	i := slices.IndexFunc(w.loops, func(l loop) bool { return l.token == string(datagram) })
 	if i >= 0 {
-		w.loops[i].forwards = true
+		w.loops[i].forwards = hopsIn(w.socket.lastControl) <= tokenHops
 	}
 	return i >= 0
 }

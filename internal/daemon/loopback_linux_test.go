@@ -9,8 +9,8 @@ import (
 	"tidepool.example/tidepool/internal/protocol"
 )
 
-// behind runs a node whose only contact has the node's port number, and passes each datagram on to where next says.
-func behind(t *testing.T, next func(from, node netip.AddrPort) netip.AddrPort) *Daemon {
+// behind runs a node whose only contact has the node's port number, and returns each datagram with so many hops left.
+func behind(t *testing.T, hops uint32) *Daemon {
 	t.Helper()
 	contact, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 64, 1)})
 	if err != nil {
@@ -24,14 +24,14 @@ func behind(t *testing.T, next func(from, node netip.AddrPort) netip.AddrPort) *
 			if err != nil {
 				return
 			}
-			_, _ = contact.WriteToUDPAddrPort(buffer[:n], next(from, node))
+			_, _, _ = contact.WriteMsgUDPAddrPort(buffer[:n], withHops(hops, true), from)
 		}
 	}()
 	return run(t, Config{Listen: node.String(), Join: []string{contact.LocalAddr().String()}})
 }
 
 func TestAContactThatEchoesFoundsNoMesh(t *testing.T) {
-	d := behind(t, func(from, _ netip.AddrPort) netip.AddrPort { return from })
+	d := behind(t, 64)
 	await(t, d, "ten echoes", func(s tidepool.Status) bool {
 		if s.Joined {
 			t.Fatal("it has begun a mesh")
@@ -41,6 +41,6 @@ func TestAContactThatEchoesFoundsNoMesh(t *testing.T) {
 }
 
 func TestALoneHubWhoseGatewayLoopsBackBeginsAMesh(t *testing.T) {
-	d := behind(t, func(_, node netip.AddrPort) netip.AddrPort { return node })
+	d := behind(t, tokenHops-1)
 	await(t, d, "joined", func(s tidepool.Status) bool { return s.Joined })
 }

@@ -125,7 +125,6 @@ func (w *wire) open(at envelope.Moment, a envelope.Arrival) envelope.Opened {
 		w.traffic.ReceivedPackets++
 		w.traffic.ReceivedBytes += wireBytes(a.From, a.Datagram)
 		w.sources.note(seen, a.To.Addr())
-		opened.Deliveries = slices.DeleteFunc(opened.Deliveries, func(m envelope.Delivery) bool { return w.mayBeEcho(a, m) })
 		return opened
 	case errors.Is(err, envelope.ErrReplayed):
 		w.replayed++

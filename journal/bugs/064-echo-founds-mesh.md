@@ -6,10 +6,10 @@ Status: fixed.
 
 **Cause.** A hub knows its own address by hearing its own probe. A gateway that loops back sends the same bytes from the same address as an echo does.
 
-**Fix.** They differ for a sender on another port: a forward delivers to the node, and an echo to that port. So if its own datagram comes from an address that is not its socket's, the node sends a random token there from a second port. It takes the address for its own once the token has arrived.
+**Fix.** A forward returns the same IP packet, and an echo a new one. So a node that has not joined, and hears itself from an address that is not its socket's, sends a random token there with a hop limit of 16. It takes the address for its own only if the token returns with no more than that. Linux only.
 
 **Test.** `TestAContactThatEchoesFoundsNoMesh` and `TestALoneHubWhoseGatewayLoopsBackBeginsAMesh` in `internal/daemon`, on real sockets. A hub behind a Linux gateway that loops back from its public address still begins its mesh.
 
-**On the way.** Believing only local addresses was rejected on paper: a lone hub behind a gateway would wait for a second router.
+**On the way.** The first fix sent the token from a second port, which only a forward turns into the node's. The audit failed it: `--listen` is the only port in use. Believing only local addresses was rejected on paper: a lone hub behind a gateway would wait for a second router.
 
-**Cost.** Such a hub begins one probe later. A contact that forwards everything to the router's port is its address, and still counts as that.
+**Cost.** Such a hub begins one probe later. Behind a relay that makes new packets it waits for a second router. An echo that is built to keep the hop limit still passes for a gateway.
