@@ -10,7 +10,7 @@ import (
 
 // A value's age lies between two bounds. The uptime gives both within the boot of the write, and the lower after it.
 // Time without power shows only between two dates. A value whose max_age lies between the bounds is Unsure.
-// Only a fault of the mesh's time may part them, or one router could have its fields refused for all. See journal/ages-of-values.md.
+// Only a mesh time that has gone back may part them, or one router could have its fields refused for all. See journal/ages-of-values.md.
 
 const (
 	// A value's age is saved ageSteps times in its max_age. At a stop, and after a start, one part in fineSteps is worth a write.
@@ -23,7 +23,7 @@ const (
 	maxFormer = 4
 	// Two dates that differ by less than jitter are one.
 	jitter = time.Second
-	// unmeasured is the doubt about an age that has no upper bound.
+	// unmeasured stands for no upper bound.
 	unmeasured = time.Duration(math.MaxInt64)
 )
 
@@ -31,15 +31,9 @@ const (
 type Moment struct {
 	Time   time.Time
 	Uptime time.Duration
-	// Hearsay is set if Time rests on a single clock, which none of the router's peers bears out.
-	Hearsay bool
-	// Lone is set if Time is a date only by the clock of a router on its own.
-	Lone bool
 	// WentBack is set if the side has known a later date. One of the two was wrong.
 	WentBack bool
 }
-
-func (m Moment) isDate() bool { return meshtime.Known(m.Time) && !m.Hearsay }
 
 // Process is what lets the next one carry on an age.
 type Process struct {
@@ -59,9 +53,7 @@ type savedAge struct {
 	SinceBoot time.Duration `json:"since_boot,omitzero"`
 	// Slept is set if the router was off before a side that had lost the date could give the value one, so that nothing bounds its age.
 	Slept bool `json:"slept,omitempty"`
-	// Lone is set while no other router's clock has borne out any of the dates.
-	Lone bool `json:"lone,omitempty"`
-	// Stale is set if the side's time had gone back. A date may then make the value look older by any amount.
+	// Stale is set if the value has known only a time that had gone back. A date may then make the value look older by any amount.
 	Stale bool `json:"stale,omitempty"`
 	// The date is open during the boot that gave it: it follows from the age, and moves when mesh time leaps.
 	// After that it is evidence, and never changes.
@@ -127,9 +119,9 @@ func (r Record) Dated(now Moment) Record {
 	})
 }
 
-// standsAsDated reports whether an earlier program's date is taken as it is, since no better time to read it by can come.
+// standsAsDated reports whether an earlier program's date is taken as it is, which it is unless the mesh has lost the date since.
 func (e *entry) standsAsDated(now Moment) bool {
-	return e.onlyDated() && (now.isDate() || !meshtime.Known(time.UnixMilli(e.setAt)))
+	return e.onlyDated() && (!now.WentBack || meshtime.Known(now.Time) || !meshtime.Known(time.UnixMilli(e.setAt)))
 }
 
 // onlyDated reports whether a date is all that is known, as from an earlier program.
@@ -148,28 +140,29 @@ func (e *entry) carried(uptime time.Duration) (s savedAge) {
 // age is the least that the value's can be, and doubt how much more.
 func (e *entry) age(now Moment) (least, doubt time.Duration) {
 	s := e.carried(now.Uptime)
-	least = s.Age
+	least, most := s.Age, s.Age
 	if e.setAt != 0 && !s.DateOpen {
-		doubt = unmeasured
-		if ages := s.FormerDates.ages(e.setAt, now.Time, s.Proved); now.isDate() && len(ages) > 0 {
-			if least = slices.Min(ages); s.Lone {
-				return least, 0
-			}
-			if s.Stale && !now.WentBack {
-				least = s.Proved
-			}
-			doubt = slices.Max(ages) - least
+		most = unmeasured
+		if ages := s.FormerDates.ages(e.setAt, now.Time, s.Proved); meshtime.Known(now.Time) && len(ages) > 0 {
+			least, most = slices.Min(ages), slices.Max(ages)
+		}
+		switch {
+		case now.WentBack:
+		case s.Stale:
+			least = s.Proved
+		default:
+			most = least
 		}
 	}
 	if s.Slept {
-		doubt = unmeasured
+		most = unmeasured
 	}
-	return least, doubt
+	return least, most - least
 }
 
 // Stored is what the next process needs of r. As a Record, it lets this process go on from the same knowledge.
 func (r Record) Stored(now Moment, p Process) StoredRecord {
-	dates := now.isDate() && !p.Alone
+	dates := meshtime.Known(now.Time) && !p.Alone
 	return StoredRecord(r.edited(func(e *entry) {
 		if e.onlyDated() && (!dates || now.Time.UnixMilli() < e.setAt) {
 			return
@@ -178,15 +171,12 @@ func (r Record) Stored(now Moment, p Process) StoredRecord {
 		s.Boot, s.SinceBoot = p.Boot, p.Began+now.Uptime
 		open := e.setAt == 0 || s.DateOpen
 		if open && !p.Alone {
-			s.Stale = now.WentBack
+			s.Stale = now.WentBack && (s.Stale || e.setAt == 0)
 		}
 		if dates {
 			s.Age, _ = e.age(now)
 			if at := now.Time.Add(-s.Age).UnixMilli(); open {
-				if s.FormerDates = s.FormerDates.moved(e.setAt, at, s.Age); s.Lone && !now.Lone {
-					s.FormerDates = nil
-				}
-				e.setAt, s.DateOpen, s.Lone = at, true, now.Lone && (s.Lone || e.setAt == 0)
+				e.setAt, s.DateOpen, s.FormerDates = at, true, s.FormerDates.moved(e.setAt, at, s.Age)
 			}
 		}
 		e.saved, e.since = &s, now.Uptime
@@ -212,7 +202,7 @@ func (s StoredRecord) Resumed(p Process) Record {
 func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 	for i, is := range s.entries {
 		was := saved.entries[i]
-		if is.saved != nil && (was.saved == nil || was.saved.Lone != is.saved.Lone || was.saved.Stale != is.saved.Stale || leapt(was.setAt, is.setAt, is.saved.Age, slack)) {
+		if is.saved != nil && (was.saved == nil || was.saved.Stale != is.saved.Stale || leapt(was.setAt, is.setAt, is.saved.Age, slack)) {
 			return true
 		}
 	}
@@ -227,7 +217,7 @@ func (s StoredRecord) AgedSince(saved StoredRecord, q *Questions, now Moment, st
 			continue
 		}
 		step := f.MaxAge / ageSteps
-		if now.isDate() {
+		if meshtime.Known(now.Time) {
 			step = max(step, shortestDatedStep)
 		}
 		if stopping {

@@ -56,7 +56,7 @@ func (a *aged) reboot(at time.Time) *aged {
 	if err := first(err, json.Unmarshal(text, &a.disk)); err != nil {
 		a.t.Fatal(err)
 	}
-	a.now, a.record = Moment{Time: at}, a.disk.Resumed(a.process)
+	a.now, a.record = Moment{Time: at, WentBack: a.now.WentBack && !at.After(a.now.Time)}, a.disk.Resumed(a.process)
 	return a
 }
 
@@ -103,6 +103,8 @@ func TestAValueAgesFromItsWriteWhateverTheClockDoes(t *testing.T) {
 		"and the time comes back":            setAt(t, noon).reboot(in1970).run(20).leap(noon.Add(55 * time.Minute)),
 		"restarts that never get the time":   setAt(t, in1970).run(32).reboot(in1970).run(16).reboot(in1970).run(7),
 		"alone with a stale clock, twice":    setAt(t, noon).savedBy(Process{Alone: true}).run(30).stop().reboot(noon.Add(30 * time.Minute)).leap(noon.AddDate(0, 1, 0)).run(25),
+		"a reboot while the time is behind":  confirmedAt(t, noon).run(30).leap(noon.AddDate(0, -1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
+		"right between two wrong times":      confirmedAt(t, noon.AddDate(-1, 0, 0)).leap(noon).run(30).leap(noon.AddDate(0, -1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
 		"a crash without a reboot or a date": setAt(t, in1970).savedBy(Process{Boot: "a"}).run(10).restart(45, noon),
 	} {
 		if fresh, stale := a.counts(), a.run(10).standing() != Missing; !fresh || stale {
@@ -117,11 +119,10 @@ func TestAValueAgesFromItsWriteWhateverTheClockDoes(t *testing.T) {
 func TestAnUnsureValueStillExpiresOnTime(t *testing.T) {
 	// Each is at least 55 minutes old.
 	for name, a := range map[string]*aged{
-		"a reboot while the time is behind": confirmedAt(t, noon).run(30).leap(noon.AddDate(0, -1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
-		"right between two wrong times":     confirmedAt(t, noon.AddDate(-1, 0, 0)).leap(noon).run(30).leap(noon.AddDate(0, -1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
 		"dated, then an unset boot":         setAt(t, noon).reboot(in1970).run(55),
 		"a polite stop, then an unset boot": setAt(t, noon).run(50).stop().reboot(in1970).run(5),
 	} {
+		a.now.WentBack = true
 		if before, after := a.standing(), a.run(10).standing(); before != Unsure || after != Missing || a.reboot(in1970).standing() != Missing {
 			t.Errorf("%s: its standing is %d at 55 minutes, %d at 65, and %d after an unset boot", name, before, after, a.standing())
 		}
@@ -144,10 +145,8 @@ func TestAValueIsUnsureIfNothingHasMeasuredItsTimeOff(t *testing.T) {
 		"a boot with a date that is behind":    setAt(t, noon).run(5).reboot(earlier),
 		"set while the mesh had lost the date": setAt(t, in1970).wentBack().reboot(noon),
 		"the time leapt ahead":                 confirmedAt(t, noon).leap(later).run(1).reboot(later.Add(5 * time.Minute)),
-		"the time leapt back":                  confirmedAt(t, noon).leap(earlier).run(1).reboot(noon.Add(5 * time.Minute)),
-		"right between two wrong times":        confirmedAt(t, noon.AddDate(-1, 0, 0)).leap(noon).run(1).leap(earlier).run(1).reboot(noon.Add(5 * time.Minute)),
 	} {
-		if a.run(20).stop().reboot(a.now.Time).standing() != Unsure {
+		if a.now.WentBack = true; a.run(20).stop().reboot(a.now.Time).standing() != Unsure {
 			t.Errorf("%s: its standing is %d", name, a.standing())
 		}
 		if a.run(45).standing() != Missing || a.reboot(in1970).standing() != Missing {
@@ -180,16 +179,19 @@ func TestMeetingAMeshThatHasLostTheDateIsSaved(t *testing.T) {
 	}
 }
 
-func TestAFoundersStaleClockLeavesNoDoubt(t *testing.T) {
-	for _, joined := range []bool{false, true} {
-		a := setAt(t, noon.AddDate(0, -1, 0))
-		a.now.Lone = true
-		a.record = Record(a.savedBy(Process{}).disk)
-		a.leap(noon).run(1).now.Lone = !joined
-		if !a.run(1).reboot(noon.Add(5 * time.Minute)).counts() {
-			t.Errorf("joined by others: %v; its standing is %d", joined, a.standing())
-		}
+// These two read the same if no router has seen the time go back.
+func TestAValueAgesWhileAllAreOffForAsLongAsTheTimeWasAhead(t *testing.T) {
+	later := noon.AddDate(0, 1, 0)
+	readings := func() *aged { return confirmedAt(t, noon).leap(later).run(1).reboot(later.Add(5 * time.Minute)) }
+	staleTimeSet, offForAMonth := readings(), readings()
+	if !staleTimeSet.counts() {
+		t.Error("the setting of a stale mesh time cost a fresh value")
 	}
+	var failure error
+	if offForAMonth.counts() {
+		failure = errors.New("it counts after a month without power")
+	}
+	testenv.KnownBug(t, 300, failure)
 }
 
 func TestADateOnATimeThatWentBackExpiresNoValue(t *testing.T) {
@@ -212,18 +214,6 @@ func TestAValueThatOnlyAWrongTimeHasDatedIsNotDropped(t *testing.T) {
 		failure = errors.New("a fresh value is missing")
 	}
 	testenv.KnownBug(t, 420, failure)
-}
-
-func TestOneClockNeitherExpiresAValueNorVouchesForIt(t *testing.T) {
-	for _, shown := range []time.Time{noon.AddDate(1, 0, 0), noon.Add(time.Minute)} {
-		a := setAt(t, noon).reboot(shown)
-		if a.now.Hearsay = true; a.run(5).standing() != Unsure {
-			t.Errorf("at %v its standing is %d", shown, a.standing())
-		}
-		if a.now.Hearsay = false; !a.leap(noon.Add(10 * time.Minute)).counts() {
-			t.Errorf("after %v it does not count on the right time", shown)
-		}
-	}
 }
 
 func TestAnUpgradeRevivesNoValue(t *testing.T) {

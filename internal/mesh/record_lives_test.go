@@ -168,6 +168,12 @@ func (l *life) fault() string {
 	clock := timeline{now.Time.Add(-l.now)}
 	// Only a wrong date can put the truth outside the bounds: the present one, or those that the value has, if it has no other.
 	sound := !clock.wrong() && (!v.misled || slices.Contains(v.datedOn, timeline{noon}) && clock.dated())
+	wentBack := Moment{Time: now.Time, Uptime: now.Uptime, WentBack: true}
+	// Bug 300: a time that was ahead hides as much time without power.
+	hidden := slices.ContainsFunc(v.datedOn, func(c timeline) bool {
+		lead := c.origin.Sub(noon)
+		return lead > 0 && lead <= truth-running+drift && age >= truth-lead-drift
+	})
 	l.note("is %v old, and taken for %v, or up to %v more", truth, age, doubt)
 	switch {
 	case !v.rebooted && (age != truth || doubt != 0):
@@ -176,10 +182,12 @@ func (l *life) fault() string {
 		return "younger than its running time"
 	case sound && age > truth+drift:
 		return "too old, though no wrong time is to blame"
-	case sound && !v.sleptUndated && truth-age-drift > doubt:
+	case sound && !v.sleptUndated && truth-age-drift > l.record.Dated(wentBack).entries[0].doubt:
+		return "beyond its doubt, on a side that has seen its time go back"
+	case sound && clock.dated() && !v.sleptUndated && !hidden && age < truth-drift:
 		return "too young, though no wrong time is to blame"
-	case sound && clock.dated() && !v.misled && !v.sleptUndated && doubt != 0:
-		return "in doubt between two right dates"
+	case doubt != 0:
+		return "in doubt, though no side has seen its time go back"
 	}
 	return ""
 }

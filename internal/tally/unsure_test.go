@@ -13,7 +13,7 @@ import (
 
 var (
 	agingQuestions = strings.NewReplacer("plausible_max", "max_age = '1h'\nplausible_max", "open = true", "open = true\nmax_age = '1h'").Replace(richQuestions)
-	afterAReboot   = mesh.Moment{Time: time.Unix(86400, 0)}
+	afterAReboot   = mesh.Moment{Time: time.Unix(86400, 0), WentBack: true}
 	beforeIt       = mesh.Moment{Time: time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)}
 )
 
