@@ -366,9 +366,10 @@ Nobody else has read this model's own two edits, the narrower mark and the twin.
 
 | Change | Why |
 | --- | --- |
-| Four rows of `TestAValueAgesFromItsWriteWhateverTheClockDoes` moved to `TestAnUnsureValueStillExpiresOnTime` | They wanted a value counted in histories that read like bugs 210 and 300. It must now be unsure, and still missing on time |
-| `TestAgesHoldThroughRandomLives` no longer compares with 3d43e06 | It requires the true age within the bounds, and has lost the excuse for bug 300. It is looser in that two readings of one unset or wrong time need not give the age |
+| Two rows of `TestAValueAgesFromItsWriteWhateverTheClockDoes` moved to `TestAnUnsureValueStillExpiresOnTime` | They wanted a value counted in histories that read like bug 210. It must now be unsure, and still missing on time |
+| `TestAgesHoldThroughRandomLives` no longer compares with 3d43e06 | It requires the true age within the bounds, with no excuse for bug 300 on a side that has seen its time go back, and no doubt on any other. It is looser in that two readings of one unset or wrong time need not give the age |
 | `TestOutvotedClocksOfPeersNeedAThirdOrAnotherClock` has two clocks that must not leap, where it had four | Four was bug 306 |
+| The checker holds an answer without a date to the latest process that fits its window, not the first | That window is so wide that the process before a power cut fitted too, with an older record. For a dated epoch only one can fit |
 | The fixed bytes of a half and a candidate in `internal/tally` | Their questions have a `max_age`, and so a twin |
 | The envelope's test routers begin in step, and the members in `TestAPacketIsAcceptedOnceAfterAnyNumberOfOthers` and `TestStatusNamesAnotherFormatWhileItLasts` introduce themselves | They needed a stranger's first packet bound at a new process, which is bug 65. Their assertions are the same |
 | `TestARetryReachesARestartedPeer` expects a greeting first, and restarts the peer again for its second half | The same. The greeting tells the new id, which would make that half trivial |

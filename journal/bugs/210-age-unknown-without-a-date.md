@@ -5,8 +5,8 @@ Status: fixed.
 
 **Cause.** Nothing tells how long the router was off. 3d43e06 dropped every dated value then, and the first fix counted each by the age that it was known to have reached.
 
-**Fix.** Such a value is [unsure](../ages-of-values.md) until the mesh has a date that two clocks show and the uptime does not disprove. A stale date that passes both is [420](420-stale-time-misjudges-ages.md).
+**Fix.** Such a value is [unsure](../ages-of-values.md) while mesh time is over 16 epochs behind the side's calendar, and its date gives no age. A stale time that hides from that is [420](420-stale-time-misjudges-ages.md).
 
-**Test.** `TestAValueIsUnsureIfNothingHasMeasuredItsTimeOff`, `TestOneClockNeitherExpiresAValueNorVouchesForIt`, and the swarm's scenarios with dates. On real processes, the reproduction of 186 shows the refusal.
+**Test.** `TestAValueIsUnsureIfNothingHasMeasuredItsTimeOff`, and the swarm's scenarios with dates. On real processes, the reproduction of 186 shows the refusal.
 
 **Cost.** After such a power cut, fields with a `max_age` are refused until the time comes. The count, the label and the other fields are served.

@@ -5,8 +5,8 @@ Status: fixed.
 
 **Cause.** The first form of [unsure values](../ages-of-values.md) doubted every age that nothing had measured. That mended bugs 188 and 263, and gave one sound router a veto.
 
-**Fix.** Only a fault of the mesh's time makes a value unsure. One that no mesh has dated counts by its uptime, and the leaps of a founder's own clock leave no doubt.
+**Fix.** Only a fault of the mesh's time makes a value unsure. One that no mesh has dated counts by its uptime. The first form of this listed the faults, and missed bugs 334 to 336.
 
-**Tests.** `TestAValueThatNoMeshHasDatedAgesWhileItsRouterIsOff` and `TestAFoundersStaleClockLeavesNoDoubt`. Both cases pass on real processes.
+**Tests.** `TestAValueThatNoMeshHasDatedAgesWhileItsRouterIsOff` and `TestAgesHoldThroughRandomLives`. Both cases pass on real processes.
 
 **Cost.** Bugs 188 and 263 stay open.
