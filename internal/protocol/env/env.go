@@ -20,6 +20,8 @@ const (
 	// A hop is the time that a reply is waited for. It follows the round trip between these parts of an epoch,
 	// so that a pass keeps its shape however long the epoch is.
 	shortestHop, longestHop = 400, 120
+	// With a longer hop than this part, no roll call would end in time.
+	longestMixersHop = 80
 	// tripsKept is enough for a median that one slow peer cannot move.
 	tripsKept = 7
 )
@@ -138,4 +140,9 @@ func (e *Env) Patience() time.Duration {
 // HopFor is the hop that suits a typical round trip.
 func (e *Env) HopFor(roundTrip time.Duration) time.Duration {
 	return min(max(roundTrip*3/2, e.Schedule.Part(shortestHop)), e.Schedule.Part(longestHop))
+}
+
+// MixersHop is HopFor among mixers. They hold a reply that takes a hop and a half against its sender, so theirs follows the round trip further.
+func (e *Env) MixersHop(roundTrip time.Duration) time.Duration {
+	return max(e.HopFor(roundTrip), min(roundTrip*4/5, e.Schedule.Part(longestMixersHop)))
 }
