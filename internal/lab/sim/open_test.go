@@ -39,9 +39,7 @@ var wrongAnswers = []openBug{
 var missingAnswers = []openBug{
 	{number: 43, file: open + "minority-dwindles-before-its-answer", seeds: 20, shows: aSideRefusesFrom(3)},
 	{number: 46, file: open + "queued-lines", epoch: 48 * time.Second, seeds: 8, shows: answersUnder(0.97)},
-	{number: 47, file: open + "round-trips-of-600ms", epoch: 48 * time.Second, seeds: 8, shows: answersUnder(0.97)},
 	{number: 48, file: open + "turn-1-on-shared-machines", nodes: 400, turn: 1, epoch: 4 * time.Minute, seeds: 4, shows: answersUnder(0.97)},
-	{number: 53, file: open + "few-open-routers-left", seeds: 200, shows: aSideRefusesFrom(4)},
 	{number: 54, file: open + "checker-paused-go-between", seeds: 4000, shows: finding(check.KindUnrecovered)},
 	{number: 59, file: open + "crowd-joins-at-once", seeds: 8, shows: answersUnder(0.5)},
 	{number: 60, file: scenarios + "/real-day", nodes: 3000, epochs: 2, epoch: 40 * time.Second, seeds: 3, shows: missesTargets(30, 200)},
