@@ -18,9 +18,9 @@ A hand-in says how many probes in a row went unanswered. If a share f of n route
 
 A hand-in had five ways to end without a receipt or a doubt, each a guess that the router's own line was at fault. Now one rule follows them all: without a receipt or a verdict at E/15, the links get a doubt. If the router has heard nothing, or one reply in 16, it counts only as a silence would.
 
-Without that exception three lines that lose 90% left 30 routers 84% of their answers, and with it 90%. A router that is recovering from a shared overload says nothing, since no mixer then issues a fallen count and its doubts kept the queues full.
+Without that exception three lines that lose 90% left 30 routers 84% of their answers, and with it 90%. A router that is recovering from a shared overload speaks only when canvassed, since its doubts kept the queues full.
 
-Doubts are still not acknowledged. A router answers a canvass with its doubt instead, which picks a mixer that is alive.
+A router also answers a canvass with its doubt, which picks a mixer that is alive, and [repeats it until it is acknowledged](bugs/006-doubt-with-one-holder.md).
 
 ## Cost
 

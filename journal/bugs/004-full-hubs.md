@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A hub with 64 links answered probes and ignored beats. The ignored beats counted as asks in vain, so a router with 16 of 40 probes answered was out for a poor line.
 
-**Fix.** A full hub still links a router that no flood has reached, up to 255. A line that has had any reply is judged by its probes alone, so one that finds no room at all is doubted. A router that is blocked from every open one is a side of its own by the promises.
+**Fix.** A full hub still links a router that no flood has reached, up to 255. A line that has had any reply is judged by its probes alone, so one that finds no room at all should be doubted. It was not: see [bug 326](326-full-hub-drops-a-router.md). A router that is blocked from every open one is a side of its own by the promises.
 
 **Not chosen.** A full hub could say so, but the router would have nowhere else to go.
 

@@ -1,20 +1,21 @@
-# 005: a router behind a slow and lossy hub is left out
+# 005: a router behind a slow and lossy hub was left out
 
-Status: open, tried.
+Status: fixed.
 
-**Found by** a model testing [hand-ins](../hand-in.md). It shows in 74 of 3,000 seeds of `slow-and-lossy-hub`.
+**Found by** a model testing [hand-ins](../hand-in.md). Two routers behind NAT reach only a hub that loses 20% and holds packets for up to E/50.
 
-**Causes.** Unacknowledged doubts were blamed, but of ten traced seeds only one had lost a plain doubt.
+**Causes.** This one scenario took nearly every silent path that had been found by reading. Each round printed the verdicts and hand-ins of the [overlooked](../overlooked.md) routers.
 
-- In six, floods failed for two slots, so the router kept a winner that the others had replaced. Another winner in office is proof of a cut, and it was judged out.
-- In four, the only mixer was behind NAT, and the other router behind NAT could not reach it. Its doubts went through the hub, and were lost, or counted only in a wary pass, or it gave none because it took itself for out.
+| Silent path | Rule now | Wrong seeds after it |
+| --- | --- | --- |
+| | None | 26 of 1,000 |
+| The doubt was lost. Or it was withheld, because one slow link passed for a shared overload | [Acknowledged doubts](006-doubt-with-one-holder.md); it takes three links | 11 of 1,000 |
+| Floods failed, the others elected anew, and the router kept the winner in office | A judge that has missed many beats needs three such slots running | 7 of 1,000, all a missing joiner |
+| A joiner without a measure, or a mixer that had met nobody, never doubted | Both give a last word | 0 of 1,000, and on later code 8 of 2,500 |
+| A mixer with an idle reservation or an unanswered offer did not count as alone. A router that was in doubt by its own verdict took itself for out. The seal came before the last word, since the last answer was too old to miss anybody | Those give a last word too. Under four routers wait until E/9 after a refused id. And [bug 441](441-bursts-among-a-few.md) | 0 of 2,500 |
 
-Other seeds miss a joiner in `scope.joining`.
+**Wrong guesses.** Lost doubts were blamed at first, and were the least of it. A sole mixer that distrusts a fall for four ids mended nothing on new seeds, since a joiner often makes up the count (`patches/sole-mixer-distrusts-a-fall.patch`). No wrong seed in 1,000 passed for done, at a true rate of 3 in 1,000.
 
-**Tried.** A sole mixer on a poor line issues no count that has fallen, or that lacks one of its routers, for four ids.
-It made 13 wrong seeds of the 22 that guided it, and then 74 of 74 on 3,000 new ones: a joiner often makes up the count, and the refusals outlast the four ids.
-It also cost `one-cut-from-a-hub` two ids in 4 of 64 runs, since 2% loss passes for 5% on one link. `patches/sole-mixer-distrusts-a-fall.patch` has it for slow lines only, which was not measured.
+**Test.** `TestCase/slow-and-lossy-hub`, with 300 seeds. It was not run on real processes.
 
-**Not tried.** Acknowledged doubts, which would mend one of the ten; and having the hub mix whenever its links cannot dial each other, however bad its line.
-
-**Test.** `TestOpenWrongAnswer/5-`, expected to fail.
+**Cost.** That case answers 55.2% for 55.8%, at 266 B/s for 226.

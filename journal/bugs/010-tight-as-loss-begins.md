@@ -1,9 +1,9 @@
-# 010: a router that takes its line for queued is missed if it starts to lose 60%
+# 010: a router that took its line for queued could be missed if it started to lose 60%
 
-Status: open, not tried.
+Status: fixed.
 
-**Found by** a model calculating ([collapse](../collapse.md)).
+**Found by** a model calculating ([collapse](../collapse.md)): such a router sends 20 copies and not 32, and loses all once in 30,000 passes. It was never seen.
 
-**Rate.** Never seen. By calculation it was once in 30,000 such passes, since the router sends 20 copies and not 32. The last word now adds two to six doubts, and a router that [shares a queue](049-overload-does-not-drain.md) sends fewer copies.
+**Fix.** The number of copies no longer decides. The doubt that follows them is repeated until it is acknowledged (bug 6). It must still come before the seal, which waits only if 2% are missing; that remainder is part of [bug 1](001-wrong-swarm-scenarios.md).
 
-**Test.** None shows it. 200 drawn timings, and 300 seeds with ten such routers each, gave no wrong answer; that is far too few for such a rate.
+**Test.** `TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt` in `internal/protocol/handin`. In 3,500 simulated hand-ins over lines that went from a queue to 59% loss, no router was [overlooked](../overlooked.md). That is too few to show such a rate either way.

@@ -1,11 +1,15 @@
-# 051: joiners that met members only briefly are left out of the rest's answer
+# 051: joiners that met members only briefly were left out of the rest's answer
 
-Status: open, not tried.
+Status: fixed.
 
-**Found by** a model playing the scenario under new seeds ([last-causes](../last-causes.md)).
+**Found by** a model playing `joiners-meet-a-member-briefly` under new seeds ([last-causes](../last-causes.md)): 5 of 1,200 were wrong, and for good.
 
-**Rate.** It was recorded as refusing in a quarter of new seeds. The mean is now 87%, against a floor of 60%, and the least of 100 seeds 57%. One of those 100 was wrong: the members that came back counted themselves without the joiners.
+**Cause.** The joiners never learnt the addresses of the members that were down. They asked for a full sample only on their random walk, which could meet nobody but other joiners before the members died. And members passed on long-silent contacts only once an answer had said `partition`.
 
-**Cause.** In the one seed traced, the two groups never met again. Members had called only for seconds before they died, so the joiners may never have learned a live address, which the checker assumes that they did.
+**Fix.** In a mesh of up to 640, a fresh joiner asks the first settled routers that answer for a full sample, up to three times. A member passes on silent contacts from the moment that it loses its links. The second change alone mended nothing.
 
-**Test.** `TestOpenWrongAnswer/51-` in `internal/lab/sim`, expected to fail.
+**Wrong guess.** The checker was blamed, for assuming that a packet tells all that its sender knows. There was time to tell it.
+
+**Test.** `TestCase/members-die-seconds-after-a-join`: 14 of 100 seeds were wrong, and none is. The first scenario has none in 1,200. It was not run on real processes.
+
+**Cost.** One to three long replies for each join.
