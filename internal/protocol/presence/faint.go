@@ -47,9 +47,23 @@ func (p *Presence) faintIn(from, to meshtime.Slot) bool {
 	return false
 }
 
+// mostlyUnheard reports whether half of the links keep saying that they do not hear the node. No faint line lets so much in, so that is a one-way cut.
+func (p *Presence) mostlyUnheard() bool {
+	deaf := 0
+	for i := range p.links {
+		if l := &p.links[i]; !l.proven && l.unheard > suspectAfter {
+			deaf++
+		}
+	}
+	return deaf > 0 && 2*deaf >= len(p.links)
+}
+
 // OnPacket takes any packet, and how long none had come. Queues are their own evidence, and a test would add to them.
 func (p *Presence) OnPacket(from wire.Address, silence time.Duration) {
 	e := p.env
+	if p.spell.muted = p.mostlyUnheard() || p.spell.muted && p.company&3 != 3; p.spell.muted {
+		return
+	}
 	alone := p.company&3 == 0 && p.winnerOf(p.slot-1) > frozen
 	asking := p.fewProven() && (p.calls >= maxAsks || p.evidenceOf(p.slot-1).inVain())
 	if !alone && !asking || silence < e.Schedule.Part(shortestSilence) || e.Rationed() || p.testOf(p.slot).slot == p.slot || p.faintIn(p.slot-retestSlots+1, p.slot) {
