@@ -17,8 +17,8 @@ const (
 	echoes, leastEchoes = 12, 3
 	// A silence lasts for the shortestSilence-th part of an epoch.
 	shortestSilence = 60
-	// A faint line is taken to stay so for faintSlots, and is tested again after retestSlots.
-	faintSlots, retestSlots = 8, 4
+	// A faint line is taken to stay so for faintSlots.
+	faintSlots = 8
 	// Silence in the first edgeSlots of a history may come from a line that is in no blur: it is poor for under a slot of the epoch, and needs another to find a link.
 	edgeSlots = beforeEpoch + 2
 )
@@ -66,7 +66,7 @@ func (p *Presence) OnPacket(from wire.Address, silence time.Duration) {
 	}
 	alone := p.company&3 == 0 && p.winnerOf(p.slot-1) > frozen
 	asking := p.fewProven() && (p.calls >= maxAsks || p.evidenceOf(p.slot-1).inVain())
-	if !alone && !asking || silence < e.Schedule.Part(shortestSilence) || e.Rationed() || p.testOf(p.slot).slot == p.slot || p.faintIn(p.slot-retestSlots+1, p.slot) {
+	if !alone && !asking || silence < e.Schedule.Part(shortestSilence) || e.Rationed() || p.testOf(p.slot).slot == p.slot {
 		return
 	}
 	*p.testOf(p.slot) = lineTest{slot: p.slot}
@@ -95,7 +95,7 @@ func (p *Presence) mended(first meshtime.Slot) bool {
 		}
 	}
 	wasPoor := p.faintIn(first-faintSlots, first+beforeEpoch+1) || p.evidenceOf(first).slow || p.evidenceOf(first+1).slow
-	return wasPoor && 2*clean > links && 2*slow < wire.HistorySlots-edgeSlots
+	return wasPoor && !p.faintIn(first+beforeEpoch+1, first+edgeSlots+1) && 2*clean > links && 2*slow < wire.HistorySlots-edgeSlots
 }
 
 // Frayed reports whether the node missed beats in half of a history's slots, or in any among a few. Floods then fail for a slot or two without any cut.
