@@ -45,8 +45,8 @@ func (p *Presence) mayHideACut(slot meshtime.Slot) bool {
 	return v.denied || p.Shared(slot) != 0 || p.spell.answered>>(p.slot-slot)&3 == 0
 }
 
-// wasUnheard is the stronger evidence that it takes to doubt a node that was alone: most links are wanting, and one has denied it.
+// wasUnheard is the stronger evidence that it takes to doubt a node that was alone: most links are wanting, and one has denied it, then or since.
 func (p *Presence) wasUnheard(slot meshtime.Slot) bool {
 	v := p.evidenceOf(slot)
-	return slot < p.slot && v.denied && 2*int(v.unvouched) > int(v.links) && !p.Lossy()
+	return slot < p.slot && (v.denied || v.lopsided && v.heard) && 2*int(v.unvouched) > int(v.links) && !p.Lossy()
 }
