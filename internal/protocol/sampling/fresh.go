@@ -25,7 +25,7 @@ func (s *Sampler) noteFreshness(m *wire.Welcome) {
 	case !m.Joined:
 	case !s.joined:
 		s.freshness = freshness{fresh: true, joinedAt: s.env.Now}
-	case !m.Fresh && s.hadTime():
+	case !m.Fresh && m.Room && s.hadTime(): // one without room may be amid a crowd, whose addresses nobody has had time for
 		s.Settle()
 	}
 }

@@ -24,12 +24,25 @@ func TestAJoinerIsOrphanedUnlessAMemberHasAnsweredItLateEnough(t *testing.T) {
 		s.SetSeeds([]wire.Address{seed.Addr})
 		s.OnWelcome(seed, &wire.Welcome{Joined: true})
 		s.env.Now += c.after
-		s.OnWelcome(seed, &wire.Welcome{Joined: true, Fresh: c.fresh})
+		s.OnWelcome(seed, &wire.Welcome{Joined: true, Fresh: c.fresh, Room: true})
 		if s.Orphaned(0) {
 			t.Errorf("%s: orphaned while its contact answers", name)
 		}
 		if s.Probe(seed.Addr, 0); s.Orphaned(0) != c.orphaned {
 			t.Errorf("%s: orphaned should be %v", name, c.orphaned)
 		}
+	}
+}
+
+func TestAMemberWithoutRoomSettlesNoJoiner(t *testing.T) {
+	seed := wire.Peer{ID: 2, Addr: contactAt(1).Addr}
+	s := samplerOf(Side{Size: 20, Usual: 20}, 0)
+	s.SetSeeds([]wire.Address{seed.Addr})
+	for range 2 {
+		s.OnWelcome(seed, &wire.Welcome{Joined: true})
+		s.env.Now += 20 * time.Second
+	}
+	if s.Probe(seed.Addr, 0); !s.Orphaned(0) {
+		t.Error("a joiner that a crowd has kept out may count itself alone")
 	}
 }
