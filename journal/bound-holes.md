@@ -44,6 +44,17 @@ Removing the watch of families, that of partners, the second of five, the 60% ru
 | A record reaches three executors, but never the fourth or the mixer, whose forwards are all lost; those three are cut off | 20 of 20 | The mixer and the fourth are two of five. It needs five paths to stay dead for one kind of packet |
 | A family crashes before its first copies, and then every router that was sent the doubt | 7 of 20 | Nobody who is left has heard of the record. Holding up every relayed doubt for 6 s does the same, in 1 of 10 |
 
+Those three became bugs [19](bugs/019-two-executors-lag.md), [20](bugs/020-only-three-executors-hold.md) and [21](bugs/021-all-holders-of-a-doubt-fail.md). Their fixes left narrower assumptions, which we measured on 100 new seeds each:
+
+| History | Must the bound survive it? | Wrong at 2% loss | At 20% |
+| --- | --- | --- | --- |
+| A family crashes before its first copies | Yes | 0 | 0 |
+| That, and a cut of 30% drawn by chance | Yes | 0 | 0 |
+| Two executors get no copies; the other three crash with all partners | No: it aims at the partners too | 0 | 1 |
+| Only three executors can get a record, and they are cut off | No: it needs several paths dead for one kind of packet | 0 | 1 |
+
+The two wrong seals were not traced. Each of those fixes rests on a few packets that nobody acknowledges.
+
 ## The swaps
 
 The old count, ⅔·log₂(mixers) + 7 at two a hop, rested on each spare swap dividing the chance of a miss by ten. That allowed 3 in 1,000 among 60,000 mixers.

@@ -11,7 +11,7 @@ Status: open, tried.
 | Nothing | 74 | |
 | A new contact is offered to the disk at once while there are at most 16, not E/4 later | 15 | Kept. The budget of writes is the same |
 | That, and such a write may dig as deep as a count's | 9 | Rejected: it takes the writes that keep the label right |
-| A restarted router never counts itself alone | Not run | It would silence every true last survivor, and every router that reboots while its line is down |
+| A restarted router never counts itself alone | 0, for 10 on new seeds | Rejected. Without the joiners the router sees just the same and is a true last survivor: it then answered 0% for 100% |
 
 On real processes, a router killed 0.7 s after another had joined still counted only itself, with the change as without. That run was not traced.
 What is left is a crash before the news or the write, or a spent budget. The router then knows no address of the others, and its answer says `partition`.

@@ -16,12 +16,16 @@ Status: fixed.
 | The rule | 5 of 1,000 |
 | It also holds for a mixer without executors, and for a deaf winner whose tag another's measure has | 2 of 2,000 new ones |
 | And for a group's new winner in the last slot, which it had compared with itself | 1 of 1,500 new ones |
+| And in the slot before, which fixes the measure | That timing: 0 of 40 seeds, for 11. No new ones were drawn |
 
 **What failed.** Doubting every such slot alone took the real day at 3,000 from 93% to 52%. Most were blackouts that ended too late in the next slot for the old links to be asked.
-A router that asked in vain is now out instead. Any other is doubted only if a link has denied it, and its line is clean.
+A router that asked in vain is now out instead. Any other is doubted only if a link has said that it did not hear, and its line is clean.
+
+The mark also left out a router between short, repeated cuts, in 2 of 200 seeds of `one-way-after-flapping`. An earlier stray slot then passed for proof. A shaken pass now doubts such a router.
 
 **Not chosen.** A flood that waits for a round trip on each link would need no marks at all, and would take three times as long.
 
-**Test.** `TestCase/cut-within-a-one-way-cut`: 34 of 40 seeds wrong before. It was not run on real processes.
+**Test.** `TestCase/cut-within-a-one-way-cut`: 34 of 40 seeds wrong before, and `TestCase/pair-elects-behind-two-cuts`. Neither was run on real processes.
 
 **Cost,** with [16](016-joiners-hide-a-one-way-cut.md). On four real days of 3,000 routers, 1,397 verdicts were out for 1,255, and the rule raised one doubt on the main side. They answered 95% for 93%, which is within the noise of 44 ids.
+On 943 scenarios of the swarm, of up to 60 routers, the share went from 85.6% to 86.0% with no wrong answer, but other fixes came in between.

@@ -8,4 +8,7 @@ Status: open, not tried.
 
 **Cause.** A mixer counts each id once, and ids have 64 bits.
 
+**By reading,** names are compared only within one family of mixers, which the two share in about one pass in 60,000. That is some 1 in 10¹¹ an epoch, where the bound may fail by chance once in a million.
+Longer ids would only lower that. Telling the two apart by address would count a router twice that moves during a pass.
+
 **Test.** `TestOpenRoutersThatDrawOneIDAreBothCounted` in `internal/lab/sim`, expected to fail.

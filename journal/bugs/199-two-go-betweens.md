@@ -11,6 +11,6 @@ The link passes on the sender's name and keeps nothing, so the hand-in is the us
 
 **Wrong guess.** Carrying only the hand-in's own messages passed the test. But the router must also relay a canvass to its mixer, or two circles could miss each other.
 
-**Test.** `TestARouterBehindTwoGoBetweensWithholdsNoAnswer`: 48 of 48 ids are answered.
+**Test.** `TestARouterBehindTwoGoBetweensWithholdsNoAnswer`: 48 of 48 ids are answered. On real processes the finder's script now has 12 of 12.
 
-**Cost.** The first pass is still lost.
+**Cost.** The first pass is still lost, and such a hand-in takes three times the packets. It was not measured by itself on the real day. Only one link carries, so a chain of three is likely to stop the answers still.

@@ -26,6 +26,8 @@ The rule that keeps a gateway never applied: it needs a contact that is known to
 
 **Not chosen.** Never dropping the link that brings the winner first keeps any side connected, with no probe. But such links would pile up on an ordinary day, to half as many again.
 
-**Tests.** `TestGroupsKeepALinkToTheirBridge` and `TestCase/bridge-with-a-broken-mixer`.
+**Tests.** `TestGroupsKeepALinkToTheirBridge` and `TestCase/bridge-with-a-broken-mixer`. The script of 138 passes on real processes. Meshes of 701, very unequal groups and a bridge behind NAT were not run.
+
+**What it broke.** Full queues silence links too, and the scouts took `overload-passes` from 42% answered to 6%. They now rest after queues. The second search caused bug 440.
 
 **Cost.** 225 B/s for 217 on the real day with 3,000 routers at 40 s. A bridged mesh still answers only when the bridge mixes: 17% of that case's ids.
