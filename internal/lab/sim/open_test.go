@@ -56,7 +56,6 @@ var strictLimits = []openBug{
 	{number: 71, file: "testdata/races/halved-after-a-small-cut", seeds: raceSeeds, shows: answersUnder(0.95)},
 	{number: 71, file: "testdata/races/wiped-behind-nat", seeds: raceSeeds, shows: answersUnder(0.88)},
 	{number: 71, file: "testdata/cut-one-mute", seeds: 12, shows: answersWithLonersUnder(43.0 / 45)},
-	{number: 74, file: "testdata/races/joiners-fill-a-former-minority", seeds: raceSeeds, shows: answersUnder(0.81)},
 	{number: 75, file: open + "only-peer-has-blackouts", seeds: 2000, shows: stranded},
 	{number: 79, file: "testdata/races/deaf-mixer-returns", seeds: raceSeeds, shows: answersUnder(0.94)},
 	{number: 79, file: "testdata/races/minority-meets-a-remnant", seeds: raceSeeds, shows: answersUnder(0.85)},
