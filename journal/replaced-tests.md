@@ -398,3 +398,4 @@ Nobody else has read this model's own two edits, the narrower mark and the twin.
 | The expected failure of bug 33 became `TestEachOfManyFallsEndsAfterItsOwnDay` | The fix needs the router's own list. It plays 300 such histories |
 | **Looser:** a word covers routers that had gone before an answer showed it | The promise covers those missing when it was given. A later cut is still convicted |
 | **Looser:** a merged side keeps the other's `since` though its `usual_count` moves on | Each may be that of any of the sides. The count is still graded |
+| **Looser:** `usual_count` may be the size in an answer that wrong clocks misdated | In `swarm:1500000101220` the side had served 16 and 2 joining a day behind, and was convicted for 18 |

@@ -6,6 +6,7 @@ Status: open, tried.
 
 **Cause.** Their disks, options and packets are just those of a launch, which must answer.
 
-**Tried.** No rule can tell the two apart while the cut lasts. [253](253-whole-first-up-overrides-disks.md) makes such a mesh yield to the disks of those that then come.
+**Tried.** [founders-wait.patch](../patches/founders-wait.patch) lets no router without a memory answer alone. The test then passes, but a mesh of one never answers, and one new router beside the hub would found the second mesh all the same. A [number for each founding](../label-by-founding.md) keeps such a mesh's disks from ending a label, but the hub has none to compare.
+No rule can tell the two apart while the cut lasts. [253](253-whole-first-up-overrides-disks.md) makes such a mesh yield to the disks of those that then come.
 
 **Test.** `TestAWipedHubBehindACutFoundsNoSecondMesh` in `internal/protocol/labeltest` is expected to fail.

@@ -15,6 +15,7 @@ Until it has been counted, it takes that back if a seed that it knew answers und
 
 **On the way.**
 
+- With a [number for each founding](../label-by-founding.md), [foreign-disks.patch](../patches/foreign-disks.patch) lets no disk of another mesh correct a side. That mends the move, and again makes a minority with a new key and hub say `whole`. Asking whether the old mesh still runs would not help: it also does halfway through a change of key.
 - Taking the first peer's memory was rejected on paper. A wiped hub would end a true label after a key change.
 - Three that moved together gave each other their old memory back, and their old contacts, by which a mesh that has never been counted guesses its size.
 - One that had been answering alone got its memory back from the pass under way.

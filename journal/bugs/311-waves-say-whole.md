@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** A side that goes on from a disk which had given its routers up adds them to that size, newcomers aside. A disk of `3d43e06` does not say that it has shrunk, and ends no label at all.
 
-**Test.** `TestRoutersThatChangeSidesInWavesAreShortUntilTheLast` in `internal/protocol/labeltest`. The finder's script passes in both cases.
+**Test.** `TestRoutersThatASideHadGivenUpMakeUpForNoneOfItsOwn` in `internal/protocol/scope`. The finder's script passes in both cases.
 
 **On the way.** Adding newcomers too counted a wiped hub twice.
 

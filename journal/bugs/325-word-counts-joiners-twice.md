@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** `TestAWordCountsTheJoinersOfAnOlderDiskOnce` in `internal/protocol/labeltest`. The finder's script passes on real processes.
 
-**Cost.** None.
+**Cost.** It caused bug [402](402-recall-forgets-a-words-joiners.md).

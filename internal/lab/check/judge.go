@@ -48,6 +48,13 @@ func (j *judge) gradeAll(byEpoch map[int64][]*group) {
 			last = max(last, id)
 		}
 	}
+	for id, groups := range byEpoch {
+		for _, grp := range groups {
+			if len(j.badClocks) > 0 && (id < first || id > last) { // a side remembers its size, whatever the id
+				j.peaks[grp.got] = max(j.peaks[grp.got], grp.answer.Count.High+grp.answer.Scope.Joining)
+			}
+		}
+	}
 	for id := first; id <= last; id++ {
 		e := newEpoch(j.History, j.window(id))
 		j.gradeEpoch(e, byEpoch[id])

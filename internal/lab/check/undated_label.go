@@ -38,6 +38,9 @@ func (j *judge) sizeKnownTo(node int, grp *group, count float64) float64 {
 		if count <= size { // or those that it was short of may have come
 			size = max(size, s.answer.Scope.UsualCount-1) // which was rounded up
 		}
+		if s.answer.Scope.Kind == Whole && s.answer.Epoch.ID == grp.answer.Epoch.ID-1 && !isFall(size, count) {
+			return 0 // it is too young for a recent most
+		}
 		left := j.leavesBefore(at) - j.leavesBefore(s.at-j.Epoch)
 		least = min(least, math.Ceil(size*math.Pow(keptPerHour, (at-s.at+j.Epoch).Hours()))-float64(left))
 		later := slices.IndexFunc(runs, func(r run) bool { return r.From > s.at })

@@ -18,12 +18,11 @@ func TestALeaveAroundAShortCutIsTakenOffOnce(t *testing.T) {
 					for i, side := range []int{0, 1, 1, 0, 0} {
 						if w.move(side, 6, 7, 8); i == step {
 							w.stop(leaver)
+							w.crash(1)
 						}
 						w.run(0.11)
 					}
 					w.run(2)
-					w.crash(1, 2)
-					w.run(1)
 					w.throughout(6, []string{shortOf(8), shortOf(9)}, func() { w.run(2) })
 				})
 			})

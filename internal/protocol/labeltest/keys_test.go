@@ -2,7 +2,6 @@ package labeltest
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 )
 
@@ -94,19 +93,4 @@ func TestAMinorityWithANewKeyAndANewHubIsLabeled(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestRoutersThatChangeSidesInWavesAreShortUntilTheLast(t *testing.T) {
-	play(t, func(w *world) {
-		w.launch(12)
-		for _, wave := range [][]int{{0}, {1, 2}, span(3, 8), span(9, 11)} {
-			if said := w.routers[0].said; wave[0] != 0 && strings.HasPrefix(said[len(said)-1], "whole") {
-				w.Fatalf("before %v came, the new side said %q", wave, said[len(said)-1])
-			}
-			w.stop(wave...)
-			w.rekey(0, wave...)
-			w.run(5)
-		}
-		w.await(0, whole(12))
-	})
 }

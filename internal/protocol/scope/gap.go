@@ -55,6 +55,9 @@ func (m Memory) EndedBy(other Memory, met uint32) bool {
 // recalls reports whether a pass goes on from the memory that was recalled in it.
 // A side that is whole, or whose label rests on no gap, gives way only if as many routers have come as it had.
 func (m Memory) recalls(c Census) bool {
+	if c.Word.Count != 0 && c.Word.Date == m.Date() { // the word is about this very answer, and outdates any disk
+		return false
+	}
 	doubled := func(count uint32) bool { return uint64(c.Count)+uint64(c.Joining) >= 2*uint64(count) }
 	met := m.met(c)
 	return m.YieldsTo(c.Recalled) && (m.Usual != 0 || doubled(m.Count)) || m.EndedBy(c.Recalled, met) && doubled(met)
@@ -62,12 +65,13 @@ func (m Memory) recalls(c Census) bool {
 
 func (m Memory) met(c Census) uint32 { return min(cmp.Or(c.Met, m.Count), m.Count) }
 
-// recalled is that memory. If it had given this side's routers up, they are back, and make up for none of its own.
+// recalled is that memory, with no fewer routers than this side has seen. If it had given this side's routers up, they are back, and make up for none of its own.
 func (m Memory) recalled(c Census) Memory {
 	other := c.Recalled
 	if met := m.met(c); m.EndedBy(other, met) {
 		other.Count = min(other.Count+met-min(met, m.Newcomers), m.Usual)
 	}
+	other.Joining = max(other.total(), m.total()) - other.Count
 	return other
 }
 
