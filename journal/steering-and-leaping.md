@@ -41,3 +41,10 @@ Seeds from 1000000000000 cross power cuts, shared errors and a fast hub with NAT
 | A router that was cut off just after NTP had answered kept the wrong time | Its peers' older votes had outvoted its clock | Votes from before a step do not judge it |
 
 On 50,012 epochs that had guided no fix (`swarm --seed 1000000100000 --epochs 50000 --max-nodes 50`), no answer was wrong. One scenario of the 3,864 never answered again, which was [bug 211](bugs/211-links-from-the-future.md). After its fix, 50,001 epochs from seed 1000000200000 had no wrong answer either. One scenario of 3,843 refused too many ids (1000000201309: three routers, a cut and a clock a year out; not traced), and on even lines 21 of 7,406 ids were refused beyond what the faults explain.
+
+## The scenarios with dates
+
+Seeds from 1500000000000 add a `max_age`, and revisions, writes, joins and reboots close to each fault. A build that counts unsure values is wrong in 3 of the first 139, so the checker sees them. They found bugs [420](bugs/420-stale-time-misjudges-ages.md) and [422](bugs/422-old-votes-outvote-a-set-clock.md), and two mistakes of the checker.
+
+On seeds that guided no fix (`swarm --seed 1500000300000 --epochs 50000 --max-nodes 50` at `0ec5696`), 8 of 874,130 answers were wrong, all for one epoch of one scenario: [bug 423](bugs/423-late-starter-counted.md). 84.2% were answered.
+Earlier runs had three wrong labels, not traced here: 1500000101220 at `ff52869`, and 1500000200405 and 1500000200792 at `6c35938`.
