@@ -1,6 +1,6 @@
 # 049: a mesh near its machines' limit is slow to recover from overload
 
-Status: open, tried.
+Status: fixed.
 
 **Found by** a model playing `overload-passes` under new seeds ([last-causes](../last-causes.md)).
 
@@ -9,7 +9,7 @@ Status: open, tried.
 - After its first answer, each router of a mesh of up to 625 greets twelve others a slot. That takes 44% of these machines, and ran on through the hand-ins.
 - A router without a receipt retries and probes its line in every round. Behind one queue all do, at over twice what the machines carry.
 
-**Fix.** In part. A router whose links have queues too sends one copy a round while its probes are unanswered, stops probing, and withdraws a doubt once.
+**First fix.** In part. A router whose links have queues too sends one copy a round while its probes are unanswered, stops probing, and withdraws a doubt once.
 
 | Change | Seeds that fail | Answered |
 | --- | --- | --- |
@@ -22,8 +22,24 @@ Status: open, tried.
 
 The last two rows have other seeds. The third and fourth were not kept: a single slow line that starts to lose packets needs its copies ([10](010-tight-as-loss-begins.md)). The greetings are in [a patch](../patches/greetings-wait.patch): no fewer seeds fail with it, the scenario's own is then one of them, and a new mesh would take half as long again to get acquainted.
 
-**Test.** `TestScenario/overload-passes` answered nothing without the change. For what is left, `TestOpenMissingAnswer/49-` in `internal/lab/sim`, expected to fail.
+**Its cost.** Twelve routers, all on slow lines and some turning lossy, answered 12.8% for 14.8% in 300 seeds, with no wrong answer either way.
 
-Later fixes redrew the scenario's own seed, which now collapses in the same way, before the overload too, and answers 7.7%. That one failure is marked as expected, with its seed and limits as they were. On eight new seeds from 61000, `3d43e06` fails two and answers 33%; this code fails two and answers 39%.
+**What was left.** Counting each slot's packets by the function that sent them showed that the queues did drain, within two slots. The next hand-ins filled one machine again, with three to eight times the usual copies.
+That machine's routers have five in six of their links on other machines, which are prompt. So each took the queue for its own line's, and a slow line that is overdue sends six copies of everything. Only a router that had been swamped in that very epoch was kept from it.
+Routers with queues also skip their turns, so the mixers fell from 58 to 14 in four passes.
 
-**Cost.** Twelve routers, all on slow lines and some turning lossy, answered 12.8% for 14.8% in 300 seeds, with no wrong answer either way.
+**Second fix.** A router remembers for four epochs that half of its links shared a queue (`Presence.Thronged`). Meanwhile it takes any queue for a shared one. It still gives its last word.
+
+| Change, on eight seeds of six epochs | Slow to recover | Answered | B/s |
+| --- | --- | --- | --- |
+| None | 3 | 26% | 598 |
+| A hop of at least E/200 meanwhile | 1 | 32% | 562 |
+| No six copies meanwhile | 1 | 36% | 556 |
+| **That, and the slower retries of the first fix** | 0 | 36% | 575 |
+| That, and a mixer without a pass refuses joiners, which ends a storm at the launch | 0 | 36% | 539 |
+
+36% is every id from the first whose history is clear of the overload. The second and last rows are in [a patch](../patches/thronged-trials.patch).
+
+**Wrong guess.** The greetings are most of the traffic, but they are spread over the slot, and alone held no packet for over 0.3 s.
+
+**Test.** `TestScenario/overload-passes` and `TestAnsweredShare/overload-passes` in `internal/lab/sim`. It was not run on real processes.

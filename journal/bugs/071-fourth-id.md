@@ -1,6 +1,6 @@
 # 071: a minority's first answer is its fourth id, where tests once wanted the third
 
-Status: open, not tried.
+Status: open, tried.
 
 **Found by** a model reviewing loosened tests ([replaced-tests](../replaced-tests.md)).
 
@@ -16,5 +16,7 @@ Status: open, not tried.
 | `wiped-behind-nat` | 0.88 | 0.85 |
 
 **Cause.** A verdict needs the two slots before the epoch, and a new side needs time to find itself before those.
+
+**Tried.** [A patch](../patches/small-minority-answers-early.patch) for sides that have lost at most 24 routers takes `halved-after-a-small-cut` to 0.92 on average, and meets none of the former limits. See [79](079-overload-and-loose-floors.md).
 
 **Test.** `TestOpenStrictLimit/71-` in `internal/lab/sim`, expected to fail. The looser test still runs.
