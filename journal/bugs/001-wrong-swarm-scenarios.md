@@ -14,8 +14,16 @@ Status: open, tried.
 | The label's memory, or a guess | 1 | See bugs 30 and 35 | |
 | The checker's address books | 2 | Not the product's | |
 
-**Why it stays open.** The goal is no wrong answer in 300,000 epochs of all sizes, and no such run has been made since. One of 30,009 epochs in 2,347 new scenarios of up to 60 routers had none, halfway through the work. After it, neither had one of 12,008 epochs in 940 scenarios of up to 2,000, of which four were slow to recover. Bugs 3, 14 and 240 are of the same kind, and have tests that are expected to fail.
+**Cost.** See [wary passes](../wary-passes.md#cost). On the same 3,911 new scenarios of up to 200 routers, `3d43e06` was wrong in 3 and answered 86.2%, and `694a642` was wrong in 2 and answered 85.1%.
 
-**Cost.** See [wary passes](../wary-passes.md#cost).
+**A second tracing.** Those two and four of 6,300 new small scenarios were traced: three were bug 3, two were bug 441, and in one a router counted only itself after addresses had changed, which was not followed up. The simulator now also lists [overlooked routers](../overlooked.md).
+After those fixes, 2,371 new scenarios of up to 24 routers (30,000 epochs, from seed 8102000000) left out and overlooked nobody. One had a wrong `joining`, `swarm:8102003325`, which is not traced. That is too few to show a gain.
 
-**At `694a642`.** On the same 3,911 new scenarios of up to 200 routers ([the method](../../docs/performance.md#correctness)), `3d43e06` is wrong in 3 and answers 86.2%. This code is wrong in 2 and answers 85.1%. That is too few to show a gain. Both leave out a connected router, and neither is traced: `swarm:7171500317` (4 routers) and `swarm:7171800385` (159).
+**Why it stays open.** The goal is no wrong answer in 300,000 epochs of all sizes, and no such run has been made. These silent paths are known:
+
+- A router whose links all die searches for two slots, mostly among contacts behind NAT, and is out. `full-hubs` showed it in 1 of 30 new seeds: 30 probes in vain passed for proof with 30% missing.
+- The seal waits for a late doubt only if 2% are missing.
+- What a mixer keeps of a router that is out by silence is not copied to its executors.
+- What is left of bugs 3 and 6.
+
+**Test.** `TestOpenWrongAnswer`, expected to fail.
