@@ -126,7 +126,7 @@ func (c *Client) giveLastWord(p Parts, to wire.Address) {
 	if !to.Valid() || c.poor(p) {
 		return
 	}
-	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Ask: true, Silent: !c.Refused && (c.basis == 0 && !c.Unproven || c.unheard(p) && !p.Presence.FewWitnesses()), Revision: c.revision, Record: *c.record}
+	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Ask: true, Stray: c.lacksFamily(), Silent: !c.Refused && (c.basis == 0 && !c.Unproven || c.unheard(p) && !p.Presence.FewWitnesses()), Revision: c.revision, Record: *c.record}
 	if m.Silent {
 		m.Unanswered = max(p.Presence.Unanswered(c.epoch), c.pingsPerReply())
 	}

@@ -10,8 +10,13 @@ import (
 // recordName is the name under which all mixers report a record, so that it counts once.
 func recordName(r wire.Record) uint64 { return wire.Hash(uint64(r.Name), 1) }
 
-// reportDoubt reports a record that may be missing from the total, but cannot be in it twice.
-func (m *Mixer) reportDoubt(r *rollCall, record wire.Record) {
+// reportDoubt reports a record that may be missing from the total, but cannot be in it twice. A stray's may not be the only one, so it is not listed.
+func (m *Mixer) reportDoubt(r *rollCall, d doubt) {
+	record := d.Record
+	if d.stray {
+		m.report(r, r.loose(m.sum(record), 0), recordName(record))
+		return
+	}
 	r.reported = r.reported.Plus(r.loose(m.sum(record), 0))
 	r.news = r.news || r.phase >= answering && !r.Lists(record.Name)
 	m.list(r, record)

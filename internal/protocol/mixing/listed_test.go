@@ -2,6 +2,7 @@ package mixing_test
 
 import (
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
@@ -27,5 +28,24 @@ func TestADoubtedOutlierStillCostsTheMean(t *testing.T) {
 	t.Parallel()
 	if o := mustBeRight(t, neverHandsIn(0, 5000)); o.complete > 0 {
 		t.Errorf("%d routers serve a mean that one record would move by 15%%", o.complete)
+	}
+}
+
+func TestTheDoubtOfARouterWithoutAMixerIsNotListed(t *testing.T) {
+	t.Parallel()
+	h := neverHandsIn(0, 1)
+	w := newWorld(h.setting)
+	stray := w.routers[h.Routers-1]
+	w.meddle = func(p packet) []time.Duration {
+		if p.from == stray && (p.kind() == wire.KindReserve || p.kind() == wire.KindCarried) {
+			return nil
+		}
+		return []time.Duration{0}
+	}
+	if w.runUntil(end + epoch/2); len(w.served) == 0 {
+		t.Fatal("not even the count was served")
+	}
+	if totals := w.served[0].Totals; len(totals.Doubted) > 0 || totals.Bound.Core() <= 1 {
+		t.Errorf("%d doubts are listed, and the bound is %v", len(totals.Doubted), totals.Bound)
 	}
 }
