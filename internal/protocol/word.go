@@ -1,16 +1,19 @@
 package protocol
 
 // WordFor is an operator's word that the routers which the side is missing are gone for good. It changes nothing.
-// Without an answer, what the router sees stands in for one for the id after its last. Its clock may be wrong, and dates it no later.
+// Without an answer, what the router sees stands in for one, dated no later than any that may still come.
 func (n *Node) WordFor(now Instant) Word {
 	m := n.memory
 	if m.Epoch == 0 || n.newest(now) != nil {
 		return Word{Date: m.Date(), Count: m.Count, Since: m.Since, Newcomers: m.Newcomers + m.Joining}
 	}
 	date := n.dateOf(n.env.Schedule.Ended(n.env.Clock.At(now))) - 1
+	if n.presence.Count() == 0 { // it has only its own clock, which may be fast
+		date = min(date, m.Date()+1)
+	}
 	had := int(max(m.Count+m.Joining, m.Usual))
 	count := uint32(min(n.mayBeThere(had), had))
-	return Word{Date: min(max(date, m.Date()), m.Date()+1), Count: count, Since: m.Since, Newcomers: count, Unsure: count > 1}
+	return Word{Date: max(date, m.Date()), Count: count, Since: m.Since, Newcomers: count, Unsure: count > 1}
 }
 
 // mayBeThere is how many routers a side without an answer can have left. One that is no contact, as behind NAT, is not known to be missing.

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** That fix dated a word without an answer by the router's clock, and a word from ahead is dropped.
 
-**Fix.** It is dated one id after the router's last answer.
+**Fix.** A router without links dates it one id after its last answer. See also [339](339-word-lost-to-a-later-disk.md).
 
 **Test.** `TestAWordWithoutAnAnswerActsThoughItsRoutersClockIsFast` in `internal/protocol/labeltest`. The finder's script passes on real processes.
 

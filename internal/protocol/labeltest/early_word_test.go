@@ -68,3 +68,17 @@ func TestAWordWithoutAnAnswerActsThoughItsRoutersClockIsFast(t *testing.T) {
 		w.await(1, whole(6))
 	})
 }
+
+func TestAWordWithoutAnAnswerActsThoughOtherDisksAreLater(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.crash(0)
+		w.run(3)
+		w.crash(span(1, 9)...)
+		w.run(3)
+		w.start(span(0, 5)...)
+		w.run(0.5)
+		w.acceptLosses(0)
+		w.await(1, whole(6))
+	})
+}
