@@ -6,10 +6,12 @@ Status: open, tried.
 
 **Cause.** The count was scaled by the share of contacts that answered. Routers behind NAT had got among the contacts, some with several ports, and were silent.
 
-**Tried.** `usual_count` now names only routers that were counted or heard of, and under 120 of them are not scaled up. The five seeds that showed it no longer do, though other changes redrew them too. See also [167](167-dual-stack-partition.md) and [261](261-shared-address-minority-whole.md). A longer list is only a sample, so the label itself still goes by the scaled figure. If that is over 1.6 times the truth, it needs `accept-losses`. Ending a guess after a day would call a true minority whole. A router that changed its address before the first answer is still heard of twice.
+**Tried.** `usual_count` now names only routers that were counted or heard of, and under 120 of them are not scaled up. The five seeds that showed it no longer do, though other changes redrew them too. See also [167](167-dual-stack-partition.md) and [261](261-shared-address-minority-whole.md). A longer list is only a sample, so the label itself still goes by the scaled figure. If that is over 1.6 times the truth, it needs `accept-losses`. Ending a guess after a day would call a true minority whole. A router that changed its address before the first answer is still heard of twice: a model testing overload saw 12 named in a mesh of 10. Contacts are addresses, and carry no name by which to join two.
 
 [guess-unscaled.patch](../patches/guess-unscaled.patch) ends a guess at five eighths of the routers that were really heard of. That mends the test, but a side of 200 that was never counted then says `whole` though it is a minority, and so would any minority larger than a list of contacts. A contact behind NAT and one behind a cut are equally silent, so the label errs toward `partition`.
 
 **Test.** `TestAGuessNamesOnlyRoutersThatAreKnown` and `TestFewContactsAreNotScaledUp` pass. `TestAGuessThatWasFarTooHighEndsOnACompleteMesh` in `internal/protocol/scope` is expected to fail.
+
+So is `TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce` in `internal/protocol/labeltest`.
 
 **Cost.** A small minority that was never counted gets no label if it has five eighths of the routers that it has heard of, as it may with many behind NAT.

@@ -23,6 +23,6 @@ A short cut no longer lets `since` move; that needed only a case.
 
 **Test.** `returnCases`, `wordCases`, `bootCases` and `pastCases` in `internal/lab/cases`, for both judges. They have the histories of 129 to 136. That of 137 is there as right either way: a leave *may* be taken off, so `partition` breaks no promise, and `TestAPoliteLeaveAtAnyMomentKeepsTheMeshWhole` holds the product to more.
 
-**What they cannot know.** The lab's checker does not know when a copied disk was taken, so that may hold any earlier answer. Neither knows whether a copy kept its token, so the clones of 135 are convicted only as new routers. Under wrong clocks the lab grades no `since`, and no needless `partition`. Once the time is right again, it can convict a right label that rests on a misdated answer, as in `swarm:1500000200792`.
+**What they cannot know.** The lab's checker does not know when a copied disk was taken, so that may hold any earlier answer. Neither knows whether a copy kept its token, so the clones of 135 are convicted only as new routers. Under wrong clocks the lab grades no `since`, and no needless `partition`. It can also be [too strict](403-checker-forgets-misdated-answers.md).
 
 **What it found.** No wrong label in 906 scenarios of the other three families, of up to 40 routers.

@@ -21,15 +21,8 @@ func try(t *testing.T, all []cases.Case) {
 		t.Run(c.Name, func(t *testing.T) {
 			g, served := NewGrader(historyOf(c)), 0
 			for _, reply := range c.Replies {
-				var a Answer
-				body, err := reply.Body()
-				if err != nil || json.Unmarshal(body, &a) != nil {
-					t.Fatalf("%s: %v", body, err)
-				}
-				for _, node := range reply.Servers() {
-					g.Observe(node, []Sighting{{Answer: &a, First: at(reply.ServedAt()), Last: at(reply.ServedAt())}})
-					served++
-				}
+				observe(t, g, reply)
+				served += len(reply.Servers())
 			}
 			r, last := g.Report(), c.Replies[len(c.Replies)-1]
 			if r.AnswersChecked != served || r.Wrong != min(len(c.Broken), 1) || promises[r.firstKind()] != c.Broken ||
@@ -37,6 +30,18 @@ func try(t *testing.T, all []cases.Case) {
 				t.Errorf("of %d answers %d are wrong, want %q: %v", r.AnswersChecked, r.Wrong, c.Broken, r.Findings)
 			}
 		})
+	}
+}
+
+func observe(t *testing.T, g *Grader, reply cases.Reply) {
+	t.Helper()
+	var a Answer
+	body, err := reply.Body()
+	if err != nil || json.Unmarshal(body, &a) != nil {
+		t.Fatalf("%s: %v", body, err)
+	}
+	for _, node := range reply.Servers() {
+		g.Observe(node, []Sighting{{Answer: &a, First: at(reply.ServedAt()), Last: at(reply.ServedAt())}})
 	}
 }
 

@@ -1,9 +1,11 @@
 package check
 
 import (
+	"fmt"
 	"testing"
 
 	"tidepool.example/tidepool/internal/lab/cases"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestRoutersCannotGoByAnAnswerOfWhichNoWordCanHaveCome(t *testing.T) {
@@ -42,4 +44,25 @@ func TestWordOfOneAnswerAllowsNoneThatAllHadForgotten(t *testing.T) {
 	if heard := j.heardOf(e.viewOf(e.sideOf[0])); len(heard) != 1 || heard[0].end != at(5) {
 		t.Errorf("they may go by %d answers, where all that they can have met held the last", len(heard))
 	}
+}
+
+func TestALabelMayRestOnAMisdatedAnswer(t *testing.T) {
+	// All clocks are a day behind while a seventh router comes and goes, and are then set right.
+	six := sequence(0, 6)
+	h := historyOf(cases.Case{Nodes: 6, Faults: []cases.Fault{{Do: cases.Join, Nodes: []int{6}, At: 2.2}, {Do: cases.Crash, Nodes: []int{6}, At: 3.3}}})
+	for _, node := range six {
+		h.SpoilClock(node, at(1.2))
+		h.MendClock(node, at(4))
+	}
+	misdated := saidBy(six, 3-24*60, wholeWith(1))
+	misdated.Served = 3.1
+	g := NewGrader(h)
+	for _, reply := range []cases.Reply{saidBy(six, 1, wholeWith(0)), misdated, saidBy(six, 7, shortOf(7, 4))} {
+		observe(t, g, reply)
+	}
+	var failure error
+	if r := g.Report(); r.firstKind() == KindMislabeled {
+		failure = fmt.Errorf("a right label is convicted: %v", r.Findings)
+	}
+	testenv.KnownBug(t, 403, failure)
 }

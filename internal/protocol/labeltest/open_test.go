@@ -41,3 +41,18 @@ func TestAWipedHubBehindACutFoundsNoSecondMesh(t *testing.T) {
 		w.knownBug(38, 0, shortOf(5))
 	})
 }
+
+func TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce(t *testing.T) {
+	play(t, func(w *world) {
+		w.start(span(0, 5)...)
+		w.run(0.2)
+		w.crash(3, 4, 5)
+		for i := 3; i <= 5; i++ {
+			w.routers[i+10].disk = w.routers[i].disk
+			w.start(i + 10)
+		}
+		w.run(0.3)
+		w.move(1, 1)
+		w.knownBug(35, 1, shortOf(6))
+	})
+}
