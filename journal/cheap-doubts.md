@@ -37,6 +37,7 @@ Its 29 that are too slow for their epoch fell from 41% to 34%, which was not tra
 
 - The first rule was at first only for routers that would be doubted. Wrong seeds then rose from 6 to 7 of 70, since a doubt had hidden another router's omission. Applied to those that would be out as well, they fell to 0.
 - Seeking more often only took the doubts from 37 to 23. Most were of lossy lines, which did not seek at all, or of routers that had company but no winner. With those but probes alone, 18 were left; with beats inside the rations, 6.
+- I took it that a complete answer needs a large mesh. With one region, 26 routers have one, and a listed doubt let a chain of routers behind it be left out (338): 8 wrong ids of 10 on real processes. With the doubts of routers that found no mixer as terms again, it was 1.
 
 ## Left
 

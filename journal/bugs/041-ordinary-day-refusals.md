@@ -1,13 +1,20 @@
 # 041: one or two ids in 100 are refused on an ordinary day
 
-Status: open, not tried.
+Status: open, tried.
 
-**Found by** a model measuring the real day ([last-causes](../last-causes.md)).
+**Found by** a model measuring the real day ([last-causes](../last-causes.md)). At 10,000 routers it answered 96.7% of 216 ids, and `3d43e06` 97.7%.
 
-**Rate.** Among 900 routers at a 40 s epoch, 98.5% of 345 ids are answered at `50be07a`, and 99.1% at `3d43e06` under the same seeds: five ids lost against three. At 10,000 it was 97.8% at `eac7830`, and was not measured again.
+**Cause.** One doubt made a small region's figure too wide. In five of the seven lost ids, a router had had no company in the two slots before the epoch.
 
-**Cause.** One doubt makes a small region's figure too wide. In the four ids that were once traced, a router had no company in the two slots before the epoch.
+**Fix.** Such a router is counted if it had the winner as the epoch began, and a result lists the doubts that are left. [cheap-doubts](../cheap-doubts.md) has each change's gain, and the wrong guesses.
 
-**Test.** `TestOpenMissingAnswer/41-` in `internal/lab/sim`, expected to fail.
+**Rate.** The target of 99% is met at 3,000 and 10,000 routers, on 259 ids each, and [missed at 30,000](../../docs/performance.md#the-real-day), where 2 of 119 were lost. Those seeds guided no fix.
+The fix of 338, which lists fewer doubts, came after those runs, and its cost was not measured.
 
-**At `694a642`.** `sim scenarios/real-day.json --nodes 10000 --epoch 40s --seed 200 --seeds 24` has 216 ids. `3d43e06` answers 97.7%, with a p99 age of 36.8 s at 232 B/s. This code answers 96.7%, with 39.2 s at 225 B/s. The difference is two ids.
+**Left.** Neither id at 30,000 was lost to a doubt. Both had open lines, forfeited bonds or late changes of a balance through the third attempt, and over 100 routers that were searching. My guess is a winner that failed near the epoch's end; it was not traced.
+In a smaller mesh, one doubt in a region of under about 50 routers still costs the id.
+
+**Tests.** `TestAnsweredShare/real-day` in `internal/lab/sim`, `TestARouterThatWasAloneUntilTheEpochBegan` in `presence`, `TestOneDoubtCostsNoAnswer` in `mixing` and `TestFiguresHoldWhicheverDoubtedRecordsCount` in `tally`.
+`TestOpenOneDoubtInASmallRegionCostsNoAnswer` is expected to fail. The losses at 30,000 have no test, since a seed takes eight minutes: `sim scenarios/real-day.json --nodes 30000 --epoch 40s --epochs 9 --seed 88301`, or 88303, at `59a2188`.
+
+**Cost.** A doubted record can reach every router, without its name. A listed doubt no longer hides an omission beside it, which made 338 worse until the doubts of routers without a mixer were taken off the list.

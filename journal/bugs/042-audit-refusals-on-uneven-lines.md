@@ -1,11 +1,12 @@
 # 042: the audit's `real-day` and `large-cuts` refuse calm figures
 
-Status: open, not tried.
+Status: open, tried.
 
-**Found by** a model running the audit ([audit](../audit.md)).
-
-**Rate.** 645 and 1,558 calm answers under seed 90417733. The simulator refuses 1.5% at that size.
+**Found by** a model running the audit ([audit](../audit.md)): 645 and 1,558 calm answers under seed 90417733.
 
 **Cause.** Not traced on real processes; probably [41](041-ordinary-day-refusals.md).
 
-**Test.** That of 41, which has the audit's size. The full audit is too long for CI.
+**After the fixes of 41,** at `c59a958`, `real-day` ran once under that seed. Its 700 processes gave all 9,743 calm answers, and none was wrong. The run failed for another reason, packets from a second port, which a fix of 64 sent at that commit.
+`large-cuts` was not run again.
+
+**Test.** Those of 41. The full audit is too long for CI.

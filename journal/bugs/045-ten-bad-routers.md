@@ -11,6 +11,8 @@ Status: fixed.
 
 **Fix.** While no link has named a winner, a slow or lossy line asks four links and four strangers, four times a slot. A mixer that has given a receipt settles the router's doubt among the mixers. What is left is [listed](../cheap-doubts.md), which has each part's gain.
 
+**Rate.** The others answer 99.75% of 406 ids, on 14 new seeds from 11. That was before the fix of 338, which lists fewer doubts. The promise's limits on age and traffic were not compared with a control.
+
 **Test.** `TestAnsweredShare/ten-slow` in `internal/lab/sim`, `TestWhoSeeksTheWinner` in `presence`, `TestADoubtWhoseReceiptsAreLostCostsNoAnswer` in `mixing`. It was not run on real processes.
 
 **Cost.** Up to 40 small packets in a slot without a winner, on such a line only, and none where its links are slow too. The scenario's traffic is the same, 291 B/s for 292. `overload-passes` failed 1 of 7 seeds with the seeking and 3 without.

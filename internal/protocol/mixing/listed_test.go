@@ -1,10 +1,12 @@
 package mixing_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // neverHandsIn is a mesh whose smallest region has about 70 routers, and one router that can only raise a doubt.
@@ -48,4 +50,15 @@ func TestTheDoubtOfARouterWithoutAMixerIsNotListed(t *testing.T) {
 	if totals := w.served[0].Totals; len(totals.Doubted) > 0 || totals.Bound.Core() <= 1 {
 		t.Errorf("%d doubts are listed, and the bound is %v", len(totals.Doubted), totals.Bound)
 	}
+}
+
+func TestOpenOneDoubtInASmallRegionCostsNoAnswer(t *testing.T) {
+	t.Parallel()
+	h := neverHandsIn(0, 1)
+	h.Routers, h.Turn = 60, 2
+	var failure error
+	if o := mustBeRight(t, h); o.complete < h.Routers-1 {
+		failure = fmt.Errorf("%d of %d routers have an answer", o.complete, h.Routers)
+	}
+	testenv.KnownBug(t, 41, failure)
 }
