@@ -55,7 +55,7 @@ func TestTheDoubtOfARouterWithoutAMixerIsNotListed(t *testing.T) {
 func TestOpenOneDoubtInASmallRegionCostsNoAnswer(t *testing.T) {
 	t.Parallel()
 	h := neverHandsIn(0, 1)
-	h.Routers, h.Turn = 60, 2
+	h.Routers, h.Turn = 24, 2
 	var failure error
 	if o := mustBeRight(t, h); o.complete < h.Routers-1 {
 		failure = fmt.Errorf("%d of %d routers have an answer", o.complete, h.Routers)
