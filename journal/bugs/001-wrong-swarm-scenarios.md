@@ -21,9 +21,9 @@ After those fixes, 2,371 new scenarios of up to 24 routers (30,000 epochs, from 
 
 **Why it stays open.** The goal is no wrong answer in 300,000 epochs of all sizes, and no such run has been made. These silent paths are known:
 
-- A router whose links all die searches for two slots, mostly among contacts behind NAT, and is out. `full-hubs` showed it in 1 of 30 new seeds: 30 probes in vain passed for proof with 30% missing.
+- A router whose links all die searches for two slots, mostly among contacts behind NAT, and is out. `full-hubs` showed it in 2 of 160 seeds: 30 probes in vain passed for proof with 30% missing.
 - The seal waits for a late doubt only if 2% are missing.
 - What a mixer keeps of a router that is out by silence is not copied to its executors.
 - What is left of bugs 3 and 6.
 
-**Test.** `TestOpenWrongAnswer`, expected to fail.
+**Test.** `TestOpenWrongAnswer/1-`, expected to fail.

@@ -32,6 +32,7 @@ type symptom func(Report) error
 const open = "testdata/open/"
 
 var wrongAnswers = []openBug{
+	{number: 1, file: open + "links-die-amid-nat", seeds: 500, shows: finding(check.KindCoverage)},
 	{number: 3, file: open + "silent-line-before-the-epoch", seeds: 100, shows: finding(check.KindCoverage)},
 	{number: 12, file: open + "only-dead-contacts", seeds: 200, shows: finding(check.KindCoverage)},
 	{number: 13, file: open + "pair-loses-nearly-all-packets", seeds: 400, shows: finding(check.KindCoverage)},
