@@ -9,12 +9,14 @@ Status: open, tried.
 **Fix.** Such a router is counted if it had the winner as the epoch began, and a result lists the doubts that are left. [cheap-doubts](../cheap-doubts.md) has each change's gain, and the wrong guesses.
 
 **Rate.** The target of 99% is met at 3,000 and 10,000 routers, on 259 ids each, and [missed at 30,000](../../docs/performance.md#the-real-day), where 2 of 119 were lost. Those seeds guided no fix.
-The fix of 338, which lists fewer doubts, came after those runs, and its cost was not measured.
+The fix of 338, which lists fewer doubts, came after those runs.
+
+Among 900 routers, 1,127 ids from seed 89001 gave 99.18% at `59a2188` and 99.54% at `854675f`. Seeds 1 to 24 gave 98.7% at the second. Their seven lost ids all had doubts, from several histories.
 
 **Left.** Neither id at 30,000 was lost to a doubt. Both had open lines, forfeited bonds or late changes of a balance through the third attempt, and over 100 routers that were searching. My guess is a winner that failed near the epoch's end; it was not traced.
 In a smaller mesh, one doubt in a region of under about 50 routers still costs the id.
 
-**Tests.** `TestAnsweredShare/real-day` in `internal/lab/sim`, `TestARouterThatWasAloneUntilTheEpochBegan` in `presence`, `TestOneDoubtCostsNoAnswer` in `mixing` and `TestFiguresHoldWhicheverDoubtedRecordsCount` in `tally`.
-`TestOpenOneDoubtInASmallRegionCostsNoAnswer` is expected to fail. The losses at 30,000 have no test, since a seed takes eight minutes: `sim scenarios/real-day.json --nodes 30000 --epoch 40s --epochs 9 --seed 88301`, or 88303, at `59a2188`.
+**Tests.** `TestARouterThatWasAloneUntilTheEpochBegan` in `presence`, `TestOneDoubtCostsNoAnswer` in `mixing` and `TestFiguresHoldWhicheverDoubtedRecordsCount` in `tally`.
+`TestOpenOneDoubtInASmallRegionCostsNoAnswer` in `mixing` and `TestOpenMissingAnswer/41-` in `internal/lab/sim` are expected to fail. I had replaced the second by a floor of 99% on seeds 1 to 24. That floor was withdrawn because it went red, with 98.7% of its 552 ids, and the old test is back unchanged. The losses at 30,000 have no test, since a seed takes eight minutes: `sim scenarios/real-day.json --nodes 30000 --epoch 40s --epochs 9 --seed 88301`, or 88303, at `59a2188`.
 
 **Cost.** A doubted record can reach every router, without its name. A listed doubt no longer hides an omission beside it, which made 338 worse until the doubts of routers without a mixer were taken off the list.

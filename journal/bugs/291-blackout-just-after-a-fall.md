@@ -15,9 +15,11 @@ Status: fixed.
 | `3d43e06` | 0 | 5 | 92.4% |
 | Before | 0 | 17 | 90.2% |
 | With the fixes of 41 and 45, 1,000 of those seeds | 0 | 3 | 90.4% |
-| With this one too | 0 | 6 | 91.7% |
+| With this one too, all 3,000 | 0 | 6 | 91.7% |
+| After last words began to be repeated, 700 seeds: without this fix | 0 | 4 | 90.0% |
+| The same with it, as it is now | 0 | 2 | 91.8% |
 
-`links-die` and `full-hubs`, for which the wary passes were made, give the same figures on 21 new seeds each.
+`links-die` and `full-hubs`, for which the wary passes were made, give the same figures on 21 new seeds each. That and the swarm were played before the rule covered last words too.
 
 **Test.** `TestAnsweredShare/blackout-after-a-fall` in `internal/lab/sim`: 89% answered, and 42% without the fix. It was not run on real processes.
 It fell to 75% when last words began to be repeated, since the rule at first covered only hand-ins.

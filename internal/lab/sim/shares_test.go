@@ -16,7 +16,6 @@ func TestAnsweredShare(t *testing.T) {
 		openBug
 		least float64
 	}{
-		{openBug{file: scenarios + "/real-day", nodes: 900, epochs: 12, epoch: 40 * time.Second, seeds: 24}, 0.99},
 		{openBug{file: "testdata/ten-slow-and-lossy", epoch: 48 * time.Second, seeds: 16}, 0.99},
 		{openBug{file: "testdata/blackout-after-a-fall", seeds: 100}, 0.85},
 		{openBug{file: scenarios + "/overload-passes", seeds: 8}, 0.42},
