@@ -9,7 +9,7 @@ import "tidepool.example/tidepool/internal/protocol/meshtime"
 // vouching is what has become of the links that were heard in the slot before, and did not work in this one.
 type vouching struct {
 	// unvouched counts those that have not said so since, and denied is set once one has said the opposite.
-	unvouched uint8
+	unvouched uint16
 	denied    bool
 }
 
