@@ -100,6 +100,8 @@ func TestAValueAgesFromItsWriteWhateverTheClockDoes(t *testing.T) {
 		"and restarted afterwards":           setAt(t, in1970).run(30).leap(noon).run(1).reboot(noon.Add(25 * time.Minute)),
 		"set by a clock a year ahead":        setAt(t, noon.AddDate(1, 0, 0)).run(30).leap(noon).run(1).reboot(noon.Add(25 * time.Minute)),
 		"a reboot while the time is ahead":   confirmedAt(t, noon).run(30).leap(noon.AddDate(0, 1, 0)).run(1).reboot(noon.Add(55 * time.Minute)),
+		"dated, then an unset boot":          setAt(t, noon).reboot(in1970).run(55),
+		"a polite stop, then an unset boot":  setAt(t, noon).run(50).stop().reboot(in1970).run(5),
 		"and the time comes back":            setAt(t, noon).reboot(in1970).run(20).leap(noon.Add(55 * time.Minute)),
 		"restarts that never get the time":   setAt(t, in1970).run(32).reboot(in1970).run(16).reboot(in1970).run(7),
 		"alone with a stale clock, twice":    setAt(t, noon).savedBy(Process{Alone: true}).run(30).stop().reboot(noon.Add(30 * time.Minute)).leap(noon.AddDate(0, 1, 0)).run(25),

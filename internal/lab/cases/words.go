@@ -10,6 +10,9 @@ func wordCases() []Case {
 	cut := counted("3 of 12 are written off, and 2 then cut off", 12, fault(Crash, nodes(9, 12), 1.2, 0), word, fault(Cut, nodes(0, 2), 4.25, 0)).
 		seen(partition(0, 4, nine, 12, 1.5))
 	early := counted("3 of 8 are written off before an answer shows it", 8, fault(Crash, nodes(5, 8), 4.15, 0), word).seen(whole(0, 4, nodes(0, 8)))
+	rebooted := counted("3 of 12 are written off at a router that has just restarted, and 3 then cut off", 12,
+		fault(Crash, nodes(9, 12), 1.2, 0), fault(Crash, nodes(0, 1), 4.15, 4.16), word, fault(Cut, nodes(0, 3), 4.3, 0)).
+		seen(partition(1, 4, nine, 12, 1.5))
 	return []Case{
 		given.right("whole", whole(0, 9, five)),
 		given.right("partition for a while", short(5.5)),
@@ -19,6 +22,8 @@ func wordCases() []Case {
 		cut.right("partition", partition(0, 9, nodes(0, 2), 9, 4.5)),
 		cut.wrong("whole", Label, whole(0, 9, nodes(0, 2))),
 		cut.wrong("short of too few", Label, partition(0, 9, nodes(0, 2), 8, 4.5)),
+		rebooted.right("partition", partition(1, 9, nodes(0, 3), 9, 4.5)),
+		rebooted.wrong("whole", Label, whole(1, 9, nodes(0, 3))),
 		early.right("whole", whole(0, 5, five)),
 	}
 }

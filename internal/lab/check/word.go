@@ -16,7 +16,7 @@ func (v *view) mayHaveHeard(word deed) bool {
 	return word.at <= v.To+v.Epoch/2 && slices.Contains(slices.Collect(v.inTouch), word.node)
 }
 
-// thereFor counts the routers that a word surely does not cover: they had been with its router for long enough to be known.
+// thereFor counts the routers that a word surely does not cover: they had been within its router's reach for long enough to be known.
 func (h *History) thereFor(word deed) (routers float64) {
 	lately := span{From: word.at - h.shortAbsence(), To: word.at + h.edgeBlur()}
 	var cuts []cut
@@ -29,8 +29,9 @@ func (h *History) thereFor(word deed) (routers float64) {
 		l := &h.nodes[node]
 		return l.upThrough(lately) && !anyTouches(l.trouble().hampered, lately) && placeOf(node, cuts) == placeOf(word.node, cuts)
 	}
+	hears := !anyTouches(h.nodes[word.node].trouble().hampered, lately)
 	for node := range h.nodes {
-		if node == word.node || there(word.node) && there(node) {
+		if node == word.node || hears && there(node) {
 			routers++
 		}
 	}
