@@ -33,6 +33,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [left-out](left-out.md) | History: why were connected routers missing, and why did one doubt cost an id? |
 | [hidden-cuts](hidden-cuts.md) | History: how did a long cut leave only one stray slot, and why did a lone clock leap? |
 | [label-two-reasons](label-two-reasons.md) | When is a side a partition? |
+| [label-by-founding](label-by-founding.md) | Which mesh is a memory of? |
 | [label-by-dates](label-by-dates.md) | What made labels wrong, and which findings were the checker's? |
 | [label-from-counts](label-from-counts.md) | History: why was a label from falls alone not enough? |
 | [roll-call](roll-call.md) | How is the error bounded when mixers fail? |
@@ -66,6 +67,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [simulator](simulator.md), [real-processes](real-processes.md) | How is one scenario played on many cores, or many machines? |
 | [rig](rig.md) | What did 30 and 100 real machines show that the simulator had not? |
 | [real-day](real-day.md) | What are real lines like, and what did they do to the tree? |
+| [overlooked](overlooked.md) | How is a router found that was neither counted nor doubted? |
 | [checker](checker.md), [audit](audit.md), [judges](judges.md) | What is a wrong answer, and who judges the judge? |
 | [past-runs](past-runs.md) | What did earlier engines and audits measure? |
 | [replaced-tests](replaced-tests.md) | Did the change of engine loosen any test? |
