@@ -27,3 +27,5 @@ After those fixes, 2,371 new scenarios of up to 24 routers (30,000 epochs, from 
 - What is left of bugs 3 and 6.
 
 **Test.** `TestOpenWrongAnswer/1-`, expected to fail.
+
+At `1ffa429`, one of 3,933 new scenarios of up to 200 routers is wrong: `swarm:7272300284`. `swarm:7272600211` overlooks a router without serving that. Neither has been traced.

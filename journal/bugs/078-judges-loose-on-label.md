@@ -1,6 +1,6 @@
 # 078: the judges are loose on the label
 
-Status: fixed.
+Status: open, tried.
 
 **Known from** the project's own records. Neither would have convicted bugs 129, 130, 133 or 134.
 
@@ -22,6 +22,8 @@ Status: fixed.
 A short cut no longer lets `since` move; that needed only a case.
 
 **Test.** `returnCases`, `wordCases`, `bootCases` and `pastCases` in `internal/lab/cases`, for both judges. They have the histories of 129 to 136. That of 137 is there as right either way: a leave *may* be taken off, so `partition` breaks no promise, and `TestAPoliteLeaveAtAnyMomentKeepsTheMeshWhole` holds the product to more.
+
+**What remains.** After a refused id, the lab lets a word excuse a later cut. `TestAWordAfterARefusalCoversNoLaterCut` is expected to fail.
 
 **What they cannot know.** The lab's checker does not know when a copied disk was taken, so that may hold any earlier answer. Neither knows whether a copy kept its token, so the clones of 135 are convicted only as new routers. Under wrong clocks the lab grades no `since`, and no needless `partition`. It can also be [too strict](403-checker-forgets-misdated-answers.md).
 
