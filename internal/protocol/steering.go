@@ -54,6 +54,7 @@ func (n *Node) steerClock() { n.env.Clock.Steer(n.clockView()) }
 func (n *Node) keepTime() {
 	was, view := n.env.Mesh(), n.clockView()
 	n.env.Clock.Steer(view)
+	n.presence.Steered()
 	now, length := n.env.Mesh(), n.env.Schedule.SlotLength()
 	if time.Duration(now-was).Abs() > n.env.Schedule.Part(300) {
 		n.presence.Drifted()
