@@ -16,7 +16,7 @@ func (d *Daemon) shedOriginal() {
 	if _, err := store.ReadToken(d.cfg.Dir); !errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	_ = d.store.ForgetDamage(store.Record) // else the status reports it
+	d.store.ForgetMendedRecord()
 	if _, found := store.Load[mesh.StoredRecord](d.store, store.Record); found != store.Absent {
 		return
 	}

@@ -1,16 +1,38 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"strconv"
+	"strings"
+	"syscall"
 )
 
-// ErrSupplanted refuses a write to a folder that the node has not read.
+// Files are reached by path, which a mount or an unmount can lead elsewhere at any moment.
+// So what a call found or did counts only if the path led to the locked folder before and after it.
+
+// ErrSupplanted refuses the use of a folder that the node has not read.
 var ErrSupplanted = errors.New("another folder has taken the data folder's place since the node started")
 
-// Supplanted reports whether the path now leads to another folder with a node's files, as when a disk is mounted late. It takes a new Store to use that.
+// home is the locked folder, and where it was when it was locked.
+type home struct {
+	*os.File
+	place  string
+	mounts int
+	device uint64
+}
+
+func homeAt(lock *os.File) *home {
+	place := placeOf(lock)
+	return &home{lock, place, mountsAbove(place), deviceOf(lock.Stat())}
+}
+
+// Supplanted reports whether the path now leads to another disk with a node's files: one that was mounted late,
+// or has come back as another device. It takes a new Store to use that.
 func (s *Store) Supplanted() bool {
 	s.writing.Lock()
 	defer s.writing.Unlock()
@@ -18,11 +40,42 @@ func (s *Store) Supplanted() bool {
 		_, err := os.Lstat(s.path(f))
 		return err == nil
 	}
-	if s.lock == nil {
+	h := s.home.Load()
+	if h == nil {
 		return slices.ContainsFunc(Files(), func(f File) bool { return exists(f) && s.appeared(f) })
 	}
+	if !errors.Is(s.atHome(), ErrSupplanted) {
+		return false
+	}
 	// A disk that has dropped out lays bare what is under it, which is never the later folder.
-	return s.covered() != nil && placeOf(s.lock) == s.place && slices.ContainsFunc(Files(), exists)
+	later := placeOf(h.File) == h.place || mountsAbove(h.place) >= h.mounts && deviceOf(os.Stat(s.dir)) != h.device
+	return later && slices.ContainsFunc(Files(), exists)
+}
+
+// atHome fails unless the path leads to the folder that was locked, if one was. Its error never passes for that of an absent file.
+func (s *Store) atHome() error {
+	h := s.home.Load()
+	if h == nil {
+		return nil
+	}
+	named, err := os.Stat(s.dir)
+	locked, lockedErr := h.Stat()
+	switch {
+	case err != nil || lockedErr != nil && deviceOf(named, nil) == h.device:
+		return fmt.Errorf("the data folder is out of reach: %s", cmp.Or(err, lockedErr).Error())
+	case lockedErr != nil || !os.SameFile(locked, named):
+		return ErrSupplanted
+	}
+	return nil
+}
+
+// inHome makes a call by path, and fails if that may have reached another folder.
+func (s *Store) inHome(call func() error) error {
+	if err := s.atHome(); err != nil {
+		return err
+	}
+	err := call()
+	return cmp.Or(s.atHome(), err)
 }
 
 // placeOf is where Linux has an open folder. A mount over it leaves that the same, and an unmount does not.
@@ -31,12 +84,25 @@ func placeOf(folder *os.File) string {
 	return place
 }
 
-// covered fails if the path leads to a folder other than the one that was locked.
-func (s *Store) covered() error {
-	locked, lockedErr := s.lock.Stat()
-	named, err := os.Stat(s.dir)
-	if lockedErr == nil && err == nil && !os.SameFile(locked, named) {
-		return ErrSupplanted
+// mountsAbove counts the mounts at a path and at the folders that lead to it.
+func mountsAbove(path string) (count int) {
+	table, _ := os.ReadFile("/proc/self/mounts") // only Linux has it, and only there is it needed
+	for line := range strings.Lines(string(table)) {
+		_, rest, _ := strings.Cut(line, " ")
+		escaped, _, _ := strings.Cut(rest, " ")
+		point, _ := strconv.Unquote(`"` + strings.ReplaceAll(escaped, `"`, `\"`) + `"`)
+		if strings.HasPrefix(path+"/", strings.TrimSuffix(point, "/")+"/") {
+			count++
+		}
 	}
-	return nil
+	return count
+}
+
+// deviceOf is 0 after an error.
+func deviceOf(info fs.FileInfo, err error) uint64 {
+	if err != nil {
+		return 0
+	}
+	stat, _ := info.Sys().(*syscall.Stat_t)
+	return uint64(stat.Dev) //nolint:unconvert // narrower on MIPS
 }

@@ -52,14 +52,14 @@ func (s *Store) load(f File, parse func(raw []byte) error) Found {
 func (s *Store) examine(f File, parse func(raw []byte) error) (Found, error) {
 	path := s.path(f)
 	aside := path + asideSuffix
-	raw, err := readFile(path)
+	raw, err := s.read(f)
 	switch {
 	case err == nil:
 		if err = parse(raw); err == nil {
 			return Intact, nil
 		}
 	case errors.Is(err, fs.ErrNotExist):
-		if _, err := os.Lstat(aside); errors.Is(err, fs.ErrNotExist) {
+		if err := s.findAside(f); errors.Is(err, fs.ErrNotExist) {
 			return Absent, nil
 		} else if err != nil {
 			return Unread, err
@@ -73,6 +73,9 @@ func (s *Store) examine(f File, parse func(raw []byte) error) (Found, error) {
 	} else if spared {
 		return Intact, fmt.Errorf("%s was damaged (%w), and its spare was intact", path, err)
 	}
+	if f == Record {
+		s.recordLost.Store(true)
+	}
 	outcome := "was set aside as " + aside
 	if err := os.Rename(path, aside); err != nil {
 		outcome = "could not be set aside: " + err.Error()
@@ -80,5 +83,18 @@ func (s *Store) examine(f File, parse func(raw []byte) error) (Found, error) {
 	return Damaged, fmt.Errorf("%s is damaged (%w) and %s", path, err, outcome)
 }
 
-// ForgetDamage deletes what was set aside of a file, which is Absent again if it has been removed.
-func (s *Store) ForgetDamage(f File) error { return unlink(s.path(f) + asideSuffix) }
+func (s *Store) read(f File) (raw []byte, err error) {
+	err = s.inHome(func() (err error) {
+		raw, err = readFile(s.path(f))
+		return err
+	})
+	return raw, err
+}
+
+// findAside succeeds if a file has been set aside.
+func (s *Store) findAside(f File) error {
+	return s.inHome(func() error {
+		_, err := os.Lstat(s.path(f) + asideSuffix)
+		return err
+	})
+}

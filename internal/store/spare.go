@@ -7,16 +7,34 @@ import (
 	"os"
 )
 
-// Nobody else has a router's record, so the folder holds it twice. The spare is a copy of the last confirmed record, or absent:
+// Nobody else has a router's record, so the folder holds it twice. The spare is a copy of the last confirmed record, or nothing:
 // one that was a write behind would bring back a value that its owner had replaced.
 
-// MendSpare makes the spare a copy of the record, or removes it if there is none.
+// MendSpare makes the spare a copy of the record, or removes it if there is none. That of a lost record is empty.
 func (s *Store) MendSpare() {
-	switch raw, err := readFile(s.path(Record)); {
-	case err == nil && decode(raw, new(json.RawMessage)) == nil:
+	switch raw, err := s.read(Record); {
+	case err == nil && sound(raw):
 		s.keep(SpareRecord, raw)
-	case errors.Is(err, fs.ErrNotExist):
+	case !errors.Is(err, fs.ErrNotExist):
+	case s.recordLost.Load() || s.findAside(Record) == nil && s.spareShowsLoss():
+		s.keep(SpareRecord, []byte{})
+	default:
 		_ = s.dropSpare(Record) // it cannot be used without a record, and the next one's write drops it
+	}
+}
+
+func sound(raw []byte) bool { return decode(raw, new(json.RawMessage)) == nil }
+
+func (s *Store) spareShowsLoss() bool {
+	raw, err := s.read(SpareRecord)
+	return !errors.Is(err, fs.ErrNotExist) && !sound(raw)
+}
+
+// ForgetMendedRecord deletes what was set aside of the record, which is then Absent if it has been removed.
+// It does nothing while the spare shows that the record is still lost.
+func (s *Store) ForgetMendedRecord() {
+	if !s.spareShowsLoss() {
+		_ = s.unlink(Record + asideSuffix) // else the status reports it
 	}
 }
 
@@ -25,7 +43,7 @@ func (s *Store) dropSpare(f File) error {
 	if f != Record {
 		return nil
 	}
-	return unlink(s.path(SpareRecord))
+	return s.unlink(SpareRecord)
 }
 
 // renewSpare follows a write that succeeded.
@@ -41,7 +59,7 @@ func (s *Store) useSpare(f File, parse func(raw []byte) error) (bool, error) {
 	if f != Record {
 		return false, nil
 	}
-	raw, err := readFile(s.path(SpareRecord))
+	raw, err := s.read(SpareRecord)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil || parse(raw) != nil {
@@ -49,6 +67,6 @@ func (s *Store) useSpare(f File, parse func(raw []byte) error) (bool, error) {
 	}
 	// The record's name must never be vacant: that is how an operator gives it up. If the disk refuses, the next start does the same.
 	aside := s.path(f) + asideSuffix
-	_, _, _ = unlink(aside), os.Link(s.path(f), aside), os.Rename(s.path(SpareRecord), s.path(f))
+	_, _, _ = s.unlink(f+asideSuffix), os.Link(s.path(f), aside), os.Rename(s.path(SpareRecord), s.path(f))
 	return true, nil
 }

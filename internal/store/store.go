@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -42,10 +43,12 @@ func Files() []File {
 // A Store is an open data folder. It may be used from several goroutines.
 type Store struct {
 	dir string
+	// home is nil while the disk will not even hold the folder.
+	home atomic.Pointer[home]
+	// recordLost is set if this Store has set the record aside.
+	recordLost atomic.Bool
 
-	writing    sync.Mutex // held through each write; guards the next four
-	lock       *os.File   // nil while the disk will not even hold the folder
-	place      string     // of lock, when it was taken
+	writing    sync.Mutex // held through each write; guards the next two
 	pathSynced bool
 	// owed has what files must hold and may not. Nil stands for no file.
 	owed map[File][]byte
@@ -76,7 +79,7 @@ func Open(dir string) (*Store, error) {
 	case err != nil:
 		return nil, err
 	}
-	s.lock, s.place = lock, placeOf(lock)
+	s.home.Store(homeAt(lock))
 	s.removeLeftovers()
 	_ = lock.Sync() // the last node may have been killed between a rename and its sync; a failing disk shows at the next write
 	return s, nil
@@ -106,8 +109,8 @@ func lockDir(dir string) (*os.File, error) {
 
 // claim makes sure that the folder is the one that was read, and makes it if the disk refused that at the start.
 func (s *Store) claim() error {
-	if s.lock != nil {
-		return s.covered()
+	if s.home.Load() != nil {
+		return s.atHome()
 	}
 	lock, err := lockDir(s.dir)
 	if err != nil {
@@ -117,7 +120,7 @@ func (s *Store) claim() error {
 		_ = lock.Close() // as on a disk mounted late: the node has not read these, and must not replace them
 		return ErrSupplanted
 	}
-	s.lock, s.place = lock, placeOf(lock)
+	s.home.Store(homeAt(lock))
 	return nil
 }
 
@@ -132,7 +135,7 @@ func (s *Store) appeared(f File) bool {
 // sync makes a rename in the folder last. The first time it does the same for the folder's path, which
 // may be just as new: an init script's mkdir syncs nothing, and an overlay makes its copy at the first write.
 func (s *Store) sync() error {
-	if err := syncPath(s.dir); err != nil || s.pathSynced {
+	if err := s.inHome(func() error { return syncPath(s.dir) }); err != nil || s.pathSynced {
 		return err
 	}
 	dir, err := filepath.Abs(s.dir)
@@ -174,7 +177,7 @@ func isAny(err error, errnos ...syscall.Errno) bool {
 
 // removeLeftovers deletes the temporary files of writes that a crash cut short.
 func (s *Store) removeLeftovers() {
-	names, _ := s.lock.Readdirnames(-1) // a leftover that stays only wastes space
+	names, _ := s.home.Load().Readdirnames(-1) // a leftover that stays only wastes space
 	for _, name := range names {
 		for _, f := range Files() {
 			if leftover, _ := filepath.Match("."+string(f)+"[0-9]*", name); leftover {
@@ -188,10 +191,10 @@ func (s *Store) removeLeftovers() {
 func (s *Store) Close() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if s.lock == nil {
-		return nil
+	if h := s.home.Load(); h != nil {
+		return h.Close()
 	}
-	return s.lock.Close()
+	return nil
 }
 
 // Writes counts the writes attempted since Open.

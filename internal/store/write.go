@@ -88,7 +88,7 @@ func (s *Store) write(f File, raw []byte, toConfirm bool) error {
 	if err := s.claim(); err != nil {
 		return s.endWrite(f, true, err)
 	}
-	old, readErr := readFile(s.path(f))
+	old, readErr := s.read(f)
 	absent := errors.Is(readErr, fs.ErrNotExist)
 	// A start need not wear the flash with what it finds. But no confirmation may rest on an earlier process's write, whose sync may have failed.
 	held := !toConfirm && !doubtful && readErr == nil && bytes.Equal(old, raw) && private(s.path(f))
@@ -120,15 +120,15 @@ func private(path string) bool {
 }
 
 func (s *Store) remove(f File) error {
-	if err := unlink(s.path(f)); err != nil {
+	if err := s.unlink(f); err != nil {
 		return err
 	}
 	return s.sync()
 }
 
 // unlink removes a name, if there is one.
-func unlink(path string) error {
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+func (s *Store) unlink(f File) error {
+	if err := s.inHome(func() error { return os.Remove(s.path(f)) }); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -141,7 +141,7 @@ func (s *Store) replace(f File, raw []byte, absent bool) error {
 		return err
 	}
 	defer func() { _ = pending.Cleanup() }() // else a leftover, for the next start
-	if err := s.covered(); err != nil {      // from here on, a mount makes the rename fail
+	if err := s.atHome(); err != nil {       // from here on, a mount makes the rename fail
 		return err
 	}
 	if _, err := pending.Write(raw); err != nil {
@@ -164,7 +164,7 @@ func (s *Store) replace(f File, raw []byte, absent bool) error {
 	if err = cmp.Or(s.dropSpare(f), s.sync()); err == nil {
 		return nil
 	}
-	if undo() != nil || s.sync() != nil {
+	if s.inHome(undo) != nil || s.sync() != nil {
 		return fmt.Errorf("%w; %w", err, ErrInDoubt)
 	}
 	return err

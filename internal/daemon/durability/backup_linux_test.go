@@ -130,3 +130,16 @@ func TestARestoreGivesTheFilesToTheFoldersOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatCannotBeExaminedIsNotTakenForAbsent(t *testing.T) {
+	bad, sound := folderOf(t, "old"), folderOf(t, "new")
+	record := filepath.Join(bad, string(store.Record))
+	must(t, os.Remove(record))
+	must(t, os.Symlink(record, record)) // stat fails, as on a bad inode
+	if guided(t, "", backUpLine, bad, filepath.Join(t.TempDir(), "copy")) == nil {
+		t.Error("a backup without the record passed")
+	}
+	if guided(t, "", restoreLine, sound, bad) == nil || textsIn(sound)[string(store.Record)] != "new" {
+		t.Errorf("a restore without the record passed, or left %v", textsIn(sound))
+	}
+}

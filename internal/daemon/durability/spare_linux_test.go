@@ -77,3 +77,13 @@ func TestACloneTakesItsFirstRecordThoughTheOriginalsWasOnceDamaged(t *testing.T)
 		t.Errorf("the record is %v (%v)", record, err)
 	}
 }
+
+func TestANewTokenDoesNotBringBackTheFirstRecord(t *testing.T) {
+	m := newMesh(t)
+	disk, _ := m.usedDisk(t)
+	lost := m.holdingsOf(t, damage(t, disk, store.Record, store.SpareRecord))
+	must(t, os.Remove(filepath.Join(disk.Dir, string(store.Token))))
+	if got := m.start(t, disk, "--record", `{"loss": 0.125}`).holdings(); got != lost {
+		t.Errorf("got %s, want %s", got, lost)
+	}
+}
