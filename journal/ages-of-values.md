@@ -4,7 +4,7 @@
 
 `meshtime.Known` is the one test of whether a time is a date: mesh time that no clock has set runs from 1970, and never reaches 2025.
 
-Two rounds of fixes went case by case, and each broke a case that had worked. Now **a value counts until evidence shows it too old, and can be unsure only where a side's calendar shows that mesh time has gone back.**
+Two rounds of fixes went case by case, and each broke a case that had worked. Now **a value counts until evidence shows it too old, and is unsure from the start only where mesh time has gone back or leapt.**
 
 | Evidence | What it is worth |
 | --- | --- |
@@ -13,7 +13,7 @@ Two rounds of fixes went case by case, and each broke a case that had worked. No
 | Two dates on mesh time | The age, with the time spent off, unless that is less than is proved. It is asked anew each time, so a wrong time does harm only while it lasts |
 | A time that no clock has set | Nothing |
 | A date on a time that had gone back | Once that is put right, only the most that the age can be |
-| The clock of a router that has yet to meet its mesh | Nothing that is saved. A founder is its own mesh |
+| The clock of a router that has yet to meet its mesh | Only the most that the age can be, and nothing if that adds over `max_age`. A founder is its own mesh |
 | None | The time adds nothing |
 
 A value gets its date in the first boot in which the mesh has one. During that boot it follows from the age, and moves with each leap. After it, it is evidence and never changes. So are up to four that leaps replaced, since a leap may be to a wrong time ([281](bugs/281-wrong-time-overwrites-right-date.md)): the age lies between those that they give and that are not under the proved one. A return to a former time drops those since.
@@ -32,6 +32,18 @@ The disk gets the age when a value expires, at a polite stop, four times in a `m
 | Leave out the kernel's boot id, as no help across a reboot | Built first. But upgrades and changes of options restart the program far more often. Bugs [184](bugs/184-stale-clock-dates-record.md) to [187](bugs/187-unset-boot-resets-age.md) were all in what one process hands to the next |
 | Take the time off from a lone router's clock | Built second, and was bug [264](bugs/264-stale-date-still-final.md) |
 | Let an age only grow | One spell of a mesh time that is ahead would expire every value for good |
+
+## Runs of mesh time
+
+One router's clocks cannot tell time without power from a change of the time. Its peers can, if any of them ran on. A *run* is a stretch in which some router has kept one mesh time without a leap. It goes by the second at which it began, and peers on one time take the earliest. Each full reply names the run, and the latest one that was left by a leap ahead. A date is saved with its run.
+
+| The last date's run | The age |
+| --- | --- |
+| Still lasts | By that date alone |
+| Has ended | Up to that by the first date ([300](bugs/300-time-ahead-hides-time-off.md)) |
+| Was left by a leap ahead | Also down to the proved one ([420](bugs/420-stale-time-misjudges-ages.md)) |
+
+With right clocks a value has one date and nothing leaps, so no power cut causes a doubt. The random lives name no runs; the simulator's scenarios with dates play them.
 
 ## Unsure values
 

@@ -429,3 +429,11 @@ A second model, which wrote none of them, read each change to an existing test o
 | The rest | As strict, or stricter | The assertions stay or grow |
 
 Nobody else has read the second model's own edits.
+
+## Runs of mesh time
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `TestAValueAgesWhileAllAreOffForAsLongAsTheTimeWasAhead` | An expected failure became a plain test | Its two histories now differ in what the peers say, and both must come out right. A case of the simulator plays the peers |
+| `TestAValueThatOnlyAWrongTimeHasDatedIsNotDropped` | Its histories name their runs, as after a power cut of all | The assertions stay |
+| `restart-beside-a-slow-clock` | An expected failure became a case, with a floor | Its seed and events stay |

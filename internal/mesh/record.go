@@ -27,6 +27,8 @@ type entry struct {
 	saved *savedAge
 	// doubt is how much earlier than setAt it may have been set. Dated gives it.
 	doubt time.Duration
+	// loneDoubt is the same by the router's own clock before it met its mesh.
+	loneDoubt time.Duration
 }
 
 // NewRecord returns a record of the given values, with no times. It checks nothing.
@@ -148,7 +150,12 @@ func (f *Field) Current(r Record, at time.Time) (Value, bool) {
 
 func (f *Field) mayHaveExpired(r Record, at time.Time) bool {
 	i, ok := r.find(f.Name)
-	return ok && f.MaxAge != 0 && !at.IsZero() && r.entries[i].doubt > max(f.MaxAge-at.Sub(r.SetAt(f.Name)), 0)
+	if !ok || f.MaxAge == 0 || at.IsZero() {
+		return false
+	}
+	e, left := r.entries[i], max(f.MaxAge-at.Sub(r.SetAt(f.Name)), 0)
+	// A lone clock that is out by over max_age is taken for stale, or each router from a bench would have the field refused.
+	return e.doubt > left || e.loneDoubt > left && e.loneDoubt <= f.MaxAge
 }
 
 // expired also holds for a time far in the future, which a wrong clock would otherwise keep fresh for years.

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -10,7 +11,7 @@ import (
 
 // A value's age lies between two bounds. The uptime gives both within the boot of the write, and the lower after it.
 // Time without power shows only between two dates. A value whose max_age lies between the bounds is Unsure.
-// Only a mesh time that has gone back may part them, or one router could have its fields refused for all. See journal/ages-of-values.md.
+// Only a break in mesh time may make a value unsure at once, or one router could have its fields refused for all. See journal/ages-of-values.md.
 
 const (
 	// A value's age is saved ageSteps times in its max_age. At a stop, and after a start, one part in fineSteps is worth a write.
@@ -33,6 +34,8 @@ type Moment struct {
 	Uptime time.Duration
 	// WentBack is set if the side has known a later date. One of the two was wrong.
 	WentBack bool
+	// Run is zero among routers that have yet to meet their mesh, as on a bench: what befalls their time must cost the mesh no figure.
+	Run meshtime.Run
 }
 
 // Process is what lets the next one carry on an age.
@@ -40,7 +43,7 @@ type Process struct {
 	// Boot names the system's present run, if it is not empty, and Began is how far into that the uptime began.
 	Boot  string
 	Began time.Duration
-	// Alone is set while it has yet to meet its mesh. Its own clock may be stale by years, so nothing that is saved rests on that.
+	// Alone is set while it has yet to meet its mesh. Its own clock may be stale by years, so no value expires by that.
 	Alone bool
 }
 
@@ -60,6 +63,12 @@ type savedAge struct {
 	DateOpen bool `json:"date_open,omitempty"`
 	// A leap may as well be to a wrong time as from one, so what it replaces remains evidence.
 	FormerDates former `json:"former_dates,omitempty"`
+	// Run is the Since of the run of mesh time that gave the date.
+	Run uint64 `json:"run,omitempty"`
+	// OwnDate is the instant of the write, in milliseconds, by the clock of a router that has yet to meet its mesh.
+	// It becomes LoneDate if the boot ends so.
+	OwnDate  int64 `json:"own_date,omitempty"`
+	LoneDate int64 `json:"lone_date,omitempty"`
 }
 
 // former holds the instant of a write, in milliseconds, on each time that the mesh has leapt from, in that order.
@@ -115,6 +124,9 @@ func (r Record) Dated(now Moment) Record {
 		if !e.standsAsDated(now) {
 			age, doubt := e.age(now)
 			e.setAt, e.doubt = now.Time.Add(-age).UnixMilli(), doubt
+			if e.saved != nil && e.saved.LoneDate != 0 {
+				e.loneDoubt = time.UnixMilli(e.setAt).Sub(time.UnixMilli(e.saved.LoneDate))
+			}
 		}
 	})
 }
@@ -142,6 +154,10 @@ func (e *entry) age(now Moment) (least, doubt time.Duration) {
 	s := e.carried(now.Uptime)
 	least, most := s.Age, s.Age
 	if e.setAt != 0 && !s.DateOpen {
+		unbroken := s.Run != 0 && meshtime.SameRun(s.Run, now.Run.Since)
+		if unbroken && !now.WentBack {
+			s.FormerDates = nil // one run has measured it all
+		}
 		most = unmeasured
 		if ages := s.FormerDates.ages(e.setAt, now.Time, s.Proved); meshtime.Known(now.Time) && len(ages) > 0 {
 			least, most = slices.Min(ages), slices.Max(ages)
@@ -150,6 +166,8 @@ func (e *entry) age(now Moment) (least, doubt time.Duration) {
 		case now.WentBack:
 		case s.Stale:
 			least = s.Proved
+		case s.Run != 0 && !unbroken:
+			least, most = s.acrossRuns(e.setAt, least, now)
 		default:
 			most = least
 		}
@@ -158,6 +176,18 @@ func (e *entry) age(now Moment) (least, doubt time.Duration) {
 		most = unmeasured
 	}
 	return least, most - least
+}
+
+// acrossRuns bounds the age that the latest of the dates gives, when the run of mesh time that gave the last has ended.
+func (s savedAge) acrossRuns(last int64, age time.Duration, now Moment) (least, most time.Duration) {
+	dates := append(slices.Clone(s.FormerDates), last)
+	// The time off may have lasted for as long as a leap since the first date went ahead.
+	most = max(age, now.Time.Sub(time.UnixMilli(dates[0])))
+	// A leap ahead that came after the last date reads like time off.
+	if meshtime.SameRun(s.Run, now.Run.Before) && last == slices.Max(dates) {
+		return s.Proved, most
+	}
+	return age, most
 }
 
 // Stored is what the next process needs of r. As a Record, it lets this process go on from the same knowledge.
@@ -173,10 +203,14 @@ func (r Record) Stored(now Moment, p Process) StoredRecord {
 		if open && !p.Alone {
 			s.Stale = now.WentBack && (s.Stale || e.setAt == 0)
 		}
+		if s.OwnDate = 0; e.setAt == 0 && p.Alone && meshtime.Known(now.Time) {
+			s.OwnDate = now.Time.Add(-s.Age).UnixMilli()
+		}
 		if dates {
 			s.Age, _ = e.age(now)
 			if at := now.Time.Add(-s.Age).UnixMilli(); open {
 				e.setAt, s.DateOpen, s.FormerDates = at, true, s.FormerDates.moved(e.setAt, at, s.Age)
+				s.Run = now.Run.Since
 			}
 		}
 		e.saved, e.since = &s, now.Uptime
@@ -193,6 +227,7 @@ func (s StoredRecord) Resumed(p Process) Record {
 		default:
 			closed := *e.saved
 			closed.Boot, closed.SinceBoot, closed.DateOpen, closed.Slept = "", 0, false, closed.Slept || closed.Stale && e.setAt == 0
+			closed.LoneDate, closed.OwnDate = cmp.Or(closed.LoneDate, closed.OwnDate), 0
 			e.saved, e.since = &closed, 0
 		}
 	})
@@ -202,7 +237,8 @@ func (s StoredRecord) Resumed(p Process) Record {
 func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 	for i, is := range s.entries {
 		was := saved.entries[i]
-		if is.saved != nil && (was.saved == nil || was.saved.Stale != is.saved.Stale || leapt(was.setAt, is.setAt, is.saved.Age, slack)) {
+		if is.saved != nil && (was.saved == nil || was.saved.Stale != is.saved.Stale || !meshtime.SameRun(was.saved.Run, is.saved.Run) ||
+			leapt(was.setAt, is.setAt, is.saved.Age, slack) || leapt(was.saved.OwnDate, is.saved.OwnDate, is.saved.Age, slack)) {
 			return true
 		}
 	}

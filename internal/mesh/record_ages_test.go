@@ -85,6 +85,12 @@ func (a *aged) wentBack() *aged {
 	return a.savedBy(a.process)
 }
 
+// keptSince says when the present run of mesh time began.
+func (a *aged) keptSince(at time.Time) *aged {
+	a.now.Run.Since = uint64(at.Unix())
+	return a
+}
+
 func (a *aged) standing() Standing {
 	_, standing := a.q.Field("x").Standing(a.record.Dated(a.now), a.now.Time)
 	return standing
@@ -173,6 +179,22 @@ func TestAValueThatNoMeshHasDatedAgesWhileItsRouterIsOff(t *testing.T) {
 	}
 }
 
+// The same readings come of a clock that was 40 minutes stale, and a quick reboot.
+func TestALoneRoutersDateBoundsAShortTimeOff(t *testing.T) {
+	a := setAt(t, in1970).savedBy(Process{Alone: true}).leap(noon).run(1)
+	a.process.Alone = false
+	a.reboot(noon.Add(41 * time.Minute))
+	for _, step := range []struct {
+		minutes int
+		want    Standing
+	}{{15, Counts}, {10, Unsure}, {40, Missing}} {
+		a.run(step.minutes).stop()
+		if got := a.reboot(a.now.Time).standing(); got != step.want {
+			t.Errorf("%v after the write its standing is %d, want %d", a.now.Time.Sub(noon), got, step.want)
+		}
+	}
+}
+
 func TestMeetingAMeshThatHasLostTheDateIsSaved(t *testing.T) {
 	a := setAt(t, in1970)
 	a.now.WentBack = true
@@ -181,19 +203,39 @@ func TestMeetingAMeshThatHasLostTheDateIsSaved(t *testing.T) {
 	}
 }
 
-// These two read the same if no router has seen the time go back.
 func TestAValueAgesWhileAllAreOffForAsLongAsTheTimeWasAhead(t *testing.T) {
 	later := noon.AddDate(0, 1, 0)
-	readings := func() *aged { return confirmedAt(t, noon).leap(later).run(1).reboot(later.Add(5 * time.Minute)) }
-	staleTimeSet, offForAMonth := readings(), readings()
-	if !staleTimeSet.counts() {
-		t.Error("the setting of a stale mesh time cost a fresh value")
+	boot := later.Add(5 * time.Minute)
+	for name, c := range map[string]struct {
+		since time.Time
+		want  Standing
+	}{
+		"a stale time was set, and the others ran on": {later, Counts},
+		"all were off for a month":                    {boot, Unsure},
+		"the others came back on the right time":      {noon.Add(time.Hour), Unsure},
+	} {
+		if got := confirmedAt(t, noon).leap(later).keptSince(later).run(1).reboot(boot).keptSince(c.since).standing(); got != c.want {
+			t.Errorf("%s: its standing is %d, want %d", name, got, c.want)
+		}
 	}
-	var failure error
-	if offForAMonth.counts() {
-		failure = errors.New("it counts after a month without power")
+}
+
+func TestADateThatWasPutBackHidesNoTimeOff(t *testing.T) {
+	ahead := noon.AddDate(0, 1, 0)
+	a := confirmedAt(t, ahead).leap(noon).keptSince(noon).run(1)
+	if got := a.reboot(ahead.Add(5 * time.Minute)).keptSince(noon).standing(); got != Missing {
+		t.Errorf("its standing is %d after a month without power", got)
 	}
-	testenv.KnownBug(t, 300, failure)
+}
+
+func TestALeapThatCameAfterAValuesLastDateDoesNotDropIt(t *testing.T) {
+	set := noon.AddDate(0, 1, 0)
+	for left, want := range map[time.Time]Standing{noon: Unsure, noon.Add(5 * time.Minute): Missing} {
+		a := confirmedAt(t, noon).keptSince(noon).run(1).reboot(set).keptSince(set)
+		if a.now.Run.Before = uint64(left.Unix()); a.standing() != want {
+			t.Errorf("after a leap from the run of %v its standing is %d, want %d", left, a.standing(), want)
+		}
+	}
 }
 
 func TestADateOnATimeThatWentBackExpiresNoValue(t *testing.T) {
@@ -204,9 +246,10 @@ func TestADateOnATimeThatWentBackExpiresNoValue(t *testing.T) {
 	}
 }
 
-// Doubting both would refuse a small mesh's figures whenever a router comes back from a holiday.
+// Doubting both would refuse the figures after every long power cut of all.
 func TestAValueThatOnlyAWrongTimeHasDatedIsNotDropped(t *testing.T) {
-	readings := func() *aged { return confirmedAt(t, noon).reboot(noon.AddDate(0, 1, 0)) }
+	boot := noon.AddDate(0, 1, 0)
+	readings := func() *aged { return confirmedAt(t, noon).keptSince(noon).run(1).reboot(boot).keptSince(boot) }
 	offForAMonth, clocksSetWhileOff := readings(), readings()
 	if offForAMonth.standing() != Missing {
 		t.Error("two right dates did not expire a value")

@@ -130,7 +130,7 @@ func (n *Node) canvass(why wire.Poll) {
 func (n *Node) leap(to meshtime.Rival) {
 	e := &n.env
 	returns := to.Kept && n.newest(e.Now) != nil && !isMajority(n.memory)
-	e.Clock.Leap(to)
+	e.Clock.Leap(to, e.Now)
 	n.dispute.rounds, n.dispute.deserted = 0, false
 	n.steerClock()
 	n.presence.Drifted()

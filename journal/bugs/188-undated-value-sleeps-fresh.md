@@ -7,6 +7,6 @@ Status: open, tried.
 
 **Tried.** The system's uptime now carries the age across a restart of the program. That makes the reproduction pass, but only because it stops a process and reboots nothing. If the router's mesh had lost the date, the value is now [unsure](../ages-of-values.md). If the router had no mesh, or one that never had a date, it still counts, for at most one `max_age`.
 
-**Why that stays.** A short reboot and a long one leave the same disk and clocks. Dropping the value is wrong after the first, and counting it after the second. Doubting it was built, and gave one router a veto ([324](324-unknown-age-withholds-means.md)).
+**Why that stays.** A short reboot and a long one leave the same disk and clocks. Dropping the value is wrong after the first, and counting it after the second. Doubting it was built, and gave one router a veto ([324](324-unknown-age-withholds-means.md)). The peers cannot help, as they do in [300](300-time-ahead-hides-time-off.md): none knew the router before it went off.
 
 **Test.** `TestAValueThatNoMeshHasDatedAgesWhileItsRouterIsOff`, expected to fail.

@@ -5,7 +5,7 @@ Status: fixed.
 
 **Cause.** Nothing tells how long the router was off. 3d43e06 dropped every dated value then, and the first fix counted each by the age that it was known to have reached.
 
-**Fix.** Such a value is [unsure](../ages-of-values.md) while mesh time is over 16 epochs behind the side's calendar, and its date gives no age. A stale time that hides from that is [420](420-stale-time-misjudges-ages.md).
+**Fix.** Such a value is [unsure](../ages-of-values.md) while mesh time is over 16 epochs behind the side's calendar, and its date gives no age. A stale time that hides from that is [420](420-stale-time-misjudges-ages.md), whose scenario `clocks-stand-still-without-power` is expected to fail.
 
 **Test.** `TestAValueIsUnsureIfNothingHasMeasuredItsTimeOff`, and the swarm's scenarios with dates. On real processes, the reproduction of 186 shows the refusal.
 

@@ -8,4 +8,7 @@ Status: open, tried.
 **Tried.** Believing the date was bug 184. Believing it only against the router's own clock at the next start was [264](264-stale-date-still-final.md). Both drop fresh values that 3d43e06 counted, after an ordinary setup on a bench, so [the rule](../ages-of-values.md) sides with those. Doubting the value was built, and gave one router a veto ([324](324-unknown-age-withholds-means.md)).
 Asking the kernel whether NTP has set the clock would be real evidence, and was not built: the Debian unit's filter leaves out the clock calls, and the test machine's kernel says no although its clock is right.
 
-**Test.** `TestAValueThatNoMeshHasDatedAgesWhileItsRouterIsOff` plays both routers, and is expected to fail for this one. The reproduction still shows it.
+**Fixed for less than `max_age` off.** The swarm's seed 1500000410485 showed that form: the value counted for too long by the time off. The lone router's date is now saved as a bound. If it adds at most `max_age`, the value counts until that date expires it, and is then unsure until its uptime does. So it is not unsure on arrival, and a daily measurement usually replaces it first. A date that adds more is taken for a stale clock, as before.
+That costs a lone router one write, and a small mesh its figures for that field over as long as the router was off, or its clock stale, if nobody sets the value again.
+
+**Tests.** `TestALoneRoutersDateBoundsAShortTimeOff`. `TestAValueThatNoMeshHasDatedAgesWhileItsRouterIsOff` plays both routers, and is expected to fail for this one. The reproduction still shows it.

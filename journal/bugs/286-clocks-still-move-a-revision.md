@@ -15,5 +15,6 @@ Each answer names its revision, and is exact for it.
 One clock in a larger mesh gives no mark: a lone router with a right clock reads like one with a fast clock, which must not revise the others.
 
 **Why the second stays.** Clocks that were ahead and are now right leave the same disks and votes as clocks that were right and are now behind. The revision must go back in the first case, and stay in the second (bug 118), which a power cut makes far likelier.
+[Runs of mesh time](../ages-of-values.md) would tell a leap back from a power cut, but not from most clocks going wrong while they run. Holding a revision back after a leap ahead would delay it after each stale boot, by a different time on each router. Neither was built.
 
 **Tests.** `TestARevisionThatWasAnsweredUnderOutlastsUnsetClocks` and `TestAMinoritysFastClocksLeaveARevisionWaiting` in `internal/protocol/mixing`. `TestClocksThatWereAheadAlikeLeaveARevisionWaiting` is expected to fail. The reproductions of 258 and 259 still pass on real processes.

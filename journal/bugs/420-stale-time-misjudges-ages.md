@@ -7,6 +7,11 @@ Status: open, tried.
 
 **Tried.** The side's calendar shows when mesh time has gone back. A date from such a time now gives only the most that the age can be, so the value is [unsure](../ages-of-values.md) and not missing. That mended both seeds.
 
-**What is left** is a stale time that is no earlier than the disks remember, as when each clock resumes at its newest file. That reads on every clock like a short power cut, and the later reboot like a long one. Until the time is set, values also look too young by the outage; the answers bear that same time. Doubting these would refuse a small mesh's figures after every reboot.
+A stale time that is no earlier than the disks remember, as when each clock resumes at its newest file, hides from the calendar. But the routers that leap from it now name [the run that they left](../ages-of-values.md). A value whose last date is from that run is unsure too, whether its router was off during the leap or had rebooted before it.
 
-**Tests.** `TestADateOnATimeThatWentBackExpiresNoValue`, and `TestAValueThatOnlyAWrongTimeHasDatedIsNotDropped`, which plays both histories and is expected to fail.
+**What is left.** Until the time is set, such a power cut reads on every clock like a short one, so values look too young by the outage; the answers bear that same time. That is the rest of [210](210-age-unknown-without-a-date.md). Doubting them would refuse the figures after every power cut of all, with no event to end it.
+A value can still go missing if no running router remembers the leap: all were off as the time was set or have been since, or some side has leapt from a later run.
+
+**Tests.** `TestADateOnATimeThatWentBackExpiresNoValue`, `TestALeapThatCameAfterAValuesLastDateDoesNotDropIt`, and the case `off-while-the-time-arrives`, wrong in 40 of 40 runs before and none after. Five real processes served 4 values of 5 before, and refuse that field now. `TestAValueThatOnlyAWrongTimeHasDatedIsNotDropped` and `clocks-stand-still-without-power` in `TestOpenWrongAnswer` are expected to fail.
+
+**Cost.** The bytes of [300](300-time-ahead-hides-time-off.md). A small mesh refuses such a field until the value is set again, also if it had truly expired while its router was off.

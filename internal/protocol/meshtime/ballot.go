@@ -124,7 +124,11 @@ func (c *Clock) backing(lead time.Duration, v View) wire.Backing {
 }
 
 // Backing is that of the node's own time.
-func (c *Clock) Backing(v View) wire.Backing { return c.backing(0, v) }
+func (c *Clock) Backing(v View) wire.Backing {
+	b := c.backing(0, v)
+	b.Run = wire.Run(c.run)
+	return b
+}
 
 // weight orders backings by their clocks, and then by their routers. A clock that no other bears out may be anything, so it counts as two routers.
 func weight(b wire.Backing) int {
@@ -186,8 +190,9 @@ func (c *Clock) unkeptWalls(v View) (leads []time.Duration) {
 }
 
 // Leap moves the clock to a rival's time.
-func (c *Clock) Leap(r Rival) {
+func (c *Clock) Leap(r Rival, now time.Duration) {
 	c.offset, c.behind, c.boundAt, c.borneOut = c.offset.Add(r.Lead), 0, 0, false
+	c.leaveRun(r.Lead, now)
 	for i := range c.ballot {
 		c.ballot[i].mesh -= r.Lead
 		c.ballot[i].wall -= r.Lead

@@ -30,6 +30,9 @@ type Clock struct {
 	Synced  bool
 	samples []Sample
 	ballot  ballot
+	run     Run
+	// runShared is set once a peer has been heard on the run.
+	runShared bool
 	// Slewing is set while the wall clocks draw the offset further than it may go ahead of the peers.
 	Slewing bool
 	// behind is how far the slowness of the votes may have left the offset behind the mesh's.
@@ -84,6 +87,7 @@ func (c *Clock) Add(s Sample) {
 	}
 	if !c.Synced {
 		c.offset, c.Synced = s.Mesh, true
+		c.beginRun(s.At)
 	}
 	if c.ballot = slices.DeleteFunc(c.ballot, func(old vote) bool { return same(old.peer) }); len(c.ballot) == Electorate {
 		c.ballot = slices.Delete(c.ballot, 0, 1)
@@ -162,6 +166,7 @@ func (c *Clock) Steer(v View) {
 		c.boundAt = 0
 	}
 	c.boundLag(v.Now, margin)
+	c.shareRun(v)
 }
 
 // followPeers takes the median of the peers' offsets and the node's own.

@@ -23,7 +23,7 @@ func steer(c *Clock, wall Time, hasWall bool, peers int, now time.Duration) {
 	v := View{Now: now, Schedule: minute, Wall: wall, HasWall: hasWall, Peers: peers, Routers: peers + 1}
 	c.Steer(v)
 	if rival, found := c.Rival(v); found && (rival.Sure || c.Votes() >= peers) {
-		c.Leap(rival)
+		c.Leap(rival, now)
 		c.Steer(v)
 	}
 }

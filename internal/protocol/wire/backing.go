@@ -6,12 +6,15 @@ type Backing struct {
 	Routers, Clocks uint8
 	// Life is how much longer that may be believed, in 240ths of an epoch.
 	Life uint8
+	// Run is how long the time has been kept.
+	Run Run
 }
 
 func (b *Backing) code(c *codec) {
 	if fixed(c, &b.Routers, 1); b.Routers > 0 {
 		fixed(c, &b.Clocks, 1)
 		fixed(c, &b.Life, 1)
+		b.Run.code(c)
 	}
 }
 

@@ -1,0 +1,44 @@
+package meshtime
+
+import (
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// Routers that begin a run together may differ by runSlack seconds on its start, until they have heard each other.
+const runSlack = 3
+
+// Run tells a router that was off what became of the time that it last knew. Each run goes by its Since.
+type Run wire.Run
+
+// SameRun reports whether two starts are those of one run.
+func SameRun(a, b uint64) bool { return max(a, b)-min(a, b) <= runSlack }
+
+// Run is that of the node's own time.
+func (c *Clock) Run() Run { return c.run }
+
+func (c *Clock) beginRun(now time.Duration) {
+	c.run, c.runShared = Run{Since: uint64(max(c.At(now), 0) / Time(time.Second))}, false
+}
+
+// leaveRun follows a leap. Only one former run is remembered, so none is that can have dated no other router's values.
+func (c *Clock) leaveRun(lead, now time.Duration) {
+	left, dated := c.run, c.runShared && c.At(now-lead).Known()
+	if c.beginRun(now); dated && lead > 0 {
+		c.run.Before = left.Since
+	}
+}
+
+// shareRun takes in what the peers on the node's own time know of its past.
+func (c *Clock) shareRun(v View) {
+	if !c.Synced {
+		c.beginRun(v.Now)
+	}
+	for i := range c.ballot {
+		if k := &c.ballot[i]; k.backing.Run.Since != 0 && k.keeps(0, v) {
+			c.run = Run{Since: min(c.run.Since, k.backing.Run.Since), Before: max(c.run.Before, k.backing.Run.Before)}
+			c.runShared = true
+		}
+	}
+}
