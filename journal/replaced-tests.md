@@ -437,3 +437,8 @@ Nobody else has read the second model's own edits.
 | `TestAValueAgesWhileAllAreOffForAsLongAsTheTimeWasAhead` | An expected failure became a plain test | Its two histories now differ in what the peers say, and both must come out right. A case of the simulator plays the peers |
 | `TestAValueThatOnlyAWrongTimeHasDatedIsNotDropped` | Its histories name their runs, as after a power cut of all | The assertions stay |
 | `restart-beside-a-slow-clock` | An expected failure became a case, with a floor | Its seed and events stay |
+
+## The last word (bug 660)
+
+`TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt` had a router whose probes all went unanswered, and required it to stop at the second acknowledgement of its silent doubt. That is [the bug](bugs/660-vain-probes-pass-for-a-poor-line.md).
+Its probes are now answered, and the assertions stay. `TestASilentDoubtThatIsSoonNotedIsGivenAloud` has the unanswered router, which must still stop if the acknowledgements were slow to come.

@@ -20,8 +20,9 @@ const (
 	fewLinks = 2
 	// It gives mostReplies more to links whose mixers turn out to be alive.
 	mostReplies = 3
-	// A line that is in no blur completes one round trip in six, and seldom needs vainPings.
-	vainPings = 16
+	// A line that is in no blur completes one round trip in six, and needs vainPings once in 20 times.
+	// Its doubt is then a second test: 49 times in 50 it is noted twice within refutingCopies.
+	vainPings, refutingCopies = 16, 32
 )
 
 type lastWord struct {
@@ -38,6 +39,9 @@ type lastWord struct {
 	lastWordAt       time.Duration
 	// cutOff is set by a blackout that has lasted well into the pass.
 	cutOff bool
+	// copies counts those of the last word, and passable is set if they were noted too soon for a poor line.
+	copies   int
+	passable bool
 }
 
 // unsettled reports whether the record may be neither counted nor out by proof. A judge's doubt may fail with the judge.
@@ -56,9 +60,14 @@ func (c *Client) noteCutOff(p Parts) {
 	c.cutOff = c.cutOff || inVain && !c.slow && p.Env.Now-p.Sampler.HeardAt > p.Env.Schedule.SlotLength()
 }
 
-// unheard reports whether the router has been cut off, or gone without a packet for E/30 of the pass, or hardly any probe has been answered.
+// deaf reports whether the router has been cut off, or gone without a packet for E/30 of the pass.
+func (c *Client) deaf(p Parts) bool {
+	return c.dark || c.cutOff || p.Env.Now-p.Sampler.HeardAt > p.Env.Schedule.Part(30)
+}
+
+// unheard reports that, or that hardly anything has been answered.
 func (c *Client) unheard(p Parts) bool {
-	return c.dark || c.cutOff || c.pingsPerReply() >= vainPings || p.Env.Now-p.Sampler.HeardAt > p.Env.Schedule.Part(30)
+	return c.deaf(p) || c.pingsPerReply() >= vainPings && !c.passable
 }
 
 func (c *Client) sayLastWord(p Parts) {
@@ -76,7 +85,7 @@ func (c *Client) sayLastWord(p Parts) {
 		return
 	}
 	if c.lastWords++; c.lastWords == lastWordRounds && !c.spokeUp {
-		c.cutOff = c.unheard(p) // a line that comes back later has been in a blur all the same
+		c.cutOff = c.deaf(p) // a line that comes back later has been in a blur all the same
 	}
 	// Where queues are the cause, an early doubt is on its way, and more would keep them full.
 	if !insisting && c.lastWords > 1 && c.forewarned && !c.lossy {
@@ -99,6 +108,10 @@ func (c *Client) sayLastWord(p Parts) {
 func (c *Client) OnNoted(m *wire.Noted) {
 	if c.basis == 0 || c.basis == m.Basis {
 		c.notes = min(c.notes+1, enoughNotes)
+	}
+	// What has been noted counts only as a silence would, so the router must speak up.
+	if c.notes == enoughNotes && !c.spokeUp && !c.passable && c.pinged >= vainPings && c.copies <= refutingCopies {
+		c.passable, c.notes = true, 0
 	}
 }
 
@@ -130,6 +143,7 @@ func (c *Client) giveLastWord(p Parts, to wire.Address) {
 	if m.Silent {
 		m.Unanswered = max(p.Presence.Unanswered(c.epoch), c.pingsPerReply())
 	}
+	c.copies += c.Copies(&m) / repeats(c.record)
 	if sendDoubt(p.Env, to, &m, c.Copies(&m)); !m.Silent {
 		c.doubters, c.failed, c.done = append(c.doubters, to), true, c.lacked || c.Refused && c.done
 		if !c.spokeUp {

@@ -1,6 +1,7 @@
 package handin
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -45,6 +46,7 @@ func TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt(t *testing.T) {
 	isLastWord := func(m *wire.Doubt) bool { return !m.Early && !m.Withdrawn }
 	for _, lag := range []time.Duration{0, epochLength / 100} {
 		r := newRouter(lag)
+		r.welcomed = math.MaxUint8 // its probes are answered
 		r.run(epochLength / 8)
 		for range enoughNotes {
 			r.OnNoted(&wire.Noted{Basis: 3})
@@ -54,6 +56,29 @@ func TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt(t *testing.T) {
 				t.Errorf("with a lag of %v and %d notes, the doubt went to %v", lag, notes, to)
 			}
 			r.OnNoted(&wire.Noted{Basis: 1})
+		}
+	}
+}
+
+// A line that is in no blur may lose all of 16 probes.
+func TestASilentDoubtThatIsSoonNotedIsGivenAloud(t *testing.T) {
+	for copies, aloud := range map[int]bool{refutingCopies: true, refutingCopies + 1: false} {
+		r := newRouter(0)
+		r.OnInvitation(r.Env, mixer)
+		isAloud := func(m *wire.Doubt) bool { return !m.Silent }
+		if to := recipients(r.run(epochLength/10), isAloud); len(to) > 0 || r.lastWords < lastWordRounds {
+			t.Fatalf("after %d probes in vain, %d rounds gave a doubt aloud to %v", r.pinged, r.lastWords, to)
+		}
+		r.copies = copies
+		for range enoughNotes {
+			r.OnNoted(&wire.Noted{Basis: 1})
+		}
+		sent := r.run(epochLength / 20)
+		if to := recipients(sent, func(m *wire.Doubt) bool { return m.Silent }); len(to) > 0 {
+			t.Errorf("with two of %d copies noted, the silent doubt went to %v", copies, to)
+		}
+		if to := recipients(sent, isAloud); len(to) > 0 != aloud {
+			t.Errorf("with two of %d copies noted, it gave a doubt aloud to %v", copies, to)
 		}
 	}
 }
