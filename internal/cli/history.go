@@ -61,12 +61,16 @@ func historyColumns(points []tidepool.Point, group string) []historyColumn {
 		meansOf, within = func(p tidepool.Point) []tidepool.Mean { return p.GroupMeans }, " in "+group
 	}
 	dipped, summed := map[string]bool{}, map[string]bool{}
-	for _, p := range points {
+	units := map[string][]string{} // of each field, the newest first
+	for _, p := range slices.Backward(points) {
 		for group := range p.Counts {
 			dipped[group] = dipped[group] || p.Dips[group].Served
 		}
 		for _, m := range meansOf(p) {
 			summed[m.Field] = summed[m.Field] || m.Sum != nil
+			if m.Unit != "" && !slices.Contains(units[m.Field], m.Unit) {
+				units[m.Field] = append(units[m.Field], m.Unit)
+			}
 		}
 	}
 	columns := []historyColumn{{"routers", "routers", true, func(p tidepool.Point) tidepool.Number { return p.Count }}}
@@ -79,16 +83,25 @@ func historyColumns(points []tidepool.Point, group string) []historyColumn {
 	}
 	var sums []historyColumn
 	for _, field := range sortedKeys(summed) {
-		find := func(p tidepool.Point) tidepool.Mean {
-			if i := slices.IndexFunc(meansOf(p), func(m tidepool.Mean) bool { return m.Field == field }); i >= 0 {
-				return meansOf(p)[i]
+		known := units[field]
+		for age := range max(1, len(known)) {
+			find := func(p tidepool.Point) tidepool.Mean {
+				for _, m := range meansOf(p) {
+					if m.Field == field && max(0, slices.Index(known, m.Unit)) == age {
+						return m
+					}
+				}
+				return tidepool.Mean{}
 			}
-			return tidepool.Mean{}
-		}
-		mean, sum := "mean "+field+within, "sum "+field+within
-		columns = append(columns, historyColumn{mean, mean, false, func(p tidepool.Point) tidepool.Number { return find(p).Mean }})
-		if summed[field] {
-			sums = append(sums, historyColumn{sum, sum, false, func(p tidepool.Point) tidepool.Number { return *cmp.Or(find(p).Sum, &tidepool.Number{}) }})
+			name := field + within
+			if age > 0 {
+				name += " [" + known[age] + "]"
+			}
+			mean, sum := "mean "+name, "sum "+name
+			columns = append(columns, historyColumn{mean, mean, false, func(p tidepool.Point) tidepool.Number { return find(p).Mean }})
+			if summed[field] {
+				sums = append(sums, historyColumn{sum, sum, false, func(p tidepool.Point) tidepool.Number { return *cmp.Or(find(p).Sum, &tidepool.Number{}) }})
+			}
 		}
 	}
 	return slices.Concat(columns, sums, dips)

@@ -21,7 +21,7 @@ type census struct {
 	total    tidepool.Number
 	by       string
 	groups   map[string]tidepool.Number
-	// moved adds up, over the answers so far, the routers that have left each region only by changing their record.
+	// moved adds up, over the answers so far, the routers that have left each region only by changing their record, less those that have come so.
 	moved map[string]float64
 	// unsure is the part of moved that may instead have stopped as another router started.
 	unsure map[string]float64
@@ -74,7 +74,7 @@ func (c census) after(last census, open map[string]openLoss, late bool, epoch ti
 		}
 		returned += min(max(0, gain), loss.Missing.High)
 	}
-	if late && gone.High < 0 { // the node cannot tell where the missing belong
+	if late && gone.High+float64(last.scope.Joining) < 0 { // the node cannot tell where the missing belong
 		returned = gains
 	}
 	expected := returned + float64(last.scope.Joining)
@@ -91,7 +91,11 @@ func (c census) after(last census, open map[string]openLoss, late bool, epoch ti
 	c.moved, c.unsure = map[string]float64{}, map[string]float64{}
 	for group, n := range c.groups {
 		back := max(0, min(shortfall(n, last.groups[group]).Low, shifted+last.unsure[group]))
-		c.moved[group], c.unsure[group] = max(0, last.moved[group]-back), max(0, last.unsure[group]-back)
+		least := min(0, last.moved[group])
+		if dropsAreMoves { // those who have moved in may move out again
+			least = min(least, last.moved[group]-drops)
+		}
+		c.moved[group], c.unsure[group] = max(least, last.moved[group]-back), max(0, last.unsure[group]-back)
 		if drop := shortfall(last.groups[group], n).Low; drop > 0 && dropsAreMoves {
 			c.moved[group] += drop
 			c.unsure[group] += min(drop, expected)

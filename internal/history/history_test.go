@@ -329,4 +329,7 @@ func TestAMeanKeepsTheUnitOfItsOwnQuestions(t *testing.T) {
 	if first, last := points[0].Means[1], points[len(points)-1].Means[1]; first.Unit != "Mbit/s" || last.Unit != "Gbit/s" {
 		t.Errorf("the month goes from %+v to %+v", first, last)
 	}
+	if loss := points[0].Means[0]; loss.Unit != "fraction" {
+		t.Errorf("a field from 0 to 1 is kept as %+v", loss)
+	}
 }

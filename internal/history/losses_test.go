@@ -385,3 +385,23 @@ func TestAnOldMoveLetsNoHealHideAnOutage(t *testing.T) {
 	f.run(10*time.Minute, 26, 10, 6)
 	f.expect("r1 6-6 of 16 since 31; r2 6-6 of 6 since 21 until 31")
 }
+
+func TestALatecomerTakesNoJoinerForAReturn(t *testing.T) {
+	f := newFeed(t, 2*time.Minute, 3)
+	f.fall(48)
+	f.skip(10 * time.Minute)
+	f.scope.Joining = 1
+	f.run(10*time.Minute, 20, 16, 2)
+	f.scope.Joining = 0
+	f.run(10*time.Minute, 22, 15, 2)
+	f.expect("9 unplaced, late true")
+}
+
+func TestRoutersThatPassThroughARegionShrinkNoOutage(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 9)
+	f.run(10*time.Minute, 18, 16, 11)
+	f.run(10*time.Minute, 20, 16, 9)
+	f.expect("r2 3-3 of 12 since 11")
+}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -24,4 +25,17 @@ func TestChurnUnderTheLabelIsNoLoss(t *testing.T) {
 		failure = fmt.Errorf("%s is listed too, with %v missing", current[1].Group, current[1].Missing.Low)
 	}
 	testenv.KnownBug(t, 80, failure)
+}
+
+func TestALatecomerNamesAnOutageThatAHealMakesUpFor(t *testing.T) {
+	f := newFeed(t, 2*time.Minute, 3)
+	f.fall(48)
+	f.skip(10 * time.Minute)
+	f.run(10*time.Minute, 20, 16, 0)
+	f.run(10*time.Minute, 20, 4, 12)
+	var failure error
+	if len(f.Losses().Current) == 0 {
+		failure = errors.New("no loss is listed")
+	}
+	testenv.KnownBug(t, 355, failure)
 }

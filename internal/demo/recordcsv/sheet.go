@@ -143,7 +143,7 @@ func readRows(text string, separator rune, limit int) ([]row, error) {
 
 // fromHeader drops the titles above the header, and the header's empty cells on the right.
 func fromHeader(rows []row) []row {
-	rows = rows[findHeader(rows):]
+	rows = rows[overruled(rows, findHeader(rows)):]
 	for len(rows) > 0 && rows[0].cells[len(rows[0].cells)-1] == "" {
 		rows[0].cells = rows[0].cells[:len(rows[0].cells)-1]
 	}
@@ -160,10 +160,6 @@ func findHeader(rows []row) int {
 		numeric := slices.ContainsFunc(r.cells, looksNumeric)
 		switch {
 		case !numeric && r.filled() > width:
-			asWide := func(above row) bool { return above.filled() >= max(2, r.filled()) }
-			if first := slices.IndexFunc(top[:i], asWide); first >= 0 {
-				return first // that is no title, and this may be a record with its numbers missing
-			}
 			header, width = i, r.filled()
 		case numeric && width > 1 && r.filled() >= width:
 			return header
@@ -178,6 +174,38 @@ func findHeader(rows []row) int {
 		}
 	}
 	return header
+}
+
+// overruled returns the widest row above a supposed header instead, if that may be the real one and no title.
+// The supposed one is then a record with its numbers missing.
+func overruled(rows []row, header int) int {
+	if header == 0 {
+		return 0
+	}
+	above, below := slices.MaxFunc(rows[:header], func(a, b row) int { return a.filled() - b.filled() }), rows[header+1:]
+	fitting := 0
+	for _, r := range below {
+		if r.filled() <= above.filled() {
+			fitting++
+		}
+	}
+	width := rows[header].filled()
+	lacksIndex := above.cells[0] == "" && above.filled() == width-1
+	if above.filled() > 1 && (above.filled() >= width || lacksIndex || 2*fitting > len(below) || rows[header].resembles(below)) {
+		return slices.IndexFunc(rows, func(r row) bool { return r.line == above.line })
+	}
+	return header
+}
+
+// resembles reports whether a row has a mark for a missing value, or a value of one of some records.
+func (r row) resembles(records []row) bool {
+	for i, text := range r.cells {
+		repeats := func(record row) bool { return i < len(record.cells) && strings.EqualFold(record.cells[i], text) }
+		if text != "" && (isBlank(text) || slices.ContainsFunc(records, repeats)) {
+			return true
+		}
+	}
+	return false
 }
 
 // fieldName turns "Uplink (Mbps)" into uplink_mbps.
