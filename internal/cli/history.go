@@ -85,14 +85,7 @@ func historyColumns(points []tidepool.Point, group string) []historyColumn {
 	for _, field := range sortedKeys(summed) {
 		known := units[field]
 		for age := range max(1, len(known)) {
-			find := func(p tidepool.Point) tidepool.Mean {
-				for _, m := range meansOf(p) {
-					if m.Field == field && max(0, slices.Index(known, m.Unit)) == age {
-						return m
-					}
-				}
-				return tidepool.Mean{}
-			}
+			find := func(p tidepool.Point) tidepool.Mean { return meanIn(meansOf(p), field, known, age) }
 			name := field + within
 			if age > 0 {
 				name += " [" + known[age] + "]"
@@ -105,6 +98,16 @@ func historyColumns(points []tidepool.Point, group string) []historyColumn {
 		}
 	}
 	return slices.Concat(columns, sums, dips)
+}
+
+// meanIn finds a field's mean if it is in one of its units. One without a unit counts as in the first.
+func meanIn(means []tidepool.Mean, field string, units []string, unit int) tidepool.Mean {
+	for _, m := range means {
+		if m.Field == field && max(0, slices.Index(units, m.Unit)) == unit {
+			return m
+		}
+	}
+	return tidepool.Mean{}
 }
 
 func printHistory(w io.Writer, trend tidepool.Trend, group string, losses tidepool.Losses) error {
