@@ -96,3 +96,11 @@ func TestAnUpgradeLeavesTheServiceEnabledOrNotAsItWas(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatedRemovalDisablesNothing(t *testing.T) {
+	service, _, hook := hooked(t)
+	for _, name := range []string{"postinst", "prerm", "prerm", "postinst"} {
+		hook(name, "PKG_UPGRADE=0")
+	}
+	run(t, service, "enabled")
+}

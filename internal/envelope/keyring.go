@@ -20,8 +20,8 @@ type Keyring struct {
 	Retired []string `json:"retired,omitempty"`
 	// FileKeys holds the fingerprints of the mesh file's keys when the ring was last resumed.
 	FileKeys []string `json:"file_keys"`
-	// Untried holds the fingerprints of keys, retired or not, that the node has never sent under.
-	Untried []string `json:"untried,omitempty"`
+	// Former holds the fingerprints of keys, retired or not, that a step has taken out of use.
+	Former []string `json:"former,omitempty"`
 	// Revived is set if the first of FileKeys was retired, and then installed again.
 	Revived bool `json:"revived,omitempty"`
 	// Overruled is set once a start has gone by an edit instead. The ring then serves only with a file whose key is retired.
@@ -43,7 +43,7 @@ func (r Keyring) Resume(fileKeys []mesh.Key) Keyring {
 			i := slices.Index(r.FileKeys, key.String())
 			return (i > 0 || i == 0 && !r.Revived) && key != r.Keys[0] && !slices.Contains(fileKeys, key)
 		}
-		next.Keys, next.Untried = slices.DeleteFunc(slices.Clone(r.Keys), takenOut), r.Untried
+		next.Keys, next.Former = slices.DeleteFunc(slices.Clone(r.Keys), takenOut), r.Former
 	}
 	for _, key := range fileKeys {
 		if !next.Knows(key.String()) {
@@ -69,7 +69,7 @@ func (r Keyring) AfterStart(fileKeys []mesh.Key) Keyring {
 func (r Keyring) cameBy(fingerprint string) bool {
 	editDue := r.Revived || len(r.FileKeys) > 0 && slices.Contains(r.Retired, r.FileKeys[0])
 	i := r.index(fingerprint)
-	return !r.Overruled && (i == 0 || i > 0 && editDue && !slices.Contains(r.Untried, fingerprint))
+	return !r.Overruled && (i == 0 || i > 0 && editDue && slices.Contains(r.Former, fingerprint))
 }
 
 func fingerprints(keys []mesh.Key) []string {
@@ -86,7 +86,7 @@ func without(prints []string, fingerprint string) []string {
 
 func (r Keyring) accepting(key mesh.Key) Keyring {
 	r.Keys = append(slices.Clone(r.Keys), key)
-	r.Untried = append(without(r.Untried, key.String()), key.String())
+	r.Former = without(r.Former, key.String())
 	return r
 }
 
@@ -119,8 +119,10 @@ func (r Keyring) Use(fingerprint string) (Keyring, error) {
 	if i < 0 {
 		return r, fmt.Errorf("no key %s is installed; install it on every router first", fingerprint)
 	}
+	if last := r.Keys[0].String(); i > 0 {
+		r.Former = append(without(r.Former, last), last)
+	}
 	r.Keys = slices.Concat(r.Keys[i:i+1], r.Keys[:i], r.Keys[i+1:])
-	r.Untried = without(r.Untried, fingerprint)
 	return r, nil
 }
 

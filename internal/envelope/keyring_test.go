@@ -129,3 +129,10 @@ func TestNoRestartChangesTheKeysOfAnOperatorWhoFollowsTheGuide(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatAnEarlierProgramOnlyInstalledCanBePutInUseByTheFile(t *testing.T) {
+	saved := Keyring{Keys: []mesh.Key{keyB, keyC}, Retired: []string{keyA.String()}, FileKeys: []string{keyA.String()}}
+	if got := saved.Resume([]mesh.Key{keyC}).Keys; !slices.Equal(got, []mesh.Key{keyC}) {
+		t.Errorf("got %v", got)
+	}
+}

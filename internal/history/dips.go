@@ -27,7 +27,7 @@ func merge(old, next point, columns []column) point {
 		if dip, ok := old.Dips.Counts[c.Value]; ok && old.Dips.By == by && !(shortfall(dip.number(), lowest.number()).High > 0) {
 			lowest = dip
 		}
-		if shown := kept.Counts[i].number(); !exceeds(shortfall(shown, lowest.number()), shown, slightShare, 1) {
+		if shown := kept.Counts[i].number(); !lowest.number().Served || shown.Served && !exceeds(shortfall(shown, lowest.number()), shown, slightShare, 1) {
 			continue
 		}
 		if kept.Dips.Counts == nil {

@@ -333,3 +333,11 @@ func TestAMeanKeepsTheUnitOfItsOwnQuestions(t *testing.T) {
 		t.Errorf("a field from 0 to 1 is kept as %+v", loss)
 	}
 }
+
+func TestARefusedCountHidesNoDip(t *testing.T) {
+	of := func(x float64) count { return countOf(tidepool.Number{Value: x, Low: x, High: x, Served: true}) }
+	dipped, refused := point{Count: of(10), Counts: []count{of(2)}}, point{Count: of(9), Counts: []count{countOf(tidepool.Number{})}}
+	if got := merge(dipped, refused, []column{{Field: "region", Value: "r0"}}); got.Dips.Counts["r0"] != of(2) {
+		t.Errorf("got %+v", got)
+	}
+}
