@@ -63,6 +63,7 @@ func (d *Daemon) standBy() {
 func (d *Daemon) begin(f folder) error {
 	file := d.cfg.Mesh
 	keys := f.keys.Resume(file.Keys())
+	f = d.tellNamesake(f, keys)
 	state := f.state.For(file.Name)
 	if d.cloned {
 		state = state.Cloned()
@@ -82,10 +83,11 @@ func (d *Daemon) begin(f folder) error {
 	if err != nil {
 		return err
 	}
+	d.markNamesake(f)
 	if len(join) > 0 || len(d.cfg.Join) > 0 {
 		d.store.Keep(store.Join, ofMesh[[]string]{file.Name, join})
 	}
-	d.cfg.Join = join
+	d.cfg.Join, d.home = join, d.homeWith(keys, join)
 	d.store.MendSpare()
 	d.keepKeys(f.keys.AfterStart(file.Keys()))
 	d.keysAtRestart, d.keptRevisions = keys, f.revisions

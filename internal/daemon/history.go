@@ -18,7 +18,7 @@ func (d *Daemon) loadHistory() {
 	switch {
 	case found == store.Unread:
 		return
-	case found == store.Intact && saved.Mesh == "" && d.movedFrom != "":
+	case found == store.Intact && (saved.Mesh == "" && d.movedFrom != "" || saved.Mesh == d.cfg.Mesh.Name && d.movedFrom == d.namesake()):
 		saved.Mesh = d.movedFrom
 		d.store.Keep(store.History, saved) // the state is about to forget that mesh
 	case saved.Mesh == "" || saved.Mesh == d.cfg.Mesh.Name:

@@ -73,7 +73,7 @@ func (d *Daemon) saveState() {
 	current := saving.StateOf(d.node, d.cfg.Join, now)
 	meshTime := saving.TrustedTime(d.node, now)
 	d.exit(now)
-	current.Month = d.latestMonth()
+	current.Month, current.Home = d.latestMonth(), d.home
 	d.saver.Consider(current, now, meshTime)
 }
 

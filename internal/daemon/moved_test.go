@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"crypto/ed25519"
 	"log/slog"
 	"os"
 	"testing"
@@ -36,5 +37,58 @@ func TestAMovedRouterDoesNotServeItsOldMeshsMonth(t *testing.T) {
 			t.Error(err)
 		}
 		d.close()
+	}
+}
+
+func TestOnlyAMeshWithNothingInCommonButTheNameIsAnother(t *testing.T) {
+	key := func(c *Config) { c.Mesh.Key = mesh.NewKey() }
+	signer := func(c *Config) { c.Mesh.Signers = []ed25519.PublicKey{mesh.NewSigningKey().Signer()} }
+	noSigner := func(c *Config) { c.Mesh.Signers = nil }
+	hub := func(c *Config) { c.Mesh.Contacts, c.Join = []string{"127.0.0.1:2"}, nil }
+	noHub := func(c *Config) { c.Join = nil }
+	contact := openCopy(t, "format-3/minority").saver.OnDisk().Contacts[0].Addr
+	member := func(c *Config) { c.Join = []string{contact.String()} }
+	type edits []func(*Config)
+	for name, c := range map[string]struct {
+		edits
+		moved bool
+	}{
+		"key, signer and hub":      {edits{key, signer, hub}, true},
+		"key and hub":              {edits{key, hub}, false},
+		"key and signer":           {edits{key, signer}, false},
+		"signer and hub":           {edits{signer, hub}, false},
+		"key, no signer and hub":   {edits{key, noSigner, hub}, false},
+		"key, signer and no hub":   {edits{key, signer, noHub}, false},
+		"key, signer and a member": {edits{key, signer, member}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file, err := mesh.Load("testdata/format-3/mesh.toml")
+			if err != nil {
+				t.Fatal(err)
+			}
+			cfg := Config{Mesh: file, Dir: t.TempDir(), Join: []string{"127.0.0.1:1"}, Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)}
+			if err := os.CopyFS(cfg.Dir, os.DirFS("testdata/format-3/minority")); err != nil {
+				t.Fatal(err)
+			}
+			for start, edits := range []edits{{signer}, c.edits, nil} {
+				for _, edit := range edits {
+					edit(&cfg)
+				}
+				d, err := Open(cfg)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if start == 0 {
+					err = d.AcceptLosses()
+				}
+				keeps := start == 0 || !c.moved
+				size, word, join := d.node.Saved().Memory.Usual, d.keptWord.Count, d.cfg.Join
+				if err != nil || (size != 0) != keeps || (word != 0) != keeps || (len(join) > 0) != keeps {
+					t.Errorf("start %d: a usual count of %d, a word for %d, --join %q, %v", start, size, word, join, err)
+				}
+				d.saveState()
+				d.close()
+			}
+		})
 	}
 }

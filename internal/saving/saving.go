@@ -130,7 +130,7 @@ func (s *Saver) urgency(current State, now protocol.Instant) (urgency store.Urge
 		return store.ForFirstContact, true
 	case countMoved(was.Count, is.Count) && now-s.countAt >= settledAfter:
 		return store.ForSettledCount, true
-	case s.lacksCopyOf(current):
+	case s.lacksCopyOf(current), was.Epoch != 0 && !s.onDisk.Home.equal(current.Home):
 		return store.ForCount, true
 	case countMoved(was.Count, is.Count) && !mayWait(was, is),
 		is.Joining == 0 && was.JoinersOutgrow(is): // they have gone, or taken others' places

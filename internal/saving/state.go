@@ -12,6 +12,7 @@ type State struct {
 	protocol.Saved
 	// Mesh is the name of the mesh that the rest is about.
 	Mesh string `json:"mesh,omitempty"`
+	Home Home   `json:"home,omitzero"`
 	// Standing and Counts are what earlier programs held in place of Memory. They are read, and never written.
 	Standing *standing `json:"standing,omitempty"`
 	Counts   *counts   `json:"memory,omitempty"`
