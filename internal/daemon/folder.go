@@ -121,7 +121,7 @@ func (d *Daemon) begin(f folder) error {
 	}, host{d}, now)
 	if f.word.Mesh == file.Name && !d.cloned {
 		d.keptWord = f.word.Value
-		d.node.AcceptLosses(now, d.keptWord)
+		d.node.ResumeWord(now, d.keptWord)
 	}
 	d.begun.Store(true)
 	d.wake(now, now)

@@ -1,5 +1,38 @@
 package protocol
 
+// heldWord is an operator's word that the router hands in.
+type heldWord struct {
+	// given is as on the disk. If no answer dated it, that is by a time which may yet turn out wrong.
+	given Word
+	// date is the one that the word acts with. It is 0 while it follows mesh time, as the date of the moment at.
+	date int64
+	at   Instant
+}
+
+// wordIn is the word that the router holds, if any, as the pass for an epoch is to get it.
+func (n *Node) wordIn(e EpochID) Word {
+	held := n.label.word
+	word := held.given
+	if word.Date = held.date; word.Count == 0 || held.date != 0 {
+		return word
+	}
+	ended := n.env.Schedule.Ended(n.env.Clock.At(held.at))
+	if word.Date = n.dateOf(ended); ended < e {
+		word.Date = min(word.Date, n.dateOf(e)-1) // after an unset boot, all ids have one date until the first answer
+	}
+	return word
+}
+
+// settleWord checks the word's date against an answer that has counted the router.
+func (n *Node) settleWord(m Memory) {
+	switch word := n.wordIn(EpochID(m.Epoch)); {
+	case word.Date < m.Date():
+		n.label.word.date = word.Date
+	case n.label.word.date > m.Date() && !word.Under(m):
+		n.label.word = heldWord{} // a wrong clock has dated it
+	}
+}
+
 // WordFor is an operator's word that the routers which the side is missing are gone for good. It changes nothing.
 // Without an answer, what the router sees stands in for one, dated no later than any that may still come.
 func (n *Node) WordFor(now Instant) Word {
@@ -31,11 +64,20 @@ func (n *Node) mayBeThere(had int) int {
 // AcceptLosses hands a word in until the side is whole. One that has been acted on, or is out of date, does no harm.
 func (n *Node) AcceptLosses(now Instant, word Word) {
 	n.Tick(now)
-	n.label.word = word
+	n.label.word = heldWord{given: word, date: word.Date, at: now}
+	if n.newest(now) == nil {
+		n.label.word.date = 0
+	}
 	n.sampler.Settle()
+}
+
+// ResumeWord does the same for one that was given to an earlier process. Nothing can correct its date.
+func (n *Node) ResumeWord(now Instant, word Word) {
+	n.AcceptLosses(now, word)
+	n.label.word.date = word.Date
 }
 
 // Needs reports whether a word must be given again after a restart from a disk that holds some memory.
 func (n *Node) Needs(word Word, onDisk Memory) bool {
-	return n.label.word == word || onDisk.Date() <= word.Date && word.Date < n.memory.Date()
+	return n.label.word.given == word || onDisk.Date() <= word.Date && word.Date < n.memory.Date()
 }

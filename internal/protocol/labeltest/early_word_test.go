@@ -1,7 +1,9 @@
 package labeltest
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool/internal/protocol"
 )
@@ -79,6 +81,59 @@ func TestAWordWithoutAnAnswerActsThoughOtherDisksAreLater(t *testing.T) {
 		w.start(span(0, 5)...)
 		w.run(0.5)
 		w.acceptLosses(0)
+		w.await(1, whole(6))
+	})
+}
+
+func TestALoneRoutersWordActsThoughItsDiskIsTheOldest(t *testing.T) {
+	for name, c := range map[string]struct {
+		// off is for how many epochs nobody runs, and alone for how many the first router does.
+		off, alone float64
+		ahead      time.Duration
+	}{
+		"the others come at once":      {3, 0.1, 0},
+		"it answers first":             {3, 4, 0},
+		"just after their last answer": {0.05, 4, 0},
+		"its clock is slow":            {3, 0, -30 * epoch},
+		"its clock is fast":            {3, 0, 30 * epoch},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, early := range []int{9, 3} {
+				t.Run(fmt.Sprint("it knew of ", early), func(t *testing.T) {
+					play(t, func(w *world) {
+						w.launch(early)
+						w.crash(1)
+						w.start(span(early, 11)...)
+						for w.routers[4].saver.OnDisk().Memory.Count != 11 {
+							w.run(0.05)
+						}
+						w.crash(span(0, 11)...)
+						w.run(c.off)
+						w.ahead = c.ahead
+						w.start(1)
+						w.run(0.05)
+						w.acceptLosses(1)
+						w.run(c.alone)
+						w.ahead = 0
+						w.start(0, 2, 3, 4, 5)
+						w.await(2, whole(6))
+						w.crash(3, 4, 5)
+						w.await(2, shortOf(6))
+					})
+				})
+			}
+		})
+	}
+}
+
+func TestALoneRoutersWordActsAfterAnUnsetBoot(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.crash(span(0, 9)...)
+		w.clocks(false)
+		w.start(0)
+		w.acceptLosses(0)
+		w.start(span(1, 5)...)
 		w.await(1, whole(6))
 	})
 }

@@ -54,6 +54,8 @@ type router struct {
 	hub, key int
 	// loses, if set, tells which of its packets are lost.
 	loses func(wire.Kind) bool
+	// dialed is nil unless it is behind NAT, and has the routers from which it takes packets.
+	dialed map[int]bool
 	// said has the label of each answer that it has served.
 	said []string
 }
@@ -85,7 +87,14 @@ func (r *router) Send(to netip.AddrPort, payload []byte) {
 	if r.loses != nil && r.loses(wire.Kind(payload[0])) {
 		return
 	}
-	r.packets = append(r.packets, packet{r.now + delay, r.index, int(to.Addr().As4()[3]) - 1, r.id, slices.Clone(payload)})
+	index := int(to.Addr().As4()[3]) - 1
+	if r.dialed != nil {
+		r.dialed[index] = true
+	}
+	if dialed := r.routers[index].dialed; dialed != nil && !dialed[r.index] {
+		return
+	}
+	r.packets = append(r.packets, packet{r.now + delay, r.index, index, r.id, slices.Clone(payload)})
 }
 
 func (r *router) Wall() (time.Time, bool) {

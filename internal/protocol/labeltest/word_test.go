@@ -30,7 +30,7 @@ func TestAnOldWordCoversNoNewLoss(t *testing.T) {
 		w.await(0, whole(12))
 		w.crash(1, 6, 7, 8)
 		w.start(1)
-		w.routers[1].node.AcceptLosses(w.now, word)
+		w.routers[1].node.ResumeWord(w.now, word)
 		w.await(0, shortOf(12))
 	})
 }
@@ -236,7 +236,7 @@ func TestAnOldWordLetsNoLaterRoutersMakeUpAHalf(t *testing.T) {
 					w.start(append(span(10, 16), 0, 1)...)
 					w.run(late)
 					w.start(2)
-					w.routers[2].node.AcceptLosses(w.now, word)
+					w.routers[2].node.ResumeWord(w.now, word)
 					w.await(0, shortOf(10-len(missing)))
 				})
 			})
@@ -263,7 +263,7 @@ func TestAWordCountsTheJoinersOfAnOlderDiskOnce(t *testing.T) {
 			w.routers[i].disk = disk
 			w.start(i)
 		}
-		w.routers[1].node.AcceptLosses(w.now, word)
+		w.routers[1].node.ResumeWord(w.now, word)
 		w.await(0, whole(7))
 	})
 }

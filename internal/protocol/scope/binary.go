@@ -117,6 +117,7 @@ func (m *Memory) code(c *coder) {
 		c.date(&m.Gap.Until, m.Date())
 		c.date(&m.Gap.From, m.Gap.Until)
 		c.date(&m.Gap.Rank, m.rank())
+		c.flagged(new(uint32), &m.Gap.Forgiven)
 	}
 	if c.routers(&m.Usual, 0); m.Usual == 0 {
 		return

@@ -12,12 +12,15 @@ const (
 )
 
 // ToHandIn is the memory itself, or none on a side that is large enough to have mixers which were there for the whole epoch.
-func (m Memory) ToHandIn() Memory {
-	if m.Count < fewRouters || m.Minority() {
+// After some ids without an answer, the side may be of any size.
+func (m Memory) ToHandIn(epoch int64) Memory {
+	if m.small() || epoch-m.Epoch >= mostRefused {
 		return m
 	}
 	return Memory{}
 }
+
+func (m Memory) small() bool { return m.Count < fewRouters || m.Minority() }
 
 // Vote finds the memory that most routers of a pass hold. A vote for another cancels one for this, and an
 // exchange leaves each mixer with half of what remains. So if any memory has a majority, only its votes are left.
@@ -44,7 +47,7 @@ func (c *Council) Witness(m Memory, epoch int64) {
 
 // Poll takes the vote of such a router, once. One that hands in no memory is of a large side.
 func (c *Council) Poll(m Memory, epoch int64) {
-	if m.Epoch == 0 && c.Memory.ToHandIn().Epoch == 0 {
+	if m.Epoch == 0 && !c.Memory.small() {
 		m = c.Memory
 	}
 	c.Vote = c.Vote.with(Vote{m, oneVote}, 1, epoch)

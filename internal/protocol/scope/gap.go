@@ -15,6 +15,20 @@ type Gap struct {
 	Rank  int64 `json:"rank"`
 	From  int64 `json:"from"`
 	Until int64 `json:"until"`
+	// Forgiven is set if From is the date of an operator's word, which outdates every disk that is no later.
+	Forgiven bool `json:"forgiven,omitempty"`
+}
+
+func (g Gap) holds(m Memory) bool {
+	return m.Date() < g.Until && m.rank() > g.Rank && (!g.Forgiven || m.Date() > g.From)
+}
+
+// forgivenTo is the gap after a word of some date, or of none.
+func (g Gap) forgivenTo(date int64) Gap {
+	if date != 0 && g.From <= date && date < g.Until {
+		g.From, g.Forgiven = date, true
+	}
+	return g
 }
 
 // gapAfter is the Gap of the next memory. It lasts as long as the label, and on a whole side of a few routers for a day.
@@ -23,7 +37,7 @@ func (m Memory) gapAfter(c Census, next Memory, length time.Duration) Gap {
 	switch {
 	case m.Since != 0 && gap != Gap{}:
 	case m.Epoch == 0 && c.Count < fewFounders, m.Count != 0 && c.Epoch-m.Epoch > mostRefused:
-		gap = Gap{m.rank(), m.Epoch, c.Epoch}
+		gap = Gap{Rank: m.rank(), From: m.Epoch, Until: c.Epoch}
 	case labeled:
 		return Gap{}
 	}
@@ -36,7 +50,7 @@ func (m Memory) gapAfter(c Census, next Memory, length time.Duration) Gap {
 // YieldsTo reports whether another memory is of a larger side within the gap, and would have prevailed had its router been up first.
 // A label from before the gap may be that of a cut with the other on its far side, so it yields only to a larger size, or to its own end.
 func (m Memory) YieldsTo(other Memory) bool {
-	within := other.Date() < m.Gap.Until && other.rank() > m.Gap.Rank && other.Count > m.Count && !other.Guessed
+	within := m.Gap.holds(other) && other.Count > m.Count && !other.Guessed
 	return within && (other.size() > m.Usual || m.Since >= m.Gap.Until-mostRefused && other.accountsFor(m, m.Gap.From) || m.EndedBy(other, m.Count))
 }
 
