@@ -1,11 +1,10 @@
 package check
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
 	"tidepool.example/tidepool/internal/lab/cases"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestRoutersCannotGoByAnAnswerOfWhichNoWordCanHaveCome(t *testing.T) {
@@ -56,13 +55,21 @@ func TestALabelMayRestOnAMisdatedAnswer(t *testing.T) {
 	}
 	misdated := saidBy(six, 3-24*60, wholeWith(1))
 	misdated.Served = 3.1
-	g := NewGrader(h)
-	for _, reply := range []cases.Reply{saidBy(six, 1, wholeWith(0)), misdated, saidBy(six, 7, shortOf(7, 4))} {
-		observe(t, g, reply)
+	for name, c := range map[string]struct {
+		between []cases.Reply
+		usual   float64
+		want    Kind
+	}{
+		"short of the seven":      {[]cases.Reply{misdated}, 7, ""},
+		"short of more":           {[]cases.Reply{misdated}, 8, KindScope},
+		"no answer has had seven": {nil, 7, KindMislabeled},
+	} {
+		g := NewGrader(h)
+		for _, reply := range slices.Concat([]cases.Reply{saidBy(six, 1, wholeWith(0))}, c.between, []cases.Reply{saidBy(six, 7, shortOf(c.usual, 4))}) {
+			observe(t, g, reply)
+		}
+		if r := g.Report(); r.firstKind() != c.want {
+			t.Errorf("%s: found %v, want %q", name, r.Findings, c.want)
+		}
 	}
-	var failure error
-	if r := g.Report(); r.firstKind() == KindMislabeled {
-		failure = fmt.Errorf("a right label is convicted: %v", r.Findings)
-	}
-	testenv.KnownBug(t, 403, failure)
 }

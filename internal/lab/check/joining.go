@@ -39,24 +39,27 @@ func (e *epoch) everStarted() float64 { return float64(e.started) }
 func (v *view) joiners() (joiners interval) {
 	last := span{From: v.To - v.shortAbsence() - v.blur, To: v.AfterEnd(v.To).To}
 	lingering := span{From: last.From - v.shortAbsence(), To: last.To}
-	starters := v.starters
-	if v.reach != wholeSide { // both are in order of node
-		byNode := func(s starter, node int32) int { return s.node - int(node) }
-		first, _ := slices.BinarySearchFunc(starters, v.island[0], byNode)
-		end, _ := slices.BinarySearchFunc(starters, v.island[len(v.island)-1]+1, byNode)
-		starters = starters[first:end]
-	}
-	for _, s := range starters {
+	for _, s := range v.starters {
+		tried := span{From: max(s.From, v.To-v.shortAbsence()), To: v.To + v.Epoch/2}
+		beyond := v.reach != wholeSide && !slices.Contains(v.island, int32(s.node))
+		if beyond && !v.backIn(tried) {
+			continue
+		}
 		apart, line := v.apartFrom(s.node), v.lineSpells(s.node)
-		if tried := (span{From: max(s.From, v.To-v.shortAbsence()), To: v.To + v.Epoch/2}); !anyHolds(apart.certain, tried) && !anyHolds(line, tried) {
+		if !anyHolds(apart.certain, tried) && !anyHolds(line, tried) {
 			joiners.high++
 		}
 		troubled := v.lostIn(s.node, last) || anyTouches(apart.possibly, lingering) || anyTouches(line, lingering) || v.poorLine(s.node)
-		if s.From > v.From+v.blur && s.From <= last.From && !troubled && !v.scattered {
+		if s.From > v.From+v.blur && s.From <= last.From && !troubled && !v.scattered && !beyond {
 			joiners.low++
 		}
 	}
 	return joiners
+}
+
+// backIn reports whether an island may have had its line back for some of a time.
+func (v *view) backIn(during span) bool {
+	return !anyHolds(v.nodes[v.member()].offline(during), during) && !v.unanswered(v.member())
 }
 
 // falseJoining says what is wrong with an answer's number of joiners, if anything.

@@ -22,6 +22,8 @@ type judge struct {
 	unserved map[int][]*standing
 	// earlier holds the groups of all epochs that have been graded, if they have a standing.
 	earlier []*group
+	// misdated holds those whose ids a wrong mesh time has made.
+	misdated []*group
 	// peaks holds, by an epoch's end, the most that a side can have counted, or has stated with its joiners.
 	peaks map[time.Duration]float64
 	// unanswered holds, by their ends, earlier epochs that were made again for a side that had refused them.
@@ -48,13 +50,7 @@ func (j *judge) gradeAll(byEpoch map[int64][]*group) {
 			last = max(last, id)
 		}
 	}
-	for id, groups := range byEpoch {
-		for _, grp := range groups {
-			if len(j.badClocks) > 0 && (id < first || id > last) { // a side remembers its size, whatever the id
-				j.peaks[grp.got] = max(j.peaks[grp.got], grp.answer.Count.High+grp.answer.Scope.Joining)
-			}
-		}
-	}
+	j.findMisdated(byEpoch)
 	for id := first; id <= last; id++ {
 		e := newEpoch(j.History, j.window(id))
 		j.gradeEpoch(e, byEpoch[id])

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 )
@@ -55,4 +56,31 @@ func (j *judge) sizeKnownTo(node int, grp *group, count float64) float64 {
 		}
 	}
 	return 0
+}
+
+// findMisdated lists the groups that were served at another time than their ids say. A side remembers its size, whatever the id.
+func (j *judge) findMisdated(byEpoch map[int64][]*group) {
+	for _, id := range slices.Sorted(maps.Keys(byEpoch)) {
+		for _, grp := range byEpoch[id] {
+			if len(j.badClocks) > 0 && (j.untimely(j.window(id), grp.seen) != "" || id < j.epochEndingAt(j.firstEnd())) {
+				j.peaks[grp.got] = max(j.peaks[grp.got], grp.answer.Count.High+grp.answer.Scope.Joining)
+				j.misdated = append(j.misdated, grp)
+			}
+		}
+	}
+}
+
+// misdatedLeeway is what a view is allowed by the misdated answers that its routers have served since a standing, if any.
+func (j *judge) misdatedLeeway(parent *standing, now showing, v *view) (l leeway) {
+	for _, grp := range j.misdated {
+		if grp.got > v.To+v.Epoch/2 || parent != nil && grp.got < parent.end || !slices.ContainsFunc(slices.Collect(v.inTouch), grp.members.has) {
+			continue
+		}
+		after := leeway{past: showings{showingOf(grp.answer, min(grp.got, v.To-v.Epoch))}}.after(v, now)
+		if after.label != nil {
+			after.label.since = always.From
+		}
+		l.merge(after)
+	}
+	return l
 }

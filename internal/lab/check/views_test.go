@@ -26,3 +26,16 @@ func TestARouterThatStartsInAShortBlackoutMayNotServeTheOthersAnswer(t *testing.
 		Replies: []cases.Reply{{By: 0, End: 3, Covers: sequence(1, 100), Scope: wholeWith(0)}},
 	}})
 }
+
+func TestARouterThatAnswersForItselfMayNameJoinersOnceItsLineIsBack(t *testing.T) {
+	dark := func(name string, until float64, broken cases.Promise) cases.Case {
+		scope := shortOf(3, 2)
+		scope.Joining = 2
+		return cases.Case{
+			Name: name, Nodes: 3, Broken: broken,
+			Faults:  []cases.Fault{{Do: cases.Crash, Nodes: []int{0, 1}, At: 2.01, Until: 2.23}, {Do: cases.Blackout, Nodes: []int{2}, At: 2.4, Until: until}},
+			Replies: []cases.Reply{saidBy(sequence(0, 3), 1.5, wholeWith(0)), {By: 2, End: 3, Covers: []int{2}, Scope: scope}},
+		}
+	}
+	try(t, []cases.Case{dark("back for the last quarter", 2.72, ""), dark("dark through the pass", 3.7, cases.Label)})
+}

@@ -44,8 +44,11 @@ func (d duty) forgiven(v *view) duty {
 		if !v.mayHaveHeard(word) {
 			continue
 		}
-		// The past lacks the answers that a later one outweighs.
 		given := word.at + v.edgeBlur()
+		if n := len(d.past); n > 0 && d.past[n-1].end <= given-v.Epoch/2 && v.To > given { // the side has refused since
+			d.past = showings{d.past[n-1].carriedTo(given-v.Epoch/4, v.History)}
+		}
+		// The past lacks the answers that a later one outweighs.
 		for len(d.past) > 0 && d.past[0].end <= given-v.Epoch/2 {
 			d.past = d.past[1:]
 		}
@@ -61,6 +64,13 @@ func (d duty) forgiven(v *view) duty {
 		}
 	}
 	return d
+}
+
+// carriedTo is what a side surely still takes its size for at a later end, if it has had no answer since.
+func (s showing) carriedTo(end time.Duration, h *History) showing {
+	left := h.leavesBefore(end) - h.leavesBefore(s.end-h.edgeBlur())
+	s.end, s.count.low = end, max(s.count.low-float64(left), 0)
+	return s
 }
 
 // leastUsual is the floor under a label's usual count, which a word may have lowered.

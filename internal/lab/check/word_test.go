@@ -1,11 +1,9 @@
 package check
 
 import (
-	"errors"
 	"testing"
 
 	"tidepool.example/tidepool/internal/lab/cases"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestAWordAfterARefusalCoversNoLaterCut(t *testing.T) {
@@ -22,9 +20,7 @@ func TestAWordAfterARefusalCoversNoLaterCut(t *testing.T) {
 	if !convicted(4) {
 		t.Fatal("it passes even without a refusal")
 	}
-	var failure error
-	if !convicted(3.5) {
-		failure = errors.New("three of nine may say whole")
+	if !convicted(3.5) || !convicted(2.5) {
+		t.Error("three of nine may say whole")
 	}
-	testenv.KnownBug(t, 78, failure)
 }

@@ -38,7 +38,6 @@ var wrongAnswers = []openBug{
 	{number: 3, file: open + "silent-line-before-the-epoch", seeds: 100, shows: finding(check.KindCoverage)},
 	{number: 12, file: open + "only-dead-contacts", seeds: 200, shows: finding(check.KindCoverage)},
 	{number: 13, file: open + "pair-loses-nearly-all-packets", seeds: 400, shows: finding(check.KindCoverage)},
-	{number: 36, file: open + "since-amid-overlapping-cuts", seeds: 300, shows: finding(check.KindScope)},
 }
 
 var missingAnswers = []openBug{

@@ -11,7 +11,7 @@ import (
 
 func TestOpenScenariosThatHaveNotBeenTraced(t *testing.T) {
 	var failures error
-	for _, seed := range []uint64{8101002417, 8102003325, FirstLabelSeed + 1403} {
+	for _, seed := range []uint64{8101002417} {
 		result, err := options(1, 1, sim.NoSabotage).play(t.Context(), Scenario(seed))
 		if err != nil {
 			t.Fatal(err)
