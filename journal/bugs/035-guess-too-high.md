@@ -10,6 +10,8 @@ Status: open, tried.
 
 [guess-unscaled.patch](../patches/guess-unscaled.patch) ends a guess at five eighths of the routers that were really heard of. That mends the test, but a side of 200 that was never counted then says `whole` though it is a minority, and so would any minority larger than a list of contacts. A contact behind NAT and one behind a cut are equally silent, so the label errs toward `partition`.
 
+Naming only the most routers that were there at once, plus one, can never be too high. It was rejected on paper: no guessed minority would then look like under half, and `accept-losses` would ask for no `--force` there.
+
 **Test.** `TestAGuessNamesOnlyRoutersThatAreKnown` and `TestFewContactsAreNotScaledUp` pass. `TestAGuessThatWasFarTooHighEndsOnACompleteMesh` in `internal/protocol/scope` is expected to fail.
 
 So is `TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce` in `internal/protocol/labeltest`.

@@ -10,7 +10,7 @@ Status: open, tried.
 
 **Left.** In a smaller mesh, no epoch may show three routers lost. Counts of 100, 99, 98 and 97 may be three routers within E, which must be labeled, or three in 1.4 E, which must not. Labeling them would also label a polite rolling restart, so no rule is right in both.
 
-**On the way.** A plain threshold of 1% labels a steady loss of 1% an epoch for a day.
+**On the way.** Up to 120 routers, three are also a shortfall of 2.5%, under which either label is right. That fades within minutes, and a fall lasts a day, so it gives no rule either. A plain threshold of 1% labels a steady loss of 1% an epoch for a day.
 
 **Test.** `TestThreeRoutersLostOverThreeIDsAreLabeled` is expected to fail.
 

@@ -1,6 +1,6 @@
-# 078: the judges are loose on the label
+# 078: the judges were loose on the label
 
-Status: open, tried.
+Status: fixed.
 
 **Known from** the project's own records. Neither would have convicted bugs 129, 130, 133 or 134.
 
@@ -23,7 +23,7 @@ A short cut no longer lets `since` move; that needed only a case.
 
 **Test.** `returnCases`, `wordCases`, `bootCases` and `pastCases` in `internal/lab/cases`, for both judges. They have the histories of 129 to 136. That of 137 is there as right either way: a leave *may* be taken off, so `partition` breaks no promise, and `TestAPoliteLeaveAtAnyMomentKeepsTheMeshWhole` holds the product to more.
 
-**What remains.** After a refused id, the lab lets a word excuse a later cut. `TestAWordAfterARefusalCoversNoLaterCut` is expected to fail.
+**The last hole.** After a refused id, the lab let a word excuse a later cut, since it dropped every answer that was over an id older than the word. It now carries the last one up to the word, less the routers that had gone: `TestAWordAfterARefusalCoversNoLaterCut`.
 
 **What they cannot know.** The lab's checker does not know when a copied disk was taken, so that may hold any earlier answer. Neither knows whether a copy kept its token, so the clones of 135 are convicted only as new routers. Under wrong clocks the lab grades no `since`, and no needless `partition`. It can also be [too strict](403-checker-forgets-misdated-answers.md).
 

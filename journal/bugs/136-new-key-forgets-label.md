@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** An unknown key was taken for another mesh of the same name, and the memory was dropped.
 
-**Fix.** Only the name tells meshes apart, which causes [280](280-moved-router-labels-a-namesake.md).
+**Fix.** A new key alone makes no other mesh. That caused [280](280-moved-router-labels-a-namesake.md).
 
 **Test.** `TestWhichFoldersKeepTheirLabel` in `internal/daemon`. The finder's script passes on real processes.
 

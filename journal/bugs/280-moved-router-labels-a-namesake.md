@@ -6,7 +6,12 @@ Status: open, tried.
 
 **Cause.** Since the fix of [136](136-new-key-forgets-label.md) it kept its memory under any key, and since that of [253](253-whole-first-up-overrides-disks.md) a young hub yields to such a memory.
 
-**Why it is open.** From inside, this is the history of [302](302-new-key-and-hub-minority-whole.md), where `partition` is right. An empty data folder or another mesh name avoids it, and `accept-losses` ends it.
+**Mended where the mesh files have signers,** as all that `tidepool init` makes do. Earlier tries looked for the difference in the packets, and it lies in the file. The state now holds the key's fingerprint, the signers and the seeds. If all three are new, the folder is treated as under a new name, with its `--join`, word and month. Any two may change within one mesh: key and hub after the hub's theft, key and signer after that of the operator's laptop. It costs one write when any of them changes.
+`TestOnlyAMeshWithNothingInCommonButTheNameIsAnother` in `internal/daemon` shows it. The finder's script passes on real processes with files from `init`, and still fails with its own, which have no signers.
+
+An operator who replaces all three at once has begun a new mesh, in which a few of the old routers say `whole`.
+
+**Why the rest is open.** Without signers, with one in common, or with a state that an earlier program wrote, this is from inside the history of [302](302-new-key-and-hub-minority-whole.md), where `partition` is right. An empty data folder or another mesh name avoids it, and `accept-losses` ends it.
 
 **Tried**, and undone since it caused 302: [seed-tells-a-move.patch](../patches/seed-tells-a-move.patch), against `1e6d892`. The disk cannot tell a move from a new key, so it is only marked as in doubt, and the peers decide. A router gets into another mesh by a seed. So it becomes a new router if a seed that is none of its saved contacts remembers under half of its size, or nothing.
 Until it has been counted, it takes that back if a seed that it knew answers under the new key, or most of its side, or eight of its contacts. The mark outlasts restarts, since the new hub may not be up yet.
@@ -16,6 +21,7 @@ Until it has been counted, it takes that back if a seed that it knew answers und
 **On the way.**
 
 - With a [number for each founding](../label-by-founding.md), [foreign-disks.patch](../patches/foreign-disks.patch) lets no disk of another mesh correct a side. That mends the move, and again makes a minority with a new key and hub say `whole`. Asking whether the old mesh still runs would not help: it also does halfway through a change of key.
+- Taking two files without signers for two meshes would pass the finder's script. It was rejected on paper, since 302 would then return for such files, and that errs toward `whole`.
 - Taking the first peer's memory was rejected on paper. A wiped hub would end a true label after a key change.
 - Three that moved together gave each other their old memory back, and their old contacts, by which a mesh that has never been counted guesses its size.
 - One that had been answering alone got its memory back from the pass under way.

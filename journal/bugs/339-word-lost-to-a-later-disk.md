@@ -6,10 +6,8 @@ Status: fixed.
 
 **Cause.** The word was dated just after its router's disk, so the others' counts were later, and their loss was not covered.
 
-**Fix.** A router with links dates it by mesh time. Only one that is alone goes by its disk.
+**Fix.** A router with links dates it by mesh time. For one that is alone, see [620](620-lone-word-undone.md).
 
 **Test.** `TestAWordWithoutAnAnswerActsThoughOtherDisksAreLater` in `internal/protocol/labeltest`. The finder's script passes on real processes.
-
-**Left.** A word before any answer must still be repeated if the first routers up all have a wrong time, or the only one has the oldest disk. Nothing then tells that the others' losses came before it.
 
 **Cost.** None.

@@ -125,3 +125,23 @@ func TestASideIsNotBoundByItsOwnPastThoughItsDutySkippedThat(t *testing.T) {
 		t.Errorf("%d answers bind it, where only its last and the other side's do", len(binding))
 	}
 }
+
+func TestARouterThatCameBeforeASlowFallToUnderHalfIsNotNewToIt(t *testing.T) {
+	// Eleven dwindle to five of their own and router 11. That then goes too, and six new ones come.
+	history := func(back float64) cases.Case {
+		c := cases.Case{Nodes: 11, Replies: []cases.Reply{saidBy(sequence(0, 11), 1, wholeWith(0))}, Faults: []cases.Fault{
+			{Do: cases.Crash, Nodes: []int{0, 1}, At: 1.2}, {Do: cases.Join, Nodes: []int{11}, At: 2.9},
+			{Do: cases.Crash, Nodes: []int{2, 3}, At: 4.2}, {Do: cases.Crash, Nodes: []int{4, 5}, At: 6.2},
+			{Do: cases.Crash, Nodes: []int{11}, At: 8.2, Until: back}, {Do: cases.Join, Nodes: sequence(12, 18), At: 9.9},
+		}}
+		for i, nodes := range [][]int{sequence(2, 11), sequence(2, 12), sequence(4, 12), sequence(6, 12)} {
+			c.Replies = append(c.Replies, saidBy(nodes, float64(2+2*i), shortOf(11, 1.5)))
+		}
+		c.Replies = append(c.Replies, saidBy(sequence(6, 11), 9, shortOf(11, 1.5)))
+		return c
+	}
+	try(t, []cases.Case{
+		tried(history(9.9), "it is back", "", saidBy(sequence(6, 18), 12, wholeWith(0))),
+		tried(history(0), "it stays away", cases.Label, saidBy(slices.Concat(sequence(6, 11), sequence(12, 18)), 12, wholeWith(0))),
+	})
+}

@@ -87,6 +87,8 @@ type fall struct {
 	// The side must come back to half of usual, and near to what it counted.
 	usual, counted float64
 	underHalf      bool
+	// Routers that got their disks after newFrom do not make up the half.
+	newFrom time.Duration
 }
 
 func (d duty) binds() bool { return len(d.falls) > 0 || d.short > 0 }
@@ -97,8 +99,7 @@ func (d duty) after(v *view, now showing, fast func(last showing) bool) duty {
 	next, count := duty{past: d.past.with(v.History, now)}, now.count.high
 	for _, f := range d.falls {
 		if f.underHalf {
-			// Those that the earlier answer may have had as joiners need not be new.
-			f.underHalf = 2*(count-v.bornAfter(f.before+v.Epoch/2).low) < f.usual
+			f.underHalf = 2*(count-v.bornAfter(f.newFrom).low) < f.usual
 		}
 		f.underHalf = f.underHalf || 2*count < f.usual
 		if f.underHalf || !isBack(f.counted, count) && now.end+v.Epoch-f.before < fallLasts {
@@ -106,7 +107,8 @@ func (d duty) after(v *view, now showing, fast func(last showing) bool) duty {
 		}
 	}
 	if from, fell := d.fallTo(v, now, fast); fell {
-		next.add(fall{from.end, now.end, from.count.low, from.count.low, 2*count < from.count.low})
+		// Those that the earlier answer may have had as joiners need not be new.
+		next.add(fall{from.end, now.end, from.count.low, from.count.low, 2*count < from.count.low, from.end + v.Epoch/2})
 	}
 	var from showing
 	most := 0.0
@@ -117,7 +119,11 @@ func (d duty) after(v *view, now showing, fast func(last showing) bool) duty {
 		}
 	}
 	if 2*count < most && !slices.ContainsFunc(next.falls, func(f fall) bool { return f.underHalf && f.usual >= most }) {
-		next.add(fall{from.end, now.end, most, min(most, from.count.low), true})
+		newFrom := from.end + v.Epoch/2
+		if last := d.past[len(d.past)-1]; 2*last.count.low >= most { // nor those that came while the side still held half
+			newFrom = max(newFrom, last.end-v.Epoch/2)
+		}
+		next.add(fall{from.end, now.end, most, min(most, from.count.low), true, newFrom})
 	}
 	if below(count, most, shortShare) {
 		if next.short, next.shortSince = most, now.end; d.short > 0 {
