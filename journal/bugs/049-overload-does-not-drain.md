@@ -1,6 +1,6 @@
 # 049: a mesh near its machines' limit is slow to recover from overload
 
-Status: fixed.
+Status: open, tried.
 
 **Found by** a model playing `overload-passes` under new seeds ([last-causes](../last-causes.md)).
 
@@ -40,6 +40,11 @@ Routers with queues also skip their turns, so the mixers fell from 58 to 14 in f
 
 36% is every id from the first whose history is clear of the overload. The second and last rows are in [a patch](../patches/thronged-trials.patch).
 
-**Wrong guess.** The greetings are most of the traffic, but they are spread over the slot, and alone held no packet for over 0.3 s.
+**Wrong guesses.** I cleared the greetings, because alone they held no packet for over 0.3 s. And I called the bug fixed on the eight seeds that had guided the fix. All 80 of the former search showed it in 13.
 
-**Test.** `TestScenario/overload-passes` and `TestAnsweredShare/overload-passes` in `internal/lab/sim`. It was not run on real processes.
+**Third fix.** The greetings resumed half an epoch after the overload and took a third of the machines, so that a roll call's retries tipped them over. They now wait for the same four epochs.
+That leaves 2 of those 80 seeds, and answers 52% for 41%, at 470 B/s for 556. A small mesh gets acquainted four epochs later after such an overload.
+
+**Left.** Those two, and 6 of 10 seeds on machines that are 14% slower. At a third slower nothing is answered even before the overload.
+
+**Test.** `TestScenario/overload-passes` and `TestAnsweredShare/overload-passes` in `internal/lab/sim`. `TestOpenMissingAnswer/49-` is expected to fail. It plays the slower machines, since a search that is sure to find 1 in 40 would outlast CI. It was not run on real processes.
