@@ -27,7 +27,7 @@ type folder struct {
 	record      mesh.StoredRecord
 	recordFound store.Found
 	revisions   shelved
-	join        ofMesh[[]string]
+	join        keptJoin
 	word        ofMesh[protocol.Word]
 }
 
@@ -44,7 +44,7 @@ func (d *Daemon) readFolder() (f folder, complete bool) {
 	f.state, f.stateFound = store.Load[saving.State](d.store, store.State)
 	f.record, f.recordFound = store.Load[mesh.StoredRecord](d.store, store.Record)
 	f.revisions, revisions = store.Load[shelved](d.store, store.Revisions)
-	f.join, join = store.Load[ofMesh[[]string]](d.store, store.Join)
+	f.join, join = store.Load[keptJoin](d.store, store.Join)
 	f.word, word = store.Load[ofMesh[protocol.Word]](d.store, store.Word)
 	return f, complete && !slices.Contains([]store.Found{f.stateFound, f.recordFound, revisions, join, word}, store.Unread)
 }
@@ -85,7 +85,7 @@ func (d *Daemon) begin(f folder) error {
 	}
 	d.markNamesake(f)
 	if len(join) > 0 || len(d.cfg.Join) > 0 {
-		d.store.Keep(store.Join, ofMesh[[]string]{file.Name, join})
+		d.store.Keep(store.Join, f.join.next(file.Name, join, state.Join))
 	}
 	d.cfg.Join, d.home = join, d.homeWith(keys, join)
 	d.store.MendSpare()
@@ -135,7 +135,7 @@ func (d *Daemon) joinFrom(f folder, state saving.State) []string {
 		return nil
 	case len(d.cfg.Join) > 0:
 		return d.cfg.Join
-	case f.join.Mesh == d.cfg.Mesh.Name:
+	case f.join.Mesh == d.cfg.Mesh.Name && !f.join.behind(state.Join):
 		return f.join.Value
 	}
 	return state.Join

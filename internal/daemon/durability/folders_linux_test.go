@@ -75,3 +75,18 @@ func TestAKeyStepDoesNotWaitForAMeshFileThatCameThroughAPipe(t *testing.T) {
 	must(t, r.key(tidepool.KeyInstall, keyB))
 	r.hasKeys(keyA, keyB)
 }
+
+func TestARouterThatWaitsForAFileTakesUpADiskThatIsMountedMeanwhile(t *testing.T) {
+	t.Parallel()
+	m, mountPoint := newMesh(t), emptyDisk(t)
+	disk, confirmed := m.usedDisk(t)
+	must(t, os.Symlink("record", mountPoint.Dir+"/record"))
+	r := m.start(t, mountPoint)
+	r.takesNoPart()
+	testenv.Need(t, syscall.Mount(disk.Dir, mountPoint.Dir, "", syscall.MS_BIND, "") == nil, "the right to mount")
+	defer func() { must(t, syscall.Unmount(mountPoint.Dir, syscall.MNT_DETACH)) }()
+	r.await("read the disk", func() bool { return errOf(r.Record(t.Context())) == nil })
+	if got := r.holdings(); got != confirmed {
+		t.Errorf("got %s, want %s", got, confirmed)
+	}
+}
