@@ -42,7 +42,6 @@ var wrongAnswers = []openBug{
 
 var missingAnswers = []openBug{
 	{number: 41, file: scenarios + "/real-day", nodes: 900, epochs: 12, epoch: 40 * time.Second, seeds: 60, shows: answersUnder(0.99)},
-	{number: 43, file: open + "minority-dwindles-before-its-answer", seeds: 20, shows: aSideRefusesFrom(3)},
 	{number: 46, file: open + "queued-lines", epoch: 48 * time.Second, seeds: 8, shows: answersUnder(0.97)},
 	{number: 48, file: open + "turn-1-on-shared-machines", nodes: 400, turn: 1, epoch: 4 * time.Minute, seeds: 4, shows: answersUnder(0.97)},
 	{number: 54, file: open + "checker-paused-go-between", seeds: 4000, shows: finding(check.KindUnrecovered)},
@@ -162,6 +161,8 @@ func stranded(r Report) error {
 func TestStrictLimit(t *testing.T) {
 	t.Parallel()
 	for _, c := range []openBug{
+		{file: "testdata/minority-dwindles-before-its-answer", seeds: 20, shows: aSideRefusesFrom(3)},
+		{file: "testdata/minority-boots-before-an-epoch", seeds: 20, shows: aSideRefusesFrom(4)},
 		{file: scenarios + "/cut-even", seeds: 2, shows: refusesOver(4)},
 		{file: scenarios + "/clock-fast-few-left", seeds: 20, shows: answersUnder(0.8)},
 		{file: "testdata/races/one-way-after-flapping", seeds: 8, shows: answersUnder(0.42)},

@@ -12,8 +12,8 @@ import (
 const (
 	// A side with fewerLive contacts that answer goes round them. Two larger ones soon meet by chance.
 	fewerLive = 6
-	// A round takes roundSlots, so sides whose cut was over before an epoch have one winner by its end, even if spareSlots were missed.
-	roundSlots, spareSlots = 9, 2
+	// RoundSlots make a round, so sides whose cut was over before an epoch have one winner by its end, even if spareSlots were missed.
+	RoundSlots, spareSlots = 9, 2
 	// PromptlyRecalled silent contacts are all probed within two slots in any case.
 	PromptlyRecalled = 2 * mostRecalls
 )
@@ -25,7 +25,7 @@ type round struct {
 }
 
 func (r *round) keptUp() bool {
-	return bits.OnesCount16(r.missed&(1<<(roundSlots+spareSlots)-1)) <= spareSlots
+	return bits.OnesCount16(r.missed&(1<<(RoundSlots+spareSlots)-1)) <= spareSlots
 }
 
 // goRound sends one slot's share of a round, and reports whether it has.
@@ -38,7 +38,7 @@ func (s *Sampler) goRound() bool {
 		r.missed |= 1
 		return false
 	}
-	count := min(max((len(t.all)+roundSlots-1)/roundSlots, mostRecalls), len(t.all))
+	count := min(max((len(t.all)+RoundSlots-1)/RoundSlots, mostRecalls), len(t.all))
 	e.GrantMore(count)
 	for range count {
 		r.next = (r.next + 1) % len(t.all)
