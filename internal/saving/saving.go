@@ -31,9 +31,10 @@ const enoughContacts = 16
 // StateOf is what a node would have saved now.
 func StateOf(node *protocol.Node, join []string, now protocol.Instant) State {
 	current := State{Saved: node.Saved(), Join: join, Revisions: Documents(node)}
+	current.links = node.Status(now).Links
 	if count := len(current.Contacts); count > 0 && count < fewContacts {
-		for _, link := range node.Status(now).Links {
-			if !slices.ContainsFunc(current.Contacts, func(c protocol.Contact) bool { return c.Addr == link }) {
+		for _, link := range current.links {
+			if !current.names(link) {
 				current.Contacts = append(current.Contacts, protocol.Contact{Addr: link})
 			}
 		}
@@ -130,7 +131,7 @@ func (s *Saver) urgency(current State, now protocol.Instant) (urgency store.Urge
 		return store.ForFirstContact, true
 	case countMoved(was.Count, is.Count) && now-s.countAt >= settledAfter:
 		return store.ForSettledCount, true
-	case s.lacksCopyOf(current), was.Epoch != 0 && !s.onDisk.Home.equal(current.Home):
+	case s.lacksCopyOf(current), s.lacksLinksOf(current), was.Epoch != 0 && !s.onDisk.Home.equal(current.Home):
 		return store.ForCount, true
 	case countMoved(was.Count, is.Count) && !mayWait(was, is),
 		is.Joining == 0 && was.JoinersOutgrow(is): // they have gone, or taken others' places
@@ -161,6 +162,12 @@ func gravity(m protocol.Memory) int {
 func (s *Saver) lacksCopyOf(current State) bool {
 	lacks := func(document string) bool { return !slices.Contains(s.onDisk.Revisions, document) }
 	return slices.ContainsFunc(current.Revisions, lacks) || len(current.Contacts) > 0 && !slices.Equal(s.onDisk.Join, current.Join)
+}
+
+// lacksLinksOf reports whether a short list on the disk has none of the routers that are known to run, and a write would mend that.
+func (s *Saver) lacksLinksOf(current State) bool {
+	return len(s.onDisk.Contacts) < enoughContacts && s.onDisk.Memory.Count != 0 &&
+		!slices.ContainsFunc(current.links, s.onDisk.names) && slices.ContainsFunc(current.links, current.names)
 }
 
 // countMoved reports whether a count on disk is far enough out to blur the label after a power cut.

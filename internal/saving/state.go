@@ -1,6 +1,9 @@
 package saving
 
 import (
+	"net/netip"
+	"slices"
+
 	"tidepool.example/tidepool/internal/history"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/scope"
@@ -21,6 +24,12 @@ type State struct {
 	Revisions []string       `json:"revisions,omitempty"`
 	Month     history.Latest `json:"month,omitzero"`
 	Budget    store.Budget   `json:"budget"`
+	// links are the router's at the time, and are not written.
+	links []netip.AddrPort
+}
+
+func (s State) names(addr netip.AddrPort) bool {
+	return slices.ContainsFunc(s.Contacts, func(c protocol.Contact) bool { return c.Addr == addr })
 }
 
 // Cloned is what a router may use of the state in a disk image. It is not the router that the image was taken from, and has its own flash to wear.
