@@ -17,7 +17,8 @@ type caller struct {
 	at   time.Duration
 }
 
-func (s *Sampler) noteCaller(addr wire.Address) {
+// NoteCaller keeps the address of one for a while.
+func (s *Sampler) NoteCaller(addr wire.Address) {
 	s.callers = slices.DeleteFunc(s.callers, func(c caller) bool { return c.addr == addr || s.lapsed(c) })
 	if len(s.callers) == meshtime.Electorate {
 		s.callers = slices.Delete(s.callers, 0, 1)
@@ -26,6 +27,16 @@ func (s *Sampler) noteCaller(addr wire.Address) {
 }
 
 func (s *Sampler) lapsed(c caller) bool { return s.env.Now-c.at > callerEpochs*s.env.Schedule.Part(1) }
+
+// recallCallers probes them while nobody answers. Among a few routers none can prove that strangers reach it,
+// so a call may be the only word of a peer's new address. If this router has moved since, the peer cannot call again.
+func (s *Sampler) recallCallers() {
+	for _, c := range s.callers {
+		if s.unanswered() && !s.lapsed(c) && s.contacts.find(c.addr) < 0 && !s.env.Congested() && s.env.Spare() {
+			s.Probe(c.addr, 0)
+		}
+	}
+}
 
 // Poll asks a peer for its time.
 func (s *Sampler) Poll(to wire.Address, why wire.Poll) {
