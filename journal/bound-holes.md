@@ -53,7 +53,7 @@ Those three became bugs [19](bugs/019-two-executors-lag.md), [20](bugs/020-only-
 | Two executors get no copies; the other three crash with all partners | No: it aims at the partners too | 0 | 1 |
 | Only three executors can get a record, and they are cut off | No: it needs several paths dead for one kind of packet | 0 | 1 |
 
-The two wrong seals were not traced. Each of those fixes rests on a few packets that nobody acknowledges.
+The two wrong seals became [bug 502](bugs/502-only-holders-fail-amid-loss.md).
 
 ## The swaps
 

@@ -27,9 +27,7 @@ const (
 
 type lastWord struct {
 	// kept is set by the receipt of the mixer or its heir, and lacked while only executors have the record and the mixer says so.
-	kept, lacked bool
-	// lagging has a bit for each executor that is still to be sent the record, because the mixer's copies have not reached it.
-	lagging            uint8
+	kept, lacked       bool
 	lastWords, replies uint8
 	// notes counts the acknowledgements since the router first spoke up, with a doubt that is not Silent, or else of all.
 	notes   uint8
@@ -48,8 +46,11 @@ type lastWord struct {
 // A mixer without executors has nobody to hear from, but if it had company and has met nobody, its links hand in elsewhere.
 func (c *Client) unsettled(e *env.Env) bool {
 	sole := c.Mixer.ID == e.ID && len(c.executors) == 0 && (!c.Lone || c.basis == 0 && !c.Unproven)
-	return c.record != nil && (c.basis != 0 || c.Silent || c.Unproven) && !sole && !c.out && (!c.held || !c.answered || c.lacked)
+	return c.record != nil && (c.basis != 0 || c.Silent || c.Unproven) && !sole && !c.out && (!c.held || !c.answered || c.imperiled())
 }
+
+// imperiled reports whether the receipts may be worth nothing.
+func (c *Client) imperiled() bool { return c.lacked || c.forsaken }
 
 // pingsPerReply measures the router's own line during the pass.
 func (c *Client) pingsPerReply() uint8 { return uint8(min(c.pinged/(c.welcomed+1), math.MaxUint8)) }
@@ -80,7 +81,7 @@ func (c *Client) sayLastWord(p Parts) {
 	if insisting {
 		gap, links = s.Part(insistGap), 1
 	}
-	due := c.lacked || e.Reached(s.PassStart(c.epoch).Add(s.Part(lastWordTime)))
+	due := c.imperiled() || e.Reached(s.PassStart(c.epoch).Add(s.Part(lastWordTime)))
 	if !due || !e.Every(&c.lastWordAt, gap) {
 		return
 	}
@@ -140,26 +141,15 @@ func (c *Client) giveLastWord(p Parts, to wire.Address) {
 		return
 	}
 	m := wire.Doubt{Epoch: wire.Epoch(c.epoch), Ask: true, Stray: c.lacksFamily(), Silent: !c.Refused && (c.basis == 0 && !c.Unproven || c.unheard(p) && !p.Presence.FewWitnesses()), Revision: c.revision, Record: *c.record}
+	m.Judged = c.withdrawals > 0 // or an earlier doubt's withdrawal would void this one
 	if m.Silent {
 		m.Unanswered = max(p.Presence.Unanswered(c.epoch), c.pingsPerReply())
 	}
 	c.copies += c.Copies(&m) / repeats(c.record)
 	if sendDoubt(p.Env, to, &m, c.Copies(&m)); !m.Silent {
-		c.doubters, c.failed, c.done = append(c.doubters, to), true, c.lacked || c.Refused && c.done
+		c.doubters, c.failed, c.done = append(c.doubters, to), true, c.imperiled() || c.Refused && c.done
 		if !c.spokeUp {
 			c.spokeUp, c.notes = true, 0
 		}
 	}
-}
-
-// fillIn sends the record to the executors that lag, so that any two of the five have it between them. A queue loses no copy.
-func (c *Client) fillIn(p Parts) {
-	for place, addr := range c.executors {
-		if c.lagging>>place&1 != 0 && !p.Presence.Tight() {
-			m := c.message(p)
-			m.Ward, m.Kept = c.Mixer.ID, true
-			c.sendRecord(p.Env, addr, &m)
-		}
-	}
-	c.lagging = 0
 }
