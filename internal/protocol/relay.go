@@ -5,7 +5,7 @@ import "tidepool.example/tidepool/internal/protocol/wire"
 // A doubt goes from its router over a link to that link's mixer, whose acknowledgement comes back the same way.
 
 func (n *Node) onDoubt(p *pass, from wire.Peer, m *wire.Doubt) {
-	if p.mixer == nil {
+	if p.errands.addDoubt(m); p.mixer == nil {
 		n.relay(p, from, m, p.hintFor(from.Addr).Addr)
 		return
 	}

@@ -6,6 +6,9 @@ type Circle uint32
 // Strays stands for routers whose records may be with no mixer that anyone would miss.
 const Strays Circle = 2
 
+// Countless stands for more routers without a mixer than can pass on each other's doubts. It stops a pass as another circle does.
+const Countless Circle = 4
+
 // CircleOf is that of the mixers whose lowest rank is lead.
 func CircleOf(lead uint64) Circle { return Circle(lead) | 1 }
 
