@@ -46,7 +46,11 @@ func (n *Node) WordFor(now Instant) Word {
 	}
 	had := int(max(m.Count+m.Joining, m.Usual))
 	count := uint32(min(n.mayBeThere(had), had))
-	return Word{Date: max(date, m.Date()), Count: count, Since: m.Since, Newcomers: count, Unsure: count > 1}
+	word := Word{Date: max(date, m.Date()), Count: count, Since: m.Since, Newcomers: count}
+	if count > 1 || n.presence.Count() > 0 {
+		word.Unsure, word.Knew = true, uint32(had)
+	}
+	return word
 }
 
 // mayBeThere is how many routers a side without an answer can have left. One that is no contact, as behind NAT, is not known to be missing.

@@ -137,3 +137,21 @@ func TestALoneRoutersWordActsAfterAnUnsetBoot(t *testing.T) {
 		w.await(1, whole(6))
 	})
 }
+
+func TestAWordWithoutAnAnswerCoversNoRouterThatItsDiskNeverKnew(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(4)
+		w.stop(1)
+		w.start(span(4, 11)...)
+		w.await(0, whole(11))
+		w.crash(span(0, 11)...)
+		w.run(1)
+		w.start(span(0, 11)...)
+		w.run(0.4)
+		w.acceptLosses(1)
+		w.run(0.4)
+		w.move(1, span(0, 4)...)
+		w.run(2)
+		w.await(0, shortOf(11))
+	})
+}

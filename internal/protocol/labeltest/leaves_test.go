@@ -109,3 +109,22 @@ func TestASecondLeaveOfAJoinerHidesNoCrash(t *testing.T) {
 		})
 	}
 }
+
+func TestALateBootersLeaveComesOffNoSizeThatLackedIt(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.crash(9)
+		w.await(0, shortOf(10))
+		w.phase(0.3)
+		w.acceptLosses(0)
+		w.await(0, whole(9))
+		w.crash(span(0, 8)...)
+		w.run(3)
+		w.start(span(0, 7)...)
+		w.await(0, shortOf(9))
+		w.start(9)
+		w.await(0, whole(9))
+		w.stop(9)
+		w.await(0, shortOf(9))
+	})
+}

@@ -217,7 +217,9 @@ func (n *News) code(c *coder) {
 	if c.flagged(&n.Word.Count, &n.Mixed, &n.Leapt, &dated, &n.Word.Unsure); n.Word.Count != 0 {
 		c.date(&n.Word.Date, 0)
 		c.date(&n.Word.Since, n.Word.Date)
-		c.routers(&n.Word.Newcomers, 0)
+		if c.routers(&n.Word.Newcomers, 0); n.Word.Unsure {
+			c.routers(&n.Word.Knew, n.Word.Count)
+		}
 	}
 	if dated {
 		n.Since = c.number(n.Since)

@@ -90,9 +90,10 @@ func (m Memory) recalled(c Census) Memory {
 }
 
 // ResumedFrom is the date of the last answer before the gap, if that is among the sizes and a router is older than the gap's end. Otherwise it is 0.
-func (m Memory) ResumedFrom(o Origin) (date int64) {
+// It is 0 too if the router's disk is older and the mesh has shrunk since, as that may have been by this router.
+func (m Memory) ResumedFrom(o Origin, disk Memory) (date int64) {
 	for _, k := range m.books().Sizes {
-		if k.To < m.Gap.Until && o.Born < m.Gap.Until-mostRefused {
+		if k.To < m.Gap.Until && o.Born < m.Gap.Until-mostRefused && disk.Date() >= min(k.From, m.Shrank) {
 			date = max(date, k.From)
 		}
 	}

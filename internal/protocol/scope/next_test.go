@@ -173,7 +173,7 @@ func TestRoutersThatMissedTheAnswerWhichHadThemAreNotTakenForReplacements(t *tes
 
 func TestAWordByTheSilentCoversNoneThatTheNextAnswerFinds(t *testing.T) {
 	was, found := settled(15), whole(10).joining(5).after(5)
-	found.Word = Word{Date: was.Date() + 1, Count: 13, Unsure: true}
+	found.Word = Word{Date: was.Date() + 1, Count: 13, Unsure: true, Knew: 15}
 	if l := found.from(was).Label(); l.UsualCount != 15 {
 		t.Errorf("all 15 are there, and the side says %+v", l)
 	}
