@@ -56,3 +56,25 @@ func TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce(t *testing.T) {
 		w.knownBug(35, 1, shortOf(6))
 	})
 }
+
+func TestAReplacedRoutersVisitAfterAPowerCutEndsNoLabel(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(9)
+		w.crash(8)
+		w.await(0, shortOf(9))
+		w.start(9)
+		w.await(0, whole(9))
+		w.phase(0.3)
+		w.acceptLosses(0)
+		w.start(10)
+		w.await(0, whole(10))
+		w.crash(span(0, 10)...)
+		w.run(3)
+		w.start(append(span(0, 7), 9)...)
+		w.await(0, shortOf(10))
+		w.start(8)
+		w.await(0, whole(10))
+		w.stop(8)
+		w.knownBug(625, 0, shortOf(10))
+	})
+}
