@@ -4,15 +4,13 @@
 groups:
   - name: tidepool
     rules:
-      # For each scraped node, 1 if its mesh is labeled, unless all that were scraped lately serve the same count or are alone.
+      # For each scraped node, 1 if its mesh is labeled, unless all that were scraped lately serve the same count.
       - record: tidepool:in_cut
         expr: |
           0 * tidepool_converged + on (mesh) group_left () (
             max by (mesh) (tidepool_answer_partition) * (
-              1 + min by (mesh) (tidepool_converged == 0 unless on (job, instance) tidepool_alone == 1)
-              or max by (mesh) (tidepool_nodes{bound="low"}) > bool min by (mesh) (
-                last_over_time(tidepool_nodes{bound="high"}[2m]) unless on (job, instance) last_over_time(tidepool_alone[2m]) == 1
-              )
+              1 + min by (mesh) (tidepool_converged == 0)
+              or max by (mesh) (tidepool_nodes{bound="low"}) > bool min by (mesh) (last_over_time(tidepool_nodes{bound="high"}[2m]))
             )
           )
 

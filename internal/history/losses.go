@@ -144,7 +144,7 @@ func (l *losses) end(now census, dated bool, over func(openLoss) bool) {
 func (l *losses) begin(now census, since time.Time, dated bool) {
 	for group := range now.groups {
 		best := slices.MaxFunc(l.recent, func(a, b census) int {
-			return cmp.Or(cmp.Compare(a.groups[group].Low+a.moved[group], b.groups[group].Low+b.moved[group]), a.at.Compare(b.at))
+			return cmp.Or(cmp.Compare(a.groups[group].Low+max(0, a.moved[group]), b.groups[group].Low+max(0, b.moved[group])), a.at.Compare(b.at))
 		})
 		before, reached := best.level(group), now.level(group)
 		missing := reached.lostSince(before)

@@ -405,3 +405,12 @@ func TestRoutersThatPassThroughARegionShrinkNoOutage(t *testing.T) {
 	f.run(10*time.Minute, 20, 16, 9)
 	f.expect("r2 3-3 of 12 since 11")
 }
+
+func TestRoutersThatMovedInBeforeAnOutageAreOfItsRegion(t *testing.T) {
+	f := threeRegions(t)
+	f.run(time.Minute, 20, 16, 11)
+	f.run(time.Minute, 18, 16, 13)
+	f.fall(47)
+	f.run(10*time.Minute, 18, 16, 10)
+	f.expect("r2 3-3 of 13 since 13")
+}

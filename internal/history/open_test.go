@@ -39,3 +39,15 @@ func TestALatecomerNamesAnOutageThatAHealMakesUpFor(t *testing.T) {
 	}
 	testenv.KnownBug(t, 355, failure)
 }
+
+func TestThreeRoutersThatMoveToAFailedRegionAreNoOutage(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 9)
+	f.run(10*time.Minute, 17, 16, 12)
+	var failure error
+	if current := f.Losses().Current; len(current) > 0 && current[0].Group == "r0" {
+		failure = errors.New("the region that they left is listed")
+	}
+	testenv.KnownBug(t, 355, failure)
+}

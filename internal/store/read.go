@@ -73,9 +73,6 @@ func (s *Store) examine(f File, parse func(raw []byte) error) (Found, error) {
 	} else if spared {
 		return Intact, fmt.Errorf("%s was damaged (%w), and its spare was intact", path, err)
 	}
-	if f == Record {
-		s.recordLost.Store(true)
-	}
 	outcome := "was set aside as " + aside
 	if err := os.Rename(path, aside); err != nil {
 		outcome = "could not be set aside: " + err.Error()

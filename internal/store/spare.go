@@ -16,7 +16,7 @@ func (s *Store) MendSpare() {
 	case err == nil && sound(raw):
 		s.keep(SpareRecord, raw)
 	case !errors.Is(err, fs.ErrNotExist):
-	case s.recordLost.Load() || s.findAside(Record) == nil && s.spareShowsLoss():
+	case s.findAside(Record) == nil && !s.spareIsSound():
 		s.keep(SpareRecord, []byte{})
 	default:
 		_ = s.dropSpare(Record) // it cannot be used without a record, and the next one's write drops it
@@ -25,15 +25,15 @@ func (s *Store) MendSpare() {
 
 func sound(raw []byte) bool { return decode(raw, new(json.RawMessage)) == nil }
 
-func (s *Store) spareShowsLoss() bool {
+func (s *Store) spareIsSound() bool {
 	raw, err := s.read(SpareRecord)
-	return !errors.Is(err, fs.ErrNotExist) && !sound(raw)
+	return err == nil && sound(raw)
 }
 
 // ForgetMendedRecord deletes what was set aside of the record, which is then Absent if it has been removed.
 // It does nothing while the spare shows that the record is still lost.
 func (s *Store) ForgetMendedRecord() {
-	if !s.spareShowsLoss() {
+	if raw, err := s.read(SpareRecord); errors.Is(err, fs.ErrNotExist) || sound(raw) {
 		_ = s.unlink(Record + asideSuffix) // else the status reports it
 	}
 }

@@ -45,8 +45,6 @@ type Store struct {
 	dir string
 	// home is nil while the disk will not even hold the folder.
 	home atomic.Pointer[home]
-	// recordLost is set if this Store has set the record aside.
-	recordLost atomic.Bool
 
 	writing    sync.Mutex // held through each write; guards the next two
 	pathSynced bool

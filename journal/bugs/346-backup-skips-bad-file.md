@@ -10,4 +10,6 @@ Status: fixed.
 
 **Test.** `TestAFileThatCannotBeExaminedIsNotTakenForAbsent` in `internal/daemon/durability`.
 
+**On the way.** My first restore matched the lines that `ls` printed. A model testing the fixes pasted it into a shell where `ls` was an alias, and it emptied the data folder. It now takes the shell's own list, and stops unless `token` is in it: `TestARestoreDoesNotRestOnHowTheShellListsFiles`.
+
 **Cost.** A dangling link in the folder fails the backup.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Test.** `TestANewTokenDoesNotBringBackTheFirstRecord` in `internal/daemon/durability`.
 
+**On the way.** At first only a loss under this program left that spare. A model testing the fixes showed the bug again with a loss under 3d43e06.
+
 **Cost.** Nothing measurable.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Test.** `TestRoutersThatPassThroughARegionShrinkNoOutage` in `internal/history`.
 
-**On the way.** While they stay, the region is listed by what it lacks, and the rest as unplaced.
+**On the way.** A negative balance at first chose too low a size to compare with, as a model testing the fixes showed: `TestRoutersThatMovedInBeforeAnOutageAreOfItsRegion`. Three movers at once are [355](355-latecomer-misses-level-outage.md). While they stay, the region is listed by what it lacks, and the rest as unplaced.
 
 **Cost.** Nothing measurable.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Test.** `TestMeansInAnEarlierUnitHaveAColumnOfTheirOwn` in `internal/cli`, and `TestAMeanKeepsTheUnitOfItsOwnQuestions` in `internal/history`.
 
+**On the way.** A field that never named a unit can change its meaning unseen, as from 0..100 to 0..1. Keeping `none` as a unit would catch that one case, but took the saved month over its limit, and hid it whenever a unit was merely named.
+
 **Cost.** Nothing measurable.

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Fix.** The header is chosen first. A row of two or more cells above it then overrules it if that is as wide, lacks only an index, fits most records, or if the supposed header resembles the records.
 
-**Test.** Five cases in `internal/demo/recordcsv`.
+**Test.** Seven cases in `internal/demo/recordcsv`.
 
 **On the way.** A first record that is wider than its header, like most others, and shares no value with them, still reads as a header under a title. Nothing in the file tells those apart.
 
-**Cost.** A title of several cells over a mostly empty table is refused by its line.
+**Cost.** A title of two or more cells is refused, with the advice to remove it, if most records are no wider, if it lacks only the first column, or if a column has its own name as a value. Each is also the shape of a ragged file.

@@ -4,10 +4,12 @@ Status: open, tried.
 
 **Found by** a model testing the clients. Five failed in one region as five returned to another. A router that had started during the cut listed no loss. So does 3d43e06.
 
+A model testing the fixes showed the reverse at any router: three that move to a failed region at once are listed as its return and an outage of their own.
+
 **Cause.** It does not know where the missing belong, so its answers are those of five routers changing their region.
 
 **Fix.** None. Taking every gain for a return is what caused [353](353-latecomer-calls-move-a-loss.md).
 
-**Test.** `TestALatecomerNamesAnOutageThatAHealMakesUpFor` in `internal/history`, expected to fail.
+**Test.** `TestALatecomerNamesAnOutageThatAHealMakesUpFor` and `TestThreeRoutersThatMoveToAFailedRegionAreNoOutage` in `internal/history`, expected to fail.
 
 **Cost.** None.

@@ -143,3 +143,13 @@ func TestAFileThatCannotBeExaminedIsNotTakenForAbsent(t *testing.T) {
 		t.Errorf("a restore without the record passed, or left %v", textsIn(sound))
 	}
 }
+
+func TestARestoreDoesNotRestOnHowTheShellListsFiles(t *testing.T) {
+	for setting, works := range map[string]bool{"alias ls='ls -CF'": true, "alias ls='ls -lh'": true, "set -f": false} {
+		dir, backup := folderOf(t, "new"), folderOf(t, "old")
+		want := textsIn(map[bool]string{true: backup, false: dir}[works])
+		if err := guided(t, setting, restoreLine, dir, backup+"/"); (err == nil) != works || !maps.Equal(textsIn(dir), want) {
+			t.Errorf("after %s: %v, leaving %v", setting, err, textsIn(dir))
+		}
+	}
+}

@@ -82,8 +82,13 @@ func TestANewTokenDoesNotBringBackTheFirstRecord(t *testing.T) {
 	m := newMesh(t)
 	disk, _ := m.usedDisk(t)
 	lost := m.holdingsOf(t, damage(t, disk, store.Record, store.SpareRecord))
-	must(t, os.Remove(filepath.Join(disk.Dir, string(store.Token))))
-	if got := m.start(t, disk, "--record", `{"loss": 0.125}`).holdings(); got != lost {
-		t.Errorf("got %s, want %s", got, lost)
+	ofARelease := disk.AfterCrash(t)
+	must(t, os.Remove(filepath.Join(ofARelease.Dir, string(store.SpareRecord))))
+	m.holdingsOf(t, ofARelease)
+	for i, disk := range []*faultydisk.Disk{disk, ofARelease} {
+		must(t, os.Remove(filepath.Join(disk.Dir, string(store.Token))))
+		if got := m.start(t, disk, "--record", `{"loss": 0.125}`).holdings(); got != lost {
+			t.Errorf("disk %d: got %s, want %s", i, got, lost)
+		}
 	}
 }

@@ -183,16 +183,17 @@ func overruled(rows []row, header int) int {
 		return 0
 	}
 	above, below := slices.MaxFunc(rows[:header], func(a, b row) int { return a.filled() - b.filled() }), rows[header+1:]
+	place := slices.IndexFunc(rows, func(r row) bool { return r.line == above.line })
 	fitting := 0
 	for _, r := range below {
 		if r.filled() <= above.filled() {
 			fitting++
 		}
 	}
-	width := rows[header].filled()
+	width, fitsMost := rows[header].filled(), 2*fitting > len(below) || header-place-1 > len(below)
 	lacksIndex := above.cells[0] == "" && above.filled() == width-1
-	if above.filled() > 1 && (above.filled() >= width || lacksIndex || 2*fitting > len(below) || rows[header].resembles(below)) {
-		return slices.IndexFunc(rows, func(r row) bool { return r.line == above.line })
+	if above.filled() > 1 && (above.filled() >= width || lacksIndex || fitsMost || rows[header].resembles(below)) {
+		return place
 	}
 	return header
 }
@@ -240,7 +241,7 @@ func readHeader(header row) ([]column, error) {
 func checkShape(r, header row) error {
 	for i, text := range r.cells {
 		if text != "" && (i >= len(header.cells) || header.cells[i] == "") {
-			return fmt.Errorf("line %d: %.64q is in column %d, which has no name on line %d; a value that holds the separator needs quotes",
+			return fmt.Errorf("line %d: %.64q is in column %d, which has no name on line %d; a value that holds the separator needs quotes, and if line %[4]d is a title, remove it",
 				r.line, text, i+1, header.line)
 		}
 	}
