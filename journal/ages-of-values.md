@@ -43,7 +43,7 @@ One router's clocks cannot tell time without power from a change of the time. It
 | Has ended | Up to that by the first date ([300](bugs/300-time-ahead-hides-time-off.md)) |
 | Was left by a leap ahead | Also down to the proved one ([420](bugs/420-stale-time-misjudges-ages.md)) |
 
-With right clocks a value has one date and nothing leaps, so no power cut causes a doubt. The random lives name no runs; the simulator's scenarios with dates play them.
+A date that only one or two clocks gave raises no such upper bound among three or more ([640](bugs/640-fast-founder-vetoes-means.md)). With right clocks a value has one date and nothing leaps, so no power cut causes a doubt. The random lives name no runs; the simulator's scenarios with dates play them.
 
 ## Unsure values
 

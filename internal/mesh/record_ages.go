@@ -34,6 +34,8 @@ type Moment struct {
 	Uptime time.Duration
 	// WentBack is set if the side has known a later date. One of the two was wrong.
 	WentBack bool
+	// Unbacked is set until three clocks have shown the time.
+	Unbacked bool
 	// Run is zero among routers that have yet to meet their mesh, as on a bench: what befalls their time must cost the mesh no figure.
 	Run meshtime.Run
 }
@@ -65,6 +67,8 @@ type savedAge struct {
 	FormerDates former `json:"former_dates,omitempty"`
 	// Run is the Since of the run of mesh time that gave the date.
 	Run uint64 `json:"run,omitempty"`
+	// Unbacked is set if no three clocks had shown that time.
+	Unbacked bool `json:"unbacked,omitempty"`
 	// OwnDate is the instant of the write, in milliseconds, by the clock of a router that has yet to meet its mesh.
 	// It becomes LoneDate if the boot ends so.
 	OwnDate  int64 `json:"own_date,omitempty"`
@@ -155,7 +159,7 @@ func (e *entry) age(now Moment) (least, doubt time.Duration) {
 	least, most := s.Age, s.Age
 	if e.setAt != 0 && !s.DateOpen {
 		unbroken := s.Run != 0 && meshtime.SameRun(s.Run, now.Run.Since)
-		if unbroken && !now.WentBack {
+		if unbroken {
 			s.FormerDates = nil // one run has measured it all
 		}
 		most = unmeasured
@@ -163,7 +167,7 @@ func (e *entry) age(now Moment) (least, doubt time.Duration) {
 			least, most = slices.Min(ages), slices.Max(ages)
 		}
 		switch {
-		case now.WentBack:
+		case now.WentBack && !s.outweighed(now):
 		case s.Stale:
 			least = s.Proved
 		case s.Run != 0 && !unbroken:
@@ -178,11 +182,16 @@ func (e *entry) age(now Moment) (least, doubt time.Duration) {
 	return least, most - least
 }
 
+// outweighed reports whether one or two clocks gave the date, and more show the present time. The faults of so few must not have a field refused.
+func (s savedAge) outweighed(now Moment) bool { return s.Unbacked && !now.Unbacked }
+
 // acrossRuns bounds the age that the latest of the dates gives, when the run of mesh time that gave the last has ended.
 func (s savedAge) acrossRuns(last int64, age time.Duration, now Moment) (least, most time.Duration) {
 	dates := append(slices.Clone(s.FormerDates), last)
 	// The time off may have lasted for as long as a leap since the first date went ahead.
-	most = max(age, now.Time.Sub(time.UnixMilli(dates[0])))
+	if most = age; !s.outweighed(now) {
+		most = max(age, now.Time.Sub(time.UnixMilli(dates[0])))
+	}
 	// A leap ahead that came after the last date reads like time off.
 	if meshtime.SameRun(s.Run, now.Run.Before) && last == slices.Max(dates) {
 		return s.Proved, most
@@ -210,7 +219,7 @@ func (r Record) Stored(now Moment, p Process) StoredRecord {
 			s.Age, _ = e.age(now)
 			if at := now.Time.Add(-s.Age).UnixMilli(); open {
 				e.setAt, s.DateOpen, s.FormerDates = at, true, s.FormerDates.moved(e.setAt, at, s.Age)
-				s.Run = now.Run.Since
+				s.Run, s.Unbacked = now.Run.Since, now.Unbacked
 			}
 		}
 		e.saved, e.since = &s, now.Uptime
@@ -237,12 +246,17 @@ func (s StoredRecord) Resumed(p Process) Record {
 func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 	for i, is := range s.entries {
 		was := saved.entries[i]
-		if is.saved != nil && (was.saved == nil || was.saved.Stale != is.saved.Stale || !meshtime.SameRun(was.saved.Run, is.saved.Run) ||
+		if is.saved != nil && (was.saved == nil || !was.saved.sameFooting(is.saved) ||
 			leapt(was.setAt, is.setAt, is.saved.Age, slack) || leapt(was.saved.OwnDate, is.saved.OwnDate, is.saved.Age, slack)) {
 			return true
 		}
 	}
 	return false
+}
+
+// sameFooting reports whether two dates rest on the same mesh time, known equally well.
+func (s savedAge) sameFooting(other *savedAge) bool {
+	return s.Stale == other.Stale && s.Unbacked == other.Unbacked && meshtime.SameRun(s.Run, other.Run)
 }
 
 // AgedSince reports whether some value has aged so much since saved that a boot without the right time would misjudge it.

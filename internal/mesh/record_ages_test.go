@@ -220,6 +220,33 @@ func TestAValueAgesWhileAllAreOffForAsLongAsTheTimeWasAhead(t *testing.T) {
 	}
 }
 
+// A side's calendar stays ahead for good once a fast clock has been set right.
+func TestAFoundersFastClockLeavesNoValueUnsure(t *testing.T) {
+	ahead, stale := noon.Add(2*time.Hour), noon.AddDate(0, -1, 0)
+	dated := func(unbacked, stillUnbacked bool) *aged {
+		a := confirmedAt(t, ahead).keptSince(ahead)
+		a.now.Unbacked = unbacked
+		a.run(1).reboot(noon).keptSince(noon).now.Unbacked = stillUnbacked
+		return a
+	}
+	pair := confirmedAt(t, stale)
+	pair.now.Unbacked = true
+	for name, c := range map[string]struct {
+		*aged
+		want Standing
+	}{
+		"the founder's, among other clocks": {dated(true, false), Counts},
+		"the founder's, while it is alone":  {dated(true, true), Unsure},
+		"one that three clocks have dated":  {dated(false, false), Unsure},
+		"one of a pair that was a mesh":     {pair.leap(noon).keptSince(noon).run(1).reboot(noon.Add(5 * time.Minute)).keptSince(noon.Add(-time.Hour)), Counts},
+		"one of a stale first boot":         {confirmedAt(t, stale).leap(noon).keptSince(noon).run(1).reboot(noon.Add(5 * time.Minute)).keptSince(noon), Counts},
+	} {
+		if c.now.WentBack = true; c.standing() != c.want {
+			t.Errorf("%s: its standing is %d, want %d", name, c.standing(), c.want)
+		}
+	}
+}
+
 func TestADateThatWasPutBackHidesNoTimeOff(t *testing.T) {
 	ahead := noon.AddDate(0, 1, 0)
 	a := confirmedAt(t, ahead).leap(noon).keptSince(noon).run(1)

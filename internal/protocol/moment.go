@@ -9,7 +9,7 @@ const calendarSlack = 32
 func (n *Node) Moment(now Instant) mesh.Moment {
 	calendar := EpochID(n.memory.Date())
 	wentBack := calendar.Known(n.env.Schedule.Part(1)) && calendar-n.coming().epoch > calendarSlack
-	m := mesh.Moment{Time: n.MeshTime(now), Uptime: now - n.env.Born, WentBack: wentBack}
+	m := mesh.Moment{Time: n.MeshTime(now), Uptime: now - n.env.Born, WentBack: wentBack, Unbacked: n.env.Clock.Unbacked()}
 	if n.sampler.Joined() {
 		m.Run = n.env.Clock.Run()
 	}

@@ -13,7 +13,7 @@ Status: open, tried.
 | Doubt them once the side's calendar shows that the time went back | Kept, but the calendar of a short spell never reaches a disk |
 | Believe any run that began before the date's | Failed on real processes, when the others came back at once on the right time |
 
-**What is left** is a value that was set while the time was ahead, as in 3d43e06. It has one date, and reads like any value after a short power cut of all, so doubting it would refuse the figures after each of those. A leap among routers that have never met their mesh is still taken for a correction, or two stale routers from a bench would have a veto.
+**What is left** is a value that was set while the time was ahead, as in 3d43e06. It has one date, and reads like any value after a short power cut of all, so doubting it would refuse the figures after each of those. A leap among routers that have never met their mesh, or of one or two clocks that later meet more, is still taken for a correction, or two stale routers from a bench would have a veto.
 
 **Tests.** `TestAValueAgesWhileAllAreOffForAsLongAsTheTimeWasAhead`, `TestADateThatWasPutBackHidesNoTimeOff`, and the case `off-as-long-as-the-time-was-ahead`, wrong in 40 of 40 runs before and none after. Five real processes counted the expired values before, and refuse that field now. `TestOpenWrongAnswer` expects `set-while-the-time-was-ahead` to fail.
 

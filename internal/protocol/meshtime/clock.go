@@ -39,8 +39,8 @@ type Clock struct {
 	behind time.Duration
 	// boundAt is when votes last bounded that, or 0.
 	boundAt time.Duration
-	// borneOut is set once two wall clocks have shown this time.
-	borneOut bool
+	// mostClocks is the most wall clocks that have shown this time at once.
+	mostClocks uint8
 	// outvoted is the offset of the node's own wall clock when a quorum last found that wrong, or 0.
 	outvoted Time
 	// wall is that offset as last read, and steppedAt when it last changed, or 0.
@@ -160,7 +160,7 @@ func (c *Clock) Steer(v View) {
 		c.Slewing = c.offset != target
 	}
 	c.judgeWall(v)
-	c.borneOut = c.borneOut || c.Backing(v).Clocks >= 2
+	c.mostClocks = max(c.mostClocks, c.Backing(v).Clocks)
 	c.offset = max(c.offset, unset.Add(-v.Now))
 	if time.Duration(c.offset-was).Abs() > margin/4 {
 		c.boundAt = 0

@@ -14,4 +14,7 @@ func (c *Clock) Vouched(v View) bool {
 }
 
 // BorneOut reports whether two wall clocks have shown mesh time since it last leapt.
-func (c *Clock) BorneOut() bool { return c.borneOut }
+func (c *Clock) BorneOut() bool { return c.mostClocks >= 2 }
+
+// Unbacked reports whether no more than a pair have.
+func (c *Clock) Unbacked() bool { return c.mostClocks <= 2 }
