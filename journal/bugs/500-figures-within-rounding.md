@@ -9,4 +9,6 @@ A mean within σ/64 of 0 is also refused in a pass that has no time for a furthe
 
 **Cause.** Intervals allow 2⁻⁴⁰ of the values for rounding.
 
+**Mended.** Such a mean used to cancel the listing of doubts, so that one doubt cost the fractions too. `TestAMeanNearZeroDoesNotMakeADoubtCostTheFractions` shows that. The doubt can still cost the other fields' means, since all means share one bound.
+
 **Test.** `TestFiguresWithinRoundingAreServed` in `internal/tally`, expected to fail.

@@ -2,9 +2,11 @@ package mixing
 
 import (
 	"bytes"
+	"maps"
 
 	"tidepool.example/tidepool/internal/protocol/seal"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/tally"
 )
 
 // recordName is the name under which all mixers report a record, so that it counts once.
@@ -40,9 +42,17 @@ func (m *Mixer) list(r *rollCall, records ...wire.Record) {
 }
 
 // itemized lists the doubts in a result, if that alone lets it serve the count, the means and the fractions.
+// No listing serves a mean near 0, so with one of those the fractions are enough.
 func (m *Mixer) itemized(r *rollCall, result *wire.Result) *wire.Result {
 	listed := r.Itemized(*result)
-	if len(listed.Doubted) > 0 && r.Hopeless() && m.layout.Figures(seal.TotalsOf(listed)).Complete() {
+	if len(listed.Doubted) == 0 || !r.Hopeless() {
+		return result
+	}
+	figures := m.layout.Figures(seal.TotalsOf(listed))
+	if r.totals.Rough() && !r.Unlisted.Hopeless() {
+		maps.DeleteFunc(figures.Fields, func(_ string, f tally.FieldFigures) bool { return f.Mean != nil })
+	}
+	if figures.Complete() {
 		return listed
 	}
 	return result

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/tally"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -61,4 +62,21 @@ func TestOpenOneDoubtInASmallRegionCostsNoAnswer(t *testing.T) {
 		failure = fmt.Errorf("%d of %d routers have an answer", o.complete, h.Routers)
 	}
 	testenv.KnownBug(t, 41, failure)
+}
+
+func TestAMeanNearZeroDoesNotMakeADoubtCostTheFractions(t *testing.T) {
+	t.Parallel()
+	h := neverHandsIn(0, 0)
+	h.Outlier = stranger
+	p := stage(cancelling(h, 0.01))
+	p.runUntil(end + epoch/2)
+	serving := map[*router]bool{}
+	for _, s := range p.served {
+		if tally.LayoutOf(s.Revision.Questions).Figures(s.Totals).Fields["region"].Fractions["west"].Served {
+			serving[s.by] = true
+		}
+	}
+	if len(serving) < h.Routers-1 {
+		t.Errorf("%d of %d routers serve the smallest fraction", len(serving), h.Routers)
+	}
 }

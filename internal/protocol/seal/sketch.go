@@ -193,7 +193,7 @@ const (
 	Everything
 )
 
-// ResultGrade grades a result. One with doubted entries is sent only if it serves the Core, and may not serve more.
+// ResultGrade grades a result. One with doubted entries is sent only if it serves all of the Core that a listing can, and may not serve more.
 func ResultGrade(r *wire.Result) Grade {
 	if len(r.Doubted) > 0 {
 		return Core
