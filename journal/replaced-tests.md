@@ -447,3 +447,11 @@ Nobody else has read the second model's own edits.
 
 `TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt` had a router whose probes all went unanswered, and required it to stop at the second acknowledgement of its silent doubt. That is [the bug](bugs/660-vain-probes-pass-for-a-poor-line.md).
 Its probes are now answered, and the assertions stay. `TestASilentDoubtThatIsSoonNotedIsGivenAloud` has the unanswered router, which must still stop if the acknowledgements were slow to come.
+
+## Bugs 1, 342 and 502
+
+| Expected failure | What took its place |
+| --- | --- |
+| `TestOpenWrongAnswer/1-links-die-amid-nat` | It was `full-hubs` under other seeds, and 200 new ones no longer show the bug. That case's floor rose from 0.25 to 0.85. A history in `mixing` now shows what is left of bug 1 |
+| `TestOpenScenariosThatHaveNotBeenTraced` | A test of the traced cause, in `saving` |
+| `TestOpenTheOnlyHoldersOfARecordFailAmidHeavyLoss` | The same two histories, as cases of `TestAFamilyFails` |

@@ -19,13 +19,35 @@ Status: open, tried.
 **A second tracing.** Those two and four of 6,300 new small scenarios were traced: three were bug 3, two were bug 441, and in one a router counted only itself after addresses had changed, which was not followed up. The simulator now also lists [overlooked routers](../overlooked.md).
 After those fixes, 2,371 new scenarios of up to 24 routers (30,000 epochs, from seed 8102000000) left out and overlooked nobody. One had a wrong `joining`, `swarm:8102003325`, which is not traced. That is too few to show a gain.
 
+**A third tracing.** At `d0d032c` the seven traced cases got 100 new seeds each, and the open ones 100, or 20 if large. Apart from those that exist to show an open wrong answer, one seed was wrong: [bug 660](660-vain-probes-pass-for-a-poor-line.md).
+
+`full-hubs` had left a router out in 2 of 160 seeds. We had blamed the odds by which probes pass for proof, but the trace showed that the router need not have been alone.
+Five peers had answered it, and it took none for a link: they were full or behind NAT, and it still had three links, all dead. And its sweep went through contacts that had never answered, while a few that had were left for later.
+
+| `full-hubs`, 100 seeds of three ids | Hand-ins that judged their own router out | Answered |
+| --- | --- | --- |
+| Before | 180 | 68% |
+| Any peer will do while all links are silent | 163 | 71% |
+| Each batch of a barren search also asks three contacts that last answered | 81 | 79% |
+| Both, with one such contact | 57 | 88% |
+| Both, as built | 31 | 95% |
+
+In 200 further seeds none was wrong or overlooked a router. `links-die` answers 55% for 45%, and 466 new scenarios of up to 200 routers 84.8% for 84.1%, with no wrong answer either way.
+The form with one contact turned a seed of `one-cut-from-a-hub` red. A hub doubts a router that was cut off if its other link lost beats meanwhile: in 4 of 400 seeds before, and 2 of 500 as built. None of this was run on real processes.
+
+`swarm:7272600211` was a form of bug 338, in a mesh's first pass. The only mixer was behind NAT, the doubts of two routers ended at links that could not reach it, and word of such routers counts only after a fall.
+Heeding it after growth too (`journal/patches/strays-after-growth.patch`) mends that seed. But doubts are now passed on, and 250 launches and waves of joiners behind NAT overlooked nobody without it, while it cost the second kind 0.3 points. So it was left out.
+
+In `swarm:7272300284`, nearly all of 120 routers left ten seconds after one had joined, and one of them came back from a disk that lacked the joiner.
+The joiner had stopped asking for contacts at the side's count, two short, and lacked just that one. Routers that know no address of each other are separate sides, and both said `partition`; the checker assumes that every packet tells all. 280 seeds of three like scenarios did not repeat it, so nothing was changed.
+
 **Why it stays open.** The goal is no wrong answer in 300,000 epochs of all sizes, and no such run has been made. These silent paths are known:
 
-- A router whose links all die searches for two slots, mostly among contacts behind NAT, and is out. `full-hubs` showed it in 2 of 160 seeds: 30 probes in vain passed for proof with 30% missing.
+- A router whose links all die may still search for two slots, and 30 probes in vain pass for proof with 30% missing.
+- Each test of a line is a sample, and a line just short of poor fails one now and then.
+- A router that is slow for a slot while all machines are overloaded can be out. One launch of `overload-passes` overlooked one, in an id that was refused. One of 20 seeds of `turn-1-on-shared-machines` overlooked five, also in a refused id, and was not traced.
 - The seal waits for a late doubt only if 2% are missing.
 - What a mixer keeps of a router that is out by silence is not copied to its executors.
 - What is left of bugs 3 and 6.
 
-**Test.** `TestOpenWrongAnswer/1-`, expected to fail.
-
-At `1ffa429`, one of 3,933 new scenarios of up to 200 routers is wrong: `swarm:7272300284`. `swarm:7272600211` overlooks a router without serving that. Neither has been traced.
+**Tests.** `TestOpenARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut` in `mixing` is expected to fail. `TestCase/full-hubs` has a floor that the old search misses.

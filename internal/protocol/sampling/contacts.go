@@ -106,6 +106,8 @@ func (t *contacts) count(is func(contact) bool) (n int) {
 
 func silent(k contact) bool { return k.silences() > 0 }
 
+func answering(k contact) bool { return k.state&isMet != 0 && !silent(k) }
+
 // draw returns a random contact that fits, or -1.
 func (t *contacts) draw(r *rand.Rand, fits func(contact) bool) int {
 	if len(t.all) == 0 {
@@ -221,9 +223,7 @@ func (s *Sampler) Live() int { return len(s.contacts.all) - s.contacts.count(sil
 func (s *Sampler) Count() int { return len(s.contacts.all) }
 
 // Answering is the number that have been heard since they were last probed.
-func (s *Sampler) Answering() int {
-	return s.contacts.count(func(k contact) bool { return k.state&isMet != 0 && !silent(k) })
-}
+func (s *Sampler) Answering() int { return s.contacts.count(answering) }
 
 // Unanswering counts the contacts that have left more than one probe unanswered. A single one may be on its way.
 func (s *Sampler) Unanswering() int {
