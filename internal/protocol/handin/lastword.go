@@ -16,8 +16,8 @@ const (
 	lastWordTime, lastWordRounds, lastWordGap = 15, 3, 120
 	// It goes on, the insistGap-th part apart, until they are noted enoughNotes times, or for mostRounds in all.
 	insistGap, enoughNotes, mostRounds = 50, 2, 16
-	// With fewLinks, slow ones say little of the mesh at large.
-	fewLinks = 2
+	// With fewLinks, slow ones say little of the mesh at large, and the last words of fewRouters fill no queue.
+	fewLinks, fewRouters = 2, 24
 	// It gives mostReplies more to links whose mixers turn out to be alive.
 	mostReplies = 3
 	// A line that is in no blur completes one round trip in six, and needs vainPings once in 20 times.
@@ -71,6 +71,12 @@ func (c *Client) unheard(p Parts) bool {
 	return c.deaf(p) || c.pingsPerReply() >= vainPings && !c.passable
 }
 
+// sparesLastWord reports whether the mesh seems to have been overloaded. No mixer then issues a count that has fallen, and one that was spared would canvass.
+func (c *Client) sparesLastWord(p Parts) bool {
+	few := p.Presence.Size > 0 && p.Presence.Size <= fewRouters
+	return p.Presence.Recovering(c.epoch) && p.Presence.Count() > fewLinks && !few
+}
+
 func (c *Client) sayLastWord(p Parts) {
 	e, s := p.Env, p.Env.Schedule
 	insisting := c.lastWords >= lastWordRounds
@@ -92,8 +98,7 @@ func (c *Client) sayLastWord(p Parts) {
 	if !insisting && c.lastWords > 1 && c.forewarned && !c.lossy {
 		return
 	}
-	// After an overload no mixer issues a count that has fallen. One that was spared it would canvass.
-	if p.Presence.Recovering(c.epoch) && p.Presence.Count() > fewLinks {
+	if c.sparesLastWord(p) {
 		return
 	}
 	for range links {
