@@ -10,6 +10,8 @@ import (
 const (
 	// Among 2^crowdDepth mixers or more, some fail in every attempt, so further ones are worth their packets.
 	usualAttempts, maxAttempts, crowdDepth = 3, 5, 9
+	// So they are among crowdRouters, where each mixer holds so many records that one heir can spoil an attempt.
+	crowdRouters = 5000
 	// sealHops is about the least that a roll call and a seal take, and attemptHops a whole further attempt.
 	sealHops, attemptHops = 20, 29
 	// lossyCopies of a result or a receipt go to a router whose line loses many packets.
@@ -120,8 +122,16 @@ func (m *Mixer) giveUp(r *rollCall) {
 // One executor cannot inherit, so the balance is still the mixer's own after an attempt that it has missed.
 func (m *Mixer) paired() bool { return m.admitted >= 0 && len(m.executors) == 1 }
 
+// mostAttempts is for a pass that still misses the count, a mean or a fraction.
+func mostAttempts(depth uint8, routers float64) uint8 {
+	if depth > crowdDepth || routers > crowdRouters {
+		return maxAttempts
+	}
+	return usualAttempts
+}
+
 func (m *Mixer) mayGoOn(r *rollCall) bool {
-	further := m.attempt < usualAttempts || m.attempt < maxAttempts && r.candidate.Depth > crowdDepth && r.Hopeless()
+	further := m.attempt < usualAttempts || m.attempt < mostAttempts(r.candidate.Depth, r.totals.Count()) && r.Hopeless()
 	return further && m.grade < seal.Everything && m.env.Mesh().Add(attemptHops*r.Hop) < m.env.Schedule.End(m.epoch+1)
 }
 
