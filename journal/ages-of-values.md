@@ -35,13 +35,13 @@ The disk gets the age when a value expires, at a polite stop, four times in a `m
 
 ## Runs of mesh time
 
-One router's clocks cannot tell time without power from a change of the time. Its peers can, if any of them ran on. A *run* is a stretch in which some router has kept one mesh time without a leap. It goes by the second at which it began, and peers on one time take the earliest. Each full reply names the run, and the latest one that was left by a leap ahead. A date is saved with its run.
+One router's clocks cannot tell time without power from a change of the time. Its peers can, if any of them ran on. A *run* is a stretch in which some router has kept one mesh time without a leap. It goes by the second at which it began, and peers on one time take the earliest. Each full reply names the run, and the latest one that was left by a leap ahead, with the leap's size. A date is saved with its run.
 
 | The last date's run | The age |
 | --- | --- |
 | Still lasts | By that date alone |
 | Has ended | Up to that by the first date ([300](bugs/300-time-ahead-hides-time-off.md)) |
-| Was left by a leap ahead | Also down to the proved one ([420](bugs/420-stale-time-misjudges-ages.md)) |
+| Was left by a leap ahead | Also less by up to that leap ([420](bugs/420-stale-time-misjudges-ages.md)) |
 
 A date that only one or two clocks gave raises no such upper bound among three or more ([640](bugs/640-fast-founder-vetoes-means.md)). With right clocks a value has one date and nothing leaps, so no power cut causes a doubt. The random lives name no runs; the simulator's scenarios with dates play them.
 

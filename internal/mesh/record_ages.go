@@ -67,8 +67,9 @@ type savedAge struct {
 	FormerDates former `json:"former_dates,omitempty"`
 	// Run is the Since of the run of mesh time that gave the date.
 	Run uint64 `json:"run,omitempty"`
-	// Unbacked is set if no three clocks had shown that time.
-	Unbacked bool `json:"unbacked,omitempty"`
+	// Unbacked is set if no three clocks had shown that time, and FirstUnbacked says the same of the first former date.
+	Unbacked      bool `json:"unbacked,omitempty"`
+	FirstUnbacked bool `json:"first_unbacked,omitempty"`
 	// OwnDate is the instant of the write, in milliseconds, by the clock of a router that has yet to meet its mesh.
 	// It becomes LoneDate if the boot ends so.
 	OwnDate  int64 `json:"own_date,omitempty"`
@@ -167,7 +168,7 @@ func (e *entry) age(now Moment) (least, doubt time.Duration) {
 			least, most = slices.Min(ages), slices.Max(ages)
 		}
 		switch {
-		case now.WentBack && !s.outweighed(now):
+		case now.WentBack && !now.outweighs(s.Unbacked):
 		case s.Stale:
 			least = s.Proved
 		case s.Run != 0 && !unbroken:
@@ -182,19 +183,19 @@ func (e *entry) age(now Moment) (least, doubt time.Duration) {
 	return least, most - least
 }
 
-// outweighed reports whether one or two clocks gave the date, and more show the present time. The faults of so few must not have a field refused.
-func (s savedAge) outweighed(now Moment) bool { return s.Unbacked && !now.Unbacked }
+// outweighs reports whether one or two clocks gave a date, and more show the present time. The faults of so few must not have a field refused.
+func (m Moment) outweighs(unbacked bool) bool { return unbacked && !m.Unbacked }
 
 // acrossRuns bounds the age that the latest of the dates gives, when the run of mesh time that gave the last has ended.
 func (s savedAge) acrossRuns(last int64, age time.Duration, now Moment) (least, most time.Duration) {
 	dates := append(slices.Clone(s.FormerDates), last)
 	// The time off may have lasted for as long as a leap since the first date went ahead.
-	if most = age; !s.outweighed(now) {
+	if most = age; !now.outweighs(s.FirstUnbacked) {
 		most = max(age, now.Time.Sub(time.UnixMilli(dates[0])))
 	}
 	// A leap ahead that came after the last date reads like time off.
 	if meshtime.SameRun(s.Run, now.Run.Before) && last == slices.Max(dates) {
-		return s.Proved, most
+		return max(s.Proved, age-time.Duration(now.Run.Lead)*time.Second), most
 	}
 	return age, most
 }
@@ -218,6 +219,9 @@ func (r Record) Stored(now Moment, p Process) StoredRecord {
 		if dates {
 			s.Age, _ = e.age(now)
 			if at := now.Time.Add(-s.Age).UnixMilli(); open {
+				if len(s.FormerDates) == 0 {
+					s.FirstUnbacked = s.Unbacked
+				}
 				e.setAt, s.DateOpen, s.FormerDates = at, true, s.FormerDates.moved(e.setAt, at, s.Age)
 				s.Run, s.Unbacked = now.Run.Since, now.Unbacked
 			}

@@ -238,12 +238,21 @@ func TestAFoundersFastClockLeavesNoValueUnsure(t *testing.T) {
 		"the founder's, among other clocks": {dated(true, false), Counts},
 		"the founder's, while it is alone":  {dated(true, true), Unsure},
 		"one that three clocks have dated":  {dated(false, false), Unsure},
-		"one of a pair that was a mesh":     {pair.leap(noon).keptSince(noon).run(1).reboot(noon.Add(5 * time.Minute)).keptSince(noon.Add(-time.Hour)), Counts},
+		"one of a pair that was a mesh":     {pair.run(1).leap(noon).keptSince(noon).run(1).reboot(noon.Add(5 * time.Minute)).keptSince(noon.Add(-time.Hour)), Counts},
 		"one of a stale first boot":         {confirmedAt(t, stale).leap(noon).keptSince(noon).run(1).reboot(noon.Add(5 * time.Minute)).keptSince(noon), Counts},
 	} {
 		if c.now.WentBack = true; c.standing() != c.want {
 			t.Errorf("%s: its standing is %d, want %d", name, c.standing(), c.want)
 		}
+	}
+}
+
+func TestAFoundersStaleFirstDateIsNoDoubtAfterAPowerCut(t *testing.T) {
+	a, boot := confirmedAt(t, noon.AddDate(0, -1, 0)), noon.Add(5*time.Minute)
+	a.now.Unbacked = true
+	a.run(1).leap(noon).keptSince(noon).run(1).now.Unbacked = false
+	if got := a.run(1).reboot(boot).keptSince(boot).standing(); got != Counts {
+		t.Errorf("its standing is %d", got)
 	}
 }
 
@@ -259,8 +268,18 @@ func TestALeapThatCameAfterAValuesLastDateDoesNotDropIt(t *testing.T) {
 	set := noon.AddDate(0, 1, 0)
 	for left, want := range map[time.Time]Standing{noon: Unsure, noon.Add(5 * time.Minute): Missing} {
 		a := confirmedAt(t, noon).keptSince(noon).run(1).reboot(set).keptSince(set)
-		if a.now.Run.Before = uint64(left.Unix()); a.standing() != want {
+		if a.now.Run.Before, a.now.Run.Lead = uint64(left.Unix()), uint64(set.Unix()-left.Unix()); a.standing() != want {
 			t.Errorf("after a leap from the run of %v its standing is %d, want %d", left, a.standing(), want)
+		}
+	}
+}
+
+func TestALeapDoubtsAnAgeOnlyByItsSize(t *testing.T) {
+	boot := noon.Add(70 * time.Minute)
+	for lead, want := range map[uint64]Standing{3: Missing, 900: Unsure} {
+		a := confirmedAt(t, noon).keptSince(noon).run(1).reboot(boot).keptSince(boot)
+		if a.now.Run.Before, a.now.Run.Lead = uint64(noon.Unix()), lead; a.standing() != want {
+			t.Errorf("after a leap of %d s its standing is %d, want %d", lead, a.standing(), want)
 		}
 	}
 }

@@ -17,4 +17,4 @@ Status: open, tried.
 
 **Tests.** `TestAValueAgesWhileAllAreOffForAsLongAsTheTimeWasAhead`, `TestADateThatWasPutBackHidesNoTimeOff`, and the case `off-as-long-as-the-time-was-ahead`, wrong in 40 of 40 runs before and none after. Five real processes counted the expired values before, and refuse that field now. `TestOpenWrongAnswer` expects `set-while-the-time-was-ahead` to fail.
 
-**Cost.** A full reply to a probe is 6 bytes longer, or 10 after a leap ahead. A value that was set on a stale mesh time becomes unsure after a later power cut of all, for as much of its life as that time was stale, or until it is set again. A founder that is still alone is all of its mesh. 6,013 epochs of the swarm's scenarios with dates answered 86.0% before and after.
+**Cost.** A full reply to a probe is 6 bytes longer, or about 13 after a leap ahead. A value that was set on a stale mesh time becomes unsure after a later power cut of all, for as much of its life as that time was stale, or until it is set again. 6,013 epochs of the swarm's scenarios with dates answered 86.0% before and after.

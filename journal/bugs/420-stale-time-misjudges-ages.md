@@ -14,4 +14,4 @@ A value can still go missing if no running router remembers the leap: all were o
 
 **Tests.** `TestADateOnATimeThatWentBackExpiresNoValue`, `TestALeapThatCameAfterAValuesLastDateDoesNotDropIt`, and the case `off-while-the-time-arrives`, wrong in 40 of 40 runs before and none after. Five real processes served 4 values of 5 before, and refuse that field now. `TestAValueThatOnlyAWrongTimeHasDatedIsNotDropped` and `clocks-stand-still-without-power` in `TestOpenWrongAnswer` are expected to fail.
 
-**Cost.** The bytes of [300](300-time-ahead-hides-time-off.md). A small mesh refuses such a field until the value is set again, also if it had truly expired while its router was off.
+**Cost.** The bytes of [300](300-time-ahead-hides-time-off.md). A small mesh refuses such a field until the value is set again.

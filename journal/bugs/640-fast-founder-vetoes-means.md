@@ -7,8 +7,8 @@ Status: fixed.
 
 **Fix.** While the [run of mesh time](../ages-of-values.md) that gave a date lasts, that date is exact, whatever the calendar says. And a date that only one or two clocks gave raises no doubt that the value is older, once three show the present time.
 
-**Failed first.** Excusing one clock only. The finder's stale pair had founded a mesh of its own, which the fix of [300](300-time-ahead-hides-time-off.md) took for a whole mesh that had been off.
+**Failed first.** Excusing one clock only. The finder's stale pair had founded a mesh of its own, which the fix of [300](300-time-ahead-hides-time-off.md) took for a whole mesh that had been off. A model testing that fix found the same with one stale founder. Asking who gave the last date missed that if the others had joined in the same boot, so the first date now has its own mark.
 
-**Test.** `TestAFoundersFastClockLeavesNoValueUnsure`. Both cases pass on real processes.
+**Test.** `TestAFoundersFastClockLeavesNoValueUnsure`. All four cases pass on real processes.
 
 **Cost.** One more write of a record that was set before three clocks had met. If the one or two were right and the three are behind, the value's time off goes uncounted until the time is set.

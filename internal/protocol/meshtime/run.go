@@ -15,6 +15,18 @@ type Run wire.Run
 // SameRun reports whether two starts are those of one run.
 func SameRun(a, b uint64) bool { return max(a, b)-min(a, b) <= runSlack }
 
+// merged joins two accounts of one run. Of those that were left for it, it keeps the latest.
+func (r Run) merged(other Run) Run {
+	if other.Before > r.Before {
+		r, other = other, r
+	}
+	if SameRun(r.Before, other.Before) {
+		r.Lead = max(r.Lead, other.Lead)
+	}
+	r.Since = min(r.Since, other.Since)
+	return r
+}
+
 // Run is that of the node's own time.
 func (c *Clock) Run() Run { return c.run }
 
@@ -26,7 +38,7 @@ func (c *Clock) beginRun(now time.Duration) {
 func (c *Clock) leaveRun(lead, now time.Duration) {
 	left, dated := c.run, c.runShared && c.At(now-lead).Known()
 	if c.beginRun(now); dated && lead > 0 {
-		c.run.Before = left.Since
+		c.run.Before, c.run.Lead = left.Since, uint64(lead/time.Second)+1
 	}
 }
 
@@ -37,8 +49,7 @@ func (c *Clock) shareRun(v View) {
 	}
 	for i := range c.ballot {
 		if k := &c.ballot[i]; k.backing.Run.Since != 0 && k.keeps(0, v) {
-			c.run = Run{Since: min(c.run.Since, k.backing.Run.Since), Before: max(c.run.Before, k.backing.Run.Before)}
-			c.runShared = true
+			c.run, c.runShared = c.run.merged(Run(k.backing.Run)), true
 		}
 	}
 }

@@ -6,9 +6,13 @@ type Run struct {
 	Since uint64
 	// Before is the same for a run that routers left by a leap ahead to this one, or 0.
 	Before uint64
+	// Lead is the size of that leap in seconds, rounded up.
+	Lead uint64
 }
 
 func (r *Run) code(c *codec) {
 	varint(c, &r.Since)
-	varint(c, &r.Before)
+	if varint(c, &r.Before); r.Before != 0 {
+		varint(c, &r.Lead)
+	}
 }

@@ -43,7 +43,7 @@ func examples() []Message {
 		&Probe{Nonce: 77, Questions: Questions{0xd1d2, true}, Kin: 3, Want: 40, Dialable: true, NoMemory: true, Poll: PollDispute, Seed: AddressOf(netip.MustParseAddrPort("192.0.2.1:7440"))},
 		&Welcome{
 			Nonce: 77, Questions: Questions{Digest: 0xd1d2}, Mesh: 1_800_000_000_000, WallAhead: -250, Synced: true, HasWall: true, Outvoted: true, Joined: true, Able: true,
-			Backing: Backing{9, 7, 100, Run{1_799_990_000, 1_799_900_000}}, Kin: 3, Winner: 6, Hint: Hint{2, v4}, Contacts: []Contact{{v6, 4}}, Memory: memory,
+			Backing: Backing{9, 7, 100, Run{1_799_990_000, 1_799_900_000, 3600}}, Kin: 3, Winner: 6, Hint: Hint{2, v4}, Contacts: []Contact{{v6, 4}}, Memory: memory,
 		},
 		&Check{v4},
 		&Beat{Slot: 513, Phase: 8, Winner: 1<<40 | 6, Back: 1, History: history, Questions: 9, Result: 4, Loss: 15, Faulty: true, Grade: 3, Hint: Hint{Hops: 1}, HeardYou: true},
