@@ -18,7 +18,9 @@ func (d *Daemon) readKeys() (ring envelope.Keyring, known bool) {
 	if found == store.Damaged || found == store.Absent {
 		ring, found = store.Load[envelope.Keyring](d.store, store.SpareKeys)
 	}
-	return ring, found != store.Unread
+	// A release that started under an edited mesh file left the ring as it was. Only its state names the key that it went by.
+	started, state := store.Load[struct{ Key string }](d.store, store.State)
+	return ring.AfterStartUnder(started.Key, d.cfg.Mesh.Keys()), found != store.Unread && state != store.Unread
 }
 
 // keepKeys mends whichever copy of the saved ring is damaged, missing or behind.

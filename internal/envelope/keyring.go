@@ -20,8 +20,8 @@ type Keyring struct {
 	Retired []string `json:"retired,omitempty"`
 	// FileKeys holds the fingerprints of the mesh file's keys when the ring was last resumed.
 	FileKeys []string `json:"file_keys"`
-	// Former holds the fingerprints of keys, retired or not, that a step has taken out of use.
-	Former []string `json:"former,omitempty"`
+	// Untried holds the fingerprints of keys, retired or not, that the node has never sent under.
+	Untried []string `json:"untried,omitempty"`
 	// Revived is set if the first of FileKeys was retired, and then installed again.
 	Revived bool `json:"revived,omitempty"`
 	// Overruled is set once a start has gone by an edit instead. The ring then serves only with a file whose key is retired.
@@ -43,7 +43,7 @@ func (r Keyring) Resume(fileKeys []mesh.Key) Keyring {
 			i := slices.Index(r.FileKeys, key.String())
 			return (i > 0 || i == 0 && !r.Revived) && key != r.Keys[0] && !slices.Contains(fileKeys, key)
 		}
-		next.Keys, next.Former = slices.DeleteFunc(slices.Clone(r.Keys), takenOut), r.Former
+		next.Keys, next.Untried = slices.DeleteFunc(slices.Clone(r.Keys), takenOut), r.Untried
 	}
 	for _, key := range fileKeys {
 		if !next.Knows(key.String()) {
@@ -64,12 +64,19 @@ func (r Keyring) AfterStart(fileKeys []mesh.Key) Keyring {
 	return r
 }
 
+// AfterStartUnder takes note that the last start sent under the key with that fingerprint. If it is the file's and not the ring's, the file had won.
+func (r Keyring) AfterStartUnder(fingerprint string, fileKeys []mesh.Key) Keyring {
+	edited := !slices.Equal(fingerprints(fileKeys), r.FileKeys)
+	r.Overruled = r.Overruled || edited && fileKeys[0].String() == fingerprint && r.index(fingerprint) > 0
+	return r
+}
+
 // cameBy reports whether steps have led to a key, so that putting it in the mesh file says nothing new. That is the
 // last step of a replacement, and the node hears of it only at its next start, when the next one may be under way.
 func (r Keyring) cameBy(fingerprint string) bool {
 	editDue := r.Revived || len(r.FileKeys) > 0 && slices.Contains(r.Retired, r.FileKeys[0])
 	i := r.index(fingerprint)
-	return !r.Overruled && (i == 0 || i > 0 && editDue && slices.Contains(r.Former, fingerprint))
+	return !r.Overruled && (i == 0 || i > 0 && editDue && !slices.Contains(r.Untried, fingerprint))
 }
 
 func fingerprints(keys []mesh.Key) []string {
@@ -86,7 +93,7 @@ func without(prints []string, fingerprint string) []string {
 
 func (r Keyring) accepting(key mesh.Key) Keyring {
 	r.Keys = append(slices.Clone(r.Keys), key)
-	r.Former = without(r.Former, key.String())
+	r.Untried = append(without(r.Untried, key.String()), key.String())
 	return r
 }
 
@@ -119,10 +126,8 @@ func (r Keyring) Use(fingerprint string) (Keyring, error) {
 	if i < 0 {
 		return r, fmt.Errorf("no key %s is installed; install it on every router first", fingerprint)
 	}
-	if last := r.Keys[0].String(); i > 0 {
-		r.Former = append(without(r.Former, last), last)
-	}
 	r.Keys = slices.Concat(r.Keys[i:i+1], r.Keys[:i], r.Keys[i+1:])
+	r.Untried = without(r.Untried, fingerprint)
 	return r, nil
 }
 

@@ -1,15 +1,19 @@
 # 356: an upgrade put a replaced key back in use
 
-Status: fixed.
+Status: open, tried.
+
+The case that was found is fixed. A narrower one remains.
 
 **Found by** a model testing the operator's tools. Under any release, a key was installed by a step and then put in use by the mesh file. The upgrade went back to the one before, and the mesh split.
 
 **Cause.** The fix of [101](101-second-key-change.md) listed the keys that were never used. A release's ring has no such list, so all of its keys passed for used ones.
 
-**Fix.** The ring lists the keys that a step took out of use instead. A release's ring then resumes as that release would.
+**Fix.** A release's state names the key of its last start. If that is the edited file's, the edit had won, and stays in force.
 
-**Test.** `TestAKeyThatAnEarlierProgramOnlyInstalledCanBePutInUseByTheFile` in `internal/envelope`.
+**Test.** `TestAKeyThatAReleaseInstalledAndThenTookFromTheFileStaysInUse` in `internal/envelope`. Its last case is expected to fail.
 
-**On the way.** A release's ring between `use` and `retire` looks just the same, so the upgrade's own restart can still show 101. The changelog says to finish a replacement first.
+**On the way.** I first made every release's ring resume as that release would, and landed it having run too few tests. A ring between `use` and `retire` looks just the same, so that undid a confirmed `use`, and `TestAFolderOfEachReleaseOpensWhole` failed.
+
+**What remains.** afe30fa names no key, nor does a state that was not written after that start. And if a restart came between the first replacement's `retire` and its edit, the upgrade undoes the second's `use`, as that release's own restart would.
 
 **Cost.** Nothing measurable.
