@@ -50,10 +50,10 @@ func (g *geography) mayRefuse(r *run, end float64) bool {
 // A side that was under half already must go on if it loses only a few.
 func (g *geography) makesMinority(c *cut, node int) bool {
 	running, kept, lost := g.runningAt(c.began.from), 0, 0
+	earlier := slices.DeleteFunc(slices.Clone(g.cuts), func(o *cut) bool { return o == c || !o.surely().contains(c.began) })
 	for _, r := range running {
-		earlier := func(o *cut) bool { return o != c && o.surely().contains(c.began) && o.divides(node, r.node) }
 		switch {
-		case slices.ContainsFunc(g.cuts, earlier):
+		case slices.ContainsFunc(earlier, func(o *cut) bool { return o.divides(node, r.node) }):
 		case c.divides(node, r.node):
 			lost++
 		default:

@@ -4,7 +4,6 @@ package audit
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 )
 
@@ -85,15 +84,13 @@ func (g *geography) firstWord(a absence, from, to int, moments []float64) float6
 		if slices.ContainsFunc(a.pauses, func(p spell) bool { return p.surely().contains(during) }) {
 			awake = slices.DeleteFunc(awake, func(node int) bool { return node == a.node })
 		}
-		for _, teller := range slices.Collect(maps.Keys(told)) {
-			if !slices.Contains(awake, teller) {
-				continue
-			}
-			for _, node := range awake {
-				told[node] = told[node] || !slices.ContainsFunc(g.apart(teller, node, during), func(c *cut) bool { return c.surely().contains(during) })
-			}
+		tellers := slices.DeleteFunc(slices.Clone(awake), func(node int) bool { return !told[node] })
+		for _, node := range awake {
+			told[node] = told[node] || slices.ContainsFunc(tellers, func(teller int) bool {
+				return !slices.ContainsFunc(g.apart(teller, node, during), func(c *cut) bool { return c.surely().contains(during) })
+			})
 		}
-		if maps.DeleteFunc(told, func(_ int, knows bool) bool { return !knows }); told[to] {
+		if told[to] {
 			return at
 		}
 	}
