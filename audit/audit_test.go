@@ -36,7 +36,7 @@ var (
 )
 
 // lastRelease is the commit that the upgrades start from.
-const lastRelease = "afe30fa"
+const lastRelease = "3d43e06"
 
 // terrain is the kind of network that a scenario plays on.
 type terrain int
@@ -217,7 +217,12 @@ func (s scenario) audit(t *testing.T) {
 		t.Errorf("%d packets to peers were not UDP between the ports that nodes listen on", strays)
 	}
 	m.save(t)
-	judge(&m.history).report(t, s.lines != even)
+	v := judge(&m.history)
+	if v.report(t, s.lines != even); !s.quick {
+		for _, objection := range v.leaningOnStalls(s.lines != even) {
+			t.Error(objection)
+		}
+	}
 	if s.name == "compact" {
 		checkTheJudge(t, m.history)
 	}

@@ -16,7 +16,15 @@ import (
 const findingsShown = 4
 
 // leastUnevenShare is the part of the calm epochs' answers that uneven lines must give. Even lines must give all.
-const leastUnevenShare = 0.97
+const leastUnevenShare = 0.99
+
+// attendedEnds lists the epochs whose answers the run lasted long enough to ask for.
+func (h *history) attendedEnds() (ends []float64) {
+	for end := 1.0; end+1 < h.runs[len(h.runs)-1].ended.from; end += 0.5 {
+		ends = append(ends, end)
+	}
+	return ends
+}
 
 func (v *verdict) report(t *testing.T, uneven bool) {
 	ends, figures, wrong, weak := map[float64]map[string]int{}, 0, 0, 0
@@ -33,7 +41,7 @@ func (v *verdict) report(t *testing.T, uneven bool) {
 	}
 	var table strings.Builder
 	var all attendance
-	for end := 1.0; end+1 < v.runs[len(v.runs)-1].ended.from; end += 0.5 {
+	for _, end := range v.attendedEnds() {
 		a := v.attend(end, uneven)
 		all = attendance{all.up + a.up, all.answered + a.answered, all.calm + a.calm, all.calmAnswered + a.calmAnswered}
 		fmt.Fprintf(&table, "\n%5.1f  %3d of %3d  %v", end, a.answered, a.up, ends[end])
