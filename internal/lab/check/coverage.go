@@ -19,7 +19,8 @@ type epoch struct {
 	*History
 	window
 	cuts     []cut
-	inForce  map[time.Duration][]cut // the certain ones, by the moments that have been asked for
+	timed    []cut                   // the certain ones, and those further off that a long spell may be made of
+	inForce  map[time.Duration][]cut // those, by the moments that have been asked for
 	poor     map[int][]span          // by node
 	sides    []*side
 	sideOf   []*side
@@ -32,6 +33,7 @@ func newEpoch(h *History, w window) *epoch {
 	e := &epoch{History: h, window: w, cuts: h.cutsAround(w), inForce: map[time.Duration][]cut{}}
 	e.poor = e.findPoorLines()
 	e.findSides()
+	e.findTimedCuts()
 	e.findStarters()
 	return e
 }

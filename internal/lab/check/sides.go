@@ -22,12 +22,14 @@ type cut struct {
 	sizes map[int32]int
 }
 
-func (h *History) cutsAround(w window) []cut {
+func (h *History) cutsAround(w window) []cut { return h.cutsIn(h.bearing(w)) }
+
+func (h *History) cutsIn(during span) []cut {
 	const possible = 1
 	var cuts []cut
 	for kind, list := range [][]scenario.Cut{h.Cuts, h.PossibleCuts, h.outages} {
 		for i := range list {
-			if touches(list[i].Span, h.bearing(w)) {
+			if touches(list[i].Span, during) {
 				cuts = append(cuts, cut{Cut: &list[i], certain: kind != possible})
 			}
 		}
@@ -78,7 +80,9 @@ func (e *epoch) findSides() {
 type apartness struct {
 	// certain holds the cuts that surely did, and possibly adds those that may have.
 	certain, possibly []span
-	spells            []spell
+	// timed adds to the certain ones those further from the epoch, of which its spells are made too.
+	timed  []span
+	spells []spell
 	// blurring leaves out a brief cut of which the near side was the smaller: it was the one cut off, and may not answer for itself.
 	blurring []span
 }
@@ -96,9 +100,14 @@ func (e *epoch) apartness(near, far *side) (apart apartness) {
 			apart.blurring = append(apart.blurring, c.Span)
 		}
 	}
+	for _, c := range e.timed {
+		if c.SideOf(near.member()) != c.SideOf(far.member()) {
+			apart.timed = append(apart.timed, c.Span)
+		}
+	}
 	apart.blurring = append(apart.blurring, e.noticeable(apart.possibly, e.atEnd())...)
-	if apart.spells = e.singly(apart.certain); len(apart.certain) > 1 {
-		apart.spells = append(apart.spells, e.jointSpells(e.sidePlaces(place{node: far.member()}, near), apart.certain)...)
+	if apart.spells = e.singly(apart.certain); len(apart.timed) > 1 {
+		apart.spells = append(apart.spells, e.jointSpells(e.sidePlaces(place{node: far.member()}, near), apart.timed)...)
 	}
 	return apart
 }

@@ -54,10 +54,21 @@ func (v *view) spellsOf(node int, a absence) []spell {
 		return apart.spells
 	}
 	spells := v.singly(apart.certain, a.drops, a.dark)
-	if len(apart.certain)+len(a.drops) == 0 {
+	if len(apart.timed)+len(a.drops) == 0 {
 		return spells
 	}
-	return append(spells, v.jointSpells(v.placesFor(node, a), apart.certain, a.drops, a.dark)...)
+	return append(spells, v.jointSpells(v.placesFor(node, a), apart.timed, a.drops, a.dark)...)
+}
+
+// findTimedCuts looks as far from the epoch as a joint spell reaches. It leaves out a cut that divides a side, whose routers are timed as one.
+func (e *epoch) findTimedCuts() {
+	e.timed = slices.DeleteFunc(e.cutsIn(widen(e.bearing(e.window), e.jointAbsence())), func(c cut) bool {
+		return !c.certain || slices.ContainsFunc(e.sides, c.divides)
+	})
+}
+
+func (c cut) divides(s *side) bool {
+	return slices.ContainsFunc(s.nodes, func(node int32) bool { return c.SideOf(int(node)) != c.SideOf(s.member()) })
 }
 
 // place is a router, or the routers of one side, through which word could pass.
@@ -115,7 +126,7 @@ func (e *epoch) changesIn(during span, places []place) []time.Duration {
 			}
 		}
 	}
-	for _, c := range e.cuts {
+	for _, c := range e.timed {
 		note(c.Span)
 	}
 	for _, p := range places {
@@ -161,7 +172,7 @@ func (e *epoch) whereaboutsAt(at time.Duration, places []place) []whereabouts {
 	now := instant(at)
 	cuts, known := e.inForce[at]
 	if !known {
-		cuts = slices.DeleteFunc(slices.Clone(e.cuts), func(c cut) bool { return !c.certain || !touches(c.Span, now) })
+		cuts = slices.DeleteFunc(slices.Clone(e.timed), func(c cut) bool { return !touches(c.Span, now) })
 		e.inForce[at] = cuts
 	}
 	where := make([]whereabouts, len(places))

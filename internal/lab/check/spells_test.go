@@ -61,3 +61,21 @@ func TestWordFollowedBackwardArrivesAsItDoesForward(t *testing.T) {
 		t.Errorf("word went by way of a third place only %d times", relayed)
 	}
 }
+
+// The epoch runs from 2 to 3. Each cut lasts 0.12, and the next begins before it ends.
+func TestAChainOfShortCutsCountsWhereverMostOfItLies(t *testing.T) {
+	for _, c := range []struct {
+		from float64
+		cuts int
+		want Kind
+	}{{1.52, 5, KindCoverage}, {1.62, 4, ""}, {2.96, 5, KindCoverage}, {2.96, 4, ""}} {
+		f := newFixture(5)
+		for i := range c.cuts {
+			from := c.from + 0.1*float64(i)
+			f.Cuts = append(f.Cuts, scenario.Cut{Span: span{From: at(from), To: at(from + 0.12)}, Side: []int32{0, 0, 0, 0, 1}})
+		}
+		if got := f.grade(0, answerOf(3, Whole, f.records)).firstKind(); got != c.want {
+			t.Errorf("a router is counted across %d cuts from %v: the checker finds %q, want %q", c.cuts, c.from, got, c.want)
+		}
+	}
+}
