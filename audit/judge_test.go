@@ -68,12 +68,13 @@ type verdict struct {
 	// first is the answer with which each process first served each epoch.
 	first map[runEpoch]*served
 
-	parsed    map[string]*answer
-	shares    map[shareKey]share
-	puzzles   map[puzzleKey]*puzzle
-	explained map[attempt]explanation
-	outlooks  map[attempt]*outlook
-	reported  map[string]bool
+	parsed     map[string]*answer
+	shares     map[shareKey]share
+	puzzles    map[puzzleKey]*puzzle
+	explained  map[attempt]explanation
+	outlooks   map[attempt]*outlook
+	reported   map[string]bool
+	replacedIn map[[3]viewpoint]float64
 }
 
 func judge(h *history) *verdict {
@@ -81,6 +82,7 @@ func judge(h *history) *verdict {
 		geography: newGeography(h), findings: map[string][]string{}, answers: map[runAnswer]*served{}, heard: map[*run][]sighting{},
 		first: map[runEpoch]*served{}, rightOf: map[*run][]*served{}, parsed: map[string]*answer{}, shares: map[shareKey]share{},
 		puzzles: map[puzzleKey]*puzzle{}, explained: map[attempt]explanation{}, outlooks: map[attempt]*outlook{}, reported: map[string]bool{},
+		replacedIn: map[[3]viewpoint]float64{},
 	}
 	for _, x := range h.exchanges {
 		for _, p := range x.run.pauses {

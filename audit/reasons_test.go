@@ -221,11 +221,16 @@ func (v *verdict) mayStandFor(from headcount, usual float64, p past, k int) int 
 // replaced counts the routers that outlasted a fall between two counts, and had stopped before a later one.
 // New routers that take their places do not stand in for those that were lost.
 func (v *verdict) replaced(from, to, later headcount) (gone float64) {
+	key := [...]viewpoint{from.view, to.view, later.view}
+	if known, has := v.replacedIn[key]; has {
+		return known
+	}
 	running := v.runningAt(later.end() - edgeBlur)
 	for _, c := range v.candidatesOf(to.view) {
 		if !c.optional && c.run.began.to < from.end()-1-edgeBlur && !slices.ContainsFunc(running, func(r *run) bool { return r.node == c.run.node }) {
 			gone++
 		}
 	}
+	v.replacedIn[key] = gone
 	return gone
 }
