@@ -41,6 +41,7 @@ var wrongAnswers = []openBug{
 
 var missingAnswers = []openBug{
 	{number: 41, file: scenarios + "/real-day", nodes: 900, epochs: 12, epoch: 40 * time.Second, seeds: 60, shows: answersUnder(0.99)},
+	{number: 44, file: "testdata/all-mix-on-a-busy-machine", epochs: 3, epoch: 8 * time.Second, seeds: 4, shows: answersUnder(0.97)},
 	{number: 46, file: open + "queued-lines", epoch: 48 * time.Second, seeds: 8, shows: answersUnder(0.97)},
 	{number: 48, file: open + "turn-1-on-shared-machines", nodes: 400, turn: 1, epoch: 4 * time.Minute, seeds: 4, shows: answersUnder(0.97)},
 	{number: 54, file: open + "checker-paused-go-between", seeds: 4000, shows: finding(check.KindUnrecovered)},

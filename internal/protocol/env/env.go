@@ -48,6 +48,7 @@ type Env struct {
 	roundTrip time.Duration
 	budget
 	detours
+	jams
 }
 
 // New is the Env of a process that starts now. Its id seeds every random choice.
