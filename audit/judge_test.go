@@ -74,15 +74,25 @@ type verdict struct {
 	explained  map[attempt]explanation
 	outlooks   map[attempt]*outlook
 	reported   map[string]bool
-	replacedIn map[[3]viewpoint]float64
+	replacedIn memo[[3]viewpoint, float64]
+	leftIn     memo[[2]viewpoint, float64]
 }
 
 func judge(h *history) *verdict {
+	v := judgeEachReply(h)
+	for _, s := range v.right {
+		v.checkLabel(s)
+	}
+	v.checkSides()
+	v.checkOrder()
+	return v
+}
+
+func judgeEachReply(h *history) *verdict {
 	v := &verdict{
 		geography: newGeography(h), findings: map[string][]string{}, answers: map[runAnswer]*served{}, heard: map[*run][]sighting{},
 		first: map[runEpoch]*served{}, rightOf: map[*run][]*served{}, parsed: map[string]*answer{}, shares: map[shareKey]share{},
 		puzzles: map[puzzleKey]*puzzle{}, explained: map[attempt]explanation{}, outlooks: map[attempt]*outlook{}, reported: map[string]bool{},
-		replacedIn: map[[3]viewpoint]float64{},
 	}
 	for _, x := range h.exchanges {
 		for _, p := range x.run.pauses {
@@ -98,11 +108,6 @@ func judge(h *history) *verdict {
 			v.checkStats(x)
 		}
 	}
-	for _, s := range v.right {
-		v.checkLabel(s)
-	}
-	v.checkSides()
-	v.checkOrder()
 	return v
 }
 

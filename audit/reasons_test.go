@@ -29,6 +29,10 @@ func (v *verdict) recentMost(earlier, later headcount) (least, most float64) {
 
 // left counts the routers that may be taken off an earlier count: each once, if that may have had it, and until an id after it is back with its disk.
 func (v *verdict) left(earlier, later headcount) float64 {
+	return v.leftIn.of([...]viewpoint{earlier.view, later.view}, func() float64 { return v.countLeft(earlier, later) })
+}
+
+func (v *verdict) countLeft(earlier, later headcount) float64 {
 	gone := map[int]bool{}
 	for _, leaver := range v.leaves {
 		wasIn := func(r *run) bool {
@@ -220,17 +224,16 @@ func (v *verdict) mayStandFor(from headcount, usual float64, p past, k int) int 
 
 // replaced counts the routers that outlasted a fall between two counts, and had stopped before a later one.
 // New routers that take their places do not stand in for those that were lost.
-func (v *verdict) replaced(from, to, later headcount) (gone float64) {
-	key := [...]viewpoint{from.view, to.view, later.view}
-	if known, has := v.replacedIn[key]; has {
-		return known
-	}
+func (v *verdict) replaced(from, to, later headcount) float64 {
+	return v.replacedIn.of([...]viewpoint{from.view, to.view, later.view}, func() float64 { return v.countReplaced(from, to, later) })
+}
+
+func (v *verdict) countReplaced(from, to, later headcount) (gone float64) {
 	running := v.runningAt(later.end() - edgeBlur)
 	for _, c := range v.candidatesOf(to.view) {
 		if !c.optional && c.run.began.to < from.end()-1-edgeBlur && !slices.ContainsFunc(running, func(r *run) bool { return r.node == c.run.node }) {
 			gone++
 		}
 	}
-	v.replacedIn[key] = gone
 	return gone
 }

@@ -15,7 +15,7 @@ func (v *verdict) leaningOnStalls(uneven bool) (objections []string) {
 	if len(v.stalls) == 0 {
 		return nil
 	}
-	steady := judge(v.clone())
+	steady := judgeEachReply(v.clone())
 	if found := steady.findings["figures"]; len(found) > len(v.findings["figures"]) {
 		objections = append(objections, fmt.Sprintf("only a stall excuses the figures of %d answers: %s", len(found)-len(v.findings["figures"]), found[0]))
 	}
