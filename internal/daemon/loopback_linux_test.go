@@ -10,13 +10,21 @@ import (
 )
 
 // behind runs a node whose only contact has the node's port number, and returns each datagram with so many hops left.
-func behind(t *testing.T, hops uint32) *Daemon {
+// If it masquerades, they come from another address.
+func behind(t *testing.T, hops uint32, masquerades bool) *Daemon {
 	t.Helper()
 	contact, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 64, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { contact.Close() })
+	inner := contact
+	if masquerades {
+		if inner, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 64, 3)}); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { inner.Close() })
+	}
 	node := netip.AddrPortFrom(netip.MustParseAddr("127.0.64.2"), contact.LocalAddr().(*net.UDPAddr).AddrPort().Port())
 	go func() {
 		for buffer := make([]byte, protocol.MaxDatagram); ; {
@@ -24,23 +32,25 @@ func behind(t *testing.T, hops uint32) *Daemon {
 			if err != nil {
 				return
 			}
-			_, _, _ = contact.WriteMsgUDPAddrPort(buffer[:n], withHops(hops, true), from)
+			_, _, _ = inner.WriteMsgUDPAddrPort(buffer[:n], withHops(hops, true), from)
 		}
 	}()
 	return run(t, Config{Listen: node.String(), Join: []string{contact.LocalAddr().String()}})
 }
 
 func TestAContactThatEchoesFoundsNoMesh(t *testing.T) {
-	d := behind(t, 64)
-	await(t, d, "ten echoes", func(s tidepool.Status) bool {
-		if s.Joined {
-			t.Fatal("it has begun a mesh")
-		}
-		return s.Traffic.ReceivedPackets >= 10
-	})
+	for _, masquerades := range []bool{false, true} {
+		await(t, behind(t, 64, masquerades), "ten echoes", func(s tidepool.Status) bool {
+			if s.Joined {
+				t.Fatal("it has begun a mesh")
+			}
+			return s.Traffic.ReceivedPackets >= 10
+		})
+	}
 }
 
 func TestALoneHubWhoseGatewayLoopsBackBeginsAMesh(t *testing.T) {
-	d := behind(t, tokenHops-1)
-	await(t, d, "joined", func(s tidepool.Status) bool { return s.Joined })
+	for _, masquerades := range []bool{false, true} {
+		await(t, behind(t, tokenHops-1, masquerades), "joined", func(s tidepool.Status) bool { return s.Joined })
+	}
 }
