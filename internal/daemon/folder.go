@@ -63,6 +63,7 @@ func (d *Daemon) standBy() {
 func (d *Daemon) begin(f folder) error {
 	file := d.cfg.Mesh
 	keys := f.keys.Resume(file.Keys())
+	d.keysAtStart = keys
 	f = d.tellNamesake(f, keys)
 	state := f.state.For(file.Name)
 	if d.cloned {

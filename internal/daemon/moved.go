@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"slices"
+	"strings"
 
 	"tidepool.example/tidepool/internal/envelope"
 	"tidepool.example/tidepool/internal/mesh"
@@ -9,8 +10,16 @@ import (
 	"tidepool.example/tidepool/internal/store"
 )
 
-// namesake stands on the disk for a former mesh that had the same name as the present one.
-func (d *Daemon) namesake() string { return "former " + d.cfg.Mesh.Name }
+// namesake, followed by a key's fingerprint, stands on the disk for a former mesh of the same name.
+func (d *Daemon) namesake() string { return d.cfg.Mesh.Name + " under the key " }
+
+func (d *Daemon) isNamesake(name string) bool { return strings.HasPrefix(name, d.namesake()) }
+
+// isOwn reports whether a name on the disk is the present mesh's. A router may come back to a former one, as after a start with the wrong file.
+func (d *Daemon) isOwn(name string) bool {
+	key, former := strings.CutPrefix(name, d.namesake())
+	return name == d.cfg.Mesh.Name || former && d.keysAtStart.Knows(key)
+}
 
 func (d *Daemon) homeWith(keys envelope.Keyring, join []string) saving.Home {
 	home := saving.Home{Key: keys.Keys[0].String(), Seeds: slices.Concat(d.cfg.Mesh.Contacts, join)}
@@ -23,12 +32,12 @@ func (d *Daemon) homeWith(keys envelope.Keyring, join []string) saving.Home {
 // tellNamesake makes a folder from another mesh of the same name like one from any other mesh. It writes nothing.
 func (d *Daemon) tellNamesake(f folder, keys envelope.Keyring) folder {
 	given := d.homeWith(keys, d.joinFrom(folder{}, saving.State{}))
-	if !f.state.Left(given, keys.Knows) {
-		return f
-	}
+	left := f.state.Left(given, keys.Knows)
 	for _, name := range []*string{&f.state.Mesh, &f.join.Mesh, &f.word.Mesh} {
-		if *name == d.cfg.Mesh.Name {
-			*name = d.namesake()
+		if left && *name == d.cfg.Mesh.Name {
+			*name = d.namesake() + f.state.Home.Key
+		} else if d.isOwn(*name) {
+			*name = d.cfg.Mesh.Name
 		}
 	}
 	return f
@@ -36,10 +45,10 @@ func (d *Daemon) tellNamesake(f folder, keys envelope.Keyring) folder {
 
 // markNamesake writes that down, before the state forgets it.
 func (d *Daemon) markNamesake(f folder) {
-	if f.join.Mesh == d.namesake() && len(d.cfg.Join) == 0 {
+	if d.isNamesake(f.join.Mesh) && len(d.cfg.Join) == 0 {
 		d.store.Keep(store.Join, f.join)
 	}
-	if f.word.Mesh == d.namesake() {
+	if d.isNamesake(f.word.Mesh) {
 		d.store.Keep(store.Word, f.word)
 	}
 }

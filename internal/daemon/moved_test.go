@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"os"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 )
@@ -90,5 +92,36 @@ func TestOnlyAMeshWithNothingInCommonButTheNameIsAnother(t *testing.T) {
 				d.close()
 			}
 		})
+	}
+}
+
+func TestOneStartWithANamesakesFileLosesNothing(t *testing.T) {
+	own, err := mesh.Load("testdata/format-1/mesh.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	own.Name, own.Signers = "home", []ed25519.PublicKey{mesh.NewSigningKey().Signer()}
+	other := *own
+	other.Key, other.Signers, other.Contacts = mesh.NewKey(), []ed25519.PublicKey{mesh.NewSigningKey().Signer()}, []string{"127.0.0.1:2"}
+	cfg := Config{Dir: t.TempDir(), Join: []string{"127.0.0.1:1"}, Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)}
+	if err := os.CopyFS(cfg.Dir, os.DirFS("testdata/first-history")); err != nil {
+		t.Fatal(err)
+	}
+	for start, file := range []*mesh.File{own, &other, own} {
+		cfg.Mesh = file
+		d, err := Open(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if cfg.Join = nil; start == 0 {
+			d.keptWord.Count = 1
+			err = errors.Join(d.store.Save(store.State, saving.State{Mesh: own.Name, Home: d.home}), d.store.Save(store.Word, ofMesh[protocol.Word]{own.Name, d.keptWord}))
+		}
+		served, failure := d.history.Trend(time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC), tidepool.HistoryQuery{Period: tidepool.Month})
+		home := file == own
+		if err := errors.Join(err, failure); err != nil || (len(served.Points) > 0) != home || (len(d.cfg.Join) > 0) != home || (d.keptWord.Count != 0) != home {
+			t.Errorf("start %d: %d points, --join %q, the word %+v, %v", start, len(served.Points), d.cfg.Join, d.keptWord, err)
+		}
+		d.close()
 	}
 }

@@ -4,16 +4,16 @@ package protocol
 type heldWord struct {
 	// given is as on the disk. If no answer dated it, that is by a time which may yet turn out wrong.
 	given Word
-	// date is the one that the word acts with. It is 0 while it follows mesh time, as the date of the moment at.
-	date int64
+	// acts is what is handed in. Its date is 0 while that follows mesh time, as the date of the moment at.
+	acts Word
 	at   Instant
 }
 
 // wordIn is the word that the router holds, if any, as the pass for an epoch is to get it.
 func (n *Node) wordIn(e EpochID) Word {
 	held := n.label.word
-	word := held.given
-	if word.Date = held.date; word.Count == 0 || held.date != 0 {
+	word := held.acts
+	if word.Count == 0 || word.Date != 0 {
 		return word
 	}
 	ended := n.env.Schedule.Ended(n.env.Clock.At(held.at))
@@ -27,10 +27,21 @@ func (n *Node) wordIn(e EpochID) Word {
 func (n *Node) settleWord(m Memory) {
 	switch word := n.wordIn(EpochID(m.Epoch)); {
 	case word.Date < m.Date():
-		n.label.word.date = word.Date
-	case n.label.word.date > m.Date() && !word.Under(m):
+		n.label.word.acts.Date = word.Date
+	case n.label.word.acts.Date > m.Date() && !word.Under(m):
 		n.label.word = heldWord{} // a wrong clock has dated it
 	}
+}
+
+// reviseWord takes a word that was given without any link to be about an earlier result of others. They were running all the while.
+func (n *Node) reviseWord(m Memory) {
+	if held := &n.label.word.acts; held.Count != 0 && held.Date == 0 && !held.Unsure && m.Date() <= n.wordIn(EpochID(m.Epoch)).Date {
+		*held = wordAbout(m)
+	}
+}
+
+func wordAbout(answer Memory) Word {
+	return Word{Date: answer.Date(), Count: answer.Count, Since: answer.Since, Newcomers: answer.Newcomers + answer.Joining}
 }
 
 // WordFor is an operator's word that the routers which the side is missing are gone for good. It changes nothing.
@@ -38,7 +49,7 @@ func (n *Node) settleWord(m Memory) {
 func (n *Node) WordFor(now Instant) Word {
 	m := n.memory
 	if m.Epoch == 0 || n.newest(now) != nil {
-		return Word{Date: m.Date(), Count: m.Count, Since: m.Since, Newcomers: m.Newcomers + m.Joining}
+		return wordAbout(m)
 	}
 	date := n.dateOf(n.env.Schedule.Ended(n.env.Clock.At(now))) - 1
 	if n.presence.Count() == 0 { // it has only its own clock, which may be fast
@@ -68,9 +79,9 @@ func (n *Node) mayBeThere(had int) int {
 // AcceptLosses hands a word in until the side is whole. One that has been acted on, or is out of date, does no harm.
 func (n *Node) AcceptLosses(now Instant, word Word) {
 	n.Tick(now)
-	n.label.word = heldWord{given: word, date: word.Date, at: now}
+	n.label.word = heldWord{given: word, acts: word, at: now}
 	if n.newest(now) == nil {
-		n.label.word.date = 0
+		n.label.word.acts.Date = 0
 	}
 	n.sampler.Settle()
 }
@@ -78,7 +89,7 @@ func (n *Node) AcceptLosses(now Instant, word Word) {
 // ResumeWord does the same for one that was given to an earlier process. Nothing can correct its date.
 func (n *Node) ResumeWord(now Instant, word Word) {
 	n.AcceptLosses(now, word)
-	n.label.word.date = word.Date
+	n.label.word.acts.Date = word.Date
 }
 
 // Needs reports whether a word must be given again after a restart from a disk that holds some memory.

@@ -9,6 +9,8 @@ Status: open, tried.
 **Mended where the mesh files have signers,** as all that `tidepool init` makes do. Earlier tries looked for the difference in the packets, and it lies in the file. The state now holds the key's fingerprint, the signers and the seeds. If all three are new, the folder is treated as under a new name, with its `--join`, word and month. Any two may change within one mesh: key and hub after the hub's theft, key and signer after that of the operator's laptop. It costs one write when any of them changes.
 `TestOnlyAMeshWithNothingInCommonButTheNameIsAnother` in `internal/daemon` shows it. The finder's script passes on real processes with files from `init`, and still fails with its own, which have no signers.
 
+The first form marked those files as a former mesh's for good, so a model testing it lost the month by one start with the wrong file. The mark now names that mesh's key, and counts as the own again under it: `TestOneStartWithANamesakesFileLosesNothing`.
+
 An operator who replaces all three at once has begun a new mesh, in which a few of the old routers say `whole`.
 
 **Why the rest is open.** Without signers, with one in common, or with a state that an earlier program wrote, this is from inside the history of [302](302-new-key-and-hub-minority-whole.md), where `partition` is right. An empty data folder or another mesh name avoids it, and `accept-losses` ends it.

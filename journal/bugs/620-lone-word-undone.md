@@ -1,6 +1,6 @@
 # 620: later disks undid the word of the first router up
 
-Status: fixed.
+Status: open, tried.
 
 **Found by** a model running the swarm, in `swarm:9000000001403`, one of the scenarios of bug 342. After a power cut, the first router up got a forced `accept-losses`. The side said `whole`, and then `partition` for good once more routers had come.
 
@@ -16,6 +16,8 @@ Status: fixed.
 
 **On the way.** After an unset boot all ids have one date until the first answer, so the word was never earlier than a pass. `TestALoneRoutersWordActsAfterAnUnsetBoot` guards that.
 
-**Left.** The disk holds the cautious date, since nothing could correct a fast clock's after a restart (251). So the word must be repeated if its router has the oldest disk, and either restarts before any answer, or answers under a mesh time that is behind the others' disks. That errs toward `partition`.
+A model testing the fix gave the word to a rebooted router before its line was up. Its count of 1, now of the present date, replaced the running side's 11, and a cut just after said `whole`, as in `3d43e06`. A lone router that hears of an answer from before its word, even one that it may not serve, now takes the word to be about that: `TestAWordBeforeTheLineIsUpCoversNoLaterCutOfASideThatRanOn`.
+
+**Left.** The disk holds the cautious date, since nothing could correct a fast clock's after a restart (251). So the word must be repeated if its router has the oldest disk, and either restarts before any answer, or answers under a mesh time that is behind the others' disks. That errs toward `partition`. `TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest` is expected to fail.
 
 **Cost.** One byte in a memory while it has a gap. Such a word can act one id later.

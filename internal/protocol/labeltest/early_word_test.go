@@ -155,3 +155,25 @@ func TestAWordWithoutAnAnswerCoversNoRouterThatItsDiskNeverKnew(t *testing.T) {
 		w.await(0, shortOf(11))
 	})
 }
+
+func TestAWordBeforeTheLineIsUpCoversNoLaterCutOfASideThatRanOn(t *testing.T) {
+	for _, cutAfter := range []float64{0.15, 0.3, 0.6} {
+		t.Run(fmt.Sprint("a cut after ", cutAfter), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(12)
+				w.crash(11)
+				w.await(0, shortOf(12))
+				w.phase(0.4)
+				w.move(2, 1)
+				w.start(1)
+				w.run(0.12)
+				w.acceptLosses(1)
+				w.move(0, 1)
+				w.run(cutAfter)
+				w.move(1, span(0, 3)...)
+				w.run(3)
+				w.throughout(0, []string{shortOf(10), shortOf(11), shortOf(12)}, func() { w.run(3) })
+			})
+		})
+	}
+}

@@ -78,3 +78,18 @@ func TestAReplacedRoutersVisitAfterAPowerCutEndsNoLabel(t *testing.T) {
 		w.knownBug(625, 0, shortOf(10))
 	})
 }
+
+func TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(6)
+		w.crash(0)
+		w.await(1, shortOf(6))
+		w.crash(span(1, 5)...)
+		w.run(3)
+		w.start(0)
+		word := w.acceptLosses(0)
+		w.start(span(0, 3)...)
+		w.routers[0].node.ResumeWord(w.now, word)
+		w.knownBug(620, 1, whole(4))
+	})
+}
