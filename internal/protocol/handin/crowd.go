@@ -18,3 +18,16 @@ func (c *Client) withdrawRounds() uint8 {
 	}
 	return withdrawRounds
 }
+
+// joinerRounds of copies go to a mixer that seems to have no pass.
+const joinerRounds = 2
+
+// amongJoiners reports whether a joiner has tried enough, since its side's winner is young too. No mixer there has a pass,
+// so none replies, and after a power cut every router would retry at once. The last word still goes out.
+func (c *Client) amongJoiners(p Parts) bool {
+	if !c.Joining || c.Unproven || c.rounds < joinerRounds {
+		return false
+	}
+	_, measured := p.Presence.Measure(c.epoch)
+	return !measured && p.Presence.Shared(c.epoch.LastSlot()-1) != 0
+}
