@@ -15,7 +15,7 @@ Status: fixed.
 
 The wait of four ids since the last answer stays. A larger mesh still needs the 14 slots, since nobody there can probe all routers: such a failure counts as a new cut.
 
-**Test.** `TestStrictLimit` in `internal/lab/sim` plays both forms under 20 seeds. All 40 failed before.
+**Test.** `TestStrictLimit` in `internal/lab/sim` plays both forms under 20 seeds. All 40 failed before. The audit's `blackouts` passed once on real processes, under its default seed.
 
 **Cost.** One bit in a candidate. I drew runs with a cut and, around the start of the fourth epoch, a crash, restart, pause, second cut, heal or burst of loss. Over half had NAT or the real day's lines.
 

@@ -1,14 +1,32 @@
 # 054: a tiny mesh can take over two epochs to answer again
 
-Status: open, not tried.
+Status: open, tried.
 
 **Found by** a model tracing the swarm ([slow-recoveries](../slow-recoveries.md)).
 
-**Rate.** 6 of 1,000 seeds with paused go-betweens, and 4 of 500 of `stale-contacts-on-disk`.
+**Rate.** 21 of 2,000 seeds with paused go-betweens, and 3 of 500 of `stale-contacts-on-disk`, at `bad458c`.
 
-**Cause.** A router behind NAT is never told of a live one, or a mixer is hidden.
+**Causes.** I read 13 of those. The pauses and the stale contacts hardly matter: twelve have a queue or a blackout on one of three to five lines.
 
-Shortly before `59a2188` it was 13 of 1,500. Of six traces that were skimmed, five showed a line that still lost packets or held them for up to 1.7 s, among only two or three routers.
-In the sixth a last survivor said that it was overloaded. No fix was tried for either.
+| Runs | What refused the id |
+| --- | --- |
+| 4 | One of two or three mixers was strained, which is over the share that stops a pass |
+| 3 | There was no mixer. [701](701-resigned-mixers-keep-silent.md) ends one way to that. In the other, both of a pair take one line's queue for their own, and neither volunteers |
+| 3 | One of three or four mixers could not keep up with the roll call |
+| 2 | A router's history was in doubt, and one doubt is over the bound |
+| 1 | A last survivor would not count itself alone for three epochs after a pause. I take that for a probe that had waited in its socket and passed for a sign of loss |
+
+**Tried.** The measure is the answered share of 2, 3 and 4 routers, with queues on 28% of the lines, over 50 seeds. It was 71%, 76% and 66%.
+
+| Change | By itself |
+| --- | --- |
+| Among up to four, a queue keeps nobody from volunteering | 76%, 75%, 65% |
+| Under five mixers all slow down after a failed attempt | 70%, 76%, 74% |
+| They slow down twice as much | 71%, 75%, 70% |
+| They always go by the slowest | 72%, 74%, 72% |
+| The lag after a long pause is capped as after a short one | Not measured so. The last survivor was as slow |
+
+The first two are [a patch](../patches/few-routers-with-queues.patch). With it, the cap and 701, the 21 slow seeds became 17, which is too little to drop a guard against overload for.
+Strain and doubts keep an unlucky router from being left out, so I left them alone.
 
 **Test.** `TestOpenMissingAnswer/54-` in `internal/lab/sim`, expected to fail.

@@ -21,4 +21,7 @@ So no state lingers: each refused id has a blackout of its own. One that covers 
 
 **Tried.** I took away two guards against a count of 1: the proof of solitude, and a weak line's doubt of silence. 400 seeds answered 80.2% for 79.9%, so those are not what refuses.
 
+A second look traced the last id of the 36 stranded runs in 300 seeds. In 27 a router's history was in doubt, and the other nine had no mixer, strain, or a missing record. The changes of [54](054-slow-recovery-in-tiny-meshes.md) answered 79.1% for 79.3%.
+I see no safe way out of the 27. A blackout of over E/4 forbids a count of 2. The sound router sees the same packets as if its own line were the poor one, and a poor line that got a reply in the epoch may not count 1.
+
 **Test.** The checker now counts whom it excuses, as `stranded`. `TestOpenStrictLimit/75-` in `internal/lab/sim`, expected to fail. The looser test still runs.

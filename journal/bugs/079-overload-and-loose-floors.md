@@ -31,6 +31,6 @@ It also takes links that are each either clean or wholly silent for a cut.
 | That, and the rule for links | 0.86, 0.66 | 0.80, 0.65 |
 
 With it, three of nine real processes answered their second id, rightly. In 2,125 drawn runs of 5 to 24 routers, with a cut or a mass crash and up to two more faults, it answered 46% for 40%; one run was wrong, with it and without. 286 runs with only a burst of loss had none.
-It is not applied, because it redraws every seed with a minority, and has had neither the whole suite nor a tester.
+Only [a narrow form](043-minority-misses-its-fourth-id.md) is applied, which keeps the wait for the fourth id.
 
 **Test.** `TestOpenStrictLimit/79-` in `internal/lab/sim`, expected to fail. The looser test still runs. No test starves real processes.
