@@ -8,14 +8,44 @@ import "tidepool.example/tidepool/internal/protocol/wire"
 func (n *Node) chooseCarrier() {
 	last := &n.passes[(n.coming().epoch+1)%2]
 	_, stray := last.client.Stray(false)
-	if n.env.Carrier = (wire.Address{}); last.carried || stray && !n.presence.Queued() && !n.presence.LatelyThinned() {
+	if n.env.Carrier = (wire.Address{}); last.carrier.Valid() || stray && !n.presence.Queued() && !n.presence.LatelyThinned() {
 		n.env.Carrier = n.presence.RandomLink()
 	}
+}
+
+// remote reports whether most of the router's contacts are silent, though nothing has failed lately.
+func (n *Node) remote() bool {
+	return 2*n.sampler.Live() < n.sampler.Count() && !n.presence.Queued() && !n.presence.LatelyThinned()
+}
+
+// tryCarriers has a remote router begin with its last carrier, and then ask each link in turn. Most may be as remote as itself.
+func (n *Node) tryCarriers(p *pass) {
+	last, tries := n.passes[(p.epoch+1)%2].carrier, p.client.VainTries()
+	if tries == 0 && !last.Valid() || !n.remote() {
+		return
+	}
+	n.env.Carrier = last
+	place := 0
+	for link := range n.presence.Links {
+		if tries > 0 && place == tries%n.presence.Count() {
+			n.env.Carrier = link.Addr
+		}
+		place++
+	}
+}
+
+// staysCarried reports whether the router skips its turn. A go-between and those behind it reach each other, and would mix by themselves.
+func (n *Node) staysCarried(p *pass) bool {
+	last := &n.passes[(p.epoch+1)%2]
+	return (last.carrier.Valid() || last.carrying) && n.remote()
 }
 
 func (n *Node) onCarried(from wire.Peer, m *wire.Carried) {
 	if m.Peer.ID == 0 {
 		n.env.Carry(m.Peer.Addr, from, m.Payload)
+		if h, ok := wire.Decode(m.Payload).(*wire.HandIn); ok {
+			n.passes[h.Pass()%2].carrying = true
+		}
 		return
 	}
 	message, ok := wire.Decode(m.Payload).(wire.InPass)
@@ -26,5 +56,7 @@ func (n *Node) onCarried(from wire.Peer, m *wire.Carried) {
 	mixer := p.client.Mixer
 	n.env.ReplyVia(m.Peer.Addr, from.Addr, message.Pass())
 	n.onInPass(m.Peer, message)
-	p.carried = p.carried || p.client.Mixer != mixer
+	if p.client.Mixer != mixer {
+		p.carrier = from.Addr
+	}
 }

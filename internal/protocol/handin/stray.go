@@ -28,3 +28,11 @@ func (c *Client) SendOn(e *env.Env, link wire.Address, m wire.InPass) {
 		e.Send(link, m)
 	}
 }
+
+// VainTries counts the requests beyond those that a first mixer gets, while none has granted one.
+func (c *Client) VainTries() int {
+	if c.Mixer.ID != 0 {
+		return 0
+	}
+	return max(int(c.reserves)-reserveTries, 0)
+}

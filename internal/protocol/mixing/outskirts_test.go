@@ -109,3 +109,13 @@ func TestNoRouterOnTheOutskirtsIsLeftOut(t *testing.T) {
 		})
 	}
 }
+
+func TestLinkedLeavesBehindAGoBetweenWithholdNoMean(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		o := outskirts{setting: setting{Seed: seed, Routers: 28, Latency: 40 * time.Millisecond}, core: 24, paths: fan}
+		if answered, wrong := o.play(); answered <= outskirtsIDs/2 || len(wrong) > 0 {
+			t.Errorf("seed %d: %d of %d ids were answered; wrong: %v", seed, answered, outskirtsIDs, wrong)
+		}
+	}
+}

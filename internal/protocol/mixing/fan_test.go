@@ -1,12 +1,10 @@
 package mixing_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/tally"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // answersBesideAFan counts the ids, of six, in which the first router has the mean. A go-between reaches one of 24 routers.
@@ -35,16 +33,14 @@ func answersBesideAFan(seed uint64, linked bool) (answers int) {
 	return answers
 }
 
-func TestOpenLinkedLeavesBehindAGoBetweenWithholdNoMean(t *testing.T) {
+func TestLinkedLeavesWhoseOtherPathsFailWithholdNoMean(t *testing.T) {
 	t.Parallel()
 	const seeds = 8
 	linked, apart := 0, 0
 	for seed := range uint64(seeds) {
 		linked, apart = linked+answersBesideAFan(seed, true), apart+answersBesideAFan(seed, false)
 	}
-	var failure error
 	if t.Logf("of %d ids, %d were answered, and %d with the leaves apart", 6*seeds, linked, apart); linked <= 3*seeds {
-		failure = fmt.Errorf("%d of %d ids were answered", linked, 6*seeds)
+		t.Errorf("%d of %d ids were answered", linked, 6*seeds)
 	}
-	testenv.KnownBug(t, 340, failure)
 }
