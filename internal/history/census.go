@@ -25,6 +25,8 @@ type census struct {
 	moved map[string]float64
 	// unsure is the part of moved that may instead have stopped as another router started.
 	unsure map[string]float64
+	// due is how many of its joiners the next id must count, since they were joining in the one before too.
+	due float64
 	// arrived adds up those that may have joined or come back.
 	arrived float64
 }
@@ -79,7 +81,8 @@ func (c census) after(last census, open map[string]openLoss, late bool, epoch ti
 	}
 	expected := returned + float64(last.scope.Joining)
 	c.arrived = last.arrived + min(expected, gains)
-	nobodyLeft := gone.Low == gone.High && gone.High+max(0, float64(last.scope.Joining-c.scope.Joining)) <= 0
+	nobodyLeft := gone.Low == gone.High && gone.High+max(last.due, float64(last.scope.Joining-c.scope.Joining)) <= 0
+	c.due = max(0, min(float64(c.scope.Joining), float64(last.scope.Joining)+min(0, gone.Low)))
 	// Arrivals may be hiding an outage, unless it would be tiny and returns are not what makes up for it.
 	mayHideAnOutage := expected > 0 && (drops >= suddenRouters || gone.High < 0 && drops > gains-returned)
 	dropsAreMoves := nobodyLeft && !mayHideAnOutage && c.at.Sub(last.at) <= epoch/2

@@ -414,3 +414,13 @@ func TestRoutersThatMovedInBeforeAnOutageAreOfItsRegion(t *testing.T) {
 	f.run(10*time.Minute, 18, 16, 10)
 	f.expect("r2 3-3 of 13 since 13")
 }
+
+func TestAStaggeredReturnHidesNoSmallOutage(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 8)
+	f.scope.Joining = 2
+	f.run(2*time.Minute, 20, 16, 8)
+	f.run(2*time.Minute, 18, 16, 10)
+	f.expect("r0 2-2 of 20 since 23; r2 2-2 of 12 since 11")
+}
