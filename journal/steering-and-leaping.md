@@ -46,5 +46,13 @@ On 50,012 epochs that had guided no fix (`swarm --seed 1000000100000 --epochs 50
 
 Seeds from 1500000000000 add a `max_age`, and revisions, writes, joins and reboots close to each fault. A build that counts unsure values is wrong in 3 of the first 139, so the checker sees them. They found bugs [420](bugs/420-stale-time-misjudges-ages.md) and [422](bugs/422-old-votes-outvote-a-set-clock.md), and two mistakes of the checker.
 
-On seeds that guided no fix (`swarm --seed 1500000300000 --epochs 50000 --max-nodes 50` at `0ec5696`), 8 of 874,130 answers were wrong, all for one epoch of one scenario: [bug 423](bugs/423-late-starter-counted.md). 84.2% were answered.
+Each run of `swarm --epochs 50000 --max-nodes 50` had seeds that had guided no fix:
+
+| From seed | After the fix of | Wrong answers | Answered |
+| --- | --- | --- | --- |
+| 1500000300000 | 336 | 8 of 874,130, in one epoch: [bug 423](bugs/423-late-starter-counted.md) | 84.2% |
+| 1500000500000 | 423 | 10 of 928,247, in one epoch of 1500000501981. Its `partition` was right: 9 routers, where answers on an unset time had shown 10. The mended checker convicts none of 40 such runs, where the old one convicted 3 | 85.3% |
+| 1500000700000 | 641 | 0 of 915,406, and no router was overlooked | 84.6% |
+
+The second run also found [bug 642](bugs/642-quick-restart-behind-nat.md), and overlooked routers in 1500000501065, 1500000502297 and 1500000503756, which were not traced.
 Earlier runs had three wrong labels, not traced here: 1500000101220 at `ff52869`, and 1500000200405 and 1500000200792 at `6c35938`.
