@@ -92,5 +92,5 @@ But it can convict: with 200 blurred and exact numbers, a right answer failed wh
 **Still loose.**
 
 - Without a witness, a sure router that is missing can hide among the blurred. The audit convicted that among 100 blurred, and passed it, as weakly checked, among 800.
-- The lab misses a chain of short cuts that reaches E/2 far outside the epoch; the audit convicts it. Taking in those cuts would split sides, and excuse the pieces as scattered.
+- The lab misses a chain of short cuts that reaches E/2 far outside the epoch, if one of them divides a side ([77](bugs/077-judges-loose-on-coverage.md)); the audit convicts it.
 - `usual_count` is not graded on a whole side. One or two routers that are over 2% but under 2.5% may be labeled for 2E, where the letter says `whole`.

@@ -455,3 +455,11 @@ Its probes are now answered, and the assertions stay. `TestASilentDoubtThatIsSoo
 | `TestOpenWrongAnswer/1-links-die-amid-nat` | It was `full-hubs` under other seeds, and 200 new ones no longer show the bug. That case's floor rose from 0.25 to 0.85. A history in `mixing` now shows what is left of bug 1 |
 | `TestOpenScenariosThatHaveNotBeenTraced` | A test of the traced cause, in `saving` |
 | `TestOpenTheOnlyHoldersOfARecordFailAmidHeavyLoss` | The same two histories, as cases of `TestAFamilyFails` |
+
+## The judges' coverage (bug 77)
+
+| Change | Why |
+| --- | --- |
+| In `TestAMissingRouterCannotHideAmongManyBlurredOnes` the blurred routers' uplinks are rounded | Some had the missing router's very record, so the answer was right, and no judge could have ended the expected failure. Now no set gives its mean |
+| The audit wants 99% on uneven lines, may not pass by its stalls, and upgrades from `3d43e06`. The lab times chains of short cuts | [Stricter](bugs/077-judges-loose-on-coverage.md), but for the upgrade, which follows the last release |
+| A new expected failure of 44, and one of 56 | Each is a new history |

@@ -2,6 +2,7 @@
 Status: open, tried.
 
 **Found by** the audit on real processes: 1.1 s early in a 16 s epoch. It shows only if the next answer is missing too, as a refusal.
+A stall of the machine slows the votes likewise, so the audit meets it on clean lines too, up to E/20 early.
 
 **Cause.** A router knows mesh time only to within half of its best round trip, and expires its answers by the latest time that this allows.
 

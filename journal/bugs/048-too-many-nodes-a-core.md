@@ -4,7 +4,7 @@ Status: open, tried.
 
 **Found by** a model running the rig ([rig](../rig.md)).
 
-**Rate.** 0 of 10 ids in the simulator, with 200 routers a machine, `turn = 1` and a 240 s epoch.
+**Rate.** In the simulator, with 200 routers a machine, `turn = 1` and a 240 s epoch, the first three or four ids are refused. Two seeds of three then answer every id, and the third one of seven.
 
 **Cause.** The mixers' allowances exceed the core, and nothing spreads turns by machine.
 
@@ -18,6 +18,9 @@ The roll call tips it over. Each of 400 mixers calls up to 50 partners at once, 
 | That, and a hop of at least E/167 ([patch](../patches/thronged-trials.patch), with `XA=250 XB=2 XC=1`) | 0 |
 | That hop for the mixers only, and a third of the repeated calls and inquiries | 10% |
 
-Neither trial was kept. The first calls are probably to be spread too.
+Neither trial was kept.
+
+**Fixed in part** by the remembered pace of [44](044-refusals-on-a-busy-machine.md): the first five ids of four seeds went from 15% to 30%. Its prototypes gave 87 to 100% on nine other seeds, and I did not find out whether that is chance.
+A slower roll call with fewer repeated calls gave 20%. The third seed's lasting overload was not traced.
 
 **Test.** `TestOpenMissingAnswer/48-` in `internal/lab/sim`, expected to fail.

@@ -1,11 +1,23 @@
 # 050: an upgrade of hundreds of routers on one machine swamps it
 
-Status: open, not tried.
+Status: fixed.
 
-**Found by** a model running the audit's `large-upgrade` ([audit](../audit.md)).
+**Found by** a model running the audit's `large-upgrade` ([audit](../audit.md)). Three runs stalled with 280 new routers beside 420 old, and one never recovered.
+At `f5607d7`, under seed 77310562, it stalled there again, and gave no answer in the 3.6 epochs after all 700 restarted.
 
-**Rate.** Three runs stalled with 280 new routers beside 420 old, and one never recovered. The next run passed.
+**Cause.** Not the two versions. Each series of stalls began at a pass in which all routers of a side were joiners. No mixer then has a measure, so none has a pass, and none replies.
+Each joiner sent all its copies, asked for invitations and probed its line: 160 packets in two slots, where 25 are usual. The queue broke the links, and that spoilt the histories of the next ids.
 
-**Cause.** Not traced. Each version is a side of hundreds, so the causes of [49](049-overload-does-not-drain.md) may apply.
+**Fix.** A joiner stops after two rounds if its side's winner is young too (`Client.amongJoiners`). It goes on if an older winner reaches it, and still gives its last word.
 
-**Test.** None shows it: the simulator runs one version, and 700 processes are too many for CI. That of 49 is the nearest.
+| Change, with 700 routers restarted on one simulated machine | Answered |
+| --- | --- |
+| None | 9% in 8 seeds |
+| Such a joiner retries as slowly as a crowded router | No change in one seed |
+| **It stops** | 96% in 8 seeds |
+
+**Not chosen.** A mixer without a pass could refuse the joiner, as was tried for [49](049-overload-does-not-drain.md). But that mixer may only have missed a flood, and the joiner would be missing from `joining`.
+
+**Cost.** None was seen: 222 swarm scenarios answered 85.5% for 85.4%, with no wrong answer.
+
+**Test.** `TestAnsweredShare/all-restart-on-one-machine` in `internal/lab/sim`.

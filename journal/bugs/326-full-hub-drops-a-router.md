@@ -10,4 +10,6 @@ Status: fixed.
 
 **Test.** `TestCase/hub-outgrows-255-links`, all of whose seeds were wrong. The finder's script passes on real processes. Simulated, 1,000 routers behind one hub answer every id, and 2,100 none.
 
+The spent budget also made a calm hub of 149 routers report `overloaded`. `TestACalmHubDoesNotSayThatItIsOverloaded` fails without the replies for each link.
+
 **Cost.** The hub answers the probes that it had dropped: such a mesh of 300 sends 141 B/s a router for 95, and all of the difference is the hub's.
