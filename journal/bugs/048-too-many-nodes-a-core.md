@@ -20,7 +20,7 @@ The roll call tips it over. Each of 400 mixers calls up to 50 partners at once, 
 
 Neither trial was kept.
 
-**Fixed in part** by the remembered pace of [44](044-refusals-on-a-busy-machine.md): the first five ids of four seeds went from 15% to 30%. Its prototypes gave 87 to 100% on nine other seeds, and I did not find out whether that is chance.
+**Fixed in part** by the remembered pace of [44](044-refusals-on-a-busy-machine.md): the first five ids of four seeds went from 15% to 30%. Its prototypes gave 87 to 100% on six other seeds, and I did not find out whether that is chance.
 A slower roll call with fewer repeated calls gave 20%. The third seed's lasting overload was not traced.
 
 **Test.** `TestOpenMissingAnswer/48-` in `internal/lab/sim`, expected to fail.
