@@ -18,6 +18,12 @@ func (m *Mixer) regrouped() bool {
 	return known && m.presence.Steady(m.epoch, sampling.RoundSlots)
 }
 
+// givesWay holds an early candidate back until every mixer has had its moment, since one that was not shaken doubts nobody.
+func (m *Mixer) givesWay(depth uint8) bool {
+	m.gaveWay++
+	return m.gaveWay <= 2*(standInRounds+int(depth))*int(m.attempt)
+}
+
 // noteOut keeps the record of a router that is out. One more than maxDoubts stands for any number.
 func (m *Mixer) noteOut(r wire.Record, history *wire.History) {
 	if !presence.Slept(history) && len(m.outAwake) <= maxDoubts && indexOf(m.outAwake, r.Name) < 0 {

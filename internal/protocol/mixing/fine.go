@@ -15,7 +15,9 @@ const (
 
 // fineness follows a mixing that has a mean near 0, which only a fine candidate serves.
 type fineness struct {
-	rough bool
+	// rough stays set for the attempt, and lately is whether the last estimate was. One that is still moving
+	// may pass so near to 0 that no fine candidate would serve it.
+	rough, lately bool
 	// close counts the partners that agree with the fine candidate, as calm does.
 	close int
 }
@@ -23,7 +25,10 @@ type fineness struct {
 // compareFinely goes on from compare, with the partner's half in scratch.
 func (m *Mixer) compareFinely(own *tally.Candidate, token, theirs float64) {
 	before := m.close
-	if m.rough, m.close = own.Rough(), max(before-2, 0); !m.rough {
+	if m.lately != own.Rough() {
+		m.lately, before = own.Rough(), 0
+	}
+	if m.rough, m.close = m.rough || m.lately, max(before-2, 0); !m.rough {
 		return
 	}
 	if fine, err := m.layout.ParseCandidate(m.balance.FineCandidate(token)); err == nil {
