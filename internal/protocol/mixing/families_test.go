@@ -66,8 +66,6 @@ var familyCases = []familyCase{
 		onlyThreeHold, []fault{wardsCall.cut(executors&^executor3, long)}},
 	{"the mixer's word that it lacks the record is lost as well",
 		append(slices.Clip(onlyThreeHold), at(ward, wire.KindOffer).drop(ward, client, everything, long)), []fault{wardsCall.cut(executors&^executor3, long)}},
-	{"the router's own copies to the executors that lag are lost as well",
-		[]fault{twoLag, start.drop(client, executor2|executor3, only(wire.KindHandIn), long)}, []fault{wardReceipt.kill(ward | executor0 | executor1 | partners)}},
 	{"a family crashes, and none who are sent the first doubts gets them",
 		[]fault{start.kill(family)}, []fault{start.drop(client, anyone, only(wire.KindDoubt), 22*hop)}},
 	{"a family crashes, and the relayed doubts are held up",
@@ -100,6 +98,20 @@ func TestAFamilyFails(t *testing.T) {
 				t.Error("nobody sealed, so no bound was tested")
 			}
 		})
+	}
+}
+
+// Without the router's vigil, about one seed in 20 has a wrong seal.
+func TestTheOnlyHoldersFailAfterARoutersOwnCopiesWereLost(t *testing.T) {
+	t.Parallel()
+	seals := 0
+	for seed := range uint64(100) {
+		seals += mustBeRight(t, amongMany(seed,
+			twoLag, start.drop(client, executor2|executor3, only(wire.KindHandIn), long), wardReceipt.kill(ward|executor0|executor1|partners),
+		)).seals
+	}
+	if seals == 0 {
+		t.Error("nobody sealed, so no bound was tested")
 	}
 }
 
