@@ -81,7 +81,8 @@ func (c census) after(last census, open map[string]openLoss, late bool, epoch ti
 	}
 	expected := returned + float64(last.scope.Joining)
 	c.arrived = last.arrived + min(expected, gains)
-	nobodyLeft := gone.Low == gone.High && gone.High+max(last.due, float64(last.scope.Joining-c.scope.Joining)) <= 0
+	due := min(last.due, returned) // any other may have restarted again
+	nobodyLeft := gone.Low == gone.High && gone.High+max(due, float64(last.scope.Joining-c.scope.Joining)) <= 0
 	c.due = max(0, min(float64(c.scope.Joining), float64(last.scope.Joining)+min(0, gone.Low)))
 	// Arrivals may be hiding an outage, unless it would be tiny and returns are not what makes up for it.
 	mayHideAnOutage := expected > 0 && (drops >= suddenRouters || gone.High < 0 && drops > gains-returned)

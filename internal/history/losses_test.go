@@ -424,3 +424,12 @@ func TestAStaggeredReturnHidesNoSmallOutage(t *testing.T) {
 	f.run(2*time.Minute, 18, 16, 10)
 	f.expect("r0 2-2 of 20 since 23; r2 2-2 of 12 since 11")
 }
+
+func TestARouterThatKeepsRestartingMakesNoMoveALoss(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.scope.Joining = 1
+	f.run(10*time.Minute, 20, 16, 8)
+	f.run(10*time.Minute, 19, 17, 8)
+	f.expect("r2 4-4 of 12 since 11")
+}

@@ -168,7 +168,7 @@ func (e *entry) age(now Moment) (least, doubt time.Duration) {
 			least, most = slices.Min(ages), slices.Max(ages)
 		}
 		switch {
-		case now.WentBack && !now.outweighs(s.Unbacked):
+		case now.WentBack && (unbroken || !now.outweighs(s.Unbacked)):
 		case s.Stale:
 			least = s.Proved
 		case s.Run != 0 && !unbroken:

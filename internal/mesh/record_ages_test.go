@@ -316,3 +316,12 @@ func TestAnUpgradeRevivesNoValue(t *testing.T) {
 		}
 	}
 }
+
+func TestOneRunOfMeshTimeExpiresAValueThatAPairDated(t *testing.T) {
+	a := setAt(t, noon).keptSince(noon)
+	a.now.Unbacked = true
+	a = a.wentBack().reboot(noon.Add(2 * time.Hour)).keptSince(noon)
+	if a.now.WentBack = true; a.standing() != Missing {
+		t.Errorf("its standing is %d", a.standing())
+	}
+}

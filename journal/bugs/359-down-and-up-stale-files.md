@@ -6,7 +6,7 @@ Status: open, tried.
 
 **Cause.** That release knows neither `join` nor `record.spare`.
 
-**Fix.** `join` notes the state's copy that it replaced, so any other is later. For the spare I found none: a damaged record shows nothing of who wrote it, and a router's file dates prove no order. Any start with a sound record mends it.
+**Fix.** `join` notes the state's copy that it replaced, so any other is later. A `--join` under the release that goes back to that very copy is still forgotten. For the spare I found none: a damaged record shows nothing of who wrote it, and a router's file dates prove no order. Any start with a sound record mends it.
 
 **Test.** `TestOfTheTwoCopiesOfJoinTheLaterStands` in `internal/daemon`. `TestASpareThatAnEarlierProgramLeftBehindIsNotUsed` in `internal/store` is expected to fail.
 

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Test.** `TestAStaggeredReturnHidesNoSmallOutage` in `internal/history`.
 
+**On the way.** One that restarts again stays joining, and a model testing the fix had moves listed as a loss beside it. Joiners are now due only as far as a failed region has gained: `TestARouterThatKeepsRestartingMakesNoMoveALoss`.
+
 **Cost.** Nothing measurable.

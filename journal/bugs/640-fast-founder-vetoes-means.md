@@ -12,3 +12,5 @@ Status: fixed.
 **Test.** `TestAFoundersFastClockLeavesNoValueUnsure`. All four cases pass on real processes.
 
 **Cost.** One more write of a record that was set before three clocks had met. If the one or two were right and the three are behind, the value's time off goes uncounted until the time is set.
+
+**A regression of the fix.** The excuse for few clocks took precedence over a lasting run, so the second router's expired value became unsure. A model testing the fixes found it, and the run now comes first: `TestOneRunOfMeshTimeExpiresAValueThatAPairDated`.
