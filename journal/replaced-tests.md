@@ -399,7 +399,7 @@ Nobody else has read this model's own two edits, the narrower mark and the twin.
 | **Looser:** a merged side keeps the other's `since` though its `usual_count` moves on | Each may be that of any of the sides. The count is still graded |
 | **Looser:** `usual_count` may be the size in an answer that wrong clocks misdated | In `swarm:1500000101220` the side had served 16 and 2 joining a day behind, and was convicted for 18 |
 | **Looser:** a label may rest on a misdated answer ([403](bugs/403-checker-forgets-misdated-answers.md)) | A side knows its own answers, whatever their ids |
-| **Looser:** `usual_count` and `since` may follow any past that the side may have gone on from ([621](bugs/621-checker-follows-one-past.md)). The expected failure of 36 became a case of 20 seeds | They may be those of any merged side or disk. The case fails under the old checker |
+| **Looser:** `usual_count`, `since` and the end of the label may follow any past that the side may have gone on from ([621](bugs/621-checker-follows-one-past.md)). The expected failure of 36 became a case of 20 seeds | They may be those of any merged side or disk. The case fails under the old checker |
 | **Looser:** a router that answers for itself may name joiners once its line is back ([622](bugs/622-checker-misses-joiners.md)) | They were connected for the last quarter |
 | **Looser:** a router that came while its side held half is not new to a later fall ([623](bugs/623-checker-dates-a-slow-fall-early.md)) | The count is back to half without any router that came after the fall |
 | Three tests of a word after a restart call `ResumeWord` | That is now the daemon's call for a word from the disk |

@@ -1,5 +1,7 @@
 package protocol
 
+import "cmp"
+
 // heldWord is an operator's word that the router hands in.
 type heldWord struct {
 	// given is as on the disk. If no answer dated it, that is by a time which may yet turn out wrong.
@@ -26,10 +28,22 @@ func (n *Node) wordIn(e EpochID) Word {
 // settleWord checks the word's date against an answer that has counted the router.
 func (n *Node) settleWord(m Memory) {
 	switch word := n.wordIn(EpochID(m.Epoch)); {
+	case n.label.word.given.Count == 0 && m.Count > 1:
+		n.label.word = heldWord{}
 	case word.Date < m.Date():
 		n.label.word.acts.Date = word.Date
 	case n.label.word.acts.Date > m.Date() && !word.Under(m):
 		n.label.word = heldWord{} // a wrong clock has dated it
+	}
+}
+
+// retireWord drops a word that has made a side whole. But no router takes the memory of a lone one whose time is behind the disks.
+// So that one keeps the word until it is counted with others: not on its disk, and only for memories that are no later.
+func (n *Node) retireWord(m Memory) {
+	word := cmp.Or(n.label.word.given, n.label.word.acts)
+	if n.label.word = (heldWord{}); m.Count == 1 && m.Ahead != 0 {
+		word.Since = 0
+		n.label.word.acts = word
 	}
 }
 

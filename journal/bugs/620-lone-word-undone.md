@@ -18,6 +18,8 @@ Status: open, tried.
 
 A model testing the fix gave the word to a rebooted router before its line was up. Its count of 1, now of the present date, replaced the running side's 11, and a cut just after said `whole`, as in `3d43e06`. A lone router that hears of an answer from before its word, even one that it may not serve, now takes the word to be about that: `TestAWordBeforeTheLineIsUpCoversNoLaterCutOfASideThatRanOn`.
 
-**Left.** The disk holds the cautious date, since nothing could correct a fast clock's after a restart (251). So the word must be repeated if its router has the oldest disk, and either restarts before any answer, or answers under a mesh time that is behind the others' disks. That errs toward `partition`. `TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest` is expected to fail.
+The same model found the word undone if its router first answered alone by an unset clock. The others take no memory from 1970, and the word had been dropped with the lone `whole`. Before the fix it survived at some moments, only because it failed to act. Such a router now keeps it until it is counted with others: `TestALoneRoutersWordActsThoughItAnswersByAnUnsetClockFirst`.
+
+**Left.** The disk holds the cautious date, since nothing could correct a fast clock's after a restart (251). So the word must be repeated if its router has the oldest disk, and either restarts before any answer, or answers under a mesh time that is behind the others' disks. So it must if the router answers alone by a clock that is hours fast. That errs toward `partition`. `TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest` is expected to fail.
 
 **Cost.** One byte in a memory while it has a gap. Such a word can act one id later.

@@ -177,3 +177,25 @@ func TestAWordBeforeTheLineIsUpCoversNoLaterCutOfASideThatRanOn(t *testing.T) {
 		})
 	}
 }
+
+func TestALoneRoutersWordActsThoughItAnswersByAnUnsetClockFirst(t *testing.T) {
+	for _, othersSet := range []bool{true, false} {
+		for _, after := range []float64{0.1, 0.5, 1} {
+			t.Run(fmt.Sprint("given after ", after, ", others set ", othersSet), func(t *testing.T) {
+				play(t, func(w *world) {
+					w.launch(7)
+					w.crash(span(0, 6)...)
+					w.run(3)
+					w.clocks(othersSet)
+					w.routers[1].unsetClock = true
+					w.start(1)
+					w.run(after)
+					w.acceptLosses(1)
+					w.run(3)
+					w.start(0, 2, 3, 4)
+					w.await(2, whole(5))
+				})
+			})
+		}
+	}
+}
