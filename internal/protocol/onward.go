@@ -35,14 +35,14 @@ func (all errands) find(about uint64) int {
 
 func (all errands) lack(about uint64) bool { return len(all) <= mostOnward && all.find(about) < 0 }
 
-// addDoubt takes the doubt of a router that has found no family, or its withdrawal.
+// addDoubt takes the doubt of a router that has found no family, or a last word, or the withdrawal of either.
 func (all *errands) addDoubt(m *wire.Doubt) {
 	about := uint64(m.Record.Name)
 	if i := all.find(about); m.Withdrawn && i >= 0 {
 		if old, ok := (*all)[i].message.(*wire.Doubt); ok && !old.Withdrawn {
 			old.Withdrawn, old.Record.Entry, (*all)[i].rounds = true, nil, 0
 		}
-	} else if m.Stray && !m.Silent && all.lack(about) {
+	} else if (m.Stray || m.Ask) && !m.Silent && all.lack(about) {
 		d := wire.Doubt{Epoch: m.Epoch, Stray: true, Revision: m.Revision, Record: m.Record}
 		d.Record.Entry = bytes.Clone(d.Record.Entry)
 		*all = append(*all, errand{about: about, message: &d})
@@ -61,6 +61,7 @@ func (p *pass) deadEnd() bool {
 		if _, keeps := p.mixer.KeepsDoubts(); keeps && !p.mixer.Lone() || p.mixer.Over() {
 			return false
 		}
+		return p.client.Homeless() || p.mixer.Forsaken()
 	}
 	return p.client.Homeless()
 }

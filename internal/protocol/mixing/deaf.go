@@ -32,3 +32,8 @@ func (m *Mixer) KeepsDoubts() (basis uint32, keeps bool) {
 func (m *Mixer) Lone() bool {
 	return m.begun && m.result == nil && len(m.executors)+m.Turn.Exchanges == 0 && len(m.own.records) <= 1
 }
+
+// Forsaken reports whether the replies of most executors to the first copy are overdue.
+func (m *Mixer) Forsaken() bool {
+	return m.begun && m.admitted < 0 && m.elapsed() > handInHops*m.hop()
+}

@@ -1,0 +1,53 @@
+package mixing_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// omitsASite has the last three routers lose their paths to the rest. They still reach each other and a gateway, which still reaches one of those.
+func omitsASite(t *testing.T, s setting, failAt time.Duration) error {
+	t.Helper()
+	w, gateway := newWorld(s), s.Routers-4
+	if w.runUntil(failAt); !w.answeredBefore {
+		t.Errorf("seed %d: the mesh did not answer while it had all paths", s.Seed)
+	}
+	w.meddle = func(k packet) []time.Duration {
+		if low, high := min(k.from.index, k.to.index), max(k.from.index, k.to.index); high >= gateway && low < min(high-1, gateway) {
+			return nil
+		}
+		return []time.Duration{0}
+	}
+	for id := trialEpoch + 1; id < trialEpoch+4; id++ {
+		w.runUntil(time.Duration(id+1-firstEpoch) * epoch / 2)
+		if r, _, _ := w.routers[0].node.ResultFor(w.now, id); r != nil {
+			if count := tally.LayoutOf(r.Revision.Questions).Count(r.Totals); count.High < float64(s.Routers) {
+				return fmt.Errorf("seed %d: %v to %v is served for %d", s.Seed, count.Low, count.High, s.Routers)
+			}
+		}
+	}
+	return nil
+}
+
+func TestASiteThatLosesItsDirectPathsIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	const seeds = 24
+	for seed := range uint64(seeds) {
+		if err := omitsASite(t, setting{Seed: seed, Routers: 28, Latency: 40 * time.Millisecond}, end+time.Duration(seed)*epoch/2/seeds); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestOpenASiteWhosePathsFailJustBeforeAPassIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	var failure error
+	for seed := uint64(0); seed < 60 && failure == nil; seed++ {
+		failure = omitsASite(t, setting{Seed: seed, Routers: 48, Turn: 8, Latency: 40 * time.Millisecond}, passStart+epoch/2-epoch/25)
+	}
+	testenv.KnownBug(t, 607, failure)
+}
