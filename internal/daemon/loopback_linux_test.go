@@ -1,12 +1,14 @@
 package daemon
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"testing"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // behind runs a node whose only contact has the node's port number, and returns each datagram with so many hops left.
@@ -53,4 +55,15 @@ func TestALoneHubWhoseGatewayLoopsBackBeginsAMesh(t *testing.T) {
 	for _, masquerades := range []bool{false, true} {
 		await(t, behind(t, tokenHops-1, masquerades), "joined", func(s tidepool.Status) bool { return s.Joined })
 	}
+}
+
+func TestOpenAnEchoThatKeepsTheHopLimitFoundsNoMesh(t *testing.T) {
+	var failure error
+	await(t, behind(t, tokenHops, false), "joined, or ten echoes", func(s tidepool.Status) bool {
+		if s.Joined {
+			failure = errors.New("it has begun a mesh")
+		}
+		return s.Joined || s.Traffic.ReceivedPackets >= 10
+	})
+	testenv.KnownBug(t, 605, failure)
 }

@@ -12,4 +12,4 @@ Status: fixed.
 
 **On the way.** The first fix sent the token from a second port, which only a forward turns into the node's. The audit failed it: `--listen` is the only port in use. Believing only local addresses was rejected on paper: a lone hub behind a gateway would wait for a second router.
 
-**Cost.** Such a hub begins one probe later. Behind a relay that makes new packets it waits for a second router. An echo that is built to keep the hop limit still passes for a gateway.
+**Cost.** Such a hub begins one probe later. Behind a relay that makes new packets it waits for a second router. An echo that is built to keep the hop limit still passes for a gateway ([605](605-an-echo-keeps-the-hop-limit.md)).

@@ -9,6 +9,7 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // outskirts is a core of routers that all reach each other, and outer ones that have few paths.
@@ -118,4 +119,14 @@ func TestLinkedLeavesBehindAGoBetweenWithholdNoMean(t *testing.T) {
 			t.Errorf("seed %d: %d of %d ids were answered; wrong: %v", seed, answered, outskirtsIDs, wrong)
 		}
 	}
+}
+
+func TestOpenAChainOfThreeWithholdsNoAnswer(t *testing.T) {
+	t.Parallel()
+	var failure error
+	o := outskirts{setting: setting{Routers: 27, Latency: 40 * time.Millisecond}, core: 24, paths: chain}
+	if answered, _ := o.play(); answered <= outskirtsIDs/2 {
+		failure = fmt.Errorf("%d of %d ids were answered", answered, outskirtsIDs)
+	}
+	testenv.KnownBug(t, 604, failure)
 }
