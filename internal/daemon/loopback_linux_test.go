@@ -41,20 +41,27 @@ func behind(t *testing.T, hops uint32, masquerades bool) *Daemon {
 }
 
 func TestAContactThatEchoesFoundsNoMesh(t *testing.T) {
-	for _, masquerades := range []bool{false, true} {
-		await(t, behind(t, 64, masquerades), "ten echoes", func(s tidepool.Status) bool {
-			if s.Joined {
-				t.Fatal("it has begun a mesh")
-			}
-			return s.Traffic.ReceivedPackets >= 10
-		})
-	}
+	await(t, behind(t, 64, false), "ten echoes", func(s tidepool.Status) bool {
+		if s.Joined {
+			t.Fatal("it has begun a mesh")
+		}
+		return s.Traffic.ReceivedPackets >= 10
+	})
 }
 
 func TestALoneHubWhoseGatewayLoopsBackBeginsAMesh(t *testing.T) {
-	for _, masquerades := range []bool{false, true} {
-		await(t, behind(t, tokenHops-1, masquerades), "joined", func(s tidepool.Status) bool { return s.Joined })
-	}
+	await(t, behind(t, tokenHops-1, false), "joined", func(s tidepool.Status) bool { return s.Joined })
+}
+
+func TestOpenALoneHubWhoseGatewayMasqueradesBeginsAMesh(t *testing.T) {
+	failure := errors.New("it waits for a second router")
+	await(t, behind(t, tokenHops-1, true), "joined, or ran for two epochs", func(s tidepool.Status) bool {
+		if s.Joined {
+			failure = nil
+		}
+		return s.Joined || s.UptimeSeconds > 2*s.EpochSeconds
+	})
+	testenv.KnownBug(t, 603, failure)
 }
 
 func TestOpenAnEchoThatKeepsTheHopLimitFoundsNoMesh(t *testing.T) {

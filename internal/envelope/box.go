@@ -51,9 +51,6 @@ type Opened struct {
 
 // A Box seals and opens one process's datagrams. It is not safe for concurrent use.
 type Box struct {
-	// MayLoopBack are addresses of which one may be this node's gateway. If that masquerades, datagrams return from its inner address.
-	MayLoopBack []netip.AddrPort
-
 	sealer
 	meshName string
 	epoch    time.Duration
@@ -201,7 +198,7 @@ func (b *Box) learn(n name) {
 // takeOwn delivers a datagram of this process's as from the address that it was sent to, which is how a node finds
 // itself among its contacts. What it sends to 127.0.1.1 or a secondary address comes from the primary.
 func (b *Box) takeOwn(at Moment, l *letter, a Arrival) error {
-	for _, dialed := range append([]netip.AddrPort{a.To, a.From}, b.MayLoopBack...) {
+	for _, dialed := range []netip.AddrPort{a.To, a.From} {
 		if l.long && b.fits(l, b.tick(at.Mesh), addressName(dialed)) {
 			if err := b.firstSight(at, l); err != nil {
 				return err

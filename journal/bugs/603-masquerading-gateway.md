@@ -1,15 +1,12 @@
-# 603: a lone hub behind a masquerading gateway began no mesh
+# 603: a lone hub behind a masquerading gateway begins no mesh
 
-Status: fixed.
+Status: open, tried.
 
-**Found by** a model testing the fix of bug 64, behind a Linux gateway. `3d43e06` has it too. The hub waited until a second router came.
+**Found by** a model testing the fix of bug 64, behind a Linux gateway. `3d43e06` has it too. The hub waits until a second router comes.
 
-**Cause.** Its own probe came back from the gateway's inner address. A datagram is sealed to the address that was dialed, which was neither end of this one, so it was dropped as misdirected.
+**Cause.** Its own probe comes back from the gateway's inner address. A datagram is sealed to the address that was dialed, which is neither end of this one, so it is dropped as misdirected.
 
-**Fix.** A node that has not joined also tries its configured contacts on a datagram of its own. The token of bug 64 must still show that the contact forwards.
+**Tried.** A node that had not joined also tried its configured contacts on a datagram of its own (`patches/masquerading-gateway.patch`). That mended it on real processes.
+But a gateway that forwards the port whatever the destination turns a joiner's probes back in just the same way. A model testing the fix showed that such a joiner then began a second mesh, and stayed in it. With one contact the two cases look alike, so the fix was undone.
 
-**Wrong guess.** The first fix mended the address after the datagram had been opened, which it never was.
-
-**Tests.** `TestALoneHubWhoseGatewayLoopsBackBeginsAMesh` and `TestAContactThatEchoesFoundsNoMesh` in `internal/daemon`. The finder's script passes in its three cases.
-
-**Cost.** Off Linux, where hops are not read, an echo may now come from any address.
+**Test.** `TestOpenALoneHubWhoseGatewayMasqueradesBeginsAMesh` in `internal/daemon`, expected to fail.
