@@ -463,3 +463,42 @@ Its probes are now answered, and the assertions stay. `TestASilentDoubtThatIsSoo
 | In `TestAMissingRouterCannotHideAmongManyBlurredOnes` the blurred routers' uplinks are rounded | Some had the missing router's very record, so the answer was right, and no judge could have ended the expected failure. Now no set gives its mean |
 | The audit wants 99% on uneven lines, may not pass by its stalls, and upgrades from `3d43e06`. The lab times chains of short cuts | [Stricter](bugs/077-judges-loose-on-coverage.md), but for the upgrade, which follows the last release |
 | A new expected failure of 44, and one of 56 | Each is a new history |
+
+## A check of the changes since `d0d032c`
+
+A model that wrote none of them read each change to an existing test or judge up to `feb0f57`. Its new seeds begin at 770000.
+
+| Change | Verdict | Ground, or what was done |
+| --- | --- | --- |
+| The checker's rules of 403, 621, 622 and 623 | Looser, as the promises require | By reading. A side need know only its own answers or disks, and `joining` needs only the last quarter. All but 621 have a twin that is still convicted |
+| The checker's rules of 77 and 78, the audit's stalls and its 99% | Stricter | The audit's memos change no verdict |
+| The audit upgrades from `3d43e06` | Another workload | No audit now upgrades a running mesh of `afe30fa` unless given that program. Its folder is still opened in CI |
+| 502: two seeds for 100 | Looser. **Restored** | Without the fix, one history fails in 1 of 20 seeds, and passed under its two. The other fails in all, and keeps two. Both pass 100 |
+| 36: 20 seeds for 300 | Looser. **Restored** | They pass, and so do 100 new ones |
+| 338: three seeds for 40, and no answer required | Looser. **Restored** | The core must now have answered. A chain is refused, which is bug 604 |
+| 423: 20 seeds for 600 | Enough | Its two races show it in most seeds |
+| 1, 342, 660 and 77's rounded records | Replaced with cause | The old history was redrawn, or asked for the wrong thing |
+| 362: a floor of 25% became an expected failure and 12.5% | **Looser**, for an older fault | 300 new seeds answer 26.4%, and 25.0% at `d0d032c`. `3d43e06` answers 58%, with 106 seeds wrong |
+| 49: the scenario's own seed is expected to be slow | **Looser**, for an older fault | The mark is narrow, but most redraws will end it. The rate is 7 of 30, where 1 in 40 was claimed |
+| The rest | As strict, or stricter | The assertions stay or grow |
+
+| New expected failure | New seeds that show it |
+| --- | --- |
+| 300, 420 | 20 of 20 each, and none without the clock faults |
+| 44, 56 | 10 of 10, and 6 of 6 |
+| 49 on slower machines | 6 of 10 |
+| 642 | 40 of 400, so its 80 all miss once in 4,000 redraws |
+
+The others were only read. The history of 607 has no recorded rate: at the 3 in 40 of a like one, its 60 seeds all miss once in 100 redraws.
+
+| Fix | On new seeds, before and after |
+| --- | --- |
+| 423 | 11 and 0 of 200 wrong |
+| 661 | 56 and 0 of 60 wrong |
+| 700 | 3 and 0 of 1,000 wrong, which is weak evidence |
+| 43, 701 | 82.2% and 86.7% answered; 84.9% and 86.9% |
+| 50 | 90% answered afterwards |
+
+The reproductions of 343, 344, 345 and 357 pass on real processes; that of 344 had to allow a status without keys. 342 and 660 rest on the seeds that guided them, and on a test of the cause.
+
+Nobody else has read this model's own edits.

@@ -45,6 +45,8 @@ Routers with queues also skip their turns, so the mixers fell from 58 to 14 in f
 **Third fix.** The greetings resumed half an epoch after the overload and took a third of the machines, so that a roll call's retries tipped them over. They now wait for the same four epochs.
 That leaves 2 of those 80 seeds, and answers 52% for 41%, at 470 B/s for 556. A small mesh gets acquainted four epochs later after such an overload.
 
-**Left.** Those two, and 6 of 10 seeds on machines that are 14% slower. At a third slower nothing is answered even before the overload.
+**That gain did not hold.** After the day's other changes, a second model played 30 new seeds from 770000: 7 were slow, and 38% were answered. It is not known which change cost that.
 
-**Test.** `TestScenario/overload-passes` and `TestAnsweredShare/overload-passes` in `internal/lab/sim`. `TestOpenMissingAnswer/49-` is expected to fail. It plays the slower machines, since a search that is sure to find 1 in 40 would outlast CI. It was not run on real processes.
+**Left.** Those, and 6 of 10 seeds on machines that are 14% slower. At a third slower nothing is answered even before the overload.
+
+**Test.** `TestScenario/overload-passes` and `TestAnsweredShare/overload-passes` in `internal/lab/sim`. `TestOpenMissingAnswer/49-` is expected to fail. It plays the slower machines. The slow recovery of the scenario's own seed is expected too. It was not run on real processes.

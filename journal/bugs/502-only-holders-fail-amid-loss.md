@@ -13,6 +13,6 @@ After two rounds without a receipt it gives a doubt. The vigil ends with a fourt
 
 **Left.** The doubt takes up to six hops, and must reach the seal. The protocol lists that among its assumptions, in place of the two wider ones. It matters only if two paths stay dead and the three holders then fail together.
 
-**Tests.** The two histories of the expected failure are now cases of `TestAFamilyFails`, with no wrong seal in 20 seeds each. `vigil_test.go` has the rest. It was not run on real processes.
+**Tests.** The two histories of the expected failure are now a case of `TestAFamilyFails` and `TestTheOnlyHoldersFailAfterARoutersOwnCopiesWereLost`, with no wrong seal in 100 seeds each. `vigil_test.go` has the rest. It was not run on real processes.
 
 **Cost.** On the real day among 2,000 routers, a router sends 1.15 hand-ins an answer with it as without. Measured together with bugs 342, 661 and the last step of bug 1, 900 routers answer 99.7% for 99.2% (16 seeds of 12 epochs at 40 s), a difference of two ids.

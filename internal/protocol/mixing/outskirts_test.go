@@ -86,6 +86,9 @@ func (o outskirts) play() (answered int, wrong []string) {
 			}
 		}
 	}
+	if !w.answeredBefore {
+		wrong = append(wrong, fmt.Sprintf("seed %d: the core did not answer even without its outskirts", o.Seed))
+	}
 	return answered, wrong
 }
 
@@ -102,7 +105,11 @@ func TestNoRouterOnTheOutskirtsIsLeftOut(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for o.Latency = 40 * time.Millisecond; o.Seed < 3; o.Seed++ {
+			seeds := uint64(3)
+			if name == "a chain" {
+				seeds = 40
+			}
+			for o.Latency = 40 * time.Millisecond; o.Seed < seeds; o.Seed++ {
 				if _, wrong := o.play(); len(wrong) > 0 {
 					t.Error(wrong)
 				}
