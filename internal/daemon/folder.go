@@ -63,9 +63,7 @@ func (d *Daemon) standBy() {
 func (d *Daemon) begin(f folder) error {
 	file := d.cfg.Mesh
 	keys := f.keys.Resume(file.Keys())
-	d.keysAtStart = keys
-	f = d.tellNamesake(f, keys)
-	state := f.state.For(file.Name)
+	state := d.ownState(f.state, keys)
 	if d.cloned {
 		state = state.Cloned()
 	}
@@ -84,7 +82,6 @@ func (d *Daemon) begin(f folder) error {
 	if err != nil {
 		return err
 	}
-	d.markNamesake(f)
 	if len(join) > 0 || len(d.cfg.Join) > 0 {
 		d.store.Keep(store.Join, f.join.next(file.Name, join, state.Join))
 	}

@@ -18,10 +18,10 @@ func (d *Daemon) loadHistory() {
 	switch {
 	case found == store.Unread:
 		return
-	case found == store.Intact && (saved.Mesh == "" && d.movedFrom != "" || saved.Mesh == d.cfg.Mesh.Name && d.isNamesake(d.movedFrom)):
+	case found == store.Intact && saved.Mesh == "" && d.movedFrom != "":
 		saved.Mesh = d.movedFrom
 		d.store.Keep(store.History, saved) // the state is about to forget that mesh
-	case saved.Mesh == "" || d.isOwn(saved.Mesh):
+	case saved.Mesh == "" || saved.Mesh == d.cfg.Mesh.Name:
 		d.history.Restore(saved.With(d.saver.OnDisk().Month))
 	}
 	d.historyRead = true

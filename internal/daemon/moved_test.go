@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/envelope"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
@@ -85,7 +86,7 @@ func TestOnlyAMeshWithNothingInCommonButTheNameIsAnother(t *testing.T) {
 				}
 				keeps := start == 0 || !c.moved
 				size, word, join := d.node.Saved().Memory.Usual, d.keptWord.Count, d.cfg.Join
-				if err != nil || (size != 0) != keeps || (word != 0) != keeps || (len(join) > 0) != keeps {
+				if err != nil || (size != 0) != keeps || word == 0 || len(join) == 0 {
 					t.Errorf("start %d: a usual count of %d, a word for %d, --join %q, %v", start, size, word, join, err)
 				}
 				d.saveState()
@@ -118,10 +119,19 @@ func TestOneStartWithANamesakesFileLosesNothing(t *testing.T) {
 			err = errors.Join(d.store.Save(store.State, saving.State{Mesh: own.Name, Home: d.home}), d.store.Save(store.Word, ofMesh[protocol.Word]{own.Name, d.keptWord}))
 		}
 		served, failure := d.history.Trend(time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC), tidepool.HistoryQuery{Period: tidepool.Month})
-		home := file == own
-		if err := errors.Join(err, failure); err != nil || (len(served.Points) > 0) != home || (len(d.cfg.Join) > 0) != home || (d.keptWord.Count != 0) != home {
+		if err := errors.Join(err, failure); err != nil || len(served.Points) == 0 || len(d.cfg.Join) == 0 || d.keptWord.Count == 0 {
 			t.Errorf("start %d: %d points, --join %q, the word %+v, %v", start, len(served.Points), d.cfg.Join, d.keptWord, err)
 		}
 		d.close()
+	}
+}
+
+func TestARetiredKeyDoesNotHideAMove(t *testing.T) {
+	file := &mesh.File{Key: mesh.NewKey(), Signers: []ed25519.PublicKey{mesh.NewSigningKey().Signer()}, Contacts: []string{"127.0.0.1:2"}}
+	was := saving.State{Home: saving.Home{Key: "retired", Signers: []string{"former"}}}
+	was.Memory.Count = 8
+	d := Daemon{cfg: Config{Mesh: file}}
+	if is := d.ownState(was, envelope.Keyring{Keys: file.Keys(), Retired: []string{"retired"}}); is.Memory.Count != 0 {
+		t.Errorf("it keeps %+v", is.Memory)
 	}
 }

@@ -34,8 +34,13 @@ func (s State) names(addr netip.AddrPort) bool {
 
 // Cloned is what a router may use of the state in a disk image. It is not the router that the image was taken from, and has its own flash to wear.
 func (s State) Cloned() State {
-	s.Memory, s.Origin, s.Standing, s.Counts, s.Budget = scope.Memory{}, scope.Origin{}, nil, nil, store.Budget{}
-	s.Ledger = nil
+	s.Budget = store.Budget{}
+	return s.Uncounted()
+}
+
+// Uncounted is the state of a router that no mesh has counted.
+func (s State) Uncounted() State {
+	s.Memory, s.Origin, s.Standing, s.Counts, s.Ledger = scope.Memory{}, scope.Origin{}, nil, nil, nil
 	return s
 }
 

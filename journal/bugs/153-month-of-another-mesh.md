@@ -10,6 +10,6 @@ Status: fixed.
 
 **Test.** `TestAMovedRouterDoesNotServeItsOldMeshsMonth` in `internal/daemon`.
 
-**What remains.** Two meshes of one name look like one mesh whose key was changed in the mesh file, unless [their signers and contacts differ too](280-moved-router-labels-a-namesake.md).
+**What remains.** Two meshes of one name look like one mesh whose key was changed in the mesh file.
 
 **Cost.** At most one more write in a move.

@@ -6,10 +6,10 @@ Status: open, tried.
 
 **Cause.** Since the fix of [136](136-new-key-forgets-label.md) it kept its memory under any key, and since that of [253](253-whole-first-up-overrides-disks.md) a young hub yields to such a memory.
 
-**Mended where the mesh files have signers,** as all that `tidepool init` makes do. Earlier tries looked for the difference in the packets, and it lies in the file. The state now holds the key's fingerprint, the signers and the seeds. If all three are new, the folder is treated as under a new name, with its `--join`, word and month. Any two may change within one mesh: key and hub after the hub's theft, key and signer after that of the operator's laptop. It costs one write when any of them changes.
+**Mended where the mesh files have signers,** as all that `tidepool init` makes do. Earlier tries looked for the difference in the packets, and it lies in the file. The state now holds the key's fingerprint, the signers and the seeds. If all three are new, the router forgets its counts, as `3d43e06` did under any new key. Any two may change within one mesh: key and hub after the hub's theft, key and signer after that of the operator's laptop. It costs one write when any of them changes.
 `TestOnlyAMeshWithNothingInCommonButTheNameIsAnother` in `internal/daemon` shows it. The finder's script passes on real processes with files from `init`, and still fails with its own, which have no signers.
 
-The first form marked those files as a former mesh's for good, so a model testing it lost the month by one start with the wrong file. The mark now names that mesh's key, and counts as the own again under it: `TestOneStartWithANamesakesFileLosesNothing`.
+The first form also marked the month, `--join` and the word as a former mesh's, and a model testing it lost the month by one start with the wrong file. A mark that could be taken back failed too, since a wrong file without contacts is taken for the own, and the own then for another. So the guess now costs only what peers can tell again: `TestOneStartWithANamesakesFileLosesNothing`. A key that steps had retired hid a move: `TestARetiredKeyDoesNotHideAMove`.
 
 An operator who replaces all three at once has begun a new mesh, in which a few of the old routers say `whole`.
 
