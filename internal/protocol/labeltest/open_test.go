@@ -93,3 +93,18 @@ func TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest(t *testing.T) 
 		w.knownBug(620, 1, whole(4))
 	})
 }
+
+func TestALoneAnswersWordCoversNoCutThatComesBeforeItsLineIsBack(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(12)
+		w.crash(11)
+		w.await(0, shortOf(12))
+		w.move(2, 1)
+		w.await(1, shortOf(12))
+		w.phase(0.3)
+		w.acceptLosses(1)
+		w.run(0.05)
+		w.move(1, span(0, 3)...)
+		w.knownBug(626, 0, shortOf(12))
+	})
+}
