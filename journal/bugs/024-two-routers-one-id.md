@@ -1,6 +1,6 @@
 # 024: two running routers that draw the same id count as one
 
-Status: open, not tried.
+Status: open, tried.
 
 **Found by** a model calculating ([platform-check](../platform-check.md)).
 
@@ -10,5 +10,8 @@ Status: open, not tried.
 
 **By reading,** names are compared only within one family of mixers, which the two share in about one pass in 60,000. That is some 1 in 10¹¹ an epoch, where the bound may fail by chance once in a million.
 Longer ids would only lower that. Telling the two apart by address would count a router twice that moves during a pass.
+
+**Tried.** A router hands in one record, so a mixer that gets another under the same name can doubt it (`patches/twins-are-doubted.patch`). That took the wrong seeds among eight from 23 of 40 to 5, which were not traced.
+It was not kept: twins with equal records would still count as one, and twins that both mix share a rank, which no mixer sees.
 
 **Test.** `TestOpenRoutersThatDrawOneIDAreBothCounted` in `internal/lab/sim`, expected to fail.

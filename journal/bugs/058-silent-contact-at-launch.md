@@ -1,6 +1,6 @@
 # 058: one silent contact keeps a new mesh from answering
 
-Status: open, not tried.
+Status: open, tried.
 
 **Found by** a model testing launches ([finding-peers](../finding-peers.md)).
 
@@ -10,5 +10,7 @@ Status: open, not tried.
 
 **Why it was left.** Two hubs at a launch, with the third down, see just what two wiped hubs see behind a cut. They now refuse in both cases.
 Any rule that answers the first, even one that wants a majority and a wait, calls the second `whole` once a few routers have joined. That would widen [38](038-second-mesh.md), a wrong label, to save a refusal that the operator can end.
+
+**Tried.** With `patches/most-hubs-begin-a-mesh.patch`, a majority of the hubs begins after an epoch. The two then answer, with `whole` and a usual count of 2, though the third may be running the mesh behind a cut. So it was not kept.
 
 **Test.** `TestTwoHubsOfThreeBeginAMesh` in `internal/daemon`, expected to fail.

@@ -13,6 +13,6 @@ Status: fixed.
 
 Wrong ids fell from 15 in 60 seeds to none, and to 1 in 100 new seeds.
 
-**Test.** `TestASiteThatLosesItsDirectPathsIsNotLeftOut` in `internal/protocol/mixing`, of whose 24 seeds 5 were wrong.
+**Test.** `TestASiteThatLosesItsDirectPathsIsNotLeftOut` in `internal/protocol/mixing`, of whose 24 seeds 5 were wrong. On real processes the finder's script had no wrong id in 17 trials, which is too few to tell by itself.
 
 **Cost.** None that showed: 539 scenarios of the swarm answer 86.5% for 86.4%.
