@@ -132,3 +132,17 @@ all 62 acknowledged records survived, and 7 folders of `7d73c8b` opened. Its che
 
 Seed 77310562. Of 40 scenarios that ended, 37 passed, and none of 132,512 answers was wrong. `large-cuts` and `moves` failed by refusing, and `large-upgrade` had no calm epoch.
 The judge of `real-day` was still at work after 25 minutes and was stopped, so that scenario has no verdict. Why it took so long was not looked into.
+
+## The runs from `500b8e1` to `cedb2af`
+
+| Commit | Seed | Scenarios | Result |
+| --- | --- | --- | --- |
+| `500b8e1` | 90417733 | All | 38 passed. `real-day`, `large-cuts` and `moves` refused |
+| `d0d032c` | 893480310 | All but `large-*` | 37 passed. In `blackouts` a minority that had started 0.1 E before an epoch refused it ([43](bugs/043-minority-misses-its-fourth-id.md)) |
+| `f5607d7` | 77310562 | `real-day`, `large-crashes`, `large-upgrade` | The last never recovered ([50](bugs/050-mixed-versions-swamp-a-machine.md)), and one router dropped an answer early |
+| `f135931`, with the fixes of 44 and 680 | 55120934 | `blackouts`, `labels-9`, `partitions`, `large-cuts` | The last two failed: answers were dropped early after stalls, and those left `large-cuts` 4 of 26 calm ids. Builds and simulations shared the eight cores |
+| `cedb2af` | 376622985 | All | [The audit's page](../docs/audit.md#the-latest-run) |
+
+Only the last had a wrong answer. Its causes were matched by their symptoms, not traced. `large-cuts` was also played at `d0d032c`, and has no verdict ([68](bugs/068-audit-judge-does-not-end.md)).
+
+In `large-crashes` a count went from 792 to 783 with no fault of the scenario's, and three ids said `partition`. The promises allow that, but blackouts alone can now raise the label in a mesh of that size.

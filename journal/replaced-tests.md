@@ -462,7 +462,7 @@ Its probes are now answered, and the assertions stay. `TestASilentDoubtThatIsSoo
 | --- | --- |
 | In `TestAMissingRouterCannotHideAmongManyBlurredOnes` the blurred routers' uplinks are rounded | Some had the missing router's very record, so the answer was right, and no judge could have ended the expected failure. Now no set gives its mean |
 | The audit wants 99% on uneven lines, may not pass by its stalls, and upgrades from `3d43e06`. The lab times chains of short cuts | [Stricter](bugs/077-judges-loose-on-coverage.md), but for the upgrade, which follows the last release |
-| A new expected failure of 44, and one of 56 | Each is a new history |
+| New expected failures of 44, 50, 56 and 681 | Each is a new history |
 
 ## A check of the changes since `d0d032c`
 

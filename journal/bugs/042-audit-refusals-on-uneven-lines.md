@@ -7,6 +7,7 @@ Status: open, tried.
 **Cause.** Not traced on real processes; probably [41](041-ordinary-day-refusals.md).
 
 **After the fixes of 41,** at `c59a958`, `real-day` ran once under that seed. Its 700 processes gave all 9,743 calm answers, and none was wrong. The run failed for another reason, packets from a second port, which a fix of 64 sent at that commit.
-`large-cuts` was not run again.
+It gave every calm answer in three more runs, the last at `cedb2af`. `large-cuts` there lacked 4,073 of 12,684, mostly in ids with a count good to 1% and no fractions, as doubts would cause.
+Simulated with one such cut, six seeds answered 86%, and 89% at `d0d032c`.
 
 **Test.** Those of 41. The full audit is too long for CI.

@@ -23,6 +23,8 @@ The trials are in [a patch](../patches/roll-call-trials.patch). The roll call's 
 
 **Cost.** At that pace an answer comes later, and a pass has time for fewer attempts. Forced on every router, it answered 84.1% for 85.7% in 233 swarm scenarios, and turned up [680](680-deaf-winner-is-counted.md). As built, 399 scenarios answered 87.5% with and without.
 
+On real processes those five scenarios passed at `d0d032c`, before this change, so its gain was seen only in the simulator. At `cedb2af` `uneven-changes` lost an id with no stall: see [681](681-majority-refuses-on-uneven-lines.md).
+
 **Left.** The pace is found only by losing ids, and found again every 60 epochs. On a machine of 40% of that speed nothing is answered.
 
 **Test.** `TestAnsweredShare/all-mix-on-a-busy-machine` in `internal/lab/sim`. `TestOpenMissingAnswer/44-` is expected to fail.

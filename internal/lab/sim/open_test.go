@@ -46,6 +46,7 @@ var missingAnswers = []openBug{
 	{number: 48, file: open + "turn-1-on-shared-machines", nodes: 400, turn: 1, epoch: 4 * time.Minute, seeds: 4, shows: answersUnder(0.97)},
 	{number: 49, file: open + "overload-on-slower-machines", seeds: 16, shows: finding(check.KindUnrecovered)},
 	{number: 54, file: open + "checker-paused-go-between", seeds: 4000, shows: finding(check.KindUnrecovered)},
+	{number: 50, file: open + "wave-restarts-behind-a-cut", epoch: 26 * time.Second, seeds: 8, shows: answersUnder(0.5)},
 	{number: 56, file: open + "mixers-on-slow-machines", seeds: 4, shows: answersUnder(0.97)},
 	{number: 59, file: open + "crowd-joins-at-once", seeds: 8, shows: answersUnder(0.5)},
 	{number: 60, file: scenarios + "/real-day", nodes: 3000, epochs: 2, epoch: 40 * time.Second, seeds: 3, shows: missesTargets(30, 200)},
