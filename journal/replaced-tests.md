@@ -502,3 +502,5 @@ The others were only read. The history of 607 has no recorded rate: at the 3 in 
 The reproductions of 343, 344, 345 and 357 pass on real processes; that of 344 had to allow a status without keys. 342 and 660 rest on the seeds that guided them, and on a test of the cause.
 
 Nobody else has read this model's own edits.
+
+A model that did not write it read the change to `TestAMissingRouterCannotHideAmongManyBlurredOnes`, and agrees: a blurred router with the missing one's record made the old answer right.

@@ -51,3 +51,5 @@ The joiner had stopped asking for contacts at the side's count, two short, and l
 - What is left of bugs 3 and 6.
 
 **Tests.** `TestOpenARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut` in `mixing` is expected to fail. `TestCase/full-hubs` has a floor that the old search misses.
+
+**A lead from the real day** at `1ec73af` (`--epoch 40s --epochs 13`). Seed 96009 of 3,000 routers, and 96101 and 96114 of 10,000, each overlook a router, though no answer was convicted. In the first its line loses 32% and had been down twice. None was traced.

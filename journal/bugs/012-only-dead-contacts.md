@@ -17,3 +17,5 @@ On real processes, a router killed 0.7 s after another had joined still counted 
 What is left is a crash before the news or the write, or a spent budget. The router then knows no address of the others, and its answer says `partition`.
 
 **Tests.** `TestOpenWrongAnswer/12-` is expected to fail. `TestHowOftenAFewRoutersCountWrongly` holds the gain.
+
+**Seen again** at `1ec73af`, in `swarm:7373300234`: a router behind NAT restarted after most of its mesh had died, and no packet reached it afterwards.

@@ -30,3 +30,5 @@ Many of those faults reach into the epoch. Of 42 runs on sound lines in which th
 It showed no wrong answer either. But it compares a number of answering contacts with a count, and a counted router behind NAT can make up for one that is missed. No promise needs it; see [79](079-overload-and-loose-floors.md).
 
 **A regression of the fix.** A shaken mixer could issue its early candidate ahead of a calm one's, and so cost an id: 6 of 64 seeds of `TestRace/joiners-fill-a-former-minority`. An early candidate now waits about 20 rounds.
+
+**Other causes remain.** Two of 3,925 new swarm scenarios at `1ec73af` still miss a fourth id: 7373400273 and 7373700317. They were not traced, and count under [55](055-swarm-refusals.md).
