@@ -229,7 +229,7 @@ That last case answers 0.806 over 20 seeds and 0.777 at worst, where it used to 
 | The history is checked from the first epoch that must count all founders (`3385072`) | As strict if they start on time. Earlier points are not checked at all | Kept |
 | The harness's time 0 (`a4f3c90`), the folders of `81f6c7e` (`77abadf`) | As strict, and stricter | Kept |
 
-The floor of `joiners-fill-a-former-minority` is still 0.77, where the restated promise explains only 0.81. Its 64 seeds answer 79.7% on average, so the system does not meet the stricter one.
+The floor of `joiners-fill-a-former-minority` stayed at 0.77 for a while, since its 64 seeds answered only 79.7%. It is now the 0.81 that the restated promise explains.
 
 ## Confirmed writes
 
