@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -38,13 +39,26 @@ func TestDamagedDiskStillStarts(t *testing.T) {
 	contains(t, r.query("status"), "Problems none")
 }
 
+// copyDisk copies a running router's folder, in which a draft may be renamed at any moment.
+func (r *router) copyDisk(to string) {
+	t := r.m.t
+	t.Helper()
+	entries, err := os.ReadDir(r.Node.Dir)
+	must(t, errors.Join(err, os.Mkdir(to, 0o700)))
+	for _, entry := range entries {
+		if content, err := os.ReadFile(filepath.Join(r.Node.Dir, entry.Name())); !errors.Is(err, os.ErrNotExist) {
+			must(t, errors.Join(err, os.WriteFile(filepath.Join(to, entry.Name()), content, 0o600)))
+		}
+	}
+}
+
 func TestClonedDisksAreCountedOnceEach(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
 	routers := m.grow(2)
 	for range 3 {
 		clone := m.plan(999)
-		must(t, os.CopyFS(clone.Dir, os.DirFS(routers[1].Node.Dir)))
+		routers[1].copyDisk(clone.Dir)
 		m.start(clone)
 	}
 	routers[0].awaitAnswer(5, 18)

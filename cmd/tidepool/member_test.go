@@ -16,7 +16,10 @@ func TestMemberCommands(t *testing.T) {
 	routers := m.grow(4)
 	r := routers[1]
 	contains(t, r.query("stats", "--all"), "the whole mesh", "Routers 4 ± 0", "mean 25", "north 4 ± 0", "slower than", "20 to under 25 1 ± 0")
-	contains(t, r.query("status"), "3 linked", "Problems none", ": ok")
+	contains(t, r.query("status"), "Problems none", ": ok")
+	// Links are found by chance, and an answer does not need all of them.
+	r.awaitStatus("linked to all", func(s tidepool.Status) bool { return len(s.Links) == 3 || s.UptimeSeconds > 4*s.EpochSeconds })
+	contains(t, r.query("status"), "3 linked", "Problems none", ": ok", routers[0].Node.Listen, routers[2].Node.Listen, routers[3].Node.Listen)
 	contains(t, r.query("classify", "uplink_mbps=30"), "Class north", "Missing loss")
 	contains(t, r.query("classify"), "Class north")
 

@@ -53,7 +53,7 @@ func TestAWitnessNeitherConvictsNorExcuses(t *testing.T) {
 	f = newFixture(40)
 	f.Witnessed = true
 	f.Stop(11, at(2.5))
-	held = slices.DeleteFunc(rand.Perm(40), func(node int) bool { return node == 23 })
+	held = slices.DeleteFunc(rand.New(rand.NewPCG(1, 1)).Perm(40), func(node int) bool { return node == 23 })
 	f.NoteHeld(6, "a", held)
 	r := f.grade(0, f.answerFor(held))
 	for _, want := range []string{"holds 1 that had to be out, and lacks 1 that", "extra node 11 (ran -5.000 to 2.500): no process", "missing node 23 "} {
@@ -114,7 +114,7 @@ func TestNoWitnessHidesOneWrongRouter(t *testing.T) {
 			"right": right, "lacking": lacking, "extra": append(slices.Clone(right), crashed), "swapped": append(slices.Clone(lacking), spare),
 		} {
 			a := f.answerFor(covered)
-			for witness, held := range map[string][]int{"honest": covered, "lawful": right, "full": rand.Perm(size), "empty": nil} {
+			for witness, held := range map[string][]int{"honest": covered, "lawful": right, "full": rand.New(rand.NewPCG(1, 1)).Perm(size), "empty": nil} {
 				if name == "right" && (witness == "full" || witness == "empty") && open > maxChoices {
 					continue // a witness that far out can get a right answer convicted
 				}
