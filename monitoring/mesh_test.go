@@ -27,7 +27,6 @@ var regions = []string{"north", "south", "east", "west"}
 type localMesh struct {
 	t        *testing.T
 	fleet    *fleet.Fleet
-	ports    fleet.Ports
 	file     string
 	started  int
 	byRegion map[string][]*fleet.Process
@@ -58,7 +57,7 @@ func check(t *testing.T, err error) {
 
 func (m *localMesh) address() string {
 	m.t.Helper()
-	addr, err := m.ports.Next()
+	addr, err := fleet.FreeAddress()
 	check(m.t, err)
 	return addr
 }

@@ -57,7 +57,7 @@ func eventually(t *testing.T, attempt func() error) {
 
 func freeAddr(t *testing.T) string {
 	t.Helper()
-	addr, err := new(fleet.Ports).Next()
+	addr, err := fleet.FreeAddress()
 	check(t, err)
 	return addr
 }

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -23,12 +22,6 @@ const (
 	epoch    = 4 * time.Second
 	patience = 15 * epoch
 )
-
-// ports is shared, so that tests that run side by side never get the same one.
-var ports struct {
-	sync.Mutex
-	fleet.Ports
-}
 
 type testMesh struct {
 	t     testing.TB
@@ -97,9 +90,7 @@ func (m *testMesh) edited(name, old, replacement string) string {
 
 func (m *testMesh) address() string {
 	m.t.Helper()
-	ports.Lock()
-	defer ports.Unlock()
-	addr, err := ports.Next()
+	addr, err := fleet.FreeAddress()
 	must(m.t, err)
 	return addr
 }

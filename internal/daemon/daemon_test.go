@@ -110,7 +110,7 @@ func TestFirstRecordAgesOnceTheTimeIsKnown(t *testing.T) {
 func TestRouterWithNoWayToReachAnyoneSaysSo(t *testing.T) {
 	var dns nameServer
 	dns.set("127.0.0.1")
-	addr, err := new(fleet.Ports).Next()
+	addr, err := fleet.FreeAddress()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -129,10 +129,9 @@ func TestRouterWithNoWayToReachAnyoneSaysSo(t *testing.T) {
 
 func freeAddresses(t *testing.T, count int) []string {
 	t.Helper()
-	var ports fleet.Ports
 	addresses := make([]string, count)
 	for i := range addresses {
-		addr, err := ports.Next()
+		addr, err := fleet.FreeAddress()
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -26,7 +26,7 @@ func TestNodeOutlivesTheReaderOfItsLog(t *testing.T) {
 	dir := t.TempDir()
 	must(os.WriteFile(filepath.Join(dir, "mesh.toml"), mesh.Reference(2, 2*time.Second, mesh.Key{1}), 0o600))
 	program := testenv.Tidepool(t)
-	addr, err := new(fleet.Ports).Next()
+	addr, err := fleet.FreeAddress()
 	must(err)
 	node := exec.CommandContext(t.Context(), program, "node", "--data", ".", "--listen", addr, "--http", addr)
 	node.Dir = dir

@@ -25,7 +25,7 @@ func TestPeerHearsBackFromTheAddressThatItDialed(t *testing.T) {
 
 func TestContactThatListsItsOwnSecondAddressFoundsTheMesh(t *testing.T) {
 	t.Parallel()
-	free, err := new(fleet.Ports).Next()
+	free, err := fleet.FreeAddress()
 	if err != nil {
 		t.Fatal(err)
 	}

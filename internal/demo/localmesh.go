@@ -45,7 +45,6 @@ type localMesh struct {
 	running  []member
 	killed   []member // at the user's word, with their disks kept
 	started  int
-	ports    fleet.Ports
 	spare    []fleet.Node // crashed by churn, oldest first
 	meshPath string
 	crowded  bool
@@ -111,8 +110,8 @@ func (l *localMesh) addresses() (listen, public string, err error) {
 		l.spare = l.spare[1:]
 		return old.Listen, old.HTTP, nil
 	}
-	if listen, err = l.ports.Next(); err == nil {
-		public, err = l.ports.Next()
+	if listen, err = fleet.FreeAddress(); err == nil {
+		public, err = fleet.FreeAddress()
 	}
 	return listen, public, err
 }

@@ -88,15 +88,3 @@ func TestNodesDieWithTheirParent(t *testing.T) {
 		t.Errorf("the node outlived its parent (%v): %v", parent.Wait(), err)
 	}
 }
-
-func TestPortsAreDistinct(t *testing.T) {
-	var ports fleet.Ports
-	seen := map[string]bool{}
-	for range 100 {
-		addr, err := ports.Next()
-		if err != nil || seen[addr] {
-			t.Fatalf("got %q, %v after %d addresses", addr, err, len(seen))
-		}
-		seen[addr] = true
-	}
-}

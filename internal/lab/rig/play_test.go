@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,12 +19,16 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
+// seekingPorts keeps two tests from taking the ports of a row by turns.
+var seekingPorts sync.Mutex
+
 // freePorts returns the first of so many free ports in a row.
 func freePorts(t *testing.T, count int) int {
 	t.Helper()
-	var ports fleet.Ports
+	seekingPorts.Lock()
+	defer seekingPorts.Unlock()
 	for first, found := 0, 0; ; {
-		addr, err := ports.Next()
+		addr, err := fleet.FreeAddress()
 		if err != nil {
 			t.Fatal(err)
 		}
