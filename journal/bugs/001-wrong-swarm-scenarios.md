@@ -52,4 +52,5 @@ The joiner had stopped asking for contacts at the side's count, two short, and l
 
 **Tests.** `TestOpenARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut` in `mixing` is expected to fail. `TestCase/full-hubs` has a floor that the old search misses.
 
-**A lead from the real day** at `1ec73af` (`--epoch 40s --epochs 13`). Seed 96009 of 3,000 routers, and 96101 and 96114 of 10,000, each overlook a router, though no answer was convicted. In the first its line loses 32% and had been down twice. None was traced.
+**A lead from the real day** at `1ec73af` (`--epoch 40s --epochs 13`). Seed 96009 of 3,000 routers, and 96101 and 96114 of 10,000, each overlook a router, though no answer was convicted. The first is [bug 365](365-silent-with-a-spent-budget.md), and the last has the same history but was not traced.
+In 96101 a router started 1.5 s before the launch's first epoch, and its only contact did not answer for five seconds. Three other newcomers probed it meanwhile, so the checker took it for connected. That was not followed further.
