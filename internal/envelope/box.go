@@ -238,15 +238,20 @@ func (b *Box) takeBound(at Moment, l *letter, from netip.AddrPort) Reply {
 		b.hear(at.Uptime, from, l.sender)
 		b.release(at, l.sender, nameIn(l.payload))
 	default:
-		b.deliver(at.Uptime, l, from)
+		b.deliver(at, l, from, l.sent(b.tick(at.Mesh)))
 	}
 	return Reply{}
 }
 
-func (b *Box) deliver(now protocol.Instant, l *letter, from netip.AddrPort) {
-	b.hear(now, from, l.sender)
-	if wire.Kind(l.payload[0]) == wire.KindProbe && l.key != b.keys[0] {
-		b.due = welcomeDue{from, l.mark, answerName} // it may lack this router's key, and can tell that only from a long reply
+// deliver takes a bound datagram, and when it was sealed if it is a long one.
+func (b *Box) deliver(at Moment, l *letter, from netip.AddrPort, sent tick) {
+	b.hear(at.Uptime, from, l.sender)
+	// The window is lopsided, so a short reply may not open even where the probe came from within it.
+	// A prober that lacks this router's key can tell that only from a long reply, too.
+	now := b.tick(at.Mesh)
+	apart := l.long && max(sent-now, now-sent) > ticksPerPeriod
+	if wire.Kind(l.payload[0]) == wire.KindProbe && (apart || l.key != b.keys[0]) {
+		b.due = welcomeDue{from, l.mark, answerName}
 	}
 	b.deliveries = append(b.deliveries, Delivery{from, l.sender, l.payload, true})
 }

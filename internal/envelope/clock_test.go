@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool/internal/testenv"
 )
@@ -37,4 +38,20 @@ func TestARecordingIsNotBoundInAMeshThatBootsAtItsTime(t *testing.T) {
 		failure = fmt.Errorf("it was delivered as %v", b.got)
 	}
 	testenv.KnownBug(t, 65, failure)
+}
+
+func TestAProbeIsAnsweredWhateverTheClocksDifferBy(t *testing.T) {
+	for skew := -3 * epoch; skew <= 3*epoch; skew += epoch / 23 {
+		for phase := range 7 {
+			a, b := pair()
+			a.now, a.skew = a.now+time.Duration(phase)*epoch/7, skew
+			if a.send(b, probe); !slices.Contains(b.got, "probe") {
+				t.Fatalf("%v apart, the probe was delivered as %q", skew, b.got)
+			}
+			a.got = nil
+			if b.send(a, welcome); len(a.got) != 1 {
+				t.Fatalf("%v apart in phase %d, its answer was delivered as %q", skew, phase, a.got)
+			}
+		}
+	}
 }

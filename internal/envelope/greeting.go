@@ -100,12 +100,9 @@ func (b *Box) takeVouch(at Moment, l *letter, from netip.AddrPort) error {
 	if len(vouched) == 0 {
 		return ErrMisdirected
 	}
-	probe, now := vouched[0], b.tick(at.Mesh)
+	probe := vouched[0]
 	b.allowance.Refund(at.Uptime, from, l.sender)
 	if b.sealedAs(&probe.letter, probed, seenAt) {
-		if max(probed-now, now-probed) > ticksPerPeriod {
-			b.due = welcomeDue{from, probe.mark, answerName}
-		}
 		b.deliverHeld(at, probe, probed)
 	}
 	b.release(at, l.sender, seenAt)

@@ -145,6 +145,6 @@ func (b *Box) deliverHeld(at Moment, h *heldLetter, sent tick) bool {
 	} else {
 		b.unbound.Put(at.Uptime, h.mark, true) // a page for each wrong clock would push out those in use
 	}
-	b.deliver(at.Uptime, &h.letter, h.from)
+	b.deliver(at, &h.letter, h.from, sent)
 	return true
 }
