@@ -14,6 +14,7 @@ Two rounds of fixes went case by case, and each broke a case that had worked. No
 | A time that no clock has set | Nothing |
 | A date on a time that had gone back | Once that is put right, only the most that the age can be |
 | The clock of a router that has yet to meet its mesh | Only the most that the age can be, and nothing if that adds over `max_age`. A founder is its own mesh |
+| A present time that only one clock has shown | Only the most that the age can be, unless the date's run lasts or the mesh is one router ([364](bugs/364-lone-clock-ahead-drops-value.md)) |
 | None | The time adds nothing |
 
 A value gets its date in the first boot in which the mesh has one. During that boot it follows from the age, and moves with each leap. After it, it is evidence and never changes. So are up to four that leaps replaced, since a leap may be to a wrong time ([281](bugs/281-wrong-time-overwrites-right-date.md)): the age lies between those that they give and that are not under the proved one. A return to a former time drops those since.

@@ -36,6 +36,8 @@ type Moment struct {
 	WentBack bool
 	// Unbacked is set until three clocks have shown the time.
 	Unbacked bool
+	// OneClock is set until a second clock has shown it, except in a mesh of one, which has no second.
+	OneClock bool
 	// Run is zero among routers that have yet to meet their mesh, as on a bench: what befalls their time must cost the mesh no figure.
 	Run meshtime.Run
 }
@@ -175,6 +177,10 @@ func (e *entry) age(now Moment) (least, doubt time.Duration) {
 			least, most = s.acrossRuns(e.setAt, least, now)
 		default:
 			most = least
+		}
+		// A clock that is ahead reads like time off.
+		if now.OneClock && !unbroken && e.saved != nil {
+			least = min(least, s.Age)
 		}
 	}
 	if s.Slept {

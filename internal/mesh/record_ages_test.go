@@ -325,3 +325,35 @@ func TestOneRunOfMeshTimeExpiresAValueThatAPairDated(t *testing.T) {
 		t.Errorf("its standing is %d", a.standing())
 	}
 }
+
+// A quick reboot with a clock that is two hours ahead reads like two hours without power.
+func TestOneClockAloneDropsNoValue(t *testing.T) {
+	later := noon.Add(2 * time.Hour)
+	booted := func(ran int, at time.Time) *aged {
+		a := confirmedAt(t, noon).keptSince(noon).run(ran).reboot(at).keptSince(at)
+		a.now.OneClock = true
+		return a.run(2)
+	}
+	met := func(at time.Time) *aged {
+		a := booted(1, later).leap(at).keptSince(at)
+		a.now.OneClock = false
+		return a
+	}
+	for name, c := range map[string]struct {
+		*aged
+		want Standing
+	}{
+		"too old by that clock only":      {booted(1, later), Unsure},
+		"fresh by that clock too":         {booted(1, noon.Add(30*time.Minute)), Counts},
+		"expired before the reboot":       {booted(61, later), Missing},
+		"has run for its max_age since":   {booted(1, later).run(60), Missing},
+		"others have kept the time":       {booted(1, later).keptSince(noon), Missing},
+		"a second clock agrees":           {met(later.Add(2 * time.Minute)), Missing},
+		"the mesh shows that it is ahead": {met(noon.Add(5 * time.Minute)), Counts},
+		"the next boot has no time":       {booted(1, later).stop().reboot(in1970), Counts},
+	} {
+		if got := c.standing(); got != c.want {
+			t.Errorf("%s: its standing is %d, want %d", name, got, c.want)
+		}
+	}
+}
