@@ -20,7 +20,6 @@ func TestAnsweredShare(t *testing.T) {
 		{openBug{file: "testdata/short-queues", seeds: 24}, 0.93},
 		{openBug{file: "testdata/blackout-after-a-fall", seeds: 100}, 0.85},
 		{openBug{file: "testdata/blackouts-long-after-a-fall", seeds: 20}, 0.65},
-		{openBug{file: "testdata/blackouts-long-after-a-fall", seeds: 12}, 0.66},
 		{openBug{file: "testdata/all-mix-on-a-busy-machine", epoch: 8 * time.Second, seeds: 4}, 0.75},
 		{openBug{file: "testdata/all-restart-on-one-machine", epoch: 26 * time.Second, seeds: 4}, 0.7},
 		{openBug{file: scenarios + "/overload-passes", seeds: 8}, 0.42},
