@@ -470,7 +470,7 @@ A model that wrote none of them read each change to an existing test or judge up
 
 | Change | Verdict | Ground, or what was done |
 | --- | --- | --- |
-| The checker's rules of 403, 621, 622 and 623 | Looser, as the promises require | By reading. A side need know only its own answers or disks, and `joining` needs only the last quarter. All but 621 have a twin that is still convicted |
+| The checker's rules of 403, 621, 622 and 623 | Looser, as the promises require | By reading. A side need know only its own answers or disks, and `joining` needs only the last quarter. Each has a twin that is still convicted |
 | The checker's rules of 77 and 78, the audit's stalls and its 99% | Stricter | The audit's memos change no verdict |
 | The audit upgrades from `3d43e06` | Another workload | No audit now upgrades a running mesh of `afe30fa` unless given that program. Its folder is still opened in CI |
 | 502: two seeds for 100 | Looser. **Restored** | Without the fix, one history fails in 1 of 20 seeds, and passed under its two. The other fails in all, and keeps two. Both pass 100 |

@@ -326,3 +326,12 @@ func TestPageRoundsNoEdgeOfABin(t *testing.T) {
 	node.serve(node.result(firstEpoch, slices.Repeat([]mesh.Record{node.record}, 3), nil))
 	node.openPage(t).Shows("has 99.999% or more")
 }
+
+func TestPagePutsTheUnitBeforeOrMore(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.file = must(mesh.Parse(append(node.file.Text(), "\n[fields.ping]\ntype = 'number'\nunit = 'ms'\nmin = 0\nmax = 9000\nhistogram = [10, 500]\n"...)))
+	slow := mesh.NewRecord(map[string]mesh.Value{"ping": mesh.Number(700)})
+	node.serve(node.result(firstEpoch, slices.Repeat([]mesh.Record{slow}, 3), nil))
+	node.openPage(t).Holds(`[...document.querySelectorAll("#tiles .big")].some(figure => figure.textContent === "500 ms or more")`)
+}

@@ -74,3 +74,17 @@ func TestAFolderThatIsBeingCopiedIntoPlaceIsNotTakenUp(t *testing.T) {
 		t.Error("the store took to the new folder")
 	}
 }
+
+func TestNothingIsConfirmedBeneathADeadDisk(t *testing.T) {
+	slot := newSlot(t, "data")
+	slot.plug(diskWith(t, 2))
+	s := open(t, filepath.Join(slot.path, "data"))
+	must(t, s.home.Load().Close()) // the locked folder can no longer be examined, as when its disk's driver has died
+	slot.pull()
+	if s.Confirm(Record, record{"a": 3}) == nil || s.Supplanted() {
+		t.Error("the store went on without its disk")
+	}
+	if got, found := Load[record](open(t, s.dir), Record); got["a"] != 1 {
+		t.Errorf("the folder beneath holds %v (%v)", got, found)
+	}
+}

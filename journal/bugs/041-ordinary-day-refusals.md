@@ -15,7 +15,7 @@ Among 900 routers, 1,127 ids from seed 89001 gave 99.18% at `59a2188` and 99.54%
 
 **Left.** Neither id at 30,000 was lost to a doubt. Both had open lines, forfeited bonds or late changes of a balance through the third attempt, and over 100 routers that were searching. I guessed at a failed winner.
 Twelve new seeds at `dda9d1d` lost 1 id of 204, which I traced. A mixer went silent in each of three attempts, and its heir's term alone was a whole tolerance. The pass then stopped at 0.29 E, because five attempts were only for over 500 mixers and it had 213.
-They are now also for over 5,000 routers, and that seed answers every id (`--seed 95305`; `TestAFewHundredMixersOfALargeMeshGetEveryAttempt` checks only the rule). It costs packets only in a pass that would have been lost.
+They are now also for over 5,000 routers, and that seed answers every id (`--seed 95305`; `TestAFewHundredMixersOfALargeMeshGetEveryAttempt` checks the rule and `TestAMixerGoesOnFromAHopelessSealByTheCountThatItClaims` its use, and both fail without it). It costs packets only in a pass that would have been lost.
 In a smaller mesh, one doubt in a region of under about 50 routers still costs the id.
 
 **Tests.** `TestARouterThatWasAloneUntilTheEpochBegan` in `presence`, `TestOneDoubtCostsNoAnswer` in `mixing` and `TestFiguresHoldWhicheverDoubtedRecordsCount` in `tally`.

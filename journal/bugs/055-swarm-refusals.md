@@ -20,4 +20,4 @@ Status: open, tried.
 
 **Tried.** [54](054-slow-recovery-in-tiny-meshes.md) lists the changes. None touched the doubts, since each would trade a refusal for the risk of leaving a router out.
 
-**Test.** None of its own: at that rate a search would take most of CI's time. Those of [43](043-minority-misses-its-fourth-id.md), [45](045-ten-bad-routers.md), [53](053-few-open-routers-left.md) and [54](054-slow-recovery-in-tiny-meshes.md) show a slow minority, a withheld answer, refusals and a slow recovery.
+**Test.** `TestOpenCalmIDsAreAnswered/55-` in `internal/lab/sim`, expected to fail. It searches the shrunk scenario of 7272500019, which is slow in 5 of 120 seeds. Those of [43](043-minority-misses-its-fourth-id.md), [45](045-ten-bad-routers.md), [53](053-few-open-routers-left.md) and [54](054-slow-recovery-in-tiny-meshes.md) show a slow minority, a withheld answer, refusals and a slow recovery.

@@ -6,4 +6,11 @@ Status: open, tried.
 
 **Rate.** The swarm excused 178 of 24,025 scenarios at `eac7830` for having under 130 round trips an epoch.
 
-**Test.** Even lines now answer with 80 round trips an epoch ([47](047-round-trips-of-600ms.md)). That of [46](046-queued-lines.md) plays uneven ones without the excuse, and is expected to fail. The other two assumptions are built into the checker, and have no strict test.
+**Test.** Even lines now answer with 80 round trips an epoch ([47](047-round-trips-of-600ms.md)). That of [46](046-queued-lines.md) plays uneven ones without the excuse, and is expected to fail. Two more in `internal/lab/sim` are expected to fail:
+
+| Test | Shows |
+| --- | --- |
+| `TestOpenCalmIDsAreAnswered/73-` | With 60 round trips an epoch and no loss, 12 seeds answered 36% |
+| `TestOpenBoundsHoldUnderAnyFault/73-` | Three routers restart in a cut, two with clocks an hour ahead, and their fresh values are missing in 30 of 30 seeds |
+
+The joiner's assumption has no such test. Eleven spells of 75% to 99% loss on all paths, from a joiner's start until after the epoch's, were tried on 180 seeds in all. The member that was watched refused that id or counted the joiner each time.

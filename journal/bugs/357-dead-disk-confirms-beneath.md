@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** That of [343](343-refused-write-deletes-record.md).
 
-**Test.** The same, which has no FUSE disk.
+**Test.** `TestNothingIsConfirmedBeneathADeadDisk` in `internal/store`. It has no FUSE disk: it makes `fstat` fail by closing the locked folder, and then unmounts it.
 
 **Cost.** Nothing measurable.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** It also keeps the other pasts that the side may follow, for as long as each fits every answer. The label may end by any of them. That came to light when a case was redrawn: the side fell from a disk of 12 and was back at 10, where the checker followed one of 13.
 
-**Test.** The cases `since-amid-overlapping-cuts` and `checker-either-disk-after-a-power-cut` in `internal/lab/sim`. The first has no wrong seed in 300.
+**Test.** The cases `since-amid-overlapping-cuts` and `checker-either-disk-after-a-power-cut` in `internal/lab/sim`. The first has no wrong seed in 300. `TestALabelMayFollowAnyPastThatTheDisksMayHoldButNoOther` in `internal/lab/check` shows that the checker still convicts a `whole`, a `since` and a `usual_count` that no past allows.
 
 **On the way.** The first guess was that a borrowed `since` lost its mark while a later fall fitted it. Keeping the mark changed nothing.
 
