@@ -74,6 +74,7 @@ func TestSameTableWrittenDifferently(t *testing.T) {
 		"wide letters":     replaced("0.01,north", "0.01,ｎｏｒｔｈ"),
 		"empty rows":       "\n,,\n" + replaced("\n", "\n\n , ,\n"),
 		"ruler":            replaced("region\n", "region\n---,-,\n"),
+		"Markdown":         "|" + strings.TrimSuffix(replaced("region\n", "region|\n|--:|:-:|:--|\n|", ",", "|", "\n", "|\n|"), "|"),
 		"title":            "Lines, March\n\nMeasured in 2027,,\n" + sample,
 		"two titles":       "Exported,2027-01-05\nSite,Lanternmesh\n" + sample,
 		"bracketed title":  "[2027] Lines\n" + sample,
@@ -238,6 +239,7 @@ func TestNothingIsMisreadInSilence(t *testing.T) {
 		head + rows + "Total,65\nwest,5\n":                     `line 5: region: "Total" looks like a summary`,
 		head + rows + "Average,20\nwest,5\n":                   `line 5: region: "Average" looks like a summary`,
 		head + rows + "Subtotal,60\n" + rows + "Subtotal,60\n": `line 5: region: "Subtotal" looks like a summary`,
+		head + "north,10\nTotal,10\nsouth,25\nTotal,25\n":      `line 3: region: "Total" looks like a summary`,
 		head + rows + ",60\n":                                  `line 5: uplink: "60" looks like a summary`,
 		head + rows + "Overall average,20\n":                   `line 5: region: "Overall average" looks like a summary`,
 		head + rows + "All regions,20\n":                       `line 5: region: "All regions" looks like a summary`,
@@ -266,6 +268,23 @@ func TestNothingIsMisreadInSilence(t *testing.T) {
 	}
 }
 
+func TestASummaryOfEachGroupIsNoRouter(t *testing.T) {
+	const head, north, south = "region,uplink,loss\n", "north,10,0.01\nnorth,25,0.04\nnorth,8,0.02\n", "south,50,0.04\nsouth,18,0.08\n"
+	for _, rows := range [][2]string{
+		{"Total,43,0.0233", "Total,68,0.06"}, {"Subtotal,43,0.02", "Subtotal,68,0.06"}, {"Average,14,0.02", "Average,34,0.06"},
+		{"north mean,14.3,0.02", "south mean,34,0.06"}, {"Max,25,0.04", "Max,50,0.08"}, {"Min,8,", "Min,18,"},
+		{"Median,10,0.02", "Median,34,0.06"}, {"Count,3,3", "Count,2,2"},
+	} {
+		a, b := rows[0]+"\n", rows[1]+"\n"
+		for text, line := range map[string]int{north + a + south + b: 5, north + a + south + b + b: 5, a + north + b + south: 2} {
+			label, _, _ := strings.Cut(a, ",")
+			if _, _, err := read(head + text); !strings.Contains(fmt.Sprint(err), fmt.Sprintf("line %d: region: %q looks like a summary", line, label)) {
+				t.Errorf("%q: got %v", text, err)
+			}
+		}
+	}
+}
+
 func TestRoutersThatResembleSomethingElseAreKept(t *testing.T) {
 	for _, text := range []string{
 		"uplink,loss\n10,0.1\n-,-\n20,0.2\n",
@@ -275,6 +294,11 @@ func TestRoutersThatResembleSomethingElseAreKept(t *testing.T) {
 		"region,uplink\nAll Saints,3\nnorth,20\nsouth,9\nbelow average,90\nNew South Wales,\n",
 		"grade,uplink\npoor,1\naverage,20\ngood,90\n",
 		"region,uplink\nnorth,1.125\nsouth,2\nwest,\n",
+		"grade,uplink\npoor,10\naverage,20\ngood,30\npoor,10\naverage,20\ngood,30\npoor,10\naverage,20\ngood,30\n",
+		"grade,uplink\ngood,50\naverage,50\npoor,10\naverage,10\n",
+		"isp,uplink\na,100\nTotal Play,100\nb,100\nTotal Play,100\n",
+		"plan,uplink\nbasic,10\nplus,50\nmax,100\nbasic,10\nplus,50\nmax,100\n",
+		"gateway,seen\n::,--:--\n::,-\nlan,noon\n",
 		"uplink;loss\n1.125;0.5\n2.000;0\n",
 	} {
 		if _, records, err := read(text); err != nil || len(records) != strings.Count(text, "\n")-1 {

@@ -49,7 +49,11 @@ func (r row) filled() int {
 
 // isRuler tells a line drawn across the table from a router whose every value is a dash for "unknown".
 func (r row) isRuler() bool {
-	return only(strings.Join(r.cells, ""), "-–—=") && slices.ContainsFunc(r.cells, func(text string) bool { return !isBlank(text) })
+	undrawn := func(text string) bool {
+		line := strings.Trim(text, ":") // Markdown aligns a column so
+		return text != "" && (line == "" || !only(line, "-–—="))
+	}
+	return !slices.ContainsFunc(r.cells, undrawn) && slices.ContainsFunc(r.cells, func(text string) bool { return !isBlank(text) })
 }
 
 // readColumns finds the header and returns the columns under it, all of one length.

@@ -40,7 +40,11 @@ func checkAllAreRouters(columns []column) error {
 	b := newBody(columns)
 	const advice = "%.64q looks like a summary of the rows above or below; remove the row, or move it if it is a router"
 	for _, c := range b.texts {
-		if row, found := b.findLabeledSummary(c); found && len(columns) > 1 {
+		row, found := b.findLabeledSummary(c)
+		if !found {
+			row, found = b.findSubtotal(c)
+		}
+		if found && len(columns) > 1 {
 			return c.errorAt(c.cells[row], advice, c.cells[row].text)
 		}
 	}
@@ -158,8 +162,8 @@ func (b body) runsBeside(row int) (above, below span) {
 
 // tally adds up some of a column's numbers.
 type tally struct {
-	sum             float64
-	filled, nonzero int
+	sum, least, most float64
+	filled, nonzero  int
 }
 
 func (t tally) mean() float64 { return t.sum / float64(t.filled) }
@@ -173,12 +177,13 @@ func (b body) summarizes(row int, over span, matches func(float64, tally) bool) 
 		if !filled || x == 0 {
 			continue
 		}
-		var t tally
+		t := tally{least: math.Inf(1), most: math.Inf(-1)}
 		for other := over.from; other < over.to; other++ {
 			y, filled := c.numberIn(other)
 			if !filled || other == row || b.labeled[other] {
 				continue
 			}
+			t.least, t.most = min(t.least, y), max(t.most, y)
 			if t.sum, t.filled = t.sum+y, t.filled+1; y != 0 {
 				t.nonzero++
 			}

@@ -1,0 +1,15 @@
+# 770: repeated rows of totals or averages became routers
+
+Status: fixed.
+
+**Found by** a model testing the clients. Each region had a `Total` or `Average` row under it. The demo started 7 routers for 5, with exit 0, as in 3d43e06. The row `|:--|--:|` of a Markdown table became a router too.
+
+**Cause.** A label that stood more than once counted as a summary only if every number in its first row was a sum. A ruler could have no colon.
+
+**Fix.** Rows that share a summary's word are refused if each matches the group above it, or each the group below: by sum or mean, rounded to its own digits, or by the extreme, count or median that the word names. A ruler's cell may have a colon at either end. The older rules are untouched.
+
+**Test.** `TestASummaryOfEachGroupIsNoRouter`, the Markdown case of `TestSameTableWrittenDifferently`, and five more files in `TestRoutersThatResembleSomethingElseAreKept`, in `internal/demo/recordcsv`.
+
+**On the way.** Merely dropping the condition "once" would refuse a grade `average`, or a provider `Total Play`, among equal numbers. So all the rows must match, and some group's numbers must vary unless the label is a bare `Total`. Repeated summaries with stale numbers, or in an unknown language, still pass for routers.
+
+**Cost.** A category whose every `average` is the mean of the rows since the last one is refused, with its line.
