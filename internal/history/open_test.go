@@ -51,3 +51,17 @@ func TestThreeRoutersThatMoveToAFailedRegionAreNoOutage(t *testing.T) {
 	}
 	testenv.KnownBug(t, 355, failure)
 }
+
+func TestAnOutageThatEndsDuringARestartIsListed(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 0)
+	f.restart(f.saved(f.month.points))
+	f.heal()
+	f.run(10*time.Minute, 20, 16, 12)
+	var failure error
+	if len(f.Losses().Past) == 0 {
+		failure = errors.New("no past loss is listed")
+	}
+	testenv.KnownBug(t, 774, failure)
+}

@@ -36,3 +36,28 @@ func TestAStepOfTheMonthIsSavedAfterLabelsHaveSpentTheBudget(t *testing.T) {
 	}
 	testenv.KnownBug(t, 63, failure)
 }
+
+func TestAPoliteStopSavesAnOutageThatHasJustEnded(t *testing.T) {
+	disk, current := openStore(t), stateOf(1, 20, 100, 100)
+	s := restarted(disk)
+	for range 3 { // which spends what is not kept for labels
+		s.Consider(shortOf(110, current), 0, someDay)
+		s.Consider(current, 0, someDay)
+	}
+	if err := json.Unmarshal([]byte(`{"past_losses": [{"group": "west", "until": "2027-01-05T05:00:00Z"}]}`), &current.Month); err != nil {
+		t.Fatal(err)
+	}
+	stop := func() State {
+		s.Hurry()
+		s.Consider(current, time.Minute, someDay.Add(time.Minute))
+		s = restarted(disk)
+		return s.OnDisk()
+	}
+	first := stop()
+	if len(first.Month.Past) != 1 {
+		t.Errorf("the disk has the losses %+v", first.Month.Past)
+	}
+	if stop().Budget.Owed != first.Budget.Owed {
+		t.Error("the next stop wrote it again")
+	}
+}
