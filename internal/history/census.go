@@ -29,6 +29,8 @@ type census struct {
 	due float64
 	// arrived adds up those that may have joined or come back.
 	arrived float64
+	// leapt is set if mesh time has leapt since. The side then gives its label a new time, and only roughly.
+	leapt bool
 }
 
 func censusOf(answer *tidepool.Answer, q *mesh.Questions) census {
@@ -51,6 +53,11 @@ func (c census) partition() bool { return c.scope.Kind == tidepool.ScopePartitio
 func (c census) fellFrom(total tidepool.Number) bool {
 	usual := float64(c.scope.UsualCount)
 	return total.Low <= usual*(1+usualSlack) && total.High >= usual*(1-usualSlack)
+}
+
+// keepsLabelOf reports whether the label of an earlier answer has lasted until this one. Both are partial.
+func (c census) keepsLabelOf(last census, epoch time.Duration) bool {
+	return c.scope.Since.Equal(last.scope.Since) || last.leapt && c.scope.Since.Sub(last.at) <= blurEpochs*epoch
 }
 
 // changedAt dates what has changed since the last answer. It is not ok if the node had none for too long to tell.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 	"time"
@@ -33,6 +34,30 @@ func TestABootWithAWrongClockAndOldQuestionsLeavesAFullMonthAlone(t *testing.T) 
 		f.run(time.Hour, 41, 8, 5)
 		if got := month(); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: the month has changed, and has %d of its %d points", name, len(got), len(want))
+		}
+	}
+}
+
+func TestSettingTheClocksLeavesAnOutageItsLength(t *testing.T) {
+	for _, by := range []time.Duration{-3650 * day, -time.Hour, -5 * time.Minute, 5 * time.Minute, time.Hour, 3650 * day} {
+		for _, labeled := range []bool{false, true} {
+			f := threeRegions(t)
+			if labeled {
+				f.fall(48)
+			}
+			f.run(10*time.Minute, 20, 16, 6)
+			f.run(10*time.Minute, 20, 16, 0)
+			f.leap(by)
+			f.skip(5 * time.Minute)
+			leap(3 * time.Minute).move(&f.scope.Since) // the side cannot tell refusals from the leap
+			f.run(5*time.Minute, 20, 16, 0)
+			f.heal()
+			f.run(time.Minute, 20, 16, 12)
+			m := by.Minutes()
+			f.expect(fmt.Sprintf("r2 12-12 of 12 since %g until %g, 6 since %g", m+11, m+41, m+21))
+			if cuts := f.trend(tidepool.Month).Cuts; labeled && (len(cuts) != 1 || cuts[0].Until.Sub(cuts[0].Since) != 30*time.Minute) {
+				t.Errorf("after a leap of %v the cuts are %+v", by, cuts)
+			}
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (c *cuts) note(now census, epoch time.Duration) {
 	if c.last.partition() { // the newest cut is open, or was when it was saved
 		cut := &c.all[len(c.all)-1]
 		sameSide := cut.Alone == now.scope.Alone && cut.Minority == now.minority
-		c.open = now.partition() && sameSide && (dated || now.scope.Since.Equal(c.last.scope.Since))
+		c.open = now.partition() && sameSide && (dated || now.keepsLabelOf(c.last, epoch))
 		if cut.EndUnseen = !c.open && !dated; !cut.EndUnseen {
 			cut.Until = now.at
 		}

@@ -35,7 +35,9 @@ type notes struct {
 	cuts    cuts
 	// completeAt is the end of the newest epoch whose answer was complete.
 	completeAt time.Time
-	saving     saving
+	// startedAt is the start of this process, by the mesh time of the newest answer.
+	startedAt time.Time
+	saving    saving
 }
 
 // New returns an empty history for a mesh whose epochs have the given length.

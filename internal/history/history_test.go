@@ -28,6 +28,8 @@ type feed struct {
 	doubt float64
 	// regionless routers are only in the count.
 	regionless float64
+	// ahead adds up the leaps of mesh time.
+	ahead time.Duration
 }
 
 func newFeed(t *testing.T, epoch time.Duration, regions int) *feed {
@@ -63,6 +65,7 @@ func (f *feed) run(length time.Duration, routers ...float64) {
 	for range length / (f.epoch / 2) {
 		f.now = f.now.Add(f.epoch / 2)
 		answer.Epoch, answer.Scope = tidepool.Epoch{ID: f.now.UnixNano() / int64(f.epoch/2), End: f.now}, f.scope
+		f.SetClock(f.now, f.now.Sub(start)-f.ahead)
 		f.Add(&answer, f.questions)
 	}
 }
@@ -70,6 +73,12 @@ func (f *feed) run(length time.Duration, routers ...float64) {
 // fall labels the answers from the next one on.
 func (f *feed) fall(usual int64) {
 	f.scope = tidepool.Scope{Kind: tidepool.ScopePartition, UsualCount: usual, Since: f.now.Add(f.epoch / 2)}
+}
+
+// leap sets all clocks. The label's time goes along.
+func (f *feed) leap(by time.Duration) {
+	f.ahead += by
+	leap(by).move(&f.now, &f.scope.Since)
 }
 
 func (f *feed) heal() { f.scope = tidepool.Scope{} }

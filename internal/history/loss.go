@@ -28,9 +28,13 @@ type openLoss struct {
 	worst depth
 	// before is the level that it fell from, and reached the one that its falls account for.
 	before, reached level
-	// fellAt is when the node saw the newest fall begin, and seenAt when it last saw the loss.
-	fellAt, seenAt time.Time
-	falls          []fall // oldest first
+	// openedAt is when the node first saw the loss, fellAt when it saw the newest fall begin, and seenAt when it last saw the loss.
+	openedAt, fellAt, seenAt time.Time
+	falls                    []fall // oldest first
+	// ofOutage is set if it began as part of more than a reboot or two.
+	ofOutage bool
+	// labeled is set if the answer at seenAt was partial.
+	labeled bool
 }
 
 // below reports whether one level lies under another by enough to matter to this region.
@@ -48,8 +52,11 @@ func (o openLoss) recovered(now census) bool {
 // next is the loss as of another answer that shows it.
 func (o openLoss) next(last, now census, dated bool, epoch time.Duration) openLoss {
 	n := now.level(o.Group)
+	if now.at.Sub(last.at) > blurEpochs*epoch {
+		o.undate(now.at)
+	}
 	if o.Missing = n.lostSince(o.before); n.count.Served {
-		o.seenAt = now.at
+		o.seenAt, o.labeled = now.at, now.partition()
 		o.noteFalls(n, now.at, dated && o.below(n, last.level(o.Group)), epoch)
 	}
 	o.Later = nil
@@ -64,6 +71,11 @@ func (o openLoss) next(last, now census, dated bool, epoch time.Duration) openLo
 		o.worst = depth{o.Missing, o.Later}
 	}
 	return o
+}
+
+// undate is for a loss that the node has lost sight of. The region may have come back meanwhile, and failed again.
+func (o *openLoss) undate(now time.Time) {
+	o.Undated, o.Since, o.fellAt, o.falls, o.worst.later = true, now, now, nil, nil
 }
 
 // noteFalls gives a further fall its own time if it was seen as one, and drops those that have been made good.
@@ -92,7 +104,8 @@ func (o *openLoss) noteFalls(n level, at time.Time, seen bool, epoch time.Durati
 func (o openLoss) closed(now census, dated bool) tidepool.Loss {
 	past := o.Loss
 	past.Missing, past.Later, past.Until = o.worst.missing, o.worst.later, now.at
-	if !o.recovered(now) {
+	// Those who are missing under a later label may have been back in between.
+	if relabeled := o.labeled && now.partition() && now.scope.Since.After(o.seenAt); !o.recovered(now) && !relabeled {
 		past.StillMissing = new(now.level(o.Group).lostSince(o.before))
 	}
 	if !dated {

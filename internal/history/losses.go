@@ -64,6 +64,7 @@ func (l *losses) note(now census, earlier baselineFinder) {
 		since, dated := l.changedAt(now)
 		l.follow(now, dated)
 		l.begin(now, since, dated)
+		l.weighNew(now)
 		l.agreeWith(now.scope)
 	}
 	l.away = false
@@ -83,7 +84,7 @@ func (l *losses) leadsTo(now census) bool {
 	case seen || !now.partition():
 		return true
 	case l.newest().partition():
-		return l.newest().scope.Since.Equal(now.scope.Since)
+		return now.keepsLabelOf(l.newest(), l.epoch)
 	}
 	return now.fellFrom(l.newest().total)
 }
@@ -112,7 +113,7 @@ func (l *losses) follow(now census, dated bool) {
 	labelEnded := last.partition() && !now.partition()
 	l.end(now, dated, func(loss openLoss) bool {
 		_, listed := now.groups[loss.Group]
-		return labelEnded || !listed || loss.recovered(now) || !now.partition() && now.at.Sub(loss.Since) > forgetAfter
+		return labelEnded || !listed || loss.recovered(now) || !now.partition() && now.at.Sub(loss.openedAt) > forgetAfter
 	})
 	if labelEnded {
 		l.recent = []census{last}
@@ -122,19 +123,19 @@ func (l *losses) follow(now census, dated bool) {
 	}
 }
 
-// end closes the losses that are over. Together they must be more than a reboot or two, which would push outages off the list.
+// end closes the losses that are over. As they began or as they end, they must be more than a reboot or two, which would push outages off the list.
 func (l *losses) end(now census, dated bool, over func(openLoss) bool) {
 	var ended []tidepool.Loss
-	routers, wholeRegion := 0.0, false
+	routers, outage := 0.0, false
 	for _, group := range slices.Sorted(maps.Keys(l.open)) {
 		if loss := l.open[group]; over(loss) {
 			delete(l.open, group)
 			past := loss.closed(now, dated)
 			ended, routers = append(ended, past), routers+past.Missing.Low
-			wholeRegion = wholeRegion || !past.Partial && exceeds(past.Missing, past.Before, 1, 1)
+			outage = outage || loss.ofOutage || !past.Partial && exceeds(past.Missing, past.Before, 1, 1)
 		}
 	}
-	if routers >= suddenRouters || wholeRegion {
+	if routers >= suddenRouters || outage {
 		slices.SortStableFunc(ended, greatestFirst)
 		l.past = slices.Concat(ended, l.past)[:min(len(ended)+len(l.past), maxPast)]
 	}
@@ -153,7 +154,24 @@ func (l *losses) begin(now census, since time.Time, dated bool) {
 			continue
 		}
 		loss := tidepool.Loss{Group: group, Before: before.count, BeforeAt: best.at, Missing: missing, Since: since, Undated: !dated, Partial: l.late}
-		l.open[group] = openLoss{Loss: loss, before: before, reached: reached, worst: depth{missing: missing}, fellAt: now.at, seenAt: now.at}
+		l.open[group] = openLoss{
+			Loss: loss, before: before, reached: reached, worst: depth{missing: missing},
+			openedAt: now.at, fellAt: now.at, seenAt: now.at, labeled: now.partition(),
+		}
+	}
+}
+
+// weighNew marks the small losses of the last epoch if together they are an outage, which they remain in whatever order they end.
+func (l *losses) weighNew(now census) {
+	fresh, routers := map[string]openLoss{}, 0.0
+	for group, loss := range l.open {
+		if now.at.Sub(loss.openedAt) <= l.epoch && loss.Missing.Low < suddenRouters {
+			loss.ofOutage = true
+			fresh[group], routers = loss, routers+loss.Missing.Low
+		}
+	}
+	if routers >= suddenRouters {
+		maps.Copy(l.open, fresh)
 	}
 }
 

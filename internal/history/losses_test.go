@@ -99,7 +99,46 @@ func TestEachLaterFallHasItsOwnRegionAndTime(t *testing.T) {
 	f.expect("r2 6-6 of 12 since 11")
 	f.skip(time.Hour)
 	f.run(10*time.Minute, 20, 12, 3)
-	f.expect("r2 9-9 of 12 since 11, 3 undated; r1 4-4 of 16 undated")
+	f.expect("r2 9-9 of 12 undated; r1 4-4 of 16 undated")
+}
+
+func TestAFurtherFallDuringAShortAbsenceHasNoTime(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 6)
+	f.run(3*time.Minute, 1, 0, 0)
+	f.run(10*time.Minute, 20, 12, 3)
+	f.expect("r2 9-9 of 12 since 11, 3 undated; r1 4-4 of 16 undated; on a side of 1 since 21 until 24")
+}
+
+func TestARouterThatWasCutOffJoinsNoTwoOutages(t *testing.T) {
+	for _, labelEnded := range []bool{false, true} {
+		f := threeRegions(t)
+		f.fall(48)
+		f.run(10*time.Minute, 20, 16, 0)
+		f.run(30*time.Minute, 1, 0, 0)
+		first := ""
+		if labelEnded {
+			f.fall(48)
+			first = "r2 12-12 of 12 since 11 until 51 or from 20; "
+		}
+		f.run(10*time.Minute, 20, 16, 0)
+		f.expect("r2 12-12 of 12 undated; " + first + "on a side of 1 since 21 until 51")
+	}
+}
+
+func TestRegionsThatFailedTogetherAreListedThoughTheyReturnInTurn(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(time.Minute, 18, 16, 12)
+	f.run(9*time.Minute, 18, 14, 10)
+	f.run(10*time.Minute, 20, 14, 10)
+	f.run(2*time.Minute, 19, 14, 10) // a reboot
+	f.run(8*time.Minute, 20, 14, 10)
+	f.run(10*time.Minute, 20, 16, 10)
+	f.heal()
+	f.run(time.Minute, 20, 16, 12)
+	f.expect("r2 2-2 of 12 since 11 until 51; r1 2-2 of 16 since 11 until 41; r0 2-2 of 20 since 11 until 21")
 }
 
 func TestARegionTooSmallToMoveTheLabelIsALossForADay(t *testing.T) {
