@@ -504,3 +504,8 @@ The reproductions of 343, 344, 345 and 357 pass on real processes; that of 344 h
 Nobody else has read this model's own edits.
 
 A model that did not write it read the change to `TestAMissingRouterCannotHideAmongManyBlurredOnes`, and agrees: a blurred router with the missing one's record made the old answer right.
+
+## A loss's date across a gap (bug 772)
+
+The last step of `TestEachLaterFallHasItsOwnRegionAndTime` demanded "missing since 11" after an hour without answers. A region that came back and failed again in that hour gives the same answers,
+so it now demands `undated`. `TestAFurtherFallDuringAShortAbsenceHasNoTime` has the old expectation, after a gap of two epochs.
