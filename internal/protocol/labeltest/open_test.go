@@ -57,28 +57,6 @@ func TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce(t *testing.T) {
 	})
 }
 
-func TestAReplacedRoutersVisitAfterAPowerCutEndsNoLabel(t *testing.T) {
-	play(t, func(w *world) {
-		w.launch(9)
-		w.crash(8)
-		w.await(0, shortOf(9))
-		w.start(9)
-		w.await(0, whole(9))
-		w.phase(0.3)
-		w.acceptLosses(0)
-		w.start(10)
-		w.await(0, whole(10))
-		w.crash(span(0, 10)...)
-		w.run(3)
-		w.start(append(span(0, 7), 9)...)
-		w.await(0, shortOf(10))
-		w.start(8)
-		w.await(0, whole(10))
-		w.stop(8)
-		w.knownBug(625, 0, shortOf(10))
-	})
-}
-
 func TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest(t *testing.T) {
 	play(t, func(w *world) {
 		w.launch(6)
@@ -91,20 +69,5 @@ func TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest(t *testing.T) 
 		w.start(span(0, 3)...)
 		w.routers[0].node.ResumeWord(w.now, word)
 		w.knownBug(620, 1, whole(4))
-	})
-}
-
-func TestALoneAnswersWordCoversNoCutThatComesBeforeItsLineIsBack(t *testing.T) {
-	play(t, func(w *world) {
-		w.launch(12)
-		w.crash(11)
-		w.await(0, shortOf(12))
-		w.move(2, 1)
-		w.await(1, shortOf(12))
-		w.phase(0.3)
-		w.acceptLosses(1)
-		w.run(0.05)
-		w.move(1, span(0, 3)...)
-		w.knownBug(626, 0, shortOf(12))
 	})
 }

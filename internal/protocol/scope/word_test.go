@@ -1,0 +1,27 @@
+package scope
+
+import "testing"
+
+// wordOn hands in a word that was given about some answer.
+func (s step) wordOn(m Memory) step {
+	s.Word = Word{Date: m.Date(), Count: m.Count, Since: m.Since}
+	return s
+}
+
+func TestALateWordOnTheFirstAnswerOfAFallActsThoughItsSideHasDoubled(t *testing.T) {
+	fallen := whole(3).after(3).from(settled(10))
+	if err := labeled(play(fallen, whole(3), whole(6).repeat(2), whole(6).wordOn(fallen)), false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALonersWordCoversNoLaterFallOfALargeSide(t *testing.T) {
+	before := whole(900).repeat(4).from(settled(1000))
+	loner, side := whole(1).repeat(6).from(before), whole(899).repeat(6).from(before)
+	for late := range 4 {
+		if err := labeled(whole(700).wordOn(loner).repeat(4).from(side), true); err != nil {
+			t.Errorf("%d ids late: %v", late, err)
+		}
+		side = whole(700).from(side)
+	}
+}
