@@ -124,3 +124,60 @@ func TestRoutersFromABenchOutvoteNoMinority(t *testing.T) {
 		})
 	}
 }
+
+func TestRoutersFromABenchOutweighNoOldMinority(t *testing.T) {
+	for name, meet := range map[string]func(*world, []int){
+		"all boot together":     func(w *world, bench []int) { w.install(11, bench); w.start(10, 11) },
+		"their line comes late": func(w *world, bench []int) { w.startAt(11, bench...); w.run(3); w.move(0, bench...) },
+	} {
+		for _, last := range []int{14, 21} {
+			t.Run(fmt.Sprint(last-11, " ", name), func(t *testing.T) {
+				play(t, func(w *world) {
+					w.launch(12)
+					w.crash(span(0, 9)...)
+					w.await(11, shortOf(12))
+					w.run(40)
+					w.bench(span(12, last))
+					w.throughout(11, []string{shortOf(12)}, func() {
+						meet(w, span(12, last))
+						w.await(12, shortOf(12))
+					})
+					w.start(span(0, 9)...)
+					w.await(11, whole(last+1))
+				})
+			})
+		}
+	}
+}
+
+func TestRoutersFromABenchOutweighNoOldDisksOfALargerMesh(t *testing.T) {
+	play(t, func(w *world) {
+		bench := span(12, 14)
+		w.launch(12)
+		w.crash(span(0, 11)...)
+		w.run(40)
+		w.bench(bench)
+		w.install(11, bench)
+		w.start(10, 11)
+		w.await(11, shortOf(12))
+		w.acceptLosses(12)
+		w.await(11, whole(5))
+	})
+}
+
+func TestRoutersFromABenchThatAreUpFirstEndNoMinoritysLabel(t *testing.T) {
+	play(t, func(w *world) {
+		bench := span(12, 21)
+		w.launch(12)
+		w.crash(span(0, 9)...)
+		w.await(11, shortOf(12))
+		w.crash(10, 11)
+		w.bench(bench)
+		w.install(11, bench)
+		w.await(12, whole(10))
+		w.start(10, 11)
+		w.await(11, shortOf(12))
+		w.acceptLosses(12)
+		w.await(11, whole(12))
+	})
+}

@@ -73,6 +73,9 @@ func (c *Council) meet(other Memory, firsthand bool, epoch int64) {
 	if c.News.Mixed = c.News.Mixed || other.misleads(c.Memory); c.Memory.YieldsTo(other) {
 		c.News = c.News.With(News{Recalled: other})
 	}
+	if firsthand && other.ofLargerMeshThan(c.Memory) {
+		c.News = c.News.With(other.Claim())
+	}
 	if m := c.Memory; m.Usual == 0 && epoch-m.Epoch > mostRefused && other.Epoch > m.Epoch && other.Ahead == m.Ahead {
 		c.News.Since = least(c.News.Since, other.Since)
 	}
@@ -82,10 +85,13 @@ func (c *Council) meet(other Memory, firsthand bool, epoch int64) {
 // how much of it has come. So its choice gives way to most of the routers, unless theirs may be from its own past.
 func (c Council) Chosen(count uint32, epoch int64) Memory {
 	heaviest, most := c.Memory, c.Vote.For
+	if c.News.Mixed && c.News.Recalled.ofLargerMeshThan(heaviest) { // see Claim
+		heaviest = c.News.Recalled
+	}
 	if c.Vote.Lead == 0 || most.Guessed || alike(most, heaviest) || 2*uint64(most.total()) <= uint64(count) {
 		return heaviest
 	}
-	if most.Founding != heaviest.Founding && most.size() < heaviest.size() { // it has never known those that the other misses
+	if heaviest.ofLargerMeshThan(most) {
 		return heaviest
 	}
 	apart := most.Epoch >= heaviest.Epoch || most.Usual == 0 && heaviest.Usual != 0 && most.Epoch >= heaviest.Label().Since

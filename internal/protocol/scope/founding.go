@@ -13,6 +13,11 @@ func FoundingOf(random uint64) Founding { return Founding(random%foundings) + 1 
 // size is how many routers a side takes the mesh to have.
 func (m Memory) size() uint32 { return max(m.Count, m.Usual) }
 
+// ofLargerMeshThan reports whether another memory is of a smaller mesh. However heavy, that has never known those that this one misses.
+func (m Memory) ofLargerMeshThan(other Memory) bool {
+	return m.Founding != other.Founding && m.size() > other.size()
+}
+
 // heirOf gives a memory the past of the one that it went on from. Both are dated by the calendar.
 func (m Memory) heirOf(was Memory, c Census) Memory {
 	if m.Founding, m.Shrank = was.Founding, was.Shrank; was.Count == 0 {
@@ -33,4 +38,12 @@ func (m Memory) accountsFor(other Memory, since int64) bool {
 // One from a larger mesh is where it belongs, and has met a side that a wiped hub began.
 func (o Origin) strangerTo(m Memory) bool {
 	return o.Among != 0 && o.Founding != m.Founding && o.Among <= m.size()
+}
+
+// Claim is the news that makes a pass go on from a larger mesh's memory. The routers of the smaller have judged their age by their own.
+func (m Memory) Claim() News { return News{Recalled: m, Mixed: true} }
+
+// Forestalled reports whether a side is of a smaller mesh than a minority's disk, and may only have been up first.
+func (m Memory) Forestalled(disk Memory) bool {
+	return m.Gap != Gap{} && disk.Minority() && !disk.Guessed && disk.ofLargerMeshThan(m)
 }
