@@ -128,3 +128,42 @@ func TestALateBootersLeaveComesOffNoSizeThatLackedIt(t *testing.T) {
 		w.await(0, shortOf(9))
 	})
 }
+
+func TestAReplacedRoutersVisitAfterAPowerCutEndsNoLabel(t *testing.T) {
+	madeUp := func(w *world) {
+		w.await(0, shortOf(9))
+		w.crash(8)
+		w.start(9)
+	}
+	for name, replace := range map[string]func(*world){
+		"it crashed":            func(w *world) { w.crash(8); madeUp(w) },
+		"it was cut off":        func(w *world) { w.move(1, 8); madeUp(w) },
+		"the count never moved": func(w *world) { w.replace([]int{8}, []int{9}) },
+		"it was wiped and tried on a bench": func(w *world) {
+			w.crash(8)
+			madeUp(w)
+			w.routers[8].disk = nil
+			w.bench([]int{8})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(9)
+				replace(w)
+				w.await(0, whole(9))
+				w.phase(0.3)
+				w.acceptLosses(0)
+				w.start(10)
+				w.await(0, whole(10))
+				w.crash(span(0, 10)...)
+				w.run(3)
+				w.start(append(span(0, 7), 9)...)
+				w.await(0, shortOf(10))
+				w.install(0, []int{8})
+				w.await(0, whole(10))
+				w.stop(8)
+				w.await(0, shortOf(10))
+			})
+		})
+	}
+}

@@ -97,8 +97,8 @@ func (m *Memory) code(c *coder) {
 	}
 	c.routers(&m.Count, 0)
 	ahead, booked, gapped, founded, shrank := m.Ahead != 0, m.Books != "", m.Gap != Gap{}, m.Founding != 0, m.Shrank != 0
-	sliding := m.Earlier != 0
-	if c.flagged(&m.Joining, &ahead, &booked, &gapped, &founded, &shrank, &sliding); ahead {
+	sliding, went := m.Earlier != 0, m.Went != 0
+	if c.flagged(&m.Joining, &ahead, &booked, &gapped, &founded, &shrank, &sliding, &went); ahead {
 		m.Ahead = c.number(m.Ahead)
 	}
 	if founded {
@@ -106,6 +106,9 @@ func (m *Memory) code(c *coder) {
 	}
 	if shrank {
 		c.date(&m.Shrank, m.Date())
+	}
+	if went {
+		c.date(&m.Went, m.Date())
 	}
 	if c.routers(&m.Before, m.Count); sliding {
 		c.routers(&m.Earlier, m.Before)
@@ -117,7 +120,10 @@ func (m *Memory) code(c *coder) {
 		c.date(&m.Gap.Until, m.Date())
 		c.date(&m.Gap.From, m.Gap.Until)
 		c.date(&m.Gap.Rank, m.rank())
-		c.flagged(new(uint32), &m.Gap.Forgiven)
+		wentBefore := m.Gap.Went != 0
+		if c.flagged(new(uint32), &m.Gap.Forgiven, &wentBefore); wentBefore {
+			c.date(&m.Gap.Went, m.Gap.From)
+		}
 	}
 	if c.routers(&m.Usual, 0); m.Usual == 0 {
 		return

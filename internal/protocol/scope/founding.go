@@ -23,7 +23,7 @@ func (m Memory) heirOf(was Memory, c Census) Memory {
 	if m.Founding, m.Shrank = was.Founding, was.Shrank; was.Count == 0 {
 		m.Founding = c.Founding
 	} else if m.size() < was.size() && !was.Guessed {
-		m.Shrank = c.Epoch
+		m.Shrank, m.Went = c.Epoch, 0
 	}
 	return m
 }

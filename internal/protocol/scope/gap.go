@@ -15,6 +15,8 @@ type Gap struct {
 	Rank  int64 `json:"rank"`
 	From  int64 `json:"from"`
 	Until int64 `json:"until"`
+	// Went is that of the memory on that disk.
+	Went int64 `json:"went,omitempty"`
 	// Forgiven is set if From is the date of an operator's word, which outdates every disk that is no later.
 	Forgiven bool `json:"forgiven,omitempty"`
 }
@@ -37,7 +39,7 @@ func (m Memory) gapAfter(c Census, next Memory, length time.Duration) Gap {
 	switch {
 	case m.Since != 0 && gap != Gap{}:
 	case m.Epoch == 0 && c.Count < fewFounders, m.Count != 0 && c.Epoch-m.Epoch > mostRefused:
-		gap = Gap{Rank: m.rank(), From: m.Epoch, Until: c.Epoch}
+		gap = Gap{Rank: m.rank(), From: m.Epoch, Until: c.Epoch, Went: m.Went}
 	case labeled:
 		return Gap{}
 	}
@@ -90,10 +92,13 @@ func (m Memory) recalled(c Census) Memory {
 }
 
 // ResumedFrom is the date of the last answer before the gap, if that is among the sizes and a router is older than the gap's end. Otherwise it is 0.
-// It is 0 too if the router's disk is older and the mesh has shrunk since, as that may have been by this router.
+// It is 0 too if the router's disk is from elsewhere, or is older and some router has gone since, as that may have been this one.
 func (m Memory) ResumedFrom(o Origin, disk Memory) (date int64) {
+	if disk.Minority() || disk.Founding != m.Founding {
+		return 0
+	}
 	for _, k := range m.books().Sizes {
-		if k.To < m.Gap.Until && o.Born < m.Gap.Until-mostRefused && disk.Date() >= min(k.From, m.Shrank) {
+		if k.To < m.Gap.Until && o.Born < m.Gap.Until-mostRefused && disk.Date() >= min(k.From, max(m.Shrank, m.Gap.Went)) {
 			date = max(date, k.From)
 		}
 	}
