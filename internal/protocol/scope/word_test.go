@@ -25,3 +25,11 @@ func TestALonersWordCoversNoLaterFallOfALargeSide(t *testing.T) {
 		side = whole(700).from(side)
 	}
 }
+
+func TestALargerSidesWordLabelsNoWholeSide(t *testing.T) {
+	all := settled(13)
+	larger, side := whole(8).repeat(6).from(all), play(all, whole(5).repeat(3), whole(5).forgiven().repeat(3))
+	if err := labeled(whole(5).wordOn(larger).from(side), false); err != nil {
+		t.Error(err)
+	}
+}
