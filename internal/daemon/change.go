@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -48,4 +50,14 @@ func (d *Daemon) loadToken() {
 	if token := d.store.LoadToken(); token != "" {
 		d.token.Store(&token)
 	}
+}
+
+// folderID goes by the token, which is the one file that every backup of a folder has alike.
+func (d *Daemon) folderID() uint64 {
+	token := d.token.Load()
+	if token == nil {
+		return 0
+	}
+	digest := sha256.Sum256([]byte(*token))
+	return binary.BigEndian.Uint64(digest[:])
 }

@@ -115,6 +115,7 @@ func (d *Daemon) begin(f folder) error {
 		PrivateSeeds: contacts.private(),
 		Port:         d.wire.socket.local.Port(),
 		Saved:        state.Saved,
+		Folder:       d.folderID(),
 		KeepResults:  keepResults,
 	}, host{d}, now)
 	if f.word.Mesh == file.Name && !d.cloned {

@@ -37,3 +37,10 @@ func TestAFolderOfEachReleaseOpensWhole(t *testing.T) {
 		})
 	}
 }
+
+func TestEachRestoreOfAReleasesFolderIsTheSameRouter(t *testing.T) {
+	tagOf := func(release string) uint32 { return openCopy(t, release+"/data").node.Saved().Origin.Tag }
+	if first, again, other := tagOf("3d43e06"), tagOf("3d43e06"), tagOf("81f6c7e"); first != again || first == other {
+		t.Errorf("its tag is %d and then %d, and another router's %d", first, again, other)
+	}
+}

@@ -82,6 +82,8 @@ type Config struct {
 	// Port is the one that the node listens on, or 0 if unknown. A seed on another port is never taken for the node itself.
 	Port  uint16
 	Saved Saved
+	// Folder is random, and the same for every backup of this data folder. It is 0 if unknown.
+	Folder uint64
 	// KeepResults is how many recent epochs ResultFor covers; at least 2 are kept.
 	KeepResults int
 }
