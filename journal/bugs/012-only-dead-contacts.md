@@ -19,3 +19,5 @@ What is left is a crash before the news or the write, or a spent budget. The rou
 **Tests.** `TestOpenWrongAnswer/12-` is expected to fail. `TestHowOftenAFewRoutersCountWrongly` holds the gain.
 
 **Seen again** at `1ec73af`, in `swarm:7373300234`: a router behind NAT restarted after most of its mesh had died, and no packet reached it afterwards.
+
+It was also the one wrong scenario of 3,522 with dates from seed 1500005000000, though no date plays a part in it (`swarm:1500005003002`). All 27 routers, nine in ten behind NAT, lost power within six seconds of three joining, and came back in a cut. The router that counted only itself had never exchanged a packet with the joiner on its side, and none of its 17 contacts replied. The shrunk scenario is wrong in 6 of 100 seeds, the same ones as at `53b04de`.
