@@ -509,3 +509,13 @@ A model that did not write it read the change to `TestAMissingRouterCannotHideAm
 
 The last step of `TestEachLaterFallHasItsOwnRegionAndTime` demanded "missing since 11" after an hour without answers. A region that came back and failed again in that hour gives the same answers,
 so it now demands `undated`. `TestAFurtherFallDuringAShortAbsenceHasNoTime` has the old expectation, after a gap of two epochs.
+
+## Tests that failed by chance
+
+| Test | Change | What it still requires |
+| --- | --- | --- |
+| `TestMemberCommands` | **Looser in time:** the third link may come up to four epochs after the start, [since no promise ties it to the first answer](bugs/760-test-wants-every-link-at-once.md) | Three links, and now their addresses too. The rest of the status is checked both then and at the first answer |
+| `TestClonedDisksAreCountedOnceEach`, `TestFullDiskKeepsTheOldRecordAndTheNodeRunning` | Their setup [allows for a write that is under way](bugs/762-tests-race-with-a-write.md) | The assertions stay |
+| All meshes of `cmd/tidepool` | Their epochs [differ, and are up to 1.6% shorter](bugs/763-test-meshes-starve-each-other.md). `TestRecordedPacketsAreWorthless` runs by itself | The faults, limits and assertions stay |
+| `TestPortsAreDistinct` | It became [`TestAddressesAreDistinctEvenBetweenProcesses`](bugs/761-fleets-share-ports.md) | 256 distinct addresses for 100, and none shared with a second process |
+| Two tests of the checker's witness | Their shuffles have a seed. Neither was seen to fail | The assertions stay |

@@ -30,7 +30,7 @@ type crowded struct {
 func newCrowded(t *testing.T) crowded {
 	t.Helper()
 	m := newMesh(t)
-	m.file = m.edited("slow.toml", `"`+epoch.String()+`"`, `"60s"`)
+	m.file = m.edited("slow.toml", `"`+m.epoch.String()+`"`, `"60s"`)
 	text, err := os.ReadFile(m.file)
 	must(t, err)
 	file, err := mesh.Parse(text)

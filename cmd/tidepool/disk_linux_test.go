@@ -10,6 +10,23 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
+// fillDisk goes on until the disk stays full, since a write that was under way frees the room of the file that it replaces.
+func (r *router) fillDisk(path string) {
+	t := r.m.t
+	t.Helper()
+	filler, err := os.Create(path)
+	must(t, err)
+	defer filler.Close()
+	wasIdle := false
+	r.await("had a full disk", func() (any, bool) {
+		added, err := filler.Write(make([]byte, 64<<10))
+		drafts, _ := filepath.Glob(filepath.Join(r.Node.Dir, ".*")) // the pattern is valid
+		full := wasIdle && len(drafts) == 0 && added == 0 && errors.Is(err, syscall.ENOSPC)
+		wasIdle = len(drafts) == 0
+		return []any{added, err, drafts}, full
+	})
+}
+
 func TestFullDiskKeepsTheOldRecordAndTheNodeRunning(t *testing.T) {
 	t.Parallel()
 	disk := t.TempDir()
@@ -21,9 +38,7 @@ func TestFullDiskKeepsTheOldRecordAndTheNodeRunning(t *testing.T) {
 	r := m.start(plan)
 
 	filler := filepath.Join(disk, "filler")
-	if err := os.WriteFile(filler, make([]byte, 64<<10), 0o600); !errors.Is(err, syscall.ENOSPC) {
-		t.Fatalf("filling the disk: %v", err)
-	}
+	r.fillDisk(filler)
 	r.refuses("no space", "record", "set", "uplink_mbps=99")
 	r.awaitProblem("disk_write")
 	r = m.start(r.crash())

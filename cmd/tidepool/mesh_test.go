@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,10 +24,18 @@ const (
 	patience = 15 * epoch
 )
 
+var meshesMade atomic.Int32
+
+// ownEpoch is a little under epoch. Epochs of one length end together, and every mesh would need the cores at the same moments.
+func ownEpoch() time.Duration {
+	return epoch - time.Duration(1+meshesMade.Add(1)%32)*2*time.Millisecond
+}
+
 type testMesh struct {
 	t     testing.TB
 	dir   string
 	file  string
+	epoch time.Duration
 	fleet *fleet.Fleet
 }
 
@@ -47,9 +56,9 @@ func must(t testing.TB, err error) {
 func newMesh(t testing.TB) *testMesh {
 	t.Helper()
 	dir := t.TempDir()
-	m := &testMesh{t: t, dir: dir, file: filepath.Join(dir, "mesh.toml"), fleet: fleet.New(testenv.Tidepool(t))}
+	m := &testMesh{t: t, dir: dir, file: filepath.Join(dir, "mesh.toml"), epoch: ownEpoch(), fleet: fleet.New(testenv.Tidepool(t))}
 	t.Cleanup(m.fleet.Close)
-	m.ok("init", "--epoch", epoch.String())
+	m.ok("init", "--epoch", m.epoch.String())
 	return m
 }
 

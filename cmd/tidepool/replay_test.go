@@ -76,8 +76,8 @@ func (r *router) replay(t *testing.T, when string, recording [][]byte) (replies 
 	return replies
 }
 
+// Not parallel: the tap runs in this process, where the other tests would hold up its packets for several hops.
 func TestRecordedPacketsAreWorthless(t *testing.T) {
-	t.Parallel()
 	m := newMesh(t)
 	hub, other := m.start(m.plan(10)), m.start(m.plan(99))
 	line := &tap{conn: loopbackSocket(t), hub: netip.MustParseAddrPort(hub.Node.Listen)}
