@@ -85,3 +85,12 @@ func TestDailyReadsTheDeviceSoonAfterABoot(t *testing.T) {
 		t.Errorf("the record is %v", record)
 	}
 }
+
+func TestFeederKnowsADeviceFieldInAnyLetterCase(t *testing.T) {
+	f := newOpenWrtFeeder(t)
+	set := filepath.Join(f.root, "set")
+	check(t, os.Remove(filepath.Join(f.bin, "tidepool")))
+	f.replace("tidepool", fmt.Sprintf(`case $2 in fields) echo Uptime number ;; set) echo "$@" >%q ;; esac`, set))
+	f.feed(0, "--device")
+	run(t, "grep", "-q", " Uptime=129600.000$", set)
+}

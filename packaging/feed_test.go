@@ -210,3 +210,25 @@ func TestDailyMeasuresOnceADayAtChangingTimes(t *testing.T) {
 		t.Errorf("every day has the same time: %v", events)
 	}
 }
+
+func TestDailyMeasuresBeforeARouterGoesOffAgain(t *testing.T) {
+	const starts, hour = 40, 3600
+	testenv.NeedProgram(t, "ping")
+	bin := t.TempDir()
+	writeScript(t, filepath.Join(bin, "sleep"), `echo "$1"; exit 1`)
+	longest := 0
+	for range starts {
+		out := run(t, "sh", "-c", `! PATH=$0:$PATH sh "$1" --daily --ping 127.0.0.1`, bin, script(t, "tidepool-feed"))
+		wait, err := strconv.Atoi(strings.TrimSpace(out))
+		check(t, err)
+		longest = max(longest, wait)
+	}
+	measuresWithin := func(hours int) error {
+		if longest >= hours*hour {
+			return fmt.Errorf("a router that is on for %d hours waited %d s", hours, longest)
+		}
+		return nil
+	}
+	check(t, measuresWithin(8))
+	testenv.KnownBug(t, 792, measuresWithin(2))
+}
