@@ -104,3 +104,30 @@ func TestARepeatedRemovalDisablesNothing(t *testing.T) {
 	}
 	run(t, service, "enabled")
 }
+
+func TestASysupgradeLeavesTheServiceEnabledOrNotAsItWas(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		for choice, wantLinks := range map[string]int{"disable": 0, "enable": 2} {
+			service, lists, hook := hooked(t)
+			etc := filepath.Dir(filepath.Dir(service))
+			run(t, "mkdir", etc+"/rc.d")
+			writeScript(t, service, `cd "${0%/*}/../rc.d"; links='S95tidepool K10tidepool'
+				case $1 in enable) touch $links ;; disable) rm -f $links ;; enabled) ls $links ;; esac`)
+			hook("postinst", "PKG_UPGRADE=0")
+			run(t, service, choice)
+			if removed {
+				hook("prerm", "PKG_UPGRADE=0")
+			}
+			kept := run(t, "cat", filepath.Join(lists, "tidepool"))
+			for path := range strings.Lines(run(t, "find", etc, "-type", "f", "!", "-path", service)) {
+				if !strings.Contains(kept, "\n/etc"+strings.TrimPrefix(path, etc)) {
+					check(t, os.Remove(strings.TrimSpace(path)))
+				}
+			}
+			hook("postinst", "PKG_UPGRADE=0")
+			if links := strings.Fields(run(t, "ls", etc+"/rc.d")); len(links) != wantLinks {
+				t.Errorf("a service that was %sd (removed: %v) has the links %q", choice, removed, links)
+			}
+		}
+	}
+}
