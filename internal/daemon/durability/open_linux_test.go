@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
 )
@@ -42,6 +43,24 @@ func TestAKeyStepOutlastsAnEarlierEditThatTheRouterCouldNotSee(t *testing.T) {
 	var failure error
 	if status.Keys[0].Fingerprint != keyB.String() {
 		failure = fmt.Errorf("%v was confirmed last, and the keys are %v", keyB, status.Keys)
+	}
+	testenv.KnownBug(t, 101, failure)
+}
+
+// Here the edit names the key in use, and the next step leaves that key before the first is retired.
+func TestAUseOutlastsAnEarlierEditToTheKeyThenInUse(t *testing.T) {
+	copied, disk := newMesh(t), emptyDisk(t)
+	r, edited := copied.start(t, disk), newMesh(t)
+	edited.signer = copied.signer
+	must(t, errors.Join(r.key(tidepool.KeyInstall, keyB), r.key(tidepool.KeyUse, keyB)))
+	edited.putKeys(t, keyB)
+	must(t, r.key(tidepool.KeyUse, keyA))
+	r.kill()
+	status, err := edited.start(t, disk).Status(t.Context())
+	must(t, err)
+	var failure error
+	if status.Keys[0].Fingerprint != keyA.String() {
+		failure = fmt.Errorf("%v was confirmed last, and the keys are %v", keyA, status.Keys)
 	}
 	testenv.KnownBug(t, 101, failure)
 }
