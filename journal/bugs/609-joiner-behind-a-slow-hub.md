@@ -1,9 +1,14 @@
-# 609: `joining` misses a router behind a slow and lossy hub
+# 609: `joining` missed a router behind a slow and lossy hub
 
-Status: open, not tried.
+Status: fixed.
 
-**Found by** the model that mended [608](608-a-reservation-passed-for-company.md), in 1 of 10,000 seeds of that case, with its fix as without. All three routers said that none was joining, where one was.
+**Found by** the model that mended [608](608-a-reservation-passed-for-company.md), in 1 of 10,000 seeds of that case. All three routers said that none was joining, where one was.
 
-**Cause.** Not traced.
+**Cause.** The joiner heard no hint and volunteered. It then missed the flood that brings the measure, so its mixer could hold no pass. The start of the pass took that for a verdict, and dropped its entry with neither a hand-in nor a doubt.
 
-**Test.** `TestOpenAJoinerBehindASlowHubIsSaidToBeJoining` in `internal/lab/sim`, expected to fail.
+**Fix.** A joiner that knows of a counted mesh, and whose mixer has no measure, gives up its turn. It then hands in, or gives its last word, like any other.
+A restarted router is left as it was, since after a power cut all would search for a mixer at once.
+
+**Test.** `TestCase/joiner-behind-a-slow-hub`, whose first seed was wrong. With 40% loss at the hub, 3 of 8,000 seeds were wrong and none is. It was not run on real processes.
+
+**Cost.** None: those seeds answer 12.4% for 12.5%.
