@@ -9,10 +9,10 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-// omitsASite has the last three routers lose their paths to the rest. They still reach each other and a gateway, which still reaches one of those.
-func omitsASite(t *testing.T, s setting, failAt time.Duration) error {
+// omitsASite has the last routers lose their paths to the rest. They still reach each other, and the first of them, the gateway, still reaches one of the rest.
+func omitsASite(t *testing.T, s setting, site int, failAt time.Duration) error {
 	t.Helper()
-	w, gateway := newWorld(s), s.Routers-4
+	w, gateway := newWorld(s), s.Routers-site
 	if w.runUntil(failAt); !w.answeredBefore {
 		t.Errorf("seed %d: the mesh did not answer while it had all paths", s.Seed)
 	}
@@ -37,17 +37,39 @@ func TestASiteThatLosesItsDirectPathsIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	const seeds = 24
 	for seed := range uint64(seeds) {
-		if err := omitsASite(t, setting{Seed: seed, Routers: 28, Latency: 40 * time.Millisecond}, end+time.Duration(seed)*epoch/2/seeds); err != nil {
+		if err := omitsASite(t, setting{Seed: seed, Routers: 28, Latency: 40 * time.Millisecond}, 4, end+time.Duration(seed)*epoch/2/seeds); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
-func TestOpenASiteWhosePathsFailJustBeforeAPassIsNotLeftOut(t *testing.T) {
+func TestASiteWhosePathsFailJustBeforeAPassIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		if err := omitsASite(t, setting{Seed: seed, Routers: 48, Turn: 8, Latency: 40 * time.Millisecond}, 4, passStart+epoch/2-epoch/25); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestTheSearchForALastPathDoesNotPassForACut(t *testing.T) {
+	t.Parallel()
+	const seeds = 16
+	for _, site := range []int{1, 2, 8} {
+		for seed := range uint64(seeds) {
+			s := setting{Seed: seed, Routers: 48, Turn: 8, Latency: 40 * time.Millisecond, Loss: 0.02}
+			if err := omitsASite(t, s, site, end+time.Duration(seed)*epoch/2/seeds); err != nil {
+				t.Errorf("a site of %d: %v", site, err)
+			}
+		}
+	}
+}
+
+func TestOpenALargeSiteWithOnePathLeftIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	var failure error
-	for seed := uint64(0); seed < 60 && failure == nil; seed++ {
-		failure = omitsASite(t, setting{Seed: seed, Routers: 48, Turn: 8, Latency: 40 * time.Millisecond}, passStart+epoch/2-epoch/25)
+	for seed := uint64(0); seed < 20 && failure == nil; seed++ {
+		failure = omitsASite(t, setting{Seed: seed, Routers: 120, Turn: 8, Latency: 40 * time.Millisecond}, 40, end+epoch/3)
 	}
-	testenv.KnownBug(t, 607, failure)
+	testenv.KnownBug(t, 730, failure)
 }

@@ -9,6 +9,9 @@ const Strays Circle = 2
 // Countless stands for more routers without a mixer than can pass on each other's doubts. It stops a pass as another circle does.
 const Countless Circle = 4
 
+// Sidelined stands for routers that have lately lost most of their paths, but not all. They may have missed the measure, so it holds for any basis.
+const Sidelined Circle = 6
+
 // CircleOf is that of the mixers whose lowest rank is lead.
 func CircleOf(lead uint64) Circle { return Circle(lead) | 1 }
 

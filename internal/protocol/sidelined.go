@@ -1,0 +1,55 @@
+package protocol
+
+import "tidepool.example/tidepool/internal/protocol/wire"
+
+// While a router searches for its last path to the mesh, it asks in vain and may follow another winner, as it would in a cut.
+// So one that has lately been in trouble looks for an outlet in each pass, whose links tell their mixers not to take the missing for gone.
+
+// After sidelinedPasses the search is in no history, and a router that still reaches few is counted or doubted like any other.
+const sidelinedPasses = 4
+
+func (n *Node) stepOutlets(p *pass) {
+	if p.outlets.Done() || n.env.Mesh() >= n.env.Schedule.Closing(p.epoch) || n.env.Congested() || n.env.Rationed() || n.presence.Queued() {
+		return
+	}
+	if !p.outlets.UnderWay() && (n.presence.Untroubled(p.epoch) && !n.presence.Lacking() || !n.sampler.Hemmed(n.presence.LatelyChangedWinner())) {
+		return
+	}
+	for _, outlet := range p.outlets.Step(&n.sampler) {
+		if n.presence.Reachable >= 2*n.sampler.Live() { // or it has never reached many more
+			n.useOutlet(p, outlet)
+		}
+	}
+}
+
+func (n *Node) useOutlet(p *pass, outlet wire.Peer) {
+	n.presence.KeepInstead(outlet.ID)
+	if n.overlay.sidelined = max(n.overlay.sidelined, 1); n.overlay.sidelined > sidelinedPasses {
+		return
+	}
+	for range relayCopies {
+		n.env.GrantMore(1)
+		n.env.Send(outlet.Addr, n.presence.Call(p.epoch, 0, wire.Sidelined).On(wire.ToRouter))
+	}
+}
+
+// speakForSidelined goes by way of the links, since the outlet's own mixer may be one of the sidelined.
+func (n *Node) speakForSidelined(p *pass, m *wire.Canvass) {
+	if p.circles.spoken < relayCopies {
+		p.circles.spoken++
+		n.presence.Canvass(m)
+	}
+}
+
+func (n *Node) seeksOutlets() bool {
+	return n.passes[0].outlets.UnderWay() || n.passes[1].outlets.UnderWay()
+}
+
+// reviewSidelined is called for each pass. A sidelined router takes no turn: it would find too few other mixers, and draw its neighbours' records away from them.
+func (n *Node) reviewSidelined() {
+	if o := &n.overlay; o.sidelined > 0 && 2*n.sampler.Live() < min(n.sampler.Count(), n.size()-1) {
+		o.sidelined = min(o.sidelined, sidelinedPasses) + 1
+	} else {
+		o.sidelined = 0
+	}
+}
