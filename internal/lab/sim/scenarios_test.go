@@ -5,14 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 const scenarios = "../../../scenarios"
@@ -79,10 +77,6 @@ func TestScenario(t *testing.T) {
 			f := load(t, name)
 			needFloor(t, f)
 			report := simulate(t, f, NoSabotage, 1)
-			if name == "overload-passes" { // its seed shows that bug, and must pass in all else
-				testenv.KnownBug(t, 49, finding(check.KindUnrecovered)(report))
-				report.Findings = slices.DeleteFunc(report.Findings, func(f check.Finding) bool { return f.Kind == check.KindUnrecovered })
-			}
 			if err := report.Verdict(f); err != nil || report.AnswersChecked == 0 {
 				t.Errorf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim scenarios/%s.json --nodes %d", f.Why, err, name, f.Nodes)
 			}

@@ -279,14 +279,16 @@ func (m *Mixer) retry(r *rollCall) {
 		r.pledge = r.bond(r.reported.Plus(r.loose(m.since, m.token(r.candidate.Rank)-r.token)))
 		m.pledge(r)
 	}
+	calls := m.callsPerHop()
 	for i := range r.partners {
 		p := &r.partners[i]
 		if !p.closed && p.heir.Valid() {
 			m.bequeath(p)
 		}
-		if p.closed || p.heir.Valid() {
+		if p.closed || p.heir.Valid() || calls == 0 {
 			continue
 		}
+		calls--
 		e.Send(p.Addr, &wire.Call{Sealing: m.sealing(r), Lines: p.own, Held: r.own.Pack(), Ask: true})
 		if e.Mesh() < r.Suspect {
 			continue
