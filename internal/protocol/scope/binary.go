@@ -120,9 +120,12 @@ func (m *Memory) code(c *coder) {
 		c.date(&m.Gap.Until, m.Date())
 		c.date(&m.Gap.From, m.Gap.Until)
 		c.date(&m.Gap.Rank, m.rank())
-		wentBefore := m.Gap.Went != 0
-		if c.flagged(new(uint32), &m.Gap.Forgiven, &wentBefore); wentBefore {
+		wentBefore, timed := m.Gap.Went != 0, m.Gap.Timed != 0
+		if c.flagged(new(uint32), &m.Gap.Forgiven, &wentBefore, &timed); wentBefore {
 			c.date(&m.Gap.Went, m.Gap.From)
+		}
+		if timed {
+			c.date(&m.Gap.Timed, m.Date())
 		}
 	}
 	if c.routers(&m.Usual, 0); m.Usual == 0 {

@@ -94,7 +94,11 @@ func (c Council) Chosen(count uint32, epoch int64) Memory {
 	if heaviest.ofLargerMeshThan(most) {
 		return heaviest
 	}
-	apart := most.Epoch >= heaviest.Epoch || most.Usual == 0 && heaviest.Usual != 0 && most.Epoch >= heaviest.Label().Since
+	older := heaviest.epochBy(epoch) - most.epochBy(epoch)
+	if most.Epoch >= epoch && most.size() < heaviest.size() { // mesh time has gone back, so only the calendar shows whose past it is
+		older = heaviest.Date() - most.Date()
+	}
+	apart := older <= 0 || most.Usual == 0 && heaviest.Usual != 0 && older <= heaviest.Date()-heaviest.Since
 	if apart && (most.Usual == 0 || most.Count > heaviest.Count || most.Epoch >= epoch) {
 		return most
 	}

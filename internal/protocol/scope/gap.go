@@ -15,6 +15,8 @@ type Gap struct {
 	Rank  int64 `json:"rank"`
 	From  int64 `json:"from"`
 	Until int64 `json:"until"`
+	// Timed is the date at which mesh time caught up with the calendar, or 0. Till then the side could not know how long it had been off.
+	Timed int64 `json:"timed,omitempty"`
 	// Went is that of the memory on that disk.
 	Went int64 `json:"went,omitempty"`
 	// Forgiven is set if From is the date of an operator's word, which outdates every disk that is no later.
@@ -23,6 +25,12 @@ type Gap struct {
 
 func (g Gap) holds(m Memory) bool {
 	return m.Date() < g.Until && m.rank() > g.Rank && (!g.Forgiven || m.Date() > g.From)
+}
+
+// mayHaveMissed reports whether a memory of a larger size may be from a gap whose end no clock has dated.
+func (m Memory) mayHaveMissed(other Memory) bool {
+	undated := m.Ahead != 0 && other.Ahead != m.Ahead || other.Date() < m.Gap.Timed
+	return m.Gap != Gap{} && undated && other.rank() > m.Gap.Rank && !m.Gap.Forgiven && other.size() > m.size()
 }
 
 // forgivenTo is the gap after a word of some date, or of none.
@@ -52,7 +60,7 @@ func (m Memory) gapAfter(c Census, next Memory, length time.Duration) Gap {
 // YieldsTo reports whether another memory is of a larger side within the gap, and would have prevailed had its router been up first.
 // A label from before the gap may be that of a cut with the other on its far side, so it yields only to a larger size, or to its own end.
 func (m Memory) YieldsTo(other Memory) bool {
-	within := m.Gap.holds(other) && other.Count > m.Count && !other.Guessed
+	within := (m.Gap.holds(other) || m.mayHaveMissed(other)) && other.Count > m.Count && !other.Guessed
 	return within && (other.size() > m.Usual || m.Since >= m.Gap.Until-mostRefused && other.accountsFor(m, m.Gap.From) || m.EndedBy(other, m.Count))
 }
 
