@@ -45,8 +45,21 @@ Routers with queues also skip their turns, so the mixers fell from 58 to 14 in f
 **Third fix.** The greetings resumed half an epoch after the overload and took a third of the machines, so that a roll call's retries tipped them over. They now wait for the same four epochs.
 That leaves 2 of those 80 seeds, and answers 52% for 41%, at 470 B/s for 556. A small mesh gets acquainted four epochs later after such an overload.
 
-**That gain did not hold.** After the day's other changes, a second model played 30 new seeds from 770000: 7 were slow, and 38% were answered. It is not known which change cost that.
+**That gain did not hold.** After the day's other changes, a second model played 30 new seeds from 770000: 7 were slow, and 38% were answered. I did not find the change that cost that. It was not `2db7812` or `ad86bdf`: with both switched off, 5 of 20 seeds were slow, for 3.
 
-**Left.** Those, and 6 of 10 seeds on machines that are 14% slower. At a third slower nothing is answered even before the overload.
+**Fourth fix.** In the failing seeds the queues had drained. But the next history reached into the overload, so that pass doubted up to 45 routers, canvassed, and made further attempts. Once a queue delayed the calls, each mixer asked every open partner and its four executors again in every hop, and each executor the partners of its wards. That was up to 30,000 packets in half a slot.
+For the same four epochs, a mixer among over 128 routers now repeats three calls a hop, and three for each ward. A call that is not sent is as one that is lost: its lines widen the bound, and the audit is unchanged.
 
-**Test.** `TestScenario/overload-passes` and `TestAnsweredShare/overload-passes` in `internal/lab/sim`. `TestOpenMissingAnswer/49-` is expected to fail. It plays the slower machines. The slow recovery of the scenario's own seed is expected too. It was not run on real processes.
+| 40 new seeds of six epochs, from 780000 | Overloaded again | Refused ids that end at 5 or later | Slow to recover |
+| --- | --- | --- | --- |
+| Before | 12 | 36 | 13 |
+| **Three calls a hop**, on the 14 of them that lose the id before | 1 | 3 | 10 |
+| That, and no reply to a mixer's own circle | 0 | 0 | 9 |
+
+The last row is [a patch](../patches/no-reply-to-own-circle.patch). A mixer that hears of its own circle before it has converged takes it for another, and canvasses three times more. I kept those rounds, since they may also find a real second circle. Alone, that change took the refused ids from 32 to 18 in 50 other seeds.
+
+**Its cost.** None was measured. With crashes and a cut soon after an overload, 25 seeds of 160 routers answered 32% for 31%. Neither those nor 149 swarm scenarios from 7530000 had a wrong answer or an overlooked router, before or after.
+
+**Left.** In about one seed in four the first answer is still late for the checker's two epochs, on a few routers or on all. Machines that are 14% slower fare worse, and at a third slower nothing is answered even before the overload.
+
+**Tests.** `TestAnOverloadSeldomComesBack`, `TestScenario/overload-passes` and `TestAnsweredShare/overload-passes` in `internal/lab/sim`. The second passes by its seed. `TestOpenMissingAnswer/49-` plays the slower machines, and is expected to fail. None of it was run on real processes.

@@ -6,7 +6,17 @@ Status: open, tried.
 
 **Cause.** In six traces the refused ids had doubts of those routers, or a second circle of mixers. Their histories prove no blur, and leaving them out is [3](003-poor-line-before-the-epoch.md).
 
-**Fix.** I let a router take its line for poor after 10 vain probes instead of 16, which changed no run. Adding up the evidence over several slots was not tried.
+**Fix.** I let a router take its line for poor after 10 vain probes instead of 16, which changed no run.
+
+**Second attempt.** Each of the three ids has its own cause. In the first the lines are still poor, and leave doubts or a second circle. In the second a wary pass doubts their routers. In the third they must be counted, but their histories look like a cut's.
+
+| 300 seeds from 5000 | Answered | Worst seed | Wrong or overlooked |
+| --- | --- | --- | --- |
+| As it is | 26.8% | 0 | 0 |
+| Two failed tests of echoes within the epoch are proof, however many are missing | 33.8% | 0 | 0 |
+| No wariness at all, to see the most that it could gain | 34.7% | 0 | 0 |
+
+Neither was kept. A test of echoes also fails if the other end's line is poor, so a sound router among poor links could be left out. And no such change lifts every seed over the floor.
 
 **Test.** `TestCase` expects a seed of that case to miss its floor; the mean would flip at every second redraw. Its seeds and limits are the same, and a wrong answer or a share under half of the floor still fails.
 
