@@ -78,3 +78,22 @@ func TestWhatIsNoLongerAskedIsSavedButNotServed(t *testing.T) {
 		t.Errorf("with the third region back the month begins with %v", counts)
 	}
 }
+
+func TestSettingTheClocksLeavesTheTimesFromBeforeAPowerCut(t *testing.T) {
+	for _, wrong := range []time.Duration{-time.Hour, time.Hour} {
+		f := threeRegions(t)
+		f.run(day, 20, 16, 12)
+		f.fall(48)
+		f.run(10*time.Minute, 20, 16, 0)
+		since := f.scope.Since
+		saved, _ := f.Due(f.now, day)
+		f.restart(saved)
+		boot := f.now.Add(time.Hour)
+		f.SetClock(boot.Add(wrong), 0)
+		f.cuts.note(census{at: boot.Add(wrong + f.epoch), scope: f.scope}, f.epoch)
+		f.SetClock(boot.Add(2*f.epoch), 2*f.epoch)
+		if cuts := f.cuts.all; len(cuts) != 1 || !cuts[0].Since.Equal(since) || !cuts[0].Until.Equal(boot.Add(f.epoch)) {
+			t.Errorf("with clocks off by %v, the cut since %v is %+v", wrong, since, cuts)
+		}
+	}
+}

@@ -37,7 +37,9 @@ type notes struct {
 	completeAt time.Time
 	// startedAt is the start of this process, by the mesh time of the newest answer.
 	startedAt time.Time
-	saving    saving
+	// restored are the times that came from the disk.
+	restored []time.Time
+	saving   saving
 }
 
 // New returns an empty history for a mesh whose epochs have the given length.

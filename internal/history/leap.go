@@ -14,6 +14,7 @@ func (h *History) SetClock(meshTime time.Time, uptime time.Duration) {
 	defer h.mu.Unlock()
 	startedAt := meshTime.Add(-uptime)
 	if by := leap(startedAt.Sub(h.startedAt).Round(h.epoch / 2)); by != 0 && !h.startedAt.IsZero() {
+		by := redating{by, h.restored, startedAt}
 		h.cuts.redate(by)
 		h.regions.redate(by)
 		if h.regions.kept != nil {
@@ -34,12 +35,38 @@ func (by leap) move(times ...*time.Time) {
 	}
 }
 
-func (c *census) redate(by leap) {
+// redating is a leap that spares the restored times. An earlier process read those, from a clock that may have been right if they are before this one's start.
+type redating struct {
+	leap
+	restored  []time.Time
+	startedAt time.Time
+}
+
+func (by redating) move(times ...*time.Time) {
+	for _, t := range times {
+		if t.After(by.startedAt) || !slices.ContainsFunc(by.restored, t.Equal) {
+			by.leap.move(t)
+		}
+	}
+}
+
+// times are those from which something that is still going on may be dated.
+func (s Saved) times() (times []time.Time) {
+	for _, p := range s.Month {
+		times = append(times, p.End)
+	}
+	for _, cut := range s.Cuts {
+		times = append(times, cut.Since, cut.Until)
+	}
+	return times
+}
+
+func (c *census) redate(by redating) {
 	by.move(&c.at)
 	c.leapt = true
 }
 
-func (c *cuts) redate(by leap) {
+func (c *cuts) redate(by redating) {
 	c.last.redate(by)
 	if c.open {
 		cut := &c.all[len(c.all)-1]
@@ -47,7 +74,7 @@ func (c *cuts) redate(by leap) {
 	}
 }
 
-func (l *losses) redate(by leap) {
+func (l *losses) redate(by redating) {
 	for i := range l.recent {
 		l.recent[i].redate(by)
 	}
@@ -62,7 +89,7 @@ func (l *losses) redate(by leap) {
 	}
 }
 
-func (by leap) moved(falls []tidepool.Fall) []tidepool.Fall {
+func (by redating) moved(falls []tidepool.Fall) []tidepool.Fall {
 	falls = slices.Clone(falls)
 	for i := range falls {
 		by.move(&falls[i].Since)

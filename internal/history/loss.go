@@ -33,8 +33,8 @@ type openLoss struct {
 	falls                    []fall // oldest first
 	// ofOutage is set if it began as part of more than a reboot or two.
 	ofOutage bool
-	// labeled is set if the answer at seenAt was partial.
-	labeled bool
+	// label is the scope of the answer at seenAt.
+	label tidepool.Scope
 }
 
 // below reports whether one level lies under another by enough to matter to this region.
@@ -56,7 +56,7 @@ func (o openLoss) next(last, now census, dated bool, epoch time.Duration) openLo
 		o.undate(now.at)
 	}
 	if o.Missing = n.lostSince(o.before); n.count.Served {
-		o.seenAt, o.labeled = now.at, now.partition()
+		o.seenAt, o.label = now.at, now.scope
 		o.noteFalls(n, now.at, dated && o.below(n, last.level(o.Group)), epoch)
 	}
 	o.Later = nil
@@ -104,8 +104,9 @@ func (o *openLoss) noteFalls(n level, at time.Time, seen bool, epoch time.Durati
 func (o openLoss) closed(now census, dated bool) tidepool.Loss {
 	past := o.Loss
 	past.Missing, past.Later, past.Until = o.worst.missing, o.worst.later, now.at
-	// Those who are missing under a later label may have been back in between.
-	if relabeled := o.labeled && now.partition() && now.scope.Since.After(o.seenAt); !o.recovered(now) && !relabeled {
+	// Those who are missing under a later label may have been back in between, unless that is of a smaller mesh.
+	relabeled := o.label.Kind == tidepool.ScopePartition && now.partition() && now.scope.Since.After(o.seenAt)
+	if !o.recovered(now) && (!relabeled || now.scope.UsualCount < o.label.UsualCount) {
 		past.StillMissing = new(now.level(o.Group).lostSince(o.before))
 	}
 	if !dated {

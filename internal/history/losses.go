@@ -156,7 +156,7 @@ func (l *losses) begin(now census, since time.Time, dated bool) {
 		loss := tidepool.Loss{Group: group, Before: before.count, BeforeAt: best.at, Missing: missing, Since: since, Undated: !dated, Partial: l.late}
 		l.open[group] = openLoss{
 			Loss: loss, before: before, reached: reached, worst: depth{missing: missing},
-			openedAt: now.at, fellAt: now.at, seenAt: now.at, labeled: now.partition(),
+			openedAt: now.at, fellAt: now.at, seenAt: now.at, label: now.scope,
 		}
 	}
 }

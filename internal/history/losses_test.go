@@ -2,10 +2,12 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -471,4 +473,16 @@ func TestARouterThatKeepsRestartingMakesNoMoveALoss(t *testing.T) {
 	f.run(10*time.Minute, 20, 16, 8)
 	f.run(10*time.Minute, 19, 17, 8)
 	f.expect("r2 4-4 of 12 since 11")
+}
+
+func TestALaterLabelOfASmallerMeshShowsNoReturn(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 0)
+	f.run(30*time.Minute, 1, 0, 0)
+	f.fall(36)
+	f.run(10*time.Minute, 20, 12, 0)
+	if past := f.regions.ended(); !slices.ContainsFunc(past, func(l tidepool.Loss) bool { return l.Group == "r2" && l.StillMissing != nil }) {
+		t.Errorf("the past losses are %+v", past)
+	}
 }

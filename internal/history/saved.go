@@ -41,6 +41,7 @@ func (h *History) Restore(s Saved) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.notes = New(h.epoch).notes
+	h.restored = s.times()
 	h.columns, h.measures, h.regions.past, h.cuts, h.saving.at = s.Columns, s.Measures, s.Past, restoreCuts(s, h.epoch), s.At
 	for _, p := range s.Month {
 		if s.fits(p) {

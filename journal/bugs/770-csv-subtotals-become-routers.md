@@ -13,3 +13,5 @@ Status: fixed.
 **On the way.** Merely dropping the condition "once" would refuse a grade `average`, or a provider `Total Play`, among equal numbers. So all the rows must match, and some group's numbers must vary unless the label is a bare `Total`. Repeated summaries with stale numbers, or in an unknown language, still pass for routers.
 
 **Cost.** A category whose every `average` is the mean of the rows since the last one is refused, with its line.
+
+**A model testing the fix** found that one average of 0, or a blank one, let all through, and that two routers on a plan `Fiber Max` could be refused. Rows that show nothing are now skipped, and a word within a longer name counts only if no router is left without a summary. `TestASummaryThatShowsNothingHidesNoOthers` has the first.

@@ -13,3 +13,5 @@ Status: fixed.
 **On the way.** The leap cannot be read from the label's time, which the side moves only roughly: it was up to an epoch off in those runs. A loss takes that time when it is within an epoch of its own. What is over is not moved, since it may be saved, and the new time may be the wrong one.
 
 **Cost.** Nothing measurable.
+
+**The fix caused another,** which a model testing it found. Setting stale clocks after a power cut also moved times that a right clock had saved before it. A restored time now stays if it lies before the process's start (`TestSettingTheClocksLeavesTheTimesFromBeforeAPowerCut`). One that was saved under the same slow clock stays too, and is then early.

@@ -13,3 +13,5 @@ Status: fixed.
 **On the way.** Closing the loss at each gap would state an end that may not have been. Of 8,000 histories, three fail the property's older check of a fall's time (seeds 268, 2202 and 3843). In the two that were read, a second fall during or just after a gap shares the label's date, which is then up to five epochs early, where the test allows four. That rule is unchanged.
 
 **Cost.** A router that was away, or refused for over four epochs, gives no start or length for an outage that did last. It still gives the time of the region's last full count, and the label's time.
+
+**The fix caused another,** which a model testing it found. A later label was taken to show a return, though `accept-losses` may have ended the first. It no longer is if its usual count is smaller (`TestALaterLabelOfASmallerMeshShowsNoReturn`).

@@ -285,8 +285,20 @@ func TestASummaryOfEachGroupIsNoRouter(t *testing.T) {
 	}
 }
 
+func TestASummaryThatShowsNothingHidesNoOthers(t *testing.T) {
+	const groups = "region,uplink\nnorth,10\nnorth,30\nTotal,40\nAverage,20\nsouth,20\nsouth,60\nTotal,80\nAverage,40\n"
+	averages := strings.NewReplacer("Total,40\n", "", "Total,80\n", "").Replace(groups)
+	for _, text := range []string{averages + "west,0\nAverage,0\n", averages + "west,\nAverage,\n", averages + "Max,60\nAverage,30\nMax,60\n", groups + "Total,120\nAverage,30\n"} {
+		if _, _, err := read(text); !strings.Contains(fmt.Sprint(err), "looks like a summary") {
+			t.Errorf("%q: got %v", text, err)
+		}
+	}
+}
+
 func TestRoutersThatResembleSomethingElseAreKept(t *testing.T) {
 	for _, text := range []string{
+		"plan,uplink\nDSL,20\nCable,100\nFiber Max,100\nCable,100\nDSL,20\nFiber Max,100\nDSL,20\n",
+		"region,loss\nnorth,0.01\nsouth,0.02\nAll Saints,0.02\nnorth,0.01\nsouth,0\nAll Saints,0.01\nwest,0.03\n",
 		"uplink,loss\n10,0.1\n-,-\n20,0.2\n",
 		"region,uplink\nnorth,10\nsouth,20\neast,30\n",
 		"region,uplink\nnorth,10\nsouth,20\neast,30\nnorth,60\n",

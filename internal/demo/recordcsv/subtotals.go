@@ -27,8 +27,12 @@ func (b body) findSubtotal(c column) (row int, found bool) {
 			groups = append(groups, span{rows[i] + 1, next})
 		}
 		plainTotal := slices.Contains(sumWords, fieldName(c.cells[rows[0]].text))
-		for _, beside := range [][]span{groups, groups[1:]} { // above each, and below each
-			if all, varied := b.summarizeInTurn(rows, beside, word); all && (varied || plainTotal) {
+		for i, left := range []span{groups[len(rows)], groups[0]} { // if each is below its group, and if above
+			// A name such as "Fiber Max" must also leave no routers without a summary.
+			if b.hasRouters(left) && !isSummaryLabel(c.cells[rows[0]].text) {
+				continue
+			}
+			if all, varied := b.summarizeInTurn(rows, groups[i:], word); all && (varied || plainTotal) {
 				return rows[0], true
 			}
 		}
@@ -36,13 +40,15 @@ func (b body) findSubtotal(c column) (row int, found bool) {
 	return 0, false
 }
 
+func (b body) hasRouters(rows span) bool { return slices.Contains(b.labeled[rows.from:rows.to], false) }
+
 // summarizeInTurn reports whether rows match their groups, of which two or more are not empty.
 // That proves little unless the numbers vary within some group.
 func (b body) summarizeInTurn(rows []int, groups []span, word string) (all, varied bool) {
 	matched := 0
 	for i, row := range rows {
-		if groups[i].from >= groups[i].to {
-			continue // as for a grand total
+		if !b.hasRouters(groups[i]) || !b.summarizes(row, span{}, func(float64, tally) bool { return true }) {
+			continue // as for a grand total, or a row of zeros
 		}
 		if !b.summarizes(row, groups[i], func(x float64, t tally) bool {
 			varied = varied || t.least < t.most
