@@ -23,11 +23,6 @@ func (l Latest) Outdates(old Latest) bool {
 	return slices.ContainsFunc(l.Month, func(p point) bool { return !old.hasStepOf(p) })
 }
 
-// HasNewLoss reports whether a loss has ended since old.
-func (l Latest) HasNewLoss(old Latest) bool {
-	return len(l.Past) > 0 && (len(old.Past) == 0 || !l.Past[0].Until.Equal(old.Past[0].Until))
-}
-
 func (l Latest) hasStepOf(p point) bool {
 	return slices.ContainsFunc(l.Month, func(q point) bool { return q.End.Truncate(monthStep).Equal(p.End.Truncate(monthStep)) })
 }

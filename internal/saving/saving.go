@@ -80,8 +80,6 @@ type Saver struct {
 	// count has stood since countAt.
 	count   uint32
 	countAt protocol.Instant
-	// stopping is set once no later write will follow.
-	stopping bool
 }
 
 // New is the Saver of a process that found onDisk when its clock read now.
@@ -117,8 +115,8 @@ func (s *Saver) Consider(current State, now protocol.Instant, meshTime time.Time
 	s.retryAt = now + s.retryIn
 }
 
-// Hurry ends the waits after a failed write and after an outage, for a process that is about to stop.
-func (s *Saver) Hurry() { s.retryAt, s.stopping = 0, true }
+// Hurry ends the wait after a failed write, for a process that is about to stop.
+func (s *Saver) Hurry() { s.retryAt = 0 }
 
 func (s *Saver) urgency(current State, now protocol.Instant) (urgency store.Urgency, due bool) {
 	was, is := s.onDisk.Memory, current.Memory
@@ -127,8 +125,6 @@ func (s *Saver) urgency(current State, now protocol.Instant) (urgency store.Urge
 		return store.ForPartition, true
 	case was.Usual != 0 && is.Usual == 0:
 		return store.ForWhole, true
-	case s.stopping && current.Month.HasNewLoss(s.onDisk.Month):
-		return store.ForSettledCount, true
 	case len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0:
 		return store.ForFirstContact, true
 	case current.Origin.Outdates(s.onDisk.Origin):
