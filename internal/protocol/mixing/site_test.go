@@ -12,12 +12,21 @@ import (
 // omitsASite has the last routers lose their paths to the rest. They still reach each other, and the first of them, the gateway, still reaches one of the rest.
 func omitsASite(t *testing.T, s setting, site int, failAt time.Duration) error {
 	t.Helper()
-	w, gateway := newWorld(s), s.Routers-site
+	gateway := s.Routers - site
+	return omitsAny(t, s, failAt, func(from, to int) bool {
+		return max(from, to) >= gateway && min(from, to) < min(max(from, to)-1, gateway)
+	})
+}
+
+// omitsAny fails some paths, and looks for too low a count in the next three ids.
+func omitsAny(t *testing.T, s setting, failAt time.Duration, failed func(from, to int) bool) error {
+	t.Helper()
+	w := newWorld(s)
 	if w.runUntil(failAt); !w.answeredBefore {
 		t.Errorf("seed %d: the mesh did not answer while it had all paths", s.Seed)
 	}
 	w.meddle = func(k packet) []time.Duration {
-		if low, high := min(k.from.index, k.to.index), max(k.from.index, k.to.index); high >= gateway && low < min(high-1, gateway) {
+		if failed(k.from.index, k.to.index) {
 			return nil
 		}
 		return []time.Duration{0}
@@ -61,6 +70,20 @@ func TestTheSearchForALastPathDoesNotPassForACut(t *testing.T) {
 			if err := omitsASite(t, s, site, end+time.Duration(seed)*epoch/2/seeds); err != nil {
 				t.Errorf("a site of %d: %v", site, err)
 			}
+		}
+	}
+}
+
+func TestASiteThatStillHearsTheRestIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	const seeds, gateway = 24, 17
+	failed := func(from, to int) bool {
+		return from > gateway && to < gateway || max(from, to) == gateway && min(from, to) < gateway-2
+	}
+	for seed := range uint64(seeds) {
+		s := setting{Seed: seed, Routers: 28, Turn: 4, Latency: 40 * time.Millisecond, Loss: 0.01}
+		if err := omitsAny(t, s, end-epoch/4, failed); err != nil {
+			t.Error(err)
 		}
 	}
 }
