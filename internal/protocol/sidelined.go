@@ -12,7 +12,7 @@ func (n *Node) stepOutlets(p *pass) {
 	if p.outlets.Done() || n.env.Mesh() >= n.env.Schedule.Closing(p.epoch) || n.env.Congested() || n.env.Rationed() || n.presence.Queued() {
 		return
 	}
-	if !p.outlets.UnderWay() && (n.presence.Untroubled(p.epoch) && !n.presence.Lacking() || !n.sampler.Hemmed(n.presence.LatelyChangedWinner())) {
+	if !p.outlets.UnderWay() && !n.mayBeSidelined(p.epoch) {
 		return
 	}
 	for _, outlet := range p.outlets.Step(&n.sampler) {
@@ -20,6 +20,11 @@ func (n *Node) stepOutlets(p *pass) {
 			n.useOutlet(p, outlet)
 		}
 	}
+}
+
+// mayBeSidelined is false for a router that never reached a third of the mesh. Where most are behind NAT, every hub would pass for an outlet.
+func (n *Node) mayBeSidelined(e EpochID) bool {
+	return 3*n.presence.Reachable > n.size() && (!n.presence.Untroubled(e) || n.presence.Lacking()) && n.sampler.Hemmed(n.presence.LatelyChangedWinner())
 }
 
 func (n *Node) useOutlet(p *pass, outlet wire.Peer) {
