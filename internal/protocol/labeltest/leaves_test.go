@@ -139,6 +139,11 @@ func TestAReplacedRoutersVisitAfterAPowerCutEndsNoLabel(t *testing.T) {
 		"it crashed":            func(w *world) { w.crash(8); madeUp(w) },
 		"it was cut off":        func(w *world) { w.move(1, 8); madeUp(w) },
 		"the count never moved": func(w *world) { w.replace([]int{8}, []int{9}) },
+		"all were off": func(w *world) {
+			w.crash(span(0, 8)...)
+			w.run(3)
+			w.start(append(span(0, 7), 9)...)
+		},
 		"it was wiped and tried on a bench": func(w *world) {
 			w.crash(8)
 			madeUp(w)
@@ -151,8 +156,9 @@ func TestAReplacedRoutersVisitAfterAPowerCutEndsNoLabel(t *testing.T) {
 				w.launch(9)
 				replace(w)
 				w.await(0, whole(9))
-				w.phase(0.3)
-				w.acceptLosses(0)
+				if w.phase(0.3); name != "all were off" { // without a word, the books keep the size that had the router
+					w.acceptLosses(0)
+				}
 				w.start(10)
 				w.await(0, whole(10))
 				w.crash(span(0, 10)...)

@@ -102,13 +102,17 @@ func (m Memory) recalled(c Census) Memory {
 // ResumedFrom is the date of the last answer before the gap, if that is among the sizes and a router is older than the gap's end. Otherwise it is 0.
 // It is 0 too if the router's disk is from elsewhere, or is older and some router has gone since, as that may have been this one.
 func (m Memory) ResumedFrom(o Origin, disk Memory) (date int64) {
-	if disk.Minority() || disk.Founding != m.Founding {
+	if disk.Minority() || disk.Founding != m.Founding || o.Born >= m.Gap.Until-mostRefused {
 		return 0
 	}
 	for _, k := range m.books().Sizes {
-		if k.To < m.Gap.Until && o.Born < m.Gap.Until-mostRefused && disk.Date() >= min(k.From, max(m.Shrank, m.Gap.Went)) {
-			date = max(date, k.From)
+		if k.To >= m.Gap.Until {
+			continue
 		}
+		if disk.Date() < min(k.From, max(m.Shrank, m.Gap.Went)) { // a leave that came off an earlier size would come off this too
+			return 0
+		}
+		date = max(date, k.From)
 	}
 	return date
 }
