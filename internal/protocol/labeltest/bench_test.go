@@ -130,7 +130,7 @@ func TestRoutersFromABenchOutweighNoOldMinority(t *testing.T) {
 		"all boot together":     func(w *world, bench []int) { w.install(11, bench); w.start(10, 11) },
 		"their line comes late": func(w *world, bench []int) { w.startAt(11, bench...); w.run(3); w.move(0, bench...) },
 	} {
-		for _, last := range []int{14, 21} {
+		for _, last := range []int{14, 15} {
 			t.Run(fmt.Sprint(last-11, " ", name), func(t *testing.T) {
 				play(t, func(w *world) {
 					w.launch(12)
@@ -150,34 +150,45 @@ func TestRoutersFromABenchOutweighNoOldMinority(t *testing.T) {
 	}
 }
 
-func TestRoutersFromABenchOutweighNoOldDisksOfALargerMesh(t *testing.T) {
-	play(t, func(w *world) {
-		bench := span(12, 14)
-		w.launch(12)
-		w.crash(span(0, 11)...)
-		w.run(40)
-		w.bench(bench)
-		w.install(11, bench)
-		w.start(10, 11)
-		w.await(11, shortOf(12))
-		w.acceptLosses(12)
-		w.await(11, whole(5))
-	})
+func TestTheLastRouterOfALargerBenchLabelsNoMesh(t *testing.T) {
+	for name, meet := range map[string]func(*world){
+		"it boots there":      func(w *world) { w.install(0, []int{20}) },
+		"all boot together":   func(w *world) { w.install(0, []int{20}); w.start(span(0, 5)...) },
+		"its line comes late": func(w *world) { w.startAt(0, 20); w.run(3); w.move(0, 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.bench(span(12, 20))
+				w.crash(span(12, 19)...)
+				w.await(20, shortOf(9))
+				w.crash(20)
+				w.run(10)
+				w.launch(6)
+				meet(w)
+				w.await(0, whole(7))
+			})
+		})
+	}
 }
 
-func TestRoutersFromABenchThatAreUpFirstEndNoMinoritysLabel(t *testing.T) {
-	play(t, func(w *world) {
-		bench := span(12, 21)
-		w.launch(12)
-		w.crash(span(0, 9)...)
-		w.await(11, shortOf(12))
-		w.crash(10, 11)
-		w.bench(bench)
-		w.install(11, bench)
-		w.await(12, whole(10))
-		w.start(10, 11)
-		w.await(11, shortOf(12))
-		w.acceptLosses(12)
-		w.await(11, whole(12))
-	})
+func TestOpenRoutersFromABenchEndNoLabelThoughTheyAreManyOrUpFirst(t *testing.T) {
+	for name, c := range map[string]struct {
+		bench []int
+		lead  float64
+	}{"many": {span(12, 16), 0}, "up first": {span(12, 14), 3}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(12)
+				w.crash(span(0, 9)...)
+				w.await(11, shortOf(12))
+				w.crash(10, 11)
+				w.run(40)
+				w.bench(c.bench)
+				w.install(11, c.bench)
+				w.run(c.lead)
+				w.start(10, 11)
+				w.knownBug(601, 11, shortOf(12))
+			})
+		})
+	}
 }

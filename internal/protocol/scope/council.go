@@ -73,8 +73,8 @@ func (c *Council) meet(other Memory, firsthand bool, epoch int64) {
 	if c.News.Mixed = c.News.Mixed || other.misleads(c.Memory); c.Memory.YieldsTo(other) {
 		c.News = c.News.With(News{Recalled: other})
 	}
-	if firsthand && other.ofLargerMeshThan(c.Memory) {
-		c.News = c.News.With(other.Claim())
+	if firsthand && other.absorbs(c.Memory) {
+		c.News = c.News.With(News{Recalled: other, Mixed: true})
 	}
 	if m := c.Memory; m.Usual == 0 && epoch-m.Epoch > mostRefused && other.Epoch > m.Epoch && other.Ahead == m.Ahead {
 		c.News.Since = least(c.News.Since, other.Since)
@@ -85,7 +85,7 @@ func (c *Council) meet(other Memory, firsthand bool, epoch int64) {
 // how much of it has come. So its choice gives way to most of the routers, unless theirs may be from its own past.
 func (c Council) Chosen(count uint32, epoch int64) Memory {
 	heaviest, most := c.Memory, c.Vote.For
-	if c.News.Mixed && c.News.Recalled.ofLargerMeshThan(heaviest) { // see Claim
+	if c.News.Mixed && c.News.Recalled.absorbs(heaviest) { // a mere disk sets no Mixed
 		heaviest = c.News.Recalled
 	}
 	if c.Vote.Lead == 0 || most.Guessed || alike(most, heaviest) || 2*uint64(most.total()) <= uint64(count) {

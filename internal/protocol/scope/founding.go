@@ -40,10 +40,8 @@ func (o Origin) strangerTo(m Memory) bool {
 	return o.Among != 0 && o.Founding != m.Founding && o.Among <= m.size()
 }
 
-// Claim is the news that makes a pass go on from a larger mesh's memory. The routers of the smaller have judged their age by their own.
-func (m Memory) Claim() News { return News{Recalled: m, Mixed: true} }
-
-// Forestalled reports whether a side is of a smaller mesh than a minority's disk, and may only have been up first.
-func (m Memory) Forestalled(disk Memory) bool {
-	return m.Gap != Gap{} && disk.Minority() && !disk.Guessed && disk.ofLargerMeshThan(m)
+// absorbs reports whether a minority keeps its label when it meets a smaller mesh. A router or a few that have been
+// carried from a bench to a running mesh look the same, so it must be more than one, and have half as many as the other.
+func (m Memory) absorbs(other Memory) bool {
+	return m.Minority() && m.ofLargerMeshThan(other) && m.Count > 1 && !underHalf(m.Count, other.Count)
 }

@@ -9,7 +9,7 @@ import (
 type News struct {
 	Word  Word
 	Moves []Move
-	// Recalled is from a disk that knows better than the one that the side went on from: see Gap. Or it is a Claim.
+	// Recalled is from a disk that knows better than the one that the side went on from: see Gap. Or it is that of a minority which absorbs the side.
 	Recalled Memory
 	// Met is the side's count when the first router came whose disk would end its label, or 0. It goes with Recalled.
 	Met uint32
