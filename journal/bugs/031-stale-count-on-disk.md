@@ -10,6 +10,9 @@ Status: open, tried.
 
 **Left.** A power cut within those minutes, or after more settled changes than the day has writes, on a side of which every disk is stale.
 
+**The audit's `labels-4`** with seed 376622985 is this bug. In a rerun with the disks watched, router 2 had spent all ten writes of its burst after 20 epochs, most of them on labels. Its disk stayed at 3 of 4 while the mesh grew to five, and it restarted alone at epoch 44.
+A reserve for growth would have to come out of the writes for labels, which would move the fault. It was not built.
+
 **Test.** `TestADiskHoldsTheCountHoweverOftenThatChanged` in `internal/protocol/labeltest` is expected to fail.
 
 **Cost.** The day's limit is the same. After such a write only a new label is sure of one, and its end may wait.

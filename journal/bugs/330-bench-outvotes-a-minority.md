@@ -10,6 +10,6 @@ Status: fixed.
 
 **Test.** `TestRoutersFromABenchOutvoteNoMinority` in `internal/protocol/labeltest`. The finder's script passes in both cases.
 
-**Left** as [601](601-bench-outweighs-an-old-minority.md). If the minority has been smaller than the bench for about 20 epochs, the bench's memory is the heavier, and prevails as in `3d43e06`. That is a second mesh, as in bug 38, and the promise that a smaller side which returns never labels a whole one requires it.
+**Left** as [601](601-bench-outweighs-an-old-minority.md): a minority that has been smaller than the bench for about 20 epochs has the lighter memory.
 
 **Cost.** A router from a larger mesh of the same name, which answers alone just before it meets a small one, labels that, as in `3d43e06`.
