@@ -12,4 +12,8 @@ Status: fixed.
 
 **On the way.** Moving the gap's end was rejected on paper. Routers born meanwhile would pass for members from before it, and their leaves would come off its sizes.
 
-**Cost.** One to three bytes while such a gap is kept. By reading, a later disk can undo a word that was given on wrong clocks, if the side reboots on wrong clocks once more. That errs toward `partition`, like what is left of [620](620-lone-word-undone.md).
+A model testing the fix gave a word on unset clocks, and rebooted on unset clocks again. One old disk then undid it. So a side that had shrunk before the gap, later than the disk's mesh did, is exempt too: `TestAWordOnUnsetClocksOutlastsASecondSuchBoot`.
+
+A memory does not say why it shrank, so a polite leave between two such boots might exempt a side too. It does not on a labeled side, which keeps its first gap: `TestALeaveOnUnsetClocksOverridesNoLaterDisk`. A side that is whole by its outdated disks was not tried.
+
+**Cost.** One to three bytes while such a gap is kept.

@@ -139,3 +139,49 @@ func TestOldDisksOutvoteNoSideThatRunsOnWrongClocks(t *testing.T) {
 		})
 	}
 }
+
+func TestAWordOnUnsetClocksOutlastsASecondSuchBoot(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.crash(span(0, 4)...)
+		w.run(30)
+		w.start(8)
+		w.run(4)
+		w.bootWith(unset, span(0, 4)...)
+		w.await(0, shortOf(10))
+		w.acceptLosses(0)
+		w.await(0, whole(5))
+		w.bootWith(unset, span(0, 3)...)
+		w.await(0, shortOf(5))
+		w.timeComes()
+		w.await(0, shortOf(5))
+		w.start(9)
+		w.run(3)
+		w.start(4)
+		w.await(0, whole(6))
+	})
+}
+
+func TestALeaveOnUnsetClocksOverridesNoLaterDisk(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		t.Run(fmt.Sprint("a second such boot: ", reboots), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(4)
+				w.stop(0, 3)
+				w.startAt(1, span(4, 13)...)
+				w.await(1, whole(12))
+				w.bootWith(unset, 0, 3)
+				w.await(0, shortOf(4))
+				w.stop(3)
+				if w.run(3); reboots {
+					w.bootWith(unset, 0)
+					w.run(4)
+				}
+				w.timeComes()
+				w.run(5)
+				w.start(1, 2, 4)
+				w.await(0, shortOf(12))
+			})
+		})
+	}
+}

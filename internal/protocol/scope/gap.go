@@ -30,7 +30,9 @@ func (g Gap) holds(m Memory) bool {
 // mayHaveMissed reports whether a memory of a larger size may be from a gap whose end no clock has dated.
 func (m Memory) mayHaveMissed(other Memory) bool {
 	undated := m.Ahead != 0 && other.Ahead != m.Ahead || other.Date() < m.Gap.Timed
-	return m.Gap != Gap{} && undated && other.rank() > m.Gap.Rank && !m.Gap.Forgiven && other.size() > m.size()
+	// A word is not to be undone, though it was given before this gap.
+	gaveUp := m.Gap.Forgiven || m.Shrank <= m.Gap.From && m.accountsFor(other, other.Shrank)
+	return m.Gap != Gap{} && undated && other.rank() > m.Gap.Rank && other.size() > m.size() && !gaveUp
 }
 
 // forgivenTo is the gap after a word of some date, or of none.
