@@ -96,3 +96,14 @@ func TestOpenALargeSiteWithOnePathLeftIsNotLeftOut(t *testing.T) {
 	}
 	testenv.KnownBug(t, 730, failure)
 }
+
+func TestOpenASiteThatStillHearsTheRestAmidLossIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	const gateway = 17
+	var failure error
+	for seed := uint64(0); seed < 400 && failure == nil; seed++ {
+		s := setting{Seed: seed, Routers: 28, Turn: 4, Latency: 40 * time.Millisecond, Loss: 0.1}
+		failure = omitsAny(t, s, end-epoch/4, func(from, to int) bool { return from > gateway && to < gateway })
+	}
+	testenv.KnownBug(t, 732, failure)
+}
