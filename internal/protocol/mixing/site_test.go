@@ -74,15 +74,18 @@ func TestTheSearchForALastPathDoesNotPassForACut(t *testing.T) {
 	}
 }
 
+// failsOneWay keeps the routers after the gateway from sending to those before it, of which the gateway reaches two.
+func failsOneWay(from, to int) bool {
+	const gateway = 17
+	return from > gateway && to < gateway || max(from, to) == gateway && min(from, to) < gateway-2
+}
+
 func TestASiteThatStillHearsTheRestIsNotLeftOut(t *testing.T) {
 	t.Parallel()
-	const seeds, gateway = 24, 17
-	failed := func(from, to int) bool {
-		return from > gateway && to < gateway || max(from, to) == gateway && min(from, to) < gateway-2
-	}
+	const seeds = 24
 	for seed := range uint64(seeds) {
 		s := setting{Seed: seed, Routers: 28, Turn: 4, Latency: 40 * time.Millisecond, Loss: 0.01}
-		if err := omitsAny(t, s, end-epoch/4, failed); err != nil {
+		if err := omitsAny(t, s, end-epoch/4, failsOneWay); err != nil {
 			t.Error(err)
 		}
 	}
@@ -99,11 +102,10 @@ func TestOpenALargeSiteWithOnePathLeftIsNotLeftOut(t *testing.T) {
 
 func TestOpenASiteThatStillHearsTheRestAmidLossIsNotLeftOut(t *testing.T) {
 	t.Parallel()
-	const gateway = 17
 	var failure error
 	for seed := uint64(0); seed < 400 && failure == nil; seed++ {
 		s := setting{Seed: seed, Routers: 28, Turn: 4, Latency: 40 * time.Millisecond, Loss: 0.1}
-		failure = omitsAny(t, s, end-epoch/4, func(from, to int) bool { return from > gateway && to < gateway })
+		failure = omitsAny(t, s, end-epoch/4, failsOneWay)
 	}
 	testenv.KnownBug(t, 732, failure)
 }
