@@ -1,6 +1,7 @@
 package packaging
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -130,4 +131,23 @@ func TestASysupgradeLeavesTheServiceEnabledOrNotAsItWas(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The last release's removal disables the service and knows of no mark.
+func TestAServiceStaysEnabledThroughAnEarlierRelease(t *testing.T) {
+	stateAfter := func(downgradeHooks ...string) error {
+		service, _, hook := hooked(t)
+		hook("postinst", "PKG_UPGRADE=0")
+		for _, name := range downgradeHooks {
+			hook(name, "PKG_UPGRADE=1")
+		}
+		run(t, service, "disable")
+		hook("postinst", "PKG_UPGRADE=0")
+		if strings.TrimSpace(run(t, service, "show")) != "enable" {
+			return errors.New("the service is left disabled")
+		}
+		return nil
+	}
+	check(t, stateAfter("prerm"))
+	testenv.KnownBug(t, 794, stateAfter()) // only opkg runs a hook of the outgoing package
 }
