@@ -519,3 +519,8 @@ so it now demands `undated`. `TestAFurtherFallDuringAShortAbsenceHasNoTime` has 
 | All meshes of `cmd/tidepool` | Their epochs [differ, and are up to 1.6% shorter](bugs/763-test-meshes-starve-each-other.md). `TestRecordedPacketsAreWorthless` runs by itself | The faults, limits and assertions stay |
 | `TestPortsAreDistinct` | It became [`TestAddressesAreDistinctEvenBetweenProcesses`](bugs/761-fleets-share-ports.md) | 256 distinct addresses for 100, and none shared with a second process |
 | Two tests of the checker's witness | Their shuffles have a seed. Neither was seen to fail | The assertions stay |
+
+## The Debian folder's move, undone (bug 790)
+
+`TestADebianUpgradeKeepsADynamicUsersFolder` went with [the move that it tested](bugs/790-debian-keeps-unmounted-disk.md), which was never released.
+`TestUnitsAvoidSettingsThatFailWithTheDisk` became `TestUnitsNeedNoWritableDiskToStart`, as strict for bug 791, and an expected failure for 790.

@@ -26,3 +26,7 @@ func TestUnitsNeedNoWritableDiskToStart(t *testing.T) {
 func TestTheNodesUnitHasNoMountThatOutlivesItsDisk(t *testing.T) {
 	testenv.KnownBug(t, 790, avoids(t, "tidepool.service", `StateDirectory=|\w+Paths=.*/var/lib/tidepool`))
 }
+
+func TestTheNodesUnitHasNoMountThatStaysReadOnly(t *testing.T) {
+	testenv.KnownBug(t, 795, avoids(t, "tidepool.service", `StateDirectory=|ReadWritePaths=`))
+}

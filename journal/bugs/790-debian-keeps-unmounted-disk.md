@@ -1,18 +1,24 @@
-# 790: the Debian service kept writing to a disk that had been unmounted
+# 790: the Debian service keeps writing to a disk that has been unmounted
 
-Status: fixed.
+Status: open, tried.
 
-**Found by** a model testing the operator's tools, with systemd 252 in an emulator. The data folder's disk was replaced by a copy while the node ran. A value that was confirmed after that was gone at the next start. A disk that dropped out and came back was not taken up either.
+**Found by** a model testing the operator's tools, with systemd 252 in an emulator. The data folder's disk was replaced by a copy while the node ran. A value that was confirmed after that was gone at the next start. A disk that dropped out and came back was not taken up until a restart. The last release loses the value too.
 
-**Cause.** `DynamicUser` with `StateDirectory` gives the service a bind mount of the folder, which the host's unmount does not reach. The checks of [329](329-unmount-brings-stale-folder.md) saw no change, since for the node there was none.
+**Cause.** `DynamicUser` with `StateDirectory` gives the service a bind mount of the folder, which the host's unmount does not reach. The checks of [329](329-unmount-brings-stale-folder.md) see no change, since for the node there is none.
 
-**Fix.** A static user and a plain `/var/lib/tidepool`. The service's own mount is now at `/var/lib`, and mounts and unmounts below that reach it. The unit makes the folder and mends its owner at each start.
-The upgrade stops the services and renames the folder. The node refuses to start while the old one is there, so an interrupted upgrade cannot begin an empty one.
+**Tried and undone: a static user** and a plain `/var/lib/tidepool`, to which the upgrade moved the data ([patch](../patches/debian-static-user.patch)). It passed the finder's cases, an upgrade and a downgrade. A second model, testing that change, found [795](795-debian-stays-read-only.md) and four faults of the move:
 
-**Limits.** The package cannot move a disk that is mounted at `/var/lib/private/tidepool`. Such a router keeps the old settings, and the bug, until its owner takes the step that the upgrade prints. A replacement of all of `/var` under a running node would still go unseen.
+| At the upgrade | Result |
+| --- | --- |
+| The disk of a mount unit is absent | Its empty mount point is moved. After the next boot the node never starts |
+| The feeder's unit has a copy in `/etc` | systemd moves the folder back, and the node never starts |
+| The data has its own disk, and the power fails 2 s later | An unsynced drop-in is empty, and the node never starts |
+| A disk in `fstab` is absent, and returns | It has the old owner, and is silently ignored |
 
-**Test.** `TestUnitsAvoidSettingsThatFailWithTheDisk`, which only reads the units, and `TestADebianUpgradeKeepsADynamicUsersFolder`, in `packaging`. The finder's cases, an upgrade, a downgrade and the printed step were run with the built package in the emulator.
+The wrong guess was that an install script can tell where the data lives and what uses it.
 
-**Worked through and dropped.** `StateDirectory` with a static user still makes the mount, unless all protection of the file system goes. A restart at each mount leaves a gap after the unmount. Tying the service to the mount takes the router out of the mesh when its disk fails.
+**Tried and left out: a restart at each mount** of a disk with a record ([patch](../patches/debian-restart-at-a-mount.patch)). With its unit added to the package by hand, the finder's three cases pass. But nothing acts on an unmount, so until the next mount writes still go to the old disk. Nor does it mend 795.
 
-**Cost.** The node can now write wherever under `/var/lib` its user may, which on a stock system is only its folder. The user stays after a purge. The feeder can no longer write to the folder.
+**Worked through and dropped.** `StateDirectory` with a static user still makes the mount, unless all protection of the file system goes. Tying the service to the mount takes the router out of the mesh when its disk fails.
+
+**Test.** `TestTheNodesUnitHasNoMountThatOutlivesItsDisk` in `packaging` is expected to fail. It only reads the unit for the cause.

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Both services have `DevicePolicy=closed` instead.
 
-**Test.** `TestUnitsAvoidSettingsThatFailWithTheDisk` in `packaging`, which only reads the units. Both of the finder's cases were run in the emulator.
+**Test.** `TestUnitsNeedNoWritableDiskToStart` in `packaging`, which only reads the units. Both of the finder's cases were run in the emulator.
 
-**Cost.** The services see the names of devices, but still cannot open them. With [790](790-debian-keeps-unmounted-disk.md), the node's exposure by `systemd-analyze security` goes from 1.8 to 1.9 of 10.
+**Cost.** The services see the names of devices, but still cannot open them. A node that starts on a read-only mount needs a restart once that is writable ([795](795-debian-stays-read-only.md)).

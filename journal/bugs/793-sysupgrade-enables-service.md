@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** `TestASysupgradeLeavesTheServiceEnabledOrNotAsItWas` in `packaging`, also with stand-ins.
 
-**Cost.** An empty file, and two links that dangle until the reinstall.
+**Cost.** An empty file, and two links that dangle until the reinstall. It caused [794](794-downgrade-leaves-service-disabled.md).
