@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** A loss that the router has not seen for over four epochs, for whatever reason, becomes `undated`: "6 fewer than the 6 at 14:29". If the label did end in between, the first outage was said to have lasted until now, "when 6 had not come back". Its end is now a range.
 
-**Test.** `TestARouterThatWasCutOffJoinsNoTwoOutages` in `internal/history`. `TestLossesStateOnlyWhatHappened` now draws own cuts, and checks that a dated loss spans no long return; it fails without either part. One older expectation is [replaced](../replaced-tests.md).
+**Test.** `TestARouterThatWasCutOffJoinsNoTwoOutages` and `TestALossKeepsItsDateForFourEpochsUnseen` in `internal/history`. `TestLossesStateOnlyWhatHappened` now draws own cuts, and checks that a dated loss spans no long return; it fails without either part. One older expectation is [replaced](../replaced-tests.md).
 
 **On the way.** Closing the loss at each gap would state an end that may not have been. Of 8,000 histories, three fail the property's older check of a fall's time (seeds 268, 2202 and 3843). In the two that were read, a second fall during or just after a gap shares the label's date, which is then up to five epochs early, where the test allows four. That rule is unchanged.
 
