@@ -514,7 +514,7 @@ so it now demands `undated`. `TestAFurtherFallDuringAShortAbsenceHasNoTime` has 
 
 | Test | Change | What it still requires |
 | --- | --- | --- |
-| `TestMemberCommands` | **Looser in time:** the third link may come up to four epochs after the start, [since no promise ties it to the first answer](bugs/760-test-wants-every-link-at-once.md) | Three links, and now their addresses too. The rest of the status is checked both then and at the first answer |
+| `TestMemberCommands` | **Looser in time:** the third link may come up to an epoch after the first answer, [since no promise ties the two](bugs/760-test-wants-every-link-at-once.md) | Three links, and now their addresses too. The rest of the status is checked both then and at the first answer |
 | `TestClonedDisksAreCountedOnceEach`, `TestFullDiskKeepsTheOldRecordAndTheNodeRunning` | Their setup [allows for a write that is under way](bugs/762-tests-race-with-a-write.md) | The assertions stay |
 | All meshes of `cmd/tidepool` | Their epochs [differ, and are up to 1.6% shorter](bugs/763-test-meshes-starve-each-other.md). `TestRecordedPacketsAreWorthless` runs by itself | The faults, limits and assertions stay |
 | `TestPortsAreDistinct` | It became [`TestAddressesAreDistinctEvenBetweenProcesses`](bugs/761-fleets-share-ports.md) | 256 distinct addresses for 100, and none shared with a second process |
@@ -524,3 +524,25 @@ so it now demands `undated`. `TestAFurtherFallDuringAShortAbsenceHasNoTime` has 
 
 `TestADebianUpgradeKeepsADynamicUsersFolder` went with [the move that it tested](bugs/790-debian-keeps-unmounted-disk.md), which was never released.
 `TestUnitsAvoidSettingsThatFailWithTheDisk` became `TestUnitsNeedNoWritableDiskToStart`, as strict for bug 791, and an expected failure for 790.
+
+## A second reading of the changes since `53b04de`
+
+A model that wrote none of them read each change to an existing test or scenario up to `356fb1f`. No rule of the checker changed, and no floor was lowered.
+
+| Change | Verdict | Ground, or what was done |
+| --- | --- | --- |
+| 760: the third link | The old test was wrong. The new one was looser than needed. **Tightened** | It allowed four epochs from the start, where 3,000 starts needed 1.6. It now allows one after the first answer |
+| 763: an epoch for each mesh, and the replay test by itself | As strict in what it asserts, **under a lighter load**. Kept | This is a change of timing after failures. But the shared peaks and the starved tap were the harness's, and no fault that these tests set. It mends nothing in the product: refusals on a busy machine stay open as [44](bugs/044-refusals-on-a-busy-machine.md), with their own test |
+| 762: the clone and the full disk | As strict | Only the setup changed. The disk must still give `ENOSPC` |
+| 761: ports | Stricter | The other tests only call the new function |
+| The witness's seeded shuffles | As strict in one run | Later runs no longer try other orders |
+| 772: `undated` after an hour's gap | The old test was wrong | Two outages give the same answers. A new test now pins the limit from both sides, for a gap and for a cut |
+| `TestLossesStateOnlyWhatHappened` | Stricter | The old 200 histories are drawn as before. It adds 200 rougher ones and three checks |
+| 626: a lone router's word | The old count of 12 was wrong. The new test was looser than needed. **Tightened** | The word covers the two routers that the side already lacked. The test took 10, 11 or 12 for six epochs. It must now also hold 10 for three more |
+| 601 and 625: the bench and the visit | More histories, but watched for five epochs instead of eight. **Restored** | Both old histories are among the new. The rest of 601 has its own expected failure |
+| 364 and 607 | Stricter | The same scenarios and seeds must now pass |
+| 609: 5,000 seeds for up to 70,000 | Enough for now | The old test stopped at its first find. Without the fix, the new one fails in its first seed alone, so a redraw may blind it |
+| `TestScenario/overload-passes` | Stricter | It passes by its seed, and 49 keeps another expected failure |
+| The wire's examples | As strict | They follow the new fields |
+
+Nobody else has read this model's own edits.

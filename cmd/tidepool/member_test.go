@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/cli"
@@ -18,7 +19,8 @@ func TestMemberCommands(t *testing.T) {
 	contains(t, r.query("stats", "--all"), "the whole mesh", "Routers 4 ± 0", "mean 25", "north 4 ± 0", "slower than", "20 to under 25 1 ± 0")
 	contains(t, r.query("status"), "Problems none", ": ok")
 	// Links are found by chance, and an answer does not need all of them.
-	r.awaitStatus("linked to all", func(s tidepool.Status) bool { return len(s.Links) == 3 || s.UptimeSeconds > 4*s.EpochSeconds })
+	deadline := time.Now().Add(m.epoch)
+	r.awaitStatus("linked to all", func(s tidepool.Status) bool { return len(s.Links) == 3 || time.Now().After(deadline) })
 	contains(t, r.query("status"), "3 linked", "Problems none", ": ok", routers[0].Node.Listen, routers[2].Node.Listen, routers[3].Node.Listen)
 	contains(t, r.query("classify", "uplink_mbps=30"), "Class north", "Missing loss")
 	contains(t, r.query("classify"), "Class north")

@@ -141,6 +141,7 @@ func TestRoutersFromABenchOutweighNoOldMinority(t *testing.T) {
 					w.throughout(11, []string{shortOf(12)}, func() {
 						meet(w, span(12, last))
 						w.await(12, shortOf(12))
+						w.run(3)
 					})
 					w.start(span(0, 9)...)
 					w.await(11, whole(last+1))

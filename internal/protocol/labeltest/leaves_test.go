@@ -169,6 +169,7 @@ func TestAReplacedRoutersVisitAfterAPowerCutEndsNoLabel(t *testing.T) {
 				w.await(0, whole(10))
 				w.stop(8)
 				w.await(0, shortOf(10))
+				w.throughout(0, []string{shortOf(10)}, func() { w.run(3) })
 			})
 		})
 	}

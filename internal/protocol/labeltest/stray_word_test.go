@@ -33,6 +33,7 @@ func TestALoneAnswersWordCoversNoCutThatComesBeforeItsLineIsBack(t *testing.T) {
 					w.run(0.05)
 					w.move(1, span(0, last)...)
 					w.staysShort()
+					w.throughout(0, []string{shortOf(10)}, func() { w.run(3) }) // the word does cover the two that this side lacked
 				})
 			})
 		}
