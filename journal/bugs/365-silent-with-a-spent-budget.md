@@ -10,6 +10,8 @@ Status: fixed.
 
 **Test.** `TestARouterWithoutLinksOrBudgetStillProbesInEverySlot` in `sampling`, and `TestCase/line-flaps-until-the-budget-is-spent`. None of its six seeds is wrong now, nor any of 12 with other times and 55% loss.
 
+A model testing the fix ran 700 real processes once with each program. Five routers stayed silent for 0.38 to 0.6 epochs before, and one id counted at most 696. Afterwards none was silent for over 0.06.
+
 **On the way.** Two first cases, of 100 to 300 routers, showed only refusals, and nearly made this look like a matter of availability. The lead had been put aside as chance on a lossy line.
 
 **Cost.** 36 packets an epoch from a router that is alone, within the budget. It refills a fifth slower meanwhile.
