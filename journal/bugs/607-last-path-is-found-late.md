@@ -30,6 +30,7 @@ Large sites and meshes are still open, as [730](730-large-site-left-out.md).
 | Trust the table's silences, and any link that a peer names | 1.3 points fewer answers on the swarm | The trial asks other contacts afresh, and only working links are named |
 | Report any number of outlets, in every troubled pass | Under churn, routers that always reach few refused most ids | Only a few outlets, and only for four passes |
 | Any router may look | `full-hubs` answered 50% for 98% | It must once have reached a third of the mesh |
+| So may one on a lossy line | `lines-turn-lossy` answered 83.9% for 85.3% | It does not, which gives 86.1%. The cost below was measured without this rule |
 
 **Tests.** `TestASiteWhosePathsFailJustBeforeAPassIsNotLeftOut` and `TestTheSearchForALastPathDoesNotPassForACut` in `internal/protocol/mixing`, with 4 and 9 wrong seeds before.
 On real processes the script of 606, with sites of one and two, had no wrong id in 25 trials. Nor had it in 26 before the fix, so that shows nothing.
