@@ -193,3 +193,14 @@ func TestOpenRoutersFromABenchEndNoLabelThoughTheyAreManyOrUpFirst(t *testing.T)
 		})
 	}
 }
+
+func TestOpenAMinorityOfALargerBenchLabelsNoMesh(t *testing.T) {
+	play(t, func(w *world) {
+		w.bench(span(12, 20))
+		w.crash(span(12, 17)...)
+		w.await(20, shortOf(9))
+		w.launch(6)
+		w.install(0, span(18, 20))
+		w.knownBug(601, 0, whole(9))
+	})
+}
