@@ -16,4 +16,4 @@ From inside the two histories differ only in their sizes. `TestTheLastRouterOfAL
 
 **Left.** An old minority of one, or of under half the bench, or one that boots only after the bench has answered there. `TestOpenRoutersFromABenchEndNoLabelThoughTheyAreManyOrUpFirst` is expected to fail.
 
-**Cost.** Two or more routers that were a minority of a larger mesh, with the same name and key, label a mesh of up to twice their number until `accept-losses`, if they meet it running or all boot together.
+**Cost.** Two or more routers that were a minority of a larger mesh, with the same name and key, label a mesh of up to twice their number until `accept-losses`, if they meet it running or all boot together. `TestOpenAMinorityOfALargerBenchLabelsNoMesh` is expected to fail.

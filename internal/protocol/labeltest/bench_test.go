@@ -201,6 +201,7 @@ func TestOpenAMinorityOfALargerBenchLabelsNoMesh(t *testing.T) {
 		w.await(20, shortOf(9))
 		w.launch(6)
 		w.install(0, span(18, 20))
+		w.start(span(0, 5)...)
 		w.knownBug(601, 0, whole(9))
 	})
 }
