@@ -486,3 +486,17 @@ func TestALaterLabelOfASmallerMeshShowsNoReturn(t *testing.T) {
 		t.Errorf("the past losses are %+v", past)
 	}
 }
+
+func TestALaterLabelAfterGrowthElsewhereShowsNoReturn(t *testing.T) {
+	f := threeRegions(t)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 0)
+	f.run(30*time.Minute, 1, 0, 0)
+	f.fall(48)
+	f.run(10*time.Minute, 32, 12, 0)
+	var failure error
+	if past := f.regions.ended(); !slices.ContainsFunc(past, func(l tidepool.Loss) bool { return l.Group == "r2" && l.StillMissing != nil }) {
+		failure = fmt.Errorf("the past losses are %+v", past)
+	}
+	testenv.KnownBug(t, 371, failure)
+}

@@ -17,3 +17,5 @@ From inside the two histories differ only in their sizes. `TestTheLastRouterOfAL
 **Left.** An old minority of one, or of under half the bench, or one that boots only after the bench has answered there. `TestOpenRoutersFromABenchEndNoLabelThoughTheyAreManyOrUpFirst` is expected to fail.
 
 **Cost.** Two or more routers that were a minority of a larger mesh, with the same name and key, label a mesh of up to twice their number until `accept-losses`, if they meet it running or all boot together. `TestOpenAMinorityOfALargerBenchLabelsNoMesh` is expected to fail.
+
+A model testing the mend showed that the limit of twice can be passed. Two such routers boot first at a site that is cut off, and its own router adds to their number. The mesh of seven then said `partition`, even at 14. The mend stays, since it errs toward the label.

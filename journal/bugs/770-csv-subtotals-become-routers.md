@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** A category whose every `average` is the mean of the rows since the last one is refused, with its line.
 
 **A model testing the fix** found that one average of 0, or a blank one, let all through, and that two routers on a plan `Fiber Max` could be refused. Rows that show nothing are now skipped, and a word within a longer name counts only if no router is left without a summary. `TestASummaryThatShowsNothingHidesNoOthers` has the first.
+
+A later tester still had valid tables refused whose rows named `Max` each held the greatest number of the rows before. That is the cost above.

@@ -109,3 +109,35 @@ func TestOpenASiteThatStillHearsTheRestAmidLossIsNotLeftOut(t *testing.T) {
 	}
 	testenv.KnownBug(t, 732, failure)
 }
+
+// refusedAmongHalfDeaf has ten of 40 routers not hear ten others, and counts the ids of the next 16 that one crash costs.
+func refusedAmongHalfDeaf(seed uint64) (refused int) {
+	const crashed, firstID = 29, trialEpoch + 8
+	w, crashAt := newWorld(setting{Seed: seed, Routers: 40, Latency: 10 * time.Millisecond}), end+3*epoch
+	w.runUntil(end)
+	w.meddle = func(k packet) []time.Duration {
+		from, to := k.from.index, k.to.index
+		if from >= 1 && from <= 10 && to >= 30 || w.now >= crashAt && (from == crashed || to == crashed) {
+			return nil
+		}
+		return []time.Duration{0}
+	}
+	for id := firstID; id < firstID+16; id++ {
+		w.runUntil(time.Duration(id+1-firstEpoch) * epoch / 2)
+		if r, _, _ := w.routers[0].node.ResultFor(w.now, id); r == nil {
+			refused++
+		}
+	}
+	return refused
+}
+
+func TestOpenACrashAmongOneWayPathsCostsFewIDs(t *testing.T) {
+	t.Parallel()
+	var failure error
+	for seed := uint64(0); seed < 40 && failure == nil; seed++ {
+		if refused := refusedAmongHalfDeaf(seed); refused > 4 {
+			failure = fmt.Errorf("seed %d refuses %d of 16", seed, refused)
+		}
+	}
+	testenv.KnownBug(t, 370, failure)
+}

@@ -1,0 +1,16 @@
+# The check after the last fixes
+
+A model that wrote none of the code recorded three storms of kills, pauses, cuts and restarts at `356fb1f`: 12 minutes each on 20 to 30 real processes, with 2,330 writes and 23,452 answered reads.
+No confirmed write was lost. Beside the storms it found bugs [370](bugs/370-crash-among-one-way-paths.md) and [371](bugs/371-dead-region-back-after-growth.md), and a wider cost of 601.
+
+**The storms were no clean pass.** Its other runs loaded the same cores, and its relay ran up to 0.47 s late. Each storm had one fault that nobody has traced or reproduced, so none has a test.
+
+| Seen once | Tried again |
+| --- | --- |
+| A count of 20 to 22 raised the usual count to 21, and the complete mesh of 20 said `partition` for the remaining six minutes. `53b04de` once did likewise | Not in 24 tries |
+| Two connected routers behind NAT were left out of one id | Not in nine, of which five were refused |
+| A router whose outgoing packets were cut off for 0.28 epochs was counted | No |
+
+The check before, at `53b04de`, left two more, both after an overload. A router just back from a one-way cut served the other side's answer, which 214 trials did not repeat. And one router served two values of `scope.side` for one id.
+
+Every check so far has found a new bug, and most rounds of fixes caused some. Expect more.
