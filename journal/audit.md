@@ -141,8 +141,9 @@ The judge of `real-day` was still at work after 25 minutes and was stopped, so t
 | `d0d032c` | 893480310 | All but `large-*` | 37 passed. In `blackouts` a minority that had started 0.1 E before an epoch refused it ([43](bugs/043-minority-misses-its-fourth-id.md)) |
 | `f5607d7` | 77310562 | `real-day`, `large-crashes`, `large-upgrade` | The last never recovered ([50](bugs/050-mixed-versions-swamp-a-machine.md)), and one router dropped an answer early |
 | `f135931`, with the fixes of 44 and 680 | 55120934 | `blackouts`, `labels-9`, `partitions`, `large-cuts` | The last two failed: answers were dropped early after stalls, and those left `large-cuts` 4 of 26 calm ids. Builds and simulations shared the eight cores |
-| `cedb2af` | 376622985 | All | [The audit's page](../docs/audit.md#the-latest-run) |
+| `cedb2af` | 376622985 | All | 36 passed. `labels-4` had nine wrong usual counts, later traced to 31. `large-cuts`, `large-crashes` and `uneven-changes` lacked answers, and in `large-upgrade` ten routers dropped one early |
+| `c53ead6` | 247866050 | All | [The audit's page](../docs/audit.md#the-latest-run) |
 
-Only the last had a wrong answer. Its causes were matched by their symptoms, not traced. `large-cuts` was also played at `d0d032c`, and has no verdict ([68](bugs/068-audit-judge-does-not-end.md)).
+Only `cedb2af` had a wrong answer. The causes of missing ones were matched by their symptoms, not traced. `large-cuts` was also played at `d0d032c`, and has no verdict ([68](bugs/068-audit-judge-does-not-end.md)).
 
 In `large-crashes` a count went from 792 to 783 with no fault of the scenario's, and three ids said `partition`. The promises allow that, but blackouts alone can now raise the label in a mesh of that size.

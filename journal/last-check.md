@@ -14,3 +14,12 @@ No confirmed write was lost. Beside the storms it found bugs [370](bugs/370-cras
 The check before, at `53b04de`, left two more, both after an overload. A router just back from a one-way cut served the other side's answer, which 214 trials did not repeat. And one router served two values of `scope.side` for one id.
 
 Every check so far has found a new bug, and most rounds of fixes caused some. Expect more.
+
+## What all the fixes since `af7121b` cost
+
+The real day, one seed each, so the differences are rough. Nobody has traced why the busiest router sends so much more.
+
+| Routers | Answered | Age p99 | B/s, mean | Busiest |
+| --- | --- | --- | --- | --- |
+| 100,000, 48 s | 99.97% to 93.31%, or 98.64% over five seeds | 31.6 to 55.0 s | 192 to 215 | 1,299 to 10,449 |
+| 300,000, 40 s | 99.97% both | 30.4 to 42.7 s | 246 to 273 | 2,932 to 16,399 |

@@ -54,3 +54,5 @@ The joiner had stopped asking for contacts at the side's count, two short, and l
 
 **A lead from the real day** at `1ec73af` (`--epoch 40s --epochs 13`). Seed 96009 of 3,000 routers, and 96101 and 96114 of 10,000, each overlook a router, though no answer was convicted. The first is [bug 365](365-silent-with-a-spent-budget.md), and the last has the same history but was not traced.
 In 96101 a router started 1.5 s before the launch's first epoch, and its only contact did not answer for five seconds. Three other newcomers probed it meanwhile, so the checker took it for connected. That was not followed further.
+
+**At `4934208`** the swarm had no wrong answer in 127,845 epochs of all sizes, but four scenarios overlooked a router. So did seed 97019 of the real day at 3,000, again in the launch's first epoch, and seeds 3 to 5 at 100,000. None was traced. The last two such leads that were, 365 and 369, were real.
