@@ -23,3 +23,5 @@ The real day, one seed each, so the differences are rough. Nobody has traced why
 | --- | --- | --- | --- | --- |
 | 100,000, 48 s | 99.97% to 93.31%, or 98.64% over five seeds | 31.6 to 55.0 s | 192 to 215 | 1,299 to 10,449 |
 | 300,000, 40 s | 99.97% both | 30.4 to 42.7 s | 246 to 273 | 2,932 to 16,399 |
+
+At 10,000, 500 ids gave 99.77% at `1ec73af` and 98.77% at `4934208`, on other seeds. That is one id lost against six, and may be a cost of the last fixes.
