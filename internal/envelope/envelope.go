@@ -33,7 +33,7 @@ import (
 )
 
 // Format is the number of the packet format that this program speaks.
-const Format = 5
+const Format = 6
 
 // What each form adds to a payload.
 const (
