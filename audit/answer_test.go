@@ -31,7 +31,8 @@ type answer struct {
 		Joining    float64
 		Since      time.Time
 	}
-	Revision int
+	Revision         int
+	CoversThisRouter *bool `json:"covers_this_router"`
 
 	figures map[string]figure
 	// complete is set if it has the count, every mean and every fraction.

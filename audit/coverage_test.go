@@ -97,6 +97,11 @@ func (g *geography) standIns(end float64) map[int]int {
 	return g.peers[end]
 }
 
+// sidesAt lists a node of each side.
+func (g *geography) sidesAt(end float64) []int {
+	return append([]int{mainland}, slices.Compact(slices.Sorted(maps.Values(g.standIns(end))))...)
+}
+
 // viewOf is a node's own side.
 func (g *geography) viewOf(node int, end float64) viewpoint {
 	if standIn, listed := g.standIns(end)[node]; listed {
@@ -109,7 +114,7 @@ func (g *geography) viewOf(node int, end float64) viewpoint {
 func (g *geography) views(r *run, end, at float64) []viewpoint {
 	own := g.viewOf(r.node, end)
 	var views []viewpoint
-	for _, node := range append([]int{mainland}, slices.Compact(slices.Sorted(maps.Values(g.standIns(end))))...) {
+	for _, node := range g.sidesAt(end) {
 		if node != own.node && g.mayAdopt(r, node, epochEnding(end), at) {
 			views = append(views, viewpoint{end: end, node: node})
 		}

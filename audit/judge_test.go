@@ -235,7 +235,7 @@ func (v *verdict) trueEnd(x exchange, a *answer) float64 {
 
 func (v *verdict) checkCoverage(s *served) {
 	var whys []string
-	for _, view := range v.views(s.run, s.end, s.first) {
+	for _, view := range v.viewsOf(s) {
 		e := v.explain(s.answer, view)
 		if e.why != "" {
 			whys = append(whys, fmt.Sprintf("for the side of node %d, %s", view.node, e.why))
@@ -244,6 +244,7 @@ func (v *verdict) checkCoverage(s *served) {
 		if s.view, s.weak = view, e.weak; !s.run.legacy {
 			v.right, v.rightOf[s.run] = append(v.right, s), append(v.rightOf[s.run], s)
 		}
+		v.checkCover(s)
 		return
 	}
 	v.convict("figures", s, "%s", strings.Join(whys, " | "))

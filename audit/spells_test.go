@@ -110,11 +110,11 @@ func (g *geography) tooBrief(cuts []*cut, view viewpoint) bool {
 	return !slices.ContainsFunc(joined(lingering), func(s span) bool { return s.to-s.from-shortAbsence > slot })
 }
 
-// poorFor reports whether a node's line was poor at an epoch's end, or for E/12 running within it.
+// poorFor reports whether a node's line was poor at an epoch's end, or for E/12 running that reach into it.
 func (g *geography) poorFor(node int, end float64) bool {
 	return slices.ContainsFunc(joined(g.lines[node].poor), func(s span) bool {
 		within := span{max(s.from, end-1), min(s.to, end)}
-		return (s.touches(instant(end).widen(edgeBlur)) || within.to-within.from >= slot) && !g.mostArePoor(within)
+		return (s.touches(instant(end).widen(edgeBlur)) || within.to > within.from && s.to-s.from >= slot) && !g.mostArePoor(within)
 	})
 }
 

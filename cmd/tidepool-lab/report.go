@@ -38,12 +38,23 @@ func printReport(out io.Writer, r *sim.Report, asJSON bool) error {
 	return w.Flush()
 }
 
+// printExceptions writes the rows that most runs do without.
+func printExceptions(w io.Writer, unlucky int, outages check.Outages) {
+	if unlucky > 0 {
+		fmt.Fprintf(w, "excused as unlucky\t%d answers\n", unlucky)
+	}
+	if outages.Faults > 0 {
+		fmt.Fprintf(w, "ids lost to outages\t%v\n", outages)
+	}
+}
+
 // printGrade writes tab-separated rows.
 func printGrade(w io.Writer, r *check.Report) {
 	worst := r.WorstError
 	fmt.Fprintf(w, "wrong answers\t%d of %d, in %d epochs; %d had only the weaker check\n", r.Wrong, r.AnswersChecked, r.EpochsChecked, r.WeaklyChecked)
 	fmt.Fprintf(w, "answered share\t%.3f%% (%.3f%% with variances and model counts)\n", 100*r.AnsweredShare, 100*r.FullShare)
 	fmt.Fprintf(w, "epoch ids refused\t%d\n", len(r.RefusedEpochs))
+	printExceptions(w, r.Unlucky, r.Outages)
 	fmt.Fprintf(w, "answer age\t%.1f s p50, %.1f s p99\n", r.AgeP50Seconds, r.AgeP99Seconds)
 	fmt.Fprintf(w, "served after the end\t%.1f s p50, %.1f s p99\n", r.ServedP50Seconds, r.ServedP99Seconds)
 	fmt.Fprintf(w, "worst error\tcount %.2g, mean %.2g, fraction %.2g, variance %.2g\n", worst.Count, worst.Mean, worst.Fraction, worst.Variance)

@@ -28,7 +28,7 @@ func (r Reply) Body() ([]byte, error) {
 		members := float64(len(inRegion(nodes, region)))
 		classes[name], fractions[name] = r.number(members), r.number(members/float64(len(nodes)))
 	}
-	return json.Marshal(object{
+	body := object{
 		"status": "ok", "scope": scope, "count": r.number(count),
 		"epoch": object{"id": int64(2 * r.End), "start": Time(r.End - 1), "end": Time(r.End)},
 		"fields": object{
@@ -38,7 +38,11 @@ func (r Reply) Body() ([]byte, error) {
 		"models": object{"region_by_link": object{
 			"class_counts": classes, "feature_counts": object{"uplink_mbps": uplinkBins, "loss": lossBins},
 		}},
-	})
+	}
+	if r.Uncovered {
+		body["covers_this_router"] = false
+	}
+	return json.Marshal(body)
 }
 
 func (r Reply) number(v float64) object {

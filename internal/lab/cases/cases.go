@@ -78,6 +78,8 @@ type Reply struct {
 	FieldsCover []int
 	Count       float64
 	Scope       Scope
+	// Uncovered has it say that it does not cover the node that serves it.
+	Uncovered bool
 }
 
 // Scope is a reply's label. Usual and Since are left out if Usual is 0.

@@ -5,7 +5,7 @@ import "slices"
 // All lists every case.
 func All() []Case {
 	return slices.Concat(oneNodeCases(), spellAndRunCases(), blurCases(), shortCutCases(), sideCases(), fallCases(), shortfallCases(), joiningCases(), usualCases(),
-		offByOneCases(), thresholdCases(), statementCases(), memoryCases(), edgeCases(), returnCases(), wordCases(), bootCases(), pastCases())
+		offByOneCases(), thresholdCases(), statementCases(), memoryCases(), edgeCases(), returnCases(), wordCases(), bootCases(), pastCases(), backCases())
 }
 
 // nodes lists the numbers from first up to, but not including, end.

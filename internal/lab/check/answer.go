@@ -14,6 +14,8 @@ type Answer struct {
 	Count  Number           `json:"count"`
 	Fields map[string]Field `json:"fields"`
 	Models map[string]Model `json:"models,omitempty"`
+	// CoversThisRouter is false in the reply of a router that is back from a blackout.
+	CoversThisRouter *bool `json:"covers_this_router,omitempty"`
 	// Baseline marks the answer of a method that has no labels. Its scope is not graded.
 	Baseline bool `json:"-"`
 }

@@ -19,11 +19,8 @@ func try(t *testing.T, all []cases.Case) {
 	}
 	for _, c := range all {
 		t.Run(c.Name, func(t *testing.T) {
-			g, served := NewGrader(historyOf(c)), 0
-			for _, reply := range c.Replies {
-				observe(t, g, reply)
-				served += len(reply.Servers())
-			}
+			g := NewGrader(historyOf(c))
+			served := observe(t, g, c.Replies...)
 			r, last := g.Report(), c.Replies[len(c.Replies)-1]
 			if r.AnswersChecked != served || r.Wrong != min(len(c.Broken), 1) || promises[r.firstKind()] != c.Broken ||
 				r.Wrong > 0 && (r.Findings[0].Node != last.By || r.Findings[0].End != last.End) {
@@ -33,16 +30,27 @@ func try(t *testing.T, all []cases.Case) {
 	}
 }
 
-func observe(t *testing.T, g *Grader, reply cases.Reply) {
+func observe(t *testing.T, g *Grader, replies ...cases.Reply) (served int) {
 	t.Helper()
-	var a Answer
-	body, err := reply.Body()
-	if err != nil || json.Unmarshal(body, &a) != nil {
-		t.Fatalf("%s: %v", body, err)
+	sightings := map[int][]Sighting{}
+	var servers []int
+	for _, reply := range replies {
+		var a Answer
+		body, err := reply.Body()
+		if err != nil || json.Unmarshal(body, &a) != nil {
+			t.Fatalf("%s: %v", body, err)
+		}
+		for _, node := range reply.Servers() {
+			if served++; sightings[node] == nil {
+				servers = append(servers, node)
+			}
+			sightings[node] = append(sightings[node], Sighting{Answer: &a, First: at(reply.ServedAt()), Last: at(reply.ServedAt())})
+		}
 	}
-	for _, node := range reply.Servers() {
-		g.Observe(node, []Sighting{{Answer: &a, First: at(reply.ServedAt()), Last: at(reply.ServedAt())}})
+	for _, node := range servers {
+		g.Observe(node, sightings[node])
 	}
+	return served
 }
 
 func recordOf(node int) scenario.Record {

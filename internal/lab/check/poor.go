@@ -16,6 +16,9 @@ const (
 	poorTrips = 1.0 / 6
 )
 
+// rounding keeps a share that equals a limit from passing it by an error of the arithmetic.
+const rounding = 1e-9
+
 // Queue is what a shared machine did to the packets of all its nodes for a short time.
 type Queue struct {
 	scenario.Span
@@ -32,7 +35,6 @@ type lineState struct {
 }
 
 func (s lineState) poor(limit time.Duration) bool {
-	const rounding = 1e-9
 	return s.passes < 1-poorLoss-rounding || s.queued+s.hold+s.delay > limit || s.passes*s.passes*s.inTime(limit) < poorTrips-rounding
 }
 
@@ -131,7 +133,7 @@ func (h *History) poorAt(node int, at time.Duration) bool {
 
 // findPoorLines lists, by node, when its own line was poor around the epoch while those of at least half of the routers were not.
 func (e *epoch) findPoorLines() map[int][]span {
-	during := span{From: e.From, To: e.atEnd().To}
+	during := span{From: e.From - e.slot(), To: e.atEnd().To}
 	conditions, poor, routers := e.ownConditions(during), map[int][]span{}, 0
 	changes := map[time.Duration]int{}
 	for node := range e.nodes {
@@ -156,14 +158,14 @@ func (e *epoch) findPoorLines() map[int][]span {
 	return poor
 }
 
-// poorLine reports whether a node's own line blurs it: by being poor at the epoch's end, or for E/12 running within it.
+// poorLine reports whether a node's own line blurs it: by being poor at the epoch's end, or for E/12 running that reach into it.
 func (e *epoch) poorLine(node int) bool {
 	return slices.ContainsFunc(e.poor[node], func(s span) bool {
-		return touches(s, e.atEnd()) || length(overlap(s, e.span)) >= e.slot()
+		return touches(s, e.atEnd()) || s.To > e.From && length(s) >= e.slot()
 	})
 }
 
-// unanswered reports whether a node was on a poor line, and no reply reached it during the epoch.
+// unanswered reports whether no reply reached a node during the epoch.
 func (e *epoch) unanswered(node int) bool {
-	return e.poorLine(node) && anyHolds(e.nodes[node].trouble().silences, widen(e.span, -e.blur))
+	return anyHolds(e.nodes[node].trouble().silences, widen(e.span, -e.blur))
 }

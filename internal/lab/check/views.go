@@ -16,9 +16,12 @@ type view struct {
 	reach  reach
 	// scattered is set if its nodes need not find each other.
 	scattered bool
+	// excusesBadLuck is set if unlucky nodes are blurred.
+	excusesBadLuck bool
 
 	apart    map[*side]apartness
-	failures int // counted when first needed; see failedWithPeers
+	failures int   // counted when first needed; see failedWithPeers
+	lenient  *view // see excusingBadLuck
 	expected *expectation
 	envelope *truth
 	fits     map[*Answer]fit
@@ -85,10 +88,35 @@ func (e *epoch) viewsFor(node int, at time.Duration) []*view {
 			views = append(views, v)
 		}
 	}
-	if len(e.noticeable(touching(m.blackouts, bearing), near)) > 0 || e.unanswered(node) {
-		views = append(views, &view{epoch: e, side: own, reach: nobody, island: []int32{int32(node)}})
+	alone := &view{epoch: e, side: own, reach: nobody, island: []int32{int32(node)}}
+	if len(e.noticeable(touching(m.blackouts, bearing), near)) > 0 || e.poorLine(node) && e.unanswered(node) {
+		views = append(views, alone)
+	}
+	if views = e.withBadLuck(views); slices.Contains(e.unlucky, node) && e.unanswered(node) {
+		views = append(views, alone.excusingBadLuck())
 	}
 	return views
+}
+
+// withBadLuck appends the lenient form of each view, if anybody was unlucky.
+func (e *epoch) withBadLuck(views []*view) []*view {
+	for _, v := range views {
+		if len(e.unlucky) > 0 && v.reach != nobody {
+			views = append(views, v.excusingBadLuck())
+		}
+	}
+	return views
+}
+
+// viewsOf adds, for a reply that says that it does not cover the router, the sides that the router has come back to.
+func (e *epoch) viewsOf(grp *group) []*view {
+	var returnedTo []*view
+	for _, s := range e.sides {
+		if v := e.viewOf(s); grp.answer.uncovered() && !grp.hasOwn && v.takesBack(grp.node, grp.got) {
+			returnedTo = append(returnedTo, v)
+		}
+	}
+	return append(e.viewsFor(grp.node, grp.got), e.withBadLuck(returnedTo)...)
 }
 
 // lends reports whether a node may serve a side's answer. In a short cut the smaller side is the one that is cut off,

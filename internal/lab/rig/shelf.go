@@ -22,9 +22,10 @@ type shelf struct {
 
 // shelved is one answer. Its lists follow the order of mapNumbers.
 type shelved struct {
-	Epoch check.Epoch `json:"epoch"`
-	Scope check.Scope `json:"scope"`
-	Shape int         `json:"shape"`
+	Epoch  check.Epoch `json:"epoch"`
+	Scope  check.Scope `json:"scope"`
+	Shape  int         `json:"shape"`
+	Covers *bool       `json:"covers,omitempty"`
 	// Values holds each value's code minus that in the answer before, unless Fresh.
 	Fresh  bool    `json:"fresh,omitempty"`
 	Values []int64 `json:"values"`
@@ -35,7 +36,7 @@ type shelved struct {
 
 // add shelves an answer and returns its place.
 func (s *shelf) add(a *check.Answer) int {
-	entry := shelved{Epoch: a.Epoch, Scope: a.Scope}
+	entry := shelved{Epoch: a.Epoch, Scope: a.Scope, Covers: a.CoversThisRouter}
 	var values []int64
 	shape := mapNumbers(a, func(n check.Number) check.Number {
 		if !n.Served {
@@ -118,7 +119,7 @@ func (e shelved) fill(text json.RawMessage) (*check.Answer, error) {
 	if i+1 != len(e.Values) {
 		return nil, errDamagedShelf
 	}
-	answer.Epoch, answer.Scope = e.Epoch, e.Scope
+	answer.Epoch, answer.Scope, answer.CoversThisRouter = e.Epoch, e.Scope, e.Covers
 	return answer, nil
 }
 

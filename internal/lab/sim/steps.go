@@ -28,8 +28,11 @@ func (w *world) apply(step scenario.Step) {
 		w.start(h, step)
 	case scenario.SaveImage:
 		w.images[step.Index] = image{h.disk, h.record, h.seeds, w.imageBook(h), h.rooted()}
-	case scenario.BeginCut, scenario.EndCut, scenario.BeginCondition, scenario.EndCondition:
+	case scenario.BeginCut, scenario.EndCut, scenario.EndCondition:
 		w.links.Apply(step)
+	case scenario.BeginCondition:
+		w.links.Apply(step)
+		w.noteNarrows(w.plan.Conditions[step.Index])
 	case scenario.ChangeAddress:
 		h.port++
 		w.forgetAddress(h.index)

@@ -49,6 +49,7 @@ type Summary struct {
 	AnswersChecked  int `json:"answers_checked"`
 	Wrong           int `json:"wrong"`
 	WeaklyChecked   int `json:"weakly_checked"`
+	Unlucky         int `json:"excused_as_unlucky"`
 	// NodeEpochs sums nodes times graded epochs. LargeNodeEpochs is the part in meshes of 1,000 or more, all on uneven lines.
 	NodeEpochs      int `json:"node_epochs"`
 	LargeNodeEpochs int `json:"large_node_epochs"`
@@ -234,6 +235,7 @@ func (s *Summary) add(f scenario.File, result outcome) {
 	s.EpochsChecked += result.EpochsChecked
 	s.AnswersChecked += result.AnswersChecked
 	s.Wrong += result.Wrong
+	s.Unlucky += result.Unlucky
 	s.WeaklyChecked += result.WeaklyChecked
 	if s.NodeEpochs += f.Nodes * result.EpochsChecked; f.Nodes >= large {
 		s.LargeNodeEpochs += f.Nodes * result.EpochsChecked

@@ -1,0 +1,142 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/lab/scenario"
+)
+
+// What an outage may cost.
+const (
+	// outageMeshSize is the least mesh for which that is promised.
+	outageMeshSize = 1000
+	// mostLostRunning is how many ids in a row a side of over half may lose.
+	mostLostRunning = 2
+	// minorityDue is the first id after a cut that a minority is held to.
+	minorityDue = 4
+)
+
+// Outages counts the ids that each side lost to crashes, restarts, cuts and heals: those that under 99% of it served. It adds up over runs.
+type Outages struct {
+	// Faults counts the crashes, waves of restarts, cuts and heals.
+	Faults int `json:"faults"`
+	// MajorityLost counts the ids that a side of over half lost from the first fault on, and MostRunning is the most of them in a row.
+	MajorityLost int `json:"majority_lost"`
+	MostRunning  int `json:"majority_lost_running"`
+	// Minorities counts the regions, and the sides of 5% or more, that were cut off until their fourth id at least.
+	Minorities int `json:"minorities"`
+	// MinorityLost counts the ids that those lost from the fourth until the heal.
+	MinorityLost int `json:"minority_lost"`
+}
+
+// Add takes in another run.
+func (o *Outages) Add(run Outages) {
+	*o = Outages{
+		o.Faults + run.Faults, o.MajorityLost + run.MajorityLost, max(o.MostRunning, run.MostRunning),
+		o.Minorities + run.Minorities, o.MinorityLost + run.MinorityLost,
+	}
+}
+
+// Verdict is nil if no outage silenced the rest. The promise is one of means, so judge the sum of several seeds.
+func (o Outages) Verdict() error {
+	var errs []error
+	if o.MajorityLost > o.Faults {
+		errs = append(errs, fmt.Errorf("the majority lost %d ids to %d faults", o.MajorityLost, o.Faults))
+	}
+	if o.MostRunning > mostLostRunning {
+		errs = append(errs, fmt.Errorf("the majority lost %d ids running", o.MostRunning))
+	}
+	if o.MinorityLost > o.Minorities {
+		errs = append(errs, fmt.Errorf("%d minorities lost %d ids from their fourth", o.Minorities, o.MinorityLost))
+	}
+	return errors.Join(errs...)
+}
+
+func (o Outages) String() string {
+	return fmt.Sprintf("%d by the majority to %d faults, at most %d running; %d by %d minorities, from their fourth",
+		o.MajorityLost, o.Faults, o.MostRunning, o.MinorityLost, o.Minorities)
+}
+
+// PromisesThroughOutages reports whether Outages.Verdict binds a scenario: a large mesh on uneven lines, whose only events are outages.
+func PromisesThroughOutages(f scenario.File) bool {
+	other := func(e scenario.Event) bool { return faultsIn(e, f.Epochs) == 0 }
+	return f.Nodes >= outageMeshSize && f.Uneven() && !slices.ContainsFunc(f.Events, other)
+}
+
+// faultsIn counts the outages and heals of an event in a run of some length.
+func faultsIn(e scenario.Event, epochs int) (faults int) {
+	switch e.Do {
+	case scenario.DoPartition, scenario.DoPartitionOneWay:
+		if faults = 1; e.For > 0 && e.At+e.For < float64(epochs) {
+			faults++
+		}
+	case scenario.DoKill, scenario.DoRestart, scenario.DoRestartPolitely, scenario.DoHeal:
+		faults = 1
+	default:
+	}
+	return faults * max(e.Repeat, 1)
+}
+
+// Lost reports whether under 99% of the side served the id.
+func (s SideGrade) Lost() bool {
+	return float64(s.Eligible-s.Answered) > refusedShare*float64(s.Eligible)
+}
+
+// minority names one side of one cut.
+type minority struct {
+	cut  *scenario.Cut
+	side int32
+}
+
+func (g *Grader) gradeOutages() (o Outages) {
+	h, first := g.history, scenario.Forever
+	for _, e := range h.plan.File.Events {
+		if faults := faultsIn(e, h.Epochs); faults > 0 {
+			o.Faults, first = o.Faults+faults, min(first, h.plan.Time(e.At))
+		}
+	}
+	minorities, running := map[minority]bool{}, 0
+	for i, grade := range g.report.Epochs {
+		end := h.window(grade.ID).To
+		if end+h.Epoch/2 < first {
+			continue
+		}
+		if slices.ContainsFunc(grade.Sides, func(s SideGrade) bool { return 2*s.Eligible > grade.Eligible && s.Lost() }) {
+			running++
+			o.MajorityLost, o.MostRunning = o.MajorityLost+1, max(o.MostRunning, running)
+		} else {
+			running = 0
+		}
+		for m, side := range h.minoritiesDue(grade, g.cuts[i], end) {
+			if minorities[m] = true; side.Lost() {
+				o.MinorityLost++
+			}
+		}
+	}
+	o.Minorities = len(minorities)
+	return o
+}
+
+// minoritiesDue grades the minorities that an epoch's answer is promised to.
+func (h *History) minoritiesDue(grade EpochGrade, cuts []cut, end time.Duration) map[minority]SideGrade {
+	sides, due := map[minority]SideGrade{}, map[minority]SideGrade{}
+	for _, c := range cuts {
+		if !c.certain || end <= c.From+(minorityDue-1)*h.Epoch/2 || c.To <= h.AfterEnd(end).To {
+			continue
+		}
+		for _, s := range grade.Sides {
+			m := minority{c.Cut, c.SideOf(s.member)}
+			sides[m] = SideGrade{Eligible: sides[m].Eligible + s.Eligible, Answered: sides[m].Answered + s.Answered}
+		}
+	}
+	for m, s := range sides {
+		region, sizeable := m.cut.Region && m.side == 0, float64(s.Eligible) >= scatteredShare*float64(grade.Eligible)
+		if 2*s.Eligible <= grade.Eligible && (region || sizeable) {
+			due[m] = s
+		}
+	}
+	return due
+}

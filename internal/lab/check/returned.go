@@ -1,0 +1,55 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+// returningShare is the part of the mesh that a router must have been cut off with less than, to serve the mesh's answer afterwards.
+const returningShare = 0.01
+
+// uncovered reports whether a reply says that it does not cover the router that gave it.
+func (a *Answer) uncovered() bool { return a.CoversThisRouter != nil && !*a.CoversThisRouter }
+
+// hasOwnAnswer reports whether a node that serves an uncovered answer has already served that id, in the same process, as its own side's.
+func (l *life) hasOwnAnswer(s Sighting, all []Sighting) bool {
+	return s.Answer.uncovered() && slices.ContainsFunc(all, func(other Sighting) bool {
+		return other.Answer.Epoch == s.Answer.Epoch && other.Answer.Scope.Side != s.Answer.Scope.Side &&
+			!other.Answer.uncovered() && other.First <= s.First && l.runAt(other.First) == l.runAt(s.First)
+	})
+}
+
+// takesBack reports whether a node was cut off from a side only alone or with very few, and has reached it again since the epoch's end.
+func (v *view) takesBack(node int, at time.Duration) bool {
+	few := func(routers int) bool { return routers <= 1 || float64(routers) < returningShare*float64(v.size) }
+	for _, c := range v.cuts {
+		own, other := c.SideOf(node), c.SideOf(v.member())
+		if own != other && c.certain && (!few(c.sizes[own]) || 2*c.sizes[other] <= v.size) {
+			return false
+		}
+	}
+	l, uplink := &v.nodes[node], v.plan.Line(node).Uplink
+	if anyTouches(l.trouble().drops, v.span) && !few(int(uplink.End-uplink.First)) {
+		return false
+	}
+	since := span{From: v.atEnd().From, To: at + v.Slack}
+	apart := slices.Clone(l.offline(since))
+	for _, c := range v.cutsIn(since) {
+		if c.certain && c.SideOf(node) != c.SideOf(v.member()) {
+			apart = append(apart, c.Span)
+		}
+	}
+	return !anyHolds(stretches(apart), since)
+}
+
+// gradeCover holds a reply to its word that it does not cover the router.
+func (v *view) gradeCover(grp *group) (kind Kind, detail string) {
+	if !grp.answer.uncovered() {
+		return "", ""
+	}
+	held := v.witnessOf(grp.answer)
+	if p, _ := v.presenceOf(grp.node); p == in || held != nil && held.has(grp.node) {
+		return KindScope, "it covers this router, and says that it does not"
+	}
+	return "", ""
+}

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/lab/check"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// isAsk reports whether any router that gets a packet of this kind replies at once.
+func isAsk(kind wire.Kind) bool { return kind == wire.KindProbe }
+
+// noteAsk follows a packet that the router sends, if only loss or a failed line can keep the reply away. The checker excuses an unlucky router by these.
+func (h *Host) noteAsk(p *packet) {
+	if !isAsk(wire.Kind(p.payload[0])) || p.to == h.index {
+		return
+	}
+	s, from, to := h.shard, int(h.index), int(p.to)
+	peer := &s.hosts[to]
+	if _, ours := h.process.(Member); !ours || !s.up[to] || peer.pause != nil || p.toPort != peer.port {
+		return
+	}
+	if s.links.Dialable(&peer.gate) && !s.links.Blocks(from, to) && !s.links.Blocks(to, from) {
+		h.asks = append(h.asks, check.Ask{At: s.now, Peer: to})
+	}
+}
+
+// endAsks tells the checker of the asks that have gone unanswered before a moment: that of one which has been answered, or of the process's end.
+func (h *Host) endAsks(at time.Duration) {
+	history := h.shard.history
+	history.NoteAnswered(int(h.index), at)
+	if len(h.asks) >= check.UnluckyAsks && h.asks[check.UnluckyAsks-1].At < at {
+		history.NoteUnanswered(int(h.index), slices.DeleteFunc(slices.Clone(h.asks), func(a check.Ask) bool { return a.At >= at }))
+	}
+	if h.asks = slices.DeleteFunc(h.asks, func(a check.Ask) bool { return a.At <= at }); len(h.asks) == 0 {
+		h.asks = nil
+	}
+}
