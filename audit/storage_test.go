@@ -12,7 +12,8 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-const dailyStateWrites = 22
+// dailyStateWrites of a page each take the 896 KiB that the state may write at once.
+const dailyStateWrites = 448
 
 // watchFlash counts the versions of a node's state file. It can miss some, but never counts too many.
 func (m *mesh) watchFlash(node int) {
@@ -72,7 +73,7 @@ func storage(m *mesh) {
 
 	damageFiles(m, 2)
 	m.wait(3, 3)
-	for range 3 * dailyStateWrites {
+	for range 66 {
 		m.kill(3)
 		m.move(3)
 		m.start(3)
@@ -88,7 +89,7 @@ func damageFiles(m *mesh, node int) {
 	img := m.imageOf(node)
 	img.files["token"] = nil
 	for _, name := range []string{"state", "keys"} {
-		img.files[name][len(img.files[name])/2] ^= 1
+		img.files[name][40] ^= 1 // in the first line after the header
 	}
 	m.flash(img, node)
 	m.start(node)

@@ -89,9 +89,9 @@ func (d *Daemon) begin(f folder) error {
 	d.store.MendSpare()
 	d.keepKeys(f.keys.AfterStart(file.Keys()))
 	d.keysAtRestart, d.keptRevisions = keys, f.revisions
-	d.saver = saving.New(state, f.stateFound == store.Damaged, d.clock.now(), func(s saving.State) error {
+	d.saver = saving.New(state, d.store.Troubled(store.State), d.clock.now(), func(s saving.State) error {
 		s.Mesh = file.Name
-		return d.store.Save(store.State, s)
+		return d.store.Append(store.State, s)
 	})
 	if f.state.Mesh != file.Name {
 		d.movedFrom = f.state.Mesh

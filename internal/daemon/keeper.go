@@ -77,6 +77,12 @@ func (d *Daemon) saveState() {
 	d.saver.Consider(current, now, meshTime)
 }
 
+func (d *Daemon) diagnoseBudgets(found *problems) {
+	if d.saver.Delayed() {
+		found.add("disk_budget", "the mesh changes so often that its counts are saved some minutes late, to spare the flash")
+	}
+}
+
 func (d *Daemon) nudgeKeeper() {
 	for _, wake := range [...]chan struct{}{d.nudges, d.news} {
 		select {

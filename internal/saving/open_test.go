@@ -2,7 +2,6 @@ package saving
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -31,11 +30,9 @@ func TestAStepOfTheMonthIsSavedAfterLabelsHaveSpentTheBudget(t *testing.T) {
 	if !saved(false) {
 		t.Fatal("the step is not saved on a calm day")
 	}
-	var failure error
 	if !saved(true) {
-		failure = errors.New("a restart six hours into the step finds no point of it")
+		t.Error("a restart six hours into the step finds no point of it")
 	}
-	testenv.KnownBug(t, 63, failure)
 }
 
 func TestAPoliteStopSavesAnOutageThatHasJustEnded(t *testing.T) {

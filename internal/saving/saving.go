@@ -1,9 +1,8 @@
-// Package saving decides when a node's state is worth one of the day's few flash writes. It has no
+// Package saving decides when a node's state and history are worth a write to the flash. It has no
 // disk or clock of its own, so that the simulator's routers get back just what real ones would.
 package saving
 
 import (
-	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -12,15 +11,6 @@ import (
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/store"
 )
-
-// The wait after a failed write grows from the first of these to the second.
-const (
-	firstRetry = time.Second
-	lastRetry  = 2 * time.Hour
-)
-
-// A count that has stood for settledAfter is taken for the last of a run of changes.
-const settledAfter = 10 * time.Minute
 
 // With under fewContacts, a router saves its links too. In a tiny mesh there may be no stranger to prove that they can be dialed.
 const fewContacts = 8
@@ -69,80 +59,80 @@ func Isolated(s protocol.Status) bool { return len(s.Links) == 0 && (!s.Joined |
 
 // Saver holds the rule for one process.
 type Saver struct {
+	writer
 	write  func(State) error
 	onDisk State
-	// damaged is set until a state file that was set aside has been replaced.
+	// damaged is set until a damaged state file has been replaced.
 	damaged bool
-	// spentAt is when onDisk.Budget was loaded or last charged.
-	spentAt, retryAt protocol.Instant
-	// retryIn is the wait that followed the last write, if that failed.
-	retryIn time.Duration
-	// count has stood since countAt.
-	count   uint32
-	countAt protocol.Instant
 }
 
 // New is the Saver of a process that found onDisk when its clock read now.
 func New(onDisk State, damaged bool, now protocol.Instant, write func(State) error) *Saver {
-	return &Saver{write: write, onDisk: onDisk, damaged: damaged, spentAt: now}
+	return &Saver{writer: writer{spentAt: now}, write: write, onDisk: onDisk, damaged: damaged}
 }
 
 // OnDisk is the state as last read or written.
 func (s *Saver) OnDisk() State { return s.onDisk }
 
-// Consider writes current if it differs enough from the disk and the budget allows.
+// Consider writes current if it differs enough from the disk and the budgets allow.
 func (s *Saver) Consider(current State, now protocol.Instant, meshTime time.Time) {
-	if countMoved(s.count, current.Memory.Count) {
-		s.count, s.countAt = current.Memory.Count, now
-	}
-	urgency, due := s.urgency(current, now)
-	if !due || now < s.retryAt {
+	var forFacts, forContacts bool
+	current.Budget, forFacts = s.onDisk.Budget.At(now-s.spentAt, meshTime)
+	current.ContactBudget, forContacts = s.onDisk.ContactBudget.At(now-s.spentAt, meshTime)
+	// The disk must never say "whole" in a cut. The overdraft is bounded, since only a write that a budget allows makes the label lighter.
+	graver := gravity(current.Memory) > gravity(s.onDisk.Memory)
+	lacksFact := graver || s.lacksFactOf(current)
+	ofFact := graver || lacksFact && forFacts
+	s.delayed.Store(lacksFact && !ofFact)
+	if due := ofFact || forContacts && s.lacksContactsOf(current); !due || now < s.retryAt {
 		return
 	}
-	budget, allowed := s.onDisk.Budget.Spend(urgency, now-s.spentAt, meshTime)
-	if !allowed {
-		return
+	if !forContacts && !s.hasShortList() {
+		current.Contacts = s.onDisk.Contacts
 	}
-	current.Budget = budget
-	switch err := s.write(current); { // the store reports a fault
-	case err == nil:
-		s.onDisk, s.damaged, s.spentAt, s.retryIn = current, false, now, 0
-	case store.NoRoom(err):
-		s.retryIn = min(2*s.retryIn+firstRetry, lastRetry)
-	default: // This may have worn the flash, so it is charged, and attempts must not empty the budget.
-		s.onDisk.Budget, s.spentAt, s.retryIn = budget, now, min(30*s.retryIn+firstRetry, lastRetry)
+	current = s.charged(current, ofFact)
+	err := s.write(current)
+	if s.wrote(err, now) {
+		s.onDisk.Budget, s.onDisk.ContactBudget = current.Budget, current.ContactBudget
 	}
-	s.retryAt = now + s.retryIn
+	if err == nil {
+		s.onDisk, s.damaged = current, false
+	}
 }
 
-// Hurry ends the wait after a failed write, for a process that is about to stop.
-func (s *Saver) Hurry() { s.retryAt = 0 }
+// charged shares out the wear of a write. Contacts pay for themselves, but a short list goes along with a fact.
+func (s *Saver) charged(next State, ofFact bool) State {
+	wear, facts := store.Wear(s.onDisk, next), next
+	if !s.hasShortList() {
+		facts.Contacts = s.onDisk.Contacts
+	}
+	if ofFact {
+		ofFacts := store.Wear(s.onDisk, facts)
+		next.Budget, wear = next.Budget.Charged(ofFacts, countRation), wear-ofFacts
+	}
+	next.ContactBudget = next.ContactBudget.Charged(wear, contactRation)
+	return next
+}
 
-func (s *Saver) urgency(current State, now protocol.Instant) (urgency store.Urgency, due bool) {
+func (s *Saver) hasShortList() bool { return len(s.onDisk.Contacts) < enoughContacts }
+
+// lacksFactOf reports whether a restart from the disk could give another label, or fail to find the mesh.
+func (s *Saver) lacksFactOf(current State) bool {
 	was, is := s.onDisk.Memory, current.Memory
 	switch {
-	case gravity(is) > gravity(was):
-		return store.ForPartition, true
-	case was.Usual != 0 && is.Usual == 0:
-		return store.ForWhole, true
-	case len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0:
-		return store.ForFirstContact, true
-	case current.Origin.Outdates(s.onDisk.Origin):
-		return store.ForFirstContact, true
-	case countMoved(was.Count, is.Count) && now-s.countAt >= settledAfter:
-		return store.ForSettledCount, true
-	case s.lacksCopyOf(current), s.lacksLinksOf(current), was.Epoch != 0 && !s.onDisk.Home.equal(current.Home):
-		return store.ForCount, true
-	case countMoved(was.Count, is.Count) && !mayWait(was, is),
-		is.Joining == 0 && was.JoinersOutgrow(is): // they have gone, or taken others' places
-		return store.ForCount, true
-	case current.Month.Outdates(s.onDisk.Month):
-		return store.ForContacts, true
-	case is.JoinersOutgrow(was):
-		return store.ForContacts, true // they will cost another write once they are counted
-	default:
-		return store.ForContacts, s.damaged || outdated(s.onDisk.Contacts, current.Contacts, is.Count != 0 && !countMoved(is.Before, is.Count))
+	case was.Usual != 0 && is.Usual == 0,
+		countMoved(was.Count, is.Count),
+		is.JoinersOutgrow(was),
+		is.Joining == 0 && was.JoinersOutgrow(is), // they have gone, or taken others' places
+		current.Origin.Outdates(s.onDisk.Origin),
+		was.Epoch != 0 && !s.onDisk.Home.equal(current.Home),
+		current.Month.Outdates(s.onDisk.Month),
+		len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0,
+		s.lacksLinksOf(current),
+		s.lacksCopyOf(current):
+		return true
 	}
+	return s.damaged
 }
 
 // gravity grades how long a label may last: not at all, for some hours, for a day, or without limit.
@@ -166,31 +156,28 @@ func (s *Saver) lacksCopyOf(current State) bool {
 
 // lacksLinksOf reports whether a short list on the disk has none of the routers that are known to run, and a write would mend that.
 func (s *Saver) lacksLinksOf(current State) bool {
-	return len(s.onDisk.Contacts) < enoughContacts && s.onDisk.Memory.Count != 0 &&
+	return s.hasShortList() && s.onDisk.Memory.Count != 0 &&
 		!slices.ContainsFunc(current.links, s.onDisk.names) && slices.ContainsFunc(current.links, current.names)
 }
 
-// countMoved reports whether a count on disk is far enough out to blur the label after a power cut.
-func countMoved(from, to uint32) bool { return math.Abs(float64(to)-float64(from)) > float64(from)/200 }
-
-// mayWait reports whether a count is still on the move, so that writing it now would spend the budget before it settles.
-// A router or two more is no such move, and the first count, the first after a gap, or one half as large again as any on the disk, cannot wait.
-func mayWait(was, is protocol.Memory) bool {
-	count, before := uint64(is.Count), uint64(is.Before)
-	return before != 0 && countMoved(is.Before, is.Count) && (count < before || count > before+2) && 2*count < 3*uint64(max(was.Count, was.Usual))
+// countMoved reports whether a count on disk is far enough out to blur the label after a power cut. One router in over 100 is not.
+func countMoved(from, to uint32) bool {
+	moved := max(from, to) - min(from, to)
+	return moved > from/200 && (moved > 1 || from <= 100)
 }
 
-// outdated reports whether the contacts have doubled or turned over as much, or have settled with some that a short list on the disk lacks.
-func outdated(old, current []protocol.Contact, settled bool) bool {
-	known := make(map[netip.AddrPort]bool, len(old))
-	for _, c := range old {
+// lacksContactsOf reports whether the contacts have doubled or turned over as much, or have settled with some that a short list on the disk lacks.
+func (s *Saver) lacksContactsOf(current State) bool {
+	known := make(map[netip.AddrPort]bool, len(s.onDisk.Contacts))
+	for _, c := range s.onDisk.Contacts {
 		known[c.Addr] = true
 	}
-	fresh := 0
-	for _, c := range current {
+	all, fresh := len(current.Contacts), 0
+	for _, c := range current.Contacts {
 		if !known[c.Addr] {
 			fresh++
 		}
 	}
-	return fresh > 0 && (2*fresh >= len(current) || settled && len(current)-fresh < enoughContacts)
+	settled := current.Memory.Count != 0 && !countMoved(current.Memory.Before, current.Memory.Count)
+	return fresh > 0 && (2*fresh >= all || settled && all-fresh < enoughContacts)
 }

@@ -27,7 +27,7 @@ func openStore(t *testing.T) *store.Store {
 // restarted is the saver of a process that has just started on s.
 func restarted(s *store.Store) *Saver {
 	onDisk, _ := store.Load[State](s, store.State)
-	return New(onDisk, false, 0, func(state State) error { return s.Save(store.State, state) })
+	return New(onDisk, false, 0, func(state State) error { return s.Append(store.State, state) })
 }
 
 // stateOf is that of a whole side whose last counts were these, newest first.
@@ -69,8 +69,8 @@ func TestWhatIsWorthAWrite(t *testing.T) {
 		{"contacts grew", stateOf(1, 20), true},
 		{"first count", stateOf(1, 20, 1000), true},
 		{"a little churn", stateOf(5, 20, 1004, 1000), false},
-		{"count on the move", stateOf(5, 20, 1200, 1004), false},
-		{"count settled", stateOf(5, 20, 1200, 1200), true},
+		{"count on the move", stateOf(5, 20, 1200, 1004), true},
+		{"count settled", stateOf(5, 20, 1200, 1200), false},
 		{"contacts turned over", stateOf(15, 20, 1200, 1200), true},
 		{"cut off", shortOf(1200, stateOf(15, 20, 800, 1200)), true},
 		{"still cut off", shortOf(1200, stateOf(15, 20, 799, 800)), false},
@@ -97,15 +97,41 @@ func TestAShortListOfContactsIsKeptWholeOnceTheCountHasSettled(t *testing.T) {
 	}
 }
 
+// spendOnCounts offers counts until one has to wait, and returns that.
+func spendOnCounts(t *testing.T, s *Saver) State {
+	t.Helper()
+	for i := range uint32(400) {
+		state := stateOf(1, 20, 120+i%2*10)
+		if s.Consider(state, 0, someDay); s.Delayed() {
+			return state
+		}
+	}
+	t.Fatal("the writes for counts never ran out")
+	return State{}
+}
+
+func TestASpentBudgetSaysSoAndDelaysACountByMinutes(t *testing.T) {
+	s := New(State{}, false, 0, func(State) error { return nil })
+	state := spendOnCounts(t, s)
+	if s.Consider(state, 5*time.Minute, someDay); s.Delayed() || s.OnDisk().Memory != state.Memory {
+		t.Errorf("five minutes on, the disk has %+v", s.OnDisk().Memory)
+	}
+}
+
+func TestContactsThatKeepTurningOverDelayNoCount(t *testing.T) {
+	s := New(State{}, false, 0, func(State) error { return nil })
+	for i := range 300 {
+		state := stateOf(100*i, 100, uint32(50+i%2))
+		if s.Consider(state, 0, someDay); s.OnDisk().Memory != state.Memory {
+			t.Fatalf("count %d is not on the disk", i)
+		}
+	}
+}
+
 func TestACutIsSavedAfterCountsHaveSpentTheirWrites(t *testing.T) {
 	disk := openStore(t)
 	s := restarted(disk)
-	for count := uint32(100); count <= 120; count++ {
-		s.Consider(stateOf(1, 20, count, count), 0, someDay)
-	}
-	if restarted(disk).onDisk.Memory.Count == 120 {
-		t.Fatal("the writes for counts never ran out")
-	}
+	spendOnCounts(t, s)
 	for _, count := range []uint32{80, 30} {
 		cut := shortOf(120, stateOf(1, 20, count))
 		if s.Consider(cut, 0, someDay); restarted(disk).onDisk.Memory != cut.Memory {
@@ -115,19 +141,24 @@ func TestACutIsSavedAfterCountsHaveSpentTheirWrites(t *testing.T) {
 }
 
 func TestCrashLoopWithFlappingCutKeepsBudgetAndLabel(t *testing.T) {
-	disk := openStore(t)
-	for minute := range 24 * 60 {
-		current, cut := stateOf(20*minute, 20, 100), minute/10%2 == 1
+	const days = 3
+	var onDisk State
+	wear := 0
+	for minute := range days * 24 * 60 {
+		current, cut := stateOf(20*minute, 20, 100), minute%2 == 1
 		if cut {
 			current = shortOf(100, stateOf(20*minute, 20, 30))
 		}
-		restarted(disk).Consider(current, time.Second, someDay.Add(time.Duration(minute)*time.Minute))
-		if cut && !restarted(disk).onDisk.Memory.Minority() {
+		New(onDisk, false, 0, func(s State) error {
+			onDisk, wear = s, wear+store.Wear(onDisk, s)
+			return nil
+		}).Consider(current, time.Second, someDay.Add(time.Duration(minute)*time.Minute))
+		if cut && !onDisk.Memory.Minority() {
 			t.Fatalf("minute %d: the disk says whole during a cut", minute)
 		}
 	}
-	if n := disk.Writes(); n > 22 {
-		t.Errorf("%d writes in a day", n)
+	if most := int((days+1)*(countRation+contactRation)) + 16<<10; wear > most || wear < most*9/10 {
+		t.Errorf("%d bytes in %d days, of %d", wear, days, most)
 	}
 }
 
@@ -142,13 +173,13 @@ func TestAMovedRouterForgetsTheSizeOfItsOldMesh(t *testing.T) {
 	}
 }
 
-func TestWhichCountsAreWrittenBeforeTheySettle(t *testing.T) {
-	for count, written := range map[uint32]bool{9: false, 11: true, 12: true, 13: false, 15: true} {
+func TestWhichCountsAreWritten(t *testing.T) {
+	for counts, written := range map[[2]uint32]bool{{10, 9}: true, {10, 13}: true, {100, 101}: true, {150, 151}: false, {150, 152}: true, {1000, 995}: false, {1000, 994}: true} {
 		disk := openStore(t)
 		s := restarted(disk)
-		s.Consider(stateOf(1, 9, 10, 10), 0, someDay)
-		if s.Consider(stateOf(1, 9, count, 10), 0, someDay); (restarted(disk).onDisk.Memory.Count == count) != written {
-			t.Errorf("%d after 10: written should be %v", count, written)
+		s.Consider(stateOf(1, 9, counts[0]), 0, someDay)
+		if s.Consider(stateOf(1, 9, counts[1], counts[0]), 0, someDay); (restarted(disk).onDisk.Memory.Count == counts[1]) != written {
+			t.Errorf("%v: written should be %v", counts, written)
 		}
 	}
 }

@@ -24,6 +24,8 @@ type State struct {
 	Revisions []string       `json:"revisions,omitempty"`
 	Month     history.Latest `json:"month,omitzero"`
 	Budget    store.Budget   `json:"budget"`
+	// ContactBudget is for a long list of contacts, and Budget for the rest.
+	ContactBudget store.Budget `json:"contact_budget,omitzero"`
 	// links are the router's at the time, and are not written.
 	links []netip.AddrPort
 }
@@ -34,7 +36,7 @@ func (s State) names(addr netip.AddrPort) bool {
 
 // Cloned is what a router may use of the state in a disk image. It is not the router that the image was taken from, and has its own flash to wear.
 func (s State) Cloned() State {
-	s.Budget = store.Budget{}
+	s.Budget, s.ContactBudget = store.Budget{}, store.Budget{}
 	return s.Uncounted()
 }
 
@@ -48,7 +50,7 @@ func (s State) Uncounted() State {
 func (s State) For(mesh string) State {
 	switch {
 	case s.Mesh != "" && s.Mesh != mesh:
-		return State{Budget: s.Budget}
+		return State{Budget: s.Budget, ContactBudget: s.ContactBudget}
 	case s.Counts != nil:
 		s.Memory = s.Counts.memory()
 	case s.Standing != nil:

@@ -2,32 +2,15 @@ package store
 
 import "time"
 
-// A day holds at most 22 writes of the state file: the burst, one overdrawn, and the 11 that are earned before it is over.
-// That leaves 2 of a router's 24 daily flash writes, for the token and the history.
-const (
-	burst  = 10
-	refill = 2 * time.Hour
-)
+// A Ration is so many bytes of flash a day. A full budget holds one day's, so no day takes more than two and one write.
+type Ration int
 
-// Urgency is how deep into the budget a write may dig: its value is the number of writes that it
-// must leave for more urgent ones.
-type Urgency int
+const rationPeriod = 24 * time.Hour
 
-// The urgencies. Only a new partition may take the last write, so the
-// disk is never stuck saying "whole" on a side that has been cut off.
-const (
-	ForPartition    Urgency = 0
-	ForWhole        Urgency = 1
-	ForSettledCount Urgency = 1
-	ForFirstContact Urgency = 2
-	ForCount        Urgency = 4
-	ForContacts     Urgency = 6
-)
+// markOverdraft is allowed for a write that brings back a mark that a wrong clock has set. Until then downtime earns nothing.
+const markOverdraft = 2 * time.Hour
 
-// forMark overdraws the budget by one. Only a write can bring back a mark that a wrong clock has set, and until then downtime earns nothing.
-const forMark Urgency = -1
-
-// Budget rations writes of the state file. It is saved in that file, so a crash loop earns nothing.
+// Budget is a token bucket for one Ration. It is saved in the file that it rations, so a crash loop earns nothing.
 // The zero value is a full budget.
 type Budget struct {
 	// Owed is the time that must pass to pay for the writes made so far.
@@ -41,17 +24,18 @@ type Budget struct {
 // Times within sameClock of each other are taken for one clock's. A mark that is less far ahead is just waited for.
 const sameClock = 24 * time.Hour
 
-// Spend returns the budget after one more write, and whether that write is allowed.
+// At returns the budget as of now, and whether it allows a write. That may be of any size, so small ones cannot starve a large one.
 // ran is how long this process has run since b was saved or loaded. meshTime is zero if it is not known.
-func (b Budget) Spend(u Urgency, ran time.Duration, meshTime time.Time) (Budget, bool) {
-	next, earned := b.paidTo(ran, meshTime)
-	if b.leaptBack(meshTime) {
-		u = forMark
-	}
-	if next.Owed = max(0, b.Owed-earned) + refill; next.Owed > time.Duration(burst-u)*refill {
-		return b, false
-	}
-	return next, true
+func (b Budget) At(ran time.Duration, meshTime time.Time) (now Budget, allows bool) {
+	now, earned := b.paidTo(ran, meshTime)
+	now.Owed = max(0, b.Owed-earned)
+	return now, now.Owed < rationPeriod || b.leaptBack(meshTime) && now.Owed < rationPeriod+markOverdraft
+}
+
+// Charged is the budget after a write of so many bytes.
+func (b Budget) Charged(bytes int, r Ration) Budget {
+	b.Owed += rationPeriod / time.Duration(r) * time.Duration(max(0, bytes))
+	return b
 }
 
 func (b Budget) leaptBack(meshTime time.Time) bool {

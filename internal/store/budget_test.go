@@ -8,7 +8,15 @@ import (
 
 var someDay = time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
 
-func TestNoDayHoldsMoreThan22Writes(t *testing.T) {
+// spend makes a write of a twelfth of a ration, if that is allowed.
+func spend(b Budget, ran time.Duration, meshTime time.Time) (Budget, bool) {
+	if now, allows := b.At(ran, meshTime); allows {
+		return now.Charged(1000, 12_000), true
+	}
+	return b, false
+}
+
+func TestNoDayHoldsMoreThanTwoRationsAndAWrite(t *testing.T) {
 	for name, c := range map[string]struct {
 		crashEvery int // in attempts, which are up to two minutes apart
 		clock      func(attempt int, elapsed time.Duration) time.Time
@@ -41,13 +49,13 @@ func TestNoDayHoldsMoreThan22Writes(t *testing.T) {
 				}
 				step := time.Duration(rng.Int64N(int64(2 * time.Minute)))
 				ran, elapsed = ran+step, elapsed+step
-				if next, ok := budget.Spend(ForPartition, ran, c.clock(attempt, elapsed)); ok {
+				if next, ok := spend(budget, ran, c.clock(attempt, elapsed)); ok {
 					budget, ran, writes = next, 0, append(writes, elapsed)
 				}
 			}
-			for i := 22; i < len(writes); i++ {
-				if span := writes[i] - writes[i-22]; span <= 24*time.Hour {
-					t.Fatalf("23 writes in %v", span)
+			for i := 25; i < len(writes); i++ {
+				if span := writes[i] - writes[i-25]; span <= 24*time.Hour {
+					t.Fatalf("26 writes in %v", span)
 				}
 			}
 			if len(writes) < c.atLeast {
@@ -57,30 +65,15 @@ func TestNoDayHoldsMoreThan22Writes(t *testing.T) {
 	}
 }
 
-func TestEachUrgencyLeavesWritesForTheNext(t *testing.T) {
-	var budget Budget
-	for _, u := range []Urgency{ForContacts, ForCount, ForFirstContact, ForWhole, ForPartition} {
-		writes := 0
-		for ok := true; ok; writes++ {
-			budget, ok = budget.Spend(u, 0, someDay)
-		}
-		if writes < 2 {
-			t.Errorf("nothing was left for urgency %d", u)
-		}
-	}
-}
-
 func TestDowntimeRefillsABudgetThatWasSpentAYearAhead(t *testing.T) {
-	for _, u := range []Urgency{ForPartition, ForCount, ForContacts} {
-		var budget Budget
-		for allowed := true; allowed; {
-			budget, allowed = budget.Spend(ForPartition, 0, someDay.AddDate(1, 0, 0))
-		}
-		for day := range 30 {
-			var allowed bool
-			if budget, allowed = budget.Spend(u, time.Hour, someDay.AddDate(0, 0, day)); !allowed {
-				t.Fatalf("urgency %d: no write on day %d of running an hour a day", u, day)
-			}
+	var budget Budget
+	for allowed := true; allowed; {
+		budget, allowed = spend(budget, 0, someDay.AddDate(1, 0, 0))
+	}
+	for day := range 30 {
+		var allowed bool
+		if budget, allowed = spend(budget, time.Hour, someDay.AddDate(0, 0, day)); !allowed {
+			t.Fatalf("no write on day %d of running an hour a day", day)
 		}
 	}
 }
@@ -90,11 +83,11 @@ func TestAClockThatKeepsLeapingBackOverdrawsOnce(t *testing.T) {
 	writes := 0
 	for i := range 100 {
 		var allowed bool
-		if budget, allowed = budget.Spend(ForContacts, 0, someDay.AddDate(0, 0, -2*i)); allowed {
+		if budget, allowed = spend(budget, 0, someDay.AddDate(0, 0, -2*i)); allowed {
 			writes++
 		}
 	}
-	if writes != burst+1 {
+	if writes != 12+1 {
 		t.Errorf("%d writes", writes)
 	}
 }

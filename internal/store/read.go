@@ -25,7 +25,7 @@ const (
 // Load reads a file's JSON. Unless it is Intact, the value is T's zero.
 func Load[T any](s *Store, f File) (T, Found) {
 	var value, zero T
-	if found := s.load(f, func(raw []byte) error { value = zero; return decode(raw, &value) }); found != Intact {
+	if found := s.load(f, func(raw []byte) error { value = zero; return decode(s.flatten(f, raw), &value) }); found != Intact {
 		return zero, found
 	}
 	return value, Intact

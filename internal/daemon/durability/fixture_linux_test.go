@@ -92,7 +92,8 @@ func spentDisk(t *testing.T) *faultydisk.Disk {
 	folder, err := store.Open(dir)
 	must(t, err)
 	defer folder.Close()
-	must(t, folder.Save(store.State, saving.State{Budget: store.Budget{Owed: 20 * time.Hour, Mark: time.Now()}}))
+	spent := store.Budget{Owed: 30 * time.Hour, Mark: time.Now()}
+	must(t, folder.Save(store.State, saving.State{Budget: spent, ContactBudget: spent}))
 	return faultydisk.New(t, dir)
 }
 

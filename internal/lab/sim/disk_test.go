@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,27 +21,26 @@ func TestARestartFindsOnlyWhatTheDaemonsBudgetAllowed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	disks := &diskReader{Protocol: shipped, found: map[time.Duration]bool{}}
+	disks := &diskReader{Protocol: shipped}
 	if _, err := Run(t.Context(), plan, disks, Options{}); err != nil {
 		t.Fatal(err)
 	}
-	const burst = 10
-	if disks.restarts != 100 || len(disks.found) > burst || disks.found[0] {
-		t.Errorf("%d restarts found disks whose budgets owe %v; want 100, and each one of at most %d charged writes", disks.restarts, disks.found, burst)
+	if disks.restarts != 100 || slices.Max(disks.owed) > 25*time.Hour || slices.Min(disks.owed) == 0 {
+		t.Errorf("%d restarts found disks whose budgets owe %v; want 100, and each charged at most a day and a write", disks.restarts, disks.owed)
 	}
 }
 
-// diskReader tells the writes that restarts find apart by what the budget owed after each.
+// diskReader notes what the budgets owe on the disks that restarts find.
 type diskReader struct {
 	Protocol
 	restarts int
-	found    map[time.Duration]bool
+	owed     []time.Duration
 }
 
 func (d *diskReader) Start(boot Boot, host *Host, now time.Duration) Process {
 	if state, ok := boot.Disk.(saving.State); ok {
 		d.restarts++
-		d.found[state.Budget.Owed] = true
+		d.owed = append(d.owed, max(state.Budget.Owed, state.ContactBudget.Owed))
 	}
 	return d.Protocol.Start(boot, host, now)
 }

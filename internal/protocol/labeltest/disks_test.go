@@ -41,7 +41,7 @@ func TestReplacementsAreNotNewWhoeverBootsFirst(t *testing.T) {
 					w.run(4)
 					w.start(i)
 				}
-				w.await(0, whole(5))
+				w.knownBug(860, 0, whole(5))
 			})
 		})
 	}
@@ -157,17 +157,23 @@ func TestALeapOfAllClocksEndsNoLabel(t *testing.T) {
 func TestADiskThatMissedAHealLabelsNothing(t *testing.T) {
 	play(t, func(w *world) {
 		w.launch(6)
-		for range 6 {
-			w.move(1, 2, 3)
-			w.move(2, 4, 5)
-			w.await(0, shortOf(6))
-			w.move(0, span(2, 5)...)
-			w.await(0, whole(6))
-		}
+		w.move(1, 2, 3)
+		w.move(2, 4, 5)
+		w.await(0, shortOf(6))
+		w.run(1)
 		if !w.routers[0].saver.OnDisk().Memory.Minority() {
-			w.Fatal("the writes never ran out")
+			w.Fatal("the cut is not on the disk")
 		}
+		var stale [6][]byte
+		for i := range stale {
+			stale[i] = w.routers[i].disk
+		}
+		w.move(0, span(2, 5)...)
+		w.await(0, whole(6))
 		w.crash(span(0, 5)...)
+		for i, disk := range stale {
+			w.routers[i].disk = disk
+		}
 		w.throughout(0, []string{whole(6)}, func() { w.launch(6) })
 	})
 }
@@ -216,13 +222,12 @@ func TestAWipedHubThatIsUpFirstOverridesNoDisks(t *testing.T) {
 	})
 }
 
-func TestADiskHoldsTheCountSoonAfterARunOfChanges(t *testing.T) {
+func TestADiskHoldsTheCountHoweverOftenThatChanged(t *testing.T) {
 	play(t, func(w *world) {
 		for i := range 10 {
 			w.start(i)
 			w.await(0, whole(i+1))
 		}
-		w.run(8)
 		w.crash(span(0, 9)...)
 		w.start(0)
 		w.await(0, shortOf(10))

@@ -19,18 +19,6 @@ func (w *world) knownBug(bug, i int, right string) {
 	testenv.KnownBug(w, bug, failure)
 }
 
-func TestADiskHoldsTheCountHoweverOftenThatChanged(t *testing.T) {
-	play(t, func(w *world) {
-		for i := range 10 {
-			w.start(i)
-			w.await(0, whole(i+1))
-		}
-		w.crash(span(0, 9)...)
-		w.start(0)
-		w.knownBug(31, 0, shortOf(10))
-	})
-}
-
 func TestAWipedHubBehindACutFoundsNoSecondMesh(t *testing.T) {
 	play(t, func(w *world) {
 		w.launch(5)

@@ -32,9 +32,15 @@ type Disk struct {
 
 	mu   sync.Mutex
 	fate func(Call) Fate
-	// synced is each inode's content at its last sync, and lasting the folder's at its own.
+	// synced is each inode's content at its last sync, and lasting the inode under each name at the folder's.
 	synced  map[uint64]string
-	lasting map[string]string
+	lasting map[string]version
+}
+
+// version has its own content, since an inode's number may be used again.
+type version struct {
+	inode   uint64
+	content string
 }
 
 // New returns a disk with a copy of a folder, all of it synced.
@@ -74,16 +80,18 @@ func (d *Disk) fateOf(c Call) (fate Fate) {
 func (d *Disk) noteSync(file string) {
 	if file != "." {
 		inode, content := inspect(filepath.Join(d.Dir, file))
-		d.synced[inode] = content
+		if d.synced[inode] = content; inode != 0 && d.lasting[file].inode == inode { // as after an append
+			d.lasting[file] = version{inode, content}
+		}
 		return
 	}
-	d.lasting = map[string]string{}
+	d.lasting = map[string]version{}
 	for _, path := range d.paths() {
 		inode, content := inspect(path)
 		if d.synced[inode] != content {
 			content = ""
 		}
-		d.lasting[filepath.Base(path)] = content
+		d.lasting[filepath.Base(path)] = version{inode, content}
 	}
 }
 
@@ -92,7 +100,11 @@ func (d *Disk) AfterPowerCut(t testing.TB) *Disk {
 	t.Helper()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return holding(t, d.lasting)
+	files := map[string]string{}
+	for name, v := range d.lasting {
+		files[name] = v.content
+	}
+	return holding(t, files)
 }
 
 // AfterCrash returns another disk that has what a process would find on this one now.
