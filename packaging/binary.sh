@@ -37,13 +37,6 @@ for source in "$page"/*.js "$page"/*.css; do
 	gzip -9n <"$source" >"$packed/${source##*/}"
 	replaced="$replaced${replaced:+,}\"$source\":\"$packed/${source##*/}\""
 done
-# net/http's server links all of a TLS client, which the program never uses. On MIPS its handshake is made
-# to fail at once, so that the linker drops the rest. A toolchain in the module cache allows no overlay, and gives a larger file.
-handshake=$(go list -f '{{.Dir}}' crypto/tls)/handshake_client.go
-if [ "${target#mips}" != "$target" ] && [ "${handshake#"$(go env GOMODCACHE)"}" = "$handshake" ]; then
-	sed 's/^func (c \*Conn) clientHandshake(.*{$/& return errors.New("built without TLS")/' "$handshake" >"$packed/handshake.go"
-	replaced="$replaced,\"$handshake\":\"$packed/handshake.go\""
-fi
 printf '{"Replace":{%s}}\n' "$replaced" >"$packed/overlay.json"
 
 [ -n "${WITH_CSV-}" ] || tags=$tags,nocsv

@@ -20,8 +20,8 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-// Each element type given to slices.SortFunc costs 12 KB here, so rarely run sorts use sort.Slice.
-const maxMIPSBytes = 8.5 * (1 << 20)
+// maxMIPSBytes is for the binary under xz, as an OpenWrt image stores it.
+const maxMIPSBytes = 3.25 * (1 << 20)
 
 func buildBinary(t *testing.T, target string) string {
 	t.Helper()
@@ -33,10 +33,11 @@ func buildBinary(t *testing.T, target string) string {
 
 func TestMIPSBinaryIsSmallStaticAndSoftFloat(t *testing.T) {
 	path := buildBinary(t, "mips")
-	info, err := os.Stat(path)
+	run(t, testenv.NeedProgram(t, "xz"), "--keep", path)
+	info, err := os.Stat(path + ".xz")
 	check(t, err)
 	if info.Size() > maxMIPSBytes {
-		t.Errorf("the binary has %d bytes, over the limit of %.0f", info.Size(), maxMIPSBytes)
+		t.Errorf("the binary has %d bytes under xz, over the limit of %.0f", info.Size(), maxMIPSBytes)
 	}
 
 	file, err := elf.Open(path)
