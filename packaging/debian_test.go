@@ -2,6 +2,9 @@ package packaging
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"testing"
 
@@ -24,9 +27,42 @@ func TestUnitsNeedNoWritableDiskToStart(t *testing.T) {
 }
 
 func TestTheNodesUnitHasNoMountThatOutlivesItsDisk(t *testing.T) {
-	testenv.KnownBug(t, 790, avoids(t, "tidepool.service", `StateDirectory=|\w+Paths=.*/var/lib/tidepool`))
+	check(t, avoids(t, "tidepool.service", `DynamicUser=|StateDirectory=|\w+Paths=.*/var/lib/tidepool`))
 }
 
-func TestTheNodesUnitHasNoMountThatStaysReadOnly(t *testing.T) {
-	testenv.KnownBug(t, 795, avoids(t, "tidepool.service", `StateDirectory=|ReadWritePaths=`))
+func TestOnlyAnEarlierInstallKeepsItsDynamicUser(t *testing.T) {
+	testenv.NeedRoot(t)
+	testenv.NeedProgram(t, "useradd")
+	const private, link = "mkdir -p var/lib/private/tidepool; echo north >var/lib/private/tidepool/record;", "ln -s private/tidepool var/lib/tidepool"
+	for name, c := range map[string]struct {
+		setup   string
+		dynamic bool
+	}{
+		"new":                   {"true", false},
+		"with a static user":    {"mkdir var/lib/tidepool; echo north >var/lib/tidepool/record", false},
+		"with a dynamic user":   {private + link, true},
+		"whose link is missing": {private, true},
+		"whose disk is absent":  {link, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			root, bin := t.TempDir(), t.TempDir()
+			writeScript(t, filepath.Join(bin, "deb-systemd-helper"), "")
+			run(t, "sh", "-ec", `cd "$0"; mkdir -p etc var/lib; touch etc/passwd etc/group; `+c.setup, root)
+			data := run(t, "find", root+"/var")
+			for _, step := range [][2]string{{"preinst", "install"}, {"postinst", "configure"}, {"preinst", "upgrade"}, {"postinst", "configure"}} {
+				run(t, "env", "DPKG_ROOT="+root, "PATH="+bin+":"+os.Getenv("PATH"), "sh", script(t, "debian/"+step[0]), step[1])
+			}
+			for _, unit := range []string{"tidepool", "tidepool-feed"} {
+				if _, err := os.Lstat(root + "/etc/systemd/system/" + unit + ".service.d/dynamic-user.conf"); (err == nil) != c.dynamic {
+					t.Errorf("%s: %v; want a dynamic user: %v", unit, err, c.dynamic)
+				}
+			}
+			if err := exec.CommandContext(t.Context(), "grep", "-q", "^tidepool:", root+"/etc/passwd").Run(); (err == nil) == c.dynamic {
+				t.Errorf("looking for a static user: %v; want one: %v", err, !c.dynamic)
+			}
+			if after := run(t, "find", root+"/var"); after != data {
+				t.Errorf("the data has moved from\n%s\nto\n%s", data, after)
+			}
+		})
+	}
 }

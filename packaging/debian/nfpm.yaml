@@ -8,7 +8,7 @@ description: |
   statistics of a whole mesh network, from any of its routers
   Routers gossip their records and each serves counts, means and fractions
   with bounds, without a server.
-depends: [init-system-helpers]
+depends: [init-system-helpers, passwd]
 suggests: [iperf3, iputils-ping]
 umask: 0o022
 contents:
@@ -17,9 +17,11 @@ contents:
   - { src: "${NOTICES}", dst: /usr/share/doc/tidepool/copyright, expand: true, file_info: { mode: 0o644 } }
   - { src: debian/tidepool.service, dst: /lib/systemd/system/tidepool.service }
   - { src: debian/tidepool-feed.service, dst: /lib/systemd/system/tidepool-feed.service }
+  - { src: debian/dynamic-user.conf, dst: /usr/share/tidepool/dynamic-user.conf }
   - { src: debian/default, dst: /etc/default/tidepool, type: config }
   - { dst: /etc/tidepool, type: dir, file_info: { mode: 0o700 } }
 scripts:
+  preinstall: debian/preinst
   postinstall: debian/postinst
   preremove: debian/prerm
   postremove: debian/postrm
