@@ -41,6 +41,8 @@ type Heading struct {
 	Epoch    Epoch  `json:"epoch"`
 	Scope    Scope  `json:"scope"`
 	Revision uint32 `json:"revision"`
+	// CoversThisRouter points to false if the router was cut off during the epoch, and has fetched the mesh's answer since. Otherwise it is nil.
+	CoversThisRouter *bool `json:"covers_this_router,omitempty"`
 }
 
 // Answer is the reply to GET /v1/stats.
@@ -48,7 +50,7 @@ type Answer struct {
 	Heading
 	Figures
 	// Age is the mesh time since the epoch's end. It travels in a header, so
-	// that the body is the same on every request and on every node.
+	// that the body is the same on every request.
 	Age time.Duration `json:"-"`
 }
 

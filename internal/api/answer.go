@@ -22,7 +22,11 @@ func headingOf(r *protocol.Result, length time.Duration) tidepool.Heading {
 	if r.Partition {
 		scope.Kind, scope.Since = tidepool.ScopePartition, r.Since.End(length)
 	}
-	return tidepool.Heading{Status: tidepool.StatusOK, Epoch: EpochOf(r.Epoch, length), Scope: scope, Revision: r.Revision.Number}
+	heading := tidepool.Heading{Status: tidepool.StatusOK, Epoch: EpochOf(r.Epoch, length), Scope: scope, Revision: r.Revision.Number}
+	if r.Uncovered {
+		heading.CoversThisRouter = new(false)
+	}
+	return heading
 }
 
 // AnswerOf works out what a node serves for r in a mesh whose epochs have the given length.

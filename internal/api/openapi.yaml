@@ -349,6 +349,11 @@ components:
       type: object
       additionalProperties: {$ref: "#/components/schemas/Number"}
 
+    CoversThisRouter:
+      type: boolean
+      enum: [false]
+      description: Present only if this router was cut off during the epoch, and has fetched the mesh's answer since.
+
     Answer:
       type: object
       required: [status, epoch, scope, revision, count, fields, models]
@@ -356,6 +361,7 @@ components:
         status: {type: string, enum: [ok]}
         epoch: {$ref: "#/components/schemas/Epoch"}
         scope: {$ref: "#/components/schemas/Scope"}
+        covers_this_router: {$ref: "#/components/schemas/CoversThisRouter"}
         revision: {type: integer, description: 0 is the mesh file's own questions.}
         count: {$ref: "#/components/schemas/Number"}
         fields:
@@ -416,6 +422,7 @@ components:
         status: {type: string, enum: [ok]}
         epoch: {$ref: "#/components/schemas/Epoch"}
         scope: {$ref: "#/components/schemas/Scope"}
+        covers_this_router: {$ref: "#/components/schemas/CoversThisRouter"}
         revision: {type: integer}
         ranks:
           type: array
@@ -448,6 +455,7 @@ components:
         status: {type: string, enum: [ok]}
         epoch: {$ref: "#/components/schemas/Epoch"}
         scope: {$ref: "#/components/schemas/Scope"}
+        covers_this_router: {$ref: "#/components/schemas/CoversThisRouter"}
         revision: {type: integer}
         model: {type: string}
         class: {type: string}

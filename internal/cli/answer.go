@@ -16,6 +16,9 @@ func describeHeading(h tidepool.Heading) string {
 	} else if h.Scope.Kind == tidepool.ScopePartition {
 		scope = "PARTITION: only side " + h.Scope.Side + ", the routers that this one can reach"
 	}
+	if h.CoversThisRouter != nil {
+		scope += ", without this router, which was cut off during the epoch"
+	}
 	return fmt.Sprintf("Epoch\t%d, %s to %s UTC, revision %d\nScope\t%s\n",
 		h.Epoch.ID, h.Epoch.Start.UTC().Format(time.DateTime), h.Epoch.End.UTC().Format(time.TimeOnly), h.Revision, scope)
 }

@@ -65,7 +65,11 @@ function isolated(data) {
     "Check its cables, its internet connection and any tunnel or firewall. If those work, tell the operator. It rejoins by itself.");
 }
 
-function uncounted({ status }) {
+function uncounted({ status, answer }) {
+  if (answer.covers_this_router === false) {
+    return notice("uncounted", "wait", "This router is not counted",
+      "It was cut off for a while. The figures below are those of the other routers, and will include it again shortly.");
+  }
   return status.uptime_seconds < 2 * status.epoch_seconds
     ? notice("uncounted", "wait", "This router is not counted yet",
       `The figures below will include it once it has been up and connected for ${words.span(status.epoch_seconds)} or a little more.`)
