@@ -4,46 +4,19 @@
 groups:
   - name: tidepool
     rules:
-      # For each scraped node, 1 if its mesh is labeled, unless all that were scraped lately serve the same count.
-      - record: tidepool:in_cut
-        expr: |
-          0 * tidepool_converged + on (mesh) group_left () (
-            max by (mesh) (tidepool_answer_partition) * (
-              1 + min by (mesh) (tidepool_converged == 0)
-              or max by (mesh) (tidepool_nodes{bound="low"}) > bool min by (mesh) (last_over_time(tidepool_nodes{bound="high"}[2m]))
-            )
-          )
-
-      # The last count of each node that is still scraped. One that went during a cut may be restarting.
-      - record: tidepool:last_count:low
-        expr: |
-          last_over_time(tidepool_nodes{bound="low"}[6h])
-          and on (job, instance) (tidepool_converged or last_over_time(tidepool:in_cut[2m]) == 1)
-          unless on (job, instance) tidepool_alone == 1
-
-      # A node that refuses keeps that count for two minutes, or eight epochs if it was labeled, so that a smaller
-      # side does not speak for it. After that the mesh may have shrunk, so it silences only a side of under half.
-      - record: tidepool:largest_side:low
-        expr: |
-          max by (mesh) (
-            tidepool:last_count:low and on (job, instance) (
-              last_over_time(tidepool_nodes{bound="low"}[2m])
-              or (
-                  max by (mesh) (tidepool_answer_end_timestamp_seconds)
-                - on (mesh) group_right last_over_time(tidepool_answer_end_timestamp_seconds[6h])
-              ) < 8 * tidepool_epoch_seconds and last_over_time(tidepool_answer_partition[6h]) == 1
-            )
-            or tidepool:last_count:low / 2
-          )
-
-      # The regions as the largest side of a cut sees them. A node that is alone knows nothing of them.
+      # The regions as the largest side of a cut sees them. A node that is alone knows nothing of them. A minority
+      # speaks only if no node that was scraped in the last two minutes last answered for a majority, as after an outage of over half.
       # Change "region" if your mesh file calls the field something else.
       - record: tidepool:region_nodes:served
         expr: |
           max by (mesh, category, bound) (
             tidepool_category_nodes{field="region"}
             unless on (job, instance) tidepool_alone == 1
-            unless on (job, instance) tidepool_nodes{bound="high"} < on (mesh) group_left tidepool:largest_side:low
+            unless on (job, instance) tidepool_nodes{bound="high"} < on (mesh) group_left max by (mesh) (tidepool_nodes{bound="low"})
+            unless on (job, instance) (
+              tidepool_answer_minority == 1
+              and on (mesh) (last_over_time(tidepool_answer_minority[6h]) == 0 and last_over_time(tidepool_converged[2m]))
+            )
           )
 
       # An outage may cost a few answers, which with a long epoch is hours. Holding the

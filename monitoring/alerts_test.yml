@@ -112,7 +112,9 @@ tests:
     interval: 1m
     input_series:
       - {series: 'tidepool_converged{instance="large",mesh="m"}', values: 1x4 0 1x4}
+      - {series: 'tidepool_answer_minority{instance="large",mesh="m"}', values: 0x4 stale 0x4}
       - {series: 'tidepool_converged{instance="small",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_answer_minority{instance="small",mesh="m"}', values: 0x4 1x5}
       - {series: 'tidepool_nodes{instance="large",mesh="m",bound="low"}', values: 40x4 stale 30x4}
       - {series: 'tidepool_nodes{instance="large",mesh="m",bound="high"}', values: 40x4 stale 30x4}
       - {series: 'tidepool_category_nodes{instance="large",mesh="m",field="region",category="north",bound="low"}', values: 30x4 stale 30x4}
@@ -191,12 +193,14 @@ tests:
     interval: 1m
     input_series:
       - {series: 'tidepool_converged{instance="large",mesh="m"}', values: 1x5 stale 1x3}
+      - {series: 'tidepool_answer_minority{instance="large",mesh="m"}', values: 0x5 stale 0x3}
       - {series: 'tidepool_answer_partition{instance="large",mesh="m"}', values: 1x5 stale 1x3}
       - {series: 'tidepool_nodes{instance="large",mesh="m",bound="low"}', values: 12x5 stale 12x3}
       - {series: 'tidepool_nodes{instance="large",mesh="m",bound="high"}', values: 12x5 stale 12x3}
       - {series: 'tidepool_category_nodes{instance="large",mesh="m",field="region",category="north",bound="low"}', values: 8x5 stale 8x3}
       - {series: 'tidepool_category_nodes{instance="large",mesh="m",field="region",category="north",bound="high"}', values: 8x5 stale 8x3}
       - {series: 'tidepool_converged{instance="small",mesh="m"}', values: 1x4 stale 1x4}
+      - {series: 'tidepool_answer_minority{instance="small",mesh="m"}', values: 1x4 stale 1x4}
       - {series: 'tidepool_answer_partition{instance="small",mesh="m"}', values: 1x4 stale 1x4}
       - {series: 'tidepool_nodes{instance="small",mesh="m",bound="low"}', values: 4x4 stale 4x4}
       - {series: 'tidepool_nodes{instance="small",mesh="m",bound="high"}', values: 4x4 stale 4x4}
@@ -204,3 +208,44 @@ tests:
       - {series: 'tidepool_category_nodes{instance="small",mesh="m",field="region",category="north",bound="high"}', values: 0x4 stale 0x4}
     promql_expr_test:
       - {expr: 'ALERTS{alertname="TidepoolRegionDrop"}', eval_time: 6m, exp_samples: []}
+
+  - name: a region that fails with a scraped node in it has dropped at once, though another node is alone
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_converged{instance="dead",mesh="m"}', values: 1x4 stale}
+      - {series: 'tidepool_answer_partition{instance="dead",mesh="m"}', values: 1x4 stale}
+      - {series: 'tidepool_nodes{instance="dead",mesh="m",bound="low"}', values: 15x4 stale}
+      - {series: 'tidepool_nodes{instance="dead",mesh="m",bound="high"}', values: 15x4 stale}
+      - {series: 'tidepool_converged{instance="lone",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_answer_partition{instance="lone",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_nodes{instance="lone",mesh="m",bound="low"}', values: 1x10}
+      - {series: 'tidepool_nodes{instance="lone",mesh="m",bound="high"}', values: 1x10}
+      - {series: 'tidepool_alone{instance="lone",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_converged{instance="a",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_answer_partition{instance="a",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_nodes{instance="a",mesh="m",bound="low"}', values: 15x4 10x5}
+      - {series: 'tidepool_nodes{instance="a",mesh="m",bound="high"}', values: 15x4 10x5}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="north",bound="low"}', values: 5x4 0x5}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="north",bound="high"}', values: 5x4 0x5}
+      - {series: 'tidepool_answer_minority{instance="dead",mesh="m"}', values: 0x4 stale}
+      - {series: 'tidepool_answer_minority{instance="lone",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_answer_minority{instance="a",mesh="m"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (category) (ALERTS{alertname="TidepoolRegionDrop"})
+        eval_time: 5m
+        exp_samples: [{labels: '{category="north"}', value: 1}]
+
+  - name: an outage of over half is a drop, two minutes after it took the last scraped node of the majority
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_converged{instance="dead",mesh="m"}', values: 1x4 stale}
+      - {series: 'tidepool_answer_minority{instance="dead",mesh="m"}', values: 0x4 stale}
+      - {series: 'tidepool_converged{instance="a",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_answer_minority{instance="a",mesh="m"}', values: 0x4 1x5}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="north",bound="low"}', values: 12x4 0x5}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="north",bound="high"}', values: 12x4 0x5}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="TidepoolRegionDrop"}', eval_time: 5m, exp_samples: []}
+      - expr: count by (category) (ALERTS{alertname="TidepoolRegionDrop"})
+        eval_time: 7m
+        exp_samples: [{labels: '{category="north"}', value: 1}]

@@ -45,11 +45,12 @@ func (p prometheus) awaitDashboard() {
 	}
 }
 
-// scraped is the series of one node that counts so many routers, all in the north and with this uplink.
+// scraped is the series of one node that counts so many routers of 20, all in the north and with this uplink.
 func scraped(instance string, routers, uplink, partition, alone float64) map[string]float64 {
 	series := map[string]float64{fmt.Sprintf(`up{job="tidepool",instance=%q}`, instance): 1}
 	for name, value := range map[string]float64{
-		`converged{`: 1, `answer_partition{`: partition, `alone{`: alone, `nodes{bound="value",`: routers, `nodes{bound="low",`: routers, `nodes{bound="high",`: routers,
+		`answer_minority{`: map[bool]float64{true: partition}[routers < 10],
+		`converged{`:       1, `answer_partition{`: partition, `alone{`: alone, `nodes{bound="value",`: routers, `nodes{bound="low",`: routers, `nodes{bound="high",`: routers,
 		`category_nodes{field="region",category="north",bound="value",`:              routers,
 		`category_nodes{field="region",category="north",bound="low",`:                routers,
 		`category_nodes{field="region",category="north",bound="high",`:               routers,
@@ -123,7 +124,8 @@ func TestNoSmallerSideSpeaksWhileTheLargerRefuses(t *testing.T) {
 		{4, 1, false, true, 0},
 		{4, 60, false, false, 1},
 		{8, 6, false, false, 1},
-		{8, 12, true, false, 1},
+		{8, 12, false, false, 1},
+		{8, 3, true, true, 1},
 	} {
 		text := fmt.Sprintf("rule_files: [%q]\ntests:\n- interval: 1m\n  input_series:\n", rules)
 		add := func(series, values string) { text += fmt.Sprintf("  - {series: %q, values: %q}\n", series, values) }
@@ -137,9 +139,6 @@ func TestNoSmallerSideSpeaksWhileTheLargerRefuses(t *testing.T) {
 		for series, value := range scraped("small", float64(c.small), 20, 1, 0) {
 			add(series, fmt.Sprint(value, "x60"))
 		}
-		add(`tidepool_epoch_seconds{job="tidepool",instance="large",mesh="lanternmesh"}`, "60x60")
-		add(`tidepool_answer_end_timestamp_seconds{job="tidepool",instance="large",mesh="lanternmesh"}`, "0 stale")
-		add(`tidepool_answer_end_timestamp_seconds{job="tidepool",instance="small",mesh="lanternmesh"}`, "0+60x60")
 		text += "  promql_expr_test:\n"
 		panels := dashboardQueries(t)
 		for _, query := range []string{panels["Routers (stat A)"], panels["Routers by $category (timeseries A)"], `ALERTS{alertname="TidepoolRegionDrop"}`} {

@@ -114,14 +114,3 @@ func (p prometheus) query(query string) string {
 	slices.Sort(lines)
 	return strings.Join(lines, "\n")
 }
-
-func TestALoneNodeDelaysNoAlert(t *testing.T) {
-	const cases = "alerts_open_test.yml"
-	_, err := os.Stat(cases)
-	check(t, err)
-	out, err := exec.CommandContext(t.Context(), testenv.NeedProgram(t, "promtool"), "test", "rules", cases).CombinedOutput()
-	if err != nil && !strings.Contains(string(out), "got: nil") {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	testenv.KnownBug(t, 352, err)
-}

@@ -51,6 +51,7 @@ func (c *sampleCache) of(served *rendered, meshName string) []byte {
 func (e *exposition) answer(a *tidepool.Answer, questions *mesh.Questions) {
 	e.gauge("answer_end_timestamp_seconds", "End of the answer's epoch, in mesh time.").sample(float64(a.Epoch.End.UnixMilli()) / 1000)
 	e.gauge("answer_partition", "1 if the answer covers only one side of a cut.").flag(a.Scope.Kind == tidepool.ScopePartition)
+	e.gauge("answer_minority", "1 if that side may hold under half of its usual count.").flag(a.Minority())
 	e.gauge("answer_revision", "Revision of the questions that the answer is for.").sample(float64(a.Revision))
 	e.gauge("nodes", "Routers that the answer covers.").number(&a.Count)
 

@@ -1,15 +1,16 @@
 # 352: a lone scraped router delayed the region alert by two minutes
 
-Status: open, tried.
+Status: fixed.
 
 **Found by** a model testing the clients. The released rules took 8 s.
 
 **Cause.** It counted as a side, so a dead node's count was held.
 
-**Fix.** I took a lone node for no side, and undid that. A model testing the fixes let it gain three peers while the larger side's node was down, and the critical alert fired for healthy regions. A late alert is the lesser harm.
+**Tried.** I took a lone node for no side, and undid that. A model testing the fixes let it gain three peers while the larger side's node was down, and the critical alert fired for healthy regions. A late alert is the lesser harm.
 
-**Test.** `TestALoneNodeDelaysNoAlert` in `monitoring`, expected to fail.
+**Fix.** The node exports `tidepool_answer_minority`, which replaces three recording rules that guessed the largest side. A majority's figures are used at once.
+Ignoring every minority would be simpler still, but an outage of over half leaves only minorities, and would raise no region's alert. So one speaks once no majority's node is scraped.
 
-**On the way.** The delay of [268](268-dead-node-delays-alert.md) is the same where two real sides were scraped in the last two minutes, or one node refuses: the vanished one may then be the larger side restarting.
+**Test.** Two cases in `monitoring/alerts_test.yml`.
 
-**Cost.** Nothing measurable.
+**Cost.** An outage of over half that takes a scraped node alerts two minutes late, since that node may be a majority's, restarting.
