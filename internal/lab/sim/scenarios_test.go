@@ -59,10 +59,13 @@ func needFloor(t *testing.T, f scenario.File) {
 	}
 }
 
-// TestScenario has a subtest for each file in and below scenarios/.
+// TestScenario has a subtest for each file in and below scenarios/, but for those of TestBadDay.
 func TestScenario(t *testing.T) {
 	var names []string
 	err := fs.WalkDir(os.DirFS(scenarios), ".", func(path string, entry fs.DirEntry, err error) error {
+		if path == badDays {
+			return fs.SkipDir
+		}
 		if err == nil && !entry.IsDir() {
 			names = append(names, strings.TrimSuffix(path, ".json"))
 		}
