@@ -81,6 +81,8 @@ func duration(seconds float64) time.Duration { return time.Duration(seconds * fl
 type Error struct {
 	Code  int    `json:"-"` // the HTTP status
 	Cause string `json:"error"`
+	// Status is StatusUnknown for a write that may have taken effect. Otherwise it is empty, and nothing has changed.
+	Status string `json:"status,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Cause }

@@ -9,6 +9,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | Entry | Question |
 | --- | --- |
 | [confirmed-writes](confirmed-writes.md) | What does an acknowledgement prove, and what if a file cannot be read? |
+| [one-source-of-truth](one-source-of-truth.md) | Which key and which copy stand, and what if a write's outcome is unknown? |
 | [ages-of-values](ages-of-values.md) | How old is a value, when no clock can be trusted? |
 | [steering-and-leaping](steering-and-leaping.md) | When may mesh time leap? |
 | [changing-questions](changing-questions.md) | When is a revision in force? |

@@ -149,6 +149,11 @@ func (s *Server) failure(r *http.Request, err error) reply {
 		out.header = map[string]string{"Retry-After": strconv.Itoa(max(1, int(math.Ceil(refusal.RetryInSeconds))))}
 		return out
 	}
+	if errors.Is(err, tidepool.ErrOutcomeUnknown) {
+		s.cfg.Log.Error("request failed", "route", r.Pattern, "error", err)
+		out, _ := jsonReply(http.StatusGatewayTimeout, tidepool.Error{Status: tidepool.StatusUnknown, Cause: err.Error()}) // as above
+		return out
+	}
 	code := http.StatusInternalServerError
 	if failure, ok := errors.AsType[*tidepool.Error](err); ok {
 		code = failure.Code

@@ -179,6 +179,9 @@ func (n *fakeNode) PatchRecord(object []byte) (mesh.Record, error) {
 	return n.store(n.Record(), object)
 }
 
+func (n *fakeNode) SpareRecord() (mesh.Record, error)  { return mesh.Record{}, ErrNoSpare }
+func (n *fakeNode) RestoreSpare() (mesh.Record, error) { return n.SpareRecord() }
+
 func (n *fakeNode) store(base mesh.Record, object []byte) (mesh.Record, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

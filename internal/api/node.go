@@ -14,7 +14,7 @@ import (
 )
 
 // Node is the running router behind a Server. Its methods are called from many
-// goroutines. An error made by Invalid is answered with 400, any other with 500.
+// goroutines. An error made by Invalid is answered with 400, tidepool.ErrOutcomeUnknown with 504, any other with 500.
 type Node interface {
 	// Latest returns the newest unexpired result, or nil and the reason.
 	// One result must always be the same pointer: it keys the server's cache.
@@ -33,6 +33,9 @@ type Node interface {
 	PutRecord(object []byte) (mesh.Record, error)
 	// PatchRecord changes only the fields that the JSON object names; null removes one.
 	PatchRecord(object []byte) (mesh.Record, error)
+	// SpareRecord returns the copy of a damaged record that is on offer, or ErrNoSpare. RestoreSpare fills the record from it.
+	SpareRecord() (mesh.Record, error)
+	RestoreSpare() (mesh.Record, error)
 
 	// AcceptLosses declares that the routers missing from this side are gone for good.
 	AcceptLosses() error

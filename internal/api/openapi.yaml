@@ -132,12 +132,34 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "500": {$ref: "#/components/responses/Failed"}
+        "504": {$ref: "#/components/responses/Unknown"}
     patch:
       operationId: patchRecord
       summary: Change only the fields named; the reply comes once the record is on disk
       security: [{token: []}]
       requestBody: {$ref: "#/components/requestBodies/Record"}
       responses: *recordWrite
+
+  /v1/record/spare:
+    get:
+      operationId: getSpareRecord
+      summary: The copy of a damaged record that was not restored, since it may be older
+      responses:
+        "200": {$ref: "#/components/responses/Record"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "500": {$ref: "#/components/responses/Failed"}
+    post:
+      operationId: restoreSpareRecord
+      summary: Give the record the spare's values, with their dates, for the fields that it lacks
+      security: [{token: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Record"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "500": {$ref: "#/components/responses/Failed"}
+        "504": {$ref: "#/components/responses/Unknown"}
 
   /v1/status:
     get:
@@ -161,6 +183,7 @@ paths:
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "500": {$ref: "#/components/responses/Failed"}
+        "504": {$ref: "#/components/responses/Unknown"}
 
   /v1/revision:
     get:
@@ -184,6 +207,7 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "500": {$ref: "#/components/responses/Failed"}
+        "504": {$ref: "#/components/responses/Unknown"}
 
   /v1/keys/{step}:
     post:
@@ -209,6 +233,7 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "500": {$ref: "#/components/responses/Failed"}
+        "504": {$ref: "#/components/responses/Unknown"}
 
   /v1/openapi.yaml:
     get:
@@ -272,13 +297,16 @@ components:
       description: Not allowed on this listener, or from this address.
       content: *error
     NotFound:
-      description: No such epoch, model, step or turn at mixing.
+      description: No such epoch, model, step, spare or turn at mixing.
       content: *error
     TooLarge:
       description: The body is over 65,536 bytes.
       content: *error
     Failed:
       description: The node could not do it, for example because its disk is full.
+      content: *error
+    Unknown:
+      description: The disk failed or hung in the middle of the write, so either version may last. Repeat or undo it until that is confirmed.
       content: *error
 
   schemas:
@@ -287,6 +315,7 @@ components:
       required: [error]
       properties:
         error: {type: string}
+        status: {type: string, enum: [unknown], description: Only with a 504.}
 
     Refusal:
       type: object

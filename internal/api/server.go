@@ -74,6 +74,8 @@ func (s *Server) routes(readOnly bool) []route {
 		{http.MethodGet, "/v1/record", anyone, s.getRecord},
 		{http.MethodPut, "/v1/record", bearer, s.putRecord},
 		{http.MethodPatch, "/v1/record", bearer, s.patchRecord},
+		{http.MethodGet, "/v1/record/spare", operator, s.getSpare},
+		{http.MethodPost, "/v1/record/spare", bearer, s.restoreSpare},
 		{http.MethodGet, "/v1/history", anyone, s.costly(s.getHistory)},
 		{http.MethodGet, "/v1/losses", anyone, s.getLosses},
 		{http.MethodGet, "/v1/gossip", operator, s.getGossip}, // the first round gives away a partner's value

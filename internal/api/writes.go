@@ -1,8 +1,11 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"time"
+
+	"tidepool.example/tidepool"
 )
 
 const (
@@ -10,6 +13,8 @@ const (
 	maxWrites = maxConnections / 4
 	// queueTimeout leaves a write that gets its turn most of writeTimeout.
 	queueTimeout = writeTimeout / 3
+	// diskTimeout leaves the time to say that a write has not ended.
+	diskTimeout = writeTimeout - time.Second
 )
 
 // writeQueue holds an item for each write that is with the node.
@@ -19,11 +24,24 @@ func newWriteQueue() writeQueue { return make(writeQueue, maxWrites) }
 
 func (q writeQueue) inTurn(serve endpoint) endpoint {
 	return func(r *http.Request, body []byte) (reply, error) {
+		late := time.After(diskTimeout)
 		if !q.enter(r) {
 			return reply{}, fail(http.StatusInternalServerError, "earlier writes are still waiting for the disk; nothing was changed")
 		}
-		defer func() { <-q }()
-		return serve(r, body)
+		var out reply
+		done := make(chan error, 1)
+		go func() {
+			var err error
+			out, err = serve(r, body)
+			<-q
+			done <- err
+		}()
+		select {
+		case err := <-done:
+			return out, err
+		case <-late:
+			return reply{}, fmt.Errorf("the write is still waiting for the disk, so %w", tidepool.ErrOutcomeUnknown)
+		}
 	}
 }
 

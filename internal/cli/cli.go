@@ -1,5 +1,5 @@
 // Package cli is the command line of the router's program. Each command has a file;
-// all but node, init and demo are clients of a running node's HTTP API.
+// all but node, init, demo and key settle are clients of a running node's HTTP API.
 package cli
 
 import (
@@ -23,6 +23,7 @@ const (
 	ExitFailure      = 1
 	ExitUsage        = 2
 	ExitNotConverged = 3
+	ExitUnknown      = 4
 )
 
 // Env is the process around a command.
@@ -54,6 +55,7 @@ func commands() []command {
 		{"gossip", "", "print the node's latest turn at mixing, round by round", gossipCommand},
 		{"record show", "", "print this router's record", recordShowCommand},
 		{"record set", "FIELD=VALUE... | JSON", "change some fields of the record, or replace it", recordSetCommand},
+		{"record spare", "", "show or restore the spare copy of a damaged record", recordSpareCommand},
 		{"record fields", "", "list the fields that a record may have", recordFieldsCommand},
 		{"classify", "[FIELD=VALUE... | JSON]", "give class probabilities for a record, by default this router's", classifyCommand},
 		{"accept-losses", "", "declare that the routers missing from this side are gone for good", acceptLossesCommand},
@@ -66,6 +68,7 @@ func commands() []command {
 		{"key install", "KEYFILE", "make the node accept another key", keyInstallCommand},
 		{"key use", "FINGERPRINT", "make the node send under an installed key", keyStepCommand(tidepool.KeyUse)},
 		{"key retire", "FINGERPRINT", "make the node refuse a key", keyStepCommand(tidepool.KeyRetire)},
+		{"key settle", "file | steps", "choose between the mesh file's keys and those of a stopped node", keySettleCommand},
 	}
 }
 
@@ -174,6 +177,10 @@ func (c command) report(env Env, err error) int {
 	if _, ok := errors.AsType[usageError](err); ok {
 		fmt.Fprintf(env.Stderr, "See `tidepool %s --help`.\n", c.name)
 		return ExitUsage
+	}
+	if errors.Is(err, tidepool.ErrOutcomeUnknown) {
+		fmt.Fprintln(env.Stderr, "Repeat the change, or undo it, until that is confirmed.")
+		return ExitUnknown
 	}
 	return ExitFailure
 }

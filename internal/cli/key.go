@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/daemon"
 	"tidepool.example/tidepool/internal/mesh"
 )
 
@@ -73,6 +74,28 @@ func keyStepCommand(step tidepool.KeyStep) func(Env, *flag.FlagSet) action {
 			fmt.Fprintln(env.Stdout, describeKeys(keys))
 			return nil
 		}
+	}
+}
+
+// keySettleCommand works on the data folder itself, since the node that needs it does not start.
+func keySettleCommand(env Env, flags *flag.FlagSet) action {
+	meshPath := meshFlag(flags)
+	dir := flags.String("data", findData(), "the data folder `DIR` of a node that is stopped")
+	return func(_ context.Context, operands []string) error {
+		choice := strings.Join(operands, " ")
+		if choice != "file" && choice != "steps" {
+			return usageError(`give "file" to go by the mesh file's keys, or "steps" to keep those that the router's key steps left`)
+		}
+		file, err := mesh.Load(*meshPath)
+		if err != nil {
+			return err
+		}
+		ring, err := daemon.SettleKeys(*dir, file, choice == "file")
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(env.Stdout, "The node will start with key %s in use.\n", ring.Keys[0])
+		return err
 	}
 }
 

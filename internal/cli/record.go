@@ -57,6 +57,32 @@ func recordSetCommand(env Env, flags *flag.FlagSet) action {
 	}
 }
 
+func recordSpareCommand(env Env, flags *flag.FlagSet) action {
+	connect := writer(flags)
+	restore := flags.Bool("restore", false, "give the record the spare's values for the fields that it lacks")
+	asJSON := flags.Bool("json", false, "print the values as JSON")
+	return func(ctx context.Context, _ []string) error {
+		client, err := connect()
+		if err != nil {
+			return err
+		}
+		ask := client.SpareRecord
+		if *restore {
+			ask = client.RestoreSpareRecord
+		}
+		values, err := ask(ctx)
+		switch {
+		case err != nil:
+			return err
+		case *asJSON:
+			return printJSON(env.Stdout, values)
+		case !*restore:
+			defer fmt.Fprintln(env.Stdout, "\nThese may be older than the record that was damaged. To take those that the record lacks: tidepool record spare --restore")
+		}
+		return printRecord(env.Stdout, values)
+	}
+}
+
 // changeOf turns operands into a JSON object. Like the node, it goes by a revision that is waiting for its epoch if those in force object.
 func changeOf(ctx context.Context, client *tidepool.Client, operands []string) (*mesh.Questions, []byte, error) {
 	questions, err := questionsOf(ctx, client)

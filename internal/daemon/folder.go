@@ -39,7 +39,7 @@ type ofMesh[T any] struct {
 
 // readFolder reports whether it could read all. It writes nothing.
 func (d *Daemon) readFolder() (f folder, complete bool) {
-	f.keys, complete = d.readKeys()
+	f.keys, complete = readKeys(d.store, d.cfg.Mesh)
 	var revisions, join, word store.Found
 	f.state, f.stateFound = store.Load[saving.State](d.store, store.State)
 	f.record, f.recordFound = store.Load[mesh.StoredRecord](d.store, store.Record)
@@ -62,7 +62,10 @@ func (d *Daemon) standBy() {
 // begin starts the node from what its disk held.
 func (d *Daemon) begin(f folder) error {
 	file := d.cfg.Mesh
-	keys := f.keys.Resume(file.Keys())
+	keys, err := d.startingKeys(f.keys)
+	if err != nil {
+		return err
+	}
 	state := d.ownState(f.state, keys)
 	if d.cloned {
 		state = state.Cloned()
@@ -83,12 +86,12 @@ func (d *Daemon) begin(f folder) error {
 		return err
 	}
 	if len(join) > 0 || len(d.cfg.Join) > 0 {
-		d.store.Keep(store.Join, f.join.next(file.Name, join, state.Join))
+		d.store.Keep(store.Join, f.join.next(file.Name, join, f.state))
 	}
 	d.cfg.Join, d.home = join, d.homeWith(keys, join)
 	d.store.MendSpare()
-	d.keepKeys(f.keys.AfterStart(file.Keys()))
-	d.keysAtRestart, d.keptRevisions = keys, f.revisions
+	d.keepKeys(f.keys)
+	d.keptRevisions = f.revisions
 	d.saver = saving.New(state, d.store.Troubled(store.State), d.clock.now(), func(s saving.State) error {
 		s.Mesh = file.Name
 		return d.store.Append(store.State, s)
@@ -134,7 +137,7 @@ func (d *Daemon) joinFrom(f folder, state saving.State) []string {
 		return nil
 	case len(d.cfg.Join) > 0:
 		return d.cfg.Join
-	case f.join.Mesh == d.cfg.Mesh.Name && !f.join.behind(state.Join):
+	case f.join.Mesh == d.cfg.Mesh.Name && !f.join.behind(f.state):
 		return f.join.Value
 	}
 	return state.Join

@@ -1,23 +1,30 @@
 package daemon
 
-import "slices"
+import (
+	"slices"
+	"time"
 
-// keptJoin is the last --join. The state has a copy, which may lag, and is all that the earlier programs write.
+	"tidepool.example/tidepool/internal/saving"
+)
+
+// keptJoin is the last --join. The state has a copy, which may lag, and is all that releases before 612102d write.
 type keptJoin struct {
 	ofMesh[[]string]
-	// Replaces is the copy that the state had then.
-	Replaces []string `json:"replaces,omitempty"`
+	// Replaces is the copy that the state had then. ReplacesOwed names that very state by its budget, which each write changes.
+	Replaces     []string      `json:"replaces,omitempty"`
+	ReplacesOwed time.Duration `json:"replaces_owed,omitempty"`
 }
 
-// behind reports whether the state's copy is a later one.
-func (k keptJoin) behind(inState []string) bool {
-	return len(inState) > 0 && !slices.Equal(inState, k.Value) && !slices.Equal(inState, k.Replaces)
+// behind reports whether such a release has written the state since. It gave a router no tag.
+func (k keptJoin) behind(onDisk saving.State) bool {
+	rewritten := !slices.Equal(onDisk.Join, k.Replaces) || k.ReplacesOwed != 0 && k.ReplacesOwed != onDisk.Budget.Owed
+	return rewritten && onDisk.Origin.Tag == 0 && len(onDisk.Join) > 0
 }
 
 // next is what to keep after a start with these contacts.
-func (k keptJoin) next(mesh string, join, inState []string) keptJoin {
-	if k.Mesh == mesh && slices.Equal(k.Value, join) && !k.behind(inState) {
+func (k keptJoin) next(mesh string, join []string, onDisk saving.State) keptJoin {
+	if k.Mesh == mesh && slices.Equal(k.Value, join) && !k.behind(onDisk) {
 		return k
 	}
-	return keptJoin{ofMesh[[]string]{mesh, join}, inState}
+	return keptJoin{ofMesh[[]string]{mesh, join}, onDisk.Join, onDisk.Budget.Owed}
 }

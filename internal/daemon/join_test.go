@@ -3,6 +3,7 @@ package daemon
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/saving"
@@ -10,10 +11,23 @@ import (
 
 func TestOfTheTwoCopiesOfJoinTheLaterStands(t *testing.T) {
 	d := Daemon{cfg: Config{Mesh: &mesh.File{Name: "m"}}}
-	f := folder{join: keptJoin{}.next("m", []string{"second"}, []string{"first"})}
-	for inState, want := range map[string]string{"first": "second", "second": "second", "third": "third"} {
-		if got := d.joinFrom(f, saving.State{Join: []string{inState}}); !slices.Equal(got, []string{want}) {
-			t.Errorf("with %s in the state: got %v, want %s", inState, got, want)
+	state := func(join string, owed time.Duration, tag uint32) saving.State {
+		s := saving.State{Join: []string{join}}
+		s.Budget.Owed, s.Origin.Tag = owed, tag
+		return s
+	}
+	kept := keptJoin{}.next("m", []string{"second"}, state("first", 1, 0))
+	for name, c := range map[string]struct {
+		onDisk saving.State
+		want   string
+	}{
+		"the state is as it was":             {state("first", 1, 0), "second"},
+		"this program's copy lags":           {state("third", 2, 7), "second"},
+		"an earlier release took another":    {state("third", 2, 0), "third"},
+		"an earlier release took the former": {state("first", 2, 0), "first"},
+	} {
+		if got := d.joinFrom(folder{join: kept, state: c.onDisk}, c.onDisk); !slices.Equal(got, []string{c.want}) {
+			t.Errorf("%s: got %v, want %s", name, got, c.want)
 		}
 	}
 }

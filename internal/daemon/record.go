@@ -82,14 +82,18 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 		return mesh.Record{}, api.Invalid(err)
 	}
 	patched = patched.Written(now)
-	stored := patched.Stored(now, d.ages.Process)
+	return patched, d.confirmRecord(patched, now)
+}
+
+func (d *Daemon) confirmRecord(r mesh.Record, now mesh.Moment) error {
+	stored := r.Stored(now, d.ages.Process)
 	// The disk comes first, so that no answer holds a record that a power cut could take back.
 	if err := d.store.Confirm(store.Record, stored); err != nil {
-		return mesh.Record{}, err
+		return err
 	}
 	d.ages.Confirmed(stored)
 	d.useRecord(mesh.Record(stored))
-	return patched, nil
+	return nil
 }
 
 func (d *Daemon) useRecord(r mesh.Record) {

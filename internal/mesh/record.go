@@ -104,6 +104,12 @@ func (r Record) With(name string, v Value, at time.Time) Record {
 	return Record{slices.Concat(r.entries[:i], []entry{e}, rest)}
 }
 
+// FilledFrom returns r with those of other's values that it lacks.
+func (r Record) FilledFrom(other Record) Record {
+	lacking := slices.DeleteFunc(slices.Clone(other.entries), func(e entry) bool { return r.Has(e.name) })
+	return recordOf(append(lacking, r.entries...))
+}
+
 // Without returns r with one field missing.
 func (r Record) Without(name string) Record {
 	i, ok := r.find(name)

@@ -64,20 +64,20 @@ func (s *Store) examine(f File, parse func(raw []byte) error) (Found, error) {
 		} else if err != nil {
 			return Unread, err
 		}
-		return Damaged, fmt.Errorf("%s was damaged at an earlier start and set aside as %s", path, aside)
+		return Damaged, fmt.Errorf("%s was damaged at an earlier start and set aside as %s%s", path, aside, s.offer(f))
 	case !errors.Is(err, syscall.EISDIR):
 		return Unread, err
 	}
-	if spared, spareErr := s.useSpare(f, parse); spareErr != nil {
+	if spare, spareErr := s.restore(f, raw); spareErr != nil {
 		return Unread, spareErr
-	} else if spared {
+	} else if spare != nil && parse(spare) == nil {
 		return Intact, fmt.Errorf("%s was damaged (%w), and its spare was intact", path, err)
 	}
 	outcome := "was set aside as " + aside
 	if err := os.Rename(path, aside); err != nil {
 		outcome = "could not be set aside: " + err.Error()
 	}
-	return Damaged, fmt.Errorf("%s is damaged (%w) and %s", path, err, outcome)
+	return Damaged, fmt.Errorf("%s is damaged (%w) and %s%s", path, err, outcome, s.offer(f))
 }
 
 func (s *Store) read(f File) (raw []byte, err error) {

@@ -23,21 +23,22 @@ type File string
 
 // The files.
 const (
-	Token       File = "token"
-	Record      File = "record"
-	SpareRecord File = "record.spare"
-	State       File = "state"
-	Keys        File = "keys"
-	SpareKeys   File = "keys.spare"
-	Revisions   File = "revisions"
-	Join        File = "join"
-	Word        File = "accepted"
-	History     File = "history"
+	Token         File = "token"
+	Record        File = "record"
+	SpareRecord   File = "record.spare"
+	OfferedRecord File = "record.offered"
+	State         File = "state"
+	Keys          File = "keys"
+	SpareKeys     File = "keys.spare"
+	Revisions     File = "revisions"
+	Join          File = "join"
+	Word          File = "accepted"
+	History       File = "history"
 )
 
 // Files lists them all.
 func Files() []File {
-	return []File{Token, Record, SpareRecord, State, Keys, SpareKeys, Revisions, Join, Word, History}
+	return []File{Token, Record, SpareRecord, OfferedRecord, State, Keys, SpareKeys, Revisions, Join, Word, History}
 }
 
 // A Store is an open data folder. It may be used from several goroutines.
@@ -83,6 +84,20 @@ func Open(dir string) (*Store, error) {
 	return s, nil
 }
 
+// OpenExisting is Open for a command that changes the folder of a node, which must have run and be stopped.
+func OpenExisting(dir string) (*Store, error) {
+	if _, err := os.Stat(filepath.Join(dir, string(Token))); err != nil {
+		return nil, fmt.Errorf("this needs a node's data folder: %w", err)
+	}
+	s, err := Open(dir)
+	if errors.Is(err, errInUse) {
+		return nil, fmt.Errorf("a node is running on %s; stop it first", dir)
+	}
+	return s, err
+}
+
+var errInUse = errors.New("in use by another node; give each node its own")
+
 // lockDir locks the folder itself, which needs no write and so works on a full or read-only disk.
 func lockDir(dir string) (*os.File, error) {
 	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
@@ -98,7 +113,7 @@ func lockDir(dir string) (*os.File, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		_ = lock.Close()
 		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, fmt.Errorf("data folder %s is in use by another node; give each node its own", dir)
+			return nil, fmt.Errorf("data folder %s is %w", dir, errInUse)
 		}
 		return nil, fmt.Errorf("locking data folder %s: %w", dir, err)
 	}

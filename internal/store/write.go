@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/google/renameio/v2"
+
+	"tidepool.example/tidepool"
 )
 
 // The three ways to write differ only in what follows a failure. After success the file survives a
@@ -147,7 +148,10 @@ func (s *Store) replace(f File, raw []byte, absent bool) error {
 	if _, err := pending.Write(raw); err != nil {
 		return err
 	}
-	undo := func() error { return os.Remove(s.path(f)) }
+	if err := s.giveToOwner(pending.File); err != nil {
+		return err
+	}
+	undo := func() error { return s.unlink(f) }
 	if !absent {
 		// Under a second name the old file can be put back on a disk that takes no more data.
 		former := pending.Name() + "0"
@@ -157,18 +161,25 @@ func (s *Store) replace(f File, raw []byte, absent bool) error {
 		defer os.Remove(former)
 		undo = func() error { return os.Rename(former, s.path(f)) }
 	}
-	if err := pending.CloseAtomicallyReplace(); err != nil {
-		return err
+	err = pending.CloseAtomicallyReplace()
+	if _, atRename := errors.AsType[*os.LinkError](err); err != nil && (!atRename || !errors.Is(err, syscall.EIO)) {
+		return err // only a rename that fails so may have taken place
 	}
 	// renameio syncs the data but not the folder, without which a power cut can undo the rename.
-	if err = cmp.Or(s.dropSpare(f), s.sync()); err == nil {
-		return nil
+	if err == nil {
+		err = s.sync()
 	}
-	if s.inHome(undo) != nil || s.sync() != nil {
-		return fmt.Errorf("%w; %w", err, ErrInDoubt)
+	if err != nil && (s.inHome(undo) != nil || s.sync() != nil) {
+		return fmt.Errorf("%w; the disk failed again as the change was taken back, so %w: a restart may find either version", err, tidepool.ErrOutcomeUnknown)
 	}
 	return err
 }
 
-// ErrInDoubt comes with the error of a disk that failed at the last step of a write, and again as that was taken back.
-var ErrInDoubt = errors.New("the disk failed again as the change was taken back, so until it works a restart may find either version")
+// giveToOwner keeps what root writes readable for the service whose folder this is.
+func (s *Store) giveToOwner(file *os.File) error {
+	var folder syscall.Stat_t
+	if err := syscall.Fstat(int(s.home.Load().Fd()), &folder); err != nil || os.Geteuid() != 0 || folder.Uid == 0 {
+		return err
+	}
+	return file.Chown(int(folder.Uid), int(folder.Gid))
+}

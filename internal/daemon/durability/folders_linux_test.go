@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
-	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
 )
@@ -35,34 +34,6 @@ func TestAFolderThatIsMountedLateIsReadAndNotOverwritten(t *testing.T) {
 	time.Sleep(epoch / 2)
 	if got, err := r.shown(), errOf(r.PutRecord(t.Context(), []byte(`{}`))); got != confirmed || err == nil {
 		t.Errorf("without its disk the router has %s, and a write gives %v", got, err)
-	}
-}
-
-func TestAnEditBackToAnEarlierKeyIsAnEdit(t *testing.T) {
-	for name, c := range map[string]struct {
-		retire        bool
-		between, want mesh.Key
-	}{
-		"after one that followed the steps": {false, keyB, keyA},
-		"after one that overruled them":     {false, keyD, keyA},
-		"but not to a retired one":          {true, keyD, keyB},
-	} {
-		t.Run(name, func(t *testing.T) {
-			m, disk := newMesh(t), emptyDisk(t)
-			r := m.start(t, disk)
-			must(t, cmp.Or(r.key(tidepool.KeyInstall, keyB), r.key(tidepool.KeyUse, keyB)))
-			if c.retire {
-				must(t, r.key(tidepool.KeyRetire, keyA))
-			}
-			for _, key := range []mesh.Key{c.between, c.between, keyA, keyA} {
-				r.kill()
-				m.putKeys(t, key)
-				if r = m.start(t, disk); key == keyA {
-					key = c.want
-				}
-				r.hasKeys(key)
-			}
-		})
 	}
 }
 

@@ -2,6 +2,7 @@ package durability
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -27,41 +28,6 @@ func (r *router) hasKeys(want ...mesh.Key) {
 	status, err := r.Status(r.t.Context())
 	if !slices.EqualFunc(status.Keys, want, func(got tidepool.Key, want mesh.Key) bool { return got.Fingerprint == want.String() }) {
 		r.t.Errorf("the keys are %v (%v), want %v", status.Keys, err, want)
-	}
-}
-
-func TestOfAnEditAndAKeyStepTheLaterStands(t *testing.T) {
-	install, use := tidepool.KeyInstall, tidepool.KeyUse
-	for name, c := range map[string]struct {
-		do   func(testMesh, *router)
-		want []mesh.Key
-	}{
-		"a second replacement": {func(m testMesh, r *router) {
-			r.replaceKey(keyA, keyB)
-			m.putKeys(r.t, keyB)
-			must(r.t, cmp.Or(r.key(install, keyC), r.key(use, keyC)))
-		}, []mesh.Key{keyC, keyB}},
-		"steps after an edit that adds a key": {func(m testMesh, r *router) {
-			m.putKeys(r.t, keyA, keyD)
-			must(r.t, cmp.Or(r.key(install, keyB), r.key(use, keyB)))
-		}, []mesh.Key{keyB, keyA, keyD}},
-		"a step against an edit": {func(m testMesh, r *router) {
-			must(r.t, r.key(install, keyB))
-			m.putKeys(r.t, keyD)
-			must(r.t, r.key(use, keyB))
-		}, []mesh.Key{keyB, keyA}},
-		"an edit after the steps": {func(m testMesh, r *router) {
-			must(r.t, cmp.Or(r.key(install, keyB), r.key(use, keyB)))
-			m.putKeys(r.t, keyA, keyD)
-		}, []mesh.Key{keyA, keyD}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			m, disk := newMesh(t), emptyDisk(t)
-			r := m.start(t, disk)
-			c.do(m, r)
-			r.kill()
-			m.start(t, disk.AfterPowerCut(t)).hasKeys(c.want...)
-		})
 	}
 }
 
@@ -152,6 +118,8 @@ func TestARestoreUnderTheCurrentMeshFileRevivesNoKey(t *testing.T) {
 	r.replaceKey(keyB, keyC)
 	m.putKeys(t, keyC)
 	restore()
+	m.refusesToStart(t, disk)
+	m.settle(t, disk, "file")
 	m.start(t, disk).hasKeys(keyC)
 }
 
@@ -165,8 +133,11 @@ func TestAHungDiskIsReportedAndHoldsUpNeitherARefusalNorAStop(t *testing.T) {
 		go func() { outcomes <- errOf(r.PutRecord(t.Context(), []byte(`{}`))) }()
 	}
 	r.await("reported the write, and refused the other", func() bool { return r.reports("disk_write", store.Record) && len(outcomes) > 0 })
-	if err := <-outcomes; err == nil || !strings.Contains(err.Error(), "waiting") {
+	if err := <-outcomes; err == nil || errors.Is(err, tidepool.ErrOutcomeUnknown) || !strings.Contains(err.Error(), "waiting") {
 		t.Errorf("the second write gave %v", err)
+	}
+	if failure, _ := errors.AsType[*tidepool.Error](<-outcomes); failure == nil || failure.Status != tidepool.StatusUnknown {
+		t.Errorf("the first write gave %v", failure)
 	}
 	r.stop(syscall.SIGTERM)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tidepool.example/tidepool/internal/store"
@@ -31,7 +32,7 @@ func TestEitherCopyOfTheRecordMendsTheOther(t *testing.T) {
 func TestARecordThatWasRemovedStaysAway(t *testing.T) {
 	m := newMesh(t)
 	disk, _ := m.usedDisk(t)
-	m.holdingsOf(t, damage(t, disk, store.Record)) // which leaves a file set aside
+	m.holdingsOf(t, damage(t, disk, store.Record))
 	must(t, os.Remove(filepath.Join(disk.Dir, string(store.Record))))
 	record, err := m.start(t, disk).Record(t.Context())
 	if _, spareErr := os.Stat(filepath.Join(disk.Dir, string(store.SpareRecord))); err != nil || len(record) > 0 || spareErr == nil {
@@ -69,7 +70,9 @@ func TestTheSpareNeverBringsBackAReplacedValue(t *testing.T) {
 func TestACloneTakesItsFirstRecordThoughTheOriginalsWasOnceDamaged(t *testing.T) {
 	m := newMesh(t)
 	disk, _ := m.usedDisk(t)
-	m.holdingsOf(t, damage(t, disk, store.Record))
+	original := m.start(t, damage(t, disk, store.Record, store.SpareRecord))
+	must(t, errOf(original.PutRecord(t.Context(), []byte(`{"loss": 0}`))))
+	original.kill()
 	for _, f := range []store.File{store.Token, store.Record} {
 		must(t, os.Remove(filepath.Join(disk.Dir, string(f))))
 	}
@@ -83,7 +86,7 @@ func TestANewTokenDoesNotBringBackTheFirstRecord(t *testing.T) {
 	disk, _ := m.usedDisk(t)
 	lost := m.holdingsOf(t, damage(t, disk, store.Record, store.SpareRecord))
 	ofARelease := disk.AfterCrash(t)
-	must(t, os.Remove(filepath.Join(ofARelease.Dir, string(store.SpareRecord))))
+	must(t, os.WriteFile(filepath.Join(ofARelease.Dir, string(store.SpareRecord)), nil, 0o600)) // how 612102d marked a lost record
 	m.holdingsOf(t, ofARelease)
 	for i, disk := range []*faultydisk.Disk{disk, ofARelease} {
 		must(t, os.Remove(filepath.Join(disk.Dir, string(store.Token))))
@@ -91,4 +94,29 @@ func TestANewTokenDoesNotBringBackTheFirstRecord(t *testing.T) {
 			t.Errorf("disk %d: got %s, want %s", i, got, lost)
 		}
 	}
+}
+
+func TestASpareThatMayBeOlderIsOfferedAndNotUsed(t *testing.T) {
+	m := newMesh(t)
+	disk, _ := m.usedDisk(t)
+	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 10))
+	m.start(t, disk).kill()
+	r := m.start(t, disk)
+	expect := func(code int, want string, words ...string) {
+		t.Helper()
+		if got, text := r.command(words...); got != code || !strings.Contains(text, want) {
+			t.Fatalf("%v gave %d: %s", words, got, text)
+		}
+	}
+	if status, err := r.Status(t.Context()); !strings.Contains(fmt.Sprint(status.Problems), "tidepool record spare") {
+		t.Errorf("the status has %v (%v)", status.Problems, err)
+	}
+	expect(0, "{}", "record", "show", "--json")
+	expect(0, "9", "record", "set", "uplink_mbps=9")
+	expect(0, `{"loss":0.5,"uplink_mbps":7}`, "record", "spare", "--json")
+	expect(0, "0.5", "record", "spare", "--restore")
+	r.kill()
+	r = m.start(t, disk.AfterPowerCut(t))
+	expect(0, `{"loss":0.5,"uplink_mbps":9}`, "record", "show", "--json")
+	expect(1, "no spare", "record", "spare")
 }

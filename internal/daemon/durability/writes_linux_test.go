@@ -1,14 +1,18 @@
 package durability
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"tidepool.example/tidepool"
-	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/cli"
 	"tidepool.example/tidepool/internal/testenv/faultydisk"
 )
 
@@ -54,11 +58,15 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 		must(t, err)
 	}
 	r.kill()
+	offering := used.AfterCrash(t)
+	must(t, os.Truncate(filepath.Join(offering.Dir, "record"), 0))
+	m.start(t, offering).kill()
 	put := func(r *router) error { return errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0}`))) }
 	for name, tr := range map[string]trial{
 		"first record":   {base: spentDisk(t), write: put},
 		"put":            {base: used, write: put},
 		"patch":          {base: used, write: func(r *router) error { return errOf(r.PatchRecord(t.Context(), []byte(`{"loss": 0}`))) }},
+		"restore spare":  {base: offering.AfterCrash(t), write: func(r *router) error { return errOf(r.RestoreSpareRecord(t.Context())) }},
 		"key install":    {base: spentDisk(t), write: func(r *router) error { return r.key(tidepool.KeyInstall, keyC) }},
 		"key use":        {base: used, write: func(r *router) error { return r.key(tidepool.KeyUse, keyB) }},
 		"key retire":     {base: used, write: func(r *router) error { return r.key(tidepool.KeyRetire, keyB) }},
@@ -123,8 +131,10 @@ func (tr *trial) run(t *testing.T, at int, strike mishap) {
 		told = tr.before
 	}
 	allowed := []string{told}
-	if killed || err != nil && failures > 1 && strings.Contains(err.Error(), store.ErrInDoubt.Error()) {
-		allowed = []string{tr.before, tr.after}
+	if errors.Is(err, tidepool.ErrOutcomeUnknown) {
+		if allowed = []string{tr.before, tr.after}; !killed && failures < 2 {
+			t.Errorf("one failure left the outcome open: %v", err)
+		}
 	}
 	expect("after a power cut", tr.mesh.holdingsOf(t, disk.AfterPowerCut(t)), allowed...)
 	if !killed {
@@ -184,4 +194,24 @@ func TestAnUndoIsWrittenThoughItChangesNothingInMemory(t *testing.T) {
 	must(t, r.key(tidepool.KeyUse, keyA))
 	r.kill()
 	m.start(t, disk).hasKeys(keyA, keyB)
+}
+
+func TestAWriteThatADyingDiskLeavesOpenHasAStatusOfItsOwn(t *testing.T) {
+	disk := spentDisk(t)
+	r := newMesh(t).start(t, disk)
+	disk.Decide(deadAfterARename())
+	err := errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0}`)))
+	if failure, _ := errors.AsType[*tidepool.Error](err); failure == nil || failure.Code != http.StatusGatewayTimeout || !errors.Is(err, tidepool.ErrOutcomeUnknown) {
+		t.Errorf("the client gave %v", err)
+	}
+	for want, fate := range map[int]func(faultydisk.Call) faultydisk.Fate{
+		cli.ExitUnknown: deadAfterARename(),
+		cli.ExitFailure: func(faultydisk.Call) faultydisk.Fate { return faultydisk.Fails },
+	} {
+		r := newMesh(t).start(t, spentDisk(t))
+		r.disk.Decide(fate)
+		if code, text := r.command("record", "set", "loss=0"); code != want {
+			t.Errorf("the command gave %d, want %d: %s", code, want, text)
+		}
+	}
 }

@@ -1,0 +1,125 @@
+package durability
+
+import (
+	"cmp"
+	"context"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
+	"tidepool.example/tidepool/internal/testenv/faultydisk"
+)
+
+// command runs the program to its end.
+func command(t *testing.T, args ...string) (code int, output string) {
+	t.Helper()
+	program := testenv.Tidepool(t)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, program, args...)
+	text, _ := cmd.CombinedOutput() // the code tells
+	return cmd.ProcessState.ExitCode(), string(text)
+}
+
+func (r *router) command(words ...string) (code int, output string) {
+	r.t.Helper()
+	return command(r.t, append(words, "--http", r.Addr, "--data", r.disk.Dir)...)
+}
+
+func (m testMesh) refusesToStart(t *testing.T, disk *faultydisk.Disk) {
+	t.Helper()
+	if code, text := command(t, m.plan(t, disk).cmd.Args[1:]...); code != 1 || !strings.Contains(text, "tidepool key settle") {
+		t.Fatalf("the start gave %d: %s", code, text)
+	}
+}
+
+func (m testMesh) settle(t *testing.T, disk *faultydisk.Disk, choice string) {
+	t.Helper()
+	if code, text := command(t, "key", "settle", choice, "--mesh", m.path, "--data", disk.Dir); code != 0 {
+		t.Fatal(text)
+	}
+}
+
+// midReplacement has retired keyA, and moved on from keyB to keyC.
+func (m testMesh) midReplacement(t *testing.T) *faultydisk.Disk {
+	r := m.start(t, emptyDisk(t))
+	defer r.kill()
+	r.replaceKey(keyA, keyB)
+	must(t, cmp.Or(r.key(tidepool.KeyInstall, keyC), r.key(tidepool.KeyUse, keyC)))
+	return r.disk
+}
+
+func TestNoMeshFileUndoesAKeyStep(t *testing.T) {
+	m := newMesh(t)
+	disk := m.midReplacement(t)
+	for _, file := range [][]mesh.Key{{keyA}, {keyB}, {keyC}, {keyB}, {keyA, keyB}, {keyB, keyA}, {keyC, keyA}} {
+		m.putKeys(t, file[0], file[1:]...)
+		r := m.start(t, disk)
+		r.hasKeys(keyC, keyB)
+		r.kill()
+	}
+}
+
+func TestAKeyThatTheRouterNeverHeldStopsTheStartUntilItIsSettled(t *testing.T) {
+	m := newMesh(t)
+	base := m.midReplacement(t)
+	for _, file := range [][]mesh.Key{{keyD}, {keyB, keyD}} {
+		m.putKeys(t, file[0], file[1:]...)
+		for choice, want := range map[string][]mesh.Key{"file": file, "steps": {keyC, keyB}} {
+			disk := base.AfterCrash(t)
+			m.refusesToStart(t, disk)
+			m.settle(t, disk, choice)
+			m.start(t, disk).hasKeys(want...)
+		}
+	}
+}
+
+func TestSettlingNeedsTheFolderOfAStoppedNode(t *testing.T) {
+	m := newMesh(t)
+	for dir, cause := range map[string]string{t.TempDir(): "needs a node's data folder", m.start(t, emptyDisk(t)).disk.Dir: "stop it first"} {
+		if code, text := command(t, "key", "settle", "file", "--mesh", m.path, "--data", dir); code != 1 || !strings.Contains(text, cause) {
+			t.Errorf("got %d: %s, want %q", code, text, cause)
+		}
+	}
+}
+
+func TestUntilItsFirstKeyStepARouterGoesByTheMeshFile(t *testing.T) {
+	m, disk := newMesh(t), emptyDisk(t)
+	m.start(t, disk).kill()
+	m.putKeys(t, keyB, keyC)
+	m.start(t, disk).hasKeys(keyB, keyC)
+}
+
+// The release had keyB in use and keyC installed, and the mesh file names keyC.
+func TestAnUpgradeKeepsTheKeyThatTheReleaseRanWith(t *testing.T) {
+	m := newMesh(t)
+	m.putKeys(t, keyC)
+	for name, c := range map[string]struct {
+		overruled             bool
+		savedUnder, lastStart mesh.Key
+		want                  []mesh.Key
+	}{
+		"612102d started under the edit":    {true, keyA, keyA, []mesh.Key{keyC}},
+		"an earlier one did":                {false, keyA, keyC, []mesh.Key{keyC}},
+		"no start has seen the edit":        {false, keyA, keyA, []mesh.Key{keyB, keyC}},
+		"the steps came after such a start": {false, keyC, keyC, []mesh.Key{keyB, keyC}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			folder, err := store.Open(dir)
+			must(t, err)
+			folder.LoadToken()
+			ring := map[string]any{"keys": []mesh.Key{keyB, keyC}, "file_keys": []string{c.savedUnder.String()}, "overruled": c.overruled}
+			must(t, cmp.Or(folder.Save(store.Keys, ring), folder.Save(store.State, map[string]any{"key": c.lastStart.String()}), folder.Close()))
+			for range 2 {
+				r := m.start(t, faultydisk.New(t, dir))
+				r.hasKeys(c.want...)
+				r.kill()
+			}
+		})
+	}
+}
