@@ -30,7 +30,7 @@ func TestPageFollowsARealMeshThroughAnOutage(t *testing.T) {
 	page.Check("real-whole")
 
 	m.kill("west")
-	page.Shows("Part of the mesh", "4 of the usual 16 routers missing since", "west: all 4 routers missing since", "the 12 that it can reach", "65Mbit/s", "part of the mesh only")
+	page.Shows("Part of the mesh", "4 of the usual 16 routers missing since", "west: down 4, from 4 to 0", "the 12 that it can reach", "65Mbit/s", "part of the mesh only")
 	page.Check("real-partition")
 
 	router.Kill()

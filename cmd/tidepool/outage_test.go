@@ -16,7 +16,7 @@ func (r *router) awaitSide(count int) *tidepool.Answer {
 	})
 }
 
-func TestAnOutageHasOneTimeAndARestartedRouterGuessesNoRegion(t *testing.T) {
+func TestAnOutageHasOneTimeOnARouterThatRestartsOrJoinsToo(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
 	var routers []*router
@@ -32,16 +32,28 @@ func TestAnOutageHasOneTimeAndARestartedRouterGuessesNoRegion(t *testing.T) {
 	}
 	first := witness.awaitSide(7)
 	since := "since " + first.Scope.Since.UTC().Format(time.DateTime)
-	contains(t, witness.query("stats"), "3 of the usual 10 routers, "+since, "west: 3 of 3, "+since, "in reach in north")
+	contains(t, witness.query("stats"), "3 of the usual 10 routers, "+since, "west: down 3, from 3 to 0", "in reach in north")
 
 	witness.servedEveryEpoch(first, 7)
 	routers[6].Kill()
 	second := witness.awaitSide(6)
-	contains(t, witness.query("stats"), "west: 3 of 3, "+since, "east: 1 of 2, since "+second.Epoch.End.UTC().Format(time.DateTime))
+	contains(t, witness.query("stats"), "east: down 1, from 2 to 1, between", " and "+second.Epoch.End.UTC().Format(time.TimeOnly))
 
+	falls := func(r *router) (text string) {
+		losses, _ := r.Losses(t.Context())
+		for _, l := range losses.Current {
+			if l.Group != "north" { // whose router restarts
+				text += fmt.Sprintln(l.Group, l.Missing, l.After, l.Since)
+			}
+		}
+		return text
+	}
+	want := falls(witness)
 	restarted := m.start(routers[1].crash())
-	restarted.awaitSide(6)
-	contains(t, restarted.query("stats"), "4 of the usual 10 routers, short "+since, "does not know the region of 4", "reaches no router in south, west")
+	restarted.awaitStats("answered", func(*tidepool.Answer) bool { return true })
+	if west, _, _ := strings.Cut(want, "\n"); !strings.HasPrefix(falls(restarted), west) || strings.Count(want, "\n") != 2 {
+		t.Errorf("from its disk it has\n%swant\n%s", falls(restarted), want)
+	}
 }
 
 func TestTheLastRouterSaysThatItIsAlone(t *testing.T) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"time"
 
@@ -19,13 +20,19 @@ func (s *Server) getHistory(r *http.Request, _ []byte) (reply, error) {
 	if err != nil {
 		return reply{}, Invalid(err)
 	}
+	if query.Group == "" {
+		trend.Omitted = history.Omitted(active.Questions, query.By)
+	}
 	return jsonReply(http.StatusOK, trend)
 }
 
-func (s *Server) getLosses(*http.Request, []byte) (reply, error) {
+func (s *Server) getLosses(r *http.Request, _ []byte) (reply, error) {
 	losses := s.cfg.History.Losses()
 	if active, _ := s.cfg.Node.Revisions(); active.Questions.Locality() != nil { // also before the first answer
 		losses.By = active.Questions.Locality().Name
+	}
+	if by := r.URL.Query().Get("by"); by != "" && by != losses.By {
+		return reply{}, Invalid(fmt.Errorf("losses are kept only by the mesh file's locality, and %q is not that field; /v1/history has the counts by any category", by))
 	}
 	return jsonReply(http.StatusOK, losses)
 }

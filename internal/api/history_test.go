@@ -1,9 +1,11 @@
 package api
 
 import (
+	"strings"
 	"testing"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 func TestHistoryServesCountsByCategoryAndLosses(t *testing.T) {
@@ -16,7 +18,10 @@ func TestHistoryServesCountsByCategoryAndLosses(t *testing.T) {
 	get("/v1/history?period=month&by=region&group=south").want(t, 200, `"scope":"partition"`, `"counts":{"south":{"value":0,"low":0,"high":0}}`)
 	get("/v1/history?by=region&group=north").want(t, 200, `"sum":{"value":100,`, `"group_means":[{"field":"uplink_mbps","mean":{"value":20,`, `"cuts":[{"since":"2027-01-05T12:05:30Z","fewest"`)
 	get("/v1/losses").want(t, 200, `"group":"south"`, `"missing":{"low":1,"high":1}`, `"since":"2027-01-05T12:05:30Z"`)
+	get("/v1/losses?by=region").want(t, 200, `"group":"south"`)
+	get("/v1/history?by=region&group=south").want(t, 200, `"mean":{"status":"not_converged"},"sum":{"value":0,"low":0,"high":0}`)
 
+	get("/v1/losses?by=firmware").want(t, 400, "locality", "firmware")
 	get("/v1/history?period=year").want(t, 400, "hour, day or month")
 	get("/v1/history?by=loss").want(t, 400, "category field")
 	get("/v1/history?by=region&group=nroth").want(t, 400, "nroth")
@@ -37,4 +42,28 @@ func TestANewRouterNamesTheRegionsFieldAndWhenItWillAnswer(t *testing.T) {
 	client := connect(t, node.server().Handler())
 	send(t, client, "GET", "/v1/losses", "").want(t, 200, `{"by":"region"}`)
 	send(t, client, "GET", "/v1/stats", "").want(t, 503, `"retry_in_seconds":2.5,"first_answer_in_seconds":58`)
+}
+
+func TestHistoryNamesTheRegionsThatItHasNoRoomFor(t *testing.T) {
+	node := newFakeNode(t)
+	node.file = must(mesh.Parse(mesh.Reference(66, testEpoch, mesh.NewKey())))
+	send(t, connect(t, node.server().Handler()), "GET", "/v1/history?by=region", "").want(t, 200, `"omitted":["r64","r65"]`)
+}
+
+func TestPageComparesARouterWithItsRegionFirst(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	text := strings.Replace(string(node.file.Text()), `by = ["region"]`, `by = ["firmware", "region"]`, 1)
+	node.file = must(mesh.Parse([]byte(text + "\n[fields.firmware]\ntype = 'category'\nvalues = ['v1']\n")))
+	var lines []mesh.Record
+	for i := range 20 {
+		lines = append(lines, mesh.NewRecord(map[string]mesh.Value{
+			"uplink_mbps": mesh.Number(float64(5 * (i + 1))), "loss": mesh.Number(0.01), "region": mesh.Category("north"), "firmware": mesh.Category("v1"),
+		}))
+	}
+	node.record = lines[0]
+	node.serve(node.result(firstEpoch, lines, nil))
+	page := node.openPage(t)
+	page.Shows("of routers in v1", "The middle router in north")
+	page.Hides("The middle router in v1")
 }

@@ -96,11 +96,14 @@ paths:
   /v1/losses:
     get:
       operationId: getLosses
-      summary: The regions in which this node has seen the count fall
+      summary: The regions whose counts have fallen
+      parameters:
+        - {name: by, in: query, description: "If given, it must be the mesh's locality.", schema: {type: string}}
       responses:
         "200":
           description: As of the node's newest answer, expired or not.
           content: {application/json: {schema: {$ref: "#/components/schemas/Losses"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
 
   /v1/gossip:
     get:
@@ -537,6 +540,7 @@ components:
       required: [step_seconds, points]
       properties:
         step_seconds: {type: number, description: Points twice this far apart have refusals or a restart between them.}
+        omitted: {type: array, items: {type: string}, description: The values of by whose counts the history has no room for.}
         cuts: {type: array, items: {$ref: "#/components/schemas/Cut"}}
         points:
           type: array
@@ -594,6 +598,7 @@ components:
         late: {type: boolean, description: The partition began before this node knew the regions' sizes.}
         empty: {type: array, items: {type: string}, description: Regions with no router in reach that might hold the unplaced. They may never have had any.}
         cut_off: {type: array, items: {$ref: "#/components/schemas/Cut"}, description: Those of a minority.}
+        out_of_reach: {type: array, items: {$ref: "#/components/schemas/Loss"}, description: "The eight greatest losses of the last time on a minority, once that is over."}
 
     Loss:
       description: Missing is how far the region's count is below before; for a past loss, at its worst.
@@ -603,10 +608,13 @@ components:
         group: {type: string}
         before: {$ref: "#/components/schemas/Number"}
         before_at: {type: string, format: date-time}
+        count: {$ref: "#/components/schemas/Number"}
+        fell: {description: The part of missing that went between after and since., allOf: [{$ref: "#/components/schemas/Span"}]}
+        after: {type: string, format: date-time, description: The last answer before the fall.}
         missing: {$ref: "#/components/schemas/Span"}
         since: {type: string, format: date-time}
         until: {type: string, format: date-time}
-        undated: {type: boolean, description: The fall came at an unknown time between before_at and since.}
+        undated: {type: boolean, description: Set if after is over four epochs before since.}
         last_seen: {type: string, format: date-time, description: Set if it ended at an unknown time between this and until.}
         still_missing: {description: Those that had not come back at until., allOf: [{$ref: "#/components/schemas/Span"}]}
         partial: {type: boolean, description: The region may have lacked routers already at before_at.}
@@ -618,6 +626,7 @@ components:
             required: [missing]
             properties:
               missing: {$ref: "#/components/schemas/Span"}
+              after: {type: string, format: date-time}
               since: {type: string, format: date-time}
 
     Gossip:

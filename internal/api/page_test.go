@@ -70,9 +70,9 @@ func TestPageShowsWhichRegionLostRoutersAndWhen(t *testing.T) {
 			serve(*whole, i)
 		}
 	}
-	lost := fmt.Sprintf("east: all %d routers missing ", len(lines)-len(withoutEast))
+	lost := fmt.Sprintf("east: down %d, from %[1]d to 0, between", len(lines)-len(withoutEast))
 	page := node.openPage(t)
-	page.Shows("Whole mesh", "1,000", "Typical of routers in north", "The middle router in north has", "90th percentile", "part of the mesh only", "no figures", lost+"at worst, in an outage from")
+	page.Shows("Whole mesh", "1,000", "Typical of routers in north", "The middle router in north has", "90th percentile", "part of the mesh only", "no figures", lost, "; back by")
 	page.Shows("this router looks most like those whose region is north", "That matches its record")
 	page.Hides(protocolWords...)
 	page.Count("path.line", 2)
@@ -101,7 +101,7 @@ func TestPageShowsWhichRegionLostRoutersAndWhen(t *testing.T) {
 	page.Click("#period-hour")
 	cut.Since = firstEpoch + 120
 	serve(*cut, 120)
-	page.Shows("Part of the mesh", lost+"since", "of routers in reach in north", "All routers in reach")
+	page.Shows("Part of the mesh", lost, "of routers in reach in north", "All routers in reach")
 	page.Hides("in the mesh")
 	page.Click("#trend")
 	page.Click("#trend-group")
@@ -294,7 +294,7 @@ func TestPageOfAJoinerInAnOutageSaysWhatItDoesNotKnow(t *testing.T) {
 	page := node.openPage(t)
 	page.Shows("6 of the usual 14 routers missing; short since", "does not know the region of those missing", "It reaches no router in east, west.")
 	node.serve(node.side(firstEpoch+1, lines[:7], 14, firstEpoch-10))
-	page.Shows("south: 1 more missing since", "does not know the region of the other 6", "1 or more missing")
+	page.Shows("south: down 1, from 2 to 1, between", "does not know the region of the other 6", "1 fewer")
 	page.Check("joiner")
 }
 
@@ -315,7 +315,7 @@ func TestPageStatesOnlyTheTimesThatTheRouterSawAndTellsFieldsApart(t *testing.T)
 			}
 		}
 	}
-	node.openPage(t).Shows("west: all 6 routers missing at worst", "until some time between", "5 of them only from", "own min", "own max")
+	node.openPage(t).Shows("west: down 6, from 6 to 0 (1 between", ", 5 between", "; back between", "own min", "own max")
 }
 
 func TestPageRoundsNoEdgeOfABin(t *testing.T) {

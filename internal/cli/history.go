@@ -34,6 +34,9 @@ func historyCommand(env Env, flags *flag.FlagSet) action {
 			return err
 		}
 		trend, err := client.History(ctx, tidepool.HistoryQuery{Period: tidepool.Period(*period), By: cmp.Or(*by, losses.By), Group: *group})
+		if len(trend.Omitted) > 0 {
+			fmt.Fprintf(env.Stderr, "The history has no room for %d more of the values, from %q on; Prometheus can keep them all.\n", len(trend.Omitted), trend.Omitted[0])
+		}
 		switch {
 		case err != nil:
 			return err
@@ -152,6 +155,9 @@ func printHistory(w io.Writer, trend tidepool.Trend, group string, losses tidepo
 	}
 	for _, cut := range losses.CutOff {
 		fmt.Fprintf(t, "  %s\n", describeCut(cut))
+	}
+	for _, loss := range losses.OutOfReach {
+		fmt.Fprintf(t, "  seen from the smaller side, %s\n", describeLoss(loss))
 	}
 	return t.Flush()
 }

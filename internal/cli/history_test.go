@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -32,7 +35,7 @@ func TestHistoryShowsGapsRefusedNumbersAndLosses(t *testing.T) {
 		{Epoch: 9, End: noon.Add(4 * time.Minute), Scope: "partition", Count: number(988, 988, 988), Means: []tidepool.Mean{{Field: "loss", Mean: number(2, 2, 2)}}},
 	}}
 	losses := tidepool.Losses{By: "region", Current: []tidepool.Loss{
-		{Group: odd, Before: number(12, 12, 12), Missing: tidepool.Span{Low: 11, High: 12, Served: true}, Since: noon},
+		{Group: odd, Before: number(12, 12, 12), BeforeAt: noon.Add(-13 * time.Hour), Missing: tidepool.Span{Low: 11, High: 12, Served: true}, Since: noon},
 	}}
 	want := `end (UTC) scope routers =1+1, "west" mean loss
 2027-01-05 12:00:00 whole 998–1002 12 -
@@ -40,7 +43,7 @@ func TestHistoryShowsGapsRefusedNumbersAndLosses(t *testing.T) {
 2027-01-05 12:04:00 partition 988 - 2 ± 0
 
 Routers missing, by region
-=1+1, "west": 11–12 of 12, since 2027-01-05 12:00:00 UTC`
+=1+1, "west": down 11–12, from 12, between 2027-01-04 23:00:00 and 2027-01-05 12:00:00 UTC`
 	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, "", losses) }); got != want {
 		t.Errorf("got\n%s", got)
 	}
@@ -106,22 +109,21 @@ func TestStatsClaimsOnlyTheSizesAndTimesThatTheRouterKnows(t *testing.T) {
 	answer.Scope, answer.Count = tidepool.Scope{Kind: tidepool.ScopePartition, UsualCount: 40, Since: noon}, number(25, 25, 25)
 	later := noon.Add(5 * time.Minute)
 	losses := tidepool.Losses{By: "region", Unplaced: new(exactly(2)), Late: true, Current: []tidepool.Loss{
-		{Group: "west", Before: number(9, 9, 9), Missing: exactly(6), Since: noon, Later: []tidepool.Fall{{Missing: exactly(2), Since: later}}},
-		{Group: "east", Before: number(6, 6, 6), BeforeAt: noon.Add(-time.Hour), Missing: exactly(6), Since: later, Undated: true},
-		{Group: "north", Before: number(1, 1, 1), Missing: exactly(1), Since: later, Partial: true},
+		{Group: "west", Before: number(9, 9, 9), Count: new(number(3, 3, 3)), Missing: exactly(6), Fell: new(exactly(4)), After: noon.Add(-time.Minute), Since: noon,
+			Later: []tidepool.Fall{{Missing: exactly(2), After: later.Add(-time.Minute), Since: later}}},
+		{Group: "east", Before: number(7, 7, 7), Count: new(number(0, 0, 0)), Missing: exactly(7), Fell: new(exactly(7)), After: noon.Add(-time.Hour), Since: later, Undated: true},
 	}}
 	want := `Missing 15 of the usual 40 routers, short since 2027-01-05 12:00:00 UTC
-west: 6 of 9, since 2027-01-05 12:00:00 UTC; 2 of them since 2027-01-05 12:05:00 UTC
-east: 6 fewer than the 6 at 2027-01-05 11:00:00 UTC; this router does not know since when
-north: 1 more, since 2027-01-05 12:05:00 UTC
-this router does not know the region of 2: it was not there when they went missing`
+west: down 6, from 9 to 3 (4 between 2027-01-05 11:59:00 and 12:00:00 UTC, 2 between 2027-01-05 12:04:00 and 12:05:00 UTC)
+east: down 7, from 7 to 0, between 2027-01-05 11:00:00 and 12:05:00 UTC
+this router does not know the region of 2: it has no figures from before they went missing`
 	missing := func(w *strings.Builder) error { printMissing(w, answer, losses); return nil }
 	if got := printed(t, missing); got != want {
 		t.Errorf("got\n%s", got)
 	}
 	answer.Count, losses.Unplaced = number(30, 30, 30), nil
-	if got := printed(t, missing); !strings.HasSuffix(got, "makes up part of the number") {
-		t.Errorf("13 are missing by region and 10 in all, unexplained:\n%s", got)
+	if got := printed(t, missing); !strings.HasSuffix(got, "11:00:00 and 12:05:00 UTC") {
+		t.Errorf("13 are missing by region and 10 in all, for a cause that counts do not show:\n%s", got)
 	}
 }
 
@@ -154,5 +156,16 @@ func TestHistoryShowsARegionsDipWithinAStep(t *testing.T) {
 	}
 	if got := printed(t, func(w *strings.Builder) error { return printHistoryCSV(w, trend, "") }); !strings.HasSuffix(got, ",3,3,3,0,0,0") {
 		t.Errorf("got\n%s", got)
+	}
+}
+
+func TestHistorySaysWhichColumnsItLacks(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprint(w, `{"omitted": ["r64", "r65"]}`)
+	}))
+	defer node.Close()
+	if out, _ := runCommand(t, "history", "--csv", "--http", node.URL); !strings.Contains(out, `2 more of the values, from "r64" on`) {
+		t.Errorf("got %s", out)
 	}
 }

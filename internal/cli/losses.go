@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"tidepool.example/tidepool"
 )
@@ -25,13 +27,6 @@ func printMissing(t io.Writer, answer *tidepool.Answer, losses tidepool.Losses) 
 		}
 		lines = slices.Insert(lines, 0, fmt.Sprintf("%s of the usual %d routers, %s %s",
 			formatRouters(usual-answer.Count.High, usual-answer.Count.Low), scope.UsualCount, since, formatTime(scope.Since)))
-		var placed float64
-		for _, loss := range losses.Current {
-			placed += loss.Missing.Low
-		}
-		if placed > usual-answer.Count.Low {
-			lines = append(lines, "routers have joined elsewhere, which makes up part of the number")
-		}
 	}
 	label := "Missing"
 	for _, line := range lines {
@@ -48,7 +43,7 @@ func describeCurrent(losses tidepool.Losses) (lines []string) {
 	if losses.Unplaced != nil {
 		line := fmt.Sprintf("this router does not know the %s of %s", losses.By, formatMissing(*losses.Unplaced))
 		if losses.Late {
-			line += ": it was not there when they went missing"
+			line += ": it has no figures from before they went missing"
 		}
 		lines = append(lines, line)
 	}
@@ -65,44 +60,45 @@ func formatMissing(s tidepool.Span) string {
 	return formatRouters(s.Low, s.High)
 }
 
+// describeLoss names no cause, since counts show none.
 func describeLoss(l tidepool.Loss) string {
-	text, before := l.Group+": "+formatMissing(l.Missing), formatRouters(l.Before.Low, l.Before.High)
-	switch {
-	case l.Undated:
-		text += fmt.Sprintf(" fewer than the %s at %s", before, formatTime(l.BeforeAt))
-	case l.Partial:
-		text += " more"
-	default:
-		text += " of " + before
+	text := fmt.Sprintf("%s: down %s, from %s", l.Group, formatMissing(l.Missing), formatRouters(l.Before.Low, l.Before.High))
+	if l.Count != nil {
+		text += " to " + formatRouters(l.Count.Low, l.Count.High)
 	}
-	switch {
-	case l.Undated && l.Until.IsZero():
-		text += "; this router does not know since when"
-	case l.Undated:
-		text += ", until " + describeEnd(l)
-	case l.Until.IsZero():
-		text += ", since " + formatTime(l.Since)
-	default:
-		text += fmt.Sprintf(" at worst, from %s until %s", formatTime(l.Since), describeEnd(l))
-	}
-	for _, fall := range l.Later {
-		when := "a time unknown"
-		if !fall.Since.IsZero() {
-			when = formatTime(fall.Since)
+	when := func(f tidepool.Fall) string {
+		if f.Since.IsZero() {
+			return "later"
 		}
-		text += fmt.Sprintf("; %s of them since %s", formatMissing(fall.Missing), when)
+		return formatBetween(cmp.Or(f.After, l.BeforeAt), f.Since)
 	}
-	return text
+	first := tidepool.Fall{Missing: *cmp.Or(l.Fell, &tidepool.Span{}), After: l.After, Since: l.Since}
+	if len(l.Later) == 0 && (l.Fell == nil || l.Fell.High >= l.Missing.Low) {
+		return text + ", " + when(first) + describeEnd(l)
+	}
+	var falls []string
+	for _, f := range append([]tidepool.Fall{first}, l.Later...) {
+		falls = append(falls, formatMissing(f.Missing)+" "+when(f))
+	}
+	return text + " (" + strings.Join(falls, ", ") + ")" + describeEnd(l)
+}
+
+// formatBetween gives the date once, if it is the same.
+func formatBetween(from, to time.Time) string {
+	first := from.UTC().Format(time.DateTime)
+	return "between " + first + " and " + strings.TrimPrefix(formatTime(to), first[:len(time.DateOnly)+1])
 }
 
 func describeEnd(l tidepool.Loss) string {
 	switch {
+	case l.Until.IsZero():
+		return ""
 	case l.StillMissing != nil:
-		return fmt.Sprintf("%s, when %s had not come back", formatTime(l.Until), formatMissing(*l.StillMissing))
+		return fmt.Sprintf("; still down %s at %s", formatMissing(*l.StillMissing), formatTime(l.Until))
 	case !l.LastSeen.IsZero():
-		return fmt.Sprintf("some time between %s and %s", formatTime(l.LastSeen), formatTime(l.Until))
+		return "; back " + formatBetween(l.LastSeen, l.Until)
 	}
-	return formatTime(l.Until)
+	return "; back by " + formatTime(l.Until)
 }
 
 // describeCut tells of a time when this router was on a smaller side.

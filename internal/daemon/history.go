@@ -2,44 +2,53 @@ package daemon
 
 import (
 	"tidepool.example/tidepool/internal/history"
+	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 )
 
-// month is the content of the history file.
-type month struct {
-	history.Saved
-	// Mesh is empty if an earlier program wrote the file.
-	Mesh string `json:"mesh,omitempty"`
-}
-
-// loadHistory comes after the state has been read, which has the month's last points.
+// loadHistory comes after the state has been read, in which earlier programs kept the month's last points.
 func (d *Daemon) loadHistory() {
-	saved, found := store.Load[month](d.store, store.History) // the store reports faults
+	saved, found := store.Load[saving.History](d.store, store.History) // the store reports faults
 	switch {
 	case found == store.Unread:
 		return
 	case found == store.Intact && saved.Mesh == "" && d.movedFrom != "":
 		saved.Mesh = d.movedFrom
 		d.store.Keep(store.History, saved) // the state is about to forget that mesh
-	case saved.Mesh == "" || saved.Mesh == d.cfg.Mesh.Name:
+	case d.owns(saved):
 		d.history.Restore(saved.With(d.saver.OnDisk().Month))
 	}
-	d.historyRead = true
+	if d.store.Troubled(store.History) {
+		saved.Month = nil // so that the next answer is worth a write
+	}
+	d.historySaver.OnDisk, d.historyRead = saved, true
+	d.historySaver.Write = func(h saving.History) error { return d.store.Append(store.History, h) }
 }
 
-// latestMonth is what the state is to hold of the history.
+func (d *Daemon) owns(h saving.History) bool { return h.Mesh == "" || h.Mesh == d.cfg.Mesh.Name }
+
+// latestMonth is an earlier program's part of the history, which the state holds until this one has written the whole.
 func (d *Daemon) latestMonth() history.Latest {
-	if !d.historyRead {
-		return d.saver.OnDisk().Month
+	if d.historyRead && d.historySaver.OnDisk.At.IsZero() {
+		return history.Latest{}
 	}
-	return d.history.Latest()
+	return d.saver.OnDisk().Month
 }
 
 // keepHistory writes the history if that is due, or reads it if that has failed so far.
-func (d *Daemon) keepHistory() {
+func (d *Daemon) keepHistory(stopping bool) {
 	if !d.historyRead {
 		d.loadHistory()
-	} else if saved, due := d.history.Due(d.MeshTime(), d.clock.now()); due {
-		_ = d.store.Save(store.History, month{saved, d.cfg.Mesh.Name}) // the store reports a failure, and the next day tries again
+		return
+	}
+	now := d.enter()
+	meshTime := saving.TrustedTime(d.node, now)
+	d.exit(now)
+	// Another mesh's month is kept until a step of this one's has ended, in case the name was a mistake.
+	if saved, ok := d.history.Saved(); ok && (d.owns(d.historySaver.OnDisk) || len(saved.Month) > 1) {
+		d.historySaver.Consider(saving.History{Saved: saved, Mesh: d.cfg.Mesh.Name}, stopping, now, meshTime)
+	}
+	if stopping && d.historySaver.Delayed() {
+		d.cfg.Log.Warn("the latest history is not saved, since its ration of flash is spent")
 	}
 }

@@ -25,7 +25,7 @@ func (d *Daemon) keep(ctx context.Context) error {
 		}
 		d.saveState()
 		d.retireWord()
-		d.keepHistory()
+		d.keepHistory(false)
 		select {
 		case <-ctx.Done():
 			d.saveAges(active.Questions, true)
@@ -34,6 +34,7 @@ func (d *Daemon) keep(ctx context.Context) error {
 			d.saver.Hurry()
 			d.saveState()
 			d.retireWord()
+			d.keepHistory(true)
 			return nil
 		case <-ticker.C:
 		case <-d.nudges:
@@ -78,8 +79,8 @@ func (d *Daemon) saveState() {
 }
 
 func (d *Daemon) diagnoseBudgets(found *problems) {
-	if d.saver.Delayed() {
-		found.add("disk_budget", "the mesh changes so often that its counts are saved some minutes late, to spare the flash")
+	if d.saver.Delayed() || d.historySaver.Delayed() {
+		found.add("disk_budget", "the mesh changes so often that its counts or its history are saved late, to spare the flash")
 	}
 }
 

@@ -24,8 +24,7 @@ func TestABootWithAWrongClockAndOldQuestionsLeavesAFullMonthAlone(t *testing.T) 
 			return trend.Points
 		}
 		want := month()
-		saved, _ := f.Due(now, 35*day)
-		f.restart(saved)
+		f.restart(f.saved())
 		f.now = boot
 		f.ask(2)
 		f.run(2*time.Hour, 20, 8)
@@ -54,7 +53,7 @@ func TestSettingTheClocksLeavesAnOutageItsLength(t *testing.T) {
 			f.heal()
 			f.run(time.Minute, 20, 16, 12)
 			m := by.Minutes()
-			f.expect(fmt.Sprintf("r2 12-12 of 12 since %g until %g, 6 since %g", m+11, m+41, m+21))
+			f.expect(fmt.Sprintf("r2 12>0: 6 in %g-%g, 6 in %g-%g, until %g", m+10, m+11, m+20, m+21, m+41))
 			if cuts := f.trend(tidepool.Month).Cuts; labeled && (len(cuts) != 1 || cuts[0].Until.Sub(cuts[0].Since) != 30*time.Minute) {
 				t.Errorf("after a leap of %v the cuts are %+v", by, cuts)
 			}
@@ -70,8 +69,7 @@ func TestWhatIsNoLongerAskedIsSavedButNotServed(t *testing.T) {
 	if counts := f.trend(tidepool.Month).Points[0].Counts; len(counts) != 2 {
 		t.Errorf("with two regions the month begins with %v", counts)
 	}
-	saved, _ := f.Due(f.now, 2*day)
-	f.restart(saved)
+	f.restart(f.saved())
 	f.ask(3)
 	f.run(time.Hour, 40, 8, 5)
 	if counts := f.trend(tidepool.Month).Points[0].Counts; counts["r2"].Value != 5 {
@@ -86,11 +84,10 @@ func TestSettingTheClocksLeavesTheTimesFromBeforeAPowerCut(t *testing.T) {
 		f.fall(48)
 		f.run(10*time.Minute, 20, 16, 0)
 		since := f.scope.Since
-		saved, _ := f.Due(f.now, day)
-		f.restart(saved)
+		f.restart(f.saved())
 		boot := f.now.Add(time.Hour)
 		f.SetClock(boot.Add(wrong), 0)
-		f.cuts.note(census{at: boot.Add(wrong + f.epoch), scope: f.scope}, f.epoch)
+		f.cuts.note(census{At: boot.Add(wrong + f.epoch), Scope: f.scope}, f.epoch)
 		f.SetClock(boot.Add(2*f.epoch), 2*f.epoch)
 		if cuts := f.cuts.all; len(cuts) != 1 || !cuts[0].Since.Equal(since) || !cuts[0].Until.Equal(boot.Add(f.epoch)) {
 			t.Errorf("with clocks off by %v, the cut since %v is %+v", wrong, since, cuts)

@@ -16,43 +16,62 @@ type cuts struct {
 	all  []tidepool.Cut
 	open bool
 	last census
+	// leapt is set if mesh time has leapt since last. The side then gives its label a new time, and only roughly.
+	leapt bool
 }
 
 func (c *cuts) note(now census, epoch time.Duration) {
-	at, dated := now.changedAt(c.last, epoch)
-	if now.at.Before(c.last.at) {
+	at, dated := c.changedAt(now, epoch)
+	if now.At.Before(c.last.At) {
 		c.open, c.last, dated = false, census{}, false
 	}
 	if c.last.partition() { // the newest cut is open, or was when it was saved
 		cut := &c.all[len(c.all)-1]
-		sameSide := cut.Alone == now.scope.Alone && cut.Minority == now.minority
-		c.open = now.partition() && sameSide && (dated || now.keepsLabelOf(c.last, epoch))
+		sameSide := cut.Alone == now.Scope.Alone && cut.Minority == now.Minority
+		c.open = now.partition() && sameSide && (dated || c.keepsLabel(now, epoch))
 		if cut.EndUnseen = !c.open && !dated; !cut.EndUnseen {
-			cut.Until = now.at
+			cut.Until = now.At
 		}
-		if c.open && now.total.Value < cut.Fewest.Value {
-			cut.Fewest = now.total
+		if c.open && now.Total.number().Value < cut.Fewest.Value {
+			cut.Fewest = now.Total.number()
 		}
 	}
 	if now.partition() && !c.open {
 		c.begin(now, at, dated)
 	}
-	c.last = now
+	c.last, c.leapt = now, false
+}
+
+// keepsLabel reports whether the label of the last answer has lasted until this one. Both are partial.
+func (c *cuts) keepsLabel(now census, epoch time.Duration) bool {
+	return now.Scope.Since.Equal(c.last.Scope.Since) || c.leapt && now.Scope.Since.Sub(c.last.At) <= blurEpochs*epoch
+}
+
+// changedAt dates what has changed since the last answer. It is not ok if the node had none for too long to tell.
+func (c *cuts) changedAt(now census, epoch time.Duration) (at time.Time, ok bool) {
+	at = now.At
+	if now.partition() && !c.last.partition() && now.Scope.Since.After(c.last.At.Add(-epoch)) {
+		at = now.Scope.Since // the side's own word, which all of its routers share
+	}
+	if blur := blurEpochs * epoch; at.Sub(c.last.At) > blur || now.At.Sub(at) > blur {
+		return now.At, false
+	}
+	return at, true
 }
 
 func (c *cuts) begin(now census, since time.Time, dated bool) {
 	// The side knows when the label began, but not when this router was left on a smaller part.
-	if !dated && !now.minority {
-		since, dated = now.scope.Since, true
+	if !dated && !now.Minority {
+		since, dated = now.Scope.Since, true
 	}
 	if len(c.all) > 0 {
-		if until := c.all[len(c.all)-1].Until; since.Before(until) && !until.After(now.at) {
+		if until := c.all[len(c.all)-1].Until; since.Before(until) && !until.After(now.At) {
 			since = until
 		}
 	}
 	c.open, c.all = true, append(c.all[max(0, len(c.all)+1-maxCuts):], tidepool.Cut{
-		Since: since, Until: now.at, Undated: !dated, Minority: now.minority, Alone: now.scope.Alone,
-		Fewest: now.total, UsualCount: now.scope.UsualCount,
+		Since: since, Until: now.At, Undated: !dated, Minority: now.Minority, Alone: now.Scope.Alone,
+		Fewest: now.Total.number(), UsualCount: now.Scope.UsualCount,
 	})
 }
 
@@ -60,7 +79,7 @@ func (c *cuts) begin(now census, since time.Time, dated bool) {
 func (c *cuts) saved() (all []tidepool.Cut, labeledSince time.Time) {
 	all = slices.Clone(c.all)
 	if c.last.partition() {
-		all[len(all)-1].EndUnseen, labeledSince = true, c.last.scope.Since
+		all[len(all)-1].EndUnseen, labeledSince = true, c.last.Scope.Since
 	}
 	return all, labeledSince
 }
@@ -74,7 +93,7 @@ func restoreCuts(s Saved, epoch time.Duration) cuts {
 	// A file without the mark may have been written in a cut that seems to end with the write.
 	newest.EndUnseen = newest.EndUnseen || s.At.Sub(newest.Until).Abs() <= epoch
 	if !s.LabeledSince.IsZero() {
-		c.last = census{at: newest.Until, scope: tidepool.Scope{Kind: tidepool.ScopePartition, Since: s.LabeledSince}}
+		c.last = census{At: newest.Until, Scope: tidepool.Scope{Kind: tidepool.ScopePartition, Since: s.LabeledSince}}
 	}
 	return c
 }

@@ -32,24 +32,25 @@ type notes struct {
 	// unasked follows them in each point.
 	unasked unasked
 	regions vantage
-	cuts    cuts
+	// inherited holds the past losses of earlier programs.
+	inherited []tidepool.Loss
+	coverage  coverage
+	cuts      cuts
 	// completeAt is the end of the newest epoch whose answer was complete.
 	completeAt time.Time
 	// startedAt is the start of this process, by the mesh time of the newest answer.
 	startedAt time.Time
 	// restored are the times that came from the disk.
 	restored []time.Time
-	saving   saving
 }
 
 // New returns an empty history for a mesh whose epochs have the given length.
 func New(epoch time.Duration) *History {
 	const day = 24 * time.Hour
 	return &History{epoch: epoch, notes: notes{
-		regions: vantage{losses: losses{epoch: epoch}},
-		hour:    series{period: time.Hour, step: epoch / 2},
-		day:     series{period: day, step: max(epoch/2, 15*time.Minute), keepFewest: true},
-		month:   series{period: 30 * day, step: monthStep, keepFewest: true},
+		hour:  series{period: time.Hour, step: epoch / 2},
+		day:   series{period: day, step: max(epoch/2, 15*time.Minute), keepFewest: true},
+		month: series{period: 30 * day, step: monthStep, keepFewest: true},
 	}}
 }
 
@@ -65,27 +66,23 @@ func (h *History) Add(answer *tidepool.Answer, q *mesh.Questions) {
 	}
 	h.arrange(columnsOf(q), measuresOf(q))
 	now := censusOf(answer, q)
-	h.regions.note(now, h.baselineOf)
+	h.noteRegions(now)
 	h.cuts.note(now, h.epoch)
 	p := h.unasked.pad(pointOf(answer, q, h.columns, h.measures))
 	h.hour.add(p, h.columns)
 	h.hour.widen(p.End)
 	h.day.add(p, h.columns)
-	if h.month.add(p, h.columns) {
-		h.saving.newSteps++
-	}
+	h.month.add(p, h.columns)
 }
 
-// baselineOf finds the newest point from before a partition at which the mesh had its usual count.
-func (h *History) baselineOf(now census) (census, bool) {
-	for _, s := range []series{h.hour, h.day, h.month} {
-		for _, p := range slices.Backward(s.points) {
-			if !p.Partition && p.End.Before(now.scope.Since) && now.fellFrom(p.Count.number()) {
-				return census{at: p.End, total: p.Count.number(), by: now.by, groups: p.countsBy(h.columns, now.by, "")}, true
-			}
-		}
+func (h *History) noteRegions(now census) {
+	last := h.regions.view().Last
+	if behind := last.At.Sub(now.At); behind > 0 && behind <= h.epoch {
+		return // an answer that came after the next
 	}
-	return census{}, false
+	if h.regions.note(now, h.epoch); !now.Scope.Alone {
+		h.coverage.note(now.At, now.Minority || !last.Minority, h.epoch)
+	}
 }
 
 // Trend returns the points of the period that ends now. An error names what is wrong with the query.
@@ -108,7 +105,8 @@ func (h *History) Trend(now time.Time, q tidepool.HistoryQuery) (tidepool.Trend,
 func (h *History) Losses() tidepool.Losses {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	losses := h.regions.public()
+	losses := h.regions.public(h.epoch)
+	losses.Past = append(losses.Past, h.inherited[:min(len(h.inherited), maxPast-len(losses.Past))]...)
 	losses.CutOff = h.cuts.own()
 	return losses
 }

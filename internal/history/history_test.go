@@ -11,6 +11,7 @@ import (
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/store"
 )
 
 const day = 24 * time.Hour
@@ -91,6 +92,11 @@ func (f *feed) trend(period tidepool.Period) tidepool.Trend {
 	return trend
 }
 
+func (f *feed) saved() Saved {
+	saved, _ := f.Saved()
+	return saved
+}
+
 // restart keeps only what was saved, by way of its JSON.
 func (f *feed) restart(saved Saved) (bytes int) {
 	text, err := json.Marshal(saved)
@@ -138,8 +144,7 @@ func TestMonthKeepsAShortOutageThroughARestartAWrongClockAndARevision(t *testing
 	outage := f.now
 	f.run(10*day, 40, 8)
 	want := f.trend(tidepool.Month)
-	saved, _ := f.Due(f.now, 20*day)
-	f.restart(saved)
+	f.restart(f.saved())
 	if got := f.trend(tidepool.Month); !reflect.DeepEqual(got, want) || len(got.Points) != 81 {
 		t.Errorf("%d points after the restart, %d before", len(got.Points), len(want.Points))
 	}
@@ -163,32 +168,45 @@ func TestMonthKeepsAShortOutageThroughARestartAWrongClockAndARevision(t *testing
 	}
 }
 
-func TestSavingCostsOneWriteADayEvenInACrashLoop(t *testing.T) {
-	for _, life := range []time.Duration{time.Hour, 7 * time.Hour, day, 40 * day} {
+func TestTheMonthStaysWholeForFourWritesADayOnARouterThatKeepsCrashing(t *testing.T) {
+	for _, life := range []int{1, 7, 24, 36, 1000} { // in hours
 		f := newFeed(t, time.Hour, 16)
 		f.doubt = 0.002
-		routers := slices.Repeat([]float64{250_000}, 16)
 		var disk Saved
-		var uptime time.Duration
-		writes := 0
-		for range 32 * 24 {
-			f.run(time.Hour, routers...)
-			uptime += time.Hour
-			if saved, due := f.Due(f.now, uptime); due {
-				if f.now.Sub(disk.At) < day {
-					t.Fatalf("runs of %v: writes at %v and %v", life, disk.At, f.now)
-				}
-				disk, writes = saved, writes+1
+		writes, wear := 0, 0
+		for hour := 1; hour <= 32*24; hour++ {
+			f.run(time.Hour, slices.Repeat([]float64{250_000 + float64(hour)}, 16)...)
+			if saved := f.saved(); saved.Outdates(disk) {
+				disk, writes, wear = saved, writes+1, store.Wear(disk, saved)
 			}
-			if uptime >= life {
-				uptime = 0
-				f.restart(disk)
+			if hour%life == 0 {
+				f.History = New(f.epoch)
+				f.Restore(disk)
 			}
 		}
-		if bytes := f.restart(disk); writes < 24 || bytes > 80<<10 {
-			t.Errorf("runs of %v: %d writes, the last of %d bytes", life, writes, bytes)
-		} else {
-			t.Logf("runs of %v: %d writes, the last of %d bytes with %d points", life, writes, bytes, len(disk.Month))
+		bytes := f.restart(disk)
+		t.Logf("runs of %d h: %d writes, the last charged %d bytes, of a file of %d", life, writes, wear, bytes)
+		if points := len(f.trend(tidepool.Month).Points); points < maxPoints || writes > 32*4+1 || wear > 9<<10 || bytes > 80<<10 {
+			t.Errorf("that is too much, or %d points are too few", points)
+		}
+	}
+}
+
+func TestAnEarlierProgramsLastPointsAreAddedInTheirOwnColumns(t *testing.T) {
+	for _, revised := range [][]float64{{40}, {40, 8, 3}} {
+		f := newFeed(t, time.Hour, 2)
+		f.run(4*day, 40, 8)
+		daily := f.saved()
+		daily.At = f.now
+		f.ask(len(revised))
+		f.run(18*time.Hour, revised...)
+		want, latest := f.trend(tidepool.Month).Points, Latest(f.saved())
+		latest.At, latest.Month = daily.At, latest.Month[len(latest.Month)-8:]
+		f.restart(daily.With(latest))
+		f.run(monthStep, revised...)
+		last := len(want) - 1 // its step goes on
+		if got := f.trend(tidepool.Month).Points; len(got) != len(want)+1 || !reflect.DeepEqual(got[:last], want[:last]) {
+			t.Errorf("%d regions: got %+v, want %+v and one more", len(revised), got, want)
 		}
 	}
 }
@@ -223,8 +241,7 @@ func TestAShortOutageKeepsItsOwnTimesInEveryPeriod(t *testing.T) {
 	if cuts := f.trend(tidepool.Hour).Cuts; len(cuts) > 0 {
 		t.Errorf("the hour still has %+v", cuts)
 	}
-	saved, _ := f.Due(f.now, 32*day)
-	f.restart(saved)
+	f.restart(f.saved())
 	check(tidepool.Month, 120)
 }
 
@@ -255,8 +272,7 @@ func TestSumsAndTheMeansOfARegionOutlastARestartAndARevision(t *testing.T) {
 	}
 	breakDown(2)
 	f.run(day, 6, 8)
-	saved, _ := f.Due(f.now, day)
-	f.restart(saved)
+	f.restart(f.saved())
 	breakDown(3)
 	f.run(day, 6, 8, 0)
 	trend, err := f.Trend(f.now, tidepool.HistoryQuery{Period: tidepool.Month, By: "region", Group: "r1"})
@@ -286,8 +302,7 @@ func TestARestartNeitherEndsNorSplitsACut(t *testing.T) {
 		f.run(day, 40, 8)
 		f.fall(48)
 		f.run(time.Hour, 40, 0)
-		saved, _ := f.Due(f.now, day)
-		f.restart(saved)
+		f.restart(f.saved())
 		if f.skip(time.Hour); lasts {
 			f.run(time.Hour, 40, 0)
 		}
@@ -333,7 +348,7 @@ func TestAMeanKeepsTheUnitOfItsOwnQuestions(t *testing.T) {
 		f.questions.Field("uplink_mbps").Unit = unit
 		f.run(day, 3, 1)
 	}
-	f.restart(f.saved(f.month.points))
+	f.restart(f.saved())
 	points := f.trend(tidepool.Month).Points
 	if first, last := points[0].Means[1], points[len(points)-1].Means[1]; first.Unit != "Mbit/s" || last.Unit != "Gbit/s" {
 		t.Errorf("the month goes from %+v to %+v", first, last)

@@ -2,26 +2,8 @@ package history
 
 import "slices"
 
-// latestPoints cover two days, and so a daily write that comes late or fails.
-const latestPoints = 8
-
-// Latest is a Saved with only the month's last few points. It is small enough to go along with other writes, between the daily ones.
+// Latest is a Saved with only the month's last few points. Earlier programs wrote the month once a day, and kept this in their state meanwhile.
 type Latest Saved
-
-// Latest is zero until there has been a daily write for it to follow.
-func (h *History) Latest() Latest {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.saving.at.IsZero() {
-		return Latest{}
-	}
-	return Latest(h.saved(h.month.points[max(0, len(h.month.points)-latestPoints):]))
-}
-
-// Outdates reports whether l has a step of the month that old lacks.
-func (l Latest) Outdates(old Latest) bool {
-	return slices.ContainsFunc(l.Month, func(p point) bool { return !old.hasStepOf(p) })
-}
 
 func (l Latest) hasStepOf(p point) bool {
 	return slices.ContainsFunc(l.Month, func(q point) bool { return q.End.Truncate(monthStep).Equal(p.End.Truncate(monthStep)) })

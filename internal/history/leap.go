@@ -1,10 +1,9 @@
 package history
 
 import (
+	"maps"
 	"slices"
 	"time"
-
-	"tidepool.example/tidepool"
 )
 
 // SetClock comes before each Add. If mesh time has leapt since the last one, all that is still going on is dated by the new time,
@@ -16,10 +15,8 @@ func (h *History) SetClock(meshTime time.Time, uptime time.Duration) {
 	if by := leap(startedAt.Sub(h.startedAt).Round(h.epoch / 2)); by != 0 && !h.startedAt.IsZero() {
 		by := redating{by, h.restored, startedAt}
 		h.cuts.redate(by)
-		h.regions.redate(by)
-		if h.regions.kept != nil {
-			h.regions.kept.redate(by)
-		}
+		h.regions.Mesh.redate(by)
+		h.regions.Side.redate(by)
 	}
 	h.startedAt = startedAt
 }
@@ -58,41 +55,39 @@ func (s Saved) times() (times []time.Time) {
 	for _, cut := range s.Cuts {
 		times = append(times, cut.Since, cut.Until)
 	}
+	for _, r := range []regions{s.Regions.Mesh, s.Regions.Side} {
+		r.eachOpenTime(func(t *time.Time) { times = append(times, *t) })
+	}
 	return times
 }
 
-func (c *census) redate(by redating) {
-	by.move(&c.at)
-	c.leapt = true
-}
-
 func (c *cuts) redate(by redating) {
-	c.last.redate(by)
-	if c.open {
+	by.move(&c.last.At)
+	if c.leapt = true; c.open {
 		cut := &c.all[len(c.all)-1]
 		by.move(&cut.Since, &cut.Until)
 	}
 }
 
-func (l *losses) redate(by redating) {
-	for i := range l.recent {
-		l.recent[i].redate(by)
-	}
-	for group, o := range l.open {
-		by.move(&o.BeforeAt, &o.Since, &o.openedAt, &o.fellAt, &o.seenAt)
-		o.falls = slices.Clone(o.falls)
-		for i := range o.falls {
-			by.move(&o.falls[i].since)
-		}
-		o.Later, o.worst.later = by.moved(o.Later), by.moved(o.worst.later)
-		l.open[group] = o
-	}
-}
+func (r *regions) redate(by redating) { r.eachOpenTime(func(t *time.Time) { by.move(t) }) }
 
-func (by redating) moved(falls []tidepool.Fall) []tidepool.Fall {
-	falls = slices.Clone(falls)
-	for i := range falls {
-		by.move(&falls[i].Since)
+// eachOpenTime visits the times of all but the losses that have ended, which it first makes r's own.
+func (r *regions) eachOpenTime(visit func(*time.Time)) {
+	window := append(slices.Clone(r.earlier), r.Last)
+	for i, c := range window {
+		visit(&window[i].At)
+		window[i].Groups = maps.Clone(c.Groups)
+		for group, reading := range c.Groups {
+			visit(&reading.At)
+			window[i].Groups[group] = reading
+		}
 	}
-	return falls
+	r.earlier, r.Last, r.Losses = window[:len(window)-1], window[len(window)-1], slices.Clone(r.Losses)
+	for i := range r.Losses {
+		if r.Losses[i].open() {
+			for _, reading := range r.Losses[i].readings() {
+				visit(&reading.At)
+			}
+		}
+	}
 }

@@ -1,116 +1,113 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"tidepool.example/tidepool"
 )
 
-// maxFalls bounds a loss's further falls. Beyond it the oldest two become one, without a time.
+// maxFalls bounds a loss's falls. The least of the later ones gives up its time, and stays in the total.
 const maxFalls = 8
 
-// fall is a further drop in a region that already lacks routers.
-type fall struct {
-	since time.Time // zero if the node did not see it
-	from  level
+// step is two readings with no answer between them that tells when the count changed.
+type step struct {
+	From reading `json:"from"`
+	To   reading `json:"to"`
 }
 
-// depth is how many routers a region lacks in one answer, and which of them went later than the first.
-type depth struct {
-	missing tidepool.Span
-	later   []tidepool.Fall
+func (s step) dated(epoch time.Duration) bool {
+	return s.To.At.Sub(s.From.At).Abs() <= blurEpochs*epoch
 }
 
-// openLoss is a loss that has not ended. Its slices are shared with copies, so never changed in place.
-type openLoss struct {
-	tidepool.Loss
-	worst depth
-	// before is the level that it fell from, and reached the one that its falls account for.
-	before, reached level
-	// openedAt is when the node first saw the loss, fellAt when it saw the newest fall begin, and seenAt when it last saw the loss.
-	openedAt, fellAt, seenAt time.Time
-	falls                    []fall // oldest first
-	// ofOutage is set if it began as part of more than a reboot or two.
-	ofOutage bool
-	// label is the scope of the answer at seenAt.
-	label tidepool.Scope
+// loss holds the readings that show a region below its earlier most. Counts show no cause, so it holds none.
+type loss struct {
+	Group string  `json:"group"`
+	Most  reading `json:"most"`
+	// Falls is oldest first, never empty, and never changed in place.
+	Falls  []step  `json:"falls"`
+	Lowest reading `json:"lowest"`
+	// End is zero while the loss lasts.
+	End step `json:"end,omitzero"`
+	// Partial is set if the mesh lacked routers of unknown regions at Most.
+	Partial bool `json:"partial,omitempty"`
 }
 
-// below reports whether one level lies under another by enough to matter to this region.
-func (o openLoss) below(now, earlier level) bool {
-	return exceeds(now.lostSince(earlier), o.Before, slightShare, 1)
+func (l loss) open() bool       { return l.End.To.At.IsZero() }
+func (l loss) since() time.Time { return l.Falls[0].To.At }
+func (l loss) depth() float64   { return l.Most.above(l.Lowest).Low }
+
+// readings lets the caller change them all.
+func (l *loss) readings() []*reading {
+	all := []*reading{&l.Most, &l.Lowest, &l.End.From, &l.End.To}
+	l.Falls = slices.Clone(l.Falls)
+	for i := range l.Falls {
+		all = append(all, &l.Falls[i].From, &l.Falls[i].To)
+	}
+	return all
+}
+
+// below reports whether one reading lies under another by enough to matter to this region.
+func (l loss) below(now, earlier reading) bool {
+	return exceeds(earlier.above(now), l.Most.Count.number(), slightShare, 1)
 }
 
 // recovered goes by the least that the region holds, so doubt alone is never a return.
-func (o openLoss) recovered(now census) bool {
-	least := now.level(o.Group)
-	least.count.High = least.count.Low
-	return least.count.Served && !o.below(least, o.before)
+func (l loss) recovered(now reading) bool {
+	least, most := now.Count.number(), l.Most.Count.number()
+	least.High = least.Low
+	return least.Served && !exceeds(shortfall(most, least), most, slightShare, 1)
 }
 
-// next is the loss as of another answer that shows it.
-func (o openLoss) next(last, now census, dated bool, epoch time.Duration) openLoss {
-	n := now.level(o.Group)
-	if now.at.Sub(last.at) > blurEpochs*epoch {
-		o.undate(now.at)
+// follow takes a further step of the region.
+func (l *loss) follow(s step) {
+	if l.Most.above(s.To).Low > l.depth() {
+		l.Lowest = s.To
 	}
-	if o.Missing = n.lostSince(o.before); n.count.Served {
-		o.seenAt, o.label = now.at, now.scope
-		o.noteFalls(n, now.at, dated && o.below(n, last.level(o.Group)), epoch)
-	}
-	o.Later = nil
-	for i, f := range o.falls {
-		to := n
-		if i+1 < len(o.falls) {
-			to = o.falls[i+1].from
-		}
-		o.Later = append(o.Later, tidepool.Fall{Missing: to.lostSince(f.from), Since: f.since})
-	}
-	if o.Missing.Low > o.worst.missing.Low {
-		o.worst = depth{o.Missing, o.Later}
-	}
-	return o
-}
-
-// undate is for a loss that the node has lost sight of. The region may have come back meanwhile, and failed again.
-func (o *openLoss) undate(now time.Time) {
-	o.Undated, o.Since, o.fellAt, o.falls, o.worst.later = true, now, now, nil, nil
-}
-
-// noteFalls gives a further fall its own time if it was seen as one, and drops those that have been made good.
-func (o *openLoss) noteFalls(n level, at time.Time, seen bool, epoch time.Duration) {
-	for len(o.falls) > 0 && !o.below(n, o.falls[len(o.falls)-1].from) {
-		o.falls = o.falls[:len(o.falls)-1]
-	}
-	switch {
-	case n.lostSince(o.reached).High < 0:
-		o.fellAt = time.Time{} // some are back, so the next fall is another
-	case !o.below(n, o.reached):
+	if !l.below(s.To, s.From) {
 		return
-	case at.Sub(o.fellAt) > epoch: // one fall can show over a whole epoch
-		next := fall{from: o.reached}
-		if seen {
-			next.since = at
-		}
-		if o.fellAt, o.falls = at, append(slices.Clip(o.falls), next); len(o.falls) > maxFalls {
-			o.falls = slices.Replace(o.falls, 0, 2, fall{from: o.falls[0].from})
-		}
 	}
-	o.reached = n
+	if l.Falls = append(slices.Clip(l.Falls), s); len(l.Falls) > maxFalls {
+		least := slices.MinFunc(l.Falls[1:], func(a, b step) int { return cmp.Compare(a.From.above(a.To).Low, b.From.above(b.To).Low) })
+		l.Falls = slices.DeleteFunc(l.Falls, func(s step) bool { return s == least })
+	}
 }
 
-// closed is the loss at its worst, as ended by an answer.
-func (o openLoss) closed(now census, dated bool) tidepool.Loss {
-	past := o.Loss
-	past.Missing, past.Later, past.Until = o.worst.missing, o.worst.later, now.at
-	// Those who are missing under a later label may have been back in between, unless that is of a smaller mesh.
-	relabeled := o.label.Kind == tidepool.ScopePartition && now.partition() && now.scope.Since.After(o.seenAt)
-	if !o.recovered(now) && (!relabeled || now.scope.UsualCount < o.label.UsualCount) {
-		past.StillMissing = new(now.level(o.Group).lostSince(o.before))
+// public states an open loss as of the region's newest reading, and one that has ended at its lowest.
+func (l loss) public(now reading, epoch time.Duration) tidepool.Loss {
+	falls := l.Falls
+	if !l.open() {
+		now = l.Lowest
+		for len(falls) > 1 && falls[len(falls)-1].To.At.After(now.At) {
+			falls = falls[:len(falls)-1]
+		}
 	}
-	if !dated {
-		past.LastSeen = o.seenAt
+	out := tidepool.Loss{
+		Group: l.Group, Count: new(now.Count.number()), Before: l.Most.Count.number(), BeforeAt: l.Most.At, Missing: l.Most.above(now),
+		After: falls[0].From.At, Since: l.since(), Until: l.End.To.At, Undated: !falls[0].dated(epoch), Partial: l.Partial,
 	}
-	return past
+	// Of each fall, only the part counts that no later reading has made good.
+	for i, fall := range slices.Backward(falls) {
+		part := fall.From.above(higher(fall.To, now))
+		if now = higher(now, fall.From); i == 0 {
+			out.Fell = &tidepool.Span{Low: max(0, part.Low), High: max(0, part.High), Served: true}
+		} else if part.Low > 0 {
+			out.Later = slices.Insert(out.Later, 0, tidepool.Fall{Missing: part, After: fall.From.At, Since: fall.To.At})
+		}
+	}
+	if !l.End.dated(epoch) {
+		out.LastSeen = l.End.From.At
+	}
+	if !l.open() && !l.recovered(l.End.To) {
+		out.StillMissing = new(l.Most.above(l.End.To))
+	}
+	return out
+}
+
+func higher(a, b reading) reading {
+	if b.Count.number().Value > a.Count.number().Value {
+		return b
+	}
+	return a
 }

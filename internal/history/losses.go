@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"tidepool.example/tidepool"
@@ -24,194 +25,153 @@ const (
 	maxPast     = 8
 )
 
-// baselineFinder looks for an earlier answer of the whole mesh from which a partition has fallen.
-type baselineFinder func(now census) (census, bool)
-
-// losses follows each region's count. It compares bounds, not values, so doubt alone is never a loss.
-type losses struct {
-	epoch time.Duration
-	// recent holds the answers of the last two epochs, oldest first: one fall can show over several.
-	// It keeps the last one through any run of refusals.
-	recent []census
-	open   map[string]openLoss
-	past   []tidepool.Loss // latest first; never changed in place
-	// away is set if the node has been off or cut off since the newest of recent.
-	away bool
-	// late is set while the label lasts that began before the node knew the regions' sizes.
-	late bool
+// regions keeps the readings that show where the count has fallen. It looks at each region by itself,
+// and compares bounds, not values, so doubt alone is never a loss. Its slices are never changed in place.
+type regions struct {
+	Last   census `json:"last"`
+	Losses []loss `json:"losses,omitempty"` // those that have ended are in order, the latest first
+	// Late is set while a label lasts that began before the first of these readings.
+	Late bool `json:"late,omitempty"`
+	// earlier holds the answers of the two epochs before Last, oldest first: one fall can show over several.
+	earlier []census
 }
 
-func (l *losses) clone() *losses {
-	c := *l
-	c.recent, c.open = slices.Clone(l.recent), maps.Clone(l.open)
-	return &c
-}
-
-func (l *losses) newest() census { return l.recent[len(l.recent)-1] }
-
-// note takes the next answer.
-func (l *losses) note(now census, earlier baselineFinder) {
-	if len(l.recent) == 0 || l.newest().by != now.by || l.newest().at.After(now.at) {
-		l.open = map[string]openLoss{}
-		l.startOver(now, earlier)
-	} else if !l.leadsTo(now) {
-		l.startOver(now, earlier)
+// after takes the next answer.
+func (r regions) after(now census, epoch time.Duration) regions {
+	last := r.Last
+	if r.Late = now.partition() && (r.Late || last.By != now.By); last.By != now.By {
+		r.Losses = r.followed(census{At: now.At}, true)
+		last, r.earlier = census{}, nil
 	}
-	wasLate := l.late
-	l.late = l.late && now.partition()
-	if len(l.recent) > 0 {
-		now = now.after(l.newest(), l.open, wasLate, l.epoch)
-		since, dated := l.changedAt(now)
-		l.follow(now, dated)
-		l.begin(now, since, dated)
-		l.weighNew(now)
-		l.agreeWith(now.scope)
-	}
-	l.away = false
-	l.recent = append(slices.DeleteFunc(l.recent, func(c census) bool { return now.at.Sub(c.at) >= 2*l.epoch }), now)
-}
-
-func (l *losses) changedAt(now census) (at time.Time, ok bool) {
-	if l.away {
-		return now.at, false
-	}
-	return now.changedAt(l.newest(), l.epoch)
-}
-
-// leadsTo reports whether the last answer is still the one to compare with. It is not if another outage began unseen.
-func (l *losses) leadsTo(now census) bool {
-	switch _, seen := l.changedAt(now); {
-	case seen || !now.partition():
-		return true
-	case l.newest().partition():
-		return now.keepsLabelOf(l.newest(), l.epoch)
-	}
-	return now.fellFrom(l.newest().total)
-}
-
-// startOver is for a node that comes upon the mesh as it is.
-func (l *losses) startOver(now census, earlier baselineFinder) {
-	l.forget(now)
-	if !now.partition() {
-		return
-	}
-	before, found := earlier(now)
-	if l.late = !found; found {
-		l.recent, l.away = []census{before}, true
-	}
-}
-
-func (l *losses) forget(now census) {
-	l.end(now, false, func(openLoss) bool { return true })
-	l.recent = nil
-}
-
-// follow updates the open losses and ends those that are over.
-func (l *losses) follow(now census, dated bool) {
+	now = now.filledFrom(last)
 	// The label ends when the routers are back, or are taken to be gone for good.
-	last := l.newest()
 	labelEnded := last.partition() && !now.partition()
-	l.end(now, dated, func(loss openLoss) bool {
-		_, listed := now.groups[loss.Group]
-		return labelEnded || !listed || loss.recovered(now) || !now.partition() && now.at.Sub(loss.openedAt) > forgetAfter
-	})
-	if labelEnded {
-		l.recent = []census{last}
+	if r.Losses = r.followed(now, labelEnded); labelEnded {
+		r.earlier = nil
 	}
-	for group, loss := range l.open {
-		l.open[group] = loss.next(last, now, dated, l.epoch)
-	}
-}
-
-// end closes the losses that are over. As they began or as they end, they must be more than a reboot or two, which would push outages off the list.
-func (l *losses) end(now census, dated bool, over func(openLoss) bool) {
-	var ended []tidepool.Loss
-	routers, outage := 0.0, false
-	for _, group := range slices.Sorted(maps.Keys(l.open)) {
-		if loss := l.open[group]; over(loss) {
-			delete(l.open, group)
-			past := loss.closed(now, dated)
-			ended, routers = append(ended, past), routers+past.Missing.Low
-			outage = outage || loss.ofOutage || !past.Partial && exceeds(past.Missing, past.Before, 1, 1)
+	window := append(slices.Clone(r.earlier), last)
+	for _, group := range slices.Sorted(maps.Keys(now.Groups)) {
+		if l, fell := lossOf(group, window, now); fell && !r.lacks(group) {
+			l.Partial, l.Group = r.Late, group
+			r.Losses = append(r.Losses, l)
 		}
 	}
-	if routers >= suddenRouters || outage {
-		slices.SortStableFunc(ended, greatestFirst)
-		l.past = slices.Concat(ended, l.past)[:min(len(ended)+len(l.past), maxPast)]
-	}
+	r.earlier = slices.DeleteFunc(window, func(c census) bool { return now.At.Sub(c.At).Abs() >= 2*epoch })
+	r.Last, r.Losses = now, pruned(r.Losses, epoch)
+	return r
 }
 
-// begin opens a loss for each region that has fallen from its recent best.
-func (l *losses) begin(now census, since time.Time, dated bool) {
-	for group := range now.groups {
-		best := slices.MaxFunc(l.recent, func(a, b census) int {
-			return cmp.Or(cmp.Compare(a.groups[group].Low+max(0, a.moved[group]), b.groups[group].Low+max(0, b.moved[group])), a.at.Compare(b.at))
-		})
-		before, reached := best.level(group), now.level(group)
-		missing := reached.lostSince(before)
-		fell := exceeds(missing, before.count, suddenShare, suddenRouters) || now.partition() && exceeds(missing, before.count, slightShare, 1)
-		if _, open := l.open[group]; open || !fell || mayBeAShift(missing, best, now, dated) {
+func (r regions) lacks(group string) bool {
+	return slices.ContainsFunc(r.Losses, func(l loss) bool { return l.Group == group && l.open() })
+}
+
+// followed updates the open losses and ends those that are over.
+func (r regions) followed(now census, allOver bool) (losses []loss) {
+	var ended []loss
+	for _, l := range r.Losses {
+		to, listed := now.Groups[l.Group]
+		s := step{r.Last.Groups[l.Group], to}
+		switch {
+		case !l.open():
+		case allOver || !listed || l.recovered(to) || !now.partition() && now.At.Sub(l.since()) > forgetAfter:
+			if l.End = s; !to.At.Equal(now.At) {
+				l.End.To = reading{At: now.At}
+			}
+			ended = append(ended, l)
 			continue
+		default:
+			l.follow(s)
 		}
-		loss := tidepool.Loss{Group: group, Before: before.count, BeforeAt: best.at, Missing: missing, Since: since, Undated: !dated, Partial: l.late}
-		l.open[group] = openLoss{
-			Loss: loss, before: before, reached: reached, worst: depth{missing: missing},
-			openedAt: now.at, fellAt: now.at, seenAt: now.at, label: now.scope,
-		}
+		losses = append(losses, l)
 	}
+	sortLosses(ended, func(a, b loss) bool { return a.depth() > b.depth() })
+	return append(ended, losses...)
 }
 
-// weighNew marks the small losses of the last epoch if together they are an outage, which they remain in whatever order they end.
-func (l *losses) weighNew(now census) {
-	fresh, routers := map[string]openLoss{}, 0.0
-	for group, loss := range l.open {
-		if now.at.Sub(loss.openedAt) <= l.epoch && loss.Missing.Low < suddenRouters {
-			loss.ofOutage = true
-			fresh[group], routers = loss, routers+loss.Missing.Low
+// lossOf compares a region with its most in a window of answers.
+func lossOf(group string, window []census, now census) (l loss, fell bool) {
+	to := now.Groups[group]
+	fellFrom := func(c census) bool {
+		before, missing := c.Groups[group].Count.number(), c.Groups[group].above(to)
+		// The label does not count those who had gone before the mesh last had its usual count.
+		ofLabel := now.partition() && (c.At.Equal(window[len(window)-1].At) || c.Total.number().Low <= float64(now.Scope.UsualCount))
+		return exceeds(missing, before, suddenShare, suddenRouters) || ofLabel && exceeds(missing, before, slightShare, 1)
+	}
+	var readings []reading // from the most on
+	for _, c := range window {
+		if r := c.Groups[group]; fellFrom(c) && r.Count.number().Low >= l.Most.Count.number().Low {
+			l.Most, readings, fell = r, nil, true
+		}
+		readings = append(readings, c.Groups[group])
+	}
+	if !fell {
+		return loss{}, false
+	}
+	for i, next := range append(readings[1:], to) {
+		if s := (step{readings[i], next}); len(l.Falls) > 0 {
+			l.follow(s)
+		} else if l.below(next, l.Most) {
+			l.Falls, l.Lowest = []step{s}, next
 		}
 	}
-	if routers >= suddenRouters {
-		maps.Copy(l.open, fresh)
-	}
+	return l, true
 }
 
-// mayBeAShift reports whether a region's fall may only be a change in where the routers are.
-func mayBeAShift(missing tidepool.Span, before, now census, dated bool) bool {
-	if !dated && missing.Low <= now.gainsSince(before) {
-		return true
-	}
-	// Routers that changed their region are still in the total, but so are newcomers.
-	return shortfall(before.total, now.total).High+now.arrived-before.arrived < missing.Low/2
-}
-
-// agreeWith gives the fall that began the label the label's own time, so that one outage has one.
-func (l *losses) agreeWith(scope tidepool.Scope) {
-	for group, loss := range l.open {
-		if !loss.Undated && loss.Since.Sub(scope.Since).Abs() <= l.epoch {
-			loss.Since = scope.Since
-			l.open[group] = loss
+// notable reports whether a loss, with those that began within an epoch of it, is more than a reboot or two.
+func (l loss) notable(all []loss, epoch time.Duration) bool {
+	routers := 0.0
+	for _, other := range all {
+		if other.since().Sub(l.since()).Abs() <= epoch {
+			routers += other.depth()
 		}
 	}
+	return routers >= suddenRouters || !l.Partial && l.Lowest.Count.number().High == 0
 }
 
-// current lists the open losses, the greatest first.
-func (l *losses) current() (out []tidepool.Loss) {
-	for _, loss := range l.open {
-		out = append(out, loss.Loss)
+// pruned keeps the open losses, and the latest of the notable ones that have ended.
+func pruned(all []loss, epoch time.Duration) (kept []loss) {
+	past := 0
+	for _, l := range all {
+		if l.open() {
+			kept = append(kept, l)
+		} else if past < maxPast && l.notable(all, epoch) {
+			kept, past = append(kept, l), past+1
+		}
 	}
-	slices.SortStableFunc(out, greatestFirst)
+	return kept
+}
+
+// list states the open losses, or those that have ended.
+func (r regions) list(open bool, epoch time.Duration) (out []tidepool.Loss) {
+	for _, l := range r.Losses {
+		if l.open() == open {
+			out = append(out, l.public(r.Last.Groups[l.Group], epoch))
+		}
+	}
 	return out
 }
 
-func greatestFirst(a, b tidepool.Loss) int {
-	return cmp.Or(cmp.Compare(b.Missing.Low, a.Missing.Low), cmp.Compare(a.Group, b.Group))
+// current states the open losses, the greatest first, and what they leave unexplained.
+func (r regions) current(epoch time.Duration) tidepool.Losses {
+	out := tidepool.Losses{Current: r.list(true, epoch), Late: r.Late}
+	sort.Slice(out.Current, func(i, j int) bool {
+		a, b := out.Current[i], out.Current[j]
+		return cmp.Or(cmp.Compare(b.Missing.Low, a.Missing.Low), cmp.Compare(a.Group, b.Group)) < 0
+	})
+	if out.Unplaced = unplaced(r.Last, out.Current); out.Late && out.Unplaced != nil {
+		out.Empty = r.empty()
+	}
+	return out
+}
+
+func sortLosses(losses []loss, before func(a, b loss) bool) {
+	sort.SliceStable(losses, func(i, j int) bool { return before(losses[i], losses[j]) })
 }
 
 // empty lists the regions that have no router and no open loss: all that a latecomer can tell of where an outage is.
-func (l *losses) empty() (groups []string) {
-	now := l.newest().groups
-	for _, group := range slices.Sorted(maps.Keys(now)) {
-		if _, open := l.open[group]; !open && now[group].Served && now[group].High < 1 {
+func (r regions) empty() (groups []string) {
+	for _, group := range slices.Sorted(maps.Keys(r.Last.Groups)) {
+		if n := r.Last.Groups[group].Count.number(); !r.lacks(group) && n.Served && n.High < 1 {
 			groups = append(groups, group)
 		}
 	}
@@ -220,15 +180,15 @@ func (l *losses) empty() (groups []string) {
 
 // unplaced bounds the routers that a partition lacks beyond its losses, or is nil if they may be next to none.
 func unplaced(c census, current []tidepool.Loss) *tidepool.Span {
-	usual := float64(c.scope.UsualCount)
-	rest := tidepool.Span{Low: usual - c.total.High, High: usual - c.total.Low, Served: true}
+	usual, total := float64(c.Scope.UsualCount), c.Total.number()
+	rest := tidepool.Span{Low: usual - total.High, High: usual - total.Low, Served: true}
 	for _, loss := range current {
 		if !loss.Missing.Served {
 			return nil
 		}
 		rest.Low, rest.High = rest.Low-loss.Missing.High, rest.High-loss.Missing.Low
 	}
-	if !c.partition() || c.by == "" || rest.Low < max(1, unplacedShare*usual) {
+	if !c.partition() || c.By == "" || rest.Low < max(1, unplacedShare*usual) {
 		return nil
 	}
 	return &rest

@@ -3,45 +3,46 @@ package history
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool"
-	"tidepool.example/tidepool/internal/testenv"
 )
+
+func minutes(at time.Time) float64 { return at.Sub(start).Minutes() }
+
+func brief(l tidepool.Loss) string {
+	text := fmt.Sprintf("%s %.0f>%.0f: %.0f in %g-%g", l.Group, l.Before.Value, l.Count.Value, l.Fell.Low, minutes(l.After), minutes(l.Since))
+	for _, fall := range l.Later {
+		text += fmt.Sprintf(", %.0f in %g-%g", fall.Missing.Low, minutes(fall.After), minutes(fall.Since))
+	}
+	if l.Undated {
+		text += ", undated"
+	}
+	if l.Partial {
+		text += ", partial"
+	}
+	if !l.Until.IsZero() {
+		text += fmt.Sprintf(", until %g", minutes(l.Until))
+	}
+	if !l.LastSeen.IsZero() {
+		text += fmt.Sprintf(" or from %g", minutes(l.LastSeen))
+	}
+	if l.StillMissing != nil {
+		text += fmt.Sprintf(" less %.0f", l.StillMissing.Low)
+	}
+	return text
+}
 
 // expect compares the losses, with times in minutes from the start.
 func (f *feed) expect(want string) {
 	f.t.Helper()
-	when := func(since, until time.Time, undated bool) string {
-		text := fmt.Sprintf(" since %g", since.Sub(start).Minutes())
-		if undated {
-			text = " undated"
-		}
-		if !until.IsZero() {
-			text += fmt.Sprintf(" until %g", until.Sub(start).Minutes())
-		}
-		return text
-	}
 	var parts []string
 	losses := f.Losses()
-	for _, l := range append(losses.Current, losses.Past...) {
-		size := fmt.Sprintf("of %.0f", l.Before.Value)
-		if l.Partial {
-			size = "more"
-		}
-		text := fmt.Sprintf("%s %.0f-%.0f %s%s", l.Group, l.Missing.Low, l.Missing.High, size, when(l.Since, l.Until, l.Undated))
-		if !l.LastSeen.IsZero() {
-			text += fmt.Sprintf(" or from %g", l.LastSeen.Sub(start).Minutes())
-		}
-		if l.StillMissing != nil {
-			text += fmt.Sprintf(" less %.0f", l.StillMissing.Low)
-		}
-		for _, fall := range l.Later {
-			text += fmt.Sprintf(", %.0f%s", fall.Missing.Low, when(fall.Since, time.Time{}, fall.Since.IsZero()))
-		}
-		parts = append(parts, text)
+	for _, l := range slices.Concat(losses.Current, losses.Past) {
+		parts = append(parts, brief(l))
 	}
 	if losses.Unplaced != nil {
 		parts = append(parts, fmt.Sprintf("%.0f unplaced, late %v", losses.Unplaced.Low, losses.Late))
@@ -50,453 +51,110 @@ func (f *feed) expect(want string) {
 		parts = append(parts, fmt.Sprint("none in ", losses.Empty))
 	}
 	for _, c := range losses.CutOff {
-		parts = append(parts, fmt.Sprintf("on a side of %.0f%s", c.Fewest.Value, when(c.Since, c.Until, c.Undated)))
+		text := fmt.Sprintf("on a side of %.0f since %g", c.Fewest.Value, minutes(c.Since))
+		if !c.Until.IsZero() {
+			text += fmt.Sprintf(" until %g", minutes(c.Until))
+		}
+		parts = append(parts, text)
+	}
+	for _, l := range losses.OutOfReach {
+		parts = append(parts, "from there "+brief(l))
 	}
 	if got := strings.Join(parts, "; "); got != want {
-		f.t.Errorf("got %q, want %q", got, want)
+		f.t.Errorf("\ngot  %q\nwant %q", got, want)
 	}
 }
 
 // threeRegions has run whole for ten minutes, with an answer every minute.
-func threeRegions(t *testing.T) *feed {
-	f := newFeed(t, 2*time.Minute, 3)
-	f.run(10*time.Minute, 20, 16, 12)
-	return f
-}
+func threeRegions(t *testing.T) *feed { return played(t, whole) }
+
+const whole = "10: 20 16 12"
 
 func (f *feed) skip(length time.Duration) { f.now = f.now.Add(length) }
 
-func TestLossesNameTheRegionAndTheLabelsTimeAcrossRefusals(t *testing.T) {
-	f := threeRegions(t)
-	f.skip(time.Minute)
-	f.fall(48)
-	f.skip(8 * time.Minute)
-	f.run(time.Minute, 20, 15, 5)
-	f.run(10*time.Minute, 20, 15, 0)
-	f.expect("r2 12-12 of 12 since 12; r1 1-1 of 16 since 12")
-	f.run(10*time.Minute, 20, 16, 6)
-	f.expect("r2 6-6 of 12 since 12")
-	f.heal() // as after accept-losses
-	f.run(10*time.Minute, 20, 16, 6)
-	f.expect("r2 12-12 of 12 since 12 until 41 less 6")
-}
+func played(t *testing.T, script string) *feed { return newFeed(t, 2*time.Minute, 3).play(script) }
 
-func TestAFallThatShowsBeforeTheLabelTakesItsTime(t *testing.T) {
-	f := newFeed(t, 2*time.Minute, 2)
-	f.run(10*time.Minute, 1000, 30)
-	f.run(time.Minute, 1000, 20)
-	f.fall(1030)
-	f.run(10*time.Minute, 1000, 0)
-	f.expect("r1 30-30 of 30 since 12")
-}
-
-func TestEachLaterFallHasItsOwnRegionAndTime(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 20, 16, 6)
-	f.run(10*time.Minute, 19, 16, 6)
-	f.run(10*time.Minute, 19, 16, 4)
-	f.expect("r2 8-8 of 12 since 11, 2 since 31; r0 1-1 of 20 since 21")
-	f.run(10*time.Minute, 20, 16, 6)
-	f.expect("r2 6-6 of 12 since 11")
-	f.skip(time.Hour)
-	f.run(10*time.Minute, 20, 12, 3)
-	f.expect("r2 9-9 of 12 undated; r1 4-4 of 16 undated")
-}
-
-func TestAFurtherFallDuringAShortAbsenceHasNoTime(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 20, 16, 6)
-	f.run(3*time.Minute, 1, 0, 0)
-	f.run(10*time.Minute, 20, 12, 3)
-	f.expect("r2 9-9 of 12 since 11, 3 undated; r1 4-4 of 16 undated; on a side of 1 since 21 until 24")
-}
-
-func TestARouterThatWasCutOffJoinsNoTwoOutages(t *testing.T) {
-	for _, labelEnded := range []bool{false, true} {
-		f := threeRegions(t)
-		f.fall(48)
-		f.run(10*time.Minute, 20, 16, 0)
-		f.run(30*time.Minute, 1, 0, 0)
-		first := ""
-		if labelEnded {
-			f.fall(48)
-			first = "r2 12-12 of 12 since 11 until 51 or from 20; "
+// play takes steps such as "10: 20 16 12", which is ten minutes of those counts, and "fall 48", which begins a label with that usual count.
+func (f *feed) play(script string) *feed {
+	for step := range strings.SplitSeq(script, ", ") {
+		words := strings.Fields(strings.Replace(step, ":", "", 1))
+		n := make([]float64, len(words))
+		for i, word := range words {
+			n[i], _ = strconv.ParseFloat(word, 64)
 		}
-		f.run(10*time.Minute, 20, 16, 0)
-		f.expect("r2 12-12 of 12 undated; " + first + "on a side of 1 since 21 until 51")
-	}
-}
-
-func TestRegionsThatFailedTogetherAreListedThoughTheyReturnInTurn(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(time.Minute, 18, 16, 12)
-	f.run(9*time.Minute, 18, 14, 10)
-	f.run(10*time.Minute, 20, 14, 10)
-	f.run(2*time.Minute, 19, 14, 10) // a reboot
-	f.run(8*time.Minute, 20, 14, 10)
-	f.run(10*time.Minute, 20, 16, 10)
-	f.heal()
-	f.run(time.Minute, 20, 16, 12)
-	f.expect("r2 2-2 of 12 since 11 until 51; r1 2-2 of 16 since 11 until 41; r0 2-2 of 20 since 11 until 21")
-}
-
-func TestARegionTooSmallToMoveTheLabelIsALossForADay(t *testing.T) {
-	f := newFeed(t, 2*time.Minute, 2)
-	f.doubt = 0.002
-	f.run(10*time.Minute, 3_995_000, 5000)
-	f.run(day, 3_996_000, 0)
-	f.expect("r1 4990-5010 of 5000 since 11")
-	f.run(time.Hour, 3_996_000, 0)
-	f.expect("r1 4990-5010 of 5000 since 11 until 1452 less 4990")
-}
-
-func TestChurnDoubtAndMovesBetweenRegionsAreNoLoss(t *testing.T) {
-	f := newFeed(t, 2*time.Minute, 2)
-	for n := 1000.0; n > 500; n -= 5 {
-		f.run(time.Minute, n, 10)
-	}
-	f.run(10*time.Minute, 500, 8)
-	f.run(10*time.Minute, 250, 258)
-	f.fall(508)
-	f.doubt = 0.04
-	f.run(10*time.Minute, 243, 258)
-	f.expect("")
-}
-
-func TestARestartInAnOutageComparesOnlyWithAMeshOfTheUsualSize(t *testing.T) {
-	for usual, want := range map[int64]string{48: "r1 8-8 of 8 undated", 53: "13 unplaced, late true; none in [r1]"} {
-		f := newFeed(t, 20*time.Minute, 2)
-		f.run(day, 40, 8)
-		saved, _ := f.Due(f.now, day)
-		f.restart(saved)
-		f.skip(time.Hour)
-		f.fall(usual)
-		f.skip(2 * time.Hour)
-		f.run(time.Hour, 40, 0)
-		f.expect(want)
-	}
-}
-
-func TestAJoinerInAnOutageClaimsOnlyWhatItSaw(t *testing.T) {
-	f := newFeed(t, 2*time.Minute, 3)
-	f.fall(48)
-	f.skip(10 * time.Minute)
-	f.run(10*time.Minute, 20, 16, 1)
-	f.expect("11 unplaced, late true")
-	f.run(10*time.Minute, 20, 16, 0)
-	f.expect("r2 1-1 more since 21; 11 unplaced, late true")
-	f.heal()
-	f.run(10*time.Minute, 20, 16, 12)
-	f.expect("")
-	f.fall(48)
-	f.run(10*time.Minute, 20, 16, 0)
-	f.expect("r2 12-12 of 12 since 41")
-}
-
-func TestAJoinerInAnOutageNamesTheRegionsThatHaveNoRouter(t *testing.T) {
-	f := newFeed(t, 2*time.Minute, 3)
-	f.fall(48)
-	f.skip(10 * time.Minute)
-	f.run(10*time.Minute, 20, 16, 0)
-	f.expect("12 unplaced, late true; none in [r2]")
-	f.heal()
-	f.run(10*time.Minute, 20, 16, 0)
-	f.expect("")
-}
-
-func TestARouterAloneBlamesNoRegion(t *testing.T) {
-	for _, back := range [][]float64{{20, 16, 12}, {1, 0, 0}} { // a heal, and a forced accept-losses
-		f := threeRegions(t)
-		f.fall(48)
-		f.run(10*time.Minute, 1, 0, 0)
-		f.expect("on a side of 1 since 11")
-		f.heal()
-		f.run(10*time.Minute, back...)
-		f.expect("on a side of 1 since 11 until 21")
-	}
-}
-
-func TestARouterThatWasAloneKeepsWhatItKnewAndDatesNothingThatItMissed(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 20, 16, 6)
-	f.run(3*time.Minute, 1, 0, 0)
-	f.expect("on a side of 1 since 21")
-	f.run(10*time.Minute, 20, 10, 6)
-	f.expect("r1 6-6 of 16 undated; r2 6-6 of 12 since 11; on a side of 1 since 21 until 24")
-}
-
-func TestASmallSideRemembersItsOwnCutAndNotAnOutageOfEveryRegion(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 2, 0, 0)
-	f.expect("r0 18-18 of 20 since 11; r1 16-16 of 16 since 11; r2 12-12 of 12 since 11; on a side of 2 since 11")
-	f.fall(48) // it returns to a side that has lost a region meanwhile
-	f.scope.Since = start.Add(15 * time.Minute)
-	f.run(10*time.Minute, 20, 16, 0)
-	f.expect("r2 12-12 of 12 undated; on a side of 2 since 11 until 21")
-}
-
-func TestACutOfTheSmallerOfTwoRegionsIsNoLossOfTheLarger(t *testing.T) {
-	f := newFeed(t, 2*time.Minute, 2)
-	f.run(10*time.Minute, 10, 40)
-	f.fall(50)
-	f.run(10*time.Minute, 10, 0)
-	f.heal()
-	f.run(10*time.Minute, 10, 40)
-	f.expect("on a side of 10 since 11 until 21")
-}
-
-func TestAFallIsNamedThoughOthersComeInTheSameAnswer(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(9*time.Minute, 8, 16, 12)
-	f.scope.Joining = 12
-	f.run(time.Minute, 8, 16, 12)
-	f.scope.Joining = 0
-	f.run(10*time.Minute, 20, 16, 0)
-	f.expect("r2 12-12 of 12 since 21; r0 12-12 of 20 since 11 until 21")
-}
-
-func TestAPastLossKeepsTheTimeOfEachFall(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 20, 16, 11)
-	f.run(2*time.Minute, 20, 16, 0)
-	f.heal()
-	f.run(time.Minute, 20, 16, 12)
-	f.expect("r2 12-12 of 12 since 11 until 23, 11 since 21")
-}
-
-func TestAReturnThatTheRouterMissedHasARange(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(5*time.Minute, 20, 16, 0)
-	f.run(30*time.Minute, 1, 0, 0)
-	f.heal()
-	f.run(time.Minute, 20, 16, 12)
-	f.expect("r2 12-12 of 12 since 11 until 46 or from 15; on a side of 1 since 16 until 46")
-}
-
-func TestARestartBlamesNoRegionThatMayOnlyHaveShrunkSinceTheSave(t *testing.T) {
-	f := newFeed(t, 20*time.Minute, 3)
-	f.run(day, 9, 3, 6)
-	saved, _ := f.Due(f.now, day)
-	f.restart(saved)
-	f.skip(3 * time.Hour)
-	f.fall(18)
-	f.run(time.Hour, 11, 1, 0)
-	f.expect("r2 6-6 of 6 undated")
-}
-
-func TestARouterThatChangesRegionInAnOutageIsNotMissing(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(2*time.Minute, 20, 16, 6)
-	f.run(10*time.Minute, 22, 15, 5)
-	f.expect("r2 6-6 of 12 since 11")
-}
-
-func TestRegionsThatReturnTogetherAreAllListed(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 17, 14, 11)
-	f.heal()
-	f.run(time.Minute, 20, 16, 12)
-	f.expect("r0 3-3 of 20 since 11 until 21; r1 2-2 of 16 since 11 until 21; r2 1-1 of 12 since 11 until 21")
-}
-
-func TestAnOutageOfOverHalfKeepsItsRegions(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(9*time.Minute, 20, 0, 0)
-	f.scope.Joining = 28 // they have restarted, so they were not merely out of reach
-	f.run(time.Minute, 20, 0, 0)
-	f.heal()
-	f.run(time.Minute, 20, 16, 12)
-	f.expect("r1 16-16 of 16 since 11 until 21; r2 12-12 of 12 since 11 until 21; on a side of 20 since 11 until 21")
-}
-
-func TestAFewJoinersDoNotMakeOwnCutAnOutage(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(9*time.Minute, 20, 0, 0)
-	f.scope.Joining = 5
-	f.run(time.Minute, 20, 0, 0)
-	f.heal()
-	f.run(time.Minute, 25, 16, 12)
-	f.expect("on a side of 20 since 11 until 21")
-}
-
-func TestAMoveBesideAJoinerIsNoLoss(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 20, 16, 6)
-	f.scope.Joining = 1
-	f.run(time.Minute, 20, 16, 6)
-	f.run(time.Minute, 21, 15, 6)
-	f.scope.Joining = 0
-	f.run(10*time.Minute, 22, 15, 6)
-	f.expect("r2 6-6 of 12 since 11")
-}
-
-func TestAHealHidesNoOutage(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 20, 16, 6)
-	f.run(10*time.Minute, 20, 10, 12)
-	f.expect("r1 6-6 of 16 since 21; r2 6-6 of 12 since 11 until 21")
-}
-
-func TestLeavesThatARouterMissedAreNoLoss(t *testing.T) {
-	f := threeRegions(t)
-	f.skip(time.Hour) // two leave r1, two join r2, and then r2 fails
-	f.fall(48)
-	f.run(time.Minute, 20, 14, 0)
-	var failure error
-	if current := f.Losses().Current; len(current) > 1 {
-		failure = fmt.Errorf("the losses are %+v", current)
-	}
-	testenv.KnownBug(t, 257, failure)
-}
-
-func TestAReturnHidesNoSmallFallAndUndoesNoMove(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 16, 16, 6)
-	f.run(10*time.Minute, 16, 18, 4)
-	f.run(10*time.Minute, 14, 18, 10)
-	f.expect("r0 6-6 of 20 since 11, 2 since 31; r2 6-6 of 12 since 11 until 31")
-}
-
-func TestRebootsInTurnEndNoOutage(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	for range 4 {
-		f.run(10*time.Minute, 20, 16, 9)
-		f.run(2*time.Minute, 19, 16, 9)
-		f.run(2*time.Minute, 20, 16, 8)
-	}
-	f.run(10*time.Minute, 20, 16, 9)
-	f.expect("r2 3-3 of 12 since 11")
-}
-
-func TestRoutersThatComeBackToTheirRegionEndNoOutage(t *testing.T) {
-	for _, elsewhere := range []float64{3, 0} { // or else in no region
-		for _, refusals := range []time.Duration{0, 3 * time.Minute} {
-			f := threeRegions(t)
-			f.fall(48)
-			f.run(10*time.Minute, 20, 16, 9)
-			f.regionless = 3 - elsewhere
-			f.run(10*time.Minute, 20+elsewhere, 16, 6)
-			f.regionless = 0
-			f.skip(refusals)
-			f.run(10*time.Minute, 20, 16, 9)
-			f.expect("r2 3-3 of 12 since 11")
+		switch words[0] {
+		case "fall":
+			f.fall(int64(n[1]))
+		case "heal":
+			f.heal()
+		case "skip":
+			f.skip(time.Duration(n[1]) * time.Minute)
+		case "doubt":
+			f.doubt = n[1]
+		case "restart":
+			f.restart(f.saved())
+		default:
+			f.run(time.Duration(n[0])*time.Minute, n[1:]...)
 		}
 	}
+	return f
 }
 
-func TestAHealHidesNoOutageFromALatecomer(t *testing.T) {
-	f := newFeed(t, 2*time.Minute, 3)
-	f.fall(48)
-	f.skip(10 * time.Minute)
-	f.run(10*time.Minute, 20, 16, 0)
-	f.run(10*time.Minute, 20, 10, 12)
-	f.expect("r1 6-6 more since 21")
-}
-
-func TestWideBoundsEndNoLoss(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	for _, f.doubt = range []float64{0, 0.04, 0} {
-		f.run(10*time.Minute, 19, 16, 6)
+func TestLosses(t *testing.T) {
+	const (
+		fallen   = whole + ", fall 48, "
+		latecome = "fall 48, skip 10, "
+		r2       = "r2 12>0: 12 in 10-11"
+		half     = "r2 12>6: 6 in 10-11"
+	)
+	for name, c := range map[string]struct{ script, want string }{
+		"across refusals":         {fallen + "skip 3, 1: 20 15 5, 10: 20 15 0", "r2 12>0: 7 in 10-14, 5 in 14-15; r1 16>15: 1 in 10-14"},
+		"some are back":           {fallen + "1: 20 15 5, 9: 20 15 0, 10: 20 16 6", half + "; r1 16>15: 1 in 10-11, until 21"},
+		"accepted":                {fallen + "10: 20 16 0, 10: 20 16 6, heal, 10: 20 16 6", r2 + ", until 31 less 6"},
+		"accepted at once":        {fallen + "1: 20 16 0, heal, 10: 20 16 0", r2 + ", until 12 less 12"},
+		"begun before the label":  {whole + ", 1: 18 16 12, fall 48, 5: 18 16 6", "r2 12>6: 6 in 11-12; r0 20>18: 2 in 10-11"},
+		"each fall has its time":  {fallen + "10: 20 16 6, 10: 19 16 6, 10: 19 16 4", "r2 12>4: 6 in 10-11, 2 in 30-31; r0 20>19: 1 in 20-21"},
+		"and keeps it":            {fallen + "10: 20 16 11, 2: 20 16 0, heal, 1: 20 16 12", "r2 12>0: 1 in 10-11, 11 in 20-21, until 23"},
+		"reboots in an outage":    {fallen + strings.Repeat("5: 20 16 6, 2: 19 16 6, 2: 20 16 5, ", 12) + "1: 20 16 6", half},
+		"unlabeled for a day":     {"doubt 0.002, 10: 3995000 5000 0, 1440: 3996000 0 0", "r1 5000>0: 4990 in 10-11"},
+		"and no longer":           {"doubt 0.002, 10: 3995000 5000 0, 1500: 3996000 0 0", "r1 5000>0: 4990 in 10-11, until 1452 less 4990"},
+		"churn":                   {"2: 100 16 12, 2: 96 16 12, 2: 92 16 12, 2: 88 16 10", ""},
+		"doubt":                   {"10: 250 258 0, fall 508, doubt 0.04, 10: 243 258 0", ""},
+		"doubt ends nothing":      {fallen + "5: 19 16 6, doubt 0.04, 5: 19 16 6, doubt 0, 1: 19 16 6", half + "; r0 20>19: 1 in 10-11"},
+		"a heal beside an outage": {fallen + "10: 20 16 6, 10: 20 10 12", "r1 16>10: 6 in 20-21; " + half + ", until 21"},
+		"small falls that end in turn": {
+			fallen + "1: 18 16 12, 9: 18 14 10, 10: 20 14 10, 2: 19 14 10, 8: 20 14 10, 10: 20 16 10, heal, 1: 20 16 12",
+			"r2 12>10: 2 in 11-12, until 51; r1 16>14: 2 in 11-12, until 41; r0 20>18: 2 in 10-11, until 21",
+		},
+		"a latecomer":             {latecome + "10: 20 16 0", "12 unplaced, late true; none in [r2]"},
+		"a latecomer sees a fall": {latecome + "10: 20 16 1, 10: 20 16 0", "r2 1>0: 1 in 20-21, partial; 11 unplaced, late true"},
+		"and a heal":              {latecome + "10: 20 16 1, 10: 20 16 0, heal, 10: 20 16 12, fall 48, 1: 20 16 0", "r2 12>0: 12 in 40-41"},
+		"alone":                   {fallen + "10: 20 16 6, 3: 1 0 0", "on a side of 1 since 21"},
+		"alone and back":          {fallen + "10: 20 16 6, 3: 1 0 0, 10: 20 10 6", "r1 16>10: 6 in 20-24; " + half + "; on a side of 1 since 21 until 24"},
+		"an unseen return":        {fallen + "5: 20 16 0, 30: 1 0 0, heal, 1: 20 16 12", r2 + ", until 46 or from 15; on a side of 1 since 16 until 46"},
+		"a minority":              {fallen + "10: 20 0 0", "r1 16>0: 16 in 10-11; " + r2 + "; on a side of 20 since 11"},
+		"a minority is back": {
+			fallen + "10: 20 0 0, heal, 1: 20 16 12, restart, 1: 20 16 12",
+			"on a side of 20 since 11 until 21; from there r1 16>0: 16 in 10-11, until 21; from there " + r2 + ", until 21",
+		},
+		"80: churn has its own time":           {"10: 50 55 0, fall 105, 10: 50 20 0, 10: 48 20 0", "r1 55>20: 35 in 10-11; r0 50>48: 2 in 20-21"},
+		"257: missed falls span the gap":       {whole + ", skip 60, fall 48, 1: 20 14 0", "r2 12>0: 12 in 10-71, undated; r1 16>14: 2 in 10-71, undated"},
+		"355: a latecomer's outage and heal":   {latecome + "10: 20 16 0, 10: 20 4 12", "r1 16>4: 12 in 20-21, partial"},
+		"355: moves are falls like any other":  {fallen + "10: 20 16 9, 10: 17 16 12", "r0 20>17: 3 in 20-21; r2 12>9: 3 in 10-11, until 21"},
+		"371: a later label shows no return":   {fallen + "10: 20 16 0, skip 30, fall 48, 10: 32 12 0", r2 + "; r1 16>12: 4 in 20-51, undated"},
+		"774: an outage ends during a restart": {fallen + "10: 20 16 0, restart, skip 3, heal, 1: 20 16 12", r2 + ", until 24"},
+		"810: a leave just before an outage":   {whole + ", 2: 19 16 12, fall 47, 5: 19 16 0", "r2 12>0: 12 in 12-13"},
+		"811: a restart in an outage":          {fallen + "10: 20 16 0, restart, skip 20, 1: 20 16 0", r2},
+	} {
+		t.Run(name, func(t *testing.T) { played(t, c.script).expect(c.want) })
 	}
-	f.expect("r2 6-6 of 12 since 11; r0 1-1 of 20 since 11")
 }
 
-func TestAnOldMoveLetsNoHealHideAnOutage(t *testing.T) {
-	f := threeRegions(t)
-	f.run(10*time.Minute, 26, 16, 6)
-	f.fall(48)
-	f.run(10*time.Minute, 26, 16, 0)
-	f.run(10*time.Minute, 26, 10, 6)
-	f.expect("r1 6-6 of 16 since 31; r2 6-6 of 6 since 21 until 31")
-}
-
-func TestALatecomerTakesNoJoinerForAReturn(t *testing.T) {
-	f := newFeed(t, 2*time.Minute, 3)
-	f.fall(48)
-	f.skip(10 * time.Minute)
-	f.scope.Joining = 1
-	f.run(10*time.Minute, 20, 16, 2)
-	f.scope.Joining = 0
-	f.run(10*time.Minute, 22, 15, 2)
-	f.expect("9 unplaced, late true")
-}
-
-func TestRoutersThatPassThroughARegionShrinkNoOutage(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 20, 16, 9)
-	f.run(10*time.Minute, 18, 16, 11)
-	f.run(10*time.Minute, 20, 16, 9)
-	f.expect("r2 3-3 of 12 since 11")
-}
-
-func TestRoutersThatMovedInBeforeAnOutageAreOfItsRegion(t *testing.T) {
-	f := threeRegions(t)
-	f.run(time.Minute, 20, 16, 11)
-	f.run(time.Minute, 18, 16, 13)
-	f.fall(47)
-	f.run(10*time.Minute, 18, 16, 10)
-	f.expect("r2 3-3 of 13 since 13")
-}
-
-func TestAStaggeredReturnHidesNoSmallOutage(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 20, 16, 8)
-	f.scope.Joining = 2
-	f.run(2*time.Minute, 20, 16, 8)
-	f.run(2*time.Minute, 18, 16, 10)
-	f.expect("r0 2-2 of 20 since 23; r2 2-2 of 12 since 11")
-}
-
-func TestARouterThatKeepsRestartingMakesNoMoveALoss(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.scope.Joining = 1
-	f.run(10*time.Minute, 20, 16, 8)
-	f.run(10*time.Minute, 19, 17, 8)
-	f.expect("r2 4-4 of 12 since 11")
-}
-
-func TestALaterLabelOfASmallerMeshShowsNoReturn(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 20, 16, 0)
-	f.run(30*time.Minute, 1, 0, 0)
-	f.fall(36)
-	f.run(10*time.Minute, 20, 12, 0)
-	if past := f.regions.ended(); !slices.ContainsFunc(past, func(l tidepool.Loss) bool { return l.Group == "r2" && l.StillMissing != nil }) {
+func TestARevisionThatDropsARegionEndsItsLossWithNoReturn(t *testing.T) {
+	f := played(t, whole+", fall 48, 10: 20 16 0")
+	f.ask(2)
+	f.play("1: 20 16")
+	if past := f.Losses().Past; len(past) != 1 || minutes(past[0].Until) != 21 || past[0].StillMissing == nil {
 		t.Errorf("the past losses are %+v", past)
 	}
-}
-
-func TestALaterLabelAfterGrowthElsewhereShowsNoReturn(t *testing.T) {
-	f := threeRegions(t)
-	f.fall(48)
-	f.run(10*time.Minute, 20, 16, 0)
-	f.run(30*time.Minute, 1, 0, 0)
-	f.fall(48)
-	f.run(10*time.Minute, 32, 12, 0)
-	var failure error
-	if past := f.regions.ended(); !slices.ContainsFunc(past, func(l tidepool.Loss) bool { return l.Group == "r2" && l.StillMissing != nil }) {
-		failure = fmt.Errorf("the past losses are %+v", past)
-	}
-	testenv.KnownBug(t, 371, failure)
 }

@@ -46,6 +46,9 @@ func measuresOf(q *mesh.Questions) (measures []measure) {
 func (m measure) in(answer *tidepool.Answer) tidepool.Number {
 	figures := answer.Fields[m.Field]
 	if m.By != "" {
+		if routers := routersWith(answer.Fields[m.By], m.Group); m.Sum && routers.Served && routers.High == 0 {
+			return routers // an answer gives no sum for a group without routers
+		}
 		figures = figures.By[m.By][m.Group]
 	}
 	n := figures.Mean

@@ -7,33 +7,22 @@ import (
 	"tidepool.example/tidepool"
 )
 
-// saveEvery allows one of a router's 24 daily flash writes.
-const saveEvery = 24 * time.Hour
-
 // Saved is the part of a history that outlasts a restart.
 type Saved struct {
-	// At is the mesh time of the write. It is saved, so a crash loop earns no more writes.
-	At       time.Time      `json:"at"`
 	Columns  []column       `json:"columns,omitempty"`
 	Measures []measure      `json:"measures,omitempty"`
 	Cuts     []tidepool.Cut `json:"cuts,omitempty"`
 	// LabeledSince is the label's time, if the last of the cuts was open.
-	LabeledSince time.Time       `json:"labeled_since,omitzero"`
-	Month        []point         `json:"month"`
-	Past         []tidepool.Loss `json:"past_losses,omitempty"`
+	LabeledSince time.Time `json:"labeled_since,omitzero"`
+	Month        []point   `json:"month"`
+	Regions      vantage   `json:"regions,omitzero"`
+	// Past holds the losses that earlier programs listed, without their readings. At is the mesh time of such a program's daily write.
+	Past []tidepool.Loss `json:"past_losses,omitempty"`
+	At   time.Time       `json:"at,omitzero"`
 }
 
 func (s Saved) fits(p point) bool {
 	return len(p.Counts) == len(s.Columns) && len(p.Figures) == figureBytes*len(s.Measures)
-}
-
-// saving rations the writes.
-type saving struct {
-	// newSteps counts the month's steps begun since the last write or start. What was restored counts as one.
-	newSteps int
-	at       time.Time
-	// notBefore is an uptime, and holds however mesh time jumps.
-	notBefore time.Duration
 }
 
 // Restore takes back what an earlier run saved. It forgets what this run has added so far.
@@ -42,32 +31,43 @@ func (h *History) Restore(s Saved) {
 	defer h.mu.Unlock()
 	h.notes = New(h.epoch).notes
 	h.restored = s.times()
-	h.columns, h.measures, h.regions.past, h.cuts, h.saving.at = s.Columns, s.Measures, s.Past, restoreCuts(s, h.epoch), s.At
+	h.columns, h.measures, h.regions, h.inherited, h.cuts = s.Columns, s.Measures, s.Regions, s.Past, restoreCuts(s, h.epoch)
 	for _, p := range s.Month {
 		if s.fits(p) {
 			h.month.add(p, h.columns)
-			h.saving.newSteps = 1
 		}
 	}
 }
 
-// Due returns what to save if a write is due, and counts that write as made. One is
-// due at most once a day, and only when a step of the month has ended.
-func (h *History) Due(now time.Time, uptime time.Duration) (Saved, bool) {
+// Saved returns what to restore. It is not ok until this run has added an answer.
+func (h *History) Saved() (s Saved, ok bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.saving.newSteps < 2 || uptime < h.saving.notBefore || now.Sub(h.saving.at).Abs() < saveEvery {
-		return Saved{}, false
-	}
-	h.saving = saving{at: now, notBefore: uptime + saveEvery}
-	return h.saved(h.month.points), true
-}
-
-func (h *History) saved(month []point) Saved {
 	cuts, labeledSince := h.cuts.saved()
 	return Saved{
-		At: h.saving.at, Month: slices.Clone(month),
+		Month:   slices.Clone(h.month.points),
 		Columns: slices.Concat(h.columns, h.unasked.columns), Measures: slices.Concat(h.measures, h.unasked.measures),
-		Cuts: cuts, LabeledSince: labeledSince, Past: h.regions.ended(),
+		Cuts: cuts, LabeledSince: labeledSince, Regions: h.regions, Past: h.inherited,
+	}, len(h.hour.points) > 0
+}
+
+// Outdates reports whether s is worth a write over old: for a step of the month, a cut, or a loss that is more than churn.
+func (s Saved) Outdates(old Saved) bool { return !slices.Equal(s.outline(), old.outline()) }
+
+// outline is the same for two histories that differ only as each answer makes them.
+func (s Saved) outline() (marks []int64) {
+	for _, p := range s.Month {
+		marks = append(marks, p.End.Truncate(monthStep).Unix())
 	}
+	for _, cut := range s.Cuts {
+		marks = append(marks, cut.Since.UnixMilli())
+	}
+	for _, losses := range [][]loss{s.Regions.Mesh.Losses, s.Regions.Side.Losses} {
+		for _, l := range losses {
+			if !l.open() || l.notable(losses, 0) {
+				marks = append(marks, l.since().UnixMilli(), l.Falls[len(l.Falls)-1].To.At.UnixMilli(), l.End.To.At.UnixMilli())
+			}
+		}
+	}
+	return append(marks, s.LabeledSince.UnixMilli())
 }

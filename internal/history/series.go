@@ -25,8 +25,8 @@ type series struct {
 
 func (s *series) stepOf(p point) int64 { return p.End.UnixMicro() / s.step.Microseconds() }
 
-// add reports whether p is the first of its step. Points leave only to make room, so that a clock that is wrong for a while cannot wipe the month.
-func (s *series) add(p point, columns []column) (first bool) {
+// add lets points leave only to make room, so that a clock that is wrong for a while cannot wipe the month.
+func (s *series) add(p point, columns []column) {
 	step := s.stepOf(p)
 	i, found := slices.BinarySearchFunc(s.points, step, func(q point, step int64) int { return cmp.Compare(s.stepOf(q), step) })
 	if found {
@@ -36,13 +36,12 @@ func (s *series) add(p point, columns []column) (first bool) {
 		case step == s.begun || i == len(s.points)-1: // a clock that has gone back must not rewrite a step that is over
 			s.points[i] = merge(s.points[i], p, columns)
 		}
-		return false
+		return
 	}
 	if s.points, s.begun = slices.Insert(s.points, i, p), step; len(s.points) > maxPoints+sparePoints {
 		leaving := s.leastMissed(i)
 		s.points = slices.Delete(s.points, leaving, leaving+1)
 	}
-	return true
 }
 
 // leastMissed finds the point that makes room for the one just added. It is the oldest of its own

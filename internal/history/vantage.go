@@ -1,67 +1,46 @@
 package history
 
-import "tidepool.example/tidepool"
+import (
+	"slices"
+	"time"
 
-// vantage keeps this router's own cuts out of the regions' record. From a small side every other region
-// seems to fail at once. That is shown while it lasts, unless the router is alone, and forgotten once the sides meet again.
+	"tidepool.example/tidepool"
+)
+
+// vantage keeps what a minority saw apart from the mesh's record, since from a small side every other region falls at once.
 type vantage struct {
-	losses
-	// kept is the state from before the router was left on a side of under half, or nil if it is not on one.
-	kept  *losses
-	alone bool
+	Mesh regions `json:"mesh,omitzero"`
+	// Side carries on from Mesh while the router is on a side of under half, and is zero otherwise.
+	Side regions `json:"side,omitzero"`
+	// OutOfReach holds the greatest losses that the last such side saw begin and end.
+	OutOfReach []loss `json:"out_of_reach,omitempty"`
+	Alone      bool   `json:"alone,omitempty"`
 }
 
-func (v *vantage) note(now census, earlier baselineFinder) {
-	switch {
-	case now.minority && v.kept == nil:
-		v.kept = v.clone()
-	case !now.minority && v.kept != nil:
-		v.rejoin(now)
+func (v *vantage) view() *regions {
+	if v.Side.Last.Minority {
+		return &v.Side
 	}
-	if v.alone = now.scope.Alone; v.alone {
-		v.away = true
-		return
-	}
-	v.losses.note(now, earlier)
+	return &v.Mesh
 }
 
-func (v *vantage) rejoin(now census) {
-	if v.grewByStarts(now) {
-		v.kept = nil
-		return
-	}
-	v.losses, v.away, v.kept = *v.kept, true, nil
-	if len(v.recent) > 0 && 2*now.total.High < v.newest().total.Low {
-		v.forget(now) // nobody came back: the losses were accepted
+func (v *vantage) note(now census, epoch time.Duration) {
+	switch v.Alone = now.Scope.Alone; {
+	case v.Alone: // it knows nothing of the regions
+	case now.Minority:
+		v.Side = v.view().after(now, epoch)
+	default:
+		if v.Side.Last.Minority {
+			v.OutOfReach = slices.DeleteFunc(v.Side.after(now, epoch).Losses, func(l loss) bool { return l.open() || !l.since().After(v.Mesh.Last.At) })
+		}
+		v.Mesh, v.Side = v.Mesh.after(now, epoch), regions{}
 	}
 }
 
-// grewByStarts reports whether the side is back at half by routers that had just started. Those were off, not merely out of reach.
-func (v *vantage) grewByStarts(now census) bool {
-	if v.away || len(v.recent) == 0 {
-		return false
+func (v *vantage) public(epoch time.Duration) (out tidepool.Losses) {
+	if !v.Alone {
+		out = v.view().current(epoch)
 	}
-	last := v.newest()
-	gained := shortfall(now.total, last.total).Low
-	return now.at.Sub(last.at) <= blurEpochs*v.epoch && gained > 0 && gained <= float64(last.scope.Joining)
-}
-
-// ended lists the losses that are over, the latest first.
-func (v *vantage) ended() []tidepool.Loss {
-	if v.kept != nil {
-		return v.kept.past
-	}
-	return v.past
-}
-
-func (v *vantage) public() tidepool.Losses {
-	out := tidepool.Losses{Past: v.ended()}
-	if !v.alone && len(v.recent) > 0 {
-		out.Current = v.current()
-		out.Unplaced, out.Late = unplaced(v.newest(), out.Current), v.late
-	}
-	if out.Late && out.Unplaced != nil {
-		out.Empty = v.empty()
-	}
+	out.Past, out.OutOfReach = v.Mesh.list(false, epoch), regions{Losses: v.OutOfReach}.list(false, epoch)
 	return out
 }

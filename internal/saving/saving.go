@@ -126,7 +126,6 @@ func (s *Saver) lacksFactOf(current State) bool {
 		is.Joining == 0 && was.JoinersOutgrow(is), // they have gone, or taken others' places
 		current.Origin.Outdates(s.onDisk.Origin),
 		was.Epoch != 0 && !s.onDisk.Home.equal(current.Home),
-		current.Month.Outdates(s.onDisk.Month),
 		len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0,
 		s.lacksLinksOf(current),
 		s.lacksCopyOf(current):

@@ -20,10 +20,11 @@ type State struct {
 	Standing *standing `json:"standing,omitempty"`
 	Counts   *counts   `json:"memory,omitempty"`
 	// Join, the last --join given, and Revisions, the signed documents, have files of their own. Earlier programs had only these copies.
-	Join      []string       `json:"join,omitempty"`
-	Revisions []string       `json:"revisions,omitempty"`
-	Month     history.Latest `json:"month,omitzero"`
-	Budget    store.Budget   `json:"budget"`
+	Join      []string `json:"join,omitempty"`
+	Revisions []string `json:"revisions,omitempty"`
+	// Month is written only as an earlier program left it.
+	Month  history.Latest `json:"month,omitzero"`
+	Budget store.Budget   `json:"budget"`
 	// ContactBudget is for a long list of contacts, and Budget for the rest.
 	ContactBudget store.Budget `json:"contact_budget,omitzero"`
 	// links are the router's at the time, and are not written.

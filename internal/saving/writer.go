@@ -14,6 +14,8 @@ const (
 	countRation store.Ration = 768 << 10
 	// contactRation renews a list of 256 about every three hours.
 	contactRation store.Ration = 128 << 10
+	// historyRation is 30 entries of the reference mesh at 4 million, of which a calm day takes four.
+	historyRation store.Ration = 256 << 10
 )
 
 // The wait after a failed write grows from the first of these to the second.

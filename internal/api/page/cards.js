@@ -102,7 +102,7 @@ function categoryCard(data, view, by, whole) {
     const figures = measure && own(measure.by[by], group);
     const picked = view.group?.by === by && view.group.group === group;
     const marks = [
-      lossOf(group) && `${words.served(lossOf(group).missing) ? words.tight(lossOf(group).missing) : "some"}${lossOf(group).partial ? " or more" : ""} ${lossOf(group).undated ? "fewer" : "missing"}`,
+      lossOf(group) && `${words.served(lossOf(group).missing) ? words.tight(lossOf(group).missing) : "some"} fewer`,
       figures?.implausible?.high > 0 && `${words.tight(figures.implausible)} implausible`,
     ];
     return html(group === mine ? "button.row.mine" : "button.row",

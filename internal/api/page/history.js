@@ -34,10 +34,14 @@ function fieldFigure(data, name, kind) {
 }
 
 function earlier(data) {
-  const [{ past = [], cut_off = [] }, at] = [data.losses, outages.timesOf(data)];
-  const lines = [...past.map((l) => [l.until, outages.loss(l, at)]), ...cut_off.filter((c) => c.until).map((c) => [c.until, outages.cutOff(c, at)])];
+  const [{ past = [], cut_off = [], out_of_reach = [] }, at] = [data.losses, outages.timesOf(data)];
+  const lines = [
+    ...past.map((l) => [l.until, outages.loss(l, at)]),
+    ...cut_off.filter((c) => c.until).map((c) => [c.until, outages.cutOff(c, at)]),
+    ...out_of_reach.map((l) => [l.until, `Seen from the smaller side, ${outages.loss(l, at)}`]),
+  ];
   lines.sort(([a], [b]) => Date.parse(b) - Date.parse(a));
-  return lines.length > 0 && html("div.past", html("h3", "Earlier outages"), lines.map(([, line]) => html("p", line)));
+  return lines.length > 0 && html("div.past", html("h3", "Earlier falls"), lines.map(([, line]) => html("p", line)));
 }
 
 export function history(data, view) {

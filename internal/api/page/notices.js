@@ -43,14 +43,13 @@ function missing(data) {
   const [current, at] = [losses.current ?? [], outages.timesOf(data)];
   const lines = current.slice(0, MAX_LOSSES).map((loss) => outages.loss(loss, at));
   if (current.length > MAX_LOSSES) lines.push(`And ${current.length - MAX_LOSSES} more, marked in the list below.`);
-  if (scope.kind === "whole") return lines.length > 0 && notice("missing", "cut", "Some routers have gone missing", lines);
+  if (scope.kind === "whole") return lines.length > 0 && notice("missing", "cut", "Some counts have fallen", lines);
   const oneFall = !losses.unplaced && current.every((loss) => !loss.later && loss.since === scope.since);
   const heading = scope.usual_count > count.low
     ? `${words.count({ low: scope.usual_count - count.high, high: scope.usual_count - count.low })} of the usual ${words.routers(scope.usual_count)} missing${oneFall ? "" : "; short"} since ${at(scope.since)}`
     : "This router sees only part of the mesh";
-  const madeUp = current.reduce((sum, loss) => sum + loss.missing.low, 0) > scope.usual_count - count.low && "Routers have joined elsewhere, which makes up part of the number.";
-  const cause = 2 * count.high < scope.usual_count ? "This router is on the smaller side, so the fault may well be near it." : "They are down, or cut off from this router.";
-  return notice("missing", "cut", heading, lines, outages.unplaced(losses), outages.empty(losses), madeUp,
+  const cause = 2 * count.high < scope.usual_count ? "This router is on the smaller side, so the fault may well be near it." : "They may be down, gone or cut off from this router.";
+  return notice("missing", "cut", heading, lines, outages.unplaced(losses), outages.empty(losses),
     `${cause} The figures below are right for the ${words.about(count)} that it can reach.`);
 }
 

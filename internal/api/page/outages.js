@@ -1,35 +1,26 @@
-// Who is missing and since when, in words. What the router did not see, it says that it does not know.
+// Which regions' counts fell and when, in words. Counts show no cause, so none is named.
 
 import { about, moment, served, span } from "./words.js";
 
 const lasting = (since, until) => `for ${span((Date.parse(until) - Date.parse(since)) / 1000)}`;
 const some = (missing) => (served(missing) ? about(missing) : "some");
 
-function howMany({ missing, before, partial }) {
-  if (partial) return `${some(missing)} more`;
-  const all = missing.low === before.low && missing.high === before.high;
-  return all && before.high > 1 ? `all ${about(before)} routers` : `${some(missing)} of ${about(before)}`;
-}
-
-// ending gives a duration only if the router saw the loss both begin and end.
 function ending(l, at) {
-  if (l.still_missing) return `until ${at(l.until)}, when ${some(l.still_missing)} had not come back`;
-  if (l.last_seen) return `until some time between ${at(l.last_seen)} and ${at(l.until)}`;
-  return l.undated ? `until ${at(l.until)}` : lasting(l.since, l.until);
+  if (!l.until) return "";
+  if (l.still_missing) return `; still down ${some(l.still_missing)} at ${at(l.until)}`;
+  return l.last_seen ? `; back between ${at(l.last_seen)} and ${at(l.until)}` : `; back by ${at(l.until)}`;
 }
 
-// loss writes times with the function at.
+// loss writes times with the function at. One that an earlier release saved has no count, fell or after.
 export function loss(l, at) {
-  const later = (l.later ?? []).map((fall) => `; ${some(fall.missing)} of them ${l.until ? "only from" : "since"} ${fall.since ? at(fall.since) : "a time unknown"}`).join("");
-  if (l.undated) {
-    return `${l.group}: ${some(l.missing)} fewer than the ${about(l.before)} at ${at(l.before_at)}${l.until ? `, ${ending(l, at)}` : " (this router does not know since when)"}${later}.`;
-  }
-  if (!l.until) return `${l.group}: ${howMany(l)} missing since ${at(l.since)}${later}.`;
-  return `${l.group}: ${howMany(l)} missing at worst, in an outage from ${at(l.since)}, ${ending(l, at)}${later}.`;
+  const between = ({ after = l.before_at, since }) => (since ? `between ${at(after)} and ${at(since)}` : "later");
+  const atOnce = !l.later && !(l.fell?.high < l.missing.low);
+  const falls = [{ ...l, missing: l.fell }, ...(l.later ?? [])].map((fall) => `${some(fall.missing)} ${between(fall)}`);
+  return `${l.group}: down ${some(l.missing)}, from ${about(l.before)}${l.count ? ` to ${about(l.count)}` : ""}${atOnce ? `, ${between(l)}` : ` (${falls.join(", ")})`}${ending(l, at)}.`;
 }
 
 export function unplaced({ unplaced: n, late, by, current }) {
-  const why = late ? ": it was not there when they went missing. One that has been running longer can tell" : "";
+  const why = late ? ": it has no figures from before they went missing" : "";
   return n && `This router does not know the ${by.replaceAll("_", " ")} of ${current ? `the other ${about(n)}` : "those missing"}${why}.`;
 }
 

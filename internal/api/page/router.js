@@ -25,7 +25,8 @@ export function standing(data) {
   const lapse = (name) => data.lapses?.find((l) => l.field === name);
   const entries = Object.entries(data.record);
   // Within its own group first: "is my line bad for my region?"
-  const ranksOf = (name) => (data.ranks ?? []).filter((r) => r.field === name).sort((a, b) => !a.by - !b.by);
+  const place = ({ by }) => (!by ? 2 : by === data.losses.by ? 0 : 1);
+  const ranksOf = (name) => (data.ranks ?? []).filter((r) => r.field === name).sort((a, b) => place(a) - place(b));
   const numbers = entries.filter(([, v]) => typeof v === "number").sort(([a], [b]) => ranksOf(b).length - ranksOf(a).length);
   const line = ([name, v]) =>
     html("div.standing",

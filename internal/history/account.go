@@ -1,0 +1,115 @@
+package history
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+)
+
+// account is what a router tells a peer that has missed answers.
+type account struct {
+	// at is the end of its newest answer's epoch. It has every answer from since on, first or second hand.
+	at, since time.Time
+	late      bool
+	losses    []loss
+}
+
+// merged adds a peer's account to the losses of a router that has every answer from since on. Of two that overlap,
+// the one that was seen sooner stands. A fall between two distant answers gives way to what the peer saw in between.
+func (r regions) merged(a account, since time.Time, epoch time.Duration) regions {
+	theirs, mine := slices.Clone(a.losses), slices.Clone(r.Losses)
+	mine = slices.DeleteFunc(mine, func(l loss) bool {
+		first := l.Falls[0]
+		knowsMore := !first.From.At.Before(a.since) || !a.late && a.since.Before(first.To.At)
+		watched := knowsMore && first.From.At.Before(since) && first.To.At.Sub(first.From.At) > epoch/2
+		return watched || slices.ContainsFunc(theirs, func(their loss) bool {
+			return l.overlaps(their) && (their.since().Before(l.since()) || their.since().Equal(l.since()) && a.since.Before(since))
+		})
+	})
+	theirs = slices.DeleteFunc(theirs, func(their loss) bool { return slices.ContainsFunc(mine, their.overlaps) })
+	all := append(mine, theirs...) //nolint:gocritic // mine is a copy
+	sortLosses(all, func(x, y loss) bool { return x.End.To.At.After(y.End.To.At) })
+	r.Losses, r.Late = pruned(all, epoch), r.Late && a.late
+	return r
+}
+
+func (l loss) overlaps(other loss) bool {
+	precedes := func(a, b loss) bool { return !a.open() && !a.End.To.At.After(b.since()) }
+	return l.Group == other.Group && !precedes(l, other) && !precedes(other, l)
+}
+
+// code writes or reads an account.
+func (a *account) code(c *coder) {
+	c.time(&a.at, time.Unix(0, 0))
+	c.time(&a.since, a.at)
+	c.flag(&a.late)
+	resize(c, &a.losses, 0, maxAccountBytes/16)
+	for i := range a.losses {
+		a.losses[i].code(c, a.at)
+	}
+}
+
+func (l *loss) code(c *coder, at time.Time) {
+	name := []byte(l.Group)
+	resize(c, &name, 0, maxAccountBytes)
+	for i := range name {
+		name[i] = byte(c.number(uint64(name[i]), math.MaxUint8))
+	}
+	l.Group = string(name)
+	c.flag(&l.Partial)
+	resize(c, &l.Falls, 1, maxFalls)
+	for _, r := range l.readings() {
+		c.time(&r.At, at)
+		for i := range r.Count {
+			r.Count[i] = uint32(c.number(uint64(r.Count[i]), math.MaxUint32))
+		}
+	}
+}
+
+// coder appends varints to buf, or takes them from it, so that one function describes both directions.
+type coder struct {
+	buf          []byte
+	reading, bad bool
+}
+
+func (c *coder) number(n, most uint64) uint64 {
+	if !c.reading {
+		c.buf = binary.AppendUvarint(c.buf, n)
+		return n
+	}
+	n, size := binary.Uvarint(c.buf)
+	if c.bad = c.bad || size <= 0 || n > most; c.bad {
+		return 0
+	}
+	c.buf = c.buf[size:]
+	return n
+}
+
+func (c *coder) flag(set *bool) {
+	var n uint64
+	if *set {
+		n = 1
+	}
+	*set = c.number(n, 1) == 1
+}
+
+// time codes the microseconds from a base, with their sign in the lowest bit, plus one. 0 is the zero time.
+func (c *coder) time(t *time.Time, base time.Time) {
+	var n uint64
+	if us := t.UnixMicro() - base.UnixMicro(); !t.IsZero() {
+		n = uint64(us<<1^us>>63) + 1
+	}
+	if n = c.number(n, maxCodedTime); n > 0 && c.reading {
+		*t = time.UnixMicro(base.UnixMicro() + (int64((n-1)>>1) ^ -int64((n-1)&1))).UTC()
+	}
+}
+
+// maxCodedTime is 285 years either way.
+const maxCodedTime = 1 << 54
+
+func resize[T any](c *coder, s *[]T, least, most int) {
+	if n := least + int(c.number(uint64(len(*s)-least), uint64(most-least))); c.reading {
+		*s = make([]T, n)
+	}
+}

@@ -1,0 +1,162 @@
+package history
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// network lets the routers of some feeds ask each other.
+type network struct {
+	feeds   []*feed
+	routers []*CatchUp
+	queue   []func()
+	now     time.Duration
+	sent    []int // bytes, by router
+	// mostAsks is the most in one step.
+	mostAsks int
+}
+
+func addressOf(i int) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)) }
+
+func connect(seed uint64, feeds ...*feed) *network {
+	n := &network{feeds: feeds, sent: make([]int, len(feeds))}
+	for i := range feeds {
+		n.routers = append(n.routers, &CatchUp{Rand: rand.New(rand.NewPCG(seed, uint64(i))), Send: func(to netip.AddrPort, payload []byte) {
+			n.sent[i] += datagramBytes + len(payload)
+			n.queue = append(n.queue, func() {
+				if len(payload) > wire.MaxPayload || wire.Kind(payload[0]) < wire.KindCount || !n.routers[to.Port()].Receive(n.now, addressOf(i), payload) {
+					feeds[i].t.Errorf("a bad payload: %x", payload)
+				}
+			})
+		}})
+	}
+	return n
+}
+
+func (n *network) run(length time.Duration) {
+	for end := n.now + length; n.now < end; n.now += n.feeds[0].epoch / 4 {
+		for i, c := range n.routers {
+			c.History = n.feeds[i].History
+			c.Step(n.now, func() (peers []netip.AddrPort) {
+				for link := 1; link < min(len(n.feeds), 6); link++ {
+					peers = append(peers, addressOf((i+link)%len(n.feeds)))
+				}
+				return peers
+			})
+		}
+		for n.mostAsks = max(n.mostAsks, len(n.queue)); len(n.queue) > 0; n.queue = n.queue[1:] {
+			n.queue[0]()
+		}
+	}
+}
+
+func (f *feed) agreesWith(peer *feed) bool {
+	got, want := f.Losses(), peer.Losses()
+	got.CutOff, got.OutOfReach = nil, nil
+	return reflect.DeepEqual(got, want)
+}
+
+const twoOutages = whole + ", fall 48, 10: 20 16 0, heal, 10: 19 16 12, fall 47, 11: 19 16 0"
+
+func TestARouterThatMissedAnswersGetsItsPeersLosses(t *testing.T) {
+	for name, script := range map[string]string{
+		"new":                "skip 30",
+		"off throughout":     whole + ", restart, skip 20",
+		"off between them":   whole + ", fall 48, 5: 20 16 0, restart, skip 15",
+		"alone between them": whole + ", fall 48, 5: 20 16 0, 15: 1 0 0",
+		"on a minority":      "5: 20 16 12, fall 48, 25: 2 0 0",
+	} {
+		f, peer := played(t, script+", fall 47, skip 10, 1: 19 16 0"), played(t, twoOutages)
+		if f.agreesWith(peer) {
+			t.Fatalf("%s: it has nothing to learn", name)
+		}
+		net := connect(1, f, peer)
+		if net.run(2 * f.epoch); !f.agreesWith(peer) {
+			t.Errorf("%s: it has %+v", name, f.Losses())
+		}
+		net.run(time.Hour)
+		peer.expect("r2 12>0: 12 in 30-31; r2 12>0: 12 in 10-11, until 21")
+	}
+}
+
+func TestAYoungerPeerTakesNoLossAway(t *testing.T) {
+	f, peer := played(t, twoOutages+", restart, skip 9, 1: 19 16 0"), played(t, "skip 30, fall 47, skip 15, 6: 19 16 0")
+	connect(1, f, peer).run(time.Hour)
+	f.expect("r2 12>0: 12 in 30-31; r2 12>0: 12 in 10-11, until 21")
+}
+
+func TestAWaveOfRebootsMakesNoStormAndThenCostsNothing(t *testing.T) {
+	const routers = 100
+	var feeds []*feed
+	for range routers / 2 {
+		feeds = append(feeds, played(t, twoOutages), played(t, "skip 30, fall 47, skip 10, 1: 19 16 0"))
+		feeds[len(feeds)-2].coverage.asksLeft = 0 // as long ago
+	}
+	net := connect(2, feeds...)
+	net.run(20 * feeds[0].epoch)
+	if i := slices.IndexFunc(feeds, func(f *feed) bool { return !f.agreesWith(feeds[0]) }); i >= 0 || slices.Max(net.sent) > 1500 || net.mostAsks > routers/3 {
+		t.Errorf("router %d is behind, one sent %d bytes, and %d asked in a quarter of an epoch", i, slices.Max(net.sent), net.mostAsks)
+	}
+	clear(net.sent)
+	for range 60 {
+		for _, f := range feeds {
+			f.play("1: 19 16 0")
+		}
+		net.run(time.Minute)
+	}
+	if slices.Max(net.sent) > 0 {
+		t.Errorf("a calm hour cost %v bytes", net.sent)
+	}
+}
+
+func TestALongAccountIsCutToItsGreatestLossesAndKeepsTheBudget(t *testing.T) {
+	const regions = 200
+	before, after := make([]float64, regions), make([]float64, regions)
+	for i := range before {
+		before[i], after[i] = 16_000, 14_000-float64(i)
+	}
+	peer := newFeed(t, 2*time.Minute, regions)
+	peer.doubt = 0.01
+	peer.run(time.Minute, before...)
+	peer.run(time.Minute, after...)
+	feeds := []*feed{peer}
+	for range 5 {
+		f := newFeed(t, 2*time.Minute, regions).play("skip 1")
+		f.doubt = peer.doubt
+		f.run(time.Minute, after...)
+		feeds = append(feeds, f)
+	}
+	net := connect(3, feeds...)
+	net.run(time.Hour)
+	if most := slices.Max(net.sent); most > bucketBytes+3600+maxPieces*(datagramBytes+wire.MaxPayload) {
+		t.Errorf("one sent %d bytes", most)
+	}
+	if !slices.ContainsFunc(feeds[1:], func(f *feed) bool {
+		got := f.Losses().Current
+		return len(got) >= 100 && len(got) < regions && reflect.DeepEqual(got, peer.Losses().Current[:len(got)])
+	}) {
+		t.Error("none has the greatest losses")
+	}
+}
+
+func FuzzCatchUp(f *testing.F) {
+	f.Add([]byte{kindAsk, 1, 2, 3})
+	out := coder{buf: []byte{kindPiece, 0, 0, 1}}
+	(&reply{account: account{at: start.Add(10 * time.Minute), losses: []loss{{Group: "r9", Falls: make([]step, 2)}}}}).code(&out)
+	f.Add(out.buf)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		router := threeRegions(t)
+		c := CatchUp{History: router.History, Send: func(netip.AddrPort, []byte) {}, pieces: make([][]byte, maxPieces)}
+		c.Receive(0, addressOf(1), payload)
+		router.Losses()
+		if past := router.play("restart, 1: 20 16 0").Losses().Past; len(past) > maxPast {
+			t.Errorf("%d past losses", len(past))
+		}
+	})
+}

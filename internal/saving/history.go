@@ -1,0 +1,42 @@
+package saving
+
+import (
+	"time"
+
+	"tidepool.example/tidepool/internal/history"
+	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/store"
+)
+
+// History is the content of the history file.
+type History struct {
+	history.Saved
+	// Mesh is empty if an earlier program wrote the file.
+	Mesh   string       `json:"mesh,omitempty"`
+	Budget store.Budget `json:"budget,omitzero"`
+}
+
+// HistorySaver holds the rule for one process.
+type HistorySaver struct {
+	writer
+	OnDisk History
+	Write  func(History) error
+}
+
+// Consider writes current if the budget allows, and it differs enough from the disk or the process is stopping.
+func (s *HistorySaver) Consider(current History, stopping bool, now protocol.Instant, meshTime time.Time) {
+	due := stopping || current.Outdates(s.OnDisk.Saved)
+	budget, allowed := s.OnDisk.Budget.At(now-s.spentAt, meshTime)
+	if s.delayed.Store(due && !allowed); !due || !allowed || now < s.retryAt && !stopping {
+		return
+	}
+	current.Budget = budget
+	current.Budget = budget.Charged(store.Wear(s.OnDisk, current), historyRation)
+	err := s.Write(current)
+	if s.wrote(err, now) {
+		s.OnDisk.Budget = current.Budget
+	}
+	if err == nil {
+		s.OnDisk = current
+	}
+}
