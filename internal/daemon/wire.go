@@ -40,8 +40,9 @@ type wire struct {
 }
 
 type outgoing struct {
-	to    netip.AddrPort
-	bytes int
+	to       netip.AddrPort
+	receiver protocol.NodeID
+	bytes    int
 }
 
 type sighting struct {
@@ -68,17 +69,17 @@ func (f *foreign) doubt(from netip.AddrPort) {
 }
 
 // queue keeps a payload until flush. An envelope needs mesh time, which cannot be read while the protocol runs.
-func (w *wire) queue(to netip.AddrPort, payload []byte) {
+func (w *wire) queue(to netip.AddrPort, receiver protocol.NodeID, payload []byte) {
 	if to.Port() != 0 { // or it is a contact whose name has not resolved
 		w.payloads = append(w.payloads, payload...)
-		w.outbox = append(w.outbox, outgoing{to, len(payload)})
+		w.outbox = append(w.outbox, outgoing{to, receiver, len(payload)})
 	}
 }
 
 func (w *wire) flush(at envelope.Moment) {
 	rest := w.payloads
 	for _, o := range w.outbox {
-		if datagram := w.box.Seal(w.out[:0], at, o.to, rest[:o.bytes]); len(datagram) > 0 {
+		if datagram := w.box.SealFor(w.out[:0], at, o.to, o.receiver, rest[:o.bytes]); len(datagram) > 0 {
 			w.send(at.Uptime, o.to, datagram)
 		} else {
 			w.fail(o.to, errNoNonce)

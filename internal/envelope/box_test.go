@@ -105,6 +105,19 @@ func TestBothFormsOutlastASlowLineAndThenExpire(t *testing.T) {
 	}
 }
 
+func TestOnlyTheNamedOneOfTwoRoutersAtAnAddressReadsADatagram(t *testing.T) {
+	a, heard := pair()
+	named := a.router("192.168.1.2:1", heard.public.String())
+	heard.send(a, beat)
+	datagram := a.SealFor(nil, a.at(), named.public, named.ID(), beat)
+	heard.take(a, datagram)
+	heard.expect(t, "at the one last heard from there")
+	named.take(a, datagram)
+	if named.expect(t, "at the named one", "beat"); len(datagram) != ShortBytes+len(beat) {
+		t.Errorf("it takes %d bytes", len(datagram))
+	}
+}
+
 func TestARecordingIsWorthNothing(t *testing.T) {
 	for _, known := range []bool{false, true} {
 		a, b := pair()

@@ -9,14 +9,14 @@ func (n *Node) onDoubt(p *pass, from wire.Peer, m *wire.Doubt) {
 		n.relay(p, from, m, p.hintFor(from.Addr).Addr)
 		return
 	}
-	asks, router := m.Ask, m.From
+	asks, router := m.Ask, wire.Peer{ID: m.Record.Name, Addr: m.From}
 	basis, keeps := p.mixer.KeepsDoubts()
 	if asks && !keeps {
 		n.relay(p, from, m, p.mixer.Any(from.Addr))
 	}
 	m.Ask = false
 	if p.mixer.Receive(from, m); asks && keeps {
-		n.sendNoted(from.Addr, &wire.Noted{Epoch: m.Epoch, Basis: basis, For: router})
+		n.sendNoted(from, &wire.Noted{Epoch: m.Epoch, Basis: basis, For: router})
 	}
 }
 
@@ -29,14 +29,14 @@ func (n *Node) relay(p *pass, from wire.Peer, m *wire.Doubt, mixer wire.Address)
 }
 
 func (n *Node) onNoted(p *pass, m *wire.Noted) {
-	if m.For.Valid() {
+	if m.For.Addr.Valid() {
 		n.sendNoted(m.For, &wire.Noted{Epoch: m.Epoch, Basis: m.Basis})
 	} else {
 		p.client.OnNoted(m)
 	}
 }
 
-func (n *Node) sendNoted(to wire.Address, m *wire.Noted) {
+func (n *Node) sendNoted(to wire.Peer, m *wire.Noted) {
 	n.env.GrantMore(1)
-	n.env.SendUnrationed(to, m)
+	n.env.SendUnrationedTo(to, m)
 }

@@ -16,35 +16,42 @@ type detours struct {
 }
 
 type detour struct {
-	to, via wire.Address
-	pass    uint16
+	// to has the address at which via sees that router.
+	to   wire.Peer
+	via  wire.Address
+	pass uint16
+}
+
+func (d detour) leadsTo(p wire.Peer) bool {
+	return d.to.ID == p.ID || p.ID == wire.Anyone && d.to.Addr == p.Addr
 }
 
 // ReplyVia has the messages of a pass go to a router the way that its own have come.
-func (e *Env) ReplyVia(to, via wire.Address, pass uint16) {
-	others := slices.DeleteFunc(e.ways, func(d detour) bool { return d.to == to })
+func (e *Env) ReplyVia(to wire.Peer, via wire.Address, pass uint16) {
+	others := slices.DeleteFunc(e.ways, func(d detour) bool { return d.leadsTo(to) })
 	e.ways = slices.Insert(others[:min(len(others), mostDetours-1)], 0, detour{to, via, pass})
 }
 
 // sendRound sends a second copy of a message by its detour, if it has one.
-func (e *Env) sendRound(to wire.Address, message wire.Message) {
+// An offer has none: it is for whichever mixer is at an address, and two copies could be booked by two.
+func (e *Env) sendRound(to wire.Peer, message wire.Message) {
 	m, ok := message.(wire.InPass)
-	if !ok {
+	if !ok || m.Kind() == wire.KindOffer {
 		return
 	}
-	var via wire.Address
-	if i := slices.IndexFunc(e.ways, func(d detour) bool { return d.to == to && d.pass == m.Pass() }); i >= 0 {
-		via = e.ways[i].via
-	} else if message.Kind() == wire.KindReserve {
-		via = e.Carrier
+	way := detour{to: to}
+	if i := slices.IndexFunc(e.ways, func(d detour) bool { return d.leadsTo(to) && d.pass == m.Pass() }); i >= 0 {
+		way = e.ways[i]
+	} else if m.Kind() == wire.KindReserve {
+		way.via = e.Carrier
 	}
-	if via.Valid() && via != to {
-		wire.Encode(message, func(payload []byte) { e.Carry(via, wire.Peer{Addr: to}, payload) })
+	if way.via.Valid() && way.via != to.Addr {
+		wire.Encode(m, func(payload []byte) { e.Carry(wire.Peer{Addr: way.via}, &wire.Carried{Peer: way.to, Payload: payload}) })
 	}
 }
 
 // Carry sends one leg of a detour. It is paid for, as the hand-in itself is.
-func (e *Env) Carry(to wire.Address, peer wire.Peer, payload []byte) {
-	e.GrantMore(wire.Datagrams(len(payload)))
-	e.Send(to, &wire.Carried{Peer: peer, Payload: payload})
+func (e *Env) Carry(to wire.Peer, m *wire.Carried) {
+	e.GrantMore(wire.Datagrams(len(m.Payload)))
+	e.SendTo(to, m)
 }

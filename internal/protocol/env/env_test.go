@@ -15,7 +15,7 @@ const (
 
 type counter int
 
-func (c *counter) Send(netip.AddrPort, []byte) { *c++ }
+func (c *counter) Send(netip.AddrPort, wire.NodeID, []byte) { *c++ }
 
 // flood tries to send a message many times, and returns how many packets went out.
 func flood(e *Env, m wire.Message, times int) int {

@@ -36,7 +36,7 @@ type router struct {
 	sent []sent
 }
 
-func (r *router) Send(to netip.AddrPort, payload []byte) {
+func (r *router) Send(to netip.AddrPort, _ wire.NodeID, payload []byte) {
 	r.sent = append(r.sent, sent{wire.AddressOf(to), wire.Decode(slices.Clone(payload))})
 }
 

@@ -21,7 +21,7 @@ func heldByThree() *router {
 
 func TestAVigilEndsWithAFourthHolderOrTheResult(t *testing.T) {
 	for name, end := range map[string]func(*router){
-		"the fourth's receipt": func(r *router) { r.OnReceipt(r.Env, peer(13), &wire.Receipt{Held: true}) },
+		"the fourth's receipt": func(r *router) { r.OnReceipt(r.Env, peer(13), &wire.Receipt{Held: true, Member: 3}) },
 		"the mixer's word":     func(r *router) { r.OnReceipt(r.Env, mixer, &wire.Receipt{Held: true}) },
 		"the result":           func(r *router) { r.Served = true },
 	} {
@@ -41,7 +41,7 @@ func TestSilentHoldersCauseADoubtUntilOneAnswers(t *testing.T) {
 	if len(recipients(r.run((forsakenAfter*vigilHops+1)*r.Env.Hop()), func(m *wire.Doubt) bool { return !m.Silent && !m.Withdrawn })) == 0 {
 		t.Fatal("no doubt was given")
 	}
-	r.OnReceipt(r.Env, peer(11), &wire.Receipt{Held: true})
+	r.OnReceipt(r.Env, peer(11), &wire.Receipt{Held: true, Member: 1})
 	if len(recipients(r.run(r.Env.Hop()), isWithdrawal)) == 0 {
 		t.Error("it was not withdrawn")
 	}

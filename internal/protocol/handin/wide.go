@@ -34,7 +34,7 @@ func sendDoubt(e *env.Env, to wire.Address, m *wire.Doubt, copies int) {
 }
 
 // sendRecord sends one copy's worth. More would only lengthen a queue.
-func (c *Client) sendRecord(e *env.Env, to wire.Address, m *wire.HandIn) {
+func (c *Client) sendRecord(e *env.Env, to wire.Peer, m *wire.HandIn) {
 	copies := 1
 	if !m.Query {
 		if c.hasty || (c.lossy || c.rounds > 2) && !c.tight {

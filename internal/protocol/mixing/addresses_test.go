@@ -8,12 +8,13 @@ import (
 
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 // multihomed is the host of a router with an address in each of several networks. It sends from the one in the receiver's.
 type multihomed struct{ *router }
 
-func (m multihomed) Send(to netip.AddrPort, payload []byte) {
+func (m multihomed) Send(to netip.AddrPort, _ wire.NodeID, payload []byte) {
 	w, payload := m.world, bytes.Clone(payload)
 	w.after(w.Latency, func() {
 		r := w.routerAt(to)

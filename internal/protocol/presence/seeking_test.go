@@ -15,8 +15,8 @@ type counter struct {
 	sent int
 }
 
-func (c *counter) Describe(wire.Peer, *wire.Beat) {}
-func (c *counter) Send(netip.AddrPort, []byte)    { c.sent++ }
+func (c *counter) Describe(wire.Peer, *wire.Beat)           {}
+func (c *counter) Send(netip.AddrPort, wire.NodeID, []byte) { c.sent++ }
 
 func TestWhoSeeksTheWinner(t *testing.T) {
 	for _, c := range []struct {

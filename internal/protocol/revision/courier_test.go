@@ -12,7 +12,7 @@ import (
 // asks counts the requests for documents, by the port that they go to.
 type asks map[uint16]int
 
-func (a asks) Send(to netip.AddrPort, payload []byte) {
+func (a asks) Send(to netip.AddrPort, _ wire.NodeID, payload []byte) {
 	if m, ok := wire.Decode(payload).(*wire.Catalog); ok && len(m.Want) > 0 {
 		a[to.Port()]++
 	}

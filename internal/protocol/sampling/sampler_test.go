@@ -12,7 +12,7 @@ import (
 
 type nowhere struct{}
 
-func (nowhere) Send(netip.AddrPort, []byte) {}
+func (nowhere) Send(netip.AddrPort, wire.NodeID, []byte) {}
 
 func contactAt(port int) wire.Contact {
 	return wire.Contact{Addr: wire.AddressOf(netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(port)))}
@@ -97,7 +97,7 @@ type probed struct {
 	count int
 }
 
-func (p *probed) Send(to netip.AddrPort, _ []byte) {
+func (p *probed) Send(to netip.AddrPort, _ wire.NodeID, _ []byte) {
 	if to == p.addr.AddrPort() {
 		p.count++
 	}

@@ -75,15 +75,20 @@ func finite(c *codec, v *float32) {
 func flags(c *codec, all ...*bool) {
 	var b uint8
 	for i, f := range all {
-		if *f {
-			b |= 1 << i
-		}
+		b |= bit(*f) << i
 	}
 	if fixed(c, &b, 1); c.reading {
 		for i, f := range all {
 			*f = b&(1<<i) != 0
 		}
 	}
+}
+
+func bit(set bool) uint8 {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 // blob carries a length and bytes. What it reads aliases the payload.
@@ -159,10 +164,20 @@ func (a *Address) code(c *codec) {
 // so a restarted or cloned router cannot be mistaken for its former self.
 type NodeID uint64
 
-// Peer is who sent a message and from where.
+// Anyone is the receiver of a message that any router may act on.
+const Anyone NodeID = 0
+
+// Peer is a router, and one way to it. Only the ID says which router: behind a shared public address,
+// or in LANs that are numbered alike, one address leads to different routers from different places.
 type Peer struct {
 	ID   NodeID
 	Addr Address
+}
+
+func (p *Peer) code(c *codec) {
+	if p.Addr.code(c); p.Addr.Valid() {
+		fixed(c, &p.ID, 8)
+	}
 }
 
 // Hash mixes numbers into one whose bits look random (the finalizer of SplitMix64).

@@ -6,7 +6,7 @@ type Noted struct {
 	// Basis is the mixer's.
 	Basis uint32
 	// For is the router, unless that is the receiver.
-	For Address
+	For Peer
 }
 
 func (m *Noted) code(c *codec) {

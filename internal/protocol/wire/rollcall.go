@@ -260,6 +260,8 @@ type ShortID uint32
 // Account is how far an executor's sketch covers one of its wards.
 type Account struct {
 	Ward ShortID
+	// Place is the executor's own in that ward's will.
+	Place uint8
 	// Copied is how many records the executor had had from the ward when it reported.
 	Copied uint16
 	// Audited says that no other of the family can have more to report.
@@ -269,7 +271,10 @@ type Account struct {
 func (a *Account) code(c *codec) {
 	fixed(c, &a.Ward, 4)
 	fixed(c, &a.Copied, 2)
-	flags(c, &a.Audited)
+	odd, high := a.Place&1 != 0, a.Place&2 != 0
+	if flags(c, &a.Audited, &odd, &high); c.reading {
+		a.Place = bit(odd) | bit(high)<<1
+	}
 }
 
 // Seal swaps sketches. A reply leaves out the classes in which it has nothing to add.

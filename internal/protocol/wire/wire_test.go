@@ -65,9 +65,10 @@ func examples() []Message {
 		&Invitation{Epoch: 0x8700, Ask: true},
 		&Receipt{Epoch: 0x8700, Refused: true, Basis: head.Basis},
 		&Receipt{Epoch: 0x8700, Held: true, Lagging: 0b1100},
+		&Receipt{Epoch: 0x8700, Held: true, Member: 3},
 		&Doubt{Epoch: 0x8700, Relayed: true, Revision: 7, Record: record},
 		&Doubt{Epoch: 0x8700, Relayed: true, Ask: true, From: v4, Revision: 7, Record: record},
-		&Noted{Epoch: 0x8700, Basis: 9, For: v4},
+		&Noted{Epoch: 0x8700, Basis: 9, For: Peer{7, v4}},
 		&Echo{Slot: 0x8701, Reply: true},
 		&Doubt{Epoch: 0x8700, Silent: true, Unanswered: 21, History: history, Revision: 7, Record: record},
 		&Copy{Head: head, Ward: 9, From: 300, Records: []Record{record}, Estates: []Estate{{8, executors}}},
@@ -77,7 +78,7 @@ func examples() []Message {
 		&Accept{Swap{Head: head, Sequence: 12, Empty: true}},
 		&Candidate{Head: head, Issued: 2185, ID: sealing.Candidate, Rank: 5, Pace: 99, Depth: 17, Shaken: true, Missing: 80, OldFall: true, Result: result},
 		&Canvass{Head: head, Circle: 5, Leg: ToMixer},
-		&Carried{Peer: Peer{ID: 7}, Payload: []byte{byte(KindReceipt), 1}},
+		&Carried{Relayed: true, Peer: Peer{7, v4}, Payload: []byte{byte(KindReceipt), 1}},
 		&Pledge{Sealing: sealing, In: true, Records: 61, Base: Term{0, 150, 160, Unbounded}, HandIns: Term{140}, Sureties: []Surety{{v4, 0xa1a2a3a5, Term{1: 130}}}},
 		&Consent{Sealing: sealing, Place: 1, Given: true},
 		&Claim{Head: head, Ward: 9, Place: 1},
@@ -87,7 +88,7 @@ func examples() []Message {
 		&Standing{About: about, Consented: true, Place: 1},
 		&Bequest{About: about, Key: 0xa1a2a3a5, Gave: amount, Got: Amount{Rank: 4, Token: 1, Half: []byte("more")}, Executors: executors},
 		&Cleared{About: about, Heir: true, Copied: 61, Keeper: 8, Lines: 0xa1a2a3a5, Executors: executors, Sketch: sketch, Listed: Listed{record}},
-		&Seal{Sealing: sealing, Ask: true, Reported: true, Accounts: []Account{{9, 61, true}}, Turn: 3, Sketch: sketch, Listed: Listed{record}},
+		&Seal{Sealing: sealing, Ask: true, Reported: true, Accounts: []Account{{9, 2, 61, true}}, Turn: 3, Sketch: sketch, Listed: Listed{record}},
 	}
 }
 
