@@ -197,10 +197,10 @@ func (v *verdict) allowances(p past, at float64) (reasons []reason) {
 			if 2*c.least < most && recent(k+v.mayStandFor(from, most, p, k)) {
 				reasons = append(reasons, reason{least, span{from.end(), c.end()}})
 			}
-			if !answeredSince && c.least < from.most && 100*(from.most-c.least) >= from.most && recent(k+v.mayStandFor(from, from.most, p, k)) {
+			if (!answeredSince || c.end()-from.end() <= 1) && from.most-c.least >= 3 && 100*(from.most-c.least) >= from.most && recent(k+v.mayStandFor(from, from.most, p, k)) {
 				reasons = append(reasons, reason{from.least, span{from.end(), c.end()}})
 			}
-			answeredSince = answeredSince || from.answer != nil && c.end()-from.end() >= 1
+			answeredSince = answeredSince || from.answer != nil
 		}
 	}
 	return reasons

@@ -9,7 +9,7 @@ import (
 
 // The two reasons for the label. Between each pair of thresholds either label is right.
 const (
-	// A fall within one epoch.
+	// A fall, from one answer to another at most two ids later, or to the next however late.
 	fallShare, allowedFallShare = 0.02, 0.01
 	fallNodes                   = 3
 	// It is over when the count is back within backShare or backNodes, and on a side of half or more after fallLasts.
@@ -26,6 +26,10 @@ func below(count, other, share float64) bool {
 }
 
 func isFall(from, to float64) bool { return from-to >= fallNodes && below(to, from, fallShare) }
+
+func mayBeFall(from, to float64) bool {
+	return from-to >= fallNodes && below(to, from, allowedFallShare)
+}
 
 func isBack(usual, count float64) bool { return usual-count <= max(backNodes, backShare*usual) }
 
@@ -200,7 +204,7 @@ func (l leeway) after(v *view, now showing) leeway {
 	allow := func(from showing, usual float64, until time.Duration) {
 		next.label = next.label.or(&labelLeeway{since: from.end - v.Epoch, until: until, usual: usual})
 	}
-	old, young := l.past.split(v.History, now.end)
+	old, _ := l.past.split(v.History, now.end)
 	recentMost := 0.0
 	for _, s := range old {
 		most := s.most(v)
@@ -212,9 +216,9 @@ func (l leeway) after(v *view, now showing) leeway {
 			next.addDip(showing{end: s.end, count: most, hearsay: s.hearsay, stayed: v.surelyIn()})
 		}
 	}
-	old = slices.DeleteFunc(slices.Clone(old), func(s showing) bool { return s.end < old[len(old)-1].end })
-	for _, s := range slices.Concat(old, young) {
-		if below(count, s.count.high, allowedFallShare) {
+	for _, s := range l.past {
+		near := s.end >= now.end-v.Epoch || s.end == l.past[len(l.past)-1].end
+		if near && mayBeFall(s.count.high, count) {
 			s.stayed = v.surelyIn()
 			next.addDip(s)
 			allow(s, s.count.low, now.end+2*v.Epoch)

@@ -14,7 +14,7 @@ func (h *History) follows(node int) bool {
 
 // undatedLabel holds an answer whose id dates nothing to the one that each of its routers served before, by the true time between them.
 func (j *judge) undatedLabel(grp *group, v *view) verdict {
-	if grp.answer.Scope.Kind != Whole || len(j.words) > 0 {
+	if grp.answer.Scope.Kind != Whole || slices.ContainsFunc(j.words, func(word deed) bool { return word.at <= grp.got }) {
 		return verdict{}
 	}
 	least, count := math.Inf(1), math.Floor(grp.answer.Count.High+1e-6)
