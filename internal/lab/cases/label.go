@@ -53,19 +53,7 @@ func fallCases() []Case {
 	never := in("30 of 100 are cut off before any answer", 100, fault(Cut, nodes(0, 30), 0.2, 0))
 	founded := in("a new mesh first counts two of the four that it has heard of", 1, fault(Join, nodes(1, 2), 0.9, 0), fault(Join, nodes(2, 4), 1.9, 0)).
 		seen(partition(0, 2, nodes(0, 2), 4, 2), partition(0, 3, nodes(0, 4), 4, 2))
-	two := counted("two of 90 crash", 90, fault(Crash, nodes(0, 2), 1.2, 0))
-	three := counted("three of 140 crash within 0.6, over three ids", 140, trickle(3, 1.45, 0.9)...).seen(whole(99, 1.5, nodes(1, 140)), whole(99, 2, nodes(2, 140)))
-	skipped := counted("three of 140 crash over three ids, and the first is refused", 140, trickle(3, 1.45, 0.9)...).seen(whole(99, 2, nodes(2, 140)))
-	twoIDs := counted("three of 140 crash over two ids", 140, trickle(3, 1.2, 0.6)...).seen(whole(99, 1.5, nodes(2, 140)))
 	return []Case{
-		two.right("whole", whole(89, 2, nodes(2, 90))),
-		two.wrong("partition", Label, partition(89, 2, nodes(2, 90), 90, 1.5)),
-		three.right("whole", whole(99, 2.5, nodes(3, 140))),
-		three.wrong("partition", Label, partition(99, 2.5, nodes(3, 140), 140, 2.5)),
-		skipped.right("whole", whole(99, 2.5, nodes(3, 140))),
-		skipped.wrong("partition", Label, partition(99, 2.5, nodes(3, 140), 140, 2.5)),
-		twoIDs.right("partition", partition(99, 2, nodes(3, 140), 140, 2)),
-		twoIDs.wrong("whole", Label, whole(99, 2, nodes(3, 140))),
 		founded.right("partition just after", partition(0, 4.5, nodes(0, 4), 4, 2)),
 		founded.wrong("partition two epochs after the count", Label, partition(0, 5, nodes(0, 4), 4, 2)),
 		small.right("partition", partition(999, 3, nodes(150, 1000), 1000, 2.5)),
@@ -112,6 +100,24 @@ func fallCases() []Case {
 		never.right("whole", whole(0, 3, nodes(0, 30))),
 		never.right("it goes by the 40 that it has heard of", partition(0, 3, nodes(0, 30), 40, 3)),
 		in("a new mesh", 100).wrong("partition", Label, partition(0, 3, nodes(0, 100), 100, 3)),
+	}
+}
+
+// stepCases say between which answers a loss is a fall.
+func stepCases() []Case {
+	two := counted("two of 90 crash", 90, fault(Crash, nodes(0, 2), 1.2, 0))
+	three := counted("three of 140 crash within 0.6, over three ids", 140, trickle(3, 1.45, 0.9)...).seen(whole(99, 1.5, nodes(1, 140)), whole(99, 2, nodes(2, 140)))
+	skipped := counted("three of 140 crash over three ids, and the first is refused", 140, trickle(3, 1.45, 0.9)...).seen(whole(99, 2, nodes(2, 140)))
+	twoIDs := counted("three of 140 crash over two ids", 140, trickle(3, 1.2, 0.6)...).seen(whole(99, 1.5, nodes(2, 140)))
+	return []Case{
+		two.right("whole", whole(89, 2, nodes(2, 90))),
+		two.wrong("partition", Label, partition(89, 2, nodes(2, 90), 90, 1.5)),
+		three.right("whole", whole(99, 2.5, nodes(3, 140))),
+		three.wrong("partition", Label, partition(99, 2.5, nodes(3, 140), 140, 2.5)),
+		skipped.right("whole", whole(99, 2.5, nodes(3, 140))),
+		skipped.wrong("partition", Label, partition(99, 2.5, nodes(3, 140), 140, 2.5)),
+		twoIDs.right("partition", partition(99, 2, nodes(3, 140), 140, 2)),
+		twoIDs.wrong("whole", Label, whole(99, 2, nodes(3, 140))),
 	}
 }
 
