@@ -134,6 +134,9 @@ func concernsNetwork(a scenario.Action) bool {
 
 // playable refuses a scenario with events that these machines cannot bring about.
 func (p *play) playable(ownsNetwork bool) error {
+	if p.Scenario.Lines.Masquerades() {
+		return errors.New("lines.uplinks: only the simulator can play masquerade")
+	}
 	if p.Scenario.Uneven() && !ownsNetwork {
 		return errors.New("lines: a rig does not control its network; play uneven lines with run")
 	}

@@ -57,7 +57,7 @@ type Churn struct {
 
 // Limits on a file, so that a typing mistake is refused instead of exhausting memory.
 const (
-	MaxNodes     = 16_000_000 // the simulator numbers nodes within 10.0.0.0/8
+	MaxNodes     = 16_000_000 // the simulator numbers nodes within 240.0.0.0/8
 	MaxEpochs    = 100_000
 	MaxRegions   = 250
 	maxBallast   = 400 // more would not fit in a revision

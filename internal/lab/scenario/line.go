@@ -15,6 +15,7 @@ type Line struct {
 	// ClockError is what the router's wall clock is off by from its first start.
 	ClockError time.Duration
 	Uplink     Uplink
+	LAN        LAN
 	NAT        NAT
 	Odd        Oddity
 }

@@ -34,7 +34,7 @@ func (p *planner) drawStartingLines() {
 		p.drawLine()
 	}
 	if founder := &p.Lines[0]; !founder.goodContact() {
-		*founder = Line{Uplink: founder.Uplink}
+		*founder = Line{Uplink: founder.Uplink, LAN: founder.LAN}
 	}
 	p.drawOddRouters()
 }
@@ -54,12 +54,13 @@ func (p *planner) drawLine() {
 		line.ClockError = time.Duration(math.Copysign(size, rng.Float()-0.5))
 	}
 	if node > 0 && p.Lines[node-1].Uplink.Has(node) {
-		line.Uplink = p.Lines[node-1].Uplink
+		line.Uplink, line.LAN = p.Lines[node-1].Uplink, p.Lines[node-1].LAN
 	} else {
-		line.Uplink = Uplink{int32(node), int32(node + max(drawClass(&rng, lines.Uplinks).Routers, 1))}
+		class := drawClass(&rng, lines.Uplinks)
+		line.Uplink, line.LAN = Uplink{int32(node), int32(node + max(class.Routers, 1))}, class.LAN
 		p.drawDrops(&rng, line.Uplink)
 	}
-	p.Lines = append(p.Lines, line)
+	p.Lines = append(p.Lines, line.inLAN(node))
 }
 
 // drawDrops begins at time 0: an uplink that is down when the mesh is founded would hold no members.
@@ -89,7 +90,7 @@ func (p *planner) drawOddRouters() {
 			return
 		}
 		line := &p.Lines[node]
-		if *line = (Line{Uplink: line.Uplink, Odd: first + Oddity(i%kinds)}); line.Odd == OddLossy {
+		if *line = (Line{Uplink: line.Uplink, LAN: line.LAN, Odd: first + Oddity(i%kinds)}).inLAN(node); line.Odd == OddLossy {
 			line.Loss = oddLoss
 		}
 	}

@@ -46,6 +46,7 @@ type QueueClass struct {
 type UplinkClass struct {
 	Share   float64 `json:"share"`
 	Routers int     `json:"routers"`
+	LAN
 }
 
 const (
@@ -63,9 +64,8 @@ func (c LossClass) share() float64   { return c.Share }
 func (c QueueClass) share() float64  { return c.Share }
 func (c UplinkClass) share() float64 { return c.Share }
 
-func (c LossClass) validate() error   { return within("loss", c.Loss, 0, maxLineLoss) }
-func (c QueueClass) validate() error  { return within("up_to_ms", c.UpToMs, 0, maxDelayMs) }
-func (c UplinkClass) validate() error { return within("routers", c.Routers, 1, MaxNodes) }
+func (c LossClass) validate() error  { return within("loss", c.Loss, 0, maxLineLoss) }
+func (c QueueClass) validate() error { return within("up_to_ms", c.UpToMs, 0, maxDelayMs) }
 
 type class interface {
 	share() float64
@@ -109,6 +109,10 @@ func (l Lines) validate() error {
 		}
 		return within(name, seconds, minSeconds, maxSeconds)
 	}
+	mapped := l.ReplyOnlyShare
+	if l.Masquerades() {
+		mapped = 1
+	}
 	return errors.Join(
 		validClasses("lines.loss", l.Loss),
 		validClasses("lines.queues", l.Queues),
@@ -121,7 +125,7 @@ func (l Lines) validate() error {
 		within("lines.address_changes_per_day", l.AddressChangesPerDay, 0, maxPerDay),
 		within("lines.reply_only_share", l.ReplyOnlyShare, 0, 1),
 		within("lines.port_per_peer_share", l.PortPerPeerShare, 0, 1),
-		length("lines.mapping_s", l.MappingSeconds, l.ReplyOnlyShare),
+		length("lines.mapping_s", l.MappingSeconds, mapped),
 		within("lines.wrong_clock_share", l.WrongClockShare, 0, 1),
 		within("lines.odd_kind", int(l.OddKind), 0, int(oddities-1)),
 		within("lines.odd_routers", l.OddRouters, 0, maxOddRouters))

@@ -35,6 +35,9 @@ func NewLinks(plan *Plan) *Links {
 // LeastDelay is a time that every packet takes.
 func (l *Links) LeastDelay() time.Duration { return l.delay }
 
+// MappingTime is how long a NAT remembers a peer.
+func (l *Links) MappingTime() time.Duration { return l.mapping }
+
 // Apply begins or ends a cut or a condition. Other steps leave the network as it is.
 func (l *Links) Apply(step Step) {
 	ended := func(index int) bool { return index == step.Index }

@@ -44,7 +44,7 @@ func (w *world) moreDialable(than int) bool {
 // canDial reports whether NAT leaves two routers a way to each other: one can be dialed, or both have a hole open.
 func (w *world) canDial(a, b int, now time.Duration) bool {
 	here, there := &w.hosts[a].gate, &w.hosts[b].gate
-	return w.links.Dialable(here) || w.links.Dialable(there) || w.links.LetsIn(here, now, b) && w.links.LetsIn(there, now, a)
+	return w.shareLAN(a, b) || w.links.Dialable(here) || w.links.Dialable(there) || w.links.LetsIn(here, now, b) && w.links.LetsIn(there, now, a)
 }
 
 // findIslands numbers the islands of each side from 0, or returns nil if no side has two.

@@ -37,6 +37,7 @@ func (w *world) apply(step scenario.Step) {
 		h.port++
 		w.forgetAddress(h.index)
 		h.gate.Move()
+		h.forgetFlows()
 	case scenario.SetClock:
 		w.setClock(h, step)
 	case scenario.StepClock, scenario.SpeedClock, scenario.UnsetClock:

@@ -75,7 +75,7 @@ func (w *world) tell(p *packet, now time.Duration) {
 	}
 	known := w.books[p.to].has(int(p.from))
 	w.books[p.to].addAll(w.books[p.from])
-	if p.fromPort == w.hosts[p.from].portFor(p.to) {
+	if from := &w.hosts[p.from]; from.lan != nil || p.fromPort == from.portFor(p.to) {
 		w.books[p.to].add(p.from)
 	}
 	if last := len(w.strangers) - 1; !known && last >= 0 && now < w.strangers[last].To && w.strangers[last].Blocks(int(p.from), int(p.to)) {
@@ -98,7 +98,7 @@ func (w *world) couldCall(from, to int, now time.Duration) bool {
 	if !w.books[from].has(to) || w.links.Blocks(from, to) {
 		return false
 	}
-	return w.links.LetsIn(&w.hosts[to].gate, now, from) || w.books[to].has(from)
+	return w.shareLAN(from, to) || w.links.LetsIn(&w.hosts[to].gate, now, from) || w.books[to].has(from)
 }
 
 // passesWord reports whether a router can be a go-between.

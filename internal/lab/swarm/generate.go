@@ -26,6 +26,9 @@ func Scenario(seed uint64) scenario.File {
 	if seed >= FirstLabelSeed {
 		return g.labelScenario(seed)
 	}
+	if seed >= FirstHomeSeed {
+		return g.homeScenario(seed)
+	}
 	if seed >= FirstUpkeepSeed {
 		return g.upkeepScenario(seed)
 	}
