@@ -30,8 +30,13 @@ func (g *geography) cameBack(r *run, view viewpoint, at float64) bool {
 	var apart []span
 	for _, c := range g.apart(r.node, view.node, span{view.end - 1, at}) {
 		with := len(slices.DeleteFunc(slices.Clone(all), func(other *run) bool { return c.divides(r.node, other.node) }))
-		if apart = append(apart, c.surely()); c.surely().touches(epochEnding(view.end)) {
+		inEpoch := c.surely().touches(epochEnding(view.end))
+		if inEpoch {
 			few = few && (with <= 1 || 100*with < len(all)) && g.holdsHalf(c, view.node)
+		}
+		// A later cut may leave it with some of the side, who have the answer too.
+		if inEpoch || with <= 1 {
+			apart = append(apart, c.surely())
 		}
 	}
 	return few && !slices.ContainsFunc(joined(apart), func(s span) bool { return s.contains(span{view.end - edgeBlur, at}) })

@@ -21,6 +21,8 @@ func backCases() []Case {
 		in("three of 300 are back from a cut", size, fault(Cut, nodes(0, 3), 2.2, 2.6)).wrong("they serve the mesh's answer", Numbers, without(3).with(uncovered)),
 		in("the uplink of two of 300 is back", size, fault(DropUplink, nodes(0, 2), 2.2, 2.6)).right("they serve the mesh's answer", without(2).with(uncovered)),
 		in("the uplink of three of 300 is back", size, fault(DropUplink, nodes(0, 3), 2.2, 2.6)).wrong("they serve the mesh's answer", Numbers, without(3).with(uncovered)),
+		in("a router is back amid a later cut", size, to(Blackout, 2.6, 3.3), fault(Cut, nodes(0, 100), 3.2, 0)).right("it serves the mesh's answer", without(1).with(served(3.35))),
+		in("a router is back, and cut off alone", size, to(Blackout, 2.6, 3.3), to(Cut, 3.2, 0)).wrong("it serves the mesh's answer", Numbers, without(1).with(served(3.35))),
 		in("nothing happens", size).wrong("a router says that it is not covered", Label, without(0).with(uncovered)),
 	}
 }

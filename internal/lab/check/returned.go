@@ -35,7 +35,9 @@ func (v *view) takesBack(node int, at time.Duration) bool {
 	since := span{From: v.atEnd().From, To: at + v.Slack}
 	apart := slices.Clone(l.offline(since))
 	for _, c := range v.cutsIn(since) {
-		if c.certain && c.SideOf(node) != c.SideOf(v.member()) {
+		// A later cut may leave it with some of the side, who have the answer too.
+		with := func(other int32) bool { return int(other) != node && c.SideOf(int(other)) == c.SideOf(node) }
+		if c.certain && !slices.ContainsFunc(v.side.nodes, with) {
 			apart = append(apart, c.Span)
 		}
 	}
