@@ -16,6 +16,8 @@ One entry for each design decision: the problem, the options tried with their nu
 | [label-by-names](label-by-names.md) | Whom do a leave, an operator's word and a birth speak of? |
 | [undoing-the-fixes](undoing-the-fixes.md) | Does each test fail without its fix? |
 | [wary-passes](wary-passes.md) | When does silence prove nothing? |
+| [back-from-a-blackout](back-from-a-blackout.md) | May a router that was out of an epoch serve its answer? |
+| [limits-in-the-checker](limits-in-the-checker.md) | How does the checker grant a limit without hiding a bug? |
 | [canvass](canvass.md) | How do mixers that have not met hear of each other? |
 
 ## The gossip engine
