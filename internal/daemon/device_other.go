@@ -4,11 +4,10 @@ package daemon
 
 import (
 	"errors"
-	"syscall"
+	"log/slog"
+	"net"
 )
 
-func bindToDevice(string) func(network, address string, c syscall.RawConn) error {
-	return func(string, string, syscall.RawConn) error {
-		return errors.New("binding to an interface works only on Linux")
-	}
+func listenOnDevice(string, string, *slog.Logger) (net.Listener, error) {
+	return nil, errors.New("binding to an interface works only on Linux")
 }

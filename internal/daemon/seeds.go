@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -17,7 +18,10 @@ import (
 )
 
 const (
-	maxAddressesPerName = 8
+	// addressesPerFamily of a name are used at a time, since a joiner probes them all in each round.
+	addressesPerFamily = 8
+	// The need for a look-up is checked checksPerEpoch times, and one is made after longestRest checks at the latest.
+	checksPerEpoch, longestRest = 8, 80
 	// lookupTimeout is only a backstop. The resolver gives each of up to three name servers 5 s, twice over.
 	lookupTimeout = time.Minute
 )
@@ -124,18 +128,12 @@ func (all seeds) whyAlone() string {
 	return "its only contact is itself"
 }
 
-// resolve looks the name up again and keeps the addresses that are usable.
-func (s *seed) resolve(ctx context.Context, r Resolver, usable func(netip.Addr) bool) {
+// resolve looks the name up again and keeps addresses that are usable. Of many, it keeps those that it has, unless it is to redraw them.
+func (s *seed) resolve(ctx context.Context, r Resolver, usable func(netip.Addr) bool, redraw bool) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	found, err := r.LookupNetIP(ctx, "ip", s.name)
-	sort.Slice(found, func(i, j int) bool { return found[i].Less(found[j]) }) // name servers rotate their answers
-	var addrs []netip.AddrPort
-	for _, addr := range found {
-		if usable(addr.Unmap()) && len(addrs) < maxAddressesPerName {
-			addrs = append(addrs, netip.AddrPortFrom(addr.Unmap(), s.port))
-		}
-	}
+	addrs := s.draw(slices.DeleteFunc(found, func(a netip.Addr) bool { return !usable(a.Unmap()) }), redraw)
 	switch lookup, ok := errors.AsType[*net.DNSError](err); {
 	case ok && lookup.IsNotFound:
 		s.err = fmt.Errorf("%w. If the name stands for a private address, OpenWrt's rebind_protection discards it: "+
@@ -149,29 +147,77 @@ func (s *seed) resolve(ctx context.Context, r Resolver, usable func(netip.Addr) 
 	}
 }
 
-// resolveSeeds follows the configured names for as long as the node runs. It asks often
-// only while the node needs them, to spare the name server of a large, healthy mesh.
-func (d *Daemon) resolveSeeds(ctx context.Context) {
-	for {
-		var lookups sync.WaitGroup // side by side, so that a name that hangs holds up no other
-		for i, s := range slices.Clone(d.seeds) {
-			if s.name != "" {
-				lookups.Go(func() {
-					s.resolve(ctx, d.cfg.Resolver, d.wire.socket.reaches)
-					d.updateSeed(i, s)
-				})
-			}
-		}
-		lookups.Wait()
-		for range 80 { // ten epochs
-			if !sleep.For(ctx, d.cfg.Mesh.Epoch/8) {
-				return
-			}
-			if d.needsSeeds() {
-				break
-			}
+// draw takes some addresses of each family, since the router may have a route for only one.
+func (s *seed) draw(found []netip.Addr, redraw bool) (drawn []netip.AddrPort) {
+	var held, others []netip.AddrPort
+	for _, i := range rand.Perm(len(found)) {
+		if addr := netip.AddrPortFrom(found[i].Unmap(), s.port); !redraw && slices.Contains(s.addrs, addr) {
+			held = append(held, addr)
+		} else {
+			others = append(others, addr)
 		}
 	}
+	inFamily := map[int]int{}
+	for _, addr := range append(held, others...) {
+		bits := addr.Addr().BitLen()
+		if inFamily[bits]++; inFamily[bits] <= addressesPerFamily {
+			drawn = append(drawn, addr)
+		}
+	}
+	return drawn
+}
+
+// need is how much a node depends on its seeds.
+type need uint8
+
+const (
+	noNeed need = iota
+	// missesRouters is for a side that is short. A contact among the missing may have moved, but the label can last for a day.
+	missesRouters
+	lacksMesh
+)
+
+// lookupPace spares the name server of a large mesh.
+type lookupPace struct{ rested, backoff int }
+
+// due is called at each check.
+func (p *lookupPace) due(n need) bool {
+	rest := longestRest
+	if n != missesRouters {
+		p.backoff = 0
+	}
+	if n != noNeed {
+		rest = p.backoff
+	}
+	if p.rested++; p.rested < rest {
+		return false
+	}
+	*p = lookupPace{backoff: min(2*max(p.backoff, 1), longestRest)}
+	return true
+}
+
+// resolveSeeds follows the configured names for as long as the node runs.
+func (d *Daemon) resolveSeeds(ctx context.Context) {
+	var pace lookupPace
+	for d.lookUpSeeds(ctx, true); sleep.For(ctx, d.cfg.Mesh.Epoch/checksPerEpoch); {
+		if n := d.needOfSeeds(); pace.due(n) {
+			d.lookUpSeeds(ctx, n == lacksMesh)
+		}
+	}
+}
+
+// lookUpSeeds does so side by side, so that a name that hangs holds up no other.
+func (d *Daemon) lookUpSeeds(ctx context.Context, redraw bool) {
+	var lookups sync.WaitGroup
+	for i, s := range slices.Clone(d.seeds) {
+		if s.name != "" {
+			lookups.Go(func() {
+				s.resolve(ctx, d.cfg.Resolver, d.wire.socket.reaches, redraw)
+				d.updateSeed(i, s)
+			})
+		}
+	}
+	lookups.Wait()
 }
 
 func (d *Daemon) updateSeed(i int, s seed) {
@@ -184,8 +230,14 @@ func (d *Daemon) updateSeed(i int, s seed) {
 	}
 }
 
-func (d *Daemon) needsSeeds() bool {
+func (d *Daemon) needOfSeeds() need {
 	now := d.enter()
 	defer d.exit(now)
-	return len(d.node.Status(now).Links) == 0 || d.node.Saved().Memory.Usual != 0
+	switch status := d.node.Status(now); {
+	case !status.Joined || len(status.Links) == 0:
+		return lacksMesh
+	case d.node.Saved().Memory.Usual != 0:
+		return missesRouters
+	}
+	return noNeed
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -61,9 +62,54 @@ func TestNamesKeepTheirLastUsableAddresses(t *testing.T) {
 		{[]string{"127.0.0.3"}, "[127.0.0.1:7 127.0.0.3:7]", false},
 	} {
 		dns.set(step.answer...)
-		all[0].resolve(t.Context(), &dns, netip.Addr.Is4)
+		all[0].resolve(t.Context(), &dns, netip.Addr.Is4, false)
 		if got := fmt.Sprint(all.addresses()); got != step.want || (all.unresolved() != nil) != step.unresolved {
 			t.Errorf("after %v: %s, %v", step.answer, got, all.unresolved())
+		}
+	}
+}
+
+func TestEveryAddressOfALargeNameGetsItsTurn(t *testing.T) {
+	const hubs = 20
+	dns, s, tried := nameServer{addrs: []netip.Addr{netip.IPv6Loopback()}}, seeds{{name: "hubs.test", port: 7}}, map[netip.AddrPort]bool{}
+	for i := range byte(hubs) {
+		dns.addrs = append(dns.addrs, netip.AddrFrom4([4]byte{127, 0, 0, 1 + i}))
+	}
+	lookUp := func(redraw bool) []netip.AddrPort {
+		s[0].resolve(t.Context(), &dns, netip.Addr.IsValid, redraw)
+		return s.addresses()
+	}
+	for range 100 {
+		addrs := lookUp(true)
+		if len(addrs) != addressesPerFamily+1 || !addrs[addressesPerFamily].Addr().Is6() {
+			t.Fatalf("it has drawn %v", addrs)
+		}
+		if kept := lookUp(false); !slices.Equal(kept, addrs) {
+			t.Fatalf("a member went from %v to %v", addrs, kept)
+		}
+		for _, addr := range addrs {
+			tried[addr] = true
+		}
+	}
+	if len(tried) != hubs+1 {
+		t.Errorf("only %d addresses were ever drawn", len(tried))
+	}
+}
+
+func TestLookupsBackOffUnderALabel(t *testing.T) {
+	var pace lookupPace
+	for i, step := range []struct {
+		need            need
+		epochs, lookups int
+	}{{lacksMesh, 2, 16}, {noNeed, 21, 2}, {missesRouters, 1, 3}, {missesRouters, 9, 3}, {missesRouters, 100, 10}, {lacksMesh, 1, 8}} {
+		lookups := 0
+		for range step.epochs * checksPerEpoch {
+			if pace.due(step.need) {
+				lookups++
+			}
+		}
+		if lookups != step.lookups {
+			t.Errorf("step %d: %d look-ups in %d epochs, want %d", i, lookups, step.epochs, step.lookups)
 		}
 	}
 }
@@ -80,11 +126,11 @@ func (s silentServers) LookupNetIP(ctx context.Context, network, host string) ([
 
 func TestLookupReachesTheLastNameServerAndExplainsAnEmptyAnswer(t *testing.T) {
 	dns, s := silentServers{new(nameServer)}, seed{name: "hub.test", port: 7}
-	if s.resolve(t.Context(), dns, netip.Addr.Is4); !strings.Contains(fmt.Sprint(s.err), "rebind_protection") {
+	if s.resolve(t.Context(), dns, netip.Addr.Is4, false); !strings.Contains(fmt.Sprint(s.err), "rebind_protection") {
 		t.Errorf("an empty answer gave %v", s.err)
 	}
 	dns.set("127.0.0.1")
-	if s.resolve(t.Context(), dns, netip.Addr.Is4); len(s.addrs) != 1 {
+	if s.resolve(t.Context(), dns, netip.Addr.Is4, false); len(s.addrs) != 1 {
 		t.Errorf("got %v, %v", s.addrs, s.err)
 	}
 }
