@@ -49,10 +49,13 @@ func TestAnOutageHasOneTimeOnARouterThatRestartsOrJoinsToo(t *testing.T) {
 		return text
 	}
 	want := falls(witness)
-	restarted := m.start(routers[1].crash())
+	restarted, joiner := m.start(routers[1].crash()), m.start(m.plan(10, witness))
 	restarted.awaitStats("answered", func(*tidepool.Answer) bool { return true })
 	if west, _, _ := strings.Cut(want, "\n"); !strings.HasPrefix(falls(restarted), west) || strings.Count(want, "\n") != 2 {
 		t.Errorf("from its disk it has\n%swant\n%s", falls(restarted), want)
+	}
+	for _, r := range []*router{restarted, joiner} {
+		r.awaitStats("listed the witness's losses", func(*tidepool.Answer) bool { return falls(r) == want })
 	}
 }
 

@@ -614,7 +614,7 @@ components:
         missing: {$ref: "#/components/schemas/Span"}
         since: {type: string, format: date-time}
         until: {type: string, format: date-time}
-        undated: {type: boolean, description: Set if after is over four epochs before since.}
+        undated: {type: boolean, description: "The node lacks the answers of over four epochs at the fall, or since."}
         last_seen: {type: string, format: date-time, description: Set if it ended at an unknown time between this and until.}
         still_missing: {description: Those that had not come back at until., allOf: [{$ref: "#/components/schemas/Span"}]}
         partial: {type: boolean, description: The region may have lacked routers already at before_at.}

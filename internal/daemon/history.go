@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"net/netip"
+
 	"tidepool.example/tidepool/internal/history"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
@@ -35,7 +37,7 @@ func (d *Daemon) latestMonth() history.Latest {
 	return d.saver.OnDisk().Month
 }
 
-// keepHistory writes the history if that is due, or reads it if that has failed so far.
+// keepHistory asks a peer and writes the history if those are due, or reads it if that has failed so far.
 func (d *Daemon) keepHistory(stopping bool) {
 	if !d.historyRead {
 		d.loadHistory()
@@ -43,6 +45,7 @@ func (d *Daemon) keepHistory(stopping bool) {
 	}
 	now := d.enter()
 	meshTime := saving.TrustedTime(d.node, now)
+	d.catchUp.Step(now, func() []netip.AddrPort { return d.node.Status(now).Links })
 	d.exit(now)
 	// Another mesh's month is kept until a step of this one's has ended, in case the name was a mistake.
 	if saved, ok := d.history.Saved(); ok && (d.owns(d.historySaver.OnDisk) || len(saved.Month) > 1) {

@@ -58,6 +58,7 @@ func (l *loss) code(c *coder, at time.Time) {
 	}
 	l.Group = string(name)
 	c.flag(&l.Partial)
+	c.flag(&l.Unseen)
 	resize(c, &l.Falls, 1, maxFalls)
 	for _, r := range l.readings() {
 		c.time(&r.At, at)

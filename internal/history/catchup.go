@@ -92,7 +92,7 @@ func (r regions) ask(number byte) ask {
 type CatchUp struct {
 	History *History
 	Rand    *rand.Rand
-	Send    func(to netip.AddrPort, payload []byte)
+	Send    func(to netip.AddrPort, receiver wire.NodeID, payload []byte)
 
 	// askAt is when the next ask is due, or 0 if none has been planned.
 	askAt time.Duration
@@ -120,33 +120,33 @@ func (c *CatchUp) Step(now time.Duration, peers func() []netip.AddrPort) {
 			h.coverage.asksLeft--
 			a, out := h.regions.view().ask(c.number), coder{buf: []byte{kindAsk}}
 			a.code(&out)
-			c.send(now, peers[c.Rand.IntN(len(peers))], out.buf)
+			c.send(now, peers[c.Rand.IntN(len(peers))], wire.Anyone, out.buf)
 		}
 	}
 }
 
 func (c *CatchUp) affords(now time.Duration) bool { return c.fullAt-now < bucketBytes*time.Second }
 
-func (c *CatchUp) send(now time.Duration, to netip.AddrPort, payload []byte) {
+func (c *CatchUp) send(now time.Duration, to netip.AddrPort, receiver wire.NodeID, payload []byte) {
 	c.fullAt = max(c.fullAt, now) + time.Duration(datagramBytes+len(payload))*time.Second
-	c.Send(to, payload)
+	c.Send(to, receiver, payload)
 }
 
 // Receive handles an authenticated payload, or reports that it is not for CatchUp.
-func (c *CatchUp) Receive(now time.Duration, from netip.AddrPort, payload []byte) (handled bool) {
+func (c *CatchUp) Receive(now time.Duration, from netip.AddrPort, sender wire.NodeID, payload []byte) (handled bool) {
 	if len(payload) < pieceHeader || payload[0] != kindAsk && payload[0] != kindPiece {
 		return false
 	}
 	c.History.mu.Lock()
 	defer c.History.mu.Unlock()
 	if payload[0] == kindAsk {
-		return c.onAsk(now, from, payload)
+		return c.onAsk(now, from, sender, payload)
 	}
 	return c.onPiece(payload)
 }
 
 // onAsk replies only from the asker's own newest answer, so that neither has a step to add to the other's. The asker then tries another peer.
-func (c *CatchUp) onAsk(now time.Duration, from netip.AddrPort, payload []byte) (wellFormed bool) {
+func (c *CatchUp) onAsk(now time.Duration, from netip.AddrPort, sender wire.NodeID, payload []byte) (wellFormed bool) {
 	var theirs ask
 	h, in := c.History, coder{buf: payload[1:], reading: true}
 	theirs.code(&in)
@@ -161,7 +161,7 @@ func (c *CatchUp) onAsk(now time.Duration, from netip.AddrPort, payload []byte) 
 	}
 	pieces := slices.Collect(slices.Chunk(r.fitted(), pieceBytes))
 	for i, piece := range pieces {
-		c.send(now, from, append([]byte{kindPiece, theirs.number, byte(i), byte(len(pieces))}, piece...))
+		c.send(now, from, sender, append([]byte{kindPiece, theirs.number, byte(i), byte(len(pieces))}, piece...))
 	}
 	return true
 }

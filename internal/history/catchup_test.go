@@ -27,10 +27,10 @@ func addressOf(i int) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopb
 func connect(seed uint64, feeds ...*feed) *network {
 	n := &network{feeds: feeds, sent: make([]int, len(feeds))}
 	for i := range feeds {
-		n.routers = append(n.routers, &CatchUp{Rand: rand.New(rand.NewPCG(seed, uint64(i))), Send: func(to netip.AddrPort, payload []byte) {
+		n.routers = append(n.routers, &CatchUp{Rand: rand.New(rand.NewPCG(seed, uint64(i))), Send: func(to netip.AddrPort, _ wire.NodeID, payload []byte) {
 			n.sent[i] += datagramBytes + len(payload)
 			n.queue = append(n.queue, func() {
-				if len(payload) > wire.MaxPayload || wire.Kind(payload[0]) < wire.KindCount || !n.routers[to.Port()].Receive(n.now, addressOf(i), payload) {
+				if len(payload) > wire.MaxPayload || wire.Kind(payload[0]) < wire.KindCount || !n.routers[to.Port()].Receive(n.now, addressOf(i), 1, payload) {
 					feeds[i].t.Errorf("a bad payload: %x", payload)
 				}
 			})
@@ -88,7 +88,7 @@ func TestARouterThatMissedAnswersGetsItsPeersLosses(t *testing.T) {
 func TestAYoungerPeerTakesNoLossAway(t *testing.T) {
 	f, peer := played(t, twoOutages+", restart, skip 9, 1: 19 16 0"), played(t, "skip 30, fall 47, skip 15, 6: 19 16 0")
 	connect(1, f, peer).run(time.Hour)
-	f.expect("r2 12>0: 12 in 30-31; r2 12>0: 12 in 10-11, until 21")
+	f.expect("r2 12>0: 12 in 30-31, undated; r2 12>0: 12 in 10-11, until 21")
 }
 
 func TestAWaveOfRebootsMakesNoStormAndThenCostsNothing(t *testing.T) {
@@ -103,6 +103,7 @@ func TestAWaveOfRebootsMakesNoStormAndThenCostsNothing(t *testing.T) {
 	if i := slices.IndexFunc(feeds, func(f *feed) bool { return !f.agreesWith(feeds[0]) }); i >= 0 || slices.Max(net.sent) > 1500 || net.mostAsks > routers/3 {
 		t.Errorf("router %d is behind, one sent %d bytes, and %d asked in a quarter of an epoch", i, slices.Max(net.sent), net.mostAsks)
 	}
+	t.Logf("the busiest sent %d bytes, and at most %d asked in a quarter of an epoch", slices.Max(net.sent), net.mostAsks)
 	clear(net.sent)
 	for range 60 {
 		for _, f := range feeds {
@@ -152,8 +153,8 @@ func FuzzCatchUp(f *testing.F) {
 	f.Add(out.buf)
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		router := threeRegions(t)
-		c := CatchUp{History: router.History, Send: func(netip.AddrPort, []byte) {}, pieces: make([][]byte, maxPieces)}
-		c.Receive(0, addressOf(1), payload)
+		c := CatchUp{History: router.History, Send: func(netip.AddrPort, wire.NodeID, []byte) {}, pieces: make([][]byte, maxPieces)}
+		c.Receive(0, addressOf(1), 1, payload)
 		router.Losses()
 		if past := router.play("restart, 1: 20 16 0").Losses().Past; len(past) > maxPast {
 			t.Errorf("%d past losses", len(past))

@@ -32,6 +32,8 @@ type loss struct {
 	End step `json:"end,omitzero"`
 	// Partial is set if the mesh lacked routers of unknown regions at Most.
 	Partial bool `json:"partial,omitempty"`
+	// Unseen is set once two of its readings have been far apart, so that the region may have been back between them.
+	Unseen bool `json:"unseen,omitempty"`
 }
 
 func (l loss) open() bool       { return l.End.To.At.IsZero() }
@@ -61,7 +63,8 @@ func (l loss) recovered(now reading) bool {
 }
 
 // follow takes a further step of the region.
-func (l *loss) follow(s step) {
+func (l *loss) follow(s step, epoch time.Duration) {
+	l.Unseen = l.Unseen || !s.dated(epoch)
 	if l.Most.above(s.To).Low > l.depth() {
 		l.Lowest = s.To
 	}
@@ -85,7 +88,7 @@ func (l loss) public(now reading, epoch time.Duration) tidepool.Loss {
 	}
 	out := tidepool.Loss{
 		Group: l.Group, Count: new(now.Count.number()), Before: l.Most.Count.number(), BeforeAt: l.Most.At, Missing: l.Most.above(now),
-		After: falls[0].From.At, Since: l.since(), Until: l.End.To.At, Undated: !falls[0].dated(epoch), Partial: l.Partial,
+		After: falls[0].From.At, Since: l.since(), Until: l.End.To.At, Undated: l.Unseen || !falls[0].dated(epoch), Partial: l.Partial,
 	}
 	// Of each fall, only the part counts that no later reading has made good.
 	for i, fall := range slices.Backward(falls) {

@@ -40,18 +40,18 @@ type regions struct {
 func (r regions) after(now census, epoch time.Duration) regions {
 	last := r.Last
 	if r.Late = now.partition() && (r.Late || last.By != now.By); last.By != now.By {
-		r.Losses = r.followed(census{At: now.At}, true)
+		r.Losses = r.followed(census{At: now.At}, true, epoch)
 		last, r.earlier = census{}, nil
 	}
 	now = now.filledFrom(last)
 	// The label ends when the routers are back, or are taken to be gone for good.
 	labelEnded := last.partition() && !now.partition()
-	if r.Losses = r.followed(now, labelEnded); labelEnded {
+	if r.Losses = r.followed(now, labelEnded, epoch); labelEnded {
 		r.earlier = nil
 	}
 	window := append(slices.Clone(r.earlier), last)
 	for _, group := range slices.Sorted(maps.Keys(now.Groups)) {
-		if l, fell := lossOf(group, window, now); fell && !r.lacks(group) {
+		if l, fell := lossOf(group, window, now, epoch); fell && !r.lacks(group) {
 			l.Partial, l.Group = r.Late, group
 			r.Losses = append(r.Losses, l)
 		}
@@ -66,7 +66,7 @@ func (r regions) lacks(group string) bool {
 }
 
 // followed updates the open losses and ends those that are over.
-func (r regions) followed(now census, allOver bool) (losses []loss) {
+func (r regions) followed(now census, allOver bool, epoch time.Duration) (losses []loss) {
 	var ended []loss
 	for _, l := range r.Losses {
 		to, listed := now.Groups[l.Group]
@@ -80,7 +80,7 @@ func (r regions) followed(now census, allOver bool) (losses []loss) {
 			ended = append(ended, l)
 			continue
 		default:
-			l.follow(s)
+			l.follow(s, epoch)
 		}
 		losses = append(losses, l)
 	}
@@ -89,7 +89,7 @@ func (r regions) followed(now census, allOver bool) (losses []loss) {
 }
 
 // lossOf compares a region with its most in a window of answers.
-func lossOf(group string, window []census, now census) (l loss, fell bool) {
+func lossOf(group string, window []census, now census, epoch time.Duration) (l loss, fell bool) {
 	to := now.Groups[group]
 	fellFrom := func(c census) bool {
 		before, missing := c.Groups[group].Count.number(), c.Groups[group].above(to)
@@ -109,7 +109,7 @@ func lossOf(group string, window []census, now census) (l loss, fell bool) {
 	}
 	for i, next := range append(readings[1:], to) {
 		if s := (step{readings[i], next}); len(l.Falls) > 0 {
-			l.follow(s)
+			l.follow(s, epoch)
 		} else if l.below(next, l.Most) {
 			l.Falls, l.Lowest = []step{s}, next
 		}

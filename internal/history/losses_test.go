@@ -137,14 +137,16 @@ func TestLosses(t *testing.T) {
 			fallen + "10: 20 0 0, heal, 1: 20 16 12, restart, 1: 20 16 12",
 			"on a side of 20 since 11 until 21; from there r1 16>0: 16 in 10-11, until 21; from there " + r2 + ", until 21",
 		},
-		"80: churn has its own time":           {"10: 50 55 0, fall 105, 10: 50 20 0, 10: 48 20 0", "r1 55>20: 35 in 10-11; r0 50>48: 2 in 20-21"},
-		"257: missed falls span the gap":       {whole + ", skip 60, fall 48, 1: 20 14 0", "r2 12>0: 12 in 10-71, undated; r1 16>14: 2 in 10-71, undated"},
-		"355: a latecomer's outage and heal":   {latecome + "10: 20 16 0, 10: 20 4 12", "r1 16>4: 12 in 20-21, partial"},
-		"355: moves are falls like any other":  {fallen + "10: 20 16 9, 10: 17 16 12", "r0 20>17: 3 in 20-21; r2 12>9: 3 in 10-11, until 21"},
-		"371: a later label shows no return":   {fallen + "10: 20 16 0, skip 30, fall 48, 10: 32 12 0", r2 + "; r1 16>12: 4 in 20-51, undated"},
-		"774: an outage ends during a restart": {fallen + "10: 20 16 0, restart, skip 3, heal, 1: 20 16 12", r2 + ", until 24"},
-		"810: a leave just before an outage":   {whole + ", 2: 19 16 12, fall 47, 5: 19 16 0", "r2 12>0: 12 in 12-13"},
-		"811: a restart in an outage":          {fallen + "10: 20 16 0, restart, skip 20, 1: 20 16 0", r2},
+		"80: churn has its own time":                   {"10: 50 55 0, fall 105, 10: 50 20 0, 10: 48 20 0", "r1 55>20: 35 in 10-11; r0 50>48: 2 in 20-21"},
+		"257: missed falls span the gap":               {whole + ", skip 60, fall 48, 1: 20 14 0", "r2 12>0: 12 in 10-71, undated; r1 16>14: 2 in 10-71, undated"},
+		"355: a latecomer's outage and heal":           {latecome + "10: 20 16 0, 10: 20 4 12", "r1 16>4: 12 in 20-21, partial"},
+		"355: moves are falls like any other":          {fallen + "10: 20 16 9, 10: 17 16 12", "r0 20>17: 3 in 20-21; r2 12>9: 3 in 10-11, until 21"},
+		"371: a later label shows no return":           {fallen + "10: 20 16 0, skip 30, fall 48, 10: 32 12 0", r2 + ", undated; r1 16>12: 4 in 20-51, undated"},
+		"774: an outage ends during a restart":         {fallen + "10: 20 16 0, restart, skip 3, heal, 1: 20 16 12", r2 + ", until 24"},
+		"810: a leave just before an outage":           {whole + ", 2: 19 16 12, fall 47, 5: 19 16 0", "r2 12>0: 12 in 12-13"},
+		"811: a restart in an outage":                  {fallen + "10: 20 16 0, restart, skip 7, 1: 20 16 0", r2},
+		"772: also if it is listed only after the gap": {whole + ", 1: 18 16 12, skip 30, fall 48, 1: 18 16 12", "r0 20>18: 2 in 10-11, undated"},
+		"772: it may have been back in a longer gap":   {fallen + "10: 20 16 0, skip 8, 1: 20 16 0", r2 + ", undated"},
 	} {
 		t.Run(name, func(t *testing.T) { played(t, c.script).expect(c.want) })
 	}
@@ -155,6 +157,15 @@ func TestARevisionThatDropsARegionEndsItsLossWithNoReturn(t *testing.T) {
 	f.ask(2)
 	f.play("1: 20 16")
 	if past := f.Losses().Past; len(past) != 1 || minutes(past[0].Until) != 21 || past[0].StillMissing == nil {
+		t.Errorf("the past losses are %+v", past)
+	}
+}
+
+func TestAnEarlierProgramsLossesStayListedAfterLaterOnes(t *testing.T) {
+	f := newFeed(t, 2*time.Minute, 3)
+	f.restart(Saved{At: start, Past: []tidepool.Loss{{Group: "r0", Until: start}}})
+	f.play(whole + ", 1: 20 16 0, 1: 20 16 12, restart")
+	if past := f.Losses().Past; len(past) != 2 || past[0].Group != "r2" || past[1].Group != "r0" {
 		t.Errorf("the past losses are %+v", past)
 	}
 }

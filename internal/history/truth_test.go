@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -21,6 +22,17 @@ func (c chronicle) size(group string, at time.Time) float64 {
 	return c[minuteOf(at)][region]
 }
 
+// longestReturn is how long a loss's region was back at a stretch, before some time.
+func (c chronicle) longestReturn(l tidepool.Loss, until time.Time) (longest time.Duration) {
+	for at, short := l.Since, l.Since; minuteOf(at) < minuteOf(until); at = at.Add(time.Minute) {
+		if c.size(l.Group, at) < l.Before.Value {
+			short = at
+		}
+		longest = max(longest, at.Sub(short))
+	}
+	return longest
+}
+
 // refute says what a loss states that did not happen, or returns "".
 func (c chronicle) refute(l tidepool.Loss, now time.Time) string {
 	parts := 0.0
@@ -37,6 +49,8 @@ func (c chronicle) refute(l tidepool.Loss, now time.Time) string {
 		held = held || c.size(l.Group, at) == l.Count.Value
 	}
 	switch {
+	case !l.Undated && c.longestReturn(l, cmp.Or(l.LastSeen, l.Until, now)) > blurEpochs*2*time.Minute:
+		return "that it is one outage"
 	case c.size(l.Group, l.BeforeAt) != l.Before.Value:
 		return "the size before"
 	case !held || l.Missing.Low != l.Before.Value-l.Count.Value || parts > l.Missing.Low:

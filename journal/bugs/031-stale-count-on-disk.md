@@ -1,6 +1,6 @@
 # 031: a stale usual_count after a crash
 
-Status: open, tried.
+Status: fixed.
 
 **Known from** the project's own records. A router whose writes are spent restarts alone, and compares with an older count.
 
@@ -16,3 +16,7 @@ A reserve for growth would have to come out of the writes for labels, which woul
 **Test.** `TestADiskHoldsTheCountHoweverOftenThatChanged` in `internal/protocol/labeltest` is expected to fail.
 
 **Cost.** The day's limit is the same. After such a write only a new label is sure of one, and its end may wait.
+
+## Later
+
+`state` is [a log](../flash-log.md), and a count is saved as it changes. `TestADiskHoldsTheCountHoweverOftenThatChanged` passes. After over 300 changes in a day one waits up to five minutes, and the status says so.

@@ -11,3 +11,7 @@ Status: fixed.
 **Test.** `TestAnOutageOfOverHalfKeepsItsRegions` and `TestAFewJoinersDoNotMakeOwnCutAnOutage` in `internal/history`.
 
 **Cost.** None.
+
+## Later
+
+That inference [is gone](../losses-without-causes.md). What any minority saw is kept as `out_of_reach`: "a minority is back" in `TestLosses`.

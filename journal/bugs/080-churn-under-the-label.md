@@ -1,6 +1,6 @@
 # 080: churn under the label is listed as a loss
 
-Status: open, tried.
+Status: fixed.
 
 **Found by** a model reviewing loosened tests ([replaced-tests](../replaced-tests.md)).
 
@@ -11,3 +11,7 @@ Status: open, tried.
 **Tried.** Asking for three routers under the label too makes the former test pass, and that of [257](257-old-leaves-blamed.md). Seven others then fail: a region of 16 that loses one or two in an outage is no longer named. The answers are the same in both histories, so any threshold only chooses which to get wrong.
 
 **Test.** `TestChurnUnderTheLabelIsNoLoss` in `internal/history` is the former test's history, expected to fail. The audit still does not check a history's earliest points.
+
+## Later
+
+The list now [states only counts](../losses-without-causes.md). The churned region is still listed, as a fall of 2 between its own two answers, and as part of no outage. The tests above gave way to the case of this number in `TestLosses`.

@@ -1,6 +1,6 @@
 # 257: a router that was away lists polite leaves beside an outage
 
-Status: open, tried.
+Status: fixed.
 
 **Found by** a model testing the fixes of the label and the history. While it was cut off, two left east and three joined west, and then west failed. It listed both regions.
 
@@ -11,3 +11,7 @@ Status: open, tried.
 **Test.** `TestLeavesThatARouterMissedAreNoLoss` in `internal/history`, expected to fail.
 
 **Cost.** Nothing measurable.
+
+## Later
+
+The list now [states only counts](../losses-without-causes.md). The two regions are listed as falls between the answers on either side of the gap, and a peer's list then replaces them (`TestARouterThatMissedAnswersGetsItsPeersLosses`). The tests above gave way to the case of this number in `TestLosses`.

@@ -1,6 +1,6 @@
 # 355: a latecomer misses an outage that a heal makes up for
 
-Status: open, tried.
+Status: fixed.
 
 **Found by** a model testing the clients. Five failed in one region as five returned to another. A router that had started during the cut listed no loss. So does 3d43e06.
 
@@ -13,3 +13,7 @@ A model testing the fixes showed the reverse at any router: three that move to a
 **Test.** `TestALatecomerNamesAnOutageThatAHealMakesUpFor` and `TestThreeRoutersThatMoveToAFailedRegionAreNoOutage` in `internal/history`, expected to fail.
 
 **Cost.** None.
+
+## Later
+
+The list now [states only counts](../losses-without-causes.md). Each region is judged by itself, so the latecomer lists the fall. So is a move of three, as the fall that it is. The tests above gave way to the case of this number in `TestLosses`.

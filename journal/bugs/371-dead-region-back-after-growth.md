@@ -1,6 +1,6 @@
 # 371: a dead region is listed as back if the mesh grew elsewhere unseen
 
-Status: open, tried.
+Status: fixed.
 
 **Found by** a model testing the mend of [772](772-two-outages-joined-across-own-cut.md), on real processes. While the observer was cut off, a region's loss was accepted, as many joined elsewhere, and another outage began. The first outage then had no `still_missing`. `3d43e06` passes this script.
 
@@ -11,3 +11,7 @@ Status: open, tried.
 **Test.** `TestALaterLabelAfterGrowthElsewhereShowsNoReturn` in `history`, expected to fail.
 
 **Cost.** None.
+
+## Later
+
+The list now [states only counts](../losses-without-causes.md). Only a region's own count shows its return. The tests above gave way to the case of this number in `TestLosses`.

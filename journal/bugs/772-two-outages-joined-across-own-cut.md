@@ -15,3 +15,7 @@ Status: fixed.
 **Cost.** A router that was away, or refused for over four epochs, gives no start or length for an outage that did last. It still gives the time of the region's last full count, and the label's time.
 
 **The fix caused another,** which a model testing it found. A later label was taken to show a return, though `accept-losses` may have ended the first. It no longer is if its usual count is smaller (`TestALaterLabelOfASmallerMeshShowsNoReturn`).
+
+## Later
+
+The tests are now cases of `TestLosses`, and a peer's list restores the date.

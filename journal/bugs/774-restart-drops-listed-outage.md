@@ -1,6 +1,6 @@
 # 774: a polite restart dropped an outage from the list
 
-Status: open, tried.
+Status: fixed.
 
 **Found by** a model testing the clients. One router was down, west failed and came back, and the observer was restarted 30 s later. West's outage was gone from `/v1/losses`, as in 3d43e06.
 
@@ -16,3 +16,7 @@ Status: open, tried.
 `TestAnOutageThatEndsDuringARestartIsListed` in `internal/history` is expected to fail. Nothing false is stated.
 
 **Cost.** None.
+
+## Later
+
+Open and past losses are appended to [a log](../flash-log.md) as they change, and a peer supplies the end that a router missed. Seen on real processes; see [811](811-absent-router-loses-outage.md).
