@@ -2,7 +2,7 @@ package sim
 
 import "testing"
 
-// These faults are too rare for the seeds of TestCase. Bugs 12 and 13 are still open, and must stay well under the 37% and 98% that they once were.
+// These faults are too rare for the seeds of TestCase. Bug 12 is still open, and must stay well under the 37% that it once was.
 func TestHowOftenAFewRoutersCountWrongly(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
@@ -13,7 +13,8 @@ func TestHowOftenAFewRoutersCountWrongly(t *testing.T) {
 		{"testdata/pair-founded-amid-blackouts", 2000, 0, 0.35},
 		{open + "only-dead-contacts", 200, 36, 0.85},
 		{"testdata/nearly-all-packets-lost", 100, 0, 0},
-		{open + "pair-loses-nearly-all-packets", 100, 20, 0},
+		{"testdata/pair-loses-nearly-all-packets", 100, 0, 0},
+		{"testdata/few-lose-nearly-all-packets", 100, 0, 0},
 	} {
 		f := openBug{file: c.file}.load(t)
 		t.Run(f.Name, func(t *testing.T) {

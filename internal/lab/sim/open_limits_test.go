@@ -12,7 +12,6 @@ import (
 
 func TestOpenBoundsHoldUnderAnyFault(t *testing.T) {
 	expectBugs(t, []openBug{
-		{number: 69, file: open + "few-lose-nearly-all-packets", seeds: 100, shows: finding(check.KindCoverage)},
 		{number: 73, file: open + "most-clocks-of-a-side-are-ahead", seeds: 10, shows: finding(check.KindInconsistent)},
 	}, (*testing.T).Logf)
 }

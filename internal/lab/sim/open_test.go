@@ -34,10 +34,7 @@ const open = "testdata/open/"
 var wrongAnswers = []openBug{
 	{number: 300, file: open + "set-while-the-time-was-ahead", seeds: 3, shows: finding(check.KindCoverage)},
 	{number: 420, file: open + "clocks-stand-still-without-power", seeds: 3, shows: finding(check.KindCoverage)},
-	{number: 3, file: open + "silent-line-before-the-epoch", seeds: 100, shows: finding(check.KindCoverage)},
-	{number: 369, file: open + "open-routers-pause", seeds: 200, shows: finding(check.KindCoverage)},
 	{number: 12, file: open + "only-dead-contacts", seeds: 200, shows: finding(check.KindCoverage)},
-	{number: 13, file: open + "pair-loses-nearly-all-packets", seeds: 400, shows: finding(check.KindCoverage)},
 }
 
 var missingAnswers = []openBug{

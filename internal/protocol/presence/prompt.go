@@ -16,9 +16,9 @@ func (p *Presence) notePrompt(slot meshtime.Slot, winner wire.Rank) {
 	p.evidenceOf(slot).prompt = !p.own(winner) && p.env.Mesh() <= s.SlotStart(slot).Add(s.Part(promptWinner))
 }
 
-// backInTime reports whether a testimony that begins with first may leave out the slots before its epoch, which end alone.
+// backInTime reports whether a testimony that begins with first may leave out the slots before its epoch, which end alone or which the measure lacks.
 // The router is then judged like one that started with the epoch: its first winner must be the measure's.
-func (p *Presence) backInTime(first meshtime.Slot, own *wire.History) bool {
+func (p *Presence) backInTime(first meshtime.Slot, own, measure *wire.History) bool {
 	before := own[beforeEpoch-1] &^ oneWay
-	return (before == lone || before == dark) && p.evidenceOf(first+beforeEpoch).prompt
+	return (before == lone || before == dark || predates(own, measure)) && p.evidenceOf(first+beforeEpoch).prompt
 }

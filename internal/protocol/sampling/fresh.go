@@ -7,20 +7,26 @@ import (
 )
 
 // In the freshTime-th part of an epoch a joiner's address has been proved and passed round, and it has heard of those that joined with it.
-// Where news is sent in haste, that takes the hastyFreshTime-th.
+// Where news is sent in haste, that takes the hastyFreshTime-th. Where most probes are lost so is the news, and it takes a whole epoch.
 const freshTime, hastyFreshTime = 6, 24
+
+// Fewer than settlingReplies may have been luck.
+const settlingReplies = 8
 
 // freshness lasts from a joiner's first reply until a router that is not fresh has answered it after that time.
 // Fresh routers that lose the mesh have no way to find each other, so their silent contacts do not show that they are a whole side.
 type freshness struct {
 	fresh    bool
 	joinedAt time.Duration
+	// probes and replies are counted from then.
+	probes, replies uint32
 	// briefings counts the full samples that it has asked settled routers for.
 	briefings uint8
 }
 
 // noteFreshness takes a Welcome before that has made the router a member.
 func (s *Sampler) noteFreshness(m *wire.Welcome) {
+	s.replies++
 	switch {
 	case !m.Joined:
 	case !s.joined:
@@ -48,6 +54,9 @@ func (s *Sampler) askForBriefing(from wire.Address, m *wire.Welcome) {
 
 func (s *Sampler) hadTime() bool {
 	since := s.env.Now - s.joinedAt
+	if s.replies < max(s.probes/2, settlingReplies) {
+		return since >= s.env.Schedule.Part(1)
+	}
 	return since >= s.env.Schedule.Part(freshTime) || s.small() && s.side.Usual <= fewForHaste && since >= s.env.Schedule.Part(hastyFreshTime)
 }
 

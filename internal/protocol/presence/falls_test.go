@@ -1,0 +1,38 @@
+package presence
+
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+func TestAFallExplainsOnlyTheSearchThatFollowsIt(t *testing.T) {
+	const tenth, most, pass = 26, 160, wire.HistorySlots
+	measure := history("aaaaaaaaaaaaaa")
+	for name, c := range map[string]struct {
+		router        string
+		slot          int
+		share, probes uint8
+		count         float64
+		want          Slots
+	}{
+		"a silence from the fall on":         {"aaaa---aaaaaaa", 4, tenth, 4, 1000, 0b111 << 4},
+		"one from the slot before":           {"aaaa---aaaaaaa", 5, tenth, 4, 1000, 0b111 << 4},
+		"one that was over":                  {"aaaa---aaaaaaa", 9, most, 0, 1000, 0},
+		"one after company":                  {"aaaa-aa--aaaaa", 4, most, 0, 1000, 1 << 4},
+		"a fall before the history":          {"---aaaaaaaaaaa", -3, tenth, 4, 1000, 0b111},
+		"a fall as the pass begins":          {"aaaaaaaaaaaaaa", pass, tenth, 4, 1000, 1 << 13},
+		"too many probes for a tenth":        {"aaaa---aaaaaaa", 4, tenth, 24, 1000, 0},
+		"but not for most":                   {"aaaa---aaaaaaa", 4, most, 42, 1000, 0b111 << 4},
+		"the day's blackouts":                {"aaaa---aaaaaaa", 4, 5, 0, 1e6, 0},
+		"its own silence among a few":        {"aaaa---aaaaaaa", 4, tenth, 0, 12, 0},
+		"another side after a small fall":    {"aaaaBbaaaaaaaa", 4, tenth, 0, 1000, 0},
+		"a few that regroup after a big one": {"aaaaBbbbbaaaaa", 4, most, 0, 1000, 0b111 << 4},
+	} {
+		own, falls := history(c.router), wire.Falls{}
+		falls[wire.EarlierSlots+c.slot] = c.share
+		if got := Explained(&own, &measure, c.probes, &falls, c.count); got != c.want {
+			t.Errorf("%s: it explains %014b, want %014b", name, got, c.want)
+		}
+	}
+}
