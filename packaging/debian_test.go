@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"tidepool.example/tidepool/internal/testenv"
@@ -64,5 +65,21 @@ func TestOnlyAnEarlierInstallKeepsItsDynamicUser(t *testing.T) {
 				t.Errorf("the data has moved from\n%s\nto\n%s", data, after)
 			}
 		})
+	}
+}
+
+// A folder that is missing stands for a read-only one, since root may write to any other.
+func TestTheNodeRestartsOnlyOnceAReadOnlyDiskIsWritable(t *testing.T) {
+	watch := regexp.MustCompile(`(?m)^ExecStartPost=.* -c '(.*)'$`).FindStringSubmatch(run(t, "cat", script(t, "debian/tidepool.service")))
+	if watch == nil {
+		t.Fatal("the unit does not watch its disk")
+	}
+	folder := filepath.Join(t.TempDir(), "data")
+	mocks := `MAINPID=7; kill() { echo "kill $1"; }; sleep() { echo sleep; [ -z "$slept" ] || mkdir "$0"; slept=1; }; `
+	for _, want := range []string{"sleep sleep kill 7", ""} {
+		out := run(t, "sh", "-c", mocks+strings.ReplaceAll(watch[1], "/proc/1/root/var/lib/tidepool", `"$0"`)+" wait", folder)
+		if got := strings.Join(strings.Fields(out), " "); got != want {
+			t.Errorf("it did %q, want %q", got, want)
+		}
 	}
 }

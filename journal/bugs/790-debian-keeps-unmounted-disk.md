@@ -1,6 +1,6 @@
 # 790: the Debian service keeps writing to a disk that has been unmounted
 
-Status: open, tried.
+Status: fixed for new installs. An upgraded one needs the changelog's step.
 
 **Found by** a model testing the operator's tools, with systemd 252 in an emulator. The data folder's disk was replaced by a copy while the node ran. A value that was confirmed after that was gone at the next start. A disk that dropped out and came back was not taken up until a restart. The last release loses the value too.
 
@@ -21,4 +21,11 @@ The wrong guess was that an install script can tell where the data lives and wha
 
 **Worked through and dropped.** `StateDirectory` with a static user still makes the mount, unless all protection of the file system goes. Tying the service to the mount takes the router out of the mesh when its disk fails.
 
-**Test.** `TestTheNodesUnitHasNoMountThatOutlivesItsDisk` in `packaging` is expected to fail. It only reads the unit for the cause.
+**Fix.** The static user of that patch, without the move. Before it unpacks the new units, an upgrade links a drop-in that keeps the dynamic user, syncs it, and says what to do. A link cannot be left empty by a power cut.
+
+**Seen** with systemd 252 in an emulator. With the disk unmounted or swapped, a change is refused with "another folder has taken the data folder's place", and a restart has the last confirmed value.
+The record also survived an upgrade from `612102d`, the four steps as written, a downgrade and a second upgrade. The four faults of the move were not played again.
+
+**Test.** `TestTheNodesUnitHasNoMountThatOutlivesItsDisk`, which only reads the unit, and `TestOnlyAnEarlierInstallKeepsItsDynamicUser`, in `packaging`.
+
+**Cost.** The node may write wherever in `/var/lib` the permissions allow, where it could write only to its folder.
