@@ -22,6 +22,11 @@ func printReport(out io.Writer, r *sim.Report, asJSON bool) error {
 	printGrade(w, &r.Report)
 	fmt.Fprintf(w, "bytes sent a second\t%.0f mean, %.0f busiest node\n", r.SentBytesPerSecondMean, r.SentBytesPerSecondMax)
 	fmt.Fprintf(w, "mixers\t%.3g%% of the nodes in a pass, with %.1f exchanges each\n", 100*r.MixerShare, r.ExchangesPerMixer)
+	packets, mixers := 0.0, 0
+	for _, half := range r.Load {
+		packets, mixers = max(packets, half.All.PacketsEach()), max(mixers, half.All.Mixers)
+	}
+	fmt.Fprintf(w, "most in a half epoch\t%.0f packets a node, %d mixers\n", packets, mixers)
 
 	fmt.Fprint(w, "\npacket\ta node sends for each answer\tbytes\n")
 	for _, t := range r.Traffic {
