@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"reflect"
 	"slices"
 	"testing"
@@ -76,5 +77,48 @@ func TestSharedMachinesGiveTheSameResultOnAnyNumberOfCores(t *testing.T) {
 	}
 	if !slices.ContainsFunc(one.Machines, func(m MachineLoad) bool { return m.Dropped > 0 }) {
 		t.Errorf("no queue overflowed: %+v", one.Machines)
+	}
+}
+
+func TestAProcessReadsItsWholeSocketInOneTurn(t *testing.T) {
+	m := machine{packetTime: 1, wakeTime: 10, maxBacklog: 1000, sample: 50, kind: scenario.Machines{Scheduler: scenario.Scheduler{SocketPackets: 2}}}
+	var a, b task
+	var read []time.Duration
+	for _, receiver := range []*task{&a, &b, &a, &a, &b} {
+		if at, ok := m.receive(receiver, 100); ok {
+			read = append(read, at)
+		}
+	}
+	if want := []time.Duration{111, 122, 111, 122}; !slices.Equal(read, want) || m.dropped != 1 || m.freeAt != 124 {
+		t.Errorf("read at %v, want %v; the machine is %+v", read, want, m)
+	}
+	if left := m.send(&a, 111); left != 112 {
+		t.Errorf("a packet of the process that has the core left at %v", left)
+	}
+}
+
+func TestATimerWaitsForTheCore(t *testing.T) {
+	free, _ := pingOnMachines(t, scenario.Machines{})
+	shared, _ := pingOnMachines(t, scenario.Machines{NodesEach: 1, PacketsPerSecond: 1000, QueueMs: 1000, Scheduler: scenario.Scheduler{WakeMs: 2, SocketPackets: 8}})
+	if got := shared.heard[len(shared.heard)-1] - free.heard[len(free.heard)-1]; got < 6*time.Millisecond {
+		t.Errorf("a packet came %v later, want a turn and a packet's time at each end", got)
+	}
+}
+
+func TestTheLoadOfEachHalfEpochAddsUpAndTellsTheMajorityApart(t *testing.T) {
+	f := smallPlan(t, 10, `{"at": 0.1, "do": "partition", "nodes": "0-2", "for": 0.1}`).File
+	report := simulate(t, f, NoSabotage, 1)
+	var byHalf, byKind float64
+	for _, half := range report.Load {
+		byHalf += half.All.PacketsEach() / float64(len(report.Load))
+		if all, most := half.All, half.Majority; all.Nodes != 10 || most.Nodes != 7 || most.Mixers == 0 || most.Packets >= all.Packets {
+			t.Errorf("a half epoch has %+v", half)
+		}
+	}
+	for _, kind := range report.Traffic {
+		byKind += kind.Packets
+	}
+	if math.Abs(byHalf-byKind) > 1e-6 {
+		t.Errorf("a node sends %v packets in a half epoch, but %v by kind", byHalf, byKind)
 	}
 }
