@@ -24,7 +24,12 @@ func (w *world) aim(aim scenario.Aim) []int {
 		return nil
 	}
 	chosen := fitting[w.rng.Below(len(fitting))]
-	executors := w.nodesAt(chosen.Executors)
+	var executors []int
+	for _, addr := range chosen.Executors {
+		if way, ok := w.hosts[chosen.node].route(addr); ok {
+			executors = append(executors, int(way.target))
+		}
+	}
 	switch aim {
 	case scenario.AimMixers:
 		nodes := make([]int, len(fitting))
@@ -35,7 +40,7 @@ func (w *world) aim(aim scenario.Aim) []int {
 	case scenario.AimBusiest:
 		return []int{slices.MaxFunc(fitting, func(a, b actor) int { return cmp.Compare(a.Clients, b.Clients) }).node}
 	case scenario.AimPair:
-		return []int{chosen.node, executors[0]}
+		return append([]int{chosen.node}, executors[:min(len(executors), 1)]...)
 	case scenario.AimBackups:
 		return executors
 	case scenario.AimFamily:

@@ -142,7 +142,7 @@ func (l *lan) routeWithin(from *Host, to netip.AddrPort) (target *Host, source n
 	case from == l.gateway() && l.dialed[target].IsValid():
 		return target, l.dialed[target]
 	case l.Hairpin && to.Addr() == l.gateway().address().Addr() && l.alive(l.latest[to.Port()]):
-		return l.latest[to.Port()].router, l.translate(from, to, false)
+		return l.latest[to.Port()].router, l.translate(from, l.gateway().address(), false) // one port for all neighbours
 	}
 	return target, l.private(from)
 }
