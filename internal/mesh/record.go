@@ -25,10 +25,8 @@ type entry struct {
 	since time.Duration
 	// saved is what the disk holds beside the date.
 	saved *savedAge
-	// doubt is how much earlier than setAt it may have been set. Dated gives it.
-	doubt time.Duration
-	// loneDoubt is the same by the router's own clock before it met its mesh.
-	loneDoubt time.Duration
+	// basis is what setAt rests on. Dated gives it.
+	basis ageBasis
 }
 
 // NewRecord returns a record of the given values, with no times. It checks nothing.
@@ -126,47 +124,34 @@ func unixMilli(t time.Time) int64 {
 	return t.UnixMilli()
 }
 
-// Standing says whether a value counts.
-type Standing uint8
-
-// The standings.
-const (
-	Missing Standing = iota // absent, not allowed or too old
-	Unsure                  // perhaps too old
-	Counts
-)
-
-// Standing returns the field's value and whether it counts at the given time. At the zero time none is too old.
-func (f *Field) Standing(r Record, at time.Time) (Value, Standing) {
-	switch v, ok := r.Get(f.Name); {
-	case !ok || !f.Allows(v) || f.MaxAge != 0 && f.expired(r.SetAt(f.Name), at):
-		return Value{}, Missing
-	case f.mayHaveExpired(r, at):
-		return v, Unsure
-	default:
-		return v, Counts
-	}
-}
-
-// Current returns the field's value, and whether it surely counts at the given time.
+// Current returns the field's value, and whether it counts at the given time. At the zero time none is too old.
 func (f *Field) Current(r Record, at time.Time) (Value, bool) {
-	v, standing := f.Standing(r, at)
-	return v, standing == Counts
+	i, ok := r.find(f.Name)
+	if !ok || !f.Allows(r.entries[i].value) || f.mayHaveExpired(&r.entries[i], at) {
+		return Value{}, false
+	}
+	return r.entries[i].value, true
 }
 
-func (f *Field) mayHaveExpired(r Record, at time.Time) bool {
-	i, ok := r.find(f.Name)
-	if !ok || f.MaxAge == 0 || at.IsZero() {
+func (f *Field) mayHaveExpired(e *entry, at time.Time) bool {
+	if f.MaxAge == 0 || at.IsZero() {
 		return false
 	}
-	e, left := r.entries[i], max(f.MaxAge-at.Sub(r.SetAt(f.Name)), 0)
-	// A lone clock that is out by over max_age is taken for stale, or each router from a bench would have the field refused.
-	return e.doubt > left || e.loneDoubt > left && e.loneDoubt <= f.MaxAge
+	// A date far in the future counts too, or a wrong clock would keep a value fresh for years.
+	return e.basis > boundedAge || e.setAt != 0 && at.Sub(time.UnixMilli(e.setAt)).Abs() > f.MaxAge
 }
 
-// expired also holds for a time far in the future, which a wrong clock would otherwise keep fresh for years.
-func (f *Field) expired(setAt, at time.Time) bool {
-	return !setAt.IsZero() && !at.IsZero() && at.Sub(setAt).Abs() > f.MaxAge
+// whyExpired explains mayHaveExpired.
+func (f *Field) whyExpired(e *entry) string {
+	date, limit := time.UnixMilli(e.setAt).UTC().Format(time.RFC3339), formatDuration(f.MaxAge)
+	switch e.basis {
+	case exactAge:
+		return fmt.Sprintf("set at %s, which is more than its max_age of %s from now", date, limit)
+	case boundedAge:
+		return fmt.Sprintf("set at %s as far as its dates show, which is more than its max_age of %s from now", date, limit)
+	default:
+		return fmt.Sprintf("its age is unknown and may be over its max_age of %s: %s; set it again", limit, e.basis.objection())
+	}
 }
 
 // Current returns r without the values that count as missing at the given time.
@@ -180,19 +165,16 @@ func (q *Questions) Current(r Record, at time.Time) Record {
 // Lapses explains each of r's values that counts as missing at the given time.
 func (q *Questions) Lapses(r Record, at time.Time) []tidepool.Lapse {
 	var lapses []tidepool.Lapse
-	for name, v := range r.All() {
+	for _, e := range r.entries {
+		name, v := e.name, e.value
 		var why string
 		switch f := q.Field(name); {
 		case f == nil:
 			why = "the questions in force do not have this field"
 		case !f.Allows(v):
 			why = "not allowed by the questions in force: " + f.objection(v).Error()
-		case f.MaxAge != 0 && f.expired(r.SetAt(name), at):
-			why = fmt.Sprintf("set at %s, which is more than its max_age of %s from now",
-				r.SetAt(name).Format(time.RFC3339), formatDuration(f.MaxAge))
-		case f.mayHaveExpired(r, at):
-			why = fmt.Sprintf("it may be past its max_age of %s, since nothing shows how long the router was off; "+
-				"the field's figures allow for it either way, or are refused, so set it again", formatDuration(f.MaxAge))
+		case f.mayHaveExpired(&e, at):
+			why = f.whyExpired(&e)
 		default:
 			continue
 		}

@@ -35,13 +35,10 @@ type life struct {
 
 // valueTruth is what an onlooker knows of the value.
 type valueTruth struct {
-	written time.Duration
-	// ran is the running time that no crash can have taken away, and unsaved what the next one may take.
-	ran, unsaved                   time.Duration
-	rebooted, misled, sleptUndated bool
-	// datedOn are the dates of the first boot that had any, but for those that the mesh has come back from. settled is set once it has ended.
+	written  time.Duration
+	rebooted bool
+	// datedOn are the times that its mesh kept during the boot of the write.
 	datedOn []timeline
-	settled bool
 }
 
 func (l *life) note(what string, args ...any) {
@@ -74,35 +71,20 @@ func (l *life) write() {
 	l.record, l.value = Record(l.disk), valueTruth{written: l.now}
 }
 
-func (l *life) keep(stopping bool) {
-	now := l.moment()
-	if stored := l.record.Stored(now, l.process); stored.Redates(l.disk, time.Second) || stored.AgedSince(l.disk, l.q, now, stopping) {
+func (l *life) keep() {
+	if stored := l.record.Stored(l.moment(), l.process); stored.Redates(l.disk, time.Second) || stored.ExpiredSince(l.disk, l.q) {
 		l.disk, l.record = stored, Record(stored)
 	}
-	v := &l.value
-	if l.process.Alone {
-		return
-	}
-	if v.misled = v.misled || l.mesh.wrong(); !v.settled && l.mesh.dated() {
+	if v := &l.value; !l.process.Alone && !v.rebooted && l.mesh.dated() {
 		v.datedOn = append(v.datedOn, l.mesh)
-		same := func(c timeline) bool { return c.origin.Sub(l.mesh.origin).Abs() <= (l.now-v.written)/driftShare }
-		v.datedOn = v.datedOn[:slices.IndexFunc(v.datedOn, same)+1]
 	}
 }
 
-func (l *life) restart(polite, reboot bool) {
-	v, lost := &l.value, lifeMaxAge/4
-	if polite {
-		l.keep(true)
-		lost = lifeMaxAge / 64
-	} else if v.written < l.started {
-		lost = min(lost, max(lifeMaxAge/64, (l.now-l.started)/2))
-	}
-	v.ran, v.unsaved = v.ran+max(v.unsaved-lost, 0), 0
-	l.note("down: polite %v, reboot %v", polite, reboot)
+func (l *life) restart(reboot bool) {
+	l.note("down: reboot %v", reboot)
 	if l.now += l.span(); reboot {
 		l.booted, l.own, l.process.Boot = l.now, l.clock(), fmt.Sprint(l.Uint64())
-		v.rebooted, v.settled, v.sleptUndated = true, v.datedOn != nil, v.sleptUndated || v.datedOn == nil
+		l.value.rebooted = true
 	}
 	l.started, l.process.Began, l.process.Alone = l.now, l.now-l.booted, true
 	text, err := json.Marshal(l.disk)
@@ -127,7 +109,7 @@ func (l *life) spell() (leapt bool) {
 		l.mesh = l.usual
 	}
 	l.note("mesh time from %v", l.mesh.origin)
-	l.keep(false)
+	l.keep()
 	return true
 }
 
@@ -145,49 +127,37 @@ func (l *life) step() {
 		l.mesh = l.clock()
 		l.note("mesh time from %v", l.mesh.origin)
 	case 3, 4, 5:
-		l.restart(l.IntN(3) == 0, l.IntN(3) > 0)
+		l.restart(l.IntN(3) > 0)
 	case 6, 7, 8, 9, 10:
 		l.process.Alone = false
 		l.note("link")
 	default:
 		for range l.span() / lifeTick {
-			l.now, l.value.unsaved = l.now+lifeTick, l.value.unsaved+lifeTick
-			l.keep(false)
+			l.now += lifeTick
+			l.keep()
 		}
 	}
-	l.keep(false)
+	l.keep()
 }
 
 // fault says which rule the value's age breaks, if any.
 func (l *life) fault() string {
 	now, v := l.moment(), l.value
 	dated := l.record.Dated(now)
-	age, doubt, truth := now.Time.Sub(dated.SetAt("x")), dated.entries[0].doubt, l.now-v.written
+	age, known, truth := now.Time.Sub(dated.SetAt("x")), dated.entries[0].basis <= boundedAge, l.now-v.written
 	drift := truth/driftShare + time.Second // a leap this small is not saved
-	running := min(v.ran+v.unsaved, lifeMaxAge+lifeTick)
-	clock := timeline{now.Time.Add(-l.now)}
-	// Only a wrong date can put the truth outside the bounds: the present one, or those that the value has, if it has no other.
-	sound := !clock.wrong() && (!v.misled || slices.Contains(v.datedOn, timeline{noon}) && clock.dated())
-	wentBack := Moment{Time: now.Time, Uptime: now.Uptime, WentBack: true}
-	// Bug 300: a time that was ahead hides as much time without power.
-	hidden := slices.ContainsFunc(v.datedOn, func(c timeline) bool {
-		lead := c.origin.Sub(noon)
-		return lead > 0 && lead <= truth-running+drift && age >= truth-lead-drift
-	})
-	l.note("is %v old, and taken for %v, or up to %v more", truth, age, doubt)
+	right := timeline{noon}
+	rightNow := timeline{now.Time.Add(-l.now)} == right && v.datedOn != nil
+	l.note("is %v old, and taken for %v (known: %v)", truth, age, known)
 	switch {
-	case !v.rebooted && (age != truth || doubt != 0):
+	case !v.rebooted && (!known || age != truth):
 		return "not exact within the boot of the write"
-	case age < running:
-		return "younger than its running time"
-	case sound && age > truth+drift:
-		return "too old, though no wrong time is to blame"
-	case sound && !v.sleptUndated && truth-age-drift > l.record.Dated(wentBack).entries[0].doubt:
-		return "beyond its doubt, on a side that has seen its time go back"
-	case sound && clock.dated() && !v.sleptUndated && !hidden && age < truth-drift:
-		return "too young, though no wrong time is to blame"
-	case doubt != 0:
-		return "in doubt, though no side has seen its time go back"
+	case v.rebooted && v.datedOn == nil && known:
+		return "given an age, though nothing has measured its time off"
+	case rightNow && !slices.ContainsFunc(v.datedOn, timeline.wrong) && (!known || age != truth):
+		return "not exact between right dates"
+	case rightNow && known && age < truth-drift && (v.datedOn[0] == right || v.datedOn[len(v.datedOn)-1] == right):
+		return "too young, though its first or its last date was right"
 	}
 	return ""
 }

@@ -27,10 +27,10 @@ func (a *Ages) Moment(node *protocol.Node, now protocol.Instant, linked bool) me
 // Confirmed notes that a changed record is on disk.
 func (a *Ages) Confirmed(stored mesh.StoredRecord) { a.Saved, a.writes = stored, 0 }
 
-// Renew replaces Saved, and reports that it is to be written, if the time has become known or has leapt, or a value has aged in a way that its date may not show.
+// Renew replaces Saved, and reports that it is to be written, if the time has become known or has leapt, or a value has expired.
 func (a *Ages) Renew(r mesh.Record, q *mesh.Questions, now mesh.Moment, epoch time.Duration, stopping bool) bool {
 	stored := r.Stored(now, a.Process)
-	due := stored.Redates(a.Saved, epoch/30) || stored.AgedSince(a.Saved, q, now, stopping)
+	due := stored.Redates(a.Saved, epoch/30) || stored.ExpiredSince(a.Saved, q)
 	if due = due && (stopping || a.writes < promptAgeWrites || now.Uptime-a.writtenAt >= slowAgeWrite); due {
 		a.Saved, a.writes, a.writtenAt = stored, a.writes+1, now.Uptime
 	}

@@ -87,24 +87,19 @@ func (c claim) correlations(f *mesh.Field) (numbers map[string]Number) {
 	for _, name := range f.Correlate {
 		t := c.layout.table(mesh.PairSum(f, c.layout.questions.Field(name)))
 		p := c.pair(t)
-		unsureX, unsureY := c.unsurePairs(t.Sum)
-		if !p.varies() && unsureX.count.most() == 0 && !math.IsInf(c.bound[t.grade.spread], 1) {
+		if !p.varies() && !math.IsInf(c.bound[t.grade.spread], 1) {
 			continue
 		}
 		if numbers == nil {
 			numbers = make(map[string]Number, len(f.Correlate))
 		}
-		numbers[name] = p.correlation(c.bound, t, unsureX, unsureY)
+		numbers[name] = p.correlation(c.bound, t)
 	}
 	return numbers
 }
 
-func (p claimedPair) prove(bound Gap, t *table) (x, y proven) {
-	return p.x.prove(bound, t.grade, t.Field.Range), p.y.prove(bound, t.grade, t.With.Range)
-}
-
-func (p claimedPair) correlation(bound Gap, t *table, unsureX, unsureY proven) Number {
-	x, y := p.prove(bound, t)
+func (p claimedPair) correlation(bound Gap, t *table) Number {
+	x, y := p.x.prove(bound, t.grade, t.Field.Range), p.y.prove(bound, t.grade, t.With.Range)
 	if !(x.variance.low > 0 && y.variance.low > 0) {
 		return Number{}
 	}
@@ -115,6 +110,5 @@ func (p claimedPair) correlation(bound Gap, t *table, unsureX, unsureY proven) N
 		shrink(perDeviations(x.variance.high, y.variance.high)),
 		grow(perDeviations(x.variance.low, y.variance.low)),
 	})
-	moved := sway(x, y, unsureX, unsureY)
-	return correlationTolerance.serve(interval{max(r.low-moved, -1), min(r.high+moved, 1)}, p.y.covariance*perDeviations(p.x.variance, p.y.variance))
+	return correlationTolerance.serve(interval{max(r.low, -1), min(r.high, 1)}, p.y.covariance*perDeviations(p.x.variance, p.y.variance))
 }

@@ -15,8 +15,6 @@ import (
 //
 //	category = bin+1, or 0 if it is missing, in as few bits as hold them all
 //	number   = 0 if it is missing | 1, its 64 bits | 2, places, digits: the decimal digits/10^places
-//
-// A value of a field with a max_age is followed by a bit that is 1 if it is unsure.
 type Entry []byte
 
 // JoiningEntry is the entry of a router that is joining.
@@ -46,16 +44,14 @@ type reading struct {
 	x       float64
 	bin     int
 	present bool
-	unsure  bool
 }
 
 // readings appends a reading for each field. Values that the questions do not allow, or that are too old, are missing.
 func (l *Layout) readings(r mesh.Record, at time.Time, dst []reading) []reading {
 	for _, f := range l.questions.Fields {
 		var one reading
-		if v, standing := f.Standing(r, at); standing != mesh.Missing {
-			var ok bool
-			one.present, one.unsure = true, standing == mesh.Unsure
+		if v, ok := f.Current(r, at); ok {
+			one.present = true
 			if one.x, ok = v.Number(); !ok {
 				one.bin = f.Bin(nil, v)
 			}
@@ -71,17 +67,13 @@ func (l *Layout) Entry(r mesh.Record, at time.Time) Entry {
 	w := newBitWriter(make([]byte, 0, 32))
 	w.flag(true)
 	for i, one := range l.readings(r, at, few[:0]) {
-		f := l.questions.Fields[i]
-		switch {
+		switch f := l.questions.Fields[i]; {
 		case !one.present:
 			w.put(0, headBits(f))
 		case f.Kind == mesh.KindCategory:
 			w.put(uint64(one.bin+1), headBits(f))
 		default:
 			w.number(one.x)
-		}
-		if one.present && f.MaxAge != 0 {
-			w.flag(one.unsure)
 		}
 	}
 	return bytes.Clone(w.bytes())
@@ -131,7 +123,6 @@ func (l *Layout) readEntry(e Entry, dst []reading) ([]reading, bool) {
 			one.x = r.number(head)
 			r.require(f.Range.Contains(one.x))
 		}
-		one.unsure = one.present && f.MaxAge != 0 && r.flag()
 		dst = append(dst, one)
 	}
 	return dst, r.whole()
@@ -148,9 +139,6 @@ func (l *Layout) CheckEntry(e Entry) error {
 
 // cellOf returns the one cell or the first of the pair, if any, that a record adds to the table.
 func (t *table) cellOf(readings []reading) (index int, ok bool) {
-	if !t.takes(readings) {
-		return 0, false
-	}
 	own, index := readings[t.field], t.start
 	if t.by >= 0 {
 		if !readings[t.by].present {

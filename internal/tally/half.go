@@ -42,7 +42,7 @@ const (
 var errHalf = errors.New("the half is cut short, or holds an amount that no mesh has")
 
 // HalfBytes returns the size that AppendHalf keeps within, by rounding details more coarsely if it must.
-// Only a half with many raw moments, or with unsure values, is longer.
+// Only a half with many raw moments is longer.
 func (l *Layout) HalfBytes() int { return l.halfBytes }
 
 // halfBudget allows for counts that differ from their forecasts by a few octaves, and for moments that are not raw.
@@ -52,29 +52,19 @@ func (l *Layout) halfBudget() int {
 		halfBitsOver = 7 // for each count, beyond its precision
 		momentsBytes = 13
 	)
-	halfBits, moments := 0, 0
-	for _, t := range l.tables {
-		switch {
-		case t.unsure:
-		case t.Kind.HoldsMoments():
-			moments += t.size
-		default:
-			halfBits += t.size * (2*int(t.grade.precision) + halfBitsOver)
-		}
+	halfBits := 0
+	for _, t := range l.countTables() {
+		halfBits += t.size * (2*int(t.grade.precision) + halfBitsOver)
 	}
-	return max(halfBits/16+momentsBytes*moments+3, leastBytes)
+	return max(halfBits/16+momentsBytes*l.moments+3, leastBytes)
 }
 
 // AppendHalf appends about half of v to dst, and does not change v.
 // It does not allocate if dst has room for the half and a quarter more.
 func (v *Vector) AppendHalf(dst []byte) Half {
-	budget := v.layout.halfBytes
-	if v.holdsUnsure() {
-		budget *= 2
-	}
 	for coarseness := uint(0); ; coarseness++ {
 		h := v.appendHalf(dst, coarseness)
-		if len(h)-len(dst) <= budget || coarseness == 1<<coarsenessBits-1 {
+		if len(h)-len(dst) <= v.layout.halfBytes || coarseness == 1<<coarsenessBits-1 {
 			return h
 		}
 		dst = h[:len(dst)]
@@ -97,9 +87,6 @@ func (v *Vector) appendHalf(dst []byte, coarseness uint) Half {
 	negligible := max(math.Abs(v.weight)*negligibleShare, 2*leastCount)
 	for i := range l.countTables() {
 		t := &l.countTables()[i]
-		if w.omits(t, l.slots(v.counts, t)) {
-			continue
-		}
 		f.begin(t.Columns(), t.precision(coarseness), weight)
 		w.counts(l.slots(v.counts, t), 0.5, negligible, &f)
 	}
@@ -255,9 +242,6 @@ func (l *Layout) readHalf(h Half, v *Vector, sign float64) bool {
 	var f forecast
 	for i := range l.countTables() {
 		t := &l.countTables()[i]
-		if r.omits(t) {
-			continue
-		}
 		var slots []float64
 		if v != nil {
 			slots = l.slots(v.counts, t)

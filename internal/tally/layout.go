@@ -32,8 +32,6 @@ type table struct {
 	// field, by and with index the questions' fields, or are -1 if there is no such field.
 	field, by, with int
 	grade           grade
-	// unsure is set for a twin, which follows the sum's own table.
-	unsure bool
 }
 
 // MaxWeight is the most nodes that a mesh may hold.
@@ -57,12 +55,8 @@ func LayoutOf(q *mesh.Questions) *Layout {
 func newLayout(q *mesh.Questions) *Layout {
 	l := &Layout{questions: q, kin: q.Locality()}
 	for _, s := range q.Sums() {
-		t := table{s, l.cells, s.Rows() * s.Columns(), slices.Index(q.Fields, s.Field), slices.Index(q.Fields, s.By), slices.Index(q.Fields, s.With), gradeOf(s), false}
+		t := table{s, l.cells, s.Rows() * s.Columns(), slices.Index(q.Fields, s.Field), slices.Index(q.Fields, s.By), slices.Index(q.Fields, s.With), gradeOf(s)}
 		l.tables, l.cells = append(l.tables, t), t.end()
-		if mayBeUnsure(s) {
-			t.start, t.unsure = l.cells, true
-			l.tables, l.cells = append(l.tables, t), t.end()
-		}
 		if s.Kind < mesh.SumPair {
 			l.pairs = l.cells
 		}

@@ -22,7 +22,7 @@ func (l *Layout) ranks(totals Totals, r mesh.Record, at time.Time, partial bool)
 	var ranks []Rank
 	for _, t := range l.tables {
 		index, ok := t.cellOf(readings)
-		if !ok || t.unsure || t.Kind != mesh.SumBins || t.Field.Kind != mesh.KindNumber {
+		if !ok || t.Kind != mesh.SumBins || t.Field.Kind != mesh.KindNumber {
 			continue
 		}
 		row, bin := (index-t.start)/t.Columns(), (index-t.start)%t.Columns()

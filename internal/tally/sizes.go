@@ -15,9 +15,6 @@ func (l *Layout) EstimateSizes(routers uint64) Sizes {
 	v := l.NewVector()
 	v.weight = float64(routers)
 	for _, t := range l.tables {
-		if t.unsure {
-			continue
-		}
 		for i := range min(uint64(t.size), routers) {
 			_, scatter := math.Modf(float64(i*i) * math.Phi)
 			n := max(v.weight/float64(t.size)*math.Exp2(scatter-0.5), 1)
@@ -32,9 +29,6 @@ func (l *Layout) EstimateSizes(routers uint64) Sizes {
 	for _, f := range l.questions.Fields {
 		if entryBits += headBits(f); f.Kind == mesh.KindNumber {
 			entryBits += 64
-		}
-		if f.MaxAge != 0 {
-			entryBits++
 		}
 	}
 	return Sizes{Entry: int(entryBits+7) / 8, Half: len(v.AppendHalf(nil)), Candidate: len(v.Candidate(1))}

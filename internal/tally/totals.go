@@ -63,17 +63,7 @@ func (l *Layout) Count(t Totals) Number {
 
 // counts returns one row of a table of counts.
 func (c claim) counts(s mesh.Sum, row int) []Count {
-	counts := c.row(c.layout.table(s), row)
-	if twin := c.layout.twin(s); twin != nil {
-		for i, unsure := range c.row(twin, row) {
-			counts[i].Doubt += unsure.most()
-		}
-	}
-	return counts
-}
-
-func (c claim) row(t *table, row int) []Count {
-	counts := make([]Count, t.Columns())
+	t, counts := c.layout.table(s), make([]Count, s.Columns())
 	for i, n := range c.layout.slots(c.Candidate.counts, t)[row*len(counts):][:len(counts)] {
 		counts[i] = t.grade.bounds(n, c.bound[t.grade.count]).orMore(c.layout.slots(c.doubted.counts, t)[row*len(counts)+i])
 	}
@@ -83,10 +73,6 @@ func (c claim) row(t *table, row int) []Count {
 // values returns one row of a table of moments.
 func (c claim) values(s mesh.Sum, row int) (*claimedMoments, proven) {
 	t := c.layout.table(s)
-	m, limits := &c.moments[t.start+row], t.limits(t.start+row)
-	values := m.prove(c.bound, t.grade, limits)
-	if twin := c.layout.twin(s); twin != nil {
-		values = values.with(c.moments[twin.start+row].prove(c.bound, t.grade, limits), limits)
-	}
-	return m, values
+	m := &c.moments[t.start+row]
+	return m, m.prove(c.bound, t.grade, t.limits(t.start+row))
 }

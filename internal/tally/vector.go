@@ -134,7 +134,7 @@ type Estimate struct {
 func (v *Vector) Estimates() []Estimate {
 	var estimates []Estimate
 	for _, t := range v.layout.tables {
-		if t.Kind == mesh.SumMoments && t.By == nil && !t.unsure {
+		if t.Kind == mesh.SumMoments && t.By == nil {
 			estimates = append(estimates, Estimate{t.Field.Name, v.moments[t.start].sum.value(), v.moments[t.start].n.value()})
 		}
 	}

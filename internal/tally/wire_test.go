@@ -18,8 +18,8 @@ func TestBytesAreFixed(t *testing.T) {
 	v := l.vectorOf(record(18.5, "a"), record(math.Pi, "a"), record(2000, "b"))
 	got := fmt.Sprintf("%x %x %x", l.Entry(record(18.5, "a"), time.Time{}), v.AppendHalf(nil), v.Candidate(1))
 	const want = "c3500e " +
-		"05002080050004293c54da5a2d0000a821adead735004080a08005000035a455fdda0200801ad2aa7e0d1500f8ff0b956400060895640000950cc07fd27f00 " +
-		"150060b002802085874a5bab15000035a455fdba0200081014b00200a086b4aa5f5b010050435ad5afa1ff52bdf4af7fad"
+		"050020600100410a0f95b6560b00006a48abfa750d00102028600100400d6955bfb60000a086b4aa5f430500feff422519800142251900402503f09ff41f " +
+		"150060ac002048e1a1d2d66a0500400d6955bfae0000020405ac0000a821adead7560000d49056f56be8bf542ffdeb5f2b"
 	if got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}

@@ -14,3 +14,5 @@ Status: open, tried.
 | `TestOpenBoundsHoldUnderAnyFault/73-` | Three routers restart in a cut, two with clocks an hour ahead, and their fresh values are missing in 30 of 30 seeds |
 
 The joiner's assumption has no such test. Eleven spells of 75% to 99% loss on all paths, from a joiner's start until after the epoch's, were tried on 180 seeds in all. The member that was watched refused that id or counted the joiner each time.
+
+**Since then** `most-clocks-of-a-side-are-ahead` is an ordinary case. Its values still go missing, but [the rule](../ages-of-values.md#the-rule) now allows that. The scenarios of [300](300-time-ahead-hides-time-off.md) and [420](420-stale-time-misjudges-ages.md) show the assumption about clocks.

@@ -23,6 +23,38 @@ func (h *History) hold(l *life, at time.Duration, record scenario.Record) {
 	if at < expiry {
 		l.records = append(l.records, heldRecord{at, record})
 	}
+	l.records = append(l.records, heldRecord{max(at, expiry), expired(record)})
+}
+
+func expired(record scenario.Record) scenario.Record {
 	record.UplinkMbps, record.Loss = math.NaN(), math.NaN()
-	l.records = append(l.records, heldRecord{max(at, expiry), record})
+	return record
+}
+
+// NoteLapse notes that a node's status began or ceased to call its numbers missing. That is believed only where their age may be
+// unknown to it, and makes none count past its max_age. It may be called for different nodes of the plan at once.
+func (h *History) NoteLapse(node int, at time.Duration, record scenario.Record, missing bool) {
+	if missing && h.ageMayBeUnknown(node, at) {
+		record = expired(record)
+	}
+	h.hold(&h.nodes[node], at, record)
+}
+
+// ageMayBeUnknown reports whether a node has rebooted since its record was set, and may lack a sound date for then or for now.
+func (h *History) ageMayBeUnknown(node int, at time.Duration) bool {
+	l := &h.nodes[node]
+	writer := l.runAt(l.writtenAt)
+	if writer == nil || writer.To >= at {
+		return false
+	}
+	// A date takes three clocks, and a process needs a moment to meet them.
+	const clocks = 3
+	since, bad := span{From: writer.From, To: at}, 0
+	for other := range h.badClocks {
+		if h.clockWasBad(other, since) {
+			bad++
+		}
+	}
+	cutOff := slices.ContainsFunc(h.Cuts, func(c scenario.Cut) bool { return c.From <= at && c.To >= since.From-h.Epoch/4 })
+	return length(writer.span) < h.Epoch/4 || cutOff || h.clockWasBad(node, since) || h.plan.File.Nodes-bad < max(clocks, bad+1)
 }

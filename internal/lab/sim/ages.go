@@ -13,10 +13,13 @@ import (
 type aging struct {
 	saving.Ages
 	record mesh.Record
+	// truth is the same as the checker knows it, and lapsed is what the checker was last told of it.
+	truth  scenario.Record
+	lapsed bool
 }
 
 func (k *keeper) resumeRecord(boot Boot, now time.Duration) {
-	k.aging = &aging{Ages: saving.Ages{Process: mesh.Process{Boot: fmt.Sprint(boot.ID), Alone: true}}}
+	k.aging = &aging{Ages: saving.Ages{Process: mesh.Process{Boot: fmt.Sprint(boot.ID), Alone: true}}, truth: boot.Record}
 	if k.storedRecord == nil {
 		k.storedRecord = new(k.shipped.meshRecord(boot.Record, k.index).Stored(mesh.Moment{}, k.aging.Process))
 	}
@@ -35,6 +38,7 @@ func (k *keeper) SetRecord(now time.Duration, record scenario.Record) {
 		written = written.With(name, v, at.Time)
 	}
 	k.aging.Confirmed(written.Written(at).Stored(at, k.aging.Process))
+	k.aging.truth, k.aging.lapsed = record, false
 	k.writeRecord()
 	k.node.SetRecord(now, k.aging.record)
 }
@@ -50,4 +54,17 @@ func (k *keeper) saveAges(now time.Duration, stopping bool) {
 
 func (k *keeper) writeRecord() {
 	k.storedRecord, k.aging.record = new(k.aging.Saved), mesh.Record(k.aging.Saved)
+}
+
+// noteLapse tells the checker whether the router's status would call its numbers missing.
+func (k *keeper) noteLapse(now time.Duration) {
+	a := k.aging
+	if a == nil {
+		return
+	}
+	at := k.node.Moment(now)
+	if lapsed := len(k.shipped.file.Revision.Questions.Lapses(a.record.Dated(at), at.Time)) > 0; lapsed != a.lapsed {
+		a.lapsed = lapsed
+		k.shard.history.NoteLapse(int(k.index), k.shard.now, a.truth, lapsed)
+	}
 }

@@ -64,6 +64,7 @@ func (k *keeper) offer(now time.Duration) {
 
 func (k *keeper) Receive(now time.Duration, from netip.AddrPort, sender uint64, payload []byte) {
 	k.member.Receive(now, from, sender, payload)
+	k.noteLapse(now)
 	if !k.linked && len(k.node.Status(now).Links) > 0 {
 		k.linked, k.nudged = true, true
 	}
@@ -75,6 +76,7 @@ func (k *keeper) Receive(now time.Duration, from netip.AddrPort, sender uint64, 
 func (k *keeper) Tick(now time.Duration) {
 	if k.member.NextTick() <= now {
 		k.member.Tick(now)
+		k.noteLapse(now)
 	}
 	if k.dueAt <= now {
 		k.dueAt, k.nudged = now+saving.Period(k.shipped.file.Epoch), true

@@ -10,12 +10,6 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-func TestOpenBoundsHoldUnderAnyFault(t *testing.T) {
-	expectBugs(t, []openBug{
-		{number: 73, file: open + "most-clocks-of-a-side-are-ahead", seeds: 10, shows: finding(check.KindInconsistent)},
-	}, (*testing.T).Logf)
-}
-
 func TestOpenCalmIDsAreAnswered(t *testing.T) {
 	expectBugs(t, []openBug{
 		{number: 42, file: open + "large-cut-on-uneven-lines", epoch: 26 * time.Second, seeds: 30, shows: aSideRefusesFrom(3)},

@@ -34,11 +34,12 @@ func (c *Clock) beginRun(now time.Duration) {
 	c.run, c.runShared = Run{Since: uint64(max(c.At(now), 0) / Time(time.Second))}, false
 }
 
-// leaveRun follows a leap. Only one former run is remembered, so none is that can have dated no other router's values.
+// leaveRun follows a leap. After one back, the dates of the run that was left make values look too young.
+// Only one former run is remembered, so none is that can have dated no other router's values.
 func (c *Clock) leaveRun(lead, now time.Duration) {
 	left, dated := c.run, c.runShared && c.At(now-lead).Known()
-	if c.beginRun(now); dated && lead > 0 {
-		c.run.Before, c.run.Lead = left.Since, uint64(lead/time.Second)+1
+	if c.beginRun(now); dated && lead < 0 {
+		c.run.Before, c.run.Lead = left.Since, uint64(-lead/time.Second)+1
 	}
 }
 

@@ -18,10 +18,10 @@ func TestARunIsSharedOnOneTimeAndEndsAtALeap(t *testing.T) {
 	if c.Steer(View{Schedule: minute}); c.Run() != (Run{Since: now - 200, Before: 6, Lead: 30}) {
 		t.Errorf("its peers gave it %+v", c.Run())
 	}
-	if c.Leap(Rival{Lead: time.Hour}, 0); c.Run() != (Run{Since: now + 3600, Before: now - 200, Lead: 3601}) {
-		t.Errorf("a leap ahead gave %+v", c.Run())
+	if c.Leap(Rival{Lead: -time.Hour}, 0); c.Run() != (Run{Since: now - 3600, Before: now - 200, Lead: 3601}) {
+		t.Errorf("a leap back gave %+v", c.Run())
 	}
-	if c.Leap(Rival{Lead: time.Hour}, 0); c.Run() != (Run{Since: now + 7200}) {
+	if c.Leap(Rival{Lead: -time.Hour}, 0); c.Run() != (Run{Since: now - 7200}) {
 		t.Errorf("a leap from a time that no peer kept gave %+v", c.Run())
 	}
 }

@@ -4,7 +4,7 @@ package wire
 type Run struct {
 	// Since is what that time showed when the run began, in seconds.
 	Since uint64
-	// Before is the same for a run that routers left by a leap ahead to this one, or 0.
+	// Before is the same for a run that routers left by a leap back to this one, or 0.
 	Before uint64
 	// Lead is the size of that leap in seconds, rounded up.
 	Lead uint64
