@@ -4,7 +4,45 @@
 
 `meshtime.Known` is the one test of whether a time is a date: mesh time that no clock has set runs from 1970, and never reaches 2025.
 
-Two rounds of fixes went case by case, and each broke a case that had worked. Now **a value counts until evidence shows it too old, and is unsure from the start only where mesh time has gone back or leapt.**
+## The rule
+
+**A value counts while something proves it no older than its `max_age`. Otherwise it is missing, and the status says why.**
+
+The earlier rule, below, kept a least and a most age, and tried never to drop a fresh value. Where it had no most, it could only count the value (bugs [188](bugs/188-undated-value-sleeps-fresh.md) and [263](bugs/263-right-date-thrown-away.md)) or doubt it, which gave one router a veto. Missing has neither fault: the field's count shows it, and every figure is exact for the values that are in. Only the most is needed.
+
+| Evidence | The most that the age can be |
+| --- | --- |
+| The boot of the write lasts | The uptime, exactly |
+| That boot ended before a mesh dated the value | Unknown |
+| Mesh time is unset, or earlier than the date plus the uptime since | Unknown, until the time comes |
+| The date's run of mesh time lasts | By the date, exactly |
+| The run has ended; one or two clocks gave the date, and there are now more | Unknown |
+| The run has ended otherwise | By the earlier of its first and last dates, plus any leap back that the peers remember of that run |
+
+That removed the twins in `tally`, the least age, the lone router's date, the look at the side's calendar, and all writes of the age but the one at expiry. Replies now name a leap back where they named one ahead, since only that makes a value look young.
+
+| Option | Why not |
+| --- | --- |
+| Believe a date only while its run lasts | It would end [300](bugs/300-time-ahead-hides-time-off.md) and [420](bugs/420-stale-time-misjudges-ages.md) whole. But every power cut of all, and every reboot of a mesh of one, would empty the measured fields, with all clocks right |
+| Drop the runs too | A value that was set on a stale time, which was then put right, would be lost at the next reboot, or 300 would return |
+| Wait for a second clock before believing the present | A pair with one clock, and the first router of an upgrade, would lose their values |
+
+**The judge.** The simulator tells the checker when a router's status calls its values missing. The checker believes that only after a reboot since the write, and only with a cause: a cut, a bad clock of its own, too few sound clocks, or a boot of under a quarter epoch. Answers must then be exact for the rest, and no report lets a value count past its `max_age`.
+
+| Swarm with dates, from seed 1500008100000, up to 50 routers | Scenarios | Wrong | Answered |
+| --- | --- | --- | --- |
+| 612102d | 418 | 0 | 85.1% |
+| This rule | 418 | 0 | 85.2% |
+
+I expected more answers, since no field is refused for a doubt any more. The rate does not show it. The new case `off-while-the-time-is-put-back` was wrong in 20 of 20 seeds, and is now in none.
+
+**The cost** is fresh values that go missing until they are set again: one that was set on a bench, or on a stale time that was put right after its router rebooted. After a power cut of all, fields with a `max_age` count 0 until the time comes. And since the age is no longer saved at each quarter, a stale time shows only if it is earlier than the record's last write.
+
+**Assumed** is that most clocks of a side are not wrong alike across a power cut of all. Such clocks look exactly like another date.
+
+## The rule of 612102d
+
+Two rounds of fixes went case by case, and each broke a case that had worked. The rule that followed, and that this part describes as it stood, was that a value counts until evidence shows it too old, and is unsure only where mesh time has gone back or leapt.
 
 | Evidence | What it is worth |
 | --- | --- |
@@ -34,7 +72,7 @@ The disk gets the age when a value expires, at a polite stop, four times in a `m
 | Take the time off from a lone router's clock | Built second, and was bug [264](bugs/264-stale-date-still-final.md) |
 | Let an age only grow | One spell of a mesh time that is ahead would expire every value for good |
 
-## Runs of mesh time
+### Runs of mesh time
 
 One router's clocks cannot tell time without power from a change of the time. Its peers can, if any of them ran on. A *run* is a stretch in which some router has kept one mesh time without a leap. It goes by the second at which it began, and peers on one time take the earliest. Each full reply names the run, and the latest one that was left by a leap ahead, with the leap's size. A date is saved with its run.
 
@@ -46,7 +84,7 @@ One router's clocks cannot tell time without power from a change of the time. It
 
 A date that only one or two clocks gave raises no such upper bound among three or more ([640](bugs/640-fast-founder-vetoes-means.md)). With right clocks a value has one date and nothing leaps, so no power cut causes a doubt. The random lives name no runs; the simulator's scenarios with dates play them.
 
-## Unsure values
+### Unsure values
 
 An entry has a bit for each value with a `max_age`. Each table that such a value can reach has a twin, which takes it if the bit is set. The twins are mixed and sealed like the rest. A count's interval then runs up by its twin's. Those of a mean, a variance and a correlation widen by the most that any subset of the twin's values could move them, which follows from their number, mean and variance.
 
@@ -54,4 +92,4 @@ A mere count of unsure values would have been less to carry. But it must allow e
 
 An empty twin costs one bit for a table of counts, and two for a cell of moments. Twins that hold values can double a half, and a mixer's vectors always take up to twice the memory. Questions without a `max_age` have none.
 
-**What is left** is time without power that nothing has measured, and that no fault of the mesh's time shows: bugs [188](bugs/188-undated-value-sleeps-fresh.md), [263](bugs/263-right-date-thrown-away.md), [300](bugs/300-time-ahead-hides-time-off.md) and [420](bugs/420-stale-time-misjudges-ages.md).
+**What it left** was time without power that nothing has measured, and that no fault of the mesh's time shows: bugs [188](bugs/188-undated-value-sleeps-fresh.md), [263](bugs/263-right-date-thrown-away.md), [300](bugs/300-time-ahead-hides-time-off.md) and [420](bugs/420-stale-time-misjudges-ages.md).

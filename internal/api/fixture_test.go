@@ -210,6 +210,10 @@ func (n *fakeNode) Revisions() (active, newest *mesh.Revision) {
 	return n.file.Revision, newest
 }
 
+func (n *fakeNode) Conflicts() []*mesh.Revision {
+	return []*mesh.Revision{{Number: 1, Document: []byte("lost")}}
+}
+
 func (n *fakeNode) SubmitRevision(document []byte) error {
 	revision, err := n.file.Verify(document)
 	if err == nil {

@@ -41,6 +41,8 @@ type Node interface {
 	AcceptLosses() error
 	// Revisions returns the revision in force and the newest known, which differ while one waits for its epoch.
 	Revisions() (active, newest *mesh.Revision)
+	// Conflicts returns the revisions that have lost to another of their number.
+	Conflicts() []*mesh.Revision
 	// SubmitRevision verifies, saves and spreads a signed revision.
 	SubmitRevision(document []byte) error
 	// ChangeKey takes one step of replacing the mesh key.

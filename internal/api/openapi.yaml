@@ -664,6 +664,16 @@ components:
         newest: {type: integer}
         newest_from_epoch: {type: integer, format: int64}
         document: {type: string, description: The signed text of the newest revision.}
+        state: &revisionState {type: string, enum: [pending, in_force], description: The newest is pending until an answer names it.}
+        conflicts:
+          description: The last eight revisions that lost to another of their number.
+          type: array
+          items:
+            type: object
+            required: [number, document]
+            properties:
+              number: {type: integer}
+              document: {type: string}
 
     Status:
       description: The read-only listener leaves out listen, links, keys and the problems' details.
@@ -720,6 +730,7 @@ components:
             active: {type: integer}
             newest: {type: integer}
             newest_from_epoch: {type: integer, format: int64}
+            state: *revisionState
         keys:
           type: array
           items:

@@ -64,10 +64,14 @@ func (s *Server) getRevision(*http.Request, []byte) (reply, error) {
 		return reply{}, err
 	}
 	active, newest := s.cfg.Node.Revisions()
-	return jsonReply(http.StatusOK, tidepool.RevisionReply{
-		Revisions: tidepool.Revisions{Active: active.Number, Newest: newest.Number, NewestFrom: newest.FromEpoch},
+	out := tidepool.RevisionReply{
+		Revisions: tidepool.Revisions{Active: active.Number, Newest: newest.Number, NewestFrom: newest.FromEpoch, State: s.cfg.Node.Status().Revision.State},
 		Document:  string(newest.Document),
-	})
+	}
+	for _, lost := range s.cfg.Node.Conflicts() {
+		out.Conflicts = append(out.Conflicts, tidepool.Conflict{Number: lost.Number, Document: string(lost.Document)})
+	}
+	return jsonReply(http.StatusOK, out)
 }
 
 func (s *Server) submitRevision(r *http.Request, body []byte) (reply, error) {

@@ -194,11 +194,12 @@ func TestRevision(t *testing.T) {
 	want := tidepool.RevisionReply{
 		Revisions: tidepool.Revisions{Active: 0, Newest: 1, NewestFrom: int64(firstEpoch) + 20},
 		Document:  string(signed.Document),
+		Conflicts: []tidepool.Conflict{{Number: 1, Document: "lost"}},
 	}
-	if got := must(client.SubmitRevision(t.Context(), signed.Document)); got != want {
+	if got := must(client.SubmitRevision(t.Context(), signed.Document)); !reflect.DeepEqual(got, want) {
 		t.Errorf("submitting gave %+v, want %+v", got, want)
 	}
-	if got := must(client.Revision(t.Context())); got != want {
+	if got := must(client.Revision(t.Context())); !reflect.DeepEqual(got, want) {
 		t.Errorf("reading gave %+v, want %+v", got, want)
 	}
 	if active := must(mesh.ParseQuestions([]byte(must(client.Questions(t.Context())).Text))); active.Digest() != node.file.Revision.Questions.Digest() {

@@ -63,6 +63,7 @@ func commands() []command {
 		{"revision preview", "QUESTIONS.toml", "show what new questions would change and cost", previewCommand},
 		{"revision sign", "QUESTIONS.toml", "sign new questions and print the revision", signCommand},
 		{"revision submit", "REVISION", "hand a signed revision to the node, which spreads it", submitCommand},
+		{"revision conflicts", "", "print the revisions that lost to another of their number", conflictsCommand},
 		{"key new", "", "print a fresh mesh key", keyNewCommand},
 		{"key list", "", "list the node's keys by fingerprint", keyListCommand},
 		{"key install", "KEYFILE", "make the node accept another key", keyInstallCommand},
@@ -121,7 +122,7 @@ func listCommands(w io.Writer, prefix string) {
 	fmt.Fprint(w, "Usage: tidepool COMMAND [options]\n\n")
 	for _, c := range commands() {
 		if strings.HasPrefix(c.name, prefix) {
-			fmt.Fprintf(w, "  %-17s %s\n", c.name, c.summary)
+			fmt.Fprintf(w, "  %-18s %s\n", c.name, c.summary)
 		}
 	}
 	fmt.Fprint(w, "\n`tidepool COMMAND --help` lists a command's options; `tidepool --version` prints the version.\n")

@@ -146,7 +146,7 @@ func submitCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(env.Stdout, "Accepted. The node is on %s.\n", describeRevisions(reply.Revisions))
+		fmt.Fprintf(env.Stdout, "Saved on this router, and pending until an answer names it. The node is on %s.\n", describeRevisions(reply.Revisions))
 		return nil
 	}
 }

@@ -52,9 +52,11 @@ func TestSigningWithoutANodeGoesByTheDraftAndTheClock(t *testing.T) {
 		err = plan.completeFromDraft(d, epoch)
 		return plan, err
 	}
-	plan, err := complete(followsPrefix+"3; keep this line\r\n"+questions, schedule{notice: time.Hour})
-	if notice := time.Until(protocol.EpochID(plan.fromEpoch).End(epoch)); err != nil || plan.number != 4 || (notice-time.Hour).Abs() > epoch {
-		t.Errorf("got %+v, in %v, %v", plan, notice, err)
+	for want, given := range map[time.Duration]*time.Duration{time.Hour: new(time.Hour), 0: new(time.Duration), 10 * epoch: nil} {
+		plan, err := complete(followsPrefix+"3; keep this line\r\n"+questions, schedule{notice: given})
+		if notice := time.Until(protocol.EpochID(plan.fromEpoch).End(epoch)); err != nil || plan.number != 4 || (notice-want).Abs() > epoch {
+			t.Errorf("got %+v, in %v, %v; want it in %v", plan, notice, err, want)
+		}
 	}
 	if _, err := complete(questions, schedule{}); !strings.Contains(fmt.Sprint(err), "give --number") {
 		t.Errorf("a file that follows no known revision gave %v", err)

@@ -26,7 +26,11 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 	var plan schedule
 	flags.Uint64Var(&plan.number, "number", 0, "the revision's number `N` (default one more than the node's newest or, with no node, than the one that the file follows)")
 	flags.Int64Var(&plan.fromEpoch, "from-epoch", 0, "the `ID` of the first epoch that it applies to")
-	flags.DurationVar(&plan.notice, "in", 0, "or the `TIME` until it applies (default ten epochs)")
+	flags.Func("in", "or the `TIME` until it applies (default ten epochs); under half an epoch may cost an answer", func(text string) error {
+		notice, err := time.ParseDuration(text)
+		plan.notice = &notice
+		return err
+	})
 	return func(ctx context.Context, operands []string) error {
 		if err := plan.validate(); err != nil {
 			return err
@@ -83,15 +87,15 @@ func readSigningKey(path string) (mesh.SigningKey, error) {
 type schedule struct {
 	number    uint64
 	fromEpoch int64
-	notice    time.Duration
+	notice    *time.Duration
 }
 
 func (s *schedule) validate() error {
 	switch {
 	case s.number > math.MaxUint32:
 		return usageError("--number is too large")
-	case s.notice < 0 || s.notice > 0 && s.fromEpoch != 0:
-		return usageError("give either --from-epoch or a positive --in")
+	case s.notice != nil && (*s.notice < 0 || s.fromEpoch != 0):
+		return usageError("give either --from-epoch or an --in that is not negative")
 	}
 	return nil
 }
@@ -100,7 +104,7 @@ func (s *schedule) validate() error {
 func (s *schedule) complete(follows uint32, now time.Time, epoch time.Duration) {
 	s.number = cmp.Or(s.number, uint64(follows)+1)
 	if s.fromEpoch == 0 {
-		s.fromEpoch = int64(protocol.EndedBy(now.Add(cmp.Or(s.notice, defaultNoticeEpochs*epoch)), epoch)) + 1
+		s.fromEpoch = int64(protocol.EndedBy(now.Add(*cmp.Or(s.notice, new(defaultNoticeEpochs*epoch))), epoch)) + 1
 	}
 }
 

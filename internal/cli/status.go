@@ -73,10 +73,13 @@ func describeCounted(s tidepool.Status) string {
 func justStarted(s tidepool.Status) bool { return s.UptimeSeconds < 2*s.EpochSeconds }
 
 func describeRevisions(r tidepool.Revisions) string {
-	if r.Newest == r.Active {
-		return fmt.Sprintf("revision %d", r.Active)
+	switch {
+	case r.Newest != r.Active:
+		return fmt.Sprintf("revision %d; revision %d follows from epoch %d (pending)", r.Active, r.Newest, r.NewestFrom)
+	case r.State == tidepool.RevisionPending:
+		return fmt.Sprintf("revision %d (pending)", r.Active)
 	}
-	return fmt.Sprintf("revision %d; revision %d follows from epoch %d", r.Active, r.Newest, r.NewestFrom)
+	return fmt.Sprintf("revision %d", r.Active)
 }
 
 func describeTraffic(bytes, packets uint64, uptimeSeconds float64) string {

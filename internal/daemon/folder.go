@@ -80,6 +80,7 @@ func (d *Daemon) begin(f folder) error {
 	}
 	revisions := d.verified(slices.Concat(state.Revisions, f.revisions.Documents))
 	state.Begun = slices.Concat(state.Begun, f.revisions.Begun)
+	lost := d.verified(f.revisions.Conflicts)[1:]
 	state.Answered = f.revisions.Answered
 	record, err := d.firstRecord(f, revisions, len(contacts) > 0)
 	if err != nil {
@@ -106,6 +107,7 @@ func (d *Daemon) begin(f folder) error {
 	now := d.clock.now()
 	d.watchdog.lastRan = now
 	d.keys, d.seeds, d.record = keys, contacts, record
+	d.conflicts, d.lastHeld = lost, revisions
 	d.wire.box.SetKeys(keys.Keys)
 	d.node = protocol.New(protocol.Config{
 		ID:           d.wire.box.ID(),

@@ -15,6 +15,8 @@ type shelved struct {
 	// Begun and Answered are those of protocol.Saved.
 	Begun    []uint64 `json:"begun,omitempty"`
 	Answered []uint64 `json:"answered,omitempty"`
+	// Conflicts has the documents that lost to another of their number.
+	Conflicts []string `json:"conflicts,omitempty"`
 }
 
 // verified returns the mesh file's questions, then the saved revisions that it trusts, each once.
@@ -84,7 +86,7 @@ func (d *Daemon) checkRevision(revision *mesh.Revision) error {
 func (d *Daemon) shelved() shelved {
 	defer d.exit(d.enter())
 	saved := d.node.Saved()
-	return shelved{saving.Documents(d.node), saved.Begun, saved.Answered}
+	return shelved{saving.Documents(d.node), saved.Begun, saved.Answered, d.noteConflicts().documents()}
 }
 
 // saveRevisions writes the node's revisions if one is new, or has come into force. Only a signer can cause that, or a leap across its epoch, so it needs no budget.
@@ -92,7 +94,7 @@ func (d *Daemon) saveRevisions() {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	held, kept := d.shelved(), d.keptRevisions
-	if anyNew(held.Documents, kept.Documents) || anyNew(held.Begun, kept.Begun) || !slices.Equal(held.Answered, kept.Answered) {
+	if anyNew(held.Documents, kept.Documents) || anyNew(held.Conflicts, kept.Conflicts) || anyNew(held.Begun, kept.Begun) || !slices.Equal(held.Answered, kept.Answered) {
 		d.keepRevisions(held)
 	}
 }

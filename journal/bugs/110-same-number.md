@@ -1,8 +1,6 @@
 # 110: a second revision replaced a confirmed one of the same number
 
-Status: open, tried.
-
-The case that was found is fixed. A narrower one remains.
+Status: fixed.
 
 **Found by** a model testing the operator's tools, with `POST /v1/revision`.
 
@@ -12,7 +10,11 @@ The case that was found is fixed. A narrower one remains.
 
 **Test.** `TestASecondRevisionOfOneNumberIsRefused` in `internal/daemon/durability`.
 
-**What remains.** Two revisions of one number that are submitted to two routers before either has spread are both confirmed, and the mesh keeps one. Refusing that would take agreement across a cut.
-`TestOnlyOneOfTwoRoutersConfirmsARevisionOfOneNumber` is expected to fail.
+**What that left.** Two revisions of one number that are submitted to two routers before either has spread are both confirmed, and the mesh keeps one. Refusing that would take agreement across a cut.
+`TestOnlyOneOfTwoRoutersConfirmsARevisionOfOneNumber` was expected to fail.
 
 **Cost.** Nothing.
+
+**The second fix** refuses neither. A reply says `pending` until an answer names the revision. The shelf no longer drops a rival of the same number, so it spreads with the catalog and both sides show the conflict. The daemon keeps the last eight losers in `revisions`, since the shelf forgets both at the next revision. The status has `revision_conflict` only until then, or its alert would never end.
+Keeping the loser only where it was submitted was the other option: it needs no change to the protocol, but an operator who asks any other router would see nothing. A revision whose rival was replaced by a higher number before the sides met just loses to that number, as the guide says, and is not listed.
+The tests are `TestARevisionIsPendingUntilAnAnswerNamesIt` and `TestTheLoserOfTwoRevisionsOfOneNumberIsKeptAndShown`. It costs each router one more document for each conflict.

@@ -14,3 +14,5 @@ Status: fixed.
 **Cost.** One more write of the record when the time arrives or leaps, and one when a value expires.
 
 **What is left.** While no router knows the date, nobody knows how long the power was off. A value then counts by the age that it is known to have reached.
+
+**Since then** [the rule has changed](../ages-of-values.md#the-rule): after a reboot, a value that no dates prove fresh is missing, and the status says why.

@@ -10,3 +10,5 @@ Status: fixed.
 **Test.** "alone with a stale clock, twice" in `TestAValueAgesFromItsWriteWhateverTheClockDoes`. The reproduction passes on real processes.
 
 **Cost.** One more write of such a record, at the first link.
+
+**Since then** [the rule has changed](../ages-of-values.md#the-rule): after a reboot, a value that no dates prove fresh is missing, and the status says why.

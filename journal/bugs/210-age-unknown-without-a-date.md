@@ -10,3 +10,5 @@ Status: fixed.
 **Test.** `TestAValueIsUnsureIfNothingHasMeasuredItsTimeOff`, and the swarm's scenarios with dates. On real processes, the reproduction of 186 shows the refusal.
 
 **Cost.** After such a power cut, fields with a `max_age` are refused until the time comes. The count, the label and the other fields are served.
+
+**Since then** [the rule has changed](../ages-of-values.md#the-rule): after a reboot, a value that no dates prove fresh is missing, and the status says why.

@@ -1,5 +1,5 @@
 # 263: a value set before its router met the mesh does not age while the router is off
-Status: open, tried.
+Status: fixed.
 
 **Found by** a model testing the fix of [184](184-stale-clock-dates-record.md). 3d43e06 has it too. A value was set with a right clock and no link. The router lay off for over `max_age`, then joined, and the value counted. It does so for at most one `max_age` more.
 
@@ -11,4 +11,6 @@ Asking the kernel whether NTP has set the clock would be real evidence, and was 
 **Fixed for less than `max_age` off.** The swarm's seed 1500000410485 showed that form: the value counted for too long by the time off. The lone router's date is now saved as a bound. If it adds at most `max_age`, the value counts until that date expires it, and is then unsure until its uptime does. So it is not unsure on arrival, and a daily measurement usually replaces it first. A date that adds more is taken for a stale clock, as before.
 That costs a lone router one write, and a small mesh its figures for that field over as long as the router was off, or its clock stale, if nobody sets the value again.
 
-**Tests.** `TestALoneRoutersDateBoundsAShortTimeOff`. `TestAValueThatNoMeshHasDatedAgesWhileItsRouterIsOff` plays both routers, and is expected to fail for this one. The reproduction still shows it.
+**Tests.** `TestALoneRoutersDateBoundsAShortTimeOff`. `TestAValueThatNoMeshHasDatedAgesWhileItsRouterIsOff` plays both routers, and was expected to fail for this one. The reproduction still shows it.
+
+**Fix.** A lone router's clock dates nothing, so after a reboot the value is [missing, and the status says why](../ages-of-values.md#the-rule). A value that is set on a bench must be set again. The test is `TestAValueWhoseAgeIsUnknownIsMissingAndTheStatusSaysWhy`.

@@ -10,3 +10,5 @@ Status: fixed.
 **Test.** `TestAgesHoldThroughRandomLives`. Both cases of the reproduction pass on real processes.
 
 **Cost.** [Bug 263](263-right-date-thrown-away.md) now holds on a router with a battery clock too, as in 3d43e06. Two stale routers that link and then reboot keep their wrong dates, as does a founder with a stale clock: they were a mesh whose clocks were all wrong. 3d43e06 does the same.
+
+**Since then** [the rule has changed](../ages-of-values.md#the-rule): after a reboot, a value that no dates prove fresh is missing, and the status says why.

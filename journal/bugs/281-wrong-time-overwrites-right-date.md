@@ -14,3 +14,5 @@ Status: fixed.
 **Cost.** No more writes. Up to 150 bytes on disk for a value that has seen leaps. And bug 300.
 
 The same model found that the guide's backup line failed if the folder's name ended in a slash. `TestABackupsNameMayEndInASlash` runs the mended line.
+
+**Since then** [the rule has changed](../ages-of-values.md#the-rule): after a reboot, a value that no dates prove fresh is missing, and the status says why.

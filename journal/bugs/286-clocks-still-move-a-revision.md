@@ -1,8 +1,8 @@
 # 286: wrong clocks on most routers can still move a revision
 
-Status: open, tried.
+Status: partly fixed; the rest is an assumption.
 
-**Found by** the model that fixed [118](118-wrong-clock-moves-a-revision.md), as that fix's limits. It was not played on real processes. The first point is fixed, and the second is open.
+**Found by** the model that fixed [118](118-wrong-clock-moves-a-revision.md), as that fix's limits. It was not played on real processes. The first point is fixed, and the second is now among the stated assumptions, which is no fix.
 
 - After a power cut with unset clocks, the earlier questions came back until the time did: if only a minority had answered under the revision, if most clocks are never set, or in a mesh of one that restarted while it waited.
 - If most clocks are ahead alike, a waiting revision applies early, and stays when they are set right.

@@ -1,5 +1,5 @@
 # 300: a mesh time that was ahead can hide as much time without power
-Status: open, tried.
+Status: fixed if any router ran on; otherwise an assumption.
 
 **Found by** the model that fixed [281](281-wrong-time-overwrites-right-date.md), of which this was the rest. Mesh time was ahead during the boot in which a value was dated, and the router was later off for as long. The value counted for up to one `max_age` more. 3d43e06 got that right if the value was set before the leap, and that form is fixed.
 
@@ -18,3 +18,5 @@ Status: open, tried.
 **Tests.** `TestAValueAgesWhileAllAreOffForAsLongAsTheTimeWasAhead`, `TestADateThatWasPutBackHidesNoTimeOff`, and the case `off-as-long-as-the-time-was-ahead`, wrong in 40 of 40 runs before and none after. Five real processes counted the expired values before, and refuse that field now. `TestOpenWrongAnswer` expects `set-while-the-time-was-ahead` to fail.
 
 **Cost.** A full reply to a probe is 6 bytes longer, or about 13 after a leap ahead. A value that was set on a stale mesh time becomes unsure after a later power cut of all, for as much of its life as that time was stale, or until it is set again. 6,013 epochs of the swarm's scenarios with dates answered 86.0% before and after.
+
+**Since then** replies name [a leap back](../ages-of-values.md#the-rule), so a router that was off meanwhile adds it to the age. The case `off-while-the-time-is-put-back` was wrong in 20 of 20 seeds, and is now in none. What was unsure is missing. If most clocks were ahead alike and all routers were off as they were put right, nothing shows it. That is now among the assumptions, and `set-while-the-time-was-ahead` still shows it.

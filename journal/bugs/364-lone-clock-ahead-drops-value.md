@@ -19,3 +19,5 @@ Two or more clocks that are ahead alike, or that of a mesh of one, still read as
 **Tests.** `TestOneClockAloneDropsNoValue` in `internal/mesh`, and the cases `lone-clock-an-hour-ahead` and `one-clock-ahead-among-unset` in `internal/lab/sim`. Real processes now refuse that field during the cut, and count the value after it. A pair with one clock ahead follows that one, and refuses until the value or the clock is set.
 
 **Cost.** No bytes. 6,004 epochs of the swarm with dates, from seed 1500005100000, answered 85.25% before and 85.24% after. A side with a single set clock, all of which was off, refuses a field whose values expired meanwhile, where it used to count 0. So does such a side when a router brings an expired value from before that. It ends with a second clock, a new write, or once the value has run for its `max_age`.
+
+**Since then** [the rule has changed](../ages-of-values.md#the-rule): after a reboot, a value that no dates prove fresh is missing, and the status says why.

@@ -1,5 +1,5 @@
 # 420: a stale mesh time that nothing shows to be stale misjudges ages
-Status: open, tried.
+Status: partly fixed; the rest is an assumption.
 
 **Found by** the swarm's scenarios with dates, in 2 of 1,760 (seeds 1500000002626 and 1500000003305). All routers came back a day slow, a value was set, and its router rebooted as the time arrived. The value was then a day old, and missing. `3d43e06` has it too.
 
@@ -12,6 +12,8 @@ A stale time that is no earlier than the disks remember, as when each clock resu
 **What is left.** Until the time is set, such a power cut reads on every clock like a short one, so values look too young by the outage; the answers bear that same time. That is the rest of [210](210-age-unknown-without-a-date.md). Doubting them would refuse the figures after every power cut of all, with no event to end it.
 A value can still go missing if no running router remembers the leap: all were off as the time was set or have been since, or some side has leapt from a later run.
 
-**Tests.** `TestADateOnATimeThatWentBackExpiresNoValue`, `TestALeapThatCameAfterAValuesLastDateDoesNotDropIt`, and the case `off-while-the-time-arrives`, wrong in 40 of 40 runs before and none after. Five real processes served 4 values of 5 before, and refuse that field now. `TestAValueThatOnlyAWrongTimeHasDatedIsNotDropped` and `clocks-stand-still-without-power` in `TestOpenWrongAnswer` are expected to fail.
+**Tests.** `TestADateOnATimeThatWentBackExpiresNoValue`, `TestALeapThatCameAfterAValuesLastDateDoesNotDropIt`, and the case `off-while-the-time-arrives`, wrong in 40 of 40 runs before and none after. Five real processes served 4 values of 5 before, and refuse that field now. `TestAValueThatOnlyAWrongTimeHasDatedIsNotDropped` and `clocks-stand-still-without-power` in `TestOpenWrongAnswer` were expected to fail.
 
 **Cost.** The bytes of [300](300-time-ahead-hides-time-off.md). A small mesh refuses such a field until the value is set again.
+
+**Since then** a value that its dates make too old is [missing by the rule](../ages-of-values.md#the-rule), and the status names the date, so the test that forbade it is gone. A value that counts too long because most clocks came back stale alike is among the assumptions, and not fixed. `clocks-stand-still-without-power` still shows it.

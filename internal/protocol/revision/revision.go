@@ -130,8 +130,9 @@ func (s Shelf) Check(r *mesh.Revision, coming meshtime.EpochID) error {
 }
 
 // replaces reports whether another revision can never be in force again. One of another signer can, if this one's is withdrawn.
+// One of the same number stays, so that every router hears of the conflict.
 func (h held) replaces(old held) bool {
-	return h.Signer == old.Signer && h.Supersedes(old.Revision) && (h.Begun || h.FromEpoch <= old.FromEpoch && !old.Begun && (h.Answered || !old.Answered))
+	return h.Signer == old.Signer && h.Number > old.Number && (h.Begun || h.FromEpoch <= old.FromEpoch && !old.Begun && (h.Answered || !old.Answered))
 }
 
 // With adds a revision, or the news that it has begun: that most of the mesh has answered under it.
