@@ -55,7 +55,7 @@ func (n *Node) reviseWord(m Memory) {
 }
 
 func wordAbout(answer Memory) Word {
-	return Word{Date: answer.Date(), Count: answer.Count, Since: answer.Since, Newcomers: answer.Newcomers + answer.Joining}
+	return Word{Date: answer.Date(), Count: answer.Count - answer.Unproved, Since: answer.Since, Newcomers: answer.Newcomers + answer.Joining}
 }
 
 // WordFor is an operator's word that the routers which the side is missing are gone for good. It changes nothing.

@@ -16,6 +16,8 @@ type Answer struct {
 	Models map[string]Model `json:"models,omitempty"`
 	// CoversThisRouter is false in the reply of a router that is back from a blackout.
 	CoversThisRouter *bool `json:"covers_this_router,omitempty"`
+	// Result tells apart the answers that one side gave for an epoch, for a witness. If it is empty, the side's name does.
+	Result string `json:"-"`
 	// Baseline marks the answer of a method that has no labels. Its scope is not graded.
 	Baseline bool `json:"-"`
 }

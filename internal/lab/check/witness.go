@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -8,7 +9,7 @@ import (
 // A witness is the set of nodes whose records the mixers say that a result holds. It is never believed: it only
 // proposes how the blurs fell. The set that is tested is always a legal one, so a false witness cannot excuse an answer.
 
-// resultName tells results apart: a side's id belongs to one result of an epoch.
+// resultName tells results apart: see Answer.Result.
 type resultName struct {
 	epoch int64
 	side  string
@@ -43,7 +44,7 @@ func (h *History) witnessOf(a *Answer) *nodeSet {
 	if !h.Witnessed || a.Baseline {
 		return nil
 	}
-	if held := h.held[resultName{a.Epoch.ID, a.Scope.Side}]; held != nil {
+	if held := h.held[resultName{a.Epoch.ID, cmp.Or(a.Result, a.Scope.Side)}]; held != nil {
 		return held
 	}
 	return &nodeSet{}

@@ -97,9 +97,12 @@ func (m *Memory) code(c *coder) {
 	}
 	c.routers(&m.Count, 0)
 	ahead, booked, gapped, founded, shrank := m.Ahead != 0, m.Books != "", m.Gap != Gap{}, m.Founding != 0, m.Shrank != 0
-	sliding, went := m.Earlier != 0, m.Went != 0
-	if c.flagged(&m.Joining, &ahead, &booked, &gapped, &founded, &shrank, &sliding, &went); ahead {
+	sliding, went, inexact := m.Earlier != 0, m.Went != 0, m.Unproved != 0
+	if c.flagged(&m.Joining, &ahead, &booked, &gapped, &founded, &shrank, &sliding, &went, &inexact); ahead {
 		m.Ahead = c.number(m.Ahead)
+	}
+	if inexact {
+		c.routers(&m.Unproved, 0)
 	}
 	if founded {
 		m.Founding = Founding(c.number(int64(m.Founding)))
@@ -247,6 +250,18 @@ func (v *Council) code(c *coder) {
 		v.Vote.For.code(c)
 	} else {
 		v.Vote.For = v.Memory
+	}
+	if tells {
+		v.News.code(c)
+	}
+}
+
+// code leaves out what each mixer adds when it seals.
+func (v *Census) code(c *coder) {
+	v = writable(c, v)
+	founds, tells := v.Founding != 0, !v.News.Empty()
+	if c.flagged(&v.Newcomers, &founds, &tells); founds {
+		v.Founding = Founding(c.number(int64(v.Founding)))
 	}
 	if tells {
 		v.News.code(c)

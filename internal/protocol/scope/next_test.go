@@ -27,6 +27,7 @@ func (s step) after(ids int64) step   { s.refused = ids; return s }
 func (s step) joining(n uint32) step  { s.Joining = n; return s }
 func (s step) newcomer(n uint32) step { s.Newcomers = n; return s }
 func (s step) left(n uint32) step     { s.leaves = n; return s }
+func (s step) atLeast(n uint32) step  { s.Unproved = s.Count - n; return s }
 func (s step) forgiven() step         { s.forgives = true; return s }
 
 func (s step) from(m Memory) Memory {
@@ -70,6 +71,11 @@ func TestLabels(t *testing.T) {
 		"one of twenty-five":       {settled(25), []step{whole(24)}},
 		"cut amid joiners":         {settled(10), []step{whole(10).joining(10), whole(10).joining(10), short(10, 20), whole(20)}},
 		"growth":                   {settled(10), []step{whole(10).joining(90), whole(10).joining(90), whole(100), whole(100)}},
+		"an estimate too high":     {settled(290), []step{whole(298).atLeast(287), whole(290), whole(290)}},
+		"one far too high":         {settled(20), []step{whole(21).atLeast(20), whole(20), whole(20)}},
+		"one too low":              {settled(290), []step{short(283, 290).atLeast(276), whole(290)}},
+		"one that ends no fall":    {settled(1000), []step{short(975, 1000).repeat(3), short(991, 1000).atLeast(965), short(975, 1000)}},
+		"nor a minority":           {settled(1000), []step{short(495, 1000).repeat(2 * day), short(505, 1000).atLeast(490), short(495, 1000)}},
 		"a fall lasts a day":       {settled(1000), []step{short(980, 1000), short(980, 1000).repeat(day), whole(980).repeat(2)}},
 		"a fall over two ids":      {settled(1000), []step{whole(990), short(980, 1000)}},
 		"a loss of 1% an epoch":    {settled(1000), []step{whole(995), whole(990), whole(985), whole(980), whole(970).after(1), whole(965), whole(960), whole(955), short(950, 992)}},

@@ -26,7 +26,7 @@ func examples() []Message {
 		executors = Executors{v4, v6}
 		history   = History{0, 0, 6, 6, 6, 6, 6, 1, 0xabcdef, 6, 6, 6, 6, 6}
 		memory    = scope.Memory{
-			Epoch: 60_000_000, Count: 1000, Joining: 7, Before: 2000, Earlier: 2100, Most: scope.Size{Routers: 4002, Epoch: 59_999_980}, Founding: 8000, Shrank: 59_999_000, Weight: 12_000, Usual: 4001, Since: 59_999_990,
+			Epoch: 60_000_000, Count: 1000, Unproved: 4, Joining: 7, Before: 2000, Earlier: 2100, Most: scope.Size{Routers: 4002, Epoch: 59_999_980}, Founding: 8000, Shrank: 59_999_000, Weight: 12_000, Usual: 4001, Since: 59_999_990,
 			Falls: scope.Falls{{Routers: 4001, Epoch: 59_999_991}, {Routers: 2000, Epoch: 60_000_000}}, MinorityOf: 4000, Guessed: true,
 		}
 		leave   = scope.Move{Tag: 77, From: 59_999_000, Until: 60_000_001, Unsure: true}
@@ -75,7 +75,7 @@ func examples() []Message {
 		&Forward{Head: head, Ward: 9, Records: []Record{record}},
 		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Settled: []NodeID{record.Name}, Strain: 20, Shaken: 30, Falls: Falls{0: 255}, Amount: Amount{amount.Rank, amount.Token, amount.Half, 0.5}, Executors: executors, Peers: []Address{v4}, Pace: 99, Council: scope.Council{Memory: memory, Firsthand: true, Vote: scope.Vote{For: news.Recalled, Lead: 300}, News: news}}},
 		&Accept{Swap{Head: head, Sequence: 12, Empty: true}},
-		&Candidate{Head: head, Issued: 2185, ID: sealing.Candidate, Rank: 5, Pace: 99, Depth: 17, Shaken: true, Falls: Falls{7: 80, 20: 3}, Result: result},
+		&Candidate{Head: head, Issued: 2185, ID: sealing.Candidate, Rank: 5, Pace: 99, Depth: 17, Shaken: true, Falls: Falls{7: 80, 20: 3}, Result: result, Census: scope.Census{Newcomers: 3, Founding: 8000, News: news}},
 		&Canvass{Head: head, Circle: 5, Leg: ToMixer},
 		&Carried{Relayed: true, Peer: Peer{7, v4}, Payload: []byte{byte(KindReceipt), 1}},
 		&Pledge{Sealing: sealing, In: true, Records: 61, Base: Term{0, 150, 160, Unbounded}, HandIns: Term{140}, Sureties: []Surety{{v4, 0xa1a2a3a5, Term{1: 130}}}},
