@@ -33,7 +33,7 @@ func openCopy(t *testing.T, folder string) *Daemon {
 }
 
 func TestTheSizeAndLabelOfEarlierProgramsCarryOver(t *testing.T) {
-	fell := func(epoch int64) scope.Falls { return scope.Falls{{Routers: 10, Epoch: epoch}} }
+	fell := func(epoch int64) scope.Falls { return scope.FallsOf(scope.Size{Routers: 10, Epoch: epoch}) }
 	most := func(epoch int64) scope.Size { return scope.Size{Routers: 10, Epoch: epoch} }
 	for folder, want := range map[string]scope.Memory{
 		"format-1/whole":    {Epoch: 1, Count: 10},

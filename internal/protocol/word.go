@@ -1,6 +1,6 @@
 package protocol
 
-import "cmp"
+import "math"
 
 // heldWord is an operator's word that the router hands in.
 type heldWord struct {
@@ -27,29 +27,30 @@ func (n *Node) wordIn(e EpochID) Word {
 
 // settleWord checks the word's date against an answer that has counted the router.
 func (n *Node) settleWord(m Memory) {
+	held := &n.label.word
+	if n.label.accompanied {
+		held.acts.Term = 0
+	}
 	switch word := n.wordIn(EpochID(m.Epoch)); {
-	case n.label.word.given.Count == 0 && m.Count > 1:
-		n.label.word = heldWord{}
 	case word.Date < m.Date():
-		n.label.word.acts.Date = word.Date
-	case n.label.word.acts.Date > m.Date() && !word.Under(m):
-		n.label.word = heldWord{} // a wrong clock has dated it
+		held.acts.Date = word.Date
+	case held.acts.Date > m.Date() && !word.Under(m):
+		*held = heldWord{} // a wrong clock has dated it
 	}
 }
 
-// retireWord drops a word that has made a side whole. But no router takes the memory of a lone one whose time is behind the disks.
-// So that one keeps the word until it is counted with others: not on its disk, and only for memories that are no later.
-func (n *Node) retireWord(m Memory) {
-	word := cmp.Or(n.label.word.given, n.label.word.acts)
-	if n.label.word = (heldWord{}); m.Count == 1 && m.Ahead != 0 {
-		word.Since = 0
-		n.label.word.acts = word
+// retireWord drops a word that has made a side whole. The first router up keeps it for the disks that are still to come, by name only.
+func (n *Node) retireWord() {
+	if held := &n.label.word; held.acts.Term != 0 {
+		held.acts.Date, held.acts.Since = 1, 0
+	} else {
+		*held = heldWord{}
 	}
 }
 
 // reviseWord takes a word that was given without any link to be about an earlier result of others. They were running all the while.
 func (n *Node) reviseWord(m Memory) {
-	if held := &n.label.word.acts; held.Count != 0 && held.Date == 0 && !held.Unsure && m.Date() <= n.wordIn(EpochID(m.Epoch)).Date {
+	if held := &n.label.word.acts; held.Count != 0 && held.Date == 0 && held.Knew == 0 && m.Date() <= n.wordIn(EpochID(m.Epoch)).Date {
 		*held = wordAbout(m)
 	}
 }
@@ -59,13 +60,20 @@ func wordAbout(answer Memory) Word {
 }
 
 // WordFor is an operator's word that the routers which the side is missing are gone for good. It changes nothing.
-// Without an answer, what the router sees stands in for one, dated no later than any that may still come.
 func (n *Node) WordFor(now Instant) Word {
-	m := n.memory
-	if m.Epoch == 0 || n.newest(now) != nil {
-		return wordAbout(m)
+	word, today := wordAbout(n.memory), n.dateOf(n.env.Schedule.Ended(n.env.Clock.At(now)))
+	if n.memory.Epoch != 0 && n.newest(now) == nil {
+		word = n.wordBySilence(today - 1)
 	}
-	date := n.dateOf(n.env.Schedule.Ended(n.env.Clock.At(now))) - 1
+	if n.label.disk != nil && !n.label.accompanied && (word.Count == 1 || !n.label.heard) {
+		word.Term = today
+	}
+	return word
+}
+
+// wordBySilence lets what the router sees stand in for an answer, dated no later than any that may still come.
+func (n *Node) wordBySilence(date int64) Word {
+	m := n.memory
 	if n.presence.Count() == 0 { // it has only its own clock, which may be fast
 		date = min(date, m.Date()+1)
 	}
@@ -73,7 +81,7 @@ func (n *Node) WordFor(now Instant) Word {
 	count := uint32(min(n.mayBeThere(had), had))
 	word := Word{Date: max(date, m.Date()), Count: count, Since: m.Since, Newcomers: count}
 	if count > 1 || n.presence.Count() > 0 {
-		word.Unsure, word.Knew = true, uint32(had)
+		word.Knew = uint32(had)
 	}
 	return word
 }
@@ -97,13 +105,19 @@ func (n *Node) AcceptLosses(now Instant, word Word) {
 	if n.newest(now) == nil {
 		n.label.word.acts.Date = 0
 	}
+	if word.Term != 0 { // it has been first up, whatever its clock and its disk say
+		n.label.word.acts.Term = math.MaxInt64
+	}
 	n.sampler.Settle()
 }
 
 // ResumeWord does the same for one that was given to an earlier process. Nothing can correct its date.
 func (n *Node) ResumeWord(now Instant, word Word) {
 	n.AcceptLosses(now, word)
-	n.label.word.acts.Date = word.Date
+	if n.memory.Count > 1 && n.memory.Date() > word.Date { // the others had come
+		word.Term = 0
+	}
+	n.label.word.acts = word
 }
 
 // Needs reports whether a word must be given again after a restart from a disk that holds some memory.

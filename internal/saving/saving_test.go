@@ -50,7 +50,7 @@ func shortOf(usual uint32, s State) State {
 }
 
 func fallen(s State) State {
-	s.Memory.Falls[0] = scope.Size{Routers: s.Memory.Usual, Epoch: 1}
+	s.Memory.Falls = scope.FallsOf(scope.Size{Routers: s.Memory.Usual, Epoch: 1})
 	return s
 }
 

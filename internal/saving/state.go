@@ -43,7 +43,7 @@ func (s State) Cloned() State {
 
 // Uncounted is the state of a router that no mesh has counted.
 func (s State) Uncounted() State {
-	s.Memory, s.Origin, s.Standing, s.Counts, s.Ledger = scope.Memory{}, scope.Origin{}, nil, nil, nil
+	s.Memory, s.Origin, s.Standing, s.Counts, s.Ledger = scope.Memory{}, scope.Origin{}, nil, nil, ""
 	return s
 }
 
@@ -103,7 +103,7 @@ func (c counts) memory() scope.Memory {
 		m.MinorityOf = c.Usual
 	}
 	if !c.Guessed {
-		m.Falls = scope.Falls{{Routers: c.Usual, Epoch: c.Fell}, {Routers: c.Again, Epoch: c.FellAgain}}
+		m.Falls = scope.FallsOf(scope.Size{Routers: c.Usual, Epoch: c.Fell}, scope.Size{Routers: c.Again, Epoch: c.FellAgain})
 	}
 	return m
 }

@@ -1,7 +1,6 @@
 package labeltest
 
 import (
-	"slices"
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol"

@@ -106,48 +106,46 @@ func TestRoutersFromABenchBelongToTheMeshThatHasCountedThem(t *testing.T) {
 	})
 }
 
-func TestRoutersFromABenchOutvoteNoMinority(t *testing.T) {
-	bench := span(12, 14)
-	for name, meet := range map[string]func(*world){
-		"all boot together":     func(w *world) { w.install(11, bench); w.start(10, 11) },
-		"their line comes late": func(w *world) { w.startAt(11, bench...); w.run(1); w.move(0, bench...) },
-	} {
-		t.Run(name, func(t *testing.T) {
+// oldMinority leaves two of 12 routers, whose memory has by now less weight than that of any bench.
+func (w *world) oldMinority() {
+	w.Helper()
+	w.launch(12)
+	w.crash(span(0, 9)...)
+	w.await(11, shortOf(12))
+	w.run(40)
+}
+
+func TestAMinorityKeepsItsLabelWhenItBootsWithASmallerFounding(t *testing.T) {
+	for _, last := range []int{14, 16, 21} {
+		t.Run(fmt.Sprint(last-11), func(t *testing.T) {
 			play(t, func(w *world) {
-				w.launch(12)
-				w.crash(span(0, 9)...)
-				w.await(11, shortOf(12))
-				w.bench(bench)
-				meet(w)
-				w.await(11, shortOf(12))
+				w.oldMinority()
+				w.bench(span(12, last))
+				w.throughout(11, []string{shortOf(12)}, func() {
+					w.install(11, span(12, last))
+					w.start(10, 11)
+					w.await(12, shortOf(12))
+				})
+				w.start(span(0, 9)...)
+				w.await(11, whole(last+1))
 			})
 		})
 	}
 }
 
-func TestRoutersFromABenchOutweighNoOldMinority(t *testing.T) {
-	for name, meet := range map[string]func(*world, []int){
-		"all boot together":     func(w *world, bench []int) { w.install(11, bench); w.start(10, 11) },
-		"their line comes late": func(w *world, bench []int) { w.startAt(11, bench...); w.run(3); w.move(0, bench...) },
-	} {
-		for _, last := range []int{14, 15} {
-			t.Run(fmt.Sprint(last-11, " ", name), func(t *testing.T) {
-				play(t, func(w *world) {
-					w.launch(12)
-					w.crash(span(0, 9)...)
-					w.await(11, shortOf(12))
-					w.run(40)
-					w.bench(span(12, last))
-					w.throughout(11, []string{shortOf(12)}, func() {
-						meet(w, span(12, last))
-						w.await(12, shortOf(12))
-						w.run(3)
-					})
-					w.start(span(0, 9)...)
-					w.await(11, whole(last+1))
-				})
+// A smaller side never labels one that was whole without it, whichever of the two was the bench.
+func TestOfTwoRunningFoundingsTheOneWithMoreRoutersPrevails(t *testing.T) {
+	for last, want := range map[int]string{12: shortOf(12), 14: whole(5)} {
+		t.Run(want, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.oldMinority()
+				w.bench(span(12, last))
+				w.startAt(11, span(12, last)...)
+				w.run(3)
+				w.move(0, span(12, last)...)
+				w.await(12, want)
 			})
-		}
+		})
 	}
 }
 
@@ -170,38 +168,4 @@ func TestTheLastRouterOfALargerBenchLabelsNoMesh(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestOpenRoutersFromABenchEndNoLabelThoughTheyAreManyOrUpFirst(t *testing.T) {
-	for name, c := range map[string]struct {
-		bench []int
-		lead  float64
-	}{"many": {span(12, 16), 0}, "up first": {span(12, 14), 3}} {
-		t.Run(name, func(t *testing.T) {
-			play(t, func(w *world) {
-				w.launch(12)
-				w.crash(span(0, 9)...)
-				w.await(11, shortOf(12))
-				w.crash(10, 11)
-				w.run(40)
-				w.bench(c.bench)
-				w.install(11, c.bench)
-				w.run(c.lead)
-				w.start(10, 11)
-				w.knownBug(601, 11, shortOf(12))
-			})
-		})
-	}
-}
-
-func TestOpenAMinorityOfALargerBenchLabelsNoMesh(t *testing.T) {
-	play(t, func(w *world) {
-		w.bench(span(12, 20))
-		w.crash(span(12, 17)...)
-		w.await(20, shortOf(9))
-		w.launch(6)
-		w.install(0, span(18, 20))
-		w.start(span(0, 5)...)
-		w.knownBug(601, 0, whole(9))
-	})
 }

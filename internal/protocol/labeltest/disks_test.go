@@ -41,7 +41,7 @@ func TestReplacementsAreNotNewWhoeverBootsFirst(t *testing.T) {
 					w.run(4)
 					w.start(i)
 				}
-				w.knownBug(860, 0, whole(5))
+				w.await(0, whole(5))
 			})
 		})
 	}

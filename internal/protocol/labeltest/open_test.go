@@ -56,6 +56,6 @@ func TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest(t *testing.T) 
 		word := w.acceptLosses(0)
 		w.start(span(0, 3)...)
 		w.routers[0].node.ResumeWord(w.now, word)
-		w.knownBug(620, 1, whole(4))
+		w.await(1, whole(4))
 	})
 }

@@ -95,7 +95,7 @@ func TestDisksFromStaleClocksPrevailOverAnEarlierOne(t *testing.T) {
 		w.growUnder(stale)
 		w.timeComes()
 		w.start(span(0, 3)...)
-		w.knownBug(367, 0, shortOf(12))
+		w.await(0, shortOf(12))
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"slices"
 )
 
 // ErrMalformed is returned for bytes that are not what they should be.
@@ -33,6 +34,12 @@ func (c *coder) number(n int64) int64 {
 func (c *coder) routers(n *uint32, base uint32) { *n = base + uint32(c.number(int64(*n)-int64(base))) }
 
 func (c *coder) date(e *int64, base int64) { *e = base - c.number(base-*e) }
+
+func (c *coder) dateIf(present bool, e *int64, base int64) {
+	if present {
+		c.date(e, base)
+	}
+}
 
 // flagged carries a count and some flags as one number.
 func (c *coder) flagged(n *uint32, flags ...*bool) {
@@ -90,58 +97,44 @@ func (m *Memory) code(c *coder) {
 	if m.Epoch = c.number(m.Epoch); m.Epoch == 0 {
 		return
 	}
-	size := func(s *Size) {
-		if c.routers(&s.Routers, m.Count); s.Routers != 0 {
-			c.date(&s.Epoch, m.Date())
-		}
-	}
 	c.routers(&m.Count, 0)
-	ahead, booked, gapped, founded, shrank := m.Ahead != 0, m.Books != "", m.Gap != Gap{}, m.Founding != 0, m.Shrank != 0
-	sliding, went, inexact := m.Earlier != 0, m.Went != 0, m.Unproved != 0
-	if c.flagged(&m.Joining, &ahead, &booked, &gapped, &founded, &shrank, &sliding, &went, &inexact); ahead {
-		m.Ahead = c.number(m.Ahead)
-	}
+	inexact, ahead, booked, founded, shrank, went := m.Unproved != 0, m.Ahead != 0, m.Books != "", m.Founding != 0, m.Shrank != 0, m.Went != 0
+	settled, labeled := m.Settled != 0, m.Usual != 0
+	c.flagged(&m.Joining, &inexact, &founded, &settled, &shrank, &booked, &went, &labeled, &ahead, &m.FromDisk)
 	if inexact {
 		c.routers(&m.Unproved, 0)
+	}
+	if ahead {
+		m.Ahead = c.number(m.Ahead)
 	}
 	if founded {
 		m.Founding = Founding(c.number(int64(m.Founding)))
 	}
-	if shrank {
-		c.date(&m.Shrank, m.Date())
-	}
-	if went {
-		c.date(&m.Went, m.Date())
-	}
-	if c.routers(&m.Before, m.Count); sliding {
-		c.routers(&m.Earlier, m.Before)
-	}
-	if size(&m.Most); booked {
+	c.dateIf(settled, &m.Settled, m.Date())
+	c.dateIf(shrank, &m.Shrank, m.Date())
+	c.dateIf(went, &m.Went, m.Date())
+	c.routers(&m.Before, m.Count)
+	c.routers(&m.Most.Routers, m.Count)
+	c.dateIf(m.Most.Routers != 0, &m.Most.Epoch, m.Date())
+	if booked {
 		m.Books.code(c)
 	}
-	if c.routers(&m.Weight, 0); gapped {
-		c.date(&m.Gap.Until, m.Date())
-		c.date(&m.Gap.From, m.Gap.Until)
-		c.date(&m.Gap.Rank, m.rank())
-		wentBefore, timed := m.Gap.Went != 0, m.Gap.Timed != 0
-		if c.flagged(new(uint32), &m.Gap.Forgiven, &wentBefore, &timed); wentBefore {
-			c.date(&m.Gap.Went, m.Gap.From)
-		}
-		if timed {
-			c.date(&m.Gap.Timed, m.Date())
-		}
+	c.routers(&m.Weight, 0)
+	if labeled {
+		m.codeLabel(c)
 	}
+}
+
+func (m *Memory) codeLabel(c *coder) {
 	if c.routers(&m.Usual, 0); m.Usual == 0 {
-		return
+		c.err = ErrMalformed
 	}
 	c.date(&m.Since, m.Date())
-	for i := range m.Falls {
-		if size(&m.Falls[i]); m.Falls[i].Routers == 0 {
-			break
-		}
-	}
+	falls := m.Falls.list()
+	codeFalls(c, &falls, Size{m.Usual, m.Since})
+	m.Falls = FallsOf(falls...)
 	slid := m.SlidTo != 0
-	if c.flagged(&m.MinorityOf, &m.Guessed, &slid); m.Guessed {
+	if c.flagged(&m.MinorityOf, &m.Guessed, &m.Resumed, &slid); m.Guessed {
 		c.routers(&m.Known, 0)
 	}
 	if slid {
@@ -151,6 +144,45 @@ func (m *Memory) code(c *coder) {
 		c.date(&m.Base, m.Date())
 		c.routers(&m.Newcomers, 0)
 	}
+}
+
+func codeFalls(c *coder, falls *[]Size, base Size) {
+	sized(c, falls, mostFalls)
+	for i := range *falls {
+		f := &(*falls)[i]
+		c.routers(&f.Routers, base.Routers)
+		c.date(&f.Epoch, base.Epoch)
+		base = *f
+	}
+}
+
+// FallsOf lists falls, oldest first. Those from no routers are none.
+func FallsOf(falls ...Size) Falls {
+	falls = slices.DeleteFunc(slices.Clone(falls[:min(len(falls), mostFalls)]), func(f Size) bool { return f.Routers == 0 })
+	if len(falls) == 0 {
+		return ""
+	}
+	var c coder
+	codeFalls(&c, &falls, Size{})
+	return Falls(c.bytes)
+}
+
+func (f Falls) list() (falls []Size) {
+	if f != "" {
+		codeFalls(&coder{bytes: []byte(f), reading: true}, &falls, Size{})
+	}
+	return falls
+}
+
+// MarshalJSON writes the falls out, so that a state file can be read.
+func (f Falls) MarshalJSON() ([]byte, error) { return json.Marshal(f.list()) }
+
+// UnmarshalJSON is the reverse of MarshalJSON.
+func (f *Falls) UnmarshalJSON(data []byte) error {
+	var falls []Size
+	err := json.Unmarshal(data, &falls)
+	*f = FallsOf(falls...)
+	return err
 }
 
 func (text *Books) code(c *coder) {
@@ -226,20 +258,18 @@ func (l *Move) codeFrom(c *coder, base int64) {
 
 func (n *News) code(c *coder) {
 	dated := n.Since != 0
-	if c.flagged(&n.Word.Count, &n.Mixed, &n.Leapt, &dated, &n.Word.Unsure); n.Word.Count != 0 {
+	if c.flagged(&n.Word.Count, &n.Mixed, &n.Leapt, &dated); n.Word.Count != 0 {
 		c.date(&n.Word.Date, 0)
 		c.date(&n.Word.Since, n.Word.Date)
-		if c.routers(&n.Word.Newcomers, 0); n.Word.Unsure {
-			c.routers(&n.Word.Knew, n.Word.Count)
-		}
+		n.Word.Term = c.number(n.Word.Term)
+		c.routers(&n.Word.Newcomers, 0)
+		c.routers(&n.Word.Knew, 0)
 	}
 	if dated {
 		n.Since = c.number(n.Since)
 	}
 	codeMoves(c, &n.Moves, MostMoves, 0)
-	if n.Recalled.code(c); n.Recalled.Epoch != 0 {
-		c.routers(&n.Met, 0)
-	}
+	n.Recalled.code(c)
 }
 
 func (v *Council) code(c *coder) {

@@ -13,6 +13,9 @@ type fleet struct {
 	// answers lists the routers that each answer had, counted or joining.
 	answers [][]int
 	memory  Memory
+	// length is that of an epoch, and word is handed in with each census.
+	length time.Duration
+	word   Word
 }
 
 type member struct {
@@ -23,7 +26,7 @@ type member struct {
 
 // answer has some routers start, leave or crash, if they are of the fleet. It returns the least that the recent most may be.
 func (f *fleet) answer(politely bool, routers ...int) (most int) {
-	c := Census{Epoch: first + int64(len(f.answers))}
+	c := Census{Epoch: first + int64(len(f.answers)), News: News{Word: f.word}}
 	for _, router := range slices.DeleteFunc(slices.Compact(routers), func(i int) bool { return i >= len(f.routers) }) {
 		switch r := &f.routers[router]; {
 		case r.from == 0:
@@ -50,8 +53,7 @@ func (f *fleet) answer(politely bool, routers ...int) (most int) {
 	for _, old := range f.answers[:max(len(f.answers)-1, 0)] {
 		most = max(most, len(slices.DeleteFunc(slices.Clone(old), func(i int) bool { return f.routers[i].away })))
 	}
-	// The epoch is so short that nothing fades.
-	f.answers, f.memory = append(f.answers, had), Next(f.memory, c, time.Millisecond)
+	f.answers, f.memory = append(f.answers, had), Next(f.memory, c, f.length)
 	return most
 }
 
@@ -59,7 +61,7 @@ func TestLeavesHideNoShortfallAndCauseNone(t *testing.T) {
 	var required, polite, needless int
 	for seed := range uint64(600) {
 		r := rand.New(rand.NewPCG(seed, 2))
-		f, crashes := fleet{routers: make([]member, 12)}, seed%2 == 0
+		f, crashes := fleet{routers: make([]member, 12), length: time.Millisecond}, seed%2 == 0 // so short that nothing fades
 		for i := range 9 {
 			f.routers[i].from = 1
 		}
@@ -85,6 +87,26 @@ func TestLeavesHideNoShortfallAndCauseNone(t *testing.T) {
 	}
 }
 
+func TestTheUsualCountIsNoMoreThanTheSideHasHadSinceAWord(t *testing.T) {
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 3))
+		f, had := fleet{routers: make([]member, 28), length: length << (seed % 4)}, uint32(0)
+		for i := range 25 {
+			f.routers[i].from = 1
+		}
+		for id := range 100 {
+			f.answer(r.IntN(2) == 0, 20+r.IntN(30), 20+r.IntN(30))
+			m := f.memory
+			if had = max(had, m.total()); m.Usual > had {
+				t.Fatalf("seed %d, id %d: the side has had %d, and says %+v, by %+v", seed, id, had, m.Label(), m.books())
+			}
+			if r.IntN(40) == 0 {
+				f.word, had = Word{Date: m.Date(), Count: m.Count, Since: m.Since}, m.total()
+			}
+		}
+	}
+}
+
 func TestAMinorityDoesNotEndByRoutersThatJudgedByAnotherMemory(t *testing.T) {
 	minority := whole(4).repeat(8).from(settled(10))
 	e := minority.Epoch + 1
@@ -99,7 +121,7 @@ func TestAMinorityDoesNotEndByRoutersThatJudgedByAnotherMemory(t *testing.T) {
 		partner.Witness(minority, e)
 		partner.Witness(c.other, e)
 		council.Exchange(partner, e)
-		next := Next(council.Chosen(10, e), Census{Epoch: e, Count: 10, News: council.News}, length)
+		next := Next(council.Chosen(10), Census{Epoch: e, Count: 10, News: council.News}, length)
 		if next.Minority() != c.mixed {
 			t.Errorf("%s: %+v", name, next)
 		}

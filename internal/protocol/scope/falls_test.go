@@ -6,13 +6,20 @@ import (
 	"time"
 )
 
-func TestAFallThatStraddlesEpochsIsLabeled(t *testing.T) {
-	for early := range uint32(21) {
-		for middle := range 21 - early {
-			if err := labeled(play(settled(1000), whole(1000-early), whole(1000-early-middle), whole(980)), true); err != nil {
-				t.Errorf("after losses of %d and %d: %v", early, middle, err)
+func TestAFallIsLabeledHoweverTwoIDsShareIt(t *testing.T) {
+	for size, lost := range map[uint32]uint32{100: 3, 1000: 20} {
+		for early := range lost + 1 {
+			if err := labeled(play(settled(size), whole(size-early), whole(size-lost).repeat(hour)), true); err != nil {
+				t.Errorf("after a first loss of %d: %v", early, err)
 			}
 		}
+	}
+}
+
+// Three routers may have gone within one epoch all the same. Nothing tells that from a slower loss, which must not be labeled.
+func TestAFallIsBetweenAnswers(t *testing.T) {
+	if err := labeled(play(settled(100), whole(99), whole(98), whole(97)), false); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -26,7 +33,6 @@ func TestEachOfManyFallsEndsAfterItsOwnDay(t *testing.T) {
 			for range ids {
 				c.Epoch++
 				m = Next(m, c, length)
-				c.Ledger = c.Ledger.After(m)
 				if must, may, says := strict.partition(c), lax.partition(c), m.Label().Partition; must && !says || !may && says {
 					t.Fatalf("seed %d, %+v: required %v, allowed %v, memory %+v", seed, c, must, may, m)
 				}

@@ -13,7 +13,7 @@ func (m Memory) Lately(epoch int64) uint32 {
 
 // fresh is the highest count that a fall was from, of those that are fresh at a date.
 func (f Falls) fresh(date int64) (routers uint32) {
-	for _, fall := range f {
+	for _, fall := range f.list() {
 		if date-fall.Epoch < freshIDs {
 			routers = max(routers, fall.Routers)
 		}

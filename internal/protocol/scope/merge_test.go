@@ -84,7 +84,7 @@ func TestAStaleMemoryThatPrevailsDoesNotMoveSinceOn(t *testing.T) {
 	heard, own := whole(1010).from(before), whole(1).after(1).repeat(8).from(before)
 	c, epoch := Council{}, own.Epoch+1
 	c.Witness(own, epoch)
-	if c.Witness(heard, epoch); c.Chosen(2, epoch) != heard {
+	if c.Witness(heard, epoch); c.Chosen(2) != heard {
 		t.Fatal("the stale memory has not prevailed")
 	}
 	if is := Next(heard, Census{Epoch: epoch, Count: 2, News: c.News}, length); is.Since > own.Since+1 {

@@ -112,22 +112,17 @@ func wander(r *rand.Rand, ids int) []Census {
 }
 
 func TestTheLabelIsGivenWhereRequiredAndOnlyWhereAllowed(t *testing.T) {
-	var required, forbidden, crowded int
+	var required, forbidden int
 	for seed := range uint64(2000) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		length := []time.Duration{6 * time.Second, time.Minute, time.Hour}[seed%3]
-		strict, lax, m, joined := model{length: length}, model{length: length, lax: true}, Memory{}, false
+		strict, lax, m := model{length: length}, model{length: length, lax: true}, Memory{}
 		for _, c := range wander(r, 150) {
-			full := m.Falls[len(m.Falls)-1] != Size{}
 			m = Next(m, c, length)
-			// Falls that had to be joined may outlast their day.
-			joined = m.Usual != 0 && (joined || full && m.Falls.Latest() == c.Epoch && length == time.Hour)
 			must, may := strict.partition(c), lax.partition(c)
 			switch says := m.Label().Partition; {
-			case must && !says, !may && says && !joined:
+			case must && !says, !may && says:
 				t.Fatalf("seed %d, %+v: required %v, allowed %v, memory %+v", seed, c, must, may, m)
-			case !may && says:
-				crowded++
 			case must:
 				required++
 			case !may:
@@ -135,7 +130,7 @@ func TestTheLabelIsGivenWhereRequiredAndOnlyWhereAllowed(t *testing.T) {
 			}
 		}
 	}
-	if required < 50_000 || forbidden < 50_000 || crowded > 30 {
-		t.Errorf("the label was required %d times and forbidden %d, and joined falls made it last for %d", required, forbidden, crowded)
+	if required < 50_000 || forbidden < 50_000 {
+		t.Errorf("the label was required %d times and forbidden %d", required, forbidden)
 	}
 }

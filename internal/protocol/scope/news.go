@@ -9,10 +9,8 @@ import (
 type News struct {
 	Word  Word
 	Moves []Move
-	// Recalled is from a disk that knows better than the one that the side went on from: see Gap. Or it is that of a minority which absorbs the side.
+	// Recalled knows better than the memory that the side goes on from: see Memory.YieldsTo.
 	Recalled Memory
-	// Met is the side's count when the first router came whose disk would end its label, or 0. It goes with Recalled.
-	Met uint32
 	// Since is that of a label whose memory has given way to one that is too old to date a label, or 0.
 	Since int64
 	// Mixed is set if some router may have judged by another side's memory that it is no newcomer.
@@ -31,10 +29,10 @@ func (n News) With(other News) News {
 	if cmp.Or(cmp.Compare(other.Word.Date, n.Word.Date), cmp.Compare(other.Word.Count, n.Word.Count)) > 0 {
 		n.Word = other.Word
 	}
-	if other.Recalled.rank() > n.Recalled.rank() {
+	if cmp.Or(cmp.Compare(other.Recalled.Term(), n.Recalled.Term()), cmp.Compare(other.Recalled.Date(), n.Recalled.Date())) > 0 {
 		n.Recalled = other.Recalled
 	}
-	n.Met, n.Since = least(n.Met, other.Met), least(n.Since, other.Since)
+	n.Since = least(n.Since, other.Since)
 	if n.Mixed, n.Leapt = n.Mixed || other.Mixed, n.Leapt || other.Leapt; len(other.Moves) > 0 {
 		moves := slices.Concat(n.Moves, other.Moves)
 		slices.SortStableFunc(moves, func(a, b Move) int {

@@ -1,7 +1,6 @@
 package scope
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
@@ -159,10 +158,12 @@ func TestAWrongClockDoesNotMakeALabelLast(t *testing.T) {
 	}
 }
 
-func TestTooManyFallsAreJoinedWhereThatCostsLeast(t *testing.T) {
-	got := packed([]Size{{100, 10}, {90, 50}, {80, 53}, {70, 90}, {60, 200}})
-	if want := []Size{{100, 10}, {90, 53}, {70, 90}, {60, 200}}; !slices.Equal(got[:], want) || got.Latest() != 200 {
-		t.Errorf("got %v, want %v", got, want)
+func TestASideThatHoldsHalfHasRoomForEveryFall(t *testing.T) {
+	m := settled(4_000_000)
+	for shown := 0; !m.Minority(); shown++ {
+		if m = whole(Routers(float64(m.Count) * 0.9912)).from(m); !m.Minority() && len(m.Falls.list()) != shown {
+			t.Fatalf("it keeps %d of %d falls", len(m.Falls.list()), shown)
+		}
 	}
 }
 
@@ -179,7 +180,7 @@ func TestRoutersThatMissedTheAnswerWhichHadThemAreNotTakenForReplacements(t *tes
 
 func TestAWordByTheSilentCoversNoneThatTheNextAnswerFinds(t *testing.T) {
 	was, found := settled(15), whole(10).joining(5).after(5)
-	found.Word = Word{Date: was.Date() + 1, Count: 13, Unsure: true, Knew: 15}
+	found.Word = Word{Date: was.Date() + 1, Count: 13, Knew: 15}
 	if l := found.from(was).Label(); l.UsualCount != 15 {
 		t.Errorf("all 15 are there, and the side says %+v", l)
 	}

@@ -26,11 +26,11 @@ func examples() []Message {
 		executors = Executors{v4, v6}
 		history   = History{0, 0, 6, 6, 6, 6, 6, 1, 0xabcdef, 6, 6, 6, 6, 6}
 		memory    = scope.Memory{
-			Epoch: 60_000_000, Count: 1000, Unproved: 4, Joining: 7, Before: 2000, Earlier: 2100, Most: scope.Size{Routers: 4002, Epoch: 59_999_980}, Founding: 8000, Shrank: 59_999_000, Weight: 12_000, Usual: 4001, Since: 59_999_990,
-			Falls: scope.Falls{{Routers: 4001, Epoch: 59_999_991}, {Routers: 2000, Epoch: 60_000_000}}, MinorityOf: 4000, Guessed: true,
+			Epoch: 60_000_000, Count: 1000, Unproved: 4, Joining: 7, Before: 2000, Most: scope.Size{Routers: 4002, Epoch: 59_999_980}, Founding: 8000, Settled: 59_999_500, Shrank: 59_999_000, Weight: 12_000, Usual: 4001, Since: 59_999_990,
+			Falls: scope.FallsOf(scope.Size{Routers: 4001, Epoch: 59_999_991}, scope.Size{Routers: 2000, Epoch: 60_000_000}), MinorityOf: 4000, Guessed: true,
 		}
 		leave   = scope.Move{Tag: 77, From: 59_999_000, Until: 60_000_001, Unsure: true}
-		news    = scope.News{Word: scope.Word{Date: 59_999_999, Count: 9, Newcomers: 3}, Moves: []scope.Move{{Tag: 5, From: 59_999_998}, leave}, Recalled: scope.Memory{Epoch: 59_000_000, Count: 10}, Met: 2, Since: 59_999_990, Mixed: true}
+		news    = scope.News{Word: scope.Word{Date: 59_999_999, Count: 9, Term: 59_999_999, Newcomers: 3}, Moves: []scope.Move{{Tag: 5, From: 59_999_998}, leave}, Recalled: scope.Memory{Epoch: 59_000_000, Count: 10, FromDisk: true}, Since: 59_999_990, Mixed: true}
 		record  = Record{Name: 0x0102030405060708, Newcomer: true, Late: 2, Entry: []byte("entry")}
 		result  = Result{Memory: memory, Revision: 7, Side: 1<<48 - 2, Circle: 5, Measure: history, After: [2]Tag{0x102}, Bound: [Classes]uint8{16, 17, 64, Unbounded}, Forgave: true, Candidate: []byte("totals")}
 		head    = Head{Epoch: 0x8700, Basis: 0xb1b2b3b5, Winners: [2]uint16{6, 10}, Attempt: 2}
