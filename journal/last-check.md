@@ -13,6 +13,8 @@ No confirmed write was lost. Beside the storms it found bugs [370](bugs/370-cras
 
 The check before, at `53b04de`, left two more, both after an overload. A router just back from a one-way cut served the other side's answer, which 214 trials did not repeat. And one router served two values of `scope.side` for one id.
 
+Two of the five have since been traced and fixed: the usual count of 21 is [803](bugs/803-estimate-in-the-memory.md), and the two names are [804](bugs/804-two-names-for-one-side.md).
+
 Every check so far has found a new bug, and most rounds of fixes caused some. Expect more.
 
 ## What all the fixes since `af7121b` cost

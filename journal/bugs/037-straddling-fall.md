@@ -1,6 +1,6 @@
 # 037: no label for a fall of 2% that straddles epochs
 
-Status: open, tried.
+Status: a limit. The promise now says that a fall is between answers.
 
 **Known from** the project's own records. Counts of 1,000, 991, 989 and 980 can hide one.
 
@@ -12,6 +12,4 @@ Status: open, tried.
 
 **On the way.** Up to 120 routers, three are also a shortfall of 2.5%, under which either label is right. That fades within minutes, and a fall lasts a day, so it gives no rule either. A plain threshold of 1% labels a steady loss of 1% an epoch for a day.
 
-**Test.** `TestThreeRoutersLostOverThreeIDsAreLabeled` is expected to fail.
-
-**Cost.** A loss of 1% to 1.75% and three routers in one id is now labeled, for up to a day. One to three bytes in a memory after a drop or a refusal.
+**Now.** The mend for larger meshes is deleted with its test, since it labeled a loss of 1% for a day. `TestAFallIsBetweenAnswers` and `TestAFallIsLabeledHoweverTwoIDsShareIt` hold both sides of the line, and `stepCases` in `internal/lab/cases` holds both judges to it.

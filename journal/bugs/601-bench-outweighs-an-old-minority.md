@@ -1,6 +1,6 @@
 # 601: routers from a bench end the label of an old, smaller minority
 
-Status: open, tried.
+Status: fixed for a bench with a mesh file of its own; a limit for two foundings from one file.
 
 **Found by** the model that mended bug 330, whose remainder it is.
 
@@ -8,14 +8,18 @@ Status: open, tried.
 
 **Cause.** A memory weighs its side's running mean count, so by then the bench's is the heavier. It is a second mesh, as in [38](038-second-mesh.md).
 
-**Mended** where the minority is counted with its own memory, has two routers or more, and at least half as many as the bench. Its memory then prevails, since the [founding](../label-by-founding.md) shows that the other never had the missing. `Merge` must stay a total order, so the loser travels with the news.
-`TestRoutersFromABenchOutweighNoOldMinority` in `internal/protocol/labeltest` shows it. It was also shown, and seen mended, on real processes.
+**First mended** where the minority is counted with its own memory, has two routers or more, and at least half as many as the bench. Its memory then prevails, since the [founding](../label-by-founding.md) shows that the other never had the missing. `Merge` must stay a total order, so the loser travels with the news.
+It was shown, and seen mended, on real processes.
 
 **Tried,** and undone within the hour: let any memory of a larger mesh prevail, and a minority's even from the disk of a late booter. That mended every form. But a model testing it carried the last router of a bench of nine to a whole mesh of six, which then said `partition` for good, even at 13.
 From inside the two histories differ only in their sizes. `TestTheLastRouterOfALargerBenchLabelsNoMesh` guards that.
 
-**Left.** An old minority of one, or of under half the bench, or one that boots only after the bench has answered there. `TestOpenRoutersFromABenchEndNoLabelThoughTheyAreManyOrUpFirst` is expected to fail.
+**That left** an old minority of one, or of under half the bench, or one that booted after the bench had answered there. It also let a minority of a larger bench label a running, whole mesh of twice its number, against the promise.
 
-**Cost.** Two or more routers that were a minority of a larger mesh, with the same name and key, label a mesh of up to twice their number until `accept-losses`, if they meet it running or all boot together. `TestOpenAMinorityOfALargerBenchLabelsNoMesh` is expected to fail.
+**Fix.** A memory under another mesh id is dropped, so two foundings meet only if one mesh file was founded twice, and the status then says so. The mend above is deleted. Nothing inside tells which founding was the bench, so the rules are those for any two sides:
 
-A model testing the mend showed that the limit of twice can be passed. Two such routers boot first at a site that is cut off, and its own router adds to their number. The mesh of seven then said `partition`, even at 14. The mend stays, since it errs toward the label.
+- Of running sides, the one with more routers there prevails. So three from such a bench do end the label of two, if they meet them running or are up first. The promise asks for that: a smaller side never labels one that was whole without it.
+- Among disks, or on a labeled side, the larger mesh prevails unless only one router is left of it. That errs toward `partition`: a minority of a larger bench labels a mesh that boots together with it, until `accept-losses`.
+- A router from another founding is a new router.
+
+**Test.** `bench_test.go` in `internal/protocol/labeltest`.

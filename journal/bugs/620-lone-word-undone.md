@@ -1,6 +1,6 @@
 # 620: later disks undid the word of the first router up
 
-Status: open, tried.
+Status: fixed, but for one history that looks like another.
 
 **Found by** a model running the swarm, in `swarm:9000000001403`, one of the scenarios of bug 342. After a power cut, the first router up got a forced `accept-losses`. The side said `whole`, and then `partition` for good once more routers had come.
 
@@ -20,6 +20,13 @@ A model testing the fix gave the word to a rebooted router before its line was u
 
 The same model found the word undone if its router first answered alone by an unset clock. The others take no memory from 1970, and the word had been dropped with the lone `whole`. Before the fix it survived at some moments, only because it failed to act. Such a router now keeps it until it is counted with others: `TestALoneRoutersWordActsThoughItAnswersByAnUnsetClockFirst`.
 
-**Left.** The disk holds the cautious date, since nothing could correct a fast clock's after a restart (251). So the word must be repeated if its router has the oldest disk, and either restarts before any answer, or answers under a mesh time that is behind the others' disks. So it must if the router answers alone by a clock that is hours fast. That errs toward `partition`. `TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest` is expected to fail.
+**That left** a word to be repeated if its router had the oldest disk and restarted, or answered alone by a wrong clock.
 
-**Cost.** One byte in a memory while it has a gap. Such a word can act one id later.
+**Second fix.** Such a word [names a term](../label-by-terms.md), and forgives any disk of that term, whatever its date. It stays on the disk until its router has been counted with others.
+`TestTheFirstRoutersWordActsWhateverItsClockSays` has 24 forms, of which 18 failed before and 4 do now.
+
+**No rule can mend those four.** The router's clock is unset or behind, its disk is from before the mesh grew, and it restarts between the word and its first company.
+The mesh grew either before the word, which then covers the new routers, or while that router was off after it, and then it must not. Its own disk and clock are the same in both, and the others' disks hold nothing of the word.
+The side says `partition`, and the word must be repeated. `TestTheFirstRoutersWordCoversNoneThatJoinedAfterIt` plays the other history.
+
+**Cost.** Up to ten bytes in such a word.

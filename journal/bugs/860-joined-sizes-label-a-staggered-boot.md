@@ -1,6 +1,6 @@
 # 860: a staggered boot soon after replacements labels a complete mesh
 
-Status: open, tried.
+Status: fixed.
 
 **Found by** a test that had passed only because the disks' writes were spent. 612102d fails it too if given more writes.
 Four of five routers are replaced in turn, all lose power, and they boot four epochs apart. The five then say "short of 6" until that fades.
@@ -9,4 +9,6 @@ Four of five routers are replaced in turn, all lose power, and they boot four ep
 
 **Tried.** Dropping a size that a later one supersedes mends it, but hides a shortfall in `TestLeavesHideNoShortfallAndCauseNone`. Joining it with one as large does not mend it.
 
-**Test.** `TestReplacementsAreNotNewWhoeverBootsFirst` in `labeltest`, expected to fail.
+**Fix.** Of all pairs of sizes, the one that loses the fewest names is joined. Here two of the sixes lose none.
+
+**Test.** `TestReplacementsAreNotNewWhoeverBootsFirst` in `labeltest`.

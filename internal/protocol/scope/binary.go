@@ -133,12 +133,8 @@ func (m *Memory) codeLabel(c *coder) {
 	falls := m.Falls.list()
 	codeFalls(c, &falls, Size{m.Usual, m.Since})
 	m.Falls = FallsOf(falls...)
-	slid := m.SlidTo != 0
-	if c.flagged(&m.MinorityOf, &m.Guessed, &m.Resumed, &slid); m.Guessed {
+	if c.flagged(&m.MinorityOf, &m.Guessed, &m.Resumed); m.Guessed {
 		c.routers(&m.Known, 0)
-	}
-	if slid {
-		c.routers(&m.SlidTo, m.Count)
 	}
 	if m.fellFrom() != 0 {
 		c.date(&m.Base, m.Date())
@@ -228,7 +224,10 @@ func (b *books) code(c *coder) {
 		c.date(&k.Epoch, base)
 		c.date(&k.From, k.Epoch)
 		c.date(&k.To, k.Epoch)
-		c.flagged(&k.Unnamed, &k.Lost)
+		padded := k.Padding != 0
+		if c.flagged(&k.Unnamed, &k.Lost, &padded); padded {
+			c.routers(&k.Padding, 0)
+		}
 		base = k.Epoch
 	}
 	codeMoves(c, &b.Leaves, mostNamed, base)
@@ -289,7 +288,7 @@ func (v *Council) code(c *coder) {
 // code leaves out what each mixer adds when it seals.
 func (v *Census) code(c *coder) {
 	v = writable(c, v)
-	founds, tells := v.Founding != 0, !v.News.Empty()
+	founds, tells := v.Founding != 0, !v.Empty()
 	if c.flagged(&v.Newcomers, &founds, &tells); founds {
 		v.Founding = Founding(c.number(int64(v.Founding)))
 	}

@@ -107,6 +107,13 @@ func TestTheUsualCountIsNoMoreThanTheSideHasHadSinceAWord(t *testing.T) {
 	}
 }
 
+func TestJoinedSizesAreNoLargerThanEither(t *testing.T) {
+	early, late := plain(Size{24, first}), plain(Size{24, first + hour/4})
+	if worth := (books{}).joined(early, late, length).less(0, late.Epoch, length); worth != 24 {
+		t.Errorf("two sizes of 24 are worth %v", worth)
+	}
+}
+
 func TestAMinorityDoesNotEndByRoutersThatJudgedByAnotherMemory(t *testing.T) {
 	minority := whole(4).repeat(8).from(settled(10))
 	e := minority.Epoch + 1

@@ -33,3 +33,11 @@ func TestALargerSidesWordLabelsNoWholeSide(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestALateWordRaisesNoSize(t *testing.T) {
+	was, next := play(settled(14), whole(1).repeat(3), whole(4).joining(7).forgiven().after(2)), whole(5).joining(8)
+	next.Word = Word{Date: was.Date() - 1, Count: 11, Knew: 14}
+	if err := labeled(next.from(was), false); err != nil {
+		t.Error(err)
+	}
+}
