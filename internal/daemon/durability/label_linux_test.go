@@ -44,6 +44,12 @@ func TestAWordLeavesTheDiskOnlyOnceItHasDoneItsWork(t *testing.T) {
 	}
 	r = m.start(t, disk)
 	r.awaitAnswer(1, tidepool.ScopeWhole)
+	if r.wordLeft() == (protocol.Word{}) {
+		t.Fatal("the first router up cleared the word before any other's disk had come")
+	}
+	r = m.start(t, disk)
+	m.start(t, emptyDisk(t), "--join", r.Addr)
+	r.awaitAnswer(2, tidepool.ScopeWhole)
 	if word := r.wordLeft(); word != (protocol.Word{}) {
 		t.Errorf("every later start would hand in %+v", word)
 	}

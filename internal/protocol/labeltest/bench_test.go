@@ -169,3 +169,31 @@ func TestTheLastRouterOfALargerBenchLabelsNoMesh(t *testing.T) {
 		})
 	}
 }
+
+// Nothing tells which founding was the bench: see journal/bugs/601.
+func TestTwoFoundingsFromOneMeshFileAreTakenForTwoSides(t *testing.T) {
+	t.Run("a smaller side labels none that runs whole", func(t *testing.T) {
+		play(t, func(w *world) {
+			w.oldMinority()
+			w.crash(10, 11)
+			w.bench(span(12, 14))
+			w.install(11, span(12, 14))
+			w.run(3)
+			w.start(10, 11)
+			w.await(11, whole(5))
+		})
+	})
+	t.Run("disks err toward the label until a word", func(t *testing.T) {
+		play(t, func(w *world) {
+			w.bench(span(12, 20))
+			w.crash(span(12, 17)...)
+			w.await(20, shortOf(9))
+			w.launch(6)
+			w.install(0, span(18, 20))
+			w.start(span(0, 5)...)
+			w.await(0, shortOf(9))
+			w.acceptLosses(0)
+			w.await(0, whole(9))
+		})
+	})
+}
