@@ -89,7 +89,7 @@ func damageFiles(m *mesh, node int) {
 	img := m.imageOf(node)
 	img.files["token"] = nil
 	for _, name := range []string{"state", "keys"} {
-		img.files[name][40] ^= 1 // in the first line after the header
+		img.files[name][len(img.files[name])/2] ^= 1
 	}
 	m.flash(img, node)
 	m.start(node)

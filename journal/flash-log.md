@@ -12,6 +12,8 @@
 
 One exception stays: a graver label may overdraw, or a flapping cut could leave `whole` on a minority's disk. A write is paid for afterwards, so small ones cannot starve a large one.
 
+A bad last line was at first passed over in silence, as a write that a power cut had interrupted. It may as well be a confirmed one that has rotted, so it is reported.
+
 **Wear.** One of 8 real processes, with a history of 46 KB, on ext4 with 4 KiB blocks on a loop device, for a day at 600 times the speed and an epoch of 15 minutes. Writes include the record's.
 File bytes are the process's `wchar`, and device bytes the loop device's sectors, with ext4's journal. Each cell has two runs, made six meshes at a time on two cores.
 

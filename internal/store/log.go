@@ -62,17 +62,18 @@ func (r replayed) entry(encoded []byte) (line []byte, sum uint32) {
 	return fmt.Appendf(nil, entryFormat, sum, encoded), sum
 }
 
-// flatten gives a log as the plain file of its newest version. A last line that does not
-// count is a write that a power cut kept from being confirmed. Any other is damage.
+// flatten gives a log as the plain file of its newest version. One with a line that does not count is reported,
+// even if a power cut may only have kept that from being finished, and the next write leaves it as NAME.damaged.
 func (s *Store) flatten(f File, raw []byte) []byte {
 	r := replay(raw)
 	if !f.isLog() || r.body == nil {
 		return raw
 	}
-	if _, more := cutLine(r.rest); len(more) > 0 {
+	if len(r.rest) > 0 {
+		_ = s.inHome(func() error { return os.Link(s.path(f), s.path(f)+asideSuffix) }) // only for whoever looks into it
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.damaged[f] = fmt.Errorf("the last %d bytes of %s are damaged, so the node went by an earlier version", len(r.rest), s.path(f))
+		s.damaged[f] = fmt.Errorf("the last %d bytes of %s are damaged or unfinished, so the node went by an earlier version", len(r.rest), s.path(f))
 	}
 	return append(headerOf(r.body), r.body...)
 }

@@ -78,7 +78,7 @@ func TestALogThatIsCutShortOrDamagedGivesTheVersionBefore(t *testing.T) {
 				t.Fatal(err)
 			}
 			got, _ := Load[[]string](s, State)
-			if reported := i == 1 && at < ends[2]-1; !slices.Equal(got, versions[whole-1]) || s.Troubled(State) != reported {
+			if reported := i == 1 || !slices.Contains(ends, at); !slices.Equal(got, versions[whole-1]) || s.Troubled(State) != reported {
 				t.Fatalf("spoiled at %d of %v, it gives %q and the faults %v", at, ends, got, s.Faults())
 			}
 			want, _ := appendChange(t, s, rng, got)
