@@ -25,7 +25,7 @@ The spare was removed at each write, so as never to be behind. A release that do
 
 Each file begins with the checksum of its content. If the damaged record still has the spare's checksum, or its content, the two are one version. That holds after any one flipped byte, and any truncation that leaves 32 bytes; the test tries each position. It fails for an empty or zeroed file, which used to be mended unaided and now waits for `tidepool record spare --restore`. That is the cost.
 
-The offer has a file of its own, because the daily feeder would otherwise overwrite the only copy of the fields that it does not measure. For the same reason a restore fills only the missing fields. A write no longer unlinks the spare, and an empty spare no longer marks a lost record.
+The offer has a file of its own, because the daily feeder would otherwise overwrite the only copy of the fields that it does not measure. For the same reason a restore fills only the missing fields. A write no longer unlinks the spare. I also took out the empty spare that marks a lost record, by letting `record.damaged` exist only while the record is lost. That was put back: the guide says that a damaged file is kept under that name, and a reproduction relied on it.
 
 Numbering the versions was dropped: an earlier release would not raise the number.
 

@@ -16,6 +16,7 @@ func (d *Daemon) shedOriginal() {
 	if _, err := store.ReadToken(d.cfg.Dir); !errors.Is(err, fs.ErrNotExist) {
 		return
 	}
+	d.store.ForgetMendedRecord()
 	if _, found := store.Load[mesh.StoredRecord](d.store, store.Record); found != store.Absent {
 		return
 	}

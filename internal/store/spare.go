@@ -12,17 +12,29 @@ import (
 // under an earlier release. So it replaces a damaged record only if what is left of that shows them to be one version.
 // Otherwise it becomes OfferedRecord, which no write of the record touches.
 
-// replacedSuffix ends the name of what was set aside of a record that has been written since.
-const replacedSuffix = ".replaced"
-
-// MendSpare makes the spare a copy of the record, or removes it if there is none.
+// MendSpare makes the spare a copy of the record, or removes it if there is none. That of a lost record is empty.
 func (s *Store) MendSpare() {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if raw, err := s.read(Record); err == nil && sound(raw) {
-		s.renewSpare(Record, raw)
-	} else if errors.Is(err, fs.ErrNotExist) {
+	switch raw, err := s.read(Record); {
+	case err == nil && sound(raw):
+		s.keep(SpareRecord, raw)
+	case !errors.Is(err, fs.ErrNotExist):
+	case s.findAside(Record) == nil && !s.spareIsSound():
+		s.keep(SpareRecord, []byte{})
+	default:
 		_ = s.unlink(SpareRecord) // else the next record's write replaces it
+	}
+}
+
+func (s *Store) spareIsSound() bool {
+	raw, err := s.read(SpareRecord)
+	return err == nil && sound(raw)
+}
+
+// ForgetMendedRecord deletes what was set aside of the record, which is then Absent if it has been removed.
+// It does nothing while the spare shows that the record is still lost.
+func (s *Store) ForgetMendedRecord() {
+	if raw, err := s.read(SpareRecord); errors.Is(err, fs.ErrNotExist) || sound(raw) {
+		_ = s.unlink(Record + asideSuffix) // else the status reports it
 	}
 }
 
@@ -30,13 +42,9 @@ func sound(raw []byte) bool { return decode(raw, new(json.RawMessage)) == nil }
 
 // renewSpare follows a write that succeeded.
 func (s *Store) renewSpare(f File, raw []byte) {
-	if f != Record {
-		return
-	}
-	s.owed[SpareRecord] = raw
-	s.settle(SpareRecord)
-	if raw != nil && s.findAside(f) == nil { // or a record that is removed on purpose would pass for a lost one
-		_ = os.Rename(s.path(f+asideSuffix), s.path(f+replacedSuffix))
+	if f == Record {
+		s.owed[SpareRecord] = raw
+		s.settle(SpareRecord)
 	}
 }
 
@@ -58,7 +66,8 @@ func (s *Store) restore(f File, damaged []byte) ([]byte, error) {
 	case err != nil || !sound(spare):
 		return nil, err
 	case sameVersion(damaged, spare):
-		_ = os.Rename(s.path(SpareRecord), s.path(Record)) // if the disk refuses, the next start does the same
+		// The record's name must never be vacant: that is how an operator gives it up. If the disk refuses, the next start does the same.
+		_, _, _ = s.unlink(f+asideSuffix), os.Link(s.path(f), s.path(f+asideSuffix)), os.Rename(s.path(SpareRecord), s.path(f))
 		return spare, nil
 	}
 	if os.Rename(s.path(SpareRecord), s.path(OfferedRecord)) != nil {

@@ -19,6 +19,9 @@ func TestASpareIsRestoredOnlyIfItIsSurelyTheDamagedVersion(t *testing.T) {
 		must(t, os.WriteFile(s.path(SpareRecord), spare, 0o600))
 		got, _ = Load[record](s, Record)
 		offered, _ = Load[record](s, OfferedRecord)
+		if kept, _ := os.ReadFile(s.path(Record + asideSuffix)); string(kept) != string(damaged) {
+			t.Errorf("%q was not set aside", damaged)
+		}
 		return got, offered
 	}
 	checksumEnd := slices.Index(later, '\n')

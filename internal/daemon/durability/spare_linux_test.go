@@ -70,9 +70,7 @@ func TestTheSpareNeverBringsBackAReplacedValue(t *testing.T) {
 func TestACloneTakesItsFirstRecordThoughTheOriginalsWasOnceDamaged(t *testing.T) {
 	m := newMesh(t)
 	disk, _ := m.usedDisk(t)
-	original := m.start(t, damage(t, disk, store.Record, store.SpareRecord))
-	must(t, errOf(original.PutRecord(t.Context(), []byte(`{"loss": 0}`))))
-	original.kill()
+	m.holdingsOf(t, damage(t, disk, store.Record))
 	for _, f := range []store.File{store.Token, store.Record} {
 		must(t, os.Remove(filepath.Join(disk.Dir, string(f))))
 	}
@@ -86,7 +84,7 @@ func TestANewTokenDoesNotBringBackTheFirstRecord(t *testing.T) {
 	disk, _ := m.usedDisk(t)
 	lost := m.holdingsOf(t, damage(t, disk, store.Record, store.SpareRecord))
 	ofARelease := disk.AfterCrash(t)
-	must(t, os.WriteFile(filepath.Join(ofARelease.Dir, string(store.SpareRecord)), nil, 0o600)) // how 612102d marked a lost record
+	must(t, os.Remove(filepath.Join(ofARelease.Dir, string(store.SpareRecord))))
 	m.holdingsOf(t, ofARelease)
 	for i, disk := range []*faultydisk.Disk{disk, ofARelease} {
 		must(t, os.Remove(filepath.Join(disk.Dir, string(store.Token))))
