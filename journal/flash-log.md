@@ -26,3 +26,5 @@ File bytes are the process's `wchar`, and device bytes the loop device's sectors
 On ext4 the sync costs far more than the bytes: about 30 KiB a write. A router that spends all three rations makes about 550 writes a day, against 23 before, which would be 16 MiB there. The charge of 2 KiB a write is a guess for raw flash; JFFS2 and UBIFS were not measured.
 
 **Costs.** An earlier release cannot read a log with entries. Fresher disks exposed a fault in the label's books that stale ones had hidden ([860](bugs/860-joined-sizes-label-a-staggered-boot.md)).
+
+**In the simulator** it changes next to nothing. Before and after it, the wave of reboots at 10,000 routers answered 12.0% and 52.8% on seeds 8100 and 8101 with no wrong answer, and 3 of a swarm's 229 scenarios (seed 8861) recovered slowly.
