@@ -79,6 +79,11 @@ func Grade(histories []*History, faults []Fault, slack time.Duration) (*Summary,
 			truth.SpoilClock(node, scripts[node][0].At)
 		}
 		(&biography{truth: truth, node: node, script: scripts[node]}).tell(events, f.blows)
+		if f.history != nil {
+			for _, span := range f.history.Nodes[p.localOf(node)].Starved {
+				truth.Hamper(node, span)
+			}
+		}
 		if f.history != nil && !f.history.Finished {
 			truth.Unwatch(node, f.history.Until)
 		}

@@ -94,6 +94,16 @@ func TestOneMissingNodeMakesEveryAnswerOfItsEpochWrong(t *testing.T) {
 	s.expect(t, ``, 40)
 }
 
+func TestAStarvedNodeMayBeMissingOnlyFromTheEpochsThatItWasStarvedIn(t *testing.T) {
+	for until, wrong := range map[float64]int{7.4: 40, 7.9: 0} {
+		s := stage(``)
+		s.serve(0, 8, check.Whole, all)
+		s.serve(8.5, 8.5, check.Whole, all, 13)
+		s.histories[s.machineOf(13)].Nodes[s.localOf(13)].Starved = []scenario.Span{{From: s.plan.Time(until - 0.5), To: s.plan.Time(until)}}
+		s.expect(t, ``, wrong)
+	}
+}
+
 func TestDestroyedMachineFollowsThePlanUntilItsWindow(t *testing.T) {
 	for lastCounted, wrong := range map[float64]int{3.5: 30, 4: 0, 4.5: 0, 5: 30} {
 		s := stage(`{"at": 2.2, "do": "kill", "nodes": 7}`)

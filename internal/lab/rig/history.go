@@ -55,6 +55,8 @@ type nodeLog struct {
 	Played    int       `json:"played"`
 	Events    []event   `json:"events,omitempty"`
 	Sightings sightings `json:"sightings,omitempty"`
+	// Starved lists the times within which its machine kept it from running.
+	Starved []scenario.Span `json:"starved,omitempty"`
 }
 
 // event is something that really happened to a node.
