@@ -24,7 +24,7 @@ func (v *view) takesBack(node int, at time.Duration) bool {
 	few := func(routers int) bool { return routers <= 1 || float64(routers) < returningShare*float64(v.size) }
 	for _, c := range v.cuts {
 		own, other := c.SideOf(node), c.SideOf(v.member())
-		if own != other && c.certain && (!few(c.sizes[own]) || 2*c.sizes[other] <= v.size) {
+		if own != other && c.certain && (!few(v.cutOffWith(node, c)) || 2*c.sizes[other] <= v.size) {
 			return false
 		}
 	}
@@ -42,6 +42,16 @@ func (v *view) takesBack(node int, at time.Duration) bool {
 		}
 	}
 	return !anyHolds(stretches(apart), since)
+}
+
+// cutOffWith counts the routers on a node's side of a cut, but for those that other cuts kept from it all that time.
+func (e *epoch) cutOffWith(node int, c cut) (routers int) {
+	for _, s := range e.sides {
+		if c.SideOf(s.member()) == c.SideOf(node) && !anyHolds(stretches(e.apartness(e.sideOf[node], s).certain), overlap(c.Span, e.bearing(e.window))) {
+			routers += s.size
+		}
+	}
+	return routers
 }
 
 // gradeCover holds a reply to its word that it does not cover the router.
