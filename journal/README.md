@@ -18,6 +18,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [wary-passes](wary-passes.md) | When does silence prove nothing? |
 | [back-from-a-blackout](back-from-a-blackout.md) | May a router that was out of an epoch serve its answer? |
 | [limits-in-the-checker](limits-in-the-checker.md) | How does the checker grant a limit without hiding a bug? |
+| [falls-by-slot](falls-by-slot.md) | Whose silence does an outage explain? |
 | [canvass](canvass.md) | How do mixers that have not met hear of each other? |
 
 ## The gossip engine

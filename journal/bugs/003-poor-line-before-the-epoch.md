@@ -1,6 +1,6 @@
 # 003: a router whose line was poor just before the epoch is left out
 
-Status: open, tried.
+Status: a stated limit.
 
 **Found by** a model tracing the swarm ([verdict](../verdict.md)). It was the cause of three of the six wrong counts traced at `f2d43e0`, among them `swarm:7171800385`.
 
@@ -24,7 +24,9 @@ Status: open, tried.
 - A one-way cut fails the test too ([bug 337](337-outbound-cut-refuses-all.md)).
 - Testing every fourth slot hid that a line was still faint well into the epoch, where it is in a blur. `lines-turn-lossy` then answered 85% for 90%.
 
-**Tests.** Three cases with `poor-line` in their names, in `TestCase`, and `TestOpenWrongAnswer/3-`, which is expected to fail. None of it was run on real processes.
+**Test.** Three cases with `poor-line` in their names, and `TestCase/silent-line-before-the-epoch`.
 
 **Cost.** The id is refused where it was wrong, and often where it was right by luck. On the real day at 3,000 routers, the rule applied to 4 of 225,000 hand-ins.
 Together with acknowledged doubts, but before bug 441, the real day at 40 s answered 99.55% for 99.88% among 200 routers (920 ids), and 99.98% as before among 900 (345 ids), for 1% more bytes. The two were not measured apart.
+
+**Since then** a poor spell that reaches into an epoch is timed in full, so such a router is in a blur. The test of echoes is deleted.

@@ -1,6 +1,6 @@
 # 013: routers count only themselves when every line loses nearly all packets
 
-Status: open, tried.
+Status: a stated limit.
 
 **Found by** a model tracing the swarm ([finding peers](../finding-peers.md)).
 
@@ -27,4 +27,6 @@ The second rule was not run on real processes.
 
 **Cost.** No bytes in a calm mesh, and 943 scenarios of the swarm answer 85.9% with the second rule as without. If the others really fail during such loss, the survivor answers up to three epochs later.
 
-**Tests.** `TestHowOftenAFewRoutersCountWrongly` allows no wrong seed among eight. `TestOpenWrongAnswer/13-` has the pair, and is expected to fail.
+**Test.** `TestHowOftenAFewRoutersCountWrongly` allows no wrong seed among two, three or eight.
+
+**Since then** the promises let an unlucky router answer for itself, and the checker grants that from a trace of its asks.
