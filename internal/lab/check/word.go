@@ -74,11 +74,15 @@ func (s showing) carriedTo(end time.Duration, h *History) showing {
 }
 
 // leastUsual is the floor under a label's usual count, which a word may have lowered.
-func (l *labelLeeway) leastUsual(v *view) float64 {
+func (j *judge) leastUsual(l *labelLeeway, v *view) float64 {
 	least := l.usual
 	for _, word := range v.words {
-		if word.at >= l.since && v.mayHaveHeard(word) {
-			least = min(least, v.thereFor(word))
+		if word.at < l.since || !v.mayHaveHeard(word) {
+			continue
+		}
+		least = min(least, v.thereFor(word))
+		if answer := j.answerAt(word); answer != nil { // no answer has had those that came since
+			least = min(least, answer.count.low)
 		}
 	}
 	return least

@@ -41,3 +41,11 @@ func TestALateWordRaisesNoSize(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAWordByTheSilentMakesNoFallOfItsJoiners(t *testing.T) {
+	was, found := settled(14), whole(4).joining(2).after(4)
+	found.Word = Word{Date: was.Date() + 4, Count: 4, Knew: 14}
+	if m := play(was, found, whole(3).joining(2)); m.Falls != "" {
+		t.Errorf("counts of 4 and 3 show the falls %v", m.Falls.list())
+	}
+}
