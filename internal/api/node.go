@@ -37,6 +37,8 @@ type Node interface {
 	SpareRecord() (mesh.Record, error)
 	RestoreSpare() (mesh.Record, error)
 
+	// Found begins a mesh, of an expected size unless that is 0, and returns once that is on disk. A member returns ErrInMesh.
+	Found(expected uint32) error
 	// AcceptLosses declares that the routers missing from this side are gone for good.
 	AcceptLosses() error
 	// Revisions returns the revision in force and the newest known, which differ while one waits for its epoch.

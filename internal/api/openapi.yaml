@@ -171,6 +171,27 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Status"}
 
+  /v1/found:
+    post:
+      operationId: found
+      summary: Begin a new mesh on a router that has contacts. Call it once, on one router
+      security: [{token: []}]
+      parameters:
+        - name: expect
+          in: query
+          description: Answers say partition until over half of so many routers have come.
+          schema: {type: integer, minimum: 1, maximum: 100000000}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        "409":
+          description: The router is already in a mesh.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "500": {$ref: "#/components/responses/Failed"}
+        "504": {$ref: "#/components/responses/Unknown"}
+
   /v1/accept-losses:
     post:
       operationId: acceptLosses

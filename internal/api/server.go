@@ -80,6 +80,7 @@ func (s *Server) routes(readOnly bool) []route {
 		{http.MethodGet, "/v1/losses", anyone, s.getLosses},
 		{http.MethodGet, "/v1/gossip", operator, s.getGossip}, // the first round gives away a partner's value
 		{http.MethodGet, "/v1/status", anyone, status},
+		{http.MethodPost, "/v1/found", bearer, s.found},
 		{http.MethodPost, "/v1/accept-losses", bearer, s.acceptLosses},
 		{http.MethodGet, "/v1/revision", operator, s.getRevision},
 		{http.MethodPost, "/v1/revision", bearer, s.submitRevision},

@@ -49,6 +49,7 @@ func commands() []command {
 		{"demo", "", "run a local mesh and compare its answers with the truth", demoCommand},
 		{"init", "", "write a new mesh file and a signing key", initCommand},
 		{"node", "", "run this router's node", nodeCommand},
+		{"found", "", "begin a new mesh that has contacts; once, on one running router", foundCommand},
 		{"stats", "", "print the mesh's statistics", statsCommand},
 		{"history", "", "print the last hour, day or month, and which regions lost routers", historyCommand},
 		{"status", "", "print the node's health", statusCommand},

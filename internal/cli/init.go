@@ -50,7 +50,11 @@ Wrote %[2]s. It signs later changes to the questions; keep it off the routers.
 
 `, *meshPath, keyPath(), file.Revision.Questions.Expiry(func(string) bool { return true }))
 		if len(contacts) > 0 {
-			fmt.Fprintf(env.Stdout, "Start each router:  tidepool node --mesh %s\n", *meshPath)
+			fmt.Fprintf(env.Stdout, `Routers with contacts only join, so nothing is answered until you have founded the mesh.
+
+Start each router:                    tidepool node --mesh %s
+Then on one of the contacts, once:    tidepool found
+`, *meshPath)
 			return nil
 		}
 		fmt.Fprintf(env.Stdout, `It lists no contacts, so routers will not find each other, and each will count only itself.

@@ -28,7 +28,7 @@ func printStatus(w io.Writer, s tidepool.Status) error {
 	if s.Joined {
 		fmt.Fprintf(t, "Peers\t%d linked, %d known, round trip %.1f ms\n", len(s.Links), s.Contacts, 1000*s.RoundTripSeconds)
 	} else {
-		fmt.Fprintf(t, "Peers\tnot joined, %d known\n", s.Contacts)
+		fmt.Fprintf(t, "Peers\tnot joined, %d known; a new mesh needs `tidepool found` on one router, once\n", s.Contacts)
 	}
 	for _, link := range s.Links {
 		fmt.Fprintf(t, "\t  %s\n", link)

@@ -49,6 +49,7 @@ func TestAHubThatCannotReachItsOwnAddressBeginsAMesh(t *testing.T) {
 	contacts := []string{sockets[0].LocalAddr().String()}
 	hub := run(t, Config{Join: contacts})
 	go forward(sockets[0], sockets[1], hub.wire.socket.local)
+	found(t, hub)
 	for _, d := range []*Daemon{run(t, Config{Join: contacts}), hub} {
 		await(t, d, "joined", func(s tidepool.Status) bool { return s.Joined })
 	}

@@ -16,7 +16,6 @@ import (
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/store"
 )
 
@@ -119,6 +118,9 @@ func TestRouterWithNoWayToReachAnyoneSaysSo(t *testing.T) {
 		"hub.test resolves to 127.0.0.1": {Listen: addr, Join: []string{strings.Replace(addr, "127.0.0.1", "hub.test", 1)}, Resolver: &dns},
 	} {
 		d := run(t, cfg)
+		if cfg.Join != nil {
+			found(t, d)
+		}
 		await(t, d, "said that it "+why, func(s tidepool.Status) bool {
 			return hasProblem("no_contacts")(s) && strings.Contains(fmt.Sprint(s.Problems), why)
 		})
@@ -138,24 +140,6 @@ func freeAddresses(t *testing.T, count int) []string {
 		addresses[i] = addr
 	}
 	return addresses
-}
-
-func TestHubThatHasNeverReachedTheOtherRefusesAndSaysSo(t *testing.T) {
-	hubs := freeAddresses(t, 2)
-	first := run(t, Config{Listen: hubs[0], Join: hubs})
-	home := run(t, Config{Join: hubs})
-	await(t, first, "ran for three epochs", func(s tidepool.Status) bool { return s.UptimeSeconds > 3*s.EpochSeconds })
-	for _, d := range []*Daemon{first, home} {
-		if result, refusal := d.Latest(); result != nil || refusal.Reason != protocol.ReasonNotJoined {
-			t.Errorf("with one hub unreached, a router serves %+v, or refuses because %v", result, refusal.Reason)
-		}
-	}
-	if s := first.Status(); hasProblem("no_contacts")(s) || !strings.Contains(fmt.Sprint(s.Problems), "has never reached "+hubs[1]) {
-		t.Errorf("the hub's problems are %v", s.Problems)
-	}
-	for _, d := range []*Daemon{run(t, Config{Listen: hubs[1], Join: hubs}), first, home} {
-		await(t, d, "was counted", func(s tidepool.Status) bool { return s.Counted && !hasProblem("no_peers")(s) })
-	}
 }
 
 func TestTheDiskHoldsEachConfirmedRecordWithItsDates(t *testing.T) {

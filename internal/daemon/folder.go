@@ -86,9 +86,7 @@ func (d *Daemon) begin(f folder) error {
 	if err != nil {
 		return err
 	}
-	if len(join) > 0 || len(d.cfg.Join) > 0 {
-		d.store.Keep(store.Join, f.join.next(file.Name, join, f.state))
-	}
+	d.keepJoin(f.join, join, f.state)
 	d.cfg.Join, d.home = join, d.homeWith(keys, join)
 	d.store.MendSpare()
 	d.keepKeys(f.keys)
@@ -118,7 +116,7 @@ func (d *Daemon) begin(f folder) error {
 		Record:       record,
 		Seeds:        contacts.addresses(),
 		PrivateSeeds: contacts.private(),
-		Port:         d.wire.socket.local.Port(),
+		Founding:     d.keptJoin.Founding,
 		Saved:        state.Saved,
 		Folder:       d.folderID(),
 		KeepResults:  keepResults,

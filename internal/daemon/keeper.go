@@ -25,6 +25,7 @@ func (d *Daemon) keep(ctx context.Context) error {
 		}
 		d.saveState()
 		d.retireWord()
+		d.retireFounding()
 		d.keepHistory(false)
 		select {
 		case <-ctx.Done():

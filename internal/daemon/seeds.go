@@ -100,21 +100,7 @@ func (all seeds) unresolved() error {
 	return nil
 }
 
-// named lists, as they were configured, the contacts that have one of some addresses or none yet.
-func (all seeds) named(addrs []netip.AddrPort) string {
-	var names []string
-	for _, s := range all {
-		switch listed := slices.ContainsFunc(s.addrs, func(a netip.AddrPort) bool { return slices.Contains(addrs, a) }); {
-		case listed && s.name == "":
-			names = append(names, s.addrs[0].String())
-		case listed || len(s.addrs) == 0:
-			names = append(names, fmt.Sprintf("%s:%d", s.name, s.port))
-		}
-	}
-	return strings.Join(names, " and ")
-}
-
-// whyAlone explains how a node came to found a mesh of one.
+// whyAlone explains why the contacts lead to no other member.
 func (all seeds) whyAlone() string {
 	if len(all) == 0 {
 		return "it has no contacts"
@@ -125,7 +111,7 @@ func (all seeds) whyAlone() string {
 			return fmt.Sprintf("the contact %s resolves to %s, which is this router itself (see /etc/hosts)", s.name, s.addrs[0].Addr())
 		}
 	}
-	return "its only contact is itself"
+	return "no contact that answers is another member"
 }
 
 // resolve looks the name up again and keeps addresses that are usable. Of many, it keeps those that it has, unless it is to redraw them.

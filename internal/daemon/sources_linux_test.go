@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func TestPeerHearsBackFromTheAddressThatItDialed(t *testing.T) {
 	})
 }
 
-func TestContactThatListsItsOwnSecondAddressFoundsTheMesh(t *testing.T) {
+func TestContactThatListsItsOwnSecondAddressKnowsItForItsOwn(t *testing.T) {
 	t.Parallel()
 	free, err := fleet.FreeAddress()
 	if err != nil {
@@ -31,7 +32,9 @@ func TestContactThatListsItsOwnSecondAddressFoundsTheMesh(t *testing.T) {
 	}
 	port := netip.MustParseAddrPort(free).Port()
 	d := run(t, Config{Listen: fmt.Sprintf(":%d", port), Join: []string{fmt.Sprintf("127.0.1.1:%d", port)}})
-	await(t, d, "founded a mesh", func(s tidepool.Status) bool { return s.Joined })
+	await(t, d, "reached itself", func(s tidepool.Status) bool { return strings.Contains(fmt.Sprint(s.Problems), "in no mesh yet") })
+	found(t, d)
+	await(t, d, "was counted", isCounted)
 }
 
 func TestSocketSendsFromAGivenAddressWhileTheRouterHasIt(t *testing.T) {

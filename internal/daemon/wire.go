@@ -21,7 +21,6 @@ type wire struct {
 	socket  *socket
 	box     *envelope.Box
 	sources sources
-	loops   []loop
 	out     [protocol.MaxDatagram]byte
 	// outbox is what the protocol has sent in the present call, and payloads their bytes in a row.
 	outbox   []outgoing
@@ -116,9 +115,6 @@ func (w *wire) fail(to netip.AddrPort, err error) {
 
 // open returns what a datagram leads to, which is nothing if it is rejected.
 func (w *wire) open(at envelope.Moment, a envelope.Arrival) envelope.Opened {
-	if w.takeToken(a.Datagram) {
-		return envelope.Opened{}
-	}
 	opened, err := w.box.Open(at, a)
 	seen := sighting{a.From, at.Uptime}
 	switch {

@@ -71,29 +71,6 @@ func TestRandomJunkIsRarelyTakenForAnotherFormat(t *testing.T) {
 	}
 }
 
-func TestAContactThatEchoesIsNotTakenForTheRouter(t *testing.T) {
-	t.Parallel()
-	echo, err := net.ListenPacket("udp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer echo.Close()
-	go func() {
-		for buffer := make([]byte, 2048); ; {
-			size, from, err := echo.ReadFrom(buffer)
-			if err != nil {
-				return
-			}
-			_, _ = echo.WriteTo(buffer[:size], from)
-		}
-	}()
-	d := run(t, Config{Join: []string{echo.LocalAddr().String()}})
-	await(t, d, "heard the echoes", func(s tidepool.Status) bool { return s.Joined || s.Traffic.ReceivedPackets > 2 })
-	if d.Status().Joined {
-		t.Error("it founded a mesh")
-	}
-}
-
 func TestEmptyAndOversizedDatagramsAreJunk(t *testing.T) {
 	d := run(t, Config{})
 	sendTo(t, d, nil, bytes.Repeat([]byte{0xd0 | envelope.Format}, 9000))

@@ -21,7 +21,7 @@ const (
 
 var reasonTexts = [reasonCount]string{
 	ReasonNone:        "ok",
-	ReasonNotJoined:   "not joined: no contact that is in the mesh has answered yet",
+	ReasonNotJoined:   "not joined: no contact that is in the mesh has answered yet; only if the mesh is new, run `tidepool found` on one router, once",
 	ReasonStarting:    "starting: no whole epoch has been answered since this node started",
 	ReasonUnfinished:  "the pass did not finish in time",
 	ReasonSearching:   "cut off, and still searching for the other routers on this side",

@@ -12,7 +12,7 @@ import (
 func TestACloneKeepsOnlyTheContacts(t *testing.T) {
 	was := shortOf(100, stateOf(1, 20, 30))
 	was.Origin, was.Budget.Owed = scope.Origin{Tag: 7, Born: 1, Among: 100}, time.Hour
-	if is := was.Cloned(); !reflect.DeepEqual(is, State{Saved: protocol.Saved{Contacts: was.Contacts}}) {
+	if is := was.Cloned(); !reflect.DeepEqual(is, State{Saved: protocol.Saved{Contacts: was.Contacts, Outsider: true}}) {
 		t.Errorf("it keeps %+v", is)
 	}
 }

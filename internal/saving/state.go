@@ -43,6 +43,7 @@ func (s State) Cloned() State {
 
 // Uncounted is the state of a router that no mesh has counted.
 func (s State) Uncounted() State {
+	s.Outsider = true
 	s.Memory, s.Origin, s.Standing, s.Counts, s.Ledger = scope.Memory{}, scope.Origin{}, nil, nil, ""
 	return s
 }

@@ -75,7 +75,7 @@ func (w *world) start(h *Host, step scenario.Step) {
 		return
 	}
 	if step.Disk != scenario.OwnDisk {
-		h.storedRecord = nil
+		h.storedRecord, h.expects = nil, 0
 	}
 	blank := step.Disk == scenario.EmptyDisk
 	switch step.Disk {
@@ -94,8 +94,8 @@ func (w *world) start(h *Host, step scenario.Step) {
 	} else if w.books != nil && step.Disk == scenario.ImageDisk {
 		copy(w.books[h.index], w.images[step.Index].book)
 	}
-	if blank && w.seedsCircle(h) && !w.memberReaches(h) {
-		h.seeds = slices.Concat(h.seeds, w.addressesOf(w.survivorBesides(h, (*Host).rooted)))
+	if blank {
+		w.leadIn(h)
 	}
 	w.history.Start(step.Node, step.At, h.record, step.Disk)
 	w.up[h.index] = true
@@ -120,13 +120,32 @@ func (w *world) withWorkingContact(h *Host, contacts []int) []int {
 	return contacts
 }
 
-// seedsCircle reports whether a router's seeds lead back to it, and to no member. That is how an operator begins a new mesh.
-func (w *world) seedsCircle(h *Host) bool {
+// leadIn does what an operator would for a blank router whose seeds lead to no member: found the mesh anew if none is left, or else name one.
+func (w *world) leadIn(h *Host) {
+	member, circle := w.followSeeds(h)
+	if member || len(h.seeds) == 0 {
+		return
+	}
+	switch survivor := w.survivorBesides(h, (*Host).rooted); {
+	case survivor == nil:
+		h.expects = 1
+		for _, up := range w.up {
+			if up {
+				h.expects++
+			}
+		}
+	case circle && !w.memberReaches(h):
+		h.seeds = slices.Concat(h.seeds, w.addressesOf(survivor))
+	}
+}
+
+// followSeeds reports whether a router's seeds lead to a member, or else back to the router.
+func (w *world) followSeeds(h *Host) (member, circle bool) {
 	reached := w.nodesAt(h.seeds)
 	for i := 0; i < len(reached); i++ {
 		other := &w.hosts[reached[i]]
 		if other != h && other.rooted() {
-			return false
+			return true, false
 		}
 		for _, node := range w.nodesAt(other.seeds) {
 			if !slices.Contains(reached, node) {
@@ -134,10 +153,10 @@ func (w *world) seedsCircle(h *Host) bool {
 			}
 		}
 	}
-	return slices.Contains(reached, int(h.index))
+	return false, slices.Contains(reached, int(h.index))
 }
 
-// memberReaches reports whether a member could call a router now, before it begins a mesh of its own.
+// memberReaches reports whether a member could call a router now.
 func (w *world) memberReaches(h *Host) bool {
 	for node := range w.hosts {
 		if w.hosts[node].rooted() && w.canServeAsContact(node, h) {

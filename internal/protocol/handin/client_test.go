@@ -44,7 +44,7 @@ func newRouter(lag time.Duration) *router {
 	r := &router{}
 	e := env.New(1, epochLength, r, time.Duration(meshtime.Schedule(epochLength).PassStart(epoch)))
 	e.Lag = lag
-	p, s := presence.New(&e, nil), sampling.New(&e, sampling.Side{}, nil, 0)
+	p, s := presence.New(&e, nil), sampling.New(&e, sampling.Side{}, nil)
 	r.Parts, r.Client = Parts{&e, &p, &s}, New(&e, epoch, &Client{})
 	r.OnReservation(r.Parts, mixer, &wire.Reservation{Granted: true, Executors: executors})
 	r.Start(&e, &wire.Record{Name: e.ID, Entry: []byte{1}}, 0, 1)

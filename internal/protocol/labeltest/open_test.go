@@ -19,32 +19,6 @@ func (w *world) knownBug(bug, i int, right string) {
 	testenv.KnownBug(w, bug, failure)
 }
 
-func TestAWipedHubBehindACutFoundsNoSecondMesh(t *testing.T) {
-	play(t, func(w *world) {
-		w.launch(5)
-		w.crash(0)
-		w.move(1, 0)
-		w.routers[0].disk = nil
-		w.start(0)
-		w.knownBug(38, 0, shortOf(5))
-	})
-}
-
-func TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce(t *testing.T) {
-	play(t, func(w *world) {
-		w.start(span(0, 5)...)
-		w.run(0.2)
-		w.crash(3, 4, 5)
-		for i := 3; i <= 5; i++ {
-			w.routers[i+10].disk = w.routers[i].disk
-			w.start(i + 10)
-		}
-		w.run(0.3)
-		w.move(1, 1)
-		w.knownBug(35, 1, shortOf(6))
-	})
-}
-
 func TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest(t *testing.T) {
 	play(t, func(w *world) {
 		w.launch(6)

@@ -28,7 +28,7 @@ func (r *router) boot(changes ...func(*protocol.Config)) {
 	w := r.world
 	cfg := protocol.Config{
 		ID: r.id(), Epoch: epoch, Turn: w.Turn, Revisions: []*mesh.Revision{questions()}, Record: r.record(), Seeds: []netip.AddrPort{w.routers[0].addr()},
-		Verify: func([]byte) (*mesh.Revision, error) { return nil, mesh.ErrUnknownSigner },
+		Verify: func([]byte) (*mesh.Revision, error) { return nil, mesh.ErrUnknownSigner }, Founding: r.founding(),
 	}
 	for _, change := range changes {
 		change(&cfg)

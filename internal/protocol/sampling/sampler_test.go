@@ -25,7 +25,16 @@ func samplerOf(side Side, contacts int) Sampler {
 	for port := range contacts {
 		saved = append(saved, contactAt(port+1))
 	}
-	return New(&e, side, saved, 0)
+	return resumed(&e, side, saved)
+}
+
+// resumed is a member if it has contacts.
+func resumed(e *env.Env, side Side, saved []wire.Contact) Sampler {
+	s := New(e, side, saved)
+	if len(saved) > 0 {
+		s.Join()
+	}
+	return s
 }
 
 func TestARouterIsAloneOnlyInAnEpochWithoutAReply(t *testing.T) {
@@ -55,22 +64,6 @@ func TestARouterIsAloneOnlyInAnEpochWithoutAReply(t *testing.T) {
 		if s.env.Now = start + time.Minute; s.Deserted() != c.alone {
 			t.Errorf("after %s, alone should be %v", name, c.alone)
 		}
-	}
-}
-
-func TestAHubBeginsAMeshOnlyOnceEveryOtherHubHasAnswered(t *testing.T) {
-	own, others := contactAt(1).Addr, []wire.Address{contactAt(2).Addr, contactAt(3).Addr}
-	s := samplerOf(Side{}, 0)
-	s.SetSeeds(append([]wire.Address{own}, others...))
-	s.OnOwnProbe(own)
-	for i, other := range others {
-		if s.Joined() || !slices.Equal(s.Awaited(), others[i:]) {
-			t.Fatalf("with %d answers, joined is %v and it awaits %v", i, s.Joined(), s.Awaited())
-		}
-		s.OnWelcome(wire.Peer{Addr: other}, &wire.Welcome{Waiting: true})
-	}
-	if !s.Joined() || s.Awaited() != nil {
-		t.Errorf("all have answered, and it awaits %v", s.Awaited())
 	}
 }
 
@@ -107,7 +100,7 @@ func (p *probed) Send(to netip.AddrPort, _ wire.NodeID, _ []byte) {
 func probesOfASilentSeed(size, slots int, private bool) int {
 	seed := probed{addr: contactAt(7440).Addr}
 	e := env.New(1, time.Minute, &seed, time.Hour)
-	s := New(&e, Side{Size: size, Usual: size}, []wire.Contact{contactAt(1)}, 0)
+	s := resumed(&e, Side{Size: size, Usual: size}, []wire.Contact{contactAt(1)})
 	if s.SetSeeds([]wire.Address{seed.addr}); private {
 		s.SetPrivateSeeds([]wire.Address{seed.addr})
 	}
@@ -144,7 +137,7 @@ func TestTheContactLostLastIsNotLostAmongTheDead(t *testing.T) {
 	before.heard(lost)
 	sent := probed{addr: lost.Addr}
 	e := env.New(1, time.Minute, &sent, time.Hour)
-	restarted := New(&e, side, before.Contacts(), 0)
+	restarted := resumed(&e, side, before.Contacts())
 	for port := range contacts {
 		restarted.Probe(contactAt(port+1).Addr, 0)
 	}
@@ -155,5 +148,23 @@ func TestTheContactLostLastIsNotLostAmongTheDead(t *testing.T) {
 		if restarted.Step(true, func() wire.Address { return wire.Address{} }); sent.count == 0 {
 			t.Fatalf("it was not probed in slot %d", slot)
 		}
+	}
+}
+
+func TestASeedThatLeadsBackIsLeftAloneAndThenTriedAgain(t *testing.T) {
+	balancer := probed{addr: contactAt(7440).Addr}
+	e := env.New(1, time.Minute, &balancer, time.Hour)
+	s := New(&e, Side{}, nil)
+	s.SetSeeds([]wire.Address{balancer.addr})
+	var probedAt []time.Duration
+	for since := time.Duration(0); since < 2*time.Minute; since += 5 * time.Second {
+		e.Now = time.Hour + since
+		if s.Step(true, func() wire.Address { return wire.Address{} }); balancer.count > len(probedAt) {
+			probedAt = append(probedAt, since)
+			s.OnOwnProbe(balancer.addr)
+		}
+	}
+	if want := []time.Duration{0, firstRest, 3 * firstRest}; s.Joined() || !slices.Equal(probedAt, want) {
+		t.Errorf("joined is %v, and it probed at %v, want %v", s.Joined(), probedAt, want)
 	}
 }
