@@ -38,6 +38,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [hidden-cuts](hidden-cuts.md) | History: how did a long cut leave only one stray slot, and why did a lone clock leap? |
 | [label-two-reasons](label-two-reasons.md) | When is a side a partition? |
 | [label-by-founding](label-by-founding.md) | Which mesh is a memory of? |
+| [stated-founding](stated-founding.md) | Who says that a mesh begins, how large it is, and which mesh it is? |
 | [label-by-terms](label-by-terms.md) | Which of two memories is the later, whatever the clocks say? |
 | [label-by-dates](label-by-dates.md) | What made labels wrong, and which findings were the checker's? |
 | [label-from-counts](label-from-counts.md) | History: why was a label from falls alone not enough? |

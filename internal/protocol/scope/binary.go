@@ -133,9 +133,7 @@ func (m *Memory) codeLabel(c *coder) {
 	falls := m.Falls.list()
 	codeFalls(c, &falls, Size{m.Usual, m.Since})
 	m.Falls = FallsOf(falls...)
-	if c.flagged(&m.MinorityOf, &m.Guessed, &m.Resumed); m.Guessed {
-		c.routers(&m.Known, 0)
-	}
+	c.flagged(&m.MinorityOf, &m.Guessed, &m.Resumed)
 	if m.fellFrom() != 0 {
 		c.date(&m.Base, m.Date())
 		c.routers(&m.Newcomers, 0)

@@ -137,10 +137,3 @@ func TestAMinorityDoesNotEndByRoutersThatJudgedByAnotherMemory(t *testing.T) {
 		}
 	}
 }
-
-func TestAGuessNamesOnlyRoutersThatAreKnown(t *testing.T) {
-	m := whole(200).from(Heard(2311, 300, first+1))
-	if l := m.Label(); !l.Partition || l.UsualCount != 300 {
-		t.Errorf("200 routers that have heard of 300 say %+v", l)
-	}
-}

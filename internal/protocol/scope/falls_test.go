@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -46,4 +47,11 @@ func TestEachOfManyFallsEndsAfterItsOwnDay(t *testing.T) {
 		c.Count += 30 * r.Uint32N(uint32(falls))
 		hold(160)
 	}
+}
+
+func labeled(m Memory, want bool) error {
+	if m.Label().Partition != want {
+		return fmt.Errorf("%d routers say %+v", m.Count, m.Label())
+	}
+	return nil
 }
