@@ -146,7 +146,11 @@ func submitCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(env.Stdout, "Saved on this router, and pending until an answer names it. The node is on %s.\n", describeRevisions(reply.Revisions))
+		state := "pending until an answer names it"
+		if reply.State == tidepool.RevisionInForce {
+			state = "in force"
+		}
+		fmt.Fprintf(env.Stdout, "Saved on this router, and %s. The node is on %s.\n", state, describeRevisions(reply.Revisions))
 		return nil
 	}
 }

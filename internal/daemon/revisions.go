@@ -54,15 +54,17 @@ func (d *Daemon) SubmitRevision(document []byte) error {
 		return err
 	}
 	defer d.changing.Unlock()
+	if _, newest := d.Revisions(); newest.Digest == revision.Digest { // a repeat, as after a lost reply
+		return d.confirmRevisions(d.shelved())
+	}
 	if err := d.checkRevision(revision); err != nil {
 		return api.Invalid(err)
 	}
 	next := d.shelved()
 	next.Documents = append(next.Documents, string(revision.Document))
-	if err := d.store.Confirm(store.Revisions, next); err != nil {
+	if err := d.confirmRevisions(next); err != nil {
 		return err
 	}
-	d.keptRevisions = next
 	now := d.enter()
 	err = d.node.Revise(now, revision)
 	d.exit(now)
@@ -70,6 +72,14 @@ func (d *Daemon) SubmitRevision(document []byte) error {
 		d.keepRevisions(d.shelved())
 	}
 	return api.Invalid(err)
+}
+
+func (d *Daemon) confirmRevisions(next shelved) error {
+	if err := d.store.Confirm(store.Revisions, next); err != nil {
+		return err
+	}
+	d.keptRevisions = next
+	return nil
 }
 
 // checkRevision also refuses a revision that was made from an outdated file, and so would undo what others added.

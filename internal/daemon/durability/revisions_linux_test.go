@@ -24,13 +24,16 @@ func (r *router) awaitRevision(what string, reached func(tidepool.RevisionReply)
 func TestARevisionIsPendingUntilAnAnswerNamesIt(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
-	r := m.start(t, emptyDisk(t))
-	if reply, err := r.SubmitRevision(t.Context(), m.revision(t, 1, 10)); reply.State != tidepool.RevisionPending || reply.Active != 1 {
+	r, signed := m.start(t, emptyDisk(t)), m.revision(t, 1, 10)
+	if reply, err := r.SubmitRevision(t.Context(), signed); reply.State != tidepool.RevisionPending || reply.Active != 1 {
 		t.Errorf("one that is due at once gave %+v, %v", reply.Revisions, err)
 	}
 	r.awaitRevision("had it in force", func(reply tidepool.RevisionReply) bool { return reply.State == tidepool.RevisionInForce })
 	if answer, err := r.Stats(t.Context()); err != nil || answer.Revision != 1 {
 		t.Errorf("the answer is %+v, %v", answer, err)
+	}
+	if reply, err := r.SubmitRevision(t.Context(), signed); reply.State != tidepool.RevisionInForce {
+		t.Errorf("a repeat gave %+v, %v", reply.Revisions, err)
 	}
 	r.stop(syscall.SIGTERM)
 	if reply, err := m.start(t, r.disk).Revision(t.Context()); reply.State != tidepool.RevisionInForce {

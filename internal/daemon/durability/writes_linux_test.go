@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/cli"
 	"tidepool.example/tidepool/internal/testenv/faultydisk"
 )
@@ -147,7 +148,9 @@ func (tr *trial) run(t *testing.T, at int, strike mishap) {
 	r.kill()
 	r = tr.mesh.start(t, disk)
 	expect("after a restart", r.holdings(), allowed...)
-	err = tr.write(r) // a revision that is held is refused, and must last all the same
+	if err = tr.write(r); err != nil && err.Error() != api.ErrNoSpare.Error() { // a spare is restored only once
+		t.Errorf("a second try gave %v", err)
+	}
 	expect("after a second try", r.holdings(), tr.after)
 	r.kill()
 	expect("after a second try and a power cut", tr.mesh.holdingsOf(t, disk.AfterPowerCut(t)), tr.after)
