@@ -147,10 +147,13 @@ func (f *Field) whyExpired(e *entry) string {
 	switch e.basis {
 	case exactAge:
 		return fmt.Sprintf("set at %s, which is more than its max_age of %s from now", date, limit)
+	case acrossLeap:
+		return fmt.Sprintf("mesh time has leapt and the router has been off, so it may have been set as early as %s, "+
+			"which is more than its max_age of %s from now; set it again", date, limit)
 	case boundedAge:
 		return fmt.Sprintf("set at %s as far as its dates show, which is more than its max_age of %s from now", date, limit)
 	default:
-		return fmt.Sprintf("its age is unknown and may be over its max_age of %s: %s; set it again", limit, e.basis.objection())
+		return fmt.Sprintf("its age is unknown and may be over its max_age of %s: %s", limit, e.basis.objection())
 	}
 }
 

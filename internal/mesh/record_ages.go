@@ -62,6 +62,8 @@ type ageBasis uint8
 
 const (
 	exactAge ageBasis = iota
+	// acrossLeap is a bound that allows for a leap of mesh time, and so may be far too high.
+	acrossLeap
 	boundedAge
 	// From here on nothing bounds it.
 	neverDated
@@ -70,13 +72,13 @@ const (
 	datedByFew
 )
 
-// objection says why the age is unknown, or is empty if it has a bound.
+// objection says why the age is unknown and what ends that, or is empty if it has a bound.
 func (b ageBasis) objection() string {
 	return [...]string{
-		neverDated:   "the router went off before its mesh had given the value a date",
-		noDateNow:    "the router has been off, and its mesh does not have the date yet",
-		timeWentBack: "the router has been off, and mesh time has gone back since the value was set",
-		datedByFew:   "the router has been off, and only one or two clocks had dated the value",
+		neverDated:   "the router went off before its mesh had given the value a date; set it again",
+		noDateNow:    "the router has been off, and its mesh does not have the date yet; it is judged again once the clocks are set",
+		timeWentBack: "the router has been off, and mesh time has gone back since the value was set; it is judged again once the clocks are right, and if they are, set it again",
+		datedByFew:   "the router has been off, and only one or two clocks had dated the value; set it again",
 	}[b]
 }
 
@@ -144,13 +146,14 @@ func (e *entry) age(now Moment) (time.Duration, ageBasis) {
 	case now.outweighs(s.Unbacked):
 		return 0, datedByFew
 	}
+	basis := boundedAge
 	if s.datedIn(now.Run.Before) {
-		age += time.Duration(now.Run.Lead) * time.Second
+		age, basis = age+time.Duration(now.Run.Lead)*time.Second, acrossLeap
 	}
 	if first := s.FirstDate[0]; first != 0 && !now.outweighs(s.FirstUnbacked) {
-		age = max(age, now.Time.Sub(time.UnixMilli(first)))
+		age, basis = max(age, now.Time.Sub(time.UnixMilli(first))), acrossLeap
 	}
-	return max(age, s.Proved), boundedAge
+	return max(age, s.Proved), basis
 }
 
 func (s savedAge) datedIn(run uint64) bool { return s.Run != 0 && meshtime.SameRun(s.Run, run) }

@@ -125,18 +125,18 @@ func TestAValueWhoseAgeIsKnownExpiresOnTime(t *testing.T) {
 
 // Each history reads on every clock like one with a quick reboot, and like one with a month without power.
 func TestAValueWhoseAgeIsUnknownIsMissingAndTheStatusSaysWhy(t *testing.T) {
-	const undated, tooOld = "before its mesh had given the value a date", "as far as its dates show"
+	const undated, leap = "before its mesh had given the value a date", "mesh time has leapt"
 	for name, c := range map[string]struct {
 		*aged
 		why string
 	}{
 		"set without a clock":             {setAt(t, in1970).reboot(noon), undated},
 		"set on a bench":                  {setBy(t, Process{Alone: true}, Moment{Time: noon}).reboot(past(noon, 5)), undated},
-		"a boot without the date":         {setAt(t, noon).reboot(in1970), "does not have the date"},
-		"a boot on an earlier date":       {setAt(t, noon).reboot(past(noon, -5)), "gone back"},
+		"a boot without the date":         {setAt(t, noon).reboot(in1970), "does not have the date yet; it is judged again"},
+		"a boot on an earlier date":       {setAt(t, noon).reboot(past(noon, -5)), "gone back since the value was set; it is judged again"},
 		"dated only by a pair's clocks":   {setBy(t, Process{}, Moment{Time: noon, Unbacked: true}).reboot(past(noon, 5)), "one or two clocks"},
-		"a leap ahead, then all were off": {setAt(t, noon).leap(monthLater).run(1).reboot(past(monthLater, 5)), tooOld},
-		"set while the time was ahead":    {setAt(t, monthLater).reboot(past(monthLater, 5)).keptSince(noon).leaptBack(monthLater, monthLater.Sub(noon)), tooOld},
+		"a leap ahead, then all were off": {setAt(t, noon).leap(monthLater).run(1).reboot(past(monthLater, 5)), leap},
+		"set while the time was ahead":    {setAt(t, monthLater).reboot(past(monthLater, 5)).keptSince(noon).leaptBack(monthLater, monthLater.Sub(noon)), leap},
 	} {
 		c.process.Alone = false
 		for range 2 {

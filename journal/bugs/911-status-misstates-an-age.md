@@ -1,0 +1,16 @@
+# 911: the status gave a fresh value a false date, and the wrong advice
+
+Status: fixed. The value itself stays missing, which is [a limit](../ages-of-values.md#the-rule).
+
+**Found by** a model testing the operator's tools. Six routers booted 104 days behind, two got a value, the clocks were put right, and all lost power. Both values, a minute old, were then "set at" the stale date, with no word of the leap or of a remedy. In a mesh of one a single reboot does it.
+A value that only waited for the clocks to be set was told "set it again", which for an old measurement would make it look fresh.
+
+**Cause.** A bound that allows for a leap was worded like a date, and all unknown ages shared one piece of advice.
+
+**Fix.** The status names the leap, and says of each unknown age what ends it. The changelog lacked the new rule altogether, and has it now.
+
+**Test.** `TestAValueWhoseAgeIsUnknownIsMissingAndTheStatusSaysWhy`.
+
+**On the way.** Going by the later date would keep the value, but every clock then reads as in [300](300-time-ahead-hides-time-off.md), where it had expired.
+
+**Cost.** Nothing.
