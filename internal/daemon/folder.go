@@ -66,7 +66,7 @@ func (d *Daemon) begin(f folder) error {
 	if err != nil {
 		return err
 	}
-	state := d.ownState(f.state, keys)
+	state := f.state.For(file)
 	if d.cloned {
 		state = state.Cloned()
 	}
@@ -87,15 +87,15 @@ func (d *Daemon) begin(f folder) error {
 		return err
 	}
 	d.keepJoin(f.join, join, f.state)
-	d.cfg.Join, d.home = join, d.homeWith(keys, join)
+	d.cfg.Join = join
 	d.store.MendSpare()
 	d.keepKeys(f.keys)
 	d.keptRevisions = f.revisions
 	d.saver = saving.New(state, d.store.Troubled(store.State), d.clock.now(), func(s saving.State) error {
-		s.Mesh = file.Name
+		s.Mesh = file.Identity()
 		return d.store.Append(store.State, s)
 	})
-	if f.state.Mesh != file.Name {
+	if f.state.Mesh != file.Identity() {
 		d.movedFrom = f.state.Mesh
 	}
 	d.loadHistory()
@@ -121,7 +121,7 @@ func (d *Daemon) begin(f folder) error {
 		Folder:       d.folderID(),
 		KeepResults:  keepResults,
 	}, host{d}, now)
-	if f.word.Mesh == file.Name && !d.cloned {
+	if f.word.Mesh == file.Identity() && !d.cloned {
 		d.keptWord = f.word.Value
 		d.node.ResumeWord(now, d.keptWord)
 	}
@@ -137,7 +137,7 @@ func (d *Daemon) joinFrom(f folder, state saving.State) []string {
 		return nil
 	case len(d.cfg.Join) > 0:
 		return d.cfg.Join
-	case f.join.Mesh == d.cfg.Mesh.Name && !f.join.behind(f.state):
+	case f.join.Mesh == d.cfg.Mesh.Identity() && !f.join.behind(f.state):
 		return f.join.Value
 	}
 	return state.Join

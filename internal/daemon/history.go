@@ -27,7 +27,7 @@ func (d *Daemon) loadHistory() {
 	d.historySaver.Write = func(h saving.History) error { return d.store.Append(store.History, h) }
 }
 
-func (d *Daemon) owns(h saving.History) bool { return h.Mesh == "" || h.Mesh == d.cfg.Mesh.Name }
+func (d *Daemon) owns(h saving.History) bool { return h.Mesh == "" || h.Mesh == d.cfg.Mesh.Identity() }
 
 // latestMonth is an earlier program's part of the history, which the state holds until this one has written the whole.
 func (d *Daemon) latestMonth() history.Latest {
@@ -47,9 +47,9 @@ func (d *Daemon) keepHistory(stopping bool) {
 	meshTime := saving.TrustedTime(d.node, now)
 	d.catchUp.Step(now, func() []netip.AddrPort { return d.node.Status(now).Links })
 	d.exit(now)
-	// Another mesh's month is kept until a step of this one's has ended, in case the name was a mistake.
+	// Another mesh's month is kept until a step of this one's has ended, in case the mesh file was a mistake.
 	if saved, ok := d.history.Saved(); ok && (d.owns(d.historySaver.OnDisk) || len(saved.Month) > 1) {
-		d.historySaver.Consider(saving.History{Saved: saved, Mesh: d.cfg.Mesh.Name}, stopping, now, meshTime)
+		d.historySaver.Consider(saving.History{Saved: saved, Mesh: d.cfg.Mesh.Identity()}, stopping, now, meshTime)
 	}
 	if stopping && d.historySaver.Delayed() {
 		d.cfg.Log.Warn("the latest history is not saved, since its ration of flash is spent")

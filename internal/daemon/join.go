@@ -43,7 +43,7 @@ func (k keptJoin) foundingOf(mesh string) *protocol.Founding {
 
 // keepJoin notes the contacts of this start. A copy of the founder's disk is no founder.
 func (d *Daemon) keepJoin(onDisk keptJoin, join []string, state saving.State) {
-	if d.keptJoin = onDisk.next(d.cfg.Mesh.Name, join, state); d.cloned {
+	if d.keptJoin = onDisk.next(d.cfg.Mesh.Identity(), join, state); d.cloned {
 		d.keptJoin.Founding = nil
 	}
 	if len(join) > 0 || len(d.cfg.Join) > 0 || d.cloned && onDisk.Founding != nil {

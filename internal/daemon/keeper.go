@@ -75,7 +75,7 @@ func (d *Daemon) saveState() {
 	current := saving.StateOf(d.node, d.cfg.Join, now)
 	meshTime := saving.TrustedTime(d.node, now)
 	d.exit(now)
-	current.Month, current.Home = d.latestMonth(), d.home
+	current.Month = d.latestMonth()
 	d.saver.Consider(current, now, meshTime)
 }
 

@@ -49,7 +49,7 @@ func (d *Daemon) AcceptLosses() error {
 	now := d.enter()
 	word := d.node.WordFor(now)
 	d.exit(now)
-	if err := d.store.Confirm(store.Word, ofMesh[protocol.Word]{d.cfg.Mesh.Name, word}); err != nil {
+	if err := d.store.Confirm(store.Word, ofMesh[protocol.Word]{d.cfg.Mesh.Identity(), word}); err != nil {
 		return err
 	}
 	now = d.enter()

@@ -5,8 +5,10 @@ package mesh
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidepool.example/tidepool/internal/plaintext"
@@ -28,6 +30,8 @@ const (
 // File is a parsed mesh file.
 type File struct {
 	Name string
+	// ID tells the mesh from others of its name. It may be empty.
+	ID string
 	// Key encrypts what a node sends. Packets under AcceptKeys are read too, which lets a key be replaced.
 	Key        Key
 	AcceptKeys []Key
@@ -40,6 +44,14 @@ type File struct {
 	Signers []ed25519.PublicKey
 	// Revision is number 0 and holds the file's own questions.
 	Revision *Revision
+}
+
+// Identity is what a data folder knows its mesh by. No name holds a line break.
+func (f *File) Identity() string {
+	if f.ID == "" {
+		return f.Name
+	}
+	return f.Name + "\n" + f.ID
 }
 
 // Keys returns the key in use, then the others that are accepted.
@@ -66,13 +78,14 @@ func parse[T any](data []byte, read func(table) (T, error)) (result T, err error
 	return readTOML(text, read)
 }
 
-var fileKeys = []string{"name", "key", "accept_keys", "epoch", "turn", "contacts", "signers", "locality", "fields", "models"}
+var fileKeys = []string{"name", "id", "key", "accept_keys", "epoch", "turn", "contacts", "signers", "locality", "fields", "models"}
 
 func readFile(t table) (*File, error) {
 	t = t.only(fileKeys...)
 	t.require("name", "key")
 	f := &File{
 		Name:       get(t, "name", asText),
+		ID:         get(t, "id", fromText(parseID)),
 		Key:        get(t, "key", fromText(ParseKey)),
 		AcceptKeys: get(t, "accept_keys", listOf(fromText(ParseKey))),
 		Epoch:      DefaultEpoch,
@@ -95,6 +108,18 @@ func readFile(t table) (*File, error) {
 	}
 	f.Revision = &Revision{Questions: q, Digest: q.Digest()}
 	return f, nil
+}
+
+// idBytes are drawn for each new mesh file.
+const idBytes = 8
+
+// parseID is strict, since a slip in an id would make the router forget its mesh.
+func parseID(text string) (string, error) {
+	id, err := hex.DecodeString(strings.TrimSpace(text))
+	if err != nil || len(id) != idBytes {
+		return "", fmt.Errorf("must be the %d hexadecimal digits that `tidepool init` wrote; copy it from another router's file", 2*idBytes)
+	}
+	return hex.EncodeToString(id), nil
 }
 
 func asTurn(v any) (int, error) {

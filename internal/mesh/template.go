@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	_ "embed"
 	"fmt"
 	"time"
@@ -10,9 +11,11 @@ import (
 //go:embed template.toml.txt
 var template string
 
-// Template returns a commented mesh file for an operator to edit. Parse reports a bad name, epoch or contact.
+// Template returns a commented mesh file, with a new id, for an operator to edit. Parse reports a bad name, epoch or contact.
 func Template(name string, key Key, epoch time.Duration, contacts []string, signers ...ed25519.PublicKey) []byte {
-	return fmt.Appendf(nil, template, quote(name), quoteKey(key), quote(formatDuration(epoch)),
+	var id [idBytes]byte
+	rand.Read(id[:])
+	return fmt.Appendf(nil, template, quote(name), id, quoteKey(key), quote(formatDuration(epoch)),
 		formatList(contacts, quote), formatList(signers, quoteSigner))
 }
 

@@ -101,6 +101,9 @@ func (m *Model) section() section {
 func (f *File) Text() []byte {
 	var b strings.Builder
 	fmt.Fprintf(&b, "name = %s\nkey = %s\nepoch = %s\n", quote(f.Name), quoteKey(f.Key), quote(formatDuration(f.Epoch)))
+	if f.ID != "" {
+		fmt.Fprintf(&b, "id = %s\n", quote(f.ID))
+	}
 	if f.Turn > 0 {
 		fmt.Fprintf(&b, "turn = %d\n", f.Turn)
 	}

@@ -125,7 +125,7 @@ func (s *Saver) lacksFactOf(current State) bool {
 		is.JoinersOutgrow(was),
 		is.Joining == 0 && was.JoinersOutgrow(is), // they have gone, or taken others' places
 		current.Origin.Outdates(s.onDisk.Origin),
-		was.Epoch != 0 && !s.onDisk.Home.equal(current.Home),
+		is.Epoch != 0 && s.onDisk.Outsider != current.Outsider,
 		len(s.onDisk.Contacts) == 0 && len(current.Contacts) > 0,
 		s.lacksLinksOf(current),
 		s.lacksCopyOf(current):

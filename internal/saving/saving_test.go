@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/scope"
 	"tidepool.example/tidepool/internal/store"
@@ -165,10 +166,10 @@ func TestCrashLoopWithFlappingCutKeepsBudgetAndLabel(t *testing.T) {
 func TestAMovedRouterForgetsTheSizeOfItsOldMesh(t *testing.T) {
 	was := shortOf(100, stateOf(1, 20, 30))
 	was.Mesh, was.Budget.Owed = "old", time.Hour
-	if is := was.For("old"); !reflect.DeepEqual(is, was) {
+	if is := was.For(&mesh.File{Name: "old"}); !reflect.DeepEqual(is, was) {
 		t.Errorf("at home it keeps %+v", is)
 	}
-	if is := was.For("new"); !reflect.DeepEqual(is, State{Budget: was.Budget}) {
+	if is := was.For(&mesh.File{Name: "new"}); !reflect.DeepEqual(is, State{Budget: was.Budget}) {
 		t.Errorf("under another name it keeps %+v", is)
 	}
 }

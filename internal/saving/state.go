@@ -1,10 +1,12 @@
 package saving
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
 	"tidepool.example/tidepool/internal/history"
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/scope"
 	"tidepool.example/tidepool/internal/store"
@@ -13,9 +15,8 @@ import (
 // State is the content of the state file.
 type State struct {
 	protocol.Saved
-	// Mesh is the name of the mesh that the rest is about.
+	// Mesh is the identity of the mesh that the rest is about.
 	Mesh string `json:"mesh,omitempty"`
-	Home Home   `json:"home,omitzero"`
 	// Standing and Counts are what earlier programs held in place of Memory. They are read, and never written.
 	Standing *standing `json:"standing,omitempty"`
 	Counts   *counts   `json:"memory,omitempty"`
@@ -38,20 +39,15 @@ func (s State) names(addr netip.AddrPort) bool {
 // Cloned is what a router may use of the state in a disk image. It is not the router that the image was taken from, and has its own flash to wear.
 func (s State) Cloned() State {
 	s.Budget, s.ContactBudget = store.Budget{}, store.Budget{}
-	return s.Uncounted()
-}
-
-// Uncounted is the state of a router that no mesh has counted.
-func (s State) Uncounted() State {
 	s.Outsider = true
 	s.Memory, s.Origin, s.Standing, s.Counts, s.Ledger = scope.Memory{}, scope.Origin{}, nil, nil, ""
 	return s
 }
 
-// For is what a router of the named mesh may use of a state file. One that has been moved from another mesh keeps only its budget of writes.
-func (s State) For(mesh string) State {
+// For is what a router of a mesh may use of a state file. One that has been moved from another mesh keeps only its budget of writes.
+func (s State) For(file *mesh.File) State {
 	switch {
-	case s.Mesh != "" && s.Mesh != mesh:
+	case cmp.Or(s.Mesh, file.Name) != file.Identity(): // the first release named none
 		return State{Budget: s.Budget, ContactBudget: s.ContactBudget}
 	case s.Counts != nil:
 		s.Memory = s.Counts.memory()

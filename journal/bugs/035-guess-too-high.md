@@ -1,6 +1,12 @@
 # 035: a guessed usual_count was too high, and a guessed label wrong
 
-Status: open, tried.
+Status: fixed.
+
+**Fix.** Nothing is guessed. A mesh that has never been counted goes by the size that its founder expects, or by the tags that one member has heard. See [stated-founding](../stated-founding.md).
+
+**Test.** `TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce` in `internal/protocol/labeltest`.
+
+## Before that fix
 
 **Known from** the project's own records. With 95% behind NAT, 1,288 routers took themselves for 2,311. A model mending the clocks found complete meshes of 21 to 40 that guessed twice their size after a restart before any answer.
 

@@ -1,6 +1,12 @@
 # 038: wiped contacts found a second mesh
 
-Status: open, tried.
+Status: fixed.
+
+**Fix.** A router that has contacts never founds unless an operator runs `tidepool found` on it. One with no contact at all still does, as promised. See [stated-founding](../stated-founding.md).
+
+**Test.** `TestAWipedHubBehindACutFoundsNoSecondMesh` and `TestRoutersThatNameOnlyEachOtherFoundNoMesh` in `internal/protocol/labeltest`.
+
+## Before that fix
 
 **Known from** the project's own records. They reach only each other, and say `whole`.
 

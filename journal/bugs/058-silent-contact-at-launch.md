@@ -1,6 +1,12 @@
 # 058: one silent contact keeps a new mesh from answering
 
-Status: open, tried.
+Status: fixed.
+
+**Fix.** `tidepool found` waits for no contact. See [stated-founding](../stated-founding.md).
+
+**Test.** `TestTwoHubsOfThreeRefuseAndSaySoUntilOneFounds` in `internal/daemon`, on real sockets.
+
+## Before that fix
 
 **Found by** a model testing launches ([finding-peers](../finding-peers.md)).
 

@@ -2,6 +2,12 @@
 
 Status: fixed.
 
+**Fix.** Hearing itself no longer makes a router a founder, so the token and its hop limit are gone. See [stated-founding](../stated-founding.md).
+
+**Test.** `TestARouterWhosePacketsComeBackFoundsOnlyWhenTold` in `internal/daemon`, on real sockets.
+
+## Before that fix
+
 **Known from** the project's own records. The echo had to come from the router's own port number.
 
 **Cause.** A hub knows its own address by hearing its own probe. A gateway that loops back sends the same bytes from the same address as an echo does.

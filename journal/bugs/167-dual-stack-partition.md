@@ -2,6 +2,12 @@
 
 Status: fixed.
 
+**Fix.** Routers are told apart by their tags, and addresses are not counted. See [stated-founding](../stated-founding.md).
+
+**Test.** `TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce` in `internal/protocol/labeltest`.
+
+## Before that fix
+
 **Found by** a model testing the operator's tools. Twelve routers, two of which rebooted before the first answer, said 12 of 23.
 
 **Cause.** A side that had never been counted took each address for a router.

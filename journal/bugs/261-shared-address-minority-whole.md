@@ -2,6 +2,12 @@
 
 Status: fixed.
 
+**Fix.** Routers are told apart by their tags, and addresses are not counted. See [stated-founding](../stated-founding.md).
+
+**Test.** `TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce` in `internal/protocol/labeltest`.
+
+## Before that fix
+
 **Found by** a model testing the fixes of the count. Ten of 40 nodes, ten to an address, were cut off before the first answer. A fix for [35](035-guess-too-high.md) caused it.
 
 **Cause.** All ports of one address were taken for one router.

@@ -1,6 +1,12 @@
 # 280: a moved router labeled a young mesh of the same name
 
-Status: open, tried.
+Status: fixed.
+
+**Fix.** `init` writes an id, and what a folder holds under another is dropped. Two files of one name that both lack an id are one mesh by definition. See [stated-founding](../stated-founding.md).
+
+**Test.** `TestOnlyTheIDTellsAMeshFromItsNamesake` in `internal/daemon`, and `TestMovedRoutersLabelNoYoungMeshOfTheSameName` in `internal/protocol/labeltest`.
+
+## Before that fix
 
 **Found by** a model checking the replaced tests. A router of a mesh of 8 was moved to a new lone hub, with the same mesh name and another key. The two said `partition` of 8.
 

@@ -1,6 +1,12 @@
 # 603: a lone hub behind a masquerading gateway begins no mesh
 
-Status: open, tried.
+Status: fixed.
+
+**Fix.** `tidepool found` needs no packet to come back. See [stated-founding](../stated-founding.md).
+
+**Test.** `TestARouterWhosePacketsComeBackFoundsOnlyWhenTold` in `internal/daemon`, on real sockets.
+
+## Before that fix
 
 **Found by** a model testing the fix of bug 64, behind a Linux gateway. `3d43e06` has it too. The hub waits until a second router comes.
 

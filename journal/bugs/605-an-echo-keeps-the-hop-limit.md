@@ -1,6 +1,12 @@
 # 605: an echo that keeps the hop limit makes a new router found a mesh
 
-Status: open, tried.
+Status: fixed.
+
+**Fix.** Hearing itself no longer makes a router a founder. See [stated-founding](../stated-founding.md).
+
+**Test.** `TestARouterWhosePacketsComeBackFoundsOnlyWhenTold` in `internal/daemon`, on real sockets.
+
+## Before that fix
 
 **Found by** the model that mended bug 64, whose remainder it is, and whose file has the attempts.
 

@@ -144,3 +144,24 @@ func TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce(t *testing.T) {
 		w.await(1, shortOf(6))
 	})
 }
+
+func TestTwoFoundingsThatMeetAreReportedAndTwoSidesAreNot(t *testing.T) {
+	play(t, func(w *world) {
+		w.listed = true
+		w.move(1, 10, 11)
+		w.routers[11].hub = 10
+		w.start(append(span(0, 5), 10, 11)...)
+		w.found(0, 0)
+		w.found(10, 0)
+		w.await(11, whole(2))
+		w.move(2, 4, 5)
+		w.await(5, shortOf(6))
+		w.move(0, 4, 5, 10, 11)
+		w.await(11, whole(8))
+		for i, want := range map[int]uint32{0: 0, 5: 0, 10: 2, 11: 2} {
+			if got := w.routers[i].node.Status(w.now).MergedFrom; got != want {
+				t.Errorf("router %d reports a former mesh of %d, want %d", i, got, want)
+			}
+		}
+	})
+}

@@ -13,16 +13,24 @@ func (w *world) rekey(hub int, routers ...int) {
 	w.start(routers...)
 }
 
+// reinit is rekey with a file that `tidepool init` has made anew.
+func (w *world) reinit(hub int, routers ...int) {
+	for _, i := range routers {
+		w.routers[i].meshID = "new"
+	}
+	w.rekey(hub, routers...)
+}
+
 func TestMovedRoutersLabelNoYoungMeshOfTheSameName(t *testing.T) {
 	for _, movers := range [][]int{{7}, {5, 6, 7}} {
 		for _, age := range []float64{0, 3} {
 			t.Run(fmt.Sprint(movers, " to a hub of ", age, " epochs"), func(t *testing.T) {
 				play(t, func(w *world) {
 					w.launch(8)
-					w.rekey(10, 10)
+					w.reinit(10, 10)
 					w.run(age)
-					w.rekey(10, movers...)
-					w.knownBug(280, 10, whole(1+len(movers)))
+					w.reinit(10, movers...)
+					w.await(10, whole(1+len(movers)))
 				})
 			})
 		}
@@ -33,11 +41,11 @@ func TestARouterThatIsMovedBeforeItsHubIsUpLabelsNothingThere(t *testing.T) {
 	play(t, func(w *world) {
 		w.launch(8)
 		for range 2 {
-			w.rekey(10, 7)
-			w.await(7, shortOf(8))
+			w.reinit(10, 7)
+			w.refuse(7)
 		}
-		w.rekey(10, 10)
-		w.knownBug(280, 10, whole(2))
+		w.reinit(10, 10)
+		w.await(10, whole(2))
 	})
 }
 

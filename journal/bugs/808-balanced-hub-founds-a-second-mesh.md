@@ -1,0 +1,13 @@
+# 808: a hub that was added behind a balancer founded a second mesh
+
+Status: fixed.
+
+**Found by** a model testing homes behind NAT. Six routers said `whole` beside two, with no cut between them.
+
+**Cause.** The balancer gave the hub's flow to the hub itself, which took that for a launch.
+
+**Fix.** It only joins. It leaves that contact alone for 35 s, and then for twice as long each time, so that the balancer forgets the flow. See [stated-founding](../stated-founding.md).
+
+**Test.** `TestASeedThatLeadsBackIsLeftAloneAndThenTriedAgain` in `internal/protocol/sampling`. The finder's script passes on real processes: all eight were `whole` 45 s after the hub started.
+
+**Cost.** Until then the hub and those that reach only it refuse. Under anycast the contact always leads back, so the hub needs a member's address by `--join`, as its status says.
