@@ -85,15 +85,22 @@ func emptyDisk(t *testing.T) *faultydisk.Disk {
 	return faultydisk.New(t, t.TempDir())
 }
 
-// spentDisk has only a state whose budget allows no write for hours.
+// spentDisk has only a token, and a state whose budget allows no write for hours.
 func spentDisk(t *testing.T) *faultydisk.Disk {
+	t.Helper()
+	return diskThatOwes(t, 30*time.Hour)
+}
+
+// diskThatOwes is the same, but for what its budget for counts owes.
+func diskThatOwes(t *testing.T, owed time.Duration) *faultydisk.Disk {
 	t.Helper()
 	dir := t.TempDir()
 	folder, err := store.Open(dir)
 	must(t, err)
 	defer folder.Close()
+	folder.LoadToken() // without one it would pass for an image, whose budgets start afresh
 	spent := store.Budget{Owed: 30 * time.Hour, Mark: time.Now()}
-	must(t, folder.Save(store.State, saving.State{Budget: spent, ContactBudget: spent}))
+	must(t, folder.Save(store.State, saving.State{Budget: store.Budget{Owed: owed, Mark: spent.Mark}, ContactBudget: spent}))
 	return faultydisk.New(t, dir)
 }
 
