@@ -68,9 +68,11 @@ func TestRefusalAndWaiting(t *testing.T) {
 		t.Errorf("a node that has not joined gave exit %d", code)
 	}
 	contains(t, stdout, `"status":"not_converged"`)
-	contains(t, stderr, "not joined")
+	contains(t, stderr, "not joined", "tidepool found")
 
 	first := m.start(founder)
+	first.change("found")
+	first.refuses("already in a mesh", "found")
 	contains(t, first.query("stats", "--wait", "--timeout", patience.String()), "Routers")
 	joiner.awaitAnswer(2, 20)
 }
