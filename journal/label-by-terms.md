@@ -30,6 +30,9 @@ The books of polite leaves, a quarter of the package, were left as they are.
 | | `612102d` | With terms |
 | --- | --- | --- |
 | Forms of the first router's word that fail | 18 of 24 | 4, which [no rule can mend](bugs/620-lone-word-undone.md) |
-| Scenarios of the label's swarm with a wrong label | 2 of 702 | 0 of 890, on mostly other seeds |
+| Scenarios of the label's swarm with a wrong label | 2 of 702 | 0 of 1,235 new ones, under stricter judges |
+
+On the way, 3 of 3,525 had one: two were older faults ([840](bugs/840-usual-count-never-had.md), [841](bugs/841-late-word-misses-a-fall.md)), and one the checker's. Each had a word in it, so expect more there.
+Of the two at `612102d`, one was 840. In `swarm:9000000000106` the label looks right by the counts, and why the checker refused it was not traced. No label was wrong in 922 scenarios with wrong clocks.
 
 The bad days and the real day at 10,000 routers sent the same, to within the seeds' noise: 234 and 240 B/s on the real day, before and after.

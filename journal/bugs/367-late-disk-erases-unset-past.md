@@ -18,6 +18,6 @@ Status: fixed.
 
 **That left** clocks which were behind the disks by under a million ids, if the whole side rebooted with right ones together with the old disk.
 
-**Fix.** [The term](../label-by-terms.md) orders those disks without a clock, and the three mends are deleted. `TestDisksFromStaleClocksPrevailOverAnEarlierOne` was the expected failure.
+**Fix.** [The term](../label-by-terms.md) orders those disks without a clock, and the three mends are deleted. `TestDisksFromStaleClocksPrevailOverAnEarlierOne` was the expected failure. It was shown, and seen mended, on real processes.
 
 **Cost.** No bytes. Afterwards no label was wrong in 775 scenarios of the label's swarm, 614 of the clocks' and 349 of the dates'.

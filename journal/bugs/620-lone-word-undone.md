@@ -23,7 +23,7 @@ The same model found the word undone if its router first answered alone by an un
 **That left** a word to be repeated if its router had the oldest disk and restarted, or answered alone by a wrong clock.
 
 **Second fix.** Such a word [names a term](../label-by-terms.md), and forgives any disk of that term, whatever its date. It stays on the disk until its router has been counted with others.
-`TestTheFirstRoutersWordActsWhateverItsClockSays` has 24 forms, of which 18 failed before and 4 do now.
+`TestTheFirstRoutersWordActsWhateverItsClockSays` has 24 forms, of which 18 failed before and 4 do now. One was shown, and seen mended, on real processes.
 
 **No rule can mend those four.** The router's clock is unset or behind, its disk is from before the mesh grew, and it restarts between the word and its first company.
 The mesh grew either before the word, which then covers the new routers, or while that router was off after it, and then it must not. Its own disk and clock are the same in both, and the others' disks hold nothing of the word.

@@ -16,6 +16,6 @@ Sizes and the counts that falls are from are lower ends. A fall or a minority en
 | Begin a fall only if the upper end proves it | On paper: two wide answers running would hide one of 3%. A fall begins by the estimate, and the next tight count ends it if that was too low |
 | Let every router move the memory on | Not built. Each result would carry the news |
 
-**Test.** Five rows of `TestLabels` in `internal/protocol/scope`, from "an estimate too high".
+**Test.** Five rows of `TestLabels` in `internal/protocol/scope`, from "an estimate too high". On real processes the finder's script reached two estimates of 293, and the 290 stayed `whole`.
 
 **Cost.** One to three bytes in a memory whose count was inexact, and one in a calm candidate. A large mesh's `usual_count` is lower by the width of its bound.

@@ -125,6 +125,20 @@ func (m *Memory) code(c *coder) {
 	}
 }
 
+// UnmarshalJSON reads a state file's memory. Earlier releases kept an estimate of a new mesh's size, and served the routers that they knew of.
+func (m *Memory) UnmarshalJSON(data []byte) error {
+	type fields Memory
+	saved := struct {
+		*fields
+		Known uint32 `json:"known"`
+	}{fields: (*fields)(m)}
+	err := json.Unmarshal(data, &saved)
+	if m.Guessed && saved.Known != 0 {
+		m.Usual, m.MinorityOf = saved.Known, saved.Known
+	}
+	return err
+}
+
 func (m *Memory) codeLabel(c *coder) {
 	if c.routers(&m.Usual, 0); m.Usual == 0 {
 		c.err = ErrMalformed

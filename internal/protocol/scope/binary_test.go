@@ -53,3 +53,11 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAnEarlierReleasesEstimateIsNotServed(t *testing.T) {
+	var m Memory
+	err := json.Unmarshal([]byte(`{"epoch":9,"count":100,"usual":2311,"since":9,"minority_of":2311,"guessed":true,"known":300}`), &m)
+	if l := m.Label(); err != nil || !l.Partition || l.UsualCount != 300 {
+		t.Errorf("%+v, %v", l, err)
+	}
+}

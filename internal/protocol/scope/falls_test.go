@@ -22,6 +22,9 @@ func TestAFallIsBetweenAnswers(t *testing.T) {
 	if err := labeled(play(settled(100), whole(99), whole(98), whole(97)), false); err != nil {
 		t.Error(err)
 	}
+	if err := labeled(play(settled(100), whole(98).after(1), whole(97)), false); err != nil {
+		t.Error("with the first id refused:", err)
+	}
 }
 
 func TestEachOfManyFallsEndsAfterItsOwnDay(t *testing.T) {

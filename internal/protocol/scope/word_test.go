@@ -49,3 +49,10 @@ func TestAWordByTheSilentMakesNoFallOfItsJoiners(t *testing.T) {
 		t.Errorf("counts of 4 and 3 show the falls %v", m.Falls.list())
 	}
 }
+
+func TestAWordOnTheFirstAnswerOfASecondFallActsAnIDLate(t *testing.T) {
+	fallen := play(settled(20), whole(16).repeat(4), whole(12))
+	if err := labeled(play(fallen, whole(12), whole(12).wordOn(fallen)), false); err != nil {
+		t.Error(err)
+	}
+}
