@@ -23,7 +23,9 @@ func TestHostName(t *testing.T) {
 	founder, joiner := m.plan(10), m.plan(30)
 	founder.Join = []string{strings.Replace(founder.Listen, "127.0.0.1", "localhost", 1)}
 	joiner.Join = founder.Join
-	m.start(founder).awaitAnswer(1, 10)
+	first := m.start(founder)
+	first.change("found")
+	first.awaitAnswer(1, 10)
 	m.start(joiner).awaitAnswer(2, 20)
 }
 
