@@ -1,10 +1,12 @@
 package durability
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/store"
@@ -41,4 +43,39 @@ func TestAFoundingOutlastsAPowerCutButNotTheLossOfTheState(t *testing.T) {
 	if m.start(t, r.disk).joined() {
 		t.Error("it has founded a second mesh")
 	}
+}
+
+func TestFoundWaitsForANodeThatIsStarting(t *testing.T) {
+	t.Parallel()
+	r, said := newMesh(t).plan(t, emptyDisk(t), "--join", address()), make(chan string, 1)
+	go func() {
+		_, text := r.command("found")
+		said <- text
+	}()
+	time.Sleep(500 * time.Millisecond) // so that the command comes first
+	r.start()
+	if text := <-said; !r.joined() {
+		t.Errorf("the command said: %s", text)
+	}
+}
+
+func TestTwoRoutersOfALargerMeshBlameNoFirewall(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	hub := m.start(t, emptyDisk(t), "--join", address())
+	pair := []*router{hub, m.start(t, emptyDisk(t), "--join", hub.Addr)}
+	watch := func(when string, period time.Duration) {
+		for end := time.Now().Add(period); time.Now().Before(end); time.Sleep(epoch / 10) {
+			for _, r := range pair {
+				if status, err := r.Status(t.Context()); err != nil || strings.Contains(fmt.Sprint(status.Problems), "dial_out_only") {
+					t.Errorf("%s: %v, %v", when, status.Problems, err)
+					return
+				}
+			}
+		}
+	}
+	watch("before the founding", 4*epoch)
+	must(t, hub.Found(t.Context(), 9))
+	hub.awaitAnswer(2, tidepool.ScopePartition)
+	watch("on a side of two", epoch/2)
 }
