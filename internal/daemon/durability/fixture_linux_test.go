@@ -189,7 +189,7 @@ func (r *router) shown() string {
 	record, recordErr := r.Record(r.t.Context())
 	status, statusErr := r.Status(r.t.Context())
 	must(r.t, cmp.Or(recordErr, statusErr))
-	return fmt.Sprintf("record %v, keys %v, revision %d;", record, status.Keys, status.Revision.Newest)
+	return fmt.Sprintf("record %v, keys %v, revision %d, joined %v;", record, status.Keys, status.Revision.Newest, status.Joined)
 }
 
 // holdings adds the one change that no request shows.

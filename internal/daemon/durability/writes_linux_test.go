@@ -62,6 +62,8 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 	offering := used.AfterCrash(t)
 	must(t, os.Truncate(filepath.Join(offering.Dir, "record"), 0))
 	m.start(t, offering).kill()
+	joining := spentDisk(t)
+	m.start(t, joining, "--join", address()).kill()
 	put := func(r *router) error { return errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0}`))) }
 	for name, tr := range map[string]trial{
 		"first record":   {base: spentDisk(t), write: put},
@@ -73,6 +75,7 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 		"key retire":     {base: used, write: func(r *router) error { return r.key(tidepool.KeyRetire, keyB) }},
 		"first revision": {base: spentDisk(t), write: func(r *router) error { return errOf(r.SubmitRevision(t.Context(), first)) }},
 		"next revision":  {base: used, write: func(r *router) error { return errOf(r.SubmitRevision(t.Context(), second)) }},
+		"found":          {base: joining, write: func(r *router) error { return r.Found(t.Context(), 0) }},
 		"accept-losses":  {base: used, write: func(r *router) error { return r.ForceAcceptLosses(t.Context()) }},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -148,7 +151,8 @@ func (tr *trial) run(t *testing.T, at int, strike mishap) {
 	r.kill()
 	r = tr.mesh.start(t, disk)
 	expect("after a restart", r.holdings(), allowed...)
-	if err = tr.write(r); err != nil && err.Error() != api.ErrNoSpare.Error() { // a spare is restored only once
+	onlyOnce := []string{api.ErrNoSpare.Error(), api.ErrInMesh.Error()}
+	if err = tr.write(r); err != nil && !slices.Contains(onlyOnce, err.Error()) {
 		t.Errorf("a second try gave %v", err)
 	}
 	expect("after a second try", r.holdings(), tr.after)
