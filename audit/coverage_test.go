@@ -28,11 +28,11 @@ type viewpoint struct {
 // geography applies promise 1 and its blurs to a history.
 type geography struct {
 	*history
-	cutsOf     map[int][]*cut
-	peers      map[float64]map[int]int // by end: the node that stands for each that is not on the mainland
-	candidates map[viewpoint][]candidate
-	halves     map[cutSide]bool
-	mostlyPoor map[span]bool
+	cutsOf      map[int][]*cut
+	peers       map[float64]map[int]int // by end: the node that stands for each that is not on the mainland
+	candidates  map[viewpoint][]candidate
+	halves      map[cutSide]bool
+	mostlySound map[span][]span
 }
 
 type cutSide struct {
@@ -41,7 +41,7 @@ type cutSide struct {
 }
 
 func newGeography(h *history) *geography {
-	g := &geography{h, map[int][]*cut{}, map[float64]map[int]int{}, map[viewpoint][]candidate{}, map[cutSide]bool{}, map[span]bool{}}
+	g := &geography{h, map[int][]*cut{}, map[float64]map[int]int{}, map[viewpoint][]candidate{}, map[cutSide]bool{}, map[span][]span{}}
 	for _, c := range h.cuts {
 		for node := range c.side {
 			g.cutsOf[node] = append(g.cutsOf[node], c)

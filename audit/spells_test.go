@@ -110,25 +110,48 @@ func (g *geography) tooBrief(cuts []*cut, view viewpoint) bool {
 	return !slices.ContainsFunc(joined(lingering), func(s span) bool { return s.to-s.from-shortAbsence > slot })
 }
 
-// poorFor reports whether a node's line was poor at an epoch's end, or for E/12 running that reach into it.
+// poorFor reports whether a node's line, unlike the mesh at large, was poor at an epoch's end, or for E/12 running that reach into it.
 func (g *geography) poorFor(node int, end float64) bool {
-	return slices.ContainsFunc(joined(g.lines[node].poor), func(s span) bool {
-		within := span{max(s.from, end-1), min(s.to, end)}
-		return (s.touches(instant(end).widen(edgeBlur)) || within.to > within.from && s.to-s.from >= slot) && !g.mostArePoor(within)
+	return slices.ContainsFunc(joined(g.lines[node].poor), func(spell span) bool {
+		near := span{max(spell.from, end-1-slot), min(spell.to, end+edgeBlur)}
+		return near.from < near.to && slices.ContainsFunc(g.whileMostAreSound(near), func(s span) bool {
+			return s.touches(instant(end).widen(edgeBlur)) || s.to > end-1 && s.from < end && s.to-s.from >= slot
+		})
 	})
+}
+
+// whileMostAreSound lists the parts of a span in which no more than half of the lines were poor.
+func (g *geography) whileMostAreSound(s span) []span {
+	if known, has := g.mostlySound[s]; has {
+		return known
+	}
+	moments := []float64{s.from, s.to}
+	for _, line := range g.lines {
+		for _, p := range line.poor {
+			if p.touches(s) {
+				moments = append(moments, max(p.from, s.from), min(p.to, s.to))
+			}
+		}
+	}
+	slices.Sort(moments)
+	moments = slices.Compact(moments)
+	var parts []span
+	for i, to := range moments[1:] {
+		if part := (span{moments[i], to}); !g.mostArePoor(part) {
+			parts = append(parts, part)
+		}
+	}
+	g.mostlySound[s] = joined(parts)
+	return g.mostlySound[s]
 }
 
 // mostArePoor reports whether a poor line was like the mesh at large for all of a span.
 func (g *geography) mostArePoor(s span) bool {
-	if known, has := g.mostlyPoor[s]; has {
-		return known
-	}
 	running, poor := g.runningAt(s.to), 0
 	for _, r := range running {
-		if slices.ContainsFunc(joined(g.lines[r.node].poor), func(p span) bool { return p.contains(s) }) {
+		if slices.ContainsFunc(g.lines[r.node].poor, func(p span) bool { return p.contains(s) }) {
 			poor++
 		}
 	}
-	g.mostlyPoor[s] = 2*poor > len(running)
-	return g.mostlyPoor[s]
+	return 2*poor > len(running)
 }

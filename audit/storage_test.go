@@ -12,8 +12,9 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-// dailyStateWrites of a page each take the 896 KiB that the state may write at once.
-const dailyStateWrites = 448
+// stateWritesAtOnce of a page each take the 896 KiB that the state may have saved up.
+// Only a runaway reaches that here. TestACrashLoopEarnsNoWrites in internal/daemon/durability tests the ration itself.
+const stateWritesAtOnce = 448
 
 // watchFlash counts the versions of a node's state file. It can miss some, but never counts too many.
 func (m *mesh) watchFlash(node int) {
@@ -27,8 +28,8 @@ func (m *mesh) watchFlash(node int) {
 		m.stateWrites[node] = map[time.Time]bool{}
 	}
 	if seen := m.stateWrites[node]; info.ModTime().Unix() > 0 && !seen[info.ModTime()] {
-		if seen[info.ModTime()] = true; len(seen) == dailyStateWrites+1 {
-			m.t.Errorf("node %d has written its state over %d times", node, dailyStateWrites)
+		if seen[info.ModTime()] = true; len(seen) == stateWritesAtOnce+1 {
+			m.t.Errorf("node %d has written its state over %d times", node, stateWritesAtOnce)
 		}
 	}
 }

@@ -27,7 +27,7 @@ That removed the twins in `tally`, the least age, the lone router's date, the lo
 | Drop the runs too | A value that was set on a stale time, which was then put right, would be lost at the next reboot, or 300 would return |
 | Wait for a second clock before believing the present | A pair with one clock, and the first router of an upgrade, would lose their values |
 
-**The judge.** The simulator tells the checker when a router's status calls its values missing. The checker believes that only after a reboot since the write, and only with a cause: a cut, a bad clock of its own, too few sound clocks, or a boot of under a quarter epoch. Answers must then be exact for the rest, and no report lets a value count past its `max_age`.
+**The judge.** The simulator tells the checker when a router's status calls its values missing. The checker believes that only after a reboot since the write, and only with a cause: a bad clock of its own, too few sound clocks on its side of the cuts, or a boot of under a quarter epoch. Answers must then be exact for the rest, and no report lets a value count past its `max_age`.
 
 | Swarm with dates, from seed 1500008100000, up to 50 routers | Scenarios | Wrong | Answered |
 | --- | --- | --- | --- |

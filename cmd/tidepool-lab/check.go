@@ -68,6 +68,7 @@ func grade(out io.Writer, histories []*rig.History, faults []rig.Fault, slack ti
 	}
 	fmt.Fprintf(w, "bytes sent a second\t%.0f mean, %.0f busiest node\n", s.SentMean, s.SentMax)
 	fmt.Fprintf(w, "one process\t%.3f%% of a core; %.2f MiB private, %.2f at most\n", s.CPUPercent, s.PrivateMiBMean, s.PrivateMiBMax)
+	fmt.Fprintf(w, "starved\t%d half epochs of a process, which may then be counted or not\n", s.Starved)
 	fmt.Fprintf(w, "slowest join\t%.1f s; %d never joined\n", s.SlowestJoinSeconds, s.Unjoined)
 	fmt.Fprintf(w, "records read back after a restart\t%d\n", s.RecordsChecked)
 	reasons := map[int64][]string{}

@@ -47,14 +47,24 @@ func (h *History) ageMayBeUnknown(node int, at time.Duration) bool {
 	if writer == nil || writer.To >= at {
 		return false
 	}
-	// A date takes three clocks, and a process needs a moment to meet them.
+	// A process needs a moment to meet other clocks.
+	since := span{From: writer.From, To: at}
+	cuts := h.cutsIn(span{From: since.From - h.shortAbsence(), To: at})
+	return length(writer.span) < h.shortAbsence() || h.clockWasBad(node, since) || h.lacksClocks(node, cuts, since)
+}
+
+// lacksClocks reports whether some cuts leave a node too few sound clocks for a date, which takes three, and most of its side's.
+func (h *History) lacksClocks(node int, cuts []cut, during span) bool {
 	const clocks = 3
-	since, bad := span{From: writer.From, To: at}, 0
-	for other := range h.badClocks {
-		if h.clockWasBad(other, since) {
+	sound, bad, place := 0, 0, placeOf(node, cuts)
+	for other := range h.nodes {
+		switch {
+		case placeOf(other, cuts) != place:
+		case h.clockWasBad(other, during):
 			bad++
+		case other < h.plan.File.Nodes: // a joiner may have come too late
+			sound++
 		}
 	}
-	cutOff := slices.ContainsFunc(h.Cuts, func(c scenario.Cut) bool { return c.From <= at && c.To >= since.From-h.Epoch/4 })
-	return length(writer.span) < h.Epoch/4 || cutOff || h.clockWasBad(node, since) || h.plan.File.Nodes-bad < max(clocks, bad+1)
+	return sound < max(clocks, bad+1)
 }

@@ -62,22 +62,23 @@ func (o Outages) String() string {
 
 // PromisesThroughOutages reports whether Outages.Verdict binds a scenario: a large mesh on uneven lines, whose only events are outages.
 func PromisesThroughOutages(f scenario.File) bool {
-	other := func(e scenario.Event) bool { return faultsIn(e, f.Epochs) == 0 }
+	other := func(e scenario.Event) bool { return !isOutage(e) && e.Do != scenario.DoHeal }
 	return f.Nodes >= outageMeshSize && f.Uneven() && !slices.ContainsFunc(f.Events, other)
 }
 
-// faultsIn counts the outages and heals of an event in a run of some length.
-func faultsIn(e scenario.Event, epochs int) (faults int) {
-	switch e.Do {
-	case scenario.DoPartition, scenario.DoPartitionOneWay:
-		if faults = 1; e.For > 0 && e.At+e.For < float64(epochs) {
-			faults++
+func isOutage(e scenario.Event) bool {
+	return slices.Contains([]scenario.Verb{scenario.DoPartition, scenario.DoPartitionOneWay, scenario.DoKill, scenario.DoRestart, scenario.DoRestartPolitely}, e.Do)
+}
+
+// heals counts the moments within the graded epochs at which a planned cut ends.
+func (h *History) heals() int {
+	moments := map[time.Duration]bool{}
+	for _, c := range h.plan.Cuts {
+		if c.To < time.Duration(h.Epochs)*h.Epoch {
+			moments[c.To] = true
 		}
-	case scenario.DoKill, scenario.DoRestart, scenario.DoRestartPolitely, scenario.DoHeal:
-		faults = 1
-	default:
 	}
-	return faults * max(e.Repeat, 1)
+	return len(moments)
 }
 
 // Lost reports whether under 99% of the side served the id.
@@ -93,9 +94,10 @@ type minority struct {
 
 func (g *Grader) gradeOutages() (o Outages) {
 	h, first := g.history, scenario.Forever
+	o.Faults = h.heals()
 	for _, e := range h.plan.File.Events {
-		if faults := faultsIn(e, h.Epochs); faults > 0 {
-			o.Faults, first = o.Faults+faults, min(first, h.plan.Time(e.At))
+		if isOutage(e) {
+			o.Faults, first = o.Faults+max(e.Repeat, 1), min(first, h.plan.Time(e.At))
 		}
 	}
 	minorities, running := map[minority]bool{}, 0

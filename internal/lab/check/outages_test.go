@@ -1,8 +1,11 @@
 package check
 
 import (
+	"encoding/json"
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
 )
@@ -12,6 +15,7 @@ func outagesOf(cutOff int, refuses func(node int, end float64) bool) Outages {
 	f := newFixture(200)
 	f.plan.Epoch, f.plan.File.Events = f.Epoch, []scenario.Event{{At: 2.2, Do: scenario.DoPartition, For: 4}}
 	f.Cuts = []scenario.Cut{{Span: span{From: at(2.2), To: at(6.2)}, Side: slices.Repeat([]int32{1}, cutOff)}}
+	f.plan.Cuts = f.Cuts
 	var answers []*Answer
 	for end := 1.0; end <= 8; end += 0.5 {
 		answers = append(answers, answerOf(end, Whole, f.records))
@@ -58,5 +62,30 @@ func TestThreeIDsRunningBreakThePromiseWhateverTheMean(t *testing.T) {
 	sum := Outages{Faults: 9}
 	if sum.Add(Outages{Faults: 1, MajorityLost: 3, MostRunning: 3}); sum.Verdict() == nil {
 		t.Errorf("%v passes", sum)
+	}
+}
+
+func TestOnlyAFaultThatHappensExcusesAnID(t *testing.T) {
+	const cut = `{"at": 1, "do": "partition", "nodes": "0-9"`
+	for events, want := range map[string]int{
+		cut + `}`:                                    1,
+		cut + `, "for": 2}`:                          2,
+		cut + `}, {"at": 2, "do": "heal"}`:           2,
+		cut + `, "for": 2}, {"at": 2, "do": "heal"}`: 2,
+		cut + `, "for": 2}, {"at": 4, "do": "heal"}`: 2,
+		`{"at": 1, "do": "kill", "nodes": "0-10"}`:   1,
+	} {
+		f, err := scenario.Load("../../../scenarios/loss-none.json")
+		if err = errors.Join(err, json.Unmarshal([]byte("["+events+"]"), &f.Events)); err != nil {
+			t.Fatal(err)
+		}
+		f.Nodes, f.Epochs = 100, 6
+		plan, err := scenario.Expand(f, time.Minute)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := NewGrader(NewHistory(plan, time.Unix(0, 0))).gradeOutages().Faults; got != want {
+			t.Errorf("%s: %d faults, want %d", events, got, want)
+		}
 	}
 }

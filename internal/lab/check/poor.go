@@ -69,14 +69,28 @@ func sumWithin(limit time.Duration, lengths ...time.Duration) (chance float64) {
 	return chance
 }
 
-// ownConditions lists the spells of loss or delay in a time that spare the mesh at large.
-func (h *History) ownConditions(during span) []scenario.Condition {
-	var own []scenario.Condition
+// ownConditions lists the spells of loss or delay in a time that spare the mesh at large, for as long as that has none as bad.
+func (h *History) ownConditions(during span) (own []scenario.Condition) {
+	var few, most []scenario.Condition
 	for _, c := range h.plan.Conditions {
-		if c.Kind != scenario.DoSetLoss && c.Kind != scenario.DoDelay || c.Nodes == nil || c.Share == 0 || !touches(c.Span, during) {
+		if c.Kind != scenario.DoSetLoss && c.Kind != scenario.DoDelay || c.Share == 0 || !touches(c.Span, during) {
 			continue
 		}
-		if hit := slices.DeleteFunc(slices.Clone(c.Nodes), func(hit bool) bool { return !hit }); 2*len(hit) <= len(h.nodes) {
+		if hit := slices.DeleteFunc(slices.Clone(c.Nodes), func(hit bool) bool { return !hit }); c.Nodes != nil && 2*len(hit) <= len(h.nodes) {
+			few = append(few, c)
+		} else {
+			most = append(most, c)
+		}
+	}
+	for _, c := range few {
+		var shared []span
+		for _, general := range most {
+			if general.Kind == c.Kind && general.Share >= c.Share && general.UpTo >= c.UpTo {
+				shared = append(shared, general.Span)
+			}
+		}
+		for _, part := range without([]span{c.Span}, stretches(shared)) {
+			c.Span = part
 			own = append(own, c)
 		}
 	}

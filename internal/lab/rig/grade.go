@@ -36,6 +36,9 @@ type Summary struct {
 	PrivateMiBMean float64 `json:"private_mib_mean"`
 	PrivateMiBMax  float64 `json:"private_mib_max"`
 
+	// Starved counts the half epochs for which a process was blurred because its machine kept it waiting.
+	Starved int `json:"half_epochs_starved"`
+
 	// SlowestJoinSeconds is the longest that a process took to reach a peer, once grading had begun.
 	SlowestJoinSeconds float64 `json:"slowest_join_s"`
 	// Unjoined counts processes that ran to the end, for over an epoch, and were never seen to reach one.
@@ -82,6 +85,7 @@ func Grade(histories []*History, faults []Fault, slack time.Duration) (*Summary,
 		if f.history != nil {
 			for _, span := range f.history.Nodes[p.localOf(node)].Starved {
 				truth.Hamper(node, span)
+				s.Starved++
 			}
 		}
 		if f.history != nil && !f.history.Finished {

@@ -100,7 +100,9 @@ func TestAStarvedNodeMayBeMissingOnlyFromTheEpochsThatItWasStarvedIn(t *testing.
 		s.serve(0, 8, check.Whole, all)
 		s.serve(8.5, 8.5, check.Whole, all, 13)
 		s.histories[s.machineOf(13)].Nodes[s.localOf(13)].Starved = []scenario.Span{{From: s.plan.Time(until - 0.5), To: s.plan.Time(until)}}
-		s.expect(t, ``, wrong)
+		if got := s.expect(t, ``, wrong); got.Starved != 1 {
+			t.Errorf("the report owns to %d excuses, want 1", got.Starved)
+		}
 	}
 }
 
