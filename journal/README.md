@@ -77,6 +77,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [checker](checker.md), [audit](audit.md), [judges](judges.md) | What is a wrong answer, and who judges the judge? |
 | [past-runs](past-runs.md) | What did earlier engines and audits measure? |
 | [replaced-tests](replaced-tests.md) | Did the change of engine loosen any test? |
+| [second-reading](second-reading.md) | Were the judges or the tests loosened after 612102d? |
 | [last-check](last-check.md) | What did the check after the last fixes leave unexplained? |
 | [peers](peers.md), [serf](serf.md) | How are the alternatives measured fairly? |
 

@@ -77,7 +77,7 @@ func drawEvent(rng *rand.Rand, sizes, full []float64) {
 // Two routers have gaps, restarts and cuts of their own, and ask each other. In every other run mesh time leaps.
 func TestLossesStateOnlyWhatHappened(t *testing.T) {
 	full, checked := []float64{20, 16, 12}, 0
-	for seed := range uint64(100) {
+	for seed := range uint64(200) {
 		rng, truth := rand.New(rand.NewPCG(seed, 160)), chronicle{full}
 		routers := []*absentee{{feed: newFeed(t, 2*time.Minute, 3)}, {feed: newFeed(t, 2*time.Minute, 3)}}
 		net := connect(seed, routers[0].feed, routers[1].feed)

@@ -1,6 +1,6 @@
 # 369: routers are left out when the few that can be dialed fail together
 
-Status: fixed.
+Status: open, tried.
 
 **Found by** a model running the swarm at all sizes. `swarm:7474100023` overlooked one router. Cut down to 600 routers, 95% behind NAT, with slow lines for 5% and a pause of all mixers, it gave a wrong exact count in 11 of 30 seeds, and overlooked a router in 24. It was seen only in the simulator.
 
@@ -8,10 +8,12 @@ Status: fixed.
 
 **Fix.** Two rules, either of which has the router doubted after a fall. Its probes count for nothing if over half went unanswered in slots in which its line worked. And an overfull mixer takes a fall of as many routers as seem still to mix to explain any silence. Together they leave 3 of 50 new seeds wrong, and 6 that overlook a router. With a crash for the pause, 5 of 12 became 0.
 
-**Test.** `TestCase/open-routers-pause`.
+**Test.** `TestCase/open-routers-pause` and `TestWhenTheOpenRoutersPauseNearlyAllRunsOverlookNobody`.
 
 **On the way.** The mixer's rule alone, at three times its room, took 10 of 24 to 6: scarce mixers take extra turns, so most are only a little overfull. Both rules at that threshold left 2 of 30, so lowering it gained nothing that these runs can show. In the seeds that we read, the router's later probes had gone mostly to links, which answer. A judge's own contacts say little, since routers behind NAT that probe it count as answering.
 
 **Cost.** No bytes. That scenario answers 34% for 38%. An ordinary day has no such fall.
 
 **Since then** both the count and the overfull mixer have given way to [the share of the mixers' links that failed](../falls-by-slot.md). Of the 20 seeds that guided that, none overlooks a router.
+
+**Left.** Of 48 later runs none was wrong, but one overlooked 13 and 16 routers in two results. That was not traced, and has no expected failure.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 	"time"
@@ -11,11 +12,15 @@ import (
 const badDays = "bad-days"
 
 // TestBadDay plays each outage among 1,000 routers, the fewest of whom some line is always down. The files' floors are for
-// ten times as many, where one doubt costs no id. A mesh that goes silent after the outage answers under half.
+// ten times as many, where one doubt costs no id. A silent tenth would pass any floor, so each side is held to promise 7.
 func TestBadDay(t *testing.T) {
-	const seeds, least = 3, 0.7
+	const least = 0.7
 	forEachFile(t, filepath.Join(scenarios, badDays), func(t *testing.T, _ string, f scenario.File) {
 		f.Nodes, f.MinAnswered = scaledNodes, least
+		seeds := 3
+		if f.Events[0].Do == scenario.DoPartition { // a minority loses half of what it may, so its mean needs more
+			seeds = 6
+		}
 		plan, err := scenario.Expand(f, 40*time.Second)
 		if err != nil {
 			t.Fatal(err)
@@ -24,7 +29,7 @@ func TestBadDay(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := rates.Verdict(f); err != nil {
+		if err := errors.Join(rates.Verdict(f), rates.Outages.Verdict()); err != nil {
 			t.Errorf("%s\n%v", f.Why, err)
 		}
 	})
