@@ -165,7 +165,7 @@ func countMoved(from, to uint32) bool {
 	return moved > from/200 && (moved > 1 || from <= 100)
 }
 
-// lacksContactsOf reports whether the contacts have doubled or turned over as much, or have settled with some that a short list on the disk lacks.
+// lacksContactsOf reports whether the contacts have doubled or turned over as much, or a counted mesh has some that a short list on the disk lacks.
 func (s *Saver) lacksContactsOf(current State) bool {
 	known := make(map[netip.AddrPort]bool, len(s.onDisk.Contacts))
 	for _, c := range s.onDisk.Contacts {
@@ -177,6 +177,5 @@ func (s *Saver) lacksContactsOf(current State) bool {
 			fresh++
 		}
 	}
-	settled := current.Memory.Count != 0 && !countMoved(current.Memory.Before, current.Memory.Count)
-	return fresh > 0 && (2*fresh >= all || settled && all-fresh < enoughContacts)
+	return fresh > 0 && (2*fresh >= all || current.Memory.Count != 0 && all-fresh < enoughContacts)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // In the freshTime-th part of an epoch a joiner's address has been proved and passed round, and it has heard of those that joined with it.
-// Where news is sent in haste, that takes the hastyFreshTime-th. Where most probes are lost so is the news, and it takes a whole epoch.
+// Where news is sent in haste, that takes the hastyFreshTime-th. Where a quarter of its probes are lost so is the news, and it takes a whole epoch.
 const freshTime, hastyFreshTime = 6, 24
 
 // Fewer than settlingReplies may have been luck.
@@ -54,7 +54,7 @@ func (s *Sampler) askForBriefing(from wire.Address, m *wire.Welcome) {
 
 func (s *Sampler) hadTime() bool {
 	since := s.env.Now - s.joinedAt
-	if s.replies < max(s.probes/2, settlingReplies) {
+	if s.replies < max(s.probes-s.probes/4, settlingReplies) {
 		return since >= s.env.Schedule.Part(1)
 	}
 	return since >= s.env.Schedule.Part(freshTime) || s.small() && s.side.Usual <= fewForHaste && since >= s.env.Schedule.Part(hastyFreshTime)
