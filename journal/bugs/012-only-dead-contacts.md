@@ -1,6 +1,6 @@
 # 012: a router that restarts with only dead contacts counts only itself
 
-Status: open, tried.
+Status: fixed.
 
 **Found by** a model tracing the swarm ([finding peers](../finding-peers.md)).
 
@@ -16,8 +16,11 @@ Status: open, tried.
 On real processes, a router killed 0.7 s after another had joined still counted only itself, with the change as without. That run was not traced.
 What is left is a crash before the news or the write, or a spent budget. The router then knows no address of the others, and its answer says `partition`.
 
-**Tests.** `TestOpenWrongAnswer/12-` is expected to fail. `TestHowOftenAFewRoutersCountWrongly` holds the gain.
+**Test.** `TestHowOftenAFewRoutersCountWrongly` allows no wrong seed of 200.
 
 **Seen again** at `1ec73af`, in `swarm:7373300234`: a router behind NAT restarted after most of its mesh had died, and no packet reached it afterwards.
 
 It was also the one wrong scenario of 3,522 with dates from seed 1500005000000, though no date plays a part in it (`swarm:1500005003002`). All 27 routers, nine in ten behind NAT, lost power within six seconds of three joining, and came back in a cut. The router that counted only itself had never exchanged a packet with the joiner on its side, and none of its 17 contacts replied. The shrunk scenario is wrong in 6 of 100 seeds, the same ones as at `53b04de`.
+
+**The rest** was 7 of 200 seeds, in which the router had known the address for seconds. A short list was written only once two answers had the same count. And it was offered only when it outgrew its most so far, which had once included the router's own address. Without either rule none of 1,500 seeds is wrong; without only the first, as many as before.
+A router that never heard of the others is a side of its own.

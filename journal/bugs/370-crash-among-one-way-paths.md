@@ -1,6 +1,6 @@
 # 370: among many one-way paths, one crash stops the answers
 
-Status: open, tried.
+Status: fixed.
 
 **Found by** a model testing the fix of [731](731-one-way-site-left-out.md), on real processes. Ten of 40 routers did not hear ten others, and the mesh answered. After one other crashed it refused 22 of 24 ids, where it had refused 3. No answer was wrong.
 
@@ -14,8 +14,10 @@ Status: open, tried.
 | With the limit | 41 | 84 |
 | As built | 157 | 7 |
 
-**Test.** `TestOpenACrashAmongOneWayPathsCostsFewIDs` in `mixing`, expected to fail.
+**Test.** `TestACrashAmongOneWayPathsCostsFewIDs` in `mixing`.
 
 **On the way.** An untried way: the unheard mixer could say what count it has converged on, which differs only in a second circle.
 
 **Cost.** None.
+
+**Since then** a mixer names another circle only if no chain of round trips leads to its token's owner ([732](732-one-way-site-amid-loss.md)), and none speaks for strays because one partner does not hear it. Ten seeds refuse 3 of 160 ids, for 82.

@@ -1,5 +1,5 @@
 # 642: a quick restart behind NAT can stop a small mesh's answers for epochs
-Status: open, tried.
+Status: fixed.
 
 **Found by** the swarm's scenarios with dates, seed 1500000503597, though it needs no clock fault. Two of six routers, most behind NAT, restart within a second. 19 of 100 runs then lack an answer two epochs later, and 84% are answered, against all without the restart. 3d43e06 has it too. No answer is wrong.
 
@@ -7,4 +7,7 @@ Status: open, tried.
 
 **Tried.** Taking no stranger's probe as proof in a process's first E/2 left 10 of 100 runs slow, and 89% answered. It mends only half, and delays that proof at every start, so it was not kept.
 
-**Test.** `TestOpenQuickRestartBehindNAT` plays `quick-restart-behind-nat`, and expects the failure.
+**Test.** `TestCase/quick-restart-behind-nat`.
+
+**The cause was another.** Taking no stranger's probe for proof, or checking again after a failed pass, changed none of the 26 slow seeds of 200. The answer after the restart counted four, with two joining. A router behind NAT with three links then took itself to be linked to all, and mixed. The passes failed, so the count stayed four.
+Joiners now count toward that size. One seed of 200 is still slow, and was not traced; 95% are answered, for 87%.

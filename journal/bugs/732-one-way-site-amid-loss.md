@@ -6,4 +6,17 @@ Status: open, tried.
 
 **Cause.** That fix needs all five queries, at a mixer that does not take its line for lossy. And the word of strays goes only over the links of that mixer's routers, none of which may lead to the core.
 
-**Test.** `TestOpenASiteThatStillHearsTheRestAmidLossIsNotLeftOut` in `internal/protocol/mixing`, expected to fail.
+**Test.** `TestASiteThatStillHearsTheRestAmidLossIsSeldomLeftOut` and `TestASiteWithOneMixerIsNotLeftOutAmidLoss` in `internal/protocol/mixing`. `TestOpenASiteWhoseLastPathLosesItsCanvassIsNotLeftOut` is expected to fail.
+
+**Second attempt.** Over ten ids instead of three it was far commoner, and ten traces showed two causes.
+
+- The core's token still gave both circles one name. Each reply now says whether a chain of round trips leads to the token's owner, and a mixer that has had five without one takes another name. The rule of five queries is deleted, which also mends [370](370-crash-among-one-way-paths.md).
+- A site's only mixer, amid loss, issued no candidate and so never answered a canvass. It now does.
+
+| Wrong ids, on the seeds that guided this | Before | After |
+| --- | --- | --- |
+| Ten of 28 hear the rest, at 10% loss | 45 of 600 | 3 |
+| The same at 1% | 2 of 600 | 0 |
+| 16 of 48 have one path, at 10% | 9 of 400 | 0 |
+
+**Left.** In two of those three the last path carried no flood for two slots or more, which looks like a cut. In the third the site had another basis after one such slot. Such a mesh refuses nearly every id either way. None of this was run on real processes.

@@ -2,7 +2,7 @@ package sim
 
 import "testing"
 
-// These faults are too rare for the seeds of TestCase. Bug 12 is still open, and must stay well under the 37% that it once was.
+// These faults are too rare for the seeds of TestCase.
 func TestHowOftenAFewRoutersCountWrongly(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
@@ -11,7 +11,7 @@ func TestHowOftenAFewRoutersCountWrongly(t *testing.T) {
 		leastAnswered    float64
 	}{
 		{"testdata/pair-founded-amid-blackouts", 2000, 0, 0.35},
-		{open + "only-dead-contacts", 200, 36, 0.85},
+		{"testdata/only-dead-contacts", 200, 0, 0.85},
 		{"testdata/nearly-all-packets-lost", 100, 0, 0},
 		{"testdata/pair-loses-nearly-all-packets", 100, 0, 0},
 		{"testdata/few-lose-nearly-all-packets", 100, 0, 0},
