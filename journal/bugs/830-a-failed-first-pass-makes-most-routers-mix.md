@@ -11,4 +11,4 @@ No rule of that change was found to bear on either, but chance has not been show
 
 **Tried.** The deleted survey had delayed a first candidate. But with that held back until E/9, four of the five still had over 120 stand in. In one, 287 routers of two mixers had no receipt.
 
-**Test.** None by construction yet.
+**Test.** `TestOpenAFirstPassWithoutReceiptsLeavesFewMixing` in `internal/protocol/labeltest` is expected to fail. It fails alike before that change.
