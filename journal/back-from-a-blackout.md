@@ -24,6 +24,7 @@ The bad days are unchanged. 96 runs of the real day with 25 routers, 12 with 200
 **What failed.**
 
 - The first draft judged its own history when the result came. 2 of 314 scenarios then said "not covered" of a router that was counted: its blackout ended just after the epoch, and a mixer took its record before the last slot was over. That slot is now left out, and a receipt rules the mark out.
+- "At most one router" first went by the router's own last count. Three models met wrong answers by that, in about 1 of 800 small scenarios: a router that had not found the others behind its cut took itself for alone, while returners or joiners filled the gap. One case had 5 wrong runs of 150, and now has none. It now goes by the most that either memory knows of, for both of the last two counts. The figures for 200 routers above are from before that.
 - The first checker convicted three routers of a cut-off region, which came back from a blackout and fetched the answer of the last epoch before the cut from their neighbours. It had held them to a cut that came after the epoch. Both judges now ask only that the router could reach some of that epoch's side.
 
 **Not done.** Joiners' replies carry no mark. A process that started after the epoch cannot tell whether its predecessor was counted.
