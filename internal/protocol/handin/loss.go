@@ -29,7 +29,7 @@ type loss struct {
 }
 
 func (c *Client) sendCounted(e *env.Env, to wire.Address, m *wire.Reserve) {
-	if m.Questions = c.Questions; c.send(e, wire.Peer{Addr: to}, m) {
+	if m.Questions, m.Remote = c.Questions, c.Remote; c.send(e, wire.Peer{Addr: to}, m) {
 		c.asked = append(c.asked, to)
 	}
 }
