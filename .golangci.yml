@@ -63,14 +63,14 @@ linters:
         before-presence:
           files: ["**/internal/protocol/{scope,wire,meshtime,env,revision,sampling}/*.go"]
           deny: [{pkg: tidepool.example/tidepool/internal/protocol/presence, desc: it comes later in internal/protocol/doc.go}]
-        before-handin:
+        before-submit:
           files: ["**/internal/protocol/{scope,wire,meshtime,env,revision,sampling,presence}/*.go"]
-          deny: [{pkg: tidepool.example/tidepool/internal/protocol/handin, desc: it comes later in internal/protocol/doc.go}]
+          deny: [{pkg: tidepool.example/tidepool/internal/protocol/submit, desc: it comes later in internal/protocol/doc.go}]
         before-seal:
-          files: ["**/internal/protocol/{scope,wire,meshtime,env,revision,sampling,presence,handin}/*.go"]
+          files: ["**/internal/protocol/{scope,wire,meshtime,env,revision,sampling,presence,submit}/*.go"]
           deny: [{pkg: tidepool.example/tidepool/internal/protocol/seal, desc: it comes later in internal/protocol/doc.go}]
         before-mixing:
-          files: ["**/internal/protocol/{scope,wire,meshtime,env,revision,sampling,presence,handin,seal}/*.go"]
+          files: ["**/internal/protocol/{scope,wire,meshtime,env,revision,sampling,presence,submit,seal}/*.go"]
           deny: [{pkg: tidepool.example/tidepool/internal/protocol/mixing, desc: it comes later in internal/protocol/doc.go}]
     exhaustive:
       default-signifies-exhaustive: true

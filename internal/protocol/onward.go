@@ -73,12 +73,17 @@ func (n *Node) runErrands(p *pass) {
 	for i := range p.errands {
 		e := &p.errands[i]
 		// One that it has begun is finished, so that a withdrawal follows its doubt.
-		if e.rounds == onwardRounds || e.dueAt == 0 && (!p.deadEnd() || n.presence.Overrun(p.epoch)) || !n.env.Every(&e.dueAt, onwardHops*n.env.Patience()) {
+		if e.rounds == onwardRounds || e.dueAt == 0 && (!p.deadEnd() || n.presence.Overrun(p.epoch)) || !n.env.Due(e.dueAt) {
 			continue
 		}
+		if !n.env.MayRetry() {
+			n.env.Due(n.env.RetryAt())
+			return
+		}
+		n.env.Every(&e.dueAt, onwardHops*n.env.Patience())
 		e.rounds++
 		for link := range n.presence.Links {
-			p.client.SendOn(&n.env, link.Addr, e.message)
+			p.client.SendOn(link.Addr, e.message)
 		}
 	}
 }

@@ -24,7 +24,7 @@ func (n *Node) onDoubt(p *pass, from wire.Peer, m *wire.Doubt) {
 func (n *Node) relay(p *pass, from wire.Peer, m *wire.Doubt, mixer wire.Address) {
 	if !m.Relayed {
 		m.Relayed, m.From, p.circles.entrusted = true, from.Addr, p.circles.entrusted || !m.Early && !m.Withdrawn && !m.Silent
-		p.client.Relay(&n.env, mixer, m)
+		p.client.Relay(mixer, m)
 	}
 }
 
@@ -38,5 +38,5 @@ func (n *Node) onNoted(p *pass, m *wire.Noted) {
 
 func (n *Node) sendNoted(to wire.Peer, m *wire.Noted) {
 	n.env.GrantMore(1)
-	n.env.SendUnrationedTo(to, m)
+	n.env.SendOwedTo(to, m)
 }

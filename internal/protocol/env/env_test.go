@@ -78,18 +78,3 @@ func TestAFewSlowPeersDoNotMoveTheHop(t *testing.T) {
 		t.Errorf("the hop is %v, within %v to %v", e.Hop(), e.HopFor(0), e.HopFor(time.Hour))
 	}
 }
-
-func TestASwampedRouterHasOnlyRationsUntilPacketsArePromptAgain(t *testing.T) {
-	e := New(1, epoch, nil, 0)
-	e.Grant(full)
-	e.BeginSlot(0, true, true)
-	for slot := range easeSlots {
-		if sent, want := flood(&e, &wire.Probe{}, full), rations[probing]<<(2*slot); sent != want || e.Spare() {
-			t.Errorf("%d slots after: %d probes sent, want %d", slot, sent, want)
-		}
-		e.BeginSlot(0, false, true)
-	}
-	if sent := flood(&e, &wire.Probe{}, full); sent != full {
-		t.Errorf("%d probes sent once calm", sent)
-	}
-}

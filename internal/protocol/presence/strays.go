@@ -17,5 +17,5 @@ func (p *Presence) Call(e meshtime.EpochID, basis uint32, who wire.Circle) *wire
 
 // Overrun reports whether queues that the router shares with three or more links may be why mixers are lacking. More packets would keep those full.
 func (p *Presence) Overrun(e meshtime.EpochID) bool {
-	return len(p.links) > 2 && (p.Recovering(e) || p.Thronged() || p.SharesAQueue())
+	return len(p.links) > 2 && (p.Recovering(e) || p.Tight() && (p.linksAreSlow() || p.Convalescent()))
 }

@@ -12,7 +12,7 @@ func TestARouterWithoutLinksOrBudgetStillProbesInEverySlot(t *testing.T) {
 	e := s.env
 	s.Heard(&wire.Welcome{})
 	for e.Withheld == 0 {
-		e.Send(contactAt(1).Addr, &wire.Beat{})
+		e.Send(contactAt(1).Addr, &wire.Beat{Again: true})
 	}
 	s.Search(true)
 	for slot := 1; slot <= 2*meshtime.SlotsPerPass; slot++ {

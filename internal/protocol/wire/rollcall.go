@@ -147,13 +147,15 @@ type Call struct {
 	Held Term
 	// Ward is set in an executor's call for a mixer that has its majority but has gone silent, and in the reply.
 	Ward NodeID
+	// Reply says that it was asked for.
+	Reply bool
 }
 
 func (m *Call) code(c *codec) {
 	m.Sealing.code(c)
 	fixed(c, &m.Lines, 4)
 	proxy, held := m.Ward != 0, m.Held != Term{}
-	if flags(c, &m.Ask, &proxy, &held); proxy {
+	if flags(c, &m.Ask, &m.Reply, &proxy, &held); proxy {
 		fixed(c, &m.Ward, 8)
 	}
 	if held {

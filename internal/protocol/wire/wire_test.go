@@ -59,7 +59,7 @@ func examples() []Message {
 		&Will{Epoch: 0x8700, Executors: executors, Place: 1},
 		&Witness{Epoch: 0x8700, Place: 1, Named: 2},
 		&Reserve{Epoch: 0x8700, Questions: 7, Insist: true, Other: v4},
-		&Reservation{Epoch: 0x8700, Granted: true, Winner: 6, Executors: executors},
+		&Reservation{Epoch: 0x8700, Granted: true, Winner: 6, Executors: executors, Wave: 3},
 		&HandIn{Epoch: 0x8700, Ward: 9, Lossy: true, Memory: memory, News: news, Revision: 7, History: history, Unanswered: 21, Record: Record{Newcomer: true, Entry: record.Entry}},
 		&HandIn{Epoch: 0x8700, Query: true},
 		&Invitation{Epoch: 0x8700, Ask: true},

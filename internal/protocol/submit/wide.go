@@ -1,9 +1,8 @@
-package handin
+package submit
 
 import (
 	"math/bits"
 
-	"tidepool.example/tidepool/internal/protocol/env"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
@@ -17,32 +16,36 @@ func datagrams(r *wire.Record) int { return wire.Datagrams(len(r.Entry) + beside
 // repeats is how many copies of a record are as likely to get over a line that loses 60% as one copy of a single datagram.
 func repeats(r *wire.Record) int { return 1 + (bits.Len(uint(datagrams(r)-1))+2)/3 }
 
-// Copies is how often to send a doubt over this router's line, since none is acknowledged.
-func (c *Client) Copies(m *wire.Doubt) int {
-	if c.lossy {
+// With lossyCopies in each round, a line that loses 60% leaves a doubt standing once in 500 times.
+const lossyCopies = 4
+
+// doubtCopies is how often to send a doubt over this router's line.
+func (c *Client) doubtCopies(m *wire.Doubt) int {
+	if c.line.unpaced() || c.line.lossy() && !c.env.Rationed() {
 		return lossyCopies * repeats(&m.Record)
 	}
 	return repeats(&m.Record)
 }
 
 // sendDoubt is paid for apart, since the tries before it may have used up the budget.
-func sendDoubt(e *env.Env, to wire.Address, m *wire.Doubt, copies int) {
+func (c *Client) sendDoubt(to wire.Address, m *wire.Doubt, copies int) {
+	e := c.env
 	e.GrantMore(copies * datagrams(&m.Record))
 	for range copies {
-		e.SendUnrationed(to, m)
+		e.SendOwed(to, m)
 	}
 }
 
 // sendRecord sends one copy's worth. More would only lengthen a queue.
-func (c *Client) sendRecord(e *env.Env, to wire.Peer, m *wire.HandIn) {
-	copies := 1
+func (c *Client) sendRecord(to wire.Peer, m *wire.HandIn) {
+	e, copies := c.env, 1
 	if !m.Query {
-		if c.hasty || (c.lossy || c.rounds > 2) && !c.tight {
-			copies = repeats(c.record)
+		if c.line.lossy() || c.round > mixerRounds && c.line.tempo != patient {
+			copies = repeats(c.own.Record)
 		}
-		e.GrantMore(copies*datagrams(c.record) - 1) // Start has paid for one
+		e.GrantMore(copies*datagrams(c.own.Record) - 1) // Start has paid for one
 	}
 	for range copies {
-		c.send(e, to, m)
+		e.SendOwedTo(to, m)
 	}
 }

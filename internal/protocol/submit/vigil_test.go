@@ -1,4 +1,4 @@
-package handin
+package submit
 
 import (
 	"slices"
@@ -13,17 +13,17 @@ func anyMessage(wire.Message) bool { return true }
 // heldByThree is a router whose mixer has said that the last two executors lag.
 func heldByThree() *router {
 	r := newRouter(0)
-	r.OnInvitation(r.Env, mixer)
+	r.OnInvitation(mixer, &wire.Invitation{})
 	r.run(r.Env.Hop())
-	r.OnReceipt(r.Env, mixer, &wire.Receipt{Held: true, Lagging: 0b1100})
+	r.OnReceipt(mixer, &wire.Receipt{Held: true, Lagging: 0b1100})
 	return r
 }
 
 func TestAVigilEndsWithAFourthHolderOrTheResult(t *testing.T) {
 	for name, end := range map[string]func(*router){
-		"the fourth's receipt": func(r *router) { r.OnReceipt(r.Env, peer(13), &wire.Receipt{Held: true, Member: 3}) },
-		"the mixer's word":     func(r *router) { r.OnReceipt(r.Env, mixer, &wire.Receipt{Held: true}) },
-		"the result":           func(r *router) { r.Served = true },
+		"the fourth's receipt": func(r *router) { r.OnReceipt(peer(13), &wire.Receipt{Held: true, Member: 3}) },
+		"the mixer's word":     func(r *router) { r.OnReceipt(mixer, &wire.Receipt{Held: true}) },
+		"the result":           func(r *router) { r.Served() },
 	} {
 		r := heldByThree()
 		if to := recipients(r.run(r.Env.Hop()), isRecord); !slices.Equal(to, executors[2:]) {
@@ -41,7 +41,7 @@ func TestSilentHoldersCauseADoubtUntilOneAnswers(t *testing.T) {
 	if len(recipients(r.run((forsakenAfter*vigilHops+1)*r.Env.Hop()), func(m *wire.Doubt) bool { return !m.Silent && !m.Withdrawn })) == 0 {
 		t.Fatal("no doubt was given")
 	}
-	r.OnReceipt(r.Env, peer(11), &wire.Receipt{Held: true, Member: 1})
+	r.OnReceipt(peer(11), &wire.Receipt{Held: true, Member: 1})
 	if len(recipients(r.run(r.Env.Hop()), isWithdrawal)) == 0 {
 		t.Error("it was not withdrawn")
 	}

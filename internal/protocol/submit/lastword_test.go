@@ -1,4 +1,4 @@
-package handin
+package submit
 
 import (
 	"math"
@@ -21,22 +21,22 @@ func TestABlackoutFromBeforeThePassLeavesOnlyASilentDoubt(t *testing.T) {
 		r := newRouter(0)
 		e, start := r.Env, r.Env.Now
 		e.Now -= early
-		r.Client = New(e, epoch, &Client{})
+		r.Client = New(e, overlay{r}, epoch, &Client{})
 		r.Hints.Nearest = mixer.Addr
 		for ; e.Now < start+epochLength/10; e.Now += tick {
 			if e.GrantAtLeast(10); e.Now == start {
-				r.Start(e, &wire.Record{Name: e.ID, Entry: []byte{1}}, 0, 1)
+				r.Start(submission)
 			}
 			if e.Now <= start+c.from || e.Now > start+c.to {
-				r.Sampler.Heard(&wire.Beat{})
-				r.welcomed = r.pinged
+				r.heardAt = r.Env.Now
+				r.line.welcomed = r.line.probed
 			}
-			r.Step(r.Parts)
+			r.Step()
 		}
 		r.sent = nil
-		r.OnCanvass(r.Parts, peer(20).Addr)
+		r.OnCanvass(peer(20).Addr)
 		if to := recipients(r.sent, func(m *wire.Doubt) bool { return m.Silent == c.silent }); len(to) != 1 {
-			t.Errorf("%s: no doubt with Silent set to %v was given: %+v", name, c.silent, r.lastWord)
+			t.Errorf("%s: no doubt with Silent set to %v was given: %+v", name, c.silent, r.doubt.last)
 		}
 	}
 }
@@ -46,7 +46,7 @@ func TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt(t *testing.T) {
 	isLastWord := func(m *wire.Doubt) bool { return !m.Early && !m.Withdrawn }
 	for _, lag := range []time.Duration{0, epochLength / 100} {
 		r := newRouter(lag)
-		r.welcomed = math.MaxUint8 // its probes are answered
+		r.line.welcomed = math.MaxUint8 // its probes are answered
 		r.run(epochLength / 8)
 		for range enoughNotes {
 			r.OnNoted(&wire.Noted{Basis: 3})
@@ -64,12 +64,12 @@ func TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt(t *testing.T) {
 func TestASilentDoubtThatIsSoonNotedIsGivenAloud(t *testing.T) {
 	for copies, aloud := range map[int]bool{refutingCopies: true, refutingCopies + 1: false} {
 		r := newRouter(0)
-		r.OnInvitation(r.Env, mixer)
+		r.OnInvitation(mixer, &wire.Invitation{})
 		isAloud := func(m *wire.Doubt) bool { return !m.Silent }
-		if to := recipients(r.run(epochLength/10), isAloud); len(to) > 0 || r.lastWords < lastWordRounds {
-			t.Fatalf("after %d probes in vain, %d rounds gave a doubt aloud to %v", r.pinged, r.lastWords, to)
+		if to := recipients(r.run(epochLength/10), isAloud); len(to) > 0 || r.doubt.last.rounds < lastWordRounds {
+			t.Fatalf("after %d probes in vain, %d rounds gave a doubt aloud to %v", r.line.probed, r.doubt.last.rounds, to)
 		}
-		r.copies = copies
+		r.doubt.last.copies = copies
 		for range enoughNotes {
 			r.OnNoted(&wire.Noted{Basis: 1})
 		}

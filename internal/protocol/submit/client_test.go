@@ -1,4 +1,4 @@
-package handin
+package submit
 
 import (
 	"net/netip"
@@ -8,8 +8,6 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol/env"
 	"tidepool.example/tidepool/internal/protocol/meshtime"
-	"tidepool.example/tidepool/internal/protocol/presence"
-	"tidepool.example/tidepool/internal/protocol/sampling"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
@@ -32,8 +30,28 @@ type sent struct {
 // router is a Client that has reserved a mixer and whose pass has started. Some packet reaches it in every step.
 type router struct {
 	Client
-	Parts
-	sent []sent
+	Env     *env.Env
+	heardAt time.Duration
+	sent    []sent
+}
+
+var submission = Submission{Record: &wire.Record{Name: 1, Entry: []byte{1}}, Basis: 1, Standing: Covered}
+
+// overlay has a clean line, and neither links nor contacts.
+type overlay struct{ *router }
+
+func (o overlay) Line(meshtime.EpochID) Line        { return Line{HeardAt: o.heardAt, Queued: o.Env.Lag > 0} }
+func (overlay) Ran(meshtime.EpochID) bool           { return true }
+func (overlay) Measurer(meshtime.EpochID) wire.Tag  { return 0 }
+func (overlay) AllJoining(meshtime.EpochID) bool    { return false }
+func (overlay) Link() wire.Address                  { return wire.Address{} }
+func (overlay) Contact() wire.Address               { return wire.Address{} }
+func (overlay) Probe(wire.Address) uint64           { return 1 }
+func (overlay) AskForHint()                         {}
+func (overlay) CallStrays(meshtime.EpochID, uint32) {}
+
+func (overlay) Evidence(meshtime.EpochID, bool) (history wire.History, unanswered uint8) {
+	return wire.History{}, 0
 }
 
 func (r *router) Send(to netip.AddrPort, _ wire.NodeID, payload []byte) {
@@ -44,10 +62,9 @@ func newRouter(lag time.Duration) *router {
 	r := &router{}
 	e := env.New(1, epochLength, r, time.Duration(meshtime.Schedule(epochLength).PassStart(epoch)))
 	e.Lag = lag
-	p, s := presence.New(&e, nil), sampling.New(&e, sampling.Side{}, nil)
-	r.Parts, r.Client = Parts{&e, &p, &s}, New(&e, epoch, &Client{})
-	r.OnReservation(r.Parts, mixer, &wire.Reservation{Granted: true, Executors: executors})
-	r.Start(&e, &wire.Record{Name: e.ID, Entry: []byte{1}}, 0, 1)
+	r.Env, r.Client = &e, New(&e, overlay{r}, epoch, &Client{})
+	r.OnReservation(mixer, &wire.Reservation{Granted: true, Executors: executors})
+	r.Start(submission)
 	return r
 }
 
@@ -55,8 +72,8 @@ func newRouter(lag time.Duration) *router {
 func (r *router) run(d time.Duration) []sent {
 	r.sent = nil
 	for until := r.Env.Now + d; r.Env.Now < until; r.Env.Now += 10 * time.Millisecond {
-		r.Sampler.Heard(&wire.Beat{})
-		r.Step(r.Parts)
+		r.heardAt = r.Env.Now
+		r.Step()
 	}
 	return r.sent
 }
@@ -76,10 +93,10 @@ func isWithdrawal(m *wire.Doubt) bool { return m.Withdrawn }
 
 func TestARecordGoesOnlyToThoseWhoHaveInvitedItHoweverLate(t *testing.T) {
 	r := newRouter(0)
-	if to := recipients(r.run(epochLength/8), isRecord); len(to) > 0 || r.knocks != lastKnock {
-		t.Fatalf("after %d asks in vain, the record has gone to %v", r.knocks, to)
+	if to := recipients(r.run(epochLength/8), isRecord); len(to) > 0 || r.round < lastAsk {
+		t.Fatalf("after %d asks in vain, the record has gone to %v", r.round, to)
 	}
-	r.OnInvitation(r.Env, peer(12))
+	r.OnInvitation(peer(12), &wire.Invitation{})
 	if to := recipients(r.run(time.Second), isRecord); !slices.Equal(to, executors[1:2]) {
 		t.Errorf("the record has gone to %v", to)
 	}
@@ -95,7 +112,7 @@ func TestOnlyASlowLineThatIsNotPoorGivesAnEarlyDoubt(t *testing.T) {
 		"poor":   {time.Second, 9 * time.Second, nil},
 	} {
 		r := newRouter(c.lag)
-		r.OnWelcome(r.Env, peer(20).Addr, 5, c.trip)
+		r.OnWelcome(peer(20).Addr, 5, c.trip)
 		if to := recipients(r.run(300*time.Millisecond), isEarly); !slices.Equal(to, c.want) {
 			t.Errorf("a %s line's doubt has gone to %v", name, to)
 		}
@@ -112,11 +129,11 @@ func TestAnEarlyDoubtIsWithdrawnOnlyIfTheRouterIsOutByProof(t *testing.T) {
 		"out":     {wire.Receipt{Refused: true, Basis: 1, Out: true}, 2},
 	} {
 		r := newRouter(time.Second)
-		r.OnInvitation(r.Env, mixer)
+		r.OnInvitation(mixer, &wire.Invitation{})
 		r.run(300 * time.Millisecond)
-		r.OnReceipt(r.Env, mixer, &c.receipt)
-		if to := recipients(r.run(time.Second), isWithdrawal); len(to) != c.withdrawn || r.Held != c.receipt.Held {
-			t.Errorf("%s: held is %v, and the doubt was withdrawn from %v", name, r.Held, to)
+		r.OnReceipt(mixer, &c.receipt)
+		if to := recipients(r.run(time.Second), isWithdrawal); len(to) != c.withdrawn || r.Counted() != c.receipt.Held {
+			t.Errorf("%s: held is %v, and the doubt was withdrawn from %v", name, r.Counted(), to)
 		}
 	}
 }

@@ -1,0 +1,55 @@
+package mixing
+
+import (
+	"time"
+)
+
+// A roll call is a burst as large as the whole mixing. Where that fills a queue, every mixer misses many calls, and asking for
+// them all in every hop would keep it full. A request that is not repeated is as one that is lost: the bound reports its lines.
+
+// sparingRepeats go out in a hop while the mixer is behind a queue, or has many replies still to come.
+const sparingRepeats = 4
+
+// A call comes within tripsToCall round trips of the candidate, on the slowest of some uneven lines too.
+const tripsToCall = 6
+
+// repeats is the allowance of the present hop.
+type repeats struct {
+	sent    int
+	renewAt time.Duration
+	// jammed is set once a roll call of this turn has met a queue.
+	jammed bool
+}
+
+// mayRepeat reports whether some packets may go out to ask again.
+func (m *Mixer) mayRepeat(packets int) bool {
+	e, a := m.env, &m.repeats
+	if e.Now >= a.renewAt {
+		a.sent, a.renewAt = 0, e.Now+m.repeatTime()
+	}
+	sparing := a.jammed || m.roll != nil && m.roll.callsAreComing(e.Now)
+	if sparing && a.sent >= sparingRepeats {
+		return false
+	}
+	a.sent += packets
+	return true
+}
+
+// arrivals holds when the last few partners called unasked, oldest first.
+type arrivals [sparingRepeats]time.Duration
+
+// callsAreComing reports whether they have done so within a hop. The missing calls are then likely to follow.
+func (r *rollCall) callsAreComing(now time.Duration) bool { return now-r.arrivals[0] < r.Hop }
+
+// noteFirstCall takes it for a queue if calls keep coming after they were due. Neither loss nor a failure makes them late,
+// and slow lines have shown in the mixing. A further attempt then goes by a round trip that leaves the calls their time.
+func (m *Mixer) noteFirstCall(r *rollCall) {
+	e := m.env
+	r.arrivals = arrivals(append(r.arrivals[1:], e.Now))
+	slowness := max(m.waitedFor/time.Duration(max(m.accepted, 1))-r.Hop*2/3, 0)
+	if due := e.Clock.Instant(r.Reached) + tripsToCall*slowness; r.arrivals[0] > due {
+		m.repeats.jammed = true
+		e.NoteQueue()
+		e.SlowTurns(e.Now - due + r.Hop*2)
+	}
+}
