@@ -38,13 +38,9 @@ var wrongAnswers = []openBug{
 
 var missingAnswers = []openBug{
 	{number: 41, file: scenarios + "/real-day", nodes: 900, epochs: 12, epoch: 40 * time.Second, seeds: 60, shows: answersUnder(0.99)},
-	{number: 44, file: "testdata/all-mix-on-a-busy-machine", epochs: 3, epoch: 8 * time.Second, seeds: 4, shows: answersUnder(0.97)},
 	{number: 46, file: open + "queued-lines", epoch: 48 * time.Second, seeds: 8, shows: answersUnder(0.97)},
-	{number: 48, file: open + "turn-1-on-shared-machines", nodes: 400, turn: 1, epoch: 4 * time.Minute, seeds: 4, shows: answersUnder(0.97)},
-	{number: 49, file: open + "overload-on-slower-machines", seeds: 16, shows: finding(check.KindUnrecovered)},
 	{number: 54, file: open + "checker-paused-go-between", seeds: 4000, shows: finding(check.KindUnrecovered)},
 	{number: 50, file: open + "wave-restarts-behind-a-cut", epoch: 26 * time.Second, seeds: 8, shows: answersUnder(0.5)},
-	{number: 56, file: open + "mixers-on-slow-machines", seeds: 4, shows: answersUnder(0.97)},
 	{number: 59, file: open + "crowd-joins-at-once", seeds: 8, shows: answersUnder(0.5)},
 	{number: 60, file: scenarios + "/real-day", nodes: 3000, epochs: 2, epoch: 40 * time.Second, seeds: 3, shows: missesTargets(30, 200)},
 	{number: 681, file: open + "majority-on-uneven-lines", epoch: 16 * time.Second, seeds: 30, shows: aSideRefusesFrom(2.5)},

@@ -20,7 +20,10 @@ func TestAnsweredShare(t *testing.T) {
 		{openBug{file: "testdata/short-queues", seeds: 24}, 0.93},
 		{openBug{file: "testdata/blackout-after-a-fall", seeds: 100}, 0.85},
 		{openBug{file: "testdata/blackouts-long-after-a-fall", seeds: 20}, 0.65},
-		{openBug{file: "testdata/all-mix-on-a-busy-machine", epoch: 8 * time.Second, seeds: 4}, 0.75},
+		{openBug{file: "testdata/all-mix-on-a-busy-machine", epoch: 8 * time.Second, seeds: 4}, 0.9},
+		{openBug{file: underLoad + "slow-passes", epoch: rigEpoch, seeds: 4}, 0.97},
+		{openBug{file: underLoad + "turn-1-on-shared-machines", nodes: 400, turn: 1, epoch: 4 * time.Minute, seeds: 4}, 0.89},
+		{openBug{file: underLoad + "mixers-on-slow-machines", seeds: 8}, 0.87},
 		{openBug{file: "testdata/all-restart-on-one-machine", epoch: 26 * time.Second, seeds: 4}, 0.7},
 		{openBug{file: scenarios + "/overload-passes", seeds: 8}, 0.42},
 	} {
