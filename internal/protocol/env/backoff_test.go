@@ -25,7 +25,7 @@ func calmEnv(routers int) *Env {
 func insist(e *Env) (sent int) {
 	for range 500 {
 		if e.Now += e.Schedule.SlotLength() / 500; e.MayRetry() {
-			sent += flood(e, &wire.Probe{}, 1)
+			sent += flood(e, &wire.Reserve{}, 1)
 		}
 	}
 	return sent
@@ -81,11 +81,21 @@ func TestASwampedRouterCountsWhatItWithholdsAndStillBeats(t *testing.T) {
 	e := New(1, epoch, nil, time.Hour)
 	flood(&e, &wire.Fetch{}, full)
 	e.BeginSlot(0, true, true)
-	e.Grant(retryBurst + 1)
-	if sent := flood(&e, &wire.Fetch{}, 100); sent != retryBurst+1 || e.Withheld != uint64(100-sent) {
+	e.Grant(spareBurst + 1)
+	if sent := flood(&e, &wire.Fetch{}, 100); sent != spareBurst+1 || e.Withheld != uint64(100-sent) {
 		t.Errorf("%d sent and %d withheld", sent, e.Withheld)
 	}
 	if link := (wire.Address{Port: 1}); !e.SendOwed(link, &wire.Beat{}) || e.SendOwed(link, &wire.Beat{Again: true}) {
 		t.Error("with no budget left, a slot's first beat must go out, and no other")
+	}
+}
+
+func TestBeatsAndProbesLeaveARecordItsRetries(t *testing.T) {
+	e := calmEnv(1000)
+	e.NoteQueue()
+	flood(e, &wire.Probe{}, 20)
+	flood(e, &wire.Beat{Again: true}, 20)
+	if e.MayAsk() || e.Spare() || !e.MayRetry() {
+		t.Errorf("it may ask: %v, probe: %v, retry: %v", e.MayAsk(), e.Spare(), e.MayRetry())
 	}
 }
