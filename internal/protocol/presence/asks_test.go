@@ -15,7 +15,7 @@ func TestAsksThatWereWithheldProveNothing(t *testing.T) {
 		p := New(&e, node)
 		p.slot, p.links = e.Schedule.SlotAt(e.Mesh()), []link{peer, peer}
 		for spent && e.Withheld == 0 {
-			e.Send(peer.Addr, &wire.Beat{})
+			e.Send(peer.Addr, &wire.Beat{Again: true})
 		}
 		for range vainAsks / len(p.links) {
 			p.askLinks()
