@@ -1,6 +1,6 @@
 # 830: a failed first pass makes most routers mix
 
-Status: open.
+Status: fixed. A link stands in only for a router that has no mixer, and for four passes ([storms](../storms.md)). The lost first pass itself was not looked into.
 
 **Found by** a model comparing the bad days before and after [stated founding](../stated-founding.md), on the real day with 10,000 routers, `--epoch 40s --seed 8100`. The first three ids were lost, and a router sent 2,350 B/s over the first two epochs. No answer was wrong.
 
@@ -11,4 +11,4 @@ No rule of that change was found to bear on either, but chance has not been show
 
 **Tried.** The deleted survey had delayed a first candidate. But with that held back until E/9, four of the five still had over 120 stand in. In one, 287 routers of two mixers had no receipt.
 
-**Test.** `TestOpenAFirstPassWithoutReceiptsLeavesFewMixing` in `internal/protocol/labeltest` is expected to fail. It fails alike before that change.
+**Test.** `TestAFirstPassWithoutReceiptsLeavesFewMixing` in `internal/protocol/labeltest`. It failed alike before that change.

@@ -1,14 +1,12 @@
 package labeltest
 
 import (
-	"fmt"
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
-func TestOpenAFirstPassWithoutReceiptsLeavesFewMixing(t *testing.T) {
+func TestAFirstPassWithoutReceiptsLeavesFewMixing(t *testing.T) {
 	play(t, func(w *world) {
 		w.turn = 8
 		for i := range w.routers {
@@ -22,10 +20,8 @@ func TestOpenAFirstPassWithoutReceiptsLeavesFewMixing(t *testing.T) {
 				mixers++
 			}
 		}
-		var failure error
 		if 2*mixers > len(w.routers) {
-			failure = fmt.Errorf("%d of %d routers mix, where one in %d should", mixers, len(w.routers), w.turn)
+			w.Errorf("%d of %d routers mix, where one in %d should", mixers, len(w.routers), w.turn)
 		}
-		testenv.KnownBug(w, 830, failure)
 	})
 }
