@@ -33,7 +33,7 @@ Three smaller changes came with it.
 **Wrong guesses.**
 
 - We kept the old odds, in which each probe of a large side counts in full. Three of 20 seeds of `open-routers-pause` still overlooked a router: 42 probes in vain passed for proof with 58% of the links failed, since most other contacts had never answered. Counting four probes as one mended those, but doubted each ordinary blackout at the moment of a cut: a region's cut at 1,000 routers cost the majority 7 ids in 15 seeds, three of them running. It still overlooked a router in 1 of 30 new seeds.
-  A probe now fails with the larger of √f and 2f, and counts for nothing where most of the judge's links are behind NAT. With a judge's own rule for searches deleted too, the same seeds lose 6 ids, at most two running.
+  A probe now fails with the larger of √f and 2f, and any fall is taken for a large one where most of the judge's links are behind NAT. With a judge's own rule for searches deleted too, the same seeds lose 6 ids, at most two running.
 - In one of those seeds a few routers had kept each other company, under a winner of their own. After a fall of over half that is no proof for three slots.
 - A mixer first counted its own start as a failure of all. A launch then explained the silence of any joiner. It now gives the share of its first probes that went unanswered.
 

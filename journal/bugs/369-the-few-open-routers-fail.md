@@ -16,4 +16,4 @@ Status: open, tried.
 
 **Since then** both the count and the overfull mixer have given way to [the share of the mixers' links that failed](../falls-by-slot.md). Of the 20 seeds that guided that, none overlooks a router.
 
-**Left.** Of 48 later runs none was wrong, but one overlooked 13 and 16 routers in two results. That was not traced, and has no expected failure.
+Two of 78 later runs still did. In one, 44 probes passed for proof with a quarter of the links failed. In the other, 16 routers kept each other company for two slots after a fall of 41%. So where most of the judge's links are behind NAT, any fall now counts as one of over half.

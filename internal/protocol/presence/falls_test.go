@@ -31,8 +31,17 @@ func TestAFallExplainsOnlyTheSearchThatFollowsIt(t *testing.T) {
 	} {
 		own, falls := history(c.router), wire.Falls{}
 		falls[wire.EarlierSlots+c.slot] = c.share
-		if got := Explained(&own, &measure, c.probes, &falls, c.count); got != c.want {
+		if got := Explained(&own, &measure, c.probes, &falls, c.count, false); got != c.want {
 			t.Errorf("%s: it explains %014b, want %014b", name, got, c.want)
+		}
+	}
+}
+
+func TestWhereFewCanBeDialedAnyFallExplainsASearch(t *testing.T) {
+	measure, falls := history("aaaaaaaaaaaaaa"), wire.Falls{wire.EarlierSlots + 4: 26}
+	for _, router := range []string{"aaaa--aaaaaaaa", "aaaaBbaaaaaaaa"} {
+		if own := history(router); Explained(&own, &measure, 255, &falls, 1000, true) != 0b11<<4 {
+			t.Errorf("%s is not explained", router)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package sampling
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"testing"
@@ -61,6 +62,7 @@ func TestARouterIsAloneOnlyInAnEpochWithoutAReply(t *testing.T) {
 		for i := range c.probes {
 			s.Probe(contactAt(i%10+1).Addr, 0)
 		}
+		s.asked = math.MaxUint16
 		if s.env.Now = start + time.Minute; s.Deserted() != c.alone {
 			t.Errorf("after %s, alone should be %v", name, c.alone)
 		}
