@@ -29,6 +29,7 @@ type lastWord struct {
 	passable bool
 	copies   int
 	dueAt    time.Duration
+	narrow   narrowRetries
 }
 
 // unsettled reports whether the record may be neither counted nor out by proof. A judge's doubt may fail with the judge.
@@ -117,6 +118,9 @@ func (c *Client) giveLastWord(to wire.Address) {
 	}
 	if !c.Refused() { // or a judge has doubted it already
 		m.History = history
+	}
+	if d.last.notes < enoughNotes {
+		c.retryInPieces(&d.last.narrow, wire.Peer{Addr: to}, &m)
 	}
 	d.last.copies += c.doubtCopies(&m) / repeats(c.own.Record)
 	if c.sendDoubt(to, &m, c.doubtCopies(&m)); m.Silent {

@@ -11,6 +11,9 @@ const (
 	// the narrowest paths and no router needs to know its own.
 	MaxPayload    = 519
 	fragmentBytes = MaxPayload - 9
+	// BeatBytes is the payload of the shortest beat that names a winner.
+	BeatBytes = 18
+	fineBytes = BeatBytes - 8
 	// maxFragments fits a bequest under the largest questions, and a revision.
 	maxFragments = 160
 	// maxPieces lets all of a mixer's partners send its heir their lines at once. The oldest message is dropped first.
@@ -43,16 +46,25 @@ func Datagrams(length int) int {
 
 // Split passes a payload to send, in fragments if it is over MaxPayload. It sends nothing, and reports so, if those would be too many.
 func Split(payload []byte, send func([]byte)) (fits bool) {
-	count := Datagrams(len(payload))
-	if count == 1 {
+	if len(payload) <= MaxPayload {
 		send(payload)
 		return true
 	}
+	return split(payload, fragmentBytes, send)
+}
+
+// SplitFinely is Split into fragments of up to BeatBytes, or of as few more as it takes to fit.
+func SplitFinely(payload []byte, send func([]byte)) (fits bool) {
+	return split(payload, min(max(fineBytes, (len(payload)-1)/maxFragments+1), fragmentBytes), send)
+}
+
+func split(payload []byte, pieceBytes int, send func([]byte)) (fits bool) {
+	count := (len(payload)-1)/pieceBytes + 1
 	if count > maxFragments {
 		return false
 	}
 	m := Fragment{checksum: crc32.ChecksumIEEE(payload), count: uint8(count)}
-	for m.piece = range slices.Chunk(payload, fragmentBytes) {
+	for m.piece = range slices.Chunk(payload, pieceBytes) {
 		Encode(&m, send)
 		m.index++
 	}
