@@ -192,6 +192,9 @@ func (s *Sampler) sample(into []wire.Contact, want int, kin uint8) []wire.Contac
 		start := s.env.Rand.IntN(len(t.all))
 		for step := 0; step < len(t.all) && len(into) < want && (!kinOnly || kin != 0 && len(into) < ofKin); step++ {
 			i := (start + step) % len(t.all)
+			if s.Local(t.address(i)) {
+				continue
+			}
 			if k := t.all[i]; (!silent(k) || scarce || want > fewContacts && (longLost || k.silences() < maxSilences)) && (kin != 0 && k.kin == kin) == kinOnly {
 				into = append(into, wire.Contact{Addr: t.address(i), Kin: k.kin})
 			}

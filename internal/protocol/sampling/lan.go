@@ -1,0 +1,31 @@
+package sampling
+
+import "tidepool.example/tidepool/internal/protocol/wire"
+
+// In a mesh that runs over the internet, a private address means something only in the router's own LAN.
+// A neighbour there reaches it whatever its NAT does. If it took that for proof that strangers can, every peer would pass on
+// the port at which it alone sees the router, and those would fill all tables. journal/shared-addresses.md has the figures.
+
+// With fewer than publicEnough live contacts at public addresses, those may be the hubs of a mesh that runs on private ones.
+const publicEnough = 4
+
+func private(a wire.Address) bool { return a.AddrPort().Addr().IsPrivate() }
+
+// reviewAddresses also voids a proof that came from a neighbour before the router knew the mesh.
+func (s *Sampler) reviewAddresses() {
+	public := 0
+	for i, k := range s.contacts.all {
+		if !silent(k) && !private(s.contacts.address(i)) {
+			public++
+		}
+	}
+	r := &s.reach
+	if r.amidPublic = public >= publicEnough && 2*public >= s.Live(); r.score > 0 && s.neighbour(r.provedBy) {
+		r.score = 0
+	}
+}
+
+func (s *Sampler) neighbour(a wire.Address) bool { return s.reach.amidPublic && private(a) }
+
+// Local reports whether an address is of no use to other routers. If strangers can reach this one, its private addresses may be routed.
+func (s *Sampler) Local(a wire.Address) bool { return s.neighbour(a) && !s.Dialable() }
