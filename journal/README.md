@@ -60,6 +60,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | --- | --- |
 | [daemon](daemon.md), [shell-cost](shell-cost.md), [http-connections](http-connections.md) | How does it fit a router's core and memory? |
 | [packet-format](packet-format.md) | How is a packet bound to its recipient and time? |
+| [shared-addresses](shared-addresses.md) | What if one address is several routers? |
 | [flash-and-keys](flash-and-keys.md), [flash-log](flash-log.md) | How are flash writes rationed, and where do keys live? |
 | [packaging](packaging.md), [platform-check](platform-check.md) | What do the platforms allow and guarantee? |
 | [input-files](input-files.md), [revising-and-first-questions](revising-and-first-questions.md) | How are mesh files, CSVs and revisions read and checked? |
