@@ -32,8 +32,8 @@ func TestALeaveAroundAShortCutIsTakenOffOnce(t *testing.T) {
 
 func TestAJoinerWhoseEntryIsLostIsNotMissedInSilence(t *testing.T) {
 	for name, lost := range map[string]func(wire.Kind) bool{
-		"its hand-ins":          func(k wire.Kind) bool { return k == wire.KindHandIn },
-		"its reservations, too": func(k wire.Kind) bool { return k == wire.KindHandIn || k == wire.KindReserve },
+		"its hand-ins":          func(k wire.Kind) bool { return k == wire.KindHandIn || k == wire.KindFragment },
+		"its reservations, too": func(k wire.Kind) bool { return k == wire.KindHandIn || k == wire.KindFragment || k == wire.KindReserve },
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
