@@ -6,7 +6,7 @@ import "tidepool.example/tidepool/internal/protocol/wire"
 
 func (n *Node) onDoubt(p *pass, from wire.Peer, m *wire.Doubt) {
 	if p.errands.addDoubt(m); p.mixer == nil {
-		n.relay(p, from, m, p.hintFor(from.Addr).Addr)
+		n.relay(p, from, m, p.speaker(from.Addr))
 		return
 	}
 	asks, router := m.Ask, wire.Peer{ID: m.Record.Name, Addr: m.From}
@@ -18,6 +18,14 @@ func (n *Node) onDoubt(p *pass, from wire.Peer, m *wire.Doubt) {
 	if p.mixer.Receive(from, m); asks && keeps {
 		n.sendNoted(from, &wire.Noted{Epoch: m.Epoch, Basis: basis, For: router})
 	}
+}
+
+// speaker is the mixer that gets what a router passes on for a peer. If an executor has its record, its own may be out of reach.
+func (p *pass) speaker(peer wire.Address) wire.Address {
+	if holder := p.client.Holder(); holder.ID != 0 && holder.Addr != peer {
+		return holder.Addr
+	}
+	return p.hintFor(peer).Addr
 }
 
 // relay passes a router's doubt on to a mixer, unless it was meant for this node as one.
