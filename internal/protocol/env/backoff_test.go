@@ -43,6 +43,7 @@ func TestOnlyALateReplyPacesTheRetries(t *testing.T) {
 	} {
 		e := calmEnv(c.routers)
 		e.NoteDelay(c.trip)
+		e.Now += 2 * c.trip
 		if sent := insist(e); sent < c.least || sent > c.most {
 			t.Errorf("%+v: %d retries in a slot", c, sent)
 		}
@@ -97,5 +98,19 @@ func TestBeatsAndProbesLeaveARecordItsRetries(t *testing.T) {
 	flood(e, &wire.Beat{Again: true}, 20)
 	if e.MayAsk() || e.Spare() || !e.MayRetry() {
 		t.Errorf("it may ask: %v, probe: %v, retry: %v", e.MayAsk(), e.Spare(), e.MayRetry())
+	}
+}
+
+func TestWhileRepliesComeLateOneRequestGoesOutInEachRoundTrip(t *testing.T) {
+	const trip = time.Second
+	e, sent := calmEnv(1000), 0
+	for range 1000 {
+		e.NoteDelay(trip)
+		if e.Now += trip / 100; e.MayRetry() {
+			sent += flood(e, &wire.Reserve{}, 1)
+		}
+	}
+	if sent < 10 || sent > 12 {
+		t.Errorf("%d went out in ten", sent)
 	}
 }

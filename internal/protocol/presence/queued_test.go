@@ -12,3 +12,18 @@ func TestAFewRepliesBehindAQueueProveNoPoorLine(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSilentSlotBesideAQueueProvesNothing(t *testing.T) {
+	for _, c := range []struct {
+		company      uint32
+		queued, lost bool
+	}{{0b1011, true, true}, {0b1011, false, false}, {0b0011, true, false}} {
+		p := Presence{slot: 100, company: c.company}
+		for i := range p.tags {
+			p.tags[i] = leastTag | firm
+		}
+		if p.evidenceOf(99).queued = c.queued; p.lostToAQueue(98) != c.lost {
+			t.Errorf("%+v: the slot is put down to the queue: %v", c, !c.lost)
+		}
+	}
+}
