@@ -17,8 +17,6 @@ const tripsToCall = 6
 type repeats struct {
 	sent    int
 	renewAt time.Duration
-	// jammed is set once a roll call of this turn has met a queue.
-	jammed bool
 }
 
 // mayRepeat reports whether some packets may go out to ask again.
@@ -27,7 +25,7 @@ func (m *Mixer) mayRepeat(packets int) bool {
 	if e.Now >= a.renewAt {
 		a.sent, a.renewAt = 0, e.Now+m.repeatTime()
 	}
-	sparing := a.jammed || m.roll != nil && m.roll.callsAreComing(e.Now)
+	sparing := m.roll != nil && (m.roll.jammed() || m.roll.callsAreComing(e.Now))
 	if sparing && a.sent >= sparingRepeats {
 		return false
 	}
@@ -41,14 +39,20 @@ type arrivals [sparingRepeats]time.Duration
 // callsAreComing reports whether they have done so within a hop. The missing calls are then likely to follow.
 func (r *rollCall) callsAreComing(now time.Duration) bool { return now-r.arrivals[0] < r.Hop }
 
+// jammed reports whether a quarter of the partners' calls were late. Fewer may come from one slow machine, whose mixers need the repeats to get heirs.
+func (r *rollCall) jammed() bool { return r.lateCalls >= max(sparingRepeats, len(r.partners)/4) }
+
 // noteFirstCall takes it for a queue if calls keep coming after they were due. Neither loss nor a failure makes them late,
 // and slow lines have shown in the mixing. A further attempt then goes by a round trip that leaves the calls their time.
 func (m *Mixer) noteFirstCall(r *rollCall) {
 	e := m.env
 	r.arrivals = arrivals(append(r.arrivals[1:], e.Now))
 	slowness := max(m.waitedFor/time.Duration(max(m.accepted, 1))-r.Hop*2/3, 0)
-	if due := e.Clock.Instant(r.Reached) + tripsToCall*slowness; r.arrivals[0] > due {
-		m.repeats.jammed = true
+	due := e.Clock.Instant(r.Reached) + tripsToCall*slowness
+	if e.Now <= due {
+		return
+	}
+	if r.lateCalls++; r.jammed() {
 		e.NoteQueue()
 		e.SlowTurns(e.Now - due + r.Hop*2)
 	}

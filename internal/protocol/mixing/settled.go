@@ -16,6 +16,13 @@ func (m *Mixer) settledDoubts() []wire.NodeID {
 			m.noteSettled(c.ID)
 		}
 	}
+	// A stray's doubt is not listed, but its router may have said that it gave one, or its record have come after its last word.
+	lastWords := m.env.Clock.Instant(m.env.Schedule.LastWord(m.epoch))
+	for _, c := range m.clients {
+		if m.lastRoll != nil && c.receipted && (c.doubted || c.heldAt > lastWords) && len(m.settled) < wire.MaxSettled/2 {
+			m.noteSettled(c.ID)
+		}
+	}
 	return m.settled
 }
 

@@ -10,8 +10,8 @@ import (
 // However a submission has gone, it ends in an acknowledgement, a verdict or a doubt, unless the router knows itself to be in a blur.
 
 const (
-	// A router that has neither after the lastWordTime-th part of an epoch gives lastWordRounds of doubts, the lastWordGap-th part apart.
-	lastWordTime, lastWordRounds, lastWordGap = 15, 3, 120
+	// A router that has neither by Schedule.LastWord gives lastWordRounds of doubts, the lastWordGap-th part of an epoch apart.
+	lastWordRounds, lastWordGap = 3, 120
 	// It goes on, the insistGap-th part apart, until they are noted enoughNotes times, or for mostRounds in all.
 	insistGap, enoughNotes, mostRounds = 50, 2, 16
 	// It gives mostReplies more to links whose mixers turn out to be alive.
@@ -55,7 +55,7 @@ func (c *Client) sayLastWord() {
 	if insisting {
 		gap, links = s.Part(insistGap), 1
 	}
-	due := c.vigil.imperiled() || e.Reached(s.PassStart(c.epoch).Add(s.Part(lastWordTime)))
+	due := c.vigil.imperiled() || e.Reached(s.LastWord(c.epoch))
 	if !due || !e.Every(&w.dueAt, gap) {
 		return
 	}
