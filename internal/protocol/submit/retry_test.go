@@ -63,3 +63,14 @@ func TestARepeatedInvitationBringsACopyAtOnce(t *testing.T) {
 		t.Errorf("%d copies went out, want the first and one reply", got)
 	}
 }
+
+func TestAfterClosingARouterWithADoubtOnlyAsksForItsAcknowledgement(t *testing.T) {
+	r := newRouter(0)
+	r.line.welcomed = vainProbes
+	r.OnInvitation(mixer, &wire.Invitation{Queued: true})
+	r.run(r.Env.Clock.Instant(r.Env.Schedule.Closing(epoch)) - r.Env.Now)
+	r.run(epochLength / 20)
+	if r.OnInvitation(mixer, &wire.Invitation{}); records(r.sent) > 0 || len(recipients(r.sent, func(m *wire.HandIn) bool { return m.Query })) == 0 {
+		t.Errorf("of %d packets, %d were copies, or none a query", len(r.sent), records(r.sent))
+	}
+}
