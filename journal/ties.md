@@ -1,6 +1,6 @@
 # Ties in place of the flood
 
-**Not on main yet.** [patches/ties.patch](patches/ties.patch) is the whole engine, as one diff against `338dd14`. Everything below is from the simulator. Nothing has run on real processes.
+**Not on main yet.** [patches/ties.patch](patches/ties.patch) is the whole engine, as one diff against `fe2799a`. All figures are from the simulator. On real sockets only the short tests of the daemon and the command have run.
 
 ## The problem
 
@@ -14,11 +14,11 @@ A first trial of ties answered them all, with 30% fewer bytes. But it was wrong 
 | Room | Holds |
 | --- | --- |
 | `coverage/` | Spans and `Judge`, a pure function. A table of 17 histories, and a property test that no span overlaps a long cut |
-| `presence/ties.go`, `homes.go`, `search.go` | The overlay: a router asks one home, and a hub six hubs |
-| `presence/claims.go` | Spans to the root, which prove "in" |
-| `presence/silence.go` | Unanswered asks, which prove "out" |
-| `presence/bridge.go` | Indirect probes, and bridges |
-| `presence/invariants.go` | What the simulator asserts of every node at each poll |
+| `overlay/ties.go`, `homes.go`, `search.go` | The overlay: a router asks one home, and a hub six hubs |
+| `overlay/claims.go` | Spans to the root, which prove "in" |
+| `overlay/silence.go` | Unanswered asks, which prove "out" |
+| `overlay/bridge.go` | Indirect probes, and bridges |
+| `overlay/invariants.go` | What the simulator asserts of every node at each poll |
 
 Four rules are new since the trial.
 
@@ -48,6 +48,14 @@ Guests are spread by one rule: a hub with a fifth more than its ties' mean, plus
 | Results are stamped by whoever forwards them | Another side's answer was served | Only by a router that agrees with the stamp |
 | Back off on one slow round trip | The proof of a blackout was throttled | Only if no quicker one overtook it |
 | Blame a line by its last round trips | A pass's queue made all lines look slow: four overload scenarios answered nothing | The least over four slots, against the peers' |
+| Invite guests without telling them their wave | All submitted at once: `storm` answered 69%, `slow-passes` 67% | 96% and 89% |
+| The usual turn after a queue | Twice the flood's mixers, whose passes brought the overload back: 8 to 38% on slower machines | About 24 mixers for 16 epochs: 38%. One epoch was too short, and oscillated |
+| Hubs end their terms in an overload, and asks wait for the budget | Spans broke, and cost two more ids | Hubs stay, and one ask in E/30 is owed: 46% |
+| Forget loss whenever replies are late | A slow line that lost 50% reckoned 2%: `ten-slow-and-lossy` answered 84% | Only if its peers are slow too: 92%. Asking without waiting: 100% |
+| A proof may be as short as E/60 | A line that loses 50% loses such a burst by chance, and the contract asks for E/12 | E/12 on a weak line. The contract's three peers are still not required |
+| News rides on replies only | A router behind NAT never heard of two joiners: 2 seeds in 100 wrong | Guests are told: 0 |
+| Routers that boot together are a side like any other | They left out older ones met E/30 later: 7 seeds in 100 wrong | One that young belongs to both, and both refuse: 0 |
+| Any peer that answers is a tie | Routers with another mesh file joined the overlay, and were never told so. Only a test on real sockets found it | A beat has a byte of the file's digest |
 | Terms of six passes | The busiest of 8,000 sent 6.3 kB/s at turn 64 | Four, and 24 passes between starts |
 
 ## Results
