@@ -22,3 +22,5 @@ In a smaller mesh, one doubt in a region of under about 50 routers still costs t
 `TestOpenOneDoubtInASmallRegionCostsNoAnswer` in `mixing` and `TestOpenMissingAnswer/41-` in `internal/lab/sim` are expected to fail. I had replaced the second by a floor of 99% on seeds 1 to 24. That floor was withdrawn because it went red, with 98.7% of its 552 ids, and the old test is back unchanged. The losses at 30,000 have no test, since a seed takes eight minutes: `sim scenarios/real-day.json --nodes 30000 --epoch 40s --epochs 9 --seed 88301`, or 88303, at `59a2188`.
 
 **Cost.** A doubted record can reach every router, without its name. A listed doubt no longer hides an omission beside it, which made 338 worse until the doubts of routers without a mixer were taken off the list.
+
+**After [870](870-returning-uplink-costs-an-id.md),** on new seeds from 9101 at 40 s, the real day answered all 510 ids at 3,000 routers, and 99.6% of 995 at 200.

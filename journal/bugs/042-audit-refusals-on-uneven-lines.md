@@ -1,6 +1,6 @@
 # 042: the audit's `real-day` and `large-cuts` refuse calm figures
 
-Status: open, tried.
+Status: fixed in the simulator; the audit's `large-cuts` was not run again.
 
 **Found by** a model running the audit ([audit](../audit.md)): 645 and 1,558 calm answers under seed 90417733.
 
@@ -10,4 +10,6 @@ Status: open, tried.
 It gave every calm answer in three more runs, the last at `cedb2af`. `large-cuts` there lacked 4,073 of 12,684, mostly in ids with a count good to 1% and no fractions, as doubts would cause.
 Simulated with one such cut, six seeds answered 86%, and 89% at `d0d032c`.
 
-**Test.** Those of 41, and `TestOpenCalmIDsAreAnswered/42-` in `internal/lab/sim`, expected to fail. It cuts a region off from 900 routers, and in 2 of 4 seeds that region refused an id that ended over 2.5 epochs later. The full audit is too long for CI.
+**Test.** `TestASideSeldomRefusesLongAfterItsCut` in `internal/lab/sim`.
+
+**Since [falls are judged by slot](../falls-by-slot.md)** and the hand-in was rewritten, none of 30 seeds refuses such an id. A build in between did in its first seed.

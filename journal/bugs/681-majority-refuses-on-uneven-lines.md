@@ -32,4 +32,6 @@ A silence that is under way as the history begins is still doubted.
 
 **Cost.** 4 to 56 bytes in the last word of a silent router.
 
-**Tests.** `TestAnsweredShare/blackouts-long-after-a-fall` in `internal/lab/sim`, `TestAFallIsOldOnlyAfterTwoAnswersOfTheSameCount` and `TestOnlyASilenceAfterCompanyInTheEpochIsARelapse`. `TestOpenMissingAnswer/681-` is expected to fail.
+**Test.** `TestAnsweredShare/blackouts-long-after-a-fall` in `internal/lab/sim`. `TestOpenMissingAnswer/681-` is expected to fail.
+
+**Since then** the rule of two answers has given way to [falls by slot](../falls-by-slot.md). The mesh of 60 still shows it, in its seventh seed; that was not traced.

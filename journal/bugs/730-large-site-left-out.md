@@ -16,4 +16,14 @@ Status: open, tried.
 
 **Tried.** Raising that limit from 16 to 32 helped to take a site of 24 from 22 wrong runs in 40 to 1. Without a limit, each router of a cut-off region would send over a thousand probes a pass; that was not built.
 
-**Test.** `TestOpenALargeSiteWithOnePathLeftIsNotLeftOut` in `internal/protocol/mixing`, expected to fail.
+**Test.** None shows that form by construction. `TestOpenASiteWhoseLastPathLosesItsCanvassIsNotLeftOut` in `internal/protocol/mixing`, expected to fail, shows the same omission when no canvass crosses.
+
+**Under the promises' new words** two such groups may be separate sides until E/4 after a round trip has crossed. Over ten ids a run, with the mends of [732](732-one-way-site-amid-loss.md) in the last two rows:
+
+| Site | Ids | Answered apart, as allowed | Wrong |
+| --- | --- | --- | --- |
+| 40 of 120, with one path | 200 | 14 | 0 |
+| 80 of 800, with 80 paths | 100 | 1 | 0 |
+| The same with six | 100 | 23 | 2 |
+
+Nearly all others were refused. In both wrong ids the ends of those paths bore the core's circle's name, so the canvass showed the core nothing. Records are still carried over one link only.

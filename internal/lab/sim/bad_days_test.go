@@ -34,3 +34,23 @@ func TestBadDay(t *testing.T) {
 		}
 	})
 }
+
+// Half of the seeds once did. One doubt still costs so small a side an id now and then.
+func TestASideSeldomRefusesLongAfterItsCut(t *testing.T) {
+	t.Parallel()
+	const seeds, mostRefusing = 8, 2
+	f, refusing := openBug{file: "testdata/large-cut-on-uneven-lines"}.load(t), 0
+	for range seeds {
+		report := simulateAt(t, f, 26*time.Second, NoSabotage, 1)
+		if gravest, _ := report.Gravest(); report.Wrong > 0 {
+			t.Errorf("seed %d: %v", f.Seed, gravest)
+		}
+		if aSideRefusesFrom(3)(report) != nil {
+			refusing++
+		}
+		f.Seed++
+	}
+	if refusing > mostRefusing {
+		t.Errorf("a side refused in %d of %d seeds", refusing, seeds)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/testenv"
@@ -12,7 +11,6 @@ import (
 
 func TestOpenCalmIDsAreAnswered(t *testing.T) {
 	expectBugs(t, []openBug{
-		{number: 42, file: open + "large-cut-on-uneven-lines", epoch: 26 * time.Second, seeds: 30, shows: aSideRefusesFrom(3)},
 		{number: 55, file: open + "slow-after-a-lossy-spell", seeds: 400, shows: finding(check.KindUnrecovered)},
 		{number: 73, file: open + "sixty-round-trips-an-epoch", seeds: 10, shows: answersUnder(0.97)},
 	}, (*testing.T).Errorf)
