@@ -30,3 +30,7 @@ The first two are [a patch](../patches/few-routers-with-queues.patch). With it, 
 Strain and doubts keep an unlucky router from being left out, so I left them alone.
 
 **Test.** `TestOpenMissingAnswer/54-` in `internal/lab/sim`, expected to fail.
+
+**A queue among three.** In one seed of `founder-with-a-wrong-clock` a router with a 600 ms queue mixed in two passes running, and both failed. Two links had brought too few beats to show the queue.
+Among three or four, a router whose usual reply takes over a hop now takes its line for slow. That mends the seed, but 1,500 others are slow in 4 for 5, so it is a small part.
+Not counting late beats as lost was far worse: three routers with one such queue answered 59% for 96%, since that miscount is what usually keeps the slow one from mixing.
