@@ -13,6 +13,14 @@ const freshTime, hastyFreshTime = 6, 24
 // Fewer than settlingReplies may have been luck.
 const settlingReplies = 8
 
+// seedTrips counts the probes to seeds and their replies. Seeds can be dialed, whereas the silence of other peers may be their NAT's.
+type seedTrips struct{ probes, replies uint32 }
+
+// cleanTrips without a loss come once in a thousand times on paths that lose half of their packets.
+const cleanTrips = 5
+
+func (t seedTrips) clean() bool { return t.replies >= max(t.probes, cleanTrips) }
+
 // freshness lasts from a joiner's first reply until a router that is not fresh has answered it after that time.
 // Fresh routers that lose the mesh have no way to find each other, so their silent contacts do not show that they are a whole side.
 type freshness struct {
@@ -54,7 +62,7 @@ func (s *Sampler) askForBriefing(from wire.Address, m *wire.Welcome) {
 
 func (s *Sampler) hadTime() bool {
 	since := s.env.Now - s.joinedAt
-	if s.replies < max(s.probes-s.probes/4, settlingReplies) {
+	if s.replies < max(s.probes-s.probes/4, settlingReplies) && !s.seedTrips.clean() {
 		return since >= s.env.Schedule.Part(1)
 	}
 	return since >= s.env.Schedule.Part(freshTime) || s.small() && s.side.Usual <= fewForHaste && since >= s.env.Schedule.Part(hastyFreshTime)
