@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"tidepool.example/tidepool/internal/lab/scenario"
 )
 
 // returningShare is the part of the mesh that a router must have been cut off with less than, to serve the mesh's answer afterwards.
@@ -29,7 +31,7 @@ func (v *view) takesBack(node int, at time.Duration) bool {
 		}
 	}
 	l, uplink := &v.nodes[node], v.plan.Line(node).Uplink
-	if anyTouches(l.trouble().drops, v.span) && !few(int(uplink.End-uplink.First)) {
+	if anyTouches(l.trouble().drops, v.span) && !few(v.behind(uplink)) {
 		return false
 	}
 	since := span{From: v.atEnd().From, To: at + v.Slack}
@@ -42,6 +44,16 @@ func (v *view) takesBack(node int, at time.Duration) bool {
 		}
 	}
 	return !anyHolds(stretches(apart), since)
+}
+
+// behind counts the routers of an uplink that ran through the epoch. The last one has room for more than there are.
+func (e *epoch) behind(u scenario.Uplink) (routers int) {
+	for node := int(u.First); node < min(int(u.End), len(e.nodes)); node++ {
+		if e.runThrough(node) != nil {
+			routers++
+		}
+	}
+	return routers
 }
 
 // cutOffWith counts the routers on a node's side of a cut, but for those that other cuts kept from it all that time.
