@@ -1,6 +1,6 @@
 # 044: calm ids and fourth ids are refused on a busy machine
 
-Status: open, tried.
+Status: fixed in the simulator by [the back-off and the roll call's sparing repeats](../storms.md), and not played on real processes. What follows is from before that.
 
 **Found by** a model running the audit ([fourth-id-on-real-processes](../fourth-id-on-real-processes.md)): five scenarios under seed 55120934, with more work than cores.
 
@@ -27,4 +27,4 @@ On real processes those five scenarios passed at `d0d032c`, before this change, 
 
 **Left.** The pace is found only by losing ids, and found again every 60 epochs. On a machine of 40% of that speed nothing is answered.
 
-**Test.** `TestAnsweredShare/all-mix-on-a-busy-machine` in `internal/lab/sim`. `TestOpenMissingAnswer/44-` is expected to fail.
+**Test,** now, in `internal/lab/sim`: `TestAnsweredShare/all-mix-on-a-busy-machine`. The first five ids of eight seeds were all answered.

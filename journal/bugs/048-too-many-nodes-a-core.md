@@ -1,6 +1,6 @@
 # 048: no answer with hundreds of mixers on one core
 
-Status: open, tried.
+Status: fixed in the simulator by [the back-off and the roll call's sparing repeats](../storms.md), and not played on real processes. What follows is from before that.
 
 **Found by** a model running the rig ([rig](../rig.md)).
 
@@ -23,4 +23,4 @@ Neither trial was kept.
 **Fixed in part** by the remembered pace of [44](044-refusals-on-a-busy-machine.md): the first five ids of four seeds went from 15% to 30%. Its prototypes gave 87 to 100% on six other seeds, and I did not find out whether that is chance.
 A slower roll call with fewer repeated calls gave 20%. The third seed's lasting overload was not traced.
 
-**Test.** `TestOpenMissingAnswer/48-` in `internal/lab/sim`, expected to fail.
+**Test,** now, in `internal/lab/sim`: `TestAnsweredShare/turn-1-on-shared-machines`. Four seeds answered every id.

@@ -1,6 +1,6 @@
 # 049: a mesh near its machines' limit is slow to recover from overload
 
-Status: open, tried.
+Status: fixed in the simulator by [the back-off and the roll call's sparing repeats](../storms.md), and not played on real processes. What follows is from before that.
 
 **Found by** a model playing `overload-passes` under new seeds ([last-causes](../last-causes.md)).
 
@@ -62,4 +62,4 @@ The last row is [a patch](../patches/no-reply-to-own-circle.patch). A mixer that
 
 **Left.** In about one seed in four the first answer is still late for the checker's two epochs, on a few routers or on all. Machines that are 14% slower fare worse, and at a third slower nothing is answered even before the overload.
 
-**Tests.** `TestAnOverloadSeldomComesBack`, `TestScenario/overload-passes` and `TestAnsweredShare/overload-passes` in `internal/lab/sim`. The second passes by its seed. `TestOpenMissingAnswer/49-` plays the slower machines, and is expected to fail. None of it was run on real processes.
+**Test,** now, in `internal/lab/sim`: `TestTroubleDoesNotMultiply` plays the slower machines and a mesh that is starved for four epochs, beside `TestAnOverloadSeldomComesBack`.

@@ -23,4 +23,6 @@ Each joiner sent all its copies, asked for invitations and probed its line: 160 
 **Left.** At `cedb2af`, under another seed, the 700 real processes answered every id that followed the restart of all. But the wave of 280 still stalled the machine five times, and cost both sides four ids.
 That was not traced, and the 420 run the old program. With the new one on both sides, 12 simulated seeds answer 29% of the first three ids.
 
+**With [the back-off](../storms.md),** in mid-work, five seeds answered 38 to 100% of the first three ids, 81% on average.
+
 **Test.** `TestAnsweredShare/all-restart-on-one-machine` in `internal/lab/sim`. `TestOpenMissingAnswer/50-` is expected to fail.

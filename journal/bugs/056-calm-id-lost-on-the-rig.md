@@ -1,6 +1,6 @@
 # 056: a calm id was lost on 100 machines
 
-Status: open, tried.
+Status: fixed in the simulator by [the back-off and the roll call's sparing repeats](../storms.md), and not played on real processes. What follows is from before that.
 
 **Found by** a model running the rig ([rig](../rig.md)), once, at `c1ee506`. All 489 mixers said that too many routers had failed, and none had.
 
@@ -16,4 +16,4 @@ So 210 mixers were simulated, seven to a machine of 900 to 1,800 packets a secon
 
 **Left.** When machines become too slow, two ids go before the pace follows. A single lost id, as on the rig, changes nothing. And with a long turn few mixers have had the two lost turns.
 
-**Test.** `TestOpenMissingAnswer/56-` in `internal/lab/sim`, expected to fail: 16 of 16 seeds show it.
+**Test,** now, in `internal/lab/sim`: `TestAnsweredShare/mixers-on-slow-machines`. Eight of eight seeds answered.

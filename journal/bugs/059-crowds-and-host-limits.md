@@ -14,4 +14,6 @@ It does not drain: the tenth id is refused too.
 Probably more is needed: a search asks for no contacts, and a router that has been alone is not picked as a link. The limits of the host were not tried.
 The same scenario showed [501](501-crowded-out-joiner-counts-itself.md).
 
+**With [the back-off](../storms.md),** in mid-work, one seed still answered nothing. The hubs drop nine packets in ten, so few joiners get a late reply to back off by.
+
 **Test.** `TestOpenMissingAnswer/59-` in `internal/lab/sim`, expected to fail. Small socket buffers, a full connection table, mixed address families and a side with no open port have none here.

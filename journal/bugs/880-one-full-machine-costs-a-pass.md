@@ -1,0 +1,12 @@
+# 880: one full machine can cost a pass
+
+Status: open, tried.
+
+**Found by** a model mending [the storms](../storms.md), whose remainder it is. That entry has the rates.
+
+**Cause.** A slow machine that draws many mixers stays full for five seconds or more, even with its routers paced. Its mixers get heirs, and a few of its routers' doubts outlast the attempts.
+An election as the reservations begin can still fill all machines once.
+
+**Tried.** Fewer routers for a mixer behind a queue made it worse. Asking for acknowledgements after the last copy saved most of one lost id in four. Nothing spreads turns by machine.
+
+**Test.** `TestOpenMissingAnswer/880-` in `internal/lab/sim`, expected to fail. Its last machine is slower than the rig's.
