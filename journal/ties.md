@@ -1,6 +1,6 @@
 # Ties in place of the flood
 
-**Not on main yet.** [patches/ties.patch](patches/ties.patch) is the whole engine, as one diff against `fe2799a`. All figures are from the simulator. On real sockets only the short tests of the daemon and the command have run.
+**Not on main yet.** [patches/ties.patch](patches/ties.patch) is the whole engine, as one diff against `a90ea0a`. All figures are from the simulator. On real sockets only the short tests of the daemon and the command have run.
 
 ## The problem
 
@@ -56,25 +56,99 @@ Guests are spread by one rule: a hub with a fifth more than its ties' mean, plus
 | News rides on replies only | A router behind NAT never heard of two joiners: 2 seeds in 100 wrong | Guests are told: 0 |
 | Routers that boot together are a side like any other | They left out older ones met E/30 later: 7 seeds in 100 wrong | One that young belongs to both, and both refuse: 0 |
 | Any peer that answers is a tie | Routers with another mesh file joined the overlay, and were never told so. Only a test on real sockets found it | A beat has a byte of the file's digest |
+| Witnesses for every proof | One line that lost nearly everything seldom heard any, and its doubts cost the real day of 200 routers 5% of ids | On a line that has long lost a quarter, 48 asks over E/12 do without: 99.5% answered. It came last, so only the cases have tested it |
 | Terms of six passes | The busiest of 8,000 sent 6.3 kB/s at turn 64 | Four, and 24 passes between starts |
 
 ## Results
 
-The scorecard at 10,000 and `--epoch 40s`, seeds 8100 and 8101, before the paced hand-in was merged. Ids answered in %, and none wrong:
+"Flood" is main of the same day, with its mends and the paced hand-in. It is far better than `612102d`, and is the one to beat.
 
-| Day | `612102d` | Trial | Now |
-| --- | --- | --- | --- |
-| Real | 100, 94.7 at 246 B/s | 100, 100 at 181 B/s | 100, 100 at 183 B/s |
-| Crash | 28, 28 | 100, 100 | 100, 100 |
-| Random cut | 35, 35 | 98.2, 97.6 | 97, 97 |
-| Reboots | 12, 24 | 100, 100 | 100, 100 |
-| Region cut | 46, 42 | 93.6, 93.6 | 89.3, 89.4 |
+**The scorecard,** at `--epoch 40s`. Ids answered in %, then mean B/s. No run of ties was wrong.
 
-At 100,000, three epochs: all answered, 190 B/s, the busiest 16.6 kB/s (trial 30.9), and 93% of borderline routers counted.
-In 1,560 scenarios of the swarm no count was wrong. Three served another side's answer, as the flood does on the same seeds.
+| Day | `612102d`, seeds 8100 and 8101 | Trial, the same | Ties, 8100 | Ties, 8200 | Flood, 8200 |
+| --- | --- | --- | --- | --- | --- |
+| Real, 10,000 | 100, 94.7; 246 | 100, 100; 181 | 100; 183 | 100; 176 | 100; 237 |
+| Real, 200 | 98.5, 99; 685 | 99, 99.5; 650 | | 99.5; 578 | 99.5; 709 |
+| Crash | 28, 28 | 100, 100 | 100; 199 | 100; 185 | 100; 268 |
+| Random cut | 35, 35 | 98.2, 97.6 | 97; 195 | 97.1; 194 | 97.1; 265 |
+| Region cut | 46, 42 | 93.6, 93.6 | 89.3; 214 | 85.6; 190 | 85.6; 299 |
+| Reboots | 12, 24 | 100, 100 | 94.3; 233 | **94.2**; 208 | 100; 281 |
 
-## Open
+Reboots gave 94 and 83% on seeds 8201 and 8202. They gave 100% twice before the paced hand-in was merged.
 
-- **Overload is worse than with the flood:** `slow-passes` 67% against 100%, `storm` 69% against 94%, `overload-on-slower-machines` 15% against 54%.
-- `internal/protocol` has about 16,900 lines, not 12,000.
-- Some tests of `internal/lab/sim` and `mixing` fail. Bug 730 still shows.
+**The real day at 100,000,** three epochs of seed 8100. The flood was not run again: at `612102d` it sent 252 to 279 B/s, and its busiest router 15 kB/s.
+
+| | Answered | B/s | Busiest, kB/s | Age p99, s | Borderline counted |
+| --- | --- | --- | --- | --- | --- |
+| Trial | 100% | 196 | 30.9 | 36.4 | 93% |
+| After the four rules | 100% | 190 | 16.6 | 28.3 | 93% |
+| With the paced hand-in | 100% | 207 | 16.7 | 30.8 | 87% |
+
+At 10,000 the busiest sends 2.6 to 5.1 kB/s, against the flood's 1.5 to 1.8. That is a mean over a short run, into which a whole term falls.
+
+**The swarm,** up to 60 routers, the same 1,349 fresh scenarios of five families from offset 60,000:
+
+| | Ties | Flood |
+| --- | --- | --- |
+| A wrong count | 1, since fixed | 0 |
+| Another side's answer served | 1 (60219) | 1, the same |
+| Slow to recover | 5 | 3 |
+| Answered, by family | 88.3, 88.7, 86.3, 85.5, 82.5% | 86.0, 85.5, 85.7, 85.1, 78.3% |
+
+About 2,450 scenarios before those had four wrong counts and two wrong `joining`. So expect one wrong in 400 to 1,400 still. Four of those six no longer show, though a fix moves a seed's packets, and none of the four is a case yet.
+Two are left. In 2000000050175 a line that loses 50% misses a revision, and its router is not doubted. In 8000000050027 two routers of one LAN have no tie, and never find each other after a cut.
+
+**Cases and scenarios,** 209 files and 990 runs: none wrong, and 87.2% answered. The flood answered 84.0% on 203 of them.
+
+**Overload,** answered in %. Most are from one to four seeds.
+
+| Scenario | Ties | Flood |
+| --- | --- | --- |
+| `storm`, `election`, `all-restart-on-one-machine` | 96, 90, 100 | 93, 90, 100 |
+| `overload-passes`, and on slower machines | 46 | 54, 50 |
+| `slow-passes` | 67 to 100 | 100 |
+| `starved` | 0, and slow to recover | 18 |
+
+Seed 2 of each of the last two had a wrong answer, because a full queue passed for a blackout. A router now neither counts itself alone nor serves as uncovered for two epochs after a queue. Neither seed is wrong since.
+
+## Against the criteria for shipping
+
+**Ties do not win yet.**
+
+| Criterion | State |
+| --- | --- |
+| No more wrong in 10,000 of the swarm, and none by a traced cause | Not met: see above. The checker of `612102d` has not been tried |
+| Every case that the flood passes | Not met: see below |
+| No bad day wrong in ten seeds | None in four seeds each, nor the random cut at 6101 |
+| Scorecard no worse in answers | Not met for reboots |
+| Better in bytes | Met: 26 to 36% fewer at 10,000, and 18% at 200. Where nearly all mix, ties send a quarter more |
+| No smaller a share of borderline routers | 87 to 92% from 10,000 up, and 65% at 200. The flood's was 84% at `612102d`; main lacks that measure |
+| The rooms | `Judge` is pure, invariants are asserted, and the text is written. Nobody has tested it by predicting ten histories. The mixing still needs the overlay to be tested, and the label's counts still feed back, as into the turn and `foundAll` |
+| 12,000 lines | Not met: 18,051 without tests, against main's 18,812. Overlay and coverage are 2,300. Mixing has 4,300, the root 3,050, wire 1,800, and scope, sampling and submit 1,500 each |
+
+Tests that fail with the patch:
+
+- **Wrong counts,** in `mixing`, one seed each of 24 to 60: `TestASiteThatStillHearsTheRestIsNotLeftOut`, `TestTheSearchForALastPathDoesNotPassForACut`, `TestASiteWithOneMixerIsNotLeftOutAmidLoss`, and the chain in `TestNoRouterOnTheOutskirtsIsLeftOut`. Bugs 730 and 732 still show.
+- Too few answers: `TestAJoinerWhoseLineComesUpLateCostsNoAnswer` (one seed), the cases `a-side-returns-during-the-pass` and `lines-turn-lossy`, and `starved` in `TestTroubleDoesNotMultiply`. `TestAnsweredShare` had `turn-1-on-shared-machines` at 75% when last run.
+- The open tests of bugs 60 and 642, which no longer showed.
+
+The simulator's own tests have not been run whole on the last state.
+
+## What is next
+
+1. **Make the search for a last path safe.** In the one such seed that was traced, the gateway found its only path E/5 after the fault, when the rest had sealed. Once it has any home it stops hurrying. The flood's outlets make the rest refuse meanwhile, and ties have nothing like them.
+2. Find why reboots lose ids. In seed 8100 one mixer named a second circle, with a count of 15,119 for 9,012, and all refused.
+3. Let a router that was counted by a minority name that side in its doubt before it has proof of the cut (`a-side-returns-during-the-pass`).
+4. Let a guest notice that its machine is nearly full, which its few round trips do not show. `slow-passes` lost an id when 8 of 40 mixers fell on one machine. After `starved`, hundreds of hubs volunteer at once.
+5. For 4 kB/s at 100,000, measure over many terms first. Spreading guests alone will not do it.
+6. Groups of like size that a bridge joins both mix, and mostly refuse, as with the flood.
+
+```sh
+git checkout -b ties a90ea0a && git show main:journal/patches/ties.patch | git apply --index
+go build -o lab ./cmd/tidepool-lab
+./lab swarm --max-nodes 60 --epochs 8800 --seed 60000   # the other families add 1e12, 1.5e12, 2e12, 8e12 or 9e12; offsets from 70000 are unused
+./lab sim swarm:8000000050027 --trace decisions         # each router's decisions, spans and ties
+./lab sim scenarios/real-day.json --nodes 100000 --epochs 3 --epoch 40s   # five minutes on four cores, and 5 GB
+go test ./internal/protocol/mixing -run 'Site|LastPath|Outskirts' -skip Open   # -v -decisions traces
+go test ./internal/protocol/wire -update                # after a change to a message
+```
