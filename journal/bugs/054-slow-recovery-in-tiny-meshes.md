@@ -34,3 +34,6 @@ Strain and doubts keep an unlucky router from being left out, so I left them alo
 **A queue among three.** In one seed of `founder-with-a-wrong-clock` a router with a 600 ms queue mixed in two passes running, and both failed. Two links had brought too few beats to show the queue.
 Among three or four, a router whose usual reply takes over a hop now takes its line for slow. That mends the seed, but 1,500 others are slow in 4 for 5, so it is a small part.
 Not counting late beats as lost was far worse: three routers with one such queue answered 59% for 96%, since that miscount is what usually keeps the slow one from mixing.
+
+**A slow mixer among eight.** `TestCase/sole-mixer-blacked-out` lost three ids running because one of two mixers had a long queue, which its beats showed only now and then. On a side of up to 16, a router whose usual round trip is over a hop, and whose links are not slow, now skips its turn.
+With 15% of that case's lines queueing, slow recoveries went from 6 to 2 of 300 runs, measured before the limit of 16 was added. The rule probably needs no limit, but was not measured in large or overloaded meshes.
