@@ -61,7 +61,7 @@ Guests are spread by one rule: a hub with a fifth more than its ties' mean, plus
 
 ## Results
 
-"Flood" is main of the same day, with its mends and the paced hand-in. It is far better than `612102d`, and is the one to beat.
+The runs at size, and most under overload, came before the last few small fixes. "Flood" is main of the same day, with its mends and the paced hand-in. It is far better than `612102d`, and is the one to beat.
 
 **The scorecard,** at `--epoch 40s`. Ids answered in %, then mean B/s. No run of ties was wrong.
 
@@ -74,7 +74,7 @@ Guests are spread by one rule: a hub with a fifth more than its ties' mean, plus
 | Region cut | 46, 42 | 93.6, 93.6 | 89.3; 214 | 85.6; 190 | 85.6; 299 |
 | Reboots | 12, 24 | 100, 100 | 94.3; 233 | **94.2**; 208 | 100; 281 |
 
-Reboots gave 94 and 83% on seeds 8201 and 8202. They gave 100% twice before the paced hand-in was merged.
+Reboots gave 94, 83 and 100% on seeds 8201 to 8203. They gave 100% twice before the paced hand-in was merged.
 
 **The real day at 100,000,** three epochs of seed 8100. The flood was not run again: at `612102d` it sent 252 to 279 B/s, and its busiest router 15 kB/s.
 
@@ -95,10 +95,11 @@ At 10,000 the busiest sends 2.6 to 5.1 kB/s, against the flood's 1.5 to 1.8. Tha
 | Slow to recover | 5 | 3 |
 | Answered, by family | 88.3, 88.7, 86.3, 85.5, 82.5% | 86.0, 85.5, 85.7, 85.1, 78.3% |
 
-About 2,450 scenarios before those had four wrong counts and two wrong `joining`. So expect one wrong in 400 to 1,400 still. Four of those six no longer show, though a fix moves a seed's packets, and none of the four is a case yet.
+The last state played 911 more from offset 70,000, without the flood. None was wrong, and five of the 78 with LANs were slow to recover.
+About 2,450 scenarios before all those had four wrong counts and two wrong `joining`. In all, 8 of 4,700 were wrong. Four of those six no longer show, though a fix moves a seed's packets, and none of the four is a case yet.
 Two are left. In 2000000050175 a line that loses 50% misses a revision, and its router is not doubted. In 8000000050027 two routers of one LAN have no tie, and never find each other after a cut.
 
-**Cases and scenarios,** 209 files and 990 runs: none wrong, and 87.2% answered. The flood answered 84.0% on 203 of them.
+**Cases and scenarios,** 209 files and 990 runs: none wrong, and 87.1% answered. The flood answered 84.0% on 203 of them. Ties are far behind in `links-die`, with 0% against 67% on its first seed.
 
 **Overload,** answered in %. Most are from one to four seeds.
 
@@ -119,7 +120,7 @@ Seed 2 of each of the last two had a wrong answer, because a full queue passed f
 | --- | --- |
 | No more wrong in 10,000 of the swarm, and none by a traced cause | Not met: see above. The checker of `612102d` has not been tried |
 | Every case that the flood passes | Not met: see below |
-| No bad day wrong in ten seeds | None in four seeds each, nor the random cut at 6101 |
+| No bad day wrong in ten seeds | None in five seeds each, nor the random cut at 6101 |
 | Scorecard no worse in answers | Not met for reboots |
 | Better in bytes | Met: 26 to 36% fewer at 10,000, and 18% at 200. Where nearly all mix, ties send a quarter more |
 | No smaller a share of borderline routers | 87 to 92% from 10,000 up, and 65% at 200. The flood's was 84% at `612102d`; main lacks that measure |
@@ -146,7 +147,7 @@ The simulator's own tests have not been run whole on the last state.
 ```sh
 git checkout -b ties a90ea0a && git show main:journal/patches/ties.patch | git apply --index
 go build -o lab ./cmd/tidepool-lab
-./lab swarm --max-nodes 60 --epochs 8800 --seed 60000   # the other families add 1e12, 1.5e12, 2e12, 8e12 or 9e12; offsets from 70000 are unused
+./lab swarm --max-nodes 60 --epochs 8800 --seed 60000   # the other families add 1e12, 1.5e12, 2e12, 8e12 or 9e12; offsets from 80000 are unused
 ./lab sim swarm:8000000050027 --trace decisions         # each router's decisions, spans and ties
 ./lab sim scenarios/real-day.json --nodes 100000 --epochs 3 --epoch 40s   # five minutes on four cores, and 5 GB
 go test ./internal/protocol/mixing -run 'Site|LastPath|Outskirts' -skip Open   # -v -decisions traces
