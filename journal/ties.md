@@ -1,6 +1,6 @@
 # Ties in place of the flood
 
-**Not on main yet.** [patches/ties.patch](patches/ties.patch) is the whole engine, as one diff against `a90ea0a`. All figures are from the simulator. On real sockets only the short tests of the daemon and the command have run.
+**Not on main yet.** [patches/ties.patch](patches/ties.patch) is the whole engine, as one diff against `d3fec7c`. All figures are from the simulator. On real sockets only the short tests of the daemon and the command have run.
 
 ## The problem
 
@@ -145,7 +145,7 @@ The simulator's own tests have not been run whole on the last state.
 6. Groups of like size that a bridge joins both mix, and mostly refuse, as with the flood.
 
 ```sh
-git checkout -b ties a90ea0a && git show main:journal/patches/ties.patch | git apply --index
+git checkout -b ties d3fec7c && git show main:journal/patches/ties.patch | git apply --index
 go build -o lab ./cmd/tidepool-lab
 ./lab swarm --max-nodes 60 --epochs 8800 --seed 60000   # the other families add 1e12, 1.5e12, 2e12, 8e12 or 9e12; offsets from 80000 are unused
 ./lab sim swarm:8000000050027 --trace decisions         # each router's decisions, spans and ties
