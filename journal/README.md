@@ -25,6 +25,7 @@ One entry for each design decision: the problem, the options tried with their nu
 
 | Entry | Question |
 | --- | --- |
+| [ties](ties.md) | Should ties replace the flood? |
 | [gossip-engine](gossip-engine.md) | Why did gossip replace the tree, and who mixes? |
 | [presence](presence.md) | Who was connected, and which side may serve what? |
 | [verdict](verdict.md) | Is a router that strayed in, out or in doubt? |
