@@ -85,6 +85,14 @@ func TestARouterThatMissedAnswersGetsItsPeersLosses(t *testing.T) {
 	}
 }
 
+func TestAPeerTellsNoRouterOfItsOwnCut(t *testing.T) {
+	f, peer := played(t, whole+", fall 48, skip 3, 7: 0 0 12, heal, 1: 20 16 12"), played(t, whole+", fall 48, 10: 20 16 0, heal, 1: 20 16 12")
+	connect(1, f, peer).run(time.Hour)
+	if got := f.Losses(); len(got.Past) != 0 || len(got.CutOff) != 1 || len(peer.Losses().Past) != 1 {
+		t.Errorf("it has %+v, and its peer %+v", got, peer.Losses())
+	}
+}
+
 func TestAYoungerPeerTakesNoLossAway(t *testing.T) {
 	f, peer := played(t, twoOutages+", restart, skip 9, 1: 19 16 0"), played(t, "skip 30, fall 47, skip 15, 6: 19 16 0")
 	connect(1, f, peer).run(time.Hour)

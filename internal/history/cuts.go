@@ -118,3 +118,11 @@ func (c *cuts) own() []tidepool.Cut {
 	slices.Reverse(own)
 	return own[:min(len(own), maxPast)]
 }
+
+// explain reports whether a past loss began and ended with one of those times. It is then this router's own cut, as a peer saw it.
+func (c *cuts) explain(l tidepool.Loss, epoch time.Duration) bool {
+	return slices.ContainsFunc(c.own(), func(cut tidepool.Cut) bool {
+		lead := cut.Since.Sub(l.Since) // a minority first answers within two epochs
+		return -epoch <= lead && lead <= 2*epoch && l.Until.After(cut.Since) && cut.Until.Sub(l.Until).Abs() <= epoch
+	})
+}

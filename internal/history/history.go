@@ -106,6 +106,7 @@ func (h *History) Losses() tidepool.Losses {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	losses := h.regions.public(h.epoch)
+	losses.Past = slices.DeleteFunc(losses.Past, func(l tidepool.Loss) bool { return h.cuts.explain(l, h.epoch) })
 	losses.Past = append(losses.Past, h.inherited[:min(len(h.inherited), maxPast-len(losses.Past))]...)
 	losses.CutOff = h.cuts.own()
 	return losses
