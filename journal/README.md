@@ -82,6 +82,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [replaced-tests](replaced-tests.md) | Did the change of engine loosen any test? |
 | [second-reading](second-reading.md) | Were the judges or the tests loosened after 612102d? |
 | [last-check](last-check.md) | What did the check after the last fixes leave unexplained? |
+| [recorded-check](recorded-check.md) | Did real processes keep the promises under faults, by a record of their clients? |
 | [peers](peers.md), [serf](serf.md) | How are the alternatives measured fairly? |
 
 ## History: the tree
