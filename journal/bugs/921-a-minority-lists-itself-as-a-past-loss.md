@@ -1,6 +1,6 @@
 # 921: after a heal, a minority lists its own region as a past loss
 
-Status: open. No figure is wrong, but the reply contradicts the manual and differs from run to run.
+Status: fixed.
 
 **Found by** a model in [the recorded check](../recorded-check.md): in two of three runs at d45d188 and 5c5109e, and not in one at 2e25cdd.
 
@@ -9,6 +9,6 @@ It also has the south in `past`, "down 4, from 4 to 0". That is what the larger 
 
 **Probable cause,** from reading only: the router missed answers, so it asks a peer for its list, and `merged` in `internal/history/account.go` takes a northern peer's loss without regard to the router's own cut.
 
-**Ways out.** Drop a peer's losses that lie within one's own cut; or decide that the larger side's list is wanted, ask for it after every heal, and say so in the manual.
+**Fix.** A past loss that begins and ends with one of the router's own cuts is not listed. Dropping all that lie within a cut would undo bug 811's fix, and allowing four epochs between the two beginnings hid a real outage in `TestLosses`.
 
-**Test.** None in the repository yet.
+**Test.** `TestAPeerTellsNoRouterOfItsOwnCut`. Four runs of those steps on real processes passed.
