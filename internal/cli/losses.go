@@ -22,7 +22,7 @@ func printMissing(t io.Writer, answer *tidepool.Answer, losses tidepool.Losses) 
 	lines := describeCurrent(losses)
 	if scope, usual := answer.Scope, float64(answer.Scope.UsualCount); scope.Kind == tidepool.ScopePartition && usual > answer.Count.Low {
 		since := "since"
-		if losses.Unplaced != nil || slices.ContainsFunc(losses.Current, func(l tidepool.Loss) bool { return len(l.Later) > 0 || !l.Since.Equal(scope.Since) }) {
+		if losses.Unplaced != nil || slices.ContainsFunc(losses.Current, func(l tidepool.Loss) bool { return len(l.Later) > 0 || !fellAt(l, scope.Since) }) {
 			since = "short since"
 		}
 		lines = slices.Insert(lines, 0, fmt.Sprintf("%s of the usual %d routers, %s %s",
@@ -118,4 +118,12 @@ func describeCut(c tidepool.Cut) string {
 		text += " or later"
 	}
 	return text
+}
+
+// fellAt reports whether a loss began with the label, which may be dated by a refused epoch between the two answers.
+func fellAt(l tidepool.Loss, labeled time.Time) bool {
+	if l.Undated || l.After.IsZero() {
+		return l.Since.Equal(labeled)
+	}
+	return !labeled.Before(l.After) && !labeled.After(l.Since)
 }

@@ -44,7 +44,8 @@ function missing(data) {
   const lines = current.slice(0, MAX_LOSSES).map((loss) => outages.loss(loss, at));
   if (current.length > MAX_LOSSES) lines.push(`And ${current.length - MAX_LOSSES} more, marked in the list below.`);
   if (scope.kind === "whole") return lines.length > 0 && notice("missing", "cut", "Some counts have fallen", lines);
-  const oneFall = !losses.unplaced && current.every((loss) => !loss.later && loss.since === scope.since);
+  const spansLabel = (loss) => Date.parse(loss.after ?? loss.since) <= Date.parse(scope.since) && Date.parse(scope.since) <= Date.parse(loss.since);
+  const oneFall = !losses.unplaced && current.every((loss) => !loss.later && (loss.undated ? loss.since === scope.since : spansLabel(loss)));
   const heading = scope.usual_count > count.low
     ? `${words.count({ low: scope.usual_count - count.high, high: scope.usual_count - count.low })} of the usual ${words.routers(scope.usual_count)} missing${oneFall ? "" : "; short"} since ${at(scope.since)}`
     : "This router sees only part of the mesh";
