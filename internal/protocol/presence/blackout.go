@@ -19,7 +19,7 @@ func (p *Presence) BlackedOut(r *wire.Result, submitted bool) bool {
 	}
 	own := p.Testimony(e, false)
 	own[wire.HistorySlots-1] = 0 // a mixer may have taken the record before that slot was over
-	return Judge(&own, &r.Measure, Hearing{}) == Out || !submitted && (p.wasDarkIn(last) || p.wasDarkIn(last+1))
+	return !submitted && (Judge(&own, &r.Measure, Hearing{}) == Out || p.wasDarkIn(last) || p.wasDarkIn(last+1))
 }
 
 func (p *Presence) wasDarkIn(slot meshtime.Slot) bool {
