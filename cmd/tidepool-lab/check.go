@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"tidepool.example/tidepool/internal/lab/plot"
 	"tidepool.example/tidepool/internal/lab/rig"
 	"tidepool.example/tidepool/internal/plaintext"
 )
@@ -18,7 +20,7 @@ func runCheck(args []string, stdout, stderr io.Writer) error {
 	flags := newFlags("check HISTORY...", stderr)
 	faultLog := flags.String("faults", "", "a `file` of the faults applied to whole machines, as lines of FROM UNTIL KIND MACHINES")
 	slack := flags.Duration("slack", 100*time.Millisecond, "how far the machines' clocks may be apart")
-	asJSON := flags.Bool("json", false, "print the summary as one JSON object")
+	form := addSummaryFlags(flags)
 	paths, err := parseFlags(flags, args, 1, math.MaxInt)
 	if err != nil {
 		return err
@@ -36,17 +38,37 @@ func runCheck(args []string, stdout, stderr io.Writer) error {
 			return err
 		}
 	}
-	return grade(stdout, histories, faults, *slack, *asJSON)
+	return grade(stdout, histories, faults, *slack, form)
 }
 
-func grade(out io.Writer, histories []*rig.History, faults []rig.Fault, slack time.Duration, asJSON bool) error {
+// summaryForm is how a run's summary is wanted.
+type summaryForm struct {
+	asJSON bool
+	chart  string
+}
+
+func addSummaryFlags(flags *flag.FlagSet) *summaryForm {
+	var form summaryForm
+	flags.BoolVar(&form.asJSON, "json", false, "print the summary as one JSON object")
+	flags.StringVar(&form.chart, "chart", "", "draw the run into this .svg, .png or .pdf `file`")
+	return &form
+}
+
+func grade(out io.Writer, histories []*rig.History, faults []rig.Fault, slack time.Duration, form *summaryForm) error {
 	s, err := rig.Grade(histories, faults, slack)
 	if err != nil {
 		return err
 	}
-	if asJSON {
-		return errors.Join(printJSON(out, s), s.Verdict())
+	if form.chart != "" {
+		err = plot.DrawRun(s, form.chart)
 	}
+	if form.asJSON {
+		return errors.Join(err, printJSON(out, s), s.Verdict())
+	}
+	return errors.Join(err, printSummary(out, s), s.Verdict())
+}
+
+func printSummary(out io.Writer, s *rig.Summary) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%s: %d nodes, %g s epochs, seed %d\n\n", s.Scenario, s.Nodes, s.EpochSeconds, s.Seed)
 	fmt.Fprintf(w, "processes started\t%d\n", s.Processes)
@@ -68,6 +90,7 @@ func grade(out io.Writer, histories []*rig.History, faults []rig.Fault, slack ti
 	}
 	fmt.Fprintf(w, "bytes sent a second\t%.0f mean, %.0f busiest node\n", s.SentMean, s.SentMax)
 	fmt.Fprintf(w, "one process\t%.3f%% of a core; %.2f MiB private, %.2f at most\n", s.CPUPercent, s.PrivateMiBMean, s.PrivateMiBMax)
+	fmt.Fprintf(w, "the median machine\t%.0f%% busy\n", s.MachineCPUPercent)
 	fmt.Fprintf(w, "starved\t%d half epochs of a process, which may then be counted or not\n", s.Starved)
 	fmt.Fprintf(w, "slowest join\t%.1f s; %d never joined\n", s.SlowestJoinSeconds, s.Unjoined)
 	fmt.Fprintf(w, "records read back after a restart\t%d\n", s.RecordsChecked)
@@ -78,5 +101,5 @@ func grade(out io.Writer, histories []*rig.History, faults []rig.Fault, slack ti
 		}
 	}
 	printEpochs(w, s.Epochs, reasons)
-	return errors.Join(w.Flush(), s.Verdict())
+	return w.Flush()
 }

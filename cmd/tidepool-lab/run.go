@@ -29,7 +29,7 @@ func runReal(args []string, stdout, stderr io.Writer) error {
 	source := addScenarioFlags(flags, 10*time.Second)
 	cfg := addMachineFlags(flags, stderr)
 	flags.StringVar(&cfg.HistoryPath, "history", "", "keep the history in this new `file`, for check")
-	asJSON := flags.Bool("json", false, "print the summary as one JSON object")
+	form := addSummaryFlags(flags)
 	_, plan, err := source.parse(args)
 	if err != nil {
 		return err
@@ -55,7 +55,7 @@ func runReal(args []string, stdout, stderr io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return grade(stdout, []*rig.History{history}, nil, signalSlack, *asJSON)
+	return grade(stdout, []*rig.History{history}, nil, signalSlack, form)
 }
 
 // playOver plays a machine whose packets all pass through the device.

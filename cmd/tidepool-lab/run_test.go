@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,10 +37,14 @@ func TestRealProcessesKeepThePromisesUnderFaults(t *testing.T) {
 	}
 
 	var again bytes.Buffer
-	if code := run([]string{"check", history, "--json"}, &again, t.Output()); code != 0 {
+	chart := filepath.Join(t.TempDir(), "run.svg")
+	if code := run([]string{"check", history, "--json", "--chart", chart}, &again, t.Output()); code != 0 {
 		t.Fatalf("check ended with %d", code)
 	}
 	if err := json.Unmarshal(again.Bytes(), &stored); err != nil || stored.AnswersChecked != live.AnswersChecked {
 		t.Errorf("the stored history has %d answers, not %d (%v)", stored.AnswersChecked, live.AnswersChecked, err)
+	}
+	if svg, err := os.ReadFile(chart); err != nil || !bytes.Contains(svg, fmt.Appendf(nil, "0 of %d answers wrong", live.AnswersChecked)) || stored.MachineCPUPercent == 0 {
+		t.Errorf("want a chart of this run, and some use of CPU; got %.0f%% (%v)", stored.MachineCPUPercent, err)
 	}
 }

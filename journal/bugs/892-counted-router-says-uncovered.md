@@ -7,6 +7,6 @@ Status: fixed.
 **Cause,** by reading. A router that loses 68% sent its record just before a blackout, and was counted without getting the acknowledgement. It judges its own history again when the result comes, which then said *out*. Why the two verdicts differed was not traced.
 This is the kind of fault that [the first draft](../back-from-a-blackout.md) had; leaving out the last slot mended those seeds, and not the kind.
 
-**The fix** has a router that sent its record refuse, unless a mixer turned that down. Seed 9301 is then right, and its p99 age 28.5 s for 26.8.
+**The fix** has a router that sent its record refuse, unless a mixer turned that down. Seed 9301 is then right, and its p99 age 28.5 s for 26.8. On the new seeds 10500 and 10501 no day of the scorecard was wrong, and the p99 was 33 s. Nor was any of 3,003 epochs of the swarm.
 
 **Test.** `TestARouterWhoseRecordMayBeCountedDoesNotCallItselfUncovered` in `presence`.

@@ -2,16 +2,18 @@ package plot
 
 import (
 	"bytes"
+	"fmt"
 	"image/color"
 	"math"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
-	"gonum.org/v1/plot/vg/vgsvg"
 )
 
 const (
@@ -19,6 +21,7 @@ const (
 	height = 11 * vg.Centimeter
 	// legendWidth is kept free to the right of the axes, so that no label covers a line.
 	legendWidth = 6 * vg.Centimeter
+	margin      = 3 * vg.Millimeter
 )
 
 // palette is from Okabe and Ito's, which colour-blind readers can tell apart.
@@ -44,14 +47,21 @@ type line struct {
 	points         plotter.XYs
 	colour         int
 	dashed, marked bool
+	thin, unjoined bool
 }
 
-func (c chart) save(path string) error {
+func newPlot() *plot.Plot {
 	p, grid := plot.New(), plotter.NewGrid()
-	p.Title.Text, p.Title.Padding = c.title, vg.Points(8)
+	p.Title.Padding = vg.Points(8)
 	p.Legend.Top, p.Legend.Left, p.Legend.Padding = true, true, vg.Points(4)
 	grid.Horizontal.Color, grid.Vertical.Color = color.Gray{225}, color.Gray{225}
 	p.Add(grid)
+	return p
+}
+
+func (c chart) save(path string) error {
+	p := newPlot()
+	p.Title.Text = c.title
 	for _, l := range c.lines {
 		if err := l.addTo(p); err != nil {
 			return err
@@ -76,8 +86,15 @@ func (l line) addTo(p *plot.Plot) error {
 	if l.dashed {
 		stroke.Dashes = []vg.Length{5, 3}
 	}
-	p.Add(stroke)
-	p.Legend.Add(l.label, stroke)
+	if l.thin {
+		stroke.Width /= 2
+	}
+	if l.unjoined {
+		p.Legend.Add(l.label, marks)
+	} else {
+		p.Add(stroke)
+		p.Legend.Add(l.label, stroke)
+	}
 	if l.marked {
 		marks.Color, marks.Shape = stroke.Color, draw.CircleGlyph{}
 		p.Add(marks)
@@ -129,18 +146,27 @@ func shortNumber(v float64) string {
 }
 
 func render(p *plot.Plot, path string) error {
-	image := vgsvg.New(width, height)
+	legend := p.Legend
+	p.Legend = plot.NewLegend()
+	return paint(path, height, func(canvas draw.Canvas) {
+		p.Draw(draw.Crop(canvas, margin, -legendWidth, margin, -margin))
+		legend.Draw(draw.Crop(canvas, width-legendWidth+margin, 0, 0, -4*margin))
+	})
+}
+
+// paint writes a picture in the format that its name ends with.
+func paint(path string, height vg.Length, content func(draw.Canvas)) error {
+	image, err := draw.NewFormattedCanvas(width, height, strings.ToLower(strings.TrimPrefix(filepath.Ext(path), ".")))
+	if err != nil {
+		return fmt.Errorf("%s must end in .svg, .png or .pdf: %w", path, err)
+	}
 	canvas := draw.New(image)
 	canvas.SetColor(color.White)
 	canvas.Fill(canvas.Path())
-	const margin = 3 * vg.Millimeter
-	legend := p.Legend
-	p.Legend = plot.NewLegend()
-	p.Draw(draw.Crop(canvas, margin, -legendWidth, margin, -margin))
-	legend.Draw(draw.Crop(canvas, width-legendWidth+margin, 0, 0, -4*margin))
-	var svg bytes.Buffer
-	if _, err := image.WriteTo(&svg); err != nil {
+	content(canvas)
+	var picture bytes.Buffer
+	if _, err := image.WriteTo(&picture); err != nil {
 		return err
 	}
-	return os.WriteFile(path, svg.Bytes(), 0o644)
+	return os.WriteFile(path, picture.Bytes(), 0o644)
 }

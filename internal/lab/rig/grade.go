@@ -36,6 +36,9 @@ type Summary struct {
 	PrivateMiBMean float64 `json:"private_mib_mean"`
 	PrivateMiBMax  float64 `json:"private_mib_max"`
 
+	// MachineCPUPercent is the median machine's, with all that runs on it, once grading had begun.
+	MachineCPUPercent float64 `json:"machine_cpu_percent_mean"`
+
 	// Starved counts the half epochs for which a process was blurred because its machine kept it waiting.
 	Starved int `json:"half_epochs_starved"`
 
@@ -49,6 +52,10 @@ type Summary struct {
 	Vitals         Vitals   `json:"vitals,omitempty"`
 
 	check.Report
+
+	// Showings and Load are for the chart.
+	Showings []check.Showing `json:"-"`
+	Load     []LoadSample    `json:"-"`
 
 	file scenario.File
 }
@@ -100,6 +107,7 @@ func Grade(histories []*History, faults []Fault, slack time.Duration) (*Summary,
 		}
 	}
 	s.Report = grader.Report()
+	s.Showings, s.Load = grader.Showings(), p.loadOf(histories)
 	s.addMachines(histories)
 	s.addCalmShare(p, faults)
 	s.Costs = p.costsOf(faults, s.Epochs)
@@ -183,6 +191,10 @@ func (s *Summary) addMachines(histories []*History) {
 		}
 	}
 	s.Troubles = s.Troubles[:min(len(s.Troubles), maxTroubles)]
+	graded := slices.DeleteFunc(slices.Clone(s.Load), func(l LoadSample) bool { return l.At <= 0 })
+	for _, l := range graded {
+		s.MachineCPUPercent += l.Busy.Median / float64(len(graded))
+	}
 	if used.NodeSeconds > 0 {
 		s.SentMean, s.SentMax = used.SentBytes/used.NodeSeconds, used.MaxSentPerSecond
 		s.CPUPercent = 100 * used.CPUSeconds / used.NodeSeconds

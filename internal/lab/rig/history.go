@@ -26,6 +26,7 @@ type History struct {
 	Nodes   []nodeLog `json:"nodes"`
 	Answers shelf     `json:"answers"`
 	Usage   usage     `json:"usage"`
+	Load    load      `json:"load,omitzero"`
 	Remarks Remarks   `json:"remarks,omitempty"`
 	Vitals  Vitals    `json:"vitals,omitempty"`
 	// RecordsChecked counts restarts after which the acknowledged record was read back.

@@ -90,6 +90,7 @@ func Play(ctx context.Context, cfg Config) (*History, error) {
 	defer cancel()
 	group, playing := errgroup.WithContext(playing)
 	group.Go(func() error { return m.keepSaved(playing) })
+	group.Go(func() error { return m.keepLoad(playing) })
 	for _, k := range keepers {
 		group.Go(func() error { return k.run(playing) })
 	}

@@ -8,12 +8,14 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/fleet"
+	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/rig"
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/testenv"
@@ -106,6 +108,12 @@ func TestMachineResumesWithItsAcknowledgedRecords(t *testing.T) {
 	}
 	if s.RecordsChecked != 6 || s.Processes != 24 || s.CalmEpochs == 0 || s.SentMean == 0 || s.PrivateMiBMean == 0 {
 		t.Errorf("want 6 records read back, 24 processes, and figures; got %+v", s)
+	}
+	whole := func(a check.Showing) bool {
+		return a.Count.Value == 18 && a.Count.TrueHigh == 18 && a.Mean.Low <= a.Mean.TrueHigh
+	}
+	if !slices.ContainsFunc(s.Showings, whole) || !slices.ContainsFunc(s.Load, func(l rig.LoadSample) bool { return l.Sent.Median > 0 }) {
+		t.Errorf("the chart would lack a count of 18, or packets: %+v, %+v", s.Showings, s.Load)
 	}
 }
 
