@@ -143,3 +143,9 @@ We also moved from a 40 s to a 60 s epoch, as in the customer's own run. On simu
 A run on 1,000 machines was started at `4226847`. Whoever was driving it was interrupted minutes later, nobody gave the machines back, and they ran until the budget was gone: about 525 core-hours.
 No history had been fetched, and the summary of a smaller run just before it was lost too. So the new engine has no result above 100 machines.
 Next time, commit each step's summary before starting the next, fetch while the run is under way, and have a second person watch a cluster that costs 17 core-hours a minute.
+
+## 300 machines, with ties
+
+**The question,** written before the run. At `612102d`, 300 machines lost two of seven calm passes, and five ids running in a storm after a cut. The paced hand-in, the single budget and ties cure both in the simulator.
+But its machines were fitted to that very run, and it has been wrong about real ones each time. Do calm passes now end, and does a cut of a tenth stay without a storm, on real ones?
+One machine holds 4,000 processes and has neither tunnels nor uneven cores. 100 machines passed before and showed neither fault; only above 256 is a first packet to a quiet peer delayed. So 300 is the smallest run that answers it.
