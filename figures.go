@@ -7,6 +7,14 @@ type Figures struct {
 	Models map[string]ModelFigures `json:"models"`
 }
 
+// The values of FieldFigures.Omitted.
+const (
+	// OmittedMinGroup marks a group with fewer values than the mesh's min_group. It has only a Count.
+	OmittedMinGroup = "min_group"
+	// OmittedLimit marks figures of which some or all are refused, because the records fill more numbers than a mesh keeps.
+	OmittedLimit = "limit"
+)
+
 // FieldFigures describes one field. If no node has the field, there is only a Count of 0.
 type FieldFigures struct {
 	Count     Number            `json:"count"`
@@ -16,12 +24,16 @@ type FieldFigures struct {
 	Fractions map[string]Number `json:"fractions,omitempty"`
 	// Counts holds the number of nodes with each value of a category.
 	Counts map[string]Number `json:"counts,omitempty"`
+	// Omitted says why figures are lacking that waiting will not bring. It is usually empty.
+	Omitted string `json:"omitted,omitempty"`
 
 	// The rest is present if the mesh file declares it.
 	Histogram *Histogram `json:"histogram,omitempty"`
 	Median    *Span      `json:"median,omitempty"`
 	// Percentiles is keyed by the percentile in decimal, such as "90" or "99.9".
 	Percentiles map[string]Span `json:"percentiles,omitempty"`
+	// TrimmedMean is the mean without the field's trim, a percentage of the values at each end.
+	TrimmedMean *Number `json:"trimmed_mean,omitempty"`
 	// Implausible counts the values outside the plausible range.
 	Implausible *Number `json:"implausible,omitempty"`
 	// PlausibleMean is the mean of the values within that range. It is nil if there are none.

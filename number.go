@@ -15,10 +15,21 @@ type Number struct {
 // AtMostOne reports whether a count is proven to be under two.
 func (n Number) AtMostOne() bool { return n.Served && n.High < 2 }
 
-// Span is a range that holds the truth, with no one value to stand for it. The zero Span missed its bound.
+// Span is a range that holds the truth. The zero Span missed its bound.
 type Span struct {
 	Low, High float64
 	Served    bool
+	// HasValue is set for a percentile of a field without a histogram. Value is then within 5% of every point of the range.
+	HasValue bool
+	Value    float64
+}
+
+// Number returns the span with its value. That is not Served if the span has none.
+func (s Span) Number() Number {
+	if !s.HasValue {
+		return Number{}
+	}
+	return Number{s.Value, s.Low, s.High, s.Served}
 }
 
 const notConverged = `{"status":"not_converged"}`
@@ -54,10 +65,13 @@ func (n *Number) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-// MarshalJSON writes low and high, or the status "not_converged".
+// MarshalJSON writes low, high and any value, or the status "not_converged".
 func (s Span) MarshalJSON() ([]byte, error) {
 	if !s.Served {
 		return []byte(notConverged), nil
+	}
+	if s.HasValue {
+		return s.Number().MarshalJSON()
 	}
 	return json.Marshal(boundsJSON{Low: &s.Low, High: &s.High})
 }
@@ -72,8 +86,10 @@ func (s *Span) UnmarshalJSON(data []byte) error {
 		*s = Span{}
 	case b.Low == nil || b.High == nil:
 		return errors.New("a span needs low and high, or a status")
+	case b.Value != nil:
+		*s = Span{Low: *b.Low, High: *b.High, Served: true, HasValue: true, Value: *b.Value}
 	default:
-		*s = Span{*b.Low, *b.High, true}
+		*s = Span{Low: *b.Low, High: *b.High, Served: true}
 	}
 	return nil
 }

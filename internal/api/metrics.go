@@ -134,6 +134,7 @@ func (e *exposition) figures(prefix, helpEnd string, all []labeledFigures) {
 	metric("variance", "Population variance of the field", func(f labeledFigures) { e.number(f.Variance, f.labels...) })
 	metric("summed", "Sum of the field", func(f labeledFigures) { e.number(f.Sum, f.labels...) }) // Prometheus reserves _sum and _total
 	metric("plausible_mean", "Mean of the values within the plausible range", func(f labeledFigures) { e.number(f.PlausibleMean, f.labels...) })
+	metric("trimmed_mean", "Mean without the field's trim at each end", func(f labeledFigures) { e.number(f.TrimmedMean, f.labels...) })
 	metric("implausible_nodes", "Routers with a value outside the plausible range", func(f labeledFigures) { e.number(f.Implausible, f.labels...) })
 	metric("percentile", "Range that holds a percentile of the field", e.percentiles)
 	if prefix == "field_" { // bins for every category would multiply the series by ten
@@ -143,7 +144,9 @@ func (e *exposition) figures(prefix, helpEnd string, all []labeledFigures) {
 
 func (e *exposition) percentiles(f labeledFigures) {
 	for _, percentile := range sortedKeys(f.Percentiles) {
-		if span := f.Percentiles[percentile]; span.Served {
+		if span := f.Percentiles[percentile]; span.HasValue {
+			e.number(new(span.Number()), f.with("percentile", percentile)...)
+		} else if span.Served {
 			e.bounds(span.Low, span.High, f.with("percentile", percentile))
 		}
 	}

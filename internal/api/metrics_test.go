@@ -22,7 +22,7 @@ func TestMetricsHoldTheAnswerWithItsBounds(t *testing.T) {
 		`tidepool_field_bin_nodes{mesh="lanternmesh",field="uplink_mbps",below="50",bound="value"} 1`+"\n",
 		`tidepool_category_nodes{mesh="lanternmesh",field="region",category="north",bound="low"} 3`+"\n",
 		`tidepool_category_nodes{mesh="lanternmesh",field="region",category="west",bound="high"} 0`+"\n",
-		`tidepool_group_mean{mesh="lanternmesh",field="uplink_mbps",by="region",category="south",bound="value"} 40`+"\n",
+		`tidepool_group_mean{mesh="lanternmesh",field="uplink_mbps",by="region",category="north",bound="value"} 20`+"\n",
 		`tidepool_rejected_packets_total{mesh="lanternmesh",cause="wrong_key"} 3`+"\n")
 }
 

@@ -389,11 +389,12 @@ components:
         - $ref: "#/components/schemas/Missed"
 
     Span:
-      description: A range that holds the truth, with no one value to stand for it.
+      description: A range that holds the truth.
       oneOf:
         - type: object
           required: [low, high]
           properties:
+            value: {type: number, description: Only for a percentile of a field without a histogram. It is within 5% of the whole range.}
             low: {type: number}
             high: {type: number}
         - $ref: "#/components/schemas/Missed"
@@ -447,6 +448,13 @@ components:
           type: object
           additionalProperties: {$ref: "#/components/schemas/Span"}
         implausible: {$ref: "#/components/schemas/Number"}
+        trimmed_mean: {$ref: "#/components/schemas/Number"}
+        omitted:
+          type: string
+          enum: [min_group, limit]
+          description: >-
+            Why figures are lacking that waiting will not bring: the group has fewer values than the mesh's min_group,
+            or the records fill more numbers than a mesh keeps.
         plausible_mean: {$ref: "#/components/schemas/Number"}
         correlations: {$ref: "#/components/schemas/Numbers"}
         by:
@@ -592,6 +600,12 @@ components:
           field: {type: string}
           mean: {$ref: "#/components/schemas/Number"}
           sum: {$ref: "#/components/schemas/Number"}
+          sketched:
+            description: Those that were served and kept, over all routers. A field with a histogram has no percentiles here.
+            type: object
+            properties:
+              percentiles: {$ref: "#/components/schemas/Numbers"}
+              trimmed_mean: {$ref: "#/components/schemas/Number"}
           unit: {type: string, description: "The one that the field had then, if any is known."}
 
     Cut:

@@ -31,6 +31,8 @@ type report struct {
 	losses    tidepool.Losses
 	notes     []string
 	all       bool
+	// groups is the most of a category's values to print, or 0 for all.
+	groups int
 }
 
 // notesOn lists what in a node's status changes the meaning of its answer.
@@ -58,10 +60,11 @@ func (r report) print(w io.Writer) error {
 		}
 		fmt.Fprintf(t, "\n%s\n  routers\t%s\n", title, formatNumber(figures.Count))
 		printNumberField(t, figures, r.questions.Field(name))
-		printCategoryField(t, figures)
+		r.printCategoryField(t, name)
+		printOmissions(t, figures)
 		if r.all {
 			printHistogram(t, figures.Histogram)
-			printBreakdowns(t, figures)
+			r.printBreakdowns(t, figures)
 		}
 	}
 	r.printStanding(t)
@@ -91,6 +94,9 @@ func (r report) printStanding(t io.Writer) {
 func printNumberField(t io.Writer, f tidepool.FieldFigures, field *mesh.Field) {
 	if f.Mean != nil && f.Variance != nil {
 		fmt.Fprintf(t, "  mean\t%s\n  variance\t%s\n", formatNumber(*f.Mean), formatNumber(*f.Variance))
+	}
+	if f.TrimmedMean != nil {
+		fmt.Fprintf(t, "  trimmed mean\t%s, without %s%% at each end\n", formatNumber(*f.TrimmedMean), mesh.Number(field.Trim))
 	}
 	if f.Sum != nil {
 		fmt.Fprintf(t, "  sum\t%s\n", formatNumber(*f.Sum))
@@ -124,12 +130,6 @@ func printNumberField(t io.Writer, f tidepool.FieldFigures, field *mesh.Field) {
 
 func worthShowing(n *tidepool.Number) bool { return n != nil && (!n.Served || n.High > 0) }
 
-func printCategoryField(t io.Writer, f tidepool.FieldFigures) {
-	for _, value := range sortedKeys(f.Fractions) {
-		fmt.Fprintf(t, "  %s\t%s\t%s\n", value, formatNumber(f.Counts[value]), formatPercent(f.Fractions[value]))
-	}
-}
-
 func printHistogram(t io.Writer, h *tidepool.Histogram) {
 	if h == nil || len(h.Edges) == 0 {
 		return
@@ -144,30 +144,5 @@ func printHistogram(t io.Writer, h *tidepool.Histogram) {
 			fmt.Fprintf(t, "  %s or more", mesh.Number(h.Edges[len(h.Edges)-1]))
 		}
 		fmt.Fprintf(t, "\t%s\n", formatNumber(count))
-	}
-}
-
-func printBreakdowns(t io.Writer, f tidepool.FieldFigures) {
-	for _, by := range sortedKeys(f.By) {
-		fmt.Fprintf(t, "\n  by %s\n", by)
-		for _, group := range sortedKeys(f.By[by]) {
-			g := f.By[by][group]
-			fmt.Fprintf(t, "    %s\trouters %s", group, formatNumber(g.Count))
-			if g.Mean != nil {
-				fmt.Fprintf(t, "\tmean %s", formatNumber(*g.Mean))
-			}
-			if g.Median != nil {
-				fmt.Fprintf(t, "\tmedian %s", formatSpan(*g.Median))
-			}
-			for _, p := range sortedKeys(g.Percentiles) {
-				if p != "50" {
-					fmt.Fprintf(t, "\tp%s %s", p, formatSpan(g.Percentiles[p]))
-				}
-			}
-			for _, value := range sortedKeys(g.Fractions) {
-				fmt.Fprintf(t, "\t%s %s", value, formatPercent(g.Fractions[value]))
-			}
-			fmt.Fprintln(t)
-		}
 	}
 }

@@ -49,12 +49,7 @@ func formatPercent(n tidepool.Number) string {
 	return formatNumber(n) + " %"
 }
 
-func formatSpan(s tidepool.Span) string {
-	if !s.Served {
-		return notConverged
-	}
-	return fmt.Sprintf("%s to %s", mesh.Number(s.Low), mesh.Number(s.High))
-}
+func formatSpan(s tidepool.Span) string { return scaleOf(nil).span(s) }
 
 // scale writes a field's values with their unit.
 type scale struct {
@@ -80,6 +75,9 @@ func (s scale) value(x float64) string { return s.number(x).String() + s.suffix 
 func (s scale) span(span tidepool.Span) string {
 	if !span.Served {
 		return notConverged
+	}
+	if span.HasValue {
+		return formatNumber(tidepool.Number{Value: span.Value * s.factor, Low: span.Low * s.factor, High: span.High * s.factor, Served: true}) + s.suffix
 	}
 	return fmt.Sprintf("%s to %s", s.number(span.Low), s.value(span.High))
 }

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -84,7 +85,7 @@ func historyColumns(points []tidepool.Point, group string) []historyColumn {
 		}
 		columns = append(columns, historyColumn{group, "routers in " + group, true, func(p tidepool.Point) tidepool.Number { return p.Counts[group] }})
 	}
-	var sums []historyColumn
+	var sums, others []historyColumn
 	for _, field := range sortedKeys(summed) {
 		known := units[field]
 		for age := range max(1, len(known)) {
@@ -95,12 +96,43 @@ func historyColumns(points []tidepool.Point, group string) []historyColumn {
 			}
 			mean, sum := "mean "+name, "sum "+name
 			columns = append(columns, historyColumn{mean, mean, false, func(p tidepool.Point) tidepool.Number { return find(p).Mean }})
+			for _, figure := range sketchedNames(points, meansOf, field) {
+				title := figure + " " + name
+				others = append(others, historyColumn{title, title, false, func(p tidepool.Point) tidepool.Number { return sketchedByName(find(p).Sketched)[figure] }})
+			}
 			if summed[field] {
 				sums = append(sums, historyColumn{sum, sum, false, func(p tidepool.Point) tidepool.Number { return *cmp.Or(find(p).Sum, &tidepool.Number{}) }})
 			}
 		}
 	}
-	return slices.Concat(columns, sums, dips)
+	return slices.Concat(columns, sums, dips, others)
+}
+
+// sketchedNames lists the sketched figures that any point has of a field.
+func sketchedNames(points []tidepool.Point, meansOf func(tidepool.Point) []tidepool.Mean, field string) []string {
+	all := map[string]tidepool.Number{}
+	for _, p := range points {
+		for _, m := range meansOf(p) {
+			if m.Field == field {
+				maps.Copy(all, sketchedByName(m.Sketched))
+			}
+		}
+	}
+	return sortedKeys(all)
+}
+
+func sketchedByName(s *tidepool.Sketched) map[string]tidepool.Number {
+	if s == nil {
+		return nil
+	}
+	figures := map[string]tidepool.Number{}
+	for p, n := range s.Percentiles {
+		figures["p"+p] = n
+	}
+	if s.TrimmedMean.Served {
+		figures["trimmed mean"] = s.TrimmedMean
+	}
+	return figures
 }
 
 // meanIn finds a field's mean if it is in one of its units. One without a unit counts as in the first.

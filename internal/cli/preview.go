@@ -62,6 +62,10 @@ func previewCommand(env Env, flags *flag.FlagSet) action {
 		if err := mesh.CheckRevision(status.Mesh, revised, *removes); err != nil {
 			return err
 		}
+		if demand := revised.Demand(); demand > mesh.MaxNumbers {
+			fmt.Fprintf(w, "A large mesh would fill about %d numbers. Beyond %d, the last groups of the largest breakdown lose figures, percentiles first.\n",
+				demand, mesh.MaxNumbers)
+		}
 		if away {
 			p.Routers, p.Revised = assumedRouters, costOf(revised, assumedRouters)
 			printSizes(w, p.Routers, p.Revised)

@@ -23,12 +23,14 @@ type stats struct {
 	client    *tidepool.Client
 	json, all bool
 	epoch     int64
+	groups    int
 }
 
 func statsCommand(env Env, flags *flag.FlagSet) action {
 	s := &stats{env: env, client: reader(flags)}
 	flags.BoolVar(&s.json, "json", false, "print the API's reply, on one line")
 	flags.BoolVar(&s.all, "all", false, "add histograms and the figures for each category")
+	flags.IntVar(&s.groups, "groups", usualGroups, "print the `N` largest values of each category; 0 prints all")
 	flags.Int64Var(&s.epoch, "epoch", 0, "print the recent epoch with this `ID` instead of the newest")
 	wait := flags.Bool("wait", false, "wait until the node is up and has an answer")
 	watch := flags.Bool("watch", false, "print each new answer until interrupted")
@@ -36,6 +38,9 @@ func statsCommand(env Env, flags *flag.FlagSet) action {
 	return func(ctx context.Context, _ []string) error {
 		if s.epoch != 0 && (*wait || *watch) {
 			return usageError("--epoch cannot be used with --wait or --watch")
+		}
+		if s.groups < 0 {
+			return usageError("--groups cannot be negative")
 		}
 		until := ctx
 		if *timeout > 0 {
@@ -56,7 +61,7 @@ func statsCommand(env Env, flags *flag.FlagSet) action {
 
 // fetch gets all that one printout needs.
 func (s *stats) fetch(ctx context.Context) (r *report, err error) {
-	r = &report{all: s.all}
+	r = &report{all: s.all, groups: s.groups}
 	if s.epoch != 0 {
 		r.answer, err = s.client.StatsFor(ctx, s.epoch)
 	} else {

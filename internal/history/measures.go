@@ -12,15 +12,33 @@ import (
 // maxMeasures holds the eight sums, and two fields' means and sums for 16 regions.
 const maxMeasures = maxMeans + 64
 
-// measure is a number field's sum over all routers, or its mean or sum within one group.
+// measure is a number field's sum, percentile or trimmed mean over all routers, or its mean or sum within one group.
 type measure struct {
 	Field string `json:"field"`
 	By    string `json:"by,omitempty"`
 	Group string `json:"group,omitempty"`
 	Sum   bool   `json:"sum,omitempty"`
+	// Percentile is in decimal.
+	Percentile string `json:"percentile,omitempty"`
+	Trimmed    bool   `json:"trimmed,omitempty"`
 }
 
-// measuresOf lists what is kept: the sums, then each breakdown that fits whole, means before sums and regions first.
+// maxSketched leaves room for the means of two fields in 16 regions.
+const maxSketched = 16
+
+func sketchedMeasures(fields []*mesh.Field) (measures []measure) {
+	for _, f := range fields {
+		for _, p := range f.SketchedPercentiles() {
+			measures = append(measures, measure{Field: f.Name, Percentile: mesh.Number(p).String()})
+		}
+		if f.Trim > 0 {
+			measures = append(measures, measure{Field: f.Name, Trimmed: true})
+		}
+	}
+	return measures[:min(len(measures), maxSketched)]
+}
+
+// measuresOf lists what is kept: the sums, percentiles and trimmed means, then each breakdown that fits whole, means before sums and regions first.
 func measuresOf(q *mesh.Questions) (measures []measure) {
 	var fields []*mesh.Field
 	for _, f := range q.Fields {
@@ -28,6 +46,7 @@ func measuresOf(q *mesh.Questions) (measures []measure) {
 			fields, measures = append(fields, f), append(measures, measure{Field: f.Name, Sum: true})
 		}
 	}
+	measures = append(measures, sketchedMeasures(fields)...)
 	for _, sum := range []bool{false, true} {
 		for _, by := range categoriesOf(q) {
 			for _, f := range fields {
@@ -35,7 +54,7 @@ func measuresOf(q *mesh.Questions) (measures []measure) {
 					continue
 				}
 				for _, group := range by.Values {
-					measures = append(measures, measure{f.Name, by.Name, group, sum})
+					measures = append(measures, measure{Field: f.Name, By: by.Name, Group: group, Sum: sum})
 				}
 			}
 		}
@@ -52,8 +71,13 @@ func (m measure) in(answer *tidepool.Answer) tidepool.Number {
 		figures = figures.By[m.By][m.Group]
 	}
 	n := figures.Mean
-	if m.Sum {
+	switch {
+	case m.Sum:
 		n = figures.Sum
+	case m.Trimmed:
+		n = figures.TrimmedMean
+	case m.Percentile != "":
+		return figures.Percentiles[m.Percentile].Number()
 	}
 	if n == nil {
 		return tidepool.Number{}
@@ -128,4 +152,18 @@ func (f figures) sum(m measure, measures []measure) *tidepool.Number {
 		return &n
 	}
 	return nil
+}
+
+// sketched is nil if none of the field's percentiles and trimmed mean was served and kept.
+func (f figures) sketched(field string, measures []measure) *tidepool.Sketched {
+	s := tidepool.Sketched{Percentiles: map[string]tidepool.Number{}, TrimmedMean: f.of(measure{Field: field, Trimmed: true}, measures).number()}
+	for i, m := range measures {
+		if n := figure(f[i*figureBytes:]).number(); m.Field == field && m.Percentile != "" && n.Served {
+			s.Percentiles[m.Percentile] = n
+		}
+	}
+	if len(s.Percentiles) == 0 && !s.TrimmedMean.Served {
+		return nil
+	}
+	return &s
 }

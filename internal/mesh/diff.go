@@ -9,6 +9,9 @@ import (
 // Diff describes, one change a line, what turns old into revised. It is empty if they are the same.
 func Diff(old, revised *Questions) []string {
 	var changes []string
+	if old.minGroup != revised.minGroup {
+		changes = append(changes, fmt.Sprintf("changes %s from %d to %d", minGroupKey, old.minGroup, revised.minGroup))
+	}
 	before, after := old.sections(), revised.sections()
 	for _, s := range before {
 		if !slices.ContainsFunc(after, s.sameName) {

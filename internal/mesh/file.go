@@ -78,7 +78,7 @@ func parse[T any](data []byte, read func(table) (T, error)) (result T, err error
 	return readTOML(text, read)
 }
 
-var fileKeys = []string{"name", "id", "key", "accept_keys", "epoch", "turn", "contacts", "signers", "locality", "fields", "models"}
+var fileKeys = []string{"name", "id", "key", "accept_keys", "epoch", "turn", "contacts", "signers", localityKey, minGroupKey, "fields", "models"}
 
 func readFile(t table) (*File, error) {
 	t = t.only(fileKeys...)

@@ -39,9 +39,11 @@ type Field struct {
 	Range Range
 	// Unit is shown after a value. Lower is the word for a lesser value, such as "slower". Both may be empty.
 	Unit, Lower string
-	// Histogram holds bin edges, and Percentiles the points to read from it. The median is always among them.
+	// Histogram holds bin edges. Percentiles are read from it or, without one, to within 5%. If there are any, the median is among them.
 	Histogram   Edges
 	Percentiles []float64
+	// Trim, unless it is 0, is the percentage of the values at each end that the trimmed mean leaves out.
+	Trim float64
 	// Plausible, if set, is the range outside which values are counted apart. They enter every figure but the plausible mean.
 	Plausible *Range
 	// Correlate names the number fields whose correlation with this one is kept.
@@ -53,6 +55,8 @@ const (
 	Other = "other"
 	// DefaultLocality is the field that says where a router is, unless the questions name another.
 	DefaultLocality = "region"
+	// DefaultMinGroup is the least group in which one member cannot work out another's value from the mean.
+	DefaultMinGroup = 3
 )
 
 // Range is a closed range of numbers.
@@ -120,18 +124,29 @@ type Questions struct {
 	Fields []*Field
 	Models []*Model
 
-	digest uint64
+	minGroup int
+	digest   uint64
 }
 
 // NewQuestions checks fields and models against each other and the limits, and takes ownership of them.
 func NewQuestions(fields []*Field, models []*Model) (*Questions, error) {
-	q := &Questions{Fields: fields, Models: models}
+	q := &Questions{Fields: fields, Models: models, minGroup: DefaultMinGroup}
 	q.canonicalize()
 	if err := q.validate(); err != nil {
 		return nil, err
 	}
 	q.digest = digestOf(q.Text())
 	return q, nil
+}
+
+// MinGroup returns the fewest values for which a group's figures of a number field are served.
+func (q *Questions) MinGroup() int { return q.minGroup }
+
+// WithMinGroup returns the same questions with another MinGroup, which must be at least 1.
+func (q *Questions) WithMinGroup(routers int) *Questions {
+	changed := &Questions{Fields: q.Fields, Models: q.Models, minGroup: routers}
+	changed.digest = digestOf(changed.Text())
+	return changed
 }
 
 func (q *Questions) canonicalize() {
@@ -143,7 +158,7 @@ func (q *Questions) canonicalize() {
 		if f.Open && !slices.Contains(f.Values, spelling(Other, f.Values)) {
 			f.Values = append(slices.Clip(f.Values), Other)
 		}
-		if len(f.Histogram) > 0 {
+		if len(f.Histogram)+len(f.Percentiles) > 0 {
 			points := append(slices.Clip(f.Percentiles), 50)
 			sort.Slice(points, func(i, j int) bool { return points[i] < points[j] }) //nolint:modernize // slices.Sort would add 12 KB on MIPS
 			f.Percentiles = slices.Compact(points)

@@ -40,10 +40,22 @@ func readQuestions(t table) (*Questions, error) {
 	for _, name := range modelTables.keys() {
 		models = append(models, readModel(name, modelTables.table(name), known))
 	}
+	minGroup := cmp.Or(get(t, minGroupKey, asMinGroup), DefaultMinGroup)
 	if *t.fault != nil {
 		return nil, *t.fault
 	}
-	return NewQuestions(fields, models)
+	q, err := NewQuestions(fields, models)
+	if err != nil {
+		return nil, err
+	}
+	return q.WithMinGroup(minGroup), nil
+}
+
+func asMinGroup(v any) (int, error) {
+	if n, ok := v.(int64); ok && n >= 1 && n <= maxMinGroup {
+		return int(n), nil
+	}
+	return 0, fmt.Errorf("must be a whole number from 1, which hides no group, to %d", maxMinGroup)
 }
 
 // markLocality leaves the default unmarked, so that naming it does not change the digest.
@@ -58,7 +70,7 @@ func markLocality(fields []*Field, name string) error {
 
 var (
 	categoryKeys = []string{"values", "open"}
-	numberKeys   = []string{"min", "max", "unit", "lower", "histogram", "percentiles", "plausible_min", "plausible_max", "correlate"}
+	numberKeys   = []string{"min", "max", "unit", "lower", "histogram", "percentiles", "trim", "plausible_min", "plausible_max", "correlate"}
 )
 
 // refuse fails on any of the keys, which belong to another kind of field.
@@ -88,6 +100,7 @@ func readField(name string, t table, known fieldNames) *Field {
 	f.Correlate = get(t, "correlate", listOf(known.asName))
 	f.Histogram = get(t, "histogram", listOf(asNumber))
 	f.Percentiles = get(t, "percentiles", listOf(asNumber))
+	f.Trim = get(t, "trim", asNumber)
 	if t.has("plausible_min") || t.has("plausible_max") {
 		f.Plausible = &Range{t.numberOr("plausible_min", f.Range.Min), t.numberOr("plausible_max", f.Range.Max)}
 	}

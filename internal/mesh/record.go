@@ -15,6 +15,8 @@ import (
 // It outlives revisions, so it may hold values that the questions in force do not allow; those count as missing.
 type Record struct {
 	entries []entry // by name
+	// name is set only on the record that a router shares, and is no part of its JSON.
+	name string
 }
 
 type entry struct {
@@ -43,12 +45,18 @@ func recordOf(entries []entry) Record {
 		return Record{}
 	}
 	sort.Slice(entries, func(i, j int) bool { return entries[i].name < entries[j].name })
-	return Record{entries}
+	return Record{entries: entries}
 }
 
 func (r Record) find(name string) (int, bool) {
 	return slices.BinarySearchFunc(r.entries, name, func(e entry, name string) int { return strings.Compare(e.name, name) })
 }
+
+// Name returns what the member has chosen to be listed as, or "".
+func (r Record) Name() string { return r.name }
+
+// Named returns r with a Name.
+func (r Record) Named(name string) Record { return Record{r.entries, name} }
 
 // Len returns the number of values.
 func (r Record) Len() int { return len(r.entries) }
@@ -88,8 +96,10 @@ func (r Record) All() iter.Seq2[string, Value] {
 	}
 }
 
-// Equal reports whether two records have the same values, set at the same times.
-func (r Record) Equal(other Record) bool { return slices.Equal(r.entries, other.entries) }
+// Equal reports whether two records have the same name and values, set at the same times.
+func (r Record) Equal(other Record) bool {
+	return r.name == other.name && slices.Equal(r.entries, other.entries)
+}
 
 // With returns r with one value set at the given time. One set at the zero time ages from the process's start: see Dated.
 func (r Record) With(name string, v Value, at time.Time) Record {
@@ -99,13 +109,13 @@ func (r Record) With(name string, v Value, at time.Time) Record {
 	if ok {
 		rest = rest[1:]
 	}
-	return Record{slices.Concat(r.entries[:i], []entry{e}, rest)}
+	return Record{slices.Concat(r.entries[:i], []entry{e}, rest), r.name}
 }
 
 // FilledFrom returns r with those of other's values that it lacks.
 func (r Record) FilledFrom(other Record) Record {
 	lacking := slices.DeleteFunc(slices.Clone(other.entries), func(e entry) bool { return r.Has(e.name) })
-	return recordOf(append(lacking, r.entries...))
+	return recordOf(append(lacking, r.entries...)).Named(r.name)
 }
 
 // Without returns r with one field missing.
@@ -114,7 +124,7 @@ func (r Record) Without(name string) Record {
 	if !ok {
 		return r
 	}
-	return Record{slices.Concat(r.entries[:i], r.entries[i+1:])}
+	return Record{slices.Concat(r.entries[:i], r.entries[i+1:]), r.name}
 }
 
 func unixMilli(t time.Time) int64 {

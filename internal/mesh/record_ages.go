@@ -92,7 +92,7 @@ func (r Record) edited(edit func(*entry)) Record {
 	for i := range entries {
 		edit(&entries[i])
 	}
-	return Record{entries}
+	return Record{entries, r.name}
 }
 
 // Written returns r with the values that were set at now.Time aging by the uptime.

@@ -9,8 +9,12 @@ import (
 
 // Removals names what old asks and revised does not: a field or a model by its name, and a part of one as
 // NAME.PART, where the part is a setting, a category's value or a feature. A field of a new type is removed.
+// So is a min_group that falls back to the default.
 func Removals(old, revised *Questions) []string {
 	var removed []string
+	if old.minGroup > DefaultMinGroup && revised.minGroup == DefaultMinGroup {
+		removed = append(removed, minGroupKey)
+	}
 	after := revised.sections()
 	for _, s := range old.sections() {
 		i := slices.IndexFunc(after, s.sameName)

@@ -141,7 +141,7 @@ func (f *File) checkSignature(header, body string) (ed25519.PublicKey, error) {
 	return signer, nil
 }
 
-var revisionKeys = []string{"mesh", "revision", "from_epoch", "locality", "fields", "models"}
+var revisionKeys = []string{"mesh", "revision", "from_epoch", localityKey, minGroupKey, "fields", "models"}
 
 // ReadUnverified reads a revision's number, epoch and questions, for a client that leaves the signature to a node.
 func ReadUnverified(document []byte) (*Revision, error) { return parse(document, readRevisionBody) }

@@ -13,6 +13,8 @@ type Sum struct {
 	By    *Field
 	Edges Edges  // for SumBins of a number
 	With  *Field // for SumPair; its name follows Field's
+	// Sparse is set if only the filled numbers count against MaxNumbers. Rows that do not fit are then left out.
+	Sparse bool
 }
 
 // SumKind says what a row of a Sum holds.
@@ -25,7 +27,11 @@ const (
 	SumPair                       // two such cells, over the records that have both fields, and the sum of their products
 	SumBins                       // a count for each of the field's bins
 	SumImplausible                // one count, of values outside the plausible range
+	SumSketch                     // a count for each of the logarithmic buckets that hold a value; always Sparse
 )
+
+// UsualBuckets is how many of a sketch's buckets are filled by values that span six powers of ten.
+const UsualBuckets = 320
 
 // HoldsMoments reports whether the cells hold moments rather than counts.
 func (k SumKind) HoldsMoments() bool { return k < SumBins }
@@ -46,13 +52,15 @@ func (s Sum) Rows() int {
 	return len(s.By.Values)
 }
 
-// Columns returns the number of cells in a row.
+// Columns returns the number of cells in a row. A sketch has no fixed ones.
 func (s Sum) Columns() int {
 	switch s.Kind {
 	case SumBins:
 		return s.Field.Bins(s.Edges)
 	case SumPair:
 		return 2
+	case SumSketch:
+		return 0
 	default:
 		return 1
 	}
@@ -85,9 +93,16 @@ func (q *Questions) Sums() []Sum {
 			need(PairSum(f, q.Field(with)))
 		}
 	}
+	var features []Sum
 	for _, m := range q.Models {
 		for _, feature := range m.Features {
+			features = append(features, q.FeatureSum(m, feature))
 			need(q.FeatureSum(m, feature))
+		}
+	}
+	if size := sizeOf(sums); size.declared > MaxNumbers || size.sketches > 0 {
+		for i, s := range sums { // a model needs all of its rows
+			sums[i].Sparse = s.Kind == SumSketch || s.By != nil && !slices.ContainsFunc(features, s.Equal)
 		}
 	}
 	sort.SliceStable(sums, func(i, j int) bool { return sums[i].Kind < sums[j].Kind })
@@ -110,24 +125,63 @@ func (f *Field) sums(by *Field) []Sum {
 	if f.Plausible != nil {
 		sums = append(sums, Sum{Kind: SumImplausible, Field: f, By: by}, Sum{Kind: SumPlausible, Field: f, By: by})
 	}
+	if f.Trim > 0 || len(f.SketchedPercentiles()) > 0 {
+		sums = append(sums, Sum{Kind: SumSketch, Field: f, By: by})
+	}
 	return sums
 }
 
-// Numbers returns the size of the questions: three for each mean, seven for each correlation and one for each count.
-// Plausible means are left out, so that every file within the limit in an earlier release still is.
-func (q *Questions) Numbers() int64 {
-	numbers := int64(1) // the count of nodes
-	for _, s := range q.Sums() {
-		cells := int64(s.Rows()) * int64(s.Columns())
+// SketchedPercentiles returns the percentiles that are not read from a histogram.
+func (f *Field) SketchedPercentiles() []float64 {
+	if len(f.Histogram) > 0 {
+		return nil
+	}
+	return f.Percentiles
+}
+
+// NumbersPerCell returns what a cell counts against the limits.
+// Plausible means count nothing, so that every file within the limit in an earlier release still is.
+func (k SumKind) NumbersPerCell() int {
+	switch k {
+	case SumMoments, SumPair:
+		return 3
+	case SumPlausible:
+		return 0
+	default:
+		return 1
+	}
+}
+
+// size counts the numbers that some sums have room for, those of them that are not sparse, and the rows of sketches.
+type size struct{ declared, dense, sketches int64 }
+
+func sizeOf(sums []Sum) size {
+	total := size{declared: 1, dense: 1} // the count of nodes
+	for _, s := range sums {
+		numbers := int64(s.Rows()) * int64(s.Columns()) * int64(s.Kind.NumbersPerCell())
 		switch s.Kind {
-		case SumMoments:
-			numbers += 3 * cells
 		case SumPair:
-			numbers += 3*cells + 1
-		case SumBins, SumImplausible:
-			numbers += cells
-		case SumPlausible:
+			numbers++
+		case SumSketch:
+			total.sketches += int64(s.Rows())
+		default:
+		}
+		if total.declared += numbers; !s.Sparse {
+			total.dense += numbers
 		}
 	}
-	return numbers
+	return total
 }
+
+// Demand returns the numbers that a large mesh would fill: three for each mean, seven for each correlation,
+// one for each count and UsualBuckets for each sketch.
+func (q *Questions) Demand() int64 {
+	size := sizeOf(q.Sums())
+	return size.declared + UsualBuckets*size.sketches
+}
+
+// Numbers returns the part of Demand that a mesh keeps.
+func (q *Questions) Numbers() int64 { return min(q.Demand(), MaxNumbers) }
+
+// SparseRoom returns how many numbers the sparse sums may fill.
+func (q *Questions) SparseRoom() int { return MaxNumbers - int(sizeOf(q.Sums()).dense) }

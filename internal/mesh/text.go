@@ -20,6 +20,8 @@ type setting struct{ key, value string }
 // localityKey is written above the tables. In a list of changes it is a setting of the field that it names.
 const localityKey = "locality"
 
+const minGroupKey = "min_group"
+
 func (s *section) set(when bool, key, value string) {
 	if when {
 		s.settings = append(s.settings, setting{key, value})
@@ -32,6 +34,9 @@ func (q *Questions) Text() string {
 	var b strings.Builder
 	if f := q.Locality(); f != nil && f.Locality {
 		fmt.Fprintf(&b, "%s = %s\n", localityKey, quote(f.Name))
+	}
+	if q.minGroup != DefaultMinGroup {
+		fmt.Fprintf(&b, "%s = %d\n", minGroupKey, q.minGroup)
 	}
 	for _, s := range q.sections() {
 		fmt.Fprintf(&b, "\n[%ss.%s]\n", s.kind, formatKey(s.name))
@@ -72,7 +77,8 @@ func (f *Field) section() section {
 	s.set(f.Lower != "", "lower", quote(f.Lower))
 	s.set(len(f.By) > 0, "by", formatList(f.By, quote))
 	s.set(len(f.Histogram) > 0, "histogram", formatList(f.Histogram, formatNumber))
-	s.set(len(f.Percentiles) > 1, "percentiles", formatList(f.Percentiles, formatNumber))
+	s.set(len(f.Percentiles) > 1 || len(f.SketchedPercentiles()) > 0, "percentiles", formatList(f.Percentiles, formatNumber))
+	s.set(f.Trim > 0, "trim", formatNumber(f.Trim))
 	if p := f.Plausible; p != nil {
 		s.set(p.Min != f.Range.Min, "plausible_min", formatNumber(p.Min))
 		s.set(p.Max != f.Range.Max || p.Min == f.Range.Min, "plausible_max", formatNumber(p.Max))

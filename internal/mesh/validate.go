@@ -13,15 +13,18 @@ import (
 
 // Limits on what a mesh may ask.
 const (
-	// MaxNumbers bounds Questions.Numbers, and so what mixers send each other.
+	// MaxNumbers bounds the numbers that mixers send each other. Those of a sparse Sum count only if they are filled.
 	MaxNumbers = 3500
+	// maxDeclared bounds the numbers whether filled or not, and so a mixer's memory and the length of an answer.
+	maxDeclared = 20_000
+	maxMinGroup = 1_000_000
 	// MaxMagnitude bounds every value, so that no sum of squares can overflow.
 	MaxMagnitude = 1e100
 	// MaxText is the most bytes in a name, a category's value or a unit.
 	MaxText = 64
 	// maxOpenText is the most bytes in a value that an open category does not list.
 	maxOpenText = 256
-	// maxPercentiles keeps an answer small; percentiles cost no traffic, so MaxNumbers does not bound them.
+	// maxPercentiles keeps an answer small; percentiles add nothing to a half, so MaxNumbers does not bound them.
 	maxPercentiles = 20
 )
 
@@ -82,8 +85,12 @@ func (q *Questions) validate() error {
 			return under(err, "models", m.Name)
 		}
 	}
-	if n := q.Numbers(); n > MaxNumbers {
-		return fmt.Errorf("the questions need %d numbers and the limit is %d; use fewer bins, values or breakdowns", n, MaxNumbers)
+	switch size := sizeOf(q.Sums()); {
+	case size.dense > MaxNumbers:
+		return fmt.Errorf("the questions need %d numbers and the limit is %d; use fewer fields, bins or values", size.dense, MaxNumbers)
+	case size.declared > maxDeclared:
+		return fmt.Errorf("with their breakdowns the questions have room for %d numbers and the limit is %d; use fewer bins, values or breakdowns",
+			size.declared, maxDeclared)
 	}
 	return under(distinct(q.modelNames()), "models")
 }
@@ -104,6 +111,7 @@ func (q *Questions) validateField(f *Field) error {
 			under(q.checkOthers(f, f.Correlate, KindNumber), "correlate"),
 			under(checkEdges(f.Histogram), "histogram"),
 			under(checkPercentiles(f), "percentiles"),
+			under(checkTrim(f.Trim), "trim"),
 			checkPlausible(f),
 		)
 	}
@@ -262,16 +270,27 @@ func checkEdges(edges Edges) error {
 }
 
 func checkPercentiles(f *Field) error {
-	if len(f.Percentiles) > 0 && len(f.Histogram) == 0 {
-		return errors.New("are read from the histogram, so declare one")
-	}
 	if len(f.Percentiles) > maxPercentiles {
 		return fmt.Errorf("at most %d are allowed, the median included", maxPercentiles)
 	}
 	for _, p := range f.Percentiles {
-		if !(p > 0 && p < 100) || math.Round(p*100)/100 != p {
-			return fmt.Errorf("%v is not between 0 and 100 with at most two decimals", p)
+		if err := checkPercentage(p, 100); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func checkTrim(percent float64) error {
+	if percent == 0 {
+		return nil
+	}
+	return checkPercentage(percent, 50)
+}
+
+func checkPercentage(p, limit float64) error {
+	if !(p > 0 && p < limit) || math.Round(p*100)/100 != p {
+		return fmt.Errorf("%v is not between 0 and %v with at most two decimals", p, limit)
 	}
 	return nil
 }

@@ -137,15 +137,21 @@ func (l *Layout) CheckEntry(e Entry) error {
 	return nil
 }
 
+// rowOf returns the row, if any, that a record belongs in.
+func (t *table) rowOf(readings []reading) (row int, ok bool) {
+	if t.by < 0 {
+		return 0, true
+	}
+	return readings[t.by].bin, readings[t.by].present
+}
+
 // cellOf returns the one cell or the first of the pair, if any, that a record adds to the table.
 func (t *table) cellOf(readings []reading) (index int, ok bool) {
-	own, index := readings[t.field], t.start
-	if t.by >= 0 {
-		if !readings[t.by].present {
-			return 0, false
-		}
-		index += readings[t.by].bin * t.Columns()
+	row, ok := t.rowOf(readings)
+	if !ok {
+		return 0, false
 	}
+	own, index := readings[t.field], t.start+row*t.Columns()
 	switch {
 	case t.Kind == mesh.SumImplausible, t.Kind == mesh.SumPlausible:
 		return index, own.present && t.Field.Plausible.Contains(own.x) == (t.Kind == mesh.SumPlausible)

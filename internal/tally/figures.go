@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
 )
 
@@ -50,7 +51,7 @@ func (c claim) field(f *mesh.Field) FieldFigures {
 func (c claim) category(f, by *mesh.Field, row int) FieldFigures {
 	counts := c.counts(mesh.Sum{Kind: mesh.SumBins, Field: f, By: by}, row)
 	all := Total(counts)
-	figures := FieldFigures{Count: all.serve(countTolerance)}
+	figures := FieldFigures{Count: all.serve(countTolerance), Omitted: c.omitted(f, by, row)}
 	if all.most() == 0 {
 		return figures
 	}
@@ -68,9 +69,14 @@ func (c claim) category(f, by *mesh.Field, row int) FieldFigures {
 // number describes a number field among the nodes in one row of by, or among all nodes if by is nil.
 func (c claim) number(f, by *mesh.Field, row int) FieldFigures {
 	claimed, values := c.values(mesh.Sum{Kind: mesh.SumMoments, Field: f, By: by}, row)
-	figures := FieldFigures{Count: values.count.serve(countTolerance)}
-	if values.count.most() == 0 {
-		return figures
+	figures := FieldFigures{Count: values.count.serve(countTolerance), Omitted: c.omitted(f, by, row)}
+	switch least := uint64(c.layout.questions.MinGroup()); {
+	case values.count.most() == 0:
+		return FieldFigures{Count: figures.Count}
+	case by != nil && values.count.most() < least:
+		return FieldFigures{Count: figures.Count, Omitted: tidepool.OmittedMinGroup}
+	case by != nil && max(values.count.Sure, 1) < least: // it may be too small, so the rest is refused
+		c.bound, values.mean, values.variance = unbounded(), anything, anything
 	}
 	figures.Mean = new(meanTolerance.serve(values.mean, claimed.mean))
 	figures.Variance = new(varianceTolerance.serve(values.variance, claimed.variance))
@@ -78,6 +84,7 @@ func (c claim) number(f, by *mesh.Field, row int) FieldFigures {
 	if len(f.Histogram) > 0 {
 		addHistogram(&figures, f, c.counts(mesh.Sum{Kind: mesh.SumBins, Field: f, By: by, Edges: f.Histogram}, row))
 	}
+	c.addSketched(&figures, f, by, row)
 	if f.Plausible != nil {
 		implausible := c.counts(mesh.Sum{Kind: mesh.SumImplausible, Field: f, By: by}, row)[0]
 		figures.Implausible = new(implausible.serve(binTolerance))

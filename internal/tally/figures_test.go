@@ -146,7 +146,7 @@ func TestReferenceMeshRanksFromTheModelsCounts(t *testing.T) {
 	if len(ranks) != 1 || ranks[0].Text != "lower than 70–80% of routers in r3" || ranks[0].Median != (Span{Low: 20, High: 50, Served: true}) {
 		t.Errorf("ranks = %+v", ranks)
 	}
-	if ranks := l.Ranks(l.totalsOf(1, line(6), line(7)), line(7), time.Time{}); ranks[0].Text != "in the same range as all routers in r3" {
+	if ranks := l.Ranks(l.totalsOf(1, line(6), line(7), line(8)), line(7), time.Time{}); ranks[0].Text != "in the same range as all routers in r3" {
 		t.Errorf("with everyone in one bin, ranks = %+v", ranks)
 	}
 	if ranks := l.Ranks(totals, line(7).With("region", mesh.Category("r4"), time.Time{}), time.Time{}); ranks != nil {

@@ -12,7 +12,7 @@ const (
 	classCount  = iota // the weight, and the counts behind fields' counts and fractions
 	classMean          // means
 	classSpread        // variances, correlations and plausible means
-	classDetail        // model counts, histograms and breakdowns
+	classDetail        // model counts, histograms, sketches and breakdowns
 
 	// Classes is the number of classes.
 	Classes
@@ -40,6 +40,9 @@ var (
 	detail = grade{classDetail, classDetail, classDetail, 0.047, 8}
 	// A breakdown's sums and fractions need its counts as closely as the mesh's do.
 	breakdown = grade{classDetail, classDetail, classDetail, headline.tolerance, headline.precision}
+	// A sketch's counts on either side of an edge place the median to a quarter of a percent of the values.
+	// A bucket there holds more than that, unless their logarithm has a deviation of over 7.
+	sketched = breakdown
 	// The counts behind correlations and plausible means are not served.
 	derived = grade{classSpread, classSpread, classSpread, detail.tolerance, headline.precision}
 )
@@ -47,6 +50,8 @@ var (
 func gradeOf(s mesh.Sum) grade {
 	own := s.Kind == mesh.SumMoments || s.Field.Kind == mesh.KindCategory
 	switch {
+	case s.Kind == mesh.SumSketch:
+		return sketched
 	case s.By == nil && own:
 		return headline
 	case s.By == nil && s.Kind.HoldsMoments():

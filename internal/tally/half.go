@@ -3,11 +3,12 @@ package tally
 import (
 	"errors"
 	"math"
+	"slices"
 )
 
 // Half is about half of a vector, rounded to what the wire carries. It is a string of bits:
 //
-//	half    = weight joining coarseness moments... table...
+//	half    = weight joining coarseness [shed] moments... table... sketch...
 //	moments = empty | equal n value | mixed n places mean variance | raw n places sum squares
 //
 // The second cell of a pair is followed by the covariance, or by the raw sum of products.
@@ -42,7 +43,7 @@ const (
 var errHalf = errors.New("the half is cut short, or holds an amount that no mesh has")
 
 // HalfBytes returns the size that AppendHalf keeps within, by rounding details more coarsely if it must.
-// Only a half with many raw moments is longer.
+// Only a half with sketches or many raw moments is longer.
 func (l *Layout) HalfBytes() int { return l.halfBytes }
 
 // halfBudget allows for counts that differ from their forecasts by a few octaves, and for moments that are not raw.
@@ -60,37 +61,49 @@ func (l *Layout) halfBudget() int {
 }
 
 // AppendHalf appends about half of v to dst, and does not change v.
-// It does not allocate if dst has room for the half and a quarter more.
+// Without sketches, it does not allocate if dst has room for the half and a quarter more.
 func (v *Vector) AppendHalf(dst []byte) Half {
+	shed := v.toShed()
 	for coarseness := uint(0); ; coarseness++ {
-		h := v.appendHalf(dst, coarseness)
-		if len(h)-len(dst) <= v.layout.halfBytes || coarseness == 1<<coarsenessBits-1 {
-			return h
+		w := newBitWriter(dst)
+		w.halfOfCells(v, coarseness, shed)
+		if len(w.bytes())-len(dst) <= v.layout.halfBytes || coarseness == 1<<coarsenessBits-1 {
+			w.halfOfSketches(v, shed)
+			return w.bytes()
 		}
-		dst = h[:len(dst)]
+		dst = w.bytes()[:len(dst)]
 	}
 }
 
-func (v *Vector) appendHalf(dst []byte, coarseness uint) Half {
-	l, w := v.layout, newBitWriter(dst)
+// negligible returns the count below which a slot stays behind.
+func (v *Vector) negligible() float64 { return max(math.Abs(v.weight)*negligibleShare, 2*leastCount) }
+
+func (w *bitWriter) halfOfCells(v *Vector, coarseness uint, shed int) {
+	l := v.layout
 	weight := rounded(within(v.weight/2, mostCount), weightPrecision)
 	w.float(weight, weightPrecision)
 	w.float(within(v.joining/2, mostCount), joiningPrecision)
 	w.put(uint64(coarseness), coarsenessBits)
-	for i := range v.moments {
-		w.halfOf(&v.moments[i], v.travelsRaw(i))
-		if l.endsPair(i) {
-			w.halfOfProducts(&v.moments[i-1], &v.moments[i])
+	w.shed(l, shed)
+	for i := range l.momentTables {
+		t := &l.tables[i]
+		for cell := t.start; cell < t.keptEnd(shed); cell++ {
+			w.halfOf(&v.moments[cell], v.travelsRaw(cell))
+			if l.endsPair(cell) {
+				w.halfOfProducts(&v.moments[cell-1], &v.moments[cell])
+			}
 		}
 	}
 	var f forecast
-	negligible := max(math.Abs(v.weight)*negligibleShare, 2*leastCount)
 	for i := range l.countTables() {
 		t := &l.countTables()[i]
 		f.begin(t.Columns(), t.precision(coarseness), weight)
-		w.counts(l.slots(v.counts, t), 0.5, negligible, &f)
+		for run := range slices.Chunk(l.keptSlots(v.counts, t, shed), t.run()) {
+			if w.filled(t, run) {
+				w.counts(run, 0.5, v.negligible(), &f)
+			}
+		}
 	}
-	return w.bytes()
 }
 
 // precision returns the bits of mantissa that the table's counts travel with.
@@ -225,29 +238,39 @@ func (l *Layout) readHalf(h Half, v *Vector, sign float64) bool {
 	weight := r.float(weightPrecision, mostCount)
 	joining := r.float(joiningPrecision, mostCount)
 	coarseness := uint(r.get(coarsenessBits))
+	shed := r.shed(l)
 	if v != nil {
 		v.weight += sign * weight
 		v.joining += sign * joining
+		v.shed = max(v.shed, shed)
 	}
 	var previous moments
-	for i := range l.moments {
-		m := r.moments()
-		if l.endsPair(i) {
-			m.products = r.products(&previous, &m)
-		}
-		if previous = m; v != nil {
-			v.moments[i].add(m, sign)
+	for i := range l.momentTables {
+		t := &l.tables[i]
+		for cell := t.start; cell < t.keptEnd(shed); cell++ {
+			m := r.moments()
+			if l.endsPair(cell) {
+				m.products = r.products(&previous, &m)
+			}
+			if previous = m; v != nil {
+				v.moments[cell].add(m, sign)
+			}
 		}
 	}
 	var f forecast
 	for i := range l.countTables() {
 		t := &l.countTables()[i]
-		var slots []float64
-		if v != nil {
-			slots = l.slots(v.counts, t)
-		}
 		f.begin(t.Columns(), t.precision(coarseness), weight)
-		r.counts(slots, t.size, sign, &f)
+		for cell := t.start; cell < t.keptEnd(shed); cell += t.run() {
+			var slots []float64
+			if v != nil {
+				slots = v.counts[cell-l.moments:]
+			}
+			if r.filled(t) {
+				r.counts(slots, t.run(), sign, &f)
+			}
+		}
 	}
+	r.halfOfSketches(l, v, sign, shed)
 	return r.whole()
 }

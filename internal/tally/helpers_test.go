@@ -73,8 +73,8 @@ func (l *Layout) totalsOf(gap float64, records ...mesh.Record) Totals {
 	return Totals{Candidate: l.vectorOf(records...).Candidate(1), Bound: Gap{gap, gap, gap, gap}}
 }
 
-// richQuestions use every kind of sum.
-var richQuestions = strings.Replace(testQuestions, "plausible_max", "correlate = [\"y\"]\nplausible_max", 1) + `
+// richQuestions use every kind of fixed cell, and hide no group.
+var richQuestions = "min_group = 1\n" + strings.Replace(testQuestions, "plausible_max", "correlate = [\"y\"]\nplausible_max", 1) + `
 [fields.y]
 type = "number"
 

@@ -23,6 +23,12 @@ func addHistogram(figures *FieldFigures, f *mesh.Field, bins []Count) {
 	figures.Median = new(percentile(f, f.Histogram, bins, 50))
 }
 
+// hundredths returns a percentage, which has at most two decimals, in parts of 10,000.
+func hundredths(percent float64) uint64 { return uint64(math.Round(percent * 100)) }
+
+// rankOf returns the place of the p-th percentile among n values in order, from 1.
+func rankOf(p float64, n uint64) uint64 { return (hundredths(p)*n + 9_999) / 10_000 }
+
 // percentile bounds the least value that at least p% of the values do not exceed.
 // That is one bin, unless doubt can move it; more than two are refused.
 func percentile(f *mesh.Field, edges mesh.Edges, bins []Count, p float64) Span {
@@ -30,7 +36,7 @@ func percentile(f *mesh.Field, edges mesh.Edges, bins []Count, p float64) Span {
 	if all.Sure == 0 {
 		return Span{}
 	}
-	reaches := func(part, whole uint64) bool { return part*10_000 >= uint64(math.Round(p*100))*whole }
+	reaches := func(part, whole uint64) bool { return part >= rankOf(p, whole) }
 	lowest, upTo := -1, Count{}
 	for bin, c := range bins {
 		upTo = upTo.plus(c)

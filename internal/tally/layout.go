@@ -23,6 +23,12 @@ type Layout struct {
 	momentTables int
 	halfBytes    int
 	kin          *mesh.Field
+	// sketches have no cells: their start and size count rows, of which there are sketchRows in all.
+	sketches   []table
+	sketchRows int
+	// sparse lists the sparse tables and sketches in the order in which they get a share of sparseRoom.
+	sparse                 []*table
+	sparseRows, sparseRoom int
 }
 
 // table is a sum's place: its rows lie one after another from the cell at start.
@@ -32,6 +38,8 @@ type table struct {
 	// field, by and with index the questions' fields, or are -1 if there is no such field.
 	field, by, with int
 	grade           grade
+	// after is how many sparse rows are shed before any of this table's.
+	after int
 }
 
 // MaxWeight is the most nodes that a mesh may hold.
@@ -46,16 +54,25 @@ var layouts sync.Map
 func LayoutOf(q *mesh.Questions) *Layout {
 	cached, ok := layouts.Load(q.Digest())
 	if !ok {
-		cached, _ = layouts.LoadOrStore(q.Digest(), newLayout(q))
+		cached, _ = layouts.LoadOrStore(q.Digest(), NewLayout(q))
 	}
 	l, _ := cached.(*Layout)
 	return l
 }
 
-func newLayout(q *mesh.Questions) *Layout {
+// NewLayout is LayoutOf for questions that are soon forgotten.
+func NewLayout(q *mesh.Questions) *Layout {
 	l := &Layout{questions: q, kin: q.Locality()}
 	for _, s := range q.Sums() {
-		t := table{s, l.cells, s.Rows() * s.Columns(), slices.Index(q.Fields, s.Field), slices.Index(q.Fields, s.By), slices.Index(q.Fields, s.With), gradeOf(s)}
+		t := table{
+			Sum: s, start: l.cells, size: s.Rows() * s.Columns(), grade: gradeOf(s),
+			field: slices.Index(q.Fields, s.Field), by: slices.Index(q.Fields, s.By), with: slices.Index(q.Fields, s.With),
+		}
+		if s.Kind == mesh.SumSketch {
+			t.start, t.size = l.sketchRows, s.Rows()
+			l.sketches, l.sketchRows = append(l.sketches, t), t.end()
+			continue
+		}
 		l.tables, l.cells = append(l.tables, t), t.end()
 		if s.Kind < mesh.SumPair {
 			l.pairs = l.cells
@@ -64,6 +81,7 @@ func newLayout(q *mesh.Questions) *Layout {
 			l.moments, l.momentTables = l.cells, len(l.tables)
 		}
 	}
+	l.orderSparse()
 	l.halfBytes = l.halfBudget()
 	return l
 }
@@ -100,5 +118,9 @@ func (t *table) limits(cell int) mesh.Range {
 
 // table returns the place of a sum that the questions need.
 func (l *Layout) table(s mesh.Sum) *table {
-	return &l.tables[slices.IndexFunc(l.tables, func(t table) bool { return t.Equal(s) })]
+	tables := l.tables
+	if s.Kind == mesh.SumSketch {
+		tables = l.sketches
+	}
+	return &tables[slices.IndexFunc(tables, func(t table) bool { return t.Equal(s) })]
 }

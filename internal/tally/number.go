@@ -36,6 +36,7 @@ var (
 	fractionTolerance = tolerance{relative: 0.01}
 	meanTolerance     = tolerance{relative: 0.01, narrow: 1e-9}
 	varianceTolerance = tolerance{relative: 0.05, narrow: 1e-9}
+	sketchTolerance   = tolerance{relative: 0.05}
 	// A sum is a mean times a count.
 	sumTolerance         = tolerance{relative: 0.02, narrow: 1e-9}
 	correlationTolerance = tolerance{absolute: 0.05 * (1 - 1e-9)}

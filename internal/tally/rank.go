@@ -7,7 +7,7 @@ import (
 )
 
 // Ranks places each of a record's numbers in every histogram and model that has bins for it.
-// Groups that may hold no other router are left out.
+// Groups that may hold no other router, or fewer than the questions' MinGroup, are left out.
 func (l *Layout) Ranks(totals Totals, r mesh.Record, at time.Time) []Rank {
 	return l.ranks(totals, r, at, false)
 }
@@ -28,7 +28,7 @@ func (l *Layout) ranks(totals Totals, r mesh.Record, at time.Time, partial bool)
 		row, bin := (index-t.start)/t.Columns(), (index-t.start)%t.Columns()
 		bins := c.counts(t.Sum, row)
 		all := Total(bins)
-		if all.Sure < 2 {
+		if all.Sure < 2 || t.By != nil && all.Sure < uint64(l.questions.MinGroup()) {
 			continue
 		}
 		above := Total(bins[bin+1:])

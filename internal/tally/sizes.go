@@ -25,6 +25,14 @@ func (l *Layout) EstimateSizes(routers uint64) Sizes {
 			}
 		}
 	}
+	for _, t := range l.sketches {
+		filled := min(uint64(t.size)*mesh.UsualBuckets, routers)
+		for i := range int(filled) {
+			_, scatter := math.Modf(float64(i) * math.Phi)
+			n := max(v.weight/float64(filled)*math.Exp2(scatter-0.5), 1)
+			v.sketches[t.start+i%t.size].add(sketch{[]bucket{bucketOf(1) + bucket(i/t.size)}, []float64{n}}, 1)
+		}
+	}
 	entryBits := uint(1)
 	for _, f := range l.questions.Fields {
 		if entryBits += headBits(f); f.Kind == mesh.KindNumber {

@@ -61,11 +61,20 @@ func (l *Layout) Count(t Totals) Number {
 	return headline.bounds(weight, t.bound()[classCount]).orMore(float64(len(t.Doubted))).serve(countTolerance)
 }
 
+// boundOf returns the bound of one row of a table. A row that is shed has none.
+func (c claim) boundOf(t *table, row int) Gap {
+	if row >= t.keptRows(c.shed) {
+		return unbounded()
+	}
+	return c.bound
+}
+
 // counts returns one row of a table of counts.
 func (c claim) counts(s mesh.Sum, row int) []Count {
 	t, counts := c.layout.table(s), make([]Count, s.Columns())
+	bound := c.boundOf(t, row)
 	for i, n := range c.layout.slots(c.Candidate.counts, t)[row*len(counts):][:len(counts)] {
-		counts[i] = t.grade.bounds(n, c.bound[t.grade.count]).orMore(c.layout.slots(c.doubted.counts, t)[row*len(counts)+i])
+		counts[i] = t.grade.bounds(n, bound[t.grade.count]).orMore(c.layout.slots(c.doubted.counts, t)[row*len(counts)+i])
 	}
 	return counts
 }
@@ -74,5 +83,5 @@ func (c claim) counts(s mesh.Sum, row int) []Count {
 func (c claim) values(s mesh.Sum, row int) (*claimedMoments, proven) {
 	t := c.layout.table(s)
 	m := &c.moments[t.start+row]
-	return m, m.prove(c.bound, t.grade, t.limits(t.start+row))
+	return m, m.prove(c.boundOf(t, row), t.grade, t.limits(t.start+row))
 }

@@ -8,11 +8,14 @@ import (
 
 // Vector is a weighted sum of records. Its slots may be fractions, and may be negative.
 type Vector struct {
-	layout  *Layout
-	weight  float64
-	joining float64 // routers that are in no other slot
-	moments []moments
-	counts  []float64 // the cell at index i is counts[i-layout.moments]
+	layout   *Layout
+	weight   float64
+	joining  float64 // routers that are in no other slot
+	moments  []moments
+	counts   []float64 // the cell at index i is counts[i-layout.moments]
+	sketches []sketch
+	// shed is the most sparse rows that any half which touched the vector has left out.
+	shed int
 }
 
 // moments holds the sums of 1, x and x² over some values.
@@ -65,14 +68,17 @@ func (m *moments) describesValues() bool {
 
 // NewVector returns a vector that holds nothing.
 func (l *Layout) NewVector() *Vector {
-	return &Vector{layout: l, moments: make([]moments, l.moments), counts: make([]float64, l.cells-l.moments)}
+	return &Vector{layout: l, moments: make([]moments, l.moments), counts: make([]float64, l.cells-l.moments), sketches: make([]sketch, l.sketchRows)}
 }
 
 // Reset empties the vector.
 func (v *Vector) Reset() {
-	v.weight, v.joining = 0, 0
+	v.weight, v.joining, v.shed = 0, 0, 0
 	clear(v.moments)
 	clear(v.counts)
+	for i := range v.sketches {
+		v.sketches[i].reset()
+	}
 }
 
 // Weight returns how many records the vector holds.
@@ -109,6 +115,12 @@ func (v *Vector) AddEntry(e Entry) {
 			v.counts[index-l.moments]++
 		}
 	}
+	for i := range l.sketches {
+		t := &l.sketches[i]
+		if row, ok := t.rowOf(readings); ok && readings[t.field].present {
+			v.sketches[t.start+row].addValue(readings[t.field].x)
+		}
+	}
 }
 
 // AddVector adds a vector of the same layout.
@@ -121,6 +133,10 @@ func (v *Vector) AddVector(o *Vector) {
 	for i, n := range o.counts {
 		v.counts[i] += n
 	}
+	for i, s := range o.sketches {
+		v.sketches[i].add(s, 1)
+	}
+	v.shed = max(v.shed, o.shed)
 }
 
 // Estimate is a vector's sum of one number field, and the weight of the records that have the field.

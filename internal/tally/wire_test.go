@@ -110,7 +110,12 @@ func samples(l *Layout) (samples [][]byte) {
 }
 
 func TestFlippedBitsAreSafe(t *testing.T) {
-	l, rng := layoutFor(t, richQuestions), rand.New(rand.NewPCG(11, 11))
+	flipBits(t, layoutFor(t, richQuestions))
+	flipBits(t, layoutFor(t, sketchQuestions(allSketched, 3)))
+}
+
+func flipBits(t *testing.T, l *Layout) {
+	rng := rand.New(rand.NewPCG(11, 11))
 	tokens := []float64{1, -1, 0, 1e-300, 5e-324, math.Inf(1), math.NaN()}
 	for _, sample := range samples(l) {
 		for range 40 {

@@ -18,7 +18,8 @@ export function tiles(data) {
   const all = [tile(scope.kind === "whole" ? "Routers" : "Routers in reach", words.about(count), "", words.countBound(count))];
   for (const [name, field] of fieldsWith(data, "mean").sort(([, a], [, b]) => !a.median - !b.median)) {
     const [label, unit] = [titleOf(data, name), unitOf(data, name)];
-    if (field.median) all.push(tile(`${label}, median`, words.binRange(field.median, field.histogram.edges), unit, words.served(field.median) ? "the middle router is in this range" : words.bound()));
+    if (field.histogram) all.push(tile(`${label}, median`, words.binRange(field.median, field.histogram.edges), unit, words.served(field.median) ? "the middle router is in this range" : words.bound()));
+    else if (field.median) all.push(tile(`${label}, median`, words.value(field.median), unit, words.bound(field.median)));
     all.push(tile(`${label}, mean`, words.value(field.mean), unit, words.bound(field.mean)));
     if (field.plausible_mean && field.implausible.high !== 0) {
       all.push(tile(`${label}, plausible mean`, words.value(field.plausible_mean), unit, `${words.bound(field.plausible_mean)}, with implausible values left out`));
@@ -72,6 +73,24 @@ function histogramCard(data, view, name, all) {
     Object.entries(own(data.answer.fields, name).correlations ?? {}).map(([other, r]) => note(words.correlation(r, titleOf(data, other).toLowerCase(), everyone(data)))));
 }
 
+// percentilesCard shows the figures that need no bins.
+function percentilesCard(data, view, name, field) {
+  const { shown, chips } = choose(data, view, `percentiles-${name}`, partsOf(field).filter((part) => part.mean));
+  const figure = (label, n, meaning) => html("div", html("dt", label), html("dd", words.withUnit(words.roughly(n), unitOf(data, name))), meaning && html("dd.note", meaning));
+  const percentiles = Object.entries(field.histogram ? {} : shown.percentiles ?? {}).sort(([a], [b]) => a - b);
+  return html("section.card.answered", { id: `percentiles-${name}` },
+    heading(titleOf(data, name), chips),
+    html("dl.percentiles",
+      percentiles.map(([p, n]) => figure(words.percentile(p), n, p !== "50" && words.beyond(p, own(data.questions.fields, name)))),
+      shown.trimmed_mean && figure("Trimmed mean", shown.trimmed_mean, "without the extremes")),
+    note(shown.omitted === "limit" ? "The mesh has no room for this group's figures." : "Each is within 5% of the truth."));
+}
+
+export const percentiles = (data, view) => fieldsWith(data, "mean")
+  .filter(([, field]) => field.trimmed_mean || (field.median && !field.histogram))
+  .slice(0, MAX_HISTOGRAMS)
+  .map(([name, field]) => percentilesCard(data, view, name, field));
+
 export function histograms(data, view) {
   return fieldsWith(data, "mean")
     .sort(([, a], [, b]) => !a.histogram - !b.histogram)
@@ -111,7 +130,7 @@ function categoryCard(data, view, by, whole) {
       bar(n, largest, "width"),
       html("span.figure", words.brief(n, words.tight)),
       html("span.figure.soft", words.brief(own(field.fractions, group), words.percent)),
-      measure && html("span.figure", figures?.mean ? words.brief(figures.mean, words.value) : "–"));
+      measure && html("span.figure", figures?.mean ? words.brief(figures.mean, words.value) : figures?.omitted === "min_group" ? "too few" : "–"));
   };
   return html("section.card.answered", { id: `groups-${by}` },
     heading(`Routers by ${by.replaceAll("_", " ")}`, whole.by && chips),

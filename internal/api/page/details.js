@@ -15,6 +15,7 @@ export function allFigures(data) {
     pair("Routers that report it", words.count(field.count)),
     field.mean && pair("Mean", words.range(field.mean, 6)),
     field.plausible_mean && pair("Mean of plausible values", words.range(field.plausible_mean, 6)),
+    field.trimmed_mean && pair("Trimmed mean", words.range(field.trimmed_mean)),
     field.sum && pair("Sum", words.range(field.sum, 6)),
     Object.entries(field.correlations ?? {}).map(([other, r]) => pair(`Correlation with ${other}`, words.range(r, 3))),
     field.variance && pair("Variance", words.range(field.variance, 6)),

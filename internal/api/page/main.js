@@ -1,7 +1,7 @@
 // Polls the node and redraws. Figures are never left in view once the node stops serving them.
 // Their cards stay, blank, so that the page keeps its length and the reader their place.
 
-import { categories, histograms, tiles } from "./cards.js";
+import { categories, histograms, percentiles, tiles } from "./cards.js";
 import { allFigures, health } from "./details.js";
 import { holdingStill, html, patch } from "./dom.js";
 import { history } from "./history.js";
@@ -44,7 +44,7 @@ function setText(id, text) {
 function cards() {
   // One router's figures are only its record again, and there is nobody to compare it with.
   if (!data.answer || data.answer.count.high < 2) return [standing(data), history(data, view), health(data)];
-  const stacks = { left: histograms(data, view), right: [...categories(data, view), ...guesses(data)] };
+  const stacks = { left: [...histograms(data, view), ...percentiles(data, view)], right: [...categories(data, view), ...guesses(data)] };
   return [
     standing(data),
     tiles(data),

@@ -19,6 +19,9 @@ export const withUnit = (text, unit) => (unit && text !== REFUSED ? text.replace
 
 export const value = (n) => (served(n) ? format(n.value) : REFUSED);
 
+// roughly is for a figure that is known to a few percent.
+export const roughly = (n) => (served(n) ? `${n.low === n.high ? "" : "≈"}${format(n.value, 3)}` : REFUSED);
+
 export const percent = (n) => (served(n) ? `${n.value >= 0.01 ? (n.value * 100).toFixed(1) : format(n.value * 100, 2)}%` : REFUSED);
 
 export const routers = (n) => `${format(n)} ${n === 1 ? "router" : "routers"}`;

@@ -139,7 +139,7 @@ func ask(fields []*mesh.Field) (*mesh.Questions, error) {
 		detailed = append(detailed, &copied)
 	}
 	if model.Class != "" && len(model.Features) > 0 {
-		if q, err := mesh.NewQuestions(detailed, []*mesh.Model{model}); err == nil {
+		if q, err := mesh.NewQuestions(detailed, []*mesh.Model{model}); err == nil && q.Demand() <= mesh.MaxNumbers {
 			return q, nil
 		}
 	}
