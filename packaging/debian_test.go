@@ -31,6 +31,10 @@ func TestTheNodesUnitHasNoMountThatOutlivesItsDisk(t *testing.T) {
 	check(t, avoids(t, "tidepool.service", `DynamicUser=|StateDirectory=|\w+Paths=.*/var/lib/tidepool`))
 }
 
+func TestANodeWithADynamicUserCanSeeTheMachinesMounts(t *testing.T) {
+	run(t, "grep", "-qx", "ProtectProc=default", script(t, "debian/dynamic-user.conf"))
+}
+
 func TestOnlyAnEarlierInstallKeepsItsDynamicUser(t *testing.T) {
 	testenv.NeedRoot(t)
 	testenv.NeedProgram(t, "useradd")

@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 )
 
@@ -24,11 +23,12 @@ type home struct {
 	place  string
 	mounts int
 	device uint64
+	host   hostView
 }
 
 func homeAt(lock *os.File) *home {
-	place := placeOf(lock)
-	return &home{lock, place, mountsAbove(place), deviceOf(lock.Stat())}
+	place, device := placeOf(lock), deviceOf(lock.Stat())
+	return &home{lock, place, mountsAbove(place), device, hostViewOf(place, device)}
 }
 
 // Supplanted reports whether the path now leads to another disk with a node's files: one that was mounted late,
@@ -44,7 +44,7 @@ func (s *Store) Supplanted() bool {
 	if h == nil {
 		return slices.ContainsFunc(Files(), func(f File) bool { return exists(f) && s.appeared(f) })
 	}
-	if !errors.Is(s.atHome(), ErrSupplanted) {
+	if !errors.Is(h.isAt(s.dir), ErrSupplanted) {
 		return false
 	}
 	// A disk that has dropped out lays bare what is under it, which is never the later folder.
@@ -52,13 +52,23 @@ func (s *Store) Supplanted() bool {
 	return later && slices.ContainsFunc(Files(), exists)
 }
 
-// atHome fails unless the path leads to the folder that was locked, if one was. Its error never passes for that of an absent file.
+// atHome fails unless the path leads to the folder that was locked, if one was, for the machine too. Its error never passes for that of an absent file.
 func (s *Store) atHome() error {
 	h := s.home.Load()
 	if h == nil {
 		return nil
 	}
-	named, err := os.Stat(s.dir)
+	if err := h.isAt(s.dir); err != nil {
+		return err
+	}
+	if hostViewOf(h.place, h.device) != h.host {
+		return errLeftBehind
+	}
+	return nil
+}
+
+func (h *home) isAt(path string) error {
+	named, err := os.Stat(path)
 	locked, lockedErr := h.Stat()
 	switch {
 	case err != nil || lockedErr != nil && deviceOf(named, nil) == h.device:
@@ -86,12 +96,8 @@ func placeOf(folder *os.File) string {
 
 // mountsAbove counts the mounts at a path and at the folders that lead to it.
 func mountsAbove(path string) (count int) {
-	table, _ := os.ReadFile("/proc/self/mounts") // only Linux has it, and only there is it needed
-	for line := range strings.Lines(string(table)) {
-		_, rest, _ := strings.Cut(line, " ")
-		escaped, _, _ := strings.Cut(rest, " ")
-		point, _ := strconv.Unquote(`"` + strings.ReplaceAll(escaped, `"`, `\"`) + `"`)
-		if strings.HasPrefix(path+"/", strings.TrimSuffix(point, "/")+"/") {
+	for m := range mountsOf("self") {
+		if m.leadsTo(path) {
 			count++
 		}
 	}

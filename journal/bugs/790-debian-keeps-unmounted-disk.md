@@ -1,6 +1,6 @@
 # 790: the Debian service keeps writing to a disk that has been unmounted
 
-Status: fixed for new installs. An upgraded one needs the changelog's step.
+Status: fixed.
 
 **Found by** a model testing the operator's tools, with systemd 252 in an emulator. The data folder's disk was replaced by a copy while the node ran. A value that was confirmed after that was gone at the next start. A disk that dropped out and came back was not taken up until a restart. The last release loses the value too.
 
@@ -29,3 +29,22 @@ The record also survived an upgrade from `612102d`, the four steps as written, a
 **Test.** `TestTheNodesUnitHasNoMountThatOutlivesItsDisk`, which only reads the unit, and `TestOnlyAnEarlierInstallKeepsItsDynamicUser`, in `packaging`.
 
 **Cost.** The node may write wherever in `/var/lib` the permissions allow, where it could write only to its folder.
+
+## Upgraded machines
+
+That left them losing writes until someone took the steps. Every attempt had tried to make the node *follow* the disk, but to lose nothing it need only *refuse*.
+
+**Fix.** Any user may read the machine's mounts in `/proc/1/mountinfo`. The store notes those that lead to its folder, and whether its device is mounted at all, and compares before and after each call.
+If they differ, the change is refused and the status says to restart. The same disk, mounted again, is taken up by itself. Nothing is moved, and nothing runs as root.
+
+| Option | Why not |
+| --- | --- |
+| A root process that watches the mounts, and restarts the node | A write can be confirmed before it acts, and after an unmount the node would start from the folder beneath ([329](329-unmount-brings-stale-folder.md)) |
+| The static user, with the data left in `/var/lib/private` | That folder is root's alone, so the node would need the right to read every file |
+
+**Seen** with systemd 252 in an emulator, after an upgrade from `612102d` with the data on its own disk and no step taken. Changes were refused with the disk unmounted, swapped for a copy, or mounted late, and each restart had the last confirmed value.
+They were confirmed after an unrelated mount, and once the same disk was back. The case of 795 and the optional steps still pass.
+
+**Test.** `TestAServiceWithItsOwnMountsConfirmsNothingOnADiskThatTheMachineHasLeft` in `internal/daemon/durability`.
+
+**Cost.** Such a service can see other users' processes; its exposure rating stays 1.9. A folder that an automounter releases when idle takes no writes until something uses it. A change in the milliseconds between systemd's mount and the node's start is seen only if the device is no longer mounted anywhere.
