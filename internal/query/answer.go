@@ -1,0 +1,141 @@
+package query
+
+import (
+	"slices"
+	"sort"
+
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/rider"
+)
+
+// Answer words a finding, under the heading and count of its pass. It is nil if the finding is for another question.
+func (q *Query) Answer(f rider.Finding, heading tidepool.Heading, count tidepool.Number) *tidepool.AskAnswer {
+	if !f.Has(q.shapeFor(f.ID)) {
+		return nil
+	}
+	a := &tidepool.AskAnswer{
+		Heading: heading, Count: count, Missed: f.Missed(), Unseen: int64(f.Unseen()), Sampled: f.Sampled(),
+		By: []string{}, Rows: []tidepool.AskRow{},
+	}
+	if f.TooLarge() {
+		a.Status = tidepool.StatusTooLarge
+	}
+	for _, by := range q.By {
+		a.By = append(a.By, by.Name)
+	}
+	for _, figure := range q.Figures {
+		column := tidepool.AskColumn{Name: figure.Name, Kind: string(figure.Kind)}
+		if figure.Field != nil {
+			column.Field = figure.Field.Name
+		}
+		a.Columns = append(a.Columns, column)
+	}
+	groups := f.Groups()
+	sort.SliceStable(groups, func(i, j int) bool {
+		if a, b := leftover(groups[i].Key[:len(q.By)]), leftover(groups[j].Key[:len(q.By)]); a != b {
+			return b
+		}
+		return groups[i].Count.Value > groups[j].Count.Value
+	})
+	for _, g := range groups {
+		a.Rows = append(a.Rows, q.row(g))
+	}
+	return a
+}
+
+// leftover reports whether a group is of other or missing values. Those come last.
+func leftover(labels []rider.Label) bool {
+	return slices.ContainsFunc(labels, func(l rider.Label) bool { return l.Text == "" && l.Place <= 0 })
+}
+
+func (q *Query) row(g rider.Group) tidepool.AskRow {
+	row := tidepool.AskRow{By: map[string]*string{}, Count: g.Count, Figures: map[string]tidepool.AskFigure{}}
+	for i, by := range q.By {
+		row.By[by.Name] = textOf(by, g.Key[i])
+	}
+	for _, f := range q.Figures {
+		row.Figures[f.Name] = f.in(g)
+	}
+	return row
+}
+
+func textOf(f *mesh.Field, l rider.Label) *string {
+	switch {
+	case l.Text != "":
+		return &l.Text
+	case l.Place == rider.Other:
+		return new(mesh.Other)
+	case l.Place == 0 || l.Place > len(f.Values):
+		return nil
+	}
+	return new(f.Values[l.Place-1])
+}
+
+func (f Figure) in(g rider.Group) tidepool.AskFigure {
+	if f.Field == nil {
+		return bounded(&g.Count)
+	}
+	c := g.Columns[f.column]
+	switch {
+	case f.Kind == Count && c.Count.Served:
+	case c.Few && c.Count.Served && c.Count.High == 0:
+		return tidepool.AskFigure{Status: tidepool.StatusNoValues}
+	case c.Few:
+		return tidepool.AskFigure{Status: tidepool.StatusMinGroup}
+	}
+	switch f.Kind {
+	case Sum:
+		return bounded(c.Sum)
+	case Mean:
+		return bounded(c.Mean)
+	case Variance:
+		return bounded(c.Variance)
+	case TrimmedMean:
+		return bounded(c.TrimmedMean)
+	case Percentile:
+		return bounded(new(c.Percentiles[mesh.Number(f.Amount).String()].Number()))
+	case Min:
+		return extreme(c.Min, c.Exact)
+	case Max:
+		return extreme(c.Max, c.Exact)
+	case Top:
+		return listed(c.Top, int(f.Amount), c.Exact)
+	case Bottom:
+		return listed(c.Bottom, int(f.Amount), c.Exact)
+	default:
+		return bounded(&c.Count)
+	}
+}
+
+var refused = tidepool.AskFigure{Status: tidepool.StatusNotConverged}
+
+func bounded(n *tidepool.Number) tidepool.AskFigure {
+	if n == nil || !n.Served {
+		return refused
+	}
+	return tidepool.AskFigure{Status: tidepool.StatusOK, Value: new(n.Value), Low: new(n.Low), High: new(n.High)}
+}
+
+func extreme(items []rider.Item, exact bool) tidepool.AskFigure {
+	if len(items) == 0 {
+		return refused
+	}
+	x := items[0].Value
+	f := tidepool.AskFigure{Status: tidepool.StatusOK, Value: new(x), Exact: &exact}
+	if exact {
+		f.Low, f.High = new(x), new(x)
+	}
+	return f
+}
+
+func listed(items []rider.Item, length int, exact bool) tidepool.AskFigure {
+	if len(items) == 0 {
+		return refused
+	}
+	f := tidepool.AskFigure{Status: tidepool.StatusOK, Exact: &exact}
+	for _, item := range items[:min(length, len(items))] {
+		f.Values = append(f.Values, tidepool.ListedValue{Value: item.Value, Name: item.Name})
+	}
+	return f
+}

@@ -1,0 +1,80 @@
+package rider
+
+import (
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/mesh"
+)
+
+// Reply is what a router that passes a question's filter says to it.
+type Reply struct {
+	Key Key
+	// Values has those that the router has, by column.
+	Values map[int]float64
+	// Name and Tag travel only with a value for a top or bottom list. The tag is random, and new in each pass.
+	Name string
+	Tag  uint32
+}
+
+// Entry encodes a reply, which is nil if the router does not pass the filter. The entries for several questions are joined end to end.
+// A shape that breaks the limits has none.
+func (s Shape) Entry(reply *Reply) string {
+	l, err := newLayout(s)
+	if err != nil {
+		return ""
+	}
+	w := writer(l.encoded)
+	if reply == nil {
+		w.flags()
+		return string(w)
+	}
+	values, named := map[string]mesh.Value{}, false
+	for column, x := range reply.Values {
+		values[columnName(column)] = mesh.Number(x)
+		named = named || slices.ContainsFunc(l.rankings, func(k ranking) bool { return k.named && k.column == column })
+	}
+	w.flags(true, named)
+	w.key(reply.Key, s.By)
+	if w.blob(string(l.sums.Entry(mesh.NewRecord(values), time.Time{}))); named {
+		w.uint32(reply.Tag)
+		w.blob(reply.Name)
+	}
+	return string(w)
+}
+
+// AddEntry adds one router. It has missed each question that it has no entry for.
+func (v *Vector) AddEntry(entries string) {
+	v.records++
+	if entries != "" {
+		v.readParts(&reader{rest: entries}, (*part).addEntry)
+	}
+}
+
+func (p *part) addEntry(r *reader) {
+	var passes, named bool
+	p.records++
+	p.answered++
+	if r.flags(&passes, &named); !passes {
+		return
+	}
+	own := Item{origin: r.key(p.By)}
+	one := p.sums.NewVector()
+	if one.AddEntry(r.blob()); named {
+		own.tag, own.Name = r.uint32(), r.text(r.blob())
+	}
+	if !r.require(one.Weight() == 1) {
+		return
+	}
+	p.row(own.origin).sums.AddVector(one)
+	values := one.Estimates()
+	for i, k := range p.rankings {
+		item := Item{origin: own.origin}
+		if k.named {
+			item = own
+		}
+		if item.Value = values[k.column].Value; values[k.column].Weight > 0 {
+			p.rank(i, item)
+		}
+	}
+}
