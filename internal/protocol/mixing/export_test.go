@@ -70,7 +70,7 @@ func (m *Mixer) Books(rank uint64) *Books {
 	}
 	mass := func(v *tally.Vector, token float64) Mass { return Mass{v.Weight(), v.Estimates()[0].Value, token} }
 	began := func(id wire.NodeID) float64 { return tokenIn(wire.Amount{Rank: m.rankOf(id), Token: 1}, rank) }
-	b := &Books{Balance: mass(m.balance, m.token(rank)), Own: mass(m.sum(m.own.records...), began(m.env.ID))}
+	b := &Books{Balance: mass(m.balance.Vector, m.token(rank)), Own: mass(m.sum(m.own.records...).Vector, began(m.env.ID))}
 	for id := range m.Estates {
 		b.Inherited[2] += began(id)
 	}

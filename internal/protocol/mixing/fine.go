@@ -32,7 +32,7 @@ func (m *Mixer) compareFinely(own *tally.Candidate, token, theirs float64) {
 		return
 	}
 	if fine, err := m.layout.ParseCandidate(m.balance.FineCandidate(token)); err == nil {
-		if gap := fine.Residual(m.scratch, theirs); slices.Max(gap[:]) <= calmGap*theirs {
+		if gap := fine.Residual(m.scratch.Vector, theirs); slices.Max(gap[:]) <= calmGap*theirs {
 			m.close = before + 1
 		}
 	}
@@ -40,7 +40,12 @@ func (m *Mixer) compareFinely(own *tally.Candidate, token, theirs float64) {
 
 // mayRefine reports whether a further attempt could make up for a fine candidate that misses its bound, and so costs the details.
 func (m *Mixer) mayRefine() bool {
-	return m.attempt < usualAttempts && m.env.Mesh().Add((sealHops+attemptHops)*m.hop()) < m.env.Schedule.End(m.epoch+1)
+	return m.attempt < usualAttempts && m.hasTimeForMore()
+}
+
+// hasTimeForMore reports whether a further attempt would still fit after this one.
+func (m *Mixer) hasTimeForMore() bool {
+	return m.env.Mesh().Add((sealHops+attemptHops)*m.hop()) < m.env.Schedule.End(m.epoch+1)
 }
 
 // refining reports whether the mixing goes on for a mean near 0.

@@ -19,7 +19,9 @@ func (m *Mixer) reportDoubt(r *rollCall, d doubt) {
 		m.report(r, r.loose(m.sum(record), 0), recordName(record))
 		return
 	}
-	r.reported = r.reported.Plus(r.loose(m.sum(record), 0))
+	record = m.unladen(r, record)
+	term, _ := r.loose(m.sum(record), 0).Split()
+	r.reported = r.reported.Plus(term)
 	r.news = r.news || r.phase >= answering && !r.Lists(record.Name)
 	m.list(r, record)
 }
@@ -36,7 +38,8 @@ func (m *Mixer) list(r *rollCall, records ...wire.Record) {
 		default:
 			record.Entry = bytes.Clone(record.Entry)
 			v := m.sum(record)
-			r.List(seal.Doubt{Record: record, Term: r.loose(v, 0), Shift: seal.Term(r.totals.Shift(v)), Key: r.key(recordName(record))})
+			term, _ := r.loose(v, 0).Split()
+			r.List(seal.Doubt{Record: record, Term: term, Shift: seal.Held(r.totals.Shift(v.Vector), 0), Key: r.key(recordName(record))})
 		}
 	}
 }

@@ -25,10 +25,12 @@ const (
 	gammaQuantile = 95
 	// boundUnits make one tolerance in a result.
 	boundUnits = 64
+	// Rounding is the share of an amount that 8,000 roundings in a row may lose.
+	Rounding = 0x1p-40
 )
 
 // Term is how far something may put the answer out, beyond the allowance, in tolerances of each class.
-type Term tally.Gap
+type Term [wire.AllClasses]float64
 
 // Boundless is the term of something that nobody can vouch for.
 var Boundless = Term{math.Inf(1), math.Inf(1), math.Inf(1), math.Inf(1)}
@@ -47,9 +49,8 @@ func Loose(residual tally.Gap, token float64) Term { return Held(residual, -math
 // WithRounding adds to a balance's residual what floating point may have lost of the amounts moved in and out of it.
 // That matters where they have cancelled, and the candidate is made of the remains.
 func WithRounding(residual tally.Gap, moved Term) tally.Gap {
-	const share = 0x1p-40 // 8,000 roundings in a row
 	for class := range residual {
-		residual[class] += share * moved[class]
+		residual[class] += Rounding * moved[class]
 	}
 	return residual
 }
@@ -137,21 +138,25 @@ func (s *Sketch) Bound() [wire.Classes]uint8 { return s.boundWith(Term{}) }
 
 // boundWith adds a term that is known exactly.
 func (s *Sketch) boundWith(known Term) (bound [wire.Classes]uint8) {
-	for class := range s {
-		var terms float64
-		if s[class][0] != 0 {
-			var reciprocals float64
-			for _, register := range s[class] {
-				reciprocals += 1 / values[register]
-			}
-			terms = gammaQuantile / reciprocals
-		}
-		bound[class] = wire.Unbounded
-		if units := math.Ceil((Allowance + terms + known[class]) * boundUnits); units < wire.Unbounded { // which NaN is not
-			bound[class] = uint8(units)
-		}
+	for class := range bound {
+		bound[class] = s.classBound(class, known[class])
 	}
 	return bound
+}
+
+func (s *Sketch) classBound(class int, known float64) uint8 {
+	var terms float64
+	if s[class][0] != 0 {
+		var reciprocals float64
+		for _, register := range s[class] {
+			reciprocals += 1 / values[register]
+		}
+		terms = gammaQuantile / reciprocals
+	}
+	if units := math.Ceil((Allowance + terms + known) * boundUnits); units < wire.Unbounded { // which NaN is not
+		return uint8(units)
+	}
+	return wire.Unbounded
 }
 
 // Finite reports whether no term was Boundless. Bound does not tell, since it has no room for over four tolerances.

@@ -11,7 +11,9 @@ import (
 // besidesEntry is the most that a hand-in or a doubt holds besides the entry, in bytes.
 const besidesEntry = 200
 
-func datagrams(r *wire.Record) int { return wire.Datagrams(len(r.Entry) + besidesEntry) }
+func datagrams(r *wire.Record) int {
+	return wire.Datagrams(len(r.Entry) + len(r.Riders) + besidesEntry)
+}
 
 // repeats is how many copies of a record are as likely to get over a line that loses 60% as one copy of a single datagram.
 func repeats(r *wire.Record) int { return 1 + (bits.Len(uint(datagrams(r)-1))+2)/3 }

@@ -16,6 +16,8 @@ type codec struct {
 	buf     []byte
 	reading bool
 	bad     bool
+	// riders is set for a laden message, and needsRiders once one turns out to be.
+	riders, needsRiders bool
 }
 
 // take returns the next size bytes of a payload being read.

@@ -33,7 +33,7 @@ func (m *Fragment) code(c *codec) {
 	fixed(c, &m.index, 1)
 	fixed(c, &m.count, 1)
 	blob(c, &m.piece)
-	c.require(m.index < m.count && m.count <= maxFragments && len(m.piece) > 0)
+	c.require(int(m.index) < int(m.count)+parities(int(m.count)) && m.count <= maxFragments && len(m.piece) > 0)
 }
 
 // Datagrams is how many a payload of some length takes.
@@ -51,6 +51,21 @@ func Split(payload []byte, send func([]byte)) (fits bool) {
 		return true
 	}
 	return split(payload, fragmentBytes, send)
+}
+
+// SplitWithParity is Split, with parity fragments first. Their indexes go on from the count.
+func SplitWithParity(payload []byte, send func([]byte)) (fits bool) {
+	pieces := slices.Collect(slices.Chunk(payload, fragmentBytes-lengthBytes))
+	if parities(len(pieces)) == 0 || len(pieces) > maxFragments {
+		return Split(payload, send)
+	}
+	m := Fragment{checksum: crc32.ChecksumIEEE(payload), index: uint8(len(pieces)), count: uint8(len(pieces))}
+	for group := range slices.Chunk(pieces, parityGroup) {
+		m.piece = xorInto(nil, group)
+		Encode(&m, send)
+		m.index++
+	}
+	return split(payload, fragmentBytes-lengthBytes, send)
 }
 
 // SplitFinely is Split into fragments of up to BeatBytes, or of as few more as it takes to fit.
@@ -75,12 +90,14 @@ func split(payload []byte, pieceBytes int, send func([]byte)) (fits bool) {
 type Assembler struct {
 	open   []assembly
 	pieces int // that those have room for
+	// spare has the checksums of the last messages with parity. They are whole before their last fragments come, which are not kept for long.
+	spare [4]uint32
 }
 
 type assembly struct {
-	sender   NodeID
-	checksum uint32
-	pieces   [][]byte
+	sender         NodeID
+	checksum       uint32
+	pieces, parity [][]byte
 }
 
 // Add returns the whole payload if m was its last missing piece, and the checksum holds.
@@ -92,18 +109,37 @@ func (a *Assembler) Add(sender NodeID, m *Fragment) []byte {
 		for a.pieces += int(m.count); a.pieces > maxPieces; {
 			a.drop(0)
 		}
-		i, a.open = len(a.open), append(a.open, assembly{sender, m.checksum, make([][]byte, m.count)})
+		i, a.open = len(a.open), append(a.open, assembly{sender, m.checksum, make([][]byte, m.count), make([][]byte, parities(int(m.count)))})
 	}
-	pieces := a.open[i].pieces
-	pieces[m.index] = bytes.Clone(m.piece)
-	if slices.ContainsFunc(pieces, func(p []byte) bool { return p == nil }) {
+	pieces, parity := a.open[i].pieces, a.open[i].parity
+	group := int(m.index) / parityGroup
+	if m.index < m.count {
+		pieces[m.index] = bytes.Clone(m.piece)
+	} else {
+		group = int(m.index - m.count)
+		parity[group] = bytes.Clone(m.piece)
+	}
+	if len(parity) > 0 {
+		repair(pieces[group*parityGroup:min((group+1)*parityGroup, len(pieces))], parity[group])
+	}
+	if slices.ContainsFunc(pieces, lacking) {
 		return nil
 	}
-	a.drop(i)
+	if a.drop(i); slices.ContainsFunc(parity, func(p []byte) bool { return p != nil }) {
+		a.noteSpare(m.checksum)
+	}
 	if whole := bytes.Join(pieces, nil); crc32.ChecksumIEEE(whole) == m.checksum {
 		return whole
 	}
 	return nil
+}
+
+func (a *Assembler) noteSpare(checksum uint32) {
+	if i := slices.IndexFunc(a.open, func(o assembly) bool { return o.checksum == a.spare[0] }); i >= 0 {
+		a.drop(i)
+	}
+	copy(a.spare[:], a.spare[1:])
+	a.spare[len(a.spare)-1] = checksum
 }
 
 func (a *Assembler) drop(i int) {

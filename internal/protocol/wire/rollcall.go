@@ -24,15 +24,15 @@ func (s *Sealing) code(c *codec) {
 const Registers = 48
 
 // Sketch is a duplicate-proof sum for each class. A class whose first register is 0 is empty.
-type Sketch [Classes][Registers]uint8
+type Sketch [AllClasses][Registers]uint8
 
 func (s *Sketch) code(c *codec) {
 	var filled [Classes]bool
-	for i := range s {
+	for i := range filled {
 		filled[i] = s[i][0] != 0
 	}
 	flags(c, &filled[0], &filled[1], &filled[2], &filled[3])
-	for i := range s {
+	for i := range filled {
 		switch {
 		case !filled[i]:
 		case c.reading:
@@ -41,6 +41,7 @@ func (s *Sketch) code(c *codec) {
 			c.buf = append(c.buf, s[i][:]...)
 		}
 	}
+	s.codeRiders(c)
 }
 
 // MaxListed doubts travel beside a sketch, or with a result.
@@ -52,12 +53,13 @@ type Listed []Record
 func (l *Listed) code(c *codec) { list(c, (*[]Record)(l), MaxListed, (*Record).code) }
 
 // Term is a term for each class, on the scale of a sketch's registers.
-type Term [Classes]uint8
+type Term [AllClasses]uint8
 
 func (t *Term) code(c *codec) {
-	for i := range t {
+	for i := range Classes {
 		fixed(c, &t[i], 1)
 	}
+	t.codeRiders(c)
 }
 
 // MaxSureties is more than the partners of one attempt.

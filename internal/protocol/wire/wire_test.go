@@ -73,7 +73,7 @@ func examples() []Message {
 		&Copy{Head: head, Ward: 9, From: 300, Records: []Record{record}, Estates: []Estate{{8, executors}}},
 		&Copied{Head: head, Ward: 9, Place: 1, Count: 301, Estates: 1, Consent: true},
 		&Forward{Head: head, Ward: 9, Records: []Record{record}},
-		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Settled: []NodeID{record.Name}, Strain: 20, Shaken: 30, Falls: Falls{0: 255}, Amount: Amount{amount.Rank, amount.Token, amount.Half, 0.5}, Executors: executors, Peers: []Address{v4}, Pace: 99, Council: scope.Council{Memory: memory, Firsthand: true, Vote: scope.Vote{For: news.Recalled, Lead: 300}, News: news}}},
+		&Offer{Swap{Head: head, Sequence: 12, Sent: 500, Settled: []NodeID{record.Name}, Strain: 20, Shaken: 30, Falls: Falls{0: 255}, Amount: Amount{amount.Rank, amount.Token, amount.Half, "", 0.5}, Executors: executors, Peers: []Address{v4}, Pace: 99, Council: scope.Council{Memory: memory, Firsthand: true, Vote: scope.Vote{For: news.Recalled, Lead: 300}, News: news}}},
 		&Accept{Swap{Head: head, Sequence: 12, Empty: true}},
 		&Candidate{Head: head, Issued: 2185, ID: sealing.Candidate, Rank: 5, Pace: 99, Depth: 17, Shaken: true, Falls: Falls{7: 80, 20: 3}, Result: result, Census: scope.Census{Newcomers: 3, Founding: 8000, News: news}},
 		&Canvass{Head: head, Circle: 5, Leg: ToMixer},
@@ -88,6 +88,14 @@ func examples() []Message {
 		&Bequest{About: about, Key: 0xa1a2a3a5, Gave: amount, Got: Amount{Rank: 4, Token: 1, Half: []byte("more")}, Executors: executors},
 		&Cleared{About: about, Heir: true, Copied: 61, Keeper: 8, Lines: 0xa1a2a3a5, Executors: executors, Sketch: sketch, Listed: Listed{record}},
 		&Seal{Sealing: sealing, Ask: true, Reported: true, Accounts: []Account{{9, 2, 61, true}}, Turn: 3, Sketch: sketch, Listed: Listed{record}},
+		&Asking{ID: 0xd1d2d3d4, First: 60_000_000, Last: 60_000_007, Reply: true, Document: []byte("signed")},
+		&Findings{Side: result.Side},
+		&Findings{Side: result.Side, Bound: [AllClasses - Classes]uint8{16, 5: Unbounded}, Candidate: "claims"},
+		&Forward{Head: head, Ward: 9, Records: []Record{record, {Name: 3, Entry: record.Entry, Riders: "replies"}}},
+		&Bequest{About: about, Gave: amount, Got: Amount{Riders: "groups"}},
+		&Candidate{Head: head, Riders: "claims"},
+		&Call{Sealing: sealing, Held: Term{Classes: 140, ClassBeaten: Unbounded}},
+		&Seal{Sealing: sealing, Sketch: Sketch{Classes + 1: sketch[1], ClassMissed: [Registers]uint8(bytes.Repeat([]byte{Unbounded}, Registers))}},
 	}
 }
 

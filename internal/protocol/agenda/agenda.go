@@ -1,0 +1,188 @@
+// Package agenda holds the one-off questions that a router knows, in memory only. It spreads them over the links
+// (spread.go), gives the router's replies to each pass, and fetches what the pass has found (findings.go).
+package agenda
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"time"
+
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol/env"
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/query"
+	"tidepool.example/tidepool/internal/rider"
+)
+
+const (
+	// A question that wants one answer is given up after onceIDs.
+	onceIDs = 8
+	// maxLive allows for those that were given to different routers at once, and maxKept for as many that have ended.
+	maxLive, maxKept = 2 * rider.MaxRunning, 4 * rider.MaxRunning
+	// keptFor is how long an answer can be read after its question has ended.
+	keptFor = 15 * time.Minute
+	// A question begins at most aheadIDs after the coming epoch, by the clock of a router that is a little behind.
+	aheadIDs = 2
+)
+
+// Run is a question, and the epochs in which it is asked. R is the node's result of a pass.
+type Run[R any] struct {
+	*mesh.Ask
+	ID uint32
+	// Last only ever comes nearer.
+	First, Last meshtime.EpochID
+	// Answer is the newest, or nil.
+	Answer *Answer[R]
+	// Queued and Ended are set only in the copies that leave the package.
+	Queued, Ended bool
+	// own is set on the router that it was given to, and settled once it has the one answer that it wants.
+	own, settled bool
+	links        []link
+}
+
+// Agenda is ready when zero.
+type Agenda[R any] struct {
+	runs     []*Run[R] // by First, then ID
+	spreadAt time.Duration
+	fetch
+}
+
+func coming(e *env.Env) meshtime.EpochID { return e.Schedule.Ended(e.Mesh()) + 1 }
+
+// firstAfter is the first epoch whose pass starts after some time from now.
+func firstAfter(e *env.Env, d time.Duration) meshtime.EpochID {
+	id := coming(e)
+	if e.Mesh().Add(d) >= e.Schedule.PassStart(id) {
+		id++
+	}
+	return id
+}
+
+func newRun[R any](e *env.Env, ask *mesh.Ask, first meshtime.EpochID) *Run[R] {
+	ids := meshtime.EpochID(onceIDs)
+	if ask.For > 0 {
+		ids = meshtime.EpochID((ask.For-1)/e.Schedule.Part(2) + 1)
+	}
+	return &Run[R]{Ask: ask, ID: uint32(wire.Hash(uint64(crc32.ChecksumIEEE(ask.Document)), uint64(first))), First: first, Last: first + ids - 1}
+}
+
+// live reports whether a pass of the run's is under way or still to come.
+func (r *Run[R]) live(e *env.Env) bool { return r.Last+1 >= coming(e) }
+
+func (a *Agenda[R]) find(id uint32) *Run[R] {
+	for _, r := range a.runs {
+		if r.ID == id {
+			return r
+		}
+	}
+	return nil
+}
+
+// lasting counts the runs that last until an epoch.
+func (a *Agenda[R]) lasting(until meshtime.EpochID) (count int) {
+	for _, r := range a.runs {
+		if r.Last >= until {
+			count++
+		}
+	}
+	return count
+}
+
+// add makes room by forgetting the run that ended first.
+func (a *Agenda[R]) add(r *Run[R]) {
+	if len(a.runs) == maxKept {
+		oldest := slices.MinFunc(a.runs, func(a, b *Run[R]) int { return cmp.Compare(a.Last, b.Last) })
+		a.runs = slices.DeleteFunc(a.runs, func(r *Run[R]) bool { return r == oldest })
+	}
+	place, _ := slices.BinarySearchFunc(a.runs, r, func(a, b *Run[R]) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.ID, b.ID)) })
+	a.runs, a.spreadAt = slices.Insert(a.runs, place, r), 0
+}
+
+// Start takes an operator's question, and leaves it a slot to spread. One that is running already is not started again.
+func (a *Agenda[R]) Start(e *env.Env, ask *mesh.Ask) (id uint32, err error) {
+	for _, r := range a.Runs(e) {
+		if !r.Ended && string(r.Document) == string(ask.Document) {
+			return r.ID, nil
+		}
+	}
+	r := newRun[R](e, ask, firstAfter(e, e.Schedule.SlotLength()))
+	switch now := time.Unix(0, int64(e.Mesh())).UTC(); {
+	case now.After(ask.Expires):
+		return 0, fmt.Errorf("the question's signature expired at %s UTC, and mesh time is %s; sign it again", ask.Expires.Format(time.DateTime), now.Format(time.DateTime))
+	case a.find(r.ID) != nil:
+		return 0, errors.New("this question has just been stopped; sign it again")
+	case a.lasting(r.First) >= rider.MaxRunning:
+		return 0, fmt.Errorf("%d questions are running, which is the limit; `tidepool ask --list` shows them, and `--stop` ends one", rider.MaxRunning)
+	}
+	r.own = true
+	a.add(r)
+	return r.ID, nil
+}
+
+// Stop ends a question with the passes that have started.
+func (a *Agenda[R]) Stop(e *env.Env, id uint32) {
+	if r := a.find(id); r != nil {
+		a.shorten(r, firstAfter(e, 0)-1)
+	}
+}
+
+func (a *Agenda[R]) shorten(r *Run[R], last meshtime.EpochID) {
+	if last < r.Last {
+		r.Last, r.links, a.spreadAt = last, nil, 0
+	}
+}
+
+// in lists the runs that an epoch's pass has room for.
+func (a *Agenda[R]) in(id meshtime.EpochID) (runs []*Run[R]) {
+	for _, r := range a.runs {
+		if r.First <= id && id <= r.Last && len(runs) < rider.MaxRunning {
+			runs = append(runs, r)
+		}
+	}
+	return runs
+}
+
+// Runs returns a copy of each, the newest first.
+func (a *Agenda[R]) Runs(e *env.Env) (runs []Run[R]) {
+	for _, r := range slices.Backward(a.runs) {
+		runs = append(runs, a.describe(e, r))
+	}
+	return runs
+}
+
+func (a *Agenda[R]) describe(e *env.Env, r *Run[R]) Run[R] {
+	run, next := *r, max(r.First, coming(e))
+	run.Ended = r.settled || !r.live(e) || r.Last < r.First || r.Answer != nil && r.Answer.Epoch >= r.Last
+	run.Queued = !run.Ended && next <= r.Last && !slices.Contains(a.in(next), r)
+	return run
+}
+
+// Entries are the router's replies for one pass. It misses a question that a revision has left without meaning.
+func (a *Agenda[R]) Entries(e *env.Env, id meshtime.EpochID, fields *mesh.Questions, record mesh.Record) (joined string, heard []uint32) {
+	var entries strings.Builder
+	for _, r := range a.in(id) {
+		if q, err := query.Parse(r.Text, fields); err == nil {
+			entries.WriteString(q.Entry(r.ID, record, id.End(time.Duration(e.Schedule)), e.Rand.Uint32()))
+			heard = append(heard, r.ID)
+		}
+	}
+	return entries.String(), heard
+}
+
+// Idle reports whether the router knows no question. It then has nothing to do.
+func (a *Agenda[R]) Idle() bool { return len(a.runs) == 0 }
+
+// forget drops the runs that are long over, or that a leap of mesh time has put in the future.
+func (a *Agenda[R]) forget(e *env.Env) {
+	a.runs = slices.DeleteFunc(a.runs, func(r *Run[R]) bool {
+		return e.Mesh() > e.Schedule.End(r.Last+1).Add(keptFor) || r.First > coming(e)+aheadIDs+1
+	})
+	if a.Idle() {
+		*a = Agenda[R]{}
+	}
+}

@@ -1,0 +1,112 @@
+package agenda
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol/env"
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// A router tells each link of a run until that link has named the same last epoch: quickTries times a hop apart, and then
+// in each slot. So a new link, or a router that has restarted, hears of it too.
+const quickTries = 8
+
+// link is what one peer is known to know of a run.
+type link struct {
+	id           wire.NodeID
+	knows, lacks bool
+	tries        int
+	dueAt        time.Duration
+}
+
+func (r *Run[R]) link(id wire.NodeID) *link {
+	i := slices.IndexFunc(r.links, func(l link) bool { return l.id == id })
+	if i < 0 {
+		i, r.links = len(r.links), append(r.links, link{id: id})
+	}
+	return &r.links[i]
+}
+
+func (r *Run[R]) asking() *wire.Asking {
+	return &wire.Asking{ID: r.ID, First: int64(r.First), Last: int64(r.Last)}
+}
+
+// Spread tells the links that are due.
+func (a *Agenda[R]) Spread(e *env.Env, links iter.Seq2[wire.Peer, bool]) {
+	if !e.Due(a.spreadAt) {
+		return
+	}
+	a.forget(e)
+	a.spreadAt = e.Now + e.Schedule.SlotLength()/2
+	for _, r := range a.runs {
+		var linked []link
+		for peer := range links {
+			if !r.live(e) {
+				break
+			}
+			l := r.link(peer.ID)
+			if !l.knows {
+				r.tell(e, peer.Addr, l)
+				a.spreadAt = min(a.spreadAt, l.dueAt)
+			}
+			linked = append(linked, *l)
+		}
+		r.links = linked
+	}
+	e.Due(a.spreadAt)
+}
+
+func (r *Run[R]) tell(e *env.Env, to wire.Address, l *link) {
+	if e.Now < l.dueAt {
+		return
+	}
+	m := r.asking()
+	if l.lacks {
+		m.Document = r.Document
+	}
+	e.SendRevisions(to, m)
+	if l.tries, l.dueAt = l.tries+1, e.Now+e.Patience(); l.tries >= quickTries || e.Congested() {
+		l.dueAt = e.Now + e.Schedule.SlotLength()
+	}
+}
+
+// OnAsking takes a peer's word of a run. verify checks a document's signature.
+func (a *Agenda[R]) OnAsking(e *env.Env, from wire.Peer, m *wire.Asking, verify func(document []byte) (*mesh.Ask, error)) {
+	r, last := a.find(m.ID), meshtime.EpochID(m.Last)
+	if r == nil && len(m.Document) > 0 && verify != nil {
+		r = a.admit(e, m, verify)
+	}
+	// One that it has no use for, or has refused, it claims to know, so that it is left in peace.
+	reply := &wire.Asking{ID: m.ID, First: m.First, Last: m.Last, Lacks: len(m.Document) == 0 && last+1 >= coming(e)}
+	if r != nil {
+		a.shorten(r, last)
+		l := r.link(from.ID)
+		if m.Lacks && !l.lacks {
+			l.dueAt, a.spreadAt = 0, 0
+		}
+		l.knows, l.lacks, reply = !m.Lacks && last == r.Last, m.Lacks, r.asking()
+	}
+	if reply.Reply = true; !m.Reply {
+		e.SendRevisions(from.Addr, reply)
+	}
+}
+
+// admit adds a peer's run, if its signer could have started it.
+func (a *Agenda[R]) admit(e *env.Env, m *wire.Asking, verify func([]byte) (*mesh.Ask, error)) *Run[R] {
+	ask, err := verify(m.Document)
+	if err != nil {
+		e.Malformed++
+		return nil
+	}
+	r := newRun[R](e, ask, meshtime.EpochID(m.First))
+	expired := (r.First - aheadIDs).End(time.Duration(e.Schedule)).After(ask.Expires)
+	if r.ID != m.ID || expired || r.First > coming(e)+aheadIDs || !r.live(e) || a.lasting(coming(e)) >= maxLive {
+		return nil
+	}
+	a.add(r)
+	return r
+}

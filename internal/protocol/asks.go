@@ -1,0 +1,84 @@
+package protocol
+
+import (
+	"errors"
+	"time"
+
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol/agenda"
+	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/query"
+)
+
+// Run is a one-off question, with its newest answer.
+type Run = agenda.Run[*Result]
+
+// Listener is a Host that wants each answer to a one-off question as it comes, as the simulator's checker does.
+type Listener interface {
+	// Replied gives the record that the router hands in for an epoch, and the questions that it has heard.
+	Replied(e EpochID, record mesh.Record, questions []uint32)
+	Answered(Run)
+}
+
+// Ask takes a verified one-off question from an operator, and spreads it.
+func (n *Node) Ask(now Instant, ask *mesh.Ask) (id uint32, err error) {
+	n.advance(now)
+	defer n.step()
+	if !n.sampler.Joined() {
+		return 0, errors.New("this router has not joined the mesh, so it has nobody to ask")
+	}
+	if _, err := query.Parse(ask.Text, n.revisions.For(n.coming().epoch).Questions); err != nil {
+		return 0, err
+	}
+	return n.agenda.Start(&n.env, ask)
+}
+
+// StopAsking ends a one-off question in the whole mesh.
+func (n *Node) StopAsking(now Instant, id uint32) {
+	n.advance(now)
+	n.agenda.Stop(&n.env, id)
+	n.step()
+}
+
+// Asks returns the one-off questions that are running or have lately ended, the newest first.
+func (n *Node) Asks() []Run { return n.agenda.Runs(&n.env) }
+
+func (n *Node) replies(e EpochID, revision *mesh.Revision) string {
+	record := n.record.Dated(n.Moment(n.env.Now))
+	entries, heard := n.agenda.Entries(&n.env, e, revision.Questions, record)
+	if listener, ok := n.host.(Listener); ok {
+		listener.Replied(e, revision.Questions.Current(record, e.End(time.Duration(n.env.Schedule))), heard)
+	}
+	return entries
+}
+
+func (n *Node) served() (served agenda.Served[*Result], ok bool) {
+	if o := n.newest(n.env.Now); o != nil {
+		return agenda.Served[*Result]{Epoch: o.epoch, Side: o.result.Candidate, Result: o.result}, true
+	}
+	return served, false
+}
+
+func (n *Node) stepAsks() {
+	if n.agenda.Idle() {
+		return
+	}
+	n.agenda.Spread(&n.env, n.presence.Links)
+	if served, ok := n.served(); ok {
+		n.agenda.Fetch(&n.env, served, n.passes[served.Epoch%2].client.Mixer.Addr, submitting{n}.Link)
+	}
+}
+
+func (n parts) Found(m *wire.Findings) { n.onFindings(wire.Peer{}, m) }
+
+func (n *Node) onFindings(from wire.Peer, m *wire.Findings) {
+	served, ok := n.served()
+	if !ok {
+		return
+	}
+	for _, run := range n.agenda.OnFindings(&n.env, from.Addr, m, served) {
+		if listener, ok := n.host.(Listener); ok {
+			listener.Answered(run)
+		}
+	}
+}

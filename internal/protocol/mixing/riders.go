@@ -1,0 +1,184 @@
+package mixing
+
+import (
+	"math"
+
+	"tidepool.example/tidepool/internal/protocol/seal"
+	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/rider"
+	"tidepool.example/tidepool/internal/tally"
+)
+
+// One-off questions ride on the records, halves and candidates of the standing ones, and give way to them.
+
+const (
+	// The mixing goes on for at most riderRounds for the riders' sake, in which differences shrink a thousandfold.
+	riderRounds = 12
+	// An offer whose riders add datagrams and that fails is made up for by bareOffers without them, or by two with them that succeed.
+	bareOffers = 4
+	// besidesHalf is about what a swap holds besides its halves, in bytes.
+	besidesHalf = 130
+)
+
+// vector is an amount of the standing questions, with its riders.
+type vector struct {
+	*tally.Vector
+	riders rider.Vector
+}
+
+// riding is what a turn keeps for its riders.
+type riding struct {
+	layouts rider.Layouts
+	// agreed counts partners as calm does, for each question that most routers seem to have heard.
+	agreed map[uint32]int
+	// extraRounds have been spent on them, and extraDatagrams a message have been granted.
+	extraRounds, extraDatagrams int
+}
+
+func (m *Mixer) newVector() *vector { return &vector{m.layout.NewVector(), m.layouts.NewVector()} }
+
+func (v *vector) Reset() {
+	v.Vector.Reset()
+	v.riders.Reset()
+}
+
+func (v *vector) addRecord(r wire.Record) {
+	if v.AddEntry(r.Entry); !joining(r) {
+		v.riders.AddEntry(r.Riders)
+	}
+}
+
+func (v *vector) addAmount(a wire.Amount, sign float64) {
+	v.AddHalf(a.Half, sign)
+	v.riders.AddHalf(a.Riders, a.Rank, sign)
+}
+
+func (v *vector) carrier(rank uint64, token float64) rider.Carrier {
+	return rider.Carrier{Rank: rank, Token: token, Weight: v.Weight()}
+}
+
+// held is the term of a balance, or of a change to one. moved is that of the amounts whose rounding it answers for.
+func (r *rollCall) held(v *vector, token float64, moved seal.Term) seal.Term {
+	t, carrier := seal.Held(seal.WithRounding(r.totals.Residual(v.Vector, token), moved), token), v.carrier(r.candidate.Rank, token)
+	for place, claim := range r.riders {
+		residual := claim.Residual(&v.riders, carrier)
+		residual.Gap += seal.Rounding * moved[wire.Classes+place]
+		t = t.WithRider(place, residual, v.riders.Token(carrier))
+	}
+	return t
+}
+
+// loose is the term of an amount that may be missing from the total, or in it twice.
+func (r *rollCall) loose(v *vector, token float64) seal.Term {
+	t, carrier := seal.Loose(r.totals.Residual(v.Vector, token), token), v.carrier(r.candidate.Rank, token)
+	for place, claim := range r.riders {
+		t = t.WithRider(place, claim.Residual(&v.riders, carrier), -math.Abs(v.riders.Token(carrier)))
+	}
+	return t
+}
+
+// unladen reports a doubted record's riders by themselves. In the seal's list they would take the room of other records, and give away a name.
+func (m *Mixer) unladen(r *rollCall, record wire.Record) wire.Record {
+	if len(r.riders) > 0 {
+		_, term := r.loose(m.sum(record), 0).Split()
+		m.report(r, term, recordName(record))
+	}
+	record.Riders = ""
+	return record
+}
+
+// takesRiders is false in a further attempt that no other could make up for.
+func (m *Mixer) takesRiders() bool {
+	return m.attempt == 1 || m.lastRoll != nil && m.attempt < mostAttempts(m.lastRoll.candidate.Depth, m.lastRoll.totals.Count()) && m.hasTimeForMore()
+}
+
+// extraDatagrams is how many an amount's riders add to a swap.
+func extraDatagrams(a wire.Amount) int {
+	bare := besidesHalf + len(a.Half) + rider.BareBytes
+	return wire.Datagrams(max(besidesHalf+len(a.Half)+len(a.Riders), bare)) - wire.Datagrams(bare)
+}
+
+// laden adds the riders to a half. Those that take further datagrams stay behind unless there is room.
+func (m *Mixer) laden(a wire.Amount, room func() bool) wire.Amount {
+	if !m.balance.riders.Touched() {
+		return a
+	}
+	carrier := m.balance.carrier(m.lead, m.token(m.lead))
+	if a.Riders = m.balance.riders.Half(carrier); extraDatagrams(a) > 0 && (!m.takesRiders() || !room()) {
+		a.Riders = rider.BareHalf(carrier)
+	}
+	if more := extraDatagrams(a) - m.extraDatagrams; more > 0 {
+		m.extraDatagrams += more
+		m.env.GrantMore(more * packetsPerTurn)
+	}
+	return a
+}
+
+// roomToOffer reports whether large offers have been getting through.
+func (m *Mixer) roomToOffer() bool {
+	credit := bareOffers
+	for i := range m.lines {
+		switch n := &m.lines[i]; {
+		case !n.offered || n.state == setAside:
+		case extraDatagrams(n.gave) == 0:
+			credit++
+		case n.queries > 0 || n.state == takenBack:
+			credit -= bareOffers
+		default:
+			credit += bareOffers / 2
+		}
+	}
+	return credit >= 0 && !m.env.Congested()
+}
+
+// roomIn replies to an offer in kind.
+func roomIn(offer *wire.Swap) func() bool {
+	return func() bool { return len(offer.Amount.Riders) > rider.BareBytes }
+}
+
+// accept repeats the same bytes for a line with large riders, so that the fragments of its copies add up.
+func (m *Mixer) accept(n *line) *wire.Accept {
+	if n.accept != nil {
+		return n.accept
+	}
+	accept := &wire.Accept{Swap: m.swap(n)}
+	if extraDatagrams(n.gave) > 0 {
+		n.accept = accept
+	}
+	return accept
+}
+
+// compareRiders goes on from compare, with the partner's amount in scratch.
+func (m *Mixer) compareRiders(token, theirs float64) {
+	if !m.scratch.riders.Asked() {
+		return
+	}
+	carrier, before := m.scratch.carrier(m.lead, theirs), m.agreed
+	m.agreed = map[uint32]int{}
+	for _, claim := range m.layouts.Claims(m.balance.riders.Candidate(m.balance.carrier(m.lead, token), func(uint32) bool { return true })) {
+		m.agreed[claim.ID] = max(before[claim.ID]-2, 0)
+		if residual := claim.Residual(&m.scratch.riders, carrier); residual.Gap <= calmGap*m.scratch.riders.Token(carrier) && !residual.Beaten {
+			m.agreed[claim.ID] = before[claim.ID] + 1
+		}
+	}
+}
+
+// awaitsRiders spends a round on riders that have not converged. Those who stand in spend more, so that the leader still goes first.
+func (m *Mixer) awaitsRiders(lateness int) bool {
+	pending := m.agreed == nil && m.balance.riders.Asked()
+	for _, partners := range m.agreed {
+		pending = pending || partners < calmExchanges+2*lateness
+	}
+	if !pending || m.extraRounds >= riderRounds+lateness || !m.takesRiders() || !m.hasTimeForMore() {
+		return false
+	}
+	m.extraRounds++
+	return true
+}
+
+// ridersEstimate leaves out the questions that no partner has borne out. They would only make the candidate harder to spread.
+func (m *Mixer) ridersEstimate(token float64, alone bool) string {
+	return m.balance.riders.Candidate(m.balance.carrier(m.lead, token), func(id uint32) bool {
+		return alone || m.agreed[id] > 0 && (m.takesRiders() || m.extraDatagrams == 0)
+	})
+}
