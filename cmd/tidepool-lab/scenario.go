@@ -17,6 +17,7 @@ type scenarioFlags struct {
 	flags         *flag.FlagSet
 	nodes, epochs int
 	turn          uint
+	asks          []string
 	seed          uint64
 	epoch         time.Duration
 }
@@ -28,7 +29,22 @@ func addScenarioFlags(flags *flag.FlagSet, epoch time.Duration) *scenarioFlags {
 	flags.Uint64Var(&s.seed, "seed", 0, "seed of every draw, instead of the file's")
 	flags.DurationVar(&s.epoch, "epoch", epoch, "length of an epoch")
 	flags.UintVar(&s.turn, "turn", 0, "one able router in this many mixes in each pass (default: as in a mesh file without turn)")
+	addAsksFlag(flags, &s.asks)
 	return s
+}
+
+func addAsksFlag(flags *flag.FlagSet, asks *[]string) {
+	flags.Func("asks", "have the simulator ask these one-off `questions` in every epoch: groups,strings,top,rest", func(list string) error {
+		*asks = strings.Split(list, ",")
+		return nil
+	})
+}
+
+func asksOption(asks []string) string {
+	if len(asks) == 0 {
+		return ""
+	}
+	return " --asks " + strings.Join(asks, ",")
 }
 
 // parse reads the command line of a command whose one operand is a scenario, and expands that.
@@ -53,6 +69,8 @@ func (s *scenarioFlags) plan(name string) (*scenario.Plan, error) {
 			f.Nodes = s.nodes
 		case "epochs":
 			f.Epochs = s.epochs
+		case "asks":
+			f.Asks = s.asks
 		case "seed":
 			f.Seed = s.seed
 		}

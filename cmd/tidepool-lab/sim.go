@@ -74,7 +74,7 @@ func replayCommand(name string, plan *scenario.Plan, sabotage *sabotageFlag) str
 	if strings.ContainsAny(name, " \t\"$&;()<>|*?") {
 		name = "'" + name + "'"
 	}
-	f, options := plan.File, sabotage.option()
+	f, options := plan.File, sabotage.option()+asksOption(plan.File.Asks)
 	if plan.Turn > 0 {
 		options += " --turn " + strconv.Itoa(plan.Turn)
 	}

@@ -15,6 +15,7 @@ import (
 type operable interface {
 	Revise(now, notice time.Duration)
 	AcceptLosses(now time.Duration)
+	Ask(now time.Duration, text string)
 }
 
 func (h *Host) operate(step scenario.Step) {
@@ -71,11 +72,19 @@ func (s *signer) init(file *mesh.File, ballast int) (err error) {
 }
 
 func (s *signer) verify(document []byte) (*mesh.Revision, error) {
+	return verifyOnce(s, document, s.file.Verify)
+}
+
+func (s *signer) verifyAsk(document []byte) (*mesh.Ask, error) {
+	return verifyOnce(s, document, s.file.VerifyAsk)
+}
+
+func verifyOnce[T any](s *signer, document []byte, verify func([]byte) (T, error)) (T, error) {
 	known, _ := s.verified.Load(string(document))
-	if r, ok := known.(*mesh.Revision); ok {
+	if r, ok := known.(T); ok {
 		return r, nil
 	}
-	r, err := s.file.Verify(document)
+	r, err := verify(document)
 	if err == nil {
 		s.verified.Store(string(document), r)
 	}

@@ -34,6 +34,8 @@ type Options struct {
 	Epoch    time.Duration
 	Turn     int
 	Cores    int
+	// Asks is that of every scenario.
+	Asks []string
 	// Patience, if set, is the real time after which one scenario is given up as a failure.
 	Patience time.Duration
 	Protocol func(*scenario.Plan) (sim.Protocol, error)
@@ -56,6 +58,7 @@ type Summary struct {
 	// Even and Uneven count the ids refused for no fault, by the kind of lines.
 	Even   Refusals `json:"even"`
 	Uneven Refusals `json:"uneven"`
+	Asks   sim.Asks `json:"asks,omitzero"`
 	Odd    OddCost  `json:"odd_routers"`
 	// TooSlow takes the place of Even and Uneven for lines that are too slow for the epoch.
 	TooSlow TooSlow `json:"too_slow"`
@@ -130,6 +133,7 @@ func Run(ctx context.Context, options Options) (*Summary, error) {
 }
 
 func (o Options) simulate(ctx context.Context, f scenario.File) (sim.Report, error) {
+	f.Asks = o.Asks
 	plan, err := scenario.Expand(f, o.Epoch)
 	if err != nil {
 		return sim.Report{}, err
@@ -235,6 +239,7 @@ func (s *Summary) add(f scenario.File, result outcome) {
 	s.EpochsChecked += result.EpochsChecked
 	s.AnswersChecked += result.AnswersChecked
 	s.Wrong += result.Wrong
+	s.Asks.Add(result.Asks)
 	s.Unlucky += result.Unlucky
 	s.WeaklyChecked += result.WeaklyChecked
 	if s.NodeEpochs += f.Nodes * result.EpochsChecked; f.Nodes >= large {
