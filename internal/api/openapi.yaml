@@ -15,7 +15,12 @@ paths:
     get:
       operationId: getStats
       summary: The newest unexpired answer, or the answer for one recent epoch
-      parameters: [{$ref: "#/components/parameters/epoch"}]
+      parameters:
+        - {$ref: "#/components/parameters/epoch"}
+        - name: after
+          in: query
+          description: Wait for an answer with a later id, until the present one expires, or without one for half an epoch.
+          schema: {type: integer, format: int64}
       responses:
         "200":
           description: An answer.

@@ -25,6 +25,7 @@ type Server struct {
 	cfg     Config
 	answers answerCache
 	samples sampleCache
+	herald  herald
 	// computing lets one costly request run at a time, so that a flood of
 	// them puts a single goroutine ahead of the protocol's, not dozens.
 	computing chan struct{}

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync"
 	"time"
@@ -12,6 +13,11 @@ import (
 )
 
 func (s *Server) getStats(r *http.Request, _ []byte) (reply, error) {
+	if r.URL.Query().Has("after") {
+		if err := s.await(r); err != nil {
+			return reply{}, err
+		}
+	}
 	served, err := s.requested(r)
 	if err != nil {
 		return reply{}, err
@@ -29,9 +35,9 @@ func (s *Server) requested(r *http.Request) (*rendered, error) {
 	if !query.Has("epoch") {
 		return s.latest()
 	}
-	id, err := strconv.ParseInt(query.Get("epoch"), 10, 64)
+	id, err := epochIn(query, "epoch")
 	if err != nil {
-		return nil, fail(http.StatusBadRequest, "epoch must be an epoch's id, which is a whole number, not %q", query.Get("epoch"))
+		return nil, err
 	}
 	result, refusal, known := s.cfg.Node.ResultFor(protocol.EpochID(id))
 	if !known {
@@ -39,6 +45,14 @@ func (s *Server) requested(r *http.Request) (*rendered, error) {
 	}
 	refusal.Epoch = protocol.EpochID(id)
 	return s.render(result, refusal)
+}
+
+func epochIn(query url.Values, name string) (int64, error) {
+	id, err := strconv.ParseInt(query.Get(name), 10, 64)
+	if err != nil {
+		return 0, fail(http.StatusBadRequest, "%s must be an epoch's id, which is a whole number, not %q", name, query.Get(name))
+	}
+	return id, nil
 }
 
 // latest returns the newest unexpired answer, or a *Refusal.

@@ -13,7 +13,7 @@ import (
 	"tidepool.example/tidepool/internal/sleep"
 )
 
-// pollEvery is how often --wait and --watch ask once an answer is due.
+// pollEvery is how often --wait and --watch ask while there is no answer.
 const pollEvery = 200 * time.Millisecond
 
 var errRestarted = errors.New("the node restarted while it was being asked")
@@ -127,13 +127,11 @@ func (s *stats) watch(ctx context.Context) error {
 			return nil // the only way that a watch ends
 		default:
 		}
-		news, next := "failure", pollEvery
+		news := "failure"
 		if refusal, refused := errors.AsType[*tidepool.Refusal](err); refused {
 			news = fmt.Sprint(refusal.Epoch.ID, refusal.Reason)
 		} else if err == nil {
-			answer := found.answer
-			news = fmt.Sprint(answer.Heading)
-			next = max(next, answer.Epoch.End.Sub(answer.Epoch.Start)/2-answer.Age)
+			news = fmt.Sprint(found.answer.Heading)
 		}
 		if news != shown {
 			shown = news
@@ -142,8 +140,18 @@ func (s *stats) watch(ctx context.Context) error {
 			}
 			s.separate(err)
 		}
-		sleep.For(ctx, next)
+		if sleep.For(ctx, pollEvery); err == nil {
+			s.outwait(ctx, found.answer)
+		}
 	}
+}
+
+// outwait returns once an answer has been replaced or has expired, or the node has gone.
+func (s *stats) outwait(ctx context.Context, answer *tidepool.Answer) {
+	ctx, cancel := context.WithTimeout(ctx, answer.Epoch.End.Sub(answer.Epoch.Start)-answer.Age)
+	defer cancel()
+	patient := tidepool.Client{Addr: s.client.Addr}
+	_, _ = patient.StatsAfter(ctx, answer.Epoch.ID) // the next fetch finds out which
 }
 
 // separate ends one entry of a watch, with the reason if it was no answer.

@@ -5,7 +5,7 @@ import { categories, histograms, percentiles, tiles } from "./cards.js";
 import { allFigures, health } from "./details.js";
 import { holdingStill, html, patch } from "./dom.js";
 import { history } from "./history.js";
-import { load } from "./node.js";
+import { load, newer } from "./node.js";
 import { notices, stateOf } from "./notices.js";
 import { guesses, standing } from "./router.js";
 import { span } from "./words.js";
@@ -78,8 +78,21 @@ async function poll() {
   if (mine !== polls) return; // a later choice has overtaken it
   replying = fresh !== undefined;
   if (fresh) data = fresh.answer || !data ? fresh : { ...data, ...fresh };
-  if (!document.hidden) timer = setTimeout(poll, pollMs());
+  if (!document.hidden) {
+    timer = setTimeout(poll, pollMs());
+    if (fresh?.answer) follow(fresh.answer);
+  }
   draw();
+}
+
+// follow shows the next answer as it comes. Polls are still needed for the status and the record.
+let following = false;
+async function follow(answer) {
+  if (following) return;
+  following = true;
+  const came = await newer(answer).catch(() => false);
+  following = false;
+  if (came) poll();
 }
 
 document.addEventListener("visibilitychange", () => {

@@ -38,6 +38,9 @@ async function placeOf(record, answer) {
   return { ranks: ranks?.ranks ?? [], lapses, predictions: predictions.filter(Boolean) };
 }
 
+// newer tells whether an answer is followed by another before it expires.
+export const newer = async (answer) => (await optional(`stats?after=${answer.epoch.id}`, { signal: null }))?.epoch.id > answer.epoch.id;
+
 // load rejects if the node does not reply. While it has no answer, the result has none either.
 export async function load(historyQuery) {
   const stats = await request("stats");
