@@ -5,6 +5,8 @@ type Figures struct {
 	Count  Number                  `json:"count"`
 	Fields map[string]FieldFigures `json:"fields"`
 	Models map[string]ModelFigures `json:"models"`
+	// Regressions holds the models of type "linear".
+	Regressions map[string]Regression `json:"regressions,omitempty"`
 }
 
 // The values of FieldFigures.Omitted.

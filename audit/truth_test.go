@@ -46,7 +46,7 @@ func (q *questions) truth(covered []record) truth {
 		t.addNumber("/fields/"+name, f, all)
 		if f.edges != nil && len(all) > 0 {
 			for _, region := range q.categories["region"] {
-				t.addNumber("/fields/"+name+"/by/region/"+region, f, column(where(records, "region", region), name))
+				t.addGroup("/fields/"+name+"/by/region/"+region, f, column(where(records, "region", region), name))
 			}
 		}
 	}
@@ -86,6 +86,13 @@ func (t truth) addCategory(name string, values []string, records []record) {
 		count := float64(len(where(records, name, value)))
 		t["/fields/"+name+"/counts/"+value] = fact{value: count, optional: true}
 		t["/fields/"+name+"/fractions/"+value] = fact{value: count / have}
+	}
+}
+
+// addGroup leaves a group under the default min_group only its count, so serving any other figure of it is wrong.
+func (t truth) addGroup(path string, f numberField, sorted []float64) {
+	if t[path+"/count"] = (fact{value: float64(len(sorted))}); len(sorted) >= 3 {
+		t.addNumber(path, f, sorted)
 	}
 }
 

@@ -41,6 +41,7 @@ type fakeNode struct {
 	latest   *protocol.Result
 	results  map[protocol.EpochID]*protocol.Result // nil for a refused epoch
 	record   mesh.Record
+	privacy  mesh.Privacy
 	newest   *mesh.Revision
 	problems []tidepool.Problem
 	diskErr  error

@@ -67,6 +67,7 @@ func (e *exposition) answer(a *tidepool.Answer, questions *mesh.Questions) {
 	}
 	e.categories(fields, groups)
 	e.correlations(fields)
+	e.regressions(a.Regressions)
 	e.figures("field_", ".", fields)
 	e.figures("group_", ", within one category.", groups)
 }

@@ -36,6 +36,9 @@ type Node interface {
 	// SpareRecord returns the copy of a damaged record that is on offer, or ErrNoSpare. RestoreSpare fills the record from it.
 	SpareRecord() (mesh.Record, error)
 	RestoreSpare() (mesh.Record, error)
+	// Privacy returns what the member shares of the record. ChangePrivacy returns once the change is on disk.
+	Privacy() mesh.Privacy
+	ChangePrivacy(change tidepool.PrivacyChange) error
 
 	// Found begins a mesh, of an expected size unless that is 0, and returns once that is on disk. A member returns ErrInMesh.
 	Found(expected uint32) error

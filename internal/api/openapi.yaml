@@ -50,7 +50,7 @@ paths:
   /v1/models/{name}/predict:
     post:
       operationId: predict
-      summary: Class probabilities for a record
+      summary: Class probabilities for a record, or a linear model's number
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - $ref: "#/components/parameters/epoch"
@@ -58,11 +58,11 @@ paths:
       responses:
         "200":
           description: A prediction.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Prediction"}}}
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Prediction"}, {$ref: "#/components/schemas/Fitted"}]}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409":
-          description: No router has a value for the model's class.
+          description: No router has a value for the model's class, or the records do not determine a linear model.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/NotConverged"}
@@ -166,6 +166,38 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "500": {$ref: "#/components/responses/Failed"}
+        "504": {$ref: "#/components/responses/Unknown"}
+
+  /v1/privacy:
+    get:
+      operationId: getPrivacy
+      summary: What leaves this router, and who can see it
+      responses:
+        "200": &privacy
+          description: The member's settings, with an account of them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Privacy"}}}
+        "500": {$ref: "#/components/responses/Failed"}
+    patch:
+      operationId: changePrivacy
+      summary: Withhold or share fields, or choose a name; the reply comes once that is on disk
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                withhold: {type: array, items: {type: string}}
+                share: {type: array, items: {type: string}}
+                name: {type: string, description: Up to 64 bytes. An empty one removes the name.}
+      responses:
+        "200": *privacy
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
         "500": {$ref: "#/components/responses/Failed"}
         "504": {$ref: "#/components/responses/Unknown"}
 
@@ -429,6 +461,36 @@ components:
         models:
           type: object
           additionalProperties: {$ref: "#/components/schemas/ModelFigures"}
+        regressions:
+          type: object
+          additionalProperties: {$ref: "#/components/schemas/Regression"}
+
+    Regression:
+      description: A linear model's least-squares fit, over the routers that have its target and every feature.
+      type: object
+      required: [target, count, intercept, coefficients, r2]
+      properties:
+        target: {type: string}
+        count: {$ref: "#/components/schemas/Number"}
+        intercept: {$ref: "#/components/schemas/Number"}
+        coefficients: {$ref: "#/components/schemas/Numbers"}
+        r2: {$ref: "#/components/schemas/Number"}
+        omitted: {type: string, enum: [ill_conditioned, min_group]}
+
+    Fitted:
+      description: The prediction's bounds hold what a fit to the true records would give, and not the target itself.
+      type: object
+      required: [status, epoch, scope, revision, model, target, prediction, r2]
+      properties:
+        status: {type: string, enum: [ok]}
+        epoch: {$ref: "#/components/schemas/Epoch"}
+        scope: {$ref: "#/components/schemas/Scope"}
+        covers_this_router: {$ref: "#/components/schemas/CoversThisRouter"}
+        revision: {type: integer}
+        model: {type: string}
+        target: {type: string}
+        prediction: {$ref: "#/components/schemas/Number"}
+        r2: {$ref: "#/components/schemas/Number"}
 
     FieldFigures:
       description: A field that no router has gets a count of 0 and nothing else.
@@ -480,6 +542,17 @@ components:
           additionalProperties:
             type: object
             additionalProperties: {type: array, items: {$ref: "#/components/schemas/Number"}}
+
+    Privacy:
+      type: object
+      required: [shared, withheld, min_group, account]
+      properties:
+        shared: {$ref: "#/components/schemas/Record"}
+        withheld: {type: array, items: {type: string}}
+        name: {type: string, description: Shown beside this router's value in a top or bottom list.}
+        lost: {type: boolean, description: "The settings were damaged, so everything is withheld until it is shared again."}
+        min_group: {type: integer}
+        account: {type: array, items: {type: string}, description: "Who can see what is shared, in sentences."}
 
     Ranks:
       type: object

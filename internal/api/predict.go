@@ -15,6 +15,9 @@ func (s *Server) predict(r *http.Request, body []byte) (reply, error) {
 	}
 	result := served.result
 	questions := result.Revision.Questions
+	if regression := questions.LookupRegression(r.PathValue("name")); regression != nil {
+		return predictNumber(served, regression, body)
+	}
 	model, err := questions.LookupModel(r.PathValue("name"))
 	if err != nil {
 		return reply{}, fail(http.StatusNotFound, "%v", err)

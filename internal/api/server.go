@@ -77,6 +77,8 @@ func (s *Server) routes(readOnly bool) []route {
 		{http.MethodPatch, "/v1/record", bearer, s.patchRecord},
 		{http.MethodGet, "/v1/record/spare", operator, s.getSpare},
 		{http.MethodPost, "/v1/record/spare", bearer, s.restoreSpare},
+		{http.MethodGet, "/v1/privacy", anyone, s.getPrivacy},
+		{http.MethodPatch, "/v1/privacy", bearer, s.changePrivacy},
 		{http.MethodGet, "/v1/history", anyone, s.costly(s.getHistory)},
 		{http.MethodGet, "/v1/losses", anyone, s.getLosses},
 		{http.MethodGet, "/v1/gossip", operator, s.getGossip}, // the first round gives away a partner's value

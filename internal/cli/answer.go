@@ -67,6 +67,9 @@ func (r report) print(w io.Writer) error {
 			r.printBreakdowns(t, figures)
 		}
 	}
+	for _, name := range sortedKeys(r.answer.Regressions) {
+		printRegression(t, name, r.answer.Regressions[name])
+	}
 	r.printStanding(t)
 	return t.Flush()
 }

@@ -31,6 +31,8 @@ func classifyCommand(env Env, flags *flag.FlagSet) action {
 		switch {
 		case err != nil:
 			return err
+		case prediction.Class == "":
+			return fmt.Errorf("%s is a linear model, which has no classes; `tidepool model score %[1]s` prints it", prediction.Model)
 		case *asJSON:
 			return printJSON(env.Stdout, prediction)
 		}
@@ -49,7 +51,7 @@ func onlyModel(ctx context.Context, client *tidepool.Client) (string, error) {
 	}
 	switch len(names) {
 	case 0:
-		return "", errors.New("the mesh has no model; add one with a revision")
+		return "", errors.New("the mesh has no classifier; add one with a revision")
 	case 1:
 		return names[0], nil
 	default:

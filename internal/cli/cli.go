@@ -58,7 +58,15 @@ func commands() []command {
 		{"record set", "FIELD=VALUE... | JSON", "change some fields of the record, or replace it", recordSetCommand},
 		{"record spare", "", "show or restore the spare copy of a damaged record", recordSpareCommand},
 		{"record fields", "", "list the fields that a record may have", recordFieldsCommand},
+		{"privacy show", "", "say what leaves this router, and who can see it", privacyShowCommand},
+		{"privacy withhold", "FIELD...", "keep these fields' values on this router", privacyChangeCommand(withholding, "the fields to withhold")},
+		{"privacy share", "FIELD...", "give withheld fields to the mesh again", privacyChangeCommand(sharing, "the fields to share")},
+		{"privacy name", "TEXT", `choose this router's name in top and bottom lists; "" removes it`, privacyChangeCommand(naming, `a name, or "" for none`)},
 		{"classify", "[FIELD=VALUE... | JSON]", "give class probabilities for a record, by default this router's", classifyCommand},
+		{"model score", "[NAME]", "say how good a model is, beside a plain guess", modelScoreCommand},
+		{"model export", "[NAME]", "print a model as JSON that is enough to predict with", modelExportCommand},
+		{"backup", "FOLDER", "copy the node's data to a new folder; the node may be running", backupCommand},
+		{"restore", "FOLDER", "give a stopped node the data of a backup", restoreCommand},
 		{"accept-losses", "", "declare that the routers missing from this side are gone for good", acceptLossesCommand},
 		{"revision show", "", "print the mesh's newest questions as a file to edit", revisionShowCommand},
 		{"revision preview", "QUESTIONS.toml", "show what new questions would change and cost", previewCommand},
@@ -91,7 +99,7 @@ func Run(ctx context.Context, env Env, args []string) int {
 		return ExitOK
 	case isHelp(args[0]):
 		args = append(slices.Clone(args[1:]), "--help")
-	case args[0] == "record" && (len(args) == 1 || strings.HasPrefix(args[1], "-") && !isHelp(args[1])):
+	case slices.Contains([]string{"record", "privacy"}, args[0]) && (len(args) == 1 || strings.HasPrefix(args[1], "-") && !isHelp(args[1])):
 		args = slices.Insert(slices.Clone(args), 1, "show")
 	}
 	for _, c := range commands() {

@@ -24,6 +24,9 @@ func (d *Daemon) shedOriginal() {
 	if _, found := store.Load[ofMesh[protocol.Word]](d.store, store.Word); found == store.Intact {
 		d.store.Keep(store.Word, ofMesh[protocol.Word]{})
 	}
+	if privacy, _ := readPrivacy(d.store); privacy.Name != "" {
+		d.store.Keep(store.Privacy, mesh.Privacy{Withheld: privacy.Withheld})
+	}
 	if state, found := store.Load[saving.State](d.store, store.State); found == store.Intact {
 		_ = d.store.Save(store.State, state.Cloned()) // the store reports a fault, and the first count makes up for it
 	}

@@ -19,13 +19,14 @@ import (
 const firstReread = 10 * time.Millisecond
 
 // folder is what a node must know of its disk before it takes part. Without any one of these it could hand in
-// a record that is not its own, accept a retired key, ask withdrawn questions, or take itself for the whole mesh.
+// a record that is not its own or a withheld value, accept a retired key, ask withdrawn questions, or take itself for the whole mesh.
 type folder struct {
 	keys        envelope.Keyring
 	state       saving.State
 	stateFound  store.Found
 	record      mesh.StoredRecord
 	recordFound store.Found
+	privacy     mesh.Privacy
 	revisions   shelved
 	join        keptJoin
 	word        ofMesh[protocol.Word]
@@ -40,13 +41,14 @@ type ofMesh[T any] struct {
 // readFolder reports whether it could read all. It writes nothing.
 func (d *Daemon) readFolder() (f folder, complete bool) {
 	f.keys, complete = readKeys(d.store, d.cfg.Mesh)
-	var revisions, join, word store.Found
+	var privacy, revisions, join, word store.Found
 	f.state, f.stateFound = store.Load[saving.State](d.store, store.State)
 	f.record, f.recordFound = store.Load[mesh.StoredRecord](d.store, store.Record)
+	f.privacy, privacy = readPrivacy(d.store)
 	f.revisions, revisions = store.Load[shelved](d.store, store.Revisions)
 	f.join, join = store.Load[keptJoin](d.store, store.Join)
 	f.word, word = store.Load[ofMesh[protocol.Word]](d.store, store.Word)
-	return f, complete && !slices.Contains([]store.Found{f.stateFound, f.recordFound, revisions, join, word}, store.Unread)
+	return f, complete && !slices.Contains([]store.Found{f.stateFound, f.recordFound, privacy, revisions, join, word}, store.Unread)
 }
 
 // standBy gives the daemon a node that sends nothing and refuses every epoch, until begin replaces it.
@@ -104,7 +106,7 @@ func (d *Daemon) begin(f folder) error {
 	defer d.mu.Unlock()
 	now := d.clock.now()
 	d.watchdog.lastRan = now
-	d.keys, d.seeds, d.record = keys, contacts, record
+	d.keys, d.seeds, d.record, d.privacy = keys, contacts, record, f.privacy
 	d.conflicts, d.lastHeld = lost, revisions
 	d.wire.box.SetKeys(keys.Keys)
 	d.node = protocol.New(protocol.Config{
@@ -113,7 +115,7 @@ func (d *Daemon) begin(f folder) error {
 		Turn:         file.Turn,
 		Revisions:    revisions,
 		Verify:       file.Verify,
-		Record:       record,
+		Record:       f.privacy.Shared(record),
 		Seeds:        contacts.addresses(),
 		PrivateSeeds: contacts.private(),
 		Founding:     d.keptJoin.Founding,

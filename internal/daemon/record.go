@@ -100,7 +100,7 @@ func (d *Daemon) useRecord(r mesh.Record) {
 	now := d.enter()
 	defer d.exit(now)
 	d.record = r
-	d.node.SetRecord(now, r)
+	d.node.SetRecord(now, d.privacy.Shared(r))
 }
 
 // recordMoment is the present, for a write of the record.

@@ -123,14 +123,16 @@ type Questions struct {
 	// Fields and Models are sorted by name, so that the order of a file's tables does not matter.
 	Fields []*Field
 	Models []*Model
+	// Regressions are the models of type "linear", sorted likewise.
+	Regressions []*Regression
 
 	minGroup int
 	digest   uint64
 }
 
 // NewQuestions checks fields and models against each other and the limits, and takes ownership of them.
-func NewQuestions(fields []*Field, models []*Model) (*Questions, error) {
-	q := &Questions{Fields: fields, Models: models, minGroup: DefaultMinGroup}
+func NewQuestions(fields []*Field, models []*Model, regressions ...*Regression) (*Questions, error) {
+	q := &Questions{Fields: fields, Models: models, Regressions: regressions, minGroup: DefaultMinGroup}
 	q.canonicalize()
 	if err := q.validate(); err != nil {
 		return nil, err
@@ -144,7 +146,7 @@ func (q *Questions) MinGroup() int { return q.minGroup }
 
 // WithMinGroup returns the same questions with another MinGroup, which must be at least 1.
 func (q *Questions) WithMinGroup(routers int) *Questions {
-	changed := &Questions{Fields: q.Fields, Models: q.Models, minGroup: routers}
+	changed := &Questions{Fields: q.Fields, Models: q.Models, Regressions: q.Regressions, minGroup: routers}
 	changed.digest = digestOf(changed.Text())
 	return changed
 }
@@ -163,6 +165,10 @@ func (q *Questions) canonicalize() {
 			sort.Slice(points, func(i, j int) bool { return points[i] < points[j] }) //nolint:modernize // slices.Sort would add 12 KB on MIPS
 			f.Percentiles = slices.Compact(points)
 		}
+	}
+	sort.Slice(q.Regressions, func(i, j int) bool { return q.Regressions[i].Name < q.Regressions[j].Name })
+	for _, r := range q.Regressions {
+		slices.Sort(r.Features)
 	}
 	for _, m := range q.Models {
 		sort.Slice(m.Features, func(i, j int) bool { return m.Features[i].Field < m.Features[j].Field })
@@ -194,7 +200,7 @@ func (q *Questions) Locality() *Field {
 
 // Model returns the named model, or nil.
 func (q *Questions) Model(name string) *Model {
-	if i := slices.Index(q.modelNames(), name); i >= 0 {
+	if i := slices.Index(q.ModelNames(), name); i >= 0 && i < len(q.Models) {
 		return q.Models[i]
 	}
 	return nil
@@ -202,17 +208,21 @@ func (q *Questions) Model(name string) *Model {
 
 // LookupModel finds a model by its name as a person types it, ignoring letter case and surrounding space.
 func (q *Questions) LookupModel(name string) (*Model, error) {
-	names := q.modelNames()
+	names := q.ModelNames()
 	if m := q.Model(spelling(name, names)); m != nil {
 		return m, nil
 	}
 	return nil, unknown("model", name, names)
 }
 
-func (q *Questions) modelNames() []string {
+// ModelNames lists the classifiers, and then the regressions.
+func (q *Questions) ModelNames() []string {
 	names := make([]string, len(q.Models))
 	for i, m := range q.Models {
 		names[i] = m.Name
+	}
+	for _, r := range q.Regressions {
+		names = append(names, r.Name)
 	}
 	return names
 }

@@ -37,14 +37,24 @@ func readQuestions(t table) (*Questions, error) {
 		t.fail(markLocality(fields, get(t, "locality", known.asName)), "locality")
 	}
 	var models []*Model
+	var regressions []*Regression
 	for _, name := range modelTables.keys() {
-		models = append(models, readModel(name, modelTables.table(name), known))
+		model := modelTables.table(name).only("type", "class", "bins", "categories", "smoothing", "target", "features")
+		model.require("type")
+		switch kind := get(model, "type", asText); strings.ToLower(kind) {
+		case naiveBayes:
+			models = append(models, readModel(name, model, known))
+		case linear:
+			regressions = append(regressions, readRegression(name, model, known))
+		default:
+			model.fail(unknown("type", kind, []string{naiveBayes, linear}), "type")
+		}
 	}
 	minGroup := cmp.Or(get(t, minGroupKey, asMinGroup), DefaultMinGroup)
 	if *t.fault != nil {
 		return nil, *t.fault
 	}
-	q, err := NewQuestions(fields, models)
+	q, err := NewQuestions(fields, models, regressions...)
 	if err != nil {
 		return nil, err
 	}
@@ -111,10 +121,7 @@ const naiveBayes = "naive_bayes"
 
 func readModel(name string, t table, known fieldNames) *Model {
 	t = t.only("type", "class", "bins", "categories", "smoothing")
-	t.require("type", "class")
-	if kind := get(t, "type", asText); !strings.EqualFold(kind, naiveBayes) {
-		t.fail(unknown("type", kind, []string{naiveBayes}), "type")
-	}
+	t.require("class")
 	m := &Model{Name: name, Class: get(t, "class", known.asName), Smoothing: t.numberOr("smoothing", 1)}
 	bins := t.table("bins")
 	for _, key := range bins.keys() {

@@ -58,6 +58,12 @@ func (q *Questions) parts(s section) []part {
 		}
 		return parts
 	}
+	if r := q.LookupRegression(s.name); r != nil {
+		for _, feature := range r.Features {
+			parts = append(parts, part{name: "features." + feature})
+		}
+		return parts
+	}
 	for _, feature := range q.Model(s.name).Features {
 		if feature.Edges == nil {
 			parts = append(parts, part{name: "categories." + feature.Field})

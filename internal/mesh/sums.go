@@ -100,7 +100,7 @@ func (q *Questions) Sums() []Sum {
 			need(q.FeatureSum(m, feature))
 		}
 	}
-	if size := sizeOf(sums); size.declared > MaxNumbers || size.sketches > 0 {
+	if size := q.sizeOf(sums); size.declared > MaxNumbers || size.sketches > 0 {
 		for i, s := range sums { // a model needs all of its rows
 			sums[i].Sparse = s.Kind == SumSketch || s.By != nil && !slices.ContainsFunc(features, s.Equal)
 		}
@@ -152,11 +152,18 @@ func (k SumKind) NumbersPerCell() int {
 	}
 }
 
+// numbersPerProduct allows for a regression's sums, which travel unrounded.
+const numbersPerProduct = 2
+
 // size counts the numbers that some sums have room for, those of them that are not sparse, and the rows of sketches.
 type size struct{ declared, dense, sketches int64 }
 
-func sizeOf(sums []Sum) size {
-	total := size{declared: 1, dense: 1} // the count of nodes
+func (q *Questions) sizeOf(sums []Sum) size {
+	total := size{declared: 1} // the count of nodes
+	for _, r := range q.Regressions {
+		total.declared += int64(r.Products()) * numbersPerProduct
+	}
+	total.dense = total.declared
 	for _, s := range sums {
 		numbers := int64(s.Rows()) * int64(s.Columns()) * int64(s.Kind.NumbersPerCell())
 		switch s.Kind {
@@ -176,7 +183,7 @@ func sizeOf(sums []Sum) size {
 // Demand returns the numbers that a large mesh would fill: three for each mean, seven for each correlation,
 // one for each count and UsualBuckets for each sketch.
 func (q *Questions) Demand() int64 {
-	size := sizeOf(q.Sums())
+	size := q.sizeOf(q.Sums())
 	return size.declared + UsualBuckets*size.sketches
 }
 
@@ -184,4 +191,4 @@ func (q *Questions) Demand() int64 {
 func (q *Questions) Numbers() int64 { return min(q.Demand(), MaxNumbers) }
 
 // SparseRoom returns how many numbers the sparse sums may fill.
-func (q *Questions) SparseRoom() int { return MaxNumbers - int(sizeOf(q.Sums()).dense) }
+func (q *Questions) SparseRoom() int { return MaxNumbers - int(q.sizeOf(q.Sums()).dense) }

@@ -57,6 +57,9 @@ func (q *Questions) sections() []section {
 	for _, m := range q.Models {
 		sections = append(sections, m.section())
 	}
+	for _, r := range q.Regressions {
+		sections = append(sections, r.section())
+	}
 	return sections
 }
 

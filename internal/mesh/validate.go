@@ -85,14 +85,19 @@ func (q *Questions) validate() error {
 			return under(err, "models", m.Name)
 		}
 	}
-	switch size := sizeOf(q.Sums()); {
+	for _, r := range q.Regressions {
+		if err := first(checkName(r.Name), q.validateRegression(r)); err != nil {
+			return under(err, "models", r.Name)
+		}
+	}
+	switch size := q.sizeOf(q.Sums()); {
 	case size.dense > MaxNumbers:
 		return fmt.Errorf("the questions need %d numbers and the limit is %d; use fewer fields, bins or values", size.dense, MaxNumbers)
 	case size.declared > maxDeclared:
 		return fmt.Errorf("with their breakdowns the questions have room for %d numbers and the limit is %d; use fewer bins, values or breakdowns",
 			size.declared, maxDeclared)
 	}
-	return under(distinct(q.modelNames()), "models")
+	return under(distinct(q.ModelNames()), "models")
 }
 
 func (q *Questions) validateField(f *Field) error {

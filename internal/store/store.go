@@ -1,4 +1,4 @@
-// Package store keeps a node's data folder: its token, record, keys, revisions, saved state and history.
+// Package store keeps a node's data folder: its token, record, privacy settings, keys, revisions, saved state and history.
 //
 // Nobody is there to mend a router's disk, so a Store opens whatever it finds. A damaged file is set aside, one that
 // cannot be read is left alone, a failed write leaves a whole file in place, and all three show up in Faults.
@@ -34,11 +34,12 @@ const (
 	Join          File = "join"
 	Word          File = "accepted"
 	History       File = "history"
+	Privacy       File = "privacy"
 )
 
 // Files lists them all.
 func Files() []File {
-	return []File{Token, Record, SpareRecord, OfferedRecord, State, Keys, SpareKeys, Revisions, Join, Word, History}
+	return []File{Token, Record, SpareRecord, OfferedRecord, State, Keys, SpareKeys, Revisions, Join, Word, History, Privacy}
 }
 
 // A Store is an open data folder. It may be used from several goroutines.

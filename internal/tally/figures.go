@@ -19,6 +19,12 @@ func (l *Layout) Figures(t Totals) Figures {
 	for _, m := range l.questions.Models {
 		figures.Models[m.Name] = c.model(m)
 	}
+	if len(l.regressions) > 0 {
+		figures.Regressions = map[string]tidepool.Regression{}
+	}
+	for i, r := range l.regressions {
+		figures.Regressions[r.Name] = c.regression(i)
+	}
 	return figures
 }
 

@@ -8,7 +8,7 @@ import (
 
 // Half is about half of a vector, rounded to what the wire carries. It is a string of bits:
 //
-//	half    = weight joining coarseness [shed] moments... table... sketch...
+//	half    = weight joining coarseness [shed] moments... table... sketch... regression...
 //	moments = empty | equal n value | mixed n places mean variance | raw n places sum squares
 //
 // The second cell of a pair is followed by the covariance, or by the raw sum of products.
@@ -43,7 +43,7 @@ const (
 var errHalf = errors.New("the half is cut short, or holds an amount that no mesh has")
 
 // HalfBytes returns the size that AppendHalf keeps within, by rounding details more coarsely if it must.
-// Only a half with sketches or many raw moments is longer.
+// Only a half with sketches, regressions or many raw moments is longer.
 func (l *Layout) HalfBytes() int { return l.halfBytes }
 
 // halfBudget allows for counts that differ from their forecasts by a few octaves, and for moments that are not raw.
@@ -69,6 +69,7 @@ func (v *Vector) AppendHalf(dst []byte) Half {
 		w.halfOfCells(v, coarseness, shed)
 		if len(w.bytes())-len(dst) <= v.layout.halfBytes || coarseness == 1<<coarsenessBits-1 {
 			w.halfOfSketches(v, shed)
+			w.halfOfRegressions(v)
 			return w.bytes()
 		}
 		dst = w.bytes()[:len(dst)]
@@ -272,5 +273,6 @@ func (l *Layout) readHalf(h Half, v *Vector, sign float64) bool {
 		}
 	}
 	r.halfOfSketches(l, v, sign, shed)
+	r.halfOfRegressions(l, v, sign)
 	return r.whole()
 }

@@ -29,6 +29,7 @@ type Layout struct {
 	// sparse lists the sparse tables and sketches in the order in which they get a share of sparseRoom.
 	sparse                 []*table
 	sparseRows, sparseRoom int
+	regressions            []regression
 }
 
 // table is a sum's place: its rows lie one after another from the cell at start.
@@ -62,7 +63,7 @@ func LayoutOf(q *mesh.Questions) *Layout {
 
 // NewLayout is LayoutOf for questions that are soon forgotten.
 func NewLayout(q *mesh.Questions) *Layout {
-	l := &Layout{questions: q, kin: q.Locality()}
+	l := &Layout{questions: q, kin: q.Locality(), regressions: regressionsOf(q)}
 	for _, s := range q.Sums() {
 		t := table{
 			Sum: s, start: l.cells, size: s.Rows() * s.Columns(), grade: gradeOf(s),

@@ -39,5 +39,9 @@ func (l *Layout) EstimateSizes(routers uint64) Sizes {
 			entryBits += 64
 		}
 	}
-	return Sizes{Entry: int(entryBits+7) / 8, Half: len(v.AppendHalf(nil)), Candidate: len(v.Candidate(1))}
+	sizes := Sizes{Entry: int(entryBits+7) / 8, Half: len(v.AppendHalf(nil)), Candidate: len(v.Candidate(1))}
+	for _, r := range l.regressions {
+		sizes.Half, sizes.Candidate = sizes.Half+8*r.Products(), sizes.Candidate+4*r.Products()
+	}
+	return sizes
 }

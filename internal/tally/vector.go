@@ -8,12 +8,13 @@ import (
 
 // Vector is a weighted sum of records. Its slots may be fractions, and may be negative.
 type Vector struct {
-	layout   *Layout
-	weight   float64
-	joining  float64 // routers that are in no other slot
-	moments  []moments
-	counts   []float64 // the cell at index i is counts[i-layout.moments]
-	sketches []sketch
+	layout      *Layout
+	weight      float64
+	joining     float64 // routers that are in no other slot
+	moments     []moments
+	counts      []float64 // the cell at index i is counts[i-layout.moments]
+	sketches    []sketch
+	regressions []triangle
 	// shed is the most sparse rows that any half which touched the vector has left out.
 	shed int
 }
@@ -68,7 +69,11 @@ func (m *moments) describesValues() bool {
 
 // NewVector returns a vector that holds nothing.
 func (l *Layout) NewVector() *Vector {
-	return &Vector{layout: l, moments: make([]moments, l.moments), counts: make([]float64, l.cells-l.moments), sketches: make([]sketch, l.sketchRows)}
+	v := &Vector{layout: l, moments: make([]moments, l.moments), counts: make([]float64, l.cells-l.moments), sketches: make([]sketch, l.sketchRows)}
+	for _, r := range l.regressions {
+		v.regressions = append(v.regressions, make(triangle, r.Products()))
+	}
+	return v
 }
 
 // Reset empties the vector.
@@ -76,6 +81,9 @@ func (v *Vector) Reset() {
 	v.weight, v.joining, v.shed = 0, 0, 0
 	clear(v.moments)
 	clear(v.counts)
+	for _, sums := range v.regressions {
+		clear(sums)
+	}
 	for i := range v.sketches {
 		v.sketches[i].reset()
 	}
@@ -115,6 +123,9 @@ func (v *Vector) AddEntry(e Entry) {
 			v.counts[index-l.moments]++
 		}
 	}
+	for i, r := range l.regressions {
+		r.addTo(v.regressions[i], readings)
+	}
 	for i := range l.sketches {
 		t := &l.sketches[i]
 		if row, ok := t.rowOf(readings); ok && readings[t.field].present {
@@ -135,6 +146,11 @@ func (v *Vector) AddVector(o *Vector) {
 	}
 	for i, s := range o.sketches {
 		v.sketches[i].add(s, 1)
+	}
+	for i, sums := range o.regressions {
+		for j, sum := range sums {
+			v.regressions[i][j] += sum
+		}
 	}
 	v.shed = max(v.shed, o.shed)
 }

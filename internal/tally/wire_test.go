@@ -111,6 +111,7 @@ func samples(l *Layout) (samples [][]byte) {
 
 func TestFlippedBitsAreSafe(t *testing.T) {
 	flipBits(t, layoutFor(t, richQuestions))
+	flipBits(t, layoutFor(t, linearQuestions(1)))
 	flipBits(t, layoutFor(t, sketchQuestions(allSketched, 3)))
 }
 

@@ -7,6 +7,8 @@ import { holdingStill, html, patch } from "./dom.js";
 import { history } from "./history.js";
 import { load, newer } from "./node.js";
 import { notices, stateOf } from "./notices.js";
+import { privacy } from "./privacy.js";
+import { regressions } from "./regressions.js";
 import { guesses, standing } from "./router.js";
 import { span } from "./words.js";
 
@@ -43,14 +45,15 @@ function setText(id, text) {
 
 function cards() {
   // One router's figures are only its record again, and there is nobody to compare it with.
-  if (!data.answer || data.answer.count.high < 2) return [standing(data), history(data, view), health(data)];
-  const stacks = { left: [...histograms(data, view), ...percentiles(data, view)], right: [...categories(data, view), ...guesses(data)] };
+  if (!data.answer || data.answer.count.high < 2) return [standing(data), history(data, view), privacy(data), health(data)];
+  const stacks = { left: [...histograms(data, view), ...percentiles(data, view)], right: [...categories(data, view), ...guesses(data), ...regressions(data)] };
   return [
     standing(data),
     tiles(data),
     html("div.stacks", { id: "stacks" }, Object.entries(stacks).map(([id, stack]) => stack.length > 0 && html("div.stack", { id }, stack))),
     history(data, view),
     allFigures(data),
+    privacy(data),
     health(data),
   ];
 }

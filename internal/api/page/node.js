@@ -47,7 +47,7 @@ export async function load(historyQuery) {
   const endedAt = Date.now() - Number(stats.headers.get("Tidepool-Age")) * 1000;
   const body = await stats.json();
   const answer = stats.ok ? body : undefined;
-  const [status, record] = await Promise.all([required("status"), required("record")]);
+  const [status, record, privacy] = await Promise.all([required("status"), required("record"), required("privacy")]);
   const moment = [status.node_id, body.epoch, stats.ok];
   const [questions, losses, history, place] = await Promise.all([
     once("questions", [status.node_id, answer?.revision ?? status.revision.active], () => required(answer ? `questions?epoch=${answer.epoch.id}` : "questions")),
@@ -55,6 +55,6 @@ export async function load(historyQuery) {
     once("history", [moment, historyQuery], () => optional(`history?${new URLSearchParams(historyQuery)}`)),
     answer && once("place", [moment, record], () => placeOf(record, answer)),
   ]);
-  const shared = { status, record, questions, losses, history, historyQuery, now: Date.parse(status.mesh_time) };
+  const shared = { status, record, privacy, questions, losses, history, historyQuery, now: Date.parse(status.mesh_time) };
   return inPercent(answer ? { ...shared, answer, endedAt, ...place } : { ...shared, refusal: body });
 }

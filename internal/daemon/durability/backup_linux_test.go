@@ -1,41 +1,37 @@
 package durability
 
 import (
-	"fmt"
 	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
+	"tidepool.example/tidepool/internal/testenv/faultydisk"
 )
 
-// These words pick the two lines out of the operator's guide.
-const backUpLine, restoreLine = `mktemp -d "$BACKUP`, `ls "$BACKUP"/token`
-
-// guided runs a line of the operator's guide, after some shell code.
-func guided(t *testing.T, first, words, dir, backup string) error {
-	t.Helper()
-	guide, err := os.ReadFile(filepath.Join(testenv.Root(t), "docs", "operations.md"))
-	must(t, err)
-	for line := range strings.Lines(string(guide)) {
-		if strings.Contains(line, words) {
-			cmd := exec.Command("sh", "-c", "sync() { :; }\n"+first+"\n"+line) // a real one waits for every disk of the machine
-			cmd.Env = append(cmd.Environ(), "DIR="+dir, "BACKUP="+backup)
-			return cmd.Run()
-		}
-	}
-	t.Fatalf("the guide lacks %s", words)
-	return nil
+func backUp(t *testing.T, dir, backup string) error {
+	return exec.Command(testenv.Tidepool(t), "backup", backup, "--data", dir).Run()
 }
 
-// failingCopy is shell code that lets so many copies succeed, and the next one fail with its file empty.
-func failingCopy(after int) string {
-	return fmt.Sprintf(`left=%d; cp() { command cp "$@"; test $((left -= 1)) = -1 || return 0; test -d "$3" && : >"$3/${2##*/}" || : >"$3"; false; }`, after)
+func restoreFrom(t *testing.T, dir, backup string) error {
+	return exec.Command(testenv.Tidepool(t), "restore", backup, "--data", dir).Run()
+}
+
+// struck runs a command on a disk that gives one call a fate. It reports whether the command came so far, and whether it succeeded.
+func struck(t *testing.T, disk *faultydisk.Disk, at int, fate faultydisk.Fate, words ...string) (reached, succeeded bool) {
+	calls, cmd := 0, exec.Command(testenv.Tidepool(t), words...)
+	disk.Decide(func(faultydisk.Call) faultydisk.Fate {
+		calls++
+		return when(calls == at+1, fate)
+	})
+	disk.Start(t, cmd)
+	err := cmd.Wait()
+	disk.Decide(nil)
+	return calls > at, err == nil
 }
 
 // folderOf has every file of a data folder, each with the same text, and a subfolder.
@@ -60,18 +56,20 @@ func textsIn(dir string) map[string]string {
 }
 
 func TestABackupIsWholeOrAbsentAndCanBeRepeated(t *testing.T) {
-	dir := folderOf(t, "old")
-	for copies := range len(textsIn(dir)) {
-		backup := filepath.Join(dir, fmt.Sprint("copy ", copies))
-		if guided(t, failingCopy(copies), backUpLine, dir, backup) == nil || len(textsIn(backup)) > 0 {
-			t.Errorf("a failure after %d copies was not reported, or left %v", copies, textsIn(backup))
-		}
-		must(t, guided(t, "", backUpLine, dir, backup))
-		if guided(t, "", backUpLine, folderOf(t, "new"), backup) == nil || !maps.Equal(textsIn(backup), textsIn(dir)) {
-			t.Errorf("a second backup of the same name was not refused, or left %v", textsIn(backup))
+	dir, newer := folderOf(t, "old"), folderOf(t, "new")
+	for _, fate := range []faultydisk.Fate{faultydisk.Fails, faultydisk.Kills} {
+		for at, reached, succeeded := 0, true, false; reached; at++ {
+			disk := emptyDisk(t)
+			backup := filepath.Join(disk.Dir, "copy")
+			if reached, succeeded = struck(t, disk, at, fate, "backup", backup, "--data", dir); !succeeded && len(textsIn(backup)) == 0 {
+				must(t, backUp(t, dir, backup))
+			}
+			if backUp(t, newer, backup) == nil || !maps.Equal(textsIn(backup), textsIn(dir)) {
+				t.Fatalf("after a mishap at call %d, a second backup of the same name was not refused, or there is %v", at, textsIn(backup))
+			}
 		}
 	}
-	if guided(t, "", backUpLine, filepath.Join(dir, "mistyped"), filepath.Join(dir, "copy")) == nil {
+	if backUp(t, filepath.Join(dir, "mistyped"), filepath.Join(dir, "copy")) == nil {
 		t.Error("a folder that does not exist was backed up")
 	}
 }
@@ -79,28 +77,44 @@ func TestABackupIsWholeOrAbsentAndCanBeRepeated(t *testing.T) {
 func TestABackupsNameMayEndInASlash(t *testing.T) {
 	for _, end := range []string{"/", "//"} {
 		dir, backup := folderOf(t, "old"), filepath.Join(t.TempDir(), "a copy")+end
-		if err := guided(t, "", backUpLine, dir, backup); err != nil || !maps.Equal(textsIn(backup), textsIn(dir)) {
+		if err := backUp(t, dir, backup); err != nil || !maps.Equal(textsIn(backup), textsIn(dir)) {
 			t.Errorf("to %s: %v, leaving %v", backup, err, textsIn(backup))
 		}
 	}
 }
 
 func TestAnInterruptedRestoreLeavesEveryFileWholeAndCanBeRepeated(t *testing.T) {
-	backup := folderOf(t, "old")
+	backup, newer := folderOf(t, "old"), folderOf(t, "new")
+	must(t, os.Remove(filepath.Join(newer, "lost+found")))
 	want := textsIn(backup)
-	for copies := range len(want) {
-		dir := folderOf(t, "new")
-		if guided(t, failingCopy(copies), restoreLine, dir, backup) == nil {
-			t.Errorf("a failure after %d copies was not reported", copies)
-		}
-		for name := range want {
-			if textsIn(dir)[name] == "" {
-				t.Fatalf("a failure after %d copies lost %s", copies, name)
+	for _, fate := range []faultydisk.Fate{faultydisk.Fails, faultydisk.Kills} {
+		for at, reached, succeeded := 0, true, false; reached; at++ {
+			disk := faultydisk.New(t, newer)
+			reached, succeeded = struck(t, disk, at, fate, "restore", backup, "--data", disk.Dir)
+			left := textsIn(disk.Dir)
+			for name := range want {
+				if left[name] == "" || succeeded && left[name] != "old" {
+					t.Fatalf("a mishap at call %d left %q in %s", at, left[name], name)
+				}
+			}
+			if must(t, restoreFrom(t, disk.Dir, backup)); !maps.Equal(textsIn(disk.Dir), want) {
+				t.Fatalf("the repeat gave %v", textsIn(disk.Dir))
 			}
 		}
-		if must(t, guided(t, "", restoreLine, dir, backup)); !maps.Equal(textsIn(dir), want) {
-			t.Errorf("the repeat gave %v", textsIn(dir))
-		}
+	}
+}
+
+func TestARestoreNeedsAStoppedNodeAndSharesNothingWithheldSince(t *testing.T) {
+	m, disk := newMesh(t), emptyDisk(t)
+	r := m.start(t, disk)
+	must(t, r.share("loss"))
+	restore := r.backUp()
+	if must(t, r.withhold()); restoreFrom(t, disk.Dir, folderOf(t, "old")) == nil {
+		t.Fatal("a running node's folder was replaced")
+	}
+	want := r.holdings()
+	if restore(); m.holdingsOf(t, disk) != want {
+		t.Errorf("the router has %s", m.holdingsOf(t, disk))
 	}
 }
 
@@ -109,11 +123,11 @@ func TestARestoreFromNoBackupOrFromItselfLosesNothing(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(dir, "mesh.toml"), []byte("not the node's"), 0o600))
 	want := textsIn(dir)
 	for _, from := range []string{"mistyped", "lost+found", "."} {
-		if err := guided(t, "", restoreLine, dir, filepath.Join(dir, from)); (err == nil) != (from == ".") || !maps.Equal(textsIn(dir), want) {
+		if err := restoreFrom(t, dir, filepath.Join(dir, from)); (err == nil) != (from == ".") || !maps.Equal(textsIn(dir), want) {
 			t.Fatalf("from %s: %v, leaving %v", from, err, textsIn(dir))
 		}
 	}
-	if must(t, guided(t, "", restoreLine, dir, folderOf(t, "old"))); textsIn(dir)["mesh.toml"] == "" {
+	if must(t, restoreFrom(t, dir, folderOf(t, "old"))); textsIn(dir)["mesh.toml"] == "" {
 		t.Error("a file that is not the node's was removed")
 	}
 }
@@ -122,7 +136,7 @@ func TestARestoreGivesTheFilesToTheFoldersOwner(t *testing.T) {
 	const owner = 4242
 	dir := t.TempDir()
 	testenv.Need(t, os.Chown(dir, owner, -1) == nil, "the right to give away a folder")
-	must(t, guided(t, "", restoreLine, dir, folderOf(t, "saved")))
+	must(t, restoreFrom(t, dir, folderOf(t, "saved")))
 	for _, f := range store.Files() {
 		var info syscall.Stat_t
 		if err := syscall.Stat(filepath.Join(dir, string(f)), &info); err != nil || info.Uid != owner {
@@ -136,20 +150,10 @@ func TestAFileThatCannotBeExaminedIsNotTakenForAbsent(t *testing.T) {
 	record := filepath.Join(bad, string(store.Record))
 	must(t, os.Remove(record))
 	must(t, os.Symlink(record, record)) // stat fails, as on a bad inode
-	if guided(t, "", backUpLine, bad, filepath.Join(t.TempDir(), "copy")) == nil {
+	if backUp(t, bad, filepath.Join(t.TempDir(), "copy")) == nil {
 		t.Error("a backup without the record passed")
 	}
-	if guided(t, "", restoreLine, sound, bad) == nil || textsIn(sound)[string(store.Record)] != "new" {
+	if restoreFrom(t, sound, bad) == nil || textsIn(sound)[string(store.Record)] != "new" {
 		t.Errorf("a restore without the record passed, or left %v", textsIn(sound))
-	}
-}
-
-func TestARestoreDoesNotRestOnHowTheShellListsFiles(t *testing.T) {
-	for setting, works := range map[string]bool{"alias ls='ls -CF'": true, "alias ls='ls -lh'": true, "set -f": false} {
-		dir, backup := folderOf(t, "new"), folderOf(t, "old")
-		want := textsIn(map[bool]string{true: backup, false: dir}[works])
-		if err := guided(t, setting, restoreLine, dir, backup+"/"); (err == nil) != works || !maps.Equal(textsIn(dir), want) {
-			t.Errorf("after %s: %v, leaving %v", setting, err, textsIn(dir))
-		}
 	}
 }

@@ -188,8 +188,10 @@ func (r *router) shown() string {
 	r.t.Helper()
 	record, recordErr := r.Record(r.t.Context())
 	status, statusErr := r.Status(r.t.Context())
-	must(r.t, cmp.Or(recordErr, statusErr))
-	return fmt.Sprintf("record %v, keys %v, revision %d, joined %v;", record, status.Keys, status.Revision.Newest, status.Joined)
+	privacy, privacyErr := r.Privacy(r.t.Context())
+	must(r.t, cmp.Or(recordErr, statusErr, privacyErr))
+	return fmt.Sprintf("record %v less %v as %q, keys %v, revision %d, joined %v;",
+		record, privacy.Withheld, privacy.Name, status.Keys, status.Revision.Newest, status.Joined)
 }
 
 // holdings adds the one change that no request shows.

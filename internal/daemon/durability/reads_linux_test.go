@@ -22,7 +22,7 @@ func (m testMesh) usedDisk(t *testing.T) (disk *faultydisk.Disk, holdings string
 	r := m.plan(t, disk, "--record", `{"uplink_mbps": 7, "loss": 0.5}`)
 	r.cmd.Args = append(r.cmd.Args, "--join", r.Addr)
 	r.start().replaceKey(keyA, keyB)
-	must(t, cmp.Or(errOf(r.SubmitRevision(t.Context(), m.revision(t, 1, 10))), r.ForceAcceptLosses(t.Context())))
+	must(t, cmp.Or(errOf(r.SubmitRevision(t.Context(), m.revision(t, 1, 10))), r.ForceAcceptLosses(t.Context()), r.withhold()))
 	holdings = r.holdings()
 	r.kill()
 	folder, err := store.Open(disk.Dir)
@@ -35,7 +35,7 @@ func (m testMesh) usedDisk(t *testing.T) (disk *faultydisk.Disk, holdings string
 func TestAFileThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
 	m := newMesh(t)
 	base, confirmed := m.usedDisk(t)
-	for _, file := range []store.File{store.Token, store.Record, store.State, store.Keys, store.Revisions, store.Join, store.Word, store.History} {
+	for _, file := range []store.File{store.Token, store.Record, store.State, store.Keys, store.Revisions, store.Join, store.Word, store.History, store.Privacy} {
 		for _, call := range []string{"open", "read"} {
 			t.Run(call+" "+string(file), func(t *testing.T) {
 				disk := base.AfterCrash(t)
@@ -76,6 +76,7 @@ func (r *router) refusesEveryWrite(m testMesh) {
 		"patch":         errOf(r.PatchRecord(ctx, []byte(`{"loss": 0}`))),
 		"key":           r.key(tidepool.KeyInstall, keyC),
 		"revision":      errOf(r.SubmitRevision(ctx, m.revision(r.t, 2, 20))),
+		"privacy":       r.share("loss"),
 		"accept-losses": r.ForceAcceptLosses(ctx),
 	} {
 		if err == nil {

@@ -92,10 +92,10 @@ func TestAcceptedLossesOutlastAPowerCut(t *testing.T) {
 // backUp copies a running router's folder. Restoring it stops the router.
 func (r *router) backUp() (restore func()) {
 	backup := filepath.Join(r.t.TempDir(), "backup")
-	must(r.t, guided(r.t, "", backUpLine, r.disk.Dir, backup))
+	must(r.t, backUp(r.t, r.disk.Dir, backup))
 	return func() {
 		r.stop(syscall.SIGTERM)
-		must(r.t, guided(r.t, "", restoreLine, r.disk.Dir, backup))
+		must(r.t, restoreFrom(r.t, r.disk.Dir, backup))
 	}
 }
 

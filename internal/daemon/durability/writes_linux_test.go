@@ -55,7 +55,7 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 	m, used := newMesh(t), spentDisk(t)
 	first, second := m.revision(t, 1, 10), m.revision(t, 2, 20)
 	r := m.start(t, used, "--record", `{"uplink_mbps": 7, "loss": 0.5}`)
-	for _, err := range []error{r.key(tidepool.KeyInstall, keyB), errOf(r.SubmitRevision(t.Context(), first))} {
+	for _, err := range []error{r.key(tidepool.KeyInstall, keyB), errOf(r.SubmitRevision(t.Context(), first)), r.withhold()} {
 		must(t, err)
 	}
 	r.kill()
@@ -70,6 +70,8 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 		"put":            {base: used, write: put},
 		"patch":          {base: used, write: func(r *router) error { return errOf(r.PatchRecord(t.Context(), []byte(`{"loss": 0}`))) }},
 		"restore spare":  {base: offering.AfterCrash(t), write: func(r *router) error { return errOf(r.RestoreSpareRecord(t.Context())) }},
+		"withhold":       {base: spentDisk(t), write: (*router).withhold},
+		"share":          {base: used, write: func(r *router) error { return r.share("loss") }},
 		"key install":    {base: spentDisk(t), write: func(r *router) error { return r.key(tidepool.KeyInstall, keyC) }},
 		"key use":        {base: used, write: func(r *router) error { return r.key(tidepool.KeyUse, keyB) }},
 		"key retire":     {base: used, write: func(r *router) error { return r.key(tidepool.KeyRetire, keyB) }},
