@@ -18,6 +18,7 @@ type scenarioFlags struct {
 	nodes, epochs int
 	turn          uint
 	asks          []string
+	figures       bool
 	seed          uint64
 	epoch         time.Duration
 }
@@ -30,6 +31,7 @@ func addScenarioFlags(flags *flag.FlagSet, epoch time.Duration) *scenarioFlags {
 	flags.DurationVar(&s.epoch, "epoch", epoch, "length of an epoch")
 	flags.UintVar(&s.turn, "turn", 0, "one able router in this many mixes in each pass (default: as in a mesh file without turn)")
 	addAsksFlag(flags, &s.asks)
+	addFiguresFlag(flags, &s.figures)
 	return s
 }
 
@@ -38,6 +40,17 @@ func addAsksFlag(flags *flag.FlagSet, asks *[]string) {
 		*asks = strings.Split(list, ",")
 		return nil
 	})
+}
+
+func addFiguresFlag(flags *flag.FlagSet, figures *bool) {
+	flags.BoolVar(figures, "figures", false, "add percentiles, trimmed means and a linear model to the mesh file, and grade them")
+}
+
+func figuresOption(figures bool) string {
+	if !figures {
+		return ""
+	}
+	return " --figures"
 }
 
 func asksOption(asks []string) string {
@@ -69,6 +82,8 @@ func (s *scenarioFlags) plan(name string) (*scenario.Plan, error) {
 			f.Nodes = s.nodes
 		case "epochs":
 			f.Epochs = s.epochs
+		case "figures":
+			f.Figures = s.figures
 		case "asks":
 			f.Asks = s.asks
 		case "seed":

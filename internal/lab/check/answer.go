@@ -9,11 +9,12 @@ import (
 // Answer is a node's reply with status "ok". The body of GET /v1/stats decodes into it.
 // Nodes that served the same reply should share one *Answer: it is then graded once a side.
 type Answer struct {
-	Epoch  Epoch            `json:"epoch"`
-	Scope  Scope            `json:"scope"`
-	Count  Number           `json:"count"`
-	Fields map[string]Field `json:"fields"`
-	Models map[string]Model `json:"models,omitempty"`
+	Epoch       Epoch                 `json:"epoch"`
+	Scope       Scope                 `json:"scope"`
+	Count       Number                `json:"count"`
+	Fields      map[string]Field      `json:"fields"`
+	Models      map[string]Model      `json:"models,omitempty"`
+	Regressions map[string]Regression `json:"regressions,omitempty"`
 	// CoversThisRouter is false in the reply of a router that is back from a blackout.
 	CoversThisRouter *bool `json:"covers_this_router,omitempty"`
 	// Result tells apart the answers that one side gave for an epoch, for a witness. If it is empty, the side's name does.
@@ -44,11 +45,13 @@ const (
 
 // Field holds the figures of a number field or of a category.
 type Field struct {
-	Count     Number            `json:"count"`
-	Mean      Number            `json:"mean,omitzero"`
-	Sum       Number            `json:"sum,omitzero"`
-	Variance  Number            `json:"variance,omitzero"`
-	Fractions map[string]Number `json:"fractions,omitempty"`
+	Count       Number            `json:"count"`
+	Mean        Number            `json:"mean,omitzero"`
+	Sum         Number            `json:"sum,omitzero"`
+	Variance    Number            `json:"variance,omitzero"`
+	Fractions   map[string]Number `json:"fractions,omitempty"`
+	Percentiles map[string]Number `json:"percentiles,omitempty"`
+	TrimmedMean Number            `json:"trimmed_mean,omitzero"`
 }
 
 // Model holds naive Bayes counts: by class, and by feature, class and bin.

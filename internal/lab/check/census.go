@@ -78,13 +78,21 @@ func cellsOf(r scenario.Record, cells []int) []int {
 type census struct {
 	cells  []int
 	fields [numberFields]moments
+	// records are kept only for a run that has extras.
+	records      []scenario.Record
+	keepsRecords bool
 }
 
 func newCensus(regions int) census { return census{cells: make([]int, classCell(regions))} }
 
-func (c *census) clone() census { return census{slices.Clone(c.cells), c.fields} }
+func (c *census) clone() census {
+	return census{slices.Clone(c.cells), c.fields, slices.Clip(c.records), c.keepsRecords}
+}
 
 func (c *census) add(r scenario.Record) {
+	if c.keepsRecords {
+		c.records = append(c.records, r)
+	}
 	for _, cell := range cellsOf(r, make([]int, 0, 8)) {
 		c.cells[cell]++
 	}

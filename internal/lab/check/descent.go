@@ -58,7 +58,7 @@ func (d *descent) cost() float64 {
 	cost := d.cellCost
 	for _, f := range d.figures[len(d.cells):] {
 		n := float64(d.cells[f.denominator()])
-		if n == 0 || !f.Served {
+		if n == 0 || !f.Served || f.measure == measureExtra {
 			continue
 		}
 		if f.measure == measureFraction {

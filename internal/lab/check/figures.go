@@ -9,7 +9,7 @@ import (
 type figure struct {
 	Number
 	measure measure
-	index   int // a cell, a number field or a region
+	index   int // a cell, a number field, a region or one of the extras
 }
 
 type measure uint8
@@ -20,6 +20,7 @@ const (
 	measureVariance
 	measureFraction
 	measureSum
+	measureExtra
 )
 
 // figuresOf lists every number that the reference mesh asks for, served or not. Cells come first, in order.
@@ -45,6 +46,11 @@ func figuresOf(a *Answer, regions []string) []figure {
 		figures[classCell(region)].Number = model.ClassCounts[name]
 		figures = append(figures, figure{category.Fractions[name], measureFraction, region})
 	}
+	for i, e := range extras {
+		if n := e.read(a); n.Served {
+			figures = append(figures, figure{n, measureExtra, i})
+		}
+	}
 	return figures
 }
 
@@ -61,6 +67,8 @@ func (f figure) denominator() int {
 func (f figure) name(regions []string) string {
 	region, offset := (f.index-firstModelCell)/cellsPerRegion, (f.index-firstModelCell)%cellsPerRegion
 	switch {
+	case f.measure == measureExtra:
+		return extras[f.index].name
 	case f.measure == measureMean:
 		return "the mean of " + fieldNames[f.index]
 	case f.measure == measureSum:
@@ -97,6 +105,10 @@ func (f figure) withinTolerance() bool {
 		tolerance = MeanTolerance
 	case measureSum:
 		tolerance = sumTolerance
+	case measureExtra:
+		if !extras[f.index].relative {
+			return true
+		}
 	default:
 	}
 	if f.inModel() {

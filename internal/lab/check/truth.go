@@ -42,6 +42,7 @@ type truth struct {
 	// open holds the values of each field that may or may not count, in order, and openByBin those of each bin's cell.
 	open      [numberFields][]float64
 	openByBin map[int][]float64
+	sample    *sample // made when an extra is first graded
 }
 
 func exactly(c census) *truth {
@@ -98,6 +99,9 @@ func (t *truth) addOpen(r scenario.Record) {
 func (t *truth) of(f figure) interval {
 	if f.measure == measureCell {
 		return t.cells[f.index]
+	}
+	if f.measure == measureExtra {
+		return t.extra(f.index)
 	}
 	over := t.cells[f.denominator()]
 	if over.low = max(over.low, 1); over.low > over.high {
@@ -188,7 +192,7 @@ func (t *truth) firstMiss(figures []figure) (miss, bool) {
 		if want.empty() || f.High < want.low-ulps*math.Abs(want.low) || f.Low > want.high+ulps*math.Abs(want.high) {
 			return miss{KindCoverage, f, want}, true
 		}
-		if want == (interval{}) && f.Value != 0 && f.measure != measureVariance && !f.inModel() {
+		if want == (interval{}) && f.Value != 0 && f.measure != measureVariance && f.measure != measureExtra && !f.inModel() {
 			return miss{KindZero, f, want}, true
 		}
 	}
@@ -208,7 +212,7 @@ func (w *Errors) raise(to Errors) {
 func (w *Errors) note(figures []figure, t *truth) {
 	worst := [...]*float64{measureCell: &w.Count, measureMean: &w.Mean, measureVariance: &w.Variance, measureFraction: &w.Fraction}
 	for _, f := range figures {
-		if !f.Served || f.measure == measureSum || f.measure == measureCell && f.index != nodesCell {
+		if !f.Served || f.measure >= measureSum || f.measure == measureCell && f.index != nodesCell {
 			continue
 		}
 		want := t.of(f)

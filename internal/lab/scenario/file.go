@@ -22,6 +22,8 @@ type File struct {
 	Epochs int    `json:"epochs"`
 	// Ballast is how many number fields a revise event adds, which every record fills.
 	Ballast int `json:"ballast,omitempty"`
+	// Figures adds percentiles, trimmed means and a linear model to the mesh file.
+	Figures bool `json:"figures,omitempty"`
 	// Asks names one-off questions, each of which a random router is given in every epoch. Only the simulator asks them.
 	Asks []string `json:"asks,omitempty"`
 	// MaxAge is that of both number fields, or 0 for none.

@@ -8,6 +8,13 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 )
 
+// What File.Figures adds.
+const (
+	LowPercentile, HighPercentile = 10, 95
+	Trim                          = 10
+	RegressionName                = "uplink_by_loss"
+)
+
 // MeshFile is the mesh file of a run: the reference mesh, with the plan's regions, epoch and turn.
 func (p *Plan) MeshFile(key mesh.Key) []byte {
 	var turn []byte
@@ -15,8 +22,13 @@ func (p *Plan) MeshFile(key mesh.Key) []byte {
 		turn = fmt.Appendf(nil, "turn = %d\n", p.Turn)
 	}
 	text := mesh.Reference(p.Regions(), p.Epoch, key)
-	if number := []byte(`type = "number"`); p.File.MaxAge > 0 {
+	number := []byte(`type = "number"`)
+	if p.File.MaxAge > 0 {
 		text = bytes.ReplaceAll(text, number, fmt.Appendf(nil, "%s\nmax_age = %q", number, p.Time(p.File.MaxAge).Round(time.Millisecond)))
+	}
+	if p.File.Figures {
+		text = bytes.ReplaceAll(text, number, fmt.Appendf(nil, "%s\npercentiles = [%d, %d]\ntrim = %d", number, LowPercentile, HighPercentile, Trim))
+		text = fmt.Appendf(text, "\n[models.%s]\ntype = 'linear'\ntarget = 'uplink_mbps'\nfeatures = ['loss']\n", RegressionName)
 	}
 	return append(turn, text...)
 }

@@ -34,8 +34,9 @@ type Options struct {
 	Epoch    time.Duration
 	Turn     int
 	Cores    int
-	// Asks is that of every scenario.
-	Asks []string
+	// Asks and Figures are those of every scenario.
+	Asks    []string
+	Figures bool
 	// Patience, if set, is the real time after which one scenario is given up as a failure.
 	Patience time.Duration
 	Protocol func(*scenario.Plan) (sim.Protocol, error)
@@ -133,7 +134,7 @@ func Run(ctx context.Context, options Options) (*Summary, error) {
 }
 
 func (o Options) simulate(ctx context.Context, f scenario.File) (sim.Report, error) {
-	f.Asks = o.Asks
+	f.Asks, f.Figures = o.Asks, o.Figures
 	plan, err := scenario.Expand(f, o.Epoch)
 	if err != nil {
 		return sim.Report{}, err
