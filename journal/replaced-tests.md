@@ -546,3 +546,25 @@ A model that wrote none of them read each change to an existing test or scenario
 | The wire's examples | As strict | They follow the new fields |
 
 Nobody else has read this model's own edits.
+
+## A reading of the changes from `953640f` to `2f4d7d6`
+
+A model that wrote none of them read each change to an existing test, scenario or judge. It ran only the expected failures that it restored.
+
+| Change | Verdict | Ground, or what was done |
+| --- | --- | --- |
+| 44, 48, 56: expected failures at 0.97 a seed became means of 0.87 to 0.90 | **Looser**, with the bugs open. **Restored** | 48 has its expected failure again, which showed in the fifth seed. 44 and 56 met 0.97 in 24 of 24 seeds, and must now do so in four |
+| 42: no refusal in 30 seeds became at most two seeds in eight | **Looser.** Kept | What remains is a doubt on a small side, for which 41 and 681 have expected failures |
+| 370: an expected failure over 40 seeds became a test of eight | The same limit, on fewer seeds | It would miss a rate of one in 20 more often than not |
+| 730, 732: two expected failures became one that is built, and a limit of six wrong runs in 30 | **Looser** | A passing test allows wrong answers, 732 has no expected failure of its own, and the site of 40 in 120 is no longer played. Both need a test that allows none when they are closed |
+| 369: one seed in 16 may overlook a router | New, and allows no wrong answer | The bug is open, and this is no expected failure |
+| 600: its expected failure went | Replaced with cause | It dropped by kind, which no network does. `narrow_test.go` takes its place |
+| 49: 16 seeds of an expected failure became three that must pass; 12 and 642 must pass | Stricter | 12 went from 36 wrong runs in 200 to none |
+| The audit's 448 writes of the state, once 22 | Only renamed here. **It shows little** | The ration is now in bytes, and no audit runs long enough to spend it. `TestACrashLoopEarnsNoWrites` and `TestACalmRouterLeavesItsStateAlone` test it on the program |
+| The rig's excuse for a starved process | Unchanged here, but now counted. **Looser in time, stricter in length** | It blurs the whole half epoch around a stall, and so can reach one id too many. But the promises blur a pause of any length, and it asks for one of E/32 ([920](bugs/920-three-left-out-in-a-starved-reboot-wave.md)) |
+| Both judges' poor lines, the checker's unknown ages | Stricter | A spell that most lines share is no excuse, nor is a cut elsewhere |
+| The checker's count of an uplink's routers, and of heals | The old ones were wrong | They counted empty places, and heals that ended nothing |
+| The bad days, and the floors of some 40 cases | Stricter | Promise 7 now binds them, and the floors were 0 |
+| The table of writes | Stricter | It adds `found`. Its spent disk had passed for an image, whose budget starts afresh |
+| The rations, the jams, and one row of the judge's signs | Gone with their rules | `backoff_test.go` and `falls_test.go` test what replaced them |
+| The rest | As strict | Renames, the step `found`, and faults that now drop a message's pieces too |

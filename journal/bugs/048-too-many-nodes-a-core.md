@@ -1,6 +1,6 @@
 # 048: no answer with hundreds of mixers on one core
 
-Status: open. Its test now asks a mean of 0.87 to 0.90, where the expected failure asked 0.97 of each seed. It is much improved in the simulator by [the back-off and the roll call's sparing repeats](../storms.md), and not played on real processes. What follows is from before that.
+Status: open. `TestOpenBusyMachinesAnswerNearlyAll` asks 0.97 of each seed and is expected to fail; `TestAnsweredShare` guards a mean of 0.87 to 0.90. It is much improved in the simulator by [the back-off and the roll call's sparing repeats](../storms.md), and not played on real processes. What follows is from before that.
 
 **Found by** a model running the rig ([rig](../rig.md)).
 

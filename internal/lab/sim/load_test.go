@@ -46,6 +46,8 @@ func TestTroubleDoesNotMultiply(t *testing.T) {
 		{file: underLoad + "election", epoch: rigEpoch, seeds: 1, shows: storms},
 		{file: underLoad + "starved", epoch: rigEpoch, seeds: 3, shows: finding(check.KindUnrecovered)},
 		{file: underLoad + "overload-on-slower-machines", epoch: time.Minute, seeds: 3, shows: finding(check.KindUnrecovered)},
+		{file: "testdata/all-mix-on-a-busy-machine", epochs: 3, epoch: 8 * time.Second, seeds: 4, shows: answersUnder(0.97)},
+		{file: underLoad + "mixers-on-slow-machines", epoch: time.Minute, seeds: 4, shows: answersUnder(0.97)},
 	} {
 		for seed := range c.seeds {
 			f := c.load(t)
