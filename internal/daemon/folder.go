@@ -29,7 +29,7 @@ type folder struct {
 	privacy     mesh.Privacy
 	revisions   shelved
 	join        keptJoin
-	word        ofMesh[protocol.Word]
+	word        storedWord
 }
 
 // ofMesh is the content of a file that means nothing once the router has been moved to another mesh.
@@ -47,7 +47,7 @@ func (d *Daemon) readFolder() (f folder, complete bool) {
 	f.privacy, privacy = readPrivacy(d.store)
 	f.revisions, revisions = store.Load[shelved](d.store, store.Revisions)
 	f.join, join = store.Load[keptJoin](d.store, store.Join)
-	f.word, word = store.Load[ofMesh[protocol.Word]](d.store, store.Word)
+	f.word, word = store.Load[storedWord](d.store, store.Word)
 	return f, complete && !slices.Contains([]store.Found{f.stateFound, f.recordFound, privacy, revisions, join, word}, store.Unread)
 }
 
@@ -124,8 +124,7 @@ func (d *Daemon) begin(f folder) error {
 		KeepResults:  keepResults,
 	}, host{d}, now)
 	if f.word.Mesh == file.Identity() && !d.cloned {
-		d.keptWord = f.word.Value
-		d.node.ResumeWord(now, d.keptWord)
+		d.resumeWord(now, f.word)
 	}
 	d.begun.Store(true)
 	d.wake(now, now)

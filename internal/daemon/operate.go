@@ -40,6 +40,22 @@ func (d *Daemon) MeshTime() time.Time {
 	return d.node.MeshTime(now)
 }
 
+// storedWord is an operator's word on the disk, with the system's boot and uptime when it was given.
+type storedWord struct {
+	ofMesh[protocol.Word]
+	Boot   string        `json:"boot,omitempty"`
+	Uptime time.Duration `json:"uptime,omitempty"`
+}
+
+func (d *Daemon) resumeWord(now protocol.Instant, word storedWord) {
+	d.keptWord = word.Value
+	if word.Boot != "" && word.Boot == bootID() {
+		d.node.ResumeWordOfAge(now, word.Value, sinceBoot()-word.Uptime)
+	} else {
+		d.node.ResumeWord(now, word.Value)
+	}
+}
+
 // AcceptLosses declares that the routers missing from this side are gone for good, and returns once that is on disk.
 func (d *Daemon) AcceptLosses() error {
 	if err := d.beginChange(); err != nil {
@@ -49,7 +65,8 @@ func (d *Daemon) AcceptLosses() error {
 	now := d.enter()
 	word := d.node.WordFor(now)
 	d.exit(now)
-	if err := d.store.Confirm(store.Word, ofMesh[protocol.Word]{d.cfg.Mesh.Identity(), word}); err != nil {
+	stored := storedWord{ofMesh[protocol.Word]{d.cfg.Mesh.Identity(), word}, bootID(), sinceBoot()}
+	if err := d.store.Confirm(store.Word, stored); err != nil {
 		return err
 	}
 	now = d.enter()

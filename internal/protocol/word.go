@@ -1,6 +1,6 @@
 package protocol
 
-import "math"
+import "time"
 
 // heldWord is an operator's word that the router hands in.
 type heldWord struct {
@@ -9,16 +9,20 @@ type heldWord struct {
 	// acts is what is handed in. Its date is 0 while that follows mesh time, as the date of the moment at.
 	acts Word
 	at   Instant
+	// timed is set unless a reboot has lost that moment.
+	timed bool
 }
 
 // wordIn is the word that the router holds, if any, as the pass for an epoch is to get it.
 func (n *Node) wordIn(e EpochID) Word {
 	held := n.label.word
-	word := held.acts
+	word, ended := held.acts, n.env.Schedule.Ended(n.env.Clock.At(held.at))
+	if held.timed && word.Term != 0 {
+		word.Term = max(word.Term, int64(ended))
+	}
 	if word.Count == 0 || word.Date != 0 {
 		return word
 	}
-	ended := n.env.Schedule.Ended(n.env.Clock.At(held.at))
 	if word.Date = n.dateOf(ended); ended < e {
 		word.Date = min(word.Date, n.dateOf(e)-1) // after an unset boot, all ids have one date until the first answer
 	}
@@ -101,12 +105,9 @@ func (n *Node) mayBeThere(had int) int {
 // AcceptLosses hands a word in until the side is whole. One that has been acted on, or is out of date, does no harm.
 func (n *Node) AcceptLosses(now Instant, word Word) {
 	n.Tick(now)
-	n.label.word = heldWord{given: word, acts: word, at: now}
+	n.label.word = heldWord{given: word, acts: word, at: now, timed: true}
 	if n.newest(now) == nil {
 		n.label.word.acts.Date = 0
-	}
-	if word.Term != 0 { // it has been first up, whatever its clock and its disk say
-		n.label.word.acts.Term = math.MaxInt64
 	}
 	n.sampler.Settle()
 }
@@ -117,7 +118,13 @@ func (n *Node) ResumeWord(now Instant, word Word) {
 	if n.memory.Count > 1 && n.memory.Date() > word.Date { // the others had come
 		word.Term = 0
 	}
-	n.label.word.acts = word
+	n.label.word.acts, n.label.word.timed = word, false
+}
+
+// ResumeWordOfAge is ResumeWord within one boot, whose uptime tells which sizes are older than the word.
+func (n *Node) ResumeWordOfAge(now Instant, word Word, age time.Duration) {
+	n.ResumeWord(now, word)
+	n.label.word.at, n.label.word.timed = now-age, true
 }
 
 // Needs reports whether a word must be given again after a restart from a disk that holds some memory.

@@ -1,6 +1,6 @@
 # 024: two running routers that draw the same id count as one
 
-Status: open, tried.
+Status: an assumption, by chance alone.
 
 **Found by** a model calculating ([platform-check](../platform-check.md)).
 
@@ -15,3 +15,8 @@ Longer ids would only lower that. Telling the two apart by address would count a
 It was not kept: twins with equal records would still count as one, and twins that both mix share a rank, which no mixer sees.
 
 **Test.** `TestOpenRoutersThatDrawOneIDAreBothCounted` in `internal/lab/sim`, expected to fail.
+
+## An independent reading
+
+A model that wrote none of this agrees that no fix is possible. Disks may be cloned and addresses shared, so only chance tells two processes apart, and any number of random bits can be equal.
+The id has 64 from the system's generator, anew at each start. Among n routers some pair is equal with a chance of n²/2⁶⁵, which is the 4 in ten million above. The test must force the ids, and says nothing of a rate.

@@ -18,3 +18,8 @@ One clock in a larger mesh gives no mark: a lone router with a right clock reads
 [Runs of mesh time](../ages-of-values.md) would tell a leap back from a power cut, but not from most clocks going wrong while they run. Holding a revision back after a leap ahead would delay it after each stale boot, by a different time on each router. Neither was built.
 
 **Tests.** `TestARevisionThatWasAnsweredUnderOutlastsUnsetClocks` and `TestAMinoritysFastClocksLeaveARevisionWaiting` in `internal/protocol/mixing`. `TestClocksThatWereAheadAlikeLeaveARevisionWaiting` is expected to fail. The reproductions of 258 and 259 still pass on real processes.
+
+## An independent reading
+
+A model that wrote none of this agrees that no fix is possible. A revision is due at a date, and the mesh has no source of dates but its clocks. Move most of them ahead alike across a restart, and each router reads just what it would on that later day.
+Counting a delay by uptime would fail at the first power cut, and a time server would be the server that the mesh must do without. Each answer is exact for the revision that it names, and bears the date at which that was due. So this is an assumption, and no wrong figure.

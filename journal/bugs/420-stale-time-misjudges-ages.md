@@ -17,3 +17,10 @@ A value can still go missing if no running router remembers the leap: all were o
 **Cost.** The bytes of [300](300-time-ahead-hides-time-off.md). A small mesh refuses such a field until the value is set again.
 
 **Since then** a value that its dates make too old is [missing by the rule](../ages-of-values.md#the-rule), and the status names the date, so the test that forbade it is gone. A value that counts too long because most clocks came back stale alike is among the assumptions, and not fixed. `clocks-stand-still-without-power` still shows it.
+
+## An independent reading
+
+A model that wrote none of this agrees that no fix is possible. Clocks that stand still without power read the same after a minute and after a month, and the value must count in one case only.
+
+One piece of evidence is unused: the kernel says whether a time service has set its clock. That would show that the age is unknown, but not what it is. Fresh values would then go missing after every power cut of all, and for good on machines with a battery clock and no such service.
+It trades one error for another, and was not built. The answers concerned bear the stale time, at which the value was fresh, and are right from the moment that the time is set.

@@ -23,3 +23,16 @@ From inside the two histories differ only in their sizes. `TestTheLastRouterOfAL
 - A router from another founding is a new router.
 
 **Test.** `bench_test.go` in `internal/protocol/labeltest`.
+
+## An independent reading
+
+A model that wrote none of this agrees that no fix is possible, and finds no promise broken. Take three whole routers and two that are short of 12, from two foundings.
+If the two are the mesh, the five should say `partition`. If the three are, they should say `whole`. Every file, disk and packet is the same in both, and only the operator's intent differs.
+
+| Considered | Why not |
+| --- | --- |
+| Foundings never merge | Two connected meshes would each say `whole` for good, which is [38](038-second-mesh.md), and a second `found` by mistake could not be undone |
+| The older founding prevails | A bench is as likely to come before the mesh as after it |
+| The one that was dialed prevails | With contacts in the shared file both dial, and a hub may itself come from the bench |
+
+The operator can state the intent, by giving the bench a mesh file of its own. Without that these are two sides of one mesh, and the promises let a merged side keep the `usual_count` of either.

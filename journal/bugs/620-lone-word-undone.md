@@ -1,6 +1,6 @@
 # 620: later disks undid the word of the first router up
 
-Status: fixed, but for one history that looks like another.
+Status: fixed, but for one history with a reboot, which looks like another.
 
 **Found by** a model running the swarm, in `swarm:9000000001403`, one of the scenarios of bug 342. After a power cut, the first router up got a forced `accept-losses`. The side said `whole`, and then `partition` for good once more routers had come.
 
@@ -30,3 +30,14 @@ The mesh grew either before the word, which then covers the new routers, or whil
 The side says `partition`, and the word must be repeated. `TestTheFirstRoutersWordCoversNoneThatJoinedAfterIt` plays the other history.
 
 **Cost.** Up to ten bytes in such a word.
+
+## An independent reading
+
+A model that wrote none of this agrees only for a reboot. If just the process restarts, as in an upgrade, the system's uptime tells the two histories apart.
+
+**Third fix.** The file holds the boot and the uptime of the word. Within that boot the word's term follows mesh time, as the date of that moment. The same rule mends [975](975-lone-word-covers-later-growth.md).
+On real processes the side said `partition` before and `whole` after, and `partition` where the mesh had grown after the word. `TestWithinOneBootTheUptimeTellsWhetherTheMeshGrewBeforeTheWord` plays both.
+
+**No fix is possible for the rest:** the mesh grew while the router was off, its clock was behind at the word, and it rebooted before others came. Or all clocks are stale by just so much that the growth seems to lie between the word and the present.
+No clock, uptime or disk then orders the word and the growth. Covering the growth would say `whole` of a real loss in the other history. Refusing a word by an unset clock would miss stale ones, and leave a sole survivor without one.
+The label errs toward `partition`, as promised, and a second word ends it.

@@ -74,3 +74,75 @@ func TestTheFirstRoutersWordCoversNoneThatJoinedAfterIt(t *testing.T) {
 		})
 	}
 }
+
+func TestWithinOneBootTheUptimeTellsWhetherTheMeshGrewBeforeTheWord(t *testing.T) {
+	for name, clock := range lags {
+		for grewBefore, want := range map[bool]string{true: whole(4), false: shortOf(6)} {
+			t.Run(fmt.Sprint(name, " ", want), func(t *testing.T) {
+				play(t, func(w *world) {
+					growWithout1 := func() {
+						w.crash(1)
+						w.timeComes()
+						w.start(0, 2, 3, 4, 5, 6)
+						w.await(0, whole(6))
+						w.crash(span(0, 6)...)
+					}
+					if w.launch(3); grewBefore {
+						growWithout1()
+					}
+					w.bootWith(clock, 1)
+					word, given := w.acceptLosses(1), w.now
+					if !grewBefore {
+						growWithout1()
+					}
+					w.start(1)
+					w.routers[1].node.ResumeWordOfAge(w.now, word, w.now-given)
+					w.timeComes()
+					w.start(0, 2, 3)
+					w.await(2, want)
+				})
+			})
+		}
+	}
+}
+
+func TestTheWordOfARouterThatRunsOnAloneCoversNoneThatJoinedAfterIt(t *testing.T) {
+	for name, clock := range lags {
+		for _, later := range []float64{0, 1, 5} {
+			t.Run(fmt.Sprint(name, later), func(t *testing.T) {
+				play(t, func(w *world) {
+					w.launch(3)
+					w.bootWith(clock, 1)
+					w.move(1, 1)
+					w.acceptLosses(1)
+					w.timeComes()
+					w.run(later)
+					w.start(0, 2, 3, 4, 5, 6)
+					w.await(0, whole(6))
+					w.crash(0, 2, 3, 4, 5, 6)
+					w.move(0, 1)
+					w.start(0, 2, 3)
+					w.await(2, shortOf(6))
+				})
+			})
+		}
+	}
+}
+
+func TestTheFirstRoutersWordActsThoughTheTimeNeverComes(t *testing.T) {
+	for name, clock := range lags {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(3)
+				w.crash(1)
+				w.start(span(3, 6)...)
+				w.run(4)
+				w.bootWith(clock, 1)
+				w.acceptLosses(1)
+				w.await(1, whole(1))
+				w.start(0, 2, 3)
+				w.await(2, whole(4))
+			})
+		})
+	}
+}

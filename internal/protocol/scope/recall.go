@@ -7,8 +7,8 @@ func (m Memory) YieldsTo(other Memory) bool {
 		return false
 	case other.Founding != m.Founding: // the smaller mesh has never had the other's missing, but one stray router is no mesh
 		return other.size() > m.size() && other.Count > 1
-	case other.size() > m.size():
-		return other.Term() > m.Term()
+	case other.size() > m.size(): // a lone router may have written off the rest in the very id in which they grew
+		return other.Term() > m.Term() || other.Term() == m.Term() && m.size() == 1
 	}
 	// A larger side has written off routers that this one still waits for.
 	return other.size() < m.Usual && other.Shrank > m.Term() && other.Count > m.Count
