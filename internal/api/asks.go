@@ -2,12 +2,23 @@ package api
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/query"
 )
+
+// Asker is the part of a Node that runs one-off questions.
+type Asker interface {
+	// Ask verifies a signed question and spreads it.
+	Ask(document []byte) (id uint32, err error)
+	StopAsking(id uint32)
+	// Asks returns those that are running or have lately ended, the newest first.
+	Asks() []protocol.Run
+}
 
 func askName(id uint32) string { return fmt.Sprintf("%08x", id) }
 
@@ -30,4 +41,50 @@ func AskOf(run protocol.Run, length time.Duration) tidepool.Ask {
 		ask.Answer = q.Answer(run.Answer.Finding(), standing.Heading, standing.Count)
 	}
 	return ask
+}
+
+func (s *Server) getAsks(*http.Request, []byte) (reply, error) {
+	out := tidepool.Asks{Asks: []tidepool.Ask{}}
+	for _, run := range s.cfg.Node.Asks() {
+		out.Asks = append(out.Asks, AskOf(run, s.cfg.Epoch))
+	}
+	return jsonReply(http.StatusOK, out)
+}
+
+func (s *Server) findAsk(name string) (protocol.Run, error) {
+	for _, run := range s.cfg.Node.Asks() {
+		if strings.EqualFold(askName(run.ID), name) {
+			return run, nil
+		}
+	}
+	return protocol.Run{}, fail(http.StatusNotFound, "this router knows no question %.16q; it forgets one 15 minutes after its end, and when it restarts", name)
+}
+
+func (s *Server) askReply(name string) (reply, error) {
+	run, err := s.findAsk(name)
+	if err != nil {
+		return reply{}, err
+	}
+	return jsonReply(http.StatusOK, AskOf(run, s.cfg.Epoch))
+}
+
+func (s *Server) getAsk(r *http.Request, _ []byte) (reply, error) {
+	return s.askReply(r.PathValue("id"))
+}
+
+func (s *Server) postAsk(_ *http.Request, body []byte) (reply, error) {
+	id, err := s.cfg.Node.Ask(body)
+	if err != nil {
+		return reply{}, err
+	}
+	return s.askReply(askName(id))
+}
+
+func (s *Server) stopAsk(r *http.Request, _ []byte) (reply, error) {
+	run, err := s.findAsk(r.PathValue("id"))
+	if err != nil {
+		return reply{}, err
+	}
+	s.cfg.Node.StopAsking(run.ID)
+	return s.getAsk(r, nil)
 }

@@ -45,6 +45,7 @@ type fakeNode struct {
 	newest   *mesh.Revision
 	problems []tidepool.Problem
 	diskErr  error
+	asks     []protocol.Run
 	turn     *tidepool.Gossip
 	// adjust changes the status of a healthy, counted router.
 	adjust func(*tidepool.Status)

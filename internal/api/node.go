@@ -40,6 +40,8 @@ type Node interface {
 	Privacy() mesh.Privacy
 	ChangePrivacy(change tidepool.PrivacyChange) error
 
+	Asker
+
 	// Found begins a mesh, of an expected size unless that is 0, and returns once that is on disk. A member returns ErrInMesh.
 	Found(expected uint32) error
 	// AcceptLosses declares that the routers missing from this side are gone for good.

@@ -246,6 +246,55 @@ paths:
         "500": {$ref: "#/components/responses/Failed"}
         "504": {$ref: "#/components/responses/Unknown"}
 
+  /v1/asks:
+    get:
+      operationId: getAsks
+      summary: The one-off questions that are running or have lately ended, the newest first
+      responses:
+        "200":
+          description: Each with its newest answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [asks]
+                properties:
+                  asks: {type: array, items: {$ref: "#/components/schemas/Ask"}}
+    post:
+      operationId: ask
+      summary: Hand the mesh a signed one-off question, as `tidepool ask --sign` prints it
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content: {text/plain: {schema: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/Ask"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "500": {$ref: "#/components/responses/Failed"}
+
+  /v1/asks/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getAsk
+      summary: One such question
+      responses:
+        "200": {$ref: "#/components/responses/Ask"}
+        "404": {$ref: "#/components/responses/NotFound"}
+    delete:
+      operationId: stopAsk
+      summary: End it in the whole mesh
+      security: [{token: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Ask"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "500": {$ref: "#/components/responses/Failed"}
+
   /v1/revision:
     get:
       operationId: getRevision
@@ -334,6 +383,9 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
 
   responses:
+    Ask:
+      description: The question, with its newest answer.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Ask"}}}
     Record:
       description: The record.
       content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
@@ -491,6 +543,68 @@ components:
         target: {type: string}
         prediction: {$ref: "#/components/schemas/Number"}
         r2: {$ref: "#/components/schemas/Number"}
+
+    Ask:
+      type: object
+      required: [id, question, state, for_seconds, first_epoch, last_epoch]
+      properties:
+        id: {type: string}
+        question: {type: string}
+        state: {type: string, enum: [running, queued, ended]}
+        for_seconds: {type: number, description: 0 for a question that ends after one answer.}
+        first_epoch: {$ref: "#/components/schemas/Epoch"}
+        last_epoch: {$ref: "#/components/schemas/Epoch"}
+        answer: {$ref: "#/components/schemas/AskAnswer"}
+
+    AskAnswer:
+      description: The newest that the router has, however old.
+      type: object
+      required: [status, epoch, scope, revision, count, missed, by, columns, rows, unseen]
+      properties:
+        status: {type: string, enum: [ok, too_large]}
+        epoch: {$ref: "#/components/schemas/Epoch"}
+        scope: {$ref: "#/components/schemas/Scope"}
+        covers_this_router: {$ref: "#/components/schemas/CoversThisRouter"}
+        revision: {type: integer}
+        count: {$ref: "#/components/schemas/Number"}
+        missed: {$ref: "#/components/schemas/Number"}
+        by: {type: array, items: {type: string}}
+        columns:
+          type: array
+          items:
+            type: object
+            required: [name, kind]
+            properties:
+              name: {type: string}
+              kind: {type: string, enum: [count, sum, mean, variance, min, max, percentile, trimmed_mean, top, bottom]}
+              field: {type: string}
+        rows:
+          type: array
+          items:
+            type: object
+            required: [by, count, figures]
+            properties:
+              by: {type: object, additionalProperties: {type: string, nullable: true}}
+              count: {$ref: "#/components/schemas/Number"}
+              figures: {type: object, additionalProperties: {$ref: "#/components/schemas/AskFigure"}}
+        unseen: {type: integer, description: The most routers that a group without a row may have.}
+        sampled: {type: boolean, description: "The rarer strings with rows are a sample, not the commonest."}
+
+    AskFigure:
+      type: object
+      required: [status]
+      properties:
+        status: {type: string, enum: [ok, not_converged, min_group, no_values]}
+        value: {type: number}
+        low: {type: number}
+        high: {type: number}
+        exact: {type: boolean, description: "Of a minimum, maximum or list. If false, more extreme values may be lacking."}
+        values:
+          type: array
+          items:
+            type: object
+            required: [value]
+            properties: {value: {type: number}, name: {type: string}}
 
     FieldFigures:
       description: A field that no router has gets a count of 0 and nothing else.

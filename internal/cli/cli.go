@@ -51,6 +51,7 @@ func commands() []command {
 		{"node", "", "run this router's node", nodeCommand},
 		{"found", "", "begin a new mesh that has contacts; once, on one running router", foundCommand},
 		{"stats", "", "print the mesh's statistics", statsCommand},
+		{"ask", "'QUESTION'", "ask the mesh a one-off question, with filters, groups and top lists", askCommand},
 		{"history", "", "print the last hour, day or month, and which regions lost routers", historyCommand},
 		{"status", "", "print the node's health", statusCommand},
 		{"gossip", "", "print the node's latest turn at mixing, round by round", gossipCommand},
@@ -173,6 +174,7 @@ func (c command) help(w io.Writer, flags *flag.FlagSet) {
 		}
 		fmt.Fprintf(w, "  %-30s %s\n", "--"+f.Name+" "+placeholder, usage)
 	})
+	fmt.Fprint(w, guideTo(c.name))
 }
 
 func (c command) report(env Env, err error) int {

@@ -1,8 +1,10 @@
 package cli
 
-// guideTo explains how a group's commands go together, or is empty if they stand alone.
+// guideTo explains a command, or how a group's commands go together. It is empty for most.
 func guideTo(group string) string {
 	switch group {
+	case "ask":
+		return askGuide
 	case "key":
 		return keyGuide
 	case "revision":

@@ -39,7 +39,10 @@ func reader(flags *flag.FlagSet) *tidepool.Client {
 
 // writer is reader for commands that need the node's token.
 func writer(flags *flag.FlagSet) func() (*tidepool.Client, error) {
-	client := reader(flags)
+	return withToken(flags, reader(flags))
+}
+
+func withToken(flags *flag.FlagSet, client *tidepool.Client) func() (*tidepool.Client, error) {
 	dir := flags.String("data", findData(), "the node's data folder `DIR`, for its token")
 	return func() (_ *tidepool.Client, err error) {
 		if client.Token, err = store.ReadToken(*dir); err != nil {

@@ -115,6 +115,7 @@ func (d *Daemon) begin(f folder) error {
 		Turn:         file.Turn,
 		Revisions:    revisions,
 		Verify:       file.Verify,
+		VerifyAsk:    file.VerifyAsk,
 		Record:       f.privacy.Shared(record),
 		Seeds:        contacts.addresses(),
 		PrivateSeeds: contacts.private(),

@@ -52,7 +52,7 @@ func (n *Node) replies(e EpochID, revision *mesh.Revision) string {
 	return entries
 }
 
-func (n *Node) served() (served agenda.Served[*Result], ok bool) {
+func (n *Node) newestServed() (served agenda.Served[*Result], ok bool) {
 	if o := n.newest(n.env.Now); o != nil {
 		return agenda.Served[*Result]{Epoch: o.epoch, Side: o.result.Candidate, Result: o.result}, true
 	}
@@ -64,7 +64,7 @@ func (n *Node) stepAsks() {
 		return
 	}
 	n.agenda.Spread(&n.env, n.presence.Links)
-	if served, ok := n.served(); ok {
+	if served, ok := n.newestServed(); ok {
 		n.agenda.Fetch(&n.env, served, n.passes[served.Epoch%2].client.Mixer.Addr, submitting{n}.Link)
 	}
 }
@@ -72,7 +72,7 @@ func (n *Node) stepAsks() {
 func (n parts) Found(m *wire.Findings) { n.onFindings(wire.Peer{}, m) }
 
 func (n *Node) onFindings(from wire.Peer, m *wire.Findings) {
-	served, ok := n.served()
+	served, ok := n.newestServed()
 	if !ok {
 		return
 	}

@@ -165,6 +165,16 @@ func TestASmallGroupHasOnlyItsCountEvenInWhatRoutersPassOn(t *testing.T) {
 	}
 }
 
+func TestSevenHundredGroupsWithAMeanFit(t *testing.T) {
+	records := routers(2100, func(i int) mesh.Record {
+		return router(fmt.Sprint(i%700/25), float64(i)/2100).With("model", mesh.Category(fmt.Sprint(i%25)), time.Time{})
+	})
+	a, _ := mix(t, "mean(loss) by firmware, model", records, enough)
+	if len(a.Rows) != 700 || !a.Rows[699].Figures["mean(loss)"].Number().Served {
+		t.Errorf("got %.600s", shown(a))
+	}
+}
+
 func TestTooManyGroupsAreSaidToBe(t *testing.T) {
 	a, _ := mix(t, "count by firmware", routers(120, func(i int) mesh.Record { return router(fmt.Sprintf("%0250d", i), 0) }), enough)
 	if a.Status != tidepool.StatusTooLarge || len(a.Rows) != 0 {

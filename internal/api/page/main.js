@@ -1,6 +1,7 @@
 // Polls the node and redraws. Figures are never left in view once the node stops serving them.
 // Their cards stay, blank, so that the page keeps its length and the reader their place.
 
+import { asks } from "./asks.js";
 import { categories, histograms, percentiles, tiles } from "./cards.js";
 import { allFigures, health } from "./details.js";
 import { holdingStill, html, patch } from "./dom.js";
@@ -45,11 +46,12 @@ function setText(id, text) {
 
 function cards() {
   // One router's figures are only its record again, and there is nobody to compare it with.
-  if (!data.answer || data.answer.count.high < 2) return [standing(data), history(data, view), privacy(data), health(data)];
+  if (!data.answer || data.answer.count.high < 2) return [standing(data), asks(data), history(data, view), privacy(data), health(data)];
   const stacks = { left: [...histograms(data, view), ...percentiles(data, view)], right: [...categories(data, view), ...guesses(data), ...regressions(data)] };
   return [
     standing(data),
     tiles(data),
+    asks(data),
     html("div.stacks", { id: "stacks" }, Object.entries(stacks).map(([id, stack]) => stack.length > 0 && html("div.stack", { id }, stack))),
     history(data, view),
     allFigures(data),

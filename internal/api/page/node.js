@@ -55,6 +55,7 @@ export async function load(historyQuery) {
     once("history", [moment, historyQuery], () => optional(`history?${new URLSearchParams(historyQuery)}`)),
     answer && once("place", [moment, record], () => placeOf(record, answer)),
   ]);
-  const shared = { status, record, privacy, questions, losses, history, historyQuery, now: Date.parse(status.mesh_time) };
+  const { asks } = (await optional("asks")) ?? {};
+  const shared = { status, record, asks, privacy, questions, losses, history, historyQuery, now: Date.parse(status.mesh_time) };
   return inPercent(answer ? { ...shared, answer, endedAt, ...place } : { ...shared, refusal: body });
 }

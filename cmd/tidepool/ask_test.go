@@ -1,0 +1,127 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/store"
+)
+
+// incident is the mesh of docs/ask.md: of 60 routers, the eight wr841 on an unlisted firmware are slow and lossy. One member's loss is false.
+func incident(t *testing.T) (routers []*router) {
+	m := newMesh(t)
+	template, err := os.ReadFile(m.file)
+	must(t, err)
+	header, _, _ := strings.Cut(string(template), "\n[fields.")
+	m.file = m.write("mesh.toml", header+`
+[fields]
+uplink_mbps = {type = "number", min = 0, unit = "Mbit/s"}
+loss        = {type = "number", min = 0, max = 1}
+region      = {type = "category", values = ["north", "south"]}
+model       = {type = "category", values = ["wr841", "archer", "x86"]}
+firmware    = {type = "category", values = ["23.05.5"], open = true}
+`)
+	for i := range 60 {
+		firmware, uplink, loss := "23.05.5", 15+i, 0.004
+		if i < 22 {
+			firmware = "24.10.1"
+		}
+		if i < 22 && i%3 == 0 {
+			uplink, loss = 2+i/3, float64(50+i)/1000
+		} else if i == 59 {
+			loss = 1
+		}
+		n := m.plan(0, routers[:min(i, 1)]...)
+		n.Record = fmt.Sprintf(`{"firmware": %q, "model": %q, "region": %q, "uplink_mbps": %d, "loss": %v}`,
+			firmware, []string{"wr841", "archer", "x86"}[i%3], []string{"north", "south"}[i%2], uplink, loss)
+		routers = append(routers, m.start(n))
+	}
+	for _, r := range routers {
+		r.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 60) })
+	}
+	return routers
+}
+
+// ask returns the table with single spaces, which must come within two epochs.
+func (r *router) ask(args ...string) string {
+	r.m.t.Helper()
+	start := time.Now()
+	table := r.change(append([]string{"ask"}, args...)...)
+	if r.m.t.Logf("%q took %v:\n%s", args, time.Since(start), table); time.Since(start) > 2*r.m.epoch {
+		r.m.t.Error("that is over two epochs")
+	}
+	return regexp.MustCompile(" +").ReplaceAllString(table, " ")
+}
+
+func TestThreeQuestionsLeadFromASlowMeshToTheRoutersAtFault(t *testing.T) {
+	routers := incident(t)
+	r, m := routers[40], routers[40].m
+	routers[21].change("privacy", "name", "Mill Lane <roof>")
+	before := r.awaitStats("answered", func(*tidepool.Answer) bool { return true })
+	contains(t, r.query("stats"), "tidepool ask 'count by firmware'")
+
+	contains(t, r.ask("count by firmware"), "the whole mesh", "23.05.5 38 ± 0 24.10.1 22 ± 0")
+	contains(t, r.ask(`count, mean(loss), p95(uplink_mbps) where firmware = "24.10.1" and uplink_mbps < 20 by model, region`),
+		"wr841 north 4 ± 0 5.", "wr841 south 4 ± 0 6.", "archer south 1 ± 0 (too few) (too few)")
+	lines := r.change("ask", `top 10 loss where model = "wr841"`, "--for", (3 * m.epoch / 2).String(), "--json")
+	var asked tidepool.Ask
+	epochs := map[int64]bool{}
+	for line := range strings.Lines(lines) {
+		must(t, json.Unmarshal([]byte(line), &asked))
+		epochs[asked.Answer.Epoch.ID] = true
+	}
+	top := asked.Answer.Rows[0].Figures["top 10 loss"]
+	const want = "[{0.071 Mill Lane <roof>} {0.068 } {0.065 } {0.062 } {0.059 } {0.056 } {0.053 } {0.05 } {0.004 } {0.004 }]"
+	if len(epochs) != 3 || !*top.Exact || fmt.Sprint(top.Values) != want {
+		t.Errorf("got %s", lines)
+	}
+	contains(t, routers[7].query("ask", "--show", asked.ID), "7.1%", "Mill Lane <roof>", "(no name)")
+
+	signed := m.write("signed.txt", m.ok("ask", "--sign", "--fields", m.write("fields.toml", r.query("revision", "show")), "mean(loss), trimmed_mean(loss), max(loss) by firmware"))
+	if table := r.ask("--signed", signed, "--signing-key", "absent"); !regexp.MustCompile(`23.05.5 3.0\d+ ± \S+ % 0.(39|40)\d* ± \S+ % 100%`).MatchString(table) {
+		t.Error("the false record must move the mean, and not the trimmed mean")
+	}
+	r.servedEveryEpoch(before, 60)
+}
+
+func TestQuestionsThatCannotRunAreRefusedAndOthersOutliveTheirRouter(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	routers := m.grow(4)
+	r := routers[1]
+	if _, stderr, code := m.run("ask", "mean(los)", "--http", r.Node.HTTP); code != 2 || !strings.Contains(stderr, `column 6: unknown field "los"; did you mean "loss"?`) {
+		t.Errorf("exit code %d: %s", code, stderr)
+	}
+	m.ok("init", "--mesh", "other.toml", "--signing-key", "other.key")
+	r.refuses("not among the mesh file's signers", "ask", "count", "--signing-key", "other.key")
+	r.refuses("--signing-key", "ask", "count", "--signing-key", "absent")
+	r.refuses("not signed", "ask", "--signed", m.write("unsigned.txt", "count"))
+	token, err := store.ReadToken(r.Node.Dir)
+	must(t, err)
+	r.Token = token
+	var running []tidepool.Ask
+	for _, text := range []string{"count", "count by region", "min(uplink_mbps)", "max(uplink_mbps)"} {
+		asked, err := r.Ask(t.Context(), []byte(r.query("ask", "--sign", "--for", "1h", text)))
+		must(t, err)
+		running = append(running, asked)
+	}
+	r.refuses("4 questions are running", "ask", "count(loss)")
+
+	routers[3].await("heard all four", func() (any, bool) {
+		list := routers[3].query("ask", "--list")
+		return list, strings.Count(list, "running") == 4
+	})
+	r = m.start(r.crash())
+	r.await("answered after its restart", func() (any, bool) {
+		asked, err := r.Asked(t.Context(), running[3].ID)
+		return asked, err == nil && asked.Answer != nil && asked.Answer.Count.Value == 4 && asked.Answer.Rows[0].Figures["max(uplink_mbps)"].Number().High == 40
+	})
+	r.change("ask", "--stop", running[0].ID)
+	contains(t, r.ask("sum(uplink_mbps) where uplink_mbps > 20"), "Matching 2 ± 0", "(too few)")
+}

@@ -1,0 +1,90 @@
+package api
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/agenda"
+	"tidepool.example/tidepool/internal/protocol/env"
+	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/rider"
+)
+
+func (n *fakeNode) Ask(document []byte) (uint32, error) {
+	ask, err := n.file.VerifyAsk(document)
+	if err == nil {
+		n.change(func() { n.asks = append(n.asks, protocol.Run{Ask: ask, ID: 0xabc}) })
+	}
+	return 0xabc, Invalid(err)
+}
+
+func (n *fakeNode) StopAsking(uint32) { n.change(func() { n.asks[len(n.asks)-1].Ended = true }) }
+
+func (n *fakeNode) Asks() (asks []protocol.Run) {
+	n.change(func() { asks = slices.Clone(n.asks) })
+	return asks
+}
+
+// answer adds a question as a pass of one mixer answers it, which some further routers have missed.
+func (n *fakeNode) answer(text string, records []mesh.Record, missed int) {
+	var a agenda.Agenda[*protocol.Result]
+	e, v := env.New(1, testEpoch, nil, 0), new(rider.Layouts).NewVector()
+	must(a.Start(&e, must(n.file.SignAsk(n.signer, text, 0, n.now))))
+	for _, record := range records {
+		entries, _ := a.Entries(&e, 1, n.newest.Questions, record)
+		v.AddEntry(entries)
+	}
+	findings := &wire.Findings{Candidate: v.Candidate(rider.Carrier{Token: 1, Weight: float64(len(records) + missed)}, func(uint32) bool { return true })}
+	if missed > 0 {
+		findings.Bound[wire.ClassMissed-wire.Classes] = wire.Unbounded
+	}
+	served := agenda.Served[*protocol.Result]{Epoch: 1, Result: n.result(firstEpoch, append(make([]mesh.Record, missed), records...), nil)}
+	n.change(func() { n.asks = append(n.asks, a.OnFindings(&e, wire.Address{}, findings, served)...) })
+}
+
+const markup = `<img src=x onerror=alert(1)>`
+
+func askedNode(t *testing.T) *fakeNode {
+	t.Helper()
+	node, lines := newFakeNode(t), append([]mesh.Record{line(5, 0.25, "north").Named(markup), line(5, 0, "north").Without("region")}, fourLines...)
+	node.serve(node.result(firstEpoch, lines, nil))
+	node.answer("count, mean(uplink_mbps), p95(uplink_mbps), max(loss), sum(loss) by region", lines, 0)
+	node.answer("top 2 loss, min(uplink_mbps)", lines, 2)
+	return node
+}
+
+func TestAskingThroughTheClient(t *testing.T) {
+	node := askedNode(t)
+	c, public := connect(t, node.server().Handler()), connect(t, node.server().ReadOnlyHandler())
+	asks := must(public.Asks(t.Context()))
+	north, top := asks[0].Answer.Rows[0], must(public.Asked(t.Context(), asks[1].ID)).Answer
+	if *north.By["region"] != "north" || north.Figures["mean(uplink_mbps)"].Number().Value != 16.25 || asks[0].Answer.Epoch.ID != int64(firstEpoch) {
+		t.Errorf("got %+v", asks[0].Answer)
+	}
+	if list := top.Rows[0].Figures["top 2 loss"]; *list.Exact || list.Values[0].Name != markup || top.Missed.Value != 2 || top.Count.Value != 8 {
+		t.Errorf("got %+v", top)
+	}
+	document := must(node.file.SignAsk(node.signer, "count", time.Minute, node.now)).Document
+	asked := must(c.Ask(t.Context(), document))
+	if asked.State != tidepool.AskRunning || asked.ForSeconds != 60 || must(c.StopAsk(t.Context(), asked.ID)).State != tidepool.AskEnded {
+		t.Errorf("got %+v, or it did not stop", asked)
+	}
+	send(t, c, "POST", "/v1/asks", "count").want(t, 400, "not signed")
+	send(t, c, "GET", "/v1/asks/nothing", "").want(t, 404, "no question")
+	send(t, public, "POST", "/v1/asks", string(document)).want(t, 403)
+	c.Token = ""
+	send(t, c, "DELETE", "/v1/asks/"+asked.ID, "").want(t, 401)
+}
+
+func TestPageShowsOneOffAnswersAndKeepsNamesAsText(t *testing.T) {
+	t.Parallel()
+	page := askedNode(t).openPage(t)
+	page.Shows("Asked by the operator", "16.2–16.3 Mbit/s", "25%", "too few to show", "no region", markup, "no name",
+		"2 had not heard the question", "may lack some routers", "5 Mbit/s or less")
+	page.Count("#asks img", 0)
+	page.Check("asks")
+}

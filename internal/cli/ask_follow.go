@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"time"
+
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/sleep"
+)
+
+var errTooLarge = errors.New("the routers fall into more groups than can be mixed at once; drop a `by` or a figure, narrow the `where`, or wait for other questions to end")
+
+// follower prints what is new of one question.
+type follower struct {
+	*ask
+	fields *mesh.Questions
+	// shown is the last answer that was printed, and told the last stage of progress.
+	shown *tidepool.AskAnswer
+	told  string
+}
+
+// follow prints a question's one answer, or each new one, until it ends or ctx does.
+func (a *ask) follow(ctx context.Context, id string) error {
+	fields, err := questionsOf(ctx, a.client)
+	f := follower{ask: a, fields: fields}
+	for ended := false; err == nil && !ended; {
+		if ended, err = f.poll(ctx, id); err == nil && !ended {
+			sleep.For(ctx, pollEvery)
+		}
+	}
+	switch {
+	case ctx.Err() == nil:
+		return err
+	case f.shown == nil:
+		return errors.New("interrupted before an answer came")
+	}
+	return nil
+}
+
+func (f *follower) poll(ctx context.Context, id string) (ended bool, err error) {
+	asked, err := f.client.Asked(ctx, id)
+	if err != nil {
+		return false, err
+	}
+	ended = asked.State == tidepool.AskEnded
+	if asked.Answer != nil && (ended || asked.ForSeconds > 0) && !reflect.DeepEqual(asked.Answer, f.shown) {
+		if err := f.print(asked); err != nil {
+			return false, err
+		}
+	}
+	switch {
+	case ended && f.shown == nil:
+		return true, f.unanswered(ctx, asked)
+	case ended && f.shown.Status == tidepool.StatusTooLarge:
+		return true, errTooLarge
+	case ended:
+		return true, nil
+	}
+	return false, f.progress(ctx, asked)
+}
+
+func (f *follower) print(asked tidepool.Ask) error {
+	first := f.shown == nil
+	switch f.shown = asked.Answer; {
+	case f.json:
+		return printJSON(f.env.Stdout, asked)
+	case asked.Answer.Status == tidepool.StatusTooLarge:
+		return nil
+	case !first:
+		fmt.Fprintln(f.env.Stdout)
+	}
+	return printAskAnswer(f.env.Stdout, asked.Answer, f.fields)
+}
+
+// progress says what the question is waiting for, unless answers are coming as they should.
+func (f *follower) progress(ctx context.Context, asked tidepool.Ask) error {
+	status, err := f.client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	half, until := asked.First.End.Sub(asked.First.Start)/2, asked.First.End.Sub(status.MeshTime)
+	mixing := asked.First.ID - int64(until/max(half, time.Millisecond))
+	var stage, detail string
+	switch {
+	case asked.State == tidepool.AskQueued:
+		stage = "is queued behind four others"
+	case f.shown != nil && f.shown.Epoch.ID >= mixing-1:
+		return nil
+	case until > 0:
+		stage, detail = "is spreading", fmt.Sprintf("; the routers reply in %.0f s", math.Ceil(until.Seconds()))
+	case mixing == asked.First.ID:
+		stage = "is being mixed"
+	default:
+		stage = fmt.Sprintf("had no full answer for epoch %d, and is being mixed again", mixing-1)
+	}
+	if stage != f.told {
+		f.told = stage
+		fmt.Fprintf(f.env.Stderr, "Question %s %s%s.\n", asked.ID, stage, detail)
+	}
+	return nil
+}
+
+// unanswered gives the node's reason if it has no standing answer either.
+func (f *follower) unanswered(ctx context.Context, asked tidepool.Ask) error {
+	_, err := f.client.Stats(ctx)
+	refusal, refused := errors.AsType[*tidepool.Refusal](err)
+	if !refused {
+		refusal = &tidepool.Refusal{
+			Status: tidepool.StatusNotConverged, Epoch: asked.Last,
+			Reason: "the question was stopped, or no pass could bound its figures; on lossy lines, ask for fewer groups",
+		}
+	}
+	if f.json {
+		return errors.Join(refusal, printJSON(f.env.Stdout, refusal))
+	}
+	return refusal
+}
