@@ -58,6 +58,8 @@ type ModelFigures struct {
 	ClassCounts map[string]Number `json:"class_counts"`
 	// FeatureCounts is keyed by feature, then class. It has a count for each bin, or for each value as declared.
 	FeatureCounts map[string]map[string][]Number `json:"feature_counts"`
+	// Score is nil unless the mesh file asks for it.
+	Score *Score `json:"score,omitempty"`
 }
 
 // Complete reports whether the count and each field's mean or fractions are served. Breakdowns do not matter to it.

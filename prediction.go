@@ -13,7 +13,23 @@ type Prediction struct {
 	Probabilities []Probability `json:"probabilities"`
 	// Missing names the features that the record lacks.
 	Missing []string `json:"missing_features"`
+	// Score is nil unless the mesh file asks for it.
+	Score *Score `json:"score,omitempty"`
 }
+
+// Score says how good a classifier is. Each router tests an earlier answer's model, less its own counts, on its own record.
+type Score struct {
+	// Tested is how many did so, and Accuracy the share of them whose class it gave.
+	Tested   Number `json:"tested"`
+	Accuracy Number `json:"accuracy"`
+	// Baseline is the share of the largest class, and so the accuracy of always guessing that.
+	Baseline Number `json:"baseline"`
+	// Better is set if the bounds put Accuracy above Baseline.
+	Better bool `json:"better_than_baseline"`
+}
+
+// Served reports whether the accuracy and the baseline both are.
+func (s Score) Served() bool { return s.Accuracy.Served && s.Baseline.Served }
 
 // Probability is one class's probability. Training on the epoch's true counts would give one from Low to High.
 type Probability struct {

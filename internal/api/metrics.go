@@ -68,6 +68,7 @@ func (e *exposition) answer(a *tidepool.Answer, questions *mesh.Questions) {
 	e.categories(fields, groups)
 	e.correlations(fields)
 	e.regressions(a.Regressions)
+	e.scores(a.Models)
 	e.figures("field_", ".", fields)
 	e.figures("group_", ", within one category.", groups)
 }
@@ -114,6 +115,19 @@ func (e *exposition) correlations(fields []labeledFigures) {
 	for _, f := range fields {
 		e.keyed(f, "other", f.Correlations)
 	}
+}
+
+func (e *exposition) scores(models map[string]tidepool.ModelFigures) {
+	metric := func(name, help string, of func(*tidepool.Score) *tidepool.Number) {
+		e.gauge(name, help)
+		for _, model := range sortedKeys(models) {
+			if score := models[model].Score; score != nil {
+				e.number(of(score), "model", model)
+			}
+		}
+	}
+	metric("model_accuracy_ratio", "Share of routers whose class a classifier gives.", func(s *tidepool.Score) *tidepool.Number { return &s.Accuracy })
+	metric("model_baseline_ratio", "The same for always guessing the largest class.", func(s *tidepool.Score) *tidepool.Number { return &s.Baseline })
 }
 
 // keyed writes each of the numbers with its key as one more label.

@@ -32,6 +32,6 @@ func (s *Server) predict(r *http.Request, body []byte) (reply, error) {
 	} else if err != nil {
 		return reply{}, err
 	}
-	prediction.Heading = served.answer.Heading
+	prediction.Heading, prediction.Score = served.answer.Heading, served.answer.Models[model.Name].Score
 	return jsonReply(http.StatusOK, prediction)
 }

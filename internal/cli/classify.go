@@ -91,6 +91,7 @@ func printPrediction(w io.Writer, p tidepool.Prediction) error {
 	if len(p.Missing) > 0 {
 		fmt.Fprintf(t, "Missing\t%s\n", strings.Join(p.Missing, ", "))
 	}
+	printScore(t, p.Score)
 	fmt.Fprintln(t)
 	for _, class := range p.Probabilities {
 		fmt.Fprintf(t, "  %s\t%5.1f %%\t(%.1f to %.1f)\n", class.Class, 100*class.Value, math.Floor(1000*class.Low)/10, math.Ceil(1000*class.High)/10)

@@ -14,6 +14,7 @@ type exported struct {
 	Model string `json:"model"`
 	Type  string `json:"type"`
 	*tidepool.Regression
+	Score       *tidepool.Score            `json:"score,omitempty"`
 	Class       string                     `json:"class,omitempty"`
 	Smoothing   float64                    `json:"smoothing,omitempty"`
 	ClassCounts map[string]tidepool.Number `json:"class_counts,omitempty"`
@@ -32,7 +33,7 @@ func (m trained) summary() exported {
 	if m.classifier == nil {
 		return exported{Heading: m.answer.Heading, Model: m.name, Type: "linear", Regression: new(m.answer.Regressions[m.name])}
 	}
-	return exported{Heading: m.answer.Heading, Model: m.name, Type: "naive_bayes", Class: m.classifier.Class}
+	return exported{Heading: m.answer.Heading, Model: m.name, Type: "naive_bayes", Class: m.classifier.Class, Score: m.answer.Models[m.name].Score}
 }
 
 // export reports whether all that a prediction needs is served.

@@ -58,16 +58,32 @@ func modelScoreCommand(env Env, flags *flag.FlagSet) action {
 			return err
 		}
 		out := m.summary()
-		if out.Regression == nil {
-			return fmt.Errorf("%s is a classifier, and only a linear model has a score", m.name)
+		if m.classifier != nil && out.Score == nil {
+			return fmt.Errorf("%s is not scored; give it `score = true` with a revision", m.name)
 		}
 		if *asJSON {
 			return printJSON(env.Stdout, out)
 		}
 		t := newTable(env.Stdout)
 		fmt.Fprint(t, describeHeading(m.answer.Heading))
-		printRegression(t, m.name, *out.Regression)
+		if printScore(t, out.Score); out.Regression != nil {
+			printRegression(t, m.name, *out.Regression)
+		}
 		return t.Flush()
+	}
+}
+
+func printScore(t io.Writer, s *tidepool.Score) {
+	switch {
+	case s == nil:
+	case s.Tested.Served && s.Tested.High == 0:
+		fmt.Fprintln(t, "Accuracy\tnot known yet: a router tests the model once an answer has counted it with others")
+	default:
+		fmt.Fprintf(t, "Accuracy\t%s, tested on %s routers, each without its own counts\n", formatPercent(s.Accuracy), formatNumber(s.Tested))
+		fmt.Fprintf(t, "Baseline\t%s, by always guessing the largest class\n", formatPercent(s.Baseline))
+		if s.Served() && !s.Better {
+			fmt.Fprintln(t, "Verdict\tthe model is no better than that guess")
+		}
 	}
 }
 

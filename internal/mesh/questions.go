@@ -110,6 +110,10 @@ type Model struct {
 	Features []Feature // by name
 	// Smoothing is added to each count when predicting; it is above zero.
 	Smoothing float64
+	// Scored has each router test the model on its own record, which shows whether it beats a plain guess, for about 5 bytes a half.
+	// It is off unless the file says so, as the one that init writes does: the reference mesh's packets then stay those
+	// that the fault tests were run with. Turn it on for any model that people act on. See journal/model-score.md.
+	Scored bool
 }
 
 // Feature is a category field, or a number field cut into bins.

@@ -39,7 +39,7 @@ func readQuestions(t table) (*Questions, error) {
 	var models []*Model
 	var regressions []*Regression
 	for _, name := range modelTables.keys() {
-		model := modelTables.table(name).only("type", "class", "bins", "categories", "smoothing", "target", "features")
+		model := modelTables.table(name).only("type", "class", "bins", "categories", "smoothing", "score", "target", "features")
 		model.require("type")
 		switch kind := get(model, "type", asText); strings.ToLower(kind) {
 		case naiveBayes:
@@ -120,9 +120,9 @@ func readField(name string, t table, known fieldNames) *Field {
 const naiveBayes = "naive_bayes"
 
 func readModel(name string, t table, known fieldNames) *Model {
-	t = t.only("type", "class", "bins", "categories", "smoothing")
+	t = t.only("type", "class", "bins", "categories", "smoothing", "score")
 	t.require("class")
-	m := &Model{Name: name, Class: get(t, "class", known.asName), Smoothing: t.numberOr("smoothing", 1)}
+	m := &Model{Name: name, Class: get(t, "class", known.asName), Smoothing: t.numberOr("smoothing", 1), Scored: get(t, "score", asBoolean)}
 	bins := t.table("bins")
 	for _, key := range bins.keys() {
 		edges := get(bins, key, listOf(asNumber))

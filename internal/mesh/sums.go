@@ -13,6 +13,7 @@ type Sum struct {
 	By    *Field
 	Edges Edges  // for SumBins of a number
 	With  *Field // for SumPair; its name follows Field's
+	Model *Model // for SumScore
 	// Sparse is set if only the filled numbers count against MaxNumbers. Rows that do not fit are then left out.
 	Sparse bool
 }
@@ -27,6 +28,7 @@ const (
 	SumPair                       // two such cells, over the records that have both fields, and the sum of their products
 	SumBins                       // a count for each of the field's bins
 	SumImplausible                // one count, of values outside the plausible range
+	SumScore                      // two counts, of the routers on which a model was wrong and right
 	SumSketch                     // a count for each of the logarithmic buckets that hold a value; always Sparse
 )
 
@@ -57,7 +59,7 @@ func (s Sum) Columns() int {
 	switch s.Kind {
 	case SumBins:
 		return s.Field.Bins(s.Edges)
-	case SumPair:
+	case SumPair, SumScore:
 		return 2
 	case SumSketch:
 		return 0
@@ -68,7 +70,7 @@ func (s Sum) Columns() int {
 
 // Equal reports whether two sums of the same Questions hold the same thing.
 func (s Sum) Equal(t Sum) bool {
-	return s.Kind == t.Kind && s.Field == t.Field && s.By == t.By && s.With == t.With && slices.Equal(s.Edges, t.Edges)
+	return s.Kind == t.Kind && s.Field == t.Field && s.By == t.By && s.With == t.With && s.Model == t.Model && slices.Equal(s.Edges, t.Edges)
 }
 
 // Sums lists what the questions need summed, moments first. A table that two questions need is listed once:
@@ -99,6 +101,9 @@ func (q *Questions) Sums() []Sum {
 			features = append(features, q.FeatureSum(m, feature))
 			need(q.FeatureSum(m, feature))
 		}
+		if m.Scored {
+			need(q.ScoreSum(m))
+		}
 	}
 	if size := q.sizeOf(sums); size.declared > MaxNumbers || size.sketches > 0 {
 		for i, s := range sums { // a model needs all of its rows
@@ -107,6 +112,11 @@ func (q *Questions) Sums() []Sum {
 	}
 	sort.SliceStable(sums, func(i, j int) bool { return sums[i].Kind < sums[j].Kind })
 	return sums
+}
+
+// ScoreSum returns the table that holds a scored model's outcomes.
+func (q *Questions) ScoreSum(m *Model) Sum {
+	return Sum{Kind: SumScore, Field: q.Field(m.Class), Model: m}
 }
 
 // FeatureSum returns the table that holds a model's counts for one feature.

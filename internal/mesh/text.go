@@ -103,6 +103,7 @@ func (m *Model) section() section {
 	}
 	s.set(len(categories) > 0, "categories", formatList(categories, quote))
 	s.set(m.Smoothing != 1, "smoothing", formatNumber(m.Smoothing))
+	s.set(m.Scored, "score", "true")
 	return s
 }
 

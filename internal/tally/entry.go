@@ -15,6 +15,8 @@ import (
 //
 //	category = bin+1, or 0 if it is missing, in as few bits as hold them all
 //	number   = 0 if it is missing | 1, its 64 bits | 2, places, digits: the decimal digits/10^places
+//
+// Then, for each model that is scored, 0 if it was not tested, or 1 and a bit for the outcome.
 type Entry []byte
 
 // JoiningEntry is the entry of a router that is joining.
@@ -58,15 +60,19 @@ func (l *Layout) readings(r mesh.Record, at time.Time, dst []reading) []reading 
 		}
 		dst = append(dst, one)
 	}
-	return dst
+	return append(dst, make([]reading, len(l.scored))...)
 }
 
 // Entry returns a record's entry. Values that the questions do not allow, or that are too old at the given time, are missing.
 func (l *Layout) Entry(r mesh.Record, at time.Time) Entry {
 	var few [usualFields]reading
+	return l.entryOf(l.readings(r, at, few[:0]))
+}
+
+func (l *Layout) entryOf(readings []reading) Entry {
 	w := newBitWriter(make([]byte, 0, 32))
 	w.flag(true)
-	for i, one := range l.readings(r, at, few[:0]) {
+	for i, one := range readings[:len(l.questions.Fields)] {
 		switch f := l.questions.Fields[i]; {
 		case !one.present:
 			w.put(0, headBits(f))
@@ -74,6 +80,11 @@ func (l *Layout) Entry(r mesh.Record, at time.Time) Entry {
 			w.put(uint64(one.bin+1), headBits(f))
 		default:
 			w.number(one.x)
+		}
+	}
+	for _, outcome := range readings[len(l.questions.Fields):] {
+		if w.flag(outcome.present); outcome.present {
+			w.put(uint64(outcome.bin), 1)
 		}
 	}
 	return bytes.Clone(w.bytes())
@@ -124,6 +135,13 @@ func (l *Layout) readEntry(e Entry, dst []reading) ([]reading, bool) {
 			r.require(f.Range.Contains(one.x))
 		}
 		dst = append(dst, one)
+	}
+	for range l.scored {
+		outcome := reading{present: r.flag()}
+		if outcome.present {
+			outcome.bin = int(r.get(1))
+		}
+		dst = append(dst, outcome)
 	}
 	return dst, r.whole()
 }

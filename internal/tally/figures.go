@@ -129,6 +129,7 @@ func (c claim) model(m *mesh.Model) ModelFigures {
 	figures := ModelFigures{
 		ClassCounts:   make(map[string]Number, len(classes)),
 		FeatureCounts: make(map[string]map[string][]Number, len(m.Features)),
+		Score:         c.score(m, counts.Classes),
 	}
 	for row, n := range serveBins(counts.Classes) {
 		figures.ClassCounts[classes[row]] = n

@@ -52,6 +52,8 @@ func gradeOf(s mesh.Sum) grade {
 	switch {
 	case s.Kind == mesh.SumSketch:
 		return sketched
+	case s.Kind == mesh.SumScore:
+		return detail
 	case s.By == nil && own:
 		return headline
 	case s.By == nil && s.Kind.HoldsMoments():

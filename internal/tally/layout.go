@@ -23,6 +23,8 @@ type Layout struct {
 	momentTables int
 	halfBytes    int
 	kin          *mesh.Field
+	// scored lists the models whose outcomes follow the fields among the readings.
+	scored []*mesh.Model
 	// sketches have no cells: their start and size count rows, of which there are sketchRows in all.
 	sketches   []table
 	sketchRows int
@@ -68,6 +70,9 @@ func NewLayout(q *mesh.Questions) *Layout {
 		t := table{
 			Sum: s, start: l.cells, size: s.Rows() * s.Columns(), grade: gradeOf(s),
 			field: slices.Index(q.Fields, s.Field), by: slices.Index(q.Fields, s.By), with: slices.Index(q.Fields, s.With),
+		}
+		if s.Kind == mesh.SumScore {
+			t.field, l.scored = len(q.Fields)+len(l.scored), append(l.scored, s.Model)
 		}
 		if s.Kind == mesh.SumSketch {
 			t.start, t.size = l.sketchRows, s.Rows()

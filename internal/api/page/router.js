@@ -40,7 +40,7 @@ export function standing(data) {
     html("div.standings", numbers.slice(0, MAX_NUMBERS).map(line)));
 }
 
-function guess(data, { model, class: best, certain, probabilities, missing_features }) {
+function guess(data, { model, class: best, certain, probabilities, missing_features, score }) {
   const field = own(data.questions.models, model)?.class;
   if (!field) return undefined;
   const what = titleOf(data, field).toLowerCase();
@@ -52,6 +52,10 @@ function guess(data, { model, class: best, certain, probabilities, missing_featu
     : [`Going by its ${clues}, this router looks most like those whose ${what} is ${best}.`];
   if (!certain) sentences.push("It is too close to call.");
   if (real !== undefined) sentences.push(real === best ? "That matches its record." : `Its record says ${own(data.record, field)}.`);
+  if (words.served(score?.accuracy) && words.served(score.baseline)) {
+    sentences.push(`Such guesses are right for ${words.percent(score.accuracy)} of routers, and always naming the commonest ${what} for ${words.percent(score.baseline)}.`);
+    if (!score.better_than_baseline) sentences.push("So the model is no better than that.");
+  }
   const row = (p) => html(p.class === real ? "div.row.mine" : "div.row", html("span.name", p.class), bar(p, 1, "width"), html("span.figure", words.chance(p)));
   return html("section.card.answered", { id: `model-${model}` },
     heading(`Guessing the ${what}`),
