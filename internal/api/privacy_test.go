@@ -30,7 +30,7 @@ func TestAPrivacyChangeIsMadeOrRefusedWhole(t *testing.T) {
 	for _, c := range [][2]string{
 		{`{"withhold": [" LOSS "], "name": " <b>Mill</b> "}`, `"shared":{"region":"north","uplink_mbps":18.5},"withheld":["loss"]`},
 		{`{"share": ["loss"], "withhold": ["regoin"]}`, `did you mean`},
-		{`{"withold": ["region"]}`, `unknown field`},
+		{`{"withheld": ["region"]}`, `unknown field`},
 		{`{}`, `a change is one JSON object`},
 		{`{"share": ["loss"]} {}`, `a change is one JSON object`},
 		{`{"share": ["loss"], "withhold": ["loss"]}`, `both withheld and shared`},

@@ -221,9 +221,9 @@ func (q *Questions) LookupModel(name string) (*Model, error) {
 
 // ModelNames lists the classifiers, and then the regressions.
 func (q *Questions) ModelNames() []string {
-	names := make([]string, len(q.Models))
-	for i, m := range q.Models {
-		names[i] = m.Name
+	names := make([]string, 0, len(q.Models)+len(q.Regressions))
+	for _, m := range q.Models {
+		names = append(names, m.Name)
 	}
 	for _, r := range q.Regressions {
 		names = append(names, r.Name)

@@ -58,7 +58,8 @@ func textsIn(dir string) map[string]string {
 func TestABackupIsWholeOrAbsentAndCanBeRepeated(t *testing.T) {
 	dir, newer := folderOf(t, "old"), folderOf(t, "new")
 	for _, fate := range []faultydisk.Fate{faultydisk.Fails, faultydisk.Kills} {
-		for at, reached, succeeded := 0, true, false; reached; at++ {
+		for at, reached := 0, true; reached; at++ {
+			var succeeded bool
 			disk := emptyDisk(t)
 			backup := filepath.Join(disk.Dir, "copy")
 			if reached, succeeded = struck(t, disk, at, fate, "backup", backup, "--data", dir); !succeeded && len(textsIn(backup)) == 0 {
@@ -88,7 +89,8 @@ func TestAnInterruptedRestoreLeavesEveryFileWholeAndCanBeRepeated(t *testing.T) 
 	must(t, os.Remove(filepath.Join(newer, "lost+found")))
 	want := textsIn(backup)
 	for _, fate := range []faultydisk.Fate{faultydisk.Fails, faultydisk.Kills} {
-		for at, reached, succeeded := 0, true, false; reached; at++ {
+		for at, reached := 0, true; reached; at++ {
+			var succeeded bool
 			disk := faultydisk.New(t, newer)
 			reached, succeeded = struck(t, disk, at, fate, "restore", backup, "--data", disk.Dir)
 			left := textsIn(disk.Dir)

@@ -10,9 +10,10 @@ import (
 
 // What File.Figures adds.
 const (
-	LowPercentile, HighPercentile = 10, 95
-	Trim                          = 10
-	RegressionName                = "uplink_by_loss"
+	LowPercentile  = 10
+	HighPercentile = 95
+	Trim           = 10
+	RegressionName = "uplink_by_loss"
 )
 
 // MeshFile is the mesh file of a run: the reference mesh, with the plan's regions, epoch and turn.
