@@ -8,6 +8,9 @@ One entry for each design decision: the problem, the options tried with their nu
 
 | Entry | Question |
 | --- | --- |
+| [percentiles-without-bins](percentiles-without-bins.md) | How can a percentile be within 5%, and what if 400 districts do not fit? |
+| [linear-regression](linear-regression.md), [model-score](model-score.md) | How does a fit get bounds, and how good is a classifier? |
+| [members-privacy](members-privacy.md) | What stays on a router, also after damage or a restore? |
 | [confirmed-writes](confirmed-writes.md) | What does an acknowledgement prove, and what if a file cannot be read? |
 | [one-source-of-truth](one-source-of-truth.md) | Which key and which copy stand, and what if a write's outcome is unknown? |
 | [ages-of-values](ages-of-values.md) | How old is a value, when no clock can be trusted? |

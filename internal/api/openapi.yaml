@@ -649,6 +649,7 @@ components:
       type: object
       required: [class_counts, feature_counts]
       properties:
+        score: {$ref: "#/components/schemas/Score"}
         class_counts: {$ref: "#/components/schemas/Numbers"}
         feature_counts:
           description: Keyed by feature and then by class, with one count for each bin or value.
@@ -667,6 +668,16 @@ components:
         lost: {type: boolean, description: "The settings were damaged, so everything is withheld until it is shared again."}
         min_group: {type: integer}
         account: {type: array, items: {type: string}, description: "Who can see what is shared, in sentences."}
+
+    Score:
+      description: How often a classifier gives a router's class without having seen its record, beside always guessing the largest class.
+      type: object
+      required: [tested, accuracy, baseline, better_than_baseline]
+      properties:
+        tested: {$ref: "#/components/schemas/Number"}
+        accuracy: {$ref: "#/components/schemas/Number"}
+        baseline: {$ref: "#/components/schemas/Number"}
+        better_than_baseline: {type: boolean}
 
     Ranks:
       type: object
@@ -724,6 +735,7 @@ components:
               value: {type: number}
               low: {type: number}
               high: {type: number}
+        score: {$ref: "#/components/schemas/Score"}
         missing_features: {type: array, items: {type: string}}
 
     Questions:
