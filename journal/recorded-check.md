@@ -67,3 +67,18 @@ The outdated script forbade a router that is back from a blackout to serve the m
 - The label's hours, `since` and `joining`; answer age and traffic.
 - The judge lets routers be in or out if they start inside a cut, and asks nobody to be in on a minority that holds such a router or has no open one.
 - The crash of a tenth and the cut among 1,000, and `stalls`, were not repeated at 5c5109e.
+
+## A rerun at 255143b
+
+A model that wrote none of the code reran three plays, on cores about 20% busy. The judge checked promises 1 to 5, the label and marked replies after a blackout, and found none broken.
+
+| Play | Routers | Seed | Polls | Answers | Confirmed writes | Served in full, of those due |
+| --- | --- | --- | --- | --- | --- | --- |
+| `chaos` | 24 | 93101 | 18,226 | 1,553 | 417 | 1,418 of 1,447 |
+| `blackouts` | 20 | 93102 | 14,247 | 1,232 | 349 | 1,158 of 1,177 |
+| `launches` | 20 | 93103 | 2,386 | 160 | 56 | 120 of 120 |
+
+The checker's own limit of 200 s ended `blackouts` after its 14 cuts, but before its closing check of `whole`. The judge lists three routers as `DIED` there; they exited with 0 at the moment of that SIGTERM.
+
+**Not covered: all of the new features.** That is percentiles, `trim`, `min_group`, `privacy withhold`, linear models, `backup`, `restore`, `?after=ID` and `ask`.
+The checker's mesh file gave `min_group` twice, so its nodes rightly refused to start, and time ran out before a second try. Nor were promises 6 and 7, security.md, or the rest of api.md and cli.md checked.
