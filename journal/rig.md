@@ -149,3 +149,25 @@ Next time, commit each step's summary before starting the next, fetch while the 
 **The question,** written before the run. At `612102d`, 300 machines lost two of seven calm passes, and five ids running in a storm after a cut. The paced hand-in, the single budget and ties cure both in the simulator.
 But its machines were fitted to that very run, and it has been wrong about real ones each time. Do calm passes now end, and does a cut of a tenth stay without a storm, on real ones?
 One machine holds 4,000 processes and has neither tunnels nor uneven cores. 100 machines passed before and showed neither fault; only above 256 is a first packet to a quiet peer delayed. So 300 is the smallest run that answers it.
+
+**Ties answered nothing:** 0 of 25 ids, none of the five before the first fault, and so no wrong answer. The flood had answered 71% there. The same build had just answered every pass in five new seeds of `slow-passes`.
+The run was that of [the manual](../docs/rig.md), with seed 10700, on ties as they stood before [the firm proof of out](ties.md). It took 100 core-hours. `results/rig/300-machines-ties*` has the summary, the faults and the chart.
+
+| What the run shows | |
+| --- | --- |
+| The median machine | 58% busy by its kernel, 67% from outside; 35% of its memory |
+| The worst eight | Over 90% busy before any fault. Seven could not save their last history, and writes of records timed out |
+| Routers that said "overloaded" | 5,000 to 12,000 in most passes; 30,000 to 40,000 around the second epoch, with no fault |
+| Mixers | 1,200 to 2,300, where the flood had 750. Most passes took three or four attempts |
+| Traffic | 528 B/s, and about 170 packets an epoch. The cut brought no storm |
+| The commonest setback | `outsiders`, at over half of the mixers in 18 of 25 passes, and at some in every one |
+| Records | All 298 that were read back after a restart were there |
+
+`outsiders` is an infinite term. It has two sources, which the history does not tell apart: word of another circle or of strays, and more doubts than a mixer keeps.
+**Inferred, not shown:** a few hundred routers on full machines look like a site behind a few paths, and the rule for bridges lets them stop every pass. The further attempts then keep those machines full.
+A mesh that has never been counted also has no usual count by which to dismiss them, and keeps a turn of 32.
+
+**Wrong guesses and mistakes.** The simulator's rig scenarios begin with a mesh that has been counted, and have no machine that stays full. Ties had met only 600 real processes, and the step to 4,000 on one machine was skipped.
+The faults and the machines' return were scheduled together, so nobody looked at the launch, and ten minutes were spent on a mesh that had already failed.
+
+**Before the next run:** launch 6,000 simulated routers with 3% of the machines full for good, and make that answer; give the two sources of `outsiders` their own names; run 4,000 real processes with one core starved; and stop a run that has no answer when grading begins.

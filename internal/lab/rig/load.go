@@ -67,7 +67,7 @@ func (l *load) note(step int, before, now counters, steps float64) {
 	if busy, idle := now.busy-before.busy, now.idle-before.idle; busy+idle > 0 {
 		l.Busy[step] = int(math.Round(100 * busy / (busy + idle)))
 	}
-	l.Sent[step], l.Dropped[step] = int(math.Round((now.sent-before.sent)/steps)), int(now.dropped-before.dropped)
+	l.Sent[step], l.Dropped[step] = int(math.Round((now.sent-before.sent)/max(steps, 1))), int(now.dropped-before.dropped)
 }
 
 // keepLoad samples the machine until ctx ends.
