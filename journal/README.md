@@ -77,7 +77,11 @@ One entry for each design decision: the problem, the options tried with their nu
 | Entry | Question |
 | --- | --- |
 | [simulator](simulator.md), [real-processes](real-processes.md) | How is one scenario played on many cores, or many machines? |
-| [rig](rig.md) | What did 30 and 100 real machines show that the simulator had not? |
+| [bridges](bridges.md), [proof-of-out](proof-of-out.md), [ties-under-load](ties-under-load.md), [ties-suite](ties-suite.md), [rooms](rooms.md) | What was mended in the patch of ties, and what is left? |
+| [questions](questions.md) | How does a one-off question ride on the pass? |
+| [percentiles-without-bins](percentiles-without-bins.md), [linear-regression](linear-regression.md), [model-score](model-score.md), [members-privacy](members-privacy.md) | How are percentiles, fits and scores bounded, and what stays at home? |
+| [embedding](embedding.md) | How does a program call the node inside it, and wait for an answer? |
+| [rig](rig.md) | What did 30 to 300 real machines show that the simulator had not? |
 | [real-day](real-day.md) | What are real lines like, and what did they do to the tree? |
 | [overlooked](overlooked.md) | How is a router found that was neither counted nor doubted? |
 | [checker](checker.md), [audit](audit.md), [judges](judges.md) | What is a wrong answer, and who judges the judge? |

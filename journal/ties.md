@@ -1,6 +1,22 @@
 # Ties in place of the flood
 
-**Not on main yet.** [patches/ties.patch](patches/ties.patch) is the whole engine, as one diff against `d3fec7c`. All figures are from the simulator. On real sockets only the short tests of the daemon and the command have run.
+**Not on main.** [patches/ties.patch](patches/ties.patch) is the whole engine, as one diff against `5968619`. It also holds a packet format that can grow, and [the first rooms](rooms.md).
+
+## The decision: ties do not ship as they are
+
+| Criterion | Flood | Ties |
+| --- | --- | --- |
+| Wrong in the same 10,000 new scenarios, with the limits since `612102d` switched off | 8 | 9 |
+| Answered in those | 85.7% | 87.2% |
+| Reboots at 10,000 | 100% | 95.6% |
+| `starved` recovers in time | 6 of 6 seeds | 0 |
+| The flood's tests | Pass | [At least eight fail](ties-suite.md), four of them [under load](ties-under-load.md) |
+| Borderline routers counted, at 4,000 | 86% | 89% |
+| The real day at 10,000 | 238 B/s | 176 before [the survey](bridges.md) and [the firm proof](proof-of-out.md), which add about 8% |
+| [300 real machines](rig.md#300-machines-with-ties) | 71%, at `612102d` | **0%** |
+
+So the flood stays. But its beats alone are 2,140 of the 2,816 bytes that an answer may cost at 128 B/s and a 44 s epoch, so as it is it cannot reach the target. Either ties are mended, or the flood is thinned.
+Making ties right began to repeat the flood's history: each rule that ended a wrong count let a few routers refuse for all. Bugs 940 to 945 are those of ties only. The sections below describe the patch before those rules, except where they say otherwise.
 
 ## The problem
 
@@ -129,7 +145,7 @@ Seed 2 of each of the last two had a wrong answer, because a full queue passed f
 
 Tests that fail with the patch:
 
-- **Wrong counts,** in `mixing`, one seed each of 24 to 60: `TestASiteThatStillHearsTheRestIsNotLeftOut`, `TestTheSearchForALastPathDoesNotPassForACut`, `TestASiteWithOneMixerIsNotLeftOutAmidLoss`, and the chain in `TestNoRouterOnTheOutskirtsIsLeftOut`. Bugs 730 and 732 still show.
+- (Since mended: see [bridges](bridges.md).) **Wrong counts,** in `mixing`, one seed each of 24 to 60: `TestASiteThatStillHearsTheRestIsNotLeftOut`, `TestTheSearchForALastPathDoesNotPassForACut`, `TestASiteWithOneMixerIsNotLeftOutAmidLoss`, and the chain in `TestNoRouterOnTheOutskirtsIsLeftOut`. Bugs 730 and 732 still show.
 - Too few answers: `TestAJoinerWhoseLineComesUpLateCostsNoAnswer` (one seed), the cases `a-side-returns-during-the-pass` and `lines-turn-lossy`, and `starved` in `TestTroubleDoesNotMultiply`. `TestAnsweredShare` had `turn-1-on-shared-machines` at 75% when last run.
 - The open tests of bugs 60 and 642, which no longer showed.
 
@@ -145,7 +161,7 @@ The simulator's own tests have not been run whole on the last state.
 6. Groups of like size that a bridge joins both mix, and mostly refuse, as with the flood.
 
 ```sh
-git checkout -b ties d3fec7c && git show main:journal/patches/ties.patch | git apply --index
+git checkout -b ties 5968619 && git show main:journal/patches/ties.patch | git apply --index
 go build -o lab ./cmd/tidepool-lab
 ./lab swarm --max-nodes 60 --epochs 8800 --seed 60000   # the other families add 1e12, 1.5e12, 2e12, 8e12 or 9e12; offsets from 80000 are unused
 ./lab sim swarm:8000000050027 --trace decisions         # each router's decisions, spans and ties

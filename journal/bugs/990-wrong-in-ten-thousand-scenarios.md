@@ -2,7 +2,7 @@
 
 Status: open, not traced. They are probably several bugs.
 
-**Found by** the comparison of the flood with [ties](../ties.md), at `215480d`: 10,000 new scenarios of up to 40 routers, a sixth from each family. The checker had the limits that were added since `612102d` switched off, so today's may excuse some.
+**Found by** the comparison of the flood with [ties](../ties.md), at `215480d`: 10,000 new scenarios of up to 40 routers, a sixth from each family. All eight are wrong with or without the checker's limits that were added since `612102d`. Three are wrong under ties too: 2000000510384, 8000000504226 and 9000000510128.
 
 | Kind | Seeds, for `swarm --max-nodes 40 --epochs 1 --seed` |
 | --- | --- |
@@ -12,4 +12,4 @@ Status: open, not traced. They are probably several bugs.
 
 Three more overlooked a router in a result that nobody served: 8000000509505, 8000000522160 and 8000000523025.
 
-**Test.** None yet.
+**Test.** `TestOpenSomeScenariosInTenThousandAreWrong` in `swarm` is expected to fail. It replays the seeds, and so is not yet by construction.

@@ -1,0 +1,11 @@
+# 944: a new router moved to the other side of a healed cut
+
+Status: partly fixed with ties.
+
+**Found by** a model running the swarm: `swarm:96784`.
+
+**Cause.** It started just before the epoch, and met the other side within E/4 of that. So that side could count it, and it took a home there, while its first side had to count it.
+
+**Fix.** It keeps a home that covers the epoch from its start. Its search for a mixer, and the first home after it has had none, can still lead abroad.
+
+**Test.** `TestANewRouterKeepsAHomeOnTheSideThatItBeganTheEpochWith`.
