@@ -80,3 +80,33 @@ A process that restarts at the same address misses short packets, other than pro
 A short packet under a wrong key cannot be told from one for another process, so both count as `misdirected`; probes still give `wrong_key`.
 The simulator models the window, the allowance and the vouch. It does not model the question about an address, the two forms or the marks, so it delivers repeats that real routers drop.
 A thousand joiners behind one IPv4 address get in 300 to a round trip.
+
+# Format 6: the struct is the layout, and can grow
+
+**The problem.** Every release had split the mesh. A message could gain a field at its very end, but then could not read the older, shorter one; nested parts could not grow at all, and an unknown kind raised the problem `malformed`.
+Each layout was also stated twice, as a struct and as a method that walked it, and the label had a second coder of its own.
+
+| Option for growth | Cost while unused | Why not |
+| --- | --- | --- |
+| A number and a length for each field, as in Protocol Buffers | About a byte a field | An ask has 13 bytes and a dozen fields |
+| Nested parts grow at the end of the message | None | A field of a list's items becomes a second list |
+| A length before the parts that may grow | A byte each | One must guess today which those are |
+| **Every struct ends with a flag, which announces added fields behind a length** | A bit each | |
+
+Flags share bytes across nested structs, a list's count takes only the bits that its limit needs, and trailing zeros are not sent. That more than pays for the bits.
+On the real day at 3,000, mean bytes of a packet with its 56 of headers: beat 81.9 to 81.4, welcome 118.9 to 114.3, result 298.9 to 296.9, hand-in 97.7 to 96.6, invitation 80.4 to 77.1, offer 477.5 to 467.8.
+A side's list of falls is about 5 bytes longer, since it now travels as it is held.
+
+**Behaviour is the same.** Traces of 150 routers on the real day, old against new with the sizes left out, agree for 116,468 lines. They part where a message that is sent in fine pieces needs one fewer.
+
+| Walking the structs | Share of the simulator's time |
+| --- | --- |
+| A method for each, as before | About 4% |
+| `reflect.Value` for each field | 15% |
+| **Offsets that reflection works out once** | 10% |
+
+I had guessed 2.5% for the second, from a packet's cost at 100,000 routers, where cache misses hide all else. Generated methods would be quickest, but are 700 lines that can go stale.
+
+**Several messages in a datagram** cost one byte each: a first byte from 0x80 up is a length. A kind for bundles would have cost four for two.
+
+**What can still split a mesh:** a change to what a field means, to a hash, to the envelope, or to the bytes that `internal/tally` makes of the same questions. An older router does not carry a kind that it cannot read.

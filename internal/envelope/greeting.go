@@ -91,7 +91,7 @@ func (b *Box) sealVouch(dst []byte, now tick, r Reply) []byte {
 }
 
 func (b *Box) takeVouch(at Moment, l *letter, from netip.AddrPort) error {
-	if len(l.payload) != VouchBytes {
+	if len(l.payload) < VouchBytes {
 		return ErrJunk
 	}
 	probed := tick(binary.BigEndian.Uint64(l.payload[len(name{}):]) >> 16)

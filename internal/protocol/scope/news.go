@@ -8,11 +8,11 @@ import (
 // News is what routers know that their side's memory does not. It goes in with their records, and mixers pass it on.
 type News struct {
 	Word  Word
-	Moves []Move
+	Moves []Move `wire:"max=16"`
 	// Recalled knows better than the memory that the side goes on from: see Memory.YieldsTo.
 	Recalled Memory
 	// Since is that of a label whose memory has given way to one that is too old to date a label, or 0.
-	Since int64
+	Since int64 `wire:"opt,date"`
 	// Mixed is set if some router may have judged by another side's memory that it is no newcomer.
 	Mixed bool
 	// Leapt is set if mesh time has leapt ahead since some router's last answer.

@@ -30,17 +30,9 @@ const (
 type Canvass struct {
 	Head
 	Circle Circle
-	Leg    Leg
+	Leg    Leg `wire:"bits=2"`
 	// Sparing says that each link is to be told only from the end that picked it.
 	Sparing bool
-}
-
-func (m *Canvass) code(c *codec) {
-	m.Head.code(c)
-	fixed(c, &m.Circle, 4)
-	fixed(c, &m.Leg, 1)
-	flags(c, &m.Sparing)
-	c.require(m.Leg <= ToExecutor)
 }
 
 // On is the canvass for another leg.

@@ -1,5 +1,7 @@
 package wire
 
+import "tidepool.example/tidepool/internal/protocol/codec"
+
 // EarlierSlots before a history may hold a fall that a router is still searching after as the history begins.
 const EarlierSlots = 6
 
@@ -7,16 +9,14 @@ const EarlierSlots = 6
 // for each of the EarlierSlots, for each slot of an epoch's history, and last for the start of its pass.
 type Falls [EarlierSlots + HistorySlots + 1]uint8
 
-// code leaves out the zeros.
-func (f *Falls) code(c *codec) {
-	var present uint32
-	for i, share := range f {
-		present |= uint32(min(share, 1)) << i
+// Code leaves out the zeros.
+func (f *Falls) Code(c *codec.Codec) {
+	if !c.Flag(*f != Falls{}) {
+		return
 	}
-	varint(c, &present)
-	for i := range f {
-		if present>>i&1 != 0 {
-			fixed(c, &f[i], 1)
+	for i, share := range f {
+		if c.Flag(share != 0) {
+			c.Bytes(f[i : i+1])
 		}
 	}
 }

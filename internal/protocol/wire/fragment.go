@@ -12,7 +12,7 @@ const (
 	MaxPayload    = 519
 	fragmentBytes = MaxPayload - 9
 	// BeatBytes is the payload of the shortest beat that names a winner.
-	BeatBytes = 18
+	BeatBytes = 17
 	fineBytes = BeatBytes - 8
 	// maxFragments fits a bequest under the largest questions, and a revision.
 	maxFragments = 160
@@ -23,17 +23,14 @@ const (
 // Fragment is a piece of a payload that is too long for one datagram. The
 // checksum names the payload, so the pieces of its retries add up.
 type Fragment struct {
-	checksum     uint32
-	index, count uint8
-	piece        []byte
+	Checksum     uint32
+	Index, Count uint8
+	Piece        []byte
 }
 
-func (m *Fragment) code(c *codec) {
-	fixed(c, &m.checksum, 4)
-	fixed(c, &m.index, 1)
-	fixed(c, &m.count, 1)
-	blob(c, &m.piece)
-	c.require(int(m.index) < int(m.count)+parities(int(m.count)) && m.count <= maxFragments && len(m.piece) > 0)
+// Valid says that it is a piece of a payload within the limit.
+func (m *Fragment) Valid() bool {
+	return int(m.Index) < int(m.Count)+parities(int(m.Count)) && m.Count <= maxFragments && len(m.Piece) > 0
 }
 
 // Datagrams is how many a payload of some length takes.
@@ -59,11 +56,11 @@ func SplitWithParity(payload []byte, send func([]byte)) (fits bool) {
 	if parities(len(pieces)) == 0 || len(pieces) > maxFragments {
 		return Split(payload, send)
 	}
-	m := Fragment{checksum: crc32.ChecksumIEEE(payload), index: uint8(len(pieces)), count: uint8(len(pieces))}
+	m := Fragment{Checksum: crc32.ChecksumIEEE(payload), Index: uint8(len(pieces)), Count: uint8(len(pieces))}
 	for group := range slices.Chunk(pieces, parityGroup) {
-		m.piece = xorInto(nil, group)
+		m.Piece = xorInto(nil, group)
 		Encode(&m, send)
-		m.index++
+		m.Index++
 	}
 	return split(payload, fragmentBytes-lengthBytes, send)
 }
@@ -78,10 +75,10 @@ func split(payload []byte, pieceBytes int, send func([]byte)) (fits bool) {
 	if count > maxFragments {
 		return false
 	}
-	m := Fragment{checksum: crc32.ChecksumIEEE(payload), count: uint8(count)}
-	for m.piece = range slices.Chunk(payload, pieceBytes) {
+	m := Fragment{Checksum: crc32.ChecksumIEEE(payload), Count: uint8(count)}
+	for m.Piece = range slices.Chunk(payload, pieceBytes) {
 		Encode(&m, send)
-		m.index++
+		m.Index++
 	}
 	return true
 }
@@ -103,21 +100,21 @@ type assembly struct {
 // Add returns the whole payload if m was its last missing piece, and the checksum holds.
 func (a *Assembler) Add(sender NodeID, m *Fragment) []byte {
 	i := slices.IndexFunc(a.open, func(o assembly) bool {
-		return o.sender == sender && o.checksum == m.checksum && len(o.pieces) == int(m.count)
+		return o.sender == sender && o.checksum == m.Checksum && len(o.pieces) == int(m.Count)
 	})
 	if i < 0 {
-		for a.pieces += int(m.count); a.pieces > maxPieces; {
+		for a.pieces += int(m.Count); a.pieces > maxPieces; {
 			a.drop(0)
 		}
-		i, a.open = len(a.open), append(a.open, assembly{sender, m.checksum, make([][]byte, m.count), make([][]byte, parities(int(m.count)))})
+		i, a.open = len(a.open), append(a.open, assembly{sender, m.Checksum, make([][]byte, m.Count), make([][]byte, parities(int(m.Count)))})
 	}
 	pieces, parity := a.open[i].pieces, a.open[i].parity
-	group := int(m.index) / parityGroup
-	if m.index < m.count {
-		pieces[m.index] = bytes.Clone(m.piece)
+	group := int(m.Index) / parityGroup
+	if m.Index < m.Count {
+		pieces[m.Index] = bytes.Clone(m.Piece)
 	} else {
-		group = int(m.index - m.count)
-		parity[group] = bytes.Clone(m.piece)
+		group = int(m.Index - m.Count)
+		parity[group] = bytes.Clone(m.Piece)
 	}
 	if len(parity) > 0 {
 		repair(pieces[group*parityGroup:min((group+1)*parityGroup, len(pieces))], parity[group])
@@ -126,9 +123,9 @@ func (a *Assembler) Add(sender NodeID, m *Fragment) []byte {
 		return nil
 	}
 	if a.drop(i); slices.ContainsFunc(parity, func(p []byte) bool { return p != nil }) {
-		a.noteSpare(m.checksum)
+		a.noteSpare(m.Checksum)
 	}
-	if whole := bytes.Join(pieces, nil); crc32.ChecksumIEEE(whole) == m.checksum {
+	if whole := bytes.Join(pieces, nil); crc32.ChecksumIEEE(whole) == m.Checksum {
 		return whole
 	}
 	return nil

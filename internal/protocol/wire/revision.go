@@ -6,8 +6,6 @@ const MaxTitles = 24
 // DocumentID is the checksum of a signed document.
 type DocumentID uint32
 
-func (id *DocumentID) code(c *codec) { fixed(c, id, 4) }
-
 // Title names a signed revision.
 type Title struct {
 	ID DocumentID
@@ -15,31 +13,15 @@ type Title struct {
 	Begun, Answered bool
 }
 
-func (t *Title) code(c *codec) {
-	t.ID.code(c)
-	flags(c, &t.Begun, &t.Answered)
-}
-
 // Catalog lists the sender's revisions. With Ask, it asks for the documents in Want, or else for the receiver's catalog.
 type Catalog struct {
 	Ask    bool
-	Titles []Title
-	Want   []DocumentID
-}
-
-func (m *Catalog) code(c *codec) {
-	flags(c, &m.Ask)
-	list(c, &m.Titles, MaxTitles, (*Title).code)
-	list(c, &m.Want, MaxTitles, (*DocumentID).code)
+	Titles []Title      `wire:"max=24"`
+	Want   []DocumentID `wire:"max=24"`
 }
 
 // Revision is a signed document with new questions.
 type Revision struct {
 	Begun, Answered bool
 	Document        []byte
-}
-
-func (m *Revision) code(c *codec) {
-	flags(c, &m.Begun, &m.Answered)
-	blob(c, &m.Document)
 }

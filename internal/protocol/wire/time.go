@@ -3,19 +3,12 @@ package wire
 // Backing is the most support that one router has lately seen for a mesh time. The zero Backing says nothing.
 type Backing struct {
 	// Routers kept that time, and Clocks wall clocks showed it.
-	Routers, Clocks uint8
+	Routers uint8 `wire:"gate"`
+	Clocks  uint8
 	// Life is how much longer that may be believed, in 240ths of an epoch.
 	Life uint8
 	// Run is how long the time has been kept.
 	Run Run
-}
-
-func (b *Backing) code(c *codec) {
-	if fixed(c, &b.Routers, 1); b.Routers > 0 {
-		fixed(c, &b.Clocks, 1)
-		fixed(c, &b.Life, 1)
-		b.Run.code(c)
-	}
 }
 
 // Poll says why a Probe asks for nothing but the time. Such a probe may go to a caller, and so is no proof that strangers can reach it.
@@ -31,3 +24,13 @@ const (
 	// PollLeapt says that the sender has just changed to another time.
 	PollLeapt
 )
+
+// Run is an unbroken stretch of one mesh time. A leap ends it, and so does a moment at which no router keeps it.
+type Run struct {
+	// Since is what that time showed when the run began, in seconds.
+	Since uint64 `wire:"varint"`
+	// Before is the same for a run that routers left by a leap back to this one, or 0.
+	Before uint64 `wire:"gate,varint"`
+	// Lead is the size of that leap in seconds, rounded up.
+	Lead uint64 `wire:"varint"`
+}
