@@ -88,16 +88,16 @@ Each layout was also stated twice, as a struct and as a method that walked it, a
 
 | Option for growth | Cost while unused | Why not |
 | --- | --- | --- |
-| A number and a length for each field, as in Protocol Buffers | About a byte a field | An ask has 13 bytes and a dozen fields |
+| A number and a length for each field, as in Protocol Buffers | About a byte a field | A beat has 17 bytes and 20 fields |
 | Nested parts grow at the end of the message | None | A field of a list's items becomes a second list |
 | A length before the parts that may grow | A byte each | One must guess today which those are |
 | **Every struct ends with a flag, which announces added fields behind a length** | A bit each | |
 
 Flags share bytes across nested structs, a list's count takes only the bits that its limit needs, and trailing zeros are not sent. That more than pays for the bits.
-On the real day at 3,000, mean bytes of a packet with its 56 of headers: beat 81.9 to 81.4, welcome 118.9 to 114.3, result 298.9 to 296.9, hand-in 97.7 to 96.6, invitation 80.4 to 77.1, offer 477.5 to 467.8.
+On the real day at 3,000 (seed 16000), an answer went from 4,497 bytes to 4,466. Mean bytes of a packet with its 56 of headers: welcome 108.5 to 103.6, result 303.9 to 301.9, hand-in 86.0 to 83.9, reservation 90.7 to 86.5.
 A side's list of falls is about 5 bytes longer, since it now travels as it is held.
 
-**Behaviour is the same.** Traces of 150 routers on the real day, old against new with the sizes left out, agree for 116,468 lines. They part where a message that is sent in fine pieces needs one fewer.
+**Behaviour is the same.** The format was first built on [ties](ties.md), where this and the next table were measured. Traces of 150 routers on the real day, old against new with the sizes left out, agree for 116,468 lines. They part where a message that is sent in fine pieces needs one fewer.
 
 | Walking the structs | Share of the simulator's time |
 | --- | --- |

@@ -36,4 +36,6 @@ type Canvass struct {
 }
 
 // On is the canvass for another leg.
-func (m *Canvass) On(leg Leg) *Canvass { return &Canvass{m.Head, m.Circle, leg, m.Sparing} }
+func (m *Canvass) On(leg Leg) *Canvass {
+	return &Canvass{Head: m.Head, Circle: m.Circle, Leg: leg, Sparing: m.Sparing}
+}

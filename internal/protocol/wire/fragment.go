@@ -13,7 +13,7 @@ const (
 	fragmentBytes = MaxPayload - 9
 	// BeatBytes is the payload of the shortest beat that names a winner.
 	BeatBytes = 17
-	fineBytes = BeatBytes - 8
+	fineBytes = BeatBytes - 7
 	// maxFragments fits a bequest under the largest questions, and a revision.
 	maxFragments = 160
 	// maxPieces lets all of a mixer's partners send its heir their lines at once. The oldest message is dropped first.
@@ -23,7 +23,7 @@ const (
 // Fragment is a piece of a payload that is too long for one datagram. The
 // checksum names the payload, so the pieces of its retries add up.
 type Fragment struct {
-	Checksum     uint32
+	Checksum     uint32 `wire:"bits=24"`
 	Index, Count uint8
 	Piece        []byte
 }
@@ -32,6 +32,9 @@ type Fragment struct {
 func (m *Fragment) Valid() bool {
 	return int(m.Index) < int(m.Count)+parities(int(m.Count)) && m.Count <= maxFragments && len(m.Piece) > 0
 }
+
+// The pieces of two payloads pass for one only if three checksums agree.
+func checksum(payload []byte) uint32 { return crc32.ChecksumIEEE(payload) >> 8 }
 
 // Datagrams is how many a payload of some length takes.
 func Datagrams(length int) int {
@@ -56,7 +59,7 @@ func SplitWithParity(payload []byte, send func([]byte)) (fits bool) {
 	if parities(len(pieces)) == 0 || len(pieces) > maxFragments {
 		return Split(payload, send)
 	}
-	m := Fragment{Checksum: crc32.ChecksumIEEE(payload), Index: uint8(len(pieces)), Count: uint8(len(pieces))}
+	m := Fragment{Checksum: checksum(payload), Index: uint8(len(pieces)), Count: uint8(len(pieces))}
 	for group := range slices.Chunk(pieces, parityGroup) {
 		m.Piece = xorInto(nil, group)
 		Encode(&m, send)
@@ -75,7 +78,7 @@ func split(payload []byte, pieceBytes int, send func([]byte)) (fits bool) {
 	if count > maxFragments {
 		return false
 	}
-	m := Fragment{Checksum: crc32.ChecksumIEEE(payload), Count: uint8(count)}
+	m := Fragment{Checksum: checksum(payload), Count: uint8(count)}
 	for m.Piece = range slices.Chunk(payload, pieceBytes) {
 		Encode(&m, send)
 		m.Index++
@@ -125,7 +128,7 @@ func (a *Assembler) Add(sender NodeID, m *Fragment) []byte {
 	if a.drop(i); slices.ContainsFunc(parity, func(p []byte) bool { return p != nil }) {
 		a.noteSpare(m.Checksum)
 	}
-	if whole := bytes.Join(pieces, nil); crc32.ChecksumIEEE(whole) == m.Checksum {
+	if whole := bytes.Join(pieces, nil); checksum(whole) == m.Checksum {
 		return whole
 	}
 	return nil

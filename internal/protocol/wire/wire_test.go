@@ -51,7 +51,7 @@ func examples() []Message {
 		&Beat{Slot: 513, Bye: true, Picked: true, Leave: &leave},
 		&Revision{Begun: true, Document: []byte("signed")},
 		&Catalog{Ask: true, Titles: []Title{{ID: 0xe1e2e3e4, Begun: true}}, Want: []DocumentID{5}},
-		&Fragment{Checksum: 0xf1f2f3f4, Index: 1, Count: 2, Piece: []byte("piece")},
+		&Fragment{Checksum: 0xf2f3f4, Index: 1, Count: 2, Piece: []byte("piece")},
 		&Fetch{0x8700},
 		&result,
 		&Result{Candidate: result.Candidate, Doubted: [][]byte{record.Entry}},
