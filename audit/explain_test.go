@@ -39,7 +39,7 @@ func (s share) add(more share) {
 
 func (q *questions) shareOf(r record) share {
 	s := share{}
-	for path, f := range q.truth([]record{r}) {
+	for path, f := range q.truth([]record{r}, 1) {
 		if k := kindOf(path); isAverage(path) || f.value != 0 && k != kindVariance && k != kindPercentile {
 			s[path] = powers{1, f.value, f.value * f.value}
 		}
@@ -259,7 +259,7 @@ func (s *search) verify() bool {
 			records = append(records, r)
 		}
 	}
-	t := s.questions.truth(records)
+	t := s.questions.truth(records, minGroup)
 	if s.why = s.answer.disagreement(t); s.why == "" {
 		s.solutions = append(s.solutions, t)
 	}

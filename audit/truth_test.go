@@ -32,7 +32,11 @@ type fact struct {
 // fractions and rounded once.
 type truth map[string]fact
 
-func (q *questions) truth(covered []record) truth {
+// minGroup is the default of the mesh file's min_group.
+const minGroup = 3
+
+// truth gives a group of under smallestGroup routers only its count, so serving any other figure of it is wrong.
+func (q *questions) truth(covered []record, smallestGroup int) truth {
 	var records []record
 	for _, r := range covered {
 		records = append(records, q.allowed(r))
@@ -46,7 +50,10 @@ func (q *questions) truth(covered []record) truth {
 		t.addNumber("/fields/"+name, f, all)
 		if f.edges != nil && len(all) > 0 {
 			for _, region := range q.categories["region"] {
-				t.addGroup("/fields/"+name+"/by/region/"+region, f, column(where(records, "region", region), name))
+				path, group := "/fields/"+name+"/by/region/"+region, column(where(records, "region", region), name)
+				if t[path+"/count"] = (fact{value: float64(len(group))}); len(group) >= smallestGroup {
+					t.addNumber(path, f, group)
+				}
 			}
 		}
 	}
@@ -86,13 +93,6 @@ func (t truth) addCategory(name string, values []string, records []record) {
 		count := float64(len(where(records, name, value)))
 		t["/fields/"+name+"/counts/"+value] = fact{value: count, optional: true}
 		t["/fields/"+name+"/fractions/"+value] = fact{value: count / have}
-	}
-}
-
-// addGroup leaves a group under the default min_group only its count, so serving any other figure of it is wrong.
-func (t truth) addGroup(path string, f numberField, sorted []float64) {
-	if t[path+"/count"] = (fact{value: float64(len(sorted))}); len(sorted) >= 3 {
-		t.addNumber(path, f, sorted)
 	}
 }
 
