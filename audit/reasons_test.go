@@ -53,21 +53,28 @@ func (v *verdict) countLeft(earlier, later headcount) float64 {
 	return float64(len(gone))
 }
 
-// newcomers bounds the routers in a count whose disks are newer than an earlier count.
-func (v *verdict) newcomers(earlier, later headcount) (least, most float64) {
+// surelyNew counts the routers that a count must have had, and whose disks are newer than a moment.
+func (v *verdict) surelyNew(since float64, in headcount) (least float64) {
+	for _, c := range v.candidatesOf(in.view) {
+		if !c.optional && c.run.remembers > since {
+			least++
+		}
+	}
+	return least
+}
+
+// newcomers is the most routers in a count whose disks may be newer than an earlier count.
+func (v *verdict) newcomers(earlier, later headcount) (most float64) {
 	since := earlier.end() - 1 - edgeBlur
 	if earlier.hearsay {
 		since = earlier.end() + 1.5
 	}
 	for _, c := range v.candidatesOf(later.view) {
-		if !c.optional && c.run.remembers > earlier.end()+0.5 {
-			least++
-		}
 		if c.run.remembers >= since || c.run.copied != nil && c.run.copied.flashed >= since {
 			most++
 		}
 	}
-	return least, most
+	return most
 }
 
 // reason is a cause for the label: the size that a side fell short of, and the ends of the epochs between which it did.
@@ -138,7 +145,7 @@ func (v *verdict) standingFall(p, answers past, k int) *reason {
 	c := answers[k]
 	for i := k - 1; i >= 0; i-- {
 		from := answers[i]
-		if steep(from.least, c.most) && (c.end()-from.end() <= 1 || i == k-1 && fellFast(p, from, c)) && v.stands(from, from.least, answers[k:]) {
+		if steep(from.least, c.most) && (c.end()-from.end() <= 1 || i == k-1 && fellFast(p, from, c)) && v.stands(from, from.least, answers, k) {
 			// It may be measured from a later count only if that is lower.
 			later := func(l headcount) bool { return steep(l.least, c.most) && l.least < from.least }
 			if !slices.ContainsFunc(answers[:k], func(l headcount) bool { return c.end()-l.end() <= 1 && later(l) }) {
@@ -146,7 +153,7 @@ func (v *verdict) standingFall(p, answers past, k int) *reason {
 			}
 		}
 	}
-	if from, most := v.surelyMost(answers[:k], c); 2*c.most < most && v.stands(from, most, answers[k:]) {
+	if from, most := v.surelyMost(answers[:k], c); 2*c.most < most && v.stands(from, most, answers, k) {
 		return &reason{most, span{from.end(), c.end()}}
 	}
 	return nil
@@ -162,12 +169,18 @@ func fellFast(p past, from, to headcount) bool {
 	})
 }
 
-// stands reports whether none of some answers can have ended a fall. New routers do not bring a side back to half.
-func (v *verdict) stands(from headcount, usual float64, answers past) bool {
+// stands reports whether none of the answers since the first to show a fall can have ended it.
+// Routers that a side did not count while it held half do not bring it back to half.
+func (v *verdict) stands(from headcount, usual float64, answers past, first int) bool {
 	smaller, was := false, min(usual, from.least)
-	for _, c := range answers {
-		newcomers, _ := v.newcomers(from, c)
-		smaller = 2*c.most < usual || smaller && 2*(c.most-newcomers) < usual
+	newFrom := from.end() + 0.5
+	if last := answers[first-1]; 2*last.least >= usual {
+		newFrom = max(newFrom, last.end()-1+edgeBlur)
+	}
+	for _, c := range answers[first:] {
+		if smaller = 2*c.most < usual || smaller && 2*(c.most-v.surelyNew(newFrom, c)) < usual; !smaller {
+			newFrom = max(newFrom, c.end()-1+edgeBlur)
+		}
 		if !smaller && (c.most >= was-near(was) || v.hours(c.end()+1-from.end()) >= 24) {
 			return false
 		}
@@ -213,7 +226,7 @@ func (v *verdict) mayStandFor(from headcount, usual float64, p past, k int) int 
 		fell = p[i]
 	}
 	for i, c := range counts {
-		_, newcomers := v.newcomers(from, c)
+		newcomers := v.newcomers(from, c)
 		known := c.answer != nil || counts[0].answer == nil // a fall that an answer showed takes another to end
 		if own := c.least - newcomers; known && 2*own >= usual && (min(own+v.replaced(from, fell, c), c.least) >= usual-near(usual) || v.hours(c.end()-1-from.end()) > 24) {
 			return i

@@ -2,7 +2,7 @@
 
 Status: open, not traced. They are probably several bugs.
 
-**Found by** the comparison of the flood with [ties](../ties.md), at `215480d`: 10,000 new scenarios of up to 40 routers, a sixth from each family. All eight are wrong with or without the checker's limits that were added since `612102d`. Three are wrong under ties too: 2000000510384, 8000000504226 and 9000000510128.
+**Found by** the comparison of the flood with [ties](../ties.md), at `215480d`: 10,000 new scenarios of up to 40 routers, a sixth from each family. All eight are wrong with or without the checker's limits that were added since `612102d`. Three are wrong under ties too: 2000000510384, 8000000504226 and 9000000510128. Those were faults of the checker: [1082](1082-checker-bridges-a-dropped-uplink.md), [1081](1081-checker-calls-through-a-gateway.md) and [1080](1080-judges-keep-a-member-new.md).
 
 | Kind | Seeds, for `swarm --max-nodes 40 --epochs 1 --seed` |
 | --- | --- |

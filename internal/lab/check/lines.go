@@ -20,7 +20,7 @@ func (h *History) readLines() {
 	}
 	for _, drop := range h.plan.Drops {
 		if h.holdsMost(drop.Uplink) {
-			h.outages = append(h.outages, cutOf(drop))
+			h.outages = append(h.outages, drop.Cut())
 			continue
 		}
 		for node := int(drop.First); node < min(int(drop.End), len(h.nodes)); node++ {
@@ -34,15 +34,6 @@ func (h *History) readLines() {
 func (h *History) holdsMost(u scenario.Uplink) bool {
 	founders := h.plan.File.Nodes
 	return 2*(min(int(u.End), founders)-int(u.First)) > founders
-}
-
-// cutOf puts the routers behind a dropped uplink on side 1.
-func cutOf(drop scenario.Drop) scenario.Cut {
-	c := scenario.Cut{Span: drop.Span, Side: make([]int32, drop.End)}
-	for node := drop.First; node < drop.End; node++ {
-		c.Side[node] = 1
-	}
-	return c
 }
 
 // offline lists the stretches, around a time, in which a node's line or its uplink kept it from the mesh at large.

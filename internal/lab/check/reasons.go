@@ -105,7 +105,9 @@ func (d duty) after(v *view, now showing, fast func(last showing) bool) duty {
 		if f.underHalf {
 			f.underHalf = 2*(count-v.bornAfter(f.newFrom).low) < f.usual
 		}
-		f.underHalf = f.underHalf || 2*count < f.usual
+		if f.underHalf = f.underHalf || 2*count < f.usual; !f.underHalf {
+			f.newFrom = max(f.newFrom, now.end-v.Epoch+v.blur) // whom a side counts while it holds half is its own
+		}
 		if f.underHalf || !isBack(f.counted, count) && now.end+v.Epoch-f.before < fallLasts {
 			next.falls = append(next.falls, f)
 		}

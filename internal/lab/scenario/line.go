@@ -82,6 +82,15 @@ func (p *Plan) Line(node int) Line {
 	return Line{Uplink: Uplink{int32(node), int32(node) + 1}}
 }
 
+// Cut puts the routers behind the uplink on side 1.
+func (d Drop) Cut() Cut {
+	c := Cut{Span: d.Span, Side: make([]int32, d.End)}
+	for node := d.First; node < d.End; node++ {
+		c.Side[node] = 1
+	}
+	return c
+}
+
 // DropsOf lists the drops of a node's uplink, in order of time. They do not overlap.
 func (p *Plan) DropsOf(node int) []Drop {
 	first := p.Line(node).Uplink.First

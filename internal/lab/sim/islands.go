@@ -47,13 +47,39 @@ func (w *world) canDial(a, b int, now time.Duration) bool {
 	return w.shareLAN(a, b) || w.links.Dialable(here) || w.links.Dialable(there) || w.links.LetsIn(here, now, b) && w.links.LetsIn(there, now, a)
 }
 
-// findIslands numbers the islands of each side from 0, or returns nil if no side has two.
+func (w *world) blocksPairsAt(now time.Duration) bool {
+	return slices.ContainsFunc(w.plan.Conditions, func(c scenario.Condition) bool {
+		return c.Kind == scenario.DoBlockPairs && c.From <= now && now < c.To
+	})
+}
+
+// islandsLastUntil is when an uplink next drops or returns amid blocked pairs. No step marks that.
+func (w *world) islandsLastUntil(now time.Duration) time.Duration {
+	until := scenario.Forever
+	if !w.blocksPairsAt(now) {
+		return until
+	}
+	for _, drop := range w.plan.Drops {
+		if now < drop.From {
+			until = min(until, drop.From)
+		} else if now < drop.To {
+			until = min(until, drop.To)
+		}
+	}
+	return until
+}
+
+// findIslands numbers the islands of each side from 0, or returns nil if no side has two. The routers behind a dropped uplink are a side.
 func (w *world) findIslands(now time.Duration) []int32 {
-	inForce := func(s scenario.Span) bool { return s.From <= now && now < s.To }
-	if !slices.ContainsFunc(w.plan.Conditions, func(c scenario.Condition) bool { return c.Kind == scenario.DoBlockPairs && inForce(c.Span) }) {
+	if !w.blocksPairsAt(now) {
 		return nil
 	}
 	cuts := w.separationsAt(now)
+	for _, drop := range w.plan.Drops {
+		if drop.From <= now && now < drop.To {
+			cuts = append(cuts, drop.Cut())
+		}
+	}
 	if len(cuts) == 0 && w.moreDialable(fewForIslands) {
 		return nil
 	}

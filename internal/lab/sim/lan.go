@@ -175,3 +175,25 @@ func (l *lan) receiverOf(sender *Host, source netip.AddrPort, port uint16) (targ
 	}
 	return g.index, false
 }
+
+// leadsTo reports whether a router behind the gateway has a flow open to a sender outside, at the address that the sender has now.
+func (l *lan) leadsTo(h, sender *Host) bool {
+	for key, f := range l.outward {
+		if f.router != h || !l.alive(f) {
+			continue
+		}
+		source := addressOf(sender.index, sender.portFor(l.gateway().index))
+		if theirs := sender.lan; theirs != nil {
+			source = theirs.gateway().address()
+			if back := theirs.outward[flowKey{sender.index, addressOf(l.gateway().index, f.port)}]; theirs.alive(back) {
+				source = addressOf(theirs.gateway().index, back.port)
+			} else if sender.inner() {
+				continue
+			}
+		}
+		if key.peer == source {
+			return true
+		}
+	}
+	return false
+}

@@ -77,3 +77,21 @@ func TestAPrivateAddressLeadsIntoTheSendersOwnLAN(t *testing.T) {
 		}
 	}
 }
+
+func TestARouterBehindAGatewayCouldBeCalledJustWhenAPacketGetsThere(t *testing.T) {
+	h := threeHomes(t, scenario.LAN{})
+	h.books[0].add(4)
+	h.books[4].add(0)
+	expect := func(when string, want bool) {
+		if got := h.couldCall(0, 4, 0); got != want {
+			t.Errorf("%s, node 0 could call node 4: %v", when, got)
+		}
+	}
+	expect("before any flow", false)
+	public := h.send(4, h.hosts[0].address(), 0)
+	h.send(0, public, 4)
+	expect("once it has been called", true)
+	h.apply(scenario.Step{Do: scenario.ChangeAddress, Node: 0})
+	h.send(0, public, nobody)
+	expect("from a new address", false)
+}

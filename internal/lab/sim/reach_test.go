@@ -227,3 +227,19 @@ func TestACircleOfSeedsGetsAMemberOnlyIfNoneCanCallIt(t *testing.T) {
 		}
 	}
 }
+
+// Nodes 2 to 4 share an uplink, which drops between two of the simulator's stops.
+func TestADroppedUplinkTakesAwayTheGoBetweenOfBlockedPairs(t *testing.T) {
+	dropped := scenario.Span{From: 127 * time.Second, To: 193 * time.Second}
+	for blocked, want := range map[string][]scenario.Cut{
+		"2-4": {{Span: dropped, Side: []int32{0, 0, 0, 1, 0}}},
+		"3-4": nil,
+	} {
+		plan := smallPlan(t, 5, `{"at": 1, "do": "block_pairs", "nodes": "`+blocked+`", "groups": 2, "value": 1, "for": 4}`)
+		plan.Drops = []scenario.Drop{{Span: dropped, Uplink: scenario.Uplink{First: 2, End: 5}}}
+		w := newWorld(plan, callers{}, Options{})
+		if playOut(t, w); !reflect.DeepEqual(w.islands, want) {
+			t.Errorf("with %s blocked: got %v, want %v", blocked, w.islands, want)
+		}
+	}
+}

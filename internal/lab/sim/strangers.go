@@ -98,6 +98,9 @@ func (w *world) couldCall(from, to int, now time.Duration) bool {
 	if !w.books[from].has(to) || w.links.Blocks(from, to) {
 		return false
 	}
+	if h := &w.hosts[to]; h.inner() && !w.shareLAN(from, to) {
+		return h.lan.leadsTo(h, &w.hosts[from])
+	}
 	return w.shareLAN(from, to) || w.links.LetsIn(&w.hosts[to].gate, now, from) || w.books[to].has(from)
 }
 

@@ -14,7 +14,7 @@ import (
 func TestOpenSomeScenariosInTenThousandAreWrong(t *testing.T) {
 	t.Parallel()
 	var failures []error
-	for _, seed := range []uint64{1500000517568, 2000000510384, 8000000501728, 8000000504226, 2000000520176, 2000000523840, 8000000504272, 9000000510128} {
+	for _, seed := range []uint64{1500000517568, 8000000501728, 2000000520176, 2000000523840, 8000000504272} {
 		s, err := Run(t.Context(), Options{
 			FirstSeed: seed, Epochs: 1, MaxNodes: 40, Epoch: time.Minute, Cores: 1,
 			Protocol: func(plan *scenario.Plan) (sim.Protocol, error) { return sim.Shipped(plan, "") },
