@@ -157,6 +157,8 @@ if "-v" in sys.argv or N > 64: print("  ", *line)
 if "-v" in sys.argv:
     print(dict(why))
     for x in ev["cli"]: print(at(x["t"]), x["n"], x["words"], x["code"], x["out"].strip())
-for kind, ws in found.items():
-    for w in ws[:6]: print("  ", kind, "(%d)" % len(ws), w)
-sys.exit(any(k.isupper() for k in found))
+def report():
+    for kind, ws in found.items():
+        for w in ws[:6]: print("  ", kind, "(%d)" % len(ws), w)
+    sys.exit(any(k.isupper() for k in found))
+if __name__ == "__main__": report()

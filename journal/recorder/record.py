@@ -145,6 +145,7 @@ def clients():
             last = cur
     for f in [lambda k=k: poller(nodes[k::6]) for k in range(6)] + [writer, writer, meter]: threading.Thread(target=f, daemon=True).start()
 
+def amend(text): return "min_group = 1\n" + re.sub(r"(?m)^min_group.*\n", "", text)
 def build(shape, n, epoch, loss=1):
     """homes: open routers, and masquerading gateways (most run a node) with LANs numbered alike. flat: one namespace, half behind a firewall."""
     global N, E, WHO, REGIONS
@@ -179,7 +180,7 @@ def build(shape, n, epoch, loss=1):
     text += '[fields.uplink]\ntype="number"\nmin=0\n[fields.loss]\ntype="number"\nmin=0\nmax=1\n[fields.region]\ntype="category"\nvalues=%s\n' % json.dumps(["r%d" % i for i in range(REGIONS)])
     text += '[models.m]\ntype="naive_bayes"\nclass="region"\nbins={uplink=[5,20,50]}\n'
     if WHO: text += '[fields.who]\ntype="category"\nvalues=%s\n[fields.ver]\ntype="number"\nmin=0\nby=["who"]\n' % json.dumps(["n%d" % i for i in range(N)])
-    open(OUT + "/mesh.toml", "w").write(text)
+    open(OUT + "/mesh.toml", "w").write(amend(text))
     log("mesh", N=N, E=E, name=NAME, seed=SEED, bin=BIN, cores=len(CORES), public=[x.public for x in nodes], open=[x.open for x in nodes])
     clients()
 def launch(over=.3, *found):
@@ -249,11 +250,13 @@ def stalls():
 def launches():
     build("homes", 30, 5); start(R.sample(nodes, N), R.random()); wait(.1 + R.random()); cli(R.choice(nodes[:3]), "found"); wait(4); expect("whole", 1)
 
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-try: globals()[NAME](); [n.read() for n in nodes if n.ready]
-except Exception: traceback.print_exc()
-finally:
-    log("end"); DONE.set()
-    for n in nodes: n.paused = False
-    stop(nodes)
-    with LOCK: LOG.flush(); os._exit(0)
+def main():
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    try: globals()[NAME](); [n.read() for n in nodes if n.ready]
+    except Exception: traceback.print_exc()
+    finally:
+        log("end"); DONE.set()
+        for n in nodes: n.paused = False
+        stop(nodes)
+        with LOCK: LOG.flush(); os._exit(0)
+if __name__ == "__main__": main()
