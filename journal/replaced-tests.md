@@ -568,3 +568,16 @@ A model that wrote none of them read each change to an existing test, scenario o
 | The table of writes | Stricter | It adds `found`. Its spent disk had passed for an image, whose budget starts afresh |
 | The rations, the jams, and one row of the judge's signs | Gone with their rules | `backoff_test.go` and `falls_test.go` test what replaced them |
 | The rest | As strict | Renames, the step `found`, and faults that now drop a message's pieces too |
+
+## A reading of the changes from `2f4d7d6` to `72ace4d6`
+
+A model that wrote none of them read each change to an existing test. None is looser.
+
+| Change | Verdict | Ground |
+| --- | --- | --- |
+| Backups are tested through the commands | Stricter | Each system call now fails or kills, where only each `cp` failed. A success must leave every file |
+| `TestARestoreDoesNotRestOnHowTheShellListsFiles` went | Gone with its subject | No shell is used |
+| 892's expected failure must pass | Stricter | The same history |
+| Metrics, ranks and `richQuestions` use groups of three, or `min_group = 1` | As strict | Smaller groups are now hidden, and the audit convicts an answer that shows one |
+| `percentiles` without a histogram is no longer an error | Gone with its rule | Two new errors take its row |
+| The rest | Stricter | They add cases, or the privacy file |

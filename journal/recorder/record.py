@@ -247,6 +247,7 @@ def stalls():
         else: d = R.choice([.03, .06, .1, .2]); pause(R.choice([nodes, nodes[::2], nodes[1::4]]), d); wait(d)
         wait(R.uniform(.3, 1.5))
     wait(3.5); expect("whole", 1)
+def calm(): build("flat", 60, 8); launch(); wait(7)
 def launches():
     build("homes", 30, 5); start(R.sample(nodes, N), R.random()); wait(.1 + R.random()); cli(R.choice(nodes[:3]), "found"); wait(4); expect("whole", 1)
 

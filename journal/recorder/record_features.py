@@ -71,6 +71,6 @@ def clients(plain=r.clients):
     def repeat(f):
         while not DONE.wait(.02): f()
     plain()
-    for f in (asker, asker, asker, reader, member, waiter, waiter, waiter): threading.Thread(target=repeat, args=(f,), daemon=True).start()
+    for f in [asker] * int(r.os.environ.get("ASKERS", 3)) + [reader, member, waiter, waiter, waiter]: threading.Thread(target=repeat, args=(f,), daemon=True).start()
 r.amend, r.Node.record, r.Node.start, r.clients = amend, record, start, clients
 r.main()
