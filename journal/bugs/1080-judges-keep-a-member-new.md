@@ -4,7 +4,7 @@ Status: fixed, in the judges. The product is unchanged.
 
 **Found by** a model tracing `swarm:9000000510128` of [990](990-wrong-in-ten-thousand-scenarios.md). [250](250-replaced-under-a-fall.md) had foretold it.
 
-**What happened.** Seven fell to four. Two joined and three left, and the side counted four again, which is half. One of those restarted, so for two ids it counted three. That one and one of the lost came back, and five said `whole`.
+**What happened.** Seven fell to four. One came back, two joined and three left, and the side counted four again, which is half. One of those restarted, so for two ids it counted three. That one and one of the lost came back, and five said `whole`.
 
 **Cause.** The judges dated newness by the first fall, so after the two ids under half they took the two joiners off again. Without that restart they accept the same five as `whole`.
 
@@ -14,5 +14,7 @@ Status: fixed, in the judges. The product is unchanged.
 | The judges take a router for the side's own once an answer of half or more could count it | Taken. They already did so for a slow fall to under half |
 
 The promise lets a side of half or more say either label once new routers have made up its number, and binds a smaller one. It did not say when a router stops being new. [promises.md](../../docs/promises.md#the-label) now does, so this is a reading and not a repair.
+
+**Looser than the promise.** The judges go by the date of a disk. So they also excuse a router that was born in time for such an answer, but was down or cut off.
 
 **Test.** The two cases "70 of 100 take in 20" in `internal/lab/cases`, which both judges grade. The twin that never counted the 20 is still convicted.
