@@ -962,6 +962,16 @@ components:
             mixer: {type: boolean}
             adopted: {type: integer}
             took_seconds: {type: number}
+            attempts: {type: integer, description: "A mixer's."}
+            setbacks:
+              type: array
+              description: What a mixer saw go wrong. Those of all mixers together explain a refusal.
+              items:
+                type: object
+                required: [attempt, cause]
+                properties:
+                  attempt: {type: integer}
+                  cause: {type: string}
         revision:
           type: object
           required: [active, newest, newest_from_epoch]

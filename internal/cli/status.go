@@ -115,6 +115,9 @@ func describePass(p *tidepool.Pass) string {
 	if p.Adopted > 0 {
 		text += fmt.Sprintf("; it stood in for %d failed routers", p.Adopted)
 	}
+	for _, s := range p.Setbacks {
+		text += fmt.Sprintf("; %s in attempt %d", s.Cause, s.Attempt)
+	}
 	return text
 }
 

@@ -16,7 +16,7 @@ func recordName(r wire.Record) uint64 { return wire.Hash(uint64(r.Name), 1) }
 func (m *Mixer) reportDoubt(r *rollCall, d doubt) {
 	record := d.Record
 	if d.stray {
-		m.report(r, r.loose(m.sum(record), 0), recordName(record))
+		m.report(r, strayRecord, r.loose(m.sum(record), 0), recordName(record))
 		return
 	}
 	record = m.unladen(r, record)

@@ -37,7 +37,13 @@ func (m *Mixer) become(r *rollCall, next phase) {
 	if !r.phase.mayBecome(next) || !m.fitFor(r, next) {
 		panic(fmt.Sprintf("mixing: a roll call in phase %d is not fit for phase %d", r.phase, next))
 	}
-	r.phase = next
+	switch r.phase = next; next {
+	case stayedOut:
+		m.noteSetback(r.candidate.Attempt, stayedAway)
+	case droppedOut:
+		m.noteSetback(r.candidate.Attempt, lostTouch)
+	default:
+	}
 }
 
 // fitFor is the invariant of entering a phase.
