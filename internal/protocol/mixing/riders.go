@@ -81,7 +81,7 @@ func (r *rollCall) loose(v *vector, token float64) seal.Term {
 func (m *Mixer) unladen(r *rollCall, record wire.Record) wire.Record {
 	if len(r.riders) > 0 {
 		_, term := r.loose(m.sum(record), 0).Split()
-		m.report(r, term, recordName(record))
+		m.report(r, strayRecord, term, recordName(record))
 	}
 	record.Riders = ""
 	return record

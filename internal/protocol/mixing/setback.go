@@ -39,7 +39,7 @@ func (m *Mixer) noteSetback(attempt uint8, cause Cause) {
 }
 
 func (m *Mixer) noteTerm(r *rollCall, cause Cause, t seal.Term) {
-	if notableTerms*tally.Gap(t).Core() > 1 {
+	if notableTerms*tally.Gap(t[:tally.Classes]).Core() > 1 {
 		m.noteSetback(r.candidate.Attempt, cause)
 	}
 }
