@@ -171,3 +171,9 @@ A mesh that has never been counted also has no usual count by which to dismiss t
 The faults and the machines' return were scheduled together, so nobody looked at the launch, and ten minutes were spent on a mesh that had already failed.
 
 **Before the next run:** launch 6,000 simulated routers with 3% of the machines full for good, and make that answer; give the two sources of `outsiders` their own names; run 4,000 real processes with one core starved; and stop a run that has no answer when grading begins.
+
+## 300 machines, with the flood
+
+**The question,** written before the run. It is the last one's, for the engine that ships: do the paced hand-in and the single budget end the lost calm passes and the storm on real machines?
+The simulator cannot say, since its answer turns on the slowest cores, which only the rig can supply. With the costs of [storms.md](storms.md#predicting-the-rig), a launch of 6,000 on seed 20100 answers 100% at a `spread` of 0.5, with passes of 7.5 s at the median and 196 B/s.
+At 0.75, where the slowest machines stay full, it answers 55%, loses three ids of seven and takes 16.6 s. Neither has a wrong answer. The run on 4,000 local processes with a starved core was again not made.

@@ -103,7 +103,7 @@ func (c crowded) play(from standIn, datagrams [][]byte) (status tidepool.Status)
 
 // introduce answers the question that a router puts to the first stranger after its start.
 func (c crowded) introduce(s standIn) tidepool.Status {
-	s.write(c.addr, s.Seal(nil, s.at(), c.addr, []byte("no kind of message")))
+	s.write(c.addr, s.Seal(nil, s.at(), c.addr, []byte("\xe0a message cut short")))
 	question, err := s.read()
 	must(c.t, err)
 	return c.play(s, [][]byte{s.SealReply(nil, s.at(), question.Reply)})
@@ -131,7 +131,7 @@ func TestAPacketIsAcceptedOnceAfterAnyNumberOfOthers(t *testing.T) {
 	c := newCrowded(t)
 	member := c.standIn(0, time.Second)
 	before := c.introduce(member).Rejected["malformed"]
-	recording := member.record(20_000, c.addr, []byte("no kind of message"))
+	recording := member.record(20_000, c.addr, []byte("\xe0a message cut short"))
 	first, second := c.play(member, recording).Rejected["malformed"], c.play(member, recording).Rejected["malformed"]
 	if first-before < 19_990 || second != first {
 		t.Errorf("the protocol got %d of the originals and %d repeats", first-before, second-first)

@@ -48,7 +48,7 @@ func TestStatusNamesAnotherFormatWhileItLasts(t *testing.T) {
 	formatOne := bytes.Repeat([]byte{0xd1}, 60)
 	member := envelope.NewBox(d.cfg.Mesh.Name, d.cfg.Mesh.Epoch, d.cfg.Mesh.Keys())
 	introduce(t, d, member)
-	sendTo(t, d, formatOne, formatOne, member.Seal(nil, envelope.Moment{Mesh: d.MeshTime()}, d.wire.socket.local, []byte("no kind of message")))
+	sendTo(t, d, formatOne, formatOne, member.Seal(nil, envelope.Moment{Mesh: d.MeshTime()}, d.wire.socket.local, []byte("\xe0a message cut short")))
 	await(t, d, "named the envelope's format", hasProblem("other_format"))
 	await(t, d, "named the message's", hasProblem("malformed"))
 	if rejected := d.Status().Rejected; rejected["other_format"] != 2 || rejected["malformed"] != 1 || rejected["junk"] != 0 {
