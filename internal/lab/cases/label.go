@@ -45,10 +45,6 @@ func fallCases() []Case {
 	powerCut := counted("the 70 that are left lose power", 100, fault(Crash, nodes(0, 30), 3.2, 0), fault(Crash, nodes(30, 100), 3.2, 3.3))
 	madeUp := counted("joiners make up for 30 of 100", 100, fault(Cut, nodes(0, 30), 1.2, 0), fault(Join, nodes(100, 130), 3.2, 0)).seen(majority)
 	grown := counted("a minority grows to the usual count", 100, fault(Cut, nodes(30, 100), 1.2, 0), fault(Join, nodes(100, 170), 3.2, 0)).seen(minority)
-	thinned := counted("70 of 100 take in 20, who are away for a while as 30 more fail", 100,
-		fault(Crash, nodes(0, 30), 1.2, 0), fault(Join, nodes(100, 120), 2.2, 0), fault(Crash, nodes(30, 60), 4.2, 0),
-		fault(Crash, nodes(100, 120), 4.2, 5.2), fault(Join, nodes(120, 160), 5.2, 0))
-	short := func(end float64, routers []int) Reply { return partition(99, end, routers, 100, 1.5) }
 	growth := counted("the mesh triples", 100, fault(Join, nodes(100, 300), 1.6, 0))
 	hidden := in("3% crash while 10% are blurred", 1000, fault(PoorLine, nodes(900, 1000), Founded, 0), fault(Crash, nodes(0, 30), 2.2, 0)).
 		seen(whole(500, 2, nodes(0, 950)))
@@ -97,8 +93,6 @@ func fallCases() []Case {
 		powerCut.wrong("whole", Label, whole(99, 5, nodes(30, 100))),
 		madeUp.right("whole", whole(99, 8, nodes(30, 130))),
 		madeUp.right("partition", partition(99, 8, nodes(30, 130), 100, 1.5)),
-		thinned.seen(majority, short(4, nodes(30, 120)), short(5, nodes(60, 100))).right("whole, as it had counted them", whole(99, 8, nodes(60, 160))),
-		thinned.seen(majority, short(5, nodes(60, 100))).wrong("whole, though it had never counted them", Label, whole(99, 8, nodes(60, 160))),
 		grown.wrong("whole", Label, whole(0, 8, append(nodes(0, 30), nodes(100, 170)...)).onOtherSide()),
 		growth.wrong("partition", Label, partition(0, 3, nodes(0, 300), 300, 2)),
 		hidden.wrong("whole", Label, whole(500, 3, nodes(30, 950))),
@@ -224,5 +218,18 @@ func usualCases() []Case {
 		merged.right("partition", partition(0, 8, nodes(0, 30), 100, 1.5)),
 		merged.wrong("whole", Label, whole(0, 8, nodes(0, 30))),
 		merged.wrong("they compare themselves with the larger", Label, partition(0, 8, nodes(0, 30), 20, 1.5)),
+	}
+}
+
+// memberCases are about when a router stops being new.
+func memberCases() []Case {
+	thinned := counted("70 of 100 take in 20, who are away for a while as 30 more fail", 100,
+		fault(Crash, nodes(0, 30), 1.2, 0), fault(Join, nodes(100, 120), 2.2, 0), fault(Crash, nodes(30, 60), 4.2, 0),
+		fault(Crash, nodes(100, 120), 4.2, 5.2), fault(Join, nodes(120, 160), 5.2, 0))
+	short := func(end float64, routers []int) Reply { return partition(99, end, routers, 100, 1.5) }
+	majority := short(2, nodes(30, 100))
+	return []Case{
+		thinned.seen(majority, short(4, nodes(30, 120)), short(5, nodes(60, 100))).right("whole, as it had counted them", whole(99, 8, nodes(60, 160))),
+		thinned.seen(majority, short(5, nodes(60, 100))).wrong("whole, though it had never counted them", Label, whole(99, 8, nodes(60, 160))),
 	}
 }

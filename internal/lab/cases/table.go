@@ -4,7 +4,7 @@ import "slices"
 
 // All lists every case.
 func All() []Case {
-	return slices.Concat(oneNodeCases(), spellAndRunCases(), blurCases(), shortCutCases(), sideCases(), fallCases(), stepCases(), shortfallCases(), joiningCases(), usualCases(),
+	return slices.Concat(oneNodeCases(), spellAndRunCases(), blurCases(), shortCutCases(), sideCases(), fallCases(), memberCases(), stepCases(), shortfallCases(), joiningCases(), usualCases(),
 		offByOneCases(), thresholdCases(), statementCases(), memoryCases(), edgeCases(), returnCases(), wordCases(), bootCases(), pastCases(), backCases())
 }
 
