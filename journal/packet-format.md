@@ -110,3 +110,15 @@ I had guessed 2.5% for the second, from a packet's cost at 100,000 routers, wher
 **Several messages in a datagram** cost one byte each: a first byte from 0x80 up is a length. A kind for bundles would have cost four for two.
 
 **What can still split a mesh:** a change to what a field means, to a hash, to the envelope, or to the bytes that `internal/tally` makes of the same questions. An older router does not carry a kind that it cannot read.
+
+## Not begun
+
+Speed work waits for the known wrong answers, so none of this has been built. The gains are estimates, for an answer of 4,466 bytes at 3,000 routers.
+
+| Change | Gain | What it needs |
+| --- | --- | --- |
+| No sender's id between links | 8 bytes in each of 28 beats | The id again after a silence, for a NAT that has rebound. **The envelope cannot grow, so this must come before format 6 is released** |
+| A result as its difference from the last | Up to the candidate's 200 bytes | The hand-in names the result that its sender holds |
+| Sending several messages in a datagram, which routers can already read | 55 bytes for each that shares one | The simulator's counts and the envelope go by a datagram's first byte, and must use `wire.KindOf` |
+
+The simulator no longer lists messages with riders apart, since their first byte is now the plain kind.
