@@ -9,8 +9,8 @@ import (
 
 func TestWatchdogReportsEachStallOnceAndInFull(t *testing.T) {
 	w := watchdog{period: time.Second}
-	for _, c := range []struct{ now, lost time.Duration }{{1, 0}, {3, 0}, {30, 27}, {30, 0}, {31, 0}} {
-		if got := w.lost(c.now * 1e9); got != c.lost*1e9 {
+	for _, c := range []struct{ now, due, lost time.Duration }{{1, 1, 0}, {3, 2, 0}, {30, 4, 27}, {30, 4, 0}, {31, 31, 0}, {33, 31, 2}} {
+		if got := w.lost(c.now*1e9, c.due*1e9); got != c.lost*1e9 {
 			t.Errorf("at %d s: lost %v", c.now, got)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 // A machine that keeps a process off the CPU pauses it, though no scenario says so. The node's own word that it
-// stood still is not enough, since it may have blocked itself: the kernel must also have kept it waiting for a blur's length.
-const starvedPart = 30
+// stood still is not enough, since it may have blocked itself: the kernel must also have kept it waiting for as long as the shortest stall that a node counts.
+const starvedPart = 64
 
 // cpuWait is how long a process's threads had waited for a CPU by some moment.
 type cpuWait struct{ at, total time.Duration }
