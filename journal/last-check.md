@@ -16,6 +16,7 @@ The check before, at `53b04de`, left two more, both after an overload. A router 
 Two of the five have since been traced and fixed: the usual count of 21 is [803](bugs/803-estimate-in-the-memory.md), and the two names are [804](bugs/804-two-names-for-one-side.md).
 
 The other three left no record of stalls, so they cannot be decided. [A later overload](bugs/920-three-left-out-in-a-starved-reboot-wave.md) with such a record left out only paused routers, but had no cuts.
+It also showed that a relay on loaded cores adds cuts of its own, and shifts those that it was told to make.
 
 Every check so far has found a new bug, and most rounds of fixes caused some. Expect more.
 

@@ -1,6 +1,6 @@
 # 920: three routers are left out in a wave of reboots on saturated cores
 
-Status: under ties, like omissions were pauses, which the promises allow. Under the flood it was not measured.
+Status: closed. Under both engines, like omissions were pauses, which the promises allow. The first three left no record of stalls, so for them that is inferred. The gap in the lab is mended.
 
 **Found by** a model in [the recorded check](../recorded-check.md), at fe2799a: `outages` with seed 92020, 1,000 processes on three cores, a 28 s epoch, 1% loss, half behind a firewall.
 
@@ -24,6 +24,13 @@ The wave brought four such bursts. The crash of a tenth, the cut and the heal be
 Of the 21, 20 had stood still for 0.38 s or more within that epoch, by their own watchdogs. The other left a packet unread for 0.36 s, so it was very likely paused too.
 So the blur that applied was the pause, and not the queue: many of their queues stayed under E/30, which is 0.4 s.
 
-**A gap in the lab.** Ties take E/48 of lateness for a pause, but the status counts a stall only above E/32, and the rig excuses only those. It can therefore convict a right answer.
+**Measured under the flood,** with each process logging its late timers and its own verdict: 400 processes at a 16 s epoch, seed 17005, three waves of reboots. Every 25th shared a core with up to 300 busy loops, and the other cores were overloaded at times too.
+It answered 21%, and none of 2,682 answers was wrong. 5 served ids fell short, by 32 routers in all. 31 routers had judged themselves out of them, and each had stood still for 0.59 s or more within that epoch.
+The remaining one was not identified; routers were being killed at that epoch's end. The checker's pass is weak evidence here, since it blurred 4,447 half epochs. The log is the evidence.
 
-**Test.** None: the recorder's judge knows no pause that it did not cause, and called these four ids wrong.
+**A gap in the lab, mended.** The protocol takes E/48 of lateness for a pause. The status counted only gaps of over E/32, and the rig excused only those, so it could convict a right answer.
+A stall is now lateness of over E/64. The rig still wants the kernel to confirm as long a wait, so a node that blocks itself has no excuse. The promises set no least length for a pause.
+
+**A mistake.** Four runs before that one had the lab's network on the nodes' cores. It ran 10 to 244 s late, and said so. In the worst, half of the nodes never joined, and 42 counts of 1 were called wrong, as if their routers had been connected; at least one was also served past its expiry by the lab's clock. Those were not traced.
+
+**Test.** `TestWatchdogReportsEachStallOnceAndInFull`. The recorder's judge still knows no pause that it did not cause.
