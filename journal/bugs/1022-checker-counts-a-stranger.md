@@ -1,0 +1,13 @@
+# 1022: the checker took a stranger for company behind a cut
+
+Status: open, in the checker. [The fix](../patches/1021-1022-cut-off-with.patch) awaits a second reader.
+
+**Found by** a model tracing `swarm:8000000504272` of [990](990-wrong-in-ten-thousand-scenarios.md) at `ae547bf`.
+
+**What happened.** Router 2, behind NAT, was cut off from 1.56 to 3.37. Router 27 started behind the same cut at 2.33 with an empty disk, and no packet passed between them until 3.47. Router 2 then served the mesh's answer for 2.5 to 3.5 with `covers_this_router: false`.
+
+**Cause.** Routers that know no address of each other are separate sides, and the simulator recorded that as a cut from 2.33. `cutOffWith` wanted that cut to cover all of the time that bears on the epoch, which begins before the joiner existed.
+
+**Fix.** That time begins no earlier than the other router's start.
+
+**Test.** `TestWhoWasCutOffWithARouterThatIsBack`. Its twin with a joiner in reach is still convicted.
