@@ -37,3 +37,19 @@ Not counting late beats as lost was far worse: three routers with one such queue
 
 **A slow mixer among eight.** `TestCase/sole-mixer-blacked-out` lost three ids running because one of two mixers had a long queue, which its beats showed only now and then. On a side of up to 16, a router whose usual round trip is over a hop, and whose links are not slow, now skips its turn.
 With 15% of that case's lines queueing, slow recoveries went from 6 to 2 of 300 runs, measured before the limit of 16 was added. The rule probably needs no limit, but was not measured in large or overloaded meshes.
+
+**Under five mixers go by the slowest.** A redrawn seed of `founder-with-a-wrong-clock` lost two ids again: its mixer with a 600 ms queue dropped out of all three attempts, since the other two set the pace.
+Setbacks show that such a mixer is out in about half of all ids that three to six routers refuse. So few cannot spare one, so a mixer with a short will now takes the slowest pace that it has heard.
+Each row is that case with queues on 28% of the lines of 2, 3, 4 and 6 routers, 300 seeds each from 24000.
+
+| Change, by itself | Slow recoveries of 1,200 | Answered, % | Mends the seed |
+| --- | --- | --- | --- |
+| None | 59 | 82, 82, 73, 78 | |
+| A mixer forgets the hint of one that has turned it away | 57 | 82, 82, 73, 78 | No |
+| A queue keeps nobody from volunteering | 56 | 83, 82, 73, 78 | No |
+| All slow down by half after a failed attempt | 58 | 82, 82, 72, 78 | Yes, by luck |
+| They slow down as far as the time left allows | 48 | 82, 82, 73, 78 | Yes |
+| They go by the slowest from the second attempt | 57 | 82, 82, 73, 79 | Yes, by luck |
+| **They always go by the slowest** | 34 | 84, 83, 78, 81 | Yes |
+
+On 500 new seeds each, from 25000, slow recoveries went from 121 to 79 of 2,000, and the shares from 82, 81, 72 and 77% to 84, 83, 77 and 80%. Pairs got worse, from 14 slow to 19. None was wrong.
