@@ -79,6 +79,14 @@ func (s scale) span(span tidepool.Span) string {
 	if span.HasValue {
 		return formatNumber(tidepool.Number{Value: span.Value * s.factor, Low: span.Low * s.factor, High: span.High * s.factor, Served: true}) + s.suffix
 	}
+	switch noLow, noHigh := span.Low <= -mesh.MaxMagnitude, span.High >= mesh.MaxMagnitude; {
+	case noLow && noHigh:
+		return "unknown"
+	case noHigh:
+		return s.value(span.Low) + " or more"
+	case noLow:
+		return s.value(span.High) + " or less"
+	}
 	return fmt.Sprintf("%s to %s", s.number(span.Low), s.value(span.High))
 }
 

@@ -52,3 +52,11 @@ func TestKeysSortAsPeopleCount(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestASpanWithoutALimitIsPrintedAsOpen(t *testing.T) {
+	for want, ends := range map[string][2]float64{"50 or more": {50, 1e100}, "5 or less": {-1e100, 5}, "5 to 50": {5, 50}, "unknown": {-1e100, 1e100}} {
+		if got := (scale{factor: 1}).span(tidepool.Span{Low: ends[0], High: ends[1], Served: true}); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

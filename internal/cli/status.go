@@ -115,10 +115,11 @@ func describePass(p *tidepool.Pass) string {
 	if p.Adopted > 0 {
 		text += fmt.Sprintf("; it stood in for %d failed routers", p.Adopted)
 	}
+	parts := []string{text}
 	for _, s := range p.Setbacks {
-		text += fmt.Sprintf("; %s in attempt %d", s.Cause, s.Attempt)
+		parts = append(parts, fmt.Sprintf("%s in attempt %d", s.Cause, s.Attempt))
 	}
-	return text
+	return strings.Join(parts, "; ")
 }
 
 func acceptLossesCommand(env Env, flags *flag.FlagSet) action {

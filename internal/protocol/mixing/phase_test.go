@@ -28,8 +28,8 @@ func TestABrokenInvariantOfTheRollCallPanics(t *testing.T) {
 		{"staying out once in", pledging, stayedOut, func(_ *Mixer, r *rollCall) { r.phase = calling }},
 	} {
 		for _, broken := range []bool{false, true} {
-			r := &rollCall{phase: c.from, token: 1}
-			m := &Mixer{roll: r}
+			r := &rollCall{phase: c.from, token: 1, candidate: &wire.Candidate{}}
+			m := &Mixer{roll: r, Turn: &Turn{}}
 			if broken {
 				c.breakState(m, r)
 			}
