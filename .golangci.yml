@@ -96,7 +96,7 @@ linters:
       - path: internal/protocol/wire/kind\.go # One comment heads the table of Kind methods.
         linters: [revive]
         text: Kind should have comment
-      - path: internal/testenv/need\.go
+      - path: internal/testenv/(need|long)\.go
         linters: [forbidigo]
 
 formatters:

@@ -113,6 +113,9 @@ func TestPromises(t *testing.T) {
 		all[slices.IndexFunc(all, func(s scenario) bool { return s.name == *inside })].audit(t)
 		return
 	}
+	if !*full {
+		testenv.Long(t)
+	}
 	testenv.NeedRoot(t)
 	if *given == "" {
 		*given = testenv.Tidepool(t)

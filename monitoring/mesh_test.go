@@ -34,6 +34,7 @@ type localMesh struct {
 
 func startMesh(t *testing.T) *localMesh {
 	t.Helper()
+	testenv.Long(t)
 	dir := t.TempDir()
 	m := &localMesh{t: t, fleet: fleet.New(testenv.Tidepool(t)), file: filepath.Join(dir, "mesh.toml"), byRegion: map[string][]*fleet.Process{}}
 	t.Cleanup(m.fleet.Close)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/testenv"
 	"tidepool.example/tidepool/node"
 )
 
@@ -50,6 +51,7 @@ func start(t *testing.T, dir string, join ...string) *node.Node {
 }
 
 func TestNodesInOneProcessAnswerTogether(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -99,6 +101,7 @@ func TestLeavingEndsCallsAndKeepsTheRecord(t *testing.T) {
 }
 
 func TestTheManualsExampleRunsInAModuleOfItsOwn(t *testing.T) {
+	testenv.Long(t)
 	checkout, errAbs := filepath.Abs("..")
 	manual, errManual := os.ReadFile("../docs/embedding.md")
 	sums, errSums := os.ReadFile("../go.sum")

@@ -25,6 +25,7 @@ const maxMIPSBytes = 3.25 * (1 << 20)
 
 func buildBinary(t *testing.T, target string) string {
 	t.Helper()
+	testenv.Long(t)
 	testenv.DependOnTidepool(t)
 	path := filepath.Join(t.TempDir(), "tidepool")
 	run(t, script(t, "binary.sh"), target, testVersion, path)

@@ -10,6 +10,7 @@ import (
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/fleet"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 const testVersion = "9.8.7"
@@ -70,6 +71,7 @@ type node struct {
 // startNode returns once the node serves HTTP.
 func startNode(t *testing.T, program, record string, join ...string) node {
 	t.Helper()
+	testenv.Long(t)
 	addr := freeAddr(t) // free for both UDP and TCP
 	n := node{
 		Node:   fleet.Node{Mesh: "testdata/mesh.toml", Dir: t.TempDir(), Listen: addr, HTTP: addr, Join: join, Record: record},

@@ -27,6 +27,7 @@ func expectDemo(t *testing.T, program string) {
 }
 
 func TestDemoInstalledFromAClone(t *testing.T) {
+	testenv.Long(t)
 	testenv.NeedProgram(t, "git")
 	_, err := os.Stat("../.git")
 	testenv.Need(t, err == nil, "a git checkout")
@@ -39,6 +40,7 @@ func TestDemoInstalledFromAClone(t *testing.T) {
 }
 
 func TestPackages(t *testing.T) {
+	testenv.Long(t)
 	// Checked first, because building the packages downloads and compiles their packer.
 	testenv.NeedProgram(t, "dpkg-deb")
 	testenv.NeedProgram(t, "systemd-analyze")

@@ -16,6 +16,7 @@ import (
 )
 
 func TestRealProcessesKeepThePromisesUnderFaults(t *testing.T) {
+	testenv.Long(t)
 	testenv.NeedRoot(t)
 	_, err := os.Stat("/dev/net/tun")
 	testenv.Need(t, err == nil, "/dev/net/tun")

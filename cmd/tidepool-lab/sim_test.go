@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func runLab(args ...string) (code int, stdout, stderr string) {
@@ -34,6 +36,7 @@ func TestSimPrintsItsFiguresAsJSON(t *testing.T) {
 }
 
 func TestAFailurePrintsACommandThatReplaysIt(t *testing.T) {
+	testenv.Long(t)
 	code, stdout, stderr := runLab("sim", "--sabotage", "ledger", "../../scenarios/crash-in-pass.json", "--nodes", "100")
 	_, replay, _ := strings.Cut(stderr, "replay: tidepool-lab ")
 	if code != 1 || replay == "" {
@@ -64,6 +67,7 @@ func TestSeedsSumUpTheSingleRuns(t *testing.T) {
 }
 
 func TestSeedsNameOneThatFails(t *testing.T) {
+	testenv.Long(t)
 	code, stdout, stderr := runLab("sim", "--sabotage", "ledger", "../../scenarios/crash-in-pass.json", "--nodes", "100", "--seeds", "2")
 	_, replay, _ := strings.Cut(stderr, "replay: tidepool-lab ")
 	if code != 1 || replay == "" || strings.Contains(stdout, "0 of 2") {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // patience bounds waits that only a hang would exhaust.
@@ -143,6 +144,7 @@ func TestClientsThatStallMakeRoom(t *testing.T) {
 }
 
 func TestUnfinishedRequestsAreBoundedByWhatTheyTakeParsed(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const head, tail = "POST / HTTP/1.1\r\nHost: router\r\n", "Content-Length: 1\r\n\r\n"
 	many := func(format string, count int) string {
@@ -190,6 +192,7 @@ func TestUnfinishedRequestsAreBoundedByWhatTheyTakeParsed(t *testing.T) {
 }
 
 func TestUnreadRepliesAreBoundedAndSharedOnesCountOnce(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const size, clients = 4 * maxUnreadBytes, 8
 	shared := make([]byte, size)

@@ -11,6 +11,7 @@ import (
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // forward passes one outsider's datagrams to an inner address, and the replies back. It does not loop back.
@@ -74,6 +75,7 @@ func TestJoinIsRememberedUntilItIsNone(t *testing.T) {
 }
 
 func TestTwoRoutersWithOtherQuestionsAreToldSo(t *testing.T) {
+	testenv.Long(t)
 	start := func(dir, moreFields string, join ...string) (d *Daemon, stop func()) {
 		file, err := mesh.Parse(append(mesh.Reference(2, 2*time.Second, mesh.Key{1}), moreFields...))
 		if err != nil {

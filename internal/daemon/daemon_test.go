@@ -17,11 +17,13 @@ import (
 	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // run starts a node in this process; tests of whole meshes are in cmd/tidepool.
 func run(t testing.TB, cfg Config) *Daemon {
 	t.Helper()
+	testenv.Long(t)
 	var err error
 	text := append(mesh.Reference(2, 2*time.Second, mesh.Key{1}), "[fields.fresh]\ntype = 'number'\nmax_age = '3s'\n"...)
 	if cfg.Mesh, err = mesh.Parse(text); err != nil {

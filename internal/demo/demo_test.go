@@ -39,6 +39,7 @@ func checkRow(t *testing.T, groups []string, truth float64) {
 }
 
 func TestDemoShowsTheTruthAndLeavesNothingBehind(t *testing.T) {
+	testenv.Long(t)
 	csv, program, scratch := filepath.Join(t.TempDir(), "lines.csv"), testenv.Tidepool(t), t.TempDir()
 	if err := os.WriteFile(csv, []byte("speed,town\n10,Ash\n20,Ash\n,Elm\n60,Elm\n"), 0o600); err != nil {
 		t.Fatal(err)
@@ -65,6 +66,7 @@ func TestDemoShowsTheTruthAndLeavesNothingBehind(t *testing.T) {
 }
 
 func TestChurnedNodesLeaveTheAnswer(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	var out bytes.Buffer
 	err := Run(t.Context(), Options{Program: testenv.Tidepool(t), Nodes: 20, Churn: 0.1, Answers: 3}, &out)

@@ -1,5 +1,5 @@
 // Package testenv gives tests what lies outside the Go process: root, other
-// programs, and Tidepool's own executables.
+// programs, Tidepool's own executables, and time for the long ones.
 package testenv
 
 import (

@@ -46,6 +46,7 @@ type Page struct {
 // Open loads url in a browser that lasts as long as the test.
 func Open(t *testing.T, url string) *Page {
 	t.Helper()
+	testenv.Long(t)
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(testenv.NeedProgram(t, "chromium")),
 		chromedp.DisableGPU,

@@ -56,6 +56,7 @@ func textsIn(dir string) map[string]string {
 }
 
 func TestABackupIsWholeOrAbsentAndCanBeRepeated(t *testing.T) {
+	testenv.Long(t)
 	dir, newer := folderOf(t, "old"), folderOf(t, "new")
 	for _, fate := range []faultydisk.Fate{faultydisk.Fails, faultydisk.Kills} {
 		for at, reached := 0, true; reached; at++ {
@@ -85,6 +86,7 @@ func TestABackupsNameMayEndInASlash(t *testing.T) {
 }
 
 func TestAnInterruptedRestoreLeavesEveryFileWholeAndCanBeRepeated(t *testing.T) {
+	testenv.Long(t)
 	backup, newer := folderOf(t, "old"), folderOf(t, "new")
 	must(t, os.Remove(filepath.Join(newer, "lost+found")))
 	want := textsIn(backup)

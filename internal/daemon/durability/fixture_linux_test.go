@@ -54,6 +54,7 @@ type testMesh struct {
 
 func newMesh(t *testing.T) testMesh {
 	t.Helper()
+	testenv.Long(t)
 	m := testMesh{filepath.Join(t.TempDir(), "mesh.toml"), mesh.NewSigningKey()}
 	m.putKeys(t, keyA)
 	return m

@@ -17,6 +17,7 @@ import (
 // isolated runs a test again in a fresh network namespace, and is true only there.
 func isolated(t *testing.T) bool {
 	t.Helper()
+	testenv.Long(t)
 	if Isolated() {
 		return true
 	}

@@ -68,6 +68,7 @@ func machines(t *testing.T, count int, events string) []rig.Config {
 // playWithPowerCut plays every machine. The last loses its processes at 1.25, and starts again after meanwhile.
 func playWithPowerCut(t *testing.T, configs []rig.Config, meanwhile func(dir string) error) *rig.Summary {
 	t.Helper()
+	testenv.Long(t)
 	last, done := configs[len(configs)-1], make(chan error)
 	for _, cfg := range configs[:len(configs)-1] {
 		go func() { _, err := rig.Play(t.Context(), cfg); done <- err }()

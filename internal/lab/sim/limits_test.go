@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func calmMeshWith(t *testing.T, nodes int, event string) scenario.File {
@@ -30,6 +31,7 @@ func TestOnlyARouterThatWasCutOffAloneServesTheMeshsAnswer(t *testing.T) {
 }
 
 func TestGroupsMayBeSidesOnlyIfVeryFewPairsJoinThemAndUntilARoundTrip(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for blocked, want := range map[string]struct{ narrow, crossed bool }{"0.97": {}, "0.994": {true, true}, "1": {true, false}} {
 		plan, err := scenario.Expand(calmMeshWith(t, 100, `{"at": 1.2, "do": "block_pairs", "groups": 2, "value": `+blocked+`, "for": 2}`), time.Minute)

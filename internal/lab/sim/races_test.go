@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // raceSeeds is enough to meet a race that one run in thirty loses.
@@ -30,6 +31,7 @@ func TestRace(t *testing.T) {
 
 // forEachFile plays each scenario file of a folder as a parallel subtest.
 func forEachFile(t *testing.T, dir string, play func(t *testing.T, path string, f scenario.File)) {
+	testenv.Long(t)
 	t.Parallel()
 	paths, err := filepath.Glob(dir + "/*.json")
 	if err != nil || len(paths) == 0 {

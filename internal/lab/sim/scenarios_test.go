@@ -11,6 +11,7 @@ import (
 
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 const scenarios = "../../../scenarios"
@@ -20,6 +21,7 @@ const scaledNodes = 1000
 
 func load(tb testing.TB, name string) scenario.File {
 	tb.Helper()
+	testenv.Long(tb)
 	f, err := scenario.Load(filepath.Join(scenarios, name+".json"))
 	if err != nil {
 		tb.Fatal(err)
@@ -37,6 +39,7 @@ func simulate(tb testing.TB, f scenario.File, sabotage Sabotage, cores int) Repo
 
 func simulateAt(tb testing.TB, f scenario.File, epoch time.Duration, sabotage Sabotage, cores int) Report {
 	tb.Helper()
+	testenv.Long(tb)
 	plan, err := scenario.Expand(f, epoch)
 	if err != nil {
 		tb.Fatal(err)

@@ -7,6 +7,7 @@ import (
 
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // The checker looks for a set near a witness that does not fit, so only this test shows that the witness itself is right.
@@ -42,6 +43,7 @@ func TestTheWitnessNamesTheRecordsThatAnAnswerHolds(t *testing.T) {
 // playForWitness uses a mesh so small that one record more or less shows in the count.
 func playForWitness(t *testing.T, seed int, events string) (*world, map[resultKey]*check.Answer) {
 	t.Helper()
+	testenv.Long(t)
 	f, err := scenario.Parse(fmt.Appendf(nil, `{"seed": %d, "nodes": 50, "epochs": 3, "records": {"uplink": {"dist": "lognormal", "median": 18, "sigma": 1.2}},
 		"network": {"loss": 0.019, "delay_ms": 20, "jitter_ms": 40}, "events": [%s]}`, seed, events))
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/lab/sim"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func options(epochs, cores int, sabotage sim.Sabotage) Options {
@@ -21,6 +22,7 @@ func options(epochs, cores int, sabotage sim.Sabotage) Options {
 
 func run(t *testing.T, o Options) *Summary {
 	t.Helper()
+	testenv.Long(t)
 	summary, err := Run(t.Context(), o)
 	if err != nil || summary.EpochsChecked < o.Epochs && summary.Failures[KindPanic] == nil {
 		t.Fatalf("%d epochs were checked: %v", summary.EpochsChecked, err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 var familyMesh = flag.Int("routers", 120, "the size of the meshes in which families fail")
@@ -87,6 +88,7 @@ func amongMany(seed uint64, faults ...fault) history {
 }
 
 func TestAFamilyFails(t *testing.T) {
+	testenv.Long(t)
 	for _, c := range familyCases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -103,6 +105,7 @@ func TestAFamilyFails(t *testing.T) {
 
 // Without the router's vigil, about one seed in 20 has a wrong seal.
 func TestTheOnlyHoldersFailAfterARoutersOwnCopiesWereLost(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	seals := 0
 	for seed := range uint64(100) {
@@ -185,5 +188,6 @@ func drawFamily(seed uint64) history {
 
 // TestSearchOfFamilies is TestSearch for those histories.
 func TestSearchOfFamilies(t *testing.T) {
+	testenv.Long(t)
 	search(t, *histories/3, 5, drawFamily)
 }

@@ -93,6 +93,7 @@ func (o outskirts) play() (answered int, wrong []string) {
 }
 
 func TestNoRouterOnTheOutskirtsIsLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for name, o := range map[string]outskirts{
 		"a chain":                      {setting: setting{Routers: 28}, core: 24, paths: chain},

@@ -32,6 +32,7 @@ func omitsAny(t *testing.T, s setting, failAt time.Duration, failed func(from, t
 // omitsIn looks in the ids from first to last after the one on trial.
 func omitsIn(t *testing.T, s setting, failAt time.Duration, failed func(from, to int) bool, first, last meshtime.EpochID) error {
 	t.Helper()
+	testenv.Long(t)
 	w := newWorld(s)
 	if w.runUntil(failAt); !w.answeredBefore {
 		t.Errorf("seed %d: the mesh did not answer while it had all paths", s.Seed)
@@ -176,6 +177,7 @@ func refusedAmongHalfDeaf(seed uint64) (refused int) {
 }
 
 func TestACrashAmongOneWayPathsCostsFewIDs(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range uint64(8) {
 		if refused := refusedAmongHalfDeaf(seed); refused > 4 {

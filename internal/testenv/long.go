@@ -1,0 +1,29 @@
+package testenv
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+)
+
+var longAnnounced sync.Once
+
+// Long marks a test that takes many seconds of a core, or that needs real time
+// to be punctual, which it is not beside the other packages of `go test ./...`.
+// Such a test runs only if -run selects it, so `-run .` runs every test.
+func Long(t testing.TB) {
+	t.Helper()
+	if _, benchmark := t.(*testing.B); benchmark || flag.Lookup("test.run").Value.String() != "" {
+		return
+	}
+	longAnnounced.Do(func() {
+		pkg := strings.TrimSuffix(filepath.Base(os.Args[0]), ".test")
+		announce(fmt.Sprintf("SKIP\tthe long tests of %s: -v names them, and -run . runs them\n", pkg))
+		preventCaching(t)
+	})
+	t.Skip("long: runs if -run selects it")
+}

@@ -1,0 +1,27 @@
+package testenv
+
+import (
+	"os/exec"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+func TestPlainGoTestSaysEveryTimeThatItSkipsLongTests(t *testing.T) {
+	Need(t, runtime.GOOS == "linux", "Linux")
+	for run := range 2 {
+		out, err := exec.Command("go", "test", "./testdata/long").CombinedOutput()
+		if err != nil || !strings.Contains(string(out), "SKIP\tthe long tests of long") {
+			t.Fatalf("run %d: error %v, output:\n%s", run, err, out)
+		}
+	}
+}
+
+func TestALongTestRunsIfSelected(t *testing.T) {
+	for _, pattern := range []string{".", "TestLong"} {
+		out, err := exec.Command("go", "test", "-run", pattern, "./testdata/long").CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "the long test ran") {
+			t.Errorf("-run %s: error %v, output:\n%s", pattern, err, out)
+		}
+	}
+}
