@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // An id is answered by nearly all routers or by none, so these floors apply to the mean of some seeds.
 func TestAnsweredShare(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, c := range []struct {
 		openBug
