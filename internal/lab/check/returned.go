@@ -1,8 +1,8 @@
 package check
 
 import (
+	"math"
 	"slices"
-	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
 )
@@ -21,12 +21,13 @@ func (l *life) hasOwnAnswer(s Sighting, all []Sighting) bool {
 	})
 }
 
-// takesBack reports whether a node was cut off from a side only alone or with very few, and has reached it again since the epoch's end.
-func (v *view) takesBack(node int, at time.Duration) bool {
+// takesBack reports whether a group was cut off from a side only alone or with very few, and has reached it again since the epoch's end.
+func (v *view) takesBack(grp *group) bool {
+	node := grp.node
 	few := func(routers int) bool { return routers <= 1 || float64(routers) < returningShare*float64(v.size) }
 	for _, c := range v.cuts {
 		own, other := c.SideOf(node), c.SideOf(v.member())
-		if own != other && c.certain && (!few(v.cutOffWith(node, c)) || 2*c.sizes[other] <= v.size) {
+		if own != other && c.certain && (!few(v.cutOffWith(grp, c)) || 2*c.sizes[other] <= v.size) {
 			return false
 		}
 	}
@@ -34,7 +35,7 @@ func (v *view) takesBack(node int, at time.Duration) bool {
 	if anyTouches(l.trouble().drops, v.span) && !few(v.behind(uplink)) {
 		return false
 	}
-	since := span{From: v.atEnd().From, To: at + v.Slack}
+	since := span{From: v.atEnd().From, To: grp.got + v.Slack}
 	apart := slices.Clone(l.offline(since))
 	for _, c := range v.cutsIn(since) {
 		// A later cut may leave it with some of the side, who have the answer too.
@@ -56,14 +57,34 @@ func (e *epoch) behind(u scenario.Uplink) (routers int) {
 	return routers
 }
 
-// cutOffWith counts the routers on a node's side of a cut, but for those that other cuts kept from it all that time.
-func (e *epoch) cutOffWith(node int, c cut) (routers int) {
-	for _, s := range e.sides {
-		if c.SideOf(s.member()) == c.SideOf(node) && !anyHolds(stretches(e.apartness(e.sideOf[node], s).certain), overlap(c.Span, e.bearing(e.window))) {
-			routers += s.size
+// cutOffWith counts the routers on a group's side of a cut. It leaves out those that other cuts kept from the group for as long as both ran,
+// and those that the answer must have counted: for them the cut was a blur, and they were wholly in.
+func (v *view) cutOffWith(grp *group, c cut) int {
+	own, out, blurred := v.sideOf[grp.node], 0, 0
+	for _, s := range v.sides {
+		if c.SideOf(s.member()) != c.SideOf(grp.node) || v.neverMet(own, s, overlap(c.Span, v.bearing(v.window))) {
+			continue
+		}
+		switch {
+		case v.excludes(v.viewOf(s)):
+			out += s.size
+		case s == own && v.runThrough(grp.node) != nil:
+			out, blurred = out+1, blurred+s.size-1
+		default:
+			blurred += s.size
 		}
 	}
-	return routers
+	if blurred == 0 {
+		return out
+	}
+	mayLack := math.Round(v.truth().cells[nodesCell].high - grp.answer.Count.Low)
+	return out + min(blurred, int(max(mayLack, 0)))
+}
+
+// neverMet reports whether cuts kept two sides apart for all of a time, from when each had a process that ran through the epoch.
+func (e *epoch) neverMet(a, b *side, during span) bool {
+	during.From = max(during.From, a.firstStart, b.firstStart)
+	return anyHolds(stretches(e.apartness(a, b).certain), during)
 }
 
 // gradeCover holds a reply to its word that it does not cover the router.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
 )
@@ -41,7 +42,9 @@ func (h *History) cutsIn(during span) []cut {
 type side struct {
 	nodes []int32
 	size  int // of those that ran through the epoch
-	view  *view
+	// firstStart is that of the oldest of those processes, or the epoch's own if that is earlier.
+	firstStart time.Duration
+	view       *view
 }
 
 func (s *side) member() int { return int(s.nodes[0]) }
@@ -58,11 +61,12 @@ func (e *epoch) findSides() {
 		}
 		s := known[string(key)]
 		if s == nil {
-			s = &side{}
+			s = &side{firstStart: e.From}
 			known[string(key)], e.sides = s, append(e.sides, s)
 		}
 		e.sideOf[node], s.nodes = s, append(s.nodes, int32(node))
-		if e.runThrough(node) != nil {
+		if r := e.runThrough(node); r != nil {
+			s.firstStart = min(s.firstStart, r.From)
 			s.size++
 			e.size++
 		}

@@ -112,7 +112,7 @@ func (e *epoch) withBadLuck(views []*view) []*view {
 func (e *epoch) viewsOf(grp *group) []*view {
 	var returnedTo []*view
 	for _, s := range e.sides {
-		if v := e.viewOf(s); grp.answer.uncovered() && !grp.hasOwn && v.takesBack(grp.node, grp.got) {
+		if v := e.viewOf(s); grp.answer.uncovered() && !grp.hasOwn && v.takesBack(grp) {
 			returnedTo = append(returnedTo, v)
 		}
 	}
