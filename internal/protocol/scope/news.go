@@ -26,7 +26,7 @@ func (n News) Empty() bool {
 
 // With returns what two know together, whatever their order. Leaves beyond MostMoves are not taken off.
 func (n News) With(other News) News {
-	if cmp.Or(cmp.Compare(other.Word.Date, n.Word.Date), cmp.Compare(other.Word.Count, n.Word.Count)) > 0 {
+	if other.Word.outranks(n.Word) {
 		n.Word = other.Word
 	}
 	if cmp.Or(cmp.Compare(other.Recalled.Term(), n.Recalled.Term()), cmp.Compare(other.Recalled.Date(), n.Recalled.Date())) > 0 {

@@ -1,6 +1,10 @@
 package scope
 
-import "testing"
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
+)
 
 // wordOn hands in a word that was given about some answer.
 func (s step) wordOn(m Memory) step {
@@ -54,5 +58,70 @@ func TestAWordOnTheFirstAnswerOfASecondFallActsAnIDLate(t *testing.T) {
 	fallen := play(settled(20), whole(16).repeat(4), whole(12))
 	if err := labeled(play(fallen, whole(12), whole(12).wordOn(fallen)), false); err != nil {
 		t.Error(err)
+	}
+}
+
+// Ten boot one by one after a word. Another is given at one that has no answer yet, and whose disk holds all ten.
+func TestASecondWordLabelsNoSideThatIsGrowing(t *testing.T) {
+	forgiven := play(settled(10), whole(2).repeat(3), whole(2).forgiven())
+	for name, c := range map[string]struct {
+		was  Memory
+		next step
+	}{
+		"after an answer": {whole(4).joining(5).from(forgiven), whole(6).joining(4)},
+		"after a refusal": {whole(3).joining(3).from(forgiven), whole(6).joining(4).after(1)},
+	} {
+		c.next.Word = Word{Date: c.next.from(c.was).Date() - 1, Count: 9, Knew: 10}
+		if err := labeled(c.next.from(c.was), false); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAWordByTheSilentCoversNoJoinerThatIsLostAfterIt(t *testing.T) {
+	was, next := whole(4).joining(5).from(settled(4)), whole(4)
+	next.Word = Word{Date: was.Date(), Count: 9, Knew: 10}
+	if err := labeled(play(was, next, whole(4)), true); err != nil {
+		t.Error(err)
+	}
+}
+
+// twoWords are given once three of nine are lost: one about the count of six, and one at a router that has no answer and has missed only one.
+// The next id does not have them.
+func twoWords(idsApart int64) Memory {
+	fallen := whole(6).from(settled(9))
+	both := whole(6).wordOn(fallen)
+	both.News = both.With(News{Word: Word{Date: fallen.Date() + idsApart, Count: 8, Knew: 9}})
+	if idsApart == 0 {
+		return play(fallen, whole(6), both)
+	}
+	return both.after(1).from(fallen)
+}
+
+func TestAWordByTheSilentHidesNoWordAboutAnAnswerOfItsDate(t *testing.T) {
+	if err := labeled(twoWords(0), false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOpenAWordByTheSilentHidesAnEarlierOneAmidRefusals(t *testing.T) {
+	testenv.KnownBug(t, 1222, labeled(twoWords(1), false))
+}
+
+func TestAWordAboutAnAnswerActsAfterOneByTheSilentOfItsDate(t *testing.T) {
+	fallen := whole(6).from(settled(9))
+	for _, next := range []step{whole(6), whole(5).joining(1)} {
+		next.Word = Word{Date: fallen.Date(), Count: 9, Knew: 9}
+		if err := labeled(play(fallen, next, whole(6).wordOn(fallen)), false); err != nil {
+			t.Errorf("by way of %d: %v", next.Count, err)
+		}
+	}
+}
+
+func TestASideThatDropsAfterAWordByTheSilentIsShortOfAllWhoWereThere(t *testing.T) {
+	was, next := whole(5).joining(3).from(settled(9)), whole(4)
+	next.Word = Word{Date: was.Date(), Count: 8, Knew: 9}
+	if got := next.from(was).Label(); got.UsualCount != 8 {
+		t.Errorf("4 of 8 say %+v", got)
 	}
 }
