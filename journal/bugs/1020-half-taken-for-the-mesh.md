@@ -1,6 +1,6 @@
 # 1020: a router that was back took two of four for the mesh
 
-Status: open. [A fix](../patches/1020-half-is-not-the-mesh.patch) awaits the bad days and the swarm.
+Status: fixed, but for [1220](1220-half-beside-unknown-joiners.md).
 
 **Found by** a model tracing `swarm:2000000520176` of [990](990-wrong-in-ten-thousand-scenarios.md) at `ae547bf`.
 
@@ -10,10 +10,12 @@ Status: open. [A fix](../patches/1020-half-is-not-the-mesh.patch) awaits the bad
 
 | Option | Result |
 | --- | --- |
-| The result must also hold over half of the router and its contacts | The patch. It only refuses. Where half of a small mesh's contacts are long dead, no such answer is served |
+| The result must also hold over half of the router and its contacts | Taken. It only refuses. Where half of a small mesh's contacts are long dead, no such answer is served |
 | Count only live contacts | Not tried: the router that is cut off is a silent one |
 | Delete `missesOne` | Not tried. It ends this in every mesh of under 1,600, and with it [their gain in age](../back-from-a-blackout.md) |
 
-**Left by the patch.** Routers that start behind a cut, and that nobody has heard of, look like none at all. If they are half of the mesh, only serving no such answer is safe.
+**Test.** `TestARouterThatIsBackTakesNoHalfForTheMesh`, which had 8 such replies in 8 seeds. It counts them itself: the checker holds each cut to over half singly, and so convicts only where one cut has three sides.
+
+**Cost.** 70 of 287,482 answers in 1,455 new scenarios of up to 40 routers, from seed 23200 of five families. None was wrong, with or without it.
 
 **Wrong guess.** All three seeds were taken for a fault in comparing histories. Each router knew that it had been cut off, and marked its reply.

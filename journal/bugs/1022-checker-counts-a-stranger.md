@@ -1,6 +1,6 @@
 # 1022: the checker took a stranger for company behind a cut
 
-Status: open, in the checker. [The fix](../patches/1021-1022-cut-off-with.patch) awaits a second reader.
+Status: fixed, in the checker. The answers were right.
 
 **Found by** a model tracing `swarm:8000000504272` of [990](990-wrong-in-ten-thousand-scenarios.md) at `ae547bf`.
 
@@ -8,6 +8,8 @@ Status: open, in the checker. [The fix](../patches/1021-1022-cut-off-with.patch)
 
 **Cause.** Routers that know no address of each other are separate sides, and the simulator recorded that as a cut from 2.33. `cutOffWith` wanted that cut to cover all of the time that bears on the epoch, which begins before the joiner existed.
 
-**Fix.** That time begins no earlier than the other router's start.
+`swarm:1500000517568` is the same, though it read as a wrong count since all clocks were a day behind. No packet ever reached the joiner, whose only contact was behind NAT. There the router that came back was the later to start.
+
+**Fix.** That time begins no earlier than the later of the two starts, since "a spell is timed from the process's start at the earliest", and no later than the epoch.
 
 **Test.** `TestWhoWasCutOffWithARouterThatIsBack`. Its twin with a joiner in reach is still convicted.

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidepool.example/tidepool/internal/lab/check"
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// bootingAt plays a mesh that loses power at 0.4, and whose routers come up one by one amid some events.
+func bootingAt(t *testing.T, boots []float64, events string) Report {
+	t.Helper()
+	f, all := calmMeshWith(t, len(boots), `{}`), []string(nil)
+	for node, at := range boots {
+		all = append(all, fmt.Sprintf(`{"at": 0.4, "do": "restart", "nodes": "%d", "for": %.3f}`, node, at-0.4))
+	}
+	if err := json.Unmarshal([]byte("["+strings.Join(append(all, events), ",")+"]"), &f.Events); err != nil {
+		t.Fatal(err)
+	}
+	f.Epochs = 6
+	return simulate(t, f, NoSabotage, 1)
+}
+
+func TestASecondWordAmidBootsLabelsNobody(t *testing.T) {
+	t.Parallel()
+	r := bootingAt(t, []float64{2.76, 0.42, 1.24, 2.58, 0.84, 2.73, 2.97, 2.05, 2.26, 1.53},
+		`{"at": 0.6, "do": "accept_losses", "nodes": "1"}, {"at": 3.04, "do": "accept_losses", "nodes": "3"}`)
+	if r.Wrong != 0 {
+		t.Error(r.Findings)
+	}
+}
+
+func TestOpenAWordMissesAJoinerThatWasJustCutOff(t *testing.T) {
+	t.Parallel()
+	r := bootingAt(t, []float64{0.94, 2.86, 2.91, 2.59, 2.44, 2.18, 2.42, 1.04, 2.09}, `{"at": 3.08, "do": "partition", "nodes": "7-8", "for": 4},
+		{"at": 3.137, "do": "accept_losses", "nodes": "6"}, {"at": 3.546, "do": "accept_losses", "nodes": "5"}`)
+	testenv.KnownBug(t, 1224, finding(check.KindMislabeled)(r))
+}
