@@ -10,4 +10,4 @@ Status: open. The label errs toward `partition`, and the numbers are right.
 
 **Not tried.** Dropping a word only for a result of a later date than its own.
 
-**Test.** `TestOpenAWordMissesAJoinerThatWasJustCutOff` in `sim`, expected to fail.
+**Test.** `TestOpenAWordMissesAJoinerThatWasJustCutOff` in `sim`, expected to fail. It reads the labels itself, since the checker convicts that history in only 3 of 20 seeds.

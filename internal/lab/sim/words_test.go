@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -37,5 +36,6 @@ func TestOpenAWordMissesAJoinerThatWasJustCutOff(t *testing.T) {
 	t.Parallel()
 	r := bootingAt(t, []float64{0.94, 2.86, 2.91, 2.59, 2.44, 2.18, 2.42, 1.04, 2.09}, `{"at": 3.08, "do": "partition", "nodes": "7-8", "for": 4},
 		{"at": 3.137, "do": "accept_losses", "nodes": "6"}, {"at": 3.546, "do": "accept_losses", "nodes": "5"}`)
-	testenv.KnownBug(t, 1224, finding(check.KindMislabeled)(r))
+	labeled := r.Epochs[len(r.Epochs)-1].Partition
+	testenv.KnownBug(t, 1224, errorIf(labeled > 2, "%d routers say partition, where two are cut off", labeled))
 }
