@@ -1,0 +1,71 @@
+package submit
+
+import (
+	"cmp"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/coverage"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// A router whose record stays unanswered owes a doubt, unless it proves that its own line has failed.
+// So once a few probes have been in vain, each round asks twice as often as has been so far, and one reply mostly ends that.
+
+const (
+	// The rounds begin after firstAsks, and a pass has no more than mostAsks.
+	firstAsks, mostAsks = 3, 4 * coverage.SureAsks
+	// One ask in beatEvery is for a beat, since a line may pass nothing longer.
+	beatEvery = 4
+)
+
+// silence is the weight of the pass's unanswered asks.
+type silence struct {
+	// asks are those since the last round, and sent all of them.
+	asks coverage.Asks
+	sent int
+	// weight is that of the heaviest run of rounds up to the last, and most that of any run.
+	weight, most int
+	// replies is Line.Replies as of the last round.
+	replies int
+	dueAt   time.Duration
+}
+
+func (s *silence) proven() bool { return s.most >= coverage.SureAsks }
+
+// blurred reports whether the router has proof, from the epoch or from the pass, that it need not be counted.
+func (c *Client) blurred() bool { return c.own.Standing <= Silent || c.line.silence.proven() }
+
+func (c *Client) probe(peer wire.Address) (nonce uint64) {
+	s := &c.line.silence
+	if s.sent == 0 {
+		*s = silence{replies: c.line.Replies, dueAt: c.env.Now + c.env.Timeout()}
+	}
+	if s.sent++; peer.Valid() {
+		s.asks.Sent++
+	}
+	return c.overlay.Probe(peer)
+}
+
+func (c *Client) testSilence() {
+	e, s := c.env, &c.line.silence
+	open := s.sent > 0 && c.unsettled() && !c.Refused() && !c.blurred()
+	if !open || e.Mesh() >= e.Schedule.Closing(c.epoch) || !e.Every(&s.dueAt, e.Timeout()) {
+		return
+	}
+	line := c.overlay.Line(c.epoch)
+	s.asks.Replied += line.Replies - s.replies
+	s.weight = max(s.weight+s.asks.Weight(), 0)
+	s.asks, s.replies, s.most = coverage.Asks{}, line.Replies, max(s.most, s.weight)
+	if s.weight < firstAsks || line.Queued && line.Shared || line.Crowded {
+		return
+	}
+	for n := range min(2*s.weight, coverage.SureAsks-s.weight, mostAsks-s.sent) {
+		e.GrantMore(1)
+		if peer := cmp.Or(c.overlay.Contact(), c.overlay.Link()); n%beatEvery > 0 && peer.Valid() {
+			c.probe(peer)
+		} else {
+			c.overlay.AskALink()
+			s.sent, s.asks.Sent = s.sent+1, s.asks.Sent+1
+		}
+	}
+}
