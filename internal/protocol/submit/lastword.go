@@ -90,7 +90,7 @@ func (c *Client) OnCanvass(link wire.Address) {
 // onlySilent reports whether the doubt rests on nothing but silence, before the pass or in it.
 // That is a blur only in a calm pass. In another, the router's peers may have crashed.
 func (c *Client) onlySilent() bool {
-	return !c.Refused() && (c.own.Standing == Silent || c.line.silence.proven() && !c.overlay.Line(c.epoch).FewWitnesses)
+	return !c.Refused() && (c.own.Standing == Silent || c.blurred() && !c.overlay.Line(c.epoch).FewWitnesses)
 }
 
 func (c *Client) giveLastWord(to wire.Address) {

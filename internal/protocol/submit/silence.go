@@ -30,10 +30,10 @@ type silence struct {
 	dueAt   time.Duration
 }
 
-func (s *silence) proven() bool { return s.most >= coverage.SureAsks }
-
 // blurred reports whether the router has proof, from the epoch or from the pass, that it need not be counted.
-func (c *Client) blurred() bool { return c.own.Standing <= Silent || c.line.silence.proven() }
+func (c *Client) blurred() bool {
+	return c.own.Standing <= Silent || c.line.silence.most >= coverage.SureAsks || c.overlay.WasDark(c.epoch)
+}
 
 func (c *Client) probe(peer wire.Address) (nonce uint64) {
 	s := &c.line.silence
@@ -48,18 +48,25 @@ func (c *Client) probe(peer wire.Address) (nonce uint64) {
 
 func (c *Client) testSilence() {
 	e, s := c.env, &c.line.silence
-	open := s.sent > 0 && c.unsettled() && !c.Refused() && !c.blurred()
-	if !open || e.Mesh() >= e.Schedule.Closing(c.epoch) || !e.Every(&s.dueAt, e.Timeout()) {
+	open := s.sent > 0 && c.unsettled() && !c.Refused() && e.Mesh() < e.Schedule.Closing(c.epoch)
+	if !open || !e.Every(&s.dueAt, e.Timeout()) || c.blurred() {
 		return
 	}
 	line := c.overlay.Line(c.epoch)
 	s.asks.Replied += line.Replies - s.replies
 	s.weight = max(s.weight+s.asks.Weight(), 0)
 	s.asks, s.replies, s.most = coverage.Asks{}, line.Replies, max(s.most, s.weight)
-	if s.weight < firstAsks || line.Queued && line.Shared || line.Crowded {
+	due := min(coverage.SureAsks-s.weight, mostAsks-s.sent)
+	switch {
+	case line.Queued && line.Shared || line.Crowded:
 		return
+	case line.Weak && line.Faulty && c.overdue(): // the last word is near
+	case s.weight < firstAsks:
+		return
+	default:
+		due = min(due, 2*s.weight)
 	}
-	for n := range min(2*s.weight, coverage.SureAsks-s.weight, mostAsks-s.sent) {
+	for n := range due {
 		e.GrantMore(1)
 		if peer := cmp.Or(c.overlay.Contact(), c.overlay.Link()); n%beatEvery > 0 && peer.Valid() {
 			c.probe(peer)
