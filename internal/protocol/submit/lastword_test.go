@@ -1,10 +1,10 @@
 package submit
 
 import (
-	"math"
 	"testing"
 	"time"
 
+	"tidepool.example/tidepool/internal/protocol/coverage"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
@@ -27,9 +27,9 @@ func TestABlackoutFromBeforeThePassLeavesOnlyASilentDoubt(t *testing.T) {
 			if e.GrantAtLeast(10); e.Now == start {
 				r.Start(submission)
 			}
-			if e.Now <= start+c.from || e.Now > start+c.to {
+			if r.answers = nil; e.Now <= start+c.from || e.Now > start+c.to {
 				r.heardAt = r.Env.Now
-				r.line.welcomed = r.line.probed
+				r.answers = always
 			}
 			r.Step()
 		}
@@ -46,7 +46,7 @@ func TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt(t *testing.T) {
 	isLastWord := func(m *wire.Doubt) bool { return !m.Early && !m.Withdrawn }
 	for _, lag := range []time.Duration{0, epochLength / 100} {
 		r := newRouter(lag)
-		r.line.welcomed = math.MaxUint8 // its probes are answered
+		r.answers = always
 		r.run(epochLength / 8)
 		for range enoughNotes {
 			r.OnNoted(&wire.Noted{Basis: 3})
@@ -60,25 +60,27 @@ func TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt(t *testing.T) {
 	}
 }
 
-// A line that is in no blur may lose all of 16 probes.
-func TestASilentDoubtThatIsSoonNotedIsGivenAloud(t *testing.T) {
-	for copies, aloud := range map[int]bool{refutingCopies: true, refutingCopies + 1: false} {
+func always(int) bool { return true }
+
+func TestADoubtIsSilentOnlyWithProof(t *testing.T) {
+	for name, c := range map[string]struct {
+		answers         func(ask int) bool
+		wasDark, silent bool
+	}{
+		"no reply":                    {silent: true},
+		"one reply in a hundred":      {answers: func(ask int) bool { return ask%100 == 0 }, silent: true},
+		"79 asks lost by chance":      {answers: func(ask int) bool { return ask >= coverage.SureAsks }},
+		"one reply in six":            {answers: func(ask int) bool { return ask%6 == 0 }},
+		"a blackout during the epoch": {answers: always, wasDark: true, silent: true},
+	} {
 		r := newRouter(0)
+		r.answers, r.wasDark = c.answers, c.wasDark
 		r.OnInvitation(mixer, &wire.Invitation{})
-		isAloud := func(m *wire.Doubt) bool { return !m.Silent }
-		if to := recipients(r.run(epochLength/10), isAloud); len(to) > 0 || r.doubt.last.rounds < lastWordRounds {
-			t.Fatalf("after %d probes in vain, %d rounds gave a doubt aloud to %v", r.line.probed, r.doubt.last.rounds, to)
-		}
-		r.doubt.last.copies = copies
-		for range enoughNotes {
-			r.OnNoted(&wire.Noted{Basis: 1})
-		}
-		sent := r.run(epochLength / 20)
-		if to := recipients(sent, func(m *wire.Doubt) bool { return m.Silent }); len(to) > 0 {
-			t.Errorf("with two of %d copies noted, the silent doubt went to %v", copies, to)
-		}
-		if to := recipients(sent, isAloud); len(to) > 0 != aloud {
-			t.Errorf("with two of %d copies noted, it gave a doubt aloud to %v", copies, to)
+		sent := r.run(epochLength / 8)
+		for _, silent := range []bool{false, true} {
+			if to := recipients(sent, func(m *wire.Doubt) bool { return m.Silent == silent }); len(to) > 0 != (silent == c.silent) {
+				t.Errorf("%s: a doubt with Silent set to %v went to %v", name, silent, to)
+			}
 		}
 	}
 }

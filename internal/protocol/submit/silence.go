@@ -1,7 +1,6 @@
 package submit
 
 import (
-	"cmp"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/coverage"
@@ -35,13 +34,14 @@ func (c *Client) blurred() bool {
 	return c.own.Standing <= Silent || c.line.silence.most >= coverage.SureAsks || c.overlay.WasDark(c.epoch)
 }
 
+// probe asks a peer for a reply, or a link for a beat if it is given none.
 func (c *Client) probe(peer wire.Address) (nonce uint64) {
 	s := &c.line.silence
 	if s.sent == 0 {
 		*s = silence{replies: c.line.Replies, dueAt: c.env.Now + c.env.Timeout()}
 	}
-	if s.sent++; peer.Valid() {
-		s.asks.Sent++
+	if s.sent, s.asks.Sent = s.sent+1, s.asks.Sent+1; !peer.Valid() {
+		c.overlay.AskALink()
 	}
 	return c.overlay.Probe(peer)
 }
@@ -68,11 +68,10 @@ func (c *Client) testSilence() {
 	}
 	for n := range due {
 		e.GrantMore(1)
-		if peer := cmp.Or(c.overlay.Contact(), c.overlay.Link()); n%beatEvery > 0 && peer.Valid() {
-			c.probe(peer)
-		} else {
-			c.overlay.AskALink()
-			s.sent, s.asks.Sent = s.sent+1, s.asks.Sent+1
+		var peer wire.Address
+		if n%beatEvery > 0 {
+			peer = c.overlay.Contact()
 		}
+		c.probe(peer)
 	}
 }
