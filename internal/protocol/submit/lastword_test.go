@@ -14,9 +14,10 @@ func TestABlackoutFromBeforeThePassLeavesOnlyASilentDoubt(t *testing.T) {
 		from, to time.Duration // after the pass's start
 		silent   bool
 	}{
-		"long":            {-early, epochLength / 32, true},
-		"short":           {0, epochLength / 32, false},
-		"before the pass": {-early, 0, false},
+		"long":               {-early, epochLength / 32, true},
+		"short":              {0, epochLength / 32, true},
+		"too short to prove": {0, epochLength / 100, false},
+		"before the pass":    {-early, 0, false},
 	} {
 		r := newRouter(0)
 		e, start := r.Env, r.Env.Now
