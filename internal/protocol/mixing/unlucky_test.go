@@ -22,7 +22,7 @@ func TestARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut(t *testing.T) {
 	}
 }
 
-// No reply to a probe is as short as a beat.
+// No reply to a probe is as short as a beat. A line that lost the longer beats too would complete no round trip, which is a cut.
 func TestARouterWhoseLinePassesOnlyBeatsIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	const beatWithHint = wire.BeatBytes + 7
@@ -31,7 +31,7 @@ func TestARouterWhoseLinePassesOnlyBeatsIsNotLeftOut(t *testing.T) {
 		w.runUntil(end - epoch/5)
 		narrow := w.routers[slices.IndexFunc(w.routers, func(r *router) bool { return (r.mixer() != nil) == (seed%3 == 0) })]
 		w.meddle = func(p packet) []time.Duration {
-			if (p.from == narrow || p.to == narrow) && (len(p.payload) > beatWithHint || p.kind() == wire.KindWelcome) {
+			if (p.from == narrow || p.to == narrow) && p.kind() != wire.KindBeat && (len(p.payload) > beatWithHint || p.kind() == wire.KindWelcome) {
 				return nil
 			}
 			return []time.Duration{0}
