@@ -40,10 +40,8 @@ func (p *Presence) Insist() int {
 }
 
 // AskALink tests the line with the shortest round trip that there is.
-func (p *Presence) AskALink() {
-	if len(p.links) > 0 {
-		p.beat(&p.links[p.env.Rand.IntN(len(p.links))], p.slot, true)
-	}
+func (p *Presence) AskALink() (sent bool) {
+	return len(p.links) > 0 && p.beat(&p.links[p.env.Rand.IntN(len(p.links))], p.slot, true)
 }
 
 // Replies counts the beats that may have answered an ask.

@@ -34,8 +34,11 @@ type router struct {
 	heardAt time.Duration
 	sent    []sent
 	wasDark bool
-	// answers says whether the so-manieth ask of a link gets a reply.
-	answers       func(ask int) bool
+	// mute is set if no ask goes out, and probedAt lists the probes that did.
+	mute     bool
+	probedAt []time.Duration
+	// answers says whether an ask of a link gets a reply, by its number and that of the probes before it.
+	answers       func(ask, probes int) bool
 	asks, replies int
 }
 
@@ -52,15 +55,26 @@ func (overlay) Measurer(meshtime.EpochID) wire.Tag  { return 0 }
 func (overlay) AllJoining(meshtime.EpochID) bool    { return false }
 func (overlay) Link() wire.Address                  { return wire.Address{} }
 func (overlay) Contact() wire.Address               { return wire.Address{} }
-func (overlay) Probe(wire.Address) uint64           { return 1 }
+func (overlay) AsksDue() int                        { return 0 }
 func (o overlay) WasDark(meshtime.EpochID) bool     { return o.wasDark }
 func (overlay) AskForHint()                         {}
 func (overlay) CallStrays(meshtime.EpochID, uint32) {}
 
-func (o overlay) AskALink() {
-	if o.asks++; o.answers != nil && o.answers(o.asks) {
+func (overlay) Peers([]wire.Address, int) []wire.Address { return []wire.Address{peer(30).Addr} }
+
+func (o overlay) Probe(wire.Address) uint64 {
+	if !o.mute {
+		o.Env.Probes++
+		o.probedAt = append(o.probedAt, o.Env.Now)
+	}
+	return 1
+}
+
+func (o overlay) AskALink() bool {
+	if o.asks++; o.answers != nil && o.answers(o.asks, len(o.probedAt)) {
 		o.replies++
 	}
+	return !o.mute
 }
 
 func (overlay) Evidence(meshtime.EpochID, bool) (history wire.History, unanswered uint8) {

@@ -102,7 +102,8 @@ func (c *Client) giveLastWord(to wire.Address) {
 	m.Judged = d.withdrawals > 0 // or an earlier doubt's withdrawal would void this one
 	history, unanswered := c.overlay.Evidence(c.epoch, false)
 	if m.Silent {
-		m.Unanswered = max(unanswered, uint8(min(c.line.silence.most, coverage.SureAsks)))
+		_, weight := c.line.silence.weigh()
+		m.Unanswered = max(unanswered, uint8(min(weight, coverage.SureAsks)))
 	}
 	if !c.Refused() { // or a judge has doubted it already
 		m.History = history

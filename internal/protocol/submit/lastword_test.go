@@ -61,21 +61,22 @@ func TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt(t *testing.T) {
 	}
 }
 
-func always(int) bool { return true }
+func always(int, int) bool { return true }
 
 func TestADoubtIsSilentOnlyWithProof(t *testing.T) {
 	for name, c := range map[string]struct {
-		answers         func(ask int) bool
-		wasDark, silent bool
+		answers               func(ask, probes int) bool
+		wasDark, mute, silent bool
 	}{
-		"no reply":                    {silent: true},
-		"one reply in a hundred":      {answers: func(ask int) bool { return ask%100 == 0 }, silent: true},
-		"79 asks lost by chance":      {answers: func(ask int) bool { return ask >= coverage.SureAsks }},
-		"one reply in six":            {answers: func(ask int) bool { return ask%6 == 0 }},
-		"a blackout during the epoch": {answers: always, wasDark: true, silent: true},
+		"no reply":                             {silent: true},
+		"one reply in a hundred":               {answers: func(ask, _ int) bool { return ask%100 == 0 }, silent: true},
+		"75 asks lost by chance":               {answers: func(ask, probes int) bool { return ask+probes >= coverage.SureAsks-beatEvery }},
+		"no ask goes out":                      {mute: true},
+		"only a quarter of the links' replies": {answers: func(ask, _ int) bool { return ask%4 == 0 }},
+		"a blackout during the epoch":          {answers: always, wasDark: true, silent: true},
 	} {
 		r := newRouter(0)
-		r.answers, r.wasDark = c.answers, c.wasDark
+		r.answers, r.wasDark, r.mute = c.answers, c.wasDark, c.mute
 		r.OnInvitation(mixer, &wire.Invitation{})
 		sent := r.run(epochLength / 8)
 		for _, silent := range []bool{false, true} {
@@ -83,5 +84,20 @@ func TestADoubtIsSilentOnlyWithProof(t *testing.T) {
 				t.Errorf("%s: a doubt with Silent set to %v went to %v", name, silent, to)
 			}
 		}
+	}
+}
+
+func TestLateRepliesTakeAProofAway(t *testing.T) {
+	r := newRouter(0)
+	r.OnInvitation(mixer, &wire.Invitation{})
+	if r.run(epochLength / 20); !r.blurred() {
+		t.Fatalf("%d probes in vain are no proof", len(r.probedAt))
+	}
+	for _, at := range r.probedAt {
+		r.OnWelcome(peer(30).Addr, 0, r.Env.Now-at)
+	}
+	r.answers = always
+	if to := recipients(r.run(epochLength/12), func(m *wire.Doubt) bool { return m.Ask && !m.Silent }); len(to) == 0 || r.blurred() {
+		t.Errorf("with all of them answered, its last word went aloud to %v", to)
 	}
 }

@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/coverage"
@@ -15,35 +16,61 @@ const (
 	firstAsks, mostAsks = 3, 4 * coverage.SureAsks
 	// One ask in beatEvery is for a beat, since a line may pass nothing longer.
 	beatEvery = 4
+	// A round trip is measured up to tripError too long.
+	tripError = time.Millisecond
 )
 
-// silence is the weight of the pass's unanswered asks.
+// silence holds the pass's asks.
 type silence struct {
-	// asks are those since the last round, and sent all of them.
-	asks coverage.Asks
-	sent int
-	// weight is that of the heaviest run of rounds up to the last, and most that of any run.
-	weight, most int
+	// rounds are those that are over, and open has the asks since.
+	rounds []coverage.Asks
+	ends   []time.Duration
+	open   coverage.Asks
+	sent   int
 	// replies is Line.Replies as of the last round.
 	replies int
 	dueAt   time.Duration
 }
 
-// blurred reports whether the router has proof, from the epoch or from the pass, that it need not be counted.
-func (c *Client) blurred() bool {
-	return c.own.Standing <= Silent || c.line.silence.most >= coverage.SureAsks || c.overlay.WasDark(c.epoch)
+// weigh gives the weight of the heaviest run of rounds up to the last, and that of any run.
+func (s *silence) weigh() (latest, most int) {
+	for _, asks := range s.rounds {
+		latest = max(latest+asks.Weight(), 0)
+		most = max(most, latest)
+	}
+	return latest, most
 }
 
-// probe asks a peer for a reply, or a link for a beat if it is given none.
-func (c *Client) probe(peer wire.Address) (nonce uint64) {
+// noteReply credits the round of the probe, so a slow line's late replies take its proof away again.
+func (s *silence) noteReply(askedAt time.Duration) {
+	if i := slices.IndexFunc(s.ends, func(end time.Duration) bool { return askedAt+tripError < end }); i >= 0 {
+		s.rounds[i].Replied++
+	} else {
+		s.open.Replied++
+	}
+}
+
+// blurred reports whether the router has proof, from the epoch or from the pass, that it need not be counted.
+func (c *Client) blurred() bool {
+	_, weight := c.line.silence.weigh()
+	return c.own.Standing <= Silent || weight >= coverage.SureAsks || c.overlay.WasDark(c.epoch)
+}
+
+func (c *Client) countAsk() {
 	s := &c.line.silence
 	if s.sent == 0 {
 		*s = silence{replies: c.line.Replies, dueAt: c.env.Now + c.env.Timeout()}
 	}
-	if s.sent, s.asks.Sent = s.sent+1, s.asks.Sent+1; !peer.Valid() {
-		c.overlay.AskALink()
+	s.sent, s.open.Sent = s.sent+1, s.open.Sent+1
+}
+
+// probe counts only what goes out, since a probe that the budget holds back proves nothing.
+func (c *Client) probe(peer wire.Address) (nonce uint64) {
+	before := c.env.Probes
+	if nonce = c.overlay.Probe(peer); c.env.Probes > before {
+		c.countAsk()
 	}
-	return c.overlay.Probe(peer)
+	return nonce
 }
 
 func (c *Client) testSilence() {
@@ -53,25 +80,25 @@ func (c *Client) testSilence() {
 		return
 	}
 	line := c.overlay.Line(c.epoch)
-	s.asks.Replied += line.Replies - s.replies
-	s.weight = max(s.weight+s.asks.Weight(), 0)
-	s.asks, s.replies, s.most = coverage.Asks{}, line.Replies, max(s.most, s.weight)
-	due := min(coverage.SureAsks-s.weight, mostAsks-s.sent)
+	s.open.Replied += line.Replies - s.replies
+	s.rounds, s.ends = append(s.rounds, s.open), append(s.ends, e.Now)
+	s.open, s.replies = coverage.Asks{}, line.Replies
+	weight, _ := s.weigh()
+	due := min(coverage.SureAsks-weight, mostAsks-s.sent)
 	switch {
 	case line.Queued && line.Shared || line.Crowded:
 		return
 	case line.Weak && line.Faulty && c.overdue(): // the last word is near
-	case s.weight < firstAsks:
+	case weight < firstAsks:
 		return
 	default:
-		due = min(due, 2*s.weight)
+		due = min(due, 2*weight)
 	}
-	for n := range due {
-		e.GrantMore(1)
-		var peer wire.Address
-		if n%beatEvery > 0 {
-			peer = c.overlay.Contact()
+	for n, peer := range c.toAsk(due) {
+		if e.GrantMore(1); n%beatEvery == 0 && c.overlay.AskALink() {
+			c.countAsk()
+		} else {
+			c.probe(peer)
 		}
-		c.probe(peer)
 	}
 }
