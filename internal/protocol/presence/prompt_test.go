@@ -24,7 +24,7 @@ func TestARouterThatWasAloneUntilTheEpochBegan(t *testing.T) {
 		p, epoch := seen("00666666666666")
 		first, measure := slotIn(p.slot, 0), p.History(p.slot)
 		for slot := first; slot < first+beforeEpoch; slot++ {
-			p.tags[slot%keptSlots], *p.evidenceOf(slot) = history("b")[0], evidence{asked: searchAsks, probes: searchAsks, heard: c.heard}
+			p.tags[slot%keptSlots], *p.evidenceOf(slot) = history("b")[0], evidence{asked: searchAsks, heard: c.heard}
 		}
 		slot, tag := first+beforeEpoch, history(c.winner)[0]
 		p.env.Now, p.tags[slot%keptSlots] = p.env.Clock.Instant(p.env.Schedule.SlotStart(slot))+c.after, tag
