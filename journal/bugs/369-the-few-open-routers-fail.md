@@ -17,3 +17,7 @@ Status: open, tried.
 **Since then** both the count and the overfull mixer have given way to [the share of the mixers' links that failed](../falls-by-slot.md). Of the 20 seeds that guided that, none overlooks a router.
 
 Two of 78 later runs still did. In one, 44 probes passed for proof with a quarter of the links failed. In the other, 16 routers kept each other company for two slots after a fall of 41%. So where most of the judge's links are behind NAT, any fall now counts as one of over half.
+
+With [the firm proof](../firm-silence.md) such a router also asks those that have replied before, a silence counts for no more probes than it has had answering contacts, and a judge that mixes for want of able routers lets any fall explain it. No run shows by how much that lowers the rate.
+
+**Why it stays open.** A failure of up to 5% of the mixers' links is no fall, even if it took all that one router could reach. `TestOpenASmallFallExplainsTheSilenceOfARouterThatReachedFew` in `presence` is expected to fail. It constructs the testimony, not a whole history.
