@@ -1,8 +1,9 @@
+// Package coverage says how many unanswered asks prove that a router need not be counted.
 package coverage
 
-// Asks to running routers go unanswered because of a cut, which is a blur at any length, or because of loss.
+// SureAsks are proof. Asks to running routers go unanswered because of a cut, which is a blur at any length, or because of loss.
 // The worst line that is in no blur completes one round trip in six. It loses SureAsks in a row once in a million times,
-// and as seldom that many and asksPerReply more for each reply among them. See journal/proof-of-out.md.
+// and as seldom that many and asksPerReply more for each reply among them. See journal/firm-silence.md.
 const SureAsks, asksPerReply = 80, 17
 
 // Asks are the requests of some span of time, and how many of them had a prompt reply.

@@ -1,0 +1,34 @@
+# The firm proof of a silence
+
+All figures are from the simulator. This brings the table of [the proof of out](proof-of-out.md) to the flood.
+
+## The problem
+
+Twelve asks in a slot, or 16 probes in a pass, passed for proof of a dead line. The worst line outside a blur loses 16 in a row once in 20 times, and its router was then left out ([1](bugs/001-wrong-swarm-scenarios.md)).
+A line that passes only beats failed that test too ([600](bugs/600-no-record-gets-out.md)).
+
+## The choice
+
+One weight serves both: 80 asks, and 17 more for each reply. A router makes up the number at once, or each blackout would cost a doubt. The second test of [660](bugs/660-vain-probes-pass-for-a-poor-line.md) is deleted.
+
+The first draft had three faults:
+
+- It counted asks that were never sent.
+- A slow line kept its proof when the replies came after all. They now go to the round that asked.
+- A joiner never got to 80, so a line that came up late cost all 320 answers of [144](bugs/144-late-line-withholds-answers.md)'s test. Before its first reply a router keeps the old proof. Having it insist was not tried, since a crowd may share one seed.
+
+## Gain and cost
+
+The parts were not measured one by one.
+
+| | Before | After |
+| --- | --- | --- |
+| Hand-ins, and replies to probes and doubts, are all lost: wrong seeds of 20 | 20 | 0 |
+| A line passes only beats: wrong seeds of 25 | 3 | 0 |
+| Three of 30 lines lose 55, 70, 80 or 90%: answered, 14 seeds from 21100 | 97.6, 95.5, 74.1, 87.5% | 97.6, 94.9, 78.2, 88.8% |
+| 1,738 scenarios of up to 60 routers from offset 21,000: wrong, overlooked | 1, 0 | 1, 0 |
+| The same: refused, slow to recover | 3, 13 | 4, 17 |
+| The same: answered, by family | 87.3, 83.6, 82.7, 85.7, 80.5, 96.0% | 87.3, 83.6, 82.6, 85.1, 80.5, 96.0% |
+
+That swarm ran before the joiner's fix. It is far too small to show fewer left out: its one wrong scenario, `swarm:1500000021076`, counts too many either way, and is not traced.
+The real day and the bad days at 2,000 routers (48 s, seeds 21000 and 21001) take a few percent more bytes.
