@@ -4,8 +4,25 @@ import "tidepool.example/tidepool/internal/protocol/wire"
 
 // A doubt goes from its router over a link to that link's mixer, whose acknowledgement comes back the same way.
 
+// relaying is what a router that does not mix knows of the doubts that it has passed on.
+type relaying struct {
+	// executors are those of its mixer.
+	executors wire.Executors
+	// notedBy is when that mixer should have acknowledged one, or 0 if it has.
+	notedBy Instant
+	// bypassed is set once the executors have been given one.
+	bypassed bool
+}
+
+func (p *pass) onReservation(from wire.Peer, m *wire.Reservation) {
+	if p.client.OnReservation(from, m); m.Granted && from.ID == p.client.Mixer.ID {
+		p.relaying.executors = m.Executors
+	}
+}
+
 func (n *Node) onDoubt(p *pass, from wire.Peer, m *wire.Doubt) {
 	if p.errands.addDoubt(m); p.mixer == nil {
+		n.bypassMixer(p, *m)
 		n.relay(p, from, m, p.speaker(from.Addr))
 		return
 	}
@@ -17,6 +34,22 @@ func (n *Node) onDoubt(p *pass, from wire.Peer, m *wire.Doubt) {
 	m.Ask = false
 	if p.mixer.Receive(from, m); asks && keeps {
 		n.sendNoted(from, &wire.Noted{Epoch: m.Epoch, Basis: basis, For: router})
+	}
+}
+
+// bypassMixer gives the executors their copies of a doubt if the mixer has let one go unnoted. It may have crashed or moved since its receipt.
+// They acknowledge nothing, so the doubted router goes on to its other links.
+func (n *Node) bypassMixer(p *pass, m wire.Doubt) {
+	r := &p.relaying
+	switch {
+	case m.Relayed || m.Silent:
+	case m.Ask && r.notedBy == 0:
+		r.notedBy = n.env.Now + n.env.Patience()
+	case m.Ask && n.env.Now >= r.notedBy && !n.presence.Overrun(p.epoch), m.Withdrawn && r.bypassed:
+		r.bypassed, m.Relayed, m.Copy, m.Ask = true, true, true, false
+		for _, executor := range r.executors {
+			p.client.SendOn(executor, &m)
+		}
 	}
 }
 
@@ -38,6 +71,7 @@ func (n *Node) relay(p *pass, from wire.Peer, m *wire.Doubt, mixer wire.Address)
 
 func (n *Node) onNoted(p *pass, m *wire.Noted) {
 	if m.For.Addr.Valid() {
+		p.relaying.notedBy = 0
 		n.sendNoted(m.For, &wire.Noted{Epoch: m.Epoch, Basis: m.Basis})
 	} else {
 		p.client.OnNoted(m)
