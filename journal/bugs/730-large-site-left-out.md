@@ -16,7 +16,7 @@ Status: open, tried.
 
 **Tried.** Raising that limit from 16 to 32 helped to take a site of 24 from 22 wrong runs in 40 to 1. Without a limit, each router of a cut-off region would send over a thousand probes a pass; that was not built.
 
-**Test.** None shows that form by construction. `TestOpenASiteWhoseLastPathLosesItsCanvassIsNotLeftOut` in `internal/protocol/mixing`, expected to fail, shows the same omission when no canvass crosses.
+**Test.** `TestOpenASiteInALargeMeshThatLosesItsCanvassIsNotLeftOut` in `internal/protocol/mixing` is expected to fail. `TestBridges` gives rates.
 
 **Under the promises' new words** two such groups may be separate sides until E/4 after a round trip has crossed. Over ten ids a run, with the mends of [732](732-one-way-site-amid-loss.md) in the last two rows:
 
@@ -27,3 +27,5 @@ Status: open, tried.
 | The same with six | 100 | 23 | 2 |
 
 Nearly all others were refused. In both wrong ids the ends of those paths bore the core's circle's name, so the canvass showed the core nothing. Records are still carried over one link only.
+
+**With the patch of [bridges](../bridges-on-links.md),** which is not applied, in a mesh of up to 640, two halves of 16 with one path had 2 wrong ids in 400, for 7, and 2 apart, for 14. Two halves of six had none, for 2. Those two were not traced. A larger mesh is as it was.

@@ -133,26 +133,48 @@ func TestASiteThatStillHearsTheRestAmidLossIsSeldomLeftOut(t *testing.T) {
 	}
 }
 
-// Loss does the same to a site's last path by chance: it takes the beats of two slots, or each copy of a canvass.
-func TestOpenASiteWhoseLastPathLosesItsCanvassIsNotLeftOut(t *testing.T) {
-	t.Parallel()
-	const id = trialEpoch + 6
-	var failure error
-	for seed := uint64(0); seed < 20 && failure == nil; seed++ {
-		w, failed := newWorld(setting{Seed: seed, Routers: 48, Turn: 2, Latency: 40 * time.Millisecond}), behind(32)
-		w.runUntil(end)
-		w.meddle = func(k packet) []time.Duration {
-			if failed(k.from.index, k.to.index) || k.kind() == wire.KindCanvass && k.from.index == 32 && k.to.index == 31 {
-				return nil
-			}
-			return []time.Duration{0}
+// omitsUncanvassed fails some paths, and lets no canvass get from the site, which begins at its gateway, to the rest.
+// Loss does the same by chance: it takes the beats of two slots, or each copy of a canvass.
+func omitsUncanvassed(s setting, gateway int, failAt time.Duration, failed func(from, to int) bool, first, last meshtime.EpochID) error {
+	w := newWorld(s)
+	w.runUntil(failAt)
+	w.meddle = func(k packet) []time.Duration {
+		if failed(k.from.index, k.to.index) || k.kind() == wire.KindCanvass && k.from.index >= gateway && k.to.index < gateway {
+			return nil
 		}
+		return []time.Duration{0}
+	}
+	for id := trialEpoch + first; id <= trialEpoch+last; id++ {
 		w.runUntil(time.Duration(id+1-firstEpoch) * epoch / 2)
-		if r, _, _ := w.routers[0].node.ResultFor(w.now, id); r != nil && tally.LayoutOf(r.Revision.Questions).Count(r.Totals).High < 48 {
-			failure = fmt.Errorf("seed %d serves a count without the site", seed)
+		if r, _, _ := w.routers[0].node.ResultFor(w.now, id); r != nil && tally.LayoutOf(r.Revision.Questions).Count(r.Totals).High < float64(s.Routers) {
+			return fmt.Errorf("seed %d serves a count without the site", s.Seed)
 		}
 	}
+	return nil
+}
+
+func TestOpenASiteWhoseLastPathLosesItsCanvassIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	var failure error
+	for seed := uint64(0); seed < 20 && failure == nil; seed++ {
+		failure = omitsUncanvassed(setting{Seed: seed, Routers: 48, Turn: 2, Latency: 40 * time.Millisecond}, 32, end, behind(32), 6, 6)
+	}
 	testenv.KnownBug(t, 732, failure)
+}
+
+// The gateway reaches over 100 of the rest, so the site is no side of its own.
+func TestOpenASiteInALargeMeshThatLosesItsCanvassIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	const gateway, reached = 560, 110
+	failed := func(from, to int) bool {
+		inner, outer := min(from, to), max(from, to)
+		return inner < gateway && (outer > gateway || outer == gateway && inner >= reached)
+	}
+	var failure error
+	for seed := uint64(0); seed < 8 && failure == nil; seed++ {
+		failure = omitsUncanvassed(setting{Seed: seed, Routers: 660, Latency: 40 * time.Millisecond}, gateway, end, failed, 3, 6)
+	}
+	testenv.KnownBug(t, 730, failure)
 }
 
 // refusedAmongHalfDeaf has ten of 40 routers not hear ten others, and counts the ids of the next 16 that one crash costs.
