@@ -77,11 +77,8 @@ One entry for each design decision: the problem, the options tried with their nu
 | Entry | Question |
 | --- | --- |
 | [simulator](simulator.md), [real-processes](real-processes.md) | How is one scenario played on many cores, or many machines? |
-<<<<<<< HEAD
 | [firm-silence](firm-silence.md) | How many unanswered asks prove that a router's own line failed? |
-=======
 | [bridges-on-links](bridges-on-links.md) | How do mixers know of a site when no canvass crosses its last path? |
->>>>>>> f890b03e (Build bug 730's failure in a test, and keep bridges on links as a patch (730, 732))
 | [bridges](bridges.md), [proof-of-out](proof-of-out.md), [ties-under-load](ties-under-load.md), [ties-suite](ties-suite.md), [rooms](rooms.md) | What was mended in the patch of ties, and what is left? |
 | [questions](questions.md) | How does a one-off question ride on the pass? |
 | [percentiles-without-bins](percentiles-without-bins.md), [linear-regression](linear-regression.md), [model-score](model-score.md), [members-privacy](members-privacy.md) | How are percentiles, fits and scores bounded, and what stays at home? |
