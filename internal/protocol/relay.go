@@ -1,10 +1,14 @@
 package protocol
 
-import "tidepool.example/tidepool/internal/protocol/wire"
+import (
+	"slices"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
 
 // A doubt goes from its router over a link to that link's mixer, whose acknowledgement comes back the same way.
 
-// relaying is what a router that does not mix knows of the doubts that it has passed on.
+// relaying is what a router knows of the doubts that it has passed on.
 type relaying struct {
 	// executors are those of its mixer.
 	executors wire.Executors
@@ -12,6 +16,7 @@ type relaying struct {
 	notedBy Instant
 	// bypassed is set once the executors have been given one.
 	bypassed bool
+	told     relayed
 }
 
 func (p *pass) onReservation(from wire.Peer, m *wire.Reservation) {
@@ -65,8 +70,31 @@ func (p *pass) speaker(peer wire.Address) wire.Address {
 func (n *Node) relay(p *pass, from wire.Peer, m *wire.Doubt, mixer wire.Address) {
 	if !m.Relayed {
 		m.Relayed, m.From, p.circles.entrusted = true, from.Addr, p.circles.entrusted || !m.Early && !m.Withdrawn && !m.Silent
-		p.client.Relay(mixer, m)
+		for _, to := range p.relaying.told.route(m, mixer) {
+			p.client.Relay(to, m)
+		}
 	}
+}
+
+// mostRelayed bounds the routers whose doubts' ways are remembered.
+const mostRelayed = 64
+
+// relayed holds the mixers to which each router's doubt has been passed on. The speaker changes during a pass, and a withdrawal must reach them all.
+type relayed map[NodeID][]wire.Address
+
+// route returns the mixers that are to get a doubt or a withdrawal.
+func (r *relayed) route(m *wire.Doubt, speaker wire.Address) []wire.Address {
+	told := (*r)[m.Record.Name]
+	switch {
+	case m.Withdrawn && len(told) > 0:
+		return told
+	case m.Withdrawn || !speaker.Valid() || slices.Contains(told, speaker) || len(*r) == mostRelayed:
+	case *r == nil:
+		*r = relayed{m.Record.Name: {speaker}}
+	default:
+		(*r)[m.Record.Name] = append(told, speaker)
+	}
+	return []wire.Address{speaker}
 }
 
 func (n *Node) onNoted(p *pass, m *wire.Noted) {
