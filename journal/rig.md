@@ -177,3 +177,18 @@ The faults and the machines' return were scheduled together, so nobody looked at
 **The question,** written before the run. It is the last one's, for the engine that ships: do the paced hand-in and the single budget end the lost calm passes and the storm on real machines?
 The simulator cannot say, since its answer turns on the slowest cores, which only the rig can supply. With the costs of [storms.md](storms.md#predicting-the-rig), a launch of 6,000 on seed 20100 answers 100% at a `spread` of 0.5, with passes of 7.5 s at the median and 196 B/s.
 At 0.75, where the slowest machines stay full, it answers 55%, loses three ids of seven and takes 16.6 s. Neither has a wrong answer. The run on 4,000 local processes with a starved core was again not made.
+
+**It failed, and did worse than the release:** 36% answered where `612102d` had 71%, with no wrong answer and no record lost. The run was at `035e955` with seed 26100, and took 105 core-hours. [The manual](../docs/rig.md#results) has the table and the chart.
+
+| What the run shows | |
+| --- | --- |
+| Calm passes | Two of the seven before the first fault were lost, as in the release's run |
+| The cut | The majority lost four ids running, and three more later. Mixers stayed under 1,140, where the release had 17,272, and packets reached three times their calm rate in one pass |
+| A storm with no fault | Two epochs after the heal the median core was full for over 20 s, packets rose fivefold, and 56,000 routers said "overloaded". Not traced |
+| Stalls | 75 to 8,000 processes in a calm pass. The median core also touched 100% a few times before any fault |
+| The lost passes | Most used all four or five attempts. In some a `stray_record` stood throughout; in others hardly a mixer had any setback |
+
+A doubt that is not a stray's is no setback, so the last kind is **inferred** to be lost to many small doubts. The simulator loses passes in just that way: see [1240](bugs/1240-doubts-outlast-the-attempts.md).
+No further run was made: 1,000 machines were to wait for a pass on 300, and the one mend found would not reach 99%.
+
+**Before the next run:** count each mixer's standing doubts in its status, and play the release on the same machines, since two runs on different ones cannot be compared.
