@@ -581,3 +581,29 @@ A model that wrote none of them read each change to an existing test. None is lo
 | Metrics, ranks and `richQuestions` use groups of three, or `min_group = 1` | As strict | Smaller groups are now hidden, and the audit convicts an answer that shows one |
 | `percentiles` without a histogram is no longer an error | Gone with its rule | Two new errors take its row |
 | The rest | Stricter | They add cases, or the privacy file |
+
+## A reading of the changes from `305140b2` to `6bc4af18`
+
+A model that wrote none of them read each change to an existing test or judge. It ran the two expected failures that went, and changed nothing.
+
+| Change | Verdict | Ground |
+| --- | --- | --- |
+| Three payloads became `\xe0a message cut short` | As strict | An unknown kind is now ignored by design. The new bytes have a false length, and the counts of `malformed` stay |
+| 1021: a counted router is no company behind a short cut | Looser, as the promises require | A blurred router that is wholly in was not cut off. One that is left out too still convicts. The audit's judge keeps the old rule, so it can convict a right answer |
+| 1022: nor is a stranger | Looser, as the promises require | Routers that know no address of each other are separate sides. Two twins are still convicted |
+| 1080: a router that a side of half counted is not new | **Looser, and the promise gained a sentence to match** | A fair reading, since such a side may already say either label. But both judges go by a disk's date, so they also excuse a router that was never counted |
+| 1081, 1082: a gateway's flows and a dropped uplink part routers | Looser, as the promises require | Those routers cannot dial each other. Each test also has a case that stays joined |
+| 1083: a result is held to each side that it has routers of | Looser | That list fails no run |
+| `swarm/rare_test.go` went | Replaced with cause | It passed while any of eight seeds was wrong. None is now, though some were redrawn. Each cause has its own test |
+| Bug 1's expected failure has a new history | Stricter | The old one must now pass, and did so in 100 new seeds from 27000 |
+| A blackout of E/32 now leaves a silent doubt | **Reversed**, with cause | It now lasts for 80 asks, and a cut of any length is a blur. A new row of E/100 must still doubt aloud |
+| `TestASilentDoubtThatIsSoonNotedIsGivenAloud` went | Gone with its rule; stricter | 16 lost probes made a doubt silent. Now 75 lost asks must not, and late replies must undo a proof |
+| A poor line takes two late replies, not one | As strict | It follows a rule that excuses less. That table has no row for a single late reply |
+| The other tests of `submit`, `phase_test.go`, and 732's | As strict | Only their setup changed |
+| `world_test.go` decodes a fine piece | Stricter | Fixed offsets had let dropped kinds through |
+| The rig excuses a starved process from E/64, not E/30 | **Looser**, within the promises | They blur a pause of any length. But the kernel's wait is a sum over threads and over the time between two looks, so on busy cores it confirms little. Read a run's count of such excuses beside its wrong answers |
+| The watchdog's test | Stricter | The five rows keep their results, and one is added |
+| `testenv.Long` | As strict in CI. **Plain `go test` runs less**, and says so | By reading, `.ci/run` gives every package `-run .`, and `compare` has no long test. It adds `-race`. Unlike other skips, this one does not fail in CI, so a step that lost the flag would stay green |
+| The rest | As strict, or stricter | They add cases |
+
+The open bugs 1083 and 1200 have no expected failure.
