@@ -43,14 +43,14 @@ The joiner had stopped asking for contacts at the side's count, two short, and l
 
 **Why it stays open.** The goal is no wrong answer in 300,000 epochs of all sizes, and no such run has been made. These silent paths are known:
 
-- A silence now takes [80 asks](../firm-silence.md), but 12 before a process's first reply, if its seed then answers.
-- The tests of a line's delay are still small samples, and a full queue does not lose packets independently.
+- A router whose links all die may still search for two slots, and 30 probes in vain pass for proof with 30% missing.
+- Each test of a line is a sample, and a line just short of poor fails one now and then.
 - A router that is slow for a slot while all machines are overloaded can be out. One launch of `overload-passes` overlooked one, in an id that was refused. One of 20 seeds of `turn-1-on-shared-machines` overlooked five, also in a refused id, and was not traced.
 - The seal waits for a late doubt only if 2% are missing.
 - What a mixer keeps of a router that is out by silence is not copied to its executors.
 - What is left of bugs 3 and 6.
 
-**Tests.** `TestOpenARouterWhoseFirstDoubtsAreLostByChanceIsNotLeftOut` in `mixing` is expected to fail: the seal does not wait. `TestARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut` passes. `TestCase/full-hubs` has a floor that the old search misses.
+**Tests.** `TestOpenARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut` in `mixing` is expected to fail. `TestCase/full-hubs` has a floor that the old search misses.
 
 **A lead from the real day** at `1ec73af` (`--epoch 40s --epochs 13`). Seed 96009 of 3,000 routers, and 96101 and 96114 of 10,000, each overlook a router, though no answer was convicted. The first is [bug 365](365-silent-with-a-spent-budget.md), and the last has the same history but was not traced.
 In 96101 a router started 1.5 s before the launch's first epoch, and its only contact did not answer for five seconds. Three other newcomers probed it meanwhile, so the checker took it for connected. That was not followed further.

@@ -1,6 +1,6 @@
 # 600: a router is left out if every packet with its record is lost
 
-Status: fixed.
+Status: fixed if the line passes replies to probes. If it drops those too, the router was still left out in 5 of 25 seeds, which no test shows.
 
 **Found by** the model that mended [bug 6](006-doubt-with-one-holder.md), whose remainder it is.
 
@@ -12,7 +12,6 @@ Beyond that nothing bounds the record, so the only right reply is to refuse the 
 **Fix.** A record that has had no reply in three rounds, and a last word until it is noted, also go in fragments of 18 bytes, the length of the shortest beat with a winner: each up to four times, and not where a queue or a blackout explains the silence.
 A message of over 1,600 bytes gets longer pieces, since there are at most 160.
 
-**What that missed.** If the line also dropped every reply to a probe, which takes about 40 bytes, it completed no round trip, and the router took it for a poor one. It was then still left out in 5 of 25 seeds, and in all three with pieces only from the second last word on.
-Now every fourth ask of [the proof](../firm-silence.md) is for a beat. `TestARouterWhoseLinePassesOnlyBeatsIsNotLeftOut` had 3 wrong seeds of 25 before, and has none.
+**Not mended.** If the line also drops every reply to a probe, which takes about 40 bytes, it completes no round trip, and the router takes it for a poor one. It was then still left out in 5 of 25 seeds, and in all three with pieces only from the second last word on.
 
 **Test.** `TestARouterWhoseLongPacketsAreLostIsNotLeftOut` in `internal/protocol/mixing`. It drops by size, where the open test dropped by kind, as no network does.

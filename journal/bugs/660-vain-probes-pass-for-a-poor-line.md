@@ -19,8 +19,6 @@ But a line that completes one round trip in six fails that test once in 20 times
 
 **Wrong guess.** We first blamed the router's testimony, which has a like test. It had judged itself covered.
 
-**Since then** both tests of the line have given way to [the firm proof](../firm-silence.md).
-
-**Test.** Now `TestADoubtIsSilentOnlyWithProof`. Both seeds that showed the bug turned right with this change alone. It was not run on real processes.
+**Test.** `TestASilentDoubtThatIsSoonNotedIsGivenAloud`. Both seeds that showed the bug turned right with this change alone. It was not run on real processes.
 
 **Cost.** The table's. The real day among 900 routers at 40 s answers 99.985% at 293 B/s with it as without (16 seeds of 12 epochs).
