@@ -1,6 +1,6 @@
 # The firm proof of a silence
 
-All figures are from the simulator. This brings the table of [the proof of out](proof-of-out.md) to the flood.
+**Rejected; the code is [a patch](patches/firm-silence.patch).** All figures are from the simulator. This brings the table of [the proof of out](proof-of-out.md) to the flood.
 
 ## The problem
 
@@ -32,3 +32,18 @@ The parts were not measured one by one.
 
 That swarm ran before the joiner's fix. It is far too small to show fewer left out: its one wrong scenario, `swarm:1500000021076`, counts too many either way, and is not traced.
 The real day and the bad days at 2,000 routers (48 s, seeds 21000 and 21001) take a few percent more bytes.
+
+## Why it was rejected
+
+It passed every test, and at 2,000 routers it cost no answer. At 10,000 it does. These are the six days of the scorecard at 48 s, seeds 26002 to 26007, on builds that differ in nothing else. Neither had a wrong answer.
+
+| | Without | With |
+| --- | --- | --- |
+| Answered, mean of 36 runs | 96.9% | 95.0% |
+| Ids lost on the real day, of 114 | 0 | 2 |
+| Ids lost to the crash, of 66, and to the reboots, of 102 | 1, 0 | 3, 3 |
+| The real day's age p99, mean | 30.7 s | 39.4 s |
+| Its bytes a second | 187 | 196 |
+
+The cause is not traced. A guess: short blackouts that no longer reach a proof end in doubts, and a larger mesh has more of them in each pass.
+The swarm shows nothing to set against that: 2,200 scenarios from offset 2,900,000 have no wrong count either way.

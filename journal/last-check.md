@@ -57,3 +57,5 @@ The real day, one seed each, so the differences are rough. Nobody has traced why
 | 300,000, 40 s | 99.97% both | 30.4 to 42.7 s | 246 to 273 | 2,932 to 16,399 |
 
 At 10,000, 500 ids gave 99.77% at `1ec73af` and 98.77% at `4934208`, on other seeds. That is one id lost against six, and may be a cost of the last fixes.
+
+**After the check of `6bc4af1`,** the firm proof of a silence and the mend of 1223 were taken out again. The recorded check was not repeated on the result, `c6760b3`.

@@ -76,3 +76,30 @@ With those, the same protocol had 88 wrong scenarios in 6,870.
 | 10,000, every able router | 40 s | 7 | 0 | 99.97% | 18.5, 34.8 s | 4,538, 8,497 |
 
 The audit at `5fade94`, with seed 418270113, had no wrong answer among 129,517 in 40 scenarios, and 51,343 of 52,261 calm answers. `real-day`, `uneven-random` and `labels-40` failed by refusing.
+
+# At a 40 s epoch, up to `5c5109e`
+
+| Routers | Mixing | Epoch | Ids | Wrong answers | Answered | Age p50, p99 | B/s: mean, busiest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 25 | Default turns | 48 s | 399 | 0 | 100% | 16.3, 30.0 s | 1,319, 1,767 |
+| 200, seeds 10500 and 10501 | | 40 s | 398 | 0 | 100%, 98.5% | p99 27.8, 44.0 s | 773, 1,851 |
+| 10,000, likewise | | 40 s | 38 | 0 | 100% | p99 33.3 s | 238, 1,776 |
+| 100,000, at `5c5109e`, seed 9310 | | 40 s | 7 | 0 | 99.98% | 16.8, 28.5 s | 262, 3,133 |
+| 1,000,000 | | 40 s | 5 | 0 | 99.98% | 15.9, 30.2 s | 260, 3,756 |
+| **4,000,000**, at `03d0fd6` | | 40 s | 5 | **2 of 31.7 million** | 99.97% | 18.1, 33.1 s | 354, 4,671 |
+| 10,000 | Every able router | 40 s | 7 | 0 | 99.90% | 20.8, 39.4 s | 5,878, 10,652 |
+
+| Day | Answered | Age p99 | Mean B/s |
+| --- | --- | --- | --- |
+| A tenth crash at once | 100%, 100% | 26.8, 32.7 s | 252, 253 |
+| A quarter reboot within 5 minutes | 100%, 100% | 34.7, 40.4 s | 290, 281 |
+| A scattered tenth is cut off for five epochs | 97.1%, 97.1% | 60.2, 63.1 s | 262, 266 |
+| So is a region of 36% | 85.4%, 85.5% | 79.0, 79.5 s | 284, 288 |
+
+| `tidepool-lab swarm`, on seeds that guided no fix | Scenarios, epochs | With wrong figures or times | With a wrong `scope` | Slow, refused or withheld |
+| --- | --- | --- | --- | --- |
+| At `5c5109e`: `--max-nodes 200 --epochs 10000 --seed 9400000` | 782, 10,004 | 0 | 0 | 0 |
+| At `4934208`, all sizes: 50 runs of `--epochs 2550`, with `--seed` 7575000000, 7575002000 and so on | 10,031, 127,845 | 0 | 0 | 31 |
+| The same with dates and revisions: 10 runs of `--max-nodes 50 --epochs 5040`, with `--seed` 1500008000000, 1500008010000 and so on | 3,538, 50,450 | 0 | 0 | 0 |
+| Likewise at `386668f`, with seeds from 1500005000000 | 3,522, 50,004 | 1 | 0 | Not counted |
+| At `3d43e06`, all sizes: 120 runs of `--epochs 2550`, with `--seed` 4000000, 4002000 and so on | 24,025, 306,813 | 24 | 3 | 66 |

@@ -607,3 +607,5 @@ A model that wrote none of them read each change to an existing test or judge. I
 | The rest | As strict, or stricter | They add cases |
 
 The open bugs 1083 and 1200 have no expected failure.
+
+The tests of `submit` that changed with the firm proof went back with it. Nobody else has read `TestOpenARouterWhoseLinePassesOnlyBeatsIsNotLeftOut`, which is new.

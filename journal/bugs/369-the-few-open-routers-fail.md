@@ -18,6 +18,8 @@ Status: open, tried.
 
 Two of 78 later runs still did. In one, 44 probes passed for proof with a quarter of the links failed. In the other, 16 routers kept each other company for two slots after a fall of 41%. So where most of the judge's links are behind NAT, any fall now counts as one of over half.
 
-With [the firm proof](../firm-silence.md) such a router also asks those that have replied before, a silence counts for no more probes than it has had answering contacts, and a judge that mixes for want of able routers lets any fall explain it. No run shows by how much that lowers the rate.
+`swarm:8000000000019` at `e1884a2` is probably one more: a gateway's one outer link crashed, and for half an epoch its probes went only to addresses that let nothing in. That seed has been redrawn, not mended.
+
+With [the firm proof](../firm-silence.md), which is only a patch, such a router also asks those that have replied before, a silence counts for no more probes than it has had answering contacts, and a judge that mixes for want of able routers lets any fall explain it. No run shows by how much that lowers the rate.
 
 **Why it stays open.** A failure of up to 5% of the mixers' links is no fall, even if it took all that one router could reach. `TestOpenASmallFallExplainsTheSilenceOfARouterThatReachedFew` in `presence` is expected to fail. It constructs the testimony, not a whole history.

@@ -1,6 +1,6 @@
 # 600: a router is left out if every packet with its record is lost
 
-Status: fixed if the line passes replies to probes. If it drops those too, the router was still left out in 5 of 25 seeds, which no test shows.
+Status: fixed if the line passes replies to probes. If it drops those too, the router was still left out in 5 of 25 seeds. `TestOpenARouterWhoseLinePassesOnlyBeatsIsNotLeftOut` is expected to fail for that, and [a rejected patch](../firm-silence.md) mends it.
 
 **Found by** the model that mended [bug 6](006-doubt-with-one-holder.md), whose remainder it is.
 

@@ -1,0 +1,22 @@
+# 1240: on full machines, doubts outlast a pass's attempts
+
+Status: open, partly mended.
+
+**Found by** [the run on 300 machines](../rig.md#300-machines-with-the-flood), and traced by a model in the simulator, with `open/full-machines.json`. That the real run failed in the same way is inferred.
+
+**Cause.** A router behind a full queue gives a doubt to a few others, and withdraws it when its receipt comes after all. Of the doubts that still stood in a third attempt, about nine in ten had been withdrawn three times.
+Those others passed each message on to whichever mixer spoke for them at that moment, and that changes during a pass. So the withdrawal often went to a mixer that never had the doubt.
+
+| Answered, at 48 s | 6,000 routers, `spread` 0.66, 20 seeds from 26300 | `one-machine-too-slow`, 60 seeds |
+| --- | --- | --- |
+| Before | 70.4% | 85.3% |
+| **A withdrawal goes where its doubt went** | 83.1% | 86.0% |
+| That, and a mixer copies [every withdrawal](../patches/every-withdrawal-is-copied.patch) to its executors | 82.5% | 88.9%, with three wrong runs ([1241](1241-out-on-a-full-machine.md)) |
+
+On 20 new seeds from 29100 the first column went from 72.4% to 67.5%, with the fix of 1084 too. The mend has not run on many machines.
+
+**Wrong guess.** We first blamed lost copies between a mixer and its executors. Repeating those alone answered 33% for 47% at a `spread` of 0.75, over ten seeds, and both mends 39%.
+
+**What is left.** Where the slowest machine stays full, its routers are doubted by their judges, or get a receipt from too few, and no withdrawal is due.
+
+**Tests.** `TestAWithdrawalGoesToEveryMixerThatGotItsDoubt`. `TestOpenMissingAnswer/1240-` in `internal/lab/sim` is expected to fail.
