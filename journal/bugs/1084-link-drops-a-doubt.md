@@ -15,3 +15,5 @@ A link that reaches its mixer only through a carrier may not reach the executors
 **Test.** `TestADoubtGetsPastALinksMixerThatHasMoved` in `internal/protocol/mixing`: all of its 8 seeds were wrong, and none is. With this fix alone the seed above has no wrong answer, and router 3 sends the doubt to the four executors.
 
 An earlier draft, [never measured](../patches/unnoted-relays.patch), had the link take itself for a dead end after four unnoted doubts.
+
+**Cost.** On full machines it probably loses answers: see [1240](1240-doubts-outlast-the-attempts.md).

@@ -1,6 +1,6 @@
 # 1240: on full machines, doubts outlast a pass's attempts
 
-Status: open, partly mended.
+Status: open, tried.
 
 **Found by** [the run on 300 machines](../rig.md#300-machines-with-the-flood), and traced by a model in the simulator, with `open/full-machines.json`. That the real run failed in the same way is inferred.
 
@@ -13,7 +13,7 @@ Those others passed each message on to whichever mixer spoke for them at that mo
 | **A withdrawal goes where its doubt went** | 83.1% | 86.0% |
 | That, and a mixer copies [every withdrawal](../patches/every-withdrawal-is-copied.patch) to its executors | 82.5% | 88.9%, with three wrong runs ([1241](1241-out-on-a-full-machine.md)) |
 
-On 20 new seeds from 29100 the first column went from 72.4% to 67.5%, with the fix of 1084 too. The mend has not run on many machines.
+**New seeds show much less.** On 20 from 29100 the first column went from 72.4% to 75.9% with the mend alone. With the fix of 1084 too, as at `c6760b3`, it is 67.5%, at 198 B/s for 184. So that fix probably costs more on full machines than this mend gains. Neither has run on many machines.
 
 **Wrong guess.** We first blamed lost copies between a mixer and its executors. Repeating those alone answered 33% for 47% at a `spread` of 0.75, over ten seeds, and both mends 39%.
 
