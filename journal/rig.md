@@ -192,3 +192,8 @@ A doubt that is not a stray's is no setback, so the last kind is **inferred** to
 No further run was made: 1,000 machines were to wait for a pass on 300, and the one mend found would not reach 99%.
 
 **Before the next run:** count each mixer's standing doubts in its status, and play the release on the same machines, since two runs on different ones cannot be compared.
+
+## Who fills a machine
+
+**The question,** written before the run. In the last run's samples the routers took 19% of a core and the machine 51%, with a third of it busy even in seconds without packets. Some machines stayed full for 20 to 60 s at ordinary packet rates, and all were full for two seconds after certain results.
+What uses that time: the routers, the lab, the tunnels, the disk or the host? And does the release use less on like machines? Only those machines have the tunnels and the disk. Two calm meshes of 30 machines, one for each program, with a profile of the whole machine, should show it.
