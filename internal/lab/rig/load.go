@@ -79,12 +79,14 @@ func (m *machine) keepLoad(ctx context.Context) error {
 			return ctx.Err()
 		}
 		var now counters
-		if now, err = readCounters(); err == nil && time.Since(m.Start) >= step {
+		now, err = readCounters()
+		read := time.Now() // a full machine can keep the history's lock for a minute
+		if err == nil && read.Sub(m.Start) >= step {
 			m.edit(func(h *History) {
-				h.Load.note(int(time.Since(m.Start)/step)-1, before, now, float64(time.Since(at))/float64(step))
+				h.Load.note(int(read.Sub(m.Start)/step)-1, before, now, float64(read.Sub(at))/float64(step))
 			})
 		}
-		before, at = now, time.Now()
+		before, at = now, read
 	}
 	return fmt.Errorf("reading the machine's load: %w", err)
 }
