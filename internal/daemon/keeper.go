@@ -13,8 +13,6 @@ import (
 
 // keep does the chores that may block, after each result and every quarter epoch, until ctx ends or the data folder is supplanted.
 func (d *Daemon) keep(ctx context.Context) error {
-	ticker := time.NewTicker(saving.Period(d.cfg.Mesh.Epoch))
-	defer ticker.Stop()
 	var retries backoff
 	for !d.store.Supplanted() {
 		active, _ := d.Revisions()
@@ -27,8 +25,7 @@ func (d *Daemon) keep(ctx context.Context) error {
 		d.retireWord()
 		d.retireFounding()
 		d.keepHistory(false)
-		select {
-		case <-ctx.Done():
+		if !d.keeping.await(ctx) {
 			d.saveAges(active.Questions, true)
 			d.store.Retry()
 			d.saveRevisions()
@@ -37,8 +34,6 @@ func (d *Daemon) keep(ctx context.Context) error {
 			d.retireWord()
 			d.keepHistory(true)
 			return nil
-		case <-ticker.C:
-		case <-d.nudges:
 		}
 	}
 	return store.ErrSupplanted
@@ -85,27 +80,18 @@ func (d *Daemon) diagnoseBudgets(found *problems) {
 	}
 }
 
-func (d *Daemon) nudgeKeeper() {
-	for _, wake := range [...]chan struct{}{d.nudges, d.news} {
-		select {
-		case wake <- struct{}{}:
-		default:
-		}
-	}
+func (d *Daemon) nudgeKeeper(wait time.Duration) {
+	d.keeping.in(wait)
+	d.logging.in(wait)
 }
 
 // logProblems looks at the status as often as keep runs, but apart from it, so that a disk that hangs is logged too.
 func (d *Daemon) logProblems(ctx context.Context) {
-	ticker := time.NewTicker(saving.Period(d.cfg.Mesh.Epoch))
-	defer ticker.Stop()
 	var logged map[string]bool
 	for {
 		logged = d.logChanges(logged, d.Status().Problems)
-		select {
-		case <-ctx.Done():
+		if !d.logging.await(ctx) {
 			return
-		case <-ticker.C:
-		case <-d.news:
 		}
 	}
 }

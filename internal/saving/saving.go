@@ -43,7 +43,7 @@ func Documents(node *protocol.Node) (documents []string) {
 }
 
 // Period is how often a Saver is to be offered the state. It is also offered it at the start,
-// at the first link, when its Acquaintance grows, after each result, and at a polite leave.
+// at the first link, when its Acquaintance grows, a Stagger after each result, and at a polite leave.
 func Period(epoch time.Duration) time.Duration { return epoch / 4 }
 
 // TrustedTime is mesh time, or zero while the node has only its own clock, which may be wrong by years, or no clock backs it.

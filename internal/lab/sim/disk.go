@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
 )
 
@@ -30,6 +31,7 @@ type keeper struct {
 	join         []string
 	dueAt        time.Duration
 	linked       bool
+	nudged       bool
 	acquaintance saving.Acquaintance
 	aging        *aging // nil without a max_age
 }
@@ -62,9 +64,22 @@ func (k *keeper) offer(now time.Duration) {
 	}
 }
 
+func (k *keeper) noteResult(now time.Duration) {
+	if k.unsaved == nil {
+		return
+	}
+	if wait := saving.Stagger(k.shipped.file.Epoch, k.unsaved.Count.Value, protocol.NodeID(k.id)); wait > 0 {
+		k.dueAt = now + wait
+	} else {
+		k.nudged = true
+	}
+	k.unsaved = nil
+}
+
 func (k *keeper) Receive(now time.Duration, from netip.AddrPort, sender uint64, payload []byte) {
 	k.member.Receive(now, from, sender, payload)
 	k.noteLapse(now)
+	k.noteResult(now)
 	if !k.linked && len(k.node.Status(now).Links) > 0 {
 		k.linked, k.nudged = true, true
 	}
@@ -77,6 +92,7 @@ func (k *keeper) Tick(now time.Duration) {
 	if k.member.NextTick() <= now {
 		k.member.Tick(now)
 		k.noteLapse(now)
+		k.noteResult(now)
 	}
 	if k.dueAt <= now {
 		k.dueAt, k.nudged = now+saving.Period(k.shipped.file.Epoch), true
