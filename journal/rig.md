@@ -197,3 +197,23 @@ No further run was made: 1,000 machines were to wait for a pass on 300, and the 
 
 **The question,** written before the run. In the last run's samples the routers took 19% of a core and the machine 51%, with a third of it busy even in seconds without packets. Some machines stayed full for 20 to 60 s at ordinary packet rates, and all were full for two seconds after certain results.
 What uses that time: the routers, the lab, the tunnels, the disk or the host? And does the release use less on like machines? Only those machines have the tunnels and the disk. Two calm meshes of 30 machines, one for each program, with a profile of the whole machine, should show it.
+
+| Percent of the median core, seed 35000 | `612102d` | `05dba31` |
+| --- | --- | --- |
+| In all | 38 | 40 |
+| Routers | 16 | 17 |
+| A kernel thread that watches memory (one machine each) | 12 | 11 |
+| The lab, the tunnels, and time taken by the host | 4, 3, 4 | 4, 3, 4 |
+| The longest that a core stayed full after a result that was worth a write (one and two machines) | 0.8 s | 2.3 and 2.9 s |
+| Answered; age p99 | 100%; 33.4 s | 100%; 31.4 s |
+
+It took 8 core-hours. So the programs cost the same on average, and the 51% was the machines' or the mesh's size. Two things are new:
+
+- **The host takes a quarter to a half of some cores for 20 to 100 s,** on 13 of the 60 machines within six minutes. That is probably what a full machine is. It comes unannounced, and holds packets rather than drops them.
+- **All routers write their disks at the same moment,** when a result moves the count or the label, and [the logs](flash-log.md) have tripled what that costs. The late storm began with just such two seconds. [1410](bugs/1410-all-write-at-once.md) has the mend.
+
+The chart's bursts of 70,000 packets a second were false: the lab timed a sample after it had waited for a lock.
+
+## Which doubts stand on 300 machines
+
+**The question,** written before the run. That doubts lose the passes is only inferred, and 30 machines lose none. A build that logs each doubt, with its origin and its fate, will play three calm epochs and a cut on 300. It also has the mend of 1410.
