@@ -217,3 +217,16 @@ The chart's bursts of 70,000 packets a second were false: the lab timed a sample
 ## Which doubts stand on 300 machines
 
 **The question,** written before the run. That doubts lose the passes is only inferred, and 30 machines lose none. A build that logs each doubt, with its origin and its fate, will play three calm epochs and a cut on 300. It also has the mend of 1410.
+
+It answered 34%, and 44% of the calm ids, with no wrong answer (seed 35001, 68 core-hours). The host took 15% of the median core, against 4% among 60 machines, so that was 60% busy. Four causes showed:
+
+| Cause | Seen |
+| --- | --- |
+| Doubts of one to three full machines | 60 to 126 in a first attempt, and 16 to 35 still in the third. About half were judges' verdicts, which no withdrawal lifts, and most others early doubts of routers that never heard an acknowledgement |
+| One judge on a full machine doubts all its routers | It reads their hand-ins a slot late, and has missed that slot's flood. That gave 7,500 doubts in one pass |
+| The hop flickers between 135 and 240 ms | Of the eight passes that began under 190, six had a second attempt at 400 ms, which took 16 s and was the last. None of the ten others had. See [1411](bugs/1411-the-hop-ignores-late-timers.md) |
+| A result that comes in the next hand-in | Twice. The first filled the cores for three seconds, and the second, with a new label, began a storm that outlasted the run, though no disk was written at once. See [1412](bugs/1412-a-squeeze-costs-three-ids.md) |
+
+## The mends on 300 machines
+
+**The question,** written before the run. The first three causes have mends that hold in the simulator, which has been wrong about these machines each time. Does the same run, with the same logs, now answer, and if not, what is left?
