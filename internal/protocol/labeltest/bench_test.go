@@ -30,6 +30,7 @@ func (w *world) install(beside int, routers []int) {
 }
 
 func TestRoutersFromABenchEndNoMinoritysLabel(t *testing.T) {
+	t.Parallel()
 	cut := func(w *world) {
 		w.move(1, 10, 11)
 		w.await(11, shortOf(12))
@@ -116,6 +117,7 @@ func (w *world) oldMinority() {
 }
 
 func TestAMinorityKeepsItsLabelWhenItBootsWithASmallerFounding(t *testing.T) {
+	t.Parallel()
 	for _, last := range []int{14, 16, 21} {
 		t.Run(fmt.Sprint(last-11), func(t *testing.T) {
 			play(t, func(w *world) {
@@ -135,6 +137,7 @@ func TestAMinorityKeepsItsLabelWhenItBootsWithASmallerFounding(t *testing.T) {
 
 // A smaller side never labels one that was whole without it, whichever of the two was the bench.
 func TestOfTwoRunningFoundingsTheOneWithMoreRoutersPrevails(t *testing.T) {
+	t.Parallel()
 	for last, want := range map[int]string{12: shortOf(12), 14: whole(5)} {
 		t.Run(want, func(t *testing.T) {
 			play(t, func(w *world) {
@@ -150,6 +153,7 @@ func TestOfTwoRunningFoundingsTheOneWithMoreRoutersPrevails(t *testing.T) {
 }
 
 func TestTheLastRouterOfALargerBenchLabelsNoMesh(t *testing.T) {
+	t.Parallel()
 	for name, meet := range map[string]func(*world){
 		"it boots there":      func(w *world) { w.install(0, []int{20}) },
 		"all boot together":   func(w *world) { w.install(0, []int{20}); w.start(span(0, 5)...) },
@@ -172,6 +176,7 @@ func TestTheLastRouterOfALargerBenchLabelsNoMesh(t *testing.T) {
 
 // Nothing tells which founding was the bench: see journal/bugs/601.
 func TestTwoFoundingsFromOneMeshFileAreTakenForTwoSides(t *testing.T) {
+	t.Parallel()
 	t.Run("a smaller side labels none that runs whole", func(t *testing.T) {
 		play(t, func(w *world) {
 			w.oldMinority()

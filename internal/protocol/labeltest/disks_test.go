@@ -27,6 +27,7 @@ func TestReplacementsAreNotNewAfterARestartOfAll(t *testing.T) {
 }
 
 func TestReplacementsAreNotNewWhoeverBootsFirst(t *testing.T) {
+	t.Parallel()
 	for name, set := range map[string]bool{"clocks set": true, "clocks unset": false} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
@@ -69,6 +70,7 @@ func TestNewRoutersMakeUpNoHalfThroughAnyRestart(t *testing.T) {
 }
 
 func TestTheFirstRouterUpOverridesNoLaterDisk(t *testing.T) {
+	t.Parallel()
 	for name, apart := range map[string]float64{"the rest together": 0, "the rest one by one": 3} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
@@ -107,6 +109,7 @@ func TestAPowerCutWithUnsetClocksLeavesTheMeshWhole(t *testing.T) {
 }
 
 func TestUnsetClocksEndNoLabel(t *testing.T) {
+	t.Parallel()
 	for name, set := range map[string]bool{"cut with the time known": true, "cut before it was": false} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {

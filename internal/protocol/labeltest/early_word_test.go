@@ -86,6 +86,7 @@ func TestAWordWithoutAnAnswerActsThoughOtherDisksAreLater(t *testing.T) {
 }
 
 func TestALoneRoutersWordActsThoughItsDiskIsTheOldest(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		// off is for how many epochs nobody runs, and alone for how many the first router does.
 		off, alone float64
@@ -157,6 +158,7 @@ func TestAWordWithoutAnAnswerCoversNoRouterThatItsDiskNeverKnew(t *testing.T) {
 }
 
 func TestAWordBeforeTheLineIsUpCoversNoLaterCutOfASideThatRanOn(t *testing.T) {
+	t.Parallel()
 	for _, cutAfter := range []float64{0.15, 0.3, 0.6} {
 		t.Run(fmt.Sprint("a cut after ", cutAfter), func(t *testing.T) {
 			play(t, func(w *world) {
@@ -179,6 +181,7 @@ func TestAWordBeforeTheLineIsUpCoversNoLaterCutOfASideThatRanOn(t *testing.T) {
 }
 
 func TestALoneRoutersWordActsThoughItAnswersByAnUnsetClockFirst(t *testing.T) {
+	t.Parallel()
 	for _, othersSet := range []bool{true, false} {
 		for _, after := range []float64{0.1, 0.5, 1} {
 			t.Run(fmt.Sprint("given after ", after, ", others set ", othersSet), func(t *testing.T) {

@@ -35,6 +35,7 @@ func (c firstWord) play(w *world) {
 }
 
 func TestTheFirstRoutersWordActsWhateverItsClockSays(t *testing.T) {
+	t.Parallel()
 	const fast = lag(-5 * time.Hour)
 	for _, clock := range []lag{unset, stale, fast} {
 		for form := range 8 {
@@ -56,6 +57,7 @@ func TestTheFirstRoutersWordActsWhateverItsClockSays(t *testing.T) {
 }
 
 func TestTheFirstRoutersWordCoversNoneThatJoinedAfterIt(t *testing.T) {
+	t.Parallel()
 	for name, clock := range lags {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
@@ -76,6 +78,7 @@ func TestTheFirstRoutersWordCoversNoneThatJoinedAfterIt(t *testing.T) {
 }
 
 func TestWithinOneBootTheUptimeTellsWhetherTheMeshGrewBeforeTheWord(t *testing.T) {
+	t.Parallel()
 	for name, clock := range lags {
 		for grewBefore, want := range map[bool]string{true: whole(4), false: shortOf(6)} {
 			t.Run(fmt.Sprint(name, " ", want), func(t *testing.T) {
@@ -107,6 +110,7 @@ func TestWithinOneBootTheUptimeTellsWhetherTheMeshGrewBeforeTheWord(t *testing.T
 }
 
 func TestTheWordOfARouterThatRunsOnAloneCoversNoneThatJoinedAfterIt(t *testing.T) {
+	t.Parallel()
 	for name, clock := range lags {
 		for _, later := range []float64{0, 1, 5} {
 			t.Run(fmt.Sprint(name, later), func(t *testing.T) {
@@ -130,6 +134,7 @@ func TestTheWordOfARouterThatRunsOnAloneCoversNoneThatJoinedAfterIt(t *testing.T
 }
 
 func TestTheFirstRoutersWordActsThoughTheTimeNeverComes(t *testing.T) {
+	t.Parallel()
 	for name, clock := range lags {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {

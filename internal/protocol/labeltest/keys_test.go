@@ -22,6 +22,7 @@ func (w *world) reinit(hub int, routers ...int) {
 }
 
 func TestMovedRoutersLabelNoYoungMeshOfTheSameName(t *testing.T) {
+	t.Parallel()
 	for _, movers := range [][]int{{7}, {5, 6, 7}} {
 		for _, age := range []float64{0, 3} {
 			t.Run(fmt.Sprint(movers, " to a hub of ", age, " epochs"), func(t *testing.T) {
@@ -50,6 +51,7 @@ func TestARouterThatIsMovedBeforeItsHubIsUpLabelsNothingThere(t *testing.T) {
 }
 
 func TestANewKeyEndsNoLabel(t *testing.T) {
+	t.Parallel()
 	for name, hub := range map[string]func(*world) int{
 		"the same hub":   func(*world) int { return 0 },
 		"another member": func(*world) int { return 1 },
@@ -87,6 +89,7 @@ func TestRoutersThatReturnUnderANewKeyAreNotNew(t *testing.T) {
 }
 
 func TestAMinorityWithANewKeyAndANewHubIsLabeled(t *testing.T) {
+	t.Parallel()
 	for _, age := range []float64{0, 3} {
 		t.Run(fmt.Sprint("a hub of ", age, " epochs"), func(t *testing.T) {
 			play(t, func(w *world) {

@@ -23,6 +23,7 @@ func (w *world) staysShort() {
 }
 
 func TestALoneAnswersWordCoversNoCutThatComesBeforeItsLineIsBack(t *testing.T) {
+	t.Parallel()
 	for _, last := range []int{1, 3, 7} {
 		for _, phase := range []float64{0.1, 0.3} {
 			t.Run(fmt.Sprint(last+1, " are cut off at ", phase), func(t *testing.T) {
@@ -41,6 +42,7 @@ func TestALoneAnswersWordCoversNoCutThatComesBeforeItsLineIsBack(t *testing.T) {
 }
 
 func TestALoneAnswersWordCoversNoCutThatComesWhileItsRouterIsOff(t *testing.T) {
+	t.Parallel()
 	for _, off := range []float64{0, 5} {
 		t.Run(fmt.Sprint("for ", off), func(t *testing.T) {
 			play(t, func(w *world) {

@@ -43,6 +43,7 @@ func (w *world) growUnder(clocks lag) {
 }
 
 func TestADiskThatComesWithTheTimeErasesNoPastOfWrongClocks(t *testing.T) {
+	t.Parallel()
 	for name, history := range map[string]func(*world, lag) (late int, want string){
 		"it is from when the mesh was small": func(w *world, clocks lag) (int, string) {
 			w.launch(4)
@@ -100,6 +101,7 @@ func TestDisksFromStaleClocksPrevailOverAnEarlierOne(t *testing.T) {
 }
 
 func TestTheFirstRouterUpOverridesNoLaterDiskThoughItsClockIsBehind(t *testing.T) {
+	t.Parallel()
 	for kind, clocks := range lags {
 		for _, timed := range []bool{false, true} {
 			t.Run(fmt.Sprint(kind, ", set before the others come: ", timed), func(t *testing.T) {
@@ -124,6 +126,7 @@ func TestTheFirstRouterUpOverridesNoLaterDiskThoughItsClockIsBehind(t *testing.T
 }
 
 func TestOldDisksOutvoteNoSideThatRunsOnWrongClocks(t *testing.T) {
+	t.Parallel()
 	for kind, clocks := range lags {
 		t.Run(kind, func(t *testing.T) {
 			play(t, func(w *world) {
@@ -163,6 +166,7 @@ func TestAWordOnUnsetClocksOutlastsASecondSuchBoot(t *testing.T) {
 }
 
 func TestALeaveOnUnsetClocksOverridesNoLaterDisk(t *testing.T) {
+	t.Parallel()
 	for _, reboots := range []bool{false, true} {
 		t.Run(fmt.Sprint("a second such boot: ", reboots), func(t *testing.T) {
 			play(t, func(w *world) {

@@ -175,6 +175,7 @@ func mustBeRight(t *testing.T, h history) outcome {
 }
 
 func TestHardCases(t *testing.T) {
+	t.Parallel()
 	for _, c := range hardCases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -191,6 +192,7 @@ func TestHardCases(t *testing.T) {
 }
 
 func TestTheFewMixersAreCutOffForTheHandIn(t *testing.T) {
+	t.Parallel()
 	for seed := range 4 * *seedsPerCase {
 		h := hardCase{faults: []fault{start.cut(ward|executors, 60*hop)}}.on(seed)
 		h.Routers, h.Turn = 14, 6
@@ -200,6 +202,7 @@ func TestTheFewMixersAreCutOffForTheHandIn(t *testing.T) {
 
 // The first two executors are a majority of the list that they know, and the ward has one with the other two.
 func TestExecutorsWithAnOutdatedWill(t *testing.T) {
+	t.Parallel()
 	outdated := 0
 	for seed := range *seedsPerCase {
 		var met []*router
@@ -232,6 +235,7 @@ func TestExecutorsWithAnOutdatedWill(t *testing.T) {
 
 // With no executors, nobody could answer for it.
 func TestAMixerThatMetNobodyFails(t *testing.T) {
+	t.Parallel()
 	lone := 0
 	for seed := range 2 * *seedsPerCase {
 		var met *router
@@ -255,6 +259,7 @@ func TestAMixerThatMetNobodyFails(t *testing.T) {
 
 // A mixer that loses touch keeps silent. That must not silence just those who have something to report.
 func TestTheWholeMeshBlacksOutDuringTheRollCall(t *testing.T) {
+	t.Parallel()
 	for seed := range 8 * *seedsPerCase {
 		blackout := at(anyone, wire.KindPledge).plus(time.Duration(seed%16)*hop).drop(anyone, anyone, everything, 6*hop)
 		mustBeRight(t, hardCase{faults: []fault{at(ward, wire.KindReceipt).kill(ward), blackout}}.on(seed))
@@ -263,6 +268,7 @@ func TestTheWholeMeshBlacksOutDuringTheRollCall(t *testing.T) {
 
 // The heir takes the ward's own record out of the mixing again, which leaves only the rounding of the sums.
 func TestTheOnlyValueAboveZeroIsMixedAndThenLost(t *testing.T) {
+	t.Parallel()
 	for seed := range 4 * *seedsPerCase {
 		h := hardCase{faults: []fault{
 			start.plus(hop).drop(ward, executors, only(wire.KindCopy, wire.KindHandIn), long), start.plus(5 * hop).kill(ward),
@@ -274,6 +280,7 @@ func TestTheOnlyValueAboveZeroIsMixedAndThenLost(t *testing.T) {
 
 // A mixer that has just got much of the lowest token takes the mesh for a few routers.
 func TestTheLowestTokenSetsOutLate(t *testing.T) {
+	t.Parallel()
 	for seed := range 6 * *seedsPerCase {
 		late := time.Duration(14+seed%6) * hop
 		h := hardCase{faults: []fault{
@@ -287,6 +294,7 @@ func TestTheLowestTokenSetsOutLate(t *testing.T) {
 }
 
 func TestHeavyLossEverywhere(t *testing.T) {
+	t.Parallel()
 	for seed := range 4 * *seedsPerCase {
 		h := hardCase{}.on(seed)
 		h.Loss = 0.15 + 0.05*float64(seed%8)
@@ -296,6 +304,7 @@ func TestHeavyLossEverywhere(t *testing.T) {
 
 // The mesh is large enough that those who drop out are few among each mixer's peers.
 func TestABlackoutSilencesAllWhoHaveSomethingToReport(t *testing.T) {
+	t.Parallel()
 	for seed := range 3 * *seedsPerCase {
 		blackout := at(anyone, wire.KindPledge).plus(time.Duration(4+seed%2)*hop).drop(anyone, anyone, everything, 12*hop)
 		h := hardCase{faults: []fault{at(ward, wire.KindReceipt).kill(ward), blackout}}.on(seed)
@@ -305,6 +314,7 @@ func TestABlackoutSilencesAllWhoHaveSomethingToReport(t *testing.T) {
 }
 
 func TestRoutersThatStartTogetherAreOneSide(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedsPerCase {
 		h := hardCase{}.on(seed)
 		h.Routers = 150
@@ -316,6 +326,7 @@ func TestRoutersThatStartTogetherAreOneSide(t *testing.T) {
 
 // Claims that cross leave each executor with a vote or two. Votes that stayed where they are would cost every attempt.
 func TestExecutorsSplitTheirVotes(t *testing.T) {
+	t.Parallel()
 	for seed := range 10 * *seedsPerCase {
 		d := dice{Rand: rand.New(rand.NewPCG(seed, 6)), hop: hop}
 		faults := []fault{start.kill(ward)}

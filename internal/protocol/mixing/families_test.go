@@ -89,6 +89,7 @@ func amongMany(seed uint64, faults ...fault) history {
 
 func TestAFamilyFails(t *testing.T) {
 	testenv.Long(t)
+	t.Parallel()
 	for _, c := range familyCases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -120,6 +121,7 @@ func TestTheOnlyHoldersFailAfterARoutersOwnCopiesWereLost(t *testing.T) {
 
 // The audit must not cost the answer while two of the five are left.
 func TestMostOfAFamilyFailsAndThePassAnswers(t *testing.T) {
+	t.Parallel()
 	for name, faults := range map[string][]fault{
 		"the mixer, before it has partners":  {afterCopy.kill(ward)},
 		"the mixer and then an executor":     {afterCopy.kill(ward), start.plus(13 * hop).kill(executor3)},
@@ -140,6 +142,7 @@ func TestMostOfAFamilyFailsAndThePassAnswers(t *testing.T) {
 // The mixer cannot enter the seal then, so four of the five are silent. Among 60,000 mixers that happens in many passes.
 // It gets no heir, and its lines are too large for so small a mesh, but they are finite.
 func TestThreeExecutorsOfALiveMixerFail(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedsPerCase {
 		if o := mustBeRight(t, amongMany(seed, start.plus(16*hop).kill(executors&^executor3))); o.seals == 0 || o.boundless > 0 {
 			t.Errorf("seed %d: %d of %d seals had an infinite term", seed, o.boundless, o.seals)
@@ -149,6 +152,7 @@ func TestThreeExecutorsOfALiveMixerFail(t *testing.T) {
 
 // Two of the five are left, and neither has the record. Only the partners know that.
 func TestAMixerFailsWithTheExecutorsThatDoNotLag(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedsPerCase {
 		o := mustBeRight(t, amongMany(seed, twoLag, wardReceipt.kill(ward|executor0|executor1)))
 		if o.seals == 0 || o.boundless < o.seals {
