@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -65,6 +67,10 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 	joining := spentDisk(t)
 	m.start(t, joining, "--join", address()).kill()
 	put := func(r *router) error { return errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0}`))) }
+	// Starting processes keeps a core busy for each write, so a sixth of the cores do it. Other packages' real meshes need the rest.
+	cores := make(chan struct{}, (runtime.GOMAXPROCS(0)+5)/6)
+	var writes sync.WaitGroup
+	defer writes.Wait()
 	for name, tr := range map[string]trial{
 		"first record":   {base: spentDisk(t), write: put},
 		"put":            {base: used, write: put},
@@ -80,14 +86,20 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 		"found":          {base: joining, write: func(r *router) error { return r.Found(t.Context(), 0) }},
 		"accept-losses":  {base: used, write: func(r *router) error { return r.ForceAcceptLosses(t.Context()) }},
 	} {
-		t.Run(name, func(t *testing.T) {
-			tr.mesh = m
-			for at, call := range tr.rehearse(t) {
-				for name, mishap := range mishaps {
-					t.Run(fmt.Sprint(name, " at call ", at, " ", call.Name), func(t *testing.T) { tr.run(t, at, mishap) })
-				}
-			}
+		tr.mesh = m
+		cores <- struct{}{}
+		writes.Go(func() {
+			t.Run(name, tr.runEveryMishap)
+			<-cores
 		})
+	}
+}
+
+func (tr *trial) runEveryMishap(t *testing.T) {
+	for at, call := range tr.rehearse(t) {
+		for name, mishap := range mishaps {
+			t.Run(fmt.Sprint(name, " at call ", at, " ", call.Name), func(t *testing.T) { tr.run(t, at, mishap) })
+		}
 	}
 }
 
