@@ -25,10 +25,7 @@ func TestBadDay(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		rates, err := RunSeeds(t.Context(), plan, seeds, func(p *scenario.Plan) (Protocol, error) { return Shipped(p, NoSabotage) }, Options{Cores: 1})
-		if err != nil {
-			t.Fatal(err)
-		}
+		rates := playSeeds(t, plan, seeds)
 		if err := errors.Join(rates.Verdict(f), rates.Outages.Verdict()); err != nil {
 			t.Errorf("%s\n%v", f.Why, err)
 		}

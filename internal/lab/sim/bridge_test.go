@@ -1,19 +1,20 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // One seed in ten was wrong, which is too rare for TestCase. Only the passes in which the bridge mixes can be answered.
 func TestGroupsKeepALinkToTheirBridge(t *testing.T) {
 	t.Parallel()
 	const seeds, least = 40, 0.08
 	f, answered := openBug{file: "testdata/bridge-without-a-link"}.load(t), 0.0
-	for range seeds {
-		report := simulate(t, f, NoSabotage, 1)
+	for report := range reportsOf(t, f, time.Minute, seeds) {
 		if gravest, _ := report.Gravest(); report.Wrong > 0 {
-			t.Errorf("seed %d: %v", f.Seed, gravest)
+			t.Errorf("seed %d: %v", report.Seed, gravest)
 		}
 		answered += report.AnsweredShare / seeds
-		f.Seed++
 	}
 	if answered < least {
 		t.Errorf("the answered share is %.3f", answered)

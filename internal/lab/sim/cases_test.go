@@ -35,10 +35,7 @@ func playCase(t *testing.T, path string, f scenario.File) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	rates, err := RunSeeds(t.Context(), plan, seeds, func(p *scenario.Plan) (Protocol, error) { return Shipped(p, NoSabotage) }, Options{Cores: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
+	rates := playSeeds(t, plan, seeds)
 	if f.Name == "very-poor-line-before-the-epoch" { // its seeds miss the floor, but may not fall much further
 		testenv.KnownBug(t, 362, errorIf(rates.LeastAnsweredShare < f.MinAnswered, "a seed answers %.4f", rates.LeastAnsweredShare))
 		f.MinAnswered /= 2

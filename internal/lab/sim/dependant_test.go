@@ -10,6 +10,7 @@ import (
 
 // With a turn of 8 the contact is seldom a mixer by chance. The router's first doubt may cost one id.
 func TestARouterThatReachesOnlyItsContactCostsOneId(t *testing.T) {
+	t.Parallel()
 	const nodes, last = 24, 23
 	f := smallPlan(t, nodes, `{"at": 0, "do": "block_pairs", "nodes": "0-1", "value": 1}`).File
 	f.Epochs, f.Events = 5, slices.Repeat(f.Events, last)

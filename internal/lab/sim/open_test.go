@@ -83,13 +83,13 @@ func expectBugs(t *testing.T, bugs []openBug, onWrong func(t *testing.T, format 
 		t.Run(fmt.Sprintf("%d-%s", bug.number, f.Name), func(t *testing.T) {
 			t.Parallel()
 			var failure error
-			for end := f.Seed + bug.seeds; failure == nil && f.Seed < end; f.Seed++ {
-				report := simulateAt(t, f, epoch, NoSabotage, 1)
+			for report := range reportsOf(t, f, epoch, bug.seeds) {
 				if gravest, _ := report.Gravest(); report.Wrong > 0 {
-					onWrong(t, "seed %d has a wrong answer: %v", f.Seed, gravest)
+					onWrong(t, "seed %d has a wrong answer: %v", report.Seed, gravest)
 				}
 				if err := bug.shows(report); err != nil {
-					failure = fmt.Errorf("seed %d: %w", f.Seed, err)
+					failure = fmt.Errorf("seed %d: %w", report.Seed, err)
+					break
 				}
 			}
 			testenv.KnownBug(t, bug.number, failure)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestOneOffQuestionsAreRightThroughFaultsAndCostNoAnswer(t *testing.T) {
+	t.Parallel()
 	for name, least := range map[string]float64{"lanternmesh": 1, "tiny-1": 1, "loss-10": 1, "crash-in-pass": 0.75, "cut-heal": 0.75, "churn-heavy": 0.5} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -64,6 +64,7 @@ func needFloor(t *testing.T, f scenario.File) {
 
 // TestScenario has a subtest for each file in and below scenarios/, but for those of TestBadDay.
 func TestScenario(t *testing.T) {
+	t.Parallel()
 	var names []string
 	err := fs.WalkDir(os.DirFS(scenarios), ".", func(path string, entry fs.DirEntry, err error) error {
 		if path == badDays {
@@ -116,6 +117,7 @@ func TestJoinersDoNotAllMixBecauseTheLastCountIsSmall(t *testing.T) {
 }
 
 func TestBreakingARuleGivesWrongAnswers(t *testing.T) {
+	t.Parallel()
 	for _, rule := range Sabotages() {
 		t.Run(string(rule), func(t *testing.T) {
 			t.Parallel()
