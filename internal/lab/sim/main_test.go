@@ -1,0 +1,9 @@
+package sim
+
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+func TestMain(m *testing.M) { testenv.RunSimulations(m) }

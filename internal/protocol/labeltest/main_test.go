@@ -1,0 +1,9 @@
+package labeltest
+
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+func TestMain(m *testing.M) { testenv.RunSimulations(m) }
