@@ -91,6 +91,7 @@ func TestARollingRestartHidesNoCrash(t *testing.T) {
 }
 
 func TestASecondLeaveOfAJoinerHidesNoCrash(t *testing.T) {
+	t.Parallel()
 	for _, phase := range []float64{0.03, 0.05} {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			play(t, func(w *world) {
@@ -130,6 +131,7 @@ func TestALateBootersLeaveComesOffNoSizeThatLackedIt(t *testing.T) {
 }
 
 func TestAReplacedRoutersVisitAfterAPowerCutEndsNoLabel(t *testing.T) {
+	t.Parallel()
 	madeUp := func(w *world) {
 		w.await(0, shortOf(9))
 		w.crash(8)

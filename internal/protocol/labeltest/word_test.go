@@ -47,6 +47,7 @@ func TestAWordEndsTheLabelOfAWipedMesh(t *testing.T) {
 }
 
 func TestOneReturningRouterLabelsNoWholeSide(t *testing.T) {
+	t.Parallel()
 	for name, alone := range map[string]float64{"after answering alone": 3, "straight from the larger side": 0} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
@@ -108,6 +109,7 @@ func TestAWordActsThoughItsSideHasDoubledSince(t *testing.T) {
 }
 
 func TestARouterThatMissedAWordDoesNotUndoIt(t *testing.T) {
+	t.Parallel()
 	off, cut := func(w *world) { w.crash(6) }, func(w *world) { w.move(1, 6) }
 	for name, c := range map[string]struct {
 		away, back func(*world)
@@ -162,6 +164,7 @@ func TestOneDiskFromAForgivenSideEndsNoRunningSidesLabel(t *testing.T) {
 }
 
 func TestRoutersThatRanOnWithoutAWordYieldThoughTheRestReturnOneByOne(t *testing.T) {
+	t.Parallel()
 	for _, stayers := range [][]int{{7, 8}, {5, 6, 7, 8}} {
 		t.Run(fmt.Sprint(stayers), func(t *testing.T) {
 			play(t, func(w *world) {
@@ -186,6 +189,7 @@ func TestRoutersThatRanOnWithoutAWordYieldThoughTheRestReturnOneByOne(t *testing
 }
 
 func TestAWordEndsTheLabelOfJoinersThatLostTheMesh(t *testing.T) {
+	t.Parallel()
 	for _, members := range []int{3, 12} {
 		for _, after := range []float64{0.003, 0.01, 0.03} {
 			t.Run(fmt.Sprint(members, " die after ", after), func(t *testing.T) {
@@ -206,6 +210,7 @@ func TestAWordEndsTheLabelOfJoinersThatLostTheMesh(t *testing.T) {
 }
 
 func TestAWordBeforeTheFirstAnswerCoversTheSilentAndNoOthers(t *testing.T) {
+	t.Parallel()
 	for want, later := range map[string][]int{whole(4): nil, shortOf(4): {2, 3}} {
 		t.Run(want, func(t *testing.T) {
 			play(t, func(w *world) {
@@ -223,6 +228,7 @@ func TestAWordBeforeTheFirstAnswerCoversTheSilentAndNoOthers(t *testing.T) {
 }
 
 func TestAnOldWordLetsNoLaterRoutersMakeUpAHalf(t *testing.T) {
+	t.Parallel()
 	for _, missing := range [][]int{nil, {7, 8, 9}} {
 		for _, late := range []float64{0, 4} {
 			t.Run(fmt.Sprint("without ", missing, ", handed in after ", late), func(t *testing.T) {
