@@ -98,6 +98,8 @@ func examples() []Message {
 		&Seal{Sealing: sealing, Sketch: Sketch{0: sketch[1]}},
 		&Call{Sealing: sealing, Held: Term{Classes: 140, ClassBeaten: Unbounded}},
 		&Seal{Sealing: sealing, Sketch: Sketch{0: sketch[1], Classes + 1: sketch[1], ClassMissed: [Registers]uint8(bytes.Repeat([]byte{Unbounded}, Registers))}},
+		&Doubt{Record: record, Family: executors},
+		&Lookup{Head: head, Ask: true, Names: []NodeID{record.Name}},
 	}
 }
 
@@ -170,6 +172,7 @@ func TestListsHoldAsManyAsTheConstantsSay(t *testing.T) {
 	limits := map[string]int{
 		"Executors": MaxExecutors, "Records": MaxRecords, "Estates": MaxEstates, "Wards": MaxFamilies, "Settled": MaxSettled, "Contacts": MaxSample, "News": MaxNews,
 		"Doubted": MaxListed, "Listed": MaxListed, "Titles": MaxTitles, "Want": MaxTitles, "Sureties": MaxSureties, "Accounts": MaxWards, "Moves": scope.MostMoves,
+		"Names": MaxLookedUp, "Family": MaxExecutors + 1,
 	}
 	var check func(reflect.Type)
 	check = func(of reflect.Type) {
