@@ -60,3 +60,7 @@ func (m *Mixer) itemized(r *rollCall, result *wire.Result) *wire.Result {
 	}
 	return result
 }
+
+// onlyDoubted reports whether nothing but listed doubts spoils a further attempt. Those have mostly come to stay, and the next attempt
+// may meet other trouble or end too late, so this one is sealed all the same.
+func (r *rollCall) onlyDoubted() bool { return r.candidate.Attempt > 1 && !r.Unlisted.Hopeless() }

@@ -93,5 +93,5 @@ func (r *rollCall) hasReported() bool { return auditing <= r.phase && r.phase <=
 // releasesLedger reports whether a further attempt may begin. A sketch only grows, so the wards need no report for
 // one that is hopeless already: whoever hears from this mixer gets that sketch, and to others it has failed.
 func (r *rollCall) releasesLedger() bool {
-	return r.hasReported() || r.isOut() || r.phase == answering && r.Hopeless()
+	return r.hasReported() || r.isOut() || r.phase == answering && r.Hopeless() && !r.onlyDoubted()
 }
