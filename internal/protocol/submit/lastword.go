@@ -35,7 +35,7 @@ type lastWord struct {
 // unsettled reports whether the record may be neither counted nor out by proof. A judge's doubt may fail with the judge.
 func (c *Client) unsettled() bool {
 	switch ack := c.family.ack; {
-	case c.own.Record == nil || c.own.Standing == Excused || ack == out:
+	case c.own.Record == nil || c.own.Standing == Excused || c.excused():
 		return false
 	case c.mixing() && len(c.family.executors) == 0:
 		return c.Lone && c.own.Standing != Silent // it has nobody to hear from, but if it had company and has met nobody, its links submit elsewhere

@@ -1,0 +1,30 @@
+package env
+
+import (
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+)
+
+// stalls is the latest run of pauses of the process. They lie under an epoch apart, so an epoch that touches the run touches one of them.
+type stalls struct {
+	stalledFrom, stalledUntil time.Duration
+}
+
+// NoteStall says that the process has stood still for at least d, up to an instant.
+func (e *Env) NoteStall(until, d time.Duration) {
+	if from := until - d; e.stalls == (stalls{}) || from-e.stalledUntil >= e.Schedule.Part(1) {
+		e.stalledFrom = from
+	}
+	e.stalledUntil = until
+}
+
+// StalledSince reports whether it has done so since an epoch began.
+func (e *Env) StalledSince(epoch meshtime.EpochID) bool {
+	return e.stalls != stalls{} && e.Clock.At(e.stalledUntil) > e.Schedule.End(epoch-2)
+}
+
+// StalledIn reports whether a pause has put the router in a blur for an epoch. That reaches E/30 past the end, of which E/120 is left for clock error.
+func (e *Env) StalledIn(epoch meshtime.EpochID) bool {
+	return e.StalledSince(epoch) && e.Clock.At(e.stalledFrom) < e.Schedule.End(epoch).Add(e.Schedule.Part(40))
+}

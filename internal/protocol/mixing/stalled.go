@@ -1,0 +1,32 @@
+package mixing
+
+import (
+	"tidepool.example/tidepool/internal/protocol/presence"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// A machine that stalls spoils the histories of all its routers, and the hearing of its judges. A verdict of doubt
+// cannot be withdrawn, so either would let that one machine withhold everybody's answer.
+
+// hearHandIn takes a record, unless it would be doubted where one of the two routers has stalled.
+func (m *Mixer) hearHandIn(from wire.Peer, h *wire.HandIn) {
+	unfit := m.unfitToJudge(h.Ward)
+	switch {
+	case h.Query || !unfit && !h.Stalled || h.Revision != uint32(m.revision.Digest):
+	case m.verdict(&h.Record, &h.History) == presence.In:
+	case h.Stalled:
+		h.History = presence.WithSleep(h.History) // it is in a blur, so it needs no other proof to be out
+	case m.verdict(&h.Record, &h.History) == presence.Doubt:
+		return // as if this one had failed: the rest of the family judge, or else the router gives its own doubt
+	}
+	m.onHandIn(from, h)
+}
+
+// unfitToJudge reports whether the mixer's own machine may have spoiled its hearing, while four others can judge a ward's routers, or its own.
+func (m *Mixer) unfitToJudge(wardID wire.NodeID) bool {
+	executors := m.executors
+	if w := m.ward(wardID); w != nil {
+		executors = w.executors
+	}
+	return len(executors) == wire.MaxExecutors && (m.env.StalledSince(m.epoch) || m.presence.Queued() && m.presence.Hearing(m.epoch).Parted)
+}
