@@ -17,6 +17,6 @@ Those others passed each message on to whichever mixer spoke for them at that mo
 
 **Wrong guess.** We first blamed lost copies between a mixer and its executors. Repeating those alone answered 33% for 47% at a `spread` of 0.75, over ten seeds, and both mends 39%.
 
-**What is left.** Where the slowest machine stays full, its routers are doubted by their judges, or get a receipt from too few, and no withdrawal is due.
+**Since then,** [four more mends](../sick-machines.md) took the first column from 83.9% to 97.9% on new seeds. That entry says what is left, which is mostly not doubts.
 
 **Tests.** `TestAWithdrawalGoesToEveryMixerThatGotItsDoubt`. `TestOpenMissingAnswer/1240-` in `internal/lab/sim` is expected to fail.

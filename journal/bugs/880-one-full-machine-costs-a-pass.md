@@ -7,6 +7,6 @@ Status: open, tried.
 **Cause.** A slow machine that draws many mixers stays full for five seconds or more, even with its routers paced. Its mixers get heirs, and a few of its routers' doubts outlast the attempts.
 An election as the reservations begin can still fill all machines once.
 
-**Tried.** Fewer routers for a mixer behind a queue made it worse. Asking for acknowledgements after the last copy saved most of one lost id in four. Nothing spreads turns by machine.
+**Tried.** Fewer routers for a mixer behind a queue made it worse. Asking for acknowledgements after the last copy saved most of one lost id in four. Nothing spreads turns by machine. [Later mends](../sick-machines.md) took it from 85.7% to 95.7%.
 
 **Test.** `TestOpenMissingAnswer/880-` in `internal/lab/sim`, expected to fail. Its last machine is slower than the rig's.
