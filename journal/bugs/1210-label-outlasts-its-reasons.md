@@ -1,11 +1,20 @@
-# 1210: a label outlasts its reasons
+# 1210: a slow replacement amid refusals passed for a fall to under half
 
-Status: open, not traced. The numbers are right.
+Status: fixed. The numbers were right.
 
-**Found by** a model comparing builds with the swarm: `swarm:2000000022576`, at `e7a893e` and at `902dc3e`. Six routers still say `partition` two epochs after both reasons for it have ended.
+**Found by** a model comparing builds with the swarm: `swarm:2000000022576`, at `e7a893e` and at `902dc3e`. Six routers said `partition` for good, though both reasons had ended.
+
+**What happened.** Six were down to four. Amid three refused ids, three new routers came, one crashed and one left. Those ids would have counted 4, 3 and 5.
+
+**Cause.** So that a refusal hides no fall to under half, the side assumed the worst order: that all who went did so before any new router was counted. That made 2 of 5, and new routers never make up a half.
+
+**Fix.** The census already has the dates of starts and polite leaves. `Memory.amidRefusals` works out the least count of the refused ids from those, and assumes the worst only of the rest.
+Under seeds 33000 to 33199, the shrunk history was wrong 21 times before and never after, with the same answered share.
+
+**Limit.** A crash has no date, and a census holds 16 moves. If over half of a side crash one by one and are replaced, all between two of its answers, it says `partition` until the operator's word. Its counts are those of a side that was wiped at once, which must say so.
+
+**Tests.** `TestAReplacementAmidRefusalsMakesAMinorityOnlyIfAnIDCanHaveShownOne` in `scope`, and `TestRoutersThatAreReplacedByDegreesAmidRefusalsMakeNoMinority` in `sim`.
+
+**Other seeds.** `swarm:9000002900003` had another cause: [1360](1360-leaver-refuses-the-answer-that-awaits-it.md).
 
 Two more seeds of those runs were wrong on one build each, and are right at `902dc3e`, perhaps only because they were redrawn. 2000000022049 served another side's answer at `e1884a2`. In 8000000022143 a router counted only itself among 30, with the fix of 1084 alone.
-
-**The other way.** In `swarm:9000002900003` at `c6760b3`, five of six routers say `whole`. That seed is right at `035e955`. Its history is wrong in 3 of 200 seeds from 29200 there, in 4 with the fix of 1085, and in 7 at `c6760b3`.
-
-**Test.** None by construction, since the cause is unknown.

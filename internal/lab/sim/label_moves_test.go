@@ -25,3 +25,15 @@ func TestALeaverIsBackThoughItRefusesTheFirstAnswerThatCountsIt(t *testing.T) {
 		t.Error(r.Findings)
 	}
 }
+
+// The revisions make the side refuse the ids from 1.5 to 2.5. Its counts would have been 4, 3 and 5.
+func TestRoutersThatAreReplacedByDegreesAmidRefusalsMakeNoMinority(t *testing.T) {
+	t.Parallel()
+	r := sixAmid(t, 7, `{"at": 0.6, "do": "kill", "nodes": "4-5"}, {"at": 1.16, "do": "join", "nodes": "random:3"},
+		{"at": 1.473, "do": "revise", "nodes": "0", "value": 0}, {"at": 1.9, "do": "kill", "nodes": "3"},
+		{"at": 1.973, "do": "revise", "nodes": "0", "value": 0}, {"at": 2.2, "do": "leave", "nodes": "2"},
+		{"at": 2.473, "do": "revise", "nodes": "0", "value": 0}, {"at": 2.8, "do": "join", "nodes": "random:1"}`)
+	if r.Wrong != 0 {
+		t.Error(r.Findings)
+	}
+}
