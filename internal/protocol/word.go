@@ -43,11 +43,13 @@ func (n *Node) settleWord(m Memory) {
 	}
 }
 
-// retireWord drops a word that has made a side whole. The first router up keeps it for the disks that are still to come, by name only.
-func (n *Node) retireWord() {
-	if held := &n.label.word; held.acts.Term != 0 {
+// retireWord drops a word once an answer of a later date is whole. The first router up keeps it for the disks that are still to come, by name only.
+func (n *Node) retireWord(whole Memory) {
+	switch held := &n.label.word; {
+	case whole.Date() <= n.wordIn(EpochID(whole.Epoch)).Date: // that was another word's doing
+	case held.acts.Term != 0:
 		held.acts.Date, held.acts.Since = 1, 0
-	} else {
+	default:
 		*held = heldWord{}
 	}
 }

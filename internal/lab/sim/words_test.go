@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // bootingAt plays a mesh that loses power at 0.4, and whose routers come up one by one amid some events.
@@ -32,10 +30,12 @@ func TestASecondWordAmidBootsLabelsNobody(t *testing.T) {
 	}
 }
 
-func TestOpenAWordMissesAJoinerThatWasJustCutOff(t *testing.T) {
+// The first word comes too soon to miss the two, and the second while the pass that takes the first is under way.
+func TestASecondWordCoversAJoinerThatTheFirstMissed(t *testing.T) {
 	t.Parallel()
 	r := bootingAt(t, []float64{0.94, 2.86, 2.91, 2.59, 2.44, 2.18, 2.42, 1.04, 2.09}, `{"at": 3.08, "do": "partition", "nodes": "7-8", "for": 4},
 		{"at": 3.137, "do": "accept_losses", "nodes": "6"}, {"at": 3.546, "do": "accept_losses", "nodes": "5"}`)
-	labeled := r.Epochs[len(r.Epochs)-1].Partition
-	testenv.KnownBug(t, 1224, errorIf(labeled > 2, "%d routers say partition, where two are cut off", labeled))
+	if labeled := r.Epochs[len(r.Epochs)-1].Partition; labeled != 2 || r.Wrong != 0 {
+		t.Errorf("%d routers say partition, where two are cut off: %v", labeled, r.Findings)
+	}
 }

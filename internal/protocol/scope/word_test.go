@@ -125,3 +125,18 @@ func TestASideThatDropsAfterAWordByTheSilentIsShortOfAllWhoWereThere(t *testing.
 		t.Errorf("4 of 8 say %+v", got)
 	}
 }
+
+// Two joiners of eight are lost, and the word's router has missed only one.
+func TestAWordByTheSilentCoversAllThatTheAnswerOfItsDateMissed(t *testing.T) {
+	was := play(settled(2), whole(2).joining(6), whole(4).joining(2))
+	next := whole(6)
+	next.Word = Word{Date: was.Date(), Count: 7, Knew: 8}
+	for late, m := range []Memory{was, whole(6).from(was)} {
+		if err := labeled(next.from(m), false); err != nil {
+			t.Errorf("%d ids late: %v", late, err)
+		}
+		if err := labeled(play(m, next, whole(5)), true); err != nil {
+			t.Errorf("%d ids late, after another loss: %v", late, err)
+		}
+	}
+}
