@@ -1,6 +1,6 @@
 # 1221: a word that covered nobody kept a second from acting
 
-Status: fixed, but for [1222](1222-later-word-hides-one-amid-refusals.md).
+Status: fixed, as is [1222](1222-later-word-hides-one-amid-refusals.md).
 
 **Found by** a model running the label's swarm, in `swarm:9000000023700`: 1 of 565 scenarios.
 

@@ -1,11 +1,17 @@
-# 1222: amid refusals, a word by the silent hides one about an answer
+# 1222: amid refusals, a word by the silent hid one about an answer
 
-Status: open. The label errs toward `partition`, and giving the word again ends it.
+Status: fixed. The label erred toward `partition`.
 
 **Found by** a model reading the fix of [1221](1221-word-by-the-silent-hides-another.md). No scenario has shown it.
 
-**What happens.** A side refuses an id. Meanwhile one word is given at a router that still has the answer before, and another at a router that has none. The second is dated later, and is the only one that a pass takes, though it may cover fewer routers.
+**What happened.** A side refuses an id. Meanwhile one word is given at a router that still has the answer before, and another at a router that has none. The second is dated later, and was the only one that a pass took, though it may cover fewer routers.
 
-**Tried.** [A patch](../patches/1222-two-words-in-a-pass.patch) carries both, and takes the one that leaves less of a label. It mends the test. It changes the bytes of a candidate, so the wire's examples need `-update`, and it has not been through the swarm.
+**Cause.** Only the side's memory shows which word covers the most, so no ranking of words can be right.
 
-**Test.** `TestOpenAWordByTheSilentHidesAnEarlierOneAmidRefusals` in `scope`, expected to fail.
+**Fix.** A pass carries up to four words, and `scope.Next` goes by the one that leaves the least of a label. The others are an added field, which costs no byte while there is one word.
+
+**Tried.** A patch that carried one word by the silent and one about an answer. It changed the bytes of every candidate, and took a lone router's word for one about an answer.
+
+**Limit.** With five different words in one pass, the earliest waits.
+
+**Tests.** `TestAWordByTheSilentHidesNoEarlierOneAmidRefusals` and `TestAWordActsAmongLaterOnesThatCoverLessWhateverTheirOrder` in `scope`.

@@ -7,6 +7,7 @@ import (
 
 // News is what routers know that their side's memory does not. It goes in with their records, and mixers pass it on.
 type News struct {
+	// Word is the foremost of the operator's words.
 	Word  Word
 	Moves []Move `wire:"max=16"`
 	// Recalled knows better than the memory that the side goes on from: see Memory.YieldsTo.
@@ -17,7 +18,12 @@ type News struct {
 	Mixed bool
 	// Leapt is set if mesh time has leapt ahead since some router's last answer.
 	Leapt bool
+	// OtherWords are the next in rank. Only the side's memory shows which word covers the most.
+	OtherWords []Word `wire:"added,opt,max=3"`
 }
+
+// mostWords go into one census.
+const mostWords = 4
 
 // Empty reports whether there is nothing to tell.
 func (n News) Empty() bool {
@@ -26,8 +32,8 @@ func (n News) Empty() bool {
 
 // With returns what two know together, whatever their order. Leaves beyond MostMoves are not taken off.
 func (n News) With(other News) News {
-	if other.Word.outranks(n.Word) {
-		n.Word = other.Word
+	if other.Word.Count != 0 {
+		n.Word, n.OtherWords = ranked(slices.Concat([]Word{n.Word, other.Word}, n.OtherWords, other.OtherWords))
 	}
 	if cmp.Or(cmp.Compare(other.Recalled.Term(), n.Recalled.Term()), cmp.Compare(other.Recalled.Date(), n.Recalled.Date())) > 0 {
 		n.Recalled = other.Recalled

@@ -3,7 +3,7 @@ package scope
 import (
 	"testing"
 
-	"tidepool.example/tidepool/internal/testenv"
+	"tidepool.example/tidepool/internal/protocol/codec"
 )
 
 // wordOn hands in a word that was given about some answer.
@@ -104,8 +104,30 @@ func TestAWordByTheSilentHidesNoWordAboutAnAnswerOfItsDate(t *testing.T) {
 	}
 }
 
-func TestOpenAWordByTheSilentHidesAnEarlierOneAmidRefusals(t *testing.T) {
-	testenv.KnownBug(t, 1222, labeled(twoWords(1), false))
+func TestAWordByTheSilentHidesNoEarlierOneAmidRefusals(t *testing.T) {
+	if err := labeled(twoWords(1), false); err != nil {
+		t.Error(err)
+	}
+}
+
+// The later words are a lone router's and two by the silent. Each is handed in by itself, and their sum is sent on.
+func TestAWordActsAmongLaterOnesThatCoverLessWhateverTheirOrder(t *testing.T) {
+	fallen := whole(6).from(settled(9))
+	later := fallen.Date() + 1
+	words := []Word{whole(6).wordOn(fallen).Word, {Date: later, Count: 1}, {Date: later, Count: 8, Knew: 9}, {Date: later, Count: 9, Knew: 9}}
+	for start := range words {
+		var sum News
+		for i := range 2 * len(words) {
+			sum = sum.With(News{Word: words[(start+i)%len(words)]})
+		}
+		next := whole(6).after(1)
+		if !codec.Parse(codec.Append(nil, &sum), &next.News) {
+			t.Fatalf("%+v cannot be read", sum)
+		}
+		if err := labeled(next.from(fallen), false); err != nil {
+			t.Errorf("from word %d on: %v", start, err)
+		}
+	}
 }
 
 func TestAWordAboutAnAnswerActsAfterOneByTheSilentOfItsDate(t *testing.T) {
