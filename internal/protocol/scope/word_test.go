@@ -162,3 +162,12 @@ func TestAWordByTheSilentCoversAllThatTheAnswerOfItsDateMissed(t *testing.T) {
 		}
 	}
 }
+
+// Two of nine leave politely. The word comes from behind a cut, and takes them for present.
+func TestAStaleWordLabelsNoWholeSide(t *testing.T) {
+	left, next := whole(7).left(2).from(settled(9)), whole(7)
+	next.Word = Word{Date: left.Date(), Count: 9, Knew: 9}
+	if err := labeled(play(left, whole(7).repeat(4), next), false); err != nil {
+		t.Error(err)
+	}
+}
