@@ -137,3 +137,16 @@ func TestAMinorityDoesNotEndByRoutersThatJudgedByAnotherMemory(t *testing.T) {
 		}
 	}
 }
+
+// One of five crashes, and two routers start. The first hands in, and then says goodbye.
+func TestAJoinersGoodbyeAfterItsHandInHidesNoCrash(t *testing.T) {
+	was, next := whole(5).joining(1).from(settled(5)), whole(4).joining(2)
+	next.Moves = []Move{
+		{Tag: 1, From: was.Epoch, Until: was.Epoch + 1, Unsure: true},
+		{Tag: 1, From: was.Epoch, Starts: true},
+		{Tag: 2, From: was.Epoch + 1, Starts: true},
+	}
+	if err := labeled(next.from(was), true); err != nil {
+		t.Error(err)
+	}
+}
