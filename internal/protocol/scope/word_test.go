@@ -171,3 +171,19 @@ func TestAStaleWordLabelsNoWholeSide(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestASideThatDropsAfterAWordAboutAnAnswerIsShortOfItsJoinersToo(t *testing.T) {
+	if got := play(settled(5), whole(3).joining(2), whole(2).joining(3).forgiven()).Label(); got.UsualCount != 5 {
+		t.Errorf("2 of 5 say %+v", got)
+	}
+}
+
+func TestADropThatIsNoShortfallLabelsNoSideAfterAWordByTheSilent(t *testing.T) {
+	was := whole(50).joining(30).from(settled(90))
+	for name, next := range map[string]step{"a crash": whole(49).joining(30), "two leaves": whole(48).joining(30).left(2)} {
+		next.Word = Word{Date: was.Date(), Count: 80, Knew: 90}
+		if err := labeled(next.from(was), false); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
