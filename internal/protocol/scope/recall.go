@@ -1,5 +1,7 @@
 package scope
 
+import "slices"
+
 // YieldsTo reports whether another memory knows better how large the mesh is, as a disk may that boots after the side has answered.
 func (m Memory) YieldsTo(other Memory) bool {
 	switch {
@@ -37,4 +39,8 @@ func (m Memory) yieldingTo(other Memory) Memory {
 		other.Since = m.Since + max(other.Date()-m.Date(), 0)
 	}
 	return other
+}
+
+func (m Memory) awaitsOthersThan(other Memory) bool {
+	return slices.ContainsFunc(m.Books.open().Leaves, func(l Move) bool { return !l.Back && !other.Awaits(l.Tag) })
 }

@@ -29,3 +29,18 @@ func TestARecalledDiskDoesNotMakeAWordForgetItsJoiners(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Two of seven have left, and are among the three that boot first from older disks. Then two more bring the disk that awaits them.
+func TestARecalledMemorysLeavesEndNoLabelBeforeTheirRoutersCanAnswer(t *testing.T) {
+	old := settled(7)
+	recalling := whole(5)
+	recalling.Recalled = whole(5).left(2).from(old)
+	old.FromDisk, recalling.Recalled.FromDisk = true, true
+	recalled := play(old, whole(3).joining(2).after(6), recalling)
+	if err := labeled(recalled, true); err != nil {
+		t.Error(err)
+	}
+	if err := labeled(whole(5).from(recalled), false); err != nil {
+		t.Errorf("if none says that it is back: %v", err)
+	}
+}
