@@ -108,6 +108,18 @@ func (j *judge) leewayOf(parent *standing, v *view) leeway {
 	return l
 }
 
+// begunByWord is the size from which a word amid refusals starts the recent most. That is older than the first answer to show it, as in duty.forgiven.
+func (v *view) begunByWord(last, now showing) leeway {
+	refused := now.end - v.Epoch/2
+	amid := func(word deed) bool {
+		return last.end+v.Epoch/2 <= word.at && word.at < now.end && v.mayHaveHeard(word)
+	}
+	if !slices.ContainsFunc(v.words, amid) {
+		return leeway{}
+	}
+	return leeway{past: showings{{end: refused, count: now.count}}}
+}
+
 func (v *view) surelyHeard(word deed) bool {
 	v.truth()
 	return word.at < v.To-v.blur && v.expected.in.has(word.node) && !v.lostIn(word.node, span{From: word.at, To: v.To + v.Epoch/2})

@@ -24,3 +24,22 @@ func TestAWordAfterARefusalCoversNoLaterCut(t *testing.T) {
 		t.Error("three of nine may say whole")
 	}
 }
+
+// Three of 8 are written off amid refusals. The first answer after that is whole, and the next may miss one more.
+func TestALossJustAfterAWordAmidRefusalsHasARightLabel(t *testing.T) {
+	history := func(word float64, later ...cases.Fault) cases.Case {
+		return cases.Case{
+			Nodes:   8,
+			Faults:  append([]cases.Fault{{Do: cases.Crash, Nodes: sequence(5, 8), At: 1.2}, {Do: cases.AcceptLosses, Nodes: []int{0}, At: word}}, later...),
+			Replies: []cases.Reply{saidBy(sequence(0, 8), 1, wholeWith(0)), saidBy(sequence(0, 5), 3.5, wholeWith(0))},
+		}
+	}
+	loss := cases.Fault{Do: cases.Crash, Nodes: []int{4}, At: 3.8}
+	try(t, []cases.Case{
+		tried(history(3.1, loss), "whole", cases.Label, saidBy(sequence(0, 4), 4, wholeWith(0))),
+		tried(history(3.1, loss), "partition", "", saidBy(sequence(0, 4), 4, shortOf(5, 4))),
+		tried(history(3.4, loss), "partition after a later word", "", saidBy(sequence(0, 4), 4, shortOf(5, 4))),
+		tried(history(3.4, loss), "short of the forgiven", cases.Label, saidBy(sequence(0, 4), 4, shortOf(8, 4))),
+		tried(history(3.1), "partition without a loss", cases.Label, saidBy(sequence(0, 5), 4, shortOf(5, 4))),
+	})
+}
