@@ -187,3 +187,12 @@ func TestADropThatIsNoShortfallLabelsNoSideAfterAWordByTheSilent(t *testing.T) {
 		}
 	}
 }
+
+// Seven are down to sides of four and two. The four are cut in half and refuse, and the word of the two reaches one half as the cuts heal.
+func TestAWordAboutAnAnswerThatARunningSideNeverGaveEndsNoLabelOfItsNextAnswer(t *testing.T) {
+	all := settled(7)
+	four, two := whole(4).repeat(3).from(all), whole(2).repeat(4).from(all)
+	if got := whole(2).after(3).wordOn(two).from(four).Label(); !got.Partition || got.UsualCount != 7 {
+		t.Errorf("two of seven say %+v", got)
+	}
+}
