@@ -1,0 +1,11 @@
+# 1369: the checker takes another side's answer for a side's own past
+
+Status: open, in the checker. The contract seems to allow the label.
+
+**Found by** a model playing [dense histories of words](../words-by-counts.md): 2 of 8,375 runs.
+
+**What happens.** Two routers have written off the other four, and say `whole`. Two of those are left when the cut heals. The four say `partition` of 6, and the checker convicts that, though neither side is the smaller.
+
+**Cause.** During the heal, the checker lets the duty of the two go on from the other side's last answer. `standing.supersedes` then takes that answer for their own past, which they may not go back to.
+
+**Test.** `TestOpenTheCheckerTakesAnotherSidesAnswerForASidesOwnPast` in `sim`, expected to fail.
