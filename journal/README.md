@@ -17,6 +17,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [steering-and-leaping](steering-and-leaping.md) | When may mesh time leap? |
 | [changing-questions](changing-questions.md) | When is a revision in force? |
 | [label-by-names](label-by-names.md) | Whom do a leave, an operator's word and a birth speak of? |
+| [words-by-counts](words-by-counts.md) | Whom does a word cover, if its router has no answer? |
 | [undoing-the-fixes](undoing-the-fixes.md) | Does each test fail without its fix? |
 | [wary-passes](wary-passes.md) | When does silence prove nothing? |
 | [back-from-a-blackout](back-from-a-blackout.md) | May a router that was out of an epoch serve its answer? |
