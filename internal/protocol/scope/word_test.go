@@ -3,7 +3,7 @@ package scope
 import (
 	"testing"
 
-	"tidepool.example/tidepool/internal/testenv"
+	"tidepool.example/tidepool/internal/protocol/codec"
 )
 
 // wordOn hands in a word that was given about some answer.
@@ -104,8 +104,30 @@ func TestAWordByTheSilentHidesNoWordAboutAnAnswerOfItsDate(t *testing.T) {
 	}
 }
 
-func TestOpenAWordByTheSilentHidesAnEarlierOneAmidRefusals(t *testing.T) {
-	testenv.KnownBug(t, 1222, labeled(twoWords(1), false))
+func TestAWordByTheSilentHidesNoEarlierOneAmidRefusals(t *testing.T) {
+	if err := labeled(twoWords(1), false); err != nil {
+		t.Error(err)
+	}
+}
+
+// The later words are a lone router's and two by the silent. Each is handed in by itself, and their sum is sent on.
+func TestAWordActsAmongLaterOnesThatCoverLessWhateverTheirOrder(t *testing.T) {
+	fallen := whole(6).from(settled(9))
+	later := fallen.Date() + 1
+	words := []Word{whole(6).wordOn(fallen).Word, {Date: later, Count: 1}, {Date: later, Count: 8, Knew: 9}, {Date: later, Count: 9, Knew: 9}}
+	for start := range words {
+		var sum News
+		for i := range 2 * len(words) {
+			sum = sum.With(News{Word: words[(start+i)%len(words)]})
+		}
+		next := whole(6).after(1)
+		if !codec.Parse(codec.Append(nil, &sum), &next.News) {
+			t.Fatalf("%+v cannot be read", sum)
+		}
+		if err := labeled(next.from(fallen), false); err != nil {
+			t.Errorf("from word %d on: %v", start, err)
+		}
+	}
 }
 
 func TestAWordAboutAnAnswerActsAfterOneByTheSilentOfItsDate(t *testing.T) {
@@ -123,5 +145,54 @@ func TestASideThatDropsAfterAWordByTheSilentIsShortOfAllWhoWereThere(t *testing.
 	next.Word = Word{Date: was.Date(), Count: 8, Knew: 9}
 	if got := next.from(was).Label(); got.UsualCount != 8 {
 		t.Errorf("4 of 8 say %+v", got)
+	}
+}
+
+// Two joiners of eight are lost, and the word's router has missed only one.
+func TestAWordByTheSilentCoversAllThatTheAnswerOfItsDateMissed(t *testing.T) {
+	was := play(settled(2), whole(2).joining(6), whole(4).joining(2))
+	next := whole(6)
+	next.Word = Word{Date: was.Date(), Count: 7, Knew: 8}
+	for late, m := range []Memory{was, whole(6).from(was)} {
+		if err := labeled(next.from(m), false); err != nil {
+			t.Errorf("%d ids late: %v", late, err)
+		}
+		if err := labeled(play(m, next, whole(5)), true); err != nil {
+			t.Errorf("%d ids late, after another loss: %v", late, err)
+		}
+	}
+}
+
+// Two of nine leave politely. The word comes from behind a cut, and takes them for present.
+func TestAStaleWordLabelsNoWholeSide(t *testing.T) {
+	left, next := whole(7).left(2).from(settled(9)), whole(7)
+	next.Word = Word{Date: left.Date(), Count: 9, Knew: 9}
+	if err := labeled(play(left, whole(7).repeat(4), next), false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASideThatDropsAfterAWordAboutAnAnswerIsShortOfItsJoinersToo(t *testing.T) {
+	if got := play(settled(5), whole(3).joining(2), whole(2).joining(3).forgiven()).Label(); got.UsualCount != 5 {
+		t.Errorf("2 of 5 say %+v", got)
+	}
+}
+
+func TestADropThatIsNoShortfallLabelsNoSideAfterAWordByTheSilent(t *testing.T) {
+	was := whole(50).joining(30).from(settled(90))
+	for name, next := range map[string]step{"a crash": whole(49).joining(30), "two leaves": whole(48).joining(30).left(2)} {
+		next.Word = Word{Date: was.Date(), Count: 80, Knew: 90}
+		if err := labeled(next.from(was), false); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// Seven are down to sides of four and two. The four are cut in half and refuse, and the word of the two reaches one half as the cuts heal.
+func TestAWordAboutAnAnswerThatARunningSideNeverGaveEndsNoLabelOfItsNextAnswer(t *testing.T) {
+	all := settled(7)
+	four, two := whole(4).repeat(3).from(all), whole(2).repeat(4).from(all)
+	if got := whole(2).after(3).wordOn(two).from(four).Label(); !got.Partition || got.UsualCount != 7 {
+		t.Errorf("two of seven say %+v", got)
 	}
 }
