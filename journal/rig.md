@@ -225,8 +225,13 @@ It answered 34%, and 44% of the calm ids, with no wrong answer (seed 35001, 68 c
 | Doubts of one to three full machines | 60 to 126 in a first attempt, and 16 to 35 still in the third. About half were judges' verdicts, which no withdrawal lifts, and most others early doubts of routers that never heard an acknowledgement |
 | One judge on a full machine doubts all its routers | It reads their hand-ins a slot late, and has missed that slot's flood. That gave 7,500 doubts in one pass |
 | The hop flickers between 135 and 240 ms | Of the eight passes that began under 190, six had a second attempt at 400 ms, which took 16 s and was the last. None of the ten others had. See [1411](bugs/1411-the-hop-ignores-late-timers.md) |
-| A result that comes in the next hand-in | Twice. The first filled the cores for three seconds, and the second, with a new label, began a storm that outlasted the run, though no disk was written at once. See [1412](bugs/1412-a-squeeze-costs-three-ids.md) |
+| A result that comes in the next hand-in | Twice. The first filled the cores for three seconds, and the second, with a new label, began a storm that outlasted the run, though no disk was written at once. See [1412](bugs/1412-a-squeeze-multiplies-packets.md) |
 
 ## The mends on 300 machines
 
 **The question,** written before the run. The first three causes have mends that hold in the simulator, which has been wrong about these machines each time. Does the same run, with the same logs, now answer, and if not, what is left?
+
+It answered 72%: all five graded ids before the cut, and the four before those, each in one attempt with no doubt (seed 35002, 68 core-hours). None was wrong. **But the host took only 5% of these cores,** so the mends are not shown to be the cause.
+
+The cut cost the majority three ids. In its own, judges doubted 35,000 routers. The next two were lost only to the same 25 scattered routers, in doubt by verdict, and a pass of the launch to 16.
+Twelve doubts are listed, and the terms of the others add up whatever their regions.

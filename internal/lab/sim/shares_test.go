@@ -26,6 +26,7 @@ func TestAnsweredShare(t *testing.T) {
 		{openBug{file: underLoad + "slow-passes", epoch: rigEpoch, seeds: 4}, 0.97},
 		{openBug{file: underLoad + "turn-1-on-shared-machines", nodes: 400, turn: 1, epoch: 4 * time.Minute, seeds: 4}, 0.89},
 		{openBug{file: underLoad + "mixers-on-slow-machines", seeds: 8}, 0.87},
+		{openBug{file: underLoad + "stalling-mixers", epoch: rigEpoch, seeds: 8}, 0.75},
 		{openBug{file: "testdata/all-restart-on-one-machine", epoch: 26 * time.Second, seeds: 4}, 0.7},
 		{openBug{file: scenarios + "/overload-passes", seeds: 8}, 0.42},
 	} {
