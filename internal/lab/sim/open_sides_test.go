@@ -10,12 +10,15 @@ import (
 )
 
 // Router 2 reaches only router 0. It moves after a slot's beats, so only the pass shows its address, and router 0 moves before the next beats.
-func TestOpenLinksThatMoveWithinOneSlotMeetAgain(t *testing.T) {
+func TestLinksThatMoveWithinOneSlotMeetAgain(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, 1200, findsAmongThree(t, check.KindCoverage, `"events": [
+	err := findsAmongThree(t, check.KindCoverage, `"events": [
 		{"at": 0, "do": "block_pairs", "nodes": "1-2", "value": 1},
 		{"at": 6.005, "do": "change_address", "nodes": 2},
-		{"at": 6.075, "do": "change_address", "nodes": 0}]`))
+		{"at": 6.075, "do": "change_address", "nodes": 0}]`)
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // NAT keeps all but router 0 from being contacts. The joiner is with those that a cut does not name, so router 0 has two of four.

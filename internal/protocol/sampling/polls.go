@@ -15,15 +15,30 @@ const callerEpochs = 2
 type caller struct {
 	addr wire.Address
 	at   time.Duration
+	// recalls is the number of slots in which it is still to be probed, even if others answer.
+	recalls uint8
 }
 
 // NoteCaller keeps the address of one for a while.
 func (s *Sampler) NoteCaller(addr wire.Address) {
+	noted := caller{addr: addr, at: s.env.Now}
+	if i := slices.IndexFunc(s.callers, func(c caller) bool { return c.addr == addr }); i >= 0 {
+		noted.recalls = s.callers[i].recalls
+	}
 	s.callers = slices.DeleteFunc(s.callers, func(c caller) bool { return c.addr == addr || s.lapsed(c) })
 	if len(s.callers) == meshtime.Electorate {
 		s.callers = slices.Delete(s.callers, 0, 1)
 	}
-	s.callers = append(s.callers, caller{addr, s.env.Now})
+	s.callers = append(s.callers, noted)
+}
+
+// moverRecalls probes, one a slot, outlast some loss and this router's own move.
+const moverRecalls = 4
+
+// NoteMover keeps the new address of a link that is no contact, and has it probed in the next slots.
+func (s *Sampler) NoteMover(addr wire.Address) {
+	s.NoteCaller(addr)
+	s.callers[len(s.callers)-1].recalls = moverRecalls
 }
 
 func (s *Sampler) lapsed(c caller) bool { return s.env.Now-c.at > callerEpochs*s.env.Schedule.Part(1) }
@@ -31,8 +46,9 @@ func (s *Sampler) lapsed(c caller) bool { return s.env.Now-c.at > callerEpochs*s
 // recallCallers probes them while nobody answers. Among a few routers none can prove that strangers reach it,
 // so a call may be the only word of a peer's new address. If this router has moved since, the peer cannot call again.
 func (s *Sampler) recallCallers() {
-	for _, c := range s.callers {
-		if s.unanswered() && !s.lapsed(c) && s.contacts.find(c.addr) < 0 && !s.env.Congested() && s.env.Spare() {
+	for i, c := range s.callers {
+		if (s.unanswered() || c.recalls > 0) && !s.lapsed(c) && s.contacts.find(c.addr) < 0 && !s.env.Congested() && s.env.Spare() {
+			s.callers[i].recalls -= min(c.recalls, 1)
 			s.Probe(c.addr, 0)
 		}
 	}
