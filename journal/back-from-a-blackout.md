@@ -27,4 +27,6 @@ The bad days are unchanged. 96 runs of the real day with 25 routers, 12 with 200
 - "At most one router" first went by the router's own last count. Three models met wrong answers by that, in about 1 of 800 small scenarios: a router that had not found the others behind its cut took itself for alone, while returners or joiners filled the gap. One case had 5 wrong runs of 150, and now has none. It now goes by the most that either memory knows of, for both of the last two counts. The figures for 200 routers above are from before that.
 - The first checker convicted three routers of a cut-off region, which came back from a blackout and fetched the answer of the last epoch before the cut from their neighbours. It had held them to a cut that came after the epoch. Both judges now ask only that the router could reach some of that epoch's side.
 
+**Withdrawn for meshes of up to 1,600.** "At most one router" could not be made safe against joiners that no count has shown: [bug 1220](bugs/1220-half-beside-unknown-joiners.md).
+
 **Not done.** Joiners' replies carry no mark. A process that started after the epoch cannot tell whether its predecessor was counted.

@@ -14,8 +14,8 @@ func TestWhichResultsMissHardlyAnybody(t *testing.T) {
 		result, own Memory
 		want        bool
 	}{
-		"one of 40":                       {after(40, 40, 39), Memory{Count: 40}, true},
-		"one that has counted itself":     {after(40, 39, 39), Memory{Count: 1, Usual: 40}, true},
+		"one of 40":                       {after(40, 40, 39), Memory{Count: 40}, false},
+		"one that has counted itself":     {after(40, 39, 39), Memory{Count: 1, Usual: 40}, false},
 		"two of 40":                       {after(40, 40, 38), Memory{Count: 40}, false},
 		"two, as a third comes back":      {after(40, 39, 38), Memory{Count: 39}, false},
 		"five, and four unknown joiners":  {after(7, 2, 6), Memory{Count: 7}, false},
@@ -24,7 +24,7 @@ func TestWhichResultsMissHardlyAnybody(t *testing.T) {
 		"none of a majority":              {after(10_000, 7000, 7000), Memory{Count: 7000, Usual: 10_000}, true},
 		"the router's own minority":       {after(10_000, 7000, 7000), Memory{Count: 3000, Usual: 10_000}, false},
 	} {
-		if got := missesOne(c.result, c.own) || missesFew(c.result, c.own); got != c.want {
+		if got := missesFew(c.result, c.own); got != c.want {
 			t.Errorf("%s: %v", name, got)
 		}
 	}

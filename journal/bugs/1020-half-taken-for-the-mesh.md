@@ -1,6 +1,6 @@
 # 1020: a router that was back took two of four for the mesh
 
-Status: fixed, but for [1220](1220-half-beside-unknown-joiners.md).
+Status: fixed. The fix of [1220](1220-half-beside-unknown-joiners.md) has replaced this one.
 
 **Found by** a model tracing `swarm:2000000520176` of [990](990-wrong-in-ten-thousand-scenarios.md) at `ae547bf`.
 

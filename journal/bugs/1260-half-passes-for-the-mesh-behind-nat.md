@@ -1,6 +1,6 @@
 # 1260: half passes for the mesh among routers behind NAT
 
-Status: open, in the product. It has the cause of [1220](1220-half-beside-unknown-joiners.md). The numbers are right for the side that they cover.
+Status: fixed with [1220](1220-half-beside-unknown-joiners.md). The numbers were right for the side that they covered.
 
 **Found by** the swarm, as `swarm:1500000021076` at `e7a893e`, and traced by a model.
 
@@ -18,6 +18,6 @@ The promises do not spell out that this takes over half; the checker and [the pr
 | All but one are behind NAT. One is cut off, and a joiner starts behind that cut | 40 of 40 | 40 of 40 |
 | Two are cut off, each alone, and a joiner beside the third hides that a second is missing | Not run | 38 of 40 |
 
-**No patch.** Counting links too cannot show one router behind NAT to another. Deleting `missesOne` has the price given in 1220. Neither was tried.
+**Fix.** Counting links too cannot show one router behind NAT to another. So `missesOne` is deleted, at the price given in 1220.
 
-**Test.** `TestOpenHalfIsNotTheMeshAmongRoutersBehindNAT` in `sim` has the last two, and is expected to fail.
+**Test.** `TestHalfIsNotTheMeshAmongRoutersBehindNAT` in `sim` has the last two, under 40 seeds each.

@@ -20,10 +20,11 @@ func calmMeshWith(t *testing.T, nodes int, event string) scenario.File {
 }
 
 func TestOnlyARouterThatWasCutOffAloneServesTheMeshsAnswer(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	// The cut lies within the epochs that end at 2.5 and 3.
 	for nodes, uncovered := range map[string]int{"30": 2, "30-32": 0} {
-		r := simulate(t, calmMeshWith(t, 60, `{"at": 2.02, "do": "partition", "nodes": "`+nodes+`", "for": 0.3}`), NoSabotage, 1)
+		r := simulate(t, calmMeshWith(t, 1800, `{"at": 2.02, "do": "partition", "nodes": "`+nodes+`", "for": 0.3}`), NoSabotage, 1)
 		if r.Wrong != 0 || r.Uncovered != uncovered {
 			t.Errorf("with %s cut off, %d answers were uncovered, want %d: %v", nodes, r.Uncovered, uncovered, r.Findings)
 		}

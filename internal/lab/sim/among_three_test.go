@@ -6,7 +6,6 @@ import (
 
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // Router 2 reaches only router 0. It moves after a slot's beats, so only the pass shows its address, and router 0 moves before the next beats.
@@ -22,18 +21,21 @@ func TestLinksThatMoveWithinOneSlotMeetAgain(t *testing.T) {
 }
 
 // NAT keeps all but router 0 from being contacts. The joiner is with those that a cut does not name, so router 0 has two of four.
-func TestOpenHalfIsNotTheMeshAmongRoutersBehindNAT(t *testing.T) {
+func TestHalfIsNotTheMeshAmongRoutersBehindNAT(t *testing.T) {
 	t.Parallel()
 	for name, nodes := range map[string]string{"the joiner is cut off too": "0-1", "the joiner hides a second that is missing": "1-2"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			testenv.KnownBug(t, 1260, findsAmongThree(t, check.KindOtherSide, `"lines": {"reply_only_share": 1, "port_per_peer_share": 1, "mapping_s": 30},
-				"events": [{"at": 1.85, "do": "partition", "nodes": "`+nodes+`", "for": 2.3}, {"at": 2.4, "do": "join", "nodes": "random:1"}]`))
+			err := findsAmongThree(t, check.KindOtherSide, `"lines": {"reply_only_share": 1, "port_per_peer_share": 1, "mapping_s": 30},
+				"events": [{"at": 1.85, "do": "partition", "nodes": "`+nodes+`", "for": 2.3}, {"at": 2.4, "do": "join", "nodes": "random:1"}]`)
+			if err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }
 
-// findsAmongThree plays a history up to the first seed with a finding of some kind. Most seeds must have one.
+// findsAmongThree plays a history up to the first seed with a finding of some kind.
 func findsAmongThree(t *testing.T, kind check.Kind, history string) error {
 	t.Helper()
 	for seed := 1; seed <= 40; seed++ {
