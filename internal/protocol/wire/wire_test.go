@@ -94,6 +94,7 @@ func examples() []Message {
 		&Forward{Head: head, Ward: 9, Records: []Record{record, {Name: 3, Entry: record.Entry, Riders: "replies"}}},
 		&Bequest{About: about, Gave: amount, Got: Amount{Riders: "groups"}},
 		&Candidate{Head: head, Riders: "claims"},
+		&Copied{Head: head, Ward: 9, ShortWills: 2},
 		&Pledge{Sealing: sealing, HandIns: Term{wholeTerm, 7}},
 		&Seal{Sealing: sealing, Sketch: Sketch{0: sketch[1]}},
 		&Call{Sealing: sealing, Held: Term{Classes: 140, ClassBeaten: Unbounded}},
