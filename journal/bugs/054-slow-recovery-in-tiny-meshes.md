@@ -53,3 +53,6 @@ Each row is that case with queues on 28% of the lines of 2, 3, 4 and 6 routers, 
 | **They always go by the slowest** | 34 | 84, 83, 78, 81 | Yes |
 
 On 500 new seeds each, from 25000, slow recoveries went from 121 to 79 of 2,000, and the shares from 82, 81, 72 and 77% to 84, 83, 77 and 80%. Pairs got worse, from 14 slow to 19. None was wrong.
+
+**How often `founder-with-a-wrong-clock` fails.** 3 of 1,000 seeds from 32000 are slow, so its 20 seeds fail after about one redraw in 17. They answer 98.3%, far over the floor. Two were read, and the clock plays no part.
+In 32023 one of the three lines keeps blacking out, and its router is in doubt in two ids running. In 32571 one line queues and another blacks out: one pass has no working mixer, and the next is strained. Neither is mended.
