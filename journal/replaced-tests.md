@@ -556,7 +556,7 @@ A model that wrote none of them read each change to an existing test, scenario o
 | 44, 48, 56: expected failures at 0.97 a seed became means of 0.87 to 0.90 | **Looser**, with the bugs open. **Restored** | 48 has its expected failure again, which showed in the fifth seed. 44 and 56 met 0.97 in 24 of 24 seeds, and must now do so in four |
 | 42: no refusal in 30 seeds became at most two seeds in eight | **Looser.** Kept | What remains is a doubt on a small side, for which 41 and 681 have expected failures |
 | 370: an expected failure over 40 seeds became a test of eight | The same limit, on fewer seeds | It would miss a rate of one in 20 more often than not |
-| 730, 732: two expected failures became one that is built, and a limit of six wrong runs in 30 | **Looser** | A passing test allows wrong answers, 732 has no expected failure of its own, and the site of 40 in 120 is no longer played. Both need a test that allows none when they are closed |
+| 730, 732: two expected failures became one that is built, and a limit of six wrong runs in 30 | **Looser** | A passing test allows wrong answers, 732 has no expected failure of its own, and the site of 40 in 120 is no longer played. Both need a test that allows none when they are closed. Those 30 runs now allow none |
 | 369: one seed in 16 may overlook a router | New, and allows no wrong answer | The bug is open, and this is no expected failure |
 | 600: its expected failure went | Replaced with cause | It dropped by kind, which no network does. `narrow_test.go` takes its place |
 | 49: 16 seeds of an expected failure became three that must pass; 12 and 642 must pass | Stricter | 12 went from 36 wrong runs in 200 to none |

@@ -6,7 +6,7 @@ Status: open, tried.
 
 **Cause.** That fix needs all five queries, at a mixer that does not take its line for lossy. And the word of strays goes only over the links of that mixer's routers, none of which may lead to the core.
 
-**Test.** `TestASiteThatStillHearsTheRestAmidLossIsSeldomLeftOut` and `TestASiteWithOneMixerIsNotLeftOutAmidLoss` in `internal/protocol/mixing`. `TestOpenASiteWhoseLastPathLosesItsCanvassIsNotLeftOut` is expected to fail.
+**Test.** `TestASiteThatStillHearsTheRestAmidLossIsNotLeftOut` and `TestASiteWithOneMixerIsNotLeftOutAmidLoss` in `internal/protocol/mixing`. `TestOpenASiteWhoseLastPathLosesItsCanvassIsNotLeftOut` is expected to fail.
 
 **Second attempt.** Over ten ids instead of three it was far commoner, and ten traces showed two causes.
 

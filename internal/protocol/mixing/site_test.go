@@ -118,18 +118,12 @@ func omitsOneWayAmidLoss(t *testing.T, seed uint64) error {
 	return omitsIn(t, setting{Seed: seed, Routers: 28, Turn: 4, Latency: 40 * time.Millisecond, Loss: 0.1}, end-epoch/4, failsOneWay, 1, 10)
 }
 
-// Over half of the runs were wrong while a token that had crossed one way gave both circles one name. The rest is bug 732.
-func TestASiteThatStillHearsTheRestAmidLossIsSeldomLeftOut(t *testing.T) {
+func TestASiteThatStillHearsTheRestAmidLossIsNotLeftOut(t *testing.T) {
 	t.Parallel()
-	const seeds, mostWrong = 30, 6
-	var wrong []error
-	for seed := range uint64(seeds) {
+	for seed := range uint64(30) {
 		if err := omitsOneWayAmidLoss(t, seed); err != nil {
-			wrong = append(wrong, err)
+			t.Error(err)
 		}
-	}
-	if len(wrong) > mostWrong {
-		t.Error(wrong)
 	}
 }
 
