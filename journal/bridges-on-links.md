@@ -1,12 +1,12 @@
 # Knowing a bridge before the pass
 
-**Not applied:** it is [a patch](patches/bridges-on-links.patch), because it costs homes three points of their answers for no known reason. The suite of `internal/lab/sim` was not run to its end on it.
+**Not applied:** it is [a patch](patches/bridges-on-links.patch), because it fails `full-hubs`, where 97% are behind NAT. The patch is [the second version](#the-second-version). The suite of `internal/lab/sim` was not run to its end on it.
 
 All figures are from simulated meshes. Nothing here has run on real processes.
 
 **The problem.** Bugs [730](bugs/730-large-site-left-out.md) and [732](bugs/732-one-way-site-amid-loss.md). Two groups that one link joins are told apart from a cut only if a canvass crosses that link in the pass, under one basis. Loss, or giving the link up, prevents that now and then.
 
-**The choice.** The link's ends find out between passes that it is a bridge, keep it, and each tell their own mixers how many routers depend on it. The patch adds the rule to the protocol's page. It turns wrong counts into refusals, and gets no more records across.
+**The choice.** The link's ends find out between passes that it is a bridge, keep it, and each tell their own mixers how many routers depend on it. It turns wrong counts into refusals, and gets no more records across.
 
 `TestBridges` plays 18 shapes for ten ids, and checks every router's answer. *Apart* is an answer for one group that the promises allow.
 
@@ -15,7 +15,7 @@ All figures are from simulated meshes. Nothing here has run on real processes.
 | Before | 11, 41 | 12, 16 |
 | First draft | 1, 1 | |
 | With a stricter trial | 2, 5 | |
-| And without asking again, as kept | | 3, 2 |
+| And without asking again | | 3, 2 |
 
 **What failed.**
 
@@ -42,3 +42,54 @@ All figures are from simulated meshes. Nothing here has run on real processes.
 Three ids that were lost at 200 routers were traced: each had a count widened by doubts, and no group was named. Why there are more of those is not known, and the loss among homes was not traced.
 In each set of homes one scenario also had an overlooked router, such as 8000000022165, where none had before.
 At 2,000 routers, one seed each of the crash and the region's cut gave the same figures as before.
+
+## The second version
+
+**The loss among homes is unsettled.** On the protocol of `05dba313` the first version answered 83.4% of 93 scenarios from 8000003100000, for 82.0% without it. It had been measured together with the fix of 1084, which may have been the cause; that was not tested.
+
+Each wrong run was traced by the packets that crossed the last path. *Halves* are two groups of 16 with one path.
+
+| Cause | Rule | What it gains by itself |
+| --- | --- | --- |
+| The only link was given up as spare, since a router keeps one gateway, and that place had gone to another | The first version's: a bridge is kept | With the next two, halves had no wrong id in 700 from seed 31020, for 14 |
+| The path was used just after the others failed, under one winner, and no search tried it again | A router that is hemmed in asks again whom it has heard within E/2 | Not measured apart. `forty` at seed 31015 had six wrong ids, and has none |
+| A reply from another side came to a router with ten links | It tries one such peer in a slot without a link | Found by reading, and not measured |
+| One link was tried in a slot, so a bridge could wait for eight | All are tried at once, and a new one when it is made | `hears-amid-loss` at seed 31502; no rate |
+
+**Two faults of the first version.**
+
+- Once a third of the mesh was away, the rest passed for a group that depends on its bridge to a site of four, and refused every id for good. The far end now says if only a few are with it. `TestASmallSiteDoesNotSilenceAMeshThatHasShrunk` had no answer in 18 ids.
+- Its field in the probe was not marked as added, so it took the place of the flag by which that message grows.
+
+**What failed.**
+
+- Trying every peer of another side. The replies of a trial began it again, and the days with a cut sent 38 to 43% more bytes at 200 routers.
+- Trying every peer that answers an urgent search, for the first pass: 7 wrong in 250 runs whose paths fail in the last E/4, for 4.
+- Trying five of those that answer the census. It did not mend the seed that it was written for.
+
+**Scouts and outlets stay.** Scouts work in a mesh of any size, and only the outlets' sweep finds the last path of a site that has found itself. A rule to replace them was not built.
+
+**Where most are behind NAT** `full-hubs` answered 1.7%, and must answer 85%. Routers there name groups of 8 to 32 that do not exist, with or without holding links. Why those pass the trial was not traced, and the first version was not played on it. Trying links only at a router that once reached a third of the mesh gave 22%. Two thirds, as in the patch, gave 73%. Not tried: counting a group only by the replies to the census, and asking that the router once reached far more.
+
+### Gain and cost
+
+These seeds guided nothing. They were played before that last rule.
+
+| Wrong ids and ids apart, of 500, seeds 31600 to 31649 | Before | After |
+| --- | --- | --- |
+| `halves` | 14, 23 | 0, 0 |
+| `hears-amid-loss` | 1, 0 | 2, 0: both in the first pass, and one is [1320](bugs/1320-one-way-offers-raise-the-count.md) |
+| `lossy-third` | 0, 1 | 0, 0 |
+
+| | Answered before | After | Bytes a second before | After |
+| --- | --- | --- | --- | --- |
+| The real day, 200 routers, 40 s, 8 seeds from 31400 | 99.2% | 98.9% | 719 | 757 |
+| With a crash | 98.9% | 98.7% | 738 | 777 |
+| With reboots | 98.6% | 98.9% | 786 | 820 |
+| With a random cut | 98.0% | 97.9% | 772 | 817 |
+| With a region cut off | 94.6% | 95.0% | 824 | 900 |
+| Swarm, 77 scenarios of up to 640 from 3100000 | 89.0% | 88.7% | | |
+| 130 from 2000003100000 | 77.2% | 78.2% | | |
+| 139 of homes, from 8000003101000 | 68.1% | 66.9% | | |
+
+A group that was not there was named in one id each of 2 of those 40 days, both with a cut. The only wrong answers were before, in 2000003100122, which was not traced. Which rule costs the bytes is not known.

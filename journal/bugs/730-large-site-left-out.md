@@ -29,3 +29,5 @@ Status: open, tried.
 Nearly all others were refused. In both wrong ids the ends of those paths bore the core's circle's name, so the canvass showed the core nothing. Records are still carried over one link only.
 
 **With the patch of [bridges](../bridges-on-links.md),** which is not applied, in a mesh of up to 640, two halves of 16 with one path had 2 wrong ids in 400, for 7, and 2 apart, for 14. Two halves of six had none, for 2. Those two were not traced. A larger mesh is as it was.
+
+With its second version those halves had no wrong id in 500, for 14.

@@ -25,3 +25,13 @@ Status: open, tried.
 
 - The first pass after the paths fail, in which no bridge is known yet: 2 of 70 runs of the site that still hears the rest.
 - A site at the end of a chain of routers, so that no router near the core knows its size: once in 70 runs.
+
+**The first pass** is a race. A link that has failed one way shows only after up to two slots, and the rest seal about E/7 after the end. With paths that fail in an epoch's last E/4, a draft of the patch was wrong in 4 of 250 runs of that site, all of them within E/16 of the end. Seven wrong runs of another draft were traced:
+
+| Runs | What happened |
+| --- | --- |
+| 4 | No canvass of the site's crossed before the seal. In two of them one router's doubt did |
+| 1 | The word of strays reached a mixer in time and had no effect, probably because the groups had other winners after the end |
+| 2 | All but one or two records had reached the rest, and both groups bore one circle's name. Why those routers' doubts did not stand was not traced |
+
+Refusing each count that falls in the pass itself should close most of it, but would cost an id at many a crash. That was not built.
