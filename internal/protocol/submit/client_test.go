@@ -33,6 +33,13 @@ type router struct {
 	Env     *env.Env
 	heardAt time.Duration
 	sent    []sent
+	wasDark bool
+	// mute is set if no ask goes out, and probedAt lists the probes that did.
+	mute     bool
+	probedAt []time.Duration
+	// answers says whether an ask of a link gets a reply, by its number and that of the probes before it.
+	answers       func(ask, probes int) bool
+	asks, replies int
 }
 
 var submission = Submission{Record: &wire.Record{Name: 1, Entry: []byte{1}}, Basis: 1, Standing: Covered}
@@ -40,15 +47,34 @@ var submission = Submission{Record: &wire.Record{Name: 1, Entry: []byte{1}}, Bas
 // overlay has a clean line, and neither links nor contacts.
 type overlay struct{ *router }
 
-func (o overlay) Line(meshtime.EpochID) Line        { return Line{HeardAt: o.heardAt, Queued: o.Env.Lag > 0} }
+func (o overlay) Line(meshtime.EpochID) Line {
+	return Line{HeardAt: o.heardAt, Replies: o.replies, Queued: o.Env.Lag > 0}
+}
 func (overlay) Ran(meshtime.EpochID) bool           { return true }
 func (overlay) Measurer(meshtime.EpochID) wire.Tag  { return 0 }
 func (overlay) AllJoining(meshtime.EpochID) bool    { return false }
 func (overlay) Link() wire.Address                  { return wire.Address{} }
 func (overlay) Contact() wire.Address               { return wire.Address{} }
-func (overlay) Probe(wire.Address) uint64           { return 1 }
+func (o overlay) WasDark(meshtime.EpochID) bool     { return o.wasDark }
 func (overlay) AskForHint()                         {}
 func (overlay) CallStrays(meshtime.EpochID, uint32) {}
+
+func (overlay) Replier() wire.Address { return peer(30).Addr }
+
+func (o overlay) Probe(wire.Address) uint64 {
+	if !o.mute {
+		o.Env.Probes++
+		o.probedAt = append(o.probedAt, o.Env.Now)
+	}
+	return 1
+}
+
+func (o overlay) AskALink() bool {
+	if o.asks++; o.answers != nil && o.answers(o.asks, len(o.probedAt)) {
+		o.replies++
+	}
+	return !o.mute
+}
 
 func (overlay) Evidence(meshtime.EpochID, bool) (history wire.History, unanswered uint8) {
 	return wire.History{}, 0
@@ -112,7 +138,9 @@ func TestOnlyASlowLineThatIsNotPoorGivesAnEarlyDoubt(t *testing.T) {
 		"poor":   {time.Second, 9 * time.Second, nil},
 	} {
 		r := newRouter(c.lag)
-		r.OnWelcome(peer(20).Addr, 5, c.trip)
+		for range lateReplies {
+			r.OnWelcome(peer(20).Addr, 5, c.trip)
+		}
 		if to := recipients(r.run(300*time.Millisecond), isEarly); !slices.Equal(to, c.want) {
 			t.Errorf("a %s line's doubt has gone to %v", name, to)
 		}

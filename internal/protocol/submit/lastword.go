@@ -16,20 +16,15 @@ const (
 	insistGap, enoughNotes, mostRounds = 50, 2, 16
 	// It gives mostReplies more to links whose mixers turn out to be alive.
 	mostReplies = 3
-	// After vainProbes the doubt is a second test: a line that is in no blur has it noted twice within refutingCopies, 49 times in 50.
-	refutingCopies = 32
 )
 
 type lastWord struct {
 	rounds, replies uint8
 	// notes counts the acknowledgements since the doubt was first given aloud, which is not as Silent, or else of all.
-	notes uint8
-	aloud bool
-	// passable is set if its copies were noted too soon for a poor line.
-	passable bool
-	copies   int
-	dueAt    time.Duration
-	narrow   narrowRetries
+	notes  uint8
+	aloud  bool
+	dueAt  time.Duration
+	narrow narrowRetries
 }
 
 // unsettled reports whether the record may be neither counted nor out by proof. A judge's doubt may fail with the judge.
@@ -47,7 +42,7 @@ func (c *Client) unsettled() bool {
 func (c *Client) sayLastWord() {
 	e, s, w := c.env, c.env.Schedule, &c.doubt.last
 	insisting := w.rounds >= lastWordRounds
-	said := w.rounds == mostRounds || insisting && w.notes >= enoughNotes
+	said := w.rounds == mostRounds || insisting && w.notes >= enoughNotes && (w.aloud || c.onlySilent())
 	if said || !c.unsettled() || w.rounds == 0 && e.Mesh() >= s.Closing(c.epoch) {
 		return
 	}
@@ -59,9 +54,7 @@ func (c *Client) sayLastWord() {
 	if !due || !e.Every(&w.dueAt, gap) {
 		return
 	}
-	if w.rounds++; w.rounds == lastWordRounds && !w.aloud {
-		c.line.cutOff = c.deaf() // a line that comes back later has been in a blur all the same
-	}
+	w.rounds++
 	line := c.overlay.Line(c.epoch)
 	// Where queues are the cause, an early doubt is on its way, and more would keep them full.
 	if spared := !insisting && w.rounds > 1 && c.doubt.early && !c.line.lossy(); spared || line.Overloaded {
@@ -83,11 +76,6 @@ func (c *Client) OnNoted(m *wire.Noted) {
 	if c.own.Basis == 0 || c.own.Basis == m.Basis {
 		w.notes = min(w.notes+1, enoughNotes)
 	}
-	// What has been noted counts only as a silence would, so the router must speak up.
-	refuted := c.line.probed >= vainProbes && w.notes == enoughNotes && w.copies <= refutingCopies
-	if refuted && !w.aloud && !w.passable {
-		w.passable, w.notes = true, 0
-	}
 }
 
 // OnCanvass gives the doubt to a link whose mixer has come as far as a candidate. Those that had it may have failed since.
@@ -101,8 +89,7 @@ func (c *Client) OnCanvass(link wire.Address) {
 // onlySilent reports whether the doubt rests on nothing but silence, before the pass or in it.
 // That is a blur only in a calm pass. In another, the router's peers may have crashed.
 func (c *Client) onlySilent() bool {
-	unheard := c.deaf() || c.line.probesPerReply() >= vainProbes && !c.doubt.last.passable
-	return !c.Refused() && (c.own.Standing == Silent || unheard && !c.overlay.Line(c.epoch).FewWitnesses)
+	return !c.Refused() && (c.own.Standing == Silent || c.blurred() && !c.overlay.Line(c.epoch).FewWitnesses)
 }
 
 func (c *Client) giveLastWord(to wire.Address) {
@@ -114,7 +101,7 @@ func (c *Client) giveLastWord(to wire.Address) {
 	m.Judged = d.withdrawals > 0 // or an earlier doubt's withdrawal would void this one
 	history, unanswered := c.overlay.Evidence(c.epoch, false)
 	if m.Silent {
-		m.Unanswered = max(unanswered, c.line.probesPerReply())
+		m.Unanswered = max(unanswered, c.vainAsks())
 	}
 	if !c.Refused() { // or a judge has doubted it already
 		m.History = history
@@ -122,7 +109,6 @@ func (c *Client) giveLastWord(to wire.Address) {
 	if d.last.notes < enoughNotes {
 		c.retryInPieces(&d.last.narrow, wire.Peer{Addr: to}, &m)
 	}
-	d.last.copies += c.doubtCopies(&m) / repeats(c.own.Record)
 	if c.sendDoubt(to, &m, c.doubtCopies(&m)); m.Silent {
 		return
 	}

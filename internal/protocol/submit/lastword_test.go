@@ -1,10 +1,10 @@
 package submit
 
 import (
-	"math"
 	"testing"
 	"time"
 
+	"tidepool.example/tidepool/internal/protocol/coverage"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
@@ -14,9 +14,10 @@ func TestABlackoutFromBeforeThePassLeavesOnlyASilentDoubt(t *testing.T) {
 		from, to time.Duration // after the pass's start
 		silent   bool
 	}{
-		"long":            {-early, epochLength / 32, true},
-		"short":           {0, epochLength / 32, false},
-		"before the pass": {-early, 0, false},
+		"long":               {-early, epochLength / 32, true},
+		"short":              {0, epochLength / 32, true},
+		"too short to prove": {0, epochLength / 100, false},
+		"before the pass":    {-early, 0, false},
 	} {
 		r := newRouter(0)
 		e, start := r.Env, r.Env.Now
@@ -27,9 +28,9 @@ func TestABlackoutFromBeforeThePassLeavesOnlyASilentDoubt(t *testing.T) {
 			if e.GrantAtLeast(10); e.Now == start {
 				r.Start(submission)
 			}
-			if e.Now <= start+c.from || e.Now > start+c.to {
+			if r.answers = nil; e.Now <= start+c.from || e.Now > start+c.to {
 				r.heardAt = r.Env.Now
-				r.line.welcomed = r.line.probed
+				r.answers = always
 			}
 			r.Step()
 		}
@@ -46,7 +47,7 @@ func TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt(t *testing.T) {
 	isLastWord := func(m *wire.Doubt) bool { return !m.Early && !m.Withdrawn }
 	for _, lag := range []time.Duration{0, epochLength / 100} {
 		r := newRouter(lag)
-		r.line.welcomed = math.MaxUint8 // its probes are answered
+		r.answers = always
 		r.run(epochLength / 8)
 		for range enoughNotes {
 			r.OnNoted(&wire.Noted{Basis: 3})
@@ -60,25 +61,43 @@ func TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt(t *testing.T) {
 	}
 }
 
-// A line that is in no blur may lose all of 16 probes.
-func TestASilentDoubtThatIsSoonNotedIsGivenAloud(t *testing.T) {
-	for copies, aloud := range map[int]bool{refutingCopies: true, refutingCopies + 1: false} {
+func always(int, int) bool { return true }
+
+func TestADoubtIsSilentOnlyWithProof(t *testing.T) {
+	for name, c := range map[string]struct {
+		answers               func(ask, probes int) bool
+		wasDark, mute, silent bool
+	}{
+		"no reply":                             {silent: true},
+		"one reply in a hundred":               {answers: func(ask, _ int) bool { return ask%100 == 0 }, silent: true},
+		"75 asks lost by chance":               {answers: func(ask, probes int) bool { return ask+probes >= coverage.SureAsks-beatEvery }},
+		"no ask goes out":                      {mute: true},
+		"only a quarter of the links' replies": {answers: func(ask, _ int) bool { return ask%4 == 0 }},
+		"a blackout during the epoch":          {answers: always, wasDark: true, silent: true},
+	} {
 		r := newRouter(0)
+		r.answers, r.wasDark, r.mute = c.answers, c.wasDark, c.mute
 		r.OnInvitation(mixer, &wire.Invitation{})
-		isAloud := func(m *wire.Doubt) bool { return !m.Silent }
-		if to := recipients(r.run(epochLength/10), isAloud); len(to) > 0 || r.doubt.last.rounds < lastWordRounds {
-			t.Fatalf("after %d probes in vain, %d rounds gave a doubt aloud to %v", r.line.probed, r.doubt.last.rounds, to)
+		sent := r.run(epochLength / 8)
+		for _, silent := range []bool{false, true} {
+			if to := recipients(sent, func(m *wire.Doubt) bool { return m.Silent == silent }); len(to) > 0 != (silent == c.silent) {
+				t.Errorf("%s: a doubt with Silent set to %v went to %v", name, silent, to)
+			}
 		}
-		r.doubt.last.copies = copies
-		for range enoughNotes {
-			r.OnNoted(&wire.Noted{Basis: 1})
-		}
-		sent := r.run(epochLength / 20)
-		if to := recipients(sent, func(m *wire.Doubt) bool { return m.Silent }); len(to) > 0 {
-			t.Errorf("with two of %d copies noted, the silent doubt went to %v", copies, to)
-		}
-		if to := recipients(sent, isAloud); len(to) > 0 != aloud {
-			t.Errorf("with two of %d copies noted, it gave a doubt aloud to %v", copies, to)
-		}
+	}
+}
+
+func TestLateRepliesTakeAProofAway(t *testing.T) {
+	r := newRouter(0)
+	r.OnInvitation(mixer, &wire.Invitation{})
+	if r.run(epochLength / 20); !r.blurred() {
+		t.Fatalf("%d probes in vain are no proof", len(r.probedAt))
+	}
+	for _, at := range r.probedAt {
+		r.OnWelcome(peer(30).Addr, 0, r.Env.Now-at)
+	}
+	r.answers = always
+	if to := recipients(r.run(epochLength/12), func(m *wire.Doubt) bool { return m.Ask && !m.Silent }); len(to) == 0 || r.blurred() {
+		t.Errorf("with all of them answered, its last word went aloud to %v", to)
 	}
 }

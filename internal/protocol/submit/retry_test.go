@@ -66,7 +66,7 @@ func TestARepeatedInvitationBringsACopyAtOnce(t *testing.T) {
 
 func TestAfterClosingARouterWithADoubtOnlyAsksForItsAcknowledgement(t *testing.T) {
 	r := newRouter(0)
-	r.line.welcomed = vainProbes
+	r.answers = always
 	r.OnInvitation(mixer, &wire.Invitation{Queued: true})
 	r.run(r.Env.Clock.Instant(r.Env.Schedule.Closing(epoch)) - r.Env.Now)
 	r.run(epochLength / 20)

@@ -1,22 +1,32 @@
 package mixing_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
-	"tidepool.example/tidepool/internal/tally"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
+// A line that is in no blur loses the same packets by chance, but too seldom for a quick test.
+func TestARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	unlucky := hardCase{faults: []fault{
+		start.drop(client, anyone, only(wire.KindHandIn), long),
+		start.drop(anyone, client, only(wire.KindWelcome)|only(wire.KindNoted), long),
+	}}
+	for seed := range uint64(20) {
+		if wrong := run(unlucky.on(seed)).wrong; len(wrong) > 0 {
+			t.Errorf("seed %d: %s", seed, wrong[0])
+		}
+	}
+}
+
 // No reply to a probe is as short as a beat. A line that lost the longer beats too would complete no round trip, which is a cut.
-func TestOpenARouterWhoseLinePassesOnlyBeatsIsNotLeftOut(t *testing.T) {
+func TestARouterWhoseLinePassesOnlyBeatsIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	const beatWithHint = wire.BeatBytes + 7
-	var failure error
-	for seed := uint64(0); seed < 100 && failure == nil; seed++ { // about one in eight shows it
+	for seed := range uint64(25) {
 		w := newWorld(setting{Seed: seed, Routers: 100, Turn: 4, Latency: 20 * time.Millisecond})
 		w.runUntil(end - epoch/5)
 		narrow := w.routers[slices.IndexFunc(w.routers, func(r *router) bool { return (r.mixer() != nil) == (seed%3 == 0) })]
@@ -26,12 +36,6 @@ func TestOpenARouterWhoseLinePassesOnlyBeatsIsNotLeftOut(t *testing.T) {
 			}
 			return []time.Duration{0}
 		}
-		w.runUntil(end + epoch/2 - time.Second)
-		for _, s := range w.served {
-			if count := tally.LayoutOf(s.Revision.Questions).Count(s.Totals); s.by != narrow && count.High < float64(w.Routers) {
-				failure = fmt.Errorf("seed %d: %v counts %v of %d", seed, s.by, count, w.Routers)
-			}
-		}
+		w.finish(t, w.Routers)
 	}
-	testenv.KnownBug(t, 600, failure)
 }
