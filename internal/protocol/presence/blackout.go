@@ -23,5 +23,5 @@ func (p *Presence) BlackedOut(r *wire.Result, submitted bool) bool {
 }
 
 func (p *Presence) wasDarkIn(slot meshtime.Slot) bool {
-	return slot < p.slot && p.Shared(slot) == 0 && p.askedInVain(slot)
+	return slot < p.slot && p.Shared(slot) == 0 && p.askedInVain(slot) && p.provenSilent(slot)
 }

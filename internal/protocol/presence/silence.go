@@ -1,0 +1,68 @@
+package presence
+
+import (
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/coverage"
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// A router without company makes up the asks that a proof still lacks, or each blackout would cost a doubt.
+// A full queue drops a burst whole, so they are spread: of a slot's insistParts, over those from firstPart to lastPart.
+const insistParts, firstPart, lastPart = 80, 54, 77
+
+// A slot's proof rests on no more than proofSlots before it, which are still kept when the last pass that needs it ends.
+const proofSlots = keptSlots - wire.HistorySlots - meshtime.SlotsPerPass
+
+// provenSilent reports whether no line outside a blur would have shown the silence around a slot.
+// A joiner does not insist, since a crowd may share its seed, so it has only its search to go by.
+func (p *Presence) provenSilent(slot meshtime.Slot) bool {
+	return !p.metBy(slot) || p.asksLacking(slot) == 0
+}
+
+// metBy reports whether the node's first reply came before a slot.
+func (p *Presence) metBy(slot meshtime.Slot) bool {
+	return p.spell.metAt != 0 && p.env.Schedule.SlotAt(p.env.Clock.At(p.spell.metAt)) < slot
+}
+
+// asksLacking is how many more the slots without company around one need for a proof.
+func (p *Presence) asksLacking(slot meshtime.Slot) int {
+	first := slot
+	for first > max(slot-proofSlots, p.slot-keptSlots+1) && p.Shared(first-1) == 0 {
+		first--
+	}
+	spans := make([]coverage.Asks, 0, keptSlots)
+	for s := first; s <= slot || s <= p.slot && p.Shared(s) == 0; s++ {
+		v := p.evidenceOf(s)
+		sent := int(v.probes) + int(v.calls)
+		if s == p.slot {
+			sent = p.env.Probes + p.asked
+		}
+		spans = append(spans, coverage.Asks{Sent: sent, Aimed: int(v.aimed), Replied: int(v.replied)})
+	}
+	return coverage.Silence(spans, int(slot-first)).Lacking()
+}
+
+// Insist sends the probes that are due, for a slot without company or reply to end with one of those, or else with proof.
+// probe asks a router that has answered before. After queues that the links had too, more packets would only bring those back.
+func (p *Presence) Insist(probe func()) {
+	e, s := p.env, &p.seeking
+	unanswered := p.spell.metAt != 0 && p.company&1 == 0 && p.spell.answered&1 == 0
+	start, length := e.Schedule.SlotStart(p.slot), e.Schedule.SlotLength()/insistParts
+	if !unanswered || s.part > lastPart || p.Queued() && p.linksAreSlow() || !e.Reached(start.Add(length*time.Duration(max(s.part, firstPart)))) {
+		return
+	}
+	part, lacking := min(int(time.Duration(e.Mesh()-start)/length), lastPart), p.asksLacking(p.slot)
+	if lacking == 0 {
+		return
+	}
+	part, before := max(part, s.part), e.Probes
+	for range 1 + (lacking-1)/(lastPart-part+1) {
+		e.GrantAtLeast(1)
+		probe()
+	}
+	p.evidenceOf(p.slot).aimed += uint8(e.Probes - before)
+	s.part = part + 1
+	e.Due(e.Now + length)
+}
