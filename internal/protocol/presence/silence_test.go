@@ -58,3 +58,10 @@ func TestALongSilenceRenewsItsProofBeforeThatIsForgotten(t *testing.T) {
 		t.Errorf("the last slot lacks %d asks, and this one %d", before, now)
 	}
 }
+
+// Two joiners are linked only with each other, and probe contacts behind NAT.
+func TestProbesInVainMakeNoProofOfAWinnerThatIsNotInOffice(t *testing.T) {
+	if got := verdictAfter("1", evidence{asked: 30, probes: 30}); got != Doubt {
+		t.Errorf("the verdict is %d", got)
+	}
+}
