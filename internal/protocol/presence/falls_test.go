@@ -1,11 +1,9 @@
 package presence
 
 import (
-	"errors"
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestAFallExplainsOnlyTheSearchThatFollowsIt(t *testing.T) {
@@ -49,12 +47,13 @@ func TestWhereFewCanBeDialedAnyFallExplainsASearch(t *testing.T) {
 }
 
 // The three routers that ever answered it have failed, with too few others for the mixers to see a fall.
-func TestOpenASmallFallExplainsTheSilenceOfARouterThatReachedFew(t *testing.T) {
+func TestASmallFallExplainsTheSilenceOfARouterThatReachedFew(t *testing.T) {
 	const twentyFifth, reachable = 10, 3
 	own, measure, falls := history("aaaa--aaaaaaaa"), history("aaaaaaaaaaaaaa"), wire.Falls{wire.EarlierSlots + 4: twentyFifth}
-	var failure error
 	if Judge(&own, &measure, Hearing{Unsound: Explained(&own, &measure, reachable, &falls, 1000, true)}) == Out {
-		failure = errors.New("its search passes for proof of a dead line")
+		t.Error("its search passes for proof of a dead line")
 	}
-	testenv.KnownBug(t, 369, failure)
+	if Explained(&own, &measure, 8*reachable, &falls, 1000, true) != 0 {
+		t.Error("so few failures explain the silence of many")
+	}
 }
