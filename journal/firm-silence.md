@@ -1,6 +1,6 @@
 # The firm proof of a silence
 
-**Rejected; the code is [a patch](patches/firm-silence.patch).** All figures are from the simulator. This brings the table of [the proof of out](proof-of-out.md) to the flood.
+**A first form was rejected, and [the second](#the-second-form) is built.** All figures are from the simulator. This brings the table of [the proof of out](proof-of-out.md) to the flood.
 
 ## The problem
 
@@ -17,7 +17,7 @@ The first draft had three faults:
 - A slow line kept its proof when the replies came after all. They now go to the round that asked.
 - A joiner never got to 80, so a line that came up late cost all 320 answers of [144](bugs/144-late-line-withholds-answers.md)'s test. Before its first reply a router keeps the old proof. Having it insist was not tried, since a crowd may share one seed.
 
-## Gain and cost
+## Gain and cost of the first form
 
 The parts were not measured one by one.
 
@@ -45,5 +45,21 @@ It passed every test, and at 2,000 routers it cost no answer. At 10,000 it does.
 | The real day's age p99, mean | 30.7 s | 39.4 s |
 | Its bytes a second | 187 | 196 |
 
-The cause is not traced. A guess: short blackouts that no longer reach a proof end in doubts, and a larger mesh has more of them in each pass.
 The swarm shows nothing to set against that: 2,200 scenarios from offset 2,900,000 have no wrong count either way.
+
+## The second form
+
+We printed each doubt that stood, with its reason, in the six runs of the crash. The guess had been that short blackouts end in doubts. But with three times the real day's lossy lines, the first form left fewer doubts standing than the old proof: 6 for 18.
+In two of its three lost ids, a router came back from a blackout 5 to 7 s into the pass, without a mixer and without proof. Its doubt was a stray's, which cannot be listed. The third had five strays at once, and was not traced further.
+
+| Fault | Mend |
+| --- | --- |
+| The blackout had used up the budget. One probe went out, and the asking begins after three | The pass's probes are paid for, and a router that hears nothing makes the first three itself |
+| The router had stopped asking, as it does after a dark slot, and later had no proof. We infer that a queue voided the slot | It asks on after a dark slot |
+| Seen in a draft of this form: a long blackout made its asks at its start, and those slots were forgotten before the last pass that needed them. That was 7 of 14 judged doubts | A proof rests on the last 12 slots, so it is renewed |
+| A full queue drops a burst whole ([1241](bugs/1241-out-on-a-full-machine.md)) | A slot's asks are spread over 24 moments, and the pass's come every E/1000 |
+| All 80 could go to contacts that never answer | In a slot's proof 24 must go to the last routers that replied. In the pass nearly all go to those or to links |
+
+A draft credited every reply to the last round that had asked. The replies after a blackout then took its proof away: 70 doubts stood for 18, and 76% were answered.
+
+FIGURES

@@ -44,13 +44,18 @@ The joiner had stopped asking for contacts at the side's count, two short, and l
 **Why it stays open.** The goal is no wrong answer in 300,000 epochs of all sizes, and no such run has been made. These silent paths are known:
 
 - A router whose links all die may still search for two slots, and 30 probes in vain pass for proof with 30% missing.
-- Each test of a line is a sample, and a line just short of poor fails one now and then.
+- Each test of a line is a sample. With [the firm proof](../firm-silence.md) a line just short of poor fails one once in a million times, if its losses are independent and all whom it asks would answer. A joiner keeps the weak proof until its first reply.
 - A router that is slow for a slot while all machines are overloaded can be out. One launch of `overload-passes` overlooked one, in an id that was refused. One of 20 seeds of `turn-1-on-shared-machines` overlooked five, also in a refused id, and was not traced.
 - The seal waits for a late doubt only if 2% are missing.
 - What a mixer keeps of a router that is out by silence is not copied to its executors.
 - What is left of bugs 3 and 6.
 
-**Tests.** `TestOpenARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut` in `mixing` is expected to fail. `TestCase/full-hubs` has a floor that the old search misses.
+**A seal does not wait for a router that it has not heard.** Take a router R on a line that loses 55%, and two histories that agree until E/30 before an epoch's end. In one R crashes then. In the other every packet that it sends from then until the seal is lost by chance.
+Every other router gets the same packets in both, so they serve the same. In the second R is in no blur: its line is not poor, and its bad luck covers under E/12 of the epoch. So a right reply must allow for R's record, which nobody holds, and refuse the means.
+The same refusal then follows each such crash or blackout. Ten routers that flap could cause that in most passes, which promise 6 forbids. The argument leaves two ways out: copies of every record that are given away before the end, or a blur for this case. Neither is built, and the docs state it as an assumption.
+It does not cover the expected failure below, in which R's beats still get through.
+
+**Tests.** `TestARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut` now passes. `TestOpenARouterWhoseFirstDoubtsAreLostByChanceIsNotLeftOut` in `mixing` is expected to fail. `TestCase/full-hubs` has a floor that the old search misses.
 
 **A lead from the real day** at `1ec73af` (`--epoch 40s --epochs 13`). Seed 96009 of 3,000 routers, and 96101 and 96114 of 10,000, each overlook a router, though no answer was convicted. The first is [bug 365](365-silent-with-a-spent-budget.md), and the last has the same history but was not traced.
 In 96101 a router started 1.5 s before the launch's first epoch, and its only contact did not answer for five seconds. Three other newcomers probed it meanwhile, so the checker took it for connected. That was not followed further.

@@ -20,6 +20,10 @@ Two of 78 later runs still did. In one, 44 probes passed for proof with a quarte
 
 `swarm:8000000000019` at `e1884a2` is probably one more: a gateway's one outer link crashed, and for half an epoch its probes went only to addresses that let nothing in. That seed has been redrawn, not mended.
 
-With [the firm proof](../firm-silence.md), which is only a patch, such a router also asks those that have replied before, a silence counts for no more probes than it has had answering contacts, and a judge that mixes for want of able routers lets any fall explain it. No run shows by how much that lowers the rate.
+With [the firm proof](../firm-silence.md), such a router also asks the last 24 that have replied, and a silence counts for no more probes than it has had answering contacts.
+Where most of the judge's links are behind NAT, failures of under 5% now explain a silence too, if it is short enough for them. `TestASmallFallExplainsTheSilenceOfARouterThatReachedFew` was the expected failure, and passes. No run shows by how much either lowers the rate.
 
-**Why it stays open.** A failure of up to 5% of the mixers' links is no fall, even if it took all that one router could reach. `TestOpenASmallFallExplainsTheSilenceOfARouterThatReachedFew` in `presence` is expected to fail. It constructs the testimony, not a whole history.
+**Why it stays open.** The mixers' links are a sample, and may include none of the few that failed. Take a router R that can dial only a set F, and two histories. In one, F pauses for two slots. In the other, R's line is dead for those slots, and F pauses as well.
+R gets no packet in either, and if no other router happens to send to it, each of those sees the same in both. R must be counted in the first, if another could have dialed it, and is blurred in the second.
+So only a doubt is right in both. While the judge knows nothing of F, it would have to doubt each blackout of a router that reaches few, and ten such routers could withhold the means of 1,000, which promise 6 forbids.
+That is no proof of impossibility: the members of F could vouch afterwards that they had been running, as [ties](../ties.md) do. That is not built. `TestOpenAFailureThatNoMixerSawExplainsTheSilenceOfARouterThatReachedFew` is expected to fail.

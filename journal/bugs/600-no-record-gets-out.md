@@ -1,6 +1,6 @@
 # 600: a router is left out if every packet with its record is lost
 
-Status: fixed if the line passes replies to probes. If it drops those too, the router was still left out in 5 of 25 seeds. `TestOpenARouterWhoseLinePassesOnlyBeatsIsNotLeftOut` is expected to fail for that, and [a rejected patch](../firm-silence.md) mends it.
+Status: fixed.
 
 **Found by** the model that mended [bug 6](006-doubt-with-one-holder.md), whose remainder it is.
 
@@ -12,6 +12,6 @@ Beyond that nothing bounds the record, so the only right reply is to refuse the 
 **Fix.** A record that has had no reply in three rounds, and a last word until it is noted, also go in fragments of 18 bytes, the length of the shortest beat with a winner: each up to four times, and not where a queue or a blackout explains the silence.
 A message of over 1,600 bytes gets longer pieces, since there are at most 160.
 
-**Not mended.** If the line also drops every reply to a probe, which takes about 40 bytes, it completes no round trip, and the router takes it for a poor one. It was then still left out in 5 of 25 seeds, and in all three with pieces only from the second last word on.
+**The rest.** If the line also drops every reply to a probe, which takes about 40 bytes, the router took it for a poor one, and was still left out in 5 of 25 seeds. With [the firm proof](../firm-silence.md) every fourth ask is for a beat, so such a line proves nothing, and none of those seeds is wrong.
 
-**Test.** `TestARouterWhoseLongPacketsAreLostIsNotLeftOut` in `internal/protocol/mixing`. It drops by size, where the open test dropped by kind, as no network does.
+**Test.** `TestARouterWhoseLongPacketsAreLostIsNotLeftOut` and `TestARouterWhoseLinePassesOnlyBeatsIsNotLeftOut` in `internal/protocol/mixing`. The first drops by size, where the open test dropped by kind, as no network does.
