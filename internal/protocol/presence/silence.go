@@ -9,8 +9,8 @@ import (
 )
 
 // A router without company makes up the asks that a proof still lacks, or each blackout would cost a doubt.
-// A full queue drops a burst whole, so they are spread: of a slot's insistParts, over those from firstPart to lastPart.
-const insistParts, firstPart, lastPart = 80, 54, 77
+// A full queue drops a burst whole, so they are spread: of a slot's insistParts, over those from firstPart to lastPart, and no more than mostAtOnce in each.
+const insistParts, firstPart, lastPart, mostAtOnce = 80, 54, 77, 4
 
 // A slot's proof rests on no more than proofSlots before it, which are still kept when the last pass that needs it ends.
 const proofSlots = keptSlots - wire.HistorySlots - meshtime.SlotsPerPass
@@ -45,12 +45,12 @@ func (p *Presence) asksLacking(slot meshtime.Slot) int {
 }
 
 // Insist sends the probes that are due, for a slot without company or reply to end with one of those, or else with proof.
-// probe asks a router that has answered before. After queues that the links had too, more packets would only bring those back.
+// probe asks a router that has answered before.
 func (p *Presence) Insist(probe func()) {
 	e, s := p.env, &p.seeking
 	unanswered := p.spell.metAt != 0 && p.company&1 == 0 && p.spell.answered&1 == 0
 	start, length := e.Schedule.SlotStart(p.slot), e.Schedule.SlotLength()/insistParts
-	if !unanswered || s.part > lastPart || p.Queued() && p.linksAreSlow() || !e.Reached(start.Add(length*time.Duration(max(s.part, firstPart)))) {
+	if !unanswered || s.part > lastPart || p.awaitsAQueue() || !e.Reached(start.Add(length*time.Duration(max(s.part, firstPart)))) {
 		return
 	}
 	part, lacking := min(int(time.Duration(e.Mesh()-start)/length), lastPart), p.asksLacking(p.slot)
@@ -58,11 +58,19 @@ func (p *Presence) Insist(probe func()) {
 		return
 	}
 	part, before := max(part, s.part), e.Probes
-	for range 1 + (lacking-1)/(lastPart-part+1) {
+	for range min(1+(lacking-1)/(lastPart-part+1), mostAtOnce) {
 		e.GrantAtLeast(1)
 		probe()
 	}
 	p.evidenceOf(p.slot).aimed += uint8(e.Probes - before)
 	s.part = part + 1
 	e.Due(e.Now + length)
+}
+
+// awaitsAQueue reports whether more packets might only lengthen one. One slot next to a queue is no proof anyway,
+// so the node insists only after a whole slot in which it was awake and heard nothing, and never if its links are slow too.
+func (p *Presence) awaitsAQueue() bool {
+	queued := p.Queued() || p.env.Congested() || p.env.BackedOff() && !p.Lossy()
+	silent := p.winnerOf(p.slot-1) > frozen && !p.evidenceOf(p.slot-1).heard
+	return p.evidenceOf(p.slot).dozed || queued && !silent || p.Queued() && len(p.links) > 0 && p.linksAreSlow()
 }

@@ -51,6 +51,16 @@ func TestARouterAloneMakesUpTheProofWithinTheSlotAndWithoutABurst(t *testing.T) 
 	}
 }
 
+func TestBehindAQueueARouterInsistsOnlyAfterASlotOfHearingNothing(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		p, _ := seen("66666666666600")
+		p.swamped, p.evidenceOf(p.slot-1).heard = 1<<4, heard
+		if p.awaitsAQueue() != heard {
+			t.Errorf("with heard set to %v, it does not wait just then", heard)
+		}
+	}
+}
+
 func TestALongSilenceRenewsItsProofBeforeThatIsForgotten(t *testing.T) {
 	p, _ := seen("00000000000000")
 	*p.evidenceOf(p.slot - proofSlots - 1) = evidence{probes: coverage.SureAsks, aimed: coverage.AimedAsks}

@@ -105,7 +105,7 @@ func (c *Client) probe(peer wire.Address) (nonce uint64) {
 func (c *Client) testSilence() {
 	e, s := c.env, &c.line.silence
 	open := c.own.Standing > Silent && c.unsettled() && !c.Refused() && e.Mesh() < e.Schedule.Closing(c.epoch)
-	if !open || s.sent == 0 && !c.overdue() || !e.Every(&s.dueAt, e.Schedule.Part(askGap)) {
+	if !open || s.sent == 0 && !c.overdue() || !e.Due(s.dueAt) {
 		return
 	}
 	line := c.overlay.Line(c.epoch)
@@ -114,7 +114,12 @@ func (c *Client) testSilence() {
 	}
 	s.noteReplies(s.beatAt, line.Replies-s.replies)
 	s.replies = line.Replies
-	for range c.asksDue(line) {
+	due := c.asksDue(line)
+	if s.dueAt = e.Now + e.Hop(); due > 0 {
+		s.dueAt = e.Now + e.Schedule.Part(askGap)
+	}
+	e.Due(s.dueAt)
+	for range due {
 		if e.GrantAtLeast(1); s.beats*beatEvery <= s.sent && c.overlay.AskALink() {
 			s.beats, s.beatAt = s.beats+1, e.Now
 			c.countAsk()
@@ -124,17 +129,17 @@ func (c *Client) testSilence() {
 	}
 }
 
-// asksDue first waits for replies: behind a queue, for as long as a line that is in no blur may hold a packet.
+// asksDue first waits for replies. Behind a queue that may be a whole machine's, it takes longer without any packet than a line outside a blur may hold one.
 func (c *Client) asksDue(line Line) int {
 	e, s := c.env, &c.line.silence
-	patience := e.Timeout()
-	if line.Queued && line.Shared {
+	patience, queued := e.Timeout(), (line.Queued || e.BackedOff() && !line.Lossy) && !c.line.unpaced()
+	if queued {
 		patience = e.Schedule.Part(30)
 	}
 	overdue, _ := s.weigh(e.Now - patience)
 	weight, most := s.weigh(e.Now)
 	switch {
-	case line.Crowded || most >= coverage.SureAsks:
+	case line.Crowded || queued && !c.deaf() || most >= coverage.SureAsks:
 		return 0
 	case weight < firstAsks && e.Now-line.HeardAt > max(patience, e.Schedule.Part(quietTime)):
 		// Its retries, which bring the first probes, may be held back.
