@@ -62,4 +62,10 @@ In two of its three lost ids, a router came back from a blackout 5 to 7 s into t
 
 A draft credited every reply to the last round that had asked. The replies after a blackout then took its proof away: 70 doubts stood for 18, and 76% were answered.
 
-FIGURES
+Another draft asked behind queues too. On `full-machines` that took 8.3 probes an answer for 3.1, and two seeds answered 10%. So behind a queue a router now asks only after E/30 of the pass, or a whole slot, without a packet.
+That draft also missed the floor of `ten-slow-and-lossy`, with 98.25%.
+
+| At 48 s; doubts are those that reached a seal | Old proof | Second form |
+| --- | --- | --- |
+| `full-machines`, seeds 30020 to 30022, which guided the rule for queues: answered, doubts, B/s | 45.6%, 2,549, 240 | 50.6%, 2,206, 235 |
+| `ten-slow-and-lossy`, 30030 to 30035 | 97.7%, 65, 271 | 100%, 55, 269 |
