@@ -69,3 +69,8 @@ That draft also missed the floor of `ten-slow-and-lossy`, with 98.25%.
 | --- | --- | --- |
 | `full-machines`, seeds 30020 to 30022, which guided the rule for queues: answered, doubts, B/s | 45.6%, 2,549, 240 | 50.6%, 2,206, 235 |
 | `ten-slow-and-lossy`, 30030 to 30035 | 97.7%, 65, 271 | 100%, 55, 269 |
+| The real day of 10,000 for five epochs, 30010 and 30011 | 100%, 11, 202 | 100%, 12, 201 |
+| Its age, p50 and p99 | 17.7, 30.8 s | 18.1, 32.0 s |
+| 808 scenarios of up to 30 routers in five families, from offset 3,000,000: answered, wrong, overlooked | 85.2%, 0, 1 | 85.4%, 1, 2 |
+
+The rules were not measured one by one, and nothing ran on real processes. The wrong one is `swarm:2000003100048`, another side's answer among four routers. `8000003000095` and `8000003100119` overlook a router.
