@@ -73,4 +73,5 @@ That draft also missed the floor of `ten-slow-and-lossy`, with 98.25%.
 | Its age, p50 and p99 | 17.7, 30.8 s | 18.1, 32.0 s |
 | 808 scenarios of up to 30 routers in five families, from offset 3,000,000: answered, wrong, overlooked | 85.2%, 0, 1 | 85.4%, 1, 2 |
 
-The rules were not measured one by one, and nothing ran on real processes. The wrong one is `swarm:2000003100048`, another side's answer among four routers. `8000003000095` and `8000003100119` overlook a router.
+The rules were not measured one by one, and nothing ran on real processes. The wrong one is [1300](bugs/1300-other-side-amid-overlapping-cuts.md), which the old proof shows as often.
+`swarm:8000003000095` and `8000003100119` overlook a router, and are not traced. Under 300 new seeds each, they do so once, and never with the old proof.
