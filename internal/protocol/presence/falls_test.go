@@ -49,11 +49,23 @@ func TestWhereFewCanBeDialedAnyFallExplainsASearch(t *testing.T) {
 }
 
 // The three routers that ever answered it have failed, with too few others for the mixers to see a fall.
-func TestOpenASmallFallExplainsTheSilenceOfARouterThatReachedFew(t *testing.T) {
+func TestASmallFallExplainsTheSilenceOfARouterThatReachedFew(t *testing.T) {
 	const twentyFifth, reachable = 10, 3
 	own, measure, falls := history("aaaa--aaaaaaaa"), history("aaaaaaaaaaaaaa"), wire.Falls{wire.EarlierSlots + 4: twentyFifth}
-	var failure error
 	if Judge(&own, &measure, Hearing{Unsound: Explained(&own, &measure, reachable, &falls, 1000, true)}) == Out {
+		t.Error("its search passes for proof of a dead line")
+	}
+	if Explained(&own, &measure, 8*reachable, &falls, 1000, true) != 0 {
+		t.Error("so few failures explain the silence of many")
+	}
+}
+
+// None of those three was a mixer's link.
+func TestOpenAFailureThatNoMixerSawExplainsTheSilenceOfARouterThatReachedFew(t *testing.T) {
+	const reachable = 3
+	own, measure := history("aaaa--aaaaaaaa"), history("aaaaaaaaaaaaaa")
+	var failure error
+	if Judge(&own, &measure, Hearing{Unsound: Explained(&own, &measure, reachable, &wire.Falls{}, 1000, true)}) == Out {
 		failure = errors.New("its search passes for proof of a dead line")
 	}
 	testenv.KnownBug(t, 369, failure)
