@@ -76,5 +76,4 @@ That draft also missed the floor of `ten-slow-and-lossy`, with 98.25%.
 The rules were not measured one by one, and nothing ran on real processes. The wrong one is [1300](bugs/1300-other-side-amid-overlapping-cuts.md), which the old proof shows as often.
 `swarm:8000003000095` and `8000003100119` overlook a router, and are not traced. Under 300 new seeds each, they do so once, and never with the old proof.
 
-**One test is red.** `TestCase/lines-turn-lossy` answers 81.9%, for a floor of 85%, with no wrong answer. We suspect that a line which loses 90% now reaches its proof only after its last word.
-[A patch](patches/lossy-lines-ask-faster.patch) lets such a line ask faster, and gives 80.900%. On 20 seeds from 30600 the old proof gives 87.344%, the second form 83.089%, and the patch 79.722%. Nothing else was run with it.
+By itself this form missed the floor of `TestCase/lines-turn-lossy`. [The trial of a line](trial-of-a-line.md) mends that.
