@@ -80,6 +80,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | --- | --- |
 | [simulator](simulator.md), [real-processes](real-processes.md) | How is one scenario played on many cores, or many machines? |
 | [firm-silence](firm-silence.md) | How many unanswered asks prove that a router's own line failed? |
+| [trial-of-a-line](trial-of-a-line.md) | How does a router prove a very poor line that still brings beats? |
 | [bridges-on-links](bridges-on-links.md) | How do mixers know of a site when no canvass crosses its last path? |
 | [bridges](bridges.md), [proof-of-out](proof-of-out.md), [ties-under-load](ties-under-load.md), [ties-suite](ties-suite.md), [rooms](rooms.md) | What was mended in the patch of ties, and what is left? |
 | [questions](questions.md) | How does a one-off question ride on the pass? |
