@@ -10,6 +10,7 @@ A model that wrote none of it read the changes to code and tests from `05dba313`
 | --- | --- |
 | Seeds and writes run side by side | As strict: the same seeds, floors and mishaps |
 | 600, 1200, 1220, 1222, 1224, 1260, and the first tests of 1 and 369, became ordinary tests | As strict. That of 600 plays 25 seeds for 100, of which five used to fail |
+| 1300 became an ordinary test of 100 seeds | Enough for a rate of 4 to 5%. Its cause was never traced |
 | 1223's test was replaced | Fair: it asked for one mend, and the new ones test the verdict |
 | 732 allows no wrong run in 30, for six | Stricter. The bug is open, so a redraw may turn it red |
 | A router that is back serves no answer in a small mesh | The promise says "may". Its test now has 1,800 routers for 60, and is a long one |
@@ -29,7 +30,8 @@ A model that wrote none of it read the changes to code and tests from `05dba313`
 | Owes it once three probes have prompt replies | 3 | 88.9% |
 | Owes it unless it stalled within E/6 | 1, but these stalls are older than that | 83.4% |
 
-So the mend costs most of the gain on sick machines. With the rules for stalls off, 1 of 200 other seeds was wrong, and `05dba313` had none of those 200. That rest was not traced.
+With the last stall E/20 before the end, the second row was wrong in none of those seeds, the fourth in 2 and the fifth in 5.
+So the mend costs most of the gain on sick machines, and each cheaper one that we tried was wrong more often. With the rules for stalls off, 1 of 200 other seeds was wrong, and `05dba313` had none of those 200. That rest was not traced.
 
 | Question | Finding |
 | --- | --- |
@@ -50,7 +52,7 @@ Preferring the side's own standing in such a tie clears the run, and the tests o
 **1370: the checker.** The usual count is "the size that the side compares itself with", and polite leavers may come off the recent most. Five had left and were not back when the lone router was cut off, and it took off three.
 The checker accepts the size of either reason, but only of one that surely binds. Here it could take off so many leavers that no shortfall was sure, and so demanded the fall's 9. Allowing a shortfall that is only possible clears the run, and the tests of `check` pass.
 
-**1380: the checker.** Router 48 only ever sent to seven addresses. Six belong to routers that crashed at 0.97, and the seventh is behind NAT, as 48 is. Routers "that cannot dial each other are separate sides".
+**1380: the checker.** Router 48 only ever sent to seven addresses. Six belong to routers that crashed at 0.97, and the seventh never answered: by the entry it is behind NAT, as 48 is. Routers "that cannot dial each other are separate sides".
 The checker makes sides only from cuts. To grant this it needs the simulator's trace of who knows whom, as for bad luck.
 
 **1080: a fair reading, judged too loosely.** The promise did not say when a router stops being new. If it never did, a mesh that has replaced half of its routers could keep the label for good (250). But both judges also excuse a router that was born in time and never counted.
