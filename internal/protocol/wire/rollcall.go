@@ -63,11 +63,23 @@ func (s *Sketch) codeRiders(c *codec.Codec) {
 	}
 }
 
-// MaxListed doubts travel beside a sketch, or with a result.
-const MaxListed = 12
+// MaxListed doubts travel beside a sketch, or with a result, and MaxLongListed in a long list.
+const MaxListed, MaxLongListed = 12, 96
 
 // Listed are doubted records that a sketch or a bound leaves out.
 type Listed []Record
+
+// LongList replaces the sketch of its message. That one then has every term, for a release that does not read this.
+type LongList struct {
+	Sketch Sketch
+	Doubts Listed `wire:"max=96"`
+}
+
+// LongDoubted replaces the bound of its result in the same way.
+type LongDoubted struct {
+	Bound   [Classes]uint8
+	Entries [][]byte `wire:"max=96"`
+}
 
 // Term is a term for each class, on the scale of a sketch's registers.
 type Term [AllClasses]uint8
@@ -189,7 +201,8 @@ type Cleared struct {
 	Lines     uint32    `wire:"if=Heir"`
 	Executors Executors `wire:"if=Heir,max=4"`
 	Sketch    Sketch
-	Listed    Listed `wire:"opt,max=12"`
+	Listed    Listed    `wire:"opt,max=12"`
+	Long      *LongList `wire:"added,opt"`
 }
 
 // MaxWards is how many a Seal can name.
@@ -219,7 +232,8 @@ type Seal struct {
 	Accounts []Account `wire:"opt,max=64"`
 	Turn     uint8     // echoed by the reply
 	Sketch   Sketch
-	Listed   Listed `wire:"opt,max=12"`
+	Listed   Listed    `wire:"opt,max=12"`
+	Long     *LongList `wire:"added,opt"`
 }
 
 // MaxFamilies is how many wards one copy names.

@@ -100,6 +100,9 @@ func examples() []Message {
 		&Seal{Sealing: sealing, Sketch: Sketch{0: sketch[1], Classes + 1: sketch[1], ClassMissed: [Registers]uint8(bytes.Repeat([]byte{Unbounded}, Registers))}},
 		&Doubt{Record: record, Family: executors},
 		&Lookup{Head: head, Ask: true, Names: []NodeID{record.Name}},
+		&Seal{Sealing: sealing, Long: &LongList{Sketch: sketch, Doubts: Listed{record}}},
+		&Cleared{About: about, Long: &LongList{Doubts: Listed{record}}},
+		&Result{Candidate: result.Candidate, Long: &LongDoubted{Bound: result.Bound, Entries: [][]byte{record.Entry}}},
 	}
 }
 
@@ -172,10 +175,13 @@ func TestListsHoldAsManyAsTheConstantsSay(t *testing.T) {
 	limits := map[string]int{
 		"Executors": MaxExecutors, "Records": MaxRecords, "Estates": MaxEstates, "Wards": MaxFamilies, "Settled": MaxSettled, "Contacts": MaxSample, "News": MaxNews,
 		"Doubted": MaxListed, "Listed": MaxListed, "Titles": MaxTitles, "Want": MaxTitles, "Sureties": MaxSureties, "Accounts": MaxWards, "Moves": scope.MostMoves,
-		"Names": MaxLookedUp, "Family": MaxExecutors + 1,
+		"Names": MaxLookedUp, "Family": MaxExecutors + 1, "Doubts": MaxLongListed, "Entries": MaxLongListed,
 	}
 	var check func(reflect.Type)
 	check = func(of reflect.Type) {
+		if of.Kind() == reflect.Pointer {
+			of = of.Elem()
+		}
 		if of.Kind() != reflect.Struct {
 			return
 		}
