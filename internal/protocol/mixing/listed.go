@@ -40,7 +40,26 @@ func (m *Mixer) list(r *rollCall, records ...wire.Record) {
 			v := m.sum(record)
 			term, _ := r.loose(v, 0).Split()
 			r.List(seal.Doubt{Record: record, Term: term, Shift: seal.Held(r.totals.Shift(v.Vector), 0), Key: r.key(recordName(record))})
+			m.payForLongList(r)
 		}
+	}
+}
+
+// routersPerDoubt is the fewest with which any list can serve a fraction, whose interval may be 2% wide.
+const routersPerDoubt = 50
+
+// roomForDoubts allows no long list in a first attempt, which is repeated whatever is listed, and often has full queues.
+func roomForDoubts(attempt uint8, routers float64) int {
+	if attempt == 1 {
+		return 0
+	}
+	return int(routers / routersPerDoubt)
+}
+
+func (m *Mixer) payForLongList(r *rollCall) {
+	if _, _, long := r.Packed(); long != nil && !r.longPaid {
+		r.longPaid = true
+		m.env.GrantMore(packetsPerTurn / usualAttempts)
 	}
 }
 
@@ -48,7 +67,7 @@ func (m *Mixer) list(r *rollCall, records ...wire.Record) {
 // No listing serves a mean near 0, so with one of those the fractions are enough.
 func (m *Mixer) itemized(r *rollCall, result *wire.Result) *wire.Result {
 	listed := r.Itemized(*result)
-	if len(listed.Doubted) == 0 || !r.Hopeless() {
+	if _, doubted := seal.Doubted(listed); len(doubted) == 0 || !r.Hopeless() {
 		return result
 	}
 	figures := m.layout.Figures(seal.TotalsOf(listed))

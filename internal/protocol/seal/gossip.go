@@ -24,6 +24,8 @@ type Seal struct {
 	Sketch
 	Unlisted Sketch
 	listed   []Doubt
+	// Room is how many doubts are worth a long list.
+	Room int
 	// Peers are the mixers to swap with: those that answered the roll call, where there are any.
 	Peers []wire.Address
 
@@ -69,9 +71,11 @@ func (s *Seal) InTouch(e *env.Env) bool {
 
 // OnSeal merges a peer's sketch, and returns the reply if one is due. Its doubts must have been listed.
 func (s *Seal) OnSeal(e *env.Env, m *wire.Seal) *wire.Seal {
-	lacked := s.Merge(&m.Sketch)
+	lacked := s.Merge(Unlisted(&m.Sketch, m.Long))
 	if m.Ask {
-		return &wire.Seal{Turn: m.Turn, Sketch: lacked, Listed: s.Listed(m.Listed)}
+		reply := &wire.Seal{Turn: m.Turn}
+		reply.Sketch, reply.Listed, reply.Long = s.pack(lacked, s.Listed(Records(m.Listed, m.Long)))
+		return reply
 	}
 	if int(m.Turn) >= len(s.asked) || !s.asked[m.Turn].open {
 		return nil

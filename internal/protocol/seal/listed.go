@@ -13,6 +13,9 @@ import (
 // The listed records take up to listedBytes, with recordBytes each beside their entries, so that a swap stays one datagram.
 const listedBytes, recordBytes = 250, 11
 
+// A long list takes up to longBytes, so that a swap stays within the five fragments that wire.SplitSurely makes as sure as one.
+const longBytes = 2000
+
 // Doubt is a record that may be missing from the total.
 type Doubt struct {
 	wire.Record
@@ -31,7 +34,10 @@ func (s *Seal) Add(t Term, name uint64) {
 // Merge puts in a peer's unlisted terms, and returns the classes in which it lacked some.
 func (s *Seal) Merge(other *wire.Sketch) (lacked wire.Sketch) {
 	s.Sketch.Merge(other)
-	return s.Unlisted.Merge(other)
+	if lacked = s.Unlisted.Merge(other); s.trim() {
+		return s.Unlisted.Merge(other)
+	}
+	return lacked
 }
 
 // Lists reports whether a router's doubt is listed.
@@ -43,15 +49,67 @@ func (s *Seal) Lists(name wire.NodeID) bool {
 func (s *Seal) List(d Doubt) {
 	s.Sketch.Add(d.Term, d.Key)
 	place, _ := slices.BinarySearchFunc(s.listed, d, func(a, b Doubt) int { return cmp.Compare(a.Name, b.Name) })
-	all, size := slices.Insert(s.listed, place, d), 0
-	s.listed = nil
-	for i, d := range all {
-		if size += recordBytes + len(d.Entry); i < wire.MaxListed && size <= listedBytes {
-			s.listed = all[:i+1]
-		} else {
-			s.Unlisted.Add(d.Term, d.Key)
+	s.listed = slices.Insert(s.listed, place, d)
+	s.trim()
+}
+
+// trim makes terms of the doubts that there is no room for, and reports whether there were any. A long list is kept only while it can save the answer.
+func (s *Seal) trim() bool {
+	entryBytes := func(i int) int { return len(s.listed[i].Entry) }
+	kept := fitting(min(len(s.listed), wire.MaxListed), listedBytes, entryBytes)
+	if kept == len(s.listed) {
+		return false
+	}
+	before := len(s.listed)
+	if s.keep(max(kept, fitting(min(before, s.Room, wire.MaxLongListed), longBytes, entryBytes))); s.Unlisted.Hopeless() {
+		s.keep(kept)
+	}
+	return len(s.listed) < before
+}
+
+func (s *Seal) keep(doubts int) {
+	for _, d := range s.listed[doubts:] {
+		s.Unlisted.Add(d.Term, d.Key)
+	}
+	s.listed = s.listed[:doubts]
+}
+
+// fitting is how many of the first records fit in some bytes.
+func fitting(records, room int, entryBytes func(int) int) int {
+	for i := range records {
+		if room -= recordBytes + entryBytes(i); room < 0 {
+			return i
 		}
 	}
+	return records
+}
+
+// Packed is every term, as a message has them.
+func (s *Seal) Packed() (wire.Sketch, wire.Listed, *wire.LongList) {
+	return s.pack(wire.Sketch(s.Unlisted), s.Listed(nil))
+}
+
+func (s *Seal) pack(unlisted wire.Sketch, records wire.Listed) (wire.Sketch, wire.Listed, *wire.LongList) {
+	if fitting(min(len(records), wire.MaxListed), listedBytes, func(i int) int { return len(records[i].Entry) }) == len(records) {
+		return unlisted, records, nil
+	}
+	return wire.Sketch(s.Sketch), nil, &wire.LongList{Sketch: unlisted, Doubts: records}
+}
+
+// Records are those that a message lists.
+func Records(short wire.Listed, long *wire.LongList) wire.Listed {
+	if long != nil {
+		return long.Doubts
+	}
+	return short
+}
+
+// Unlisted are its other terms.
+func Unlisted(sketch *wire.Sketch, long *wire.LongList) *wire.Sketch {
+	if long != nil {
+		return &long.Sketch
+	}
+	return sketch
 }
 
 // Listed returns the listed records, but for those that a peer has.
@@ -70,6 +128,16 @@ func (s *Seal) Itemized(r wire.Result) *wire.Result {
 	for _, d := range s.listed {
 		r.Doubted, shift = append(r.Doubted, d.Entry), shift.Plus(d.Shift)
 	}
-	r.Bound = s.Unlisted.boundWith(shift)
+	if r.Bound = s.Unlisted.boundWith(shift); len(r.Doubted) > wire.MaxListed {
+		r.Bound, r.Doubted, r.Long = s.Bound(), nil, &wire.LongDoubted{Bound: r.Bound, Entries: r.Doubted}
+	}
 	return &r
+}
+
+// Doubted returns the entries that a result lists, and the bound that goes with them.
+func Doubted(r *wire.Result) (bound [wire.Classes]uint8, entries [][]byte) {
+	if r.Long != nil {
+		return r.Long.Bound, r.Long.Entries
+	}
+	return r.Bound, r.Doubted
 }

@@ -180,8 +180,9 @@ func GapOf(bound [wire.Classes]uint8) (gap tally.Gap) {
 
 // TotalsOf reads a result's figures.
 func TotalsOf(r *wire.Result) tally.Totals {
-	totals := tally.Totals{Candidate: r.Candidate, Bound: GapOf(r.Bound)}
-	for _, entry := range r.Doubted {
+	bound, doubted := Doubted(r)
+	totals := tally.Totals{Candidate: r.Candidate, Bound: GapOf(bound)}
+	for _, entry := range doubted {
 		totals.Doubted = append(totals.Doubted, entry)
 	}
 	return totals
@@ -200,7 +201,7 @@ const (
 
 // ResultGrade grades a result. One with doubted entries is sent only if it serves all of the Core that a listing can, and may not serve more.
 func ResultGrade(r *wire.Result) Grade {
-	if len(r.Doubted) > 0 {
+	if len(r.Doubted) > 0 || r.Long != nil {
 		return Core
 	}
 	return GradeOf(r.Bound)

@@ -55,7 +55,19 @@ func Split(payload []byte, send func([]byte)) (fits bool) {
 
 // SplitWithParity is Split, with parity fragments first. Their indexes go on from the count.
 func SplitWithParity(payload []byte, send func([]byte)) (fits bool) {
-	pieces := slices.Collect(slices.Chunk(payload, fragmentBytes-lengthBytes))
+	return splitWithParity(payload, fragmentBytes-lengthBytes, send)
+}
+
+// SplitSurely also gives parity to a payload that two fragments would hold. Up to five are then lost no more often than one datagram, at a loss of up to 10%.
+func SplitSurely(payload []byte, send func([]byte)) (fits bool) {
+	if len(payload) <= MaxPayload {
+		return Split(payload, send)
+	}
+	return splitWithParity(payload, min(len(payload)/fewestWithParity+1, fragmentBytes-lengthBytes), send)
+}
+
+func splitWithParity(payload []byte, pieceBytes int, send func([]byte)) (fits bool) {
+	pieces := slices.Collect(slices.Chunk(payload, pieceBytes))
 	if parities(len(pieces)) == 0 || len(pieces) > maxFragments {
 		return Split(payload, send)
 	}
@@ -65,7 +77,7 @@ func SplitWithParity(payload []byte, send func([]byte)) (fits bool) {
 		Encode(&m, send)
 		m.Index++
 	}
-	return split(payload, fragmentBytes-lengthBytes, send)
+	return split(payload, pieceBytes, send)
 }
 
 // SplitFinely is Split into fragments of up to BeatBytes, or of as few more as it takes to fit.

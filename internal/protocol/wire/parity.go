@@ -8,7 +8,7 @@ import (
 
 // Riders can make a message 20 fragments long, and at 2% loss a third of those would lack one. So each
 // parityGroup of its fragments gets one more, the XOR of their lengths and bytes, which stands in for any one.
-const parityGroup, lengthBytes = 4, 2
+const parityGroup, fewestWithParity, lengthBytes = 4, 3, 2
 
 // Laden reports whether a message is long for the sake of one-off questions.
 func Laden(message Message) bool {
@@ -32,9 +32,22 @@ func Laden(message Message) bool {
 	return false
 }
 
+// ListsMany reports whether a message has a long list of doubts.
+func ListsMany(message Message) bool {
+	switch m := message.(type) {
+	case *Seal:
+		return m.Long != nil
+	case *Cleared:
+		return m.Long != nil
+	case *Result:
+		return m.Long != nil
+	}
+	return false
+}
+
 // parities is how many go with some pieces. Two seldom lose one.
 func parities(pieces int) int {
-	if pieces <= 2 {
+	if pieces < fewestWithParity {
 		return 0
 	}
 	return (pieces + parityGroup - 1) / parityGroup
