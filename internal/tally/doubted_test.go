@@ -15,9 +15,9 @@ func (l *Layout) doubting(totals Totals, records ...mesh.Record) Totals {
 	candidate := l.claim(totals)
 	for _, r := range records {
 		totals.Doubted = append(totals.Doubted, l.Entry(r, time.Time{}))
-		for class, gap := range candidate.Shift(l.vectorOf(r)) {
-			totals.Bound[class] += gap
-		}
+	}
+	for class, gap := range candidate.ShiftOfAny(totals.Doubted) {
+		totals.Bound[class] += gap
 	}
 	return totals
 }
@@ -53,6 +53,37 @@ func TestFiguresHoldWhicheverDoubtedRecordsCount(t *testing.T) {
 		if n := a.kinds[kind]; n < trials/2 {
 			t.Errorf("%s was served only %d times", kind, n)
 		}
+	}
+}
+
+func TestNoSubsetShiftsMoreThanShiftOfAny(t *testing.T) {
+	rng, l := rand.New(rand.NewPCG(7, 7)), layoutFor(t, richQuestions)
+	for _, usual := range distributions {
+		sure := drawRich(rng, 600, usual.draw)
+		totals := l.doubting(Totals{Candidate: l.vectorOf(sure...).Candidate(1)}, drawRich(rng, 9, usual.draw)...)
+		c := l.claim(totals)
+		for subset := range 1 << len(totals.Doubted) {
+			v := l.NewVector()
+			for i, entry := range totals.Doubted {
+				if subset>>i&1 != 0 {
+					v.AddEntry(entry)
+				}
+			}
+			for class, gap := range c.Shift(v) {
+				if !(gap <= totals.Bound[class]*(1+1e-9)) {
+					t.Fatalf("%s: subset %b shifts class %d by %v, over %v", usual.name, subset, class, gap, totals.Bound[class])
+				}
+			}
+		}
+	}
+}
+
+func TestDoubtsOnBothSidesOfAMeanDoNotAddUp(t *testing.T) {
+	l := layoutFor(t, "[fields.x]\ntype = 'number'\n")
+	pair := []mesh.Record{{"x": 1.0}, {"x": 99.0}}
+	totals := Totals{Candidate: l.vectorOf(slices.Repeat(pair, 2000)...).Candidate(1)}
+	if mean := l.Figures(l.doubting(totals, slices.Repeat(pair, 30)...)).Fields["x"].Mean; !mean.Served {
+		t.Error("60 doubts, which can move the mean of 4,000 by 0.74%, cost it")
 	}
 }
 

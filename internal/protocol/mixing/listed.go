@@ -37,9 +37,8 @@ func (m *Mixer) list(r *rollCall, records ...wire.Record) {
 			r.add(r.loose(m.sum(record), 0), recordName(record))
 		default:
 			record.Entry = bytes.Clone(record.Entry)
-			v := m.sum(record)
-			term, _ := r.loose(v, 0).Split()
-			r.List(seal.Doubt{Record: record, Term: term, Shift: seal.Held(r.totals.Shift(v.Vector), 0), Key: r.key(recordName(record))})
+			term, _ := r.loose(m.sum(record), 0).Split()
+			r.List(seal.Doubt{Record: record, Term: term, Key: r.key(recordName(record))})
 			m.payForLongList(r)
 		}
 	}
@@ -66,10 +65,10 @@ func (m *Mixer) payForLongList(r *rollCall) {
 // itemized lists the doubts in a result, if that alone lets it serve the count, the means and the fractions.
 // No listing serves a mean near 0, so with one of those the fractions are enough.
 func (m *Mixer) itemized(r *rollCall, result *wire.Result) *wire.Result {
-	listed := r.Itemized(*result)
-	if _, doubted := seal.Doubted(listed); len(doubted) == 0 || !r.Hopeless() {
+	if len(r.Listed(nil)) == 0 || !r.Hopeless() {
 		return result
 	}
+	listed := r.Itemized(*result, r.totals.ShiftOfAny)
 	figures := m.layout.Figures(seal.TotalsOf(listed))
 	if r.totals.Rough() && !r.Unlisted.Hopeless() {
 		maps.DeleteFunc(figures.Fields, func(_ string, f tally.FieldFigures) bool { return f.Mean != nil })

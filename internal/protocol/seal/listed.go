@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/tally"
 )
 
 // As a term, a doubt widens every count both ways, by twice its share of the smallest group that it is in.
@@ -19,9 +20,9 @@ const longBytes = 2000
 // Doubt is a record that may be missing from the total.
 type Doubt struct {
 	wire.Record
-	// Term goes into a sketch under Key. Shift is the part of it that is not of counts.
-	Term, Shift Term
-	Key         uint64
+	// Term goes into a sketch under Key.
+	Term Term
+	Key  uint64
 }
 
 // Add puts in a term that is not listed.
@@ -122,13 +123,13 @@ func (s *Seal) Listed(but wire.Listed) (records wire.Listed) {
 	return records
 }
 
-// Itemized is a result with the listed entries, and a bound that leaves out their counts.
-func (s *Seal) Itemized(r wire.Result) *wire.Result {
-	var shift Term
+// Itemized is a result with the listed entries, and a bound that leaves out their counts. shift is how far they can draw the rest.
+func (s *Seal) Itemized(r wire.Result, shift func([]tally.Entry) tally.Gap) *wire.Result {
+	var entries []tally.Entry
 	for _, d := range s.listed {
-		r.Doubted, shift = append(r.Doubted, d.Entry), shift.Plus(d.Shift)
+		r.Doubted, entries = append(r.Doubted, d.Entry), append(entries, d.Entry)
 	}
-	if r.Bound = s.Unlisted.boundWith(shift); len(r.Doubted) > wire.MaxListed {
+	if r.Bound = s.Unlisted.boundWith(Held(shift(entries), 0)); len(r.Doubted) > wire.MaxListed {
 		r.Bound, r.Doubted, r.Long = s.Bound(), nil, &wire.LongDoubted{Bound: r.Bound, Entries: r.Doubted}
 	}
 	return &r

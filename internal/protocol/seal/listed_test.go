@@ -6,7 +6,10 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/tally"
 )
+
+func noShift([]tally.Entry) tally.Gap { return tally.Gap{} }
 
 func TestEachDoubtTravelsListedOrInTheSketch(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
@@ -36,7 +39,7 @@ func TestEachDoubtTravelsListedOrInTheSketch(t *testing.T) {
 			if s.Sketch != whole || travelling != whole || size > listedBytes || len(s.listed) > wire.MaxListed {
 				t.Fatalf("trial %d: a term is lost, or %d listed records in %d bytes are too many", trial, len(s.listed), size)
 			}
-			if len(s.listed) == len(doubts) && !reflect.DeepEqual(s.Itemized(wire.Result{}), seals[0].Itemized(wire.Result{})) {
+			if len(s.listed) == len(doubts) && !reflect.DeepEqual(s.Itemized(wire.Result{}, noShift), seals[0].Itemized(wire.Result{}, noShift)) {
 				t.Fatalf("trial %d: two mixers have different results", trial)
 			}
 		}

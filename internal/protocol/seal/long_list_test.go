@@ -76,7 +76,7 @@ func TestALongListTravelsOnlyWhileItCanSaveTheAnswer(t *testing.T) {
 			t.Errorf("%d doubts take %d bytes", len(s.listed), len(payload))
 		}
 	})
-	if result := s.Itemized(wire.Result{}); result.Bound != s.Bound() || len(result.Doubted) > 0 || len(TotalsOf(result).Doubted) != len(s.listed) {
+	if result := s.Itemized(wire.Result{}, noShift); result.Bound != s.Bound() || len(result.Doubted) > 0 || len(TotalsOf(result).Doubted) != len(s.listed) {
 		t.Errorf("the result does not hold both with and without its long list: %+v", result)
 	}
 	if s.Add(Term{2}, 1); askOf(s).Long != nil {
