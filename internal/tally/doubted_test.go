@@ -79,8 +79,8 @@ func TestNoSubsetShiftsMoreThanShiftOfAny(t *testing.T) {
 }
 
 func TestDoubtsOnBothSidesOfAMeanDoNotAddUp(t *testing.T) {
-	l := layoutFor(t, "[fields.x]\ntype = 'number'\n")
-	pair := []mesh.Record{{"x": 1.0}, {"x": 99.0}}
+	l := layoutFor(t, testQuestions)
+	pair := []mesh.Record{record(1, "a"), record(99, "a")}
 	totals := Totals{Candidate: l.vectorOf(slices.Repeat(pair, 2000)...).Candidate(1)}
 	if mean := l.Figures(l.doubting(totals, slices.Repeat(pair, 30)...)).Fields["x"].Mean; !mean.Served {
 		t.Error("60 doubts, which can move the mean of 4,000 by 0.74%, cost it")
