@@ -63,8 +63,11 @@ func (s *Sketch) codeRiders(c *codec.Codec) {
 	}
 }
 
-// MaxListed doubts travel beside a sketch, or with a result, and MaxLongListed in a long list.
-const MaxListed, MaxLongListed = 12, 96
+// MaxListed doubts travel beside a sketch, or with a result.
+const MaxListed = 12
+
+// MaxLongListed do so in a long list.
+const MaxLongListed = 96
 
 // Listed are doubted records that a sketch or a bound leaves out.
 type Listed []Record
