@@ -34,6 +34,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [presence](presence.md) | Who was connected, and which side may serve what? |
 | [verdict](verdict.md) | Is a router that strayed in, out or in doubt? |
 | [cheap-doubts](cheap-doubts.md) | Why did one doubt cost an id, and how does a result carry it now? |
+| [long-list](long-list.md) | How does a result carry dozens of doubts, and what does a cut of a region cost? |
 | [last-causes](last-causes.md) | What does a receipt prove, and which of the last mends gained anything by rate? |
 | [fourth-id-on-real-processes](fourth-id-on-real-processes.md) | What did the audit show of a minority's wait? |
 | [hand-in](hand-in.md) | How does every record reach a mixer, or leave a trace? |
