@@ -24,10 +24,11 @@ The builds are `49706036`, and that with this and [1421](bugs/1421-doubts-draw-a
 | `region-cut`, six seeds from 36100: answered | 88.1% | 87.4% |
 | The same: ids that the majority lost, of 102 | 2 | 3 |
 | The same: bytes a second | 249 | 245 |
-| `full-machines`, seeds 36200 and 36201 | 79.7%, 100% | The same |
-| `sick-machines`, seed 36200 | 55.9% | The same |
+| `full-machines`, three seeds from 36200 | 79.7%, 100%, 80.0% | The same |
+| `sick-machines`, the same seeds | 55.9%, 78.1%, 89.5% | The same |
+| The swarm: 160 scenarios of up to 150 routers from 3600000, and 41 of up to 2,000 from 3601000 | 87.0%, 95.3% | The same |
 
-None was wrong. So no gain shows in `region-cut`: one id is 0.6 points there, and each build redraws the luck. In those six runs a long list served two ids after the cut, with 11 doubts each, and all six first passes of the launch, with 10 to 25. Those are not graded. The three that were read before the change were refused.
+None of those was wrong, but an earlier run was ([1422](bugs/1422-a-run-of-dead-contacts.md)). So no gain shows in `region-cut`: one id is 0.6 points there, and each build redraws the luck. In those six runs a long list served two ids after the cut, with 11 doubts each, and all six first passes of the launch, with 10 to 25. Those are not graded. The three that were read before the change were refused.
 
 ## What `region-cut` loses
 
