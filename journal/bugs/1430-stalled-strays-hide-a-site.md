@@ -1,0 +1,17 @@
+# 1430: stalled strays hide the routers behind them
+
+Status: fixed before it was released.
+
+**Found by** a model [reading the changes](../third-reading.md), in the [mend for sick machines](../sick-machines.md).
+
+**Cause.** A router that has stalled is in a blur, so it was let off its doubt. But the doubt of one that finds no mixer also stands for those behind it. In a site of six behind one path, of which five had stalled, the sixth was left out in 10 of 400 runs (seeds from 37300).
+
+**Fix.** A router without a full family owes its doubt though it has stalled. That leaves 1 of those 400, about the rate of [730](730-large-site-left-out.md) without stalls.
+
+| Cheaper mends that failed | Wrong runs |
+| --- | --- |
+| It only counts as a stray, and sends nothing | 7 of 400 |
+| It owes a doubt only if it has been given one | 6 of 400 |
+| Only if most of its contacts are silent too | 5 of 320 |
+
+**Test.** `TestAStalledRouterGivesADoubtOnlyIfItHasNoFullFamily`.
