@@ -8,4 +8,4 @@ Status: open, in the checker. The contract seems to allow the label.
 
 **Cause.** During the heal, the checker lets the duty of the two go on from the other side's last answer. `standing.supersedes` then takes that answer for their own past, which they may not go back to.
 
-**Test.** `TestOpenTheCheckerTakesAnotherSidesAnswerForASidesOwnPast` in `sim`, expected to fail.
+**Test.** `TestOpenTheCheckerTakesAnotherSidesAnswerForASidesOwnPast` in `sim`, expected to fail. It searches the seeds of one history, since a single one was soon redrawn.

@@ -3,17 +3,24 @@ package sim
 import (
 	"encoding/json"
 	"testing"
+
+	"tidepool.example/tidepool/internal/lab/scenario"
 )
 
 // sixAmid plays six routers on good lines.
 func sixAmid(t *testing.T, epochs int, events string) Report {
+	t.Helper()
+	return simulate(t, sixWith(t, epochs, events), NoSabotage, 1)
+}
+
+func sixWith(t *testing.T, epochs int, events string) scenario.File {
 	t.Helper()
 	f := calmMeshWith(t, 6, `{}`)
 	if err := json.Unmarshal([]byte("["+events+"]"), &f.Events); err != nil {
 		t.Fatal(err)
 	}
 	f.Epochs = epochs
-	return simulate(t, f, NoSabotage, 1)
+	return f
 }
 
 // The cut heals so near an epoch's start that the side counts router 4 in an answer which that router may not serve.
