@@ -235,3 +235,7 @@ It answered 72%: all five graded ids before the cut, and the four before those, 
 
 The cut cost the majority three ids. In its own, judges doubted 35,000 routers. The next two were lost only to the same 25 scattered routers, in doubt by verdict, and a pass of the launch to 16.
 Twelve doubts are listed, and the terms of the others add up whatever their regions.
+
+## All faults on 300 machines
+
+**The question,** written before the run. The last run had only a cut, and its protocol has since gained the long list, the firm proof and the fix of 1430, which may undo its gain. Does the protocol that ships meet the customer's figures through a pause, a power cut, a lost machine, a cut and its heal? That decides whether 1,000 machines are worth a try.
