@@ -1,6 +1,6 @@
 # Knowing a bridge before the pass
 
-**Not applied:** it is [a patch](patches/bridges-on-links.patch), because it fails `full-hubs`, where 97% are behind NAT. The patch is [the second version](#the-second-version). The suite of `internal/lab/sim` was not run to its end on it.
+**Applied:** [the second version](#the-second-version), with [one more rule](#groups-that-were-not-there).
 
 All figures are from simulated meshes. Nothing here has run on real processes.
 
@@ -69,7 +69,7 @@ Each wrong run was traced by the packets that crossed the last path. *Halves* ar
 
 **Scouts and outlets stay.** Scouts work in a mesh of any size, and only the outlets' sweep finds the last path of a site that has found itself. A rule to replace them was not built.
 
-**Where most are behind NAT** `full-hubs` answered 1.7%, and must answer 85%. Routers there name groups of 8 to 32 that do not exist, with or without holding links. Why those pass the trial was not traced, and the first version was not played on it. Trying links only at a router that once reached a third of the mesh gave 22%. Two thirds, as in the patch, gave 73%. Not tried: counting a group only by the replies to the census, and asking that the router once reached far more.
+**Where most are behind NAT** `full-hubs` answered 1.7%, and must answer 85%. Routers there name groups of 8 to 32 that do not exist, with or without holding links. The first version was not played on it. Trying links only at a router that once reached a third of the mesh gave 22%. Two thirds gave 73%.
 
 ### Gain and cost
 
@@ -92,4 +92,37 @@ These seeds guided nothing. They were played before that last rule.
 | 130 from 2000003100000 | 77.2% | 78.2% | | |
 | 139 of homes, from 8000003101000 | 68.1% | 66.9% | | |
 
-A group that was not there was named in one id each of 2 of those 40 days, both with a cut. The only wrong answers were before, in 2000003100122, which was not traced. Which rule costs the bytes is not known.
+A group that was not there was named in one id each of 2 of those 40 days, both with a cut. The only wrong answers were before, in 2000003100122, which was not traced.
+
+## Groups that were not there
+
+**The trace.** Each router that named a group in `full-hubs` was logged, over six seeds. All that were read took themselves for dialable, though 97% are behind NAT: in a small mesh, greetings open many mappings.
+Those that named a group of their own had once heard 103 to 110 contacts of 220 routers, and now reached 18 to 45. A link whose own links are behind NAT then passes for a bridge, and one link whose two named links answer makes the group pass for closed.
+The rule of two thirds should have kept them out. But it compared with the last count, which the crash had brought down to 154, while the contacts once heard still included the dead.
+
+**The mend** compares with the usual size. `full-hubs` then answered 100% on four seeds from 38500, and no group was named. The same held with no port for each peer, and with 70% behind NAT.
+
+**It is a threshold, and no proof.** With 60 routers, 90% behind NAT, one router in four runs had heard 47 and named a group, at no cost in answers. Such routers also pass once the usual size has come down, and would then refuse at a further fall. That was not played.
+A false group can only cause a refusal. In most of the traced ones the far end had found the link to be no bridge, so letting it object is the next thing to try.
+
+**The bytes.** On the real day at 200 routers, six seeds from 38501, probes and their replies grew by 9.5 bytes a second, of 829, and all traffic by 11. One seed's total moves by -4% to +6%, mostly in mixing and sealing.
+In one traced day, 83% of the slots in which a router was hemmed in were for reaching under two thirds of its contacts, mostly on lossy lines. Nearly all trials were theirs.
+Making none on a line that loses over 20% saved 7% of the added probes in that day, or 0.1% of all bytes, so it was dropped: see [the patch](patches/failing-lines-try-no-links.patch). Sparing every lossy line would give up 732.
+
+### As applied
+
+On `49706036`, with seeds that guided nothing.
+
+| | Before | After |
+| --- | --- | --- |
+| `halves`, 400 ids from seed 38600: wrong, apart, answered | 9, 17, 34 | 0, 0, 49 |
+| `hears-amid-loss`, 200 ids: wrong | 2 | 0 |
+| The real day, 200 routers, 18 seeds from 38710 and 38720: answered | 99.0% | 99.0% |
+| Its bytes a second | 837 | 859 |
+| 54 scenarios of homes from 8000003851000, of up to 130 routers: answered | 74.4% | 74.1% |
+| 53 from 2000003851000 | 82.5% | 81.9% |
+
+No day or swarm had a wrong answer. A region's cut at 700 routers, with seed 38700, gave the same report to the last digit. `full-hubs` answers 100% on its own 20 seeds.
+
+Two days make up most of those bytes, and neither named a group. Seed 38711 sent 29% more, mostly doubts and mixing, and refused one id, as it did before.
+Seed 38717 sent 13% more, with 44,000 added probes where the other had 8,000, and lost an id. Neither was traced. A bridge's word begins the far end's trial anew in each slot, which may explain the second.

@@ -48,3 +48,17 @@ No other run was wrong. Four bad days of 10,000 routers, one seed each, answered
 - A mixer that stalls anew in each attempt spoils each. Lines that reach its heir only in the second attempt call for a third.
 - A router behind a queue that has not stalled can still be doubted by its judge.
 - A router that stalled together with all others is excused too. If its record does not get through, the count is lower where it used to be refused.
+
+## Since then
+
+The figures above are from before the fix of [1430](bugs/1430-stalled-strays-hide-a-site.md), which took `sick-machines` from 83% to 33% on two seeds.
+
+With [the firm proof](firm-silence.md), more doubts are given aloud and withdrawn, and seed 2 of `load/storm` sent 86.8 packets where its test allows 85.2. Over half of that pass's doubts were withdrawals.
+
+| Option, on that seed | Packets | Answered |
+| --- | --- | --- |
+| No repeats behind a queue | 87.0 | 95.7% |
+| Two rounds for three | 84.6 | 92.9% |
+| **One withdrawal to each keeper in a round, however many doubts it got** | 85.0 | 95.7% |
+
+That leaves the test next to no margin; [1412](bugs/1412-a-squeeze-multiplies-packets.md) is the cause.

@@ -18,4 +18,6 @@ The wrong run of the second option, seed 23046, stayed wrong with the first too.
 
 **Fix.** The rule is deleted: only a winner in office is proof of another side. For a router alone, [the firm proof](../firm-silence.md) takes 24 asks of routers that have replied before. Those changes redraw the seeds above.
 
+With the rule gone altogether, `family-behind-a-one-way-cut` answered 74% for 97.5%, since five routers that keep each other company had no proof. So it stays under a winner that has marked a one-way cut, which joiners behind NAT have no cause to. That case then answers 93% on its first ten seeds.
+
 **Tests.** `TestProbesInVainMakeNoProofOfAWinnerThatIsNotInOffice` and `TestASilenceIsProofOnlyIfNoLineOutsideABlurWouldShowIt` in `presence`. They replace an expected failure in `sampling`, which asked that recalls go uncounted. They are still counted, but no number of them makes a proof.

@@ -1,6 +1,6 @@
 # 730: a large site with one path left is left out
 
-Status: open, tried.
+Status: open, tried. Mostly mended in a mesh of up to 640.
 
 **Found by** the model that mended [607](607-last-path-is-found-late.md), of which it is the rest.
 
@@ -28,6 +28,7 @@ Status: open, tried.
 
 Nearly all others were refused. In both wrong ids the ends of those paths bore the core's circle's name, so the canvass showed the core nothing. Records are still carried over one link only.
 
-**With the patch of [bridges](../bridges-on-links.md),** which is not applied, in a mesh of up to 640, two halves of 16 with one path had 2 wrong ids in 400, for 7, and 2 apart, for 14. Two halves of six had none, for 2. Those two were not traced. A larger mesh is as it was.
+**With the first version of [bridges](../bridges-on-links.md),** in a mesh of up to 640, two halves of 16 with one path had 2 wrong ids in 400, for 7, and 2 apart, for 14. Two halves of six had none, for 2. Those two were not traced. A larger mesh is as it was.
 
-With its second version those halves had no wrong id in 500, for 14.
+With its second version, which is applied, those halves had no wrong id in 500, for 14. In its last form they had none in 400 from seed 38600, for 9.
+It does nothing at a router that never heard two thirds of the mesh, as where many are behind NAT.

@@ -21,7 +21,7 @@ Status: open, tried.
 
 **Left.** In two of those three the last path carried no flood for two slots or more, which looks like a cut. In the third the site had another basis after one such slot. Such a mesh refuses nearly every id either way. None of this was run on real processes.
 
-**Third attempt: [bridges](../bridges-on-links.md), kept only as a patch.** Once a link is known for one, no canvass need cross it. The expected failure then passes, as did 90 further seeds. Two forms are left, both seen at 10% loss:
+**Third attempt: [bridges](../bridges-on-links.md), which is applied.** Once a link is known for one, no canvass need cross it. The expected failure then passes, as did 90 further seeds. Two forms are left, both seen at 10% loss:
 
 - The first pass after the paths fail, in which no bridge is known yet: 2 of 70 runs of the site that still hears the rest.
 - A site at the end of a chain of routers, so that no router near the core knows its size: once in 70 runs.
