@@ -65,3 +65,27 @@ Removing the whole rule would also take the sentence in the promises, and undoin
 | 369 | The entry rightly claims no proof. A router whose only dialable peers are paused may be "cut off" in the promises' words, but not if another could dial it |
 | 1220: no part of the rule is safe | Accepted: refusing is allowed. The rule for large meshes rests on odds |
 | 1367: stopping the seal would let one mixer withhold the answer | That rules out one mend only. A joiner could still serve that count, so this part is open |
+
+## From `1ed1e2ab` to `844114ad`
+
+Another model that wrote none of it read these. The checker is unchanged, no limit or seed was eased, and the packet format's examples only grew.
+
+| Change | Verdict |
+| --- | --- |
+| The tests of doubts use `ShiftOfAny` | Stricter: the same truths must lie in narrower intervals. A new test tries all 512 subsets of nine |
+| 732's expected failure became an ordinary test | As strict: all of the same 20 seeds must pass. A new one shows what is left |
+| The tests of lists, limits and sabotage follow the new fields | As strict |
+| `TestBridges` is new | It has no floor, so a mesh that refused every id after the paths failed would pass. While two groups may be apart it excuses any count, even one that is too high |
+
+| Can it give a wrong answer? | Finding, by reading |
+| --- | --- |
+| The long list | No way found. Each message has each doubt listed or in its sketch, a trimmed one becomes a term, and the old fields hold everything |
+| The bound of 1421 | No way found. Each cell's shift is a seminorm, so the halves bound every subset, and a value that the candidate rules out still gives infinity. Only the slack for rounding is not one, as before |
+| Rosters | They only add an infinite term, so they can miss (1453) but not mislead. A canvass that brings only a new roster now uses up one of a router's few relays, which another circle's might need. That was not played |
+| The trial of a line | **Rarely, but more often than the documents say.** See below |
+
+"Once in a million" is for one trial on the worst line outside a blur, with every ask going to a running router on a clean line. Such a router may have a trial in each slot, and the promise is for the whole mesh.
+If its 24 repliers have all just failed, only 40 asks count, and all are lost once in 1,500. At 30% loss each way that is once in 10¹¹, so only lines close to the blur are at risk.
+
+**`f0b4bc4a` brings back a part of the old proof.** In company under a winner that has marked a one-way cut, 12 probes in vain keep that winner as proof, though it is not in office. The worst line outside a blur loses 12 running once in nine.
+So the rule rests on the mark being true. No test shows that it is, and only the floor of `family-behind-a-one-way-cut` covers the rule.
