@@ -61,7 +61,9 @@ def await_answer(kind, least=0):
         time.sleep(.03)
     expect(kind, .5)
 def power_cycle(after, kind, lost=()):
-    wait(after); back = [n for n in stop(nodes) if n not in lost]; wait(R.uniform(.1, .4)); start(R.sample(back, len(back)), .5); expect(kind, 3)
+    wait(after); back = [n for n in stop(nodes) if n not in lost]; wait(R.uniform(.1, .4)); start(R.sample(back, len(back)), .5)
+    grace = 2 * (kind == "whole")  # an epoch that began amid the starts is rightly short
+    wait(grace); expect(kind, 3 - grace)
 def power_cuts():
     """All are killed just after a fall, a word, a return and a growth. Only the last leaves time for every disk to be written."""
     build("flat", 136, 12); launch(.7); soon = lambda: R.choice([0, 0, 1 / 32, 1 / 10])
