@@ -1,5 +1,42 @@
 # The check after the last fixes
 
+## At `00325a09`
+
+A model that wrote none of the code recorded what clients sent and got in eight runs on real processes, with [the recorders](recorder) and 1% loss. Each was played once, on cores about 80% busy.
+The judges found no broken promise in their 21,893 answers and 6,268 confirmed writes, and rejected all six falsified copies of the first record.
+**But a confirmed write can be undone: [1480](bugs/1480-abandoned-write-undoes-a-confirmed-one.md).** An earlier run found that, and it shows at this commit in 14 of 15 tries by construction.
+
+| Run and seed | Routers, epoch | Stops, pauses, cuts | Answered | Ids that the larger side lost |
+| --- | --- | --- | --- | --- |
+| `chaos` in homes with NAT, turn 4, 39513 | 36, 6 s | 41, 8, 5 | 83.1% | 26 of 92 |
+| `chaos` with questions, models, privacy and restores, 39519 | 20, 7 s | 20, 5, 10 | 82.0% | 16 of 79 |
+| `label` in homes, with `accept-losses`, 39516 | 40, 7 s | 43, 0, 1 | 92.2% | 8 of 77 |
+| `power_cuts`: five of all routers, 39512 | 136, 12 s | 641, 0, 0 | 88.3% | 5 of 31 |
+| `short_stalls` of 10 to 90% of them, turn 4, 39518 | 60, 8 s | 0, 50, 0 | 96.4% | 3 of 84 |
+| `site`: eight with one path, turn 4, 39515 | 20, 6 s | 0, 22, 0 | 57.6% | 49 of 114 |
+| `lossy`: three lines lose 45 to 85%, 39517 | 30, 8 s | 18, 0, 0 | 92.1% | 11 of 79 |
+| `wave`, 39520 | 150, 12 s | 37, 0, 0 | 95.6% | 1 of 19 |
+
+Four of the power cuts came within E/10 of a new label or a confirmed word, and one 0.3 E after a growth. Each label was right afterwards. They are kills, which keep the page cache.
+
+This covers promises 1 to 5, the label and founding, [as listed](recorded-check.md#method), for about five minutes a run. So it says nothing of rare faults. Promises 6 and 7 and the long list of doubts need larger meshes.
+No recorded run moved a clock, delayed packets, or changed the questions or the key.
+
+| Also run | Result |
+| --- | --- |
+| 12 of the scripts of earlier finds, mostly on labels and power cuts | All passed. Six could not start until their first router was given `tidepool found` |
+| Simulated, for [the proofs of a poor line](third-reading.md): five lines of 30 lose 57%, and five of 40 while 28 routers crash | Nothing wrong or overlooked in 50 seeds each, from 39600 |
+
+### At `e9f8f028`
+
+That commit also had bridges and rosters. Six of these plays, with seeds 39501 to 39507, gave 16,452 answers and 4,990 confirmed writes. Other work starved them for a part of the time. The judge objected in three.
+
+| Run | Finding |
+| --- | --- |
+| `chaos` | 1480, and three answers with the abandoned record |
+| `label` | Two routers were left out of one id. Their own HTTP replies took 0.63 and 0.98 s in that epoch, where E/30 is 0.2 s, so we take them for paused |
+| `power_cuts` | The play was wrong: it asked for `whole` at once after a restart, and got a right count of 70 with 53 joining, as `partition`. It now waits the promised 2E. Nobody else has read that change |
+
 ## At `6bc4af18`
 
 A model that wrote none of the code recorded what clients sent and got in six runs on real processes, with [the recorders](recorder) and 1% loss. Each was played once.

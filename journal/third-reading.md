@@ -69,6 +69,7 @@ Removing the whole rule would also take the sentence in the promises, and undoin
 ## From `1ed1e2ab` to `844114ad`
 
 Another model that wrote none of it read these. The checker is unchanged, no limit or seed was eased, and the packet format's examples only grew.
+Bridges and rosters, with their tests, are not in `00325a09`. That commit also tries no line among over 640 routers, which only removes proofs.
 
 | Change | Verdict |
 | --- | --- |
@@ -88,4 +89,5 @@ Another model that wrote none of it read these. The checker is unchanged, no lim
 If its 24 repliers have all just failed, only 40 asks count, and all are lost once in 1,500. At 30% loss each way that is once in 10¹¹, so only lines close to the blur are at risk.
 
 **`f0b4bc4a` brings back a part of the old proof.** In company under a winner that has marked a one-way cut, 12 probes in vain keep that winner as proof, though it is not in office. The worst line outside a blur loses 12 running once in nine.
-So the rule rests on the mark being true. No test shows that it is, and only the floor of `family-behind-a-one-way-cut` covers the rule.
+So the rule rests on the mark being true. Among under 64 routers one link that keeps missing a router's beats sets it, and loss can do that.
+Only the floor of `family-behind-a-one-way-cut` tests the rule. [100 simulated runs](last-check.md) on lines that lose 57% showed no harm from it, or from trials.
