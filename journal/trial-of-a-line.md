@@ -53,3 +53,5 @@ The chosen form played 135 scenarios of the swarm from offset 3,900,000, in two 
 - A line is not yet known to be lossy in the first slots of its loss.
 - A line that loses 70% completes one round trip in 11, and the weight grows only under one in 18. So it seldom gets its proof, however long it asks.
 - [881](bugs/881-slow-poor-lines-withhold-answers.md) is not helped: one seed had 15 trials and one proof. [362](bugs/362-very-poor-lines-stop-a-small-mesh.md) still shows.
+
+Trials are now [limited to 640 routers](choosing-among-mends.md).

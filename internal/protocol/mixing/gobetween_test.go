@@ -8,6 +8,7 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // goBetween is a pass in which only the last of the core can talk with the mixers of a site.
@@ -93,4 +94,9 @@ func TestTheOnlyMixerBetweenTwoGroupsFails(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOpenTheOnlyMixerToASiteWithItsOwnExecutorsFails(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, 1451, goBetween{core: 7, site: 5, failsAfter: ofKind(wire.KindCandidate)}.wrongCounts(t))
 }
