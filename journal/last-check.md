@@ -17,6 +17,8 @@ The judges found no broken promise in their 21,893 answers and 6,268 confirmed w
 | `lossy`: three lines lose 45 to 85%, 39517 | 30, 8 s | 18, 0, 0 | 92.1% | 11 of 79 |
 | `wave`, 39520 | 150, 12 s | 37, 0, 0 | 95.6% | 1 of 19 |
 
+The first three answered 94, 98 and 100% in the check before, on other seeds and with fewer faults. Nobody has played both builds side by side, so a regression is not ruled out. 1480 was mended after these runs.
+
 Four of the power cuts came within E/10 of a new label or a confirmed word, and one 0.3 E after a growth. Each label was right afterwards. They are kills, which keep the page cache.
 
 This covers promises 1 to 5, the label and founding, [as listed](recorded-check.md#method), for about five minutes a run. So it says nothing of rare faults. Promises 6 and 7 and the long list of doubts need larger meshes.

@@ -178,7 +178,7 @@ The faults and the machines' return were scheduled together, so nobody looked at
 The simulator cannot say, since its answer turns on the slowest cores, which only the rig can supply. With the costs of [storms.md](storms.md#predicting-the-rig), a launch of 6,000 on seed 20100 answers 100% at a `spread` of 0.5, with passes of 7.5 s at the median and 196 B/s.
 At 0.75, where the slowest machines stay full, it answers 55%, loses three ids of seven and takes 16.6 s. Neither has a wrong answer. The run on 4,000 local processes with a starved core was again not made.
 
-**It failed, and did worse than the release:** 36% answered where `612102d` had 71%, with no wrong answer and no record lost. The run was at `035e955` with seed 26100, and took 105 core-hours. [The manual](../docs/rig.md#results) has the table and the chart.
+**It failed, and did worse than the release:** 36% answered where `612102d` had 71%, with no wrong answer and no record lost. The run was at `035e955` with seed 26100, and took 105 core-hours. `results/rig/300-machines-035e955*` has the summary and the chart.
 
 | What the run shows | |
 | --- | --- |
@@ -239,3 +239,6 @@ Twelve doubts are listed, and the terms of the others add up whatever their regi
 ## All faults on 300 machines
 
 **The question,** written before the run. The last run had only a cut, and its protocol has since gained the long list, the firm proof and the fix of 1430, which may undo its gain. Does the protocol that ships meet the customer's figures through a pause, a power cut, a lost machine, a cut and its heal? That decides whether 1,000 machines are worth a try.
+
+**It met all of them but the age:** 64 s for 60. [The manual](../docs/rig.md#results) has the table. It ran `00325a0` with seed 35003, and took 96 core-hours. The majority lost only the id of the cut, and there was no storm. The minority lost three ids to the cut and two to the heal.
+The host took 6% of these cores, so this was a good day for the machines, and no run has set the old protocol beside the new. 1,000 machines were not tried.
