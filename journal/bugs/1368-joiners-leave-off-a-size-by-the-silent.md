@@ -1,13 +1,17 @@
-# 1368: a joiner's leave comes off a word's size that lacked it
+# 1368: a joiner's leave came off a word's size that lacked it
 
-Status: open. The numbers are right. A run showed a usual count that was one too low, and the test shows `whole` with one router lost.
+Status: fixed. The numbers were right. A run showed a usual count that was one too low, and the test showed `whole` with one router lost.
 
 **Found by** a model playing [dense histories of words](../words-by-counts.md): 1 of 8,375 runs.
 
-**What happens.** Amid refusals a router joins five, and the word is given at a router without an answer, which knows only of the five. One of those is lost, and the joiner leaves politely. Its leave is taken off the five.
+**What happened.** Amid refusals a router joins five, and the word is given at a router without an answer, which knows only of the five. One of those is lost, and the joiner leaves politely. Its leave was taken off the five.
 
-**Cause.** The size is dated by the word, and a goodbye says only since when its process ran.
+**Cause.** The size was dated by the word, though it is made from the side's earlier sizes.
 
-**Not tried.** Dating that size by the last answer. After a power cut every process is younger than that, so polite leaves could then label the side for hours.
+**Fix.** It now stands for the answers that it was made from, so only a process that was in all of those comes off it.
+That date alone would mend one id: the next answer is as large, and so was taken to have all of its routers. So the size is also kept if a younger process has started or left, as it is without a word.
+That covers a second form, which the test found: the joiner is counted in the lost one's place, and leaves ids later.
 
-**Test.** `TestOpenAJoinersLeaveComesOffASizeByTheSilentThatLackedIt` in `scope`, expected to fail.
+**Cost.** After a forced word, the polite leave of a router that restarted amid the refusals is a shortfall until that fades. The promise allows it, since a leave only may be taken off. No test of `labeltest` changed.
+
+**Tests.** `TestAJoinersLeaveComesOffNoSizeByTheSilentThatLackedIt` in `scope`: 10 of its 12 histories failed before. The test beside it keeps a counted router's leave off.
