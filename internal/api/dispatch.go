@@ -50,9 +50,12 @@ func fail(code int, format string, args ...any) error {
 func (s *Server) handler(readOnly bool) http.Handler {
 	mux := http.NewServeMux()
 	methods, writes := map[string][]string{}, newWriteQueue()
+	disk, asks := newTurn(), newTurn()
 	for _, route := range append(s.routes(readOnly), pageRoutes()...) {
-		if route.access == bearer {
-			route.serve = writes.inTurn(route.serve)
+		if route.access == bearer && strings.HasPrefix(route.path, "/v1/asks") {
+			route.serve = writes.inTurn(asks, route.serve) // these need no disk
+		} else if route.access == bearer {
+			route.serve = writes.inTurn(disk, route.serve)
 		}
 		methods[route.path] = append(methods[route.path], route.method)
 		mux.HandleFunc(route.method+" "+route.path, func(w http.ResponseWriter, r *http.Request) {

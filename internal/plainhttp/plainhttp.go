@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -65,10 +66,15 @@ func exchange(ctx context.Context, request *http.Request) (*http.Response, error
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { conn.Close() })
+	hangUp := sync.OnceFunc(func() { conn.Close() })
+	context.AfterFunc(ctx, hangUp)
 	// A server may refuse a long body before it has all been sent, and then its reply says more than the failed write.
 	go func() { _ = request.Write(conn) }()
-	return http.ReadResponse(bufio.NewReader(conn), request)
+	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	if err != nil {
+		hangUp() // before the caller can send another write, which this one might otherwise undo
+	}
+	return response, err
 }
 
 type body struct {

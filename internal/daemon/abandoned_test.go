@@ -1,0 +1,132 @@
+package daemon
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/fleet"
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// pausable is a real process.
+type pausable struct {
+	*testing.T
+	*os.Process
+	addr, token string
+}
+
+func (p pausable) must(err error) {
+	if p.Helper(); err != nil {
+		p.Fatal(err)
+	}
+}
+
+func startPausable(t *testing.T) pausable {
+	p, dir, program := pausable{T: t}, t.TempDir(), testenv.Tidepool(t)
+	p.must(os.WriteFile(filepath.Join(dir, "mesh.toml"), mesh.Reference(2, time.Minute, mesh.Key{1}), 0o600))
+	addr, err := fleet.FreeAddress()
+	p.must(err)
+	node := exec.CommandContext(t.Context(), program, "node", "--data", ".", "--listen", addr, "--http", addr)
+	node.Dir = dir
+	log, err := node.StderrPipe()
+	p.must(err)
+	p.must(node.Start())
+	t.Cleanup(func() { _ = node.Wait() }) // it was killed
+	_, err = bufio.NewReader(log).ReadString('\n')
+	p.must(err)
+	p.Process, p.addr = node.Process, addr
+	p.token, err = store.ReadToken(dir)
+	p.must(err)
+	return p
+}
+
+func (p pausable) pause() {
+	p.must(p.Signal(syscall.SIGSTOP))
+	_, err := syscall.Wait4(p.Pid, nil, syscall.WUNTRACED, nil)
+	p.must(err)
+}
+
+func (p pausable) dial() *net.TCPConn {
+	conn, err := net.Dial("tcp", p.addr)
+	p.must(err)
+	p.Cleanup(func() { conn.Close() })
+	p.must(conn.SetDeadline(time.Now().Add(time.Minute)))
+	return conn.(*net.TCPConn)
+}
+
+func (p pausable) send(conn net.Conn, call, body string) net.Conn {
+	_, err := fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", call, p.addr, p.token, len(body), body)
+	p.must(err)
+	return conn
+}
+
+func (p pausable) confirmed(conn net.Conn) string {
+	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	p.must(err)
+	defer reply.Body.Close()
+	body, err := io.ReadAll(reply.Body)
+	if p.must(err); reply.StatusCode != http.StatusOK {
+		p.Fatalf("%s: %s", reply.Status, body)
+	}
+	return string(body)
+}
+
+func TestAWriteThatWasGivenUpDuringAPauseUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		keptAlive, halfClosed bool
+		between               int
+	}{
+		"a new connection":    {},
+		"an older connection": {keptAlive: true},
+		"behind 300 others":   {between: 300},
+		"closed halves":       {keptAlive: true, halfClosed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startPausable(t)
+			for round := range 6 {
+				path, form := "/v1/record", `{"uplink_mbps": %d}`
+				if round%2 == 1 {
+					path, form = "/v1/privacy", `{"name": "n%d"}`
+				}
+				var later *net.TCPConn
+				if c.keptAlive {
+					later = p.dial()
+					p.confirmed(p.send(later, "GET "+path, ""))
+				}
+				p.pause()
+				for range 3 {
+					p.must(p.send(p.dial(), "PATCH "+path, fmt.Sprintf(form, 1)).Close())
+				}
+				for range c.between {
+					p.must(p.dial().Close())
+				}
+				if later == nil {
+					later = p.dial()
+				}
+				if p.send(later, "PATCH "+path, fmt.Sprintf(form, 7000+round)); c.halfClosed {
+					p.must(later.CloseWrite())
+				}
+				p.must(p.Signal(syscall.SIGCONT))
+				p.confirmed(later)
+				time.Sleep(100 * time.Millisecond) // for the others to do their harm
+				if got := p.confirmed(p.send(p.dial(), "GET "+path, "")); !strings.Contains(got, fmt.Sprint(7000+round)) {
+					t.Errorf("%d was confirmed, and %s has %.70s", 7000+round, path, got)
+				}
+			}
+		})
+	}
+}
