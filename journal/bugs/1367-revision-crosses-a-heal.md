@@ -1,17 +1,24 @@
 # 1367: a revision that crossed a heal left a router out
 
-Status: fixed for the routers that such a result counts. The count was wrong.
+Status: fixed. The count was wrong.
 
-**Found by** a model playing [dense histories of words](../words-by-counts.md). A history made for it was wrong under 2 of 500 seeds from 33000, and is right under both now.
+**Found by** a model playing [dense histories of words](../words-by-counts.md). A history made for it was wrong under 2 of 500 seeds from 33000.
 
 **What happened.** A cut between two sides of three healed just before the mixers met, and a revision crossed it. One router of the side that lacked it had joined the pass, and stayed with the earlier questions. The other two changed over, and served a count of exactly 2.
 
-**Cause.** A mixer whose questions changed late proposes no result. But the other side's mixers had long had the revision, and mixed in that pass though it did not cover them.
+**Cause.** A mixer whose questions changed late proposes no result. But the other side's mixers had long had the revision, and proposed one for a pass that did not cover them.
 
-**Fix.** A router whose questions changed late refuses a result that counts it. In an ordinary late revision there is no result anyway.
+| Option | Outcome |
+| --- | --- |
+| A router whose questions changed late refuses a result that counts it | The first fix, now deleted. The result was still sealed, and a joiner served 7 for 8 in 3 of the test's 30 seeds. It also cost one late router an id that all others answered |
+| A late mixer stops the seal | Not built. Any one could withhold the mesh's answer, and the late side may have no mixer |
+| A mixer that is not counted never proposes | Not built. It would slow ordinary passes |
+| **It does not propose if the pass holds a record whose questions changed late** | Taken |
 
-**Cost.** A router that gets a revision only in an epoch's last E/4 refuses that id, though the others may answer. In 300 scenarios of the operator's work (up to 30 routers, from seed 2000003300000), the answered share was 87.89% before and 87.92% after this and the label's fixes.
+Such a record is marked, and each exchange passes that on, so the mark is wherever the record's weight is. The proposer must then be counted and have had the revision for E/4, in which it has spread on that side.
+One late router withholds nothing, since the mixers of its own side still propose. A pass without a mark sends the same bytes as before.
 
-**Limit.** The result is still sealed, so a joiner could serve it. No run has shown that. Stopping the seal would let any one late mixer withhold the mesh's answer.
+**While releases differ,** a mixer of an earlier one ignores the mark.
 
-**Tests.** `TestARouterThatARevisionReachedLateRefusesAResultThatCountsIt` in `protocol`. `TestARevisionThatCrossesAHealLeavesNoRouterOut` in `sim` plays one of the two seeds.
+**Tests.** `TestNobodyServesACountThatARevisionHasSplitAsACutHealed` in `mixing` builds the joiner's case. `TestARevisionThatCrossesAHealLeavesNoRouterOut` in `sim` plays one of the two seeds.
+600 simulated runs with joiners, from seed 40000, had not shown that case.

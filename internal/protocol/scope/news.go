@@ -20,6 +20,8 @@ type News struct {
 	Leapt bool
 	// OtherWords are the next in rank. Only the side's memory shows which word covers the most.
 	OtherWords []Word `wire:"added,opt,max=3"`
+	// Revised is set if some record of the pass is. It is for the mixers, and has no bearing on the label.
+	Revised bool
 }
 
 // mostWords go into one census.
@@ -27,7 +29,7 @@ const mostWords = 4
 
 // Empty reports whether there is nothing to tell.
 func (n News) Empty() bool {
-	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && n.Since == 0 && !n.Mixed && !n.Leapt
+	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && n.Since == 0 && !n.Mixed && !n.Leapt && !n.Revised
 }
 
 // With returns what two know together, whatever their order. Leaves beyond MostMoves are not taken off.
@@ -38,7 +40,7 @@ func (n News) With(other News) News {
 	if cmp.Or(cmp.Compare(other.Recalled.Term(), n.Recalled.Term()), cmp.Compare(other.Recalled.Date(), n.Recalled.Date())) > 0 {
 		n.Recalled = other.Recalled
 	}
-	n.Since = least(n.Since, other.Since)
+	n.Since, n.Revised = least(n.Since, other.Since), n.Revised || other.Revised
 	if n.Mixed, n.Leapt = n.Mixed || other.Mixed, n.Leapt || other.Leapt; len(other.Moves) > 0 {
 		moves := slices.Concat(n.Moves, other.Moves)
 		slices.SortStableFunc(moves, func(a, b Move) int {
