@@ -53,10 +53,16 @@ func (v *verdict) countLeft(earlier, later headcount) float64 {
 	return float64(len(gone))
 }
 
-// surelyNew counts the routers that a count must have had, and whose disks are newer than a moment.
-func (v *verdict) surelyNew(since float64, in headcount) (least float64) {
+// routerDisk tells a router from the one that its node was before a wipe.
+type routerDisk struct {
+	node  int
+	since float64
+}
+
+// surelyNew counts the routers that a count must have had, and whose disks are newer than a moment and not the side's own.
+func (v *verdict) surelyNew(since float64, own map[routerDisk]bool, in headcount) (least float64) {
 	for _, c := range v.candidatesOf(in.view) {
-		if !c.optional && c.run.remembers > since {
+		if !c.optional && c.run.remembers > since && !own[routerDisk{c.run.node, c.run.remembers}] {
 			least++
 		}
 	}
@@ -173,13 +179,15 @@ func fellFast(p past, from, to headcount) bool {
 // Routers that a side did not count while it held half do not bring it back to half.
 func (v *verdict) stands(from headcount, usual float64, answers past, first int) bool {
 	smaller, was := false, min(usual, from.least)
-	newFrom := from.end() + 0.5
+	newFrom, own := from.end()+0.5, map[routerDisk]bool{}
 	if last := answers[first-1]; 2*last.least >= usual {
 		newFrom = max(newFrom, last.end()-1+edgeBlur)
 	}
 	for _, c := range answers[first:] {
-		if smaller = 2*c.most < usual || smaller && 2*(c.most-v.surelyNew(newFrom, c)) < usual; !smaller {
-			newFrom = max(newFrom, c.end()-1+edgeBlur)
+		if smaller = 2*c.most < usual || smaller && 2*(c.most-v.surelyNew(newFrom, own, c)) < usual; !smaller {
+			for _, member := range v.candidatesOf(c.view) {
+				own[routerDisk{member.run.node, member.run.remembers}] = true
+			}
 		}
 		if !smaller && (c.most >= was-near(was) || v.hours(c.end()+1-from.end()) >= 24) {
 			return false

@@ -226,10 +226,14 @@ func memberCases() []Case {
 	thinned := counted("70 of 100 take in 20, who are away for a while as 30 more fail", 100,
 		fault(Crash, nodes(0, 30), 1.2, 0), fault(Join, nodes(100, 120), 2.2, 0), fault(Crash, nodes(30, 60), 4.2, 0),
 		fault(Crash, nodes(100, 120), 4.2, 5.2), fault(Join, nodes(120, 160), 5.2, 0))
+	missed := counted("70 of 100 take in 20, who are down from then until 30 more have failed", 100,
+		fault(Crash, nodes(0, 30), 1.2, 0), fault(Join, nodes(100, 120), 2.2, 0), fault(Crash, nodes(30, 60), 4.2, 0),
+		fault(Crash, nodes(100, 120), 2.4, 5.2), fault(Join, nodes(120, 160), 5.2, 0))
 	short := func(end float64, routers []int) Reply { return partition(99, end, routers, 100, 1.5) }
 	majority := short(2, nodes(30, 100))
 	return []Case{
 		thinned.seen(majority, short(4, nodes(30, 120)), short(5, nodes(60, 100))).right("whole, as it had counted them", whole(99, 8, nodes(60, 160))),
 		thinned.seen(majority, short(5, nodes(60, 100))).wrong("whole, though it had never counted them", Label, whole(99, 8, nodes(60, 160))),
+		missed.seen(majority, short(4, nodes(30, 100)), short(5, nodes(60, 100))).wrong("whole", Label, whole(99, 8, nodes(60, 160))),
 	}
 }

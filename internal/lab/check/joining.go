@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -73,25 +74,47 @@ func (v *view) falseJoining(now showing) string {
 
 // birth is when a router that an answer may cover got its disk. One with a wiped disk is a new router, and one with a copy may be.
 type birth struct {
-	at   time.Duration
+	disk
 	sure bool
+}
+
+// disk names a router by its node, and when it got its disk.
+type disk struct {
+	node int
+	at   time.Duration
+}
+
+// members is a set that is never changed, since duties share it.
+type members map[disk]bool
+
+// with adds the routers that a view may cover, of those that got their disks after a moment.
+func (m members) with(v *view, moment time.Duration) members {
+	v.truth()
+	more := members{}
+	maps.Copy(more, m)
+	for _, b := range v.expected.births {
+		if b.at > moment {
+			more[b.disk] = true
+		}
+	}
+	return more
 }
 
 // birthOf gives no birth for a router that has had its disk since the mesh was founded.
 func (e *epoch) birthOf(node int, p presence) (b birth, born bool) {
 	for _, r := range slices.Backward(e.nodes[node].runs) {
 		if !r.ownDisk && r.From <= e.From+e.blur {
-			return birth{r.From, p == in && !r.copiedDisk}, r.From > e.firstEnd()+e.Epoch/2
+			return birth{disk{node, r.From}, p == in && !r.copiedDisk}, r.From > e.firstEnd()+e.Epoch/2
 		}
 	}
 	return birth{}, false
 }
 
-// bornAfter bounds the routers in the view's answer that are new since a moment.
-func (v *view) bornAfter(moment time.Duration) (count interval) {
+// bornAfter bounds the routers in the view's answer that are new since a moment, and no members.
+func (v *view) bornAfter(moment time.Duration, known members) (count interval) {
 	v.truth()
 	for _, b := range v.expected.births {
-		if b.at <= moment {
+		if b.at <= moment || known[b.disk] {
 			continue
 		}
 		if count.high++; b.sure {
