@@ -83,6 +83,8 @@ type duty struct {
 	// short is the recent most while there is a shortfall, which the answer for shortSince first showed.
 	short      float64
 	shortSince time.Duration
+	// thinned is the least recent most that is a shortfall, where there is one only if some leaves are not taken off.
+	thinned float64
 }
 
 type fall struct {
@@ -123,6 +125,9 @@ func (d duty) after(v *view, now showing, fast func(last showing) bool) duty {
 	for _, s := range old {
 		if m := s.most(v).low; m >= most {
 			from, most = s, m
+		}
+		if m := s.most(v).low; !below(count, m, shortShare) && below(count, m+float64(v.leftSince(s.end)), shortShare) {
+			next.thinned = math.Ceil(now.count.low / (1 - allowedShortShare))
 		}
 	}
 	if 2*count < most && !slices.ContainsFunc(next.falls, func(f fall) bool { return f.underHalf && f.usual >= most }) {
