@@ -1,6 +1,6 @@
 # 1380: a router behind NAT that no contact answers is left out
 
-Status: open, not traced to its cause. The checker finds a wrong count.
+Status: fixed, in the simulator's account of sides, as an [independent reading](../third-reading.md#rulings) ruled. The count was right.
 
 **Found by** a model checking [the mends for sick machines](../sick-machines.md), with them: `swarm --max-nodes 100 --epochs 1 --seed 3401794`. 64 answers lack router 48, and say `partition`.
 
@@ -9,4 +9,9 @@ One of those that it probes is alive, but behind NAT too. If it knows nobody tha
 
 `05dba31` is right on this seed. Of 30 seeds of the same scenario, 3401817 is wrong before and after, as `inconsistent`.
 
-**Test.** None.
+**Cause.** Routers that know no address of each other are separate sides. But the simulator took each packet to tell all that its sender knew, so one reply had told router 48 of everyone.
+
+**Fix.** A router behind NAT now learns only its senders, and the addresses whose bytes were in their messages. Open routers and meshes with homes are as before.
+With only that change, the seed has no wrong answer at `bbc1cd31`. It still fails as `slow_recovery` there, since router 48 does not answer for itself. Seed 3401817 was not played again.
+
+**Tests.** `TestARouterBehindNATKnowsOnlyTheAddressesThatItWasSent` in `sim`. `TestEachRoutersBookHasAllOfItsContacts` makes sure that no address which a router really has is left out.

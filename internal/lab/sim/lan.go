@@ -47,6 +47,7 @@ func (w *world) joinLAN(h *Host, line scenario.Line) {
 	case line.Inner(int(h.index)):
 		h.lan = w.hosts[line.Uplink.First].lan
 	case line.LAN.Masquerade:
+		w.homes = true
 		h.lan = &lan{
 			LAN: line.LAN, routers: w.hosts[h.index:min(int(line.Uplink.End), len(w.hosts))],
 			life: w.links.MappingTime(), rng: scenario.NewStream(w.plan.File.Seed, 1<<61+uint64(h.index)),

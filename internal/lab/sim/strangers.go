@@ -8,7 +8,7 @@ import (
 // fewForStrangers is the most hosts whose addresses are followed. They all fit in one shard, so the books need no lock.
 const fewForStrangers = nodesPerShard
 
-// addressBook has a bit for each node whose present address a router could know, if every packet had told all that its sender knew.
+// addressBook has a bit for each node whose present address a router could know, if every packet had told all that its sender knew. See passAddresses for NAT.
 type addressBook []uint64
 
 func (b addressBook) has(node int) bool { return b[node/64]>>(node%64)&1 == 1 }
@@ -74,7 +74,7 @@ func (w *world) tell(p *packet, now time.Duration) {
 		return
 	}
 	known := w.books[p.to].has(int(p.from))
-	w.books[p.to].addAll(w.books[p.from])
+	w.passAddresses(p)
 	if from := &w.hosts[p.from]; from.lan != nil || p.fromPort == from.portFor(p.to) {
 		w.books[p.to].add(p.from)
 	}
