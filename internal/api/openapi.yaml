@@ -7,6 +7,7 @@ info:
     those listed here keep their meaning. Any path answers 421 to a host name that
     is neither the router's own nor listed by its operator, 400 to a query that cannot
     be decoded or gives a parameter two values, and 431 to headers over 12 KiB.
+    A write answers 408, and changes nothing, if its client does not show that it is still connected.
 servers:
   - url: /
 
