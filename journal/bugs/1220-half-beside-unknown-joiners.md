@@ -1,19 +1,44 @@
-# 1220: half passes for the mesh beside joiners that nobody knows
+# 1220: a router that is back cannot know of joiners behind a cut
 
-Status: fixed. The numbers were right for the side that they covered.
+Status: open in meshes of over 1,600, and no fix is possible while routers serve after a blackout. Smaller meshes refuse instead. The numbers are right for the side that they cover, and the reply says that it does not cover the router.
 
 **Found by** a model mending [1020](1020-half-taken-for-the-mesh.md).
 
-**What happens.** A fourth router starts behind a cut, and reaches none of the three. One of those is cut off alone, comes back, and serves the answer of the other two with `covers_this_router: false`.
+## What a router must know
 
-**Cause.** The three see just what they would see without the fourth. It takes at least as many unknown routers as the answer counts, less one. A joiner behind NAT is unknown too until a count shows it, since it is no contact.
+The promise lets it serve "the mesh's answer" if it "was cut off alone or with under 1% of the mesh". The project also requires that it does serve, since [that sets the p99 age](../back-from-a-blackout.md).
+The checker takes the mesh for all running processes, and its answer for that of over half of them. So router R must know that **(A)** few were behind its cut, and **(B)** the answer's side was over half.
 
-**Fix.** `missesOne` is deleted, and with it the comparison with the contacts that [1020](1020-half-taken-for-the-mesh.md) had added. So no router of a mesh of up to 1,600 serves an answer that does not cover it.
+## Why it cannot
 
-No part of the rule could be kept as safe: a router sees the same with and without the unknown ones. A least size would only have made the error rarer.
-That goes for the rule of large meshes too, which stays. To mislead it, about 1,600 routers that no count has shown must be behind a cut, and be as many as all the rest.
+In each pair, R of 1,800 is cut off for a while and comes back. It must serve in the first history, and must not in the second.
 
-**Cost,** by itself, on the real day at 40 s, with 40 epochs under each seed from 32000. None was wrong.
+| It lacks | First history | Second history |
+| --- | --- | --- |
+| A | Nothing else happens | 20 processes start behind R's cut. Their contacts are beyond it, and another cut keeps them away after R is back |
+| B | Nothing else happens | 1,800 start behind another cut, which does not heal |
+| B, even if only members count | Member X has crashed | X was cut off at that moment, and 1,800 have joined through it |
+
+In each second history, no packet of the added processes, or of X after its fault, reaches R or its side. So every router there has the same packets, clock and disk in both, whatever the protocol, and gives the same reply.
+No message can bring the knowledge, since nobody who has it can be reached. Waiting cannot, since the cut may outlast the answer. An operator's list of routers would be the same in both, as joining takes only the key and a contact.
+The argument holds at every size: A takes 1% of the mesh, or one process in a mesh of up to 200.
+
+The first two pairs were played under seed 40100, and R's trace is the same within each. The checker passes both first histories, and convicts A's second. It passes B's, since it holds each cut to over half singly.
+
+## What is left to choose
+
+| Choice | Outcome |
+| --- | --- |
+| Never serve | Ends the bug, since the promise says "may". It gives up the requirement, and about 8 s of p99 age among 10,000 |
+| Serve only if the count misses well under 1% | **As built.** It never holds among 1,600 or fewer. Above that, over 15 processes that no count has shown must be behind R's own cut |
+| Also serve if the count misses just one | [A patch](../patches/1220-small-meshes-serve.patch). It meets the requirement at every size, but one unknown joiner then misleads it, and the swarm finds that (1020, [1260](1260-half-passes-for-the-mesh-behind-nat.md)) |
+| Read "the mesh" as the routers that the side's counts have shown | Then all six histories are right. The promises point that way: R serves "as a joiner does", "a side need know only what its own answers showed", and routers that cannot reach each other are separate sides. It would loosen the checker, so it was not taken without an independent reading |
+
+If the 20 come back together with R, the checker convicts too, and then the side has heard of them before its pass. A rule for that was not built: it would narrow the bug and not end it.
+
+## What refusing costs small meshes
+
+By itself, on the real day at 40 s, with 40 epochs under each seed from 32000. None was wrong. "The rule" is that of the patch.
 
 | Routers | Seeds | Answered with the rule | Without | p99 age with it | Without |
 | --- | --- | --- | --- | --- | --- |
@@ -24,4 +49,4 @@ That goes for the rule of large meshes too, which stays. To mislead it, about 1,
 
 The last row is luck, since the change can only refuse. The median age moves by 0.1 s at most.
 
-**Test.** `TestARouterThatIsBackTakesNoHalfForTheMesh` in `sim`.
+**Tests,** in `sim`. `TestOpenARouterCannotTellThatJoinersWereCutOffWithIt` plays the first pair, requires the same trace, and expects the conviction. `TestARouterThatIsBackTakesNoHalfForTheMesh` has a small mesh refuse.
