@@ -85,6 +85,7 @@ func (p pausable) confirmed(conn net.Conn) string {
 
 func TestAWriteThatWasGivenUpDuringAPauseUndoesNoLaterOne(t *testing.T) {
 	t.Parallel()
+	writes := []struct{ path, form string }{{"/v1/record", `{"uplink_mbps": %d}`}, {"/v1/privacy", `{"name": "n%d"}`}}
 	for name, c := range map[string]struct {
 		keptAlive, halfClosed bool
 		between               int
@@ -98,10 +99,7 @@ func TestAWriteThatWasGivenUpDuringAPauseUndoesNoLaterOne(t *testing.T) {
 			t.Parallel()
 			p := startPausable(t)
 			for round := range 6 {
-				path, form := "/v1/record", `{"uplink_mbps": %d}`
-				if round%2 == 1 {
-					path, form = "/v1/privacy", `{"name": "n%d"}`
-				}
+				path, form := writes[round%2].path, writes[round%2].form
 				var later *net.TCPConn
 				if c.keptAlive {
 					later = p.dial()
