@@ -1,7 +1,5 @@
 # Knowing a bridge before the pass
 
-The form that is called applied below was [taken out again](choosing-among-mends.md), and is [a patch](patches/bridges-on-links.patch).
-
 **Applied:** [the second version](#the-second-version), with [one more rule](#groups-that-were-not-there).
 
 All figures are from simulated meshes. Nothing here has run on real processes.

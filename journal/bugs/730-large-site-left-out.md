@@ -1,6 +1,6 @@
 # 730: a large site with one path left is left out
 
-Status: open. What is said below of [bridges-on-links.patch](../patches/bridges-on-links.patch), its fix and its tests, holds only with that patch, which [is not applied](../choosing-among-mends.md).
+Status: open, tried. Mostly mended in a mesh of up to 640.
 
 **Found by** the model that mended [607](607-last-path-is-found-late.md), of which it is the rest.
 

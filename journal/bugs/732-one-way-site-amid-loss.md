@@ -1,6 +1,6 @@
 # 732: amid loss, a site whose direct paths fail one way is left out
 
-Status: open. What is said below of [bridges-on-links.patch](../patches/bridges-on-links.patch), its fix and its tests, holds only with that patch, which [is not applied](../choosing-among-mends.md).
+Status: open, tried.
 
 **Found by** the model that mended [731](731-one-way-site-left-out.md), of which it is the rest: 4 of 60 runs at 10% loss, and 2 of 160 at 1%.
 

@@ -147,11 +147,21 @@ func omitsUncanvassed(s setting, gateway int, failAt time.Duration, failed func(
 	return nil
 }
 
-func TestOpenASiteWhoseLastPathLosesItsCanvassIsNotLeftOut(t *testing.T) {
+func TestASiteWhoseLastPathLosesItsCanvassIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		if err := omitsUncanvassed(setting{Seed: seed, Routers: 48, Turn: 2, Latency: 40 * time.Millisecond}, 32, end, behind(32), 6, 6); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// The paths fail as the mixers meet, too late for a bridge to be known in that pass.
+func TestOpenASiteThatLosesItsFirstCanvassIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	var failure error
-	for seed := uint64(0); seed < 20 && failure == nil; seed++ {
-		failure = omitsUncanvassed(setting{Seed: seed, Routers: 48, Turn: 2, Latency: 40 * time.Millisecond}, 32, end, behind(32), 6, 6)
+	for seed := uint64(0); seed < 40 && failure == nil; seed++ {
+		failure = omitsUncanvassed(setting{Seed: seed, Routers: 28, Turn: 2, Latency: 40 * time.Millisecond}, 17, end+epoch/2-epoch/7, failsOneWay, 1, 1)
 	}
 	testenv.KnownBug(t, 732, failure)
 }
