@@ -1,6 +1,6 @@
 # 1451: a site with its own executors is left out when its go-between fails
 
-Status: open. What is said below of [rosters.patch](../patches/rosters.patch), its fix and its tests, holds only with that patch, which [is not applied](../choosing-among-mends.md). `TestOpenTheOnlyMixerToASiteWithItsOwnExecutorsFails` is expected to fail.
+Status: fixed among up to some dozens of mixers. [1453](1453-go-between-without-a-roster.md) is what remains.
 
 **Found by** the model that traced [1320](1320-one-way-offers-raise-the-count.md) and [1450](1450-pair-behind-a-mixer-with-an-heir.md), by making their site larger. It has not been seen in the swarm.
 

@@ -1,6 +1,6 @@
 # 1452: a go-between gives a site the token, and fails before it brings a half back
 
-Status: open. What is said below of [rosters.patch](../patches/rosters.patch), its fix and its tests, holds only with that patch, which [is not applied](../choosing-among-mends.md). `TestOpenTheOnlyMixerToASiteWithItsOwnExecutorsFails` is expected to fail.
+Status: fixed wherever [1451](1451-site-that-nobody-watches.md) is.
 
 **Found by** the model that fixed that bug, by moving the failure. It has not been seen in the swarm.
 

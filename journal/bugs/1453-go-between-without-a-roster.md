@@ -1,6 +1,6 @@
 # 1453: among many mixers, a site is still left out when its go-between fails
 
-Status: open. What is said below of [rosters.patch](../patches/rosters.patch), its fix and its tests, holds only with that patch, which [is not applied](../choosing-among-mends.md). `TestOpenTheOnlyMixerToASiteWithItsOwnExecutorsFails` is expected to fail.
+Status: open. It is what remains of [1451](1451-site-that-nobody-watches.md), and has been seen only by construction.
 
 **Found by** the model that fixed that bug.
 

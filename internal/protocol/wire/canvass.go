@@ -49,9 +49,11 @@ type Canvass struct {
 	Leg    Leg `wire:"bits=2"`
 	// Sparing says that each link is to be told only from the end that picked it.
 	Sparing bool
+	// Mixed is the roster of the mixer that began it.
+	Mixed Roster `wire:"added"`
 }
 
 // On is the canvass for another leg.
 func (m *Canvass) On(leg Leg) *Canvass {
-	return &Canvass{Head: m.Head, Circle: m.Circle, Leg: leg, Sparing: m.Sparing}
+	return &Canvass{Head: m.Head, Circle: m.Circle, Leg: leg, Sparing: m.Sparing, Mixed: m.Mixed}
 }

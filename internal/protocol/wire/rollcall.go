@@ -237,6 +237,8 @@ type Seal struct {
 	Sketch   Sketch
 	Listed   Listed    `wire:"opt,max=12"`
 	Long     *LongList `wire:"added,opt"`
+	// Covers has the mixers whose reports, or whose executors' reports for them, are in the sender's sketch.
+	Covers Roster
 }
 
 // MaxFamilies is how many wards one copy names.
