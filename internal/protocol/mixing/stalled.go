@@ -9,11 +9,13 @@ import (
 // cannot be withdrawn, so either would let that one machine withhold everybody's answer.
 
 // hearHandIn takes a record, unless it would be doubted where one of the two routers has stalled.
+// Nor does it take a stalled router's so late that it would cost an attempt, unless the mixer has stalled too, as all may have.
 func (m *Mixer) hearHandIn(from wire.Peer, h *wire.HandIn) {
 	unfit := m.unfitToJudge(h.Ward)
+	spoils := h.Stalled && !h.Kept && !m.env.StalledSince(m.epoch) && m.elapsed() > handInHops*m.hop()
 	switch {
 	case h.Query || !unfit && !h.Stalled || h.Revision != uint32(m.revision.Digest):
-	case m.verdict(&h.Record, &h.History) == presence.In:
+	case m.verdict(&h.Record, &h.History) == presence.In && !spoils:
 	case h.Stalled:
 		h.History = presence.WithSleep(h.History) // it is in a blur, so it needs no other proof to be out
 	case m.verdict(&h.Record, &h.History) == presence.Doubt:
