@@ -22,6 +22,8 @@ type goBetween struct {
 	oneWay bool
 	// relayed has only half of the routers mix, and lets a canvass reach a mixer only by way of its routers.
 	relayed bool
+	// acquainted keeps the site and the go-between in the views of the site, where many others would crowd them out.
+	acquainted bool
 	// rosterless has router 0 keep no roster.
 	rosterless bool
 	// The go-between loses touch with all mixers once it has sent such a packet.
@@ -44,6 +46,19 @@ func (g goBetween) carries(k packet) bool {
 	return !meeting || g.named && meet.Ask == (from >= g.core)
 }
 
+func (g goBetween) acquaint(r *router) {
+	if r.index < g.core || r.mixer() == nil {
+		return
+	}
+	for _, other := range r.world.routers {
+		if addr := wire.AddressOf(other.addr()); other.index < g.core-1 {
+			r.mixer().Forget(addr)
+		} else if other != r {
+			r.mixer().Learn(addr)
+		}
+	}
+}
+
 // play also reports whether the pass got as far as the failure.
 func (g goBetween) play(seed uint64) (w *world, failed bool) {
 	s := setting{Seed: seed, Routers: g.core + g.site, Turn: 1, Latency: 40 * time.Millisecond}
@@ -51,7 +66,9 @@ func (g goBetween) play(seed uint64) (w *world, failed bool) {
 		s.Turn = 2
 	}
 	w = newWorld(s)
-	w.runUntil(end - epoch/7)
+	if w.runUntil(end - epoch/7); g.acquainted {
+		w.stepped = g.acquaint
+	}
 	w.meddle = func(k packet) []time.Duration {
 		if c, ok := wire.Decode(k.payload).(*wire.Canvass); ok && g.relayed && c.Leg == wire.ToLink && k.to.mixer() != nil {
 			return nil
@@ -124,6 +141,15 @@ func TestAGoBetweenFailsAfterItsFirstExchangeWithASite(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestAGoBetweenFailsAmongManyMixers(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	w, failed := goBetween{core: 160, site: 5, acquainted: true, failsAfter: ofKind(wire.KindCandidate)}.play(41200)
+	if err := w.wrongCount(); err != nil || !failed {
+		t.Errorf("the go-between has failed: %v; wrong count: %v", failed, err)
 	}
 }
 
