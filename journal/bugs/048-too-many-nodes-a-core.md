@@ -24,3 +24,28 @@ Neither trial was kept.
 A slower roll call with fewer repeated calls gave 20%. The third seed's lasting overload was not traced.
 
 **Test,** now, in `internal/lab/sim`: `TestAnsweredShare/turn-1-on-shared-machines`. Four seeds answered every id.
+
+## The roll call, again
+
+Lost ids were traced by each mixer's phases, and the packets of each kind in every two seconds. The two machines carry about 6,000 in that time, and a roll call is 17,000 calls.
+
+| Cause | Rule | By itself, in its test |
+| --- | --- | --- |
+| The calls went out at once, ahead of the candidate, the later pledges and the next flood. Those were repeated, and kept the queue full until all dropped out | A mixer that remembers a jam spreads its calls until the candidate should have reached all | At most 8 calls at once, for 30 |
+| Under a short hop no call had come when repeats were due, so nothing showed a queue. 150,000 repeats followed in four seconds | Few repeats while most partners have not called and no repeat has been answered | At most 2 repeats a call, for 21 |
+| The mixers agreed on counts that were not whole, as after an early crash, so the mixing never grew calm. Up to 70 rounds for 30 then doubled the roll call | It ends when five partners miss the candidate as the mixer itself does | 2,936 offers for 4,013 |
+
+| Build | Seeds | Answered |
+| --- | --- | --- |
+| Before | 41000 to 41017 | 94.4% |
+| With bridges and rosters | 11 to 14, 41000 to 41013 | 88.9% |
+| And the first two rules | The same | 98.9% |
+| Those, but any mixer spreads its calls under a long hop. Not kept | The same | 92.2% |
+| All three rules | The same, and 41014 to 41031, which guided nothing | 100% and 97.8% |
+
+One id is 1.1 points, and ids are often lost in pairs, so the middle rows may differ by chance.
+A single copy of the audit's last asks after a jam was tried too. The three runs in which audits gave up answered all ids without it.
+
+**Left.** Both ids still lost followed the first pass in which all 400 mixed. Too few mixers remembered a jam, so the hop was short.
+
+**Tests.** `repeats_test.go` and `standstill_test.go` in `mixing`.

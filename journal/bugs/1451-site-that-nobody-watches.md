@@ -1,6 +1,6 @@
 # 1451: a site with its own executors is left out when its go-between fails
 
-Status: fixed among up to some dozens of mixers. [1453](1453-go-between-without-a-roster.md) is what remains.
+Status: fixed. [1453](1453-go-between-without-a-roster.md) has what remains, and the roster's present form.
 
 **Found by** the model that traced [1320](1320-one-way-offers-raise-the-count.md) and [1450](1450-pair-behind-a-mixer-with-an-heir.md), by making their site larger. It has not been seen in the swarm.
 

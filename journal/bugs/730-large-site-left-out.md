@@ -1,6 +1,6 @@
 # 730: a large site with one path left is left out
 
-Status: open, tried. Mostly mended in a mesh of up to 640.
+Status: open. A site with a few paths is mended in a mesh of up to 640, and in a larger one only by [a patch](../patches/bridges-at-any-size.patch) that is not applied. One whose gateway reaches many of the rest has no bridge, and is still left out if every canvass is lost, which has been seen only by construction.
 
 **Found by** the model that mended [607](607-last-path-is-found-late.md), of which it is the rest.
 
@@ -32,3 +32,26 @@ Nearly all others were refused. In both wrong ids the ends of those paths bore t
 
 With its second version, which is applied, those halves had no wrong id in 500, for 14. In its last form they had none in 400 from seed 38600, for 9.
 It does nothing at a router that never heard two thirds of the mesh, as where many are behind NAT.
+
+## In a mesh of over 640
+
+With the patch, bridges are found there too, and a group's size is scaled up from the contacts. In each wrong run that was looked at, a path had been used within E/5 after the others failed, which is before the winners differ. The site then stayed apart for good.
+
+| 80 routers with six paths to 620, seeds 41500 to 41529, which guided nothing | Wrong ids of 300 | Runs with one | Apart, as allowed |
+| --- | --- | --- | --- |
+| Before | 21 | 3 | 99 |
+| After | 0 | 0 | 122 |
+
+Nearly all other ids are refused. No site in a mesh of over 700 was played. The patch's test has an earlier seed, with eight wrong ids before.
+
+| The bad days at 2,000 routers and 48 s, seeds 41400 to 41403: answered, B/s | Crash | Random cut | Reboots | Region cut |
+| --- | --- | --- | --- | --- |
+| Without rosters or the mends of 48 | 97.7%, 220 | 94.1%, 241 | 97.1%, 238 | 86.1%, 256 |
+| With them | 100%, 225 | 97.1%, 245 | 97.1%, 239 | 88.6%, 259 |
+| And bridges, tried by any router that reaches few | 100%, 233 | 97.1%, 258 | 98.6%, 251 | 85.7%, 278 |
+| The patch: only by one that has also had a new winner | 100%, 230 | 96.9%, 269 | 98.6%, 246 | 87.7%, 272 |
+
+In the third row each blackout cost a round of trials. In the last, probes and their replies add 3 to 5 B/s, and 13 with the region's cut. The rest of the random cut's rise is mostly doubts, and was not traced. No group was named in those 16 runs.
+
+**Why it is not applied.** With it `swarm:3` recovers too slowly, which fails `TestASliceOfTheSwarm`. No group is named there. About five routers are cut off together for four slots, under a winner of their own that is not yet in office. They are doubted for three ids, and with the patch all three are lost, for two without it.
+On twelve seeds of that scenario from 41600, none recovered too slowly with or without the patch. It should apply once such doubts cost no answer.

@@ -1,12 +1,12 @@
 # 732: amid loss, a site whose direct paths fail one way is left out
 
-Status: open, tried.
+Status: open only for the first pass after the paths fail, for a site of under a fifth of the side or over 300 routers, and for a site at the end of a chain.
 
 **Found by** the model that mended [731](731-one-way-site-left-out.md), of which it is the rest: 4 of 60 runs at 10% loss, and 2 of 160 at 1%.
 
 **Cause.** That fix needs all five queries, at a mixer that does not take its line for lossy. And the word of strays goes only over the links of that mixer's routers, none of which may lead to the core.
 
-**Test.** `TestASiteThatStillHearsTheRestAmidLossIsNotLeftOut` and `TestASiteWithOneMixerIsNotLeftOutAmidLoss` in `internal/protocol/mixing`. `TestOpenASiteWhoseLastPathLosesItsCanvassIsNotLeftOut` is expected to fail.
+**Test.** `TestASiteThatStillHearsTheRestAmidLossIsNotLeftOut` and `TestASiteWithOneMixerIsNotLeftOutAmidLoss` in `internal/protocol/mixing`. `TestOpenASmallSiteThatLosesItsFirstCanvassIsNotLeftOut` is expected to fail.
 
 **Second attempt.** Over ten ids instead of three it was far commoner, and ten traces showed two causes.
 
@@ -34,4 +34,8 @@ Status: open, tried.
 | 1 | The word of strays reached a mixer in time and had no effect, probably because the groups had other winners after the end |
 | 2 | All but one or two records had reached the rest, and both groups bore one circle's name. Why those routers' doubts did not stand was not traced |
 
-Refusing each count that falls in the pass itself should close most of it, but would cost an id at many a crash. That was not built.
+**Fourth attempt: the first pass is refused** if over a fifth and at most 300 of the routers are missing, and most links failed in the epoch's last three slots or after. `TestASiteThatLosesItsFirstCanvassIsNotLeftOut` then passes on its 40 seeds.
+Eleven shapes had 2 wrong ids in 6,600 from seed 41300, both such first passes, and both are now refused. The site behind a chain did not recur there, and has no test.
+
+Nothing cheaper can work. Until a packet crosses the last path, the rest see exactly what the site's crash would show, so they must refuse both or neither.
+The promises would allow refusing every late fall. The limits are a choice: without them about half of all outages would cost an id.
