@@ -1,6 +1,6 @@
 # 369: routers are left out when the few that can be dialed fail together
 
-Status: open, tried.
+Status: fixed where the router knows an address that it can dial. The rest is a limit.
 
 **Found by** a model running the swarm at all sizes. `swarm:7474100023` overlooked one router. Cut down to 600 routers, 95% behind NAT, with slow lines for 5% and a pause of all mixers, it gave a wrong exact count in 11 of 30 seeds, and overlooked a router in 24. It was seen only in the simulator.
 
@@ -23,7 +23,28 @@ Two of 78 later runs still did. In one, 44 probes passed for proof with a quarte
 With [the firm proof](../firm-silence.md), such a router also asks the last 24 that have replied, and a silence counts for no more probes than it has had answering contacts.
 Where most of the judge's links are behind NAT, failures of under 5% now explain a silence too, if it is short enough for them. `TestASmallFallExplainsTheSilenceOfARouterThatReachedFew` was the expected failure, and passes. No run shows by how much either lowers the rate.
 
-**Why it stays open.** The mixers' links are a sample, and may include none of the few that failed. Take a router R that can dial only a set F, and two histories. In one, F pauses for two slots. In the other, R's line is dead for those slots, and F pauses as well.
-R gets no packet in either, and if no other router happens to send to it, each of those sees the same in both. R must be counted in the first, if another could have dialed it, and is blurred in the second.
-So only a doubt is right in both. While the judge knows nothing of F, it would have to doubt each blackout of a router that reaches few, and ten such routers could withhold the means of 1,000, which promise 6 forbids.
-That is no proof of impossibility: the members of F could vouch afterwards that they had been running, as [ties](../ties.md) do. That is not built. `TestOpenAFailureThatNoMixerSawExplainsTheSilenceOfARouterThatReachedFew` is expected to fail.
+**A failure that no mixer sees.** The mixers' links are a sample, and two failed routers are no fall. So the router itself now makes sure.
+If those that have answered it are few, each of the 24 aimed asks of a proof comes with a 24th of its table. No proof is then complete before every contact has been asked since the last reply, and one that answers becomes a link.
+Those probes add no weight, or the contacts that never answer would outweigh one that does. A draft counted them, and also went by the last count alone, which such a router may never have had. It mended nothing.
+
+We take a tenth of n routers as the most that can fail unseen ([a crash of a tenth shows as 4 to 6%](../falls-by-slot.md)). So k repliers are few if k ≤ n/10 and n·0.1^k is over one in a million: up to 8 among 600, and 12 among four million.
+With more, the chance that such a failure, drawn by chance, takes all of some router's is under one in a million.
+
+| A router of 100 has reached two, which crash, and three of its contacts could answer | Wrong counts, 30 seeds |
+| --- | --- |
+| `7dd1ba56` | 7 |
+| With the sweep, and [a stride](../patches/sweep-strides.patch) in the search | 0 |
+
+No verdict changes, so it adds no doubt, and a blackout of such a router costs one table of probes. It began 38 to 82 sweeps in two runs of each bad day at 2,000 routers, 12 in 503 small scenarios of the swarm, and none on `full-machines`.
+Having the few vouch afterwards was not built: it needs a new field, and doubts each blackout whose witness is late.
+
+**The limit.** Take a router R that nobody can dial. It can dial running routers, but has never been told an address of one, and all that it has reached crash. In a second history R crashes with them.
+In the first, R's packets reach nobody and nobody's reach R. So every other router gets the same packets in both, and serves the same. A reply that is right in the first must allow for a record that nobody holds, and so refuse the means.
+It would do so in the second too, for as long as R might be running, against promise 7. No rule of the verdict can mend that.
+Only telling R more addresses beforehand could, and that makes it rarer, not impossible: which paths will work is not known then, and no table holds a mesh of millions.
+The promises make such a router a side of its own if it can talk with under 1% of the rest, and at most 100. Beyond that it depends on whether "know no address of each other, directly or not" counts a chain through routers that R cannot dial.
+
+A contact gets one probe of the sweep, beside those of the search. That this one can be lost belongs to [1541](1541-odds-of-a-proof.md).
+
+**Tests.** `TestARouterWhoseFewPeersFailUnnoticedIsNotLeftOut` and `TestAProofByFewRepliersAsksEveryContactOnce`. `TestOpenARouterThatKnowsNoneOfThoseItCouldDialIsNotLeftOut` shows the limit.
+They replace an expected failure that asked the judge to void every silence of a router that reaches few, which would doubt each of its blackouts.
