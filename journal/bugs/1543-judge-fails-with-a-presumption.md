@@ -1,0 +1,17 @@
+# 1543: a router is left out if the mixer that found it out then fails
+
+Status: fixed. It gave a wrong count.
+
+**Found by** a model going through the silent paths of [bug 1](001-wrong-swarm-scenarios.md), where it was listed and had never been shown.
+
+**Cause.** A mixer keeps the record of a router that is out by silence, and doubts it if the candidate shows a fall that explains the silence. The router has been told that it is out, and says no more. Nobody else had that record.
+With 40 of 100 routers paused and that mixer crashing after its verdict, 11 of 12 seeds served an exact 59 for 60. The test drops the router's packets during the pause, which is what it would see if it had asked only the paused.
+
+**Fix.** The mixer gives its executors a copy. They weigh it unless the mixer has reported by itself, since five judges would doubt more than one. None of those seeds is then wrong, and all answer.
+The copy is a silent doubt, so the format is unchanged, and an earlier release keeps it as one.
+
+**Cost.** Four packets for each such record. Two runs of each bad day at 2,000 routers had 900 to 4,100 records, and took from 1.4% fewer to 1.6% more bytes.
+
+**Left.** Like those of a doubt, the copies are not acknowledged. All four can be lost, or held back by a swamped mixer, which must then fail too ([1541](1541-odds-of-a-proof.md)).
+
+**Test.** `TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes`.
