@@ -54,4 +54,15 @@ The chosen form played 135 scenarios of the swarm from offset 3,900,000, in two 
 - A line that loses 70% completes one round trip in 11, and the weight grows only under one in 18. So it seldom gets its proof, however long it asks.
 - [881](bugs/881-slow-poor-lines-withhold-answers.md) is not helped: one seed had 15 trials and one proof. [362](bugs/362-very-poor-lines-stop-a-small-mesh.md) still shows.
 
-Trials are now [limited to 640 routers](choosing-among-mends.md).
+## The limit of 640 routers
+
+[It was set](choosing-among-mends.md) because `swarm:3` recovered slowly without it. That seed's trouble has nothing to do with trials.
+Routers 181 to 186 lose the rest together for the last four slots of the epoch that ends at 7, as when a shared uplink drops. They keep each other company, under winners that never get into office, so several have no proof.
+They are doubted in up to three ids, and in the first as strays, which are not listed ([1423](bugs/1423-a-stray-costs-the-first-id.md)). All four builds that we traced, with the limit and without, lose the third. Whether the first two are both lost or late is luck.
+
+| That scenario under 16 seeds from 42300, at `7dd1ba56` | Answered | Slow to recover | Doubts that reached a seal | B/s |
+| --- | --- | --- | --- | --- |
+| With the limit | 92.8% | 0 | 199 | 203 |
+| Without | 90.7% | 1 | 206 | 205 |
+
+One seed's share varies from 73% up, so these runs show neither a cost nor a gain. [Deleting the limit](patches/trials-at-any-size.patch) waits until such a group costs no id, since `TestASliceOfTheSwarm` fails with it.

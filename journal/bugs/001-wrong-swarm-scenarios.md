@@ -1,6 +1,6 @@
 # 001: 27 of 24,025 swarm scenarios were wrong
 
-Status: open, tried.
+Status: a limit, that a router which no mixer hears is left out. What could still be built is in bugs 1540 and 1541.
 
 **Found by** the swarm. A model traced all 27 to six causes. In 19 a connected router was out "by proof" of a silence that its own line had not caused.
 
@@ -41,21 +41,34 @@ Heeding it after growth too (`journal/patches/strays-after-growth.patch`) mends 
 In `swarm:7272300284`, nearly all of 120 routers left ten seconds after one had joined, and one of them came back from a disk that lacked the joiner.
 The joiner had stopped asking for contacts at the side's count, two short, and lacked just that one. Routers that know no address of each other are separate sides, and both said `partition`; the checker assumes that every packet tells all. 280 seeds of three like scenarios did not repeat it, so nothing was changed.
 
-**Why it stays open.** The goal is no wrong answer in 300,000 epochs of all sizes, and no such run has been made. These silent paths are known:
+**The silent paths that were left,** each read again at `7dd1ba56`. The run of 300,000 epochs of all sizes that was once the goal has not been made.
 
-- A router whose links all die may still search for two slots, and 30 probes in vain pass for proof with 30% missing.
-- Each test of a line is a sample. With [the firm proof](../firm-silence.md) a line just short of poor fails one once in a million times, if its losses are independent and all whom it asks would answer. A joiner keeps the weak proof until its first reply.
-- A router that is slow for a slot while all machines are overloaded can be out. One launch of `overload-passes` overlooked one, in an id that was refused. One of 20 seeds of `turn-1-on-shared-machines` overlooked five, also in a refused id, and was not traced.
-- The seal waits for a late doubt only if 2% are missing.
-- What a mixer keeps of a router that is out by silence is not copied to its executors.
-- What is left of bugs 3 and 6.
+| Path | Now |
+| --- | --- |
+| A router's links die, and 30 probes of its search pass for proof | Ended by the firm proof ([1422](1422-a-run-of-dead-contacts.md)), and for a router that reaches few by a sweep ([369](369-the-few-open-routers-fail.md)) |
+| Each test of a line is a sample | Its odds are for one line, not the mesh: [1541](1541-odds-of-a-proof.md) |
+| A joiner keeps the weak proof until its first reply | [1540](1540-joiners-weak-proof.md) |
+| A router is out while all machines are overloaded | Two causes were found: [1241](1241-out-on-a-full-machine.md) and 1560. The old leads, of `overload-passes` and `turn-1-on-shared-machines`, were redrawn and never traced |
+| The seal waits for a late doubt only if 2% are missing | No loss was found. One router of 64 or 120 got round trips of nearly E/30, or holds of up to that with and without 30% loss. That began up to E/3 before the pass, and its mixer, its family or nobody crashed. None of 216 runs left it out. That is a search, not a proof |
+| What a mixer keeps of a router that is out fails with it | Real, and fixed: [1543](1543-judge-fails-with-a-presumption.md) |
+| What was left of bugs 3 and 6 | The first is a blur now, and the second is fixed ([600](600-no-record-gets-out.md)) |
 
-**A seal does not wait for a router that it has not heard.** Take a router R on a line that loses 55%, and two histories that agree until E/30 before an epoch's end. In one R crashes then. In the other every packet that it sends from then until the seal is lost by chance.
-Every other router gets the same packets in both, so they serve the same. In the second R is in no blur: its line is not poor, and its bad luck covers under E/12 of the epoch. So a right reply must allow for R's record, which nobody holds, and refuse the means.
-The same refusal then follows each such crash or blackout. Ten routers that flap could cause that in most passes, which promise 6 forbids. The argument leaves two ways out: copies of every record that are given away before the end, or a blur for this case. Neither is built, and the docs state it as an assumption.
-It does not cover the expected failure below, in which R's beats still get through.
+**The limit: a seal does not wait for a router that it has not heard.** Take a router R on a line that loses 55%, and two histories that agree until E/30 before an epoch's end. In one R crashes then. In the other every packet that it sends from then until the seal is lost by chance.
+Every other router gets the same packets in both, so they serve the same. In the second R is in no blur, so a right reply must allow for its record. Copies given away earlier do not help, since R may have changed the record just before that moment.
+So the means would be refused after each such crash or blackout. Ten routers that flap could cause that in most passes, which promise 6 forbids.
 
-**Tests.** `TestARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut` now passes. `TestOpenARouterWhoseFirstDoubtsAreLostByChanceIsNotLeftOut` in `mixing` is expected to fail. `TestCase/full-hubs` has a floor that the old search misses.
+That shows that no protocol makes the chance zero. It does not show that ours is small enough, so we counted the whole copies of its record, in hand-ins and doubts, that a router sends while none arrives. Those of the last E/60 before the first answer were not counted.
+
+| The router's line | Seeds | Fewest copies | All are lost at 60% |
+| --- | --- | --- | --- |
+| Has lost 59% for the last 0.4 E | 80 | 49 | Once in 7·10¹⁰ passes |
+| Loses nothing else, as in the expected failure | 8 | 37 | Once in 1.6·10⁸ |
+
+With two passes an epoch, that history stays under one in a million for the whole mesh while it has under 37,000 lines that steadily lose 60%, or under 80 that begin to in each pass. At 32%, 37 copies are lost once in 2·10¹⁸ passes, which holds for any mesh.
+This takes losses to be independent. It leaves out a doubt's second leg, from a link to its mixer, and histories too rare for those seeds in which the router sends fewer. Those belong to 1541.
+
+**Tests.** `TestOpenARouterWhoseFirstDoubtsAreLostByChanceIsNotLeftOut` in `mixing` shows the limit, by dropping all of those copies. `TestALossyRouterSendsItsRecord46TimesWhileAMixerCouldStillReportIt` guards their number.
+`TestARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut` and `TestARouterWhoseLineTurnsSlowAsItsMixerCrashesIsNotLeftOut` pass. `TestCase/full-hubs` has a floor that the old search misses.
 
 **A lead from the real day** at `1ec73af` (`--epoch 40s --epochs 13`). Seed 96009 of 3,000 routers, and 96101 and 96114 of 10,000, each overlook a router, though no answer was convicted. The first is [bug 365](365-silent-with-a-spent-budget.md), and the last has the same history but was not traced.
 In 96101 a router started 1.5 s before the launch's first epoch, and its only contact did not answer for five seconds. Three other newcomers probed it meanwhile, so the checker took it for connected. That was not followed further.

@@ -33,7 +33,7 @@ With more, the chance that such a failure, drawn by chance, takes all of some ro
 | A router of 100 has reached two, which crash, and three of its contacts could answer | Wrong counts, 30 seeds |
 | --- | --- |
 | `7dd1ba56` | 7 |
-| With the sweep, and [a stride](../patches/sweep-strides.patch) in the search | 0 |
+| With the sweep | 0 |
 
 No verdict changes, so it adds no doubt, and a blackout of such a router costs one table of probes. It began 38 to 82 sweeps in two runs of each bad day at 2,000 routers, 12 in 503 small scenarios of the swarm, and none on `full-machines`.
 Having the few vouch afterwards was not built: it needs a new field, and doubts each blackout whose witness is late.

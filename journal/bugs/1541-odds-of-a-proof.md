@@ -1,0 +1,21 @@
+# 1541: the odds of a proof of silence are for one line, not for the mesh
+
+Status: open, not tried. It is split from [bug 1](001-wrong-swarm-scenarios.md), and no run has been convicted of it.
+
+**Cause.** A bound may fail once in a million epochs for the whole mesh. [The firm proof](../firm-silence.md) meets that figure for one run of asks on one line, and only if all whom it asks would answer. Just 24 of its 80 asks need go to routers that have answered before.
+
+| A line loses, each way | 80 round trips all fail | 24 all fail |
+| --- | --- | --- |
+| 59% | 4 in 10⁷ | 1 in 80 |
+| 50% | 1 in 10¹⁰ | 1 in 1,000 |
+| 30% | 4 in 10²⁴ | 1 in 10⁷ |
+| 10% | | 5 in 10¹⁸ |
+
+So a mesh with a few lines just short of poor is not shown to keep the promise. Nor is one in which a line that loses 30% or more has also lost its links and most contacts. The blur for unlucky routers covers only those runs that last E/12.
+Three more chances have not been added up: that [a sweep's](369-the-few-open-routers-fail.md) one probe is lost, that [all copies of a record kept aside](1543-judge-fails-with-a-presumption.md) are, and that a doubt is lost beyond the link that took it.
+
+**Measured.** Ten of 100 routers lost 58% for 30 epochs, in 20 seeds from 42100 at `7dd1ba56`. In those 12,000 hand-ins none was left out or overlooked. That says little about one in a million.
+
+**What could be built.** Count only aimed asks, and let their number grow with the logarithm of the mesh's size: 160 give 2 in 10¹³ on the worst line. At most 96 now fit in a slot, and a blackout that lacks its proof costs a doubt, which sank the firm proof's first form.
+
+**Test.** `TestOpenAsksOfTheDeadAddNothingToAProof` is expected to fail.
