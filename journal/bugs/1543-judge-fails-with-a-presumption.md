@@ -10,7 +10,8 @@ With 40 of 100 routers paused and that mixer crashing after its verdict, 11 of 1
 **Fix.** The mixer gives its executors a copy. They weigh it unless the mixer has reported by itself, since five judges would doubt more than one. None of those seeds is then wrong, and all answer.
 The copy is a silent doubt, so the format is unchanged, and an earlier release keeps it as one.
 
-**Cost.** Four packets for each such record. Two runs of each bad day at 2,000 routers had 900 to 4,100 records, and took from 1.4% fewer to 1.6% more bytes.
+**Cost.** Four packets for each such record. Two runs of each bad day at 2,000 routers had 900 to 4,100 records, and took from 1% fewer to 2% more bytes. No executor doubted one there.
+With the sweep of [369](369-the-few-open-routers-fail.md), 503 scenarios of up to 60 routers from offset 4,400,000 had no wrong answer before or after. Their three families answered 87.1, 87.1 and 81.0%, for 87.1, 86.8 and 81.2%.
 
 **Left.** Like those of a doubt, the copies are not acknowledged. All four can be lost, or held back by a swamped mixer, which must then fail too ([1541](1541-odds-of-a-proof.md)).
 

@@ -35,7 +35,7 @@ With more, the chance that such a failure, drawn by chance, takes all of some ro
 | `7dd1ba56` | 7 |
 | With the sweep | 0 |
 
-No verdict changes, so it adds no doubt, and a blackout of such a router costs one table of probes. It began 38 to 82 sweeps in two runs of each bad day at 2,000 routers, 12 in 503 small scenarios of the swarm, and none on `full-machines`.
+No verdict changes, so it adds no doubt, and a blackout of such a router costs one table of probes. It began 22 to 43 sweeps in two runs of each bad day at 2,000 routers, 10 in 503 small scenarios of the swarm, and none on `full-machines`.
 Having the few vouch afterwards was not built: it needs a new field, and doubts each blackout whose witness is late.
 
 **The limit.** Take a router R that nobody can dial. It can dial running routers, but has never been told an address of one, and all that it has reached crash. In a second history R crashes with them.
