@@ -19,4 +19,6 @@ Those others passed each message on to whichever mixer spoke for them at that mo
 
 **Since then,** [four more mends](../sick-machines.md) took the first column from 83.9% to 97.9% on new seeds. That entry says what is left, which is mostly not doubts.
 
+[Two more](../stalled-strays.md) took `sick-machines` from 39% to 94%. They do nothing for `full-machines`.
+
 **Tests.** `TestAWithdrawalGoesToEveryMixerThatGotItsDoubt`. `TestOpenMissingAnswer/1240-` in `internal/lab/sim` is expected to fail.

@@ -14,4 +14,6 @@ Status: fixed before it was released.
 | It owes a doubt only if it has been given one | 6 of 400 |
 | Only if most of its contacts are silent too | 5 of 320 |
 
+It now owes that doubt only after [six rounds of its search](../stalled-strays.md).
+
 **Test.** `TestAStalledRouterGivesADoubtOnlyIfItHasNoFullFamily`.

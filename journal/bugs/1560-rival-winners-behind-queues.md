@@ -5,7 +5,7 @@ Status: fixed.
 **Found by** a model [reading the changes](../third-reading.md), as routers that `sick-machines` overlooks. At `7dd1ba56` and a 48 s epoch, seed 37800 overlooks 28 in three ids, and 43000 six. Another model traced it.
 
 **Cause.** When the winner's machine stalls, the election fills the queues of all machines. Several routers then take office at once, with no cut. One slot under another winner in office was proof of a cut, unless the judge had been swamped too.
-So a judge that saw little found routers out that had to be counted. They said the same of themselves, and gave no doubt. The promises do not allow it. Other doubts had refused those ids; with [those gone](../sick-machines.md), results that lacked two routers were served, though still within their bounds.
+So a judge that saw little found routers out that had to be counted. They said the same of themselves, and gave no doubt. The promises do not allow it. Other doubts had refused those ids; with [those gone](../stalled-strays.md), results that lacked two routers were served, though still within their bounds.
 
 **Fix.** A router's testimony takes the proof out of such a winner if a queue showed in that slot or the two before, unless it kept that winner, against the measure, for three slots. It is then in doubt.
 
@@ -17,6 +17,10 @@ So a judge that saw little found routers out that had to be counted. They said t
 
 Those runs had a draft of the other mends. Without the test for a queue, every short cut would leave doubts; that was not run.
 
-**Left.** A router that sees no queue itself, or keeps a rival for three slots, would still be out. No run has shown either.
+Of ten new seeds from 43700, one overlooked a router before, and none with this and those mends.
+
+**Cost.** The doubts can refuse an id that would have lacked routers, as one of seed 37800.
+
+**Left.** A router that sees no queue itself, or keeps a rival for three slots, would still be out. No run with the fix has shown either.
 
 **Test.** `TestABriefRivalBehindAQueueIsNoProofOfACut`.
