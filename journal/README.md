@@ -54,6 +54,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [lost-ids](lost-ids.md) | Why did one failed mixer cost everyone an id? |
 | [storms](storms.md) | Why did a busy second cost five ids on 300 machines, and what stops retries from multiplying? |
 | [sick-machines](sick-machines.md) | Why did a few full or stalling machines withhold the answer of all? |
+| [stalled-strays](stalled-strays.md) | When does a router that slept through its search for a mixer owe a doubt? |
 | [choosing-among-mends](choosing-among-mends.md) | Why are bridges and rosters only patches? |
 | [collapse](collapse.md) | Why did a swamped mesh stay swamped, and serve counts of one? |
 | [age-and-traffic](age-and-traffic.md) | Where do the seconds and the bytes go? |
