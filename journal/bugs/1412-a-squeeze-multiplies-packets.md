@@ -9,7 +9,7 @@ The rules that hold back where "the links are slow too" go by what beats say, an
 
 **Fix.** A late timer is evidence that needs no packet. A process whose timer comes over E/120 late is *tardy* for twice that time, up to a slot. Nothing changes in a run without such a timer.
 
-The figures are the most packets a router in a half epoch, as means of ten seeds from 44001, with [1581](1581-vigils-start-a-storm.md) fixed except in the last row. 38 are calm.
+The figures are the most packets a router in a half epoch, as means of ten seeds from 44001, with [1581](1581-vigils-start-a-storm.md) fixed except in the last row. 38 are calm. The trial build also had the two rules in the first row of the next table.
 
 | A tardy router | Packets without that part | Seeds in which it then lost a later id too |
 | --- | --- | --- |
@@ -18,7 +18,7 @@ The figures are the most packets a router in a half epoch, as means of ten seeds
 | Does not take its line for slow and lossy, which sends six unpaced copies and draws three receipts for each | 70 | 3 |
 | Does not check its clock for late beats | 65 | 0 |
 | Sends each link one beat that asks for nothing, so that the late flood can still fill the slot | 63 | 0 |
-| Sends one round of requests, and then waits | 76, on a near variant | 6 |
+| Sends one round of requests, and then waits | 63 | 0 |
 | With all parts | 56 | 0 |
 | Before | 133 | 10 |
 
