@@ -19,5 +19,7 @@ With those fixes, two results of 44500 also overlook 20 and 17 routers of the ma
 | Tried, on those two seeds only | Packets |
 | --- | --- |
 | A pause of three timeouts, for half of one, before a better winner is passed on | 83, 187 |
+| Candidates 2.5 times as far apart | 139, 225 |
+| Both | 192, 82 |
 
 **Test.** None yet.
