@@ -37,6 +37,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [long-list](long-list.md) | How does a result carry dozens of doubts, and what does a cut of a region cost? |
 | [last-causes](last-causes.md) | What does a receipt prove, and which of the last mends gained anything by rate? |
 | [fourth-id-on-real-processes](fourth-id-on-real-processes.md) | What did the audit show of a minority's wait? |
+| [pass-after-a-heal](pass-after-a-heal.md) | How could a minority answer for an epoch in which its cut healed? |
 | [hand-in](hand-in.md) | How does every record reach a mixer, or leave a trace? |
 | [finding-peers](finding-peers.md) | When is a router alone, whose clock rules among a few, and who mixes for a router that reaches few? |
 | [addresses](addresses.md) | Why had routers of one side not heard of each other? |
@@ -55,7 +56,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [storms](storms.md) | Why did a busy second cost five ids on 300 machines, and what stops retries from multiplying? |
 | [sick-machines](sick-machines.md) | Why did a few full or stalling machines withhold the answer of all? |
 | [stalled-strays](stalled-strays.md) | When does a router that slept through its search for a mixer owe a doubt? |
-| [choosing-among-mends](choosing-among-mends.md) | Why are bridges and rosters only patches? |
+| [choosing-among-mends](choosing-among-mends.md) | Why were bridges and rosters left out at first? |
 | [collapse](collapse.md) | Why did a swamped mesh stay swamped, and serve counts of one? |
 | [age-and-traffic](age-and-traffic.md) | Where do the seconds and the bytes go? |
 | [ask-one-mixer](ask-one-mixer.md), [flows-and-accounts-search](flows-and-accounts-search.md) | Why did the cheaper engine, whose code is lost, lose to the flood? |
