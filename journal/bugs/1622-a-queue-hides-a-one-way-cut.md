@@ -1,6 +1,6 @@
 # 1622: a queue hides a one-way cut
 
-Status: open, with [a patch](../patches/1622-a-queue-leaves-the-mark.patch). A router that had to be out is counted in two ids.
+Status: fixed. A router that had to be out was counted in two ids.
 
 **Found by** a model [reading the changes](../fourth-reading.md), at `7dd1ba56`. A one-way cut lasts 0.264 E, while 36 of 40 routers are starved.
 

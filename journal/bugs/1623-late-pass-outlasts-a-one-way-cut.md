@@ -1,6 +1,6 @@
 # 1623: a late pass takes records from behind a one-way cut
 
-Status: open, with [a patch](../patches/1623-late-cut-parts-the-mixers.patch). Routers that had to be out are counted.
+Status: fixed. Routers that had to be out were counted.
 
 **Found by** a model [reading the changes](../fourth-reading.md). Seed 47544 shows it at `7dd1ba56`.
 

@@ -2,13 +2,20 @@ package sim
 
 import (
 	"testing"
-
-	"tidepool.example/tidepool/internal/lab/check"
+	"time"
 )
 
-func TestOpenNobodyIsCountedAcrossAOneWayCutAmongStarvedRouters(t *testing.T) {
-	expectBugs(t, []openBug{
-		{number: 1622, file: open + "one-way-cut-beside-a-queue", seeds: 70, shows: finding(check.KindCoverage)},
-		{number: 1623, file: open + "late-pass-outlasts-a-one-way-cut", seeds: 300, shows: finding(check.KindCoverage)},
-	}, (*testing.T).Logf)
+// Bugs 1622 and 1623 showed in one seed of nine, and in one of 40.
+func TestNobodyIsCountedAcrossAOneWayCutAmongStarvedRouters(t *testing.T) {
+	t.Parallel()
+	for name, seeds := range map[string]uint64{"one-way-cut-beside-a-queue": 30, "late-pass-outlasts-a-one-way-cut": 100} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for report := range reportsOf(t, openBug{file: "testdata/" + name}.load(t), time.Minute, seeds) {
+				if gravest, _ := report.Gravest(); report.Wrong > 0 {
+					t.Errorf("seed %d: %v", report.Seed, gravest)
+				}
+			}
+		})
+	}
 }
