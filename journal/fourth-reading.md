@@ -10,6 +10,8 @@ A model that wrote none of them read the changes after `7dd1ba56`, against the p
 | [1621](bugs/1621-pass-after-a-heal-omits-a-router.md) | In a patch only | A minority's pass after a heal gives a wrong count |
 | [1622](bugs/1622-a-queue-hides-a-one-way-cut.md), [1623](bugs/1623-late-pass-outlasts-a-one-way-cut.md) | Already at `7dd1ba56` | Among starved routers, some are counted across a one-way cut |
 
+With the last two mended, `4ac75146` was right in 800 further runs of one-way cuts and of full or starved cores, and overlooked nobody. Nobody else has read those two mends.
+
 ## Can a change give a wrong answer?
 
 | Change | Finding |
@@ -37,7 +39,7 @@ A model that wrote none of them read the changes after `7dd1ba56`, against the p
 | The expected failure of 369 | Replaced with cause: it asked for one mend, and the new tests grade the count |
 | 732 and 1412 became ordinary tests | As strict: the same seeds and limits |
 | `TestBridges` | It has no floor, and so misses 1620 |
-| 370 | **Restored** to 40 seeds, which pass at `00d46788`. The worst refuses 3 of 16 ids, for a limit of 4 |
+| 370 | **Restored** to 40 seeds, which pass at `00d46788` and `4ac75146`. At the first, the worst refuses 3 of 16 ids, for a limit of 4 |
 | 42 | **Still looser.** At `00d46788`, 2 of the old 30 seeds refuse, and none is wrong. The minority of 89 loses two calm ids in seed 1, and the majority two in seed 29. Neither was traced. The test mostly passes a rate of one seed in four |
 
 ## Is no fix possible?
