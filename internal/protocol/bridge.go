@@ -1,6 +1,11 @@
 package protocol
 
-import "tidepool.example/tidepool/internal/protocol/wire"
+import (
+	"cmp"
+
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
 
 // The ends of a bridge (sampling/bridge.go) tell the mixers around them, in every pass, how many routers depend on it.
 // A count that lacks such a group then gets no bound, whether or not a canvass crosses.
@@ -8,12 +13,28 @@ import "tidepool.example/tidepool/internal/protocol/wire"
 // reviewBridges is called at the start of each slot.
 func (n *Node) reviewBridges() {
 	b, hemmed := &n.overlay.bridges, n.hemmed()
+	// The canvass is over by the middle of a pass, and the ends then have time to compare before the next.
+	if slot := n.presence.Slot(); slot%meshtime.SlotsPerPass == meshtime.SlotsPerPass/2 {
+		p := &n.passes[(slot.Coming()+1)%2]
+		p.circles.note(p.circle())
+		b.Circle = cmp.Or(p.circles.only, b.Circle)
+	}
 	b.Heard.BeginSlot(&n.sampler, hemmed, n.presence.ChangedWinner())
 	if b.BeginSlot(&n.sampler, n.presence.Linked); !hemmed {
 		return
 	}
 	for link := range n.presence.Alive {
 		b.Try(link)
+	}
+}
+
+func (c *circles) note(circle wire.Circle) {
+	switch {
+	case circle == 0 || circle == c.only || circle.AnyBasis():
+	case c.only == 0 && circle != wire.Countless:
+		c.only = circle
+	default:
+		c.only = wire.Strays
 	}
 }
 

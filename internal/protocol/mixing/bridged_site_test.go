@@ -1,22 +1,23 @@
 package mixing_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
+	"tidepool.example/tidepool/internal/tally"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-// The site's records get across, but the three that crashed pass for a part of it.
-func TestOpenASiteOfSixDoesNotSilenceAMeshThatHasLostThree(t *testing.T) {
+// answersBesideASite leaves the last of 40 routers a few paths to the rest, of whom some crash. The site's records get across, so those must not pass for a part of it.
+func answersBesideASite(t *testing.T, seed uint64, site, paths, crashed int) {
+	t.Helper()
 	testenv.Long(t)
-	t.Parallel()
-	const gateway, crashed, ids = 34, 3, 6
-	w := newWorld(setting{Seed: 47600, Routers: 40, Turn: 1, Latency: 40 * time.Millisecond})
+	const routers, ids = 40, 6
+	w, gateway := newWorld(setting{Seed: seed, Routers: routers, Turn: 1, Latency: 40 * time.Millisecond}), routers-site
 	w.runUntil(end)
 	w.meddle = func(k packet) []time.Duration {
-		if behind(gateway)(k.from.index, k.to.index) {
+		inner, outer := gateway-1-min(k.from.index, k.to.index), max(k.from.index, k.to.index)-gateway
+		if inner >= 0 && outer >= 0 && (inner != outer || outer >= paths) {
 			return nil
 		}
 		return []time.Duration{0}
@@ -24,12 +25,22 @@ func TestOpenASiteOfSixDoesNotSilenceAMeshThatHasLostThree(t *testing.T) {
 	for _, r := range w.routers[1 : 1+crashed] {
 		r.kill()
 	}
-	failure := errors.New("it answers no id")
 	for id := trialEpoch + 8; id < trialEpoch+8+ids; id++ {
 		w.runUntil(time.Duration(id+1-firstEpoch) * epoch / 2)
-		if r, _, _ := w.routers[0].node.ResultFor(w.now, id); r != nil {
-			failure = nil
+		if r, _, _ := w.routers[0].node.ResultFor(w.now, id); r == nil {
+			t.Errorf("id %d is refused", id-trialEpoch)
+		} else if count := tally.LayoutOf(r.Revision.Questions).Count(r.Totals); count.High < float64(routers-crashed) {
+			t.Errorf("id %d counts %v", id-trialEpoch, count.High)
 		}
 	}
-	testenv.KnownBug(t, 1620, failure)
+}
+
+func TestASiteOfSixDoesNotSilenceAMeshThatHasLostThree(t *testing.T) {
+	t.Parallel()
+	answersBesideASite(t, 47600, 6, 1, 3)
+}
+
+func TestASiteWithTwoPathsDoesNotSilenceAMeshThatHasLostFive(t *testing.T) {
+	t.Parallel()
+	answersBesideASite(t, 49000, 8, 2, 5)
 }

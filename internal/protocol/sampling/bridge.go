@@ -28,7 +28,9 @@ const (
 
 // Bridges tries a router's links. Its zero value is ready.
 type Bridges struct {
-	Heard  Heard
+	Heard Heard
+	// Circle is what the last canvass showed the router: one circle, or else Strays.
+	Circle wire.Circle
 	trials []trial
 	dueAt  time.Duration
 	// triedUnlinked is set once TryUnlinked has begun a trial in this slot.
@@ -39,6 +41,8 @@ type Bridges struct {
 	// told is the largest group that the far end of a bridge has spoken of, at toldAt.
 	told   wire.Circle
 	toldAt time.Duration
+	// toldCircle is that end's Circle.
+	toldCircle wire.Circle
 }
 
 type trial struct {
@@ -53,6 +57,9 @@ type trial struct {
 	crossed, missed bool
 	// few is set while the peer says that only a few are at its end.
 	few bool
+	// claimed is set once the peer has called the link a bridge, and circle is its Circle.
+	claimed bool
+	circle  wire.Circle
 }
 
 func (t *trial) bridge() bool { return t.silences >= bridgeSilences }
@@ -163,6 +170,9 @@ func (b *Bridges) ask(s *Sampler, t *trial) {
 		}
 		ask.Group, ask.Few = b.own(s), s.amongFew()
 	}
+	if t.bridge() || t.claimed {
+		ask.Circle = b.Circle
+	}
 	t.nonce = s.sendAside(t.Addr, -1, ask)
 }
 
@@ -193,15 +203,26 @@ func (b *Bridges) OnWelcome(s *Sampler, from wire.Peer, m *wire.Welcome) (keep b
 
 // OnProbe takes the word of a bridge's other end.
 func (b *Bridges) OnProbe(s *Sampler, from wire.Peer, m *wire.Probe) {
-	if m.Group.Routers() == 0 {
+	claimed := m.Group.Routers() > 0
+	if !claimed && m.Circle == 0 {
 		return
 	}
-	if b.Retry(s, from) && m.Group >= b.far(s) {
-		b.told, b.toldAt = m.Group, s.env.Now
+	if claimed && b.Retry(s, from) {
+		if b.toldCircle = m.Circle; m.Group >= b.far(s) {
+			b.told, b.toldAt = m.Group, s.env.Now
+		}
 	}
 	if i := b.find(from.ID); i >= 0 {
-		b.trials[i].few = m.Few
+		t := &b.trials[i]
+		if t.circle = m.Circle; claimed {
+			t.claimed, t.few = true, m.Few
+		}
 	}
+}
+
+// shares reports whether the last canvass showed both ends one circle, and nobody outside it.
+func (b *Bridges) shares(far wire.Circle) bool {
+	return far == b.Circle && far != 0 && far != wire.Strays
 }
 
 func (b *Bridges) far(s *Sampler) wire.Circle {
@@ -227,8 +248,15 @@ func (s *Sampler) amongFew() bool { return s.Count()-s.Unanswering() <= fewBeyon
 // Group is the largest that depends on a bridge of this router's. ok is unset if there is none.
 // Nobody depends on a bridge to a few, or the rest would refuse for as long as a third of the mesh is away.
 func (b *Bridges) Group(s *Sampler) (group wire.Circle, ok bool) {
-	if group = b.far(s); slices.ContainsFunc(b.trials, func(t trial) bool { return t.bridge() && !t.few }) {
-		group = max(group, b.own(s))
+	group = b.far(s)
+	counted := group == 0 || b.shares(b.toldCircle)
+	for i := range b.trials {
+		if t := &b.trials[i]; t.bridge() && !t.few {
+			group, counted = max(group, b.own(s)), counted && b.shares(t.circle)
+		}
+	}
+	if counted {
+		group = group.AsCounted()
 	}
 	return group, group.Routers() > 1 && !s.amongFew()
 }

@@ -17,9 +17,18 @@ const Sidelined Circle = 6
 // GroupOf stands for routers that depend on a bridge. Their number is rounded down to a power of two. It holds for any basis too.
 func GroupOf(routers int) Circle { return Sidelined + 2*Circle(bits.Len(uint(routers))) }
 
+// countedMark is above any GroupOf.
+const countedMark Circle = 128
+
+// AsCounted marks a group that was in the last pass.
+func (c Circle) AsCounted() Circle { return c | countedMark }
+
+// Counted reports whether a group has that mark.
+func (c Circle) Counted() bool { return c&countedMark != 0 }
+
 // Routers is the size of a group, or 0 for any other Circle.
 func (c Circle) Routers() int {
-	if c&1 != 0 || c <= Sidelined || c > GroupOf(1<<30) {
+	if c &^= countedMark; c&1 != 0 || c <= Sidelined || c > GroupOf(1<<30) {
 		return 0
 	}
 	return 1 << ((c-Sidelined)/2 - 1)
