@@ -38,6 +38,7 @@ One entry for each design decision: the problem, the options tried with their nu
 | [last-causes](last-causes.md) | What does a receipt prove, and which of the last mends gained anything by rate? |
 | [fourth-id-on-real-processes](fourth-id-on-real-processes.md) | What did the audit show of a minority's wait? |
 | [pass-after-a-heal](pass-after-a-heal.md) | How could a minority answer for an epoch in which its cut healed? |
+| [fourth-reading](fourth-reading.md) | What did an independent reading find in the bridges, and in the mends for stalls? |
 | [hand-in](hand-in.md) | How does every record reach a mixer, or leave a trace? |
 | [finding-peers](finding-peers.md) | When is a router alone, whose clock rules among a few, and who mixes for a router that reaches few? |
 | [addresses](addresses.md) | Why had routers of one side not heard of each other? |

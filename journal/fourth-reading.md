@@ -10,7 +10,7 @@ A model that wrote none of them read the changes after `7dd1ba56`, against the p
 | [1621](bugs/1621-pass-after-a-heal-omits-a-router.md) | In a patch only | A minority's pass after a heal gives a wrong count |
 | [1622](bugs/1622-a-queue-hides-a-one-way-cut.md), [1623](bugs/1623-late-pass-outlasts-a-one-way-cut.md) | Already at `7dd1ba56` | Among starved routers, some are counted across a one-way cut |
 
-With the last two mended, `4ac75146` was right in 800 further runs of one-way cuts and of full or starved cores, and overlooked nobody. Nobody else has read those two mends.
+With the last two mended, `4ac75146` was right in 800 further runs of one-way cuts and of full or starved cores, and overlooked nobody. A second model read those two mends, and found that they only withhold.
 
 ## Can a change give a wrong answer?
 

@@ -1,6 +1,6 @@
 # A minority's own pass after a heal
 
-**State: [a patch](patches/pass-after-a-heal.patch), not in the product.** Its final rules gave no wrong answer. But on shared machines it gains in only about half of the runs, and once cost the whole mesh an id.
+**State: [a patch](patches/pass-after-a-heal.patch), not in the product.** **It can give [a wrong count](bugs/1621-pass-after-a-heal-omits-a-router.md).** And on shared machines it gains in only about half of the runs, and once cost the whole mesh an id.
 
 **The problem.** A cut-off minority refused three ids after the cut and two at the heal. On 300 machines those five made the p99 age 64 s, where 60 is required.
 Within a slot of the heal the larger side's winner floods the minority, whose routers are then out of every epoch that began in the cut.

@@ -1,6 +1,6 @@
 # 1220: a router that is back cannot know of joiners behind a cut
 
-Status: open in meshes of over 1,600, and no fix is possible while routers serve after a blackout. Smaller meshes refuse instead. The numbers are right for the side that they cover, and the reply says that it does not cover the router.
+Status: open, as a fault of the checker. [An independent reading](../fourth-reading.md#is-no-fix-possible) did not accept the argument below, but found the replies right: routers that know no address of each other are separate sides, and the simulator follows addresses only among up to 1,000. Meshes of up to 1,600 refuse instead of serving. The numbers are right for the side that they cover, and the reply says that it does not cover the router.
 
 **Found by** a model mending [1020](1020-half-taken-for-the-mesh.md).
 
