@@ -8,4 +8,4 @@ Status: open. It costs an id, on a side that misses routers.
 
 **Not tried.** Their executors are in the large circle and answer for their records, so a mixer whose executors have an heir for it could keep its circle to itself. That must not hide a site whose paths have just failed ([732](732-one-way-site-amid-loss.md)).
 
-**Test.** `TestOpenTwoMixersThatAreBrieflyCutOffTogetherCostNoAnswer`, expected to fail.
+**Test.** `TestOpenTwoMixersThatAreBrieflyCutOffTogetherCostNoAnswer`, expected to fail. It drops only their exchanges, since a plain cut showed nothing among 15 mixers.

@@ -1,10 +1,12 @@
 package mixing_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // One mixer hears only from those that have the token but no round trip to its owner yet, and is then cut off until the mixing is over. A crash calls for a canvass.
@@ -29,4 +31,23 @@ func TestAMixerThatMissedMostOfTheMixingNamesNoOtherCircle(t *testing.T) {
 			t.Errorf("seed %d: %d circles were named, want one", seed, len(named))
 		}
 	}
+}
+
+// Two mixers exchange only with each other until they have converged. Their other executors hold their records.
+func TestOpenTwoMixersThatAreBrieflyCutOffTogetherCostNoAnswer(t *testing.T) {
+	t.Parallel()
+	const two, rest = ward | executor0, anyone &^ (ward | executor0)
+	var failure error
+	for seed := uint64(0); seed < 20 && failure == nil; seed++ {
+		h := hardCase{faults: []fault{
+			start.plus(-epoch / 100).kill(client | deputy),
+			start.drop(two, rest, exchanges, epoch/17),
+			start.drop(rest, two, exchanges, epoch/17),
+		}}.on(seed)
+		h.Outlier = stranger
+		if o := mustBeRight(t, h); o.complete == 0 && o.boundless > 0 {
+			failure = fmt.Errorf("seed %d: an infinite term left nobody an answer", seed)
+		}
+	}
+	testenv.KnownBug(t, 1722, failure)
 }
