@@ -42,7 +42,7 @@ func dropABuilding(t *testing.T, at, length float64) (lost int32) {
 	return lost
 }
 
-// Bug 1582. A drop that begins or ends during a hand-in may cost that id, and at most one in three does.
+// Bug 1582. A drop that begins or ends during a hand-in may cost that id. The limit allows it to one drop in three.
 func TestABuildingThatDropsBrieflySeldomCostsAnID(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()

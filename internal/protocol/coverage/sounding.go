@@ -3,7 +3,7 @@ package coverage
 import "slices"
 
 const (
-	// A Sounding takes LeastSounded peers, of which one in nearShare may answer.
+	// LeastSounded peers make a Sounding, of which one in nearShare may answer.
 	LeastSounded, nearShare = 16, 3
 	// One ask in controlEvery goes to a peer that has answered.
 	controlEvery = 8
@@ -82,7 +82,9 @@ func (s *Sounding[Peer]) Hopeless() bool {
 func (s *Sounding[Peer]) Over() bool { return s.vain >= SureAsks }
 
 // ShowsACut is the outcome, once the last replies have had their time.
-func (s *Sounding[Peer]) ShowsACut() bool { return s.Over() && !s.Hopeless() && 3*s.echoes >= 2*s.controls }
+func (s *Sounding[Peer]) ShowsACut() bool {
+	return s.Over() && !s.Hopeless() && 3*s.echoes >= 2*s.controls
+}
 
 // Weight is a number of probes in vain, at least one, that a crash of others explains no less easily than it does that outcome.
 func (s *Sounding[Peer]) Weight() uint8 {
