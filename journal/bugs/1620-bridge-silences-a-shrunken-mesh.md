@@ -17,6 +17,11 @@ Six of 40 routers keep one path to the rest. These are the answers among six ids
 **Fix.** In the middle of each pass the ends of a bridge note what its canvass has shown them, and then tell each other. If both heard of one and the same circle, and of no strays, they mark the group as counted.
 Such a group stops a pass only if the id before was answered, and the count has fallen since by half of the group and by 2%. So it costs one id. Any other group is heeded as before, for as long as it is not in the pass.
 
+Of 600 ids in 15 such shapes with one to four paths (seeds from 49200, which guided nothing), 277 are answered, for 318 on `7dd1ba56`. The case above has all 36 at a turn of 1. Two halves at a turn of 2 have none, for 10.
+The refusals that were looked at had a second circle or strays in that pass or the one before. `TestBridges` has no wrong id and none apart in 1,800 (seeds from 49100), as before.
+
+By reading, the other new refusals cannot last: that of a late fall holds for two ids after an answer, and a roster is made anew in each pass.
+
 **What it gives up.** If a group was in a pass that was refused, and falls out of the next, only the canvass protects that one pass, as before bridges. The same holds for a group of under 2%.
 With every canvass from a site lost for 14 ids, 1 of 40 runs then had a wrong count, for none (four shapes, seeds from 49000).
 
