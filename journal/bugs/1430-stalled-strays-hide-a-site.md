@@ -16,4 +16,7 @@ Status: fixed before it was released.
 
 It now owes that doubt only after [six rounds of its search](../stalled-strays.md).
 
-**Test.** `TestAStalledRouterGivesADoubtOnlyIfItHasNoFullFamily`.
+**The rest.** With five of the six paused E/4 or E/20 before each end, `7dd1ba56` left the gateway out in 5 of 800 runs (seeds from 43100). With [bridges](../bridges-on-links.md) and the other mends since, none did, before or after the mend of [1620](1620-bridge-silences-a-shrunken-mesh.md).
+Runs with any answer fell from 170 to 112. The five were not traced.
+
+**Tests.** `TestAStalledRouterGivesADoubtOnlyIfItHasNoFullFamily` and `TestTheGatewayOfAStalledSiteIsNotLeftOut`.
