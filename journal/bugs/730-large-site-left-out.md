@@ -55,3 +55,5 @@ In the third row each blackout cost a round of trials. In the last, probes and t
 
 **Why it is not applied.** With it `swarm:3` recovers too slowly, which fails `TestASliceOfTheSwarm`. No group is named there. About five routers are cut off together for four slots, under a winner of their own that is not yet in office. They are doubted for three ids, and with the patch all three are lost, for two without it.
 On twelve seeds of that scenario from 41600, none recovered too slowly with or without the patch. It should apply once such doubts cost no answer.
+
+A second reason is [1641](1641-site-of-ten-silences-a-thousand.md): a site of ten that keeps a link stops the passes of a thousand, and the patch is there to keep such links. Too few seeds were played to tell whether it makes that worse.

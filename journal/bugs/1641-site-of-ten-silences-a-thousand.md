@@ -1,0 +1,18 @@
+# 1641: a site of ten with a few paths silences a mesh of 1,000
+
+Status: open. It breaks promise 6, and `7dd1ba56` has it too.
+
+**Found by** the model that mended [1620](1620-bridge-silences-a-shrunken-mesh.md).
+
+Ten routers reach each other, and keep a few paths to the other 990. Nothing is lost on those paths, and nobody crashes.
+
+| Ids that the rest answer | `7dd1ba56` | Now | With [bridges at any size](../patches/bridges-at-any-size.patch) |
+| --- | --- | --- | --- |
+| Ten paths, seeds 49300 to 49302 | 3 of 15, on the last seed | 3 of 45 | 1 of 30 |
+| Two paths, seeds 49310 and 49311 | Not played | 0 of 30 | 10 of 20, all without the site |
+
+**Cause, by reading.** The site's mixers make a circle of their own, and a mixer that hears of another circle leaves no bound, however few are in it.
+
+**Not tried.** A circle of so few could give its records as doubts, for which a bound on 1,000 has room.
+
+**Test.** `TestOpenASiteOfTenCostsAThousandNothing/answers` in `mixing` is expected to fail.
