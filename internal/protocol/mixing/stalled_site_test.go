@@ -17,8 +17,8 @@ func TestTheGatewayOfAStalledSiteIsNotLeftOut(t *testing.T) {
 		w := newWorld(setting{Seed: seed, Routers: 20, Turn: 4, Latency: 40 * time.Millisecond, Loss: 0.02})
 		w.runUntil(end + time.Duration(seed%16)*epoch/32)
 		w.meddle = leavePaths(gateway, 1)
-		for k := range time.Duration(ids) {
-			if at := end + (k+1)*epoch/2 - epoch/20; at > w.now {
+		for k := range ids {
+			if at := end + time.Duration(k+1)*epoch/2 - epoch/20; at > w.now {
 				w.after(at-w.now, func() {
 					for _, r := range w.routers[gateway+1:] {
 						r.pause(epoch / 45)
