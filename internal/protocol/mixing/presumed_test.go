@@ -12,6 +12,8 @@ import (
 func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
 	t.Parallel()
 	const routers, paused, pauseAt, pauseFor = 100, 40, end - epoch/2 + epoch/13, epoch/6 + epoch/60
+	// A router that had asked only the paused would have no more in vain. Its dropped packets could otherwise prove it to be out.
+	const explainedProbes = 16
 	for seed := range uint64(3) {
 		w := newWorld(setting{Seed: seed, Routers: routers, Turn: 2, Latency: 20 * time.Millisecond})
 		w.runUntil(pauseAt)
@@ -23,6 +25,10 @@ func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
 		w.meddle = func(p packet) []time.Duration {
 			if (p.from == silent || p.to == silent) && w.now < pauseAt+pauseFor {
 				return nil
+			}
+			if m, ok := wire.Decode(p.payload).(*wire.HandIn); ok && p.from == silent {
+				m.Unanswered = min(m.Unanswered, explainedProbes)
+				wire.Encode(m, func(payload []byte) { copy(p.payload, payload) })
 			}
 			if m, ok := wire.Decode(p.payload).(*wire.Receipt); ok && m.Out && p.to == silent && judge == nil {
 				judge = p.from
