@@ -242,3 +242,8 @@ Twelve doubts are listed, and the terms of the others add up whatever their regi
 
 **It met all of them but the age:** 64 s for 60. [The manual](../docs/rig.md#results) has the table. It ran `00325a0` with seed 35003, and took 96 core-hours. The majority lost only the id of the cut, and there was no storm. The minority lost three ids to the cut and two to the heal.
 The host took 6% of these cores, so this was a good day for the machines, and no run has set the old protocol beside the new. 1,000 machines were not tried.
+
+## Holding back on 300 machines
+
+**The question,** written before the run. A process now holds back after a late timer ([1412](bugs/1412-a-squeeze-multiplies-packets.md)), and stalled routers and elections have new rules. In the simulator the first took `sick-machines` to 92% or to 0%, depending on the others, and only these machines stall as the real ones do.
+Does the same run still answer every calm id? The age should again be about 64 s, since [the pass after a heal](pass-after-a-heal.md) is not applied. If it is under 60, 1,000 machines follow.
