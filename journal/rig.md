@@ -247,3 +247,7 @@ The host took 6% of these cores, so this was a good day for the machines, and no
 
 **The question,** written before the run. A process now holds back after a late timer ([1412](bugs/1412-a-squeeze-multiplies-packets.md)), and stalled routers and elections have new rules. In the simulator the first took `sick-machines` to 92% or to 0%, depending on the others, and only these machines stall as the real ones do.
 Does the same run still answer every calm id? The age should again be about 64 s, since [the pass after a heal](pass-after-a-heal.md) is not applied. If it is under 60, 1,000 machines follow.
+
+**It did as before:** 94.4% answered, none wrong, no storm, and a p99 age of 65 s (`2fd6ae0f`, seed 48200, 95 core-hours). The calm ids were 99.3% answered, for 100%; which routers missed them was not traced.
+Processes were starved in 4,422 half epochs, against 1,898, so a third of the answers had only the weaker check. The age is that of the minority's five ids, so 1,000 machines were not tried.
+That build still had [soundings](bugs/1582-a-building-returns-in-a-hand-in.md), and the wider fix of [1581](bugs/1581-vigils-start-a-storm.md).

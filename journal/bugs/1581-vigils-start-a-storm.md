@@ -1,6 +1,6 @@
 # 1581: a few lost copies start a vigil at every router
 
-Status: fixed.
+Status: mended in part. Only a mixer that has seen a queue waits, which keeps little of the gain below. The wait at every mixer redrew nearly all runs, and [one case](../choosing-among-mends.md#the-second-choice) then failed. It was not shown to be the cause, so it should be tried again. The second table is of that wider form.
 
 **Found by** the model that mended [1412](1412-a-squeeze-multiplies-packets.md), in a count of the packets of `load/storm` by the function that sent them.
 
@@ -8,15 +8,15 @@ Status: fixed.
 That was the largest part of the half second before the next flood. The flood then lost packets too, and asks, probes and doubts followed.
 
 **Fix.** If one of those executors has answered in this pass, the mixer waits six hops for two, but not beyond E/20 into the pass. It repeats its copy meanwhile.
-To a router that is the same as a lost receipt, so no guard is weaker. Executors that were gone before the pass cause no wait. On the real day's lines some mixer waits in nearly every pass.
+To a router that is the same as a lost receipt, so no guard is weaker. Executors that were gone before the pass cause no wait.
 
 The figures are the majority's most packets a router in a half epoch, where 39 are calm. The first table is of `load/storm` at 4,500 packets a second, busy from 0.975, with ten seeds from 44001.
 
 | Option, by itself | Mean | Most | Ids lost |
 | --- | --- | --- | --- |
 | None | 63.8 | 115 | 1 |
-| **The longer wait** | 51.0 | 60 | 0 |
-| That wait only at a mixer that has seen a queue itself | 60.9 | 87 | 0 |
+| The longer wait | 51.0 | 60 | 0 |
+| **That wait only at a mixer that has seen a queue itself** | 60.9 | 87 | 0 |
 | A vigil that only asks while a queue shows | 64.5 | 91 | 1 |
 | The longer wait and that vigil, with single copies and probes, half the bursts and twice the price of a request | 51.8 | 61 | 0 |
 

@@ -1,6 +1,7 @@
 # 1582: a building that returns during a hand-in costs two ids
 
-Status: fixed.
+Status: open. The mend below, and its test, are [a patch](../patches/soundings.patch). A scattered tenth passes its test of a building too, and then sends many doubts and twice the halves: `random-cut` took 351 B/s for 260 at 4,000 routers (seed 48300), and 244 to 345 for about 225 in six runs at 10,000.
+`TestOpenABuildingThatDropsBrieflyCostsNoID` is expected to fail, and any redraw may turn `swarm:3` red.
 
 **Found by** `TestASliceOfTheSwarm`, when the fix of [1581](1581-vigils-start-a-storm.md) redrew its luck: `swarm:3`, with 1,290 routers, has no answer two epochs after its last event.
 
