@@ -27,7 +27,7 @@ With about twenty other mends, at `2fd6ae0f`, seven tests failed, and the scorec
 | --- | --- | --- |
 | A site is left out | [1723](bugs/1723-counted-in-a-refused-pass.md) | Mended |
 | A rolling restart hides a crash | [1724](bugs/1724-goodbyes-pass-for-a-late-fall.md) | Mended |
-| `cut-three-ways` | The fix of [1584](bugs/1584-a-pair-is-left-out-of-a-minority.md) | Narrowed |
+| `cut-three-ways` | The fix of [1584](bugs/1584-a-pair-misses-its-minority.md) | Narrowed |
 | `outlier-on-a-poor-line` | [1725](bugs/1725-a-slow-lossy-line-finds-no-mixer.md) | Mended |
 | One seed of `wiped-behind-nat`, and a third more bytes in a scattered cut | [Soundings](bugs/1582-a-building-returns-in-a-hand-in.md) | Taken out |
 | `real-day` at 1,000 | One stray ([1423](bugs/1423-a-stray-costs-the-first-id.md)) | **Nothing: it was redrawn** |

@@ -17,10 +17,10 @@ From then until 1.0 they send 19 probes in all, none to their own side. Their fi
 The same happens on stalling machines (`testdata/open/full-machines.json` with 4,000 routers, `turn` 32, two stalls of 300 ms a minute, `machine:18-19` cut off at 0.1, seed 45407, at `00d46788`).
 There the fall showed, but three routers were apart for four slots of the history, and were overlooked.
 
-**Fix.** A side of under half that has lost over 24 routers doubts any router that was apart as the history began, unless it slept or was dark.
+**Fix.** A side that has lost over half of its last count, and over 24 routers, doubts any router that was apart as the history began, unless it slept or was dark.
 Sides of under a quarter of a mesh of up to 640 already did so, for dark ones too.
 
-**Cost.** Two doubts among 599 withhold the minority's answer for that id. So will the routers of another minority that has just joined it, while the two are under half.
+**Cost.** Two doubts among 599 withhold the minority's answer for that id. The first form went by the usual size, and so cost the largest of three minorities both ids of their heal.
 
 **Dropped.** Only deleting the limit of 640 mends both runs. But a large minority would then doubt every blackout at a history's start, and sides of 200 and 290 in 660 would stay wrong.
 
