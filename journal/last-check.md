@@ -1,5 +1,29 @@
 # The check after the last fixes
 
+## At `c57a961c`
+
+A model that wrote none of the code recorded what clients sent and got in 14 runs on real processes, with [the recorders](recorder) and 1% loss, on cores 26 to 81% busy. Each was played once; a first `buildings` ended on a mistake in its script before any fault.
+The judges found no broken promise in their 29,500 answers and 8,353 confirmed writes, and rejected all six falsified copies of one record. `abandoned_write.py` undid none of 135 writes (1480).
+**But `chaos` answered less than at `7dd1ba56` in 7 of 8 seeds.** Far more refusals say that too many routers failed during the pass. Seed 53001 lost nine ids running, for two. Nobody has traced this.
+
+| Run and seed | Routers, epoch | Stops, pauses, cuts | Answered | Ids that the larger side lost |
+| --- | --- | --- | --- | --- |
+| `chaos` in homes with NAT, turn 4: 53001, 53007 to 53009, 53013 to 53016 | 36, 6 s | 129, 18, 44 | 88.9% | 69 of 493 |
+| The same at `7dd1ba56`, side by side | 36, 6 s | 129, 18, 44 | 92.1% | 52 of 493 |
+| `chaos` with questions, models, privacy and restores, 53010 | 20, 7 s | 18, 0, 5 | 92.7% | 6 of 66 |
+| `abandons`: 60 writes given up during a pause, in homes, 53003 | 16, 6 s | 0, 60, 0 | 95.0% | 9 of 85 |
+| `buildings` that drop, turn 4, 53006 | 64, 8 s | 0, 0, 14 | 94.0% | 6 of 77 |
+| `label` in homes, 53011 | 40, 5 s | 44, 0, 1 | 99.1% | 2 of 81 |
+| `short_stalls`, turn 4, 53012 | 60, 8 s | 0, 30, 0 | 94.2% | 3 of 52 |
+| `site`: five with one path, turn 4, 53004 | 20, 6 s | 0, 6, 0 | 80.3% | 15 of 76 |
+
+This covers promises 1 to 5, the label and founding, [as listed](recorded-check.md#method), for three to six minutes a run, so it says nothing of rare faults. Promises 6 and 7 need larger meshes. No run cut a disk's power, moved a clock, delayed packets, or changed the questions or the key.
+
+That model also read the mends of 1582 to 1584, 1620, 1720, 1721, 1723 and 1724, and found no wrong answer beyond those that their files give. Four more shapes of site in `TestBridges` had none in 480 ids from seed 53100.
+The changed test of 1543 fails in all three seeds without its fix, and the promises allow the verdict that it no longer convicts. It is narrower: all three seeds report 54 or more probes, not just one, so the judge always sees the test's 16 in a hand-in.
+
+**The protocol changed again afterwards,** in `51112053`, `b957b3cb`, `b23699ec` and `98ab5e0e`. None of the above covers those.
+
 ## At `00325a09`
 
 A model that wrote none of the code recorded what clients sent and got in eight runs on real processes, with [the recorders](recorder) and 1% loss. Each was played once, on cores about 80% busy.

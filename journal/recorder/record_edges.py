@@ -1,7 +1,7 @@
-"""usage: as record.py. Adds sites behind few paths, lossy lines, short stalls and power cuts. TURN in the environment sets the mesh's turn."""
+"""usage: as record.py. Adds sites behind few paths, lossy lines, short stalls, buildings that drop, abandoned writes and power cuts. TURN in the environment sets the mesh's turn."""
 import json, os, re, subprocess, time
 import record as r
-from record import CORE, R, build, cli, expect, launch, log, nft, nodes, now, pause, start, stop, wait
+from record import CORE, R, build, cli, cut, expect, launch, log, nft, nodes, now, pause, start, stop, wait
 
 def amend(text, plain=r.amend): return ("turn = %s\n" % os.environ["TURN"] if "TURN" in os.environ else "") + plain(text)
 def blur(ns, since):
@@ -51,6 +51,27 @@ def short_stalls():
     for _ in rounds(50):
         d = R.choice([1 / 60, 1 / 45, 1 / 30, 1 / 16, 1 / 8]); pause(R.sample(nodes, int(r.N * R.choice([.1, .3, .5, .9]))), d); wait(d + R.uniform(.1, 1))
     wait(3.5); expect("whole", 1)
+def buildings():
+    """Two to six routers drop together, which calls for a sounding. In every seventh round two fifths are cut off for long."""
+    build("flat", 64, 8); nft(CORE, "delete table ip fw"); launch(1)
+    for k in rounds(14):
+        size, d = (r.N * 2 // 5 + 1, 3.5) if k % 7 == 6 else (R.randint(2, 6), R.uniform(.12, .7))
+        cut(R.sample(nodes, size), d, R.choice(["both", "both", "in", "out"])); wait(d + R.uniform(1, 1.6))
+    wait(3.5); expect("whole", 1)
+def abandon(n):
+    """A paused router is sent a write that is given up, and then another on an older connection."""
+    head = {"Authorization": "Bearer " + open(n.dir + "/token").read().strip()}
+    with n.lock:
+        older = n.connect(); older.request("GET", "/v1/record"); older.getresponse().read(); older.sock.settimeout(2 * r.E)
+        pause([n], R.choice([.05, .15, .4])); time.sleep(.05)
+        first, rec, t = n.connect(), n.record(), now(); first.request("PUT", "/v1/record", json.dumps(rec), head); first.close(); log("write", n=n.i, t0=t, code=0, rec=rec)
+        rec, t = n.record(), now(); older.request("PUT", "/v1/record", json.dumps(rec), head); log("write", n=n.i, t0=t, code=older.getresponse().status, rec=rec); older.close()
+        time.sleep(.15)
+    n.read()
+def abandons():
+    build("homes", 16, 6); launch()
+    for _ in rounds(60): abandon(R.choice(nodes)); wait(R.uniform(.1, .6))
+    wait(3.5); expect("whole", 1)
 
 def await_answer(kind, least=0):
     """Returns as soon as one of a few routers serves that label and count."""
@@ -76,5 +97,5 @@ def power_cuts():
     start(gone); await_answer("whole", r.N); power_cycle(.3, "partition", gone)
 
 r.amend = amend
-vars(r).update(site=site, lossy=lossy, short_stalls=short_stalls, power_cuts=power_cuts)
+vars(r).update(site=site, lossy=lossy, short_stalls=short_stalls, buildings=buildings, abandons=abandons, power_cuts=power_cuts)
 r.main()
