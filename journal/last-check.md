@@ -22,7 +22,7 @@ This covers promises 1 to 5, the label and founding, [as listed](recorded-check.
 That model also read the mends of 1582 to 1584, 1620, 1720, 1721, 1723 and 1724, and found no wrong answer beyond those that their files give. Four more shapes of site in `TestBridges` had none in 480 ids from seed 53100.
 The changed test of 1543 fails in all three seeds without its fix, and the promises allow the verdict that it no longer convicts. It is narrower: all three seeds report 54 or more probes, not just one, so the judge always sees the test's 16 in a hand-in.
 
-**The protocol changed again afterwards,** in `51112053`, `b957b3cb`, `b23699ec` and `98ab5e0e`. None of the above covers those.
+**The protocol changed again afterwards,** in `51112053`, `b957b3cb`, `b23699ec` and `98ab5e0e`. None of the above covers those. At `41443300` there was time only for four runs of under two minutes (`chaos` 53017 to 53019, `buildings` 53020), with 6 stops, 3 pauses and 4 cuts. No promise was broken in their 4,151 answers and 1,167 confirmed writes.
 
 ## At `00325a09`
 
