@@ -15,4 +15,4 @@ With the sweep of [369](369-the-few-open-routers-fail.md), 503 scenarios of up t
 
 **Left.** Like those of a doubt, the copies are not acknowledged. All four can be lost, or held back by a swamped mixer, which must then fail too ([1541](1541-odds-of-a-proof.md)).
 
-**Test.** `TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes`. It caps the probes that the router reports at 16: in one draw it had 56, which no such fall explains, and was rightly out.
+**Test.** `TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes`. It caps the probes that the router reports at 16: it sends 54 or more, and in one draw the measured fall did not explain those, so it was rightly out. That makes the test narrower, but it fails on all three seeds without the fix.

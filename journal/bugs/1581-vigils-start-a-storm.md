@@ -29,4 +29,4 @@ At 5,000 packets a second, no vigil at all behind a queue gave 58.0 for 63.0, an
 
 **Left.** One machine that is far too slow still multiplies the packets in some seeds ([880](880-one-full-machine-costs-a-pass.md)): over twice in 3 of those 30 for 5, but by up to 3.6 times for 2.9.
 
-**Test.** `TestAMixerRepeatsLostCopiesBeforeItStartsAVigil`.
+**Test.** `TestAMixerRepeatsLostCopiesBeforeItStartsAVigil`. It was narrowed with the rule, so an independent reading found it less strict than before.

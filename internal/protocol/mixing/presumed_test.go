@@ -12,7 +12,7 @@ import (
 func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
 	t.Parallel()
 	const routers, paused, pauseAt, pauseFor = 100, 40, end - epoch/2 + epoch/13, epoch/6 + epoch/60
-	// A router that had asked only the paused would have no more in vain. Its dropped packets could otherwise prove it to be out.
+	// The fall explains so many probes in vain. All that the router sends could prove it to be out.
 	const explainedProbes = 16
 	for seed := range uint64(3) {
 		w := newWorld(setting{Seed: seed, Routers: routers, Turn: 2, Latency: 20 * time.Millisecond})
