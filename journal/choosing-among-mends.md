@@ -19,7 +19,7 @@
 
 ## The second choice
 
-On 18 seeds of `turn-1-on-shared-machines`, bridges and rosters answered 88.9% for 94.4%. Each traced loss was a roll call that filled its machines (bug 48), and with that mended 36 seeds answered 98.9%. Both patches are now applied.
+On 18 seeds of `turn-1-on-shared-machines`, bridges and rosters answered 88.9% for 94.4%. Each traced loss was a roll call that filled its machines (bug 48), and with that mended 36 seeds answered 98.9%.
 
 With about twenty other mends, at `2fd6ae0f`, seven tests failed, and the scorecard showed one more fault.
 
@@ -34,3 +34,23 @@ With about twenty other mends, at `2fd6ae0f`, seven tests failed, and the scorec
 | `mixer-then-its-executors` | Lines stayed open after five of 49 mixers crashed, in 1 of 12 seeds; why was not found | **Redrawn,** by narrowing [1581](bugs/1581-vigils-start-a-storm.md) |
 
 So luck again had a part in the choice. `swarm:3` fails in about half of its redraws, and of three forms of the fix for 1725, one was dropped for that.
+
+## What landed
+
+**All of it was taken out again,** except the fixes of 1367, 1368, 1480 and the checker. At `98ab5e0e` two other tests failed: `ten-slow-and-lossy-1000` answered 98.46% for 99%, and `links-die` 24.98% for 25%. Both had passed at `2fd6ae0f`, and neither was traced.
+`links-die` once answered 55%, and [real processes](last-check.md) answered 88.9% under `chaos` where the old protocol had 92.1%. So this may be a true cost, and no redraw.
+
+[mends-of-omissions-and-storms.patch](patches/mends-of-omissions-and-storms.patch) brings back the code of `f61dac46`, whose manual describes it. Its other simulated tests pass.
+
+| 48 s, seeds 48000 and 48001; none wrong | Answered: `7dd1ba56` | `98ab5e0e` | B/s: `7dd1ba56` | `98ab5e0e` |
+| --- | --- | --- | --- | --- |
+| Crash | 100% | 100% | 225 | 228 |
+| Reboots | 100% | 100% | 250 | 249 |
+| Scattered cut | 97.0% | 97.0% | 225 | 233 |
+| Region cut | 89.2% | 86.3% | 245 | 250 |
+| Real day, 10,000 | 100% | 100% | 200 | 199 |
+| Real day, 200 | 99.3% | 99.3% | 673 | 694 |
+
+With the patch, ten seeds from 44920 of each of the rig's scenarios lost no id, with at most 1.67 times the calm packets and 1.29 times the mixers, and 20 starved meshes of 20 recovered in time.
+
+**Next:** play `links-die` and `chaos` without the refusal of a late fall (`1358e732`), which caused 1724 too. Land the mends one at a time, each with the whole suite: every subset that was run missed a failure.

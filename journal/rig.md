@@ -240,7 +240,7 @@ Twelve doubts are listed, and the terms of the others add up whatever their regi
 
 **The question,** written before the run. The last run had only a cut, and its protocol has since gained the long list, the firm proof and the fix of 1430, which may undo its gain. Does the protocol that ships meet the customer's figures through a pause, a power cut, a lost machine, a cut and its heal? That decides whether 1,000 machines are worth a try.
 
-**It met all of them but the age:** 64 s for 60. `results/rig/300-machines-00325a0.json` has the figures. It ran `00325a0` with seed 35003, and took 96 core-hours. The majority lost only the id of the cut, and there was no storm. The minority lost three ids to the cut and two to the heal.
+**It met all of them but the age:** 64 s for 60. [The manual](../docs/rig.md#results) has the table. It ran `00325a0` with seed 35003, and took 96 core-hours. The majority lost only the id of the cut, and there was no storm. The minority lost three ids to the cut and two to the heal.
 The host took 6% of these cores, so this was a good day for the machines, and no run has set the old protocol beside the new. 1,000 machines were not tried.
 
 ## Holding back on 300 machines
@@ -250,4 +250,4 @@ Does the same run still answer every calm id? The age should again be about 64 s
 
 **It did as before:** 94.4% answered, none wrong, no storm, and a p99 age of 65 s (`2fd6ae0f`, seed 48200, 95 core-hours). The calm ids were 99.3% answered, for 100%; which routers missed them was not traced.
 Processes were starved in 4,422 half epochs, against 1,898, so a third of the answers had only the weaker check. The age is that of the minority's five ids, so 1,000 machines were not tried.
-That build still had [soundings](bugs/1582-a-building-returns-in-a-hand-in.md), and the wider fix of [1581](bugs/1581-vigils-start-a-storm.md).
+`results/rig/300-machines-2fd6ae0.json` has the figures. Its mends [did not land](choosing-among-mends.md#what-landed). That build also had [soundings](bugs/1582-a-building-returns-in-a-hand-in.md), and the wider fix of [1581](bugs/1581-vigils-start-a-storm.md).

@@ -1,5 +1,7 @@
 # 1430: stalled strays hide the routers behind them
 
+**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
+
 Status: fixed before it was released.
 
 **Found by** a model [reading the changes](../third-reading.md), in the [mend for sick machines](../sick-machines.md).

@@ -1,5 +1,7 @@
 # 1640: a record that is left with a small site's mixer is not counted
 
+**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
+
 Status: open. The count is wrong.
 
 **Found by** the model that mended [1620](1620-bridge-silences-a-shrunken-mesh.md).

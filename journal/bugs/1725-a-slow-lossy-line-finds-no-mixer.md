@@ -1,5 +1,7 @@
 # 1725: a slow line that loses packets finds no mixer
 
+**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
+
 Status: fixed. It cost the mesh an id, against promise 6.
 
 **Found by** `TestCase/outlier-on-a-poor-line`, in 3 of its 20 seeds, after other changes had redrawn them. Of 100 seeds, `7dd1ba56` lost one such id.

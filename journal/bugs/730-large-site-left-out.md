@@ -1,5 +1,7 @@
 # 730: a large site with one path left is left out
 
+**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
+
 Status: open. A site with a few paths is mended in a mesh of up to 640, and in a larger one only by [a patch](../patches/bridges-at-any-size.patch) that is not applied. One whose gateway reaches many of the rest has no bridge, and is still left out if every canvass is lost, which has been seen only by construction.
 
 **Found by** the model that mended [607](607-last-path-is-found-late.md), of which it is the rest.

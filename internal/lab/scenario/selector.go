@@ -35,7 +35,6 @@ type Aim string
 
 // The aims.
 const (
-	AimWinner  Aim = "winner" // of the floods, at any moment
 	AimLeader  Aim = "leader"
 	AimMixer   Aim = "mixer"   // one mixer
 	AimMixers  Aim = "mixers"  // all of them
@@ -45,12 +44,10 @@ const (
 	AimFamily  Aim = "family"  // a mixer and all of its backups
 )
 
-// Aims lists those that the swarm draws from. One more would change all of its scenarios.
+// Aims lists every Aim.
 func Aims() []Aim {
 	return []Aim{AimLeader, AimMixer, AimMixers, AimBusiest, AimPair, AimBackups, AimFamily}
 }
-
-func allAims() []Aim { return append(Aims(), AimWinner) }
 
 // ParseSelector reads an event's nodes.
 func ParseSelector(text string) (Selector, error) {
@@ -61,7 +58,7 @@ func ParseSelector(text string) (Selector, error) {
 		s.kind = selectOutliers
 	case text == "executors":
 		s.kind, s.aim = selectAim, AimBackups
-	case slices.Contains(allAims(), Aim(text)):
+	case slices.Contains(Aims(), Aim(text)):
 		s.kind, s.aim = selectAim, Aim(text)
 	case prefix == "region":
 		s.kind = selectRegion
@@ -81,7 +78,7 @@ func ParseSelector(text string) (Selector, error) {
 		s.first, s.last, err = ParseRange(text)
 	}
 	if err != nil || within("", s.first, 0, MaxNodes) != nil || within("", s.share, 0, 1000) != nil {
-		return Selector{}, fmt.Errorf("nodes is %q; write 7, 0-19, random:10%%, random:3, region:3, machine:2, outliers or one of %v", text, allAims())
+		return Selector{}, fmt.Errorf("nodes is %q; write 7, 0-19, random:10%%, random:3, region:3, machine:2, outliers or one of %v", text, Aims())
 	}
 	return s, nil
 }
