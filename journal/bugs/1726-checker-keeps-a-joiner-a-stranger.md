@@ -8,4 +8,4 @@ Status: open. By its trace it is the checker's fault; no independent reading has
 
 **Cause, by reading.** `world.tell` looks at the strangers again only if a packet's receiver did not know its sender. The leaver's last packets can tell both ends of each other.
 
-**Test.** `TestOpenAJoinerWhoseContactLeavesIsNoStranger` in `swarm`, expected to fail. It replays that seed.
+**Test.** None here: that seed is not convicted on the present code, for a reason that was not traced. It is with [the patch](../choosing-among-mends.md#what-landed), under the same checker, so the expected failure is there.
