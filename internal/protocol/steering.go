@@ -136,7 +136,7 @@ func (n *Node) checkClock() {
 	if time.Duration(offset-o.checkedOffset).Abs() > e.Schedule.Part(400) {
 		o.checks, o.checkAt = 0, e.Now
 	}
-	if e.Now < o.checkAt {
+	if e.Now < o.checkAt || e.Tardy() {
 		return
 	}
 	if e.Now > o.checkAt+e.Schedule.Part(1) {

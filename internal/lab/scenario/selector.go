@@ -35,6 +35,7 @@ type Aim string
 
 // The aims.
 const (
+	AimWinner  Aim = "winner" // of the floods, at any moment
 	AimLeader  Aim = "leader"
 	AimMixer   Aim = "mixer"   // one mixer
 	AimMixers  Aim = "mixers"  // all of them
@@ -44,10 +45,12 @@ const (
 	AimFamily  Aim = "family"  // a mixer and all of its backups
 )
 
-// Aims lists every Aim.
+// Aims lists those that the swarm draws from. One more would change all of its scenarios.
 func Aims() []Aim {
 	return []Aim{AimLeader, AimMixer, AimMixers, AimBusiest, AimPair, AimBackups, AimFamily}
 }
+
+func allAims() []Aim { return append(Aims(), AimWinner) }
 
 // ParseSelector reads an event's nodes.
 func ParseSelector(text string) (Selector, error) {
@@ -58,7 +61,7 @@ func ParseSelector(text string) (Selector, error) {
 		s.kind = selectOutliers
 	case text == "executors":
 		s.kind, s.aim = selectAim, AimBackups
-	case slices.Contains(Aims(), Aim(text)):
+	case slices.Contains(allAims(), Aim(text)):
 		s.kind, s.aim = selectAim, Aim(text)
 	case prefix == "region":
 		s.kind = selectRegion
@@ -78,7 +81,7 @@ func ParseSelector(text string) (Selector, error) {
 		s.first, s.last, err = ParseRange(text)
 	}
 	if err != nil || within("", s.first, 0, MaxNodes) != nil || within("", s.share, 0, 1000) != nil {
-		return Selector{}, fmt.Errorf("nodes is %q; write 7, 0-19, random:10%%, random:3, region:3, machine:2, outliers or one of %v", text, Aims())
+		return Selector{}, fmt.Errorf("nodes is %q; write 7, 0-19, random:10%%, random:3, region:3, machine:2, outliers or one of %v", text, allAims())
 	}
 	return s, nil
 }

@@ -52,6 +52,8 @@ func (w *world) aim(aim scenario.Aim) []int {
 
 func fits(aim scenario.Aim, role Role) bool {
 	switch aim {
+	case scenario.AimWinner:
+		return role.Winner
 	case scenario.AimLeader:
 		return role.Leader
 	case scenario.AimMixer, scenario.AimMixers, scenario.AimBusiest:

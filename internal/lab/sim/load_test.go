@@ -44,6 +44,8 @@ func TestTroubleDoesNotMultiply(t *testing.T) {
 	for _, c := range []openBug{
 		{file: underLoad + "storm", epoch: rigEpoch, seeds: 2, shows: storms},
 		{file: underLoad + "election", epoch: rigEpoch, seeds: 1, shows: storms},
+		{file: underLoad + "winner-dies", epoch: rigEpoch, seeds: 2, shows: storms},
+		{file: underLoad + "squeezed-hand-in", epoch: rigEpoch, seeds: 3, shows: storms},
 		{file: underLoad + "starved", epoch: rigEpoch, seeds: 3, shows: finding(check.KindUnrecovered)},
 		{file: underLoad + "overload-on-slower-machines", epoch: time.Minute, seeds: 3, shows: finding(check.KindUnrecovered)},
 		{file: "testdata/all-mix-on-a-busy-machine", epochs: 3, epoch: 8 * time.Second, seeds: 4, shows: answersUnder(0.97)},

@@ -34,8 +34,6 @@ const open = "testdata/open/"
 var wrongAnswers = []openBug{
 	{number: 300, file: open + "set-while-the-time-was-ahead", seeds: 3, shows: finding(check.KindCoverage)},
 	{number: 420, file: open + "clocks-stand-still-without-power", seeds: 3, shows: finding(check.KindCoverage)},
-	{number: 1622, file: open + "one-way-cut-beside-a-queue", seeds: 200, shows: finding(check.KindCoverage)},
-	{number: 1623, file: open + "late-pass-outlasts-a-one-way-cut", seeds: 600, shows: finding(check.KindCoverage)},
 }
 
 var missingAnswers = []openBug{
@@ -46,7 +44,6 @@ var missingAnswers = []openBug{
 	{number: 880, file: open + "one-machine-too-slow", epoch: rigEpoch, seeds: 16, shows: answersUnder(0.97)},
 	{number: 1240, file: open + "full-machines", epoch: rigEpoch, seeds: 8, shows: answersUnder(0.99)},
 	{number: 1240, file: open + "sick-machines", epoch: rigEpoch, seeds: 8, shows: answersUnder(0.99)},
-	{number: 1412, file: open + "squeezed-hand-in", epoch: rigEpoch, seeds: 3, shows: storms},
 	{number: 881, file: open + "ten-slow-and-poor", epoch: rigEpoch, seeds: 6, shows: answersUnder(0.99)},
 	{number: 59, file: open + "crowd-joins-at-once", seeds: 8, shows: answersUnder(0.5)},
 	{number: 60, file: scenarios + "/real-day", nodes: 3000, epochs: 2, epoch: 40 * time.Second, seeds: 3, shows: missesTargets(30, 200)},

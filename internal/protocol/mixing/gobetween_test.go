@@ -1,6 +1,7 @@
 package mixing_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -19,6 +20,12 @@ type goBetween struct {
 	named bool
 	// oneWay lets the site hear the rest of the core.
 	oneWay bool
+	// relayed has only half of the routers mix, and lets a canvass reach a mixer only by way of its routers.
+	relayed bool
+	// acquainted keeps the site and the go-between in the views of the site, where many others would crowd them out.
+	acquainted bool
+	// rosterless has router 0 keep no roster.
+	rosterless bool
 	// The go-between loses touch with all mixers once it has sent such a packet.
 	failsAfter func(packet) bool
 }
@@ -39,12 +46,33 @@ func (g goBetween) carries(k packet) bool {
 	return !meeting || g.named && meet.Ask == (from >= g.core)
 }
 
+func (g goBetween) acquaint(r *router) {
+	if r.index < g.core || r.mixer() == nil {
+		return
+	}
+	for _, other := range r.world.routers {
+		if addr := wire.AddressOf(other.addr()); other.index < g.core-1 {
+			r.mixer().Forget(addr)
+		} else if other != r {
+			r.mixer().Learn(addr)
+		}
+	}
+}
+
 // play also reports whether the pass got as far as the failure.
 func (g goBetween) play(seed uint64) (w *world, failed bool) {
 	s := setting{Seed: seed, Routers: g.core + g.site, Turn: 1, Latency: 40 * time.Millisecond}
+	if g.relayed {
+		s.Turn = 2
+	}
 	w = newWorld(s)
-	w.runUntil(end - epoch/7)
+	if w.runUntil(end - epoch/7); g.acquainted {
+		w.stepped = g.acquaint
+	}
 	w.meddle = func(k packet) []time.Duration {
+		if c, ok := wire.Decode(k.payload).(*wire.Canvass); ok && g.relayed && c.Leg == wire.ToLink && k.to.mixer() != nil {
+			return nil
+		}
 		if _, mixing := wire.Decode(k.payload).(wire.AmongMixers); !mixing && k.kind() != wire.KindMeet || k.kind() == wire.KindCanvass {
 			return []time.Duration{0}
 		}
@@ -53,6 +81,9 @@ func (g goBetween) play(seed uint64) (w *world, failed bool) {
 			return nil
 		}
 		failed = failed || k.from == between && g.failsAfter(k)
+		if g.rosterless && k.from.index == 0 {
+			return w.withoutRoster(k)
+		}
 		return []time.Duration{0}
 	}
 	w.runUntil(end + epoch/3)
@@ -86,6 +117,8 @@ func TestTheOnlyMixerBetweenTwoGroupsFails(t *testing.T) {
 	for name, g := range map[string]goBetween{
 		"it is the executor of a pair":            {core: 7, site: 2, named: true, failsAfter: beforeItsPledge},
 		"it is the executor of a site that hears": {core: 4, site: 3, named: true, oneWay: true, failsAfter: onceCleared},
+		"the site has its own executors":          {core: 7, site: 5, failsAfter: beforeItsPledge},
+		"a site that hears has its own executors": {core: 5, site: 5, oneWay: true, failsAfter: onceCleared},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -96,7 +129,82 @@ func TestTheOnlyMixerBetweenTwoGroupsFails(t *testing.T) {
 	}
 }
 
-func TestOpenTheOnlyMixerToASiteWithItsOwnExecutorsFails(t *testing.T) {
+func TestAGoBetweenFailsAfterItsFirstExchangeWithASite(t *testing.T) {
+	for name, g := range map[string]goBetween{
+		"mixers are linked":             {core: 7, site: 5},
+		"only their routers are linked": {core: 16, site: 12, relayed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g.failsAfter = func(k packet) bool { return k.kind() == wire.KindAccept && k.to.index >= g.core }
+			if err := g.wrongCounts(t); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAGoBetweenFailsAmongManyMixers(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
-	testenv.KnownBug(t, 1451, goBetween{core: 7, site: 5, failsAfter: ofKind(wire.KindCandidate)}.wrongCounts(t))
+	w, failed := goBetween{core: 160, site: 5, acquainted: true, failsAfter: ofKind(wire.KindCandidate)}.play(41200)
+	if err := w.wrongCount(); err != nil || !failed {
+		t.Errorf("the go-between has failed: %v; wrong count: %v", failed, err)
+	}
+}
+
+func TestASiteIsCountedThroughAGoBetweenThatWorks(t *testing.T) {
+	t.Parallel()
+	g, answered := goBetween{core: 7, site: 5, failsAfter: func(packet) bool { return false }}, uint64(0)
+	for seed := range 3 * *seedsPerCase {
+		w, _ := g.play(38003 + seed)
+		if err := w.wrongCount(); err != nil {
+			t.Error(err)
+		}
+		if len(w.served) >= w.Routers {
+			answered++
+		}
+	}
+	if answered < 2**seedsPerCase {
+		t.Errorf("%d of %d passes were answered, want two in three", answered, 3**seedsPerCase)
+	}
+}
+
+func TestAGoBetweenFailsWhereNoRosterIsKept(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, 1453, goBetween{core: 7, site: 5, rosterless: true, failsAfter: ofKind(wire.KindCandidate)}.wrongCounts(t))
+}
+
+func TestMixersThatKeepNoRosterCostNoAnswer(t *testing.T) {
+	t.Parallel()
+	for _, later := range []int{2, 10, 39} {
+		w := newWorld(setting{Seed: 38000, Routers: 40, Turn: 1, Latency: 40 * time.Millisecond})
+		w.meddle = func(k packet) []time.Duration {
+			if k.from.index < later {
+				return []time.Duration{0}
+			}
+			return w.withoutRoster(k)
+		}
+		if w.runUntil(end + epoch/3); len(w.served) < w.Routers || w.wrongCount() != nil {
+			t.Errorf("with %d that keep one, %d routers serve: %v", later, len(w.served), w.wrongCount())
+		}
+	}
+}
+
+// withoutRoster replaces a packet with what an earlier release would have sent.
+func (w *world) withoutRoster(k packet) []time.Duration {
+	message := wire.Decode(k.payload)
+	switch m := message.(type) {
+	case *wire.Offer:
+		m.Mixed = 0
+	case *wire.Accept:
+		m.Mixed = 0
+	case *wire.Seal:
+		m.Covers = 0
+	default:
+		return []time.Duration{0}
+	}
+	wire.Encode(message, func(payload []byte) { k.payload = bytes.Clone(payload) })
+	w.after(w.Latency/2, k.deliver)
+	return nil
 }

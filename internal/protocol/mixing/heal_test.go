@@ -1,21 +1,18 @@
 package mixing_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // A cut heals early in an epoch. Until then every eighth router gets its beats only as repeats, and takes the mesh for lossy.
-func TestOpenAJudgeThatSawLossDoesNotDoubtTheRoutersBackFromACut(t *testing.T) {
+func TestAJudgeThatSawLossDoesNotDoubtTheRoutersBackFromACut(t *testing.T) {
 	t.Parallel()
 	const routers, majority, cutAt, healAt = 64, 40, end + epoch/5, end + 2*epoch + epoch/5
-	var failure error
-	for seed := uint64(0); seed < 20 && failure == nil; seed++ {
+	for seed := range uint64(3) {
 		w := newWorld(setting{Seed: seed, Routers: routers, Turn: 2, Latency: 40 * time.Millisecond})
 		w.runUntil(cutAt)
 		w.meddle = func(k packet) []time.Duration {
@@ -41,8 +38,7 @@ func TestOpenAJudgeThatSawLossDoesNotDoubtTheRoutersBackFromACut(t *testing.T) {
 			}
 		}
 		if served < majority {
-			failure = fmt.Errorf("seed %d: %d of the majority's %d serve its figures", seed, served, majority)
+			t.Errorf("seed %d: %d of the majority's %d serve its figures", seed, served, majority)
 		}
 	}
-	testenv.KnownBug(t, 1721, failure)
 }

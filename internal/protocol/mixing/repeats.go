@@ -2,6 +2,8 @@ package mixing
 
 import (
 	"time"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 // A roll call is a burst as large as the whole mixing. Where that fills a queue, every mixer misses many calls, and asking for
@@ -12,6 +14,9 @@ const sparingRepeats = 4
 
 // A call comes within tripsToCall round trips of the candidate, on the slowest of some uneven lines too.
 const tripsToCall = 6
+
+// Calls that are spread go out in batches, since each wakes the process.
+const batchesPerHop = 3
 
 // repeats is the allowance of the present hop.
 type repeats struct {
@@ -25,7 +30,7 @@ func (m *Mixer) mayRepeat(packets int) bool {
 	if e.Now >= a.renewAt {
 		a.sent, a.renewAt = 0, e.Now+m.repeatTime()
 	}
-	sparing := m.roll != nil && (m.roll.jammed() || m.roll.callsAreComing(e.Now))
+	sparing := m.roll != nil && (m.roll.jammed() || m.roll.callsAreComing(e.Now) || m.roll.unheeded())
 	if sparing && a.sent >= sparingRepeats {
 		return false
 	}
@@ -55,5 +60,37 @@ func (m *Mixer) noteFirstCall(r *rollCall) {
 	if r.lateCalls++; r.jammed() {
 		e.NoteQueue()
 		e.SlowTurns(e.Now - due + r.Hop*2)
+	}
+}
+
+// unheeded reports whether most of many partners have yet to call, and asking has brought nothing. A queue may be so long that it
+// has shown no late call yet. After a blackout, the first few repeats are answered.
+func (r *rollCall) unheeded() bool {
+	if r.replied || len(r.partners) < manyPartners {
+		return false
+	}
+	heard := 0
+	for i := range r.partners {
+		if r.partners[i].heard {
+			heard++
+		}
+	}
+	return 2*heard < len(r.partners)
+}
+
+// callPartners sends the first calls that are due. A mixer that has lately seen a roll call fill a queue spreads them until the candidate
+// should have reached all. At once, they would hold up that candidate, the later mixers' pledges and the next flood, and each of those would be repeated.
+func (m *Mixer) callPartners(r *rollCall) {
+	e, rest, gap := m.env, r.partners[r.called:], r.Hop/batchesPerHop
+	if len(rest) == 0 || !e.Due(r.callAt) {
+		return
+	}
+	if batches := int((e.Clock.Instant(r.Reached) - e.Now) / gap); e.TurnPace() != 0 && batches > 0 {
+		rest = rest[:(len(rest)+batches)/(batches+1)]
+		e.Every(&r.callAt, gap)
+	}
+	r.called += len(rest)
+	for i := range rest {
+		e.SendTo(rest[i].Peer, &wire.Call{Sealing: m.sealing(r), Lines: rest[i].own, Held: r.own.Pack()})
 	}
 }

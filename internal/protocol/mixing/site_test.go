@@ -147,11 +147,35 @@ func omitsUncanvassed(s setting, gateway int, failAt time.Duration, failed func(
 	return nil
 }
 
-func TestOpenASiteWhoseLastPathLosesItsCanvassIsNotLeftOut(t *testing.T) {
+func TestASiteWhoseLastPathLosesItsCanvassIsNotLeftOut(t *testing.T) {
 	t.Parallel()
+	for seed := range uint64(20) {
+		if err := omitsUncanvassed(setting{Seed: seed, Routers: 48, Turn: 2, Latency: 40 * time.Millisecond}, 32, end, behind(32), 6, 6); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// The paths fail as the mixers meet, too late for a bridge to be known in that pass.
+func TestASiteThatLosesItsFirstCanvassIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		if err := omitsUncanvassed(setting{Seed: seed, Routers: 28, Turn: 2, Latency: 40 * time.Millisecond}, 17, end+epoch/2-epoch/7, failsOneWay, 1, 1); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// It is the same site, but under a fifth of the mesh. Its gateway reaches over 1% of the pairs.
+func TestOpenASmallSiteThatLosesItsFirstCanvassIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	const gateway, reached = 49, 6
+	failed := func(from, to int) bool {
+		return from > gateway && to < gateway || max(from, to) == gateway && min(from, to) < gateway-reached
+	}
 	var failure error
-	for seed := uint64(0); seed < 20 && failure == nil; seed++ {
-		failure = omitsUncanvassed(setting{Seed: seed, Routers: 48, Turn: 2, Latency: 40 * time.Millisecond}, 32, end, behind(32), 6, 6)
+	for seed := uint64(0); seed < 200 && failure == nil; seed++ {
+		failure = omitsUncanvassed(setting{Seed: seed, Routers: 60, Turn: 2, Latency: 40 * time.Millisecond}, gateway, end+epoch/2-epoch/7, failed, 1, 1)
 	}
 	testenv.KnownBug(t, 732, failure)
 }

@@ -9,11 +9,13 @@ import (
 // cannot be withdrawn, so either would let that one machine withhold everybody's answer.
 
 // hearHandIn takes a record, unless it would be doubted where one of the two routers has stalled.
+// Nor does it take a stalled router's so late that it would cost an attempt, unless the mixer has stalled too, as all may have.
 func (m *Mixer) hearHandIn(from wire.Peer, h *wire.HandIn) {
-	unfit := m.unfitToJudge(h.Ward)
+	unfit := m.unfitToJudge(h)
+	spoils := h.Stalled && !h.Kept && !m.env.StalledSince(m.epoch) && m.elapsed() > handInHops*m.hop()
 	switch {
 	case h.Query || !unfit && !h.Stalled || h.Revision != uint32(m.revision.Digest):
-	case m.verdict(&h.Record, &h.History) == presence.In:
+	case m.verdict(&h.Record, &h.History) == presence.In && !spoils:
 	case h.Stalled:
 		h.History = presence.WithSleep(h.History) // it is in a blur, so it needs no other proof to be out
 	case m.verdict(&h.Record, &h.History) == presence.Doubt:
@@ -22,11 +24,13 @@ func (m *Mixer) hearHandIn(from wire.Peer, h *wire.HandIn) {
 	m.onHandIn(from, h)
 }
 
-// unfitToJudge reports whether the mixer's own machine may have spoiled its hearing, while four others can judge a ward's routers, or its own.
-func (m *Mixer) unfitToJudge(wardID wire.NodeID) bool {
+// unfitToJudge reports whether the mixer's own machine may have spoiled its hearing, or it missed the end of the router's long cut,
+// while four others can judge that router.
+func (m *Mixer) unfitToJudge(h *wire.HandIn) bool {
 	executors := m.executors
-	if w := m.ward(wardID); w != nil {
+	if w := m.ward(h.Ward); w != nil {
 		executors = w.executors
 	}
-	return len(executors) == wire.MaxExecutors && (m.env.StalledSince(m.epoch) || m.presence.Queued() && m.presence.Hearing(m.epoch).Parted)
+	spoiled := m.env.StalledSince(m.epoch) || m.presence.Queued() && m.presence.Hearing(m.epoch).Parted
+	return len(executors) == wire.MaxExecutors && (spoiled || presence.CameOver(&h.History, &m.measure))
 }

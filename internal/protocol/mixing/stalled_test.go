@@ -32,3 +32,17 @@ func TestOneStalledRouterCostsNoAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLateRecordOfAStalledRouterCostsNoAttempt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		h := hardCase{faults: []fault{
+			{Do: pause, Who: client, For: epoch / 40},
+			start.hold(delay, client, anyone, only(wire.KindHandIn), epoch/10),
+		}}.on(seed)
+		h.Routers, h.Turn = 48, 4
+		if o := mustBeRight(t, h); o.complete < h.Routers*3/4 || o.attempts() > 1 {
+			t.Errorf("seed %d: %d of %d routers have an answer, after %d attempts", seed, o.complete, h.Routers, o.attempts())
+		}
+	}
+}

@@ -39,3 +39,63 @@ func TestARouterWhoseLinePassesOnlyBeatsIsNotLeftOut(t *testing.T) {
 		w.finish(t, w.Routers)
 	}
 }
+
+// Losing them all at 60% takes odds of under one in ten billion. That is what is left of bug 1.
+func TestALossyRouterSendsItsRecord46TimesWhileAMixerCouldStillReportIt(t *testing.T) {
+	t.Parallel()
+	const loss, leastCopies, toReport = 0.59, 46, epoch / 60
+	for seed := range uint64(3) {
+		w := newWorld(setting{Seed: seed, Routers: 64, Turn: 3, Latency: 20 * time.Millisecond})
+		w.runUntil(end - epoch*9/20)
+		lossy := w.routers[slices.IndexFunc(w.routers, func(r *router) bool { return r.mixer() == nil })]
+		var sentAt []time.Duration
+		w.meddle = func(p packet) []time.Duration {
+			if kind := p.kind(); p.from == lossy && w.now >= passStart && (kind == wire.KindHandIn || kind == wire.KindDoubt) {
+				if p.holdsARecord() {
+					sentAt = append(sentAt, w.now)
+				}
+				return nil
+			}
+			if (p.from == lossy || p.to == lossy) && w.rand.Float64() < loss {
+				return nil
+			}
+			return []time.Duration{0}
+		}
+		for len(w.served) == 0 && w.now < end+epoch/2 {
+			w.runUntil(w.now + epoch/1000)
+		}
+		if copies, _ := slices.BinarySearch(sentAt, w.now-toReport); copies < leastCopies {
+			t.Errorf("seed %d: it sends %d", seed, copies)
+		}
+	}
+}
+
+func (p packet) holdsARecord() bool {
+	switch m := wire.Decode(p.payload).(type) {
+	case *wire.HandIn:
+		return !m.Query
+	case *wire.Doubt:
+		return !m.Withdrawn && !m.Silent
+	}
+	return false
+}
+
+// Under 2% are missing, so the seal does not wait.
+func TestARouterWhoseLineTurnsSlowAsItsMixerCrashesIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	w := newWorld(setting{Routers: 120, Turn: 4, Latency: 20 * time.Millisecond})
+	w.runUntil(passStart - epoch/150)
+	slow := w.routers[slices.IndexFunc(w.routers, func(r *router) bool { return r.mixer() == nil })]
+	w.meddle = func(p packet) []time.Duration {
+		if p.from == slow || p.to == slow {
+			return []time.Duration{epoch / 63}
+		}
+		return []time.Duration{0}
+	}
+	w.routers[slices.IndexFunc(w.routers, func(r *router) bool {
+		return r.mixer() != nil && slices.Contains(slices.Collect(r.mixer().Reserved), slow.id())
+	})].kill()
+	if err := w.undercount(t, w.Routers-1); err != nil {
+		t.Error(err)
+	}
+}

@@ -10,10 +10,9 @@ import (
 )
 
 // One mixer hears only from those that have the token but no round trip to its owner yet, and is then cut off until the mixing is over. A crash calls for a canvass.
-func TestOpenAMixerThatMissedMostOfTheMixingNamesNoOtherCircle(t *testing.T) {
+func TestAMixerThatMissedMostOfTheMixingNamesNoOtherCircle(t *testing.T) {
 	t.Parallel()
-	var failure error
-	for seed := uint64(0); seed < 20 && failure == nil; seed++ {
+	for seed := range uint64(6) {
 		h := hardCase{faults: []fault{
 			start.plus(-epoch / 100).kill(client | deputy),
 			start.drop(anyone, ward, only(wire.KindOffer), epoch/60),
@@ -28,11 +27,10 @@ func TestOpenAMixerThatMissedMostOfTheMixingNamesNoOtherCircle(t *testing.T) {
 			}
 			return p.fate(k)
 		}
-		if p.runUntil(end + epoch/4); len(named) > 1 {
-			failure = fmt.Errorf("seed %d: %d circles were named, want one", seed, len(named))
+		if p.runUntil(end + epoch/4); len(named) != 1 {
+			t.Errorf("seed %d: %d circles were named, want one", seed, len(named))
 		}
 	}
-	testenv.KnownBug(t, 1720, failure)
 }
 
 // Two mixers exchange only with each other until they have converged. Their other executors hold their records.

@@ -1,11 +1,9 @@
 package presence
 
 import (
-	"errors"
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestAFallExplainsOnlyTheSearchThatFollowsIt(t *testing.T) {
@@ -58,15 +56,4 @@ func TestASmallFallExplainsTheSilenceOfARouterThatReachedFew(t *testing.T) {
 	if Explained(&own, &measure, 8*reachable, &falls, 1000, true) != 0 {
 		t.Error("so few failures explain the silence of many")
 	}
-}
-
-// None of those three was a mixer's link.
-func TestOpenAFailureThatNoMixerSawExplainsTheSilenceOfARouterThatReachedFew(t *testing.T) {
-	const reachable = 3
-	own, measure := history("aaaa--aaaaaaaa"), history("aaaaaaaaaaaaaa")
-	var failure error
-	if Judge(&own, &measure, Hearing{Unsound: Explained(&own, &measure, reachable, &wire.Falls{}, 1000, true)}) == Out {
-		failure = errors.New("its search passes for proof of a dead line")
-	}
-	testenv.KnownBug(t, 369, failure)
 }

@@ -46,7 +46,9 @@ func (p *Presence) mayHideACut(slot meshtime.Slot) bool {
 }
 
 // wasUnheard is the stronger evidence that it takes to doubt a node that was alone: most links are wanting, and one has denied it, then or since.
+// A lossy line must also have asked in vain. Next to a queue that proves nothing, but is still a sign.
 func (p *Presence) wasUnheard(slot meshtime.Slot) bool {
 	v := p.evidenceOf(slot)
-	return slot < p.slot && (v.denied || v.lopsided && v.heard) && 2*int(v.unvouched) > int(v.links) && !p.Lossy()
+	beyondLoss := !p.Lossy() || v.denied && p.askedInVain(slot)
+	return slot < p.slot && (v.denied || v.lopsided && v.heard) && 2*int(v.unvouched) > int(v.links) && beyondLoss
 }

@@ -133,10 +133,15 @@ func (k *look) try(s *Sampler, tried []neighbour) {
 
 // probeAside takes nothing from the search's budget, and does not count against the router's line.
 func (s *Sampler) probeAside(to wire.Address, want uint8) {
+	s.sendAside(to, s.contacts.find(to), wire.Probe{Want: want})
+}
+
+func (s *Sampler) sendAside(to wire.Address, contact int, m wire.Probe) (nonce uint64) {
 	probes := s.env.Probes
 	s.env.GrantMore(1)
-	s.Probe(to, want)
+	nonce = s.probe(to, contact, m)
 	s.env.Probes = probes
+	return nonce
 }
 
 func (k *look) find(a wire.Address) int {

@@ -1,5 +1,7 @@
 package wire
 
+import "math/bits"
+
 // Circle names the mixers that have mixed with each other: it is the low bits of the lowest rank among them, made odd.
 type Circle uint32
 
@@ -11,6 +13,29 @@ const Countless Circle = 4
 
 // Sidelined stands for routers that have lately lost most of their paths, but not all. They may have missed the measure, so it holds for any basis.
 const Sidelined Circle = 6
+
+// GroupOf stands for routers that depend on a bridge. Their number is rounded down to a power of two. It holds for any basis too.
+func GroupOf(routers int) Circle { return Sidelined + 2*Circle(bits.Len(uint(routers))) }
+
+// countedMark is above any GroupOf.
+const countedMark Circle = 128
+
+// AsCounted marks a group that was in the last pass.
+func (c Circle) AsCounted() Circle { return c | countedMark }
+
+// Counted reports whether a group has that mark.
+func (c Circle) Counted() bool { return c&countedMark != 0 }
+
+// Routers is the size of a group, or 0 for any other Circle.
+func (c Circle) Routers() int {
+	if c &^= countedMark; c&1 != 0 || c <= Sidelined || c > GroupOf(1<<30) {
+		return 0
+	}
+	return 1 << ((c-Sidelined)/2 - 1)
+}
+
+// AnyBasis reports whether it holds whatever the basis of the mixer that hears it.
+func (c Circle) AnyBasis() bool { return c == Sidelined || c.Routers() > 0 }
 
 // CircleOf is that of the mixers whose lowest rank is lead.
 func CircleOf(lead uint64) Circle { return Circle(lead) | 1 }
@@ -33,9 +58,11 @@ type Canvass struct {
 	Leg    Leg `wire:"bits=2"`
 	// Sparing says that each link is to be told only from the end that picked it.
 	Sparing bool
+	// Mixed is the roster of the mixer that began it.
+	Mixed Roster `wire:"added"`
 }
 
 // On is the canvass for another leg.
 func (m *Canvass) On(leg Leg) *Canvass {
-	return &Canvass{Head: m.Head, Circle: m.Circle, Leg: leg, Sparing: m.Sparing}
+	return &Canvass{Head: m.Head, Circle: m.Circle, Leg: leg, Sparing: m.Sparing, Mixed: m.Mixed}
 }

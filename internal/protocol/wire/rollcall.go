@@ -124,6 +124,8 @@ type Pledge struct {
 	// HandIns is void if the mixer has a majority, and each surety if that partner is in the seal with the same lines.
 	Base, HandIns Term
 	Sureties      []Surety `wire:"max=96"`
+	// Marks is how many the mixer has on the roster.
+	Marks uint8 `wire:"added,bits=3"`
 }
 
 // Consent answers a Pledge. An executor that has voted for an heir never gives it.
@@ -237,6 +239,8 @@ type Seal struct {
 	Sketch   Sketch
 	Listed   Listed    `wire:"opt,max=12"`
 	Long     *LongList `wire:"added,opt"`
+	// Covers has the mixers whose reports, or whose executors' reports for them, are in the sender's sketch.
+	Covers Roster
 }
 
 // MaxFamilies is how many wards one copy names.

@@ -1,0 +1,21 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// Bugs 1622 and 1623 showed in one seed of nine, and in one of 40.
+func TestNobodyIsCountedAcrossAOneWayCutAmongStarvedRouters(t *testing.T) {
+	t.Parallel()
+	for name, seeds := range map[string]uint64{"one-way-cut-beside-a-queue": 30, "late-pass-outlasts-a-one-way-cut": 100} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for report := range reportsOf(t, openBug{file: "testdata/" + name}.load(t), time.Minute, seeds) {
+				if gravest, _ := report.Gravest(); report.Wrong > 0 {
+					t.Errorf("seed %d: %v", report.Seed, gravest)
+				}
+			}
+		})
+	}
+}

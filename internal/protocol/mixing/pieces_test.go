@@ -1,0 +1,91 @@
+package mixing_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// brokenSide is a side in which two routers have no link but to each other.
+type brokenSide struct {
+	*world
+	pair, side []*router
+}
+
+// breakOff runs a mesh until a moment, and then chooses such a side.
+func breakOff(s setting, at time.Duration, size int) brokenSide {
+	b, links := brokenSide{world: newWorld(s)}, map[*router][]*router{}
+	b.runUntil(at - schedule.SlotLength())
+	b.delivered = func(p packet) {
+		if m, ok := wire.Decode(p.payload).(*wire.Beat); ok && !m.Bye {
+			links[p.to] = append(links[p.to], p.from)
+		}
+	}
+	b.runUntil(at)
+	first := b.routers[s.Routers-1]
+	b.pair, b.delivered = []*router{first, links[first][len(links[first])-1]}, nil
+	b.side = slices.Clone(b.pair)
+	for _, r := range slices.Backward(b.routers) {
+		if len(b.side) < size && !slices.Contains(links[b.pair[0]], r) && !slices.Contains(links[b.pair[1]], r) {
+			b.side = append(b.side, r)
+		}
+	}
+	return b
+}
+
+func (p packet) crosses(group []*router) bool {
+	return slices.Contains(group, p.from) != slices.Contains(group, p.to)
+}
+
+// countWithALatePair cuts a side off five slots before a history begins. No probe passes between the pair and the rest of it for some slots,
+// as when retries leave a search no turn. It says whether the side answered, and whether it then left the pair out.
+func countWithALatePair(routers, size, slots int) (answered bool, err error) {
+	const laterEnd, slot = end + 3*epoch/2, epoch / 12
+	const cutAt = laterEnd - (wire.HistorySlots+5)*slot + slot/2
+	b := breakOff(setting{Seed: 51100, Routers: routers, Turn: 8, Latency: 20 * time.Millisecond}, cutAt, size)
+	b.later = 3
+	b.meddle = func(p packet) []time.Duration {
+		if p.crosses(b.side) || p.crosses(b.pair) && p.kind() == wire.KindProbe && b.now < cutAt+time.Duration(slots)*slot {
+			return nil
+		}
+		return []time.Duration{0}
+	}
+	b.runUntil(laterEnd + epoch/3)
+	for _, s := range b.served {
+		if !slices.Contains(b.side, s.by) {
+			continue
+		}
+		if count := tally.LayoutOf(s.Revision.Questions).Count(s.Totals); count.High < float64(size) {
+			return true, fmt.Errorf("%v counts %v of %d", s.by, count, size)
+		}
+		answered = true
+	}
+	return answered, nil
+}
+
+func TestAMinorityDoubtsAPairThatFindsItLate(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ routers, size int }{{660, 66}, {100, 35}} {
+		if _, err := countWithALatePair(c.routers, c.size, 9); err != nil {
+			t.Errorf("among %d: %v", c.routers, err)
+		}
+	}
+}
+
+func TestAMinorityCountsAPairThatFindsItSoon(t *testing.T) {
+	t.Parallel()
+	if answered, err := countWithALatePair(100, 35, 2); !answered || err != nil {
+		t.Errorf("answered: %v, with error %v", answered, err)
+	}
+}
+
+func TestAMajorityLeavesOutAPairThatFindsItLate(t *testing.T) {
+	t.Parallel()
+	_, err := countWithALatePair(100, 70, 9)
+	testenv.KnownBug(t, 1680, err)
+}

@@ -1,0 +1,43 @@
+package mixing_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// So many routers pause that they explain another's silence. Its mixer tells it that it is out, and crashes before any candidate shows that.
+func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
+	t.Parallel()
+	const routers, paused, pauseAt, pauseFor = 100, 40, end - epoch/2 + epoch/13, epoch/6 + epoch/60
+	// The fall explains so many probes in vain. All that the router sends could prove it to be out.
+	const explainedProbes = 16
+	for seed := range uint64(3) {
+		w := newWorld(setting{Seed: seed, Routers: routers, Turn: 2, Latency: 20 * time.Millisecond})
+		w.runUntil(pauseAt)
+		silent := w.routers[paused+slices.IndexFunc(w.routers[paused:], func(r *router) bool { return r.mixer() == nil })]
+		for _, r := range w.routers[:paused] {
+			r.pause(pauseFor)
+		}
+		var judge *router
+		w.meddle = func(p packet) []time.Duration {
+			if (p.from == silent || p.to == silent) && w.now < pauseAt+pauseFor {
+				return nil
+			}
+			if m, ok := wire.Decode(p.payload).(*wire.HandIn); ok && p.from == silent {
+				m.Unanswered = min(m.Unanswered, explainedProbes)
+				wire.Encode(m, func(payload []byte) { copy(p.payload, payload) })
+			}
+			if m, ok := wire.Decode(p.payload).(*wire.Receipt); ok && m.Out && p.to == silent && judge == nil {
+				judge = p.from
+				w.after(end+epoch/25-w.now, judge.kill)
+			}
+			return []time.Duration{0}
+		}
+		if err := w.undercount(t, routers-paused); err != nil || judge == nil {
+			t.Errorf("seed %d, with judge %v: %v", seed, judge, err)
+		}
+	}
+}

@@ -1,0 +1,31 @@
+package presence
+
+import "testing"
+
+func TestABriefRivalBehindAQueueIsNoProofOfACut(t *testing.T) {
+	const calm, none = "aaaaaaaaaaaaaa", -1
+	for _, c := range []struct {
+		name, router string
+		queuedIn     int
+		want         Verdict
+	}{
+		{"a rival behind a queue", "aaaabbaaaaaaaa", 4, Doubt},
+		{"one that was elected behind a queue", "aaaabbaaaaaaaa", 3, Doubt},
+		{"one as the history begins", "bbaaaaaaaaaaaa", 0, Doubt},
+		{"a short cut without a queue", "aaaabbaaaaaaaa", none, Out},
+		{"a queue at another time", "aaaabbaaaaaaaa", 8, Out},
+		{"a longer cut behind a queue", "aaaabbbaaaaaaa", 4, Out},
+	} {
+		p, epoch := seen("66666666666666")
+		measure := history(calm)
+		for i, tag := range history(c.router) {
+			slot := slotIn(p.slot, i)
+			p.tags[slot%keptSlots], p.evidenceOf(slot).queued = tag, i == c.queuedIn
+		}
+		p.inOffice, p.winners[(p.slot-1)%openSlots].history = p.company, measure
+		own := p.Testimony(epoch, false)
+		if got := Judge(&own, &measure, Hearing{}); got != c.want {
+			t.Errorf("%s: the verdict is %d, want %d", c.name, got, c.want)
+		}
+	}
+}
