@@ -80,7 +80,7 @@ func keyStepCommand(step tidepool.KeyStep) func(Env, *flag.FlagSet) action {
 // keySettleCommand works on the data folder itself, since the node that needs it does not start.
 func keySettleCommand(env Env, flags *flag.FlagSet) action {
 	meshPath := meshFlag(flags)
-	dir := flags.String("data", findData(), "the data folder `DIR` of a node that is stopped")
+	findDir := dataFolderFlag(flags)
 	return func(_ context.Context, operands []string) error {
 		choice := strings.Join(operands, " ")
 		if choice != "file" && choice != "steps" {
@@ -90,7 +90,11 @@ func keySettleCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
-		ring, err := daemon.SettleKeys(*dir, file, choice == "file")
+		dir, err := findDir()
+		if err != nil {
+			return err
+		}
+		ring, err := daemon.SettleKeys(dir, file, choice == "file")
 		if err != nil {
 			return err
 		}

@@ -77,15 +77,17 @@ func questionsOf(ctx context.Context, client *tidepool.Client) (*mesh.Questions,
 	return mesh.ParseQuestions([]byte(questions.Text))
 }
 
-// findData returns the node's default data folder, or else that of the Debian or OpenWrt package.
-func findData() string {
+// dataFolders lists those that exist of the node's default data folder and those of the Debian and OpenWrt packages.
+func dataFolders() (found []string) {
 	for _, dir := range []string{defaultData, "/var/lib/tidepool", "/etc/tidepool/data"} {
 		if _, err := os.Lstat(dir); err == nil {
-			return dir
+			found = append(found, dir)
 		}
 	}
-	return defaultData
+	return found
 }
+
+func findData() string { return append(dataFolders(), defaultData)[0] }
 
 func nobodyListens(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
 

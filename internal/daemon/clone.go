@@ -1,33 +1,29 @@
 package daemon
 
 import (
-	"errors"
-	"io/fs"
-
-	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/protocol"
-	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 )
 
 // shedOriginal keeps a router that was flashed from an image from passing for the one that the image was taken from.
-// Such a folder has a state, and neither token nor record. So this must be done before a token is made.
-func (d *Daemon) shedOriginal() {
-	if _, err := store.ReadToken(d.cfg.Dir); !errors.Is(err, fs.ErrNotExist) {
-		return
+// The folder is an image until it has a token, a record or a spare, so all of this reaches the disk before those.
+func (d *Daemon) shedOriginal(f *folder) {
+	if f.word != (storedWord{}) {
+		f.word = storedWord{}
+		d.store.KeepFirst(store.Word, f.word)
 	}
-	d.store.ForgetMendedRecord()
-	if _, found := store.Load[mesh.StoredRecord](d.store, store.Record); found != store.Absent {
-		return
+	if f.privacy.Name != "" {
+		f.privacy.Name = ""
+		d.store.KeepFirst(store.Privacy, f.privacy)
 	}
-	d.cloned = true
-	if _, found := store.Load[ofMesh[protocol.Word]](d.store, store.Word); found == store.Intact {
-		d.store.Keep(store.Word, ofMesh[protocol.Word]{})
+	if f.join.Founding != nil {
+		f.join.Founding = nil
+		d.store.KeepFirst(store.Join, f.join)
 	}
-	if privacy, _ := readPrivacy(d.store); privacy.Name != "" {
-		d.store.Keep(store.Privacy, mesh.Privacy{Withheld: privacy.Withheld})
-	}
-	if state, found := store.Load[saving.State](d.store, store.State); found == store.Intact {
-		_ = d.store.Save(store.State, state.Cloned()) // the store reports a fault, and the first count makes up for it
+	if f.stateFound == store.Intact {
+		if f.join.Mesh != "" && !f.join.behind(f.state) {
+			f.state.Join = f.join.Value // with no tag, a copy that lags would pass for an earlier release's later word
+		}
+		f.state = f.state.Cloned()
+		d.store.KeepFirst(store.State, f.state)
 	}
 }

@@ -22,6 +22,7 @@ const firstReread = 10 * time.Millisecond
 // a record that is not its own or a withheld value, accept a retired key, ask withdrawn questions, or take itself for the whole mesh.
 type folder struct {
 	keys        envelope.Keyring
+	keysFound   store.Found
 	state       saving.State
 	stateFound  store.Found
 	record      mesh.StoredRecord
@@ -38,9 +39,9 @@ type ofMesh[T any] struct {
 	Value T      `json:"value"`
 }
 
-// readFolder reports whether it could read all. It writes nothing.
+// readFolder reports whether it could read all.
 func (d *Daemon) readFolder() (f folder, complete bool) {
-	f.keys, complete = readKeys(d.store, d.cfg.Mesh)
+	f.keys, f.keysFound = readKeys(d.store, d.cfg.Mesh)
 	var privacy, revisions, join, word store.Found
 	f.state, f.stateFound = store.Load[saving.State](d.store, store.State)
 	f.record, f.recordFound = store.Load[mesh.StoredRecord](d.store, store.Record)
@@ -48,7 +49,13 @@ func (d *Daemon) readFolder() (f folder, complete bool) {
 	f.revisions, revisions = store.Load[shelved](d.store, store.Revisions)
 	f.join, join = store.Load[keptJoin](d.store, store.Join)
 	f.word, word = store.Load[storedWord](d.store, store.Word)
-	return f, complete && !slices.Contains([]store.Found{f.stateFound, f.recordFound, privacy, revisions, join, word}, store.Unread)
+	if join == store.Intact && d.store.Troubled(store.State) {
+		f.state.Join = f.join.Value // the state's may be of an earlier version
+	}
+	if d.store.Outdated(store.State) {
+		f.state = f.state.Uncounted()
+	}
+	return f, !slices.Contains([]store.Found{f.keysFound, f.stateFound, f.recordFound, privacy, revisions, join, word}, store.Unread)
 }
 
 // standBy gives the daemon a node that sends nothing and refuses every epoch, until begin replaces it.
@@ -64,14 +71,11 @@ func (d *Daemon) standBy() {
 // begin starts the node from what its disk held.
 func (d *Daemon) begin(f folder) error {
 	file := d.cfg.Mesh
-	keys, err := d.startingKeys(f.keys)
+	keys, err := d.startingKeys(f.keys, f.keysFound)
 	if err != nil {
 		return err
 	}
 	state := f.state.For(file)
-	if d.cloned {
-		state = state.Cloned()
-	}
 	join := d.joinFrom(f, state)
 	contacts, err := parseSeeds(slices.Concat(file.Contacts, join))
 	if err != nil {
@@ -90,7 +94,6 @@ func (d *Daemon) begin(f folder) error {
 	}
 	d.keepJoin(f.join, join, f.state)
 	d.cfg.Join = join
-	d.store.MendSpare()
 	d.keepKeys(f.keys)
 	d.keptRevisions = f.revisions
 	d.saver = saving.New(state, d.store.Troubled(store.State), d.clock.now(), func(s saving.State) error {
@@ -124,7 +127,7 @@ func (d *Daemon) begin(f folder) error {
 		Folder:       d.folderID(),
 		KeepResults:  keepResults,
 	}, host{d}, now)
-	if f.word.Mesh == file.Identity() && !d.cloned {
+	if f.word.Mesh == file.Identity() {
 		d.resumeWord(now, f.word)
 	}
 	d.begun.Store(true)
@@ -145,12 +148,23 @@ func (d *Daemon) joinFrom(f folder, state saving.State) []string {
 	return state.Join
 }
 
-// tryToBegin begins if the folder can be read. Its errors are mistakes in the options.
+// tryToBegin begins if the folder can be read. Its errors are for an operator to mend.
 func (d *Daemon) tryToBegin() error {
+	condition := d.store.Survey()
+	if condition == store.HalfRestored {
+		return store.ErrHalfRestored
+	} else if condition == store.Unknown {
+		return nil
+	}
 	f, complete := d.readFolder()
 	if !complete {
 		return nil
 	}
+	if condition == store.Image {
+		d.shedOriginal(&f)
+	}
+	d.loadToken()
+	d.store.MendSpare()
 	if err := d.begin(f); err != nil {
 		return err
 	}

@@ -41,12 +41,9 @@ func (k keptJoin) foundingOf(mesh string) *protocol.Founding {
 	return k.Founding
 }
 
-// keepJoin notes the contacts of this start. A copy of the founder's disk is no founder.
+// keepJoin notes the contacts of this start.
 func (d *Daemon) keepJoin(onDisk keptJoin, join []string, state saving.State) {
-	if d.keptJoin = onDisk.next(d.cfg.Mesh.Identity(), join, state); d.cloned {
-		d.keptJoin.Founding = nil
-	}
-	if len(join) > 0 || len(d.cfg.Join) > 0 || d.cloned && onDisk.Founding != nil {
+	if d.keptJoin = onDisk.next(d.cfg.Mesh.Identity(), join, state); len(join) > 0 || len(d.cfg.Join) > 0 {
 		d.store.Keep(store.Join, d.keptJoin)
 	}
 }

@@ -13,20 +13,31 @@ import (
 	"tidepool.example/tidepool/internal/store"
 )
 
-// readKeys returns the saved ring, which is empty until the first key step. If that is lost it
-// returns the spare, since nobody else can tell the router which keys it has retired.
-func readKeys(s *store.Store, file *mesh.File) (ring envelope.Keyring, known bool) {
+// readKeys returns the saved ring, which is Absent until the first key step. Each confirmed step is in both
+// of its copies, so either serves. Nobody else can tell the router which keys it has retired.
+func readKeys(s *store.Store, file *mesh.File) (envelope.Keyring, store.Found) {
 	saved, found := store.Load[earlierRing](s, store.Keys)
-	if found == store.Damaged || found == store.Absent {
-		saved, found = store.Load[earlierRing](s, store.SpareKeys)
+	if first := found; first == store.Damaged || first == store.Absent {
+		if saved, found = store.Load[earlierRing](s, store.SpareKeys); found == store.Absent {
+			found = first
+		}
 	}
-	ring, known = saved.upgraded(s, file)
-	return ring, known && found != store.Unread
+	ring, known := saved.upgraded(s, file)
+	if !known {
+		return ring, store.Unread
+	}
+	return ring, found
 }
 
+var errKeysLost = errors.New("both copies of this router's key steps are lost, so it cannot tell whether the mesh file's key was retired. " +
+	"Make sure that the file has the mesh's present key, and run `tidepool key settle file`")
+
 // startingKeys is the ring that the node runs with, or an error if the operator must choose one.
-func (d *Daemon) startingKeys(saved envelope.Keyring) (envelope.Keyring, error) {
+func (d *Daemon) startingKeys(saved envelope.Keyring, found store.Found) (envelope.Keyring, error) {
 	file := d.cfg.Mesh
+	if found == store.Damaged {
+		return saved, fmt.Errorf("%w with --data %s and the mesh file as --mesh", errKeysLost, d.cfg.Dir)
+	}
 	if len(saved.Keys) == 0 {
 		return envelope.Keyring{Keys: file.Keys()}, nil
 	}
@@ -45,16 +56,7 @@ func (d *Daemon) startingKeys(saved envelope.Keyring) (envelope.Keyring, error) 
 func (d *Daemon) keepKeys(saved envelope.Keyring) {
 	if len(saved.Keys) > 0 {
 		d.store.Keep(store.Keys, saved)
-		d.store.Keep(store.SpareKeys, saved)
 	}
-}
-
-func confirmKeys(s *store.Store, ring envelope.Keyring) error {
-	if err := s.Confirm(store.Keys, ring); err != nil {
-		return err
-	}
-	s.Keep(store.SpareKeys, ring)
-	return nil
 }
 
 // ChangeKey takes one step of replacing the mesh key, and returns once it is on disk.
@@ -68,7 +70,7 @@ func (d *Daemon) ChangeKey(step tidepool.KeyStep, text string) error {
 	if err != nil {
 		return api.Invalid(err)
 	}
-	if err := confirmKeys(d.store, ring); err != nil {
+	if err := d.store.Confirm(store.Keys, ring); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -104,10 +106,14 @@ func SettleKeys(dir string, file *mesh.File, byFile bool) (ring envelope.Keyring
 		return ring, err
 	}
 	defer s.Close()
-	ring, known := readKeys(s, file)
+	ring, found := readKeys(s, file)
 	switch {
-	case !known:
+	case found == store.Unread:
 		return ring, cmp.Or(s.ReadError(store.Keys), s.ReadError(store.SpareKeys), s.ReadError(store.State))
+	case found == store.Damaged && byFile:
+		ring.Keys = file.Keys()
+	case found == store.Damaged:
+		return ring, errKeysLost
 	case len(ring.Keys) == 0 && byFile:
 		return envelope.Keyring{Keys: file.Keys()}, nil
 	case len(ring.Keys) == 0:
@@ -119,5 +125,5 @@ func SettleKeys(dir string, file *mesh.File, byFile bool) (ring envelope.Keyring
 			return ring, err
 		}
 	}
-	return ring, confirmKeys(s, ring)
+	return ring, s.Confirm(store.Keys, ring)
 }

@@ -39,6 +39,11 @@ func (s State) names(addr netip.AddrPort) bool {
 // Cloned is what a router may use of the state in a disk image. It is not the router that the image was taken from, and has its own flash to wear.
 func (s State) Cloned() State {
 	s.Budget, s.ContactBudget = store.Budget{}, store.Budget{}
+	return s.Uncounted()
+}
+
+// Uncounted is a state whose counts are not to be believed, so that the router must be answered by a member before it answers.
+func (s State) Uncounted() State {
 	s.Outsider = true
 	s.Memory, s.Origin, s.Standing, s.Counts, s.Ledger = scope.Memory{}, scope.Origin{}, nil, nil, ""
 	return s

@@ -75,12 +75,12 @@ func (s *Store) endWrite(f File, attempted bool, err error) error {
 	return nil
 }
 
-func (s *Store) noteReplaced(f File) {
+func (s *Store) noteReplaced(v version) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.damaged[f]; err != nil {
-		s.replaced[f] = err
-		delete(s.damaged, f)
+	if err := s.damaged[v.file]; err != nil && v.file.check(v.raw) == nil {
+		s.replaced[v.file] = err
+		delete(s.damaged, v.file)
 	}
 }
 

@@ -17,20 +17,45 @@ const (
 	format = 1
 	header = "tidepool format %d crc32 %08x\n"
 	// maxFileBytes keeps a damaged file from exhausting a router's memory.
-	maxFileBytes = 1 << 20
+	maxFileBytes = 2 << 20
 )
 
 func encode(value any) ([]byte, error) {
-	body, err := json.Marshal(value)
+	body, err := marshal(value)
 	if err != nil {
 		return nil, err
 	}
-	body = append(body, '\n')
-	raw := append(fmt.Appendf(nil, header, format, crc32.ChecksumIEEE(body)), body...)
+	raw := append(headerOf(body), body...)
 	if len(raw) > maxFileBytes {
 		return nil, fmt.Errorf("it is over %d bytes", maxFileBytes)
 	}
 	return raw, nil
+}
+
+// marshal gives one line of JSON. Escapes for HTML would make a revision up to six times as large.
+func marshal(value any) ([]byte, error) {
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(value)
+	return body.Bytes(), err
+}
+
+// check says what is wrong with these bytes for such a file.
+func (f File) check(raw []byte) error {
+	switch {
+	case f == Token:
+		_, err := parseToken(raw)
+		return err
+	case f == PrivacyChosen, f == SpareRecord && len(raw) == 0:
+		return nil
+	case f.isLog() && replay(raw).body != nil:
+		if replay(raw).hasLostLines() {
+			return errors.New("a line's checksum is wrong")
+		}
+		return nil
+	}
+	return decode(raw, new(json.RawMessage))
 }
 
 func decode(raw []byte, value any) error {

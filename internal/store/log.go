@@ -3,7 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -49,6 +49,17 @@ func replay(raw []byte) (r replayed) {
 	}
 }
 
+// hasLostLines tells damage to lines that were on disk from one last line that was never finished.
+func (r replayed) hasLostLines() bool {
+	if len(r.rest) == 0 {
+		return false
+	}
+	_, encoded, _ := bytes.Cut(r.rest[:len(r.rest)-1], []byte(" "))
+	line, _ := r.entry(encoded)
+	endIsWrong := bytes.Equal(line[:len(line)-1], r.rest[:len(r.rest)-1])
+	return endIsWrong || bytes.ContainsFunc(r.rest, func(c rune) bool { return c < ' ' }) || bytes.Contains(r.rest, []byte{0xff}) // erased flash
+}
+
 func cutLine(raw []byte) (line, rest []byte) {
 	end := cmp.Or(bytes.IndexByte(raw, '\n')+1, len(raw))
 	return raw[:end], raw[end:]
@@ -71,11 +82,24 @@ func (s *Store) flatten(f File, raw []byte) []byte {
 	}
 	if len(r.rest) > 0 {
 		_ = s.inHome(func() error { return os.Link(s.path(f), s.path(f)+asideSuffix) }) // only for whoever looks into it
+		cause := errUnfinished
+		if r.hasLostLines() {
+			cause = errLostLines
+		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.damaged[f] = fmt.Errorf("the last %d bytes of %s are damaged or unfinished, so the node went by an earlier version", len(r.rest), s.path(f))
+		s.damaged[f] = fmt.Errorf("the last %d bytes of %s are %w, so the node has only an earlier version", len(r.rest), s.path(f), cause)
 	}
 	return append(headerOf(r.body), r.body...)
+}
+
+var errUnfinished, errLostLines = errors.New("unfinished"), errors.New("damaged")
+
+// Outdated reports whether Load gave a version of a log that later ones, now damaged, had replaced.
+func (s *Store) Outdated(f File) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return errors.Is(s.damaged[f], errLostLines)
 }
 
 // Append is Save for a log, and mostly writes only what has changed.
@@ -90,7 +114,7 @@ func (s *Store) Append(f File, value any) error {
 func (s *Store) tryAppend(f File, body []byte) (tried bool, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if body == nil || s.Troubled(f) || s.claim() != nil || !private(s.path(f)) {
+	if body == nil || s.Troubled(f) || len(s.first) > 0 || s.claim() != nil || !private(s.path(f)) {
 		return false, nil
 	}
 	raw, err := s.read(f)
@@ -125,11 +149,8 @@ func (s *Store) Troubled(f File) bool {
 
 // bodyOf is nil for a value that Save would refuse.
 func bodyOf(value any) []byte {
-	body, err := json.Marshal(value)
-	if err != nil {
-		return nil
-	}
-	return append(body, '\n')
+	body, _ := marshal(value)
+	return body
 }
 
 // Wear is the bytes of flash that it takes to append a value to a log that holds old: a page, the entry, and its share of the next snapshot.

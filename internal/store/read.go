@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 )
 
@@ -16,8 +18,8 @@ type Found uint8
 // The outcomes of Load.
 const (
 	Intact  Found = iota
-	Absent        // never written
-	Damaged       // set aside now, or at an earlier start and not written since
+	Absent        // never written, or given up
+	Damaged       // set aside or lost, now or at an earlier start, and not written since
 	// Unread says nothing of the content. The file cannot be written until Load has found something else.
 	Unread
 )
@@ -40,7 +42,7 @@ func (s *Store) load(f File, parse func(raw []byte) error) Found {
 	switch {
 	case found == Unread:
 		s.unread[f] = fmt.Errorf("%s cannot be read, and is left as it is: %w", s.path(f), fault)
-	case found == Damaged && s.damaged[f] == nil:
+	case found != Intact && fault != nil && s.damaged[f] == nil:
 		s.damaged[f] = fault
 	case found == Intact && fault != nil:
 		s.replaced[f] = fault
@@ -51,33 +53,95 @@ func (s *Store) load(f File, parse func(raw []byte) error) Found {
 // examine parses a file, and sets it aside if its content is at fault. One that its spare has made good is Intact, with an error.
 func (s *Store) examine(f File, parse func(raw []byte) error) (Found, error) {
 	path := s.path(f)
-	aside := path + asideSuffix
-	raw, err := s.read(f)
-	switch {
-	case err == nil:
+	raw, err := s.latest(f)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.examineVacancy(f)
+	}
+	if f == Privacy && s.find(f) == nil {
+		s.noteChosen()
+	}
+	if err == nil {
 		if err = parse(raw); err == nil {
 			return Intact, nil
 		}
-	case errors.Is(err, fs.ErrNotExist):
-		if err := s.findAside(f); errors.Is(err, fs.ErrNotExist) {
-			return Absent, nil
-		} else if err != nil {
-			return Unread, err
-		}
-		return Damaged, fmt.Errorf("%s was damaged at an earlier start and set aside as %s%s", path, aside, s.offer(f))
-	case !errors.Is(err, syscall.EISDIR):
+	} else if !errors.Is(err, syscall.EISDIR) {
 		return Unread, err
 	}
-	if spare, spareErr := s.restore(f, raw); spareErr != nil {
-		return Unread, spareErr
-	} else if spare != nil && parse(spare) == nil {
-		return Intact, fmt.Errorf("%s was damaged (%w), and its spare was intact", path, err)
+	if f == Record {
+		if spare, spareErr := s.restore(raw); spareErr != nil {
+			return Unread, spareErr
+		} else if spare != nil && parse(spare) == nil {
+			return Intact, fmt.Errorf("%s was damaged (%w), and its spare was intact", path, err)
+		}
 	}
-	outcome := "was set aside as " + aside
-	if err := os.Rename(path, aside); err != nil {
+	outcome := "was set aside as " + path + asideSuffix
+	if err := s.setAside(f, raw != nil); err != nil {
 		outcome = "could not be set aside: " + err.Error()
 	}
-	return Damaged, fmt.Errorf("%s is damaged (%w) and %s%s", path, err, outcome, s.offer(f))
+	return Damaged, fmt.Errorf("%s is damaged (%w) and %s%s", path, err, outcome, s.offerNote(f))
+}
+
+// examineVacancy tells a file that was never written from one that is lost.
+func (s *Store) examineVacancy(f File) (Found, error) {
+	if f == Record {
+		if _, err := s.restore(nil); err != nil {
+			return Unread, err
+		}
+	}
+	path := s.path(f)
+	err := s.find(f + asideSuffix)
+	if err == nil {
+		if f == Privacy {
+			s.noteChosen()
+		}
+		return Damaged, fmt.Errorf("%s was damaged at an earlier start and set aside as %s%s", path, path+asideSuffix, s.offerNote(f))
+	}
+	if f == Privacy && errors.Is(err, fs.ErrNotExist) {
+		if err = s.find(PrivacyChosen); err == nil {
+			return Damaged, fmt.Errorf("%s is gone", path)
+		}
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return Unread, err
+	}
+	if note := s.offerNote(f); note != "" {
+		return Absent, fmt.Errorf("%s is gone%s", path, note)
+	}
+	return Absent, nil
+}
+
+// noteChosen mends PrivacyChosen, which earlier releases did not write.
+func (s *Store) noteChosen() {
+	if s.find(PrivacyChosen) != nil {
+		s.keep(PrivacyChosen, []byte{})
+	}
+}
+
+// setAside leaves a file in its place too, if its absence would mean something else.
+func (s *Store) setAside(f File, isFile bool) error {
+	if isFile && (f == Token || f == Privacy && s.find(PrivacyChosen) != nil) {
+		return s.linkAside(f)
+	}
+	return os.Rename(s.path(f), s.path(f+asideSuffix))
+}
+
+func (s *Store) linkAside(f File) error {
+	return cmp.Or(s.unlink(f+asideSuffix), os.Link(s.path(f), s.path(f+asideSuffix)))
+}
+
+// latest is read, but for a version that KeepFirst has yet to write.
+func (s *Store) latest(f File) ([]byte, error) {
+	s.mu.Lock()
+	first := s.first
+	s.mu.Unlock()
+	for _, v := range slices.Backward(first) {
+		if v.file == f && v.raw == nil {
+			return nil, fs.ErrNotExist
+		} else if v.file == f {
+			return v.raw, nil
+		}
+	}
+	return s.read(f)
 }
 
 func (s *Store) read(f File) (raw []byte, err error) {
@@ -85,13 +149,16 @@ func (s *Store) read(f File) (raw []byte, err error) {
 		raw, err = readFile(s.path(f))
 		return err
 	})
-	return raw, err
+	if err != nil {
+		return nil, err
+	}
+	return raw, nil
 }
 
-// findAside succeeds if a file has been set aside.
-func (s *Store) findAside(f File) error {
+// find succeeds if the folder has such a name.
+func (s *Store) find(f File) error {
 	return s.inHome(func() error {
-		_, err := os.Lstat(s.path(f) + asideSuffix)
+		_, err := os.Lstat(s.path(f))
 		return err
 	})
 }

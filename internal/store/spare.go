@@ -5,48 +5,25 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 )
 
-// Nobody else has a router's record, so the folder holds it twice. The spare may be a write behind, or more after a time
-// under an earlier release. So it replaces a damaged record only if what is left of that shows them to be one version.
-// Otherwise it becomes OfferedRecord, which no write of the record touches.
+// Nobody else has a router's record, so the folder holds it twice. The spare may be behind after a time under an earlier
+// release. So it replaces a damaged record only if what is left of that shows them to be one version. Otherwise its values
+// go to OfferedRecord, which no write of the record touches. The spare of a node that has no record is empty.
 
-// MendSpare makes the spare a copy of the record, or removes it if there is none. That of a lost record is empty.
+// MendSpare makes the spare a copy of the record, or empty if there is none. Load must have dealt with the record.
 func (s *Store) MendSpare() {
 	switch raw, err := s.read(Record); {
 	case err == nil && sound(raw):
 		s.keep(SpareRecord, raw)
-	case !errors.Is(err, fs.ErrNotExist):
-	case s.findAside(Record) == nil && !s.spareIsSound():
+	case errors.Is(err, fs.ErrNotExist):
 		s.keep(SpareRecord, []byte{})
-	default:
-		_ = s.unlink(SpareRecord) // else the next record's write replaces it
-	}
-}
-
-func (s *Store) spareIsSound() bool {
-	raw, err := s.read(SpareRecord)
-	return err == nil && sound(raw)
-}
-
-// ForgetMendedRecord deletes what was set aside of the record, which is then Absent if it has been removed.
-// It does nothing while the spare shows that the record is still lost.
-func (s *Store) ForgetMendedRecord() {
-	if raw, err := s.read(SpareRecord); errors.Is(err, fs.ErrNotExist) || sound(raw) {
-		_ = s.unlink(Record + asideSuffix) // else the status reports it
 	}
 }
 
 func sound(raw []byte) bool { return decode(raw, new(json.RawMessage)) == nil }
-
-// renewSpare follows a write that succeeded.
-func (s *Store) renewSpare(f File, raw []byte) {
-	if f == Record {
-		s.owed[SpareRecord] = raw
-		s.settle(SpareRecord)
-	}
-}
 
 // sameVersion reports whether a damaged file still has the checksum or the content of a sound one.
 func sameVersion(damaged, spare []byte) bool {
@@ -54,11 +31,8 @@ func sameVersion(damaged, spare []byte) bool {
 	return bytes.HasPrefix(damaged, checksum) || len(damaged) == len(spare) && bytes.HasSuffix(damaged, content)
 }
 
-// restore puts the spare in the place of a damaged file and returns it, or else offers it and returns nil. Neither needs any room.
-func (s *Store) restore(f File, damaged []byte) ([]byte, error) {
-	if f != Record {
-		return nil, nil
-	}
+// restore puts the spare in the place of a damaged or missing record and returns it, or else offers it and returns nil.
+func (s *Store) restore(damaged []byte) ([]byte, error) {
 	spare, err := s.read(SpareRecord)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -66,22 +40,41 @@ func (s *Store) restore(f File, damaged []byte) ([]byte, error) {
 	case err != nil || !sound(spare):
 		return nil, err
 	case sameVersion(damaged, spare):
-		// The record's name must never be vacant: that is how an operator gives it up. If the disk refuses, the next start does the same.
-		_, _, _ = s.unlink(f+asideSuffix), os.Link(s.path(f), s.path(f+asideSuffix)), os.Rename(s.path(SpareRecord), s.path(f))
+		// This needs no room, and the record's name is never vacant. If the disk refuses, the next start does the same.
+		_, _ = s.linkAside(Record), os.Rename(s.path(SpareRecord), s.path(Record))
 		return spare, nil
 	}
-	if os.Rename(s.path(SpareRecord), s.path(OfferedRecord)) != nil {
-		s.keep(OfferedRecord, spare)
+	return nil, s.offer(spare)
+}
+
+// offer adds a spare's values to any that are still on offer.
+func (s *Store) offer(spare []byte) error {
+	var values, later map[string]json.RawMessage
+	waiting, err := s.latest(OfferedRecord)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return nil, nil
+	if decode(waiting, &values) == nil && values != nil && decode(spare, &later) == nil {
+		maps.Copy(values, later)
+		if spare, err = encode(values); err != nil {
+			return err
+		}
+	}
+	if !bytes.Equal(spare, waiting) {
+		s.keepFirst(OfferedRecord, spare)
+	}
+	return nil
 }
 
 // WithdrawOffer removes OfferedRecord.
 func (s *Store) WithdrawOffer() { s.keep(OfferedRecord, nil) }
 
-// offer ends the account of a damaged file.
-func (s *Store) offer(f File) string {
-	if _, err := os.Lstat(s.path(OfferedRecord)); err != nil || f != Record {
+// offerNote ends the account of a file that is lost.
+func (s *Store) offerNote(f File) string {
+	if f != Record {
+		return ""
+	}
+	if raw, _ := s.latest(OfferedRecord); !sound(raw) {
 		return ""
 	}
 	return "; `tidepool record spare` offers a copy that may be older"

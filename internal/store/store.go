@@ -35,11 +35,15 @@ const (
 	Word          File = "accepted"
 	History       File = "history"
 	Privacy       File = "privacy"
+	// PrivacyChosen is empty. It says that there are settings, so that their loss is not taken for "share everything".
+	PrivacyChosen File = "privacy.chosen"
+	// Restoring is empty, and there from the start of a restore to its end.
+	Restoring File = "restoring"
 )
 
 // Files lists them all.
 func Files() []File {
-	return []File{Token, Record, SpareRecord, OfferedRecord, State, Keys, SpareKeys, Revisions, Join, Word, History, Privacy}
+	return []File{Token, Record, SpareRecord, OfferedRecord, State, Keys, SpareKeys, Revisions, Join, Word, History, Privacy, PrivacyChosen, Restoring}
 }
 
 // A Store is an open data folder. It may be used from several goroutines.
@@ -53,7 +57,9 @@ type Store struct {
 	// owed has what files must hold and may not. Nil stands for no file.
 	owed map[File][]byte
 
-	mu        sync.Mutex // never held while waiting for the disk
+	mu sync.Mutex // never held while waiting for the disk
+	// first has what KeepFirst has yet to write, in order. It changes only under both locks.
+	first     []version
 	unread    map[File]error
 	damaged   map[File]error
 	replaced  map[File]error // was damaged, and has been written since
@@ -90,6 +96,14 @@ func OpenExisting(dir string) (*Store, error) {
 	if _, err := os.Stat(filepath.Join(dir, string(Token))); err != nil {
 		return nil, fmt.Errorf("this needs a node's data folder: %w", err)
 	}
+	s, err := openStopped(dir)
+	if err == nil && s.find(Restoring) == nil {
+		return nil, errors.Join(ErrHalfRestored, s.Close())
+	}
+	return s, err
+}
+
+func openStopped(dir string) (*Store, error) {
 	s, err := Open(dir)
 	if errors.Is(err, errInUse) {
 		return nil, fmt.Errorf("a node is running on %s; stop it first", dir)
@@ -193,12 +207,17 @@ func isAny(err error, errnos ...syscall.Errno) bool {
 func (s *Store) removeLeftovers() {
 	names, _ := s.home.Load().Readdirnames(-1) // a leftover that stays only wastes space
 	for _, name := range names {
-		for _, f := range Files() {
-			if leftover, _ := filepath.Match("."+string(f)+"[0-9]*", name); leftover {
-				_ = os.Remove(filepath.Join(s.dir, name))
-			}
+		if isLeftover(name) {
+			_ = os.Remove(filepath.Join(s.dir, name))
 		}
 	}
+}
+
+func isLeftover(name string) bool {
+	return slices.ContainsFunc(withAsides(), func(f File) bool {
+		leftover, _ := filepath.Match("."+string(f)+"[0-9]*", name)
+		return leftover
+	})
 }
 
 // Close releases the folder.

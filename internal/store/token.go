@@ -41,6 +41,10 @@ func (s *Store) LoadToken() (token string) {
 	secret := make([]byte, tokenBytes)
 	_, _ = rand.Read(secret) // never fails
 	token = hex.EncodeToString(secret)
-	s.keep(Token, []byte(token)) // as bare text, ready for an Authorization header
+	keep := s.keep
+	if found == Absent {
+		keep = s.keepFirst // or a start would take what is confirmed meanwhile for an image's
+	}
+	keep(Token, []byte(token)) // as bare text, ready for an Authorization header
 	return token
 }

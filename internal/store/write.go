@@ -2,19 +2,30 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"syscall"
-
-	"github.com/google/renameio/v2"
-
-	"tidepool.example/tidepool"
 )
 
-// The three ways to write differ only in what follows a failure. After success the file survives a
+// The ways to write differ only in what follows a failure. After success the file survives a
 // power cut, and after a power cut in the middle it is wholly old or wholly new.
+
+// withTwin adds what must be on disk beside a version, so that the loss of either file is made good or at least seen.
+func withTwin(f File, raw []byte) []version {
+	switch f {
+	case Record:
+		return []version{{f, raw}, {SpareRecord, raw}}
+	case Keys:
+		return []version{{f, raw}, {SpareKeys, raw}}
+	case Privacy:
+		return []version{{f, raw}, {PrivacyChosen, []byte{}}}
+	default:
+		return []version{{f, raw}}
+	}
+}
 
 // Save replaces a file with value's JSON, and never tries again. It is for files whose writes are rationed.
 func (s *Store) Save(f File, value any) error {
@@ -24,11 +35,11 @@ func (s *Store) Save(f File, value any) error {
 	if err != nil {
 		return s.endWrite(f, false, err)
 	}
-	return s.write(f, raw, false)
+	return s.write(false, withTwin(f, raw)...)
 }
 
-// Confirm replaces a file for someone who waits to hear whether it worked. After an error the
-// file holds what it did before, and Retry makes sure of that.
+// Confirm replaces a file and its twin for someone who waits to hear whether it worked. After an error
+// each holds what it did before, and Retry makes sure of that.
 func (s *Store) Confirm(f File, value any) error {
 	raw, err := encode(value)
 	if err != nil {
@@ -36,22 +47,29 @@ func (s *Store) Confirm(f File, value any) error {
 	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if err = s.write(f, raw, true); err == nil {
+	if err = s.write(true, withTwin(f, raw)...); err == nil {
 		s.forgetReplaced()
 	}
 	return err
 }
 
 // Keep replaces a file with what the node already goes by. A failure shows in Faults, and Retry makes up for it.
-func (s *Store) Keep(f File, value any) {
+func (s *Store) Keep(f File, value any) { s.keepEncoded(f, value, s.keep) }
+
+// KeepFirst is Keep for a fact that later writes would hide. Until it is on disk, each of those tries it first and fails with it.
+func (s *Store) KeepFirst(f File, value any) { s.keepEncoded(f, value, s.keepFirst) }
+
+func (s *Store) keepEncoded(f File, value any, keep func(File, []byte)) {
 	raw, err := encode(value)
-	if err == nil {
-		s.keep(f, raw)
+	if err != nil {
+		s.writing.Lock()
+		defer s.writing.Unlock()
+		_ = s.endWrite(f, false, err)
 		return
 	}
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	_ = s.endWrite(f, false, err)
+	for _, v := range withTwin(f, raw) {
+		keep(v.file, v.raw)
+	}
 }
 
 func (s *Store) keep(f File, raw []byte) {
@@ -63,123 +81,102 @@ func (s *Store) keep(f File, raw []byte) {
 	}
 }
 
-// Retry writes what earlier failures of Keep and Confirm have left owing.
+func (s *Store) keepFirst(f File, raw []byte) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.mu.Lock()
+	s.first = append(s.first, version{f, raw})
+	s.mu.Unlock()
+	if err := s.writeFirst(); err != nil && !s.Troubled(f) {
+		_ = s.endWrite(f, false, err)
+	}
+}
+
+func (s *Store) writeFirst() error {
+	for len(s.first) > 0 {
+		if err := s.put(false, s.first[0]); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		s.first = s.first[1:]
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+// Retry writes what earlier failures have left owing.
 func (s *Store) Retry() {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	for f := range s.owed {
-		s.settle(f)
+	if s.writeFirst() != nil {
+		return
+	}
+	for _, f := range Files() {
+		if _, owed := s.owed[f]; owed {
+			s.settle(f)
+		}
 	}
 }
 
 func (s *Store) settle(f File) {
-	_ = s.write(f, s.owed[f], false) // a failure stays owed, and among the faults
+	_ = s.write(false, version{f, s.owed[f]}) // a failure stays owed, and among the faults
 }
 
 // NoRoom reports whether a write failed before it could wear the flash.
 func NoRoom(err error) bool { return isAny(err, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS) }
 
-// write makes a file hold raw, or removes it if that is nil. If one that was to be confirmed fails, what the file held is owed.
-func (s *Store) write(f File, raw []byte, toConfirm bool) error {
-	if err := s.ReadError(f); err != nil {
+func (s *Store) write(toConfirm bool, versions ...version) error {
+	if err := s.ReadError(versions[0].file); err != nil {
 		return err
 	}
-	// Once a sync has failed, the next may succeed without writing anything.
-	doubtful := s.beginWrite(f)
-	if err := s.claim(); err != nil {
-		return s.endWrite(f, true, err)
-	}
-	old, readErr := s.read(f)
-	absent := errors.Is(readErr, fs.ErrNotExist)
-	// A start need not wear the flash with what it finds. But no confirmation may rest on an earlier process's write, whose sync may have failed.
-	held := !toConfirm && !doubtful && readErr == nil && bytes.Equal(old, raw) && private(s.path(f))
-	var err error
-	switch {
-	case raw == nil:
-		err = s.remove(f)
-	case held:
-		err = errors.Join(syncPath(s.path(f)), s.sync())
-	default:
-		err = s.replace(f, raw, absent)
-	}
-	if err == nil {
-		if delete(s.owed, f); raw != nil {
-			s.noteReplaced(f)
+	if err := s.writeFirst(); err != nil {
+		if _, behind := s.owed[versions[0].file]; toConfirm && !behind {
+			return err // no later write would end a fault of this file
 		}
-	} else if _, behind := s.owed[f]; toConfirm && !behind && (readErr == nil || absent) {
-		s.owed[f] = old
+		return s.endWrite(versions[0].file, false, err)
 	}
-	if err = s.endWrite(f, !held, err); err == nil {
-		s.renewSpare(f, raw)
+	return s.put(toConfirm, versions...)
+}
+
+// put writes all of the versions or none. If they were to be confirmed and fail, what each file held is owed to that file alone.
+func (s *Store) put(toConfirm bool, versions ...version) error {
+	// Once a sync has failed, the next may succeed without writing anything.
+	doubtful := s.beginWrite(versions[0].file)
+	if err := s.claim(); err != nil {
+		return s.endWrite(versions[0].file, true, err)
 	}
-	return err
+	olds := map[File][]byte{}
+	for _, v := range versions {
+		if old, err := s.read(v.file); err == nil || errors.Is(err, fs.ErrNotExist) {
+			olds[v.file] = old
+		}
+	}
+	// A start need not wear the flash with what it finds. But no confirmation may rest on an earlier process's write, whose sync may have failed.
+	held := !toConfirm && !doubtful && len(versions) == 1 && s.holds(versions[0], olds[versions[0].file])
+	var err, outcome error
+	if held {
+		err = errors.Join(syncPath(s.path(versions[0].file)), s.sync())
+	} else {
+		err = s.commit(versions...)
+	}
+	for _, v := range versions {
+		old, known := olds[v.file]
+		if _, behind := s.owed[v.file]; err != nil && toConfirm && !behind && known {
+			s.owed[v.file] = old
+		} else if err == nil {
+			delete(s.owed, v.file)
+			s.noteReplaced(v)
+		}
+		outcome = cmp.Or(outcome, s.endWrite(v.file, !held, err))
+	}
+	return outcome
+}
+
+func (s *Store) holds(v version, old []byte) bool {
+	return old != nil && v.raw != nil && bytes.Equal(old, v.raw) && private(s.path(v.file))
 }
 
 func private(path string) bool {
 	info, err := os.Stat(path)
 	return err == nil && info.Mode().Perm()&0o077 == 0
-}
-
-func (s *Store) remove(f File) error {
-	if err := s.unlink(f); err != nil {
-		return err
-	}
-	return s.sync()
-}
-
-// unlink removes a name, if there is one.
-func (s *Store) unlink(f File) error {
-	if err := s.inHome(func() error { return os.Remove(s.path(f)) }); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-func (s *Store) replace(f File, raw []byte, absent bool) error {
-	// This file is private. renameio.WriteFile would copy the old one's mode, however open.
-	pending, err := renameio.NewPendingFile(s.path(f), renameio.WithTempDir(s.dir), renameio.WithPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = pending.Cleanup() }() // else a leftover, for the next start
-	if err := s.atHome(); err != nil {       // from here on, a mount makes the rename fail
-		return err
-	}
-	if _, err := pending.Write(raw); err != nil {
-		return err
-	}
-	if err := s.giveToOwner(pending.File); err != nil {
-		return err
-	}
-	undo := func() error { return s.unlink(f) }
-	if !absent {
-		// Under a second name the old file can be put back on a disk that takes no more data.
-		former := pending.Name() + "0"
-		if err := os.Link(s.path(f), former); diskFailed(err) {
-			return err
-		} // FAT has no second names, so there the undo fails and is left to Retry
-		defer os.Remove(former)
-		undo = func() error { return os.Rename(former, s.path(f)) }
-	}
-	err = pending.CloseAtomicallyReplace()
-	if _, atRename := errors.AsType[*os.LinkError](err); err != nil && (!atRename || !errors.Is(err, syscall.EIO)) {
-		return err // only a rename that fails so may have taken place
-	}
-	// renameio syncs the data but not the folder, without which a power cut can undo the rename.
-	if err == nil {
-		err = s.sync()
-	}
-	if err != nil && (s.inHome(undo) != nil || s.sync() != nil) {
-		return fmt.Errorf("%w; the disk failed again as the change was taken back, so %w: a restart may find either version", err, tidepool.ErrOutcomeUnknown)
-	}
-	return err
-}
-
-// giveToOwner keeps what root writes readable for the service whose folder this is.
-func (s *Store) giveToOwner(file *os.File) error {
-	var folder syscall.Stat_t
-	if err := syscall.Fstat(int(s.home.Load().Fd()), &folder); err != nil || os.Geteuid() != 0 || folder.Uid == 0 {
-		return err
-	}
-	return file.Chown(int(folder.Uid), int(folder.Gid))
 }

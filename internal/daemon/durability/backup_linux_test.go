@@ -1,6 +1,9 @@
 package durability
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -8,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
 	"tidepool.example/tidepool/internal/testenv/faultydisk"
@@ -34,21 +38,26 @@ func struck(t *testing.T, disk *faultydisk.Disk, at int, fate faultydisk.Fate, w
 	return calls > at, err == nil
 }
 
-// folderOf has every file of a data folder, each with the same text, and a subfolder.
+// folderOf has every file of a data folder, sound and made from a text, and a subfolder.
 func folderOf(t *testing.T, text string) string {
 	dir := t.TempDir()
-	must(t, os.Mkdir(filepath.Join(dir, "lost+found"), 0o700))
-	for _, f := range store.Files() {
-		must(t, os.WriteFile(filepath.Join(dir, string(f)), []byte(text), 0o600))
+	folder, err := store.Open(dir)
+	must(t, cmp.Or(err, os.Mkdir(filepath.Join(dir, "lost+found"), 0o700)))
+	defer folder.Close()
+	for _, f := range []store.File{store.Record, store.OfferedRecord, store.State, store.Keys, store.Revisions, store.Join, store.Word, store.History} {
+		must(t, folder.Confirm(f, map[string]string{"text": text}))
 	}
+	must(t, folder.Confirm(store.Privacy, mesh.Privacy{Withheld: []string{"loss"}}))
+	must(t, os.WriteFile(filepath.Join(dir, string(store.Token)), fmt.Appendf(nil, "%x", sha256.Sum256([]byte(text))), 0o600))
 	return dir
 }
 
+// textsIn leaves out a backup's manifest.
 func textsIn(dir string) map[string]string {
 	texts := map[string]string{}
 	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
-		if text, err := os.ReadFile(filepath.Join(dir, e.Name())); err == nil {
+		if text, err := os.ReadFile(filepath.Join(dir, e.Name())); err == nil && e.Name() != "manifest" {
 			texts[e.Name()] = string(text)
 		}
 	}
@@ -89,7 +98,7 @@ func TestAnInterruptedRestoreLeavesEveryFileWholeAndCanBeRepeated(t *testing.T) 
 	testenv.Long(t)
 	backup, newer := folderOf(t, "old"), folderOf(t, "new")
 	must(t, os.Remove(filepath.Join(newer, "lost+found")))
-	want := textsIn(backup)
+	want, before := textsIn(backup), textsIn(newer)
 	for _, fate := range []faultydisk.Fate{faultydisk.Fails, faultydisk.Kills} {
 		for at, reached := 0, true; reached; at++ {
 			var succeeded bool
@@ -97,7 +106,7 @@ func TestAnInterruptedRestoreLeavesEveryFileWholeAndCanBeRepeated(t *testing.T) 
 			reached, succeeded = struck(t, disk, at, fate, "restore", backup, "--data", disk.Dir)
 			left := textsIn(disk.Dir)
 			for name := range want {
-				if left[name] == "" || succeeded && left[name] != "old" {
+				if text, there := left[name]; !there || text != want[name] && (succeeded || text != before[name]) {
 					t.Fatalf("a mishap at call %d left %q in %s", at, left[name], name)
 				}
 			}
@@ -141,9 +150,9 @@ func TestARestoreGivesTheFilesToTheFoldersOwner(t *testing.T) {
 	dir := t.TempDir()
 	testenv.Need(t, os.Chown(dir, owner, -1) == nil, "the right to give away a folder")
 	must(t, restoreFrom(t, dir, folderOf(t, "saved")))
-	for _, f := range store.Files() {
+	for f := range textsIn(folderOf(t, "saved")) {
 		var info syscall.Stat_t
-		if err := syscall.Stat(filepath.Join(dir, string(f)), &info); err != nil || info.Uid != owner {
+		if err := syscall.Stat(filepath.Join(dir, f), &info); err != nil || info.Uid != owner {
 			t.Errorf("%s belongs to %d (%v)", f, info.Uid, err)
 		}
 	}
@@ -157,7 +166,7 @@ func TestAFileThatCannotBeExaminedIsNotTakenForAbsent(t *testing.T) {
 	if backUp(t, bad, filepath.Join(t.TempDir(), "copy")) == nil {
 		t.Error("a backup without the record passed")
 	}
-	if restoreFrom(t, sound, bad) == nil || textsIn(sound)[string(store.Record)] != "new" {
+	if restoreFrom(t, sound, bad) == nil || !maps.Equal(textsIn(sound), textsIn(folderOf(t, "new"))) {
 		t.Errorf("a restore without the record passed, or left %v", textsIn(sound))
 	}
 }

@@ -3,6 +3,7 @@ package durability
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os/exec"
 	"strings"
 	"testing"
@@ -121,5 +122,36 @@ func TestAnUpgradeKeepsTheKeyThatTheReleaseRanWith(t *testing.T) {
 				r.kill()
 			}
 		})
+	}
+}
+
+func TestAKeyStepIsRefusedIfItsSpareIs(t *testing.T) {
+	m, disk := newMesh(t), emptyDisk(t)
+	r := m.start(t, disk)
+	must(t, cmp.Or(r.key(tidepool.KeyInstall, keyB), r.key(tidepool.KeyUse, keyB)))
+	disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
+		return when(c.Name == "write" && strings.HasPrefix(c.File, ".keys.spare"), faultydisk.Full)
+	})
+	if err := r.key(tidepool.KeyRetire, keyA); err == nil || errors.Is(err, tidepool.ErrOutcomeUnknown) {
+		t.Errorf("the step gave %v", err)
+	}
+	r.kill()
+	m.start(t, disk.AfterPowerCut(t)).hasKeys(keyB, keyA)
+}
+
+func TestWithBothCopiesOfTheKeysLostNoRetiredKeyReturnsUnasked(t *testing.T) {
+	m := newMesh(t)
+	base := m.midReplacement(t)
+	for _, disk := range []*faultydisk.Disk{
+		damage(t, base.AfterCrash(t), store.Keys, store.SpareKeys),
+		damage(t, remove(t, base.AfterCrash(t), store.Keys), store.SpareKeys),
+		damage(t, remove(t, base.AfterCrash(t), store.SpareKeys), store.Keys),
+	} {
+		m.putKeys(t, keyA)
+		m.refusesToStart(t, disk)
+		m.refusesToStart(t, disk)
+		m.putKeys(t, keyC)
+		m.settle(t, disk, "file")
+		m.start(t, disk).hasKeys(keyC)
 	}
 }

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv/faultydisk"
 )
 
 func (r *router) withhold() error {
@@ -58,14 +60,41 @@ func TestAWithheldValueReachesNoAnswer(t *testing.T) {
 	lost.nextAnswerHas(1, 0)
 }
 
-func TestAnImageKeepsWhatIsWithheldButNotTheName(t *testing.T) {
-	m, disk := newMesh(t), emptyDisk(t)
-	r := m.start(t, disk)
-	must(t, r.withhold())
-	r.kill()
-	must(t, os.Remove(filepath.Join(disk.Dir, string(store.Token))))
-	m.start(t, disk).kill()
-	if p, err := m.start(t, disk).Privacy(t.Context()); p.Name != "" || fmt.Sprint(p.Withheld) != "[loss]" {
-		t.Errorf("the copy has %+v (%v)", p, err)
+func TestLostSettingsStayLostWhateverIsTidiedAway(t *testing.T) {
+	m := newMesh(t)
+	base, _ := m.usedDisk(t)
+	for _, ofARelease := range []bool{false, true} {
+		for name, lose := range map[string]func(*testing.T, *faultydisk.Disk){
+			"damaged": func(t *testing.T, disk *faultydisk.Disk) {
+				m.start(t, damage(t, disk, store.Privacy)).kill()
+				remove(t, disk, "privacy.damaged")
+			},
+			"damaged on a full disk": func(t *testing.T, disk *faultydisk.Disk) {
+				disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
+					return when(c.Name == "open" && strings.HasPrefix(c.File, ".") && c.File != ".", faultydisk.Full)
+				})
+				m.start(t, damage(t, disk, store.Privacy)).kill()
+				disk.Decide(nil)
+				remove(t, disk, "privacy.damaged")
+			},
+			"unreadable, and removed as the status says": func(t *testing.T, disk *faultydisk.Disk) {
+				disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
+					return when(c == faultydisk.Call{Name: "read", File: "privacy"}, faultydisk.Fails)
+				})
+				m.start(t, disk).kill()
+				remove(t, disk, store.Privacy)
+			},
+		} {
+			t.Run(fmt.Sprint(name, ", of a release: ", ofARelease), func(t *testing.T) {
+				disk := base.AfterCrash(t)
+				if ofARelease {
+					remove(t, disk, "privacy.chosen")
+				}
+				lose(t, disk)
+				if p, err := m.start(t, disk).Privacy(t.Context()); !p.Lost || len(p.Shared) > 0 {
+					t.Errorf("the settings are %+v (%v)", p, err)
+				}
+			})
+		}
 	}
 }

@@ -89,20 +89,26 @@ func TestAcceptedLossesOutlastAPowerCut(t *testing.T) {
 	m.start(t, disk.AfterPowerCut(t)).awaitAnswer(2, tidepool.ScopeWhole)
 }
 
+func (r *router) savedCopy() (backup string) {
+	r.t.Helper()
+	backup = filepath.Join(r.t.TempDir(), "backup")
+	must(r.t, backUp(r.t, r.disk.Dir, backup))
+	return backup
+}
+
 // backUp copies a running router's folder. Restoring it stops the router.
 func (r *router) backUp() (restore func()) {
-	backup := filepath.Join(r.t.TempDir(), "backup")
-	must(r.t, backUp(r.t, r.disk.Dir, backup))
+	backup := r.savedCopy()
 	return func() {
 		r.stop(syscall.SIGTERM)
 		must(r.t, restoreFrom(r.t, r.disk.Dir, backup))
 	}
 }
 
-func TestARestoreBringsBackJustWhatTheBackupHeld(t *testing.T) {
+func TestARestoreBringsBackJustWhatTheBackupHeldButNoRetiredKey(t *testing.T) {
 	m, disk := newMesh(t), emptyDisk(t)
 	r := m.start(t, disk, "--record", `{"loss": 0.5}`)
-	before, restore := r.holdings(), r.backUp()
+	before, restore := strings.Replace(r.holdings(), keyA.String(), keyB.String(), 1), r.backUp()
 	r.replaceKey(keyA, keyB)
 	must(t, cmp.Or(errOf(r.PutRecord(t.Context(), []byte(`{}`))), errOf(r.SubmitRevision(t.Context(), m.revision(t, 1, 10)))))
 	if restore(); m.holdingsOf(t, disk) != before {
@@ -114,13 +120,19 @@ func TestARestoreUnderTheCurrentMeshFileRevivesNoKey(t *testing.T) {
 	m := newMesh(t)
 	disk, _ := m.usedDisk(t)
 	r := m.start(t, disk)
-	restore := r.backUp()
+	backup, replacement := r.savedCopy(), emptyDisk(t)
 	r.replaceKey(keyB, keyC)
 	m.putKeys(t, keyC)
-	restore()
-	m.refusesToStart(t, disk)
-	m.settle(t, disk, "file")
+	r.kill()
+	must(t, restoreFrom(t, disk.Dir, backup))
 	m.start(t, disk).hasKeys(keyC)
+
+	if _, advice := command(t, "restore", backup, "--data", replacement.Dir); !strings.Contains(advice, "tidepool key settle file --data "+replacement.Dir) {
+		t.Errorf("the advice is: %s", advice)
+	}
+	m.refusesToStart(t, replacement)
+	m.settle(t, replacement, "file")
+	m.start(t, replacement).hasKeys(keyC)
 }
 
 func TestAHungDiskIsReportedAndHoldsUpNeitherARefusalNorAStop(t *testing.T) {

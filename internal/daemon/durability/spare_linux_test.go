@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tidepool.example/tidepool/internal/store"
@@ -19,6 +20,31 @@ func damage(t *testing.T, disk *faultydisk.Disk, files ...store.File) *faultydis
 	return disk
 }
 
+// remove does not mind a file that is not there.
+func remove(t *testing.T, disk *faultydisk.Disk, files ...store.File) *faultydisk.Disk {
+	t.Helper()
+	for _, f := range files {
+		must(t, os.RemoveAll(filepath.Join(disk.Dir, string(f))))
+	}
+	return disk
+}
+
+// flip changes one bit of a file, so many bytes before its end.
+func flip(t *testing.T, path string, back int) {
+	t.Helper()
+	raw, err := os.ReadFile(path)
+	must(t, err)
+	raw[len(raw)-back] ^= 1
+	must(t, os.WriteFile(path, raw, 0o600))
+}
+
+func (r *router) offers(want string) {
+	r.t.Helper()
+	if spare, err := r.SpareRecord(r.t.Context()); fmt.Sprint(spare) != want {
+		r.t.Errorf("the offer is %v (%v), want %s", spare, err, want)
+	}
+}
+
 func TestEitherCopyOfTheRecordMendsTheOther(t *testing.T) {
 	m := newMesh(t)
 	disk, confirmed := m.usedDisk(t)
@@ -29,15 +55,58 @@ func TestEitherCopyOfTheRecordMendsTheOther(t *testing.T) {
 	}
 }
 
-func TestARecordThatWasRemovedStaysAway(t *testing.T) {
+func TestARecordThatWasRemovedStaysAwayAndItsSpareIsOffered(t *testing.T) {
 	m := newMesh(t)
 	disk, _ := m.usedDisk(t)
-	m.holdingsOf(t, damage(t, disk, store.Record))
-	must(t, os.Remove(filepath.Join(disk.Dir, string(store.Record))))
-	record, err := m.start(t, disk).Record(t.Context())
-	if _, spareErr := os.Stat(filepath.Join(disk.Dir, string(store.SpareRecord))); err != nil || len(record) > 0 || spareErr == nil {
-		t.Errorf("the record is %v (%v), and the spare gives %v", record, err, spareErr)
+	onceDamaged := damage(t, disk.AfterCrash(t), store.Record)
+	m.holdingsOf(t, onceDamaged)
+	for _, disk := range []*faultydisk.Disk{disk, onceDamaged} {
+		m.holdingsOf(t, remove(t, disk, store.Record))
+		r := m.start(t, disk)
+		if record, err := r.Record(t.Context()); err != nil || len(record) > 0 {
+			t.Errorf("the record is %v (%v)", record, err)
+		}
+		r.offers("map[loss:0.5 uplink_mbps:7]")
 	}
+}
+
+func TestARefusedWriteCopiesNoDamageOverTheSpare(t *testing.T) {
+	m := newMesh(t)
+	disk, confirmed := m.usedDisk(t)
+	r := m.start(t, disk)
+	flip(t, filepath.Join(disk.Dir, string(store.Record)), 5)
+	disk.Decide(func(c faultydisk.Call) faultydisk.Fate { return when(c.Name == "write", faultydisk.Full) })
+	if errOf(r.PutRecord(t.Context(), []byte(`{}`))) == nil {
+		t.Fatal("a full disk took the write")
+	}
+	disk.Decide(nil)
+	if r.stop(syscall.SIGTERM); m.holdingsOf(t, disk) != confirmed {
+		t.Errorf("the router has %s", m.holdingsOf(t, disk))
+	}
+}
+
+func TestASecondDamageAddsToTheOffer(t *testing.T) {
+	m := newMesh(t)
+	disk, _ := m.usedDisk(t)
+	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 0))
+	r := m.start(t, disk)
+	must(t, errOf(r.PatchRecord(t.Context(), []byte(`{"uplink_mbps": 9}`))))
+	r.kill()
+	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 0))
+	for _, fate := range []faultydisk.Fate{faultydisk.Fails, faultydisk.Works, faultydisk.Fails} {
+		disk.Decide(func(c faultydisk.Call) faultydisk.Fate { return when(c.Name == "write" || c.Name == "rename", fate) })
+		r = m.start(t, disk)
+		r.offers("map[loss:0.5 uplink_mbps:9]")
+		r.kill()
+	}
+}
+
+func TestADiskThatTakesNoWriteOffersTheSpare(t *testing.T) {
+	m := newMesh(t)
+	disk, _ := m.usedDisk(t)
+	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 0))
+	disk.Decide(func(c faultydisk.Call) faultydisk.Fate { return when(c.Name != "open" && c.Name != "read", faultydisk.Fails) })
+	m.start(t, disk).offers("map[loss:0.5 uplink_mbps:7]")
 }
 
 func TestTheSpareNeverBringsBackAReplacedValue(t *testing.T) {

@@ -1,0 +1,160 @@
+package durability
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
+	"tidepool.example/tidepool/internal/testenv/faultydisk"
+)
+
+// spoilers are the ways in which one file goes bad.
+var spoilers = map[string]func(t *testing.T, path string){
+	"removed": func(t *testing.T, path string) { must(t, os.Remove(path)) },
+	"emptied": func(t *testing.T, path string) { must(t, os.Truncate(path, 0)) },
+	"cut":     func(t *testing.T, path string) { must(t, os.Truncate(path, 40)) },
+	"zeroed":  func(t *testing.T, path string) { must(t, os.WriteFile(path, make([]byte, 200), 0o600)) },
+	"flipped": func(t *testing.T, path string) {
+		if info, _ := os.Stat(path); info.Size() > 0 {
+			flip(t, path, 5)
+		}
+	},
+}
+
+func copyOf(t *testing.T, dir, name string) string {
+	t.Helper()
+	to := filepath.Join(t.TempDir(), name)
+	must(t, os.CopyFS(to, os.DirFS(dir)))
+	return to
+}
+
+func TestASpoiledBackupIsRestoredWholeOrChangesNothing(t *testing.T) {
+	testenv.Long(t)
+	saved, backup := folderOf(t, "old"), filepath.Join(t.TempDir(), "backup")
+	must(t, backUp(t, saved, backup))
+	entries, err := os.ReadDir(backup)
+	must(t, err)
+	for _, file := range entries {
+		for how, spoil := range spoilers {
+			dir, spoiled := folderOf(t, "new"), copyOf(t, backup, "backup")
+			spoil(t, filepath.Join(spoiled, file.Name()))
+			want := textsIn(dir)
+			code, text := command(t, "restore", spoiled, "--data", dir)
+			if code == 0 {
+				want = textsIn(saved)
+			}
+			if !maps.Equal(textsIn(dir), want) || code != 0 && !strings.Contains(strings.ReplaceAll(text, spoiled, ""), file.Name()) {
+				t.Errorf("with %s %s the restore gave %d: %s and left %v", file.Name(), how, code, text, textsIn(dir))
+			}
+		}
+	}
+}
+
+func TestADamagedFolderIsNotBackedUpAsIfItWereSound(t *testing.T) {
+	testenv.Long(t)
+	for name := range textsIn(folderOf(t, "old")) {
+		dir, backup := folderOf(t, "old"), filepath.Join(t.TempDir(), "backup")
+		must(t, os.Truncate(filepath.Join(dir, name), 40))
+		hasTwin := strings.HasPrefix(name, "keys") || name == "record" || name == "record.spare" || name == "privacy.chosen"
+		if err := backUp(t, dir, backup); (err == nil) != hasTwin || hasTwin && !maps.Equal(textsIn(backup), textsIn(folderOf(t, "old"))) {
+			t.Errorf("with %s damaged the backup gave %v, and has %v", name, err, textsIn(backup))
+		}
+	}
+}
+
+func TestWhatAKilledBackupLeavesIsRefusedUnlessItIsWhole(t *testing.T) {
+	testenv.Long(t)
+	saved := folderOf(t, "old")
+	for at, reached := 0, true; reached; at++ {
+		disk := emptyDisk(t)
+		reached, _ = struck(t, disk, at, faultydisk.Kills, "backup", filepath.Join(disk.Dir, "copy"), "--data", saved)
+		drafts, _ := filepath.Glob(filepath.Join(disk.Dir, "copy.*"))
+		for _, draft := range drafts {
+			dir := folderOf(t, "new")
+			want := textsIn(dir)
+			if restoreFrom(t, dir, copyOf(t, draft, "renamed")) == nil {
+				want = textsIn(saved)
+			}
+			if !maps.Equal(textsIn(dir), want) {
+				t.Fatalf("what a kill at call %d left was restored as %v", at, textsIn(dir))
+			}
+		}
+	}
+}
+
+// A backup of b1624841 has no manifest, and its first file is the token.
+func TestAnEarlierReleasesKilledBackupTakesAwayNothingThatIsIrreplaceable(t *testing.T) {
+	m := newMesh(t)
+	disk, confirmed := m.usedDisk(t)
+	draft := remove(t, disk.AfterCrash(t), store.Files()[1:]...).Dir
+	if restoreFrom(t, disk.Dir, copyOf(t, draft, "monday.2971215073")) == nil {
+		t.Error("a draft was restored")
+	}
+	must(t, restoreFrom(t, disk.Dir, copyOf(t, draft, "monday.20270109")))
+	if want, _, _ := strings.Cut(confirmed, "revision"); !strings.HasPrefix(m.holdingsOf(t, disk), want) {
+		t.Errorf("the router has %s, want %s", m.holdingsOf(t, disk), want)
+	}
+}
+
+func TestARestoreFoundsNoMeshAgain(t *testing.T) {
+	m := newMesh(t)
+	disk, _ := m.founder(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	must(t, cmp.Or(backUp(t, disk.Dir, backup), restoreFrom(t, disk.Dir, backup)))
+	if m.start(t, disk).joined() {
+		t.Error("it has founded a second mesh")
+	}
+}
+
+func TestARestoreWithholdsWhatTheBackupOrTheFolderDoes(t *testing.T) {
+	m := newMesh(t)
+	original, _ := m.founder(t)
+	r := m.start(t, emptyDisk(t))
+	must(t, errOf(r.ChangePrivacy(t.Context(), tidepool.PrivacyChange{Withhold: []string{"region"}})))
+	earlier := copyOf(t, r.disk.Dir, "earlier")
+	must(t, errOf(r.ChangePrivacy(t.Context(), tidepool.PrivacyChange{Withhold: []string{"uplink_mbps"}, Name: new("Oak Row")})))
+	backup, started := r.savedCopy(), imageOf(t, original)
+	m.start(t, started).kill()
+	for disk, want := range map[*faultydisk.Disk]string{
+		imageOf(t, original):       "[loss region uplink_mbps]Oak Row",
+		started:                    "[loss region uplink_mbps]Oak Row",
+		faultydisk.New(t, earlier): "[region uplink_mbps]",
+	} {
+		must(t, restoreFrom(t, disk.Dir, backup))
+		if p, err := m.start(t, disk).Privacy(t.Context()); fmt.Sprint(p.Withheld)+p.Name != want {
+			t.Errorf("the settings are %+v (%v), want %s", p, err, want)
+		}
+	}
+}
+
+func TestARestoreThatStopsHalfWayStopsTheNodeUntilItIsRepeated(t *testing.T) {
+	m := newMesh(t)
+	saved, confirmed := m.usedDisk(t)
+	for _, fate := range []faultydisk.Fate{faultydisk.Kills, faultydisk.Full} {
+		disk, restore := emptyDisk(t), exec.Command(testenv.Tidepool(t), "restore", saved.Dir, "--data")
+		restore.Args = append(restore.Args, disk.Dir)
+		disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
+			return when(c.Name == "write" && strings.HasPrefix(c.File, ".history"), fate)
+		})
+		if disk.Start(t, restore); restore.Wait() == nil {
+			t.Fatal("the restore finished")
+		}
+		for _, words := range [][]string{m.plan(t, disk).cmd.Args[1:], {"backup", filepath.Join(t.TempDir(), "copy"), "--data", disk.Dir}} {
+			if code, text := command(t, words...); code != 1 || !strings.Contains(text, "run `tidepool restore` again") {
+				t.Fatalf("%s gave %d: %s", words[0], code, text)
+			}
+		}
+		disk.Decide(nil)
+		if must(t, restoreFrom(t, disk.Dir, saved.Dir)); m.holdingsOf(t, disk) != confirmed {
+			t.Errorf("the repeat gave %s", m.holdingsOf(t, disk))
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tidepool.example/tidepool"
+)
+
+// Restore makes a stopped node's files those of a backup, once that has proved whole and sound. Before any is written, revise
+// may change them in the light of the folder's own token, keys and privacy settings. It must give the same result if it is repeated on its own.
+// After an error the folder is as it was, or HalfRestored.
+func Restore(dir, backup string, revise func(restored, own Contents) error) error {
+	restored, listed, err := readBackup(backup)
+	if errors.Is(err, errDamaged) {
+		return fmt.Errorf("%s: %w. Nothing was changed. Use another backup, or remove those files and %q from a copy of this one to restore the rest", backup, err, manifest)
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", backup, err)
+	}
+	s, err := openStopped(dir)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if err := s.claim(); err != nil {
+		return err
+	}
+	// A node that starts on an empty folder would share what the backup withholds.
+	couldStart := errors.Is(s.find(Restoring), fs.ErrNotExist) && s.find(Token) == nil
+	if err = s.commit(version{Restoring, []byte{}}); err == nil {
+		err = s.furnish(restored, listed, revise)
+	}
+	if err == nil || couldStart && !errors.Is(err, tidepool.ErrOutcomeUnknown) {
+		err = errors.Join(err, s.commit(version{Restoring, nil}))
+	}
+	if err != nil && s.find(Restoring) == nil {
+		return fmt.Errorf("%w. The node will not start until a restore has finished", err)
+	}
+	return err
+}
+
+func (s *Store) furnish(restored Contents, listed bool, revise func(restored, own Contents) error) error {
+	needed := []File{Keys, SpareKeys, Privacy, PrivacyChosen}
+	// A record is given up only for a backup that proves that there was none.
+	_, saved := Get[any](restored, Record)
+	keepsRecord := saved == Damaged || saved == Absent && (!listed || restored[OfferedRecord] != nil || sound(restored[SpareRecord]))
+	if keepsRecord {
+		needed = append(needed, Record, SpareRecord)
+	}
+	own, err := readContents(s.dir, needed...)
+	if err != nil {
+		return fmt.Errorf("%w; mend that file, or remove it to go on without it", err)
+	}
+	own[Token], _ = s.read(Token) // without it, the folder is taken for another router's
+	for _, f := range []File{Keys, SpareKeys, Privacy} {
+		if s.find(f+asideSuffix) == nil {
+			own.Lose(f)
+		}
+	}
+	if own.mendTwins(); sound(own[Record]) {
+		restored.put(Record, own[Record])
+	} else if sound(own[SpareRecord]) {
+		restored[SpareRecord] = own[SpareRecord]
+	}
+	if err := revise(restored, own); err != nil {
+		return err
+	}
+	versions := restored.versions()
+	for _, f := range withAsides() {
+		// Values that wait on offer may be in no backup.
+		stays := restored[f] != nil || f == Restoring || f == OfferedRecord && own[Token] != nil
+		if !stays && !errors.Is(s.find(f), fs.ErrNotExist) {
+			versions = slices.Insert(versions, len(versions)-1, version{f, nil})
+		}
+	}
+	return s.commit(versions...)
+}
+
+// readBackup also reports whether the backup has a manifest, which those of earlier releases and plain copies lack.
+func readBackup(backup string) (c Contents, listed bool, err error) {
+	if c, err = readSound(backup); err != nil {
+		return nil, false, err
+	}
+	list, err := readContents(backup, manifest)
+	if err != nil {
+		return nil, false, err
+	}
+	want, found := Get[map[File]uint32](list, manifest)
+	if found == Absent {
+		return c, false, refuseDraft(backup)
+	} else if found == Damaged {
+		return nil, false, fmt.Errorf("%w: %s", errDamaged, manifest)
+	}
+	maps.DeleteFunc(c, func(f File, _ []byte) bool { _, known := want[f]; return !known })
+	var wrong []string
+	got := c.checksums()
+	for _, f := range withAsides() {
+		if _, known := want[f]; known && (c[f] == nil || got[f] != want[f]) {
+			wrong = append(wrong, string(f))
+		}
+	}
+	if wrong != nil {
+		return nil, false, fmt.Errorf("%w: %s", errDamaged, strings.Join(wrong, ", "))
+	}
+	return c, true, nil
+}
+
+// refuseDraft knows what is left of an earlier release's backup that was killed: by the random number after its name, and if that is as short as a date, by a file that it was writing.
+func refuseDraft(backup string) error {
+	backup, err := filepath.Abs(backup)
+	if err != nil {
+		return err
+	}
+	number := strings.TrimPrefix(filepath.Ext(backup), ".")
+	entries, err := os.ReadDir(backup)
+	writing := slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return isLeftover(e.Name()) })
+	if number != "" && strings.Trim(number, "0123456789") == "" && (len(number) == 9 || len(number) == 10 || writing) {
+		return errors.New("it has no manifest, and the name of a backup that was killed; if you know that it is whole, give it another name")
+	}
+	return err
+}
