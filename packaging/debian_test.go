@@ -54,6 +54,9 @@ func TestOnlyAnEarlierInstallKeepsItsDynamicUser(t *testing.T) {
 			writeScript(t, filepath.Join(bin, "deb-systemd-helper"), "")
 			run(t, "sh", "-ec", `cd "$0"; mkdir -p etc var/lib; touch etc/passwd etc/group; `+c.setup, root)
 			data := run(t, "find", root+"/var")
+			if name == "new" {
+				data += root + "/var/lib/tidepool\n"
+			}
 			for _, step := range [][2]string{{"preinst", "install"}, {"postinst", "configure"}, {"preinst", "upgrade"}, {"postinst", "configure"}} {
 				run(t, "env", "DPKG_ROOT="+root, "PATH="+bin+":"+os.Getenv("PATH"), "sh", script(t, "debian/"+step[0]), step[1])
 			}

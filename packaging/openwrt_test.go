@@ -151,3 +151,22 @@ func TestAServiceStaysEnabledThroughAnEarlierRelease(t *testing.T) {
 	check(t, stateAfter("prerm"))
 	testenv.KnownBug(t, 794, stateAfter()) // only opkg runs a hook of the outgoing package
 }
+
+func TestTheNodeNeverRunsAsRootForLackOfItsUser(t *testing.T) {
+	const mocks = `user_exists() { false; }; user_add() { false; }; group_add_next() { :; }; logger() { :; }; find() { :; }; prepare_home`
+	init := filepath.Join(t.TempDir(), "init")
+	writeScript(t, init, run(t, "cat", script(t, "openwrt/init"))+mocks)
+	if out := run(t, testenv.NeedProgram(t, "busybox"), "sh", "testdata/openwrt/instances.sh", init); !strings.HasPrefix(out, "nobody ") {
+		t.Errorf("procd is asked for: %s", out)
+	}
+}
+
+func TestARemovalOnAFullFlashKeepsTheListForSysupgrade(t *testing.T) {
+	testenv.NeedRoot(t)
+	_, lists, hook := hooked(t)
+	run(t, "mount", "-t", "tmpfs", "-o", "size=4k", "none", lists)
+	defer run(t, "umount", lists)
+	run(t, "cp", "openwrt/keep", filepath.Join(lists, "tidepool"))
+	hook("prerm", "PKG_UPGRADE=0")
+	run(t, "cmp", "openwrt/keep", filepath.Join(lists, "tidepool-removed"))
+}

@@ -89,7 +89,7 @@ func TestNodeWithAnUnresolvedContactDoesNotFoundAMesh(t *testing.T) {
 func TestCountersOfSendErrorsStallsAndWritesMove(t *testing.T) {
 	d := run(t, Config{Join: []string{"[::1]:7440"}}) // not the socket's family
 	await(t, d, "counted a refused send", func(s tidepool.Status) bool { return s.Traffic.SendErrors > 0 })
-	await(t, d, "counted writing the token and --join", func(s tidepool.Status) bool { return s.FlashWrites == 2 })
+	await(t, d, "counted writing the token, an empty spare and --join", func(s tidepool.Status) bool { return s.FlashWrites == 3 })
 
 	before := d.Status().Stalls
 	d.mu.Lock()

@@ -153,7 +153,8 @@ func (d *Daemon) tryToBegin() error {
 	condition := d.store.Survey()
 	if condition == store.HalfRestored {
 		return store.ErrHalfRestored
-	} else if condition == store.Unknown {
+	}
+	if condition == store.Unknown {
 		return nil
 	}
 	f, complete := d.readFolder()

@@ -94,7 +94,8 @@ func readBackup(backup string) (c Contents, listed bool, err error) {
 	want, found := Get[map[File]uint32](list, manifest)
 	if found == Absent {
 		return c, false, refuseDraft(backup)
-	} else if found == Damaged {
+	}
+	if found == Damaged {
 		return nil, false, fmt.Errorf("%w: %s", errDamaged, manifest)
 	}
 	maps.DeleteFunc(c, func(f File, _ []byte) bool { _, known := want[f]; return !known })

@@ -52,8 +52,8 @@ type Store struct {
 	// home is nil while the disk will not even hold the folder.
 	home atomic.Pointer[home]
 
-	writing    sync.Mutex // held through each write; guards the next two
-	pathSynced bool
+	writing            sync.Mutex // held through each write; guards the next three
+	pathSynced, closed bool
 	// owed has what files must hold and may not. Nil stands for no file.
 	owed map[File][]byte
 
@@ -137,6 +137,9 @@ func lockDir(dir string) (*os.File, error) {
 
 // claim makes sure that the folder is the one that was read, and makes it if the disk refused that at the start.
 func (s *Store) claim() error {
+	if s.closed {
+		return fs.ErrClosed
+	}
 	if s.home.Load() != nil {
 		return s.atHome()
 	}
@@ -220,11 +223,13 @@ func isLeftover(name string) bool {
 	})
 }
 
-// Close releases the folder.
+// Close releases the folder. Every later write fails.
 func (s *Store) Close() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	s.closed = true
 	if h := s.home.Load(); h != nil {
+		_ = syscall.Flock(int(h.Fd()), syscall.LOCK_UN) // or a child that has yet to exec would hold it
 		return h.Close()
 	}
 	return nil

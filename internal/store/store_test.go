@@ -164,3 +164,10 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestTextThatHTMLWouldEscapeTakesNoMoreRoom(t *testing.T) {
+	const documents, bytesEach = 32, 24 << 10
+	for _, text := range []string{"<", "\"", "\n"} {
+		must(t, open(t, t.TempDir()).Confirm(Revisions, slices.Repeat([]string{strings.Repeat(text, bytesEach)}, documents)))
+	}
+}

@@ -1,6 +1,9 @@
 package durability
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -52,5 +55,38 @@ func TestAWordLeavesTheDiskOnlyOnceItHasDoneItsWork(t *testing.T) {
 	r.awaitAnswer(2, tidepool.ScopeWhole)
 	if word := r.wordLeft(); word != (protocol.Word{}) {
 		t.Errorf("every later start would hand in %+v", word)
+	}
+}
+
+func TestARouterThatHasLostLinesOfItsStateWaitsForAMember(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	hub := m.start(t, emptyDisk(t), "--join", address())
+	must(t, hub.Found(t.Context(), 0))
+	hub.awaitSaved(1)
+	others := []*router{m.start(t, emptyDisk(t), "--join", hub.Addr), m.start(t, emptyDisk(t), "--join", hub.Addr)}
+	hub.awaitSaved(3)
+	hub.stop(syscall.SIGTERM)
+	for _, r := range others {
+		must(t, r.cmd.Process.Signal(syscall.SIGSTOP))
+	}
+	log, err := os.ReadFile(filepath.Join(hub.disk.Dir, string(store.State)))
+	must(t, err)
+	last := len(log) - 1 - bytes.LastIndexByte(log[:len(log)-1], '\n')
+	for _, back := range []int{1, last / 2, last + 1} {
+		disk := hub.disk.AfterCrash(t)
+		flip(t, filepath.Join(disk.Dir, string(store.State)), back)
+		for start := range 2 {
+			r := m.start(t, disk)
+			if r.joined() {
+				t.Errorf("with a bit flipped %d bytes from the end, it goes by an earlier count at start %d", back, start)
+			}
+			r.stop(syscall.SIGTERM)
+		}
+	}
+	unfinished := hub.disk.AfterCrash(t)
+	must(t, os.Truncate(filepath.Join(unfinished.Dir, string(store.State)), int64(len(log)-last/2)))
+	if !m.start(t, unfinished).joined() {
+		t.Error("after a power cut in a write it waits for a member")
 	}
 }

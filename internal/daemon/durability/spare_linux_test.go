@@ -105,7 +105,9 @@ func TestADiskThatTakesNoWriteOffersTheSpare(t *testing.T) {
 	m := newMesh(t)
 	disk, _ := m.usedDisk(t)
 	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 0))
-	disk.Decide(func(c faultydisk.Call) faultydisk.Fate { return when(c.Name != "open" && c.Name != "read", faultydisk.Fails) })
+	disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
+		return when(c.Name != "open" && c.Name != "read", faultydisk.Fails)
+	})
 	m.start(t, disk).offers("map[loss:0.5 uplink_mbps:7]")
 }
 
