@@ -34,7 +34,8 @@ func (c Client) Privacy(ctx context.Context) (Privacy, error) {
 	return call[Privacy](ctx, c, http.MethodGet, "/v1/privacy", nil)
 }
 
-// ChangePrivacy returns once the change is on disk. It applies to every epoch that ends after that.
+// ChangePrivacy returns once the change is on disk. It applies to every epoch that ends after it has returned.
+// Near an epoch's end the record has left already, so withholding or naming then waits for that end: a 24th of an epoch at most.
 func (c Client) ChangePrivacy(ctx context.Context, change PrivacyChange) (Privacy, error) {
 	body, err := json.Marshal(change)
 	if err != nil {

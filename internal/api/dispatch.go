@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidepool.example/tidepool"
 )
@@ -31,6 +32,8 @@ type reply struct {
 	// tail follows body, so that a large body can be shared by replies that end differently.
 	tail   []byte
 	header map[string]string
+	// due, if set, is when what a write confirms has become true. Other writes go on meanwhile.
+	due time.Time
 }
 
 func jsonReply(code int, v any) (reply, error) {
@@ -98,7 +101,11 @@ func (s *Server) dispatch(route route, readOnly bool, r *http.Request) (reply, e
 	if err != nil {
 		return reply{}, err
 	}
-	return route.serve(r, body)
+	out, err := route.serve(r, body)
+	if err == nil && !out.due.IsZero() {
+		err = holdUntil(r.Context(), out.due)
+	}
+	return out, err
 }
 
 // checkQuery refuses what URL.Query would drop in silence, so that no request is answered as if it were another.

@@ -182,6 +182,7 @@ paths:
     patch:
       operationId: changePrivacy
       summary: Withhold or share fields, or choose a name; the reply comes once that is on disk
+      description: In an epoch's last 30th its record may have left, so the reply to a withhold or a name then waits until that epoch is over.
       security: [{token: []}]
       requestBody:
         required: true

@@ -2,12 +2,16 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/sleep"
 )
 
 func (s *Server) getPrivacy(*http.Request, []byte) (reply, error) {
@@ -48,7 +52,29 @@ func (s *Server) changePrivacy(r *http.Request, body []byte) (reply, error) {
 	if err := s.cfg.Node.ChangePrivacy(change); err != nil {
 		return reply{}, err
 	}
-	return s.getPrivacy(r, nil)
+	out, err := s.getPrivacy(r, nil)
+	if left := fixedFor(s.cfg.Node.MeshTime(), s.cfg.Epoch); left > 0 && (len(change.Withhold) > 0 || change.Name != nil) {
+		out.due = time.Now().Add(left)
+	}
+	return out, err
+}
+
+// fixedFor is how long an epoch goes on whose record may have left the router already, with a margin for clocks on either side.
+func fixedFor(now time.Time, epoch time.Duration) time.Duration {
+	s, t := meshtime.Schedule(epoch), meshtime.Time(now.UnixNano())
+	coming, margin := s.Ended(t)+1, s.Part(120)
+	if t.Add(margin) < s.PassStart(coming) {
+		return 0
+	}
+	return time.Duration(s.End(coming)-t) + margin
+}
+
+func holdUntil(ctx context.Context, due time.Time) error {
+	defer linger(ctx)()
+	if !sleep.Until(ctx, due) {
+		return fmt.Errorf("the change is saved, but the record for the epoch that is about to end may have left before it, so %w", tidepool.ErrOutcomeUnknown)
+	}
+	return nil
 }
 
 // accountOf says who can see a shared record. docs/security.md says the same.

@@ -1,13 +1,17 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 )
 
 func (n *fakeNode) Privacy() (p mesh.Privacy) {
@@ -44,5 +48,48 @@ func TestAPrivacyChangeIsMadeOrRefusedWhole(t *testing.T) {
 		if p := node.Privacy(); !strings.Contains(got.Body.String(), c[1]) || p.Name != "<b>Mill</b>" || !p.Withholds("loss") || p.Withholds("region") {
 			t.Errorf("%s gave %s, and left %+v", c[0], got.Body, p)
 		}
+	}
+}
+
+func TestWithholdingIsNotConfirmedBeforeTheEndOfAnEpochWhoseRecordHasLeft(t *testing.T) {
+	const epoch, id = time.Hour, meshtime.EpochID(1_000_000)
+	end := id.End(epoch)
+	fixed := end.Sub(time.Unix(0, int64(meshtime.Schedule(epoch).PassStart(id))))
+	for _, c := range []struct {
+		change           string
+		before, patience time.Duration
+		waits            bool
+		code             int
+	}{
+		{`{"withhold": ["loss"]}`, fixed, epoch, true, http.StatusOK},
+		{`{"withhold": ["loss"]}`, time.Millisecond, epoch, true, http.StatusOK},
+		{`{"name": ""}`, fixed / 2, epoch, true, http.StatusOK},
+		{`{"withhold": ["loss"]}`, epoch / 25, epoch, false, http.StatusOK},
+		{`{"share": ["loss"]}`, fixed, epoch, false, http.StatusOK},
+		{`{"withhold": ["loss"]}`, fixed, time.Second, false, http.StatusGatewayTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node := newFakeNode(t)
+			node.now = end.Add(-c.before)
+			handler := NewServer(Config{Node: node, Epoch: epoch, Token: tokenOf(testToken), Log: quiet}).Handler()
+			patch := func(ctx context.Context, path, body string) (code int, took time.Duration) {
+				request, got, began := httptest.NewRequestWithContext(ctx, http.MethodPatch, path, strings.NewReader(body)), httptest.NewRecorder(), time.Now()
+				request.Header.Set("Authorization", "Bearer "+testToken)
+				handler.ServeHTTP(got, request)
+				return got.Code, time.Since(began)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), c.patience)
+			defer cancel()
+			go func() {
+				if code, took := patch(ctx, "/v1/privacy", c.change); code != c.code || (took >= c.before) != c.waits || took > epoch/24 {
+					t.Errorf("%s, %v before the end, gave %d after %v", c.change, c.before, code, took)
+				}
+			}()
+			synctest.Wait()
+			if code, took := patch(t.Context(), "/v1/record", `{"loss": 0.5}`); code != http.StatusOK || took > 0 {
+				t.Errorf("meanwhile another write gave %d after %v", code, took)
+			}
+			time.Sleep(epoch)
+		})
 	}
 }

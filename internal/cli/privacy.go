@@ -10,6 +10,7 @@ import (
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/plainhttp"
 )
 
 func privacyShowCommand(env Env, flags *flag.FlagSet) action {
@@ -45,6 +46,7 @@ func privacyChangeCommand(changeOf func(operands []string) tidepool.PrivacyChang
 			if err != nil {
 				return err
 			}
+			client.HTTP = plainhttp.Client{Timeout: requestTimeout + mesh.MaxEpoch/24} // the reply may wait for an epoch's end
 			p, err := client.ChangePrivacy(ctx, changeOf(operands))
 			if err != nil {
 				return err
