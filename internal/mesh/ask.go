@@ -35,7 +35,7 @@ type Ask struct {
 
 // SignAsk makes a one-off question for this mesh. It refuses what VerifyAsk would.
 func (f *File) SignAsk(key SigningKey, text string, runFor time.Duration, expires time.Time) (*Ask, error) {
-	body := fmt.Sprintf("mesh = %s\nask = %s\nfor_ms = %d\nexpires = %d\n", quote(f.Name), quote(text), runFor.Milliseconds(), expires.Unix())
+	body := fmt.Sprintf("%sask = %s\nfor_ms = %d\nexpires = %d\n", f.addressee(), quote(text), runFor.Milliseconds(), expires.Unix())
 	signature := base64.StdEncoding.EncodeToString(ed25519.Sign(key.private, []byte(signingContext+askContext+body)))
 	return f.VerifyAsk([]byte(signaturePrefix + FormatSigner(key.Signer()) + " " + signature + "\n" + body))
 }
@@ -65,6 +65,9 @@ func (f *File) VerifyAsk(document []byte) (*Ask, error) {
 	a, err := readTOML(clean.String(), f.readAsk)
 	if err != nil {
 		return nil, err
+	}
+	if err := f.checkID(body); err != nil {
+		return nil, fmt.Errorf("the question is for another mesh: %w", err)
 	}
 	a.Document = []byte(clean.String())
 	return a, nil

@@ -24,3 +24,27 @@ func TestAnIDIsReadAsItWasMeantOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASignedTextIsRefusedByANamesakeOfItsMesh(t *testing.T) {
+	f, key, _ := signedMesh(t)
+	const own, other = "00ff00ff00ff00ff", "1111111111111111"
+	for _, c := range []struct {
+		signedFor, givenTo string
+		taken              bool
+	}{{own, own, true}, {own, other, false}, {own, "", false}, {"", "", true}, {"", own, true}} { // the last as from an earlier release
+		from, to := *f, *f
+		from.ID, to.ID = c.signedFor, c.givenTo
+		revision, revisionErr := from.Sign(key, 1, 1, f.Revision.Questions)
+		ask, askErr := from.SignAsk(key, "count", 0, time.Unix(99, 0))
+		if revisionErr != nil || askErr != nil {
+			t.Fatal(revisionErr, askErr)
+		}
+		_, revisionErr = to.Verify(revision.Document)
+		_, askErr = to.VerifyAsk(ask.Document)
+		for _, err := range []error{revisionErr, askErr} {
+			if (err == nil) != c.taken || err != nil && !strings.Contains(err.Error(), "for another mesh") {
+				t.Errorf("signed for %q and given to %q: %v", c.signedFor, c.givenTo, err)
+			}
+		}
+	}
+}

@@ -22,7 +22,7 @@ type Revision struct {
 	Number    uint32
 	FromEpoch int64
 	Questions *Questions
-	// Digest covers all of the above and the mesh's name, but not who signed.
+	// Digest covers all of the above and the mesh's name and id, but not who signed.
 	Digest   uint64
 	Document []byte
 	// Signer is the public key that signed the document, as bytes.
@@ -56,6 +56,27 @@ const (
 	signingContext  = "tidepool revision 1\n"
 )
 
+// idPrefix begins a comment, so that the signature covers the id and every version can read the text.
+const idPrefix = "# mesh id "
+
+// addressee is the lines by which a signed text names its mesh.
+func (f *File) addressee() string {
+	lines := "mesh = " + quote(f.Name) + "\n"
+	if f.ID != "" {
+		lines += idPrefix + f.ID + "\n"
+	}
+	return lines
+}
+
+// checkID refuses a signed text for a namesake of the mesh. One that has no id goes by its name.
+func (f *File) checkID(body string) error {
+	_, rest, named := strings.Cut(body, "\n"+idPrefix)
+	if id, _, _ := strings.Cut(rest, "\n"); named && id != f.ID {
+		return fmt.Errorf("it was signed with a mesh file whose id is %s, and this one's is %q; sign it with this mesh's file", brief(id), f.ID)
+	}
+	return nil
+}
+
 // CheckRevision says why questions cannot be signed for the named mesh, whatever the revision's number and epoch.
 // Questions with no fields more likely come from an empty file than from a wish to remove them all.
 func CheckRevision(mesh string, q *Questions, removes []string) error {
@@ -64,7 +85,8 @@ func CheckRevision(mesh string, q *Questions, removes []string) error {
 	}
 	encoded := base64.StdEncoding.EncodedLen
 	header := len(signaturePrefix) + encoded(ed25519.PublicKeySize) + len(" ") + encoded(ed25519.SignatureSize) + len("\n")
-	return checkDocumentSize(header + len(revisionBody(mesh, math.MaxUint32, math.MaxInt64, q, removes)))
+	longest := File{Name: mesh, ID: strings.Repeat("0", 2*idBytes)}
+	return checkDocumentSize(header + len(longest.revisionBody(math.MaxUint32, math.MaxInt64, q, removes)))
 }
 
 func checkDocumentSize(size int) error {
@@ -74,9 +96,9 @@ func checkDocumentSize(size int) error {
 	return nil
 }
 
-func revisionBody(mesh string, number uint32, fromEpoch int64, q *Questions, removes []string) string {
+func (f *File) revisionBody(number uint32, fromEpoch int64, q *Questions, removes []string) string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "mesh = %s\nrevision = %d\nfrom_epoch = %d\n", quote(mesh), number, fromEpoch)
+	fmt.Fprintf(&b, "%srevision = %d\nfrom_epoch = %d\n", f.addressee(), number, fromEpoch)
 	for _, name := range removes {
 		b.WriteString(removalLine(name))
 	}
@@ -89,7 +111,7 @@ func (f *File) Sign(key SigningKey, number uint32, fromEpoch int64, q *Questions
 	if err := CheckRevision(f.Name, q, removes); err != nil {
 		return nil, err
 	}
-	body := revisionBody(f.Name, number, fromEpoch, q, removes)
+	body := f.revisionBody(number, fromEpoch, q, removes)
 	signature := base64.StdEncoding.EncodeToString(ed25519.Sign(key.private, []byte(signingContext+body)))
 	return f.Verify([]byte(signaturePrefix + FormatSigner(key.Signer()) + " " + signature + "\n" + body))
 }
@@ -117,6 +139,9 @@ func (f *File) Verify(document []byte) (*Revision, error) {
 	r, err := readTOML(text, f.readRevision)
 	if err != nil {
 		return nil, err
+	}
+	if err := f.checkID(body); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrOtherMesh, err)
 	}
 	r.Digest, r.Document, r.Signer = digestOf(body), []byte(text), string(signer)
 	return r, nil
