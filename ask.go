@@ -56,6 +56,8 @@ type AskAnswer struct {
 	Rows []AskRow `json:"rows"`
 	// Unseen is the most routers that a group without a row may have. It is usually 0.
 	Unseen int64 `json:"unseen"`
+	// MinGroup is that of the answer's revision.
+	MinGroup int `json:"min_group,omitempty"`
 	// Sampled is set if an open category has so many strings that the rarer ones with rows are a sample, not the commonest.
 	Sampled bool `json:"sampled,omitempty"`
 }
@@ -66,6 +68,9 @@ type AskColumn struct {
 	Name  string `json:"name"`
 	Kind  string `json:"kind"`
 	Field string `json:"field,omitempty"`
+	// Unit is the one that the field has in the answer's revision, if any, or "fraction" for one from 0 to 1.
+	// A count has none, and a variance is in its square.
+	Unit string `json:"unit,omitempty"`
 }
 
 // AskRow is one group.

@@ -54,31 +54,24 @@ func (r report) print(w io.Writer) error {
 		fmt.Fprintf(t, "Note\t%s\n", note)
 	}
 	for _, name := range sortedKeys(r.answer.Fields) {
-		figures, title := r.answer.Fields[name], name
-		if unit := r.unit(name); unit != "" {
-			title += " (" + unit + ")"
+		figures, field, title := r.answer.Fields[name], r.questions.Field(name), name
+		if field != nil && field.Unit != "" {
+			title += " (" + field.Unit + ")"
 		}
 		fmt.Fprintf(t, "\n%s\n  routers\t%s\n", title, formatNumber(figures.Count))
-		printNumberField(t, figures, r.questions.Field(name))
+		printNumberField(t, figures, field)
 		r.printCategoryField(t, name)
 		printOmissions(t, figures)
 		if r.all {
-			printHistogram(t, figures.Histogram)
-			r.printBreakdowns(t, figures)
+			printHistogram(t, figures.Histogram, scaleOf(field.In()).underTitle())
+			r.printBreakdowns(t, figures, scaleOf(field.In()).underTitle())
 		}
 	}
 	for _, name := range sortedKeys(r.answer.Regressions) {
-		printRegression(t, name, r.answer.Regressions[name])
+		printRegression(t, name, r.answer.Regressions[name], r.questions)
 	}
 	r.printStanding(t)
 	return t.Flush()
-}
-
-func (r report) unit(name string) string {
-	if field := r.questions.Field(name); field != nil {
-		return field.Unit
-	}
-	return ""
 }
 
 func (r report) printStanding(t io.Writer) {
@@ -86,7 +79,7 @@ func (r report) printStanding(t io.Writer) {
 		fmt.Fprint(t, "\nThis router\n")
 	}
 	for _, rank := range r.ranks.Ranks {
-		s := scaleOf(r.questions.Field(rank.Field))
+		s := scaleOf(r.questions.Field(rank.Field).In())
 		fmt.Fprintf(t, "  %s %s\t%s, where the median is %s\n\t  %s\n", rank.Field, s.value(rank.Value), rank.Verdict, s.span(rank.Median), rank.Text)
 	}
 	for _, lapse := range r.ranks.Lapses {
@@ -95,31 +88,33 @@ func (r report) printStanding(t io.Writer) {
 }
 
 func printNumberField(t io.Writer, f tidepool.FieldFigures, field *mesh.Field) {
+	spans := scaleOf(field.In())
+	s := spans.underTitle()
 	if f.Mean != nil && f.Variance != nil {
-		fmt.Fprintf(t, "  mean\t%s\n  variance\t%s\n", formatNumber(*f.Mean), formatNumber(*f.Variance))
+		fmt.Fprintf(t, "  mean\t%s\n  variance\t%s\n", s.figure(*f.Mean), s.squared().figure(*f.Variance))
 	}
 	if f.TrimmedMean != nil {
-		fmt.Fprintf(t, "  trimmed mean\t%s, without %s%% at each end\n", formatNumber(*f.TrimmedMean), mesh.Number(field.Trim))
+		fmt.Fprintf(t, "  trimmed mean\t%s, without %s%% at each end\n", s.figure(*f.TrimmedMean), mesh.Number(field.Trim))
 	}
 	if f.Sum != nil {
-		fmt.Fprintf(t, "  sum\t%s\n", formatNumber(*f.Sum))
+		fmt.Fprintf(t, "  sum\t%s\n", s.figure(*f.Sum))
 	}
 	for _, other := range sortedKeys(f.Correlations) {
 		fmt.Fprintf(t, "  correlation with %s\t%s\n", other, formatNumber(f.Correlations[other]))
 	}
 	if f.Median != nil {
-		fmt.Fprintf(t, "  median\t%s\n", scaleOf(field).span(*f.Median))
+		fmt.Fprintf(t, "  median\t%s\n", spans.span(*f.Median))
 	}
 	for _, p := range sortedKeys(f.Percentiles) {
 		if p != "50" {
-			fmt.Fprintf(t, "  percentile %s\t%s%s\n", p, scaleOf(field).span(f.Percentiles[p]), beyond(p, field))
+			fmt.Fprintf(t, "  percentile %s\t%s%s\n", p, spans.span(f.Percentiles[p]), beyond(p, field))
 		}
 	}
 	if !worthShowing(f.Implausible) {
 		return
 	}
 	if f.PlausibleMean != nil {
-		fmt.Fprintf(t, "  mean of plausible values\t%s\n", formatNumber(*f.PlausibleMean))
+		fmt.Fprintf(t, "  mean of plausible values\t%s\n", s.figure(*f.PlausibleMean))
 	}
 	fmt.Fprintf(t, "  implausible values\t%s\n", formatNumber(*f.Implausible))
 	for _, by := range sortedKeys(f.By) {
@@ -133,18 +128,18 @@ func printNumberField(t io.Writer, f tidepool.FieldFigures, field *mesh.Field) {
 
 func worthShowing(n *tidepool.Number) bool { return n != nil && (!n.Served || n.High > 0) }
 
-func printHistogram(t io.Writer, h *tidepool.Histogram) {
+func printHistogram(t io.Writer, h *tidepool.Histogram, s scale) {
 	if h == nil || len(h.Edges) == 0 {
 		return
 	}
 	for bin, count := range h.Counts {
 		switch {
 		case bin == 0:
-			fmt.Fprintf(t, "  under %s", mesh.Number(h.Edges[0]))
+			fmt.Fprintf(t, "  under %s", s.value(h.Edges[0]))
 		case bin < len(h.Edges):
-			fmt.Fprintf(t, "  %s to under %s", mesh.Number(h.Edges[bin-1]), mesh.Number(h.Edges[bin]))
+			fmt.Fprintf(t, "  %s to under %s", s.value(h.Edges[bin-1]), s.value(h.Edges[bin]))
 		default:
-			fmt.Fprintf(t, "  %s or more", mesh.Number(h.Edges[len(h.Edges)-1]))
+			fmt.Fprintf(t, "  %s or more", s.value(h.Edges[len(h.Edges)-1]))
 		}
 		fmt.Fprintf(t, "\t%s\n", formatNumber(count))
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
-	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/sleep"
 )
 
@@ -18,7 +17,6 @@ var errTooLarge = errors.New("the routers fall into more groups than can be mixe
 // follower prints what is new of one question.
 type follower struct {
 	*ask
-	fields *mesh.Questions
 	// shown is the last answer that was printed, and told the last stage of progress.
 	shown *tidepool.AskAnswer
 	told  string
@@ -26,8 +24,8 @@ type follower struct {
 
 // follow prints a question's one answer, or each new one, until it ends or ctx does.
 func (a *ask) follow(ctx context.Context, id string) error {
-	fields, err := questionsOf(ctx, a.client)
-	f := follower{ask: a, fields: fields}
+	var err error
+	f := follower{ask: a}
 	for ended := false; err == nil && !ended; {
 		if ended, err = f.poll(ctx, id); err == nil && !ended {
 			sleep.For(ctx, pollEvery)
@@ -74,7 +72,7 @@ func (f *follower) print(asked tidepool.Ask) error {
 	case !first:
 		fmt.Fprintln(f.env.Stdout)
 	}
-	return printAskAnswer(f.env.Stdout, asked.Answer, f.fields)
+	return printAskAnswer(f.env.Stdout, asked.Answer)
 }
 
 // progress says what the question is waiting for, unless answers are coming as they should.

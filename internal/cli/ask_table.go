@@ -24,12 +24,11 @@ func asText(text string) string {
 // askTable prints one answer to a one-off question, and gathers the notes that its cells call for.
 type askTable struct {
 	*tidepool.AskAnswer
-	fields *mesh.Questions
-	notes  []string
+	notes []string
 }
 
-func printAskAnswer(w io.Writer, answer *tidepool.AskAnswer, fields *mesh.Questions) error {
-	a, t := &askTable{AskAnswer: answer, fields: fields}, newTable(w)
+func printAskAnswer(w io.Writer, answer *tidepool.AskAnswer) error {
+	a, t := &askTable{AskAnswer: answer}, newTable(w)
 	fmt.Fprintf(t, "%sRouters\t%s\n", describeHeading(a.Heading), formatNumber(a.Count))
 	if a.Missed.High > 0 {
 		fmt.Fprintf(t, "Missed\t%s of them had not heard the question, and are in no figure\n", formatRouters(a.Missed.Low, a.Missed.High))
@@ -90,26 +89,26 @@ func (a *askTable) printRows(w io.Writer, columns []tidepool.AskColumn) {
 }
 
 func (a *askTable) cell(c tidepool.AskColumn, f tidepool.AskFigure) string {
-	switch kind, field := query.Kind(c.Kind), a.fields.Field(c.Field); {
+	switch kind, s := query.Kind(c.Kind), scaleOf(mesh.Unit(c.Unit)); {
 	case f.Status == tidepool.StatusMinGroup:
-		a.note(fmt.Sprintf("(too few): under %d routers have a value, so it is kept private (min_group).", a.fields.MinGroup()))
+		if a.MinGroup > 0 { // earlier releases do not say
+			a.note(fmt.Sprintf("(too few): under %d routers have a value, so it is kept private (min_group).", a.MinGroup))
+		}
 		return "(too few)"
 	case f.Status == tidepool.StatusNoValues:
 		return "(no values)"
 	case f.Value == nil:
 		return notConverged
 	case f.Exact != nil && *f.Exact:
-		return scaleOf(field).value(*f.Value)
+		return s.value(*f.Value)
 	case kind == query.Min:
-		return scaleOf(field).value(*f.Value) + " or less"
+		return s.value(*f.Value) + " or less"
 	case kind == query.Max:
-		return scaleOf(field).value(*f.Value) + " or more"
-	case kind == query.Count || kind == query.Variance || field == nil:
-		return formatNumber(f.Number())
-	case field.IsFraction():
-		return formatPercent(f.Number())
+		return s.value(*f.Value) + " or more"
+	case kind == query.Variance:
+		return s.squared().figure(f.Number())
 	default:
-		return formatNumber(f.Number()) + scaleOf(field).suffix
+		return s.figure(f.Number())
 	}
 }
 
@@ -128,6 +127,6 @@ func (a *askTable) printList(w io.Writer, c tidepool.AskColumn) {
 		if item.Name != "" {
 			name = asText(item.Name)
 		}
-		fmt.Fprintf(w, "%3d\t%s\t%s\n", i+1, scaleOf(a.fields.Field(c.Field)).value(item.Value), name)
+		fmt.Fprintf(w, "%3d\t%s\t%s\n", i+1, scaleOf(mesh.Unit(c.Unit)).value(item.Value), name)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool"
-	"tidepool.example/tidepool/internal/mesh"
 )
 
 func TestAOneOffTableSaysWhatItLacksAndKeepsStringsAsText(t *testing.T) {
@@ -16,7 +15,7 @@ func TestAOneOffTableSaysWhatItLacksAndKeepsStringsAsText(t *testing.T) {
 		{"by":{"a":"v\u202e1","b":null},"figures":{"max(x)":{"status":"ok","value":7,"exact":false}}},
 		{"by":{"a":"(missing)","b":"é %d"},"figures":{"max(x)":{"status":"not_converged"}}}]}`), &answer)
 	var out strings.Builder
-	if err != nil || printAskAnswer(&out, &answer, &mesh.Questions{}) != nil {
+	if err != nil || printAskAnswer(&out, &answer) != nil {
 		t.Fatal(err)
 	}
 	for _, want := range []string{"PARTITION", "1–3 of them had not heard", `"v\u202e1" (missing) 7 or more`, `"(missing)" é %d not converged`, "up to 1 ", "a sample"} {

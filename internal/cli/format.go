@@ -41,43 +41,67 @@ func formatNumber(n tidepool.Number) string {
 // magnitude is the power of ten of x's first digit.
 func magnitude(x float64) int { return int(math.Floor(max(math.Log10(math.Abs(x)), -400))) }
 
-func formatPercent(n tidepool.Number) string {
-	if !n.Served {
-		return notConverged
-	}
-	n.Value, n.Low, n.High = 100*n.Value, 100*n.Low, 100*n.High
-	return formatNumber(n) + " %"
-}
+func formatPercent(n tidepool.Number) string { return scaleOf(mesh.Fraction).figure(n) }
 
-func formatSpan(s tidepool.Span) string { return scaleOf(nil).span(s) }
-
-// scale writes a field's values with their unit.
+// scale writes numbers for people, with their unit. That must come from the same revision as they do.
 type scale struct {
 	factor float64
-	suffix string
+	unit   string
 }
 
-// scaleOf takes nil for a field that a revision has since removed.
-func scaleOf(f *mesh.Field) scale {
-	switch {
-	case f != nil && f.IsFraction():
-		return scale{100, "%"}
-	case f != nil && f.Unit != "":
-		return scale{1, " " + f.Unit}
+func scaleOf(u mesh.Unit) scale {
+	factor, shown := u.ForPeople()
+	return scale{factor, shown}
+}
+
+// underTitle leaves out a unit that a title has named. Scaled numbers keep theirs.
+func (s scale) underTitle() scale {
+	if s.factor == 1 {
+		s.unit = ""
 	}
-	return scale{1, ""}
+	return s
+}
+
+// squared is the scale of a variance.
+func (s scale) squared() scale {
+	if len(s.unit) > 1 {
+		s.unit = "(" + s.unit + ")"
+	}
+	if s.unit != "" {
+		s.unit += "²"
+	}
+	return scale{s.factor * s.factor, s.unit}
+}
+
+func (s scale) suffix() string {
+	if s.unit == "" || s.factor != 1 {
+		return s.unit
+	}
+	return " " + s.unit
 }
 
 func (s scale) number(x float64) mesh.Value { return mesh.Number(tidy(x * s.factor)) }
 
-func (s scale) value(x float64) string { return s.number(x).String() + s.suffix }
+func (s scale) value(x float64) string { return s.number(x).String() + s.suffix() }
+
+func (s scale) bounded(n tidepool.Number) string {
+	n.Value, n.Low, n.High = s.factor*n.Value, s.factor*n.Low, s.factor*n.High
+	return formatNumber(n)
+}
+
+func (s scale) figure(n tidepool.Number) string {
+	if !n.Served || s.unit == "" {
+		return formatNumber(n)
+	}
+	return s.bounded(n) + " " + s.unit
+}
 
 func (s scale) span(span tidepool.Span) string {
 	if !span.Served {
 		return notConverged
 	}
 	if span.HasValue {
-		return formatNumber(tidepool.Number{Value: span.Value * s.factor, Low: span.Low * s.factor, High: span.High * s.factor, Served: true}) + s.suffix
+		return s.bounded(span.Number()) + s.suffix()
 	}
 	switch noLow, noHigh := span.Low <= -mesh.MaxMagnitude, span.High >= mesh.MaxMagnitude; {
 	case noLow && noHigh:

@@ -58,7 +58,7 @@ func printOmissions(t io.Writer, f tidepool.FieldFigures) {
 	}
 }
 
-func (r report) printBreakdowns(t io.Writer, f tidepool.FieldFigures) {
+func (r report) printBreakdowns(t io.Writer, f tidepool.FieldFigures, s scale) {
 	for _, by := range sortedKeys(f.By) {
 		sizes := make(map[string]tidepool.Number, len(f.By[by]))
 		for name, group := range f.By[by] {
@@ -67,29 +67,29 @@ func (r report) printBreakdowns(t io.Writer, f tidepool.FieldFigures) {
 		groups, rest := r.largest(sizes)
 		fmt.Fprintf(t, "\n  by %s\n", by)
 		for _, name := range groups {
-			r.printGroup(t, name, f.By[by][name])
+			r.printGroup(t, name, f.By[by][name], s)
 		}
 		fmt.Fprint(t, rest)
 	}
 }
 
-func (r report) printGroup(t io.Writer, name string, g tidepool.FieldFigures) {
+func (r report) printGroup(t io.Writer, name string, g tidepool.FieldFigures, s scale) {
 	fmt.Fprintf(t, "    %s\trouters %s", name, formatNumber(g.Count))
 	if g.Omitted == tidepool.OmittedMinGroup {
 		fmt.Fprintf(t, "\thidden: min_group is %d", r.questions.MinGroup())
 	}
 	if g.Mean != nil {
-		fmt.Fprintf(t, "\tmean %s", formatNumber(*g.Mean))
+		fmt.Fprintf(t, "\tmean %s", s.figure(*g.Mean))
 	}
 	if g.TrimmedMean != nil {
-		fmt.Fprintf(t, "\ttrimmed mean %s", formatNumber(*g.TrimmedMean))
+		fmt.Fprintf(t, "\ttrimmed mean %s", s.figure(*g.TrimmedMean))
 	}
 	if g.Median != nil {
-		fmt.Fprintf(t, "\tmedian %s", formatSpan(*g.Median))
+		fmt.Fprintf(t, "\tmedian %s", s.span(*g.Median))
 	}
 	for _, p := range sortedKeys(g.Percentiles) {
 		if p != "50" {
-			fmt.Fprintf(t, "\tp%s %s", p, formatSpan(g.Percentiles[p]))
+			fmt.Fprintf(t, "\tp%s %s", p, s.span(g.Percentiles[p]))
 		}
 	}
 	for _, value := range sortedKeys(g.Fractions) {

@@ -53,9 +53,11 @@ func historyCommand(env Env, flags *flag.FlagSet) action {
 // historyColumn is one figure through time. Its title for programs starts with a word of ours, so that no spreadsheet takes it for a formula.
 type historyColumn struct {
 	short, title string
-	counts       bool // of routers
+	format       func(tidepool.Number) string
 	read         func(tidepool.Point) tidepool.Number
 }
+
+func formatCount(n tidepool.Number) string { return formatRouters(n.Low, n.High) }
 
 // historyColumns covers every point, since a revision may have changed the fields within the period.
 // Means and sums are over all routers, or over a group if one is named.
@@ -72,36 +74,35 @@ func historyColumns(points []tidepool.Point, group string) []historyColumn {
 		}
 		for _, m := range meansOf(p) {
 			summed[m.Field] = summed[m.Field] || m.Sum != nil
-			if m.Unit != "" && !slices.Contains(units[m.Field], m.Unit) {
+			if !slices.Contains(units[m.Field], m.Unit) {
 				units[m.Field] = append(units[m.Field], m.Unit)
 			}
 		}
 	}
-	columns := []historyColumn{{"routers", "routers", true, func(p tidepool.Point) tidepool.Number { return p.Count }}}
+	columns := []historyColumn{{"routers", "routers", formatCount, func(p tidepool.Point) tidepool.Number { return p.Count }}}
 	var dips []historyColumn
 	for _, group := range sortedKeys(dipped) {
 		if fewest := "fewest in " + group; dipped[group] {
-			dips = append(dips, historyColumn{fewest, fewest, true, func(p tidepool.Point) tidepool.Number { return p.Dips[group] }})
+			dips = append(dips, historyColumn{fewest, fewest, formatCount, func(p tidepool.Point) tidepool.Number { return p.Dips[group] }})
 		}
-		columns = append(columns, historyColumn{group, "routers in " + group, true, func(p tidepool.Point) tidepool.Number { return p.Counts[group] }})
+		columns = append(columns, historyColumn{group, "routers in " + group, formatCount, func(p tidepool.Point) tidepool.Number { return p.Counts[group] }})
 	}
 	var sums, others []historyColumn
 	for _, field := range sortedKeys(summed) {
-		known := units[field]
-		for age := range max(1, len(known)) {
-			find := func(p tidepool.Point) tidepool.Mean { return meanIn(meansOf(p), field, known, age) }
-			name := field + within
+		for age, unit := range units[field] {
+			find := func(p tidepool.Point) tidepool.Mean { return meanIn(meansOf(p), field, unit) }
+			name, format := field+within, scaleOf(mesh.Unit(unit)).figure
 			if age > 0 {
-				name += " [" + known[age] + "]"
+				name += " [" + cmp.Or(unit, "no unit") + "]"
 			}
 			mean, sum := "mean "+name, "sum "+name
-			columns = append(columns, historyColumn{mean, mean, false, func(p tidepool.Point) tidepool.Number { return find(p).Mean }})
+			columns = append(columns, historyColumn{mean, mean, format, func(p tidepool.Point) tidepool.Number { return find(p).Mean }})
 			for _, figure := range sketchedNames(points, meansOf, field) {
 				title := figure + " " + name
-				others = append(others, historyColumn{title, title, false, func(p tidepool.Point) tidepool.Number { return sketchedByName(find(p).Sketched)[figure] }})
+				others = append(others, historyColumn{title, title, format, func(p tidepool.Point) tidepool.Number { return sketchedByName(find(p).Sketched)[figure] }})
 			}
 			if summed[field] {
-				sums = append(sums, historyColumn{sum, sum, false, func(p tidepool.Point) tidepool.Number { return *cmp.Or(find(p).Sum, &tidepool.Number{}) }})
+				sums = append(sums, historyColumn{sum, sum, format, func(p tidepool.Point) tidepool.Number { return *cmp.Or(find(p).Sum, &tidepool.Number{}) }})
 			}
 		}
 	}
@@ -135,10 +136,10 @@ func sketchedByName(s *tidepool.Sketched) map[string]tidepool.Number {
 	return figures
 }
 
-// meanIn finds a field's mean if it is in one of its units. One without a unit counts as in the first.
-func meanIn(means []tidepool.Mean, field string, units []string, unit int) tidepool.Mean {
+// meanIn finds a field's mean if it is in that unit.
+func meanIn(means []tidepool.Mean, field, unit string) tidepool.Mean {
 	for _, m := range means {
-		if m.Field == field && max(0, slices.Index(units, m.Unit)) == unit {
+		if m.Field == field && m.Unit == unit {
 			return m
 		}
 	}
@@ -164,13 +165,10 @@ func printHistory(w io.Writer, trend tidepool.Trend, group string, losses tidepo
 		}
 		fmt.Fprintf(t, "\n%s\t%s", p.End.UTC().Format(time.DateTime), p.Scope)
 		for _, c := range columns {
-			switch n := c.read(p); {
-			case !n.Served:
+			if n := c.read(p); n.Served {
+				fmt.Fprint(t, "\t", c.format(n))
+			} else {
 				fmt.Fprint(t, "\t-")
-			case c.counts:
-				fmt.Fprint(t, "\t", formatRouters(n.Low, n.High))
-			default:
-				fmt.Fprint(t, "\t", formatNumber(n))
 			}
 		}
 	}

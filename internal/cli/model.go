@@ -67,7 +67,7 @@ func modelScoreCommand(env Env, flags *flag.FlagSet) action {
 		t := newTable(env.Stdout)
 		fmt.Fprint(t, describeHeading(m.answer.Heading))
 		if printScore(t, out.Score); out.Regression != nil {
-			printRegression(t, m.name, *out.Regression)
+			printRegression(t, m.name, *out.Regression, m.questions)
 		}
 		return t.Flush()
 	}
@@ -87,15 +87,22 @@ func printScore(t io.Writer, s *tidepool.Score) {
 	}
 }
 
-func printRegression(t io.Writer, name string, r tidepool.Regression) {
-	fmt.Fprintf(t, "\n%s, a linear model of %s\n  routers\t%s\n", name, r.Target, formatNumber(r.Count))
+// printRegression scales nothing, since a model applies to values as records hold them.
+func printRegression(t io.Writer, name string, r tidepool.Regression, q *mesh.Questions) {
+	unscaled := func(field string) string {
+		if q.Field(field).In() == mesh.Fraction {
+			return field + " (from 0 to 1)"
+		}
+		return field
+	}
+	fmt.Fprintf(t, "\n%s, a linear model of %s\n  routers\t%s\n", name, unscaled(r.Target), formatNumber(r.Count))
 	if r.Omitted != "" {
 		fmt.Fprintf(t, "  No fit: %s.\n", whyNoFit(r))
 		return
 	}
 	fmt.Fprintf(t, "  intercept\t%s\n", formatNumber(r.Intercept))
 	for _, feature := range sortedKeys(r.Coefficients) {
-		fmt.Fprintf(t, "  × %s\t%s\n", feature, formatNumber(r.Coefficients[feature]))
+		fmt.Fprintf(t, "  × %s\t%s\n", unscaled(feature), formatNumber(r.Coefficients[feature]))
 	}
 	fmt.Fprintf(t, "  R²\t%s, where always guessing the mean gives 0\n", formatNumber(r.R2))
 	if r.R2.Served && r.R2.Value < 0.01 {

@@ -21,3 +21,28 @@ func (f *Field) Comparatives() (lower, higher string) {
 func (f *Field) IsFraction() bool {
 	return f.Kind == KindNumber && f.Unit == "" && f.Range == Range{Min: 0, Max: 1}
 }
+
+// Unit is what a field's numbers are in: the one that it names, Fraction, or "" if it does not say.
+type Unit string
+
+// Fraction is the Unit of a field that IsFraction.
+const Fraction Unit = "fraction"
+
+// In returns the field's Unit. It takes nil for a field that the questions lack.
+func (f *Field) In() Unit {
+	switch {
+	case f == nil:
+		return ""
+	case f.IsFraction():
+		return Fraction
+	}
+	return Unit(f.Unit)
+}
+
+// ForPeople returns what to multiply a number by before people read it, and the unit that it then has.
+func (u Unit) ForPeople() (factor float64, shown string) {
+	if u == Fraction {
+		return 100, "%"
+	}
+	return 1, string(u)
+}

@@ -16,7 +16,7 @@ func (q *Query) Answer(f rider.Finding, heading tidepool.Heading, count tidepool
 	}
 	a := &tidepool.AskAnswer{
 		Heading: heading, Count: count, Missed: f.Missed(), Unseen: int64(f.Unseen()), Sampled: f.Sampled(),
-		By: []string{}, Rows: []tidepool.AskRow{},
+		MinGroup: q.shape.MinGroup, By: []string{}, Rows: []tidepool.AskRow{},
 	}
 	if f.TooLarge() {
 		a.Status = tidepool.StatusTooLarge
@@ -28,6 +28,9 @@ func (q *Query) Answer(f rider.Finding, heading tidepool.Heading, count tidepool
 		column := tidepool.AskColumn{Name: figure.Name, Kind: string(figure.Kind)}
 		if figure.Field != nil {
 			column.Field = figure.Field.Name
+		}
+		if figure.Kind != Count {
+			column.Unit = string(figure.Field.In())
 		}
 		a.Columns = append(a.Columns, column)
 	}

@@ -1,6 +1,6 @@
 // The answers to an operator's one-off questions. Each says when it was true, since it outlasts its epoch.
 
-import { html, own } from "./dom.js";
+import { html } from "./dom.js";
 import { heading, note } from "./parts.js";
 import * as words from "./words.js";
 
@@ -10,35 +10,31 @@ const table = (...lines) => html("table", html("tbody", lines));
 const pair = (label, text) => html("tr", html("th", { scope: "row" }, label), html("td", text));
 const isList = (column) => column.kind === "top" || column.kind === "bottom";
 
-// scaleOf gives a column's factor and unit.
-function scaleOf(data, column) {
-  const field = ["count", "variance"].includes(column.kind) ? undefined : own(data.questions.fields, column.field);
-  return [field?.fraction ? 100 : 1, field?.unit];
-}
+const squared = (unit) => unit && `${unit.length > 1 ? `(${unit})` : unit}²`;
 
-function figure(data, column, { status = "ok", value, low, high, exact }) {
+function figure(column, { status = "ok", value, low, high, exact }) {
   if (status !== "ok") return LACKING[status] ?? words.REFUSED;
   if (column.kind === "count") return words.count({ low, high });
-  const [factor, unit] = scaleOf(data, column);
-  if (exact === undefined) return words.withUnit(words.range({ low: low * factor, high: high * factor }, 3), unit);
-  return words.withUnit(words.format(value * factor, 6), unit) + (exact ? "" : ` or ${column.kind === "min" ? "less" : "more"}`);
+  const unit = column.kind === "variance" ? squared(column.unit) : column.unit;
+  if (exact === undefined) return words.withUnit(words.range({ low, high }, 3), unit);
+  return words.withUnit(words.format(value, 15), unit) + (exact ? "" : ` or ${column.kind === "min" ? "less" : "more"}`);
 }
 
 // rows keeps to two columns, which fit a phone: a group with several figures has a line for each.
-function rows(data, answer) {
+function rows(answer) {
   const columns = answer.columns.filter((column) => !isList(column));
   const name = (row) => answer.by.map((by, i) => [i > 0 && ", ", row.by[by] === null ? html("i", `no ${by}`) : html("bdi", row.by[by])]);
   const title = (text) => html("tr.group", html("th", { colspan: 2, scope: "colgroup" }, text));
-  const cell = (row, column) => figure(data, column, row.figures[column.name]);
+  const cell = (row, column) => figure(column, row.figures[column.name]);
   if (answer.by.length > 0 && columns.length === 1) return table(title(columns[0].name), answer.rows.map((row) => pair(name(row), cell(row, columns[0]))));
   return table(answer.rows.map((row) => [answer.by.length > 0 && title(name(row)), columns.map((column) => pair(column.name, cell(row, column)))]));
 }
 
-function list(data, column, listed) {
-  const item = ({ value, name }) => pair(name ? html("bdi", name) : html("i", "no name"), figure(data, column, { value, exact: true }));
+function list(column, listed) {
+  const item = ({ value, name }) => pair(name ? html("bdi", name) : html("i", "no name"), figure(column, { value, exact: true }));
   return [
     html("h3", column.name),
-    listed.values ? table(listed.values.map(item)) : note(words.sentence(figure(data, column, listed))),
+    listed.values ? table(listed.values.map(item)) : note(words.sentence(figure(column, listed))),
     listed.exact === false && note("This list may lack some routers."),
   ];
 }
@@ -49,8 +45,8 @@ function answered(data, answer) {
   return [
     note(`As of ${words.moment(answer.epoch.end, data.now, true)}, for ${whom}: ${words.count(answer.count)} in all.`),
     answer.missed.high > 0 && note(`${words.count(answer.missed)} had not heard the question, and are in no figure.`),
-    rows(data, answer),
-    answer.columns.filter(isList).map((column) => list(data, column, answer.rows[0].figures[column.name])),
+    rows(answer),
+    answer.columns.filter(isList).map((column) => list(column, answer.rows[0].figures[column.name])),
     answer.rows.length === 0 && note("No router was found to match."),
     answer.unseen > 0 && note(`A group without a row may still have up to ${words.routers(answer.unseen)}.`),
     answer.sampled && note("So many values occur that the rarer ones shown are a sample."),

@@ -17,8 +17,7 @@ const countFigure = (group) => ({
 function fieldFigure(data, name, kind) {
   const { by, group } = data.historyQuery;
   const unit = unitOf(data, name);
-  const keptIn = data.questions.fields[name]?.fraction ? "fraction" : unit;
-  const inOtherUnit = (m) => m.field === name && m.unit !== undefined && m.unit !== keptIn;
+  const inOtherUnit = (m) => m.field === name && m.unit !== unit;
   const find = (means) => means?.find((m) => m.field === name && !inOtherUnit(m))?.[kind];
   const grouped = data.history.points.some((p) => find(p.group_means));
   const what = `${kind === "sum" ? "Total" : "Mean"} ${titleOf(data, name).toLowerCase()}`;

@@ -1,4 +1,5 @@
 // Fields that run from 0 to 1, such as loss, are shown as percentages. They are scaled once, here, and no card need know.
+// What may be of another revision than the answer's goes by the unit that it names itself.
 
 const POWERS = { mean: 1, plausible_mean: 1, trimmed_mean: 1, sum: 1, variance: 2, median: 1, percentiles: 1, edges: 1 };
 
@@ -17,11 +18,24 @@ const figures = (field) => mapped(field, (value, key) => {
   return POWERS[key] ? scaled(value, POWERS[key]) : value;
 });
 
+// inOwnUnit changes something that names its unit, if that is a fraction.
+const inOwnUnit = (item, change) => (item.unit === "fraction" ? { ...change(item), unit: "%" } : item);
+
+function asked(answer) {
+  const cell = (figure, name) => {
+    const { kind, unit } = answer.columns.find((column) => column.name === name);
+    return unit === "fraction" ? scaled(figure, POWERS[kind]) : figure;
+  };
+  const rows = answer.rows.map((row) => ({ ...row, figures: mapped(row.figures, cell) }));
+  return { ...answer, rows, columns: answer.columns.map((column) => inOwnUnit(column, (same) => same)) };
+}
+
 export function inPercent(data) {
   const { questions, answer, history } = data;
   const fractions = new Set(Object.keys(questions.fields).filter((name) => questions.fields[name].fraction));
   const byName = (object, change) => mapped(object, (value, name) => (fractions.has(name) ? change(value) : value));
-  const each = (items) => items?.map((item) => (fractions.has(item.field) ? figures(item) : item));
+  const each = (means) => means?.map((mean) => inOwnUnit(mean, figures));
+  const ranks = data.ranks?.map((rank) => (fractions.has(rank.field) ? figures(rank) : rank));
   return {
     ...data,
     record: byName(data.record, scaled),
@@ -29,7 +43,8 @@ export function inPercent(data) {
       fields: byName(questions.fields, (field) => ({ ...field, unit: "%" })),
       models: mapped(questions.models, (model) => ({ ...model, bins: byName(model.bins, scaled) })),
     },
+    asks: data.asks?.map((ask) => ({ ...ask, answer: ask.answer && asked(ask.answer) })),
     history: history && { ...history, points: history.points.map((p) => ({ ...p, means: each(p.means), group_means: each(p.group_means) })) },
-    ...(answer && { answer: { ...answer, fields: byName(answer.fields, figures) }, ranks: each(data.ranks) }),
+    ...(answer && { answer: { ...answer, fields: byName(answer.fields, figures) }, ranks }),
   };
 }
