@@ -1,6 +1,9 @@
 package api
 
 import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -88,3 +91,34 @@ func TestPageShowsOneOffAnswersAndKeepsNamesAsText(t *testing.T) {
 	page.Count("#asks img", 0)
 	page.Check("asks")
 }
+
+func TestPageShowsEachFigureInTheUnitOfItsOwnRevision(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	lines := slices.Repeat([]mesh.Record{line(20, 0.02, "north"), line(20, 0.04, "north")}, 2)
+	node.serve(node.result(firstEpoch, lines, nil))
+	node.answer("mean(uplink_mbps), min(loss), variance(loss), top 1 loss, count(loss)", lines, 0)
+	node.file = must(mesh.Parse([]byte(otherUnits)))
+	node.newest, node.record = node.file.Revision, line(30_000, 3, "north")
+	node.serve(node.result(firstEpoch+1, slices.Repeat([]mesh.Record{node.record}, 4), nil))
+	page := node.openPage(t)
+	page.Shows("mean(uplink_mbps)\t20 Mbit/s", "min(loss)\t2%", "variance(loss)\t1–1.01 %²", "no name\t4%", "count(loss)\t4\n", "30,000")
+	page.Click("#mean-uplink_mbps")
+	page.Shows("Figures in another unit are left out")
+	page.Click("#mean-loss")
+	page.Hides("Figures in another unit are left out")
+	page.Check("units")
+}
+
+var otherUnits = fmt.Sprintf(`name = "lanternmesh"
+key = %q
+[fields.uplink_mbps]
+type = "number"
+unit = "kbit/s"
+[fields.loss]
+type = "number"
+unit = "%%"
+[fields.region]
+type = "category"
+values = ["north"]
+`, base64.StdEncoding.EncodeToString(bytes.Repeat([]byte("key!"), 8)))

@@ -580,6 +580,7 @@ components:
               name: {type: string}
               kind: {type: string, enum: [count, sum, mean, variance, min, max, percentile, trimmed_mean, top, bottom]}
               field: {type: string}
+              unit: {type: string, description: "The field's in this revision, or `fraction` for one from 0 to 1. A count has none, and a variance is in its square."}
         rows:
           type: array
           items:
@@ -590,6 +591,7 @@ components:
               count: {$ref: "#/components/schemas/Number"}
               figures: {type: object, additionalProperties: {$ref: "#/components/schemas/AskFigure"}}
         unseen: {type: integer, description: The most routers that a group without a row may have.}
+        min_group: {type: integer, description: That of this revision.}
         sampled: {type: boolean, description: "The rarer strings with rows are a sample, not the commonest."}
 
     AskFigure:

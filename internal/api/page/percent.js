@@ -32,7 +32,7 @@ function asked(answer) {
 
 export function inPercent(data) {
   const { questions, answer, history } = data;
-  const fractions = new Set(Object.keys(questions.fields).filter((name) => questions.fields[name].fraction));
+  const fractions = new Set(Object.keys(questions.fields).filter((name) => questions.fields[name].fraction || questions.fields[name].unit === "fraction"));
   const byName = (object, change) => mapped(object, (value, name) => (fractions.has(name) ? change(value) : value));
   const each = (means) => means?.map((mean) => inOwnUnit(mean, figures));
   const ranks = data.ranks?.map((rank) => (fractions.has(rank.field) ? figures(rank) : rank));
