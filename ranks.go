@@ -29,4 +29,6 @@ type Rank struct {
 type Lapse struct {
 	Field string `json:"field"`
 	Why   string `json:"why"`
+	// Unit is the one that the value was set in, if the field now has another.
+	Unit string `json:"unit,omitempty"`
 }

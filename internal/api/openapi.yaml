@@ -715,6 +715,7 @@ components:
             properties:
               field: {type: string}
               why: {type: string}
+              unit: {type: string, description: "The one that the value was set in, if the field now has another."}
 
     Prediction:
       type: object
