@@ -36,10 +36,10 @@ func (q *Query) Answer(f rider.Finding, heading tidepool.Heading, count tidepool
 	}
 	groups := f.Groups()
 	sort.SliceStable(groups, func(i, j int) bool {
-		if a, b := leftover(groups[i].Key[:len(q.By)]), leftover(groups[j].Key[:len(q.By)]); a != b {
-			return b
+		if a, b := groups[i].Count.Value, groups[j].Count.Value; a != b {
+			return a > b
 		}
-		return groups[i].Count.Value > groups[j].Count.Value
+		return !leftover(groups[i].Key[:len(q.By)]) && leftover(groups[j].Key[:len(q.By)])
 	})
 	for _, g := range groups {
 		a.Rows = append(a.Rows, q.row(g))
@@ -47,7 +47,7 @@ func (q *Query) Answer(f rider.Finding, heading tidepool.Heading, count tidepool
 	return a
 }
 
-// leftover reports whether a group is of other or missing values. Those come last.
+// leftover reports whether a group is of other or missing values. Those come last among equals.
 func leftover(labels []rider.Label) bool {
 	return slices.ContainsFunc(labels, func(l rider.Label) bool { return l.Text == "" && l.Place <= 0 })
 }
@@ -58,7 +58,7 @@ func (q *Query) row(g rider.Group) tidepool.AskRow {
 		row.By[by.Name] = textOf(by, g.Key[i])
 	}
 	for _, f := range q.Figures {
-		row.Figures[f.Name] = f.in(g)
+		row.Figures[f.Name] = f.in(g, q.shape.MinGroup)
 	}
 	return row
 }
@@ -75,17 +75,19 @@ func textOf(f *mesh.Field, l rider.Label) *string {
 	return new(f.Values[l.Place-1])
 }
 
-func (f Figure) in(g rider.Group) tidepool.AskFigure {
+func (f Figure) in(g rider.Group, minGroup int) tidepool.AskFigure {
 	if f.Field == nil {
 		return bounded(&g.Count)
 	}
 	c := g.Columns[f.column]
-	switch {
-	case f.Kind == Count && c.Count.Served:
-	case c.Few && c.Count.Served && c.Count.High == 0:
+	switch none := c.Count.Served && c.Count.High == 0; {
+	case none && f.Kind == Count:
+	case none:
 		return tidepool.AskFigure{Status: tidepool.StatusNoValues}
 	case c.Few:
 		return tidepool.AskFigure{Status: tidepool.StatusMinGroup}
+	case c.Count.Low < float64(minGroup):
+		return refused
 	}
 	switch f.Kind {
 	case Sum:

@@ -92,8 +92,8 @@ func TestTheCommonestStringsAreFoundAmongManyRareOnes(t *testing.T) {
 		t.Fatalf("got %s", shown(a))
 	}
 	for i, row := range a.Rows {
-		name, count, least := fmt.Sprint("v", i), float64(50-i), 0.75
-		if i == rider.MaxNamed {
+		name, count, least := fmt.Sprint("v", i-1), float64(51-i), 0.75
+		if i == 0 {
 			name, count, least = "other", 1500+(18+11)*4, 0
 		}
 		if *row.By["firmware"] != name || row.Count.Value != count || row.Figures["min(loss)"].Number() != (tidepool.Number{Value: least, Low: least, High: least, Served: true}) {
@@ -104,7 +104,7 @@ func TestTheCommonestStringsAreFoundAmongManyRareOnes(t *testing.T) {
 
 func TestStringsThatAreAllRareAreSampled(t *testing.T) {
 	a, _ := mix(t, "count by firmware", routers(1000, func(i int) mesh.Record { return router(fmt.Sprint(i), 0) }), enough)
-	if !a.Sampled || len(a.Rows) != 33 || a.Rows[0].Count.High != 1 || a.Rows[32].Count.Value != 968 {
+	if !a.Sampled || len(a.Rows) != 33 || a.Rows[32].Count.High != 1 || a.Rows[0].Count.Value != 968 {
 		t.Errorf("got %s", shown(a))
 	}
 }
@@ -155,7 +155,7 @@ func TestASmallGroupHasOnlyItsCountEvenInWhatRoutersPassOn(t *testing.T) {
 		t.Error("the candidate depends on a value of a group of two")
 	}
 	want := `{"by":{"firmware":"Snapshot"},"count":{"value":2,"low":2,"high":2},"figures":{"max(loss)":{"status":"min_group"},"mean(loss)":{"status":"min_group"}}}`
-	if shown(a.Rows[0]) != want || a.Rows[1].By["firmware"] != nil || a.Rows[1].Figures["mean(loss)"].Number().Value != 0.25 {
+	if shown(a.Rows[1]) != want || a.Rows[0].By["firmware"] != nil || a.Rows[0].Figures["mean(loss)"].Number().Value != 0.25 {
 		t.Errorf("got %s", shown(a.Rows))
 	}
 	silent := router("a", 0).Without("loss")
@@ -179,5 +179,23 @@ func TestTooManyGroupsAreSaidToBe(t *testing.T) {
 	a, _ := mix(t, "count by firmware", routers(120, func(i int) mesh.Record { return router(fmt.Sprintf("%0250d", i), 0) }), enough)
 	if a.Status != tidepool.StatusTooLarge || len(a.Rows) != 0 {
 		t.Errorf("got %.300s", shown(a))
+	}
+}
+
+func TestACountOfAnyFieldKeepsToMinGroup(t *testing.T) {
+	silent := router("a", 0).Without("loss")
+	a, _ := mix(t, "count(loss), count(firmware), count(signal)", []mesh.Record{router("b", 0.5), silent, silent, silent, silent.Without("firmware").With("model", mesh.Category("m"), time.Time{})}, enough)
+	want := `{"count(firmware)":{"status":"ok","value":4,"low":4,"high":4},"count(loss)":{"status":"min_group"},"count(signal)":{"status":"ok","value":0,"low":0,"high":0}}`
+	if got := shown(a.Rows[0].Figures); got != want {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestAFilterIgnoresTheCaseOfUnlistedValuesToo(t *testing.T) {
+	records := []mesh.Record{router("Beta", 0), router("beta", 0), router("snapshot", 0), router("gamma", 0)}
+	for filter, want := range map[string]float64{"= BETA": 2, "!= beta": 2, "in (Gamma, SNAPSHOT)": 2, "= bet": 0} {
+		if a, _ := mix(t, "count where firmware "+filter, records, enough); a.Rows[0].Count.Value != want {
+			t.Errorf("%s: got %s", filter, shown(a.Rows))
+		}
 	}
 }

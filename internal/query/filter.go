@@ -151,5 +151,10 @@ func (p *parser) category(f *mesh.Field, t token) func(mesh.Value) int {
 	if strings.EqualFold(wanted.String(), mesh.Other) { // as in the standing answer: all that an open category does not list
 		return func(v mesh.Value) int { return cmp.Compare(f.Bin(nil, v), f.Bin(nil, wanted)) }
 	}
-	return func(v mesh.Value) int { return strings.Compare(spelled(f, v), wanted.String()) }
+	if slices.Contains(f.Values, wanted.String()) { // the field may list another that differs only in case
+		return func(v mesh.Value) int { return strings.Compare(spelled(f, v), wanted.String()) }
+	}
+	return func(v mesh.Value) int {
+		return strings.Compare(strings.ToLower(spelled(f, v)), strings.ToLower(wanted.String()))
+	}
 }

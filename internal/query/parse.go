@@ -134,7 +134,11 @@ func (p *parser) figure() Figure {
 		p.expect(")")
 		return f
 	}
-	f.Field = p.numberField()
+	if f.Kind == Count {
+		f.Field = p.field()
+	} else {
+		f.Field = p.numberField()
+	}
 	f.Name += "(" + f.Field.Name
 	if f.Kind == TrimmedMean && p.accept(",") {
 		amount := p.take()
