@@ -182,6 +182,7 @@ paths:
     patch:
       operationId: changePrivacy
       summary: Withhold or share fields, or choose a name; the reply comes once that is on disk
+      description: In an epoch's last 30th its record may have left, so the reply to a withhold or a name then waits until that epoch is over.
       security: [{token: []}]
       requestBody:
         required: true
@@ -579,6 +580,7 @@ components:
               name: {type: string}
               kind: {type: string, enum: [count, sum, mean, variance, min, max, percentile, trimmed_mean, top, bottom]}
               field: {type: string}
+              unit: {type: string, description: "The field's in this revision, or `fraction` for one from 0 to 1. A count has none, and a variance is in its square."}
         rows:
           type: array
           items:
@@ -589,6 +591,7 @@ components:
               count: {$ref: "#/components/schemas/Number"}
               figures: {type: object, additionalProperties: {$ref: "#/components/schemas/AskFigure"}}
         unseen: {type: integer, description: The most routers that a group without a row may have.}
+        min_group: {type: integer, description: That of this revision.}
         sampled: {type: boolean, description: "The rarer strings with rows are a sample, not the commonest."}
 
     AskFigure:
@@ -712,6 +715,7 @@ components:
             properties:
               field: {type: string}
               why: {type: string}
+              unit: {type: string, description: "The one that the value was set in, if the field now has another."}
 
     Prediction:
       type: object
