@@ -28,6 +28,8 @@ type Ask struct {
 	ID       string `json:"id"`
 	Question string `json:"question"`
 	State    string `json:"state"`
+	// Cause is set if a revision has ended the question, and says how.
+	Cause string `json:"cause,omitempty"`
 	// ForSeconds is 0 for a question that ends after one answer.
 	ForSeconds float64 `json:"for_seconds"`
 	// First and Last are the epochs between which it is asked.

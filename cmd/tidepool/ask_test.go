@@ -2,8 +2,10 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -11,6 +13,7 @@ import (
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // incident is the mesh of docs/ask.md: of 60 routers, the eight wr841 on an unlisted firmware are slow and lossy. One member's loss is false.
@@ -124,4 +127,22 @@ func TestQuestionsThatCannotRunAreRefusedAndOthersOutliveTheirRouter(t *testing.
 	})
 	r.change("ask", "--stop", running[0].ID)
 	contains(t, r.ask("sum(uplink_mbps) where uplink_mbps > 20"), "Matching 2 ± 0", "(too few)")
+}
+
+func TestAQuestionEndsWhenItsReaderHasGone(t *testing.T) {
+	t.Parallel()
+	r := newMesh(t).grow(1)[0]
+	reader, writer, err := os.Pipe()
+	must(t, err)
+	cmd := exec.CommandContext(t.Context(), testenv.Tidepool(t), "ask", "count", "--for", "24h", "--http", r.Addr, "--data", r.Node.Dir)
+	cmd.Dir, cmd.Stdout = r.m.dir, writer
+	must(t, cmd.Start())
+	must(t, errors.Join(reader.Close(), writer.Close()))
+	if err := cmd.Wait(); err == nil {
+		t.Error("the command succeeds")
+	}
+	r.await("ended it", func() (any, bool) {
+		asks, err := r.Asks(t.Context())
+		return asks, err == nil && len(asks) == 1 && asks[0].State == tidepool.AskEnded
+	})
 }

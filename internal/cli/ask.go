@@ -6,8 +6,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"os/signal"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"tidepool.example/tidepool"
@@ -76,7 +78,8 @@ func (a *ask) run(ctx context.Context, operands []string) error {
 	case a.stop != "":
 		return a.end(ctx, a.stop)
 	case a.show != "":
-		return a.follow(ctx, a.show)
+		_, err := a.follow(ctx, a.show)
+		return err
 	case a.signed != "":
 		document, err := readInput(a.env, a.signed)
 		if err != nil {
@@ -137,8 +140,15 @@ func (a *ask) signAway(ctx context.Context, text string) error {
 
 func (a *ask) fieldsAway(ctx context.Context, file *mesh.File) (*mesh.Questions, error) {
 	if a.fields != "" {
-		shown, err := readDraft(a.env, []string{a.fields})
-		return shown.questions, err
+		text, err := readInput(a.env, a.fields)
+		if err != nil {
+			return nil, err
+		}
+		fields, err := mesh.ParseQuestions(text)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", a.fields, err)
+		}
+		return fields, nil
 	}
 	fields, err := questionsOf(ctx, a.client)
 	if awayFromNodes(a.flags, err) {
@@ -148,17 +158,22 @@ func (a *ask) fieldsAway(ctx context.Context, file *mesh.File) (*mesh.Questions,
 	return fields, err
 }
 
-// submit follows a question to its end. An interrupt ends it for the mesh too.
+// submit follows a question to its end. If the command ends first, for whatever cause, it ends it for the mesh too.
 func (a *ask) submit(ctx context.Context, document []byte) error {
 	if _, err := a.authorize(); err != nil {
 		return err
 	}
+	signal.Ignore(syscall.SIGPIPE) // or Go ends the process at its first line after the reader has gone
 	asked, err := a.client.Ask(ctx, document)
 	if err != nil {
 		return err
 	}
-	if err = a.follow(ctx, asked.ID); ctx.Err() != nil {
-		return errors.Join(err, a.end(context.WithoutCancel(ctx), asked.ID))
+	ended, err := a.follow(ctx, asked.ID)
+	if ended {
+		return err
+	}
+	if failure := a.end(context.WithoutCancel(ctx), asked.ID); failure != nil {
+		return errors.Join(err, fmt.Errorf("the question may still be running, and `tidepool ask --stop %s` on any router ends it: %w", asked.ID, failure))
 	}
 	return err
 }

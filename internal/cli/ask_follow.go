@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"syscall"
 	"time"
 
 	"tidepool.example/tidepool"
@@ -14,30 +15,35 @@ import (
 
 var errTooLarge = errors.New("the routers fall into more groups than can be mixed at once; drop a `by` or a figure, narrow the `where`, or wait for other questions to end")
 
+// A question that has had nothing but mostTooLarge such answers is given up, as one that wants a single answer is.
+const mostTooLarge = 3
+
 // follower prints what is new of one question.
 type follower struct {
 	*ask
 	// shown is the last answer that was printed, and told the last stage of progress.
 	shown *tidepool.AskAnswer
 	told  string
+	// fitted is set once an answer has had rows, and tooLarge counts those that were too large.
+	fitted   bool
+	tooLarge int
 }
 
-// follow prints a question's one answer, or each new one, until it ends or ctx does.
-func (a *ask) follow(ctx context.Context, id string) error {
-	var err error
+// follow prints a question's one answer, or each new one, until it has ended, ctx ends or something fails.
+func (a *ask) follow(ctx context.Context, id string) (ended bool, err error) {
 	f := follower{ask: a}
-	for ended := false; err == nil && !ended; {
+	for err == nil && !ended {
 		if ended, err = f.poll(ctx, id); err == nil && !ended {
 			sleep.For(ctx, pollEvery)
 		}
 	}
 	switch {
 	case ctx.Err() == nil:
-		return err
+		return ended, err
 	case f.shown == nil:
-		return errors.New("interrupted before an answer came")
+		return ended, errors.New("interrupted before an answer came")
 	}
-	return nil
+	return ended, nil
 }
 
 func (f *follower) poll(ctx context.Context, id string) (ended bool, err error) {
@@ -52,10 +58,12 @@ func (f *follower) poll(ctx context.Context, id string) (ended bool, err error) 
 		}
 	}
 	switch {
+	case asked.Cause != "":
+		return true, errors.New(asText(asked.Cause))
 	case ended && f.shown == nil:
 		return true, f.unanswered(ctx, asked)
-	case ended && f.shown.Status == tidepool.StatusTooLarge:
-		return true, errTooLarge
+	case ended && f.shown.Status == tidepool.StatusTooLarge, !f.fitted && f.tooLarge >= mostTooLarge:
+		return ended, errTooLarge
 	case ended:
 		return true, nil
 	}
@@ -63,11 +71,14 @@ func (f *follower) poll(ctx context.Context, id string) (ended bool, err error) 
 }
 
 func (f *follower) print(asked tidepool.Ask) error {
-	first := f.shown == nil
+	first, fits := !f.fitted, asked.Answer.Status != tidepool.StatusTooLarge
+	if f.fitted = f.fitted || fits; !fits {
+		f.tooLarge++
+	}
 	switch f.shown = asked.Answer; {
 	case f.json:
 		return printJSON(f.env.Stdout, asked)
-	case asked.Answer.Status == tidepool.StatusTooLarge:
+	case !fits:
 		return nil
 	case !first:
 		fmt.Fprintln(f.env.Stdout)
@@ -87,6 +98,8 @@ func (f *follower) progress(ctx context.Context, asked tidepool.Ask) error {
 	switch {
 	case asked.State == tidepool.AskQueued:
 		stage = "is queued behind four others"
+	case f.shown != nil && f.shown.Status == tidepool.StatusTooLarge && f.shown.Epoch.ID >= mixing-1:
+		stage, detail = fmt.Sprintf("is too large for epoch %d", f.shown.Epoch.ID), ": "+errTooLarge.Error()
 	case f.shown != nil && f.shown.Epoch.ID >= mixing-1:
 		return nil
 	case until > 0:
@@ -98,7 +111,9 @@ func (f *follower) progress(ctx context.Context, asked tidepool.Ask) error {
 	}
 	if stage != f.told {
 		f.told = stage
-		fmt.Fprintf(f.env.Stderr, "Question %s %s%s.\n", asked.ID, stage, detail)
+		if _, err := fmt.Fprintf(f.env.Stderr, "Question %s %s%s.\n", asked.ID, stage, detail); errors.Is(err, syscall.EPIPE) {
+			return err
+		}
 	}
 	return nil
 }
