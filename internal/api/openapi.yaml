@@ -553,6 +553,7 @@ components:
         id: {type: string}
         question: {type: string}
         state: {type: string, enum: [running, queued, ended]}
+        cause: {type: string, description: Given if a revision has ended the question by leaving it without meaning.}
         for_seconds: {type: number, description: 0 for a question that ends after one answer.}
         first_epoch: {$ref: "#/components/schemas/Epoch"}
         last_epoch: {$ref: "#/components/schemas/Epoch"}
@@ -985,6 +986,7 @@ components:
             newest: {type: integer}
             newest_from_epoch: {type: integer, format: int64}
             state: *revisionState
+            lineage: {type: string, description: What a revision that follows the newest says of those before it. The commands carry it from here.}
         keys:
           type: array
           items:

@@ -19,6 +19,9 @@ type draft struct {
 	questions *mesh.Questions
 	// follows is the revision that `revision show` printed the file from, or nil if the file does not say.
 	follows *uint32
+	lineage string
+	// whole is set if the file is a mesh file.
+	whole *mesh.File
 }
 
 // followsPrefix begins a comment, so that a draft stays a part of a mesh file.
@@ -33,9 +36,12 @@ func readDraft(env Env, operands []string) (draft, error) {
 	if err != nil {
 		return draft{}, err
 	}
-	var d draft
-	if d.questions, err = mesh.ParseQuestions(text); err != nil {
+	d := draft{lineage: mesh.LineageIn(text)}
+	if d.questions, d.whole, err = mesh.ParseDraft(text); err != nil {
 		return draft{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if d.whole != nil {
+		fmt.Fprintln(env.Stderr, "This is a mesh file, of which a revision takes only the questions: not its key, epoch, turn, contacts or signers.")
 	}
 	for line := range strings.Lines(string(text)) {
 		rest, found := strings.CutPrefix(strings.TrimSpace(line), followsPrefix)
@@ -94,8 +100,8 @@ func revisionShowCommand(env Env, flags *flag.FlagSet) action {
 		}
 		_, err = fmt.Fprintf(env.Stdout, "# The newest questions of %q, which is on %s.\n"+
 			"# Edit them, then run `tidepool revision preview` on this file.\n"+
-			followsPrefix+"%d; keep this line to sign without a node.\n%s",
-			status.Mesh, describeRevisions(status.Revision), newest.Number, newest.Questions.Text())
+			followsPrefix+"%d; keep these lines to sign without a node.\n%s%s",
+			status.Mesh, describeRevisions(status.Revision), newest.Number, mesh.LineageLine(status.Revision.Lineage), newest.Questions.Text())
 		return err
 	}
 }

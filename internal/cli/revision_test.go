@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -72,6 +73,35 @@ func TestANodeThatWasNamedMustAnswer(t *testing.T) {
 		reader(flags)
 		if err := flags.Parse(strings.Fields(args)); err != nil || awayFromNodes(flags, syscall.ECONNREFUSED) != want {
 			t.Errorf("%q: want %v (%v)", args, want, err)
+		}
+	}
+}
+
+func TestADraftWithWhatARevisionCannotCarryIsRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	runCommand(t, "init")
+	file, err := os.ReadFile("mesh.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const questions = "[fields.x]\ntype = 'number'\n"
+	for draft, refusal := range map[string]string{
+		"min_group = 5\n" + questions:              "",
+		string(file) + questions:                   "",
+		"contacts = ['hub:7440']\n" + questions:    "line 1: contacts: a revision carries only",
+		"\nTurn = 4\n" + questions:                 "line 2: turn: a revision carries only",
+		"signers = []\n" + questions:               "signers: a revision carries only",
+		"epoch = '9s'\nname = 'm'\n" + questions:   "epoch: a revision carries only",
+		"turn = 4\n" + string(file) + questions:    "differs from mesh.toml",
+		"turn = 'x'\n" + string(file) + questions:  "a revision carries only",
+		string(file) + questions + "minimum = 1\n": "minimum",
+	} {
+		if err := os.WriteFile("new.toml", []byte(draft), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		out, code := runCommand(t, "revision", "sign", "new.toml", "--number", "1", "--from-epoch", "9")
+		if (code == ExitOK) != (refusal == "") || !strings.Contains(out, refusal) {
+			t.Errorf("%.40q gave exit %d: %s", draft, code, out)
 		}
 	}
 }

@@ -43,6 +43,11 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
+		if draft.whole != nil && !file.SameSettings(draft.whole) {
+			return fmt.Errorf("the draft differs from %s in more than its questions, and a revision carries nothing else; "+
+				"take the other keys out of it, and change them in each router's mesh file", *meshPath)
+		}
+		plan.lineage = draft.lineage
 		key, err := readSigningKey(keyPath())
 		if err != nil {
 			return err
@@ -62,7 +67,7 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 				return err
 			}
 		}
-		revision, err := file.Sign(key, uint32(plan.number), plan.fromEpoch, draft.questions, *removes...)
+		revision, err := file.SignAfter(plan.lineage, key, uint32(plan.number), plan.fromEpoch, draft.questions, *removes...)
 		if err != nil {
 			return err
 		}
@@ -83,11 +88,12 @@ func readSigningKey(path string) (mesh.SigningKey, error) {
 	return key, nil
 }
 
-// schedule is a revision's number and first epoch; zero means not given.
+// schedule is a revision's number, first epoch and lineage; zero means not given.
 type schedule struct {
 	number    uint64
 	fromEpoch int64
 	notice    *time.Duration
+	lineage   string
 }
 
 func (s *schedule) validate() error {
@@ -117,6 +123,7 @@ func (s *schedule) completeFromNode(ctx context.Context, client *tidepool.Client
 	case status.Mesh != file.Name:
 		return nil, fmt.Errorf("the node is in mesh %q and the mesh file is for %q", status.Mesh, file.Name)
 	}
+	s.lineage = status.Revision.Lineage
 	s.complete(newest.Number, status.MeshTime, file.Epoch)
 	return newest, nil
 }

@@ -15,11 +15,13 @@ const maxConflicts = 8
 // forgets both once a later one replaces them, but the loser was confirmed to somebody and may be the only copy of their work.
 type conflicts []*mesh.Revision
 
-// among adds the losers among some revisions.
+// among adds the losers among some revisions. The winner of a number may be known only from the lineage of a later one.
 func (c conflicts) among(revisions []*mesh.Revision) conflicts {
 	c = slices.Clone(c)
 	for _, r := range revisions {
-		beats := func(rival *mesh.Revision) bool { return rival.Number == r.Number && rival.Supersedes(r) }
+		beats := func(rival *mesh.Revision) bool {
+			return rival.Number == r.Number && rival.Supersedes(r) || rival.Overlooks(r)
+		}
 		same := func(lost *mesh.Revision) bool { return lost.Digest == r.Digest }
 		if slices.ContainsFunc(revisions, beats) && !slices.ContainsFunc(c, same) {
 			i := len(c)
@@ -54,16 +56,21 @@ func (d *Daemon) Conflicts() []*mesh.Revision {
 
 func (d *Daemon) revisionsOf(health protocol.Status) tidepool.Revisions {
 	r := tidepool.Revisions{Active: health.Active.Number, Newest: health.Newest.Number, NewestFrom: health.Newest.FromEpoch, State: tidepool.RevisionPending}
+	r.Lineage = health.Newest.Lineage(d.noteConflicts())
 	if d.node.AnsweredUnder(health.Newest) {
 		r.State = tidepool.RevisionInForce
 	}
 	return r
 }
 
-// diagnoseRevisions takes a later revision for the operator's answer to a conflict.
+// diagnoseRevisions takes a later revision for the operator's answer to a conflict, unless it shows that its signer knew of none.
 func (d *Daemon) diagnoseRevisions(found *problems, health protocol.Status) {
-	if slices.ContainsFunc(d.noteConflicts(), func(lost *mesh.Revision) bool { return lost.Number == health.Newest.Number }) {
+	losers := d.noteConflicts()
+	open := func(lost *mesh.Revision) bool {
+		return lost.Number == health.Newest.Number || health.Newest.Overlooks(lost)
+	}
+	if i := slices.IndexFunc(losers, open); i >= 0 {
 		found.add("revision_conflict", "more than one revision %d was submitted, and only one stands. "+
-			"`tidepool revision conflicts` shows what lost; sign the questions that you want as the next revision", health.Newest.Number)
+			"`tidepool revision conflicts` shows what lost; start from this router's `tidepool revision show`, and sign the questions that you want as the next revision", losers[i].Number)
 	}
 }

@@ -83,10 +83,13 @@ func CheckRevision(mesh string, q *Questions, removes []string) error {
 	if len(q.Fields) == 0 {
 		return errors.New("the revision has no fields; it must hold all the questions, not only those that change")
 	}
-	encoded := base64.StdEncoding.EncodedLen
-	header := len(signaturePrefix) + encoded(ed25519.PublicKeySize) + len(" ") + encoded(ed25519.SignatureSize) + len("\n")
 	longest := File{Name: mesh, ID: strings.Repeat("0", 2*idBytes)}
-	return checkDocumentSize(header + len(longest.revisionBody(math.MaxUint32, math.MaxInt64, q, removes)))
+	return checkDocumentSize(headerBytes() + len(longest.revisionBody(math.MaxUint32, math.MaxInt64, q, removes)))
+}
+
+func headerBytes() int {
+	encoded := base64.StdEncoding.EncodedLen
+	return len(signaturePrefix) + encoded(ed25519.PublicKeySize) + len(" ") + encoded(ed25519.SignatureSize) + len("\n")
 }
 
 func checkDocumentSize(size int) error {
@@ -102,16 +105,25 @@ func (f *File) revisionBody(number uint32, fromEpoch int64, q *Questions, remove
 	for _, name := range removes {
 		b.WriteString(removalLine(name))
 	}
+	if q.minGroup == DefaultMinGroup && (f.guardsMore() || slices.Contains(removes, minGroupKey)) {
+		fmt.Fprintf(&b, "%s = %d\n", minGroupKey, q.minGroup)
+	}
 	return b.String() + q.Text()
 }
 
 // Sign makes a revision of this mesh's questions, which may remove only what removes names.
 // It refuses what CheckRevision or Verify would.
 func (f *File) Sign(key SigningKey, number uint32, fromEpoch int64, q *Questions, removes ...string) (*Revision, error) {
+	return f.SignAfter("", key, number, fromEpoch, q, removes...)
+}
+
+// SignAfter is Sign for a revision of a known lineage.
+func (f *File) SignAfter(lineage string, key SigningKey, number uint32, fromEpoch int64, q *Questions, removes ...string) (*Revision, error) {
 	if err := CheckRevision(f.Name, q, removes); err != nil {
 		return nil, err
 	}
 	body := f.revisionBody(number, fromEpoch, q, removes)
+	body = lineageWithin(lineage, MaxDocumentBytes-headerBytes()-len(body)) + body
 	signature := base64.StdEncoding.EncodeToString(ed25519.Sign(key.private, []byte(signingContext+body)))
 	return f.Verify([]byte(signaturePrefix + FormatSigner(key.Signer()) + " " + signature + "\n" + body))
 }
@@ -175,7 +187,16 @@ func (f *File) readRevision(t table) (*Revision, error) {
 	if name := get(t, "mesh", asText); t.has("mesh") && name != f.Name {
 		return nil, fmt.Errorf("%w: %s, and this is %q", ErrOtherMesh, brief(name), f.Name)
 	}
-	return readRevisionBody(t)
+	r, err := readRevisionBody(t)
+	// Releases up to 612102d could name none, and b1624841 named no default. So the stricter is meant.
+	if err == nil && !t.only(revisionKeys...).has(minGroupKey) && f.guardsMore() {
+		r.Questions = r.Questions.WithMinGroup(f.Revision.Questions.minGroup)
+	}
+	return r, err
+}
+
+func (f *File) guardsMore() bool {
+	return f.Revision != nil && f.Revision.Questions.minGroup > DefaultMinGroup
 }
 
 func readRevisionBody(t table) (*Revision, error) {

@@ -167,3 +167,24 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func TestARevisionThatNamesNoMinGroupKeepsAStricterOneOfTheMeshFile(t *testing.T) {
+	plain, key, _ := signedMesh(t)
+	with := func(minGroup int) *File {
+		f := *plain
+		f.Revision = &Revision{Questions: plain.Revision.Questions.WithMinGroup(minGroup)}
+		return &f
+	}
+	for _, c := range []struct{ signersFile, signed, routersFile, want int }{
+		{3, 3, 5, 5}, {3, 3, 1, 3}, {3, 3, 3, 3}, // as earlier releases signed
+		{5, 3, 5, 3}, {5, 1, 5, 1}, {3, 9, 5, 9},
+	} {
+		signed, err := with(c.signersFile).Sign(key, 1, 1, with(c.signed).Revision.Questions)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if r, err := with(c.routersFile).Verify(signed.Document); err != nil || r.Questions.MinGroup() != c.want || r.Digest != signed.Digest {
+			t.Errorf("%+v gave %+v, %v", c, r, err)
+		}
+	}
+}
