@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"tidepool.example/tidepool/internal/protocol"
 )
 
 // herald wakes those who wait for the next result.
@@ -33,16 +35,16 @@ func (s *Server) Announce() {
 	}
 }
 
-// await holds a request until there is an answer for an epoch later than the one that it names.
+// await holds a request until there is an answer for an epoch later than the one that it names, or one that followed it when mesh time went back.
 // It gives up when the present answer expires, or without one after half an epoch.
-func (s *Server) await(r *http.Request) error {
+func (s *Server) await(r *http.Request) (wentBack bool, _ error) {
 	query := r.URL.Query()
 	if query.Has("epoch") {
-		return fail(http.StatusBadRequest, "give either epoch or after")
+		return false, fail(http.StatusBadRequest, "give either epoch or after")
 	}
 	id, err := epochIn(query, "after")
 	if err != nil {
-		return err
+		return false, err
 	}
 	patience := s.cfg.Epoch / 2
 	if served, err := s.render(s.cfg.Node.Latest()); err == nil {
@@ -53,26 +55,37 @@ func (s *Server) await(r *http.Request) error {
 	defer linger(ctx)()
 	for ctx.Err() == nil {
 		next := s.herald.coming()
-		if served, err := s.render(s.cfg.Node.Latest()); err == nil && served.answer.Epoch.ID > id {
-			break
+		if served, err := s.render(s.cfg.Node.Latest()); err == nil {
+			wentBack = s.cfg.History.Revoked(protocol.EpochID(id).End(s.cfg.Epoch), s.cfg.Node.MeshTime())
+			if wentBack || served.answer.Epoch.ID > id {
+				break
+			}
 		}
 		select {
 		case <-next:
 		case <-ctx.Done():
 		}
 	}
-	return nil
+	return wentBack, nil
 }
 
-// linger makes a request's connection, if it has one, as cheap to drop as an idle one, until resume gives it new time to read its reply.
-func linger(ctx context.Context) (resume func()) {
+// yield makes a request's connection, if it has one, as cheap to drop as an idle one, until resume.
+func yield(ctx context.Context) (resume func()) {
 	p, connected := ctx.Value(placeKey{}).(place)
 	if !connected {
 		return func() {}
 	}
 	p.gate.waitFor(p.conn, nil)
+	return func() { p.gate.work(p.conn) }
+}
+
+// linger is yield for a wait of any length, after which the client has new time to read its reply.
+func linger(ctx context.Context) (resume func()) {
+	back := yield(ctx)
 	return func() {
-		p.gate.work(p.conn)
-		_ = p.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // it fails only if the connection is closed already
+		back()
+		if p, connected := ctx.Value(placeKey{}).(place); connected {
+			_ = p.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // it fails only if the connection is closed already
+		}
 	}
 }

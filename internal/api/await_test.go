@@ -3,11 +3,16 @@ package api
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/protocol"
 )
 
 func TestThoseWhoWaitKeepNobodyOutAndGetTheNextAnswer(t *testing.T) {
@@ -48,4 +53,68 @@ func TestAWaitEndsWhenTheAnswerExpires(t *testing.T) {
 	}
 	send(t, client, http.MethodGet, "/v1/stats?after=soon", "").want(t, http.StatusBadRequest, "after must be")
 	send(t, client, http.MethodGet, "/v1/stats?after=1&epoch=1", "").want(t, http.StatusBadRequest, "either")
+}
+
+func TestAClientThatHasClosedItsSendingHalfWaitsLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	server := node.server()
+	node.serve(node.result(1000, fourLines, nil))
+	conn := dial(t, listen(t, server.Handler()), "GET /v1/stats?after=1000 HTTP/1.0\r\n\r\n")
+	must(0, conn.(*net.TCPConn).CloseWrite())
+	time.Sleep(silenceGrace)
+	node.serve(node.result(1001, fourLines, nil))
+	server.Announce()
+	if reply, err := io.ReadAll(conn); !strings.Contains(string(reply), `"id":1001`) {
+		t.Errorf("read %.300q, %v", reply, err)
+	}
+}
+
+func TestAFollowerGoesOnWhenMeshTimeGoesBackAndOneWhoNamesAComingEpochWaits(t *testing.T) {
+	t.Parallel()
+	node, client := servingFourLines(t)
+	node.leap(-2 * time.Hour)
+	const earlier = firstEpoch - 238
+	node.serve(node.result(earlier, fourLines, nil))
+	ctx, cancel := context.WithTimeout(t.Context(), testEpoch/4)
+	defer cancel()
+	if answer, err := client.StatsAfter(ctx, int64(firstEpoch)); err != nil || answer.Epoch.ID != int64(earlier) {
+		t.Errorf("after the last id of the old time: %+v, %v", answer, err)
+	}
+	_, steady := servingFourLines(t)
+	for client, id := range map[tidepool.Client]protocol.EpochID{client: earlier, steady: firstEpoch + 238} {
+		ctx, cancel := context.WithTimeout(t.Context(), silenceGrace)
+		if answer, err := client.StatsAfter(ctx, int64(id)); err == nil {
+			t.Errorf("after %d came %d", id, answer.Epoch.ID)
+		}
+		cancel()
+	}
+}
+
+func TestMoreFollowersThanConnectionsAllGetTheNextAnswer(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	server := node.server()
+	node.serve(node.result(1000, fourLines, nil))
+	client := tidepool.Client{Addr: listen(t, server.Handler())}
+	var followers sync.WaitGroup
+	for range 2 * maxConnections {
+		followers.Go(func() {
+			if answer, err := client.StatsAfter(t.Context(), 1000); err != nil || answer.Epoch.ID != 1001 {
+				t.Errorf("%+v, %v", answer, err)
+			}
+		})
+	}
+	time.Sleep(4 * silenceGrace)
+	node.serve(node.result(1001, fourLines, nil))
+	server.Announce()
+	followers.Wait()
+}
+
+func TestTheAnswersAgeDoesNotLeapWithTheClocks(t *testing.T) {
+	for _, by := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		node, client := servingFourLines(t)
+		node.leap(by)
+		send(t, client, http.MethodGet, "/metrics", "").want(t, http.StatusOK, `tidepool_answer_age_seconds{mesh="lanternmesh"} 6`+"\n")
+	}
 }

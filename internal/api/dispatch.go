@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -52,19 +54,21 @@ func fail(code int, format string, args ...any) error {
 
 func (s *Server) handler(readOnly bool) http.Handler {
 	mux := http.NewServeMux()
-	methods, writes := map[string][]string{}, newWriteQueue()
-	disk, asks := newTurn(), newTurn()
+	methods := map[string][]string{}
 	for _, route := range append(s.routes(readOnly), pageRoutes()...) {
 		if route.access == bearer && strings.HasPrefix(route.path, "/v1/asks") {
-			route.serve = writes.inTurn(asks, route.serve) // these need no disk
+			route.serve = s.inTurn(s.asks, route.serve) // these need no disk
 		} else if route.access == bearer {
-			route.serve = writes.inTurn(disk, route.serve)
+			route.serve = s.inTurn(s.disk, route.serve)
 		}
 		methods[route.path] = append(methods[route.path], route.method)
 		mux.HandleFunc(route.method+" "+route.path, func(w http.ResponseWriter, r *http.Request) {
 			answer, err := s.dispatch(route, readOnly, r)
 			if err != nil {
 				answer = s.failure(r, err)
+			}
+			if readOnly && answer.code == http.StatusInternalServerError { // its cause may hold a path or a system's error
+				answer = errorReply(answer.code, "the node cannot tell that now; its operator can see why with `tidepool status`")
 			}
 			answer.write(w)
 		})
@@ -82,7 +86,13 @@ func (s *Server) handler(readOnly bool) http.Handler {
 	return mux
 }
 
-func (s *Server) dispatch(route route, readOnly bool, r *http.Request) (reply, error) {
+func (s *Server) dispatch(route route, readOnly bool, r *http.Request) (_ reply, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.cfg.Log.Error("a fault in the program; please report it", "route", r.Pattern, "cause", cause, "stack", string(debug.Stack()))
+			err = fail(http.StatusInternalServerError, "a fault in the program broke off the request; the node's log has more")
+		}
+	}()
 	if readOnly && route.access != anyone {
 		return reply{}, fail(http.StatusForbidden, "this listener is read-only; use the node's --http address")
 	}
@@ -118,6 +128,21 @@ func checkQuery(text string) error {
 		if len(slices.Compact(values)) > 1 {
 			return fail(http.StatusBadRequest, "the query gives several values for %.64q", name)
 		}
+	}
+	return nil
+}
+
+// refuseRepeats does the same for a valid JSON object, of whose keys the decoder would take the last, in any letter case.
+func refuseRepeats(object []byte) error {
+	var seen []string
+	decoder := json.NewDecoder(bytes.NewReader(object))
+	for _, err := decoder.Token(); err == nil && decoder.More(); err = decoder.Decode(new(json.RawMessage)) {
+		token, _ := decoder.Token()
+		key, _ := token.(string)
+		if slices.ContainsFunc(seen, func(earlier string) bool { return strings.EqualFold(earlier, key) }) {
+			return fail(http.StatusBadRequest, "the body gives %.16q twice", key)
+		}
+		seen = append(seen, key)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
@@ -22,8 +23,9 @@ import (
 )
 
 const (
-	testEpoch = time.Minute
-	testToken = "open-sesame"
+	testEpoch   = time.Minute
+	testToken   = "open-sesame"
+	firstUptime = 2 * time.Hour
 	// firstEpoch ends at 2027-01-05T12:05:00Z.
 	firstEpoch protocol.EpochID = 59971690
 )
@@ -36,8 +38,10 @@ type fakeNode struct {
 	signer  mesh.SigningKey
 	history *history.History
 
-	mu       sync.Mutex
-	now      time.Time
+	mu  sync.Mutex
+	now time.Time
+	// started is by mesh time. Until the first answer sets it, the uptime stands still.
+	started  time.Time
 	latest   *protocol.Result
 	results  map[protocol.EpochID]*protocol.Result // nil for a refused epoch
 	record   mesh.Record
@@ -108,8 +112,18 @@ func (n *fakeNode) result(e protocol.EpochID, claimed, doubt []mesh.Record) *pro
 
 // serve makes r the newest result, 6 s after its epoch's end.
 func (n *fakeNode) serve(r *protocol.Result) {
-	n.history.Add(AnswerOf(r, testEpoch), r.Revision.Questions)
-	n.change(func() { n.latest, n.results[r.Epoch], n.now = r, r, r.Epoch.End(testEpoch).Add(6*time.Second) })
+	now := r.Epoch.End(testEpoch).Add(6 * time.Second)
+	n.change(func() {
+		n.started = cmp.Or(n.started, now.Add(-firstUptime))
+		n.history.SetClock(now, now.Sub(n.started))
+		n.history.Add(AnswerOf(r, testEpoch), r.Revision.Questions)
+		n.latest, n.results[r.Epoch], n.now = r, r, now
+	})
+}
+
+// leap sets all clocks, which ends the answer.
+func (n *fakeNode) leap(by time.Duration) {
+	n.change(func() { n.latest, n.now, n.started = nil, n.now.Add(by), n.started.Add(by) })
 }
 
 // refuse moves on to 6 s after the end of an epoch that has no result.
@@ -146,10 +160,13 @@ func (n *fakeNode) Status() tidepool.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	status := tidepool.Status{
-		Mesh: n.file.Name, Version: "test", NodeID: "1", Listen: "192.0.2.1:7440", UptimeSeconds: 7200,
+		Mesh: n.file.Name, Version: "test", NodeID: "1", Listen: "192.0.2.1:7440", UptimeSeconds: firstUptime.Seconds(),
 		EpochSeconds: testEpoch.Seconds(), MeshTime: n.now, Joined: true, Counted: true, Links: []string{"192.0.2.2:7440"},
 		Traffic: tidepool.Traffic{SentBytes: 1_000_000}, Rejected: map[string]uint64{"wrong_key": 3}, LastPass: &tidepool.Pass{Outcome: "ok"},
 		Keys: []tidepool.Key{{Fingerprint: n.file.Key.String(), InUse: true}}, Problems: n.problems,
+	}
+	if !n.started.IsZero() {
+		status.UptimeSeconds = n.now.Sub(n.started).Seconds()
 	}
 	if n.adjust != nil {
 		n.adjust(&status)

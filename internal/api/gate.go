@@ -25,13 +25,14 @@ const (
 // gate bounds a server's connections, their requests and the replies that they have not read, without
 // letting those inside keep others out. While a newcomer waits, busy connections close after their next
 // reply. When room is needed, the client that has kept the server waiting longest is dropped.
+// That ends its request, but only its goroutine's end frees its place, so no handler can escape the limit.
 type gate struct {
 	crowded atomic.Bool   // a newcomer is waiting
 	freed   chan struct{} // wakes it
 
 	mu     sync.Mutex
 	limit  int
-	guests map[net.Conn]*guest
+	guests map[*meteredConn]*guest
 }
 
 // guest is the state of an admitted connection.
@@ -42,28 +43,39 @@ type guest struct {
 	unread []byte
 	// request is the memory that its request takes, and lastRead the part that came in the latest read.
 	request, lastRead int
+	// hungUp is set once it has closed its sending half, and most likely both.
+	hungUp, dropped bool
+}
+
+// quieterThan reports whether g is to be dropped before another.
+func (g *guest) quieterThan(other *guest) bool {
+	if g.hungUp != other.hungUp {
+		return g.hungUp
+	}
+	return g.silentSince.Before(other.silentSince)
 }
 
 func newGate(limit int) *gate {
-	return &gate{limit: limit, freed: make(chan struct{}, 1), guests: map[net.Conn]*guest{}}
+	return &gate{limit: limit, freed: make(chan struct{}, 1), guests: map[*meteredConn]*guest{}}
 }
 
 // place is one connection's place within a gate.
 type place struct {
 	gate *gate
-	conn net.Conn
+	conn *meteredConn
 }
 
 type placeKey struct{}
 
 // remember is an http.Server's ConnContext hook.
 func (g *gate) remember(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, placeKey{}, place{g, conn})
+	return context.WithValue(ctx, placeKey{}, place{g, conn.(*meteredConn)})
 }
 
 // track is an http.Server's ConnState hook. The server reports a new connection
 // from its accept loop, so waiting here leaves later ones in the kernel's queue.
-func (g *gate) track(conn net.Conn, state http.ConnState) {
+func (g *gate) track(accepted net.Conn, state http.ConnState) {
+	conn := accepted.(*meteredConn)
 	switch state {
 	case http.StateNew:
 		for !g.admit(conn) {
@@ -84,11 +96,15 @@ func (g *gate) track(conn net.Conn, state http.ConnState) {
 	}
 }
 
-func (g *gate) admit(conn net.Conn) bool {
+func (g *gate) admit(conn *meteredConn) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	silent := func(each *guest) bool { return time.Since(each.silentSince) > silenceGrace }
-	if len(g.guests) >= g.limit && !g.dropQuietest(silent) {
+	select {
+	case <-g.freed: // old news, which would cost a second client its place
+	default:
+	}
+	if len(g.guests) >= g.limit {
+		g.dropQuietest(func(each *guest) bool { return time.Since(each.silentSince) > silenceGrace })
 		return false
 	}
 	g.guests[conn] = &guest{silentSince: time.Now()}
@@ -96,31 +112,40 @@ func (g *gate) admit(conn net.Conn) bool {
 }
 
 func (g *gate) dropQuietest(among func(*guest) bool) bool {
-	var quietest net.Conn
+	var quietest *meteredConn
 	for conn, each := range g.guests {
-		if !each.silentSince.IsZero() && among(each) && (quietest == nil || each.silentSince.Before(g.guests[quietest].silentSince)) {
+		if !each.silentSince.IsZero() && among(each) && (quietest == nil || each.quieterThan(g.guests[quietest])) {
 			quietest = conn
 		}
 	}
 	if quietest == nil {
 		return false
 	}
-	delete(g.guests, quietest)
+	*g.guests[quietest] = guest{dropped: true}
+	quietest.end()
 	go quietest.Close() // it waits for the connection's goroutine, and others would queue for the lock with their replies
 	return true
 }
 
 // work notes that a connection waits for the server, and so is not to be dropped.
-func (g *gate) work(conn net.Conn) { g.update(conn, time.Time{}, nil) }
+func (g *gate) work(conn *meteredConn) { g.update(conn, time.Time{}, nil) }
 
 // waitFor notes that the server waits for a client, to take more of a body if one is given.
-func (g *gate) waitFor(conn net.Conn, unread []byte) { g.update(conn, time.Now(), unread) }
+func (g *gate) waitFor(conn *meteredConn, unread []byte) { g.update(conn, time.Now(), unread) }
 
-func (g *gate) update(conn net.Conn, silentSince time.Time, unread []byte) {
+func (g *gate) update(conn *meteredConn, silentSince time.Time, unread []byte) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if each := g.guests[conn]; each != nil && !each.dropped {
+		each.silentSince, each.unread = silentSince, unread
+	}
+}
+
+func (g *gate) hangUp(conn *meteredConn) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if each := g.guests[conn]; each != nil {
-		each.silentSince, each.unread = silentSince, unread
+		each.hungUp = true
 	}
 }
 
@@ -145,7 +170,7 @@ func (g *gate) unreadBytes() int {
 	return total - largest
 }
 
-func (g *gate) release(conn net.Conn) {
+func (g *gate) release(conn *meteredConn) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.guests, conn)
@@ -174,8 +199,15 @@ func (g *gate) watch(next http.Handler) http.Handler {
 		if g.crowded.Load() {
 			w.Header().Set("Connection", "close")
 		}
-		watched := *r
+		// The server's own context ends when a client closes only its sending half, and goes on after a close that it is not reading for.
+		watched := r.WithContext(context.WithValue(place.conn.open, placeKey{}, place))
 		watched.Body = &watchedBody{ReadCloser: r.Body, place: place}
-		next.ServeHTTP(watchedWriter{w, place}, &watched)
+		if watched.Context().Err() == nil {
+			next.ServeHTTP(watchedWriter{w, place}, watched)
+		}
+		if watched.Context().Err() != nil {
+			panic(http.ErrAbortHandler) // or the server would go on to the requests that it has buffered
+		}
+		r.Header, r.Trailer = nil, nil // it keeps a request for half a second after refusing its body
 	})
 }

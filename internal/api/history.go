@@ -3,7 +3,6 @@ package api
 import (
 	"fmt"
 	"net/http"
-	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/history"
@@ -13,7 +12,7 @@ func (s *Server) getHistory(r *http.Request, _ []byte) (reply, error) {
 	get := r.URL.Query().Get
 	query := tidepool.HistoryQuery{Period: tidepool.Period(get("period")), By: get("by"), Group: get("group")}
 	active, _ := s.cfg.Node.Revisions()
-	if err := history.Keeps(active.Questions, query.By, query.Group); err != nil {
+	if err := s.cfg.History.Keeps(active.Questions, query.By, query.Group); err != nil {
 		return reply{}, Invalid(err)
 	}
 	trend, err := s.cfg.History.Trend(s.cfg.Node.MeshTime(), query)
@@ -35,13 +34,4 @@ func (s *Server) getLosses(r *http.Request, _ []byte) (reply, error) {
 		return reply{}, Invalid(fmt.Errorf("losses are kept only by the mesh file's locality, and %q is not that field; /v1/history has the counts by any category", by))
 	}
 	return jsonReply(http.StatusOK, losses)
-}
-
-// answerAge is the time since the end of the newest epoch that was answered in full,
-// or the uptime if there is none. It keeps growing through refusals.
-func (s *Server) answerAge(status tidepool.Status) time.Duration {
-	if at := s.cfg.History.CompleteAt(); !at.IsZero() {
-		return status.MeshTime.Sub(at)
-	}
-	return duration(status.UptimeSeconds)
 }

@@ -23,7 +23,7 @@ func (s *Server) getMetrics(*http.Request, []byte) (reply, error) {
 	e := &exposition{mesh: status.Mesh}
 	e.gauge("converged", "1 if the node is serving an answer, 0 if it refuses.").flag(served != nil)
 	e.gauge("answer_age_seconds", "Time since the end of the newest epoch answered in full, or since the start if there is none.").
-		sample(s.answerAge(status).Seconds())
+		sample(s.cfg.History.Age(duration(status.UptimeSeconds)).Seconds())
 	e.health(status)
 	return reply{code: http.StatusOK, contentType: expositionType, body: s.samples.of(served, status.Mesh), tail: e.text}, nil
 }

@@ -7,7 +7,9 @@ info:
     those listed here keep their meaning. Any path answers 421 to a host name that
     is neither the router's own nor listed by its operator, 400 to a query that cannot
     be decoded or gives a parameter two values, and 431 to headers over 12 KiB.
-    A write answers 408, and changes nothing, if its client does not show that it is still connected.
+    Writes are applied in the order of their arrival. One answers 408, and changes nothing, if its client does not
+    show that it is still connected, or if a later write has been applied while it lay unread.
+    A write with the header `Tidepool-Turn: new` is answered with 428 and a ticket, which then stands for its arrival.
 servers:
   - url: /
 
@@ -26,6 +28,9 @@ paths:
         "200":
           description: An answer.
           headers:
+            Tidepool-Went-Back:
+              description: Only with after, if mesh time has gone back since the node had that epoch. This answer follows it, though its id is lower.
+              schema: {type: boolean}
             Tidepool-Age:
               description: Seconds of mesh time since the epoch ended.
               required: true
@@ -140,6 +145,7 @@ paths:
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "413": {$ref: "#/components/responses/TooLarge"}
+        "428": {$ref: "#/components/responses/Ticket"}
         "500": {$ref: "#/components/responses/Failed"}
         "504": {$ref: "#/components/responses/Unknown"}
     patch:
@@ -167,6 +173,7 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "428": {$ref: "#/components/responses/Ticket"}
         "500": {$ref: "#/components/responses/Failed"}
         "504": {$ref: "#/components/responses/Unknown"}
 
@@ -200,6 +207,7 @@ paths:
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "413": {$ref: "#/components/responses/TooLarge"}
+        "428": {$ref: "#/components/responses/Ticket"}
         "500": {$ref: "#/components/responses/Failed"}
         "504": {$ref: "#/components/responses/Unknown"}
 
@@ -228,6 +236,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "428": {$ref: "#/components/responses/Ticket"}
         "500": {$ref: "#/components/responses/Failed"}
         "504": {$ref: "#/components/responses/Unknown"}
 
@@ -245,6 +254,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "428": {$ref: "#/components/responses/Ticket"}
         "500": {$ref: "#/components/responses/Failed"}
         "504": {$ref: "#/components/responses/Unknown"}
 
@@ -275,6 +285,7 @@ paths:
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "413": {$ref: "#/components/responses/TooLarge"}
+        "428": {$ref: "#/components/responses/Ticket"}
         "500": {$ref: "#/components/responses/Failed"}
 
   /v1/asks/{id}:
@@ -295,6 +306,7 @@ paths:
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "428": {$ref: "#/components/responses/Ticket"}
         "500": {$ref: "#/components/responses/Failed"}
 
   /v1/revision:
@@ -318,6 +330,7 @@ paths:
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "413": {$ref: "#/components/responses/TooLarge"}
+        "428": {$ref: "#/components/responses/Ticket"}
         "500": {$ref: "#/components/responses/Failed"}
         "504": {$ref: "#/components/responses/Unknown"}
 
@@ -344,6 +357,7 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
+        "428": {$ref: "#/components/responses/Ticket"}
         "500": {$ref: "#/components/responses/Failed"}
         "504": {$ref: "#/components/responses/Unknown"}
 
@@ -419,6 +433,13 @@ components:
       content: *error
     Failed:
       description: The node could not do it, for example because its disk is full.
+      content: *error
+    Ticket:
+      description: >-
+        Only for a write with the header Tidepool-Turn, if that is not a ticket of this process, or a later write has been applied.
+        Nothing has changed. Send the write again with the header of this reply.
+      headers:
+        Tidepool-Turn: {required: true, schema: {type: string}}
       content: *error
     Unknown:
       description: The disk failed or hung in the middle of the write, so either version may last. Repeat or undo it until that is confirmed.

@@ -49,6 +49,9 @@ func (s *Server) changePrivacy(r *http.Request, body []byte) (reply, error) {
 	if !json.Valid(body) || len(change.Withhold)+len(change.Share) == 0 && change.Name == nil {
 		return reply{}, fail(http.StatusBadRequest, form)
 	}
+	if err := refuseRepeats(body); err != nil {
+		return reply{}, err
+	}
 	if err := s.cfg.Node.ChangePrivacy(change); err != nil {
 		return reply{}, err
 	}

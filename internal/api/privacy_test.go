@@ -35,6 +35,8 @@ func TestAPrivacyChangeIsMadeOrRefusedWhole(t *testing.T) {
 		{`{"withhold": [" LOSS "], "name": " <b>Mill</b> "}`, `"shared":{"region":"north","uplink_mbps":18.5},"withheld":["loss"]`},
 		{`{"share": ["loss"], "withhold": ["regoin"]}`, `did you mean`},
 		{`{"withheld": ["region"]}`, `unknown field`},
+		{`{"withhold": ["region"], "withhold": ["loss"]}`, `twice`},
+		{`{"withhold": ["region"], "name": "x", "WithHold": null}`, `twice`},
 		{`{}`, `a change is one JSON object`},
 		{`{"share": ["loss"]} {}`, `a change is one JSON object`},
 		{`{"share": ["loss"], "withhold": ["loss"]}`, `both withheld and shared`},

@@ -18,6 +18,8 @@ type Config struct {
 	// History is fed by the node with each result that it begins to serve.
 	History *history.History
 	Log     *slog.Logger
+	// Broken is given a write's panic, on its stack. The node's memory and its disk may then disagree.
+	Broken func(cause any)
 }
 
 // Server answers HTTP requests about one Node.
@@ -26,6 +28,8 @@ type Server struct {
 	answers answerCache
 	samples sampleCache
 	herald  herald
+	// Writes wait in these lanes, whichever way they come.
+	disk, asks *lane
 	// computing lets one costly request run at a time, so that a flood of
 	// them puts a single goroutine ahead of the protocol's, not dozens.
 	computing chan struct{}
@@ -33,7 +37,7 @@ type Server struct {
 
 // NewServer returns a server that is not yet listening; see Serve.
 func NewServer(cfg Config) *Server {
-	return &Server{cfg: cfg, answers: answerCache{epoch: cfg.Epoch, node: cfg.Node}, computing: make(chan struct{}, 1)}
+	return &Server{cfg: cfg, disk: newLane(), asks: newLane(), answers: answerCache{epoch: cfg.Epoch, node: cfg.Node}, computing: make(chan struct{}, 1)}
 }
 
 // Handler serves the whole API and the page.
@@ -99,7 +103,11 @@ func (s *Server) routes(readOnly bool) []route {
 
 func (s *Server) costly(serve endpoint) endpoint {
 	return func(r *http.Request, body []byte) (reply, error) {
-		s.computing <- struct{}{}
+		select {
+		case s.computing <- struct{}{}:
+		case <-r.Context().Done():
+			return reply{}, errGone
+		}
 		defer func() { <-s.computing }()
 		runtime.Gosched() // so that clients which were dropped let go of their replies before another is made
 		return serve(r, body)

@@ -13,9 +13,12 @@ import (
 )
 
 func (s *Server) getStats(r *http.Request, _ []byte) (reply, error) {
+	header := map[string]string{}
 	if r.URL.Query().Has("after") {
-		if err := s.await(r); err != nil {
+		if wentBack, err := s.await(r); err != nil {
 			return reply{}, err
+		} else if wentBack {
+			header[tidepool.WentBackHeader] = "true"
 		}
 	}
 	served, err := s.requested(r)
@@ -23,7 +26,7 @@ func (s *Server) getStats(r *http.Request, _ []byte) (reply, error) {
 		return reply{}, err
 	}
 	out := served.reply
-	out.header = map[string]string{tidepool.AgeHeader: strconv.FormatFloat(s.age(served.answer).Seconds(), 'f', 3, 64)}
+	out.header, header[tidepool.AgeHeader] = header, strconv.FormatFloat(s.age(served.answer).Seconds(), 'f', 3, 64)
 	return out, nil
 }
 

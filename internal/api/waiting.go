@@ -6,6 +6,10 @@ import (
 	"net/http"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidepool.example/tidepool/internal/sleep"
 )
 
 const (
@@ -13,51 +17,84 @@ const (
 	replyStart = "HTTP/1."
 	// proofTimeout outlasts three resends on a LAN.
 	proofTimeout = 2 * time.Second
+	// A relay acknowledges bytes by itself. It takes three to bring back the news that its client has gone, and two for each further relay.
+	relayKnocks, knockSpacing = 5, 40 * time.Millisecond
+	// clockTick is the coarsest step of a kernel's clock for connections, and arrivalSlack the most by which that misdates one write against another.
+	clockTick    = 10 * time.Millisecond
+	arrivalSlack = 2 * clockTick
 )
 
-// clientWaits reports whether a request's client can still get the reply. One that has hung up may since have had a later write confirmed.
-func clientWaits(r *http.Request) bool {
-	place, gated := r.Context().Value(placeKey{}).(place)
-	return !gated || place.conn.(*meteredConn).peerReads() // a caller within the program waits until the handler returns
-}
-
-// probe is the first byte of a reply.
-type probe struct {
-	sent     time.Time
+// peer is the far end of a request's connection. A nil one is a caller within the program.
+type peer struct {
+	*meteredConn
+	socket   syscall.RawConn
 	loopback bool
 }
 
-// peerReads asks the peer's system, which acknowledges bytes only for a connection that is open, and resets any other.
-// The end of its stream says nothing: it may have closed only its sending half, or its close may still be on the way.
-func (c *meteredConn) peerReads() bool {
-	tcp, ok := c.Conn.(*net.TCPConn)
-	if !ok {
-		return false
+func peerOf(r *http.Request) *peer {
+	place, gated := r.Context().Value(placeKey{}).(place)
+	if !gated {
+		return nil
 	}
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return false
-	}
-	p := probe{loopback: tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()}
-	if p.loopback && holds(raw, wideOpen) {
-		return true // a close would have arrived at once
-	}
-	if !c.sendAhead() {
-		return false
-	}
-	for p.sent = time.Now(); !holds(raw, p.answered); time.Sleep(time.Millisecond) {
-		if time.Since(p.sent) > proofTimeout {
-			return false
-		}
-	}
-	return c.sendAhead() // which fails after a reset
+	return place.conn.peer()
 }
 
-// sendAhead sends one more byte of the next reply.
-func (c *meteredConn) sendAhead() bool {
-	n, err := c.Conn.Write([]byte{replyStart[c.ahead]})
-	c.ahead += n
+func (c *meteredConn) peer() *peer {
+	tcp := c.Conn.(*net.TCPConn)
+	socket, _ := tcp.SyscallConn() // it fails only for a nil connection
+	return &peer{c, socket, tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()}
+}
+
+// silence is a time for which this machine has surely had all that the peer has sent.
+func (p *peer) silence() (least time.Duration) {
+	if p != nil {
+		_ = p.socket.Control(func(fd uintptr) { least = max(0, sinceData(int(fd))-clockTick) }) // it fails only if the socket is closed
+	}
+	return least
+}
+
+// provesPresence reports whether the peer can get a reply at this moment. Its close may still be on the way, except over loopback.
+func (p *peer) provesPresence() bool { return (p.loopback || p.knock()) && !p.hasLeft() }
+
+// hasLeft reports whether the peer has closed more than its sending half. It is for two calls a request.
+func (p *peer) hasLeft() bool {
+	if p == nil || p.holds(wideOpen) {
+		return false
+	}
+	for p.knock() {
+		if p.ahead >= relayKnocks {
+			return false
+		}
+		sleep.For(p.open, knockSpacing)
+	}
+	return true
+}
+
+// knock sends one more byte of the next reply. The peer's system acknowledges that only for a connection that is open, and resets any other.
+func (p *peer) knock() bool {
+	n, err := p.Conn.Write([]byte{replyStart[p.ahead]})
+	if p.ahead += n; err != nil {
+		return false
+	}
+	for sent := time.Now(); p.holds(connected); time.Sleep(time.Millisecond) {
+		if p.holds(acknowledged) {
+			return p.holds(connected)
+		}
+		if time.Since(sent) > proofTimeout {
+			break
+		}
+	}
+	return false
+}
+
+func connected(fd int) bool {
+	_, err := unix.Getpeername(fd)
 	return err == nil
+}
+
+func (p *peer) holds(test func(fd int) bool) (yes bool) {
+	_ = p.socket.Control(func(fd uintptr) { yes = test(int(fd)) }) // it fails only if the socket is closed
+	return yes
 }
 
 // send leaves out what was sent ahead.
@@ -66,9 +103,4 @@ func (c *meteredConn) send(p []byte) (int, error) {
 	c.ahead = 0
 	n, err := c.Conn.Write(rest)
 	return len(p) - len(rest) + n, err
-}
-
-func holds(socket syscall.RawConn, test func(fd int) bool) (yes bool) {
-	_ = socket.Control(func(fd uintptr) { yes = test(int(fd)) }) // it fails only if the socket is closed
-	return yes
 }

@@ -1,6 +1,10 @@
 package api
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // wideOpen reports whether nothing has come to say that the peer has closed either half.
 func wideOpen(fd int) bool {
@@ -8,9 +12,17 @@ func wideOpen(fd int) bool {
 	return err == nil && ready == 0
 }
 
-// answered reports whether the peer has acknowledged all that was sent, or has reset the connection.
-func (probe) answered(fd int) bool {
-	reset, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd)}}, 0)
+// acknowledged reports whether the peer's system has all that was sent.
+func acknowledged(fd int) bool {
 	unacknowledged, err := unix.IoctlGetUint32(fd, unix.SIOCOUTQ)
-	return reset > 0 || err == nil && unacknowledged == 0
+	return err == nil && unacknowledged == 0
+}
+
+// sinceData is how long ago the kernel got the peer's last byte, whether or not the process was running then.
+func sinceData(fd int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
 }

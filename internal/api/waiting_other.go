@@ -3,24 +3,24 @@
 package api
 
 import (
+	"errors"
 	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// Darwin's SO_NWRITE and FreeBSD's FIONWRITE count the bytes that are not acknowledged. A reset leaves none.
-	soNWrite, fioNWrite = 0x1024, 0x40046677
-	// loopbackTrip is ample for a reset within one machine.
-	loopbackTrip = 50 * time.Millisecond
-)
+// Darwin's SO_NWRITE and FreeBSD's FIONWRITE count the bytes that are not acknowledged.
+const soNWrite, fioNWrite = 0x1024, 0x40046677
 
-func wideOpen(int) bool { return false }
+// wideOpen reports whether nothing has come to say that the peer has closed either half.
+func wideOpen(fd int) bool {
+	n, _, err := unix.Recvfrom(fd, make([]byte, 1), unix.MSG_PEEK)
+	return n > 0 || errors.Is(err, unix.EAGAIN)
+}
 
-// answered reports whether the peer has acknowledged all that was sent, or has reset the connection.
-// A system that cannot tell takes writes only over loopback.
-func (p probe) answered(fd int) bool {
+// acknowledged reports whether the peer's system has all that was sent. A system that cannot tell takes writes only with a ticket or over loopback.
+func acknowledged(fd int) bool {
 	switch runtime.GOOS {
 	case "darwin":
 		unacknowledged, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, soNWrite)
@@ -29,5 +29,8 @@ func (p probe) answered(fd int) bool {
 		unacknowledged, err := unix.IoctlGetInt(fd, fioNWrite)
 		return err == nil && unacknowledged == 0
 	}
-	return p.loopback && time.Since(p.sent) > loopbackTrip
+	return false
 }
+
+// sinceData is unknown here, so a write is dated by when the node reads it.
+func sinceData(int) time.Duration { return 0 }

@@ -11,14 +11,14 @@ func TestOnlyAPeerThatIsStillConnectedIsTakenToRead(t *testing.T) {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
 	for _, c := range []struct{ halfClosed, closed bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
-		client, server := dial(t, l.Addr().String(), "").(*net.TCPConn), &meteredConn{Conn: must(l.Accept())}
+		client, server := dial(t, l.Addr().String(), "").(*net.TCPConn), must((&meteredListener{Listener: l}).Accept()).(*meteredConn)
 		if c.halfClosed {
 			must(0, client.CloseWrite())
 		}
 		if c.closed {
 			client.Close()
 		}
-		if got := server.peerReads(); got == c.closed {
+		if got := server.peer().provesPresence(); got == c.closed {
 			t.Errorf("%+v: it reads: %v", c, got)
 		}
 		const status = "HTTP/1.1 200 OK\r\n"

@@ -1,97 +1,129 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/sleep"
 )
 
 const (
-	// maxWrites may be with the node at once. A hung disk can hold no more of a listener's places.
+	// maxWrites of a lane are sure of their connections. A hung disk can hold no more of a listener's places.
 	maxWrites = maxConnections / 4
-	// queueTimeout leaves a write that gets in most of writeTimeout.
-	queueTimeout = writeTimeout / 3
-	// turnTimeout includes that wait, and the one behind the others that are with the node.
-	turnTimeout = 2 * queueTimeout
+	// turnTimeout leaves a write that gets its turn a part of writeTimeout.
+	turnTimeout = 2 * writeTimeout / 3
 	// diskTimeout leaves the time to say that a write has not ended.
 	diskTimeout = writeTimeout - time.Second
+	// A write without a ticket waits for a close that a relay sends after it, and for earlier writes that
+	// have not been read: for as long as it has itself lain unread, within these limits.
+	leastGathering, mostGathering = 10 * time.Millisecond, 100 * time.Millisecond
 )
 
 var (
-	errQueued = fail(http.StatusInternalServerError, "earlier writes are still waiting for the disk; nothing was changed")
-	errGone   = fail(http.StatusRequestTimeout, "the client did not show that it is still connected; nothing was changed")
+	errQueued    = fail(http.StatusInternalServerError, "earlier writes are still waiting for the disk; nothing was changed")
+	errGone      = fail(http.StatusRequestTimeout, "the client did not show that it is still connected; nothing was changed")
+	errOvertaken = fail(http.StatusRequestTimeout, "a later write was applied while this one lay unread; nothing was changed, so send it again if it still holds")
 )
 
-// turn lets one write run at a time, and only if its client is still waiting when it begins.
-// So a write that a client sends after it has hung up on another is applied after that one, or that one never is.
-type turn chan struct{}
-
-func newTurn() turn { return make(turn, 1) }
-
-func (t turn) take(r *http.Request, tooLong <-chan time.Time) error {
-	select {
-	case t <- struct{}{}:
-	case <-tooLong:
-		return errQueued
-	}
-	if !clientWaits(r) {
-		<-t
-		return errGone
-	}
-	return nil
-}
-
-// writeQueue holds an item for each write that is with the node.
-type writeQueue chan struct{}
-
-func newWriteQueue() writeQueue { return make(writeQueue, maxWrites) }
-
-func (q writeQueue) inTurn(t turn, serve endpoint) endpoint {
+// inTurn makes an endpoint's writes keep to a lane. A client that can asks for a ticket first, which dates its write
+// however long that is on the way. Any other write is dated by when it reached this machine.
+func (s *Server) inTurn(l *lane, serve endpoint) endpoint {
 	return func(r *http.Request, body []byte) (reply, error) {
-		late, tooLong := time.After(diskTimeout), time.After(turnTimeout)
-		if !q.enter(r) {
-			return reply{}, errQueued
-		}
-		if err := t.take(r, tooLong); err != nil {
-			<-q
+		late := time.After(diskTimeout)
+		switch err := l.admit(r); {
+		case errors.Is(err, errOvertaken) && r.Header.Get(tidepool.TurnHeader) != "":
+			out := errorReply(http.StatusPreconditionRequired, "nothing was changed; send the write again with this reply's "+tidepool.TurnHeader+" header")
+			out.header = map[string]string{tidepool.TurnHeader: l.issue()}
+			return out, nil
+		case err != nil:
 			return reply{}, err
 		}
 		var out reply
 		done := make(chan error, 1)
 		go func() {
 			var err error
+			defer func() {
+				if cause := recover(); cause != nil {
+					s.cfg.Broken(cause)
+					err = fmt.Errorf("a fault in the program broke off the write, so %w", tidepool.ErrOutcomeUnknown)
+				}
+				l.finish()
+				done <- err
+			}()
 			out, err = serve(r, body)
-			<-t
-			<-q
-			done <- err
 		}()
 		select {
 		case err := <-done:
 			return out, err
 		case <-late:
-			return reply{}, fmt.Errorf("the write is still waiting for the disk, so %w", tidepool.ErrOutcomeUnknown)
+		case <-r.Context().Done():
 		}
+		return reply{}, fmt.Errorf("the write is still waiting for the disk, so %w", tidepool.ErrOutcomeUnknown)
 	}
 }
 
-// enter waits for room, during which the gate may give the connection's place to another.
-func (q writeQueue) enter(r *http.Request) bool {
-	select {
-	case q <- struct{}{}: // also for a client that has closed its sending half, which ends the context
-		return true
-	default:
+// admit returns nil once it is a write's turn and it may run.
+func (l *lane) admit(r *http.Request) error {
+	tooLong, client := time.After(turnTimeout), peerOf(r)
+	var s *slot
+	ticket := r.Header.Get(tidepool.TurnHeader)
+	if ticket == "" {
+		s = l.join(client.silence)
+	} else if s = l.redeem(ticket); s == nil {
+		return errOvertaken
 	}
-	if place, gated := r.Context().Value(placeKey{}).(place); gated {
-		place.gate.waitFor(place.conn, nil)
-		defer place.gate.work(place.conn)
+	defer l.leave(s)
+	if ticket == "" && client != nil && !l.vet(r, s, client) {
+		return errGone
 	}
-	select {
-	case q <- struct{}{}:
-		return true
-	case <-r.Context().Done():
-	case <-time.After(queueTimeout):
+	if err := l.await(r, s, tooLong); err != nil {
+		return err
 	}
-	return false
+	subject, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/"), "/")
+	switch {
+	case r.Context().Err() != nil || client.hasLeft():
+		l.finish()
+		return errGone
+	case !l.begin(s, subject):
+		l.finish()
+		return errOvertaken
+	}
+	return nil
+}
+
+// vet reports whether the client of a write that the network may have held is still there. If so, what it sends next is behind this slot.
+func (l *lane) vet(r *http.Request, s *slot, client *peer) bool {
+	if l.ahead(s) >= maxWrites {
+		defer yield(r.Context())()
+	}
+	sleep.For(r.Context(), min(max(client.silence(), leastGathering), mostGathering))
+	return client.provesPresence()
+}
+
+// await waits for a slot's turn. While it is far back, the gate may give its connection's place to another.
+func (l *lane) await(r *http.Request, s *slot, tooLong <-chan time.Time) error {
+	var resume func()
+	for {
+		ahead := l.take(s)
+		if far := ahead >= maxWrites; far && resume == nil {
+			resume = yield(r.Context())
+		} else if !far && resume != nil {
+			resume()
+			resume = nil
+		}
+		if ahead == 0 {
+			return nil
+		}
+		select {
+		case <-s.moved:
+		case <-r.Context().Done():
+			return errGone
+		case <-tooLong:
+			return errQueued
+		}
+	}
 }

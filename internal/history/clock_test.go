@@ -61,13 +61,17 @@ func TestSettingTheClocksLeavesAnOutageItsLength(t *testing.T) {
 	}
 }
 
-func TestWhatIsNoLongerAskedIsSavedButNotServed(t *testing.T) {
+func TestWhatIsNoLongerAskedStaysInThePointsThatHaveIt(t *testing.T) {
 	f := newFeed(t, time.Hour, 3)
 	f.run(day, 40, 8, 5)
 	f.ask(2)
 	f.run(day, 40, 8)
-	if counts := f.trend(tidepool.Month).Points[0].Counts; len(counts) != 2 {
-		t.Errorf("with two regions the month begins with %v", counts)
+	points := f.trend(tidepool.Month).Points
+	if first, last := points[0].Counts, points[len(points)-1].Counts; len(first) != 3 || first["r2"].Value != 5 || len(last) != 2 {
+		t.Errorf("with two regions the month begins with %v and ends with %v", first, last)
+	}
+	if err := f.Keeps(f.questions, "region", "r2"); err != nil || f.Keeps(f.questions, "region", "r3") == nil {
+		t.Errorf("the former region is refused (%v), or one that never was is not", err)
 	}
 	f.restart(f.saved())
 	f.ask(3)

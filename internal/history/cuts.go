@@ -18,9 +18,14 @@ type cuts struct {
 	last census
 	// leapt is set if mesh time has leapt since last. The side then gives its label a new time, and only roughly.
 	leapt bool
+	// away is set if the node has restarted or been paused since last. An id without an answer may then have had one on its peers.
+	away bool
 }
 
 func (c *cuts) note(now census, epoch time.Duration) {
+	if now.lateFor(c.last, epoch) {
+		return
+	}
 	at, dated := c.changedAt(now, epoch)
 	if now.At.Before(c.last.At) {
 		c.open, c.last, dated = false, census{}, false
@@ -39,7 +44,7 @@ func (c *cuts) note(now census, epoch time.Duration) {
 	if now.partition() && !c.open {
 		c.begin(now, at, dated)
 	}
-	c.last, c.leapt = now, false
+	c.last, c.leapt, c.away = now, false, false
 }
 
 // keepsLabel reports whether the label of the last answer has lasted until this one. Both are partial.
@@ -50,8 +55,13 @@ func (c *cuts) keepsLabel(now census, epoch time.Duration) bool {
 // changedAt dates what has changed since the last answer. It is not ok if the node had none for too long to tell.
 func (c *cuts) changedAt(now census, epoch time.Duration) (at time.Time, ok bool) {
 	at = now.At
-	if now.partition() && !c.last.partition() && now.Scope.Since.After(c.last.At.Add(-epoch)) {
+	switch missed := now.At.Sub(c.last.At) > epoch/2; {
+	case now.partition() && !c.last.partition() && now.Scope.Since.After(c.last.At.Add(-epoch)):
 		at = now.Scope.Since // the side's own word, which all of its routers share
+	case missed && c.away:
+		return at, false
+	case c.last.partition() && now.Scope.Since.Sub(c.last.At) > epoch/2 && !c.leapt:
+		return at, false // another label, which began after an id that may have been whole
 	}
 	if blur := blurEpochs * epoch; at.Sub(c.last.At) > blur || now.At.Sub(at) > blur {
 		return now.At, false
@@ -85,7 +95,7 @@ func (c *cuts) saved() (all []tidepool.Cut, labeledSince time.Time) {
 }
 
 func restoreCuts(s Saved, epoch time.Duration) cuts {
-	c := cuts{all: slices.Clone(s.Cuts)}
+	c := cuts{all: slices.Clone(s.Cuts), away: true}
 	if len(c.all) == 0 {
 		return c
 	}
@@ -125,4 +135,10 @@ func (c *cuts) explain(l tidepool.Loss, epoch time.Duration) bool {
 		lead := cut.Since.Sub(l.Since) // a minority first answers within two epochs
 		return -epoch <= lead && lead <= 2*epoch && l.Until.After(cut.Since) && cut.Until.Sub(l.Until).Abs() <= epoch
 	})
+}
+
+// lateFor reports whether an answer has come after that of a later epoch, and not after a clock that went back.
+func (c census) lateFor(last census, epoch time.Duration) bool {
+	behind := last.At.Sub(c.At)
+	return behind > 0 && behind <= epoch
 }

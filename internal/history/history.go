@@ -36,8 +36,8 @@ type notes struct {
 	inherited []tidepool.Loss
 	coverage  coverage
 	cuts      cuts
-	// completeAt is the end of the newest epoch whose answer was complete.
-	completeAt time.Time
+	// completeAt is the uptime at the end of the newest epoch whose answer was complete, so that no setting of a clock moves it.
+	completeAt time.Duration
 	// startedAt is the start of this process, by the mesh time of the newest answer.
 	startedAt time.Time
 	// restored are the times that came from the disk.
@@ -62,7 +62,7 @@ func (h *History) Add(answer *tidepool.Answer, q *mesh.Questions) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if answer.Complete() {
-		h.completeAt = answer.Epoch.End
+		h.completeAt = max(h.completeAt, answer.Epoch.End.Sub(h.startedAt))
 	}
 	h.arrange(columnsOf(q), measuresOf(q))
 	now := censusOf(answer, q)
@@ -77,8 +77,8 @@ func (h *History) Add(answer *tidepool.Answer, q *mesh.Questions) {
 
 func (h *History) noteRegions(now census) {
 	last := h.regions.view().Last
-	if behind := last.At.Sub(now.At); behind > 0 && behind <= h.epoch {
-		return // an answer that came after the next
+	if now.lateFor(last, h.epoch) {
+		return
 	}
 	if h.regions.note(now, h.epoch); !now.Scope.Alone {
 		h.coverage.note(now.At, now.Minority || !last.Minority, h.epoch)
@@ -94,8 +94,9 @@ func (h *History) Trend(now time.Time, q tidepool.HistoryQuery) (tidepool.Trend,
 		return tidepool.Trend{}, fmt.Errorf("the period is hour, day or month, not %q", q.Period)
 	}
 	trend := tidepool.Trend{StepSeconds: s.step.Seconds(), Points: []tidepool.Point{}}
+	all := h.layout()
 	for _, p := range s.within(now) {
-		trend.Points = append(trend.Points, p.public(h.columns, slices.Concat(h.measures, h.unasked.measures), q))
+		trend.Points = append(trend.Points, p.public(all, len(h.columns), q))
 	}
 	trend.Cuts = h.cuts.public(func(c tidepool.Cut) bool { return c.Until.After(now.Add(-s.period)) && !c.Since.After(now) })
 	return trend, nil
@@ -122,9 +123,16 @@ func (h *History) CurrentCut() tidepool.Cut {
 	return h.cuts.all[len(h.cuts.all)-1]
 }
 
-// CompleteAt is the end of the newest epoch that was answered in full, or zero if none was.
-func (h *History) CompleteAt() time.Time {
+// Age is the time since the end of the newest epoch that was answered in full, or the uptime if none was.
+func (h *History) Age(uptime time.Duration) time.Duration {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.completeAt
+	return max(0, uptime-h.completeAt)
+}
+
+// Paused notes that the process did not run for a while, in which others may have had answers that it has missed.
+func (h *History) Paused(length time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.cuts.away = h.cuts.away || length > h.epoch/4
 }

@@ -21,6 +21,16 @@ func (h *History) SetClock(meshTime time.Time, uptime time.Duration) {
 	h.startedAt = startedAt
 }
 
+// Revoked reports whether the node had answers at about a time that is still to come, because mesh time has gone back since.
+func (h *History) Revoked(at, now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	ahead := func(t time.Time) bool { return t.Sub(now) > h.epoch/2 }
+	return ahead(at) && slices.ContainsFunc([]*series{&h.hour, &h.day, &h.month}, func(s *series) bool {
+		return slices.ContainsFunc(s.points, func(p point) bool { return ahead(p.End) && at.Sub(p.End).Abs() <= s.step })
+	})
+}
+
 // leap is how far mesh time has jumped ahead, in whole ids.
 type leap time.Duration
 

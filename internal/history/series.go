@@ -32,7 +32,9 @@ func (s *series) add(p point, columns []column) {
 	if found {
 		switch {
 		case !s.keepFewest:
-			s.points[i] = p
+			if !p.End.Before(s.points[i].End) {
+				s.points[i] = p
+			}
 		case step == s.begun || i == len(s.points)-1: // a clock that has gone back must not rewrite a step that is over
 			s.points[i] = merge(s.points[i], p, columns)
 		}

@@ -3,7 +3,7 @@ package history
 import "slices"
 
 // unasked lists the counts and figures that earlier points have and the present questions lack. They are
-// kept since the questions may come back: after a wrong clock, or a revision made in error. Meanwhile the counts are not served.
+// served for the points that have them, and the questions may come back: after a wrong clock, or a revision made in error.
 type unasked layout
 
 // pad gives a new point the shape of the earlier ones.
@@ -18,16 +18,16 @@ func (h *History) arrange(columns []column, measures []measure) {
 	if slices.Equal(columns, h.columns) && slices.Equal(measures, h.measures) {
 		return
 	}
-	oldColumns, oldMeasures := slices.Concat(h.columns, h.unasked.columns), slices.Concat(h.measures, h.unasked.measures)
+	old, points := h.layout(), slices.Concat(h.hour.points, h.day.points, h.month.points)
 	h.columns, h.measures = columns, measures
 	h.unasked = unasked{
-		leftOver(oldColumns, columns, maxColumns, h.month.points, func(p point, i int) bool { return p.Counts[i] != count{} }),
-		leftOver(oldMeasures, measures, maxMeasures, h.month.points, func(p point, i int) bool { return figure(p.Figures[i*figureBytes:]) != figure{} }),
+		leftOver(old.columns, columns, maxColumns, points, func(p point, i int) bool { return p.Counts[i] != count{} }),
+		leftOver(old.measures, measures, maxMeasures, points, func(p point, i int) bool { return figure(p.Figures[i*figureBytes:]) != figure{} }),
 	}
-	columns, measures = slices.Concat(columns, h.unasked.columns), slices.Concat(measures, h.unasked.measures)
+	now := h.layout()
 	for _, s := range []*series{&h.hour, &h.day, &h.month} {
 		for i, p := range s.points {
-			s.points[i] = p.rearranged(layout{oldColumns, oldMeasures}, layout{columns, measures})
+			s.points[i] = p.rearranged(old, now)
 		}
 	}
 }
@@ -36,6 +36,10 @@ func (h *History) arrange(columns []column, measures []measure) {
 type layout struct {
 	columns  []column
 	measures []measure
+}
+
+func (h *History) layout() layout {
+	return layout{slices.Concat(h.columns, h.unasked.columns), slices.Concat(h.measures, h.unasked.measures)}
 }
 
 func (p point) rearranged(from, to layout) point {

@@ -12,10 +12,12 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"sync"
 	"time"
 )
+
+// ErrScheme refuses a URL before anything is sent.
+var ErrScheme = errors.New("a node speaks http")
 
 // Doer makes requests. *http.Client is one.
 type Doer interface {
@@ -34,7 +36,7 @@ func (c Client) Do(request *http.Request) (*http.Response, error) {
 	response, err := exchange(ctx, request)
 	if err != nil {
 		defer cancel()
-		return nil, &url.Error{Op: request.Method, URL: request.URL.Redacted(), Err: cmp.Or(ctx.Err(), err)}
+		return nil, &url.Error{Op: request.Method, URL: request.URL.Redacted(), Err: err}
 	}
 	response.Body = body{response.Body, ctx.Err, cancel}
 	return response, nil
@@ -47,20 +49,10 @@ func (c Client) limit(ctx context.Context) (context.Context, context.CancelFunc)
 	return context.WithCancel(ctx)
 }
 
-// Exposed reports whether a request to this URL could leave the machine in clear text.
-func Exposed(ctx context.Context, target string) (bool, error) {
-	u, err := url.Parse(target)
-	if err != nil || u.Scheme == "https" || u.Hostname() == "" {
-		return false, err
-	}
-	addrs, err := net.DefaultResolver.LookupIP(ctx, "ip", u.Hostname())
-	return slices.ContainsFunc(addrs, func(ip net.IP) bool { return !ip.IsLoopback() && !ip.IsUnspecified() }), err
-}
-
 // exchange keeps its connection until ctx ends.
 func exchange(ctx context.Context, request *http.Request) (*http.Response, error) {
 	if request.URL.Scheme != "http" {
-		return nil, fmt.Errorf("a node speaks http, not %s", request.URL.Scheme)
+		return nil, fmt.Errorf("%w, not %s", ErrScheme, request.URL.Scheme)
 	}
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "80")))
 	if err != nil {
@@ -72,9 +64,10 @@ func exchange(ctx context.Context, request *http.Request) (*http.Response, error
 	go func() { _ = request.Write(conn) }()
 	response, err := http.ReadResponse(bufio.NewReader(conn), request)
 	if err != nil {
-		hangUp() // before the caller can send another write, which this one might otherwise undo
+		hangUp()
+		return nil, cmp.Or(ctx.Err(), err)
 	}
-	return response, err
+	return response, nil
 }
 
 type body struct {

@@ -1,0 +1,143 @@
+package api
+
+import (
+	"crypto/rand"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// ticketHold is how long later writes wait for one that has been given a ticket. It is under silenceGrace, so none is dropped for that.
+const ticketHold = 200 * time.Millisecond
+
+// A stamp is a moment in the life of a lane, taken after a write's client began to send it.
+type stamp = time.Duration
+
+// lane runs writes one at a time, in the order of their stamps, and never one after a write with a later stamp to the same subject.
+// So a write cannot undo another that was sent after its own stamp, whatever has become of its connection.
+type lane struct {
+	// name tells this lane's tickets from those of an earlier process.
+	name  string
+	began time.Time
+
+	mu      sync.Mutex
+	waiting []*slot // by stamp
+	busy    bool
+	// last has the latest stamp of the writes to each subject that have begun.
+	last map[string]stamp
+}
+
+// slot is one write's place in a lane.
+type slot struct {
+	at stamp
+	// slack is how much later than at another's stamp must be, to show that it truly came later.
+	slack time.Duration
+	// moved wakes the write. It is nil while the place is only held for a ticket.
+	moved chan struct{}
+}
+
+func newLane() *lane {
+	return &lane{name: rand.Text() + ".", began: time.Now(), last: map[string]stamp{}}
+}
+
+// join gives a place to a write that has been on this machine for at least so long.
+func (l *lane) join(age func() time.Duration) *slot {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ago := age() // before the clock is read, so that a pause in between makes no write look older
+	return l.insert(&slot{at: time.Since(l.began) - ago, slack: arrivalSlack, moved: make(chan struct{}, 1)})
+}
+
+// issue holds a place for a write that its client has yet to send.
+func (l *lane) issue() (ticket string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	held := l.insert(&slot{at: time.Since(l.began)})
+	time.AfterFunc(ticketHold, func() { l.leave(held) })
+	return l.name + strconv.FormatInt(int64(held.at), 10)
+}
+
+// redeem gives a write the place of its ticket, or nil if this lane has issued no such ticket.
+func (l *lane) redeem(ticket string) *slot {
+	digits, ours := strings.CutPrefix(ticket, l.name)
+	at, err := strconv.ParseInt(digits, 10, 64)
+	if !ours || err != nil || stamp(at) > time.Since(l.began) {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting = slices.DeleteFunc(l.waiting, func(s *slot) bool { return s.moved == nil && s.at == stamp(at) })
+	return l.insert(&slot{at: stamp(at), moved: make(chan struct{}, 1)})
+}
+
+func (l *lane) insert(s *slot) *slot {
+	i := len(l.waiting)
+	for i > 0 && l.waiting[i-1].at > s.at {
+		i--
+	}
+	l.waiting = slices.Insert(l.waiting, i, s)
+	l.wake()
+	return s
+}
+
+func (l *lane) ahead(s *slot) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Index(l.waiting, s)
+}
+
+// take begins a slot's turn if that has come, and else says how many are ahead of it. finish must follow a turn.
+func (l *lane) take(s *slot) (ahead int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if ahead = slices.Index(l.waiting, s); l.busy {
+		return ahead + 1
+	}
+	if ahead == 0 {
+		l.busy, l.waiting = true, slices.Delete(l.waiting, 0, 1)
+	}
+	return ahead
+}
+
+// begin reports, within a slot's turn, whether its write may run.
+func (l *lane) begin(s *slot, subject string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	last, known := l.last[subject]
+	if known && s.at+s.slack <= last {
+		return false
+	}
+	if !known || s.at > last {
+		l.last[subject] = s.at
+	}
+	return true
+}
+
+func (l *lane) finish() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.busy = false
+	l.wake()
+}
+
+// leave gives up a place, if it is still held.
+func (l *lane) leave(s *slot) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.Index(l.waiting, s); i >= 0 {
+		l.waiting = slices.Delete(l.waiting, i, i+1)
+		l.wake()
+	}
+}
+
+// wake has those at the front look at their places again, and the first behind them.
+func (l *lane) wake() {
+	for _, s := range l.waiting[:min(len(l.waiting), maxWrites+1)] {
+		select {
+		case s.moved <- struct{}{}:
+		default:
+		}
+	}
+}
