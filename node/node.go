@@ -10,15 +10,20 @@ import (
 	"net/http"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/daemon"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/sleep"
 	"tidepool.example/tidepool/internal/store"
 )
 
 // DefaultListen is the usual address for peers.
 const DefaultListen = ":7440"
+
+// restartPause keeps a fault that comes back at every start from taking the processor.
+const restartPause = time.Second
 
 // Config holds the options of `tidepool node`. Only Mesh and Dir are needed.
 type Config struct {
@@ -80,9 +85,12 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{leave: leave, done: make(chan struct{})}
 	n.Client = tidepool.Client{Addr: "localhost", HTTP: caller{n}}
 	n.daemon.Store(d)
+	ended := make(chan error, 2)
+	go func() { ended <- n.run(ctx, settings) }()
+	context.AfterFunc(ctx, func() { time.AfterFunc(daemon.StopGrace, func() { ended <- ErrDiskHangs }) })
 	go func() {
 		defer close(n.done)
-		n.err = n.run(ctx, settings)
+		n.err = <-ended
 	}()
 	return n, nil
 }
@@ -90,7 +98,8 @@ func Start(cfg Config) (*Node, error) {
 func (n *Node) run(ctx context.Context, settings daemon.Config) error {
 	for {
 		err := n.daemon.Load().Run(ctx)
-		if !errors.Is(err, store.ErrSupplanted) {
+		again := errors.Is(err, store.ErrSupplanted) || errors.Is(err, daemon.ErrBroken) && sleep.For(ctx, restartPause)
+		if !again {
 			return err
 		}
 		settings.Log.Warn("starting again", "cause", err)
@@ -108,15 +117,19 @@ func (n *Node) PeerAddr() netip.AddrPort { return n.daemon.Load().PeerAddr() }
 // Done is closed once the node has left, or has failed. Leave then gives the cause.
 func (n *Node) Done() <-chan struct{} { return n.done }
 
-// Leave says goodbye to the mesh, and returns once the folder and the ports are free.
+// Leave says goodbye to the mesh, and returns once the folder and the ports are free, or after 4 s with ErrDiskHangs.
 func (n *Node) Leave() error {
 	n.leave()
 	<-n.done
 	return n.err
 }
 
-// ErrStopped is the error of a call after the node has left or failed, and in the moment in which it moves to a disk that was mounted over Dir.
+// ErrStopped is the error of a call after the node has left or failed, and in the moment in which it starts again:
+// on a disk that was mounted over Dir, or after a fault in its own code.
 var ErrStopped = daemon.ErrStopped
+
+// ErrDiskHangs means that the node has left and freed its ports, but keeps the folder until the disk answers. Nothing that it confirmed is lost.
+var ErrDiskHangs = errors.New("stopping without the last writes, since the disk hangs")
 
 type caller struct{ *Node }
 

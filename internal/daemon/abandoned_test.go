@@ -83,17 +83,37 @@ func (p pausable) confirmed(conn net.Conn) string {
 	return string(body)
 }
 
+// giveUp sends a write three times, and leaves each connection as the node would see it.
+func (p pausable) giveUp(call, body string, relayed, keptOpen bool) {
+	for range 3 {
+		switch conn := p.send(p.dial(), call, body).(*net.TCPConn); {
+		case !relayed:
+			p.must(conn.Close())
+		case !keptOpen:
+			p.must(conn.CloseWrite())
+		}
+	}
+	if relayed {
+		time.Sleep(50 * time.Millisecond) // the client's patience
+	}
+}
+
 func TestAWriteThatWasGivenUpDuringAPauseUndoesNoLaterOne(t *testing.T) {
 	t.Parallel()
 	writes := []struct{ path, form string }{{"/v1/record", `{"uplink_mbps": %d}`}, {"/v1/privacy", `{"name": "n%d"}`}}
 	for name, c := range map[string]struct {
 		keptAlive, halfClosed bool
 		between               int
+		// relayed sends the writes that are given up through a relay, which passes on their closes unless it keeps them open.
+		relayed, keptOpen bool
 	}{
 		"a new connection":    {},
 		"an older connection": {keptAlive: true},
 		"behind 300 others":   {between: 300},
 		"closed halves":       {keptAlive: true, halfClosed: true},
+		"behind a relay":      {relayed: true},
+		"kept open":           {relayed: true, keptOpen: true},
+		"kept open and older": {relayed: true, keptOpen: true, keptAlive: true, between: 100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -106,9 +126,7 @@ func TestAWriteThatWasGivenUpDuringAPauseUndoesNoLaterOne(t *testing.T) {
 					p.confirmed(p.send(later, "GET "+path, ""))
 				}
 				p.pause()
-				for range 3 {
-					p.must(p.send(p.dial(), "PATCH "+path, fmt.Sprintf(form, 1)).Close())
-				}
+				p.giveUp("PATCH "+path, fmt.Sprintf(form, 1), c.relayed, c.keptOpen)
 				for range c.between {
 					p.must(p.dial().Close())
 				}
@@ -126,5 +144,26 @@ func TestAWriteThatWasGivenUpDuringAPauseUndoesNoLaterOne(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestWritesThatWaitedThroughAPauseAreAllAppliedInTheOrderOfTheirArrival(t *testing.T) {
+	t.Parallel()
+	p := startPausable(t)
+	conns := make([]net.Conn, 8)
+	for i := range conns {
+		conns[len(conns)-1-i] = p.dial()
+	}
+	p.pause()
+	for i, conn := range conns {
+		p.send(conn, "PATCH /v1/record", fmt.Sprintf(`{"uplink_mbps": %d}`, 7000+i))
+		time.Sleep(50 * time.Millisecond)
+	}
+	p.must(p.Signal(syscall.SIGCONT))
+	for _, conn := range conns {
+		p.confirmed(conn)
+	}
+	if got := p.confirmed(p.send(p.dial(), "GET /v1/record", "")); !strings.Contains(got, "7007") {
+		t.Errorf("the record is %s", got)
 	}
 }

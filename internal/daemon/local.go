@@ -11,29 +11,45 @@ import (
 	"tidepool.example/tidepool"
 )
 
-// ErrStopped is the error of a local call once Run has ended.
+// ErrStopped is the error of a local call once the node has stopped taking part.
 var ErrStopped error = &tidepool.Error{Code: http.StatusGone, Cause: "the node has stopped"}
 
-// Do serves a request of the program that the node runs in, which needs no token.
+// Do serves a request of the program that the node runs in, which needs no token. It returns when the request's context ends, whatever the disk does.
 func (d *Daemon) Do(request *http.Request) (*http.Response, error) {
-	d.calls.RLock()
-	defer d.calls.RUnlock()
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	request = request.Clone(ctx)
+	request.RemoteAddr = "127.0.0.1:0"
+	request.Header.Del(tidepool.TurnHeader) // nothing can hold up a local write on its way
 	if d.running.Err() != nil {
 		return nil, ErrStopped
 	}
-	ctx, cancel := context.WithCancel(request.Context())
-	defer cancel()
-	defer context.AfterFunc(d.running, cancel)()
-	request = request.Clone(ctx)
-	if request.RemoteAddr = "127.0.0.1:0"; request.Method != http.MethodGet {
-		token, err := d.Token()
-		if err != nil {
-			return nil, err
-		}
+	if request.Method == http.MethodGet { // a write that is under way may yet be confirmed
+		defer context.AfterFunc(d.running, cancel)()
+	} else if token, err := d.Token(); err != nil {
+		return nil, &tidepool.Error{Code: http.StatusInternalServerError, Cause: err.Error()}
+	} else {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	reply := localReply{header: http.Header{}}
-	d.handler.ServeHTTP(&reply, request)
+	if !d.calls.TryRLock() {
+		return nil, ErrStopped
+	}
+	reply, done := localReply{header: http.Header{}}, make(chan struct{})
+	go func() {
+		defer close(done)
+		defer d.calls.RUnlock()
+		d.handler.ServeHTTP(&reply, request)
+	}()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+	switch {
+	case request.Method == http.MethodGet && d.running.Err() != nil:
+		return nil, ErrStopped
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	}
 	return &http.Response{StatusCode: reply.code, Status: http.StatusText(reply.code), Header: reply.header, Body: io.NopCloser(&reply.Buffer)}, nil
 }
 
