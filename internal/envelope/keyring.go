@@ -82,7 +82,7 @@ func (r Keyring) Retire(fingerprint string) (Keyring, error) {
 	case i == 0:
 		return r, errors.New("that key is in use; use another on every router first")
 	case i > 0:
-		r.Keys = slices.Concat(r.Keys[:i], r.Keys[i+1:])
+		r.Keys = slices.DeleteFunc(slices.Clone(r.Keys), func(k mesh.Key) bool { return k == r.Keys[i] }) // a mesh file may list it twice
 		r.Retired = append(slices.Clone(r.Retired), fingerprint)
 	case !slices.Contains(r.Retired, fingerprint):
 		return r, fmt.Errorf("no key %s is installed", fingerprint)

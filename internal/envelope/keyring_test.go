@@ -58,3 +58,10 @@ func TestAKeyStaysRetiredHoweverManyFollow(t *testing.T) {
 		t.Errorf("a mesh file that accepts it gives %v, %v", got.Keys, err)
 	}
 }
+
+func TestAKeyThatTheMeshFileListsTwiceIsRetiredInOneStep(t *testing.T) {
+	inUse, old := mesh.Key{1}, mesh.Key{2}
+	if ring, err := (Keyring{Keys: []mesh.Key{inUse, old, old}}).Retire(old.String()); err != nil || len(ring.Keys) != 1 {
+		t.Errorf("the keys are %v (%v)", ring.Keys, err)
+	}
+}

@@ -24,6 +24,8 @@ const (
 	Full       // with ENOSPC
 	Hangs
 	Kills // the process, before the call is made
+	// FailsLate gives EIO, though the call has done its work, or for a write half of it.
+	FailsLate
 )
 
 // A Disk holds one folder, and outlives the processes that use it.
@@ -32,15 +34,16 @@ type Disk struct {
 
 	mu   sync.Mutex
 	fate func(Call) Fate
-	// synced is each inode's content at its last sync, and lasting the inode under each name at the folder's.
+	// synced is each file's content at its last sync, and lasting what each folder's names stood for at its own. Both go by inode.
 	synced  map[uint64]string
-	lasting map[string]version
+	lasting map[uint64]map[string]version
 }
 
 // version has its own content, since an inode's number may be used again.
 type version struct {
-	inode   uint64
-	content string
+	inode    uint64
+	content  string
+	isFolder bool
 }
 
 // New returns a disk with a copy of a folder, all of it synced.
@@ -49,13 +52,19 @@ func New(t testing.TB, from string) *Disk {
 	dir, err := filepath.EvalSymlinks(t.TempDir())
 	must(t, err)
 	must(t, os.CopyFS(dir, os.DirFS(from)))
-	d := &Disk{Dir: dir, synced: map[uint64]string{}}
-	for _, path := range d.paths() {
-		must(t, os.Chmod(path, 0o600))
-		d.noteSync(filepath.Base(path))
-	}
-	d.noteSync(".")
+	d := &Disk{Dir: dir, synced: map[uint64]string{}, lasting: map[uint64]map[string]version{}}
+	d.syncAll(t, dir)
 	return d
+}
+
+func (d *Disk) syncAll(t testing.TB, path string) {
+	for name, v := range entriesOf(path) {
+		if !v.isFolder {
+			must(t, os.Chmod(filepath.Join(path, name), 0o600))
+		}
+		d.syncAll(t, filepath.Join(path, name))
+	}
+	d.noteSync(path)
 }
 
 // Decide sets the fate of calls from now on. With nil, all work. The function is never called twice at once.
@@ -71,79 +80,48 @@ func (d *Disk) fateOf(c Call) (fate Fate) {
 	if d.fate != nil {
 		fate = d.fate(c)
 	}
-	if fate == Works && c.Name == "sync" {
-		d.noteSync(c.File)
+	if (fate == Works || fate == FailsLate) && c.Name == "sync" {
+		d.noteSync(filepath.Join(d.Dir, c.File))
 	}
 	return fate
 }
 
-func (d *Disk) noteSync(file string) {
-	if file != "." {
-		inode, content := inspect(filepath.Join(d.Dir, file))
-		if d.synced[inode] = content; inode != 0 && d.lasting[file].inode == inode { // as after an append
-			d.lasting[file] = version{inode, content}
+func (d *Disk) noteSync(path string) {
+	v := inspect(path)
+	if !v.isFolder {
+		siblings, name := d.lasting[inspect(filepath.Dir(path)).inode], filepath.Base(path)
+		if d.synced[v.inode] = v.content; v.inode != 0 && siblings[name].inode == v.inode { // as after an append
+			siblings[name] = v
 		}
 		return
 	}
-	d.lasting = map[string]version{}
-	for _, path := range d.paths() {
-		inode, content := inspect(path)
-		if d.synced[inode] != content {
-			content = ""
-		}
-		d.lasting[filepath.Base(path)] = version{inode, content}
-	}
-}
-
-// AfterPowerCut returns another disk that has only what this one has synced.
-func (d *Disk) AfterPowerCut(t testing.TB) *Disk {
-	t.Helper()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	files := map[string]string{}
-	for name, v := range d.lasting {
-		files[name] = v.content
-	}
-	return holding(t, files)
-}
-
-// AfterCrash returns another disk that has what a process would find on this one now.
-func (d *Disk) AfterCrash(t testing.TB) *Disk {
-	t.Helper()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	files := map[string]string{}
-	for _, path := range d.paths() {
-		if inode, content := inspect(path); inode != 0 {
-			files[filepath.Base(path)] = content
+	entries := entriesOf(path)
+	for name, entry := range entries {
+		if d.synced[entry.inode] != entry.content {
+			entries[name] = version{inode: entry.inode}
 		}
 	}
-	return holding(t, files)
+	d.lasting[v.inode] = entries
 }
 
-func holding(t testing.TB, files map[string]string) *Disk {
-	t.Helper()
-	dir := t.TempDir()
-	for name, content := range files {
-		must(t, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600))
+// entriesOf is empty for a file, and once the test has removed the folder.
+func entriesOf(folder string) map[string]version {
+	entries := map[string]version{}
+	listed, _ := os.ReadDir(folder)
+	for _, entry := range listed {
+		if v := inspect(filepath.Join(folder, entry.Name())); v.inode != 0 {
+			entries[entry.Name()] = v
+		}
 	}
-	return New(t, dir)
-}
-
-func (d *Disk) paths() (paths []string) {
-	entries, _ := os.ReadDir(d.Dir) // empty once the test has removed it
-	for _, entry := range entries {
-		paths = append(paths, filepath.Join(d.Dir, entry.Name()))
-	}
-	return paths
+	return entries
 }
 
 // inspect returns zeros for a file that is gone.
-func inspect(path string) (inode uint64, content string) {
+func inspect(path string) version {
 	var info syscall.Stat_t
 	_ = syscall.Stat(path, &info)
 	raw, _ := os.ReadFile(path)
-	return info.Ino, string(raw)
+	return version{info.Ino, string(raw), info.Mode&syscall.S_IFMT == syscall.S_IFDIR}
 }
 
 func must(t testing.TB, err error) {

@@ -126,6 +126,9 @@ func (d *Disk) supervise(listener int, process *os.Process) {
 			case Works:
 			case Fails:
 				v = verdict{id: q.id, errno: -int32(unix.EIO)}
+			case FailsLate:
+				q.perform()
+				v = verdict{id: q.id, errno: -int32(unix.EIO)}
 			case Full:
 				v = verdict{id: q.id, errno: -int32(unix.ENOSPC)}
 			case Hangs:
@@ -145,15 +148,41 @@ func (q question) path() string {
 		path, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", q.thread, q.args[0]))
 		return path
 	}
+	return q.text(1)
+}
+
+func (q question) text(arg int) string {
+	text, _, _ := bytes.Cut(q.memory(arg, unix.PathMax), []byte{0})
+	return string(text)
+}
+
+// memory reads where an argument points.
+func (q question) memory(arg int, length uint64) []byte {
 	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", q.thread))
 	if err != nil {
-		return ""
+		return nil
 	}
 	defer memory.Close()
-	text := make([]byte, unix.PathMax)
-	_, _ = memory.ReadAt(text, int64(q.args[1])) // short at the end of a mapping
-	text, _, _ = bytes.Cut(text, []byte{0})
-	return string(text)
+	content := make([]byte, length)
+	_, _ = memory.ReadAt(content, int64(q.args[arg])) // short at the end of a mapping
+	return content
+}
+
+// perform does a call's work in the process's stead. Whether that succeeds is of no account, since the process is told that it failed.
+func (q question) perform() {
+	switch q.number {
+	case unix.SYS_RENAMEAT:
+		_ = os.Rename(q.text(1), q.text(3))
+	case unix.SYS_LINKAT:
+		_ = os.Link(q.text(1), q.text(3))
+	case unix.SYS_UNLINKAT:
+		_ = os.Remove(q.text(1))
+	case unix.SYS_WRITE:
+		if file, err := os.OpenFile(q.path(), os.O_WRONLY|os.O_APPEND, 0); err == nil {
+			_, _ = file.Write(q.memory(1, q.args[2]/2))
+			_ = file.Close()
+		}
+	}
 }
 
 func ioctl(fd int, request uintptr, arg unsafe.Pointer) syscall.Errno {
