@@ -1,7 +1,5 @@
 # Knowing a bridge before the pass
 
-**What is called applied or built here is only in [a patch](choosing-among-mends.md#what-landed).**
-
 **Applied:** [the second version](#the-second-version), with [one more rule](#groups-that-were-not-there).
 
 All figures are from simulated meshes. Nothing here has run on real processes.

@@ -1,6 +1,7 @@
 # A fourth independent reading
 
 A model that wrote none of them read the changes after `7dd1ba56`, against the promises. All runs are simulated, with seeds from 47000.
+But for the fixes of 1367, 1368, 1480 and the checker, those changes are not in release `b1624841`. They [landed afterwards](choosing-among-mends.md#what-landed).
 
 ## Faults found
 

@@ -250,4 +250,4 @@ Does the same run still answer every calm id? The age should again be about 64 s
 
 **It did as before:** 94.4% answered, none wrong, no storm, and a p99 age of 65 s (`2fd6ae0f`, seed 48200, 95 core-hours). The calm ids were 99.3% answered, for 100%; which routers missed them was not traced.
 Processes were starved in 4,422 half epochs, against 1,898, so a third of the answers had only the weaker check. The age is that of the minority's five ids, so 1,000 machines were not tried.
-`results/rig/300-machines-2fd6ae0.json` has the figures. Its mends [did not land](choosing-among-mends.md#what-landed). That build also had [soundings](bugs/1582-a-building-returns-in-a-hand-in.md), and the wider fix of [1581](bugs/1581-vigils-start-a-storm.md).
+`results/rig/300-machines-2fd6ae0.json` has the figures. Its mends [landed after `b1624841`](choosing-among-mends.md#what-landed), with [soundings](bugs/1582-a-building-returns-in-a-hand-in.md). That build also had the wider fix of [1581](bugs/1581-vigils-start-a-storm.md).

@@ -1,7 +1,5 @@
 # Routers that slept through their search for a mixer
 
-**What is called applied or built here is only in [a patch](choosing-among-mends.md#what-landed).**
-
 **The problem.** Since the fix of [1430](bugs/1430-stalled-strays-hide-a-site.md), `sick-machines` answered about a third ([1240](bugs/1240-doubts-outlast-the-attempts.md)). All figures are simulated, at a 48 s epoch.
 
 A model built `7dd1ba56` to print each term and doubt. Seeds 37800 and 43000 to 43003 lost 32 of 45 ids:

@@ -69,7 +69,7 @@ Removing the whole rule would also take the sentence in the promises, and undoin
 ## From `1ed1e2ab` to `844114ad`
 
 Another model that wrote none of it read these. The checker is unchanged, no limit or seed was eased, and the packet format's examples only grew.
-Bridges and rosters, with their tests, are not in `00325a09`. That commit also tries no line among over 640 routers, which only removes proofs.
+Bridges and rosters, with their tests, are not in `00325a09` or `b1624841`, and [landed afterwards](choosing-among-mends.md#what-landed). That commit also tries no line among over 640 routers, which only removes proofs.
 
 | Change | Verdict |
 | --- | --- |

@@ -16,7 +16,7 @@
 | [300 real machines](rig.md#300-machines-with-ties) | 71%, at `612102d` | **0%** |
 
 So the flood stays. But its beats alone are 2,140 of the 2,816 bytes that an answer may cost at 128 B/s and a 44 s epoch, so as it is it cannot reach the target. Either ties are mended, or the flood is thinned.
-Making ties right began to repeat the flood's history: each rule that ended a wrong count let a few routers refuse for all. Bugs 940 to 945 are those of ties only. The sections below describe the patch before those rules, except where they say otherwise.
+Making ties right began to repeat the flood's history: each rule that ended a wrong count let a few routers refuse for all. Bugs 940 to 945 were found with ties, and the flood proved to have [941](bugs/941-router-still-fetching-a-revision.md) too. The sections below describe the patch before those rules, except where they say otherwise.
 
 ## The problem
 

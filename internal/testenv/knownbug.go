@@ -8,7 +8,7 @@ import "testing"
 func KnownBug(t testing.TB, bug int, failure error) {
 	t.Helper()
 	if failure == nil {
-		t.Errorf("bug %d no longer shows: make this an ordinary test, and update docs/known-issues.md", bug)
+		t.Errorf("bug %d no longer shows: make this an ordinary test, and take it off the known issues in README.md", bug)
 		return
 	}
 	t.Logf("expected failure, bug %d: %v", bug, failure)

@@ -1,7 +1,5 @@
 # 001: 27 of 24,025 swarm scenarios were wrong
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: a limit, that a router which no mixer hears is left out. What could still be built is in bugs 1540 and 1541.
 
 **Found by** the swarm. A model traced all 27 to six causes. In 19 a connected router was out "by proof" of a silence that its own line had not caused.

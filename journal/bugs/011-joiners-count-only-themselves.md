@@ -1,6 +1,6 @@
 # 011: routers that join just before a cut count only themselves
 
-Status: fixed.
+Status: fixed. What is left: such a router has no answer until the cut heals.
 
 **Found by** a model tracing the swarm ([addresses](../addresses.md)).
 

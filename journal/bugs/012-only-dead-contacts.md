@@ -1,6 +1,6 @@
 # 012: a router that restarts with only dead contacts counts only itself
 
-Status: fixed.
+Status: fixed. What is left: routers that lack each other's addresses count as separate sides, even where others could have passed those on.
 
 **Found by** a model tracing the swarm ([finding peers](../finding-peers.md)).
 

@@ -1,6 +1,6 @@
 # 031: a stale usual_count after a crash
 
-Status: fixed.
+Status: fixed. What is left: a power cut can lose five minutes of counts, once the day's ration is spent.
 
 **Known from** the project's own records. A router whose writes are spent restarts alone, and compares with an older count.
 

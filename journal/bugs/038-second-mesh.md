@@ -1,6 +1,6 @@
 # 038: wiped contacts found a second mesh
 
-Status: fixed.
+Status: fixed. What is left: a first router without contacts founds a second mesh if it is wiped behind a cut, and says `whole`.
 
 **Fix.** A router that has contacts never founds unless an operator runs `tidepool found` on it. One with no contact at all still does, as promised. See [stated-founding](../stated-founding.md).
 

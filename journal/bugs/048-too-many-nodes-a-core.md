@@ -1,8 +1,6 @@
 # 048: no answer with hundreds of mixers on one core
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
-Status: open. `TestOpenBusyMachinesAnswerNearlyAll` asks 0.97 of each seed and is expected to fail; `TestAnsweredShare` guards a mean of 0.87 to 0.90. It is much improved in the simulator by [the back-off and the roll call's sparing repeats](../storms.md), and not played on real processes. What follows is from before that.
+Status: open. `TestOpenBusyMachinesAnswerNearlyAll` asks 0.97 of each seed and is expected to fail; `TestAnsweredShare` guards a mean of 0.87 to 0.90. It is much improved in the simulator by [the back-off](../storms.md) and [three rules for the roll call](#the-roll-call-again). Real machines answered 0% and 1.1% at `c1ee506`, and have not been tried since.
 
 **Found by** a model running the rig ([rig](../rig.md)).
 

@@ -1,6 +1,6 @@
 # 063: a router that restarted daily kept half of its month
 
-Status: fixed.
+Status: fixed. What is left: a power cut can lose an hour of history, once the day's ration is spent.
 
 The case that was found is fixed. A narrower one remains.
 

@@ -1,6 +1,6 @@
 # 080: churn under the label is listed as a loss
 
-Status: fixed.
+Status: fixed. What is left: routers that only change their region are listed as a loss for a day.
 
 **Found by** a model reviewing loosened tests ([replaced-tests](../replaced-tests.md)).
 

@@ -1,6 +1,6 @@
 # 104: after one failed read, an intact file was replaced
 
-Status: fixed.
+Status: fixed. What is left: one unreadable file keeps the router out of the mesh until someone mends or removes it.
 
 **Found by** a model testing the operator's tools, and one testing the disk, each with one `EIO` at a start. The record shrank to the next field set, `--join` was lost, a retired key came back, and the token and the month were replaced.
 

@@ -1,6 +1,6 @@
 # 1084: a link passes no doubt on, and a connected router is left out
 
-Status: fixed.
+Status: fixed. What is left: a link that cannot reach the mixer's executors.
 
 **Found by** a model running 560 new scenarios of homes behind gateways, of up to 24 routers, at `ff95593`: `swarm --max-nodes 24 --epochs 1 --seed 8000000015939`. Seven routers serve an exact count of 7, labeled, where 8 ran and were connected.
 

@@ -1,5 +1,5 @@
 # 119: a boot with an unset clock erased columns or points of the saved month
-Status: fixed.
+Status: fixed. What is left: a clock that stays wrong for over 12 hours erases the month's oldest points.
 
 **Found by** a model testing the disk. One answer in 1970 cost a full month its newest point. And since no revision had begun by 1970, that answer came with the first questions, and the month lost every column that a revision had added.
 

@@ -1,6 +1,6 @@
 # 1210: a slow replacement amid refusals passed for a fall to under half
 
-Status: fixed. The numbers were right.
+Status: fixed. The numbers were right. What is left: the case under *Limit*.
 
 **Found by** a model comparing builds with the swarm: `swarm:2000000022576`, at `e7a893e` and at `902dc3e`. Six routers said `partition` for good, though both reasons had ended.
 

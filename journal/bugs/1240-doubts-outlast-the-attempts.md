@@ -1,7 +1,5 @@
 # 1240: on full machines, doubts outlast a pass's attempts
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: open, tried.
 
 **Found by** [the run on 300 machines](../rig.md#300-machines-with-the-flood), and traced by a model in the simulator, with `open/full-machines.json`. That the real run failed in the same way is inferred.

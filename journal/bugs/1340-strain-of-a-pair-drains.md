@@ -1,6 +1,6 @@
 # 1340: the strain of one of two mixers drains away
 
-Status: fixed for a pair. It gave a wrong count.
+Status: fixed for a pair. It gave a wrong count. What is left: among three or more mixers, loss can still drain the strain.
 
 **Found by** the swarm, as `swarm:8000003201232` at `05dba313`, and traced by a model.
 

@@ -1,6 +1,6 @@
 # 138: two groups that meet through one router served the count of one group
 
-Status: fixed.
+Status: fixed. What is left: such groups refuse most ids.
 
 **Found by** a model testing lines, on 17 real processes. Two groups of 8 lost the paths between them, and one router reached both. With `turn = 8` all 17 served an exact count of 9.
 

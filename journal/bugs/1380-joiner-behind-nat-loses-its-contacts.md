@@ -1,6 +1,6 @@
 # 1380: a router behind NAT that no contact answers is left out
 
-Status: fixed, in the simulator's account of sides, as an [independent reading](../third-reading.md#rulings) ruled. The count was right.
+Status: fixed, in the simulator's account of sides, as an [independent reading](../third-reading.md#rulings) ruled. The count was right. What is left: that ruling would also excuse a protocol that passes on too few addresses.
 
 **Found by** a model checking [the mends for sick machines](../sick-machines.md), with them: `swarm --max-nodes 100 --epochs 1 --seed 3401794`. 64 answers lack router 48, and say `partition`.
 

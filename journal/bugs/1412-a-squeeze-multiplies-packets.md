@@ -1,7 +1,5 @@
 # 1412: two seconds of full cores multiply the packets
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed in the simulator, and not yet played on real machines. The squeezed pass itself is still lost in over half of the runs.
 
 **Found by** a model reading [the logs of 300 machines](../rig.md#which-doubts-stand-on-300-machines), where a result that came during the next hand-in began a storm.

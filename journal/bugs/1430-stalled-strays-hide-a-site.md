@@ -1,8 +1,6 @@
 # 1430: stalled strays hide the routers behind them
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
-Status: fixed before it was released.
+Status: fixed. What the first fix left went with bridges, but was never traced, so it may only have been redrawn.
 
 **Found by** a model [reading the changes](../third-reading.md), in the [mend for sick machines](../sick-machines.md).
 

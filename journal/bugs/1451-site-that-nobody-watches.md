@@ -1,7 +1,5 @@
 # 1451: a site with its own executors is left out when its go-between fails
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed. [1453](1453-go-between-without-a-roster.md) has what remains, and the roster's present form.
 
 **Found by** the model that traced [1320](1320-one-way-offers-raise-the-count.md) and [1450](1450-pair-behind-a-mixer-with-an-heir.md), by making their site larger. It has not been seen in the swarm.

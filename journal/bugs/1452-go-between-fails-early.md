@@ -1,7 +1,5 @@
 # 1452: a go-between gives a site the token, and fails before it brings a half back
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed wherever [1451](1451-site-that-nobody-watches.md) is.
 
 **Found by** the model that fixed that bug, by moving the failure. It has not been seen in the swarm.

@@ -1,7 +1,5 @@
 # 1453: among many mixers, a site is still left out when its go-between fails
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: mended at any size of mesh, and open in the three cases under *Left*. It is what remained of [1451](1451-site-that-nobody-watches.md), and has been seen only by construction.
 
 **Found by** the model that fixed that bug.

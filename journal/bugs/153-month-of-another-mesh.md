@@ -1,6 +1,6 @@
 # 153: a moved router served its old mesh's month
 
-Status: fixed.
+Status: fixed. What is left: a move between two meshes of one name whose files have no `id`.
 
 **Found by** a model testing the disk. A router was moved, with its data folder, to a mesh of two, whose month then showed counts of five.
 

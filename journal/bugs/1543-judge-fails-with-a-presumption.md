@@ -1,8 +1,6 @@
 # 1543: a router is left out if the mixer that found it out then fails
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
-Status: fixed. It gave a wrong count.
+Status: fixed, unless all four copies are lost too: see *Left*. It gave a wrong count.
 
 **Found by** a model going through the silent paths of [bug 1](001-wrong-swarm-scenarios.md), where it was listed and had never been shown.
 

@@ -1,8 +1,6 @@
 # 1560: rival winners behind queues pass for a cut
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
-Status: fixed.
+Status: fixed, but for the two cases under *Left*, which no run has shown.
 
 **Found by** a model [reading the changes](../third-reading.md), as routers that `sick-machines` overlooks. At `7dd1ba56` and a 48 s epoch, seed 37800 overlooks 28 in three ids, and 43000 six. Another model traced it.
 

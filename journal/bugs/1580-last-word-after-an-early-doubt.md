@@ -1,7 +1,5 @@
 # 1580: a last word that follows an early doubt is not copied
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed.
 
 **Found by** the model that mended [1412](1412-a-squeeze-multiplies-packets.md), as one overlooked router in a refused result of `squeezed-hand-in`, on a trial build. No run has shown a wrong answer from it.

@@ -1,7 +1,5 @@
 # 1581: a few lost copies start a vigil at every router
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: mended in part. Only a mixer that has seen a queue waits, which keeps little of the gain below. The wait at every mixer redrew nearly all runs, and [one case](../choosing-among-mends.md#the-second-choice) then failed. It was not shown to be the cause, so it should be tried again. The second table is of that wider form.
 
 **Found by** the model that mended [1412](1412-a-squeeze-multiplies-packets.md), in a count of the packets of `load/storm` by the function that sent them.

@@ -1,7 +1,5 @@
 # 1583: an election just before a hand-in starts a storm
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed in the simulator, and not played on real machines. On slower machines some elections still storm: [1701](1701-a-close-election-on-slow-machines.md).
 
 **Found by** the model that mended [1412](1412-a-squeeze-multiplies-packets.md), in two of ten seeds of the storm with 6,000 routers. That is `load/storm.json` with `machine:27-29` cut off. Another model traced it.

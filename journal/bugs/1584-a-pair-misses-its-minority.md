@@ -1,7 +1,5 @@
 # 1584: a pair that keeps its link is left out of a minority's count
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed. It was a wrong answer. [1680](1680-a-majority-leaves-out-a-late-pair.md) is what remains.
 
 **Found by** the model that mended [1412](1412-a-squeeze-multiplies-packets.md), in one of ten new seeds of the storm with 6,000 routers: `load/storm.json` with `machine:27-29` cut off, and `--epoch 48s --epochs 2 --seed 44507`.

@@ -1,7 +1,5 @@
 # 1620: a site behind a bridge silences a mesh that has lost a few
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed before it was released. It came with [bridges](../bridges-on-links.md). No answer is wrong.
 
 **Found by** a model [reading the changes](../fourth-reading.md).

@@ -1,7 +1,5 @@
 # 1622: a queue hides a one-way cut
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed. A router that had to be out was counted in two ids.
 
 **Found by** a model [reading the changes](../fourth-reading.md), at `7dd1ba56`. A one-way cut lasts 0.264 E, while 36 of 40 routers are starved.

@@ -1,7 +1,5 @@
 # 1623: a late pass takes records from behind a one-way cut
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed. Routers that had to be out were counted.
 
 **Found by** a model [reading the changes](../fourth-reading.md). Seed 47544 shows it at `7dd1ba56`.

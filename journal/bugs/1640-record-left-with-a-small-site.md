@@ -1,8 +1,6 @@
 # 1640: a record that is left with a small site's mixer is not counted
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
-Status: open. The count is wrong.
+Status: open. The count is wrong. It has been seen only since bridges and rosters.
 
 **Found by** the model that mended [1620](1620-bridge-silences-a-shrunken-mesh.md).
 

@@ -1,7 +1,5 @@
 # 1641: a site of ten with a few paths silences a mesh of 1,000
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: open. It breaks promise 6, and `7dd1ba56` has it too.
 
 **Found by** the model that mended [1620](1620-bridge-silences-a-shrunken-mesh.md).

@@ -1,7 +1,5 @@
 # 1680: a majority leaves out a pair that finds it late
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: open. It is a wrong answer, shown only by construction.
 
 **Found by** the model that mended [1584](1584-a-pair-misses-its-minority.md), with that bug's test on a side of 70 routers in 100.

@@ -1,7 +1,5 @@
 # 1681: behind a queue, a piece makes no link to another that has answered it
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: open. On a minority it costs an answer ([1584](1584-a-pair-misses-its-minority.md)). On a majority it could lead to [1680](1680-a-majority-leaves-out-a-late-pair.md).
 
 **Found by** the model that mended 1584. Its pair got four replies that named another winner, all while `Congested`, which forbids a link to another side.

@@ -1,7 +1,5 @@
 # 1700: a fault aimed at the leader can miss the winner
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed, by a new aim.
 
 **Found by** the model that traced [1583](1583-an-election-runs-into-the-hand-in.md).

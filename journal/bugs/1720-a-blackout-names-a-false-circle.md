@@ -1,7 +1,5 @@
 # 1720: a mixer's blackout names a circle that is not there
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed. It cost ids, and gave no wrong answer.
 
 **Found by** a model playing `region-cut` at 100,000 routers (`7dd1ba56`, 48 s, seed 46010). The majority lost three ids to two faults, against promise 7. Six runs at 10,000 had lost one in all.

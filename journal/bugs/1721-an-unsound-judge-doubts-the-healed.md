@@ -1,7 +1,5 @@
 # 1721: one judge that saw loss costs the id after a heal
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed where the history shows three slots of the cut. It gave no wrong answer.
 
 **Found by** the model that traced [1720](1720-a-blackout-names-a-false-circle.md), in both of two runs at 100,000.

@@ -1,7 +1,5 @@
 # 1723: a group that was in a refused pass is left out of the next
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: narrowed; the rest is part of [730](730-large-site-left-out.md). It gave a wrong count.
 
 **Found by** `TestASiteWhoseLastPathLosesItsCanvassIsNotLeftOut`, at seed 19, once the mend of [1620](1620-bridge-silences-a-shrunken-mesh.md) met the other changes. That mend had given this case up knowingly.

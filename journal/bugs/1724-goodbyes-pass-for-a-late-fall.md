@@ -1,7 +1,5 @@
 # 1724: a rolling restart passes for a late fall
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed, before any release had it.
 
 **Found by** `TestARollingRestartHidesNoCrash`. A model played its history on each branch, and only that with the rule for [732's](732-one-way-site-amid-loss.md) first pass failed.

@@ -1,6 +1,6 @@
 # 240: groups whose one bridge has no link into one of them answer apart
 
-Status: fixed.
+Status: fixed. What is left: such groups refuse most ids.
 
 **Found by** the model that mended [bug 138](138-one-bridge.md), in the simulator.
 

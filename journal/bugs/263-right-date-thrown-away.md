@@ -1,5 +1,5 @@
 # 263: a value set before its router met the mesh does not age while the router is off
-Status: fixed.
+Status: fixed. What is left: a value whose age is unknown is in no answer until it is set again.
 
 **Found by** a model testing the fix of [184](184-stale-clock-dates-record.md). 3d43e06 has it too. A value was set with a right clock and no link. The router lay off for over `max_age`, then joined, and the value counted. It does so for at most one `max_age` more.
 

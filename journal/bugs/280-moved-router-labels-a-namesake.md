@@ -1,6 +1,6 @@
 # 280: a moved router labeled a young mesh of the same name
 
-Status: fixed.
+Status: fixed. What is left: a move between two meshes of one name whose files have no `id`, as all made by `612102d` and earlier.
 
 **Fix.** `init` writes an id, and what a folder holds under another is dropped. Two files of one name that both lack an id are one mesh by definition. See [stated-founding](../stated-founding.md).
 

@@ -1,6 +1,6 @@
 # 314: a disk that was mounted after the start had its record overwritten
 
-Status: fixed.
+Status: fixed. What is left: a node whose folder is made anew takes no writes until it is restarted.
 
 **Found by** a model testing the operator's tools. The node started on the empty mount point with `--record`. When it came to date those values, it wrote them over the confirmed ones. 3d43e06 does so too.
 

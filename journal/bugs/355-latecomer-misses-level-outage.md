@@ -1,6 +1,6 @@
 # 355: a latecomer misses an outage that a heal makes up for
 
-Status: fixed.
+Status: fixed. What is left: routers that only change their region are listed as a loss for a day.
 
 **Found by** a model testing the clients. Five failed in one region as five returned to another. A router that had started during the cut listed no loss. So does 3d43e06.
 

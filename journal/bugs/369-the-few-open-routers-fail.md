@@ -1,7 +1,5 @@
 # 369: routers are left out when the few that can be dialed fail together
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
 Status: fixed where the router knows an address that it can dial. The rest is a limit.
 
 **Found by** a model running the swarm at all sizes. `swarm:7474100023` overlooked one router. Cut down to 600 routers, 95% behind NAT, with slow lines for 5% and a pause of all mixers, it gave a wrong exact count in 11 of 30 seeds, and overlooked a router in 24. It was seen only in the simulator.

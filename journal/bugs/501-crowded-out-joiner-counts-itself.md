@@ -1,6 +1,6 @@
 # 501: a joiner that a crowd kept out counted only itself
 
-Status: fixed.
+Status: fixed. What is left: such a router has no answer until it meets the mesh again.
 
 **Found by** CI, in seed 1 of `crowd-joins-at-once` at `59a2188`: one router served 1 for 620.
 

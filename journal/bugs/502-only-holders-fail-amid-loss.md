@@ -1,6 +1,6 @@
 # 502: the bound could fail if a record's only holders failed amid heavy loss
 
-Status: fixed.
+Status: fixed. What is left: the doubt must reach the seal.
 
 **Found by** a model measuring what the fixes of [19](019-two-executors-lag.md) and [20](020-only-three-executors-hold.md) left ([bound-holes](../bound-holes.md)).
 The histories of each gave a wrong seal in about 1 of 100 seeds at 20% loss.

@@ -1,6 +1,6 @@
 # 700: a router with a long queue, among slow links, was left out
 
-Status: fixed.
+Status: fixed. What is left: in a larger mesh both early doubts may be lost.
 
 **Found by** a model looking for the causes of [54](054-slow-recovery-in-tiny-meshes.md), in the simulator.
 

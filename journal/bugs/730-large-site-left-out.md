@@ -1,8 +1,6 @@
 # 730: a large site with one path left is left out
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
-Status: open. A site with a few paths is mended in a mesh of up to 640, and in a larger one only by [a patch](../patches/bridges-at-any-size.patch) that is not applied. One whose gateway reaches many of the rest has no bridge, and is still left out if every canvass is lost, which has been seen only by construction.
+Status: open. [Bridges](../bridges-on-links.md) mend a site with a few paths in a mesh of up to 640. A larger mesh needs [a patch](../patches/bridges-at-any-size.patch) that is not applied. A site whose gateway reaches many of the rest has no bridge, and is still left out if every canvass is lost, which has been seen only by construction.
 
 **Found by** the model that mended [607](607-last-path-is-found-late.md), of which it is the rest.
 
@@ -56,6 +54,6 @@ Nearly all other ids are refused. No site in a mesh of over 700 was played. The 
 In the third row each blackout cost a round of trials. In the last, probes and their replies add 3 to 5 B/s, and 13 with the region's cut. The rest of the random cut's rise is mostly doubts, and was not traced. No group was named in those 16 runs.
 
 **Why it is not applied.** With it `swarm:3` recovers too slowly, which fails `TestASliceOfTheSwarm`. No group is named there. About five routers are cut off together for four slots, under a winner of their own that is not yet in office. They are doubted for three ids, and with the patch all three are lost, for two without it.
-On twelve seeds of that scenario from 41600, none recovered too slowly with or without the patch. It should apply once such doubts cost no answer.
+On twelve seeds of that scenario from 41600, none recovered too slowly with or without the patch. That was [1582](1582-a-building-returns-in-a-hand-in.md), which soundings have since mended, and the patch has not been tried with them.
 
 A second reason is [1641](1641-site-of-ten-silences-a-thousand.md): a site of ten that keeps a link stops the passes of a thousand, and the patch is there to keep such links. Too few seeds were played to tell whether it makes that worse.

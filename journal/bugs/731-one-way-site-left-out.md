@@ -1,6 +1,6 @@
 # 731: a site whose direct paths failed one way was left out
 
-Status: fixed.
+Status: fixed. What is left: such a mesh refuses most ids.
 
 **Found by** a model testing the core, on real processes, in 43 of 139 trials. Ten of 28 routers hear the rest, but can send to them only by way of a gateway. An exact 17 or 18 was served, often by all 28.
 

@@ -1,8 +1,6 @@
 # 732: amid loss, a site whose direct paths fail one way is left out
 
-**Mends made after `7dd1ba56`, and most of their tests, are only in [a patch](../choosing-among-mends.md#what-landed). The status below holds with that.**
-
-Status: open only for the first pass after the paths fail, for a site of under a fifth of the side or over 300 routers, and for a site at the end of a chain.
+Status: mended in part. It is open for the first pass after the paths fail, if the site is under a fifth of the side or over 300 routers, and for a site at the end of a chain. Even within those limits, paths that failed in the epoch's fifth slot from the end gave [9 wrong runs of 90](../choosing-among-mends.md#cost-or-redraw).
 
 **Found by** the model that mended [731](731-one-way-site-left-out.md), of which it is the rest: 4 of 60 runs at 10% loss, and 2 of 160 at 1%.
 

@@ -1,6 +1,6 @@
 # 763: The tests' meshes starved each other at each pass
 
-Status: fixed.
+Status: fixed. What is left: on a loaded machine 5 runs of 20 still failed, so CI runs these tests alone.
 
 **Found** by a model that ran two copies of `cmd/tidepool` beside other packages on four cores. Ids were refused, most often in `TestRecordedPacketsAreWorthless`, and routers said that they were overloaded.
 

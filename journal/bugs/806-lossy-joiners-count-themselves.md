@@ -1,6 +1,6 @@
 # 806: joiners that lose the mesh amid heavy loss each count only themselves
 
-Status: fixed.
+Status: fixed. What is left: on a lossy line a joiner that is cut off within a whole epoch has no answer until the cut heals.
 
 **Found by** a model running the swarm on `612102d`, as `swarm:6262000903`. It is not bug 12, as was guessed.
 

@@ -1,6 +1,6 @@
 # 872: the rig held routers that their machine had starved to be running
 
-Status: fixed, in the lab.
+Status: fixed, in the lab. What is left: that excuse is wide, and in one run on 300 machines left 98% of the answers with only the weak check.
 
 **Found by** a model that saw 40 processes on two busy cores serve an exact 38.
 

@@ -1,6 +1,6 @@
 # 890: a joiner took its peers' NAT for loss, and refused for good
 
-Status: fixed.
+Status: fixed. What is left: some runs of the swarm still recover slowly ([55](055-swarm-refusals.md)).
 
 **Found by** `TestRace/joiners-outlive-the-open`. The fix of [806](806-lossy-joiners-count-themselves.md) had taken its runs without an answer from 6 to 22 of 400.
 

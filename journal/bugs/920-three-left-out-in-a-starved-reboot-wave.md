@@ -1,6 +1,6 @@
 # 920: three routers are left out in a wave of reboots on saturated cores
 
-Status: closed. Under both engines, like omissions were pauses, which the promises allow. The first three left no record of stalls, so for them that is inferred. The gap in the lab is mended.
+Status: open, not tried. Under both engines, like omissions were stalls, which the promises allow as pauses at any length, though nobody paused those routers. If all stall, an exact 32 for 40 can be served where it used to be refused. The first three left no record of stalls, so for them the cause is inferred.
 
 **Found by** a model in [the recorded check](../recorded-check.md), at fe2799a: `outages` with seed 92020, 1,000 processes on three cores, a 28 s epoch, 1% loss, half behind a firewall.
 

@@ -1,6 +1,6 @@
 # 940: a slow and lossy line passed for a cut
 
-Status: fixed with ties, in the simulator.
+Status: seen only with [ties](../ties.md), an engine that was rejected. The fix and its test below are in that patch alone. Its seed is right under the flood, played once. That does not rule it out, since the flood proved to have 941.
 
 **Found by** a model running the swarm: `swarm:2000000080528`, `8000000081119` and `8000000080122`.
 

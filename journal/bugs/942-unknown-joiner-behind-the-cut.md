@@ -1,6 +1,6 @@
 # 942: a router served the mesh's answer though a joiner had shared its cut
 
-Status: fixed with ties, in the simulator.
+Status: seen only with [ties](../ties.md), an engine that was rejected. The fix below is in that patch alone. It has not been looked for under the flood. That does not rule it out, since the flood proved to have 941.
 
 **Found by** a model running the swarm: `swarm:60219`.
 

@@ -1,6 +1,6 @@
 # 943: a side of three answered without the one that had given way
 
-Status: fixed with ties, in the simulator.
+Status: seen only with [ties](../ties.md), an engine that was rejected. The fix and its test below are in that patch alone. Its seed is right under the flood, played once. That does not rule it out, since the flood proved to have 941.
 
 **Found by** a model running the swarm: `swarm:95744`.
 

@@ -1,6 +1,6 @@
 # 944: a new router moved to the other side of a healed cut
 
-Status: partly fixed with ties.
+Status: seen only with [ties](../ties.md), an engine that was rejected. The partial fix and its test below are in that patch alone. Its seed is right under the flood, played once. That does not rule it out, since the flood proved to have 941.
 
 **Found by** a model running the swarm: `swarm:96784`.
 

@@ -1,0 +1,11 @@
+# 2300: going back to an earlier release sets aside the contacts and the history
+
+Status: open, not tried.
+
+**Found by** a model that listed what the project's own records admit, in [the entry on logs](../flash-log.md).
+
+Release `612102d` and earlier cannot read `state` and `history` as logs. They set both aside, so the router loses its contacts, its side's size and its month of history. They ignore `privacy` too.
+
+No change to this program can teach an earlier one. The way back is to restore a backup that the earlier release made.
+
+**Test.** None.

@@ -1,0 +1,9 @@
+# 2314: the same districts always lose their medians
+
+Status: open, not tried.
+
+**Found by** the model that built [percentiles](../percentiles-without-bins.md).
+
+An answer has room for 3,500 numbers. With 400 districts and 8,000 routers all means are served, but only 95 medians. The others say `"omitted": "limit"`, and are the same in every answer.
+
+**Test.** None.

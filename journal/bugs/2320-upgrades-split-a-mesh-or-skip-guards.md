@@ -1,0 +1,11 @@
+# 2320: an upgrade splits the mesh, or skips newer guards
+
+Status: open, not tried.
+
+**Found by** a model that listed what the project's own records admit.
+
+Each release up to `b1624841` has a packet format of its own, so old and new routers form two sides until all are upgraded.
+
+Later releases share format 6, and an earlier one ignores the fields that it does not know. So while a mesh has both, it can give the wrong answers of the earlier one, as in [1453](1453-go-between-without-a-roster.md).
+
+**Test.** `TestAGoBetweenFailsWhereNoRosterIsKept` in `mixing` is an expected failure.

@@ -1,0 +1,14 @@
+# 2327: tests that were loosened
+
+Status: open, not tried.
+
+**Found by** a model that listed what the project's own records admit.
+
+| Bug | Its test |
+| --- | --- |
+| 42 | May refuse in two seeds of eight, where it allowed none in 30 |
+| 49 | Three seeds, for 80 |
+| 41 | Its floor was withdrawn when it went red |
+| 362 | Its floor is halved |
+
+**Test.** The expected failures of 41 and 362 keep their former limits.

@@ -1,0 +1,9 @@
+# 2330: what the simulator only models
+
+Status: open, not tried.
+
+**Found by** a model that listed what the project's own records admit.
+
+The simulator runs the shipped protocol, but only a model of the packet envelope, so it could not show [366](366-clock-a-minute-slow-never-joins.md) or [65](065-recordings-at-a-stale-boot.md). Its model of busy machines [has mispredicted each run on real ones](../rig.md).
+
+**Test.** None.
