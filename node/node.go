@@ -33,7 +33,7 @@ type Config struct {
 	Listen string
 	// Join lists members to contact besides the mesh file's. It is remembered, until it is given as "none".
 	Join []string
-	// Record is the first record as JSON. It is ignored once Dir has held one.
+	// Record is the first record as JSON. It is ignored if Dir holds one, even a damaged one.
 	Record string
 
 	// HTTP is the address of the API and the page; empty means none.

@@ -790,7 +790,7 @@ components:
             type: object
             required: [class, bins]
             properties:
-              class: {type: string}
+              class: {type: string, description: 'Empty for a linear model, whose target and features are only in text.'}
               bins:
                 type: object
                 additionalProperties: {type: array, items: {type: number}}

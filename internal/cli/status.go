@@ -124,7 +124,7 @@ func describePass(p *tidepool.Pass) string {
 
 func acceptLossesCommand(env Env, flags *flag.FlagSet) action {
 	connect := writer(flags)
-	force := flags.Bool("force", false, "do it even on a side of under half, which may only be cut off")
+	force := flags.Bool("force", false, "do it even with no peer, no answer or a side of under half, which may only be cut off")
 	return func(ctx context.Context, _ []string) error {
 		client, err := connect()
 		if err != nil {
