@@ -76,6 +76,7 @@ func (d *Daemon) begin(f folder) error {
 		return err
 	}
 	state := f.state.For(file)
+	f.revisions = d.ownRevisions(f)
 	join := d.joinFrom(f, state)
 	contacts, err := parseSeeds(slices.Concat(file.Contacts, join))
 	if err != nil {

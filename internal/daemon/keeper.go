@@ -14,6 +14,7 @@ import (
 // keep does the chores that may block, after each result and every quarter epoch, until ctx ends or the data folder is supplanted.
 func (d *Daemon) keep(ctx context.Context) error {
 	var retries backoff
+	d.logOverruledMinGroup()
 	for !d.store.Supplanted() {
 		active, _ := d.Revisions()
 		d.saveAges(active.Questions, false)
