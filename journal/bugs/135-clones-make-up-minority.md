@@ -1,6 +1,6 @@
 # 135: clones of an image ended a minority's label
 
-Status: fixed.
+Status: fixed. What is left: a copy that keeps its token still passes for the original.
 
 **Found by** a model testing the operator's tools. Seven routers flashed by the guide joined 3 of 10, and they said `whole`.
 
