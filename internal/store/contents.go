@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 )
@@ -49,8 +50,10 @@ func readSound(dir string) (Contents, error) {
 	var damaged []string
 	for _, f := range Files() {
 		if c[f] == nil {
-			if _, err := readFile(filepath.Join(dir, string(f+asideSuffix))); !errors.Is(err, fs.ErrNotExist) {
+			if _, err := os.Lstat(filepath.Join(dir, string(f+asideSuffix))); err == nil {
 				c.Lose(f)
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
 			}
 		} else if err := f.check(c[f]); err != nil {
 			damaged = append(damaged, fmt.Sprintf("%s (%v)", f, err))

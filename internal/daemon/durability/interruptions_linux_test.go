@@ -56,7 +56,8 @@ func TestEveryOperationAgainstEveryInterruptionAtEachSystemCall(t *testing.T) {
 	installed := m.start(t, used.AfterCrash(t))
 	must(t, installed.key(tidepool.KeyInstall, keyC))
 	installed.kill()
-	// One at a time, since starting processes keeps a core busy.
+	run, wait := fewAtATime(t)
+	defer wait()
 	for name, op := range map[string]operation{
 		"backup":                  backingUp(t, used),
 		"restore to a new disk":   m.restoring(t, used, emptyDisk(t), holdings),
@@ -70,7 +71,7 @@ func TestEveryOperationAgainstEveryInterruptionAtEachSystemCall(t *testing.T) {
 		"first start of an image": m.starting(t, imageOf(t, original)),
 		"first start of a backup": m.starting(t, remove(t, used.AfterCrash(t), store.PrivacyChosen, store.SpareRecord, store.SpareKeys)),
 	} {
-		t.Run(name, op.interruptEverywhere)
+		run(name, op.interruptEverywhere)
 	}
 }
 
@@ -82,6 +83,7 @@ func (op operation) interruptEverywhere(t *testing.T) {
 	judged, replies := map[string]bool{}, map[reply]bool{}
 	for name, strike := range interruptions {
 		for at, reached := 0, true; reached && !t.Failed(); at++ {
+			reached = false
 			t.Run(fmt.Sprint(name, " at call ", at), func(t *testing.T) {
 				disk, since := op.base.AfterCrash(t), -at-1
 				told := op.run(t, disk, func() {

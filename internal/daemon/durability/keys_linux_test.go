@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -154,4 +156,31 @@ func TestWithBothCopiesOfTheKeysLostNoRetiredKeyReturnsUnasked(t *testing.T) {
 		m.settle(t, disk, "file")
 		m.start(t, disk).hasKeys(keyC)
 	}
+}
+
+// afe30fa noted no start's key. Its folder is the same whether it last ran with the edited file's keyC, as here, or with keyB.
+func TestAnUpgradeFromTheFirstReleaseKeepsAKeyThatItTookFromTheFile(t *testing.T) {
+	m, dir := newMesh(t), t.TempDir()
+	m.putKeys(t, keyC)
+	folder, err := store.Open(dir)
+	must(t, err)
+	folder.LoadToken()
+	must(t, cmp.Or(folder.Save(store.Keys, map[string]any{"keys": []mesh.Key{keyB, keyC}, "file_keys": []string{keyA.String()}}), folder.Close()))
+	status, err := m.start(t, faultydisk.New(t, dir)).Status(t.Context())
+	if must(t, err); status.Keys[0].Fingerprint != keyC.String() {
+		err = errors.New("the key that the mesh file had replaced is in use again")
+	}
+	testenv.KnownBug(t, 356, err)
+}
+
+// 612102d goes by a ring only if that names the mesh file's keys as of its write, or has retired them.
+func TestARingInMidReplacementTells612102dToGoByIt(t *testing.T) {
+	m := newMesh(t)
+	r := m.start(t, emptyDisk(t))
+	must(t, cmp.Or(r.key(tidepool.KeyInstall, keyB), r.key(tidepool.KeyUse, keyB)))
+	ring, err := os.ReadFile(filepath.Join(r.disk.Dir, string(store.Keys)))
+	if must(t, err); !strings.Contains(string(ring), keyA.String()) {
+		err = errors.New("it would take the mesh file for a later edit, and undo both steps")
+	}
+	testenv.KnownBug(t, 2010, err)
 }

@@ -19,6 +19,7 @@ import (
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/daemon"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv/faultydisk"
 )
@@ -204,5 +205,19 @@ func TestAPointSinceTheDailyWriteOutlastsAPowerCut(t *testing.T) {
 	r.kill()
 	if got := points(start(disk.AfterPowerCut(t))); got != 3 {
 		t.Errorf("the month has %d of 3 points", got)
+	}
+}
+
+// As after an upgrade from 3d43e06, whose state stays the log's snapshot.
+func TestDamageToTheStateRevivesNoFormerJoin(t *testing.T) {
+	m, disk, former, last := newMesh(t), emptyDisk(t), address(), address()
+	m.start(t, disk, "--join", last).kill()
+	folder, err := store.Open(disk.Dir)
+	must(t, err)
+	must(t, cmp.Or(folder.Save(store.State, saving.State{Join: []string{former}}), folder.Append(store.State, saving.State{Join: []string{last}}), folder.Close()))
+	flip(t, filepath.Join(disk.Dir, string(store.State)), 5)
+	m.start(t, disk).stop(syscall.SIGTERM)
+	if join := textsIn(disk.Dir)[string(store.Join)]; !strings.Contains(join, `"value":["`+last) {
+		t.Errorf("the router goes by %s", join)
 	}
 }

@@ -67,10 +67,8 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 	joining := spentDisk(t)
 	m.start(t, joining, "--join", address()).kill()
 	put := func(r *router) error { return errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0}`))) }
-	// Starting processes keeps a core busy for each write, so a sixth of the cores do it. Other packages' real meshes need the rest.
-	cores := make(chan struct{}, (runtime.GOMAXPROCS(0)+5)/6)
-	var writes sync.WaitGroup
-	defer writes.Wait()
+	run, wait := fewAtATime(t)
+	defer wait()
 	for name, tr := range map[string]trial{
 		"first record":   {base: spentDisk(t), write: put},
 		"put":            {base: used, write: put},
@@ -87,12 +85,21 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 		"accept-losses":  {base: used, write: func(r *router) error { return r.ForceAcceptLosses(t.Context()) }},
 	} {
 		tr.mesh = m
+		run(name, tr.runEveryMishap)
+	}
+}
+
+// fewAtATime runs subtests on a sixth of the cores. Starting processes keeps a core busy for each, and other packages' real meshes need the rest.
+func fewAtATime(t *testing.T) (run func(name string, test func(*testing.T)), wait func()) {
+	cores := make(chan struct{}, (runtime.GOMAXPROCS(0)+5)/6)
+	var tests sync.WaitGroup
+	return func(name string, test func(*testing.T)) {
 		cores <- struct{}{}
-		writes.Go(func() {
-			t.Run(name, tr.runEveryMishap)
+		tests.Go(func() {
+			t.Run(name, test)
 			<-cores
 		})
-	}
+	}, tests.Wait
 }
 
 func (tr *trial) runEveryMishap(t *testing.T) {
