@@ -59,3 +59,25 @@ func TestRevisingFromALaptopWithNoNode(t *testing.T) {
 	}
 	contains(t, r.query("revision", "show"), "revision 2 follows", "[fields.clients]", "[fields.ping_ms]")
 }
+
+func TestNumbersOfTwoUnitsAreNotAveragedTogether(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	routers := m.grow(3)
+	first := routers[0]
+	first.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 3) })
+	draft := strings.Replace(first.query("revision", "show"), "Mbit/s", "kbit/s", 1)
+	first.change("revision", "submit", m.write("signed", first.query("revision", "sign", m.write("new.toml", draft), "--in", (2*epoch).String())))
+	routers[1].change("record", "set", "uplink_mbps=25") // as a daily measurement might, while the revision waits
+	first.awaitStats("left out the old numbers", func(a *tidepool.Answer) bool {
+		return a.Revision == 1 && exactly(a, 3) && a.Fields["uplink_mbps"].Count == tidepool.Number{Served: true}
+	})
+	first.change("record", "set", "uplink_mbps=10000")
+	restarted := m.start(routers[1].crash())
+	restarted.awaitProblem("value_missing")
+	contains(t, restarted.query("status"), "its unit is Mbit/s, and the field's is kbit/s")
+	restarted.awaitStats("counted only the new number", func(a *tidepool.Answer) bool {
+		uplink := a.Fields["uplink_mbps"]
+		return exactly(a, 3) && uplink.Count.Value == 1 && uplink.Mean != nil && uplink.Mean.Value == 10000
+	})
+}

@@ -98,7 +98,8 @@ func TestPageShowsEachFigureInTheUnitOfItsOwnRevision(t *testing.T) {
 	lines := slices.Repeat([]mesh.Record{line(20, 0.02, "north"), line(20, 0.04, "north")}, 2)
 	node.serve(node.result(firstEpoch, lines, nil))
 	node.answer("mean(uplink_mbps), min(loss), variance(loss), top 1 loss, count(loss)", lines, 0)
-	node.file = must(mesh.Parse([]byte(otherUnits)))
+	old := node.file.Revision.Questions
+	node.file, node.adjust = must(mesh.Parse([]byte(otherUnits))), quickPolls
 	node.newest, node.record = node.file.Revision, line(30_000, 3, "north")
 	node.serve(node.result(firstEpoch+1, slices.Repeat([]mesh.Record{node.record}, 4), nil))
 	page := node.openPage(t)
@@ -108,6 +109,9 @@ func TestPageShowsEachFigureInTheUnitOfItsOwnRevision(t *testing.T) {
 	page.Click("#mean-loss")
 	page.Hides("Figures in another unit are left out")
 	page.Check("units")
+
+	node.change(func() { node.record = must(old.ParseRecord([]byte(`{"uplink_mbps": 18.5, "loss": 0.015}`), node.now)) })
+	page.Shows("18.5Mbit/s", "1.5%", "Not counted: its unit is Mbit/s, and the field's is kbit/s")
 }
 
 var otherUnits = fmt.Sprintf(`name = "lanternmesh"

@@ -6,6 +6,7 @@ import (
 
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/store"
 )
 
@@ -77,7 +78,12 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	defer d.changing.Unlock()
 	active, newest := d.Revisions()
 	now := d.recordMoment()
-	patched, err := patchUnder([]*mesh.Revision{newest, active}, base(), object, now.Time)
+	// Numbers are in the units of the next answer, unless only other questions allow them.
+	next := active
+	if !now.Time.Before(protocol.EpochID(newest.FromEpoch - 1).End(d.cfg.Mesh.Epoch)) {
+		next = newest
+	}
+	patched, err := patchUnder([]*mesh.Revision{next, newest, active}, base(), object, now.Time)
 	if err != nil {
 		return mesh.Record{}, api.Invalid(err)
 	}
@@ -110,11 +116,16 @@ func (d *Daemon) recordMoment() mesh.Moment {
 	return d.ages.Moment(d.node, now, d.linked)
 }
 
-// saveAges writes the record again if the disk is to know more of its values' ages.
+// saveAges writes the record again if the disk is to know more of its values' ages, or their units.
 func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	if d.ages.Renew(d.record, q, d.recordMoment(), d.cfg.Mesh.Epoch, stopping) {
+	record, now := q.WithUnits(d.record), d.recordMoment()
+	learned := !record.Equal(d.record)
+	if learned {
+		d.ages.Saved = record.Stored(now, d.ages.Process)
+	}
+	if learned || d.ages.Renew(record, q, now, d.cfg.Mesh.Epoch, stopping) {
 		d.store.Keep(store.Record, d.ages.Saved)
 		if !stopping {
 			d.useRecord(mesh.Record(d.ages.Saved))

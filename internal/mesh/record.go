@@ -22,6 +22,7 @@ type Record struct {
 type entry struct {
 	name  string
 	value Value
+	unit  Unit
 	setAt int64 // Unix milliseconds; 0 if unknown
 	// since is the uptime at which it was set, or at which saved was true. That is negative for an earlier process.
 	since time.Duration
@@ -103,8 +104,11 @@ func (r Record) Equal(other Record) bool {
 
 // With returns r with one value set at the given time. One set at the zero time ages from the process's start: see Dated.
 func (r Record) With(name string, v Value, at time.Time) Record {
-	e := entry{name: name, value: v, setAt: unixMilli(at)}
-	i, ok := r.find(name)
+	return r.with(entry{name: name, value: v, setAt: unixMilli(at)})
+}
+
+func (r Record) with(e entry) Record {
+	i, ok := r.find(e.name)
 	rest := r.entries[i:]
 	if ok {
 		rest = rest[1:]
@@ -137,7 +141,7 @@ func unixMilli(t time.Time) int64 {
 // Current returns the field's value, and whether it counts at the given time. At the zero time none is too old.
 func (f *Field) Current(r Record, at time.Time) (Value, bool) {
 	i, ok := r.find(f.Name)
-	if !ok || !f.Allows(r.entries[i].value) || f.mayHaveExpired(&r.entries[i], at) {
+	if !ok || f.inOtherUnit(&r.entries[i]) || !f.Allows(r.entries[i].value) || f.mayHaveExpired(&r.entries[i], at) {
 		return Value{}, false
 	}
 	return r.entries[i].value, true
@@ -179,19 +183,20 @@ func (q *Questions) Current(r Record, at time.Time) Record {
 func (q *Questions) Lapses(r Record, at time.Time) []tidepool.Lapse {
 	var lapses []tidepool.Lapse
 	for _, e := range r.entries {
-		name, v := e.name, e.value
-		var why string
-		switch f := q.Field(name); {
+		lapse := tidepool.Lapse{Field: e.name}
+		switch f := q.Field(e.name); {
 		case f == nil:
-			why = "the questions in force do not have this field"
-		case !f.Allows(v):
-			why = "not allowed by the questions in force: " + f.objection(v).Error()
+			lapse.Why = "the questions in force do not have this field"
+		case f.inOtherUnit(&e):
+			lapse.Why, lapse.Unit = f.whyOtherUnit(&e), string(e.unit)
+		case !f.Allows(e.value):
+			lapse.Why = "not allowed by the questions in force: " + f.objection(e.value).Error()
 		case f.mayHaveExpired(&e, at):
-			why = f.whyExpired(&e)
+			lapse.Why = f.whyExpired(&e)
 		default:
 			continue
 		}
-		lapses = append(lapses, tidepool.Lapse{Field: name, Why: why})
+		lapses = append(lapses, lapse)
 	}
 	return lapses
 }

@@ -19,7 +19,7 @@ const figures = (field) => mapped(field, (value, key) => {
 });
 
 // inOwnUnit changes something that names its unit, if that is a fraction.
-const inOwnUnit = (item, change) => (item.unit === "fraction" ? { ...change(item), unit: "%" } : item);
+const inOwnUnit = (item, change = (same) => same) => (item.unit === "fraction" ? { ...change(item), unit: "%" } : item);
 
 function asked(answer) {
   const cell = (figure, name) => {
@@ -27,18 +27,21 @@ function asked(answer) {
     return unit === "fraction" ? scaled(figure, POWERS[kind]) : figure;
   };
   const rows = answer.rows.map((row) => ({ ...row, figures: mapped(row.figures, cell) }));
-  return { ...answer, rows, columns: answer.columns.map((column) => inOwnUnit(column, (same) => same)) };
+  return { ...answer, rows, columns: answer.columns.map((column) => inOwnUnit(column)) };
 }
 
 export function inPercent(data) {
   const { questions, answer, history } = data;
   const fractions = new Set(Object.keys(questions.fields).filter((name) => questions.fields[name].fraction || questions.fields[name].unit === "fraction"));
   const byName = (object, change) => mapped(object, (value, name) => (fractions.has(name) ? change(value) : value));
+  const setIn = (name) => data.lapses?.find((lapse) => lapse.field === name)?.unit;
+  const isFraction = (name) => (setIn(name) ? setIn(name) === "fraction" : fractions.has(name));
   const each = (means) => means?.map((mean) => inOwnUnit(mean, figures));
   const ranks = data.ranks?.map((rank) => (fractions.has(rank.field) ? figures(rank) : rank));
   return {
     ...data,
-    record: byName(data.record, scaled),
+    record: mapped(data.record, (value, name) => (isFraction(name) ? scaled(value) : value)),
+    ...(data.lapses && { lapses: data.lapses.map((lapse) => inOwnUnit(lapse)) }),
     questions: {
       fields: byName(questions.fields, (field) => ({ ...field, unit: "%" })),
       models: mapped(questions.models, (model) => ({ ...model, bins: byName(model.bins, scaled) })),

@@ -31,7 +31,7 @@ export function standing(data) {
   const line = ([name, v]) =>
     html("div.standing",
       html("h3", titleOf(data, name)),
-      big(words.format(v), unitOf(data, name)),
+      big(words.format(v), lapse(name)?.unit ?? unitOf(data, name)),
       html("div.answered", lapse(name) && note(`Not counted: ${lapse(name).why}`), ranksOf(name).length > 0 && comparison(data, name, ranksOf(name))));
   const tag = ([name, v]) => html("span.tag", `${titleOf(data, name)}: `, html("b", v), lapse(name) ? " (not counted)" : groupOf(data, name) !== v && ` (counted as ${groupOf(data, name)})`);
   return html("section.card", { id: "standing" },

@@ -1,0 +1,26 @@
+package mesh
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// A number means nothing without its unit, and a revision converts none. So each keeps the unit that it was set in, and
+// counts only while its field has that one. A number that was set in none takes the first that its field is given.
+
+func (f *Field) inOtherUnit(e *entry) bool {
+	return e.unit != "" && f.Kind == KindNumber && e.unit != f.In()
+}
+
+func (f *Field) whyOtherUnit(e *entry) string {
+	return fmt.Sprintf("its unit is %s, and the field's is %s; set it again", e.unit, cmp.Or(f.In(), "not named"))
+}
+
+// WithUnits returns r with the units of the questions on the values that have none yet.
+func (q *Questions) WithUnits(r Record) Record {
+	return r.edited(func(e *entry) {
+		if f := q.Field(e.name); e.unit == "" && f != nil && f.Allows(e.value) {
+			e.unit = f.In()
+		}
+	})
+}
