@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -69,8 +71,12 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	dir, err := filepath.Abs(cfg.Dir) // the program may change its working directory
+	if err != nil {
+		return nil, fmt.Errorf("data folder: %w", err)
+	}
 	settings := daemon.Config{
-		Mesh: file, Dir: cfg.Dir, Listen: cmp.Or(cfg.Listen, DefaultListen), Join: cfg.Join, FirstRecord: cfg.Record,
+		Mesh: file, Dir: dir, Listen: cmp.Or(cfg.Listen, DefaultListen), Join: cfg.Join, FirstRecord: cfg.Record,
 		HTTP: cfg.HTTP, ReadOnlyHTTP: cfg.ReadOnlyHTTP, ReadOnlyDevice: cfg.ReadOnlyDevice, HTTPNames: cfg.HTTPNames,
 		Version: cfg.Version, Resolver: net.DefaultResolver, Log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 	}

@@ -126,6 +126,15 @@ func TestLeaveFreesTheFolderAndThePortsOfAProgramThatStartsOthers(t *testing.T) 
 	}
 }
 
+func TestARelativeFolderStaysWhereItWasAtTheStart(t *testing.T) {
+	t.Chdir(t.TempDir())
+	n := start(t, "data")
+	t.Chdir(t.TempDir())
+	if _, err := n.PutRecord(t.Context(), []byte(`{"uplink_mbps": 7}`)); err != nil {
+		t.Error(err)
+	}
+}
+
 // faultyLog panics at the first line about a problem, in one of the node's own goroutines.
 type faultyLog struct{ failed atomic.Bool }
 

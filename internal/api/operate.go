@@ -91,7 +91,7 @@ func (s *Server) changeKey(r *http.Request, body []byte) (reply, error) {
 	}
 	var request tidepool.KeyRequest
 	// The decoder's own message is left out: it may quote part of a key.
-	if json.Unmarshal(body, &request) != nil || request.Key == "" {
+	if json.Unmarshal(body, &request) != nil || request.Key == "" || refuseRepeats(body) != nil {
 		return reply{}, fail(http.StatusBadRequest, `the body must be {"key": "..."}`)
 	}
 	if err := s.cfg.Node.ChangeKey(step, request.Key); err != nil {

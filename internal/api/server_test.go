@@ -174,6 +174,7 @@ func TestOperatorsCommands(t *testing.T) {
 	}
 	send(t, client, "POST", "/v1/keys/lose", `{"key": "k"}`).want(t, 404, "install, use and retire")
 	send(t, client, "POST", "/v1/keys/use", `k`).want(t, 400)
+	send(t, client, "POST", "/v1/keys/use", `{"key": "a", "key": "b"}`).want(t, 400)
 
 	remote := httptest.NewRequest(http.MethodPost, "/v1/keys/install", strings.NewReader(`{"key": "k"}`)) // its RemoteAddr is not loopback
 	remote.Header.Set("Authorization", "Bearer "+testToken)
