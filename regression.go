@@ -2,6 +2,7 @@ package tidepool
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 )
@@ -35,5 +36,9 @@ type Fitted struct {
 
 // PredictNumber applies a linear model to a record, given as a JSON object that has all of its features.
 func (c Client) PredictNumber(ctx context.Context, model string, object []byte) (Fitted, error) {
-	return call[Fitted](ctx, c, http.MethodPost, "/v1/models/"+url.PathEscape(model)+"/predict", object)
+	f, err := call[Fitted](ctx, c, http.MethodPost, "/v1/models/"+url.PathEscape(model)+"/predict", object)
+	if err == nil && f.Target == "" {
+		return Fitted{}, fmt.Errorf("%s is a classifier, which gives no number", f.Model)
+	}
+	return f, err
 }

@@ -46,9 +46,20 @@ func AskOf(run protocol.Run, length time.Duration) tidepool.Ask {
 func (s *Server) getAsks(*http.Request, []byte) (reply, error) {
 	out := tidepool.Asks{Asks: []tidepool.Ask{}}
 	for _, run := range s.cfg.Node.Asks() {
-		out.Asks = append(out.Asks, AskOf(run, s.cfg.Epoch))
+		out.Asks = append(out.Asks, s.askOf(run))
 	}
 	return jsonReply(http.StatusOK, out)
+}
+
+// askOf gives the answer the scope of its standing one.
+func (s *Server) askOf(run protocol.Run) tidepool.Ask {
+	ask := AskOf(run, s.cfg.Epoch)
+	if ask.Answer != nil {
+		s.answers.mu.Lock()
+		defer s.answers.mu.Unlock()
+		s.answers.markAlone(&ask.Answer.Heading, ask.Answer.Count)
+	}
+	return ask
 }
 
 func (s *Server) findAsk(name string) (protocol.Run, error) {
@@ -65,7 +76,7 @@ func (s *Server) askReply(name string) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	return jsonReply(http.StatusOK, AskOf(run, s.cfg.Epoch))
+	return jsonReply(http.StatusOK, s.askOf(run))
 }
 
 func (s *Server) getAsk(r *http.Request, _ []byte) (reply, error) {

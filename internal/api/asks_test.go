@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,3 +127,42 @@ unit = "%%"
 type = "category"
 values = ["north"]
 `, base64.StdEncoding.EncodeToString(bytes.Repeat([]byte("key!"), 8)))
+
+func TestAOneOffAnswerSaysThatItsRouterIsAlone(t *testing.T) {
+	node := newFakeNode(t)
+	node.adjust = func(s *tidepool.Status) { s.Links = nil }
+	node.serve(node.result(firstEpoch, fourLines[:1], nil))
+	node.answer("count", fourLines[:1], 0)
+	c := connect(t, node.server().Handler())
+	listed := must(c.Asks(t.Context()))[0]
+	if scope := must(c.Stats(t.Context())).Scope; !scope.Alone || listed.Answer.Scope != scope || must(c.Asked(t.Context(), listed.ID)).Answer.Scope != scope {
+		t.Errorf("the scope is %+v, and the standing answer's %+v", listed.Answer.Scope, scope)
+	}
+}
+
+func TestPageTakesTheUnitsOfARevisionThatHasWonAConflict(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.adjust = quickPolls
+	node.serve(node.result(firstEpoch, fourLines, nil))
+	page := node.openPage(t)
+	page.Shows("Mbit/s")
+	node.change(func() { node.file = must(mesh.Parse([]byte(otherUnits))) }) // under the same number
+	node.serve(node.result(firstEpoch+1, fourLines[:3], nil))
+	page.Shows("kbit/s")
+	page.Hides("Mbit/s")
+}
+
+func TestEachKindOfModelRefusesTheOtherKindOfPrediction(t *testing.T) {
+	node := newFakeNode(t)
+	node.file = must(mesh.Parse(append(node.file.Text(), "\n[models.fit]\ntype = 'linear'\ntarget = 'loss'\nfeatures = ['uplink_mbps']\n"...)))
+	node.serve(node.result(firstEpoch, node.randomLines(50), nil))
+	c, record, classifier := connect(t, node.server().Handler()), []byte(`{"uplink_mbps": 5}`), node.file.Revision.Questions.Models[0].Name
+	must(c.Predict(t.Context(), classifier, record))
+	must(c.PredictNumber(t.Context(), "fit", record))
+	_, linear := c.Predict(t.Context(), "fit", record)
+	_, classes := c.PredictNumber(t.Context(), classifier, record)
+	if !strings.Contains(fmt.Sprint(linear), "is a linear model") || !strings.Contains(fmt.Sprint(classes), "is a classifier") {
+		t.Errorf("got %v and %v", linear, classes)
+	}
+}

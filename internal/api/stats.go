@@ -121,6 +121,13 @@ func (c *answerCache) wasUnlinked(epoch protocol.EpochID) bool {
 	return entry.was
 }
 
+// markAlone completes the scope of any kind of answer. The caller holds mu.
+func (c *answerCache) markAlone(h *tidepool.Heading, count tidepool.Number) {
+	if count.AtMostOne() && c.wasUnlinked(protocol.EpochID(h.Epoch.ID)) {
+		h.Scope.Alone = true
+	}
+}
+
 func (c *answerCache) get(result *protocol.Result) (*rendered, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -131,9 +138,7 @@ func (c *answerCache) get(result *protocol.Result) (*rendered, error) {
 		}
 	}
 	answer := AnswerOf(result, c.epoch)
-	if answer.Count.AtMostOne() && c.wasUnlinked(result.Epoch) {
-		answer.Scope.Alone = true
-	}
+	c.markAlone(&answer.Heading, answer.Count)
 	out, err := jsonReply(http.StatusOK, answer)
 	if err != nil {
 		return nil, err

@@ -31,8 +31,6 @@ func classifyCommand(env Env, flags *flag.FlagSet) action {
 		switch {
 		case err != nil:
 			return err
-		case prediction.Class == "":
-			return fmt.Errorf("%s is a linear model, which has no classes; `tidepool model score %[1]s` prints it", prediction.Model)
 		case *asJSON:
 			return printJSON(env.Stdout, prediction)
 		}

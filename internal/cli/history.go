@@ -43,10 +43,16 @@ func historyCommand(env Env, flags *flag.FlagSet) action {
 			return err
 		case *asJSON:
 			return printJSON(env.Stdout, trend)
-		case *asCSV:
-			return printHistoryCSV(env.Stdout, trend, *group)
 		}
-		return printHistory(env.Stdout, trend, *group, losses)
+		inForce, err := questionsOf(ctx, client)
+		if err != nil {
+			return err
+		}
+		columns := historyColumns(trend.Points, *group, inForce)
+		if *asCSV {
+			return printHistoryCSV(env.Stdout, trend, columns)
+		}
+		return printHistory(env.Stdout, trend, columns, losses)
 	}
 }
 
@@ -60,14 +66,17 @@ type historyColumn struct {
 func formatCount(n tidepool.Number) string { return formatRouters(n.Low, n.High) }
 
 // historyColumns covers every point, since a revision may have changed the fields within the period.
-// Means and sums are over all routers, or over a group if one is named.
-func historyColumns(points []tidepool.Point, group string) []historyColumn {
+// Means and sums are over all routers, or over a group if one is named. Only those in the unit in force have no unit in their title.
+func historyColumns(points []tidepool.Point, group string, inForce *mesh.Questions) []historyColumn {
 	meansOf, within := func(p tidepool.Point) []tidepool.Mean { return p.Means }, ""
 	if group != "" {
 		meansOf, within = func(p tidepool.Point) []tidepool.Mean { return p.GroupMeans }, " in "+group
 	}
 	dipped, summed := map[string]bool{}, map[string]bool{}
 	units := map[string][]string{} // of each field, the newest first
+	for _, f := range inForce.Fields {
+		units[f.Name] = []string{string(f.In())}
+	}
 	for _, p := range slices.Backward(points) {
 		for group := range p.Counts {
 			dipped[group] = dipped[group] || p.Dips[group].Served
@@ -146,12 +155,12 @@ func meanIn(means []tidepool.Mean, field, unit string) tidepool.Mean {
 	return tidepool.Mean{}
 }
 
-func printHistory(w io.Writer, trend tidepool.Trend, group string, losses tidepool.Losses) error {
+func printHistory(w io.Writer, trend tidepool.Trend, columns []historyColumn, losses tidepool.Losses) error {
 	if len(trend.Points) == 0 {
 		_, err := fmt.Fprintln(w, "This node has had no answer in that period.")
 		return err
 	}
-	t, columns := newTable(w), historyColumns(trend.Points, group)
+	t := newTable(w)
 	fmt.Fprint(t, "end (UTC)\tscope")
 	for _, c := range columns {
 		fmt.Fprint(t, "\t", c.short)
@@ -193,8 +202,7 @@ func printHistory(w io.Writer, trend tidepool.Trend, group string, losses tidepo
 }
 
 // printHistoryCSV leaves the cells of a refused number empty.
-func printHistoryCSV(w io.Writer, trend tidepool.Trend, group string) error {
-	columns := historyColumns(trend.Points, group)
+func printHistoryCSV(w io.Writer, trend tidepool.Trend, columns []historyColumn) error {
 	rows := [][]string{{"end", "epoch", "scope"}}
 	for _, c := range columns {
 		rows[0] = append(rows[0], c.title, c.title+" (low)", c.title+" (high)")

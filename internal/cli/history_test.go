@@ -44,13 +44,13 @@ func TestHistoryShowsGapsRefusedNumbersAndLosses(t *testing.T) {
 
 Routers missing, by region
 =1+1, "west": down 11–12, from 12, between 2027-01-04 23:00:00 and 2027-01-05 12:00:00 UTC`
-	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, "", losses) }); got != want {
+	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, columnsOf(trend, ""), losses) }); got != want {
 		t.Errorf("got\n%s", got)
 	}
 	want = `end,epoch,scope,routers,routers (low),routers (high),"routers in =1+1, ""west""","routers in =1+1, ""west"" (low)","routers in =1+1, ""west"" (high)",mean loss,mean loss (low),mean loss (high)
 2027-01-05T12:00:00Z,1,whole,1000,998,1002,12,12,12,,,
 2027-01-05T12:04:00Z,9,partition,988,988,988,,,,2,2,2`
-	if got := printed(t, func(w *strings.Builder) error { return printHistoryCSV(w, trend, "") }); got != want {
+	if got := printed(t, func(w *strings.Builder) error { return printHistoryCSV(w, trend, columnsOf(trend, "")) }); got != want {
 		t.Errorf("got\n%s", got)
 	}
 }
@@ -98,7 +98,7 @@ func TestHistoryOfAGroupHasItsOwnMeansAndSums(t *testing.T) {
 
 This router was cut off
 from every other router, since 2027-01-05 12:00:00 UTC or earlier`
-	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, "west", losses) }); got != want {
+	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, columnsOf(trend, "west"), losses) }); got != want {
 		t.Errorf("got\n%s", got)
 	}
 }
@@ -151,10 +151,10 @@ func TestHistoryShowsARegionsDipWithinAStep(t *testing.T) {
 		return map[string]tidepool.Number{"south": number(n, n, n)}
 	}
 	trend := tidepool.Trend{Points: []tidepool.Point{{End: noon, Scope: "whole", Count: number(9, 9, 9), Counts: south(3), Dips: south(0)}}}
-	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, "", tidepool.Losses{}) }); !strings.HasSuffix(got, "fewest in south\n2027-01-05 12:00:00 whole 9 3 0") {
+	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, columnsOf(trend, ""), tidepool.Losses{}) }); !strings.HasSuffix(got, "fewest in south\n2027-01-05 12:00:00 whole 9 3 0") {
 		t.Errorf("got\n%s", got)
 	}
-	if got := printed(t, func(w *strings.Builder) error { return printHistoryCSV(w, trend, "") }); !strings.HasSuffix(got, ",3,3,3,0,0,0") {
+	if got := printed(t, func(w *strings.Builder) error { return printHistoryCSV(w, trend, columnsOf(trend, "")) }); !strings.HasSuffix(got, ",3,3,3,0,0,0") {
 		t.Errorf("got\n%s", got)
 	}
 }

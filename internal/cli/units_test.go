@@ -16,7 +16,8 @@ func TestMeansInAnEarlierUnitHaveAColumnOfTheirOwn(t *testing.T) {
 		return tidepool.Point{Means: []tidepool.Mean{{Field: "loss", Mean: tidepool.Number{Value: x, Low: x, High: x, Served: true}, Unit: unit}}}
 	}
 	var out strings.Builder
-	if err := printHistoryCSV(&out, tidepool.Trend{Points: []tidepool.Point{point(50, "%"), point(0.5, "fraction")}}, ""); err != nil {
+	points := []tidepool.Point{point(50, "%"), point(0.5, "fraction")}
+	if err := printHistoryCSV(&out, tidepool.Trend{Points: points}, historyColumns(points, "", &mesh.Questions{})); err != nil {
 		t.Fatal(err)
 	}
 	for _, want := range []string{",mean loss,", ",mean loss [%],", ",,,,,,,50,50,50", ",0.5,0.5,0.5,,,"} {
@@ -34,7 +35,7 @@ func TestAPrintedHistoryHasUnitsAndKeepsPointsWithoutOneApart(t *testing.T) {
 	want := `end (UTC) scope routers mean loss mean loss [no unit]
 2027-01-05 12:00:00 whole - - 1 ± 0
 2027-01-05 12:00:00 whole - 2 ± 0 % -`
-	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, "", tidepool.Losses{}) }); got != want {
+	if got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, columnsOf(trend, ""), tidepool.Losses{}) }); got != want {
 		t.Errorf("got\n%s", got)
 	}
 }
@@ -82,5 +83,24 @@ func TestAOneOffAnswerIsPrintedInItsOwnUnits(t *testing.T) {
 	out, code := runCommand(t, "ask", "--show", "abc", "--http", node.URL)
 	if got := strings.Join(strings.Fields(out), " "); code != ExitOK || !strings.Contains(got, "20 ± 0 Mbit/s 2 ± 0 % 200 ± 0 %² (too few) (too few): under 7 ") {
 		t.Errorf("exit %d\n%s", code, out)
+	}
+}
+
+// columnsOf is for a mesh that no longer has the fields.
+func columnsOf(trend tidepool.Trend, group string) []historyColumn {
+	return historyColumns(trend.Points, group, &mesh.Questions{})
+}
+
+func TestAHistoryNamesAFormerUnitEvenIfNoPointHasTheNewOne(t *testing.T) {
+	inForce, err := mesh.ParseQuestions([]byte("[fields.up]\ntype = 'number'\nunit = 'kbit/s'\n[fields.new]\ntype = 'number'\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	trend := tidepool.Trend{Points: []tidepool.Point{{Means: []tidepool.Mean{{Field: "up", Mean: number(20, 20, 20), Unit: "Mbit/s"}}}}}
+	got := printed(t, func(w *strings.Builder) error {
+		return printHistoryCSV(w, trend, historyColumns(trend.Points, "", inForce))
+	})
+	if !strings.Contains(got, ",mean up (high),mean up [Mbit/s],") || !strings.HasSuffix(got, ",,,,,,,20,20,20") || strings.Contains(got, "new") {
+		t.Errorf("got\n%s", got)
 	}
 }

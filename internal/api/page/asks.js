@@ -41,7 +41,7 @@ function list(column, listed) {
 
 function answered(data, answer) {
   if (answer.status === "too_large") return note("The routers fall into too many groups for an answer.");
-  const whom = answer.scope.kind === "partition" ? "only the routers in reach" : "the whole network";
+  const whom = answer.scope.alone ? "this router alone" : answer.scope.kind === "partition" ? "only the routers in reach" : "the whole network";
   return [
     note(`As of ${words.moment(answer.epoch.end, data.now, true)}, for ${whom}: ${words.count(answer.count)} in all.`),
     answer.missed.high > 0 && note(`${words.count(answer.missed)} had not heard the question, and are in no figure.`),

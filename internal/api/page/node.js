@@ -50,7 +50,8 @@ export async function load(historyQuery) {
   const [status, record, privacy] = await Promise.all([required("status"), required("record"), required("privacy")]);
   const moment = [status.node_id, body.epoch, stats.ok];
   const [questions, losses, history, place] = await Promise.all([
-    once("questions", [status.node_id, answer?.revision ?? status.revision.active], () => required(answer ? `questions?epoch=${answer.epoch.id}` : "questions")),
+    // A revision's number would not do: the winner of a conflict has the loser's.
+    once("questions", [moment, answer?.scope.side, status.revision], () => required(answer ? `questions?epoch=${answer.epoch.id}` : "questions")),
     once("losses", moment, () => required("losses")),
     once("history", [moment, historyQuery], () => optional(`history?${new URLSearchParams(historyQuery)}`)),
     answer && once("place", [moment, record], () => placeOf(record, answer)),
