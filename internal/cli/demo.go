@@ -18,6 +18,7 @@ func demoCommand(env Env, flags *flag.FlagSet) action {
 	flags.StringVar(&o.Mesh, "mesh", "", "a mesh `FILE` that gives the types of the columns")
 	listFlag(flags, &o.Numbers, "number", "columns that hold amounts, as `NAME,...`")
 	listFlag(flags, &o.Categories, "category", "columns that hold labels, such as versions or postcodes, as `NAME,...`")
+	flags.BoolVar(&o.EveryRow, "every-row", false, "take each row for a router, even one that looks like a total or a note")
 	flags.IntVar(&o.Nodes, "nodes", 0, fmt.Sprintf("the number `N` of nodes (default %d, or the file's rows); fewer draw their rows at random", demo.DefaultNodes))
 	flags.Float64Var(&o.Churn, "churn", 0, "the `SHARE` of nodes that crash and are replaced in each epoch, such as 0.05")
 	flags.DurationVar(&o.Epoch, "epoch", 0, "the `LENGTH` of an epoch (default one that suits the size)")

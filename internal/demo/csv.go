@@ -12,7 +12,7 @@ import (
 )
 
 func openCSV(o Options) (_ source, err error) {
-	types := recordcsv.Types{Numbers: o.Numbers, Categories: o.Categories}
+	types := recordcsv.Types{Numbers: o.Numbers, Categories: o.Categories, EveryRow: o.EveryRow}
 	if o.Mesh != "" {
 		types.Questions, err = plaintext.Load(o.Mesh, mesh.MaxFileBytes, func(text string) (*mesh.Questions, error) {
 			return mesh.ParseQuestions([]byte(text))

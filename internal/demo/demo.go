@@ -36,6 +36,8 @@ type Options struct {
 	// Mesh is the path of a mesh file that gives the types of the columns. Numbers and Categories give them by name.
 	Mesh                string
 	Numbers, Categories []string
+	// EveryRow takes even a row that looks like a total for a router.
+	EveryRow bool
 	// Nodes defaults to the rows of Records, or DefaultNodes. Rows are drawn at random, and reused if there are too few.
 	Nodes int
 	// Churn is the share of the nodes that crash, and are replaced, in each epoch length.

@@ -23,6 +23,8 @@ func openRecords(o Options) (source, error) {
 		return openCSV(o)
 	case o.Mesh != "" || len(o.Numbers)+len(o.Categories) > 0:
 		return source{}, errors.New("--mesh, --number and --category give the types of a file's columns, and so need --records")
+	case o.EveryRow:
+		return source{}, errors.New("--every-row needs --records")
 	}
 	file, err := mesh.Parse(mesh.Template("demo", mesh.NewKey(), shortEpoch, nil))
 	if err != nil {

@@ -85,11 +85,16 @@ func (s *show) report(ctx context.Context, p *poll) error {
 		s.printSides(title, sides)
 		// Few nodes mix in a mesh's first epochs, and a picture of few shows little.
 		const enoughTurns, patience = 16, 4
-		if s.reported++; len(sides) == 1 && !s.estimatesShown && (len(p.turns) >= min(enoughTurns, len(p.members)) || s.reported > patience) {
+		if s.reported++; s.mixedAsOne(p, sides) && !s.estimatesShown && (len(p.turns) >= min(enoughTurns, len(p.members)) || s.reported > patience) {
 			s.estimatesShown = printEstimates(s.out, s.questions, sides[0].covered, p.turns)
 		}
 	}
 	return nil
+}
+
+// mixedAsOne reports whether the estimates of a pass were of all the routers that the demo knows it to cover.
+func (s *show) mixedAsOne(p *poll, sides []side) bool {
+	return len(sides) == 1 && sides[0].answered > 0 && !s.blurred.After(p.start) && !s.relay.guestSince(p.start)
 }
 
 func (s *show) printUnchecked(title string, sides []side, why string) {

@@ -50,7 +50,7 @@ func (t Types) parse(text string) (Table, error) {
 	if err := checkDecimalMarks(columns, separator); err != nil {
 		return Table{}, err
 	}
-	if err := checkAllAreRouters(columns); err != nil {
+	if err := checkAllAreRouters(columns); err != nil && !t.EveryRow {
 		return Table{}, err
 	}
 	fields, values := make([]*mesh.Field, len(columns)), make([][]*mesh.Value, len(columns))

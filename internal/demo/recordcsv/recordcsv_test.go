@@ -9,6 +9,7 @@ import (
 
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/plaintext"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 const (
@@ -81,6 +82,8 @@ func TestSameTableWrittenDifferently(t *testing.T) {
 		"title with dates": "2027\nExported,2027-01-05\n" + sample,
 		"empty columns":    "," + replaced("\n", ",\n,"),
 		"long header":      replaced("region", "region"+strings.Repeat(",", 16384)),
+		"pandas":           "," + replaced("\n18.5", "\n0,18.5", "\n,0", "\n1,,0", "\n940", "\n5,940", "\n7", "\n2,7"),
+		"R":                `"",` + replaced("\n18.5", "\n\"1\",18.5", "\n,0", "\n\"2\",NA,0", "\n940", "\n\"3\",940", "\n7,", "\n\"4\",7,NA"),
 		"placeholders":     replaced(",0,", "N/A,0,", "7,,", "7,-,"),
 	} {
 		q, records, err := read(text)
@@ -108,7 +111,10 @@ func TestAmbiguityNamesTheLineAndTheCause(t *testing.T) {
 		"region,model\nnorth,a\nsouth,b,moved\neast,c\n":           `line 3: "moved" is in column 3, which has no name`,
 		"region,up,\nsouth,n/a,off\nnorth,1,on\n":                  `line 2: "off" is in column 3, which has no name`,
 		"region,model\nsouth,a,off\nnorth,a,on\n":                  `line 2: "off" is in column 3, which has no name`,
-		",region,model\nr,north,a\ns,south,b\n":                    `line 2: "r" is in column 1, which has no name`,
+		",region,model\nr,north,a\ns,south,b\n":                    `line 2: "r" is in column 1, which has no name on line 1; name or remove that column`,
+		",region,up\n5,north,1\n5,south,2\n":                       `line 2: "5" is in column 1, which has no name`,
+		"region,model\nnorth,a,moved\nsouth,b,new\neast,c,old\n":   `line 2: "moved" is in column 3, which has no name`,
+		replaced("region\n", "region\n-,-,\n"):                     "line 2: this row of dashes may belong to the header",
 		"region,isp\nnorth,a\nsouth,b\neast,c,moved\nwest,d,new\n": `line 4: "moved" is in column 3`,
 		"Site,Mesh\nregion,up,note\nnorth,1,\nsouth,2,\n":          "if line 1 is a title, remove it",
 		"a,b\n":                 "needs a row of column names and at least one record",
@@ -200,7 +206,7 @@ func TestTablesWithoutAModel(t *testing.T) {
 	for text, want := range map[string]string{
 		"x\n-1.5\n2\n":                         `[{"x":-1.5},{"x":2}]`,
 		"re\u0301gion\nZürich\nZu\u0308rich\n": `[{"région":"Zürich"},{"région":"Zürich"}]`,
-		"outage,x\ntotal,1\ntotal,1\n":         `[{"outage":"total","x":1},{"outage":"total","x":1}]`,
+		"outage,x\nfull,1\nfull,1\n":           `[{"outage":"full","x":1},{"outage":"full","x":1}]`,
 		"x\nNA\n-\n10\n":                       `[{},{},{"x":10}]`,
 		"a, s;b, s\n18,5;12,5\n":               `[{"a_s":18.5,"b_s":12.5}]`,
 		"Title\nx\n1\n":                        `[{"x":1}]`,
@@ -232,35 +238,37 @@ func FuzzRead(f *testing.F) {
 func TestNothingIsMisreadInSilence(t *testing.T) {
 	const head, rows = "region,uplink\n", "north,10\nsouth,20\nnorth,30\n"
 	for text, want := range map[string]string{
-		head + rows + "Total,60\nSource: survey,\n":            `line 5: region: "Total" looks like a summary`,
-		head + "Total,60\n" + rows:                             `line 2: region: "Total" looks like a summary`,
-		head + rows + "Total,60\nAverage,20\nMax,30\n":         `line 5: region: "Total" looks like a summary`,
-		head + rows + "Max,30\n":                               `line 5: region: "Max" looks like a summary`,
-		head + rows + "Total,65\nwest,5\n":                     `line 5: region: "Total" looks like a summary`,
-		head + rows + "Average,20\nwest,5\n":                   `line 5: region: "Average" looks like a summary`,
-		head + rows + "Subtotal,60\n" + rows + "Subtotal,60\n": `line 5: region: "Subtotal" looks like a summary`,
-		head + "north,10\nTotal,10\nsouth,25\nTotal,25\n":      `line 3: region: "Total" looks like a summary`,
-		head + rows + ",60\n":                                  `line 5: uplink: "60" looks like a summary`,
-		head + rows + "Overall average,20\n":                   `line 5: region: "Overall average" looks like a summary`,
-		head + rows + "All regions,20\n":                       `line 5: region: "All regions" looks like a summary`,
-		head + rows + ",60.1\n,20\n":                           `line 5: uplink: "60.1" looks like a summary`,
-		head + rows + "Measured in January 2027,\n":            `line 5: region: "Measured in January 2027" looks like a note`,
-		"kbit;loss\n1.024;0.5\n768;0\n":                        `line 2: kbit: the point in "1.024"`,
-		"region\tkbit\nnorth\t16.000\n":                        `line 2: kbit: the point in "16.000"`,
-		head + rows + ",5\n,65\n":                              `line 6: uplink: "65" looks like a summary`,
-		head + rows + "All regions,21\n":                       `line 5: region: "All regions" looks like a summary`,
-		head + rows + "Measured in January,\n":                 `line 5: region: "Measured in January" looks like a note`,
-		head + rows + ",20\n":                                  `line 5: uplink: "20" looks like a summary`,
-		head + rows + "Yhteensä,60\n":                          `line 5: uplink: "60" looks like a summary`,
-		head + rows + "Source: survey,\n":                      `line 5: region: "Source: survey" looks like a note`,
-		"region;kbit\nnorth;1.200\nsouth;950\n":                `line 2: kbit: the point in "1.200"`,
-		"region;kbit\nnorth;1.250\nsouth;16.384\n":             `line 2: kbit: the point in "1.250"`,
-		"region\tkbit\nnorth\t1.024\nsouth\t950\n":             `line 2: kbit: the point in "1.024"`,
-		"kbit,loss\n950,0.5\n16.000,0\n":                       `line 3: kbit: the point in "16.000"`,
-		"kbit,bands\n\"1,200\",\"2,5\"\n950,5\n":               `line 2: kbit: the comma in "1,200"`,
-		head + "north,10Mbps\nsouth,20Mbps\n":                  `line 2: uplink: "10Mbps" is not a plain number`,
-		head + "north,10 °C\nsouth,20 °C\n":                    `line 2: uplink: "10 °C" is not a plain number`,
-		head + "north,<5\nsouth,~20\n":                         `line 2: uplink: "<5" is not a plain number`,
+		head + rows + "Total,60\nSource: survey,\n":             `line 5: region: "Total" looks like a summary`,
+		head + "Total,60\n" + rows:                              `line 2: region: "Total" looks like a summary`,
+		head + rows + "Total,60\nAverage,20\nMax,30\n":          `line 5: region: "Total" looks like a summary`,
+		head + rows + "Max,30\n":                                `line 5: region: "Max" looks like a summary`,
+		head + rows + "Total,65\nwest,5\n":                      `line 5: region: "Total" looks like a summary`,
+		head + rows + "Average,20\nwest,5\n":                    `line 5: region: "Average" looks like a summary`,
+		head + rows + "Subtotal,60\n" + rows + "Subtotal,60\n":  `line 5: region: "Subtotal" looks like a summary`,
+		head + "north,10\nTotal,10\nsouth,25\nTotal,25\n":       `line 3: region: "Total" looks like a summary`,
+		head + rows + "Total,55\n" + rows + "Total,70\n" + rows: `line 5: region: "Total" looks like a summary`,
+		head + rows + "north mean,25\n" + rows:                  `line 5: region: "north mean" looks like a summary`,
+		head + rows + ",60\n":                                   `line 5: uplink: "60" looks like a summary`,
+		head + rows + "Overall average,20\n":                    `line 5: region: "Overall average" looks like a summary`,
+		head + rows + "All regions,20\n":                        `line 5: region: "All regions" looks like a summary`,
+		head + rows + ",60.1\n,20\n":                            `line 5: uplink: "60.1" looks like a summary`,
+		head + rows + "Measured in January 2027,\n":             `line 5: region: "Measured in January 2027" looks like a note`,
+		"kbit;loss\n1.024;0.5\n768;0\n":                         `line 2: kbit: the point in "1.024"`,
+		"region\tkbit\nnorth\t16.000\n":                         `line 2: kbit: the point in "16.000"`,
+		head + rows + ",5\n,65\n":                               `line 6: uplink: "65" looks like a summary`,
+		head + rows + "All regions,21\n":                        `line 5: region: "All regions" looks like a summary`,
+		head + rows + "Measured in January,\n":                  `line 5: region: "Measured in January" looks like a note`,
+		head + rows + ",20\n":                                   `line 5: uplink: "20" looks like a summary`,
+		head + rows + "Yhteensä,60\n":                           `line 5: uplink: "60" looks like a summary`,
+		head + rows + "Source: survey,\n":                       `line 5: region: "Source: survey" looks like a note`,
+		"region;kbit\nnorth;1.200\nsouth;950\n":                 `line 2: kbit: the point in "1.200"`,
+		"region;kbit\nnorth;1.250\nsouth;16.384\n":              `line 2: kbit: the point in "1.250"`,
+		"region\tkbit\nnorth\t1.024\nsouth\t950\n":              `line 2: kbit: the point in "1.024"`,
+		"kbit,loss\n950,0.5\n16.000,0\n":                        `line 3: kbit: the point in "16.000"`,
+		"kbit,bands\n\"1,200\",\"2,5\"\n950,5\n":                `line 2: kbit: the comma in "1,200"`,
+		head + "north,10Mbps\nsouth,20Mbps\n":                   `line 2: uplink: "10Mbps" is not a plain number`,
+		head + "north,10 °C\nsouth,20 °C\n":                     `line 2: uplink: "10 °C" is not a plain number`,
+		head + "north,<5\nsouth,~20\n":                          `line 2: uplink: "<5" is not a plain number`,
 	} {
 		if _, _, err := read(text); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)
@@ -297,19 +305,11 @@ func TestASummaryThatShowsNothingHidesNoOthers(t *testing.T) {
 
 func TestRoutersThatResembleSomethingElseAreKept(t *testing.T) {
 	for _, text := range []string{
-		"plan,uplink\nDSL,20\nCable,100\nFiber Max,100\nCable,100\nDSL,20\nFiber Max,100\nDSL,20\n",
-		"region,loss\nnorth,0.01\nsouth,0.02\nAll Saints,0.02\nnorth,0.01\nsouth,0\nAll Saints,0.01\nwest,0.03\n",
 		"uplink,loss\n10,0.1\n-,-\n20,0.2\n",
 		"region,uplink\nnorth,10\nsouth,20\neast,30\n",
 		"region,uplink\nnorth,10\nsouth,20\neast,30\nnorth,60\n",
 		"region,uplink\nnorth,0\nsouth,0\neast,0\n,0\n",
-		"region,uplink\nAll Saints,3\nnorth,20\nsouth,9\nbelow average,90\nNew South Wales,\n",
-		"grade,uplink\npoor,1\naverage,20\ngood,90\n",
 		"region,uplink\nnorth,1.125\nsouth,2\nwest,\n",
-		"grade,uplink\npoor,10\naverage,20\ngood,30\npoor,10\naverage,20\ngood,30\npoor,10\naverage,20\ngood,30\n",
-		"grade,uplink\ngood,50\naverage,50\npoor,10\naverage,10\n",
-		"isp,uplink\na,100\nTotal Play,100\nb,100\nTotal Play,100\n",
-		"plan,uplink\nbasic,10\nplus,50\nmax,100\nbasic,10\nplus,50\nmax,100\n",
 		"gateway,seen\n::,--:--\n::,-\nlan,noon\n",
 		"uplink;loss\n1.125;0.5\n2.000;0\n",
 	} {
@@ -317,6 +317,37 @@ func TestRoutersThatResembleSomethingElseAreKept(t *testing.T) {
 			t.Errorf("%q: got %d records, %v", text, len(records), err)
 		}
 	}
+}
+
+func TestARouterThatMayBeASummaryIsRefusedWithAWayOut(t *testing.T) {
+	for _, text := range []string{
+		"plan,uplink\nDSL,20\nCable,100\nFiber Max,100\nCable,100\nDSL,20\nFiber Max,100\nDSL,20\n",
+		"region,loss\nnorth,0.01\nsouth,0.02\nAll Saints,0.02\nnorth,0.01\nsouth,0\nAll Saints,0.01\nwest,0.03\n",
+		"region,uplink\nAll Saints,3\nnorth,20\nsouth,9\nbelow average,90\nNew South Wales,\n",
+		"grade,uplink\npoor,1\naverage,20\ngood,90\n",
+		"grade,uplink\npoor,10\naverage,20\ngood,30\npoor,10\naverage,20\ngood,30\npoor,10\naverage,20\ngood,30\n",
+		"grade,uplink\ngood,50\naverage,50\npoor,10\naverage,10\n",
+		"isp,uplink\na,100\nTotal Play,100\nb,100\nTotal Play,100\n",
+		"plan,uplink\nbasic,10\nplus,50\nmax,100\nbasic,10\nplus,50\nmax,100\n",
+		"outage,x\ntotal,1\ntotal,1\n",
+		"uplink\n10\n20\n30\n60\n",
+	} {
+		if _, _, err := read(text); !strings.HasPrefix(fmt.Sprint(err), "line ") || !strings.Contains(fmt.Sprint(err), "--every-row") {
+			t.Errorf("%q: got %v", text, err)
+		}
+		if table, err := (Types{EveryRow: true}).parse(text); err != nil || len(table.Records) != strings.Count(text, "\n")-1 {
+			t.Errorf("%q: got %d records, %v", text, len(table.Records), err)
+		}
+	}
+}
+
+// Nothing but its numbers marks such a row, and in a long file some routers have those by chance.
+func TestOpenASubtotalInAnotherLanguageIsNoRouter(t *testing.T) {
+	var failure error
+	if _, records, err := read("region,uplink\nnorth,10\nnorth,25\nYhteensä,35\nsouth,50\nsouth,18\nYhteensä,68\n"); err == nil {
+		failure = fmt.Errorf("four routers and two subtotals are read as %d routers", len(records))
+	}
+	testenv.KnownBug(t, 2262, failure)
 }
 
 func TestTheWidestFileIsRead(t *testing.T) {

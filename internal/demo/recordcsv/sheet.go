@@ -145,13 +145,30 @@ func readRows(text string, separator rune, limit int) ([]row, error) {
 	}
 }
 
-// fromHeader drops the titles above the header, and the header's empty cells on the right.
+// fromHeader drops the titles above the header, the header's empty cells on the right, and the rows' own numbers.
 func fromHeader(rows []row) []row {
 	rows = rows[overruled(rows, findHeader(rows)):]
 	for len(rows) > 0 && rows[0].cells[len(rows[0].cells)-1] == "" {
 		rows[0].cells = rows[0].cells[:len(rows[0].cells)-1]
 	}
+	if len(rows) > 0 && rows[0].cells[0] == "" && numbered(rows[1:]) {
+		for _, r := range rows[1:] {
+			r.cells[0] = ""
+		}
+	}
 	return rows
+}
+
+// numbered reports whether each row begins with a whole number of its own, as pandas and R write them under an empty name.
+func numbered(rows []row) bool {
+	seen := map[string]bool{"": true}
+	for _, r := range rows {
+		if seen[r.cells[0]] || !only(r.cells[0], digits) {
+			return false
+		}
+		seen[r.cells[0]] = true
+	}
+	return true
 }
 
 // findHeader returns the first of the widest rows without a number that
@@ -196,7 +213,9 @@ func overruled(rows []row, header int) int {
 	}
 	width, fitsMost := rows[header].filled(), 2*fitting > len(below) || header-place-1 > len(below)
 	lacksIndex := above.cells[0] == "" && above.filled() == width-1
-	if above.filled() > 1 && (above.filled() >= width || lacksIndex || fitsMost || rows[header].resembles(below)) {
+	// Only a column of numbers shows that the text above it is its name.
+	allText := !slices.ContainsFunc(below, func(r row) bool { return slices.ContainsFunc(r.cells, looksNumeric) })
+	if above.filled() > 1 && (above.filled() >= width || lacksIndex || fitsMost || allText || rows[header].resembles(below)) {
 		return place
 	}
 	return header
@@ -244,8 +263,12 @@ func readHeader(header row) ([]column, error) {
 // checkShape refuses a row whose cells may have slipped into the wrong columns, or that is no record.
 func checkShape(r, header row) error {
 	for i, text := range r.cells {
-		if text != "" && (i >= len(header.cells) || header.cells[i] == "") {
-			return fmt.Errorf("line %d: %.64q is in column %d, which has no name on line %d; a value that holds the separator needs quotes, and if line %[4]d is a title, remove it",
+		if text != "" && i < len(header.cells) && header.cells[i] == "" {
+			return fmt.Errorf("line %d: %.64q is in column %d, which has no name on line %d; name or remove that column, and if line %[4]d is a title, remove it",
+				r.line, text, i+1, header.line)
+		}
+		if text != "" && i >= len(header.cells) {
+			return fmt.Errorf("line %d: %.64q is in column %d, which has no name on line %d; each column needs a name (row names too), a value that holds the separator needs quotes, and if line %[4]d is a title, remove it",
 				r.line, text, i+1, header.line)
 		}
 	}

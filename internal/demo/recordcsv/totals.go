@@ -1,6 +1,7 @@
 package recordcsv
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -11,42 +12,33 @@ import (
 // rounding is the share by which a summary of rounded cells may be off.
 const rounding = 0.005
 
-var (
-	// sumWords mark a row of totals from anywhere in a cell, as in "North total".
-	sumWords = strings.Fields("total totals subtotal sum summe gesamt")
-	// figureWords do so as the whole cell. Within a longer one, such as "All Saints", they need the row's numbers to agree.
-	figureWords = strings.Fields("average avg mean median max maximum min minimum count all overall all_regions all_routers")
-)
+// summaryWords mark a row of totals from anywhere in a cell, as in "North total". Its numbers cannot tell it from a router on
+// the plan "Fiber Max": they may be stale, or rounded.
+var summaryWords = strings.Fields("total totals subtotal sum summe gesamt average avg mean median max maximum min minimum count all overall")
 
-func isSummaryLabel(text string) bool {
-	return slices.Contains(figureWords, fieldName(text)) || hasWord(text, sumWords)
-}
-
-func hasWord(text string, words []string) bool {
-	return slices.ContainsFunc(strings.Split(fieldName(text), "_"), func(word string) bool { return slices.Contains(words, word) })
+func hasSummaryWord(at cell) bool {
+	return slices.ContainsFunc(strings.Split(fieldName(at.text), "_"), func(word string) bool { return slices.Contains(summaryWords, word) })
 }
 
 // body is the rows under the header, by the kind of their columns.
 type body struct {
 	numbers, texts []column
-	// labeled marks the rows that have a summary's label.
-	labeled []bool
-	// first and last are the outermost of the other rows that have a number.
-	first, last int
+	// first and last are the outermost of the rows that have a number.
+	rows, first, last int
 }
 
-// checkAllAreRouters refuses a spreadsheet's totals and footnotes, which would pass for routers.
+// checkAllAreRouters refuses a spreadsheet's totals and footnotes, and all that may be such.
 func checkAllAreRouters(columns []column) error {
 	b := newBody(columns)
-	const advice = "%.64q looks like a summary of the rows above or below; remove the row, or move it if it is a router"
+	const wayOut = "; remove the row, or give --every-row if each row is a router"
+	const advice = "%.64q looks like a summary of the rows above or below" + wayOut
 	for _, c := range b.texts {
-		row, found := b.findLabeledSummary(c)
-		if !found {
-			row, found = b.findSubtotal(c)
-		}
-		if found && len(columns) > 1 {
+		if row := slices.IndexFunc(c.cells, hasSummaryWord); row >= 0 && len(columns) > 1 {
 			return c.errorAt(c.cells[row], advice, c.cells[row].text)
 		}
+	}
+	if at := columns[0].cells[0]; len(columns) > 1 && !slices.ContainsFunc(columns, func(c column) bool { return !only(c.cells[0].text, "-–—") }) {
+		return fmt.Errorf("line %d: this row of dashes may belong to the header"+wayOut, at.line)
 	}
 	foot := b.last // the first of the nameless rows at the bottom
 	for foot > b.first && b.nameless(foot) && foot > 0 && b.nameless(foot-1) {
@@ -57,9 +49,9 @@ func checkAllAreRouters(columns []column) error {
 			return b.numbers[0].errorAt(b.numbers[0].cells[row], advice, b.numbers[0].cells[row].text)
 		}
 	}
-	for row := b.last + 1; row < len(b.labeled) && len(columns) > 1; row++ {
+	for row := b.last + 1; row < b.rows && len(columns) > 1; row++ {
 		if at := columns[0].cells[row]; isNote(at.text) && !anyFilled(columns[1:], row) && !columns[0].repeats(row, span{0, b.last + 1}) {
-			return columns[0].errorAt(at, "%.64q looks like a note; remove the row, or move it up if it is a router", at.text)
+			return columns[0].errorAt(at, "%.64q looks like a note"+wayOut, at.text)
 		}
 	}
 	return nil
@@ -78,7 +70,7 @@ func anyFilled(columns []column, row int) bool {
 
 func newBody(columns []column) body {
 	rows := len(columns[0].cells)
-	b := body{labeled: make([]bool, rows), first: -1, last: rows - 2}
+	b := body{rows: rows, first: -1, last: rows - 2}
 	for _, c := range columns {
 		if c.kind == mesh.KindNumber {
 			b.numbers = append(b.numbers, c)
@@ -87,8 +79,7 @@ func newBody(columns []column) body {
 		}
 	}
 	for row := range rows {
-		b.labeled[row] = slices.ContainsFunc(b.texts, func(c column) bool { return isSummaryLabel(c.cells[row].text) })
-		if b.labeled[row] || !anyFilled(b.numbers, row) {
+		if !anyFilled(b.numbers, row) {
 			continue
 		}
 		if b.first < 0 {
@@ -99,40 +90,12 @@ func newBody(columns []column) body {
 	return b
 }
 
-// findLabeledSummary tells "Total" from a category's value by its row's numbers, or by its standing once, outside the other rows.
-func (b body) findLabeledSummary(c column) (row int, found bool) {
-	uses, firsts := map[string]int{}, []int{}
-	for row, at := range c.cells {
-		if !hasWord(at.text, sumWords) && !hasWord(at.text, figureWords) {
-			continue
-		}
-		if uses[fold(at.text)]++; uses[fold(at.text)] == 1 && len(firsts) < maxValues {
-			firsts = append(firsts, row)
-		}
-	}
-	for _, row := range firsts {
-		once := uses[fold(c.cells[row].text)] == 1
-		if once && isSummaryLabel(c.cells[row].text) && (row < b.first || row > b.last) {
-			return row, true
-		}
-		above, below := b.runsBeside(row)
-		for _, over := range []span{above, below, {0, len(b.labeled)}} {
-			if b.summarizes(row, over, func(x float64, t tally) bool {
-				return t.nonzero >= 2 && (near(x, t.sum, rounding) || once && over == above && near(x, t.mean(), rounding))
-			}) {
-				return row, true
-			}
-		}
-	}
-	return 0, false
-}
-
-// isBareSummary wants closer proof, for a row whose label is missing or in another language.
+// isBareSummary goes by the numbers, for a row whose label is missing or in another language.
 func (b body) isBareSummary(row int) bool {
 	const lastBits = 1e-9
 	others := span{0, row}
 	if row == b.first {
-		others = span{row + 1, len(b.labeled)}
+		others = span{row + 1, b.rows}
 	}
 	if b.first < 0 || len(b.texts) > 0 && !b.nameless(row) && b.texts[0].repeats(row, others) {
 		return false
@@ -148,42 +111,29 @@ func (b body) nameless(row int) bool { return len(b.texts) > 0 && !anyFilled(b.t
 // span is the rows from one up to another.
 type span struct{ from, to int }
 
-// runsBeside returns the unlabeled rows just above and just below one.
-func (b body) runsBeside(row int) (above, below span) {
-	above, below = span{row, row}, span{row + 1, row + 1}
-	for above.from > 0 && !b.labeled[above.from-1] {
-		above.from--
-	}
-	for below.to < len(b.labeled) && !b.labeled[below.to] {
-		below.to++
-	}
-	return above, below
-}
-
 // tally adds up some of a column's numbers.
 type tally struct {
-	sum, least, most float64
-	filled, nonzero  int
+	sum             float64
+	filled, nonzero int
 }
 
 func (t tally) mean() float64 { return t.sum / float64(t.filled) }
 
 func near(x, y, share float64) bool { return math.Abs(x-y) <= share*math.Abs(y) }
 
-// summarizes reports whether a row has numbers other than 0, and each matches the other unlabeled rows of a span.
+// summarizes reports whether a row has numbers other than 0, and each matches the rows of a span.
 func (b body) summarizes(row int, over span, matches func(float64, tally) bool) (some bool) {
 	for _, c := range b.numbers {
 		x, filled := c.numberIn(row)
 		if !filled || x == 0 {
 			continue
 		}
-		t := tally{least: math.Inf(1), most: math.Inf(-1)}
+		var t tally
 		for other := over.from; other < over.to; other++ {
 			y, filled := c.numberIn(other)
-			if !filled || other == row || b.labeled[other] {
+			if !filled {
 				continue
 			}
-			t.least, t.most = min(t.least, y), max(t.most, y)
 			if t.sum, t.filled = t.sum+y, t.filled+1; y != 0 {
 				t.nonzero++
 			}

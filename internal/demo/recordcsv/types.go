@@ -9,12 +9,14 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 )
 
-// Types settles what columns hold, where their cells cannot. Columns are named as fields or as in the header.
+// Types settles what columns and rows hold, where their cells cannot. Columns are named as fields or as in the header.
 type Types struct {
 	// Questions, if set, gives the type of each column that it has a field for.
 	Questions *mesh.Questions
 	// Numbers and Categories name columns, and take precedence.
 	Numbers, Categories []string
+	// EveryRow says that each row under the header is a router, even one that looks like a total or a note.
+	EveryRow bool
 }
 
 // assign gives each column its kind.
