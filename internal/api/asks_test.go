@@ -113,6 +113,8 @@ func TestPageShowsEachFigureInTheUnitOfItsOwnRevision(t *testing.T) {
 
 	node.change(func() { node.record = must(old.ParseRecord([]byte(`{"uplink_mbps": 18.5, "loss": 0.015}`), node.now)) })
 	page.Shows("18.5Mbit/s", "1.5%", "Not counted: its unit is Mbit/s, and the field's is kbit/s")
+	node.refuse(firstEpoch + 4)
+	page.Shows("No figures right now", "18.5Mbit/s", "1.5%")
 }
 
 var otherUnits = fmt.Sprintf(`name = "lanternmesh"

@@ -1,6 +1,6 @@
 # 283: CSV rows such as "All Saints" were refused
 
-Status: fixed.
+Status: fixed. [2261](2261-csv-rows-that-may-be-totals.md) has since replaced much of this.
 
 **Found by** a model testing the later fixes of the clients. The released program read them.
 

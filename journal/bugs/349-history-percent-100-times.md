@@ -1,6 +1,6 @@
 # 349: the history was 100 times off after a change between per cent and a fraction
 
-Status: fixed.
+Status: fixed. What it left is mended as [2263](2263-numbers-of-two-units.md).
 
 **Found by** a model testing the clients. The page gave an earlier 0.5% as 50%, and `tidepool history` had both in one column. So does 3d43e06.
 

@@ -1,6 +1,6 @@
 # 350: a ragged record became the header, and two titles got a good file refused
 
-Status: fixed.
+Status: fixed. [2261](2261-csv-rows-that-may-be-totals.md) has since replaced much of this.
 
 **Found by** a model testing the clients. A remark in an unnamed column left 2 routers of 6, with exit 0, as in 3d43e06. The refusal was new.
 

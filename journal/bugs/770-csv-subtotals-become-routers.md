@@ -1,6 +1,6 @@
 # 770: repeated rows of totals or averages became routers
 
-Status: fixed.
+Status: fixed. [2261](2261-csv-rows-that-may-be-totals.md) has since replaced much of this.
 
 **Found by** a model testing the clients. Each region had a `Total` or `Average` row under it. The demo started 7 routers for 5, with exit 0, as in 3d43e06. The row `|:--|--:|` of a Markdown table became a router too.
 
