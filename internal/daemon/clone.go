@@ -1,8 +1,15 @@
 package daemon
 
 import (
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/store"
 )
+
+// inheritedPrivacy is the privacy file. OfImage lasts until the member's first change.
+type inheritedPrivacy struct {
+	mesh.Privacy
+	OfImage bool `json:"of_image,omitempty"`
+}
 
 // shedOriginal keeps a router that was flashed from an image from passing for the one that the image was taken from.
 // The folder is an image until it has a token, a record or a spare, so all of this reaches the disk before those.
@@ -11,9 +18,9 @@ func (d *Daemon) shedOriginal(f *folder) {
 		f.word = storedWord{}
 		d.store.KeepFirst(store.Word, f.word)
 	}
-	if f.privacy.Name != "" {
+	if f.privacy.Name != "" || len(f.privacy.Withheld) > 0 {
 		f.privacy.Name = ""
-		d.store.KeepFirst(store.Privacy, f.privacy)
+		d.store.KeepFirst(store.Privacy, inheritedPrivacy{f.privacy, true})
 	}
 	if f.join.Founding != nil {
 		f.join.Founding = nil

@@ -46,7 +46,7 @@ func keepRetired(restored, own store.Contents) error {
 // keepWithheld withholds what either the folder or the backup does. Either may be the later: the folder may be from an image, or from an earlier backup.
 func keepWithheld(restored, own store.Contents) error {
 	saved, savedFound := store.Get[mesh.Privacy](restored, store.Privacy)
-	current, found := store.Get[mesh.Privacy](own, store.Privacy)
+	current, found := store.Get[inheritedPrivacy](own, store.Privacy)
 	sameRouter := bytes.Equal(own[store.Token], restored[store.Token])
 	if found == store.Damaged && savedFound == store.Absent {
 		restored.Lose(store.Privacy)
@@ -55,7 +55,7 @@ func keepWithheld(restored, own store.Contents) error {
 		return nil
 	}
 	saved.Withheld = slices.Compact(slices.Sorted(slices.Values(slices.Concat(saved.Withheld, current.Withheld))))
-	if sameRouter || own[store.Token] != nil && current.Name != "" {
+	if own[store.Token] != nil && !current.OfImage {
 		saved.Name = current.Name
 	}
 	return restored.Put(store.Privacy, saved)

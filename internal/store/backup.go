@@ -13,7 +13,10 @@ func Backup(dir, backup string) error {
 	if _, err := os.Lstat(backup); err == nil {
 		return fmt.Errorf("%s exists; give a new name", backup)
 	}
-	files, err := readSound(dir)
+	files, err := readAll(dir)
+	if err == nil {
+		err = files.verify(nil)
+	}
 	if errors.Is(err, errDamaged) {
 		return fmt.Errorf("%s: %w. Restart the node, which mends them or sets them aside, and read its status", dir, err)
 	} else if err != nil {

@@ -35,37 +35,45 @@ func readContents(dir string, files ...File) (Contents, error) {
 	return c, nil
 }
 
-// readSound returns a node's files, less what was set aside of those that have been written since. It fails unless each is sound, or its twin makes it good.
-func readSound(dir string) (Contents, error) {
+// readAll returns a node's files, each made good by its twin if need be, and notes those that are lost.
+func readAll(dir string) (Contents, error) {
 	c, err := readContents(dir, Files()...)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case c[Restoring] != nil:
-		return nil, ErrHalfRestored
-	case c[Token] == nil:
-		return nil, errors.New("it has no token, so it is not a node's data folder or a whole backup of one")
 	}
 	c.mendTwins()
-	var damaged []string
 	for _, f := range Files() {
-		if c[f] == nil {
-			if _, err := os.Lstat(filepath.Join(dir, string(f+asideSuffix))); err == nil {
-				c.Lose(f)
-			} else if !errors.Is(err, fs.ErrNotExist) {
-				return nil, err
-			}
-		} else if err := f.check(c[f]); err != nil {
-			damaged = append(damaged, fmt.Sprintf("%s (%v)", f, err))
+		if _, err := os.Lstat(filepath.Join(dir, string(f+asideSuffix))); err == nil && c[f] == nil {
+			c.Lose(f)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
 	}
-	if damaged != nil {
-		return nil, fmt.Errorf("%w: %s", errDamaged, strings.Join(damaged, ", "))
+	switch {
+	case c[Restoring] != nil:
+		return nil, ErrHalfRestored
+	case c[Token] == nil && !c.lost(Token):
+		return nil, errors.New("it has no token, so it is not a node's data folder or a whole backup of one")
 	}
 	return c, nil
 }
 
 var errDamaged = errors.New("files are damaged or missing")
+
+// verify names the files that are not sound, or differ from a manifest's checksums and are not noted as lost.
+func (c Contents) verify(want map[File]uint32) error {
+	var wrong []string
+	for _, f := range Files() {
+		sum, listed := want[f]
+		if c[f] != nil && (f.check(c[f]) != nil || listed && crc32.ChecksumIEEE(c[f]) != sum) || c[f] == nil && listed && !c.lost(f) {
+			wrong = append(wrong, string(f))
+		}
+	}
+	if wrong != nil {
+		return fmt.Errorf("%w: %s", errDamaged, strings.Join(wrong, ", "))
+	}
+	return nil
+}
 
 func (c Contents) mendTwins() {
 	if sound(c[SpareRecord]) && sameVersion(c[Record], c[SpareRecord]) {
@@ -100,13 +108,15 @@ func (c Contents) Put(f File, value any) error {
 // Lose notes that a file which the contents lack was once there.
 func (c Contents) Lose(f File) { c[f+asideSuffix] = []byte{} }
 
+func (c Contents) lost(f File) bool { return c[f+asideSuffix] != nil }
+
 // Get is Load for contents.
 func Get[T any](c Contents, f File) (T, Found) {
 	var value, zero T
 	switch {
 	case decode(c[f], &value) == nil:
 		return value, Intact
-	case c[f] != nil, c[f+asideSuffix] != nil, f == Privacy && c[PrivacyChosen] != nil:
+	case c[f] != nil, c.lost(f), f == Privacy && c[PrivacyChosen] != nil:
 		return zero, Damaged
 	}
 	return zero, Absent

@@ -1,10 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +19,8 @@ import (
 func Restore(dir, backup string, revise func(restored, own Contents) error) error {
 	restored, listed, err := readBackup(backup)
 	if errors.Is(err, errDamaged) {
-		return fmt.Errorf("%s: %w. Nothing was changed. Use another backup, or remove those files and %q from a copy of this one to restore the rest", backup, err, manifest)
+		return fmt.Errorf("%s: %w. Nothing was changed. Use another backup. To restore the rest of this one, "+
+			"put an empty file NAME%s in the place of each, which says that it is lost", backup, err, asideSuffix)
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", backup, err)
 	}
@@ -58,6 +59,9 @@ func (s *Store) furnish(restored Contents, listed bool, revise func(restored, ow
 		return fmt.Errorf("%w; mend that file, or remove it to go on without it", err)
 	}
 	own[Token], _ = s.read(Token) // without it, the folder is taken for another router's
+	if restored[SpareRecord] == nil {
+		restored[SpareRecord] = []byte{} // or with its token lost it would pass for an image
+	}
 	for _, f := range []File{Keys, SpareKeys, Privacy} {
 		if s.find(f+asideSuffix) == nil {
 			own.Lose(f)
@@ -84,7 +88,7 @@ func (s *Store) furnish(restored Contents, listed bool, revise func(restored, ow
 
 // readBackup also reports whether the backup has a manifest, which those of earlier releases and plain copies lack.
 func readBackup(backup string) (c Contents, listed bool, err error) {
-	if c, err = readSound(backup); err != nil {
+	if c, err = readAll(backup); err != nil {
 		return nil, false, err
 	}
 	list, err := readContents(backup, manifest)
@@ -92,27 +96,21 @@ func readBackup(backup string) (c Contents, listed bool, err error) {
 		return nil, false, err
 	}
 	want, found := Get[map[File]uint32](list, manifest)
-	if found == Absent {
-		return c, false, refuseDraft(backup)
-	}
 	if found == Damaged {
 		return nil, false, fmt.Errorf("%w: %s", errDamaged, manifest)
 	}
-	maps.DeleteFunc(c, func(f File, _ []byte) bool { _, known := want[f]; return !known })
-	var wrong []string
-	got := c.checksums()
-	for _, f := range withAsides() {
-		if _, known := want[f]; known && (c[f] == nil || got[f] != want[f]) {
-			wrong = append(wrong, string(f))
+	if found == Absent {
+		return c, false, cmp.Or(refuseDraft(backup), c.verify(nil))
+	}
+	for f := range want {
+		if strings.HasSuffix(string(f), asideSuffix) {
+			c[f] = []byte{}
 		}
 	}
-	if wrong != nil {
-		return nil, false, fmt.Errorf("%w: %s", errDamaged, strings.Join(wrong, ", "))
-	}
-	return c, true, nil
+	return c, true, c.verify(want)
 }
 
-// refuseDraft knows what is left of an earlier release's backup that was killed: by the random number after its name, and if that is as short as a date, by a file that it was writing.
+// refuseDraft knows what is left of an earlier release's backup that was killed: by the random number after its name, and if that could be a date or a time, by a file that it was writing.
 func refuseDraft(backup string) error {
 	backup, err := filepath.Abs(backup)
 	if err != nil {
@@ -121,7 +119,8 @@ func refuseDraft(backup string) error {
 	number := strings.TrimPrefix(filepath.Ext(backup), ".")
 	entries, err := os.ReadDir(backup)
 	writing := slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return isLeftover(e.Name()) })
-	if number != "" && strings.Trim(number, "0123456789") == "" && (len(number) == 9 || len(number) == 10 || writing) {
+	dated := len(number) < 9 || len(number) > 10 || len(number) == 10 && slices.Contains([]string{"17", "18", "20"}, number[:2])
+	if number != "" && strings.Trim(number, "0123456789") == "" && (writing || !dated) {
 		return errors.New("it has no manifest, and the name of a backup that was killed; if you know that it is whole, give it another name")
 	}
 	return err

@@ -14,7 +14,11 @@ import (
 // go to OfferedRecord, which no write of the record touches. The spare of a node that has no record is empty.
 
 // MendSpare makes the spare a copy of the record, or empty if there is none. Load must have dealt with the record.
+// A damaged offer is set aside.
 func (s *Store) MendSpare() {
+	if raw, err := s.read(OfferedRecord); err == nil && !sound(raw) {
+		s.load(OfferedRecord, OfferedRecord.check)
+	}
 	switch raw, err := s.read(Record); {
 	case err == nil && sound(raw):
 		s.keep(SpareRecord, raw)

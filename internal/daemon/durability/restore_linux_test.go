@@ -98,7 +98,7 @@ func TestAnEarlierReleasesKilledBackupTakesAwayNothingThatIsIrreplaceable(t *tes
 	if restoreFrom(t, disk.Dir, copyOf(t, draft, "monday.2971215073")) == nil {
 		t.Error("a draft was restored")
 	}
-	must(t, restoreFrom(t, disk.Dir, copyOf(t, draft, "monday.20270109")))
+	must(t, restoreFrom(t, disk.Dir, copyOf(t, draft, "monday.1799528505")))
 	if want, _, _ := strings.Cut(confirmed, "revision"); !strings.HasPrefix(m.holdingsOf(t, disk), want) {
 		t.Errorf("the router has %s, want %s", m.holdingsOf(t, disk), want)
 	}
@@ -123,10 +123,13 @@ func TestARestoreWithholdsWhatTheBackupOrTheFolderDoes(t *testing.T) {
 	must(t, errOf(r.ChangePrivacy(t.Context(), tidepool.PrivacyChange{Withhold: []string{"uplink_mbps"}, Name: new("Oak Row")})))
 	backup, started := r.savedCopy(), imageOf(t, original)
 	m.start(t, started).kill()
+	newToken := remove(t, faultydisk.New(t, earlier), store.Token)
+	m.start(t, newToken).kill()
 	for disk, want := range map[*faultydisk.Disk]string{
 		imageOf(t, original):       "[loss region uplink_mbps]Oak Row",
 		started:                    "[loss region uplink_mbps]Oak Row",
 		faultydisk.New(t, earlier): "[region uplink_mbps]",
+		newToken:                   "[region uplink_mbps]",
 	} {
 		must(t, restoreFrom(t, disk.Dir, backup))
 		if p, err := m.start(t, disk).Privacy(t.Context()); fmt.Sprint(p.Withheld)+p.Name != want {
@@ -156,5 +159,42 @@ func TestARestoreThatStopsHalfWayStopsTheNodeUntilItIsRepeated(t *testing.T) {
 		if must(t, restoreFrom(t, disk.Dir, saved.Dir)); m.holdingsOf(t, disk) != confirmed {
 			t.Errorf("the repeat gave %s", m.holdingsOf(t, disk))
 		}
+	}
+}
+
+func TestTheAdviceOnADamagedBackupRestoresTheRestAndTakesNoLossForAChoice(t *testing.T) {
+	m := newMesh(t)
+	saved, holdings := m.usedDisk(t)
+	listed := filepath.Join(t.TempDir(), "backup")
+	must(t, backUp(t, saved.Dir, listed))
+	for _, backup := range []string{listed, remove(t, saved, store.PrivacyChosen).Dir} {
+		for _, files := range [][]string{{"token"}, {"privacy"}, {"keys", "keys.spare"}, {"history"}} {
+			damaged, disk := copyOf(t, backup, "damaged"), emptyDisk(t)
+			for _, f := range files {
+				spoilers["cut"](t, filepath.Join(damaged, f))
+			}
+			if _, text := command(t, "restore", damaged, "--data", disk.Dir); !strings.Contains(text, strings.Join(files, ", ")+". ") || !strings.Contains(text, "NAME.damaged") {
+				t.Fatalf("with %v damaged: %s", files, text)
+			}
+			for _, f := range files {
+				must(t, cmp.Or(os.Remove(filepath.Join(damaged, f)), os.WriteFile(filepath.Join(damaged, f+".damaged"), nil, 0o600)))
+			}
+			if must(t, restoreFrom(t, disk.Dir, damaged)); files[0] == "keys" {
+				m.refusesToStart(t, disk)
+			} else {
+				m.start(t, disk).hasOutlived(store.File(files[0]), holdings)
+			}
+		}
+	}
+}
+
+func TestARestartLetsAFolderWithAnyOneDamagedFileBeBackedUp(t *testing.T) {
+	m := newMesh(t)
+	base, _ := m.usedDisk(t)
+	must(t, os.WriteFile(filepath.Join(base.Dir, string(store.OfferedRecord)), nil, 0o600))
+	for name := range textsIn(base.Dir) {
+		r := m.start(t, damage(t, base.AfterCrash(t), store.File(name)))
+		r.savedCopy()
+		r.kill()
 	}
 }
