@@ -27,7 +27,7 @@ func (d *Daemon) shedOriginal(f *folder) {
 		d.store.KeepFirst(store.Join, f.join)
 	}
 	if f.stateFound == store.Intact {
-		if f.join.Mesh != "" && !f.join.behind(f.state) {
+		if f.join.Mesh == d.cfg.Mesh.Identity() && !f.join.behind(f.state) {
 			f.state.Join = f.join.Value // with no tag, a copy that lags would pass for an earlier release's later word
 		}
 		f.state = f.state.Cloned()

@@ -49,7 +49,7 @@ func (d *Daemon) readFolder() (f folder, complete bool) {
 	f.revisions, revisions = store.Load[shelved](d.store, store.Revisions)
 	f.join, join = store.Load[keptJoin](d.store, store.Join)
 	f.word, word = store.Load[storedWord](d.store, store.Word)
-	if join == store.Intact && d.store.Troubled(store.State) {
+	if f.join.Mesh == d.cfg.Mesh.Identity() && d.store.Troubled(store.State) {
 		f.state.Join = f.join.Value // the state's may be of an earlier version
 	}
 	if d.store.Outdated(store.State) {

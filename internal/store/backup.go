@@ -22,6 +22,8 @@ func Backup(dir, backup string) error {
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", dir, err)
 	}
+	delete(files, Keys+asideSuffix) // which the node does not go by
+	delete(files, SpareKeys+asideSuffix)
 	list, err := encode(files.checksums())
 	if err != nil {
 		return err

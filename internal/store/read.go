@@ -83,6 +83,9 @@ func (s *Store) examine(f File, parse func(raw []byte) error) (Found, error) {
 
 // examineVacancy tells a file that was never written from one that is lost.
 func (s *Store) examineVacancy(f File) (Found, error) {
+	if f.isRing() {
+		return Absent, nil // a damaged one stays in its place, so what is set aside may be years old
+	}
 	if f == Record {
 		if _, err := s.restore(nil); err != nil {
 			return Unread, err
@@ -117,9 +120,11 @@ func (s *Store) noteChosen() {
 	}
 }
 
+func (f File) isRing() bool { return f == Keys || f == SpareKeys }
+
 // setAside leaves a file in its place too, if its absence would mean something else.
 func (s *Store) setAside(f File, isFile bool) error {
-	if isFile && (f == Token || f == Privacy && s.find(PrivacyChosen) != nil) {
+	if isFile && (f == Token || f.isRing() || f == Privacy && s.find(PrivacyChosen) != nil) {
 		return s.linkAside(f)
 	}
 	return os.Rename(s.path(f), s.path(f+asideSuffix))

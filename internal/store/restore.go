@@ -62,10 +62,8 @@ func (s *Store) furnish(restored Contents, listed bool, revise func(restored, ow
 	if restored[SpareRecord] == nil {
 		restored[SpareRecord] = []byte{} // or with its token lost it would pass for an image
 	}
-	for _, f := range []File{Keys, SpareKeys, Privacy} {
-		if s.find(f+asideSuffix) == nil {
-			own.Lose(f)
-		}
+	if s.find(Privacy+asideSuffix) == nil {
+		own.Lose(Privacy)
 	}
 	if own.mendTwins(); sound(own[Record]) {
 		restored.put(Record, own[Record])
@@ -74,6 +72,9 @@ func (s *Store) furnish(restored Contents, listed bool, revise func(restored, ow
 	}
 	if err := revise(restored, own); err != nil {
 		return err
+	}
+	if restored[Keys] == nil && (restored.lost(Keys) || restored.lost(SpareKeys)) {
+		restored[Keys] = []byte{} // a node knows its keys for lost by a damaged file in their place
 	}
 	versions := restored.versions()
 	for _, f := range withAsides() {

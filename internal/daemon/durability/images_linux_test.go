@@ -82,3 +82,19 @@ func TestARouterWithNoRecordIsNoImageForLosingItsToken(t *testing.T) {
 		}
 	}
 }
+
+func TestNeitherAnImageNorAnUnfinishedWriteBringsBackAnotherMeshsJoin(t *testing.T) {
+	m, disk, bench := newMesh(t), emptyDisk(t), address()
+	m.start(t, disk).awaitSaved(1)
+	disk = disk.AfterCrash(t)
+	folder, err := store.Open(disk.Dir)
+	must(t, err)
+	must(t, cmp.Or(folder.Save(store.Join, map[string]any{"mesh": "bench", "value": []string{bench}}), folder.Close()))
+	image, state := imageOf(t, disk), filepath.Join(disk.Dir, string(store.State))
+	must(t, os.WriteFile(state, []byte(textsIn(disk.Dir)[string(store.State)]+"0123"), 0o600))
+	for _, disk := range []*faultydisk.Disk{image, disk} {
+		if r := m.start(t, disk); !r.joined() {
+			t.Errorf("it waits for the bench: %s", textsIn(disk.Dir)[string(store.Join)])
+		}
+	}
+}

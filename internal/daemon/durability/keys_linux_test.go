@@ -151,7 +151,7 @@ func TestWithBothCopiesOfTheKeysLostNoRetiredKeyReturnsUnasked(t *testing.T) {
 	} {
 		m.putKeys(t, keyA)
 		m.refusesToStart(t, disk)
-		m.refusesToStart(t, disk)
+		m.refusesToStart(t, remove(t, disk, "keys.damaged", "keys.spare.damaged"))
 		m.putKeys(t, keyC)
 		m.settle(t, disk, "file")
 		m.start(t, disk).hasKeys(keyC)
@@ -183,4 +183,14 @@ func TestARingInMidReplacementTells612102dToGoByIt(t *testing.T) {
 		err = errors.New("it would take the mesh file for a later edit, and undo both steps")
 	}
 	testenv.KnownBug(t, 2010, err)
+}
+
+func TestKeysThatWereOnceDamagedCanStillBeForgotten(t *testing.T) {
+	m := newMesh(t)
+	disk := damage(t, m.midReplacement(t), store.Keys)
+	m.start(t, disk).kill()
+	r, restored := m.start(t, remove(t, disk, store.Keys, store.SpareKeys)), emptyDisk(t)
+	r.hasKeys(keyA)
+	must(t, restoreFrom(t, restored.Dir, r.savedCopy()))
+	m.start(t, restored).hasKeys(keyA)
 }
