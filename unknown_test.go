@@ -69,6 +69,14 @@ func TestAWriteFailsOnlyIfItWasRefusedOrNotSent(t *testing.T) {
 	}
 }
 
+func TestAWriteThatARedirectTurnsIntoAReadIsNotConfirmed(t *testing.T) {
+	client := replying(t, "HTTP/1.1 301 Moved\r\nLocation: /v1/record\r\nConnection: close\r\n\r\n", "HTTP/1.1 200 OK\r\n\r\n{}")
+	client.HTTP = &http.Client{Transport: &http.Transport{}}
+	if _, err := client.PutRecord(t.Context(), []byte("{}")); err == nil || errors.Is(err, tidepool.ErrOutcomeUnknown) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
 const withCause = `{"error": "a cause"}`
 
 func TestAKeyGoesToNoProxyThatTheEnvironmentNames(t *testing.T) {

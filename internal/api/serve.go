@@ -19,8 +19,8 @@ const (
 	// writeTimeout includes the wait for slow flash.
 	writeTimeout = 15 * time.Second
 	idleTimeout  = time.Minute
-	// shutdownGrace lets a record that is being written be acknowledged.
-	shutdownGrace = time.Second
+	// ShutdownGrace lets a record that is being written be acknowledged.
+	ShutdownGrace = time.Second
 )
 
 // Serve answers requests on l, within the limits above, until ctx ends. It closes l.
@@ -44,7 +44,7 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, names Host
 	case <-ctx.Done():
 	}
 	gate.open()
-	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), ShutdownGrace)
 	defer cancel()
 	if server.Shutdown(grace) != nil {
 		_ = server.Close() // its only error is the listener's, which Shutdown has closed

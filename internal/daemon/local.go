@@ -2,21 +2,28 @@ package daemon
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/netip"
+	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/api"
 )
 
 // ErrStopped is the error of a local call once the node has stopped taking part.
 var ErrStopped error = &tidepool.Error{Code: http.StatusGone, Cause: "the node has stopped"}
 
+var errStoppedInWrite = fmt.Errorf("%w, so %w", ErrStopped, tidepool.ErrOutcomeUnknown)
+
 // Do serves a request of the program that the node runs in, which needs no token. It returns when the request's context ends, whatever the disk does.
 func (d *Daemon) Do(request *http.Request) (*http.Response, error) {
-	ctx, cancel := context.WithCancel(request.Context())
+	caller := request.Context()
+	ctx, cancel := context.WithCancel(caller)
 	defer cancel()
 	request = request.Clone(ctx)
 	request.RemoteAddr = "127.0.0.1:0"
@@ -24,20 +31,19 @@ func (d *Daemon) Do(request *http.Request) (*http.Response, error) {
 	if d.running.Err() != nil {
 		return nil, ErrStopped
 	}
-	if request.Method == http.MethodGet { // a write that is under way may yet be confirmed
-		defer context.AfterFunc(d.running, cancel)()
-	} else if token, err := d.Token(); err != nil {
-		return nil, &tidepool.Error{Code: http.StatusInternalServerError, Cause: err.Error()}
-	} else {
+	grace, stopped := time.Duration(0), ErrStopped
+	if request.Method != http.MethodGet {
+		token, err := d.Token()
+		if err != nil {
+			return nil, &tidepool.Error{Code: http.StatusInternalServerError, Cause: err.Error()}
+		}
 		request.Header.Set("Authorization", "Bearer "+token)
+		grace, stopped = api.ShutdownGrace, errStoppedInWrite
 	}
-	if !d.calls.TryRLock() {
-		return nil, ErrStopped
-	}
+	defer context.AfterFunc(d.running, func() { time.AfterFunc(grace, cancel) })()
 	reply, done := localReply{header: http.Header{}}, make(chan struct{})
 	go func() {
 		defer close(done)
-		defer d.calls.RUnlock()
 		d.handler.ServeHTTP(&reply, request)
 	}()
 	select {
@@ -48,7 +54,7 @@ func (d *Daemon) Do(request *http.Request) (*http.Response, error) {
 	case request.Method == http.MethodGet && d.running.Err() != nil:
 		return nil, ErrStopped
 	case ctx.Err() != nil:
-		return nil, ctx.Err()
+		return nil, cmp.Or(caller.Err(), stopped)
 	}
 	return &http.Response{StatusCode: reply.code, Status: http.StatusText(reply.code), Header: reply.header, Body: io.NopCloser(&reply.Buffer)}, nil
 }
