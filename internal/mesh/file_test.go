@@ -151,6 +151,7 @@ func TestFaultsNameTheLineAndTheCause(t *testing.T) {
 		{"epoch", "min_group = 0\nepoch", "line 3: min_group: must be a whole number from 1"},
 		{"max  = 1\n", "histogram = [1]\npercentiles = [100]\n", "line 14: fields.loss.percentiles: 100 is not between 0 and 100"},
 		{"max  = 1\n", "max = 1\nplausible_max = 2\n", "line 14: fields.loss.plausible_max: must lie between min and max"},
+		{"max  = 1\n", "max_age = '1M'\n", `line 13: fields.loss.max_age: "M" could be minutes or months`},
 		{"max  = 1\n", "max_age = '-1h'\n", "line 13: fields.loss.max_age: must be at least 1s"},
 		{"fields.loss", `fields."packet loss"`, "line 10: fields.packet loss: a name is"},
 		{`"r1"`, `"R0"`, `line 17: fields.region.values: "R0" is given twice`},

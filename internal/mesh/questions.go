@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -130,8 +131,9 @@ type Questions struct {
 	// Regressions are the models of type "linear", sorted likewise.
 	Regressions []*Regression
 
-	minGroup int
-	digest   uint64
+	// signedMinGroup is set if minGroup is a mesh file's, over a revision's.
+	minGroup, signedMinGroup int
+	digest                   uint64
 }
 
 // NewQuestions checks fields and models against each other and the limits, and takes ownership of them.
@@ -147,6 +149,9 @@ func NewQuestions(fields []*Field, models []*Model, regressions ...*Regression) 
 
 // MinGroup returns the fewest values for which a group's figures of a number field are served.
 func (q *Questions) MinGroup() int { return q.minGroup }
+
+// AgreedMinGroup is the MinGroup that all routers of one revision have alike, whatever their files and releases.
+func (q *Questions) AgreedMinGroup() int { return cmp.Or(q.signedMinGroup, q.minGroup) }
 
 // WithMinGroup returns the same questions with another MinGroup, which must be at least 1.
 func (q *Questions) WithMinGroup(routers int) *Questions {

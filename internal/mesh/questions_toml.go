@@ -95,7 +95,7 @@ func (t table) refuse(keys []string, owner Kind) {
 func readField(name string, t table, known fieldNames) *Field {
 	t = t.only(slices.Concat([]string{"type", "max_age", "by"}, categoryKeys, numberKeys)...)
 	t.require("type")
-	f := &Field{Name: name, Kind: Kind(strings.ToLower(get(t, "type", asText))), MaxAge: get(t, "max_age", asDuration)}
+	f := &Field{Name: name, Kind: Kind(strings.ToLower(get(t, "type", asText))), MaxAge: get(t, "max_age", asAge)}
 	f.By = get(t, "by", listOf(known.asName))
 	if f.Kind == KindCategory {
 		t.refuse(numberKeys, KindNumber)

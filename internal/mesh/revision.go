@@ -105,7 +105,7 @@ func (f *File) revisionBody(number uint32, fromEpoch int64, q *Questions, remove
 	for _, name := range removes {
 		b.WriteString(removalLine(name))
 	}
-	if q.minGroup == DefaultMinGroup && (f.guardsMore() || slices.Contains(removes, minGroupKey)) {
+	if q.minGroup == DefaultMinGroup && f.guardsMore() {
 		fmt.Fprintf(&b, "%s = %d\n", minGroupKey, q.minGroup)
 	}
 	return b.String() + q.Text()
@@ -156,6 +156,7 @@ func (f *File) Verify(document []byte) (*Revision, error) {
 		return nil, fmt.Errorf("%w: %w", ErrOtherMesh, err)
 	}
 	r.Digest, r.Document, r.Signer = digestOf(body), []byte(text), string(signer)
+	f.guard(r)
 	return r, nil
 }
 
@@ -187,12 +188,15 @@ func (f *File) readRevision(t table) (*Revision, error) {
 	if name := get(t, "mesh", asText); t.has("mesh") && name != f.Name {
 		return nil, fmt.Errorf("%w: %s, and this is %q", ErrOtherMesh, brief(name), f.Name)
 	}
-	r, err := readRevisionBody(t)
-	// Releases up to 612102d could name none, and b1624841 named no default. So the stricter is meant.
-	if err == nil && !t.only(revisionKeys...).has(minGroupKey) && f.guardsMore() {
+	return readRevisionBody(t)
+}
+
+// guard gives a revision that says nothing of min_group the file's, if that is stricter. Releases up to 612102d could not name one.
+func (f *File) guard(r *Revision) {
+	if f.guardsMore() && !r.Removes(minGroupKey) && !bytes.Contains(r.Document, []byte("\n"+minGroupKey+" = ")) {
 		r.Questions = r.Questions.WithMinGroup(f.Revision.Questions.minGroup)
+		r.Questions.signedMinGroup = DefaultMinGroup
 	}
-	return r, err
 }
 
 func (f *File) guardsMore() bool {

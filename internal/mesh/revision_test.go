@@ -183,8 +183,15 @@ func TestARevisionThatNamesNoMinGroupKeepsAStricterOneOfTheMeshFile(t *testing.T
 		if err != nil {
 			t.Fatal(err)
 		}
-		if r, err := with(c.routersFile).Verify(signed.Document); err != nil || r.Questions.MinGroup() != c.want || r.Digest != signed.Digest {
+		if r, err := with(c.routersFile).Verify(signed.Document); err != nil || r.Questions.MinGroup() != c.want || r.Questions.AgreedMinGroup() != c.signed {
 			t.Errorf("%+v gave %+v, %v", c, r, err)
 		}
+	}
+	lowered, err := plain.Sign(key, 1, 1, plain.Revision.Questions, "min_group")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r, err := with(5).Verify(lowered.Document); err != nil || r.Questions.MinGroup() != DefaultMinGroup {
+		t.Errorf("one that removes it gave %+v, %v", r, err)
 	}
 }

@@ -202,6 +202,14 @@ func asDuration(v any) (time.Duration, error) {
 	return d, nil
 }
 
+// asAge refuses a capital M, which may well be meant as months.
+func asAge(v any) (time.Duration, error) {
+	if text, _ := v.(string); strings.Contains(strings.NewReplacer("MS", "", "Ms", "").Replace(text), "M") {
+		return 0, errors.New(`"M" could be minutes or months; write "m" for minutes, or days as in "30d"`)
+	}
+	return asDuration(v)
+}
+
 // listOf converts each item of an array.
 func listOf[T any](convert func(any) (T, error)) func(any) ([]T, error) {
 	return func(v any) ([]T, error) {

@@ -16,7 +16,7 @@ func (q *Query) Answer(f rider.Finding, heading tidepool.Heading, count tidepool
 	}
 	a := &tidepool.AskAnswer{
 		Heading: heading, Count: count, Missed: f.Missed(), Unseen: int64(f.Unseen()), Sampled: f.Sampled(),
-		MinGroup: q.shape.MinGroup, By: []string{}, Rows: []tidepool.AskRow{},
+		MinGroup: q.minGroup, By: []string{}, Rows: []tidepool.AskRow{},
 	}
 	if f.TooLarge() {
 		a.Status = tidepool.StatusTooLarge
@@ -58,7 +58,7 @@ func (q *Query) row(g rider.Group) tidepool.AskRow {
 		row.By[by.Name] = textOf(by, g.Key[i])
 	}
 	for _, f := range q.Figures {
-		row.Figures[f.Name] = f.in(g, q.shape.MinGroup)
+		row.Figures[f.Name] = f.in(g, q.minGroup)
 	}
 	return row
 }
@@ -84,7 +84,7 @@ func (f Figure) in(g rider.Group, minGroup int) tidepool.AskFigure {
 	case none && f.Kind == Count:
 	case none:
 		return tidepool.AskFigure{Status: tidepool.StatusNoValues}
-	case c.Few:
+	case c.Few, c.Count.Served && c.Count.High < float64(minGroup):
 		return tidepool.AskFigure{Status: tidepool.StatusMinGroup}
 	case c.Count.Low < float64(minGroup):
 		return refused

@@ -199,3 +199,33 @@ func TestAFilterIgnoresTheCaseOfUnlistedValuesToo(t *testing.T) {
 		}
 	}
 }
+
+func TestAMeshFilesStricterMinGroupHidesFiguresAndSplitsNoQuestion(t *testing.T) {
+	key := mesh.NewSigningKey()
+	file := &mesh.File{Name: "test", Revision: &mesh.Revision{Questions: fields}}
+	file.Signers = append(file.Signers, key.Signer())
+	signed, err := file.Sign(key, 1, 1, fields)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file.Revision = &mesh.Revision{Questions: fields.WithMinGroup(5)}
+	guarded, err := file.Verify(signed.Document)
+	if err != nil {
+		t.Fatal(err)
+	}
+	q, err := Parse("mean(loss)", guarded.Questions)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := router("a", 0.5); q.Entry(7, r, time.Time{}, 0) != parsed(t, "mean(loss)").Entry(7, r, time.Time{}, 0) {
+		t.Error("a router with another file hands in another entry")
+	}
+	for count, want := range map[float64]string{4: tidepool.StatusMinGroup, 5: tidepool.StatusOK} {
+		var column rider.Figures
+		column.Count = tidepool.Number{Served: true, Value: count, Low: count, High: count}
+		column.Mean = &column.Count
+		if got := q.row(rider.Group{Columns: []rider.Figures{column}}).Figures["mean(loss)"].Status; got != want {
+			t.Errorf("a group of %v is %q", count, got)
+		}
+	}
+}

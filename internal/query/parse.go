@@ -26,7 +26,8 @@ type parser struct {
 // Parse reads a question about some fields. Its error is an *Error.
 func Parse(text string, fields *mesh.Questions) (*Query, error) {
 	p := &parser{scanner: scanner{text: oneLine(text)}, fields: fields}
-	p.query.Text, p.query.shape.MinGroup = strings.TrimSpace(p.text), fields.MinGroup()
+	p.query.Text, p.query.shape.MinGroup = strings.TrimSpace(p.text), fields.AgreedMinGroup()
+	p.query.minGroup = fields.MinGroup()
 	if len(p.text) > mesh.MaxAskBytes {
 		p.failf(token{at: len(strings.ToValidUTF8(p.text[:mesh.MaxAskBytes], ""))}, "the question takes %d bytes and the limit is %d", len(p.text), mesh.MaxAskBytes)
 	}
