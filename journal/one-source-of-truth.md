@@ -17,7 +17,7 @@ Now a ring, once saved, decides alone. The file may name any key that the ring h
 
 An earlier release's ring may have been overruled by an edit without being rewritten. Where the folder records that, the upgrade takes the file's keys. Where it does not, it looks exactly like a router between `use` and `retire`, which must open unchanged; the changelog has the step.
 
-`keys.spare` still serves without proof. The alternative is the mesh file, which knows no retired key, and a wrong key costs answers but falsifies none.
+`keys.spare` still serves without proof. The alternative is the mesh file, which knows no retired key, and a wrong key costs answers but falsifies none. (It has since been [written before the confirmation](twins-and-facts.md).)
 
 ## The spare record
 

@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"tidepool.example/tidepool"
 )
@@ -111,18 +113,28 @@ func readBackup(backup string) (c Contents, listed bool, err error) {
 	return c, true, c.verify(want)
 }
 
-// refuseDraft knows what is left of an earlier release's backup that was killed: by the random number after its name, and if that could be a date or a time, by a file that it was writing.
+// refuseDraft knows what is left of an earlier release's backup that was killed by the random number after its name, or by a file that it was writing.
 func refuseDraft(backup string) error {
 	backup, err := filepath.Abs(backup)
 	if err != nil {
 		return err
 	}
-	number := strings.TrimPrefix(filepath.Ext(backup), ".")
+	number, err := strconv.ParseUint(strings.TrimPrefix(filepath.Ext(backup), "."), 10, 32)
+	if err != nil {
+		return nil //nolint:nilerr // it has no such number
+	}
+	folder, statErr := os.Stat(backup)
 	entries, err := os.ReadDir(backup)
-	writing := slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return isLeftover(e.Name()) })
-	dated := len(number) < 9 || len(number) > 10 || len(number) == 10 && slices.Contains([]string{"17", "18", "20"}, number[:2])
-	if number != "" && strings.Trim(number, "0123456789") == "" && (writing || !dated) {
+	if err = cmp.Or(statErr, err); err != nil {
+		return err
+	}
+	if !chosen(int64(number), folder.ModTime()) || slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return isLeftover(e.Name()) }) {
 		return errors.New("it has no manifest, and the name of a backup that was killed; if you know that it is whole, give it another name")
 	}
-	return err
+	return nil
+}
+
+// chosen reports whether a number is a serial one, a date such as 20270109, or the Unix time of the backup. One random number in 2,000 is.
+func chosen(number int64, made time.Time) bool {
+	return number < 1e6 || number/1e6 == 20 || made.Sub(time.Unix(number, 0)).Abs() < 24*time.Hour
 }

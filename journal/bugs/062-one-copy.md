@@ -1,6 +1,6 @@
 # 062: the record and the keys could be lost with their only copy
 
-Status: fixed.
+Status: fixed, but for an emptied record, which waits for an operator.
 
 **Found by** reading the guides, which admitted three ways.
 
@@ -21,3 +21,7 @@ It does not. The old spare is unlinked between the record's rename and the folde
 
 `TestEitherCopyOfTheRecordMendsTheOther`, `TestARecordThatWasRemovedStaysAway` and `TestTheSpareNeverBringsBackAReplacedValue` in `internal/daemon/durability` run the program.
 It costs a second write and two more syncs for each write of the record. Damage to both copies still loses it, and the status says so.
+
+**Since then** a confirmed change is in both copies of the record and of the keys, and a router that has lost both copies of its keys waits for `key settle file`; see [twins and stated facts](../twins-and-facts.md). So no damage undoes a confirmed key step.
+
+**What is left.** An emptied or zeroed record is missing until `tidepool record spare --restore`. Its spare is current if only this release has written the folder, but nothing in the spare can show that no earlier release has written the record since. `TestAnEmptiedRecordComesBackUnaided` is expected to fail.

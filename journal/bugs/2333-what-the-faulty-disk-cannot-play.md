@@ -1,9 +1,11 @@
 # 2333: what the faulty disk cannot play
 
-Status: open, not tried.
+Status: fixed for the disk. The audit's limit on flash writes still cannot be reached in its short runs.
 
 **Found by** a model that listed what the project's own records admit.
 
-At a power cut, the test disk keeps either nothing that was not synced or everything. It has no sync that fails after writing. The audit's limit on flash writes cannot be reached in its short runs.
+At a power cut, the test disk kept either nothing that was not synced or everything. It had no call that fails after writing, and no subfolders.
 
-**Test.** None.
+**Fix.** `Disk.Outcomes` also keeps any one change, or all but one, with half of a file's new bytes. `FailsLate` does a call's work and then gives `EIO`. Other subsets of three or more changes are not played; the store syncs after each.
+
+**Tests.** `TestEveryOperationAgainstEveryInterruptionAtEachSystemCall` in `internal/daemon/durability` uses both. `TestWritesMadeWhileIsolatedEarnNothingTwice` in `internal/saving` reaches the ration's limit.

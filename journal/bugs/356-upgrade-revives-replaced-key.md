@@ -1,6 +1,6 @@
 # 356: an upgrade put a replaced key back in use
 
-Status: fixed, with an upgrade step.
+Status: fixed, but for folders that do not show which key ran last; those have an upgrade step.
 
 **Found by** a model testing the operator's tools. Under any release, a key was installed by a step and then put in use by the mesh file. The upgrade went back to the one before, and the mesh split.
 
@@ -17,3 +17,5 @@ Status: fixed, with an upgrade step.
 **Cost.** Nothing measurable.
 
 **The second fix.** [Only the ring decides](../one-source-of-truth.md#keys), so no upgrade undoes a `use`. A folder that shows a start under an edited file takes that file's keys, once. One that cannot show it (afe30fa, or a state not written since) keeps its ring and logs the difference; the changelog's step, a `key use` before the upgrade, covers that. The test is `TestAnUpgradeKeepsTheKeyThatTheReleaseRanWith`.
+
+**Why the rest stays.** Such a folder has the same bytes as one between `use` and `retire`, so no rule serves both. Stopping the start of both would break the upgrade of the commoner one. `TestAnUpgradeFromTheFirstReleaseKeepsAKeyThatItTookFromTheFile` is expected to fail.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/store"
@@ -95,10 +96,14 @@ func TestAnEarlierReleasesKilledBackupTakesAwayNothingThatIsIrreplaceable(t *tes
 	m := newMesh(t)
 	disk, confirmed := m.usedDisk(t)
 	draft := remove(t, disk.AfterCrash(t), store.Files()[1:]...).Dir
-	if restoreFrom(t, disk.Dir, copyOf(t, draft, "monday.2971215073")) == nil {
-		t.Error("a draft was restored")
+	for _, number := range []string{"2971215073", "1700000000", "2036311903", "39088169"} {
+		if restoreFrom(t, disk.Dir, copyOf(t, draft, "monday."+number)) == nil {
+			t.Errorf("draft %s was restored", number)
+		}
 	}
-	must(t, restoreFrom(t, disk.Dir, copyOf(t, draft, "monday.1799528505")))
+	for _, number := range []any{1, 20270109, time.Now().Unix()} {
+		must(t, restoreFrom(t, disk.Dir, copyOf(t, draft, fmt.Sprint("monday.", number))))
+	}
 	if want, _, _ := strings.Cut(confirmed, "revision"); !strings.HasPrefix(m.holdingsOf(t, disk), want) {
 		t.Errorf("the router has %s, want %s", m.holdingsOf(t, disk), want)
 	}

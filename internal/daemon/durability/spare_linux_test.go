@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
 	"tidepool.example/tidepool/internal/testenv/faultydisk"
 )
 
@@ -188,4 +190,16 @@ func TestASpareThatMayBeOlderIsOfferedAndNotUsed(t *testing.T) {
 	r = m.start(t, disk.AfterPowerCut(t))
 	expect(0, `{"loss":0.5,"uplink_mbps":9}`, "record", "show", "--json")
 	expect(1, "no spare", "record", "spare")
+}
+
+// Nothing is left of it to show that the spare is the same version.
+func TestAnEmptiedRecordComesBackUnaided(t *testing.T) {
+	m := newMesh(t)
+	disk, _ := m.usedDisk(t)
+	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 0))
+	record, err := m.start(t, disk).Record(t.Context())
+	if must(t, err); len(record) == 0 {
+		err = errors.New("it waits for `tidepool record spare --restore`")
+	}
+	testenv.KnownBug(t, 62, err)
 }

@@ -1,0 +1,15 @@
+# 2010: going back to 612102d amid a key replacement undoes its steps
+
+Status: open; the changelog's step is a limit, and no fix.
+
+**Found by** a model testing the operator's tools, on real processes.
+
+**What happened.** Routers that were between `key install` and `key retire` dropped the new key under `612102d`, and were shut out by those that had finished.
+
+**Cause.** That release takes a ring without `file_keys` for one that a later edit of the mesh file overrules, unless the file's key is retired.
+
+**What can be done.** Writing that field again would be code for an old program alone, and was not done. The changelog says to finish `key retire` on every router before going back. Three real routers that did so kept the new key under `612102d`, with and without the edit of the mesh file. Going back to `b1624841` needs no step.
+
+**Test.** `TestARingInMidReplacementTells612102dToGoByIt` in `internal/daemon/durability` is expected to fail. It looks at the file, and does not run the old program.
+
+**Cost.** None.
