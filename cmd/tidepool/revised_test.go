@@ -66,9 +66,9 @@ func TestNumbersOfTwoUnitsAreNotAveragedTogether(t *testing.T) {
 	routers := m.grow(3)
 	first := routers[0]
 	first.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 3) })
-	draft := strings.Replace(first.query("revision", "show"), "Mbit/s", "kbit/s", 1)
-	first.change("revision", "submit", m.write("signed", first.query("revision", "sign", m.write("new.toml", draft), "--in", (2*epoch).String())))
-	routers[1].change("record", "set", "uplink_mbps=25") // as a daily measurement might, while the revision waits
+	draft := strings.Replace(first.query("revision", "show"), "Mbit/s", "kbit/s", 1) + "\n[fields.clients]\ntype = 'number'\n"
+	first.change("revision", "submit", m.write("signed", first.query("revision", "sign", m.write("new.toml", draft), "--in", (3*epoch).String())))
+	routers[1].change("record", "set", "uplink_mbps=25", "clients=3") // as a daily measurement might, while the revision waits
 	first.awaitStats("left out the old numbers", func(a *tidepool.Answer) bool {
 		return a.Revision == 1 && exactly(a, 3) && a.Fields["uplink_mbps"].Count == tidepool.Number{Served: true}
 	})
@@ -79,5 +79,8 @@ func TestNumbersOfTwoUnitsAreNotAveragedTogether(t *testing.T) {
 	restarted.awaitStats("counted only the new number", func(a *tidepool.Answer) bool {
 		uplink := a.Fields["uplink_mbps"]
 		return exactly(a, 3) && uplink.Count.Value == 1 && uplink.Mean != nil && uplink.Mean.Value == 10000
+	})
+	m.start(m.plan(30000, first)).awaitStats("counted a new router's first record, which is in the unit in force", func(a *tidepool.Answer) bool {
+		return exactly(a, 4) && a.Fields["uplink_mbps"].Count.Value == 2
 	})
 }

@@ -111,7 +111,9 @@ func TestPageShowsEachFigureInTheUnitOfItsOwnRevision(t *testing.T) {
 	page.Hides("Figures in another unit are left out")
 	page.Check("units")
 
-	node.change(func() { node.record = must(old.ParseRecord([]byte(`{"uplink_mbps": 18.5, "loss": 0.015}`), node.now)) })
+	node.change(func() {
+		node.record = must(old.ParseRecord([]byte(`{"uplink_mbps": 18.5, "loss": 0.015}`), node.now)).WithUnits(old)
+	})
 	page.Shows("18.5Mbit/s", "1.5%", "Not counted: its unit is Mbit/s, and the field's is kbit/s")
 	node.refuse(firstEpoch + 4)
 	page.Shows("No figures right now", "18.5Mbit/s", "1.5%")

@@ -78,17 +78,27 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	defer d.changing.Unlock()
 	active, newest := d.Revisions()
 	now := d.recordMoment()
-	// Numbers are in the units of the next answer, unless only other questions allow them.
-	next := active
-	if !now.Time.Before(protocol.EpochID(newest.FromEpoch - 1).End(d.cfg.Mesh.Epoch)) {
-		next = newest
-	}
-	patched, err := patchUnder([]*mesh.Revision{next, newest, active}, base(), object, now.Time)
+	patched, err := patchUnder([]*mesh.Revision{newest, active}, base(), object, now.Time)
 	if err != nil {
 		return mesh.Record{}, api.Invalid(err)
 	}
-	patched = patched.Written(now)
+	// Numbers are in the units in force, unless the write is meant for the very next answer, under other questions.
+	inUnits := []*mesh.Questions{active.Questions, newest.Questions}
+	if _, err := active.Questions.Patch(base(), object, now.Time); err != nil && !now.Time.Before(protocol.EpochID(newest.FromEpoch-1).End(d.cfg.Mesh.Epoch)) {
+		inUnits = inUnits[1:]
+	}
+	patched = d.withUnits(patched, inUnits...).Written(now)
 	return patched, d.confirmRecord(patched, now)
+}
+
+// withUnits leaves the numbers of a new router without, until it has an answer. Its mesh file may have units that a revision has changed.
+func (d *Daemon) withUnits(r mesh.Record, questions ...*mesh.Questions) mesh.Record {
+	now := d.enter()
+	defer d.exit(now)
+	if d.node.Saved().Memory.Count == 0 {
+		return r
+	}
+	return r.WithUnits(questions...)
 }
 
 func (d *Daemon) confirmRecord(r mesh.Record, now mesh.Moment) error {
@@ -120,7 +130,7 @@ func (d *Daemon) recordMoment() mesh.Moment {
 func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	record, now := q.WithUnits(d.record), d.recordMoment()
+	record, now := d.withUnits(d.record, q), d.recordMoment()
 	learned := !record.Equal(d.record)
 	if learned {
 		d.ages.Saved = record.Stored(now, d.ages.Process)

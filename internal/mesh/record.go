@@ -104,11 +104,8 @@ func (r Record) Equal(other Record) bool {
 
 // With returns r with one value set at the given time. One set at the zero time ages from the process's start: see Dated.
 func (r Record) With(name string, v Value, at time.Time) Record {
-	return r.with(entry{name: name, value: v, setAt: unixMilli(at)})
-}
-
-func (r Record) with(e entry) Record {
-	i, ok := r.find(e.name)
+	e := entry{name: name, value: v, setAt: unixMilli(at)}
+	i, ok := r.find(name)
 	rest := r.entries[i:]
 	if ok {
 		rest = rest[1:]

@@ -16,11 +16,14 @@ func (f *Field) whyOtherUnit(e *entry) string {
 	return fmt.Sprintf("its unit is %s, and the field's is %s; set it again", e.unit, cmp.Or(f.In(), "not named"))
 }
 
-// WithUnits returns r with the units of the questions on the values that have none yet.
-func (q *Questions) WithUnits(r Record) Record {
+// WithUnits returns r with a unit on each value that has none yet: that of the first of some questions that allow it.
+func (r Record) WithUnits(all ...*Questions) Record {
 	return r.edited(func(e *entry) {
-		if f := q.Field(e.name); e.unit == "" && f != nil && f.Allows(e.value) {
-			e.unit = f.In()
+		for _, q := range all {
+			if f := q.Field(e.name); e.unit == "" && f != nil && f.Allows(e.value) {
+				e.unit = f.In()
+				return
+			}
 		}
 	})
 }

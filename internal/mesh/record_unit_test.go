@@ -29,7 +29,7 @@ func TestANumberCountsOnlyInTheUnitThatItWasSetIn(t *testing.T) {
 		r, err := q.ParseRecord([]byte(`{"x": 0.5}`), time.Time{})
 		for _, settings := range c.revisions[1:] {
 			var stored StoredRecord
-			if text, _ := json.Marshal(StoredRecord(q.WithUnits(r))); err != nil || json.Unmarshal(text, &stored) != nil {
+			if text, _ := json.Marshal(StoredRecord(r.WithUnits(q))); err != nil || json.Unmarshal(text, &stored) != nil {
 				t.Fatal(err, string(text))
 			}
 			r, q = Record(stored), with(settings)

@@ -10,7 +10,7 @@ A pair's sum of products is a plain float, so each field's deviation counted as 
 **Fix.** A target of 0 has a fixed pivot. The rounding of the products depends on both fields together, so one may vary far less as long as the other makes up for it, and the pair then gets the finer units of a variance.
 
 Units follow from the candidate, and are not sent. An older mixer would report in the coarse ones and a newer router read the fine, which would be a false bound. A further bit in the candidate would make older routers refuse the whole answer.
-So the candidate marks such a pair by claiming a count of 0 in its first cell, which repeats the second's. An older mixer finds that far out, and leaves the class without a bound. That was reasoned from its code, and not run.
+So the candidate marks such a pair by claiming a count of 0 in its first cell, which repeats the second's. An older mixer finds that far out, and leaves the class without a bound. Ten processes, half of them of b1624841, kept answering and refused only that class.
 
 **Tests.** `TestACorrelationWithAFieldThatHardlyVariesHoldsAndIsServed` and `TestAConstantTargetHasAFitButNoR2` in `tally`.
 
