@@ -80,7 +80,11 @@ func TestNumbersOfTwoUnitsAreNotAveragedTogether(t *testing.T) {
 		uplink := a.Fields["uplink_mbps"]
 		return exactly(a, 3) && uplink.Count.Value == 1 && uplink.Mean != nil && uplink.Mean.Value == 10000
 	})
-	m.start(m.plan(30000, first)).awaitStats("counted a new router's first record, which is in the unit in force", func(a *tidepool.Answer) bool {
+	joiner := m.start(m.plan(30000, first))
+	joiner.awaitStats("counted a new router's first record, which is in the unit in force", func(a *tidepool.Answer) bool {
 		return exactly(a, 4) && a.Fields["uplink_mbps"].Count.Value == 2
 	})
+	if status := joiner.query("status"); strings.Contains(status, "counts as missing") {
+		t.Errorf("the new router says:\n%s", status)
+	}
 }

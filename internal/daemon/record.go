@@ -14,6 +14,7 @@ import (
 // stays missing: the configured one may be years old, and a missing value misleads nobody.
 func (d *Daemon) firstRecord(f folder, revisions []*mesh.Revision, hasContacts bool) (mesh.Record, error) {
 	d.ages.Process = mesh.Process{Boot: bootID(), Began: sinceBoot(), Alone: true}
+	d.knowsUnits = f.state.Memory.Count > 0
 	if f.recordFound != store.Absent || d.cfg.FirstRecord == "" {
 		d.ages.Saved = f.record
 		return f.record.Resumed(d.ages.Process), nil
@@ -83,22 +84,28 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 		return mesh.Record{}, api.Invalid(err)
 	}
 	// Numbers are in the units in force, unless the write is meant for the very next answer, under other questions.
-	inUnits := []*mesh.Questions{active.Questions, newest.Questions}
-	if _, err := active.Questions.Patch(base(), object, now.Time); err != nil && !now.Time.Before(protocol.EpochID(newest.FromEpoch-1).End(d.cfg.Mesh.Epoch)) {
-		inUnits = inUnits[1:]
-	}
-	patched = d.withUnits(patched, inUnits...).Written(now)
+	_, objection := active.Questions.Patch(base(), object, now.Time)
+	imminent := !now.Time.Before(protocol.EpochID(newest.FromEpoch - 1).End(d.cfg.Mesh.Epoch))
+	patched = d.withUnits(patched, objection != nil && imminent).Written(now)
 	return patched, d.confirmRecord(patched, now)
 }
 
-// withUnits leaves the numbers of a new router without, until it has an answer. Its mesh file may have units that a revision has changed.
-func (d *Daemon) withUnits(r mesh.Record, questions ...*mesh.Questions) mesh.Record {
+// withUnits gives numbers without a unit that of the questions in force, or else of the newest, or only the latter if ahead is set.
+// A new router waits for an answer, since its mesh file may have units that a revision has changed.
+func (d *Daemon) withUnits(r mesh.Record, ahead bool) mesh.Record {
 	now := d.enter()
 	defer d.exit(now)
-	if d.node.Saved().Memory.Count == 0 {
+	answer, _ := d.node.Latest(now)
+	switch status := d.node.Status(now); {
+	case !d.knowsUnits && answer == nil:
 		return r
+	case ahead:
+		r = r.WithUnits(status.Newest.Questions)
+	default:
+		r = r.WithUnits(status.Active.Questions, status.Newest.Questions)
 	}
-	return r.WithUnits(questions...)
+	d.knowsUnits = true
+	return r
 }
 
 func (d *Daemon) confirmRecord(r mesh.Record, now mesh.Moment) error {
@@ -130,7 +137,7 @@ func (d *Daemon) recordMoment() mesh.Moment {
 func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	record, now := d.withUnits(d.record, q), d.recordMoment()
+	record, now := d.withUnits(d.record, false), d.recordMoment()
 	learned := !record.Equal(d.record)
 	if learned {
 		d.ages.Saved = record.Stored(now, d.ages.Process)
