@@ -11,6 +11,6 @@ The seal bounds sums, because a residual is linear. A list is not: a value that 
 
 Both were kept: the first makes the answer whole in the usual case, and the second makes it true in all. A bit always travels in a message with its sender's sketch, so whoever has it also has the terms of the balance that holds the record.
 
-The bits name the held items rather than the doubtful ones. The other way round they would cost nothing in a calm pass, but a swap from an older mixer, which has no such field, would clear every doubt.
+An older mixer sets no bits. Striking its values was the first choice, and [cost a half-upgraded mesh its maxima](bugs/2143-old-mixers-values-struck.md).
 
 A smaller form of the test, with 16 routers and 20 moments, passed without either fix. The window is about two hops.

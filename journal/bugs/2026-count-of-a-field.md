@@ -12,4 +12,4 @@ A lead beside it was true too: a filter ignored the letter case of listed values
 
 **Tests.** `TestACountOfAnyFieldKeepsToMinGroup` and `TestAFilterIgnoresTheCaseOfUnlistedValuesToo` in `query`. Three older tests there had `other` or `(missing)` last, and now have it by size.
 
-**Cost.** A router of b1624841 cannot read `count` of a category, and counts as having missed it. It also filters by the exact spelling.
+**Cost.** A router of b1624841 cannot read `count` of a category, and counts as having missed it. It also filters by the exact spelling, so in a half-upgraded mesh a filter on such a value counts by neither rule alone.

@@ -14,4 +14,4 @@ The simulator's checker allowed it in so many words: a list could have the value
 **Tests.** `TestListsHaveOnlyTheCountedWhenFaultsHitEachMomentOfAPass` in `lab/sim` aims crashes, pauses and cuts at 48 moments of a pass, under a checker without that allowance. Before the fix it failed for a crash, a pause and a cut. Either part of the fix alone passes it. `TestOnlyItemsOfHeldRecordsAreServed` is in `rider`.
 
 **Cost.** A bit for each listed value in each swap of the seal, while such a question runs. 9 of 981 answers in that test were incomplete, and 1 of 985 without the striking; the runs differ by their packets' sizes.
-Mixers of b1624841 set no bits, so while a mesh is being upgraded, newer routers refuse or shorten lists that have values of theirs. The older ones are as wrong as they were.
+Mixers of b1624841 set no bits, so a seal that has one [strikes nothing](2143-old-mixers-values-struck.md), and only the first part of the fix acts.

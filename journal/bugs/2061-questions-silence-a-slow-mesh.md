@@ -1,6 +1,6 @@
 # 2061: three questions silenced a mesh on slow lines
 
-Status: fixed at 256 kbit/s but for a rare id. What is left is [2260](2260-questions-cost-an-id-on-very-slow-lines.md).
+Status: fixed in part. The finder's mesh now loses one id of seven, where it lost five. What is left is [2260](2260-questions-cost-an-id-on-very-slow-lines.md).
 
 **Found by** a model checking earlier reports. Three ordinary questions cost 40 routers on 256 kbit/s lines five or six of seven standing answers.
 

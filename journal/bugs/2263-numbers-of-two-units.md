@@ -13,13 +13,13 @@ Status: fixed. The manual had stated it as a limit, and [349](349-history-percen
 | Convert | Not built. A unit is free text |
 | **Store each number with its unit, and count it only under that** | Taken |
 
-A number is in the unit that its field has for the next answer, or in that of a waiting revision if only that allows the write. One without a unit, from an earlier release or a field that had none, takes the first that its field is given, and that is written to disk.
+A number is in the unit that its field has in the questions in force, or in that of a waiting revision if only that allows it. [Three bugs](2140-units-of-a-write.md) came of the first form of that rule. One without a unit, from an earlier release or a field that had none, takes the first that its field is given, and that is written to disk.
 Under another unit it stays on disk, counts as missing, and says why in the status and on the page. Undoing the revision brings it back. A revision's preview says that this will happen.
 
 In the history, points without a unit used to join those of the newest. They now have their own column, and the page leaves them out and says so.
 
 **Tests.** `TestANumberCountsOnlyInTheUnitThatItWasSetIn` in `mesh`, `TestTheNumbersOfAnEarlierReleaseGetTheirUnitsOnDisk` in `daemon`, and `TestNumbersOfTwoUnitsAreNotAveragedTogether` in `cmd/tidepool`, on real processes.
 
-**Cost.** One write of the record after the upgrade. A new spelling of a unit empties the field until its values are set again, and naming a unit hides the field's past from the page's chart. `--record` is read in the mesh file's units, so after a change of unit a new router needs `record set` once it has joined.
+**Cost.** One more write of the record after the upgrade, and after a new router's first answer. A new spelling of a unit empties the field until its values are set again, and naming a unit hides the field's past from the page's chart.
 
-**What it cannot see.** A script that goes on writing in the old unit; a field that changes its meaning without ever naming a unit; and routers of b1624841, which go on counting their old numbers.
+**What it cannot see.** A script or an installer that goes on writing in the old unit; a field that changes its meaning without ever naming a unit; and routers of b1624841, which go on counting their old numbers.

@@ -1,0 +1,17 @@
+# 2140, 2141, 2144: numbers were stored in another unit than the router showed
+
+Status: fixed. They came with the fix of [2263](2263-numbers-of-two-units.md), and were in no release.
+
+**Found by** a model testing that fix, on real processes.
+
+| Bug | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| 2140 | While a revision waited, `uplink=20 clients=3` stored the uplink in the coming unit, and it was later served 1,000 times off | A write took all its units from the one revision that allowed all of it | Each number takes the unit in force if those questions allow it |
+| 2141 | After a change of unit, no new router's `--record` counted | It took the unit of the mesh file, which a revision leaves alone | A new router's numbers get their units with its first answer |
+| 2144 | For the last half epoch before a change, `record fields` showed the old unit and writes took the new | Writes went by the next answer's questions | They go by those shown. Only a write that those refuse is, in that half epoch, wholly in the new units |
+
+**On the way.** For 2141, a memory of the mesh's count seemed proof that the router knew the mesh's questions. But it comes with the first greeting, before any revision. The Go test passed with that form, and the finder's script did not.
+
+**Test.** `TestNumbersOfTwoUnitsAreNotAveragedTogether` in `cmd/tidepool` has the first two. Only the finder's script has played the third.
+
+**Cost.** An installer that still gives `--record` in the old unit is not noticed.
