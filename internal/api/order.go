@@ -10,7 +10,8 @@ import (
 )
 
 // ticketHold is how long later writes wait for one that has been given a ticket. It is under silenceGrace, so none is dropped for that.
-const ticketHold = 200 * time.Millisecond
+// For a client that has come too late for one, they wait twice as long as that took, up to longestHold.
+const ticketHold, longestHold = 200 * time.Millisecond, 4 * time.Second
 
 // A stamp is a moment in the life of a lane, taken after a write's client began to send it.
 type stamp = time.Duration
@@ -50,26 +51,35 @@ func (l *lane) join(age func() time.Duration) *slot {
 	return l.insert(&slot{at: time.Since(l.began) - ago, slack: arrivalSlack, moved: make(chan struct{}, 1)})
 }
 
-// issue holds a place for a write that its client has yet to send.
-func (l *lane) issue() (ticket string) {
+// issue holds a place for a write that its client has yet to send, in place of the ticket that it brought.
+func (l *lane) issue(former string) (ticket string) {
+	hold := ticketHold
+	if at, ours := l.dateOf(former); ours {
+		hold = min(max(hold, 2*(time.Since(l.began)-at)), longestHold)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	held := l.insert(&slot{at: time.Since(l.began)})
-	time.AfterFunc(ticketHold, func() { l.leave(held) })
+	time.AfterFunc(hold, func() { l.leave(held) })
 	return l.name + strconv.FormatInt(int64(held.at), 10)
 }
 
 // redeem gives a write the place of its ticket, or nil if this lane has issued no such ticket.
 func (l *lane) redeem(ticket string) *slot {
-	digits, ours := strings.CutPrefix(ticket, l.name)
-	at, err := strconv.ParseInt(digits, 10, 64)
-	if !ours || err != nil || stamp(at) > time.Since(l.began) {
+	at, ours := l.dateOf(ticket)
+	if !ours {
 		return nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiting = slices.DeleteFunc(l.waiting, func(s *slot) bool { return s.moved == nil && s.at == stamp(at) })
-	return l.insert(&slot{at: stamp(at), moved: make(chan struct{}, 1)})
+	l.waiting = slices.DeleteFunc(l.waiting, func(s *slot) bool { return s.moved == nil && s.at == at })
+	return l.insert(&slot{at: at, moved: make(chan struct{}, 1)})
+}
+
+func (l *lane) dateOf(ticket string) (_ stamp, ours bool) {
+	digits, named := strings.CutPrefix(ticket, l.name)
+	at, err := strconv.ParseInt(digits, 10, 64)
+	return stamp(at), named && err == nil && at >= 0 && stamp(at) <= time.Since(l.began)
 }
 
 func (l *lane) insert(s *slot) *slot {

@@ -17,6 +17,8 @@ import (
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/plainhttp"
+	"tidepool.example/tidepool/internal/sleep"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 type doer func(*http.Request) (*http.Response, error)
@@ -102,6 +104,22 @@ func TestAPlainWriteThatARelayDeliversLateWithItsCloseIsRefused(t *testing.T) {
 	node.wantUplink(t, 7)
 }
 
+func TestOpenAPlainWriteThatAProxyDeliversLateOnAnOpenConnectionUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	addr := listen(t, node.server().Handler())
+	proxied := dial(t, addr, "")
+	if code := statusOf(dial(t, addr, plainPatch(7))); code != http.StatusOK {
+		t.Fatalf("the later write gave %d", code)
+	}
+	must(io.WriteString(proxied, plainPatch(1)))
+	var failure error
+	if statusOf(proxied) == http.StatusOK {
+		failure = errors.New("the write that was given up is applied last")
+	}
+	testenv.KnownBug(t, 2220, failure)
+}
+
 func TestAClientThatHasClosedItsSendingHalfCanWrite(t *testing.T) {
 	t.Parallel()
 	node := newFakeNode(t)
@@ -127,6 +145,24 @@ func TestWritersAtOnceAreAllConfirmed(t *testing.T) {
 		})
 	}
 	writers.Wait()
+}
+
+func TestADistantClientGetsItsTurnBesideAFrequentWriter(t *testing.T) {
+	t.Parallel()
+	near := tidepool.Client{Addr: listen(t, newFakeNode(t).server().Handler()), Token: testToken}
+	go func() {
+		for sleep.For(t.Context(), ticketHold/20) {
+			_, _ = near.PatchRecord(t.Context(), []byte(`{"loss": 0}`))
+		}
+	}()
+	far := near
+	far.HTTP = doer(func(r *http.Request) (*http.Response, error) {
+		time.Sleep(3 * ticketHold)
+		return plainhttp.Client{}.Do(r)
+	})
+	if _, err := far.PatchRecord(t.Context(), []byte(`{"uplink_mbps": 7}`)); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestALaneRefusesOnlyWhatALaterWriteToItsSubjectHasOvertaken(t *testing.T) {

@@ -37,7 +37,7 @@ func (s *Server) inTurn(l *lane, serve endpoint) endpoint {
 		switch err := l.admit(r); {
 		case errors.Is(err, errOvertaken) && r.Header.Get(tidepool.TurnHeader) != "":
 			out := errorReply(http.StatusPreconditionRequired, "nothing was changed; send the write again with this reply's "+tidepool.TurnHeader+" header")
-			out.header = map[string]string{tidepool.TurnHeader: l.issue()}
+			out.header = map[string]string{tidepool.TurnHeader: l.issue(r.Header.Get(tidepool.TurnHeader))}
 			return out, nil
 		case err != nil:
 			return reply{}, err
