@@ -1,6 +1,6 @@
 # The order of writes
 
-**The problem.** A client gives up a write, and has a second confirmed. The first must not run after it. [1480](bugs/1480-abandoned-write.md) asked each client whether it was still there, and [2004](bugs/2004-abandoned-write-behind-a-relay.md) showed that a relay answers for it.
+**The problem.** A client gives up a write, and has a second confirmed. The first must not run after it. [1480](bugs/1480-abandoned-write-undoes-a-confirmed-one.md) asked each client whether it was still there, and [2004](bugs/2004-abandoned-write-behind-a-relay.md) showed that a relay answers for it.
 Programs that send a plain `curl` must keep working, and so must several writers at once.
 
 The first write can be held in three places.

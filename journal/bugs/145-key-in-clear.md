@@ -10,6 +10,6 @@ Status: fixed.
 
 **Test.** `TestTheClientSendsNoKeyInClearTextBeyondLoopback` in `internal/api`, on a transport that carries nothing.
 
-**On the way.** A check in the command alone would have left Go programs exposed. The name is resolved again for the connection, so a name that changes between the two look-ups is not covered.
+**On the way.** A check in the command alone would have left Go programs exposed. The name was resolved again for the connection, until [2107](2107-key-step-goes-to-a-proxy.md).
 
 **Cost.** One look-up for each key step.

@@ -1,6 +1,6 @@
 # 1480: an abandoned write undid a confirmed one
 
-Status: fixed. It lost a confirmed record, against promise 5a.
+Status: fixed. It lost a confirmed record, against promise 5a. A relay defeated the fix below, and writes now have [an order of their own](../order-of-writes.md).
 
 **Found by** a model's [recorded check](../last-check.md), in `chaos` with seed 39502 at `e9f8f028`.
 
