@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model testing the operator's tools, as a lead: ten revisions of 23 KiB that were mostly `<` took `state` and `revisions` over 1 MiB, and neither could be written.
+**Found by** a model testing the real system, as a lead: ten revisions of 23 KiB that were mostly `<` took `state` and `revisions` over 1 MiB, and neither could be written.
 
 **Cause.** JSON's escapes for HTML take six bytes each.
 
