@@ -1,0 +1,27 @@
+package mesh
+
+import (
+	"fmt"
+	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// A file with the default signs as b1624841 did with any file: it leaves a min_group of 3 out.
+func TestOpenARemovalOfMinGroupOutlastsALaterRevisionOfTheLastRelease(t *testing.T) {
+	f, key, _ := signedMesh(t)
+	second, err := f.Sign(key, 2, 1, f.Revision.Questions)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Revision = &Revision{Questions: f.Revision.Questions.WithMinGroup(5)}
+	read, err := f.Verify(second.Document)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var failure error
+	if got := read.Questions.MinGroup(); got != DefaultMinGroup {
+		failure = fmt.Errorf("revision 1 removed min_group, and revision 2 has the file's %d again", got)
+	}
+	testenv.KnownBug(t, 2147, failure)
+}
