@@ -42,6 +42,9 @@ func (w watchedWriter) Write(body []byte) (written int, err error) {
 		w.gate.shed()
 	}
 	for piece := range slices.Chunk(body, pieceBytes) {
+		if err := w.conn.open.Err(); err != nil {
+			return written, err // it was dropped, though its close may not have run yet
+		}
 		w.gate.waitFor(w.conn, body)
 		n, err := w.ResponseWriter.Write(piece)
 		if written += n; err != nil {
