@@ -4,6 +4,21 @@ One entry for each design decision: the problem, the options tried with their nu
 
 [bugs](bugs) has a file for each numbered bug, fixed or open: who found it, its cause, what was tried, its test and what the fix cost.
 
+The README's [known issues](../README.md#known-issues) list the open ones.
+
+## Correctness after `b1624841`
+
+| Entry | Question |
+| --- | --- |
+| [choosing-among-mends](choosing-among-mends.md) | Why were the mends of wrong counts shelved, and what did landing them cost? |
+| [twins-and-facts](twins-and-facts.md) | Which copy of a file can be trusted, and what must be written down instead of guessed? |
+| [what-a-restore-trusts](what-a-restore-trusts.md) | How does a backup prove that it is whole, and what does a restore keep? |
+| [order-of-writes](order-of-writes.md) | How does a write that was given up undo no later one, behind a relay too? |
+| [life-of-a-question](life-of-a-question.md) | How does a stop reach everyone, and last? |
+| [lists-and-their-routers](lists-and-their-routers.md) | How is a listed value shown to be a counted router's? |
+| [questions-give-way](questions-give-way.md) | How do one-off questions spare the standing answer on slow lines? |
+| [counting-before-the-first-count](counting-before-the-first-count.md) | How does a new mesh's minority know that it is one? |
+
 ## Correctness after `3d43e06`
 
 | Entry | Question |
@@ -57,7 +72,6 @@ One entry for each design decision: the problem, the options tried with their nu
 | [storms](storms.md) | Why did a busy second cost five ids on 300 machines, and what stops retries from multiplying? |
 | [sick-machines](sick-machines.md) | Why did a few full or stalling machines withhold the answer of all? |
 | [stalled-strays](stalled-strays.md) | When does a router that slept through its search for a mixer owe a doubt? |
-| [choosing-among-mends](choosing-among-mends.md) | Why were bridges and rosters left out at first? |
 | [collapse](collapse.md) | Why did a swamped mesh stay swamped, and serve counts of one? |
 | [age-and-traffic](age-and-traffic.md) | Where do the seconds and the bytes go? |
 | [ask-one-mixer](ask-one-mixer.md), [flows-and-accounts-search](flows-and-accounts-search.md) | Why did the cheaper engine, whose code is lost, lose to the flood? |
@@ -98,6 +112,8 @@ One entry for each design decision: the problem, the options tried with their nu
 | [past-runs](past-runs.md) | What did earlier engines and audits measure? |
 | [replaced-tests](replaced-tests.md) | Did the change of engine loosen any test? |
 | [second-reading](second-reading.md) | Were the judges or the tests loosened after 612102d? |
+| [third-reading](third-reading.md) | And after `05dba313`? |
+| [ci-time](ci-time.md), [quick-tests](quick-tests.md) | How long do the tests take, and which run by default? |
 | [last-check](last-check.md) | What did the check after the last fixes leave unexplained? |
 | [recorded-check](recorded-check.md) | Did real processes keep the promises under faults, by a record of their clients? |
 | [peers](peers.md), [serf](serf.md) | How are the alternatives measured fairly? |

@@ -34,5 +34,5 @@ Other changes between the two commits redrew the seeds, so the small samples pro
 3. `a-side-returns-during-the-pass` answered 91.4% for a floor of 92%: one of the eight that return has no proof of the cut. `few-open-routers-left` refused a calm id in 1 seed of 200, and `overload-passes` answered 8% for 30%. All three are from `f0453e6`. `lines-turn-lossy` has since gone from 80% to 86%, for 85%.
 4. Run everything again on the merged engine. The swarm's tests, `TestOpen*` and `TestAnsweredShare` were not run at all.
 5. Expected failures still depend on seeds. That of 362 no longer showed, and it is not shown to be gone. That of 60 compares with 200 B/s, and should with 128. 642 was not looked at.
-6. Restore the tests that [replaced-tests.md](replaced-tests.md#ties) marks.
+6. Restore the tests that [replaced-tests.md](replaced-tests.md) marks.
 7. "Finding peers" and "Prepare" in `docs/protocol.md` still give rules of the flood's links, and `docs/performance.md` its figures.
