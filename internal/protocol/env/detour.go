@@ -33,12 +33,7 @@ func (e *Env) ReplyVia(to wire.Peer, via wire.Address, pass uint16) {
 }
 
 // sendRound sends a second copy of a message by its detour, if it has one.
-// An offer has none: it is for whichever mixer is at an address, and two copies could be booked by two.
-func (e *Env) sendRound(to wire.Peer, message wire.Message) {
-	m, ok := message.(wire.InPass)
-	if !ok || m.Kind() == wire.KindOffer {
-		return
-	}
+func (e *Env) sendRound(to wire.Peer, m wire.InPass) {
 	way := detour{to: to}
 	if i := slices.IndexFunc(e.ways, func(d detour) bool { return d.leadsTo(to) && d.pass == m.Pass() }); i >= 0 {
 		way = e.ways[i]

@@ -24,7 +24,8 @@ func FuzzReceive(f *testing.F) {
 		random, steps := rand.New(rand.NewPCG(seed, 3)), 0
 		p.meddle = func(k packet) []time.Duration {
 			if len(values) > 0 && random.IntN(int(1+seed%16)) == 0 {
-				garbled := packet{k.from, k.to, k.receiver, bytes.Clone(k.payload)}
+				garbled := k
+				garbled.payload = bytes.Clone(k.payload)
 				for range 1 + random.IntN(3) {
 					garbled.payload[random.IntN(len(k.payload))] = values[random.IntN(len(values))]
 				}
@@ -38,7 +39,7 @@ func FuzzReceive(f *testing.F) {
 			}
 		}
 		first := p.routers[0]
-		packet{p.routers[1], first, wire.Anyone, values}.deliver()
+		p.routers[1].packetTo(first, values).deliver()
 		first.call(func() { first.node.ReceiveUnbound(p.now, p.routers[1].addr(), p.routers[1].id(), values) })
 		p.runUntil(end + epoch/2)
 	})

@@ -36,7 +36,7 @@ func joinLate(t *testing.T, turn int) {
 		w.runUntil(start)
 		joiner.boot(holding(r))
 		if w.runUntil(up); seed%2 == 1 { // a link of the router that it replaces calls before its seed has answered
-			wire.Encode(&wire.Beat{}, func(beat []byte) { packet{w.routers[1], joiner, wire.Anyone, beat}.deliver() })
+			wire.Encode(&wire.Beat{}, func(beat []byte) { w.routers[1].packetTo(joiner, beat).deliver() })
 		}
 		w.runUntil(up + epoch/10)
 		promised := w.now + joiner.node.Status(w.now).FirstAnswerIn
