@@ -1,0 +1,98 @@
+package labeltest
+
+import (
+	"fmt"
+	"testing"
+)
+
+// Nine routers are cut into three and six. Six more had been switched on before that, and no answer has had them.
+func TestRoutersThatWaitedForTheirLinesMakeUpNoMinority(t *testing.T) {
+	t.Parallel()
+	waiting := span(10, 15)
+	cutOff := func(w *world) {
+		for _, i := range waiting {
+			w.move(i, i)
+		}
+	}
+	glimpse := func(w *world) {
+		w.phase(0.14)
+		w.move(0, waiting...)
+		w.start(waiting...)
+		w.run(0.3)
+		cutOff(w)
+		w.run(2)
+	}
+	for name, wait := range map[string]func(*world){
+		"they never had a line": func(w *world) { w.start(waiting...); w.run(2) },
+		"they had one briefly":  glimpse,
+		"they lost it together": func(w *world) {
+			w.phase(0.14)
+			w.move(0, waiting...)
+			w.start(waiting...)
+			w.run(0.25)
+			w.move(2, waiting...)
+			w.run(6)
+		},
+		"and came back one by one": func(w *world) {
+			w.phase(0.14)
+			w.move(0, waiting...)
+			w.start(waiting...)
+			w.run(0.25)
+			w.move(2, waiting...)
+			w.run(6)
+			cutOff(w)
+			w.run(6)
+		},
+		"their lines came just before the cut, and failed again": func(w *world) {
+			w.start(waiting...)
+			w.run(2)
+			w.phase(0.1)
+			w.move(0, waiting...)
+			w.run(0.55)
+			cutOff(w)
+			w.run(2)
+		},
+		"and were restarted": func(w *world) { glimpse(w); w.start(waiting...); w.run(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(9)
+				cutOff(w)
+				wait(w)
+				w.move(1, span(3, 8)...)
+				w.await(0, shortOf(9))
+				w.move(0, waiting...)
+				w.throughout(0, []string{shortOf(9)}, func() { w.run(8) })
+				if count := w.count(0); count != 9 {
+					w.Fatalf("the side counts %d, want 9", count)
+				}
+				w.move(0, span(3, 8)...)
+				w.await(0, whole(15))
+			})
+		})
+	}
+}
+
+// The joiners are in one answer's size, though they never get that answer. So they are among the lost.
+func TestJoinersThatAreCutOffAtOnceMakeTheMeshWholeAgain(t *testing.T) {
+	t.Parallel()
+	joiners := span(3, 9)
+	for _, restart := range []bool{false, true} {
+		for _, after := range []float64{0, 0.03, 0.2} {
+			t.Run(fmt.Sprint("cut at ", after, ", restart ", restart), func(t *testing.T) {
+				play(t, func(w *world) {
+					w.launch(3)
+					w.phase(0.14)
+					w.start(joiners...)
+					w.phase(after)
+					if w.move(1, joiners...); restart {
+						w.start(joiners...)
+					}
+					w.run(5)
+					w.move(0, joiners...)
+					w.await(0, whole(10))
+				})
+			})
+		}
+	}
+}
