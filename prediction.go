@@ -22,7 +22,8 @@ type Score struct {
 	// Tested is how many did so, and Accuracy the share of them whose class it gave.
 	Tested   Number `json:"tested"`
 	Accuracy Number `json:"accuracy"`
-	// Baseline is the share of the largest class, and so the accuracy of always guessing that.
+	// Baseline is the share of the largest class among them, and so the accuracy of always guessing that.
+	// It is refused while more than a few percent of the routers have not tested the model.
 	Baseline Number `json:"baseline"`
 	// Better is set if the bounds put Accuracy above Baseline.
 	Better bool `json:"better_than_baseline"`

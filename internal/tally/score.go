@@ -77,7 +77,13 @@ func (c *Candidate) classify(m *mesh.Model, classes *table, readings, own []read
 	return -1
 }
 
-// score is nil for a model that is not scored.
+// shareAmong bounds c as a fraction of some part of a whole that includes it. Which nodes the part lacks is not known, and it certainly has one.
+func (c Count) shareAmong(part, whole Count) interval {
+	others := min(whole.most()-c.most(), part.Sure)
+	return interval{quotient(part.Sure-others, part.Sure).low, quotient(min(c.most(), part.Sure), part.Sure).high}
+}
+
+// score is nil for a model that is not scored. Both of its shares are of the routers tested.
 func (c claim) score(m *mesh.Model, classes []Count) *tidepool.Score {
 	if !m.Scored {
 		return nil
@@ -91,7 +97,7 @@ func (c claim) score(m *mesh.Model, classes []Count) *tidepool.Score {
 	var baseline interval
 	var largest uint64
 	for _, n := range classes {
-		share := n.shareOf(all)
+		share := n.shareAmong(tested, all)
 		baseline, largest = interval{max(baseline.low, share.low), max(baseline.high, share.high)}, max(largest, n.Likely)
 	}
 	score.Accuracy = scoreTolerance.serve(right.shareOf(tested), ratio(right.Likely, tested.Likely))

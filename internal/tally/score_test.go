@@ -32,3 +32,25 @@ func TestAScoreLeavesOutEachRoutersOwnCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBaselineIsOfTheRoutersTested(t *testing.T) {
+	l := layoutFor(t, testQuestions+"score = true\n")
+	for _, c := range []struct {
+		untested int
+		served   bool
+	}{{0, true}, {1, true}, {2, true}, {10, false}, {40, false}} {
+		records := slices.Concat(repeat(60, record(5, "a")), repeat(40, record(5, "b")))
+		earlier, v, tested := l.totalsOf(0, records...), l.NewVector(), len(records)-c.untested
+		for i, r := range records {
+			e := l.Entry(r, time.Time{})
+			if i < tested {
+				e = l.Scored(e, earlier, e)
+			}
+			v.AddEntry(e)
+		}
+		s, truth := l.Figures(Totals{Candidate: v.Candidate(1)}).Models["m"].Score, 60/float64(tested)
+		if s.Better || s.Accuracy.Value != truth || s.Baseline.Served != c.served || c.served && (truth < s.Baseline.Low || truth > s.Baseline.High) {
+			t.Errorf("with %d untested, a model that always guesses the largest class has the score %+v", c.untested, s)
+		}
+	}
+}
