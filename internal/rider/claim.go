@@ -27,7 +27,7 @@ type group struct {
 	// The rest is nil for a group that has only its count.
 	candidate []byte
 	sums      *tally.Candidate
-	lists     [][]Item
+	lists     []list
 }
 
 // Candidate encodes a claim for each wanted question that most routers have heard, up to MaxRunning.
@@ -79,6 +79,7 @@ func (ls *Layouts) Claims(candidate string) (claims []*Claim) {
 	if r.bad {
 		return nil
 	}
+	number(claims)
 	return claims
 }
 
@@ -106,11 +107,11 @@ func (r *reader) group(l *layout) group {
 		return g
 	}
 	var err error
-	g.candidate, g.lists = r.blob(), make([][]Item, len(l.rankings))
+	g.candidate, g.lists = r.blob(), make([]list, len(l.rankings))
 	if g.sums, err = l.sums.ParseCandidate(g.candidate); r.require(err == nil) {
 		g.count = g.sums.Count()
 	}
-	r.lists(l, g.key, func(i int, item Item) { g.lists[i] = l.rankings[i].with(g.lists[i], item) })
+	r.lists(l, g.key, func(i int, item Item) { g.lists[i].items = l.rankings[i].with(g.lists[i].items, item) })
 	return g
 }
 
@@ -162,7 +163,7 @@ func (c *Claim) widen(b *Bound, g *group, r *row, token float64) {
 		}
 	}
 	for i, k := range c.rankings {
-		b.Beaten = b.Beaten || slices.ContainsFunc(r.lists[i], func(item Item) bool { return k.lacks(g.lists[i], item) })
+		b.Beaten = b.Beaten || slices.ContainsFunc(r.lists[i], func(item Item) bool { return k.lacks(g.lists[i].items, item) })
 	}
 }
 

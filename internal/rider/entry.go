@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/tally"
 )
 
 // Reply is what a router that passes a question's filter says to it.
@@ -45,28 +46,53 @@ func (s Shape) Entry(reply *Reply) string {
 
 // AddEntry adds one router. It has missed each question that it has no entry for.
 func (v *Vector) AddEntry(entries string) {
-	v.records++
-	if entries != "" {
-		v.readParts(&reader{rest: entries}, (*part).addEntry)
+	v.AddSums(entries)
+	v.AddItems(entries)
+}
+
+// AddSums is the part of AddEntry that a half can take back.
+func (v *Vector) AddSums(entries string) {
+	if v.records++; entries != "" {
+		v.readParts(&reader{rest: entries}, (*part).addSums)
 	}
 }
 
-func (p *part) addEntry(r *reader) {
-	var passes, named bool
-	p.records++
-	p.answered++
-	if r.flags(&passes, &named); !passes {
-		return
+// AddItems is the rest: it puts the router's values in the lists.
+func (v *Vector) AddItems(entries string) {
+	if entries != "" {
+		v.readParts(&reader{rest: entries}, (*part).addItems)
 	}
-	own := Item{origin: r.key(p.By)}
-	one := p.sums.NewVector()
+}
+
+// entry reads a router's values, and its item without one. The values are nil unless it passes the filter.
+func (r *reader) entry(l *layout) (own Item, one *tally.Vector) {
+	var passes, named bool
+	if r.flags(&passes, &named); !passes {
+		return own, nil
+	}
+	own.origin, one = r.key(l.By), l.sums.NewVector()
 	if one.AddEntry(r.blob()); named {
 		own.tag, own.Name = r.uint32(), r.text(r.blob())
 	}
 	if !r.require(one.Weight() == 1) {
+		return own, nil
+	}
+	return own, one
+}
+
+func (p *part) addSums(r *reader) {
+	p.records++
+	p.answered++
+	if own, one := r.entry(p.layout); one != nil {
+		p.row(own.origin).sums.AddVector(one)
+	}
+}
+
+func (p *part) addItems(r *reader) {
+	own, one := r.entry(p.layout)
+	if one == nil {
 		return
 	}
-	p.row(own.origin).sums.AddVector(one)
 	values := one.Estimates()
 	for i, k := range p.rankings {
 		item := Item{origin: own.origin}

@@ -98,7 +98,7 @@ func (f Finding) columns(g *group) []Figures {
 func (c *Claim) list(g *group, column int, sign float64, named bool) []Item {
 	for i, k := range c.rankings {
 		if k == (ranking{column, k.size, sign, named}) {
-			return g.lists[i]
+			return g.lists[i].items
 		}
 	}
 	return nil

@@ -47,3 +47,28 @@ func FuzzWhatTravels(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyItemsOfHeldRecordsAreServed(t *testing.T) {
+	shape, one := Shape{ID: 7, MinGroup: 1, By: 1, Columns: []Column{{Min: true, Max: true, Top: 12}}}, Carrier{Token: 1, Weight: 20}
+	var layouts Layouts
+	all, records := layouts.NewVector(), make([]Vector, 20)
+	for i := range records {
+		entry := shape.Entry(&Reply{Key: Key{{Place: 1 + i%2}}, Values: map[int]float64{0: float64(i)}, Tag: uint32(i)})
+		records[i] = layouts.NewVector()
+		records[i].AddEntry(entry)
+		all.AddEntry(entry)
+	}
+	claim := layouts.Claims(all.Candidate(one, func(uint32) bool { return true }))[0]
+	var held Items
+	for i := range 19 {
+		held = held.With(claim.Held(&records[i]))
+	}
+	groups := claim.Finding(Bound{}, claim.Unheld(held)).Groups()
+	even, odd := groups[0].Columns[0], groups[1].Columns[0]
+	if even.Max[0].Value != 18 || len(even.Top) != 10 || odd.Exact || len(odd.Max) != 0 || odd.Min[0].Value != 1 || len(odd.Top) != 9 || odd.Top[0].Value != 17 {
+		t.Errorf("without the greatest value's record, the groups have %+v and %+v", even, odd)
+	}
+	if unheld := claim.Unheld(held.With(claim.Held(&records[19]))); unheld != "" || !claim.Finding(Bound{}, unheld).Exact() {
+		t.Errorf("with every record, %q is not held", unheld)
+	}
+}

@@ -61,6 +61,7 @@ var Questions = map[string]Question{
 		`top 10 loss where region != r1`, func(r Router) bool { return r.Texts["region"] != "" && r.Texts["region"] != "r1" }, nil,
 		map[string]askedFigure{"top 10 loss": {field: "loss", length: 10}},
 	},
+	"all": {`top 50 uplink_mbps`, func(Router) bool { return true }, nil, map[string]askedFigure{"top 50 uplink_mbps": {field: "uplink_mbps", length: 50}}},
 	"rest": {
 		`sum(uplink_mbps), variance(loss), trimmed_mean(loss, 20), min(loss), max(uplink_mbps) by firmware`, func(Router) bool { return true }, []string{"firmware"},
 		map[string]askedFigure{
@@ -110,8 +111,7 @@ func holds(n tidepool.Number, truth, tolerance float64) string {
 }
 
 // Grade says why an answer is wrong for the routers that its result holds, or is empty.
-// A list may also have the values of others that took part in the pass: their mixer may have failed in it.
-func (q Question) Grade(a *tidepool.AskAnswer, held, others []Router) string {
+func (q Question) Grade(a *tidepool.AskAnswer, held []Router) string {
 	missed := float64(len(slices.DeleteFunc(slices.Clone(held), func(r Router) bool { return r.Heard })))
 	if missed < a.Missed.Low || missed > a.Missed.High {
 		return fmt.Sprintf("%v routers missed it, not %v", missed, Number(a.Missed))
@@ -119,14 +119,14 @@ func (q Question) Grade(a *tidepool.AskAnswer, held, others []Router) string {
 	if a.Status == tidepool.StatusTooLarge {
 		return ""
 	}
-	groups, further := q.group(a, held), q.group(a, others)
+	groups := q.group(a, held)
 	for _, row := range a.Rows {
 		key := q.keyOf(func(by string) *string { return row.By[by] })
 		if why := holds(row.Count, float64(len(groups[key])), CountTolerance); why != "" {
 			return fmt.Sprintf("the count of %s %s", key, why)
 		}
 		for _, name := range slices.Sorted(maps.Keys(q.figures)) {
-			if why := q.figures[name].grade(row.Figures[name], groups[key], further[key], missed > 0); why != "" {
+			if why := q.figures[name].grade(row.Figures[name], groups[key], missed > 0); why != "" {
 				return fmt.Sprintf("%s of %s %s", name, key, why)
 			}
 		}
@@ -211,8 +211,8 @@ func (f askedFigure) valuesOf(routers []Router) (values []float64, listed []tide
 	return values, listed
 }
 
-func (f askedFigure) grade(served tidepool.AskFigure, held, others []Router, someMissed bool) string {
-	values, _ := f.valuesOf(held)
+func (f askedFigure) grade(served tidepool.AskFigure, held []Router, someMissed bool) string {
+	values, possible := f.valuesOf(held)
 	switch few := len(values) < minGroup; {
 	case served.Status == tidepool.StatusNotConverged:
 		return ""
@@ -225,7 +225,6 @@ func (f askedFigure) grade(served tidepool.AskFigure, held, others []Router, som
 	case *served.Exact && someMissed:
 		return "is called exact, though routers missed the question"
 	}
-	_, possible := f.valuesOf(slices.Concat(held, others))
 	return f.gradeList(served, values, possible)
 }
 

@@ -35,7 +35,7 @@ func TestEachMistakeInAOneOffAnswerIsFound(t *testing.T) {
 		if err := json.Unmarshal([]byte(strings.Replace(right, c.from, c.to, 1)), &a); err != nil {
 			t.Fatal(err)
 		}
-		if why := Questions["rest"].Grade(&a, held, nil); (why == "") != (c.why == "") || !strings.Contains(why, c.why) {
+		if why := Questions["rest"].Grade(&a, held); (why == "") != (c.why == "") || !strings.Contains(why, c.why) {
 			t.Errorf("with %s: got %q, want %q", c.to, why, c.why)
 		}
 	}

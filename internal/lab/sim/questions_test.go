@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"encoding/json"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestOneOffQuestionsAreRightThroughFaultsAndCostNoAnswer(t *testing.T) {
@@ -31,6 +35,45 @@ func TestOneOffQuestionsAreRightThroughFaultsAndCostNoAnswer(t *testing.T) {
 			}
 			if err := r.Verdict(f); err != nil || r.Asks.Complete < len(f.Asks) || float64(r.Asks.Answered) < least*float64(r.Asks.Asked) {
 				t.Errorf("%v: %v", &r.Asks, err)
+			}
+		})
+	}
+}
+
+// Every router is in the list that is asked for, so each victim's value is one that must leave it with the victim.
+func TestListsHaveOnlyTheCountedWhenFaultsHitEachMomentOfAPass(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	const passStart, passes, steps = 0.975, 4, 12
+	for _, fault := range []string{
+		`"do": "kill", "nodes": "mixer"`, `"do": "kill", "nodes": "pair"`, `"do": "pause", "nodes": "mixer", "for": 0.3`,
+		`"do": "partition", "nodes": "mixer", "for": 0.3`, `"do": "partition", "nodes": "pair", "for": 0.3`, `"do": "partition", "sides": [0.7, 0.3], "for": 0.3`,
+	} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			var all Asks
+			for step := range steps {
+				var events []string
+				for pass := range passes { // the moments lie closest at the start, where the records are being copied
+					moment := float64(step*passes+pass) / (steps * passes)
+					events = append(events, fmt.Sprintf(`{"at": %f, %s}`, float64(2+pass)+passStart+0.15*moment*moment*moment, fault))
+				}
+				f, err := scenario.Load("../../../scenarios/lanternmesh.json")
+				if err != nil {
+					t.Fatal(err)
+				}
+				f.Seed, f.Nodes, f.Turn, f.Epochs, f.Events, f.Asks = uint64(step+1), 24, 1+step%2, 3+passes, nil, []string{"all", "rest"}
+				if err := json.Unmarshal([]byte("["+strings.Join(events, ",")+"]"), &f.Events); err != nil {
+					t.Fatal(err)
+				}
+				for r := range reportsOf(t, f, time.Minute, 1) {
+					if all.Add(r.Asks); r.Wrong > 0 {
+						t.Errorf("seed %d: %v", f.Seed, r.Findings)
+					}
+				}
+			}
+			if t.Log(&all); 2*all.Complete < all.Graded || 2*all.Answered < all.Asked {
+				t.Error("under half were complete, or answered in time")
 			}
 		})
 	}

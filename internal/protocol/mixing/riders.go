@@ -2,6 +2,7 @@ package mixing
 
 import (
 	"math"
+	"slices"
 
 	"tidepool.example/tidepool/internal/protocol/seal"
 	"tidepool.example/tidepool/internal/protocol/wire"
@@ -31,6 +32,8 @@ type riding struct {
 	layouts rider.Layouts
 	// agreed counts partners as calm does, for each question that most routers seem to have heard.
 	agreed map[uint32]int
+	// ranked counts the mixer's records that are in the balance's lists.
+	ranked int
 	// extraRounds have been spent on them, and extraDatagrams a message have been granted.
 	extraRounds, extraDatagrams int
 }
@@ -43,8 +46,27 @@ func (v *vector) Reset() {
 }
 
 func (v *vector) addRecord(r wire.Record) {
+	v.addSums(r)
+	v.addItems(r)
+}
+
+func (v *vector) addSums(r wire.Record) {
 	if v.AddEntry(r.Entry); !joining(r) {
-		v.riders.AddEntry(r.Riders)
+		v.riders.AddSums(r.Riders)
+	}
+}
+
+func (v *vector) addItems(r wire.Record) {
+	if !joining(r) {
+		v.riders.AddItems(r.Riders)
+	}
+}
+
+// rankRecords puts so many of the mixer's records in the balance's lists. An item that has left in a half cannot be taken back, so
+// each waits until its record would outlast the mixer, or the mixing ends. One that outlasts its record all the same is struck by the seal.
+func (m *Mixer) rankRecords(records int) {
+	for ; m.ranked < records; m.ranked++ {
+		m.balance.addItems(m.own.records[m.ranked])
 	}
 }
 
@@ -77,6 +99,19 @@ func (r *rollCall) loose(v *vector, token float64) seal.Term {
 	return t
 }
 
+// markListed tells the seal which items of the riders' lists are of this mixer's records.
+func (m *Mixer) markListed(r *rollCall) {
+	if !slices.ContainsFunc(r.riders, (*rider.Claim).Lists) {
+		return
+	}
+	for ; r.marked < len(m.own.records); r.marked++ {
+		record := &m.sum(m.own.records[r.marked]).riders
+		for _, claim := range r.riders {
+			r.Held = r.Held.With(claim.Held(record))
+		}
+	}
+}
+
 // unladen reports a doubted record's riders by themselves. In the seal's list they would take the room of other records, and give away a name.
 func (m *Mixer) unladen(r *rollCall, record wire.Record) wire.Record {
 	if len(r.riders) > 0 {
@@ -102,6 +137,9 @@ func extraDatagrams(a wire.Amount) int {
 func (m *Mixer) laden(a wire.Amount, room func() bool) wire.Amount {
 	if !m.balance.riders.Touched() {
 		return a
+	}
+	if m.rankRecords(m.secured()); len(m.executors) == 0 {
+		m.rankRecords(len(m.own.records))
 	}
 	carrier := m.balance.carrier(m.lead, m.token(m.lead))
 	if a.Riders = m.balance.riders.Half(carrier); extraDatagrams(a) > 0 && (!m.takesRiders() || !room()) {
@@ -178,6 +216,7 @@ func (m *Mixer) awaitsRiders(lateness int) bool {
 
 // ridersEstimate leaves out the questions that no partner has borne out. They would only make the candidate harder to spread.
 func (m *Mixer) ridersEstimate(token float64, alone bool) string {
+	m.rankRecords(len(m.own.records))
 	return m.balance.riders.Candidate(m.balance.carrier(m.lead, token), func(id uint32) bool {
 		return alone || m.agreed[id] > 0 && (m.takesRiders() || m.extraDatagrams == 0)
 	})

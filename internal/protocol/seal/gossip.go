@@ -6,6 +6,7 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol/env"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/rider"
 )
 
 const (
@@ -26,6 +27,8 @@ type Seal struct {
 	listed   []Doubt
 	// Room is how many doubts are worth a long list.
 	Room int
+	// Held travels with the sketch, so whoever has an item in it has the terms of the balance that holds that record.
+	Held rider.Items
 	// Peers are the mixers to swap with: those that answered the roll call, where there are any.
 	Peers []wire.Address
 
@@ -72,7 +75,7 @@ func (s *Seal) InTouch(e *env.Env) bool {
 // OnSeal merges a peer's sketch, and returns the reply if one is due. Its doubts must have been listed.
 func (s *Seal) OnSeal(e *env.Env, m *wire.Seal) *wire.Seal {
 	lacked := s.Merge(Unlisted(&m.Sketch, m.Long))
-	if m.Ask {
+	if s.Held = s.Held.With(rider.Items(m.Held)); m.Ask {
 		reply := &wire.Seal{Turn: m.Turn}
 		reply.Sketch, reply.Listed, reply.Long = s.pack(lacked, s.Listed(Records(m.Listed, m.Long)))
 		return reply

@@ -29,8 +29,12 @@ func (t Term) Split() (standing, riders Term) {
 }
 
 // Findings puts the sketch's bound on a candidate's riders. It must be Finite.
-func (s *Sketch) Findings(c *wire.Candidate) *wire.Findings {
-	f := &wire.Findings{Side: c.Result.Side, Candidate: c.Riders}
+func (s *Seal) Findings(c *wire.Candidate, claims []*rider.Claim) *wire.Findings {
+	var unheld rider.Items
+	for _, claim := range claims {
+		unheld = unheld.With(claim.Unheld(s.Held))
+	}
+	f := &wire.Findings{Side: c.Result.Side, Candidate: c.Riders, Unheld: string(unheld)}
 	for i := range f.Bound {
 		f.Bound[i] = s.classBound(wire.Classes+i, 0)
 	}
@@ -43,7 +47,7 @@ func FindingsOf(m *wire.Findings) (findings []rider.Finding) {
 	for i, claim := range new(rider.Layouts).Claims(m.Candidate) {
 		if !raised(wire.Classes + i) {
 			bound := rider.Bound{Gap: float64(m.Bound[i]) / boundUnits, Missed: raised(wire.ClassMissed), Beaten: raised(wire.ClassBeaten)}
-			findings = append(findings, rider.Finding{Claim: claim, Bound: bound})
+			findings = append(findings, claim.Finding(bound, rider.Items(m.Unheld)))
 		}
 	}
 	return findings

@@ -27,4 +27,6 @@ type Findings struct {
 	// Bound is as in a Result.
 	Bound     [AllClasses - Classes]uint8
 	Candidate string
+	// Unheld has the items of its lists that are of no record in the seal.
+	Unheld string `wire:"added"`
 }

@@ -241,6 +241,8 @@ type Seal struct {
 	Long     *LongList `wire:"added,opt"`
 	// Covers has the mixers whose reports, or whose executors' reports for them, are in the sender's sketch.
 	Covers Roster
+	// Held has the items of the riders' lists whose records are in the balances that the sender's sketch answers for.
+	Held string
 }
 
 // MaxFamilies is how many wards one copy names.

@@ -92,6 +92,7 @@ func examples() []Message {
 		&Asking{ID: 0xd1d2d3d4, First: 60_000_000, Last: 60_000_007, Reply: true, Document: []byte("signed")},
 		&Findings{Side: result.Side},
 		&Findings{Side: result.Side, Bound: [AllClasses - Classes]uint8{16, 5: Unbounded}, Candidate: "claims"},
+		&Findings{Side: result.Side, Candidate: "claims", Unheld: "\x05"},
 		&Forward{Head: head, Ward: 9, Records: []Record{record, {Name: 3, Entry: record.Entry, Riders: "replies"}}},
 		&Bequest{About: about, Gave: amount, Got: Amount{Riders: "groups"}},
 		&Candidate{Head: head, Riders: "claims"},
