@@ -14,7 +14,41 @@ const (
 	covarianceUnit   = 0.015
 	// leastPairDeviation replaces leastDeviation, since the sum of products is a plain float.
 	leastPairDeviation = 0x1p-17
+	// Its rounding grows with the product of both fields' sizes, each in its own deviations. Up to mostPairSize, one may have more than its share.
+	mostPairSize = 0x1p32
 )
+
+// lopsided reports whether one field varies too little for leastPairDeviation, as Unix times do, and the other makes up for it.
+// The claim then has finer units, and says so by a count of 0 in its first cell. Release b1624841 would report in the coarse ones,
+// but that count is so far out that its mixers leave the class without a bound.
+func lopsided(x, y *moments) bool {
+	size := func(m *moments) float64 {
+		mean, variance := m.meanAndVariance()
+		return math.Sqrt(1 + mean*mean/variance)
+	}
+	return max(size(x), size(y))*leastPairDeviation > 1 && size(x)*size(y) <= mostPairSize
+}
+
+func (w *bitWriter) claimOfPair(x, y *moments, scale float64, t *table) {
+	if lopsided(x, y) {
+		w.claimOf(x, 0, t.Field.Range)
+	} else {
+		w.claimOf(x, scale, t.Field.Range)
+	}
+	w.claimOf(y, scale, t.With.Range)
+	w.claimOfCovariance(x, y)
+}
+
+func (r *bitReader) claimedPair(p claimedPair, t *table) {
+	*p.x, *p.y = r.claimedMoments(), r.claimedMoments()
+	p.y.covariance = r.float(variancePrecision, mostMean*mostMean)
+	least := leastPairDeviation
+	if p.x.n == 0 && p.y.n > 0 {
+		p.x.n, least = p.y.n, leastDeviation
+	}
+	p.x.setUnits(t, t.Field.Range, least)
+	p.y.setUnits(t, t.With.Range, least)
+}
 
 // covarianceOf may return anything, NaN too, as meanAndVariance may.
 func covarianceOf(x, y *moments) float64 {

@@ -50,12 +50,9 @@ func (c *claimedMoments) fewest() float64 { return max(c.n-math.Floor(c.countUni
 // cancels reports whether values within the limits can have both signs.
 func cancels(limits mesh.Range) bool { return limits.Min < 0 && limits.Max > 0 }
 
-func (c *claimedMoments) setUnits(t *table, limits mesh.Range) {
+// setUnits takes the deviation as at least some share of the mean.
+func (c *claimedMoments) setUnits(t *table, limits mesh.Range, least float64) {
 	c.countUnit = t.grade.unit(c.n)
-	least := leastDeviation
-	if t.Kind == mesh.SumPair {
-		least = leastPairDeviation
-	}
 	c.deviation = max(math.Sqrt(c.variance), least*math.Abs(c.mean), leastScale)
 	c.fineUnit = c.fineUnitFor(t, limits)
 	n, deviation, size := c.fewest(), c.deviation, max(math.Abs(c.mean), leastScale)

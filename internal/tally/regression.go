@@ -21,8 +21,8 @@ const (
 	// whitePrecision is the bits that W has beyond those that its gain cancels.
 	whitePrecision = 14
 	gainBits       = 4
-	// leastPivot keeps a perfect fit's W finite.
-	leastPivot = 0x1p-40
+	// leastPivot keeps a perfect fit's W finite, as a share of the target's mean square. zeroPivot does so if that is 0.
+	leastPivot, zeroPivot = 0x1p-40, 0x1p-100
 	// mostWhite keeps W's squares finite.
 	mostWhite = 0x1p400
 )
@@ -95,7 +95,11 @@ func gainsOf(white triangle) []float64 {
 // claimOfRegression writes the count and, unless the sums are ill-conditioned, W and the mean square of the last z.
 func (w *bitWriter) claimOfRegression(sums triangle, scale float64) {
 	w.float(wholeCount(sums[0]*scale), headline.precision)
-	white, last := sums.factor(1/sums[0], leastPivot).inverse(), sums.rows()-1
+	factor, last := sums.factor(1/sums[0], leastPivot), sums.rows()-1
+	if sums.row(last)[last] == 0 {
+		factor.row(last)[last] = zeroPivot
+	}
+	white := factor.inverse()
 	// The error of a near-perfect fit is scaled to less than 1, or rounding would swamp it.
 	excess := max(2*gainsOf(white)[last]/mostGain, 1)
 	for j := range white.row(last) {

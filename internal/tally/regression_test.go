@@ -130,11 +130,13 @@ func TestARegressionIsServedUnlessIllConditioned(t *testing.T) {
 }
 
 func TestAConstantTargetHasAFitButNoR2(t *testing.T) {
-	rows := [][]float64{{5, 1}, {5, 2}, {5, 3}}
-	p := linearPool(t, rand.New(rand.NewPCG(8, 8)), rows)
-	p.mix(t, 30)
-	if got := checkFit(t, p.Layout, p.seal(t), rows); !got.Intercept.Served || got.R2.Served {
-		t.Errorf("it gives %+v", got)
+	for _, y := range []float64{5, 0} {
+		rows := [][]float64{{y, 1}, {y, 2}, {y, 3}}
+		p := linearPool(t, rand.New(rand.NewPCG(8, 8)), rows)
+		p.mix(t, 30)
+		if got := checkFit(t, p.Layout, p.seal(t), rows); !got.Intercept.Served || got.R2.Served {
+			t.Errorf("a target of %v gives %+v", y, got)
+		}
 	}
 }
 
