@@ -191,7 +191,7 @@ func (c *Clock) unkeptWalls(v View) (leads []time.Duration) {
 
 // Leap moves the clock to a rival's time.
 func (c *Clock) Leap(r Rival, now time.Duration) {
-	c.offset, c.behind, c.boundAt, c.mostClocks = c.offset.Add(r.Lead), 0, 0, 0
+	c.offset, c.behind, c.ahead, c.mostClocks = c.offset.Add(r.Lead), slack{}, slack{}, 0
 	c.leaveRun(r.Lead, now)
 	for i := range c.ballot {
 		c.ballot[i].mesh -= r.Lead

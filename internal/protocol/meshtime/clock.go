@@ -35,10 +35,8 @@ type Clock struct {
 	runShared bool
 	// Slewing is set while the wall clocks draw the offset further than it may go ahead of the peers.
 	Slewing bool
-	// behind is how far the slowness of the votes may have left the offset behind the mesh's.
-	behind time.Duration
-	// boundAt is when votes last bounded that, or 0.
-	boundAt time.Duration
+	// behind and ahead are how far the slowness of the votes may have left the offset from the mesh's.
+	behind, ahead slack
 	// mostClocks is the most wall clocks that have shown this time at once.
 	mostClocks uint8
 	// outvoted is the offset of the node's own wall clock when a quorum last found that wrong, or 0.
@@ -61,16 +59,19 @@ type Sample struct {
 	Backing         wire.Backing
 	// Outvoted is set if the peer knows its wall clock to be wrong.
 	Outvoted bool
-	// latest is the most that the peer's mesh offset can be.
-	latest     Time
-	allowedOwn bool // the node's own time when it came
+	// earliest and latest are the least and the most that the peer's mesh offset can be.
+	earliest, latest Time
+	allowedOwn       bool // the node's own time when it came
 }
 
 // At converts a reading of the monotonic clock.
 func (c *Clock) At(instant time.Duration) Time { return c.offset.Add(instant) }
 
 // Latest is At, for a router on a slow line that must not think it earlier than it is.
-func (c *Clock) Latest(instant time.Duration) Time { return c.At(instant + c.behind) }
+func (c *Clock) Latest(instant time.Duration) Time { return c.At(instant + c.behind.most) }
+
+// Lead is how much later than the mesh a router on a slow line may think it is. No round trip shows which of its ways is the slow one.
+func (c *Clock) Lead() time.Duration { return c.ahead.most }
 
 // Instant is the reverse of At.
 func (c *Clock) Instant(t Time) time.Duration { return time.Duration(t - c.offset) }
@@ -98,7 +99,7 @@ func (c *Clock) Add(s Sample) {
 	})
 	// A slow reply votes for the time nearest to this node's own that it allows.
 	nearest := func(t Time) Time { return min(max(c.offset, t.Add(-s.Error)), t.Add(s.Error)) }
-	s.latest = s.Mesh.Add(s.Error)
+	s.earliest, s.latest = s.Mesh.Add(-s.Error), s.Mesh.Add(s.Error)
 	s.Mesh, s.Wall = nearest(s.Mesh), nearest(s.Wall)
 	s.allowedOwn = s.Mesh == c.offset
 	c.samples = append(c.samples, s)
@@ -163,9 +164,10 @@ func (c *Clock) Steer(v View) {
 	c.mostClocks = max(c.mostClocks, c.Backing(v).Clocks)
 	c.offset = max(c.offset, unset.Add(-v.Now))
 	if time.Duration(c.offset-was).Abs() > margin/4 {
-		c.boundAt = 0
+		c.behind.at, c.ahead.at = 0, 0
 	}
-	c.boundLag(v.Now, margin)
+	c.behind.bound(c.samples, v, func(s Sample) Time { return s.latest - c.offset })
+	c.ahead.bound(c.samples, v, func(s Sample) Time { return c.offset - s.earliest })
 	c.shareRun(v)
 }
 
@@ -248,22 +250,4 @@ func (c *Clock) ownWallVotes(votes int, v View) bool {
 // Outvoted reports whether a quorum has found the router's clock wrong, and it has not been set since.
 func (c *Clock) Outvoted(v View) bool {
 	return c.outvoted != 0 && c.WallDiffers(v) && time.Duration(v.Wall-c.outvoted).Abs() < time.Duration(c.offset-c.outvoted).Abs()/2
-}
-
-// boundLag goes by the tightest of the votes that agree with the node's own time. A spell of slow ones does not undo what prompt ones have shown.
-func (c *Clock) boundLag(now, margin time.Duration) {
-	lags := make([]time.Duration, 0, voters)
-	for _, s := range c.samples {
-		if lag := time.Duration(s.latest - c.offset); lag >= -margin && lag <= 2*s.Error+margin {
-			lags = append(lags, max(lag, 0))
-		}
-	}
-	if len(lags) == 0 {
-		c.behind, c.boundAt = 0, 0
-		return
-	}
-	if c.boundAt != 0 {
-		lags = append(lags, c.behind+(now-c.boundAt)/slowestClock)
-	}
-	c.behind, c.boundAt = slices.Min(lags), now
 }
