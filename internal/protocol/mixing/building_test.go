@@ -1,7 +1,6 @@
 package mixing_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,11 +9,11 @@ import (
 )
 
 // Six routers lose their uplink for two and a half slots, and keep each other company.
-func TestOpenABuildingThatDropsBrieflyCostsNoID(t *testing.T) {
+func TestABuildingThatDropsBrieflyCostsNoID(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const routers, rest, dropAt, dropFor = 100, 94, end - epoch/3 - epoch/100, epoch * 21 / 100
-	var failure error
-	for seed := uint64(0); seed < 20 && failure == nil; seed++ {
+	for seed := range uint64(20) {
 		w := newWorld(setting{Seed: seed, Routers: routers, Turn: 4, Latency: 20 * time.Millisecond})
 		w.runUntil(dropAt)
 		w.meddle = func(k packet) []time.Duration {
@@ -25,8 +24,7 @@ func TestOpenABuildingThatDropsBrieflyCostsNoID(t *testing.T) {
 		}
 		w.runUntil(end + epoch/2)
 		if r, _, _ := w.routers[0].node.ResultFor(w.now, trialEpoch); r == nil || !tally.LayoutOf(r.Revision.Questions).Figures(r.Totals).Complete() {
-			failure = fmt.Errorf("seed %d: the rest have no answer", seed)
+			t.Errorf("seed %d: the rest have no answer", seed)
 		}
 	}
-	testenv.KnownBug(t, 1582, failure)
 }
