@@ -78,7 +78,9 @@ func (w *world) tell(p *packet, now time.Duration) {
 	if from := &w.hosts[p.from]; from.lan != nil || p.fromPort == from.portFor(p.to) {
 		w.books[p.to].add(p.from)
 	}
-	if last := len(w.strangers) - 1; !known && last >= 0 && now < w.strangers[last].To && w.strangers[last].Blocks(int(p.from), int(p.to)) {
+	// Two running routers may have been told of each other by a third that has left since.
+	news := !known || w.passesWord(int(p.from)) && w.passesWord(int(p.to))
+	if last := len(w.strangers) - 1; news && last >= 0 && now < w.strangers[last].To && w.strangers[last].Blocks(int(p.from), int(p.to)) {
 		w.noteStrangers(now)
 	}
 }
