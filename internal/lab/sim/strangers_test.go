@@ -105,3 +105,22 @@ func TestACopiedDiskKnowsWhatItsSourceKnewOfOthers(t *testing.T) {
 		}
 	}
 }
+
+// Node 0 has failed, but its last packets have told the other two of each other.
+func TestAPacketBetweenStrangersEndsTheirCut(t *testing.T) {
+	w := smallWorld(t, 3, `{"at": 1, "do": "kill", "nodes": 0}`, callers{1: {0}, 2: {0}})
+	w.hosts[2].seeds = w.addressesOf([]int{0})
+	playOut(t, w)
+	const now = 2 * time.Minute
+	apart := func() bool {
+		return slices.ContainsFunc(w.strangers, func(cut scenario.Cut) bool { return now < cut.To && cut.Blocks(1, 2) })
+	}
+	if !apart() {
+		t.Fatalf("they are no strangers to begin with: %v", w.strangers)
+	}
+	w.books[1].add(2)
+	w.books[2].add(1)
+	if w.tell(&packet{from: 1, to: 2}, now); apart() {
+		t.Errorf("the cut outlasts a packet across it: %v", w.strangers)
+	}
+}
