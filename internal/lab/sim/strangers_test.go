@@ -118,6 +118,7 @@ func TestAPacketBetweenStrangersEndsTheirCut(t *testing.T) {
 	if !apart() {
 		t.Fatalf("they are no strangers to begin with: %v", w.strangers)
 	}
+	w.up[1], w.up[2] = true, true
 	w.books[1].add(2)
 	w.books[2].add(1)
 	if w.tell(&packet{from: 1, to: 2}, now); apart() {
