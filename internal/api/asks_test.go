@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,7 +99,8 @@ func TestPageShowsEachFigureInTheUnitOfItsOwnRevision(t *testing.T) {
 	lines := slices.Repeat([]mesh.Record{line(20, 0.02, "north"), line(20, 0.04, "north")}, 2)
 	node.serve(node.result(firstEpoch, lines, nil))
 	node.answer("mean(uplink_mbps), min(loss), variance(loss), top 1 loss, count(loss)", lines, 0)
-	node.file = must(mesh.Parse([]byte(otherUnits)))
+	old := node.file.Revision.Questions
+	node.file, node.adjust = must(mesh.Parse([]byte(otherUnits))), quickPolls
 	node.newest, node.record = node.file.Revision, line(30_000, 3, "north")
 	node.serve(node.result(firstEpoch+1, slices.Repeat([]mesh.Record{node.record}, 4), nil))
 	page := node.openPage(t)
@@ -108,6 +110,9 @@ func TestPageShowsEachFigureInTheUnitOfItsOwnRevision(t *testing.T) {
 	page.Click("#mean-loss")
 	page.Hides("Figures in another unit are left out")
 	page.Check("units")
+
+	node.change(func() { node.record = must(old.ParseRecord([]byte(`{"uplink_mbps": 18.5, "loss": 0.015}`), node.now)) })
+	page.Shows("18.5Mbit/s", "1.5%", "Not counted: its unit is Mbit/s, and the field's is kbit/s")
 }
 
 var otherUnits = fmt.Sprintf(`name = "lanternmesh"
@@ -122,3 +127,42 @@ unit = "%%"
 type = "category"
 values = ["north"]
 `, base64.StdEncoding.EncodeToString(bytes.Repeat([]byte("key!"), 8)))
+
+func TestAOneOffAnswerSaysThatItsRouterIsAlone(t *testing.T) {
+	node := newFakeNode(t)
+	node.adjust = func(s *tidepool.Status) { s.Links = nil }
+	node.serve(node.result(firstEpoch, fourLines[:1], nil))
+	node.answer("count", fourLines[:1], 0)
+	c := connect(t, node.server().Handler())
+	listed := must(c.Asks(t.Context()))[0]
+	if scope := must(c.Stats(t.Context())).Scope; !scope.Alone || listed.Answer.Scope != scope || must(c.Asked(t.Context(), listed.ID)).Answer.Scope != scope {
+		t.Errorf("the scope is %+v, and the standing answer's %+v", listed.Answer.Scope, scope)
+	}
+}
+
+func TestPageTakesTheUnitsOfARevisionThatHasWonAConflict(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.adjust = quickPolls
+	node.serve(node.result(firstEpoch, fourLines, nil))
+	page := node.openPage(t)
+	page.Shows("Mbit/s")
+	node.change(func() { node.file = must(mesh.Parse([]byte(otherUnits))) }) // under the same number
+	node.serve(node.result(firstEpoch+1, fourLines[:3], nil))
+	page.Shows("kbit/s")
+	page.Hides("Mbit/s")
+}
+
+func TestEachKindOfModelRefusesTheOtherKindOfPrediction(t *testing.T) {
+	node := newFakeNode(t)
+	node.file = must(mesh.Parse(append(node.file.Text(), "\n[models.fit]\ntype = 'linear'\ntarget = 'loss'\nfeatures = ['uplink_mbps']\n"...)))
+	node.serve(node.result(firstEpoch, node.randomLines(50), nil))
+	c, record, classifier := connect(t, node.server().Handler()), []byte(`{"uplink_mbps": 5}`), node.file.Revision.Questions.Models[0].Name
+	must(c.Predict(t.Context(), classifier, record))
+	must(c.PredictNumber(t.Context(), "fit", record))
+	_, linear := c.Predict(t.Context(), "fit", record)
+	_, classes := c.PredictNumber(t.Context(), classifier, record)
+	if !strings.Contains(fmt.Sprint(linear), "is a linear model") || !strings.Contains(fmt.Sprint(classes), "is a classifier") {
+		t.Errorf("got %v and %v", linear, classes)
+	}
+}
