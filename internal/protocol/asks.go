@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
@@ -41,11 +42,21 @@ func (n *Node) StopAsking(now Instant, id uint32) {
 }
 
 // Asks returns the one-off questions that are running or have lately ended, the newest first.
-func (n *Node) Asks() []Run { return n.agenda.Runs(&n.env) }
+func (n *Node) Asks() []Run {
+	runs := n.agenda.Runs(&n.env)
+	for i, run := range runs {
+		if r := n.revisions.For(run.Last + 1); run.CutShort && r.Number > 0 && EpochID(r.FromEpoch) <= run.Last+1 {
+			if _, err := query.Parse(run.Text, r.Questions); err != nil {
+				runs[i].Void = fmt.Errorf("revision %d has left the question without meaning: %w", r.Number, err)
+			}
+		}
+	}
+	return runs
+}
 
 func (n *Node) replies(e EpochID, revision *mesh.Revision) string {
 	record := n.record.Dated(n.Moment(n.env.Now))
-	entries, heard := n.agenda.Entries(&n.env, e, revision.Questions, record)
+	entries, heard := n.agenda.Entries(&n.env, e, revision, record)
 	if listener, ok := n.host.(Listener); ok {
 		listener.Replied(e, revision.Questions.Current(record, e.End(time.Duration(n.env.Schedule))), heard)
 	}

@@ -1,5 +1,5 @@
 // Package agenda holds the one-off questions that a router knows, in memory only. It spreads them over the links
-// (spread.go), gives the router's replies to each pass, and fetches what the pass has found (findings.go).
+// (spread.go), gives the router's replies to each pass, fetches what the pass has found (findings.go), and keeps those that have ended (keep.go).
 package agenda
 
 import (
@@ -22,10 +22,8 @@ import (
 const (
 	// A question that wants one answer is given up after onceIDs.
 	onceIDs = 8
-	// maxLive allows for those that were given to different routers at once, and maxKept for as many that have ended.
-	maxLive, maxKept = 2 * rider.MaxRunning, 4 * rider.MaxRunning
-	// keptFor is how long an answer can be read after its question has ended.
-	keptFor = 15 * time.Minute
+	// maxLive allows for those that were given to different routers at once.
+	maxLive = 2 * rider.MaxRunning
 	// A question begins at most aheadIDs after the coming epoch, by the clock of a router that is a little behind.
 	aheadIDs = 2
 )
@@ -38,17 +36,28 @@ type Run[R any] struct {
 	First, Last meshtime.EpochID
 	// Answer is the newest, or nil.
 	Answer *Answer[R]
-	// Queued and Ended are set only in the copies that leave the package.
-	Queued, Ended bool
+	// Queued, Ended and CutShort are set only in the copies that leave the package. The last is for one that ended with more to ask.
+	Queued, Ended, CutShort bool
+	// Void is for the node to say how a revision has left the question without meaning.
+	Void error
+	// until is Last as it was signed, and shortenedAt when that last came nearer.
+	until       meshtime.EpochID
+	shortenedAt time.Duration
+	// fitted is the last revision that the question has made sense under, or nil.
+	fitted *mesh.Revision
 	// own is set on the router that it was given to, and settled once it has the one answer that it wants.
 	own, settled bool
 	links        []link
+	retellAt     time.Duration
 }
 
 // Agenda is ready when zero.
 type Agenda[R any] struct {
 	runs     []*Run[R] // by First, then ID
+	stops    []stop
 	spreadAt time.Duration
+	// linked is the number of the router's links.
+	linked int
 	fetch
 }
 
@@ -68,11 +77,15 @@ func newRun[R any](e *env.Env, ask *mesh.Ask, first meshtime.EpochID) *Run[R] {
 	if ask.For > 0 {
 		ids = meshtime.EpochID((ask.For-1)/e.Schedule.Part(2) + 1)
 	}
-	return &Run[R]{Ask: ask, ID: uint32(wire.Hash(uint64(crc32.ChecksumIEEE(ask.Document)), uint64(first))), First: first, Last: first + ids - 1}
+	id, last := uint32(wire.Hash(uint64(crc32.ChecksumIEEE(ask.Document)), uint64(first))), first+ids-1
+	return &Run[R]{Ask: ask, ID: id, First: first, Last: last, until: last, retellAt: e.Now + retellAfter}
 }
 
 // live reports whether a pass of the run's is under way or still to come.
 func (r *Run[R]) live(e *env.Env) bool { return r.Last+1 >= coming(e) }
+
+// mayRunElsewhere is live for a router that has not heard of a stop.
+func (r *Run[R]) mayRunElsewhere(e *env.Env) bool { return r.until+1 >= coming(e) }
 
 func (a *Agenda[R]) find(id uint32) *Run[R] {
 	for _, r := range a.runs {
@@ -93,18 +106,14 @@ func (a *Agenda[R]) lasting(until meshtime.EpochID) (count int) {
 	return count
 }
 
-// add makes room by forgetting the run that ended first.
 func (a *Agenda[R]) add(r *Run[R]) {
-	if len(a.runs) == maxKept {
-		oldest := slices.MinFunc(a.runs, func(a, b *Run[R]) int { return cmp.Compare(a.Last, b.Last) })
-		a.runs = slices.DeleteFunc(a.runs, func(r *Run[R]) bool { return r == oldest })
-	}
 	place, _ := slices.BinarySearchFunc(a.runs, r, func(a, b *Run[R]) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.ID, b.ID)) })
 	a.runs, a.spreadAt = slices.Insert(a.runs, place, r), 0
 }
 
 // Start takes an operator's question, and leaves it a slot to spread. One that is running already is not started again.
 func (a *Agenda[R]) Start(e *env.Env, ask *mesh.Ask) (id uint32, err error) {
+	a.forget(e)
 	for _, r := range a.Runs(e) {
 		if !r.Ended && string(r.Document) == string(ask.Document) {
 			return r.ID, nil
@@ -118,22 +127,25 @@ func (a *Agenda[R]) Start(e *env.Env, ask *mesh.Ask) (id uint32, err error) {
 		return 0, errors.New("this question has just been stopped; sign it again")
 	case a.lasting(r.First) >= rider.MaxRunning:
 		return 0, fmt.Errorf("%d questions are running, which is the limit; `tidepool ask --list` shows them, and `--stop` ends one", rider.MaxRunning)
+	case a.keptBytes() >= maxKeptBytes:
+		return 0, errors.New("the questions of the last 15 minutes fill the room that a router has for their answers; ask again once the oldest are forgotten")
 	}
 	r.own = true
 	a.add(r)
 	return r.ID, nil
 }
 
-// Stop ends a question with the passes that have started.
+// Stop ends a question with the passes that have started. Said again, it is told to every link again.
 func (a *Agenda[R]) Stop(e *env.Env, id uint32) {
 	if r := a.find(id); r != nil {
-		a.shorten(r, firstAfter(e, 0)-1)
+		a.shorten(e, r, firstAfter(e, 0)-1)
+		r.links, a.spreadAt = nil, 0
 	}
 }
 
-func (a *Agenda[R]) shorten(r *Run[R], last meshtime.EpochID) {
+func (a *Agenda[R]) shorten(e *env.Env, r *Run[R], last meshtime.EpochID) {
 	if last < r.Last {
-		r.Last, r.links, a.spreadAt = last, nil, 0
+		r.Last, r.shortenedAt, r.links, a.spreadAt = last, e.Now, nil, 0
 	}
 }
 
@@ -158,17 +170,22 @@ func (a *Agenda[R]) Runs(e *env.Env) (runs []Run[R]) {
 func (a *Agenda[R]) describe(e *env.Env, r *Run[R]) Run[R] {
 	run, next := *r, max(r.First, coming(e))
 	run.Ended = r.settled || !r.live(e) || r.Last < r.First || r.Answer != nil && r.Answer.Epoch >= r.Last
+	run.CutShort = run.Ended && r.Last < r.until && !r.settled
 	run.Queued = !run.Ended && next <= r.Last && !slices.Contains(a.in(next), r)
 	return run
 }
 
-// Entries are the router's replies for one pass. It misses a question that a revision has left without meaning.
-func (a *Agenda[R]) Entries(e *env.Env, id meshtime.EpochID, fields *mesh.Questions, record mesh.Record) (joined string, heard []uint32) {
+// Entries are the router's replies for one pass. It ends a question that a revision has left without meaning.
+// One that it has never understood it only misses, since it may be the router that is behind.
+func (a *Agenda[R]) Entries(e *env.Env, id meshtime.EpochID, revision *mesh.Revision, record mesh.Record) (joined string, heard []uint32) {
 	var entries strings.Builder
 	for _, r := range a.in(id) {
-		if q, err := query.Parse(r.Text, fields); err == nil {
+		switch q, err := query.Parse(r.Text, revision.Questions); {
+		case err == nil:
 			entries.WriteString(q.Entry(r.ID, record, id.End(time.Duration(e.Schedule)), e.Rand.Uint32()))
-			heard = append(heard, r.ID)
+			heard, r.fitted = append(heard, r.ID), revision
+		case (r.own || r.fitted != nil) && revision.Supersedes(r.fitted):
+			a.shorten(e, r, id-1)
 		}
 	}
 	return entries.String(), heard
@@ -176,13 +193,3 @@ func (a *Agenda[R]) Entries(e *env.Env, id meshtime.EpochID, fields *mesh.Questi
 
 // Idle reports whether the router knows no question. It then has nothing to do.
 func (a *Agenda[R]) Idle() bool { return len(a.runs) == 0 }
-
-// forget drops the runs that are long over, or that a leap of mesh time has put in the future.
-func (a *Agenda[R]) forget(e *env.Env) {
-	a.runs = slices.DeleteFunc(a.runs, func(r *Run[R]) bool {
-		return e.Mesh() > e.Schedule.End(r.Last+1).Add(keptFor) || r.First > coming(e)+aheadIDs+1
-	})
-	if a.Idle() {
-		*a = Agenda[R]{}
-	}
-}

@@ -23,6 +23,8 @@ type chain struct {
 	now     time.Duration
 	flying  []func()
 	sent    int
+	// deaf, unless nil, neither hears nor is heard, and keeps its links.
+	deaf *router
 }
 
 type router struct {
@@ -50,7 +52,7 @@ func (c *chain) boot(i int) {
 func (r *router) Send(to netip.AddrPort, _ wire.NodeID, payload []byte) {
 	c := r.chain
 	m, _ := wire.Decode(bytes.Clone(payload)).(*wire.Asking)
-	if c.sent++; c.sent%3 != 0 {
+	if c.sent++; c.sent%3 != 0 && r != c.deaf && c.routers[to.Port()-1] != c.deaf {
 		peer := c.routers[to.Port()-1]
 		c.flying = append(c.flying, func() { peer.OnAsking(&peer.env, r.self, m, c.file.VerifyAsk) })
 	}

@@ -13,8 +13,14 @@ import (
 // Findings travel apart from the result, which so stays as small as it was. A router takes only those of the
 // very candidate that it serves, so they have that one's epoch, scope and routers.
 
-// A router asks fetchTries times, and each peer triesInARow, since only one peer's fragments add up. The one that was given a question goes on.
-const fetchTries, triesInARow = 12, 3
+const (
+	// A router asks fetchTries times, and each peer triesInARow, since only one peer's fragments add up.
+	// The one that was given a question goes on so, and the others about once a slot.
+	fetchTries, triesInARow = 12, 3
+	// A router sends findings in up to burstPackets at once. It has that many for each epoch, and unless it is
+	// congested linkPackets more for each link, which take the longest findings to it in both passes, with retries.
+	burstPackets, linkPackets = 4800, 170
+)
 
 // Served is the newest result that the node serves.
 type Served[R any] struct {
@@ -46,18 +52,22 @@ type fetch struct {
 	tries   int
 	source  wire.Address
 	fetchAt time.Duration
+	// paidUntil is when the budget for sending them will be full again.
+	paidUntil time.Duration
 }
 
 func (f *fetch) has(side uint64) bool { return f.findings != nil && f.findings.Side == side }
 
 // Fetch asks for a result's findings if they are due: the router's mixer first, and then its links.
 func (a *Agenda[R]) Fetch(e *env.Env, served Served[R], mixer wire.Address, link func() wire.Address) {
-	wanted := false
+	wanted, own := false, false
 	if a.side != served.Side {
 		a.side, a.tries, a.source, a.fetchAt = served.Side, 0, mixer, 0
 	}
 	for _, r := range a.runs {
-		wanted = wanted || r.First <= served.Epoch && served.Epoch <= r.Last && (a.tries < fetchTries || r.own)
+		if r.First <= served.Epoch && served.Epoch <= r.Last {
+			wanted, own = true, own || r.own
+		}
 	}
 	if !wanted || a.has(served.Side) || !e.Every(&a.fetchAt, e.Patience()*time.Duration(1+a.tries/triesInARow)) {
 		return
@@ -68,12 +78,23 @@ func (a *Agenda[R]) Fetch(e *env.Env, served Served[R], mixer wire.Address, link
 	if a.tries++; a.source.Valid() {
 		e.SendRevisions(a.source, &wire.Findings{Side: served.Side})
 	}
+	if a.tries >= fetchTries && !own { // at random, so that a hub's routers come one after another
+		a.fetchAt = e.Now + e.Schedule.SlotLength()/2 + e.Within(e.Schedule.SlotLength())
+	}
+}
+
+func (a *Agenda[R]) sendFindings(e *env.Env, to wire.Address) {
+	perEpoch := burstPackets
+	if !e.Congested() {
+		perEpoch += a.linked * linkPackets
+	}
+	e.SendPaced(&a.paidUntil, perEpoch, burstPackets, to, a.findings)
 }
 
 // OnFindings answers a peer that asks for findings, or takes those of the served result. It returns the runs that have a new answer.
 func (a *Agenda[R]) OnFindings(e *env.Env, from wire.Address, m *wire.Findings, served Served[R]) (answered []Run[R]) {
 	if m.Candidate == "" && a.has(m.Side) {
-		e.SendRevisions(from, a.findings)
+		a.sendFindings(e, from)
 	}
 	if m.Candidate == "" || m.Side != served.Side || a.has(m.Side) || a.Idle() {
 		return nil

@@ -12,8 +12,9 @@ import (
 )
 
 // A router tells each link of a run until that link has named the same last epoch: quickTries times a hop apart, and then
-// in each slot. So a new link, or a router that has restarted, hears of it too.
-const quickTries = 8
+// in each slot. So a new link, or a router that has restarted, hears of it too. A stop is told for as long as its run is kept.
+// A link may be deaf for longer than that, so what it has said of a running question holds only for retellAfter.
+const quickTries, retellAfter = 8, keptFor / 2
 
 // link is what one peer is known to know of a run.
 type link struct {
@@ -42,10 +43,17 @@ func (a *Agenda[R]) Spread(e *env.Env, links iter.Seq2[wire.Peer, bool]) {
 	}
 	a.forget(e)
 	a.spreadAt = e.Now + e.Schedule.SlotLength()/2
+	a.linked = 0
+	for range links {
+		a.linked++
+	}
 	for _, r := range a.runs {
+		if e.Now >= r.retellAt && r.live(e) {
+			r.links, r.retellAt = nil, e.Now+retellAfter
+		}
 		var linked []link
 		for peer := range links {
-			if !r.live(e) {
+			if !r.mayRunElsewhere(e) {
 				break
 			}
 			l := r.link(peer.ID)
@@ -76,14 +84,17 @@ func (r *Run[R]) tell(e *env.Env, to wire.Address, l *link) {
 
 // OnAsking takes a peer's word of a run. verify checks a document's signature.
 func (a *Agenda[R]) OnAsking(e *env.Env, from wire.Peer, m *wire.Asking, verify func(document []byte) (*mesh.Ask, error)) {
-	r, last := a.find(m.ID), meshtime.EpochID(m.Last)
-	if r == nil && len(m.Document) > 0 && verify != nil {
+	r, stopped, last := a.find(m.ID), a.findStop(m.ID), meshtime.EpochID(m.Last)
+	if r == nil && stopped == nil && len(m.Document) > 0 && verify != nil {
 		r = a.admit(e, m, verify)
 	}
 	// One that it has no use for, or has refused, it claims to know, so that it is left in peace.
 	reply := &wire.Asking{ID: m.ID, First: m.First, Last: m.Last, Lacks: len(m.Document) == 0 && last+1 >= coming(e)}
+	if stopped != nil {
+		reply.Last, reply.Lacks = int64(min(last, stopped.last)), false
+	}
 	if r != nil {
-		a.shorten(r, last)
+		a.shorten(e, r, last)
 		l := r.link(from.ID)
 		if m.Lacks && !l.lacks {
 			l.dueAt, a.spreadAt = 0, 0
@@ -104,7 +115,7 @@ func (a *Agenda[R]) admit(e *env.Env, m *wire.Asking, verify func([]byte) (*mesh
 	}
 	r := newRun[R](e, ask, meshtime.EpochID(m.First))
 	expired := (r.First - aheadIDs).End(time.Duration(e.Schedule)).After(ask.Expires)
-	if r.ID != m.ID || expired || r.First > coming(e)+aheadIDs || !r.live(e) || a.lasting(coming(e)) >= maxLive {
+	if r.ID != m.ID || expired || r.First > coming(e)+aheadIDs || !r.live(e) || a.lasting(coming(e)) >= maxLive || a.keptBytes() >= 2*maxKeptBytes {
 		return nil
 	}
 	a.add(r)

@@ -1,0 +1,91 @@
+package agenda
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/mesh"
+)
+
+func TestAStopEndsAQuestionOnThoseThatWereDeafForAnyTime(t *testing.T) {
+	for _, away := range []time.Duration{epoch, keptFor - epoch, keptFor + 5*epoch, 3 * time.Hour} {
+		for _, restarts := range []bool{false, true} {
+			c := newChain(6)
+			first := c.routers[0]
+			id, err := first.Start(&first.env, c.sign(t, "count", mesh.MaxAskFor))
+			if c.run(epoch); err != nil || c.running() != 6 {
+				t.Fatalf("%d of 6 routers have it: %v", c.running(), err)
+			}
+			c.deaf = c.routers[3]
+			first.Stop(&first.env, id)
+			if c.run(away); restarts {
+				c.boot(2)
+			}
+			c.deaf = nil
+			if c.run(epoch / 2); c.running() != 0 {
+				t.Errorf("away for %v, with a restart %v: %d routers go on with it", away, restarts, c.running())
+			}
+			if c.run(keptFor + epoch); !c.routers[5].Idle() || c.run(keptFor) != 0 {
+				t.Errorf("away for %v, with a restart %v: it is never forgotten", away, restarts)
+			}
+		}
+	}
+}
+
+func TestNoQuestionIsForgottenEarlyAndAFullRouterSaysSo(t *testing.T) {
+	c := newChain(2)
+	r := c.routers[0]
+	ask := func(n int, runFor time.Duration) error {
+		id, err := r.Start(&r.env, c.sign(t, fmt.Sprint("count ", n), 0))
+		c.run(runFor)
+		r.Stop(&r.env, id)
+		return err
+	}
+	asked := 0
+	for ; asked < 20; asked++ {
+		if err := ask(asked, epoch/2); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, each := range c.routers {
+		if kept := len(each.Runs(&each.env)); kept != asked {
+			t.Errorf("a router has %d of %d questions", kept, asked)
+		}
+	}
+	var err error
+	for ; err == nil && asked < 10_000; asked++ {
+		err = ask(asked, 0)
+	}
+	if err == nil || !strings.Contains(err.Error(), "fill the room") || len(r.runs) != asked-1 || asked < 1000 {
+		t.Fatalf("question %d gave %v, and %d are kept", asked, err, len(r.runs))
+	}
+	r.env.Now += keptFor + epoch
+	if err := ask(asked, 0); err != nil {
+		t.Errorf("once those are forgotten: %v", err)
+	}
+}
+
+func TestARevisionEndsAQuestionThatItVoidsButARouterThatLacksOneDoesNot(t *testing.T) {
+	revision := func(number uint32, field string) *mesh.Revision {
+		q, err := mesh.ParseQuestions([]byte("[fields." + field + "]\ntype = 'number'\n"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return &mesh.Revision{Number: number, Questions: q}
+	}
+	c := newChain(3)
+	first, last := c.routers[0], c.routers[2]
+	_, err := first.Start(&first.env, c.sign(t, "mean(x)", time.Hour))
+	for _, step := range []struct {
+		under   *mesh.Revision
+		running int
+	}{{revision(1, "y"), 3}, {revision(2, "x"), 3}, {revision(3, "y"), 0}} {
+		c.run(epoch)
+		last.Entries(&last.env, coming(&last.env), step.under, mesh.Record{})
+		if c.run(epoch); err != nil || c.running() != step.running || first.Runs(&first.env)[0].CutShort != (step.running == 0) {
+			t.Errorf("after a pass under revision %d, %d routers go on with it: %v", step.under.Number, c.running(), err)
+		}
+	}
+}
