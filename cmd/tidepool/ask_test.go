@@ -146,3 +146,26 @@ func TestAQuestionEndsWhenItsReaderHasGone(t *testing.T) {
 		return asks, err == nil && len(asks) == 1 && asks[0].State == tidepool.AskEnded
 	})
 }
+
+func TestAQuestionThatARevisionVoidsEndsOnEveryRouterAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	routers := m.grow(3)
+	r := routers[0]
+	token, err := store.ReadToken(r.Node.Dir)
+	must(t, err)
+	r.Token = token
+	asked, err := r.Ask(t.Context(), []byte(r.query("ask", "--sign", "--for", "24h", "count where region != west")))
+	must(t, err)
+	draft := m.write("new.toml", strings.Replace(r.query("revision", "show"), `, "west"`, "", 1))
+	r.change("revision", "submit", m.write("signed", r.query("revision", "sign", draft, "--remove", "region.west", "--in", epoch.String())))
+	for _, each := range routers {
+		each.await("ended it", func() (any, bool) {
+			now, err := each.Asked(t.Context(), asked.ID)
+			return now, err == nil && now.State == tidepool.AskEnded
+		})
+		if _, stderr, code := m.run("ask", "--show", asked.ID, "--http", each.Addr); code != 1 || !strings.Contains(stderr, "revision 1 has left the question without meaning") {
+			t.Errorf("exit code %d: %s", code, stderr)
+		}
+	}
+}

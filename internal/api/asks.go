@@ -33,6 +33,9 @@ func AskOf(run protocol.Run, length time.Duration) tidepool.Ask {
 	} else if run.Queued {
 		ask.State = tidepool.AskQueued
 	}
+	if run.Void != nil {
+		ask.Cause = run.Void.Error()
+	}
 	if run.Answer == nil {
 		return ask
 	}
