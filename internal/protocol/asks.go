@@ -56,7 +56,8 @@ func (n *Node) Asks() []Run {
 
 func (n *Node) replies(e EpochID, revision *mesh.Revision) string {
 	record := n.record.Dated(n.Moment(n.env.Now))
-	entries, heard := n.agenda.Entries(&n.env, e, revision, record)
+	n.agenda.EndVoid(&n.env, e, revision)
+	entries, heard := n.agenda.Entries(&n.env, e, revision.Questions, record)
 	if listener, ok := n.host.(Listener); ok {
 		listener.Replied(e, revision.Questions.Current(record, e.End(time.Duration(n.env.Schedule))), heard)
 	}

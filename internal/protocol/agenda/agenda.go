@@ -175,17 +175,28 @@ func (a *Agenda[R]) describe(e *env.Env, r *Run[R]) Run[R] {
 	return run
 }
 
-// Entries are the router's replies for one pass. It ends a question that a revision has left without meaning.
-// One that it has never understood it only misses, since it may be the router that is behind.
-func (a *Agenda[R]) Entries(e *env.Env, id meshtime.EpochID, revision *mesh.Revision, record mesh.Record) (joined string, heard []uint32) {
-	var entries strings.Builder
+// EndVoid ends the questions that a pass's revision has left without meaning. One that the router has never understood goes on, since it may be the router that is behind.
+func (a *Agenda[R]) EndVoid(e *env.Env, id meshtime.EpochID, revision *mesh.Revision) {
 	for _, r := range a.in(id) {
-		switch q, err := query.Parse(r.Text, revision.Questions); {
+		if r.fitted == revision {
+			continue
+		}
+		switch _, err := query.Parse(r.Text, revision.Questions); {
 		case err == nil:
-			entries.WriteString(q.Entry(r.ID, record, id.End(time.Duration(e.Schedule)), e.Rand.Uint32()))
-			heard, r.fitted = append(heard, r.ID), revision
+			r.fitted = revision
 		case (r.own || r.fitted != nil) && revision.Supersedes(r.fitted):
 			a.shorten(e, r, id-1)
+		}
+	}
+}
+
+// Entries are the router's replies for one pass. It misses a question that it does not understand.
+func (a *Agenda[R]) Entries(e *env.Env, id meshtime.EpochID, fields *mesh.Questions, record mesh.Record) (joined string, heard []uint32) {
+	var entries strings.Builder
+	for _, r := range a.in(id) {
+		if q, err := query.Parse(r.Text, fields); err == nil {
+			entries.WriteString(q.Entry(r.ID, record, id.End(time.Duration(e.Schedule)), e.Rand.Uint32()))
+			heard = append(heard, r.ID)
 		}
 	}
 	return entries.String(), heard

@@ -15,8 +15,8 @@ import (
 
 const (
 	// A router asks fetchTries times, and each peer triesInARow, since only one peer's fragments add up.
-	// The one that was given a question goes on so, and the others about once a slot.
-	fetchTries, triesInARow = 12, 3
+	// The one that was given a question goes on so, and one with fewLinks, which may be waiting its turn at a hub, about once a slot.
+	fetchTries, triesInARow, fewLinks = 12, 3, 3
 	// A router sends findings in up to burstPackets at once. It has that many for each epoch, and unless it is
 	// congested linkPackets more for each link, which take the longest findings to it in both passes, with retries.
 	burstPackets, linkPackets = 4800, 170
@@ -69,6 +69,7 @@ func (a *Agenda[R]) Fetch(e *env.Env, served Served[R], mixer wire.Address, link
 			wanted, own = true, own || r.own
 		}
 	}
+	wanted = wanted && (a.tries < fetchTries || own || a.linked <= fewLinks)
 	if !wanted || a.has(served.Side) || !e.Every(&a.fetchAt, e.Patience()*time.Duration(1+a.tries/triesInARow)) {
 		return
 	}
@@ -78,7 +79,7 @@ func (a *Agenda[R]) Fetch(e *env.Env, served Served[R], mixer wire.Address, link
 	if a.tries++; a.source.Valid() {
 		e.SendRevisions(a.source, &wire.Findings{Side: served.Side})
 	}
-	if a.tries >= fetchTries && !own { // at random, so that a hub's routers come one after another
+	if a.tries >= fetchTries && !own && a.linked <= fewLinks { // at random, so that a hub's routers come one after another
 		a.fetchAt = e.Now + e.Schedule.SlotLength()/2 + e.Within(e.Schedule.SlotLength())
 	}
 }

@@ -83,7 +83,7 @@ func TestARevisionEndsAQuestionThatItVoidsButARouterThatLacksOneDoesNot(t *testi
 		running int
 	}{{revision(1, "y"), 3}, {revision(2, "x"), 3}, {revision(3, "y"), 0}} {
 		c.run(epoch)
-		last.Entries(&last.env, coming(&last.env), step.under, mesh.Record{})
+		last.EndVoid(&last.env, coming(&last.env), step.under)
 		if c.run(epoch); err != nil || c.running() != step.running || first.Runs(&first.env)[0].CutShort != (step.running == 0) {
 			t.Errorf("after a pass under revision %d, %d routers go on with it: %v", step.under.Number, c.running(), err)
 		}
