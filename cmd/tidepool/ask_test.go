@@ -169,3 +169,25 @@ func TestAQuestionThatARevisionVoidsEndsOnEveryRouterAndSaysWhy(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowedQuestionOutlivesARestartOfItsRouter(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	r := m.grow(3)[1]
+	cmd := exec.CommandContext(t.Context(), testenv.Tidepool(t), "ask", "count", "--for", "24h", "--json", "--http", r.Addr, "--data", r.Node.Dir)
+	cmd.Dir = m.dir
+	out, err := cmd.StdoutPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	defer func() { _ = errors.Join(cmd.Process.Kill(), cmd.Wait()) }()
+	answers := json.NewDecoder(out)
+	var asked tidepool.Ask
+	must(t, answers.Decode(&asked))
+	must(t, answers.Decode(&asked))
+	plan := r.crash()
+	time.Sleep(time.Second) // several polls fail
+	m.start(plan)
+	for restarted := time.Now(); asked.Answer.Epoch.End.Before(restarted); {
+		must(t, answers.Decode(&asked))
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"reflect"
 	"syscall"
 	"time"
@@ -27,13 +28,19 @@ type follower struct {
 	// fitted is set once an answer has had rows, and tooLarge counts those that were too large.
 	fitted   bool
 	tooLarge int
+	// overAt is when the question should have ended, and excusedAt when the node last knew it or was out of reach.
+	overAt, excusedAt time.Time
+	epoch             time.Duration
 }
 
 // follow prints a question's one answer, or each new one, until it has ended, ctx ends or something fails.
 func (a *ask) follow(ctx context.Context, id string) (ended bool, err error) {
 	f := follower{ask: a}
 	for err == nil && !ended {
-		if ended, err = f.poll(ctx, id); err == nil && !ended {
+		if ended, err = f.poll(ctx, id); !ended && ctx.Err() == nil {
+			err = f.outlive(id, err)
+		}
+		if err == nil && !ended {
 			sleep.For(ctx, pollEvery)
 		}
 	}
@@ -44,6 +51,26 @@ func (a *ask) follow(ctx context.Context, id string) (ended bool, err error) {
 		return ended, errors.New("interrupted before an answer came")
 	}
 	return ended, nil
+}
+
+// relearnEpochs are ample for a router that has restarted to hear a question again.
+const relearnEpochs = 4
+
+// outlive takes a poll's error, and returns nil if a restart of the node explains it.
+func (f *follower) outlive(id string, err error) error {
+	failure, refused := errors.AsType[*tidepool.Error](err)
+	switch {
+	case err == nil:
+		f.excusedAt = time.Now()
+		return nil
+	case time.Now().After(f.overAt):
+		return err
+	case outOfReach(err):
+		f.excusedAt = time.Now()
+	case !refused || failure.Code != http.StatusNotFound || time.Since(f.excusedAt) > relearnEpochs*f.epoch:
+		return err
+	}
+	return f.tell(id, "goes on without this router", ", which is awaited")
 }
 
 func (f *follower) poll(ctx context.Context, id string) (ended bool, err error) {
@@ -92,7 +119,9 @@ func (f *follower) progress(ctx context.Context, asked tidepool.Ask) error {
 	if err != nil {
 		return err
 	}
-	half, until := asked.First.End.Sub(asked.First.Start)/2, asked.First.End.Sub(status.MeshTime)
+	f.epoch = asked.First.End.Sub(asked.First.Start)
+	f.overAt = time.Now().Add(asked.Last.End.Sub(status.MeshTime) + f.epoch)
+	half, until := f.epoch/2, asked.First.End.Sub(status.MeshTime)
 	mixing := asked.First.ID - int64(until/max(half, time.Millisecond))
 	var stage, detail string
 	switch {
@@ -101,6 +130,7 @@ func (f *follower) progress(ctx context.Context, asked tidepool.Ask) error {
 	case f.shown != nil && f.shown.Status == tidepool.StatusTooLarge && f.shown.Epoch.ID >= mixing-1:
 		stage, detail = fmt.Sprintf("is too large for epoch %d", f.shown.Epoch.ID), ": "+errTooLarge.Error()
 	case f.shown != nil && f.shown.Epoch.ID >= mixing-1:
+		f.told = ""
 		return nil
 	case until > 0:
 		stage, detail = "is spreading", fmt.Sprintf("; the routers reply in %.0f s", math.Ceil(until.Seconds()))
@@ -109,9 +139,14 @@ func (f *follower) progress(ctx context.Context, asked tidepool.Ask) error {
 	default:
 		stage = fmt.Sprintf("had no full answer for epoch %d, and is being mixed again", mixing-1)
 	}
+	return f.tell(asked.ID, stage, detail)
+}
+
+// tell fails only if the reader has gone.
+func (f *follower) tell(id, stage, detail string) error {
 	if stage != f.told {
 		f.told = stage
-		if _, err := fmt.Fprintf(f.env.Stderr, "Question %s %s%s.\n", asked.ID, stage, detail); errors.Is(err, syscall.EPIPE) {
+		if _, err := fmt.Fprintf(f.env.Stderr, "Question %s %s%s.\n", id, stage, detail); errors.Is(err, syscall.EPIPE) {
 			return err
 		}
 	}

@@ -32,10 +32,12 @@ const (
 type Run[R any] struct {
 	*mesh.Ask
 	ID uint32
-	// Last only ever comes nearer.
-	First, Last meshtime.EpochID
+	// Last only ever comes nearer. Both move with a leap of mesh time, and origin, which was First when the run began, does not.
+	First, Last, origin meshtime.EpochID
 	// Answer is the newest, or nil.
 	Answer *Answer[R]
+	// answered is its epoch, moved with the leaps since.
+	answered meshtime.EpochID
 	// Queued, Ended and CutShort are set only in the copies that leave the package. The last is for one that ended with more to ask.
 	Queued, Ended, CutShort bool
 	// Void is for the node to say how a revision has left the question without meaning.
@@ -53,11 +55,13 @@ type Run[R any] struct {
 
 // Agenda is ready when zero.
 type Agenda[R any] struct {
-	runs     []*Run[R] // by First, then ID
+	runs     []*Run[R] // by origin, then ID
 	stops    []stop
 	spreadAt time.Duration
 	// linked is the number of the router's links.
 	linked int
+	// offset is how far mesh time was ahead of the router's uptime, before any leap that has not been followed.
+	offset meshtime.Time
 	fetch
 }
 
@@ -78,7 +82,7 @@ func newRun[R any](e *env.Env, ask *mesh.Ask, first meshtime.EpochID) *Run[R] {
 		ids = meshtime.EpochID((ask.For-1)/e.Schedule.Part(2) + 1)
 	}
 	id, last := uint32(wire.Hash(uint64(crc32.ChecksumIEEE(ask.Document)), uint64(first))), first+ids-1
-	return &Run[R]{Ask: ask, ID: id, First: first, Last: last, until: last, retellAt: e.Now + retellAfter}
+	return &Run[R]{Ask: ask, ID: id, First: first, Last: last, origin: first, until: last, retellAt: e.Now + retellAfter}
 }
 
 // live reports whether a pass of the run's is under way or still to come.
@@ -106,8 +110,9 @@ func (a *Agenda[R]) lasting(until meshtime.EpochID) (count int) {
 	return count
 }
 
-func (a *Agenda[R]) add(r *Run[R]) {
-	place, _ := slices.BinarySearchFunc(a.runs, r, func(a, b *Run[R]) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.ID, b.ID)) })
+func (a *Agenda[R]) add(e *env.Env, r *Run[R]) {
+	a.offset = e.Clock.At(0)
+	place, _ := slices.BinarySearchFunc(a.runs, r, func(a, b *Run[R]) int { return cmp.Or(cmp.Compare(a.origin, b.origin), cmp.Compare(a.ID, b.ID)) })
 	a.runs, a.spreadAt = slices.Insert(a.runs, place, r), 0
 }
 
@@ -131,7 +136,7 @@ func (a *Agenda[R]) Start(e *env.Env, ask *mesh.Ask) (id uint32, err error) {
 		return 0, errors.New("the questions of the last 15 minutes fill the room that a router has for their answers; ask again once the oldest are forgotten")
 	}
 	r.own = true
-	a.add(r)
+	a.add(e, r)
 	return r.ID, nil
 }
 
@@ -169,7 +174,7 @@ func (a *Agenda[R]) Runs(e *env.Env) (runs []Run[R]) {
 
 func (a *Agenda[R]) describe(e *env.Env, r *Run[R]) Run[R] {
 	run, next := *r, max(r.First, coming(e))
-	run.Ended = r.settled || !r.live(e) || r.Last < r.First || r.Answer != nil && r.Answer.Epoch >= r.Last
+	run.Ended = r.settled || !r.live(e) || r.Last < r.First || r.Answer != nil && r.answered >= r.Last
 	run.CutShort = run.Ended && r.Last < r.until && !r.settled
 	run.Queued = !run.Ended && next <= r.Last && !slices.Contains(a.in(next), r)
 	return run

@@ -130,7 +130,7 @@ func TestAQuestionEndsByItselfAndCannotBeStartedOnceItsSignatureHasExpired(t *te
 	if _, err := r.Start(&r.env, ask); err == nil || !strings.Contains(err.Error(), "expired") {
 		t.Errorf("got %v", err)
 	}
-	r.add(newRun[struct{}](&r.env, ask, coming(&r.env)))
+	r.add(&r.env, newRun[struct{}](&r.env, ask, coming(&r.env)))
 	if c.run(epoch); !c.routers[1].Idle() {
 		t.Error("a peer has taken an expired question")
 	}

@@ -103,10 +103,10 @@ func (a *Agenda[R]) OnFindings(e *env.Env, from wire.Address, m *wire.Findings, 
 	a.findings = m
 	for place, finding := range seal.FindingsOf(m) {
 		r := a.find(finding.ID)
-		if r == nil || r.settled || served.Epoch > r.Last || r.Answer != nil && r.Answer.Epoch == served.Epoch && r.Answer.Complete {
+		if r == nil || r.settled || served.Epoch > r.Last || r.Answer != nil && r.answered == served.Epoch && r.Answer.Complete {
 			continue
 		}
-		r.Answer = &Answer[R]{served, finding.Bound, finding.Complete(), m, place}
+		r.Answer, r.answered = &Answer[R]{served, finding.Bound, finding.Complete(), m, place}, served.Epoch
 		if r.settled = r.For == 0 && r.willDo(); r.settled && r.own {
 			a.Stop(e, r.ID)
 		}
@@ -117,6 +117,6 @@ func (a *Agenda[R]) OnFindings(e *env.Env, from wire.Address, m *wire.Findings, 
 
 // willDo asks less of the one answer with each pass: in the second it may lack routers, and in the third figures.
 func (r *Run[R]) willDo() bool {
-	passes := r.Answer.Epoch - r.First + 1
+	passes := r.answered - r.First + 1
 	return r.Answer.Complete || passes == 2 && r.Answer.Bound.Gap <= 1 || passes > 2
 }

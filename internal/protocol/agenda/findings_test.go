@@ -39,7 +39,7 @@ func TestEveryRouterBehindAHubGetsLongFindingsInEveryPass(t *testing.T) {
 		s, ask := &star{agendas: make([]Agenda[struct{}], routers), envs: make([]env.Env, routers)}, newChain(0).sign(t, "count", time.Hour)
 		for i := range routers {
 			s.envs[i] = env.New(wire.NodeID(i+1), epoch, spoke{s, i}, 0)
-			s.agendas[i].add(newRun[struct{}](&s.envs[i], ask, 0))
+			s.agendas[i].add(&s.envs[i], newRun[struct{}](&s.envs[i], ask, 0))
 		}
 		hub := &s.agendas[0]
 		hub.Spread(&s.envs[0], func(yield func(wire.Peer, bool) bool) {

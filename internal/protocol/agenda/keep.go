@@ -19,8 +19,8 @@ const (
 
 // stop is what remains of a forgotten run, for as long as a router that has missed its end could go on with it.
 type stop struct {
-	id                 uint32
-	first, last, until meshtime.EpochID
+	id          uint32
+	last, until meshtime.EpochID
 }
 
 func (a *Agenda[R]) findStop(id uint32) *stop {
@@ -42,18 +42,17 @@ func (a *Agenda[R]) keptBytes() int {
 	return size
 }
 
-// forget drops the runs that are long over, or that a leap of mesh time has put in the future.
+// forget drops the runs that are long over.
 func (a *Agenda[R]) forget(e *env.Env) {
-	ahead := func(first meshtime.EpochID) bool { return first > coming(e)+aheadIDs+1 }
 	a.runs = slices.DeleteFunc(a.runs, func(r *Run[R]) bool {
 		over := e.Mesh() > e.Schedule.End(r.Last+1).Add(keptFor) && (!r.mayRunElsewhere(e) || e.Now > r.shortenedAt+keptFor)
 		if over && r.mayRunElsewhere(e) {
-			a.stops = append(a.stops, stop{r.ID, r.First, r.Last, r.until})
+			a.stops = append(a.stops, stop{r.ID, r.Last, r.until})
 		}
-		return over || ahead(r.First)
+		return over
 	})
-	a.stops = slices.DeleteFunc(a.stops, func(s stop) bool { return s.until+1 < coming(e) || ahead(s.first) })
+	a.stops = slices.DeleteFunc(a.stops, func(s stop) bool { return s.until+1 < coming(e) })
 	if a.Idle() {
-		*a = Agenda[R]{stops: a.stops}
+		*a = Agenda[R]{stops: a.stops, offset: a.offset}
 	}
 }

@@ -33,12 +33,12 @@ func (r *Run[R]) link(id wire.NodeID) *link {
 }
 
 func (r *Run[R]) asking() *wire.Asking {
-	return &wire.Asking{ID: r.ID, First: int64(r.First), Last: int64(r.Last)}
+	return &wire.Asking{ID: r.ID, First: int64(r.origin), Last: int64(r.Last)}
 }
 
 // Spread tells the links that are due.
 func (a *Agenda[R]) Spread(e *env.Env, links iter.Seq2[wire.Peer, bool]) {
-	if !e.Due(a.spreadAt) {
+	if a.offset = e.Clock.At(0); !e.Due(a.spreadAt) {
 		return
 	}
 	a.forget(e)
@@ -115,9 +115,12 @@ func (a *Agenda[R]) admit(e *env.Env, m *wire.Asking, verify func([]byte) (*mesh
 	}
 	r := newRun[R](e, ask, meshtime.EpochID(m.First))
 	expired := (r.First - aheadIDs).End(time.Duration(e.Schedule)).After(ask.Expires)
+	if last := meshtime.EpochID(m.Last); last > r.Last || r.First > coming(e)+aheadIDs {
+		r.move(last - r.Last) // it began before a leap
+	}
 	if r.ID != m.ID || expired || r.First > coming(e)+aheadIDs || !r.live(e) || a.lasting(coming(e)) >= maxLive || a.keptBytes() >= 2*maxKeptBytes {
 		return nil
 	}
-	a.add(r)
+	a.add(e, r)
 	return r
 }

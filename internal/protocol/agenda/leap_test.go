@@ -1,0 +1,49 @@
+package agenda
+
+import (
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+)
+
+func (r *router) leap(lead time.Duration) {
+	r.env.Clock.Leap(meshtime.Rival{Lead: lead}, r.env.Now)
+	r.FollowLeap(&r.env)
+}
+
+func TestALeapOfMeshTimeNeitherEndsNorRevivesNorForgetsAQuestion(t *testing.T) {
+	const left = 10 * epoch
+	for _, lead := range []time.Duration{-20 * time.Minute, -3 * epoch, -epoch / 8, epoch / 8, 12 * time.Minute, 57 * 365 * 24 * time.Hour} {
+		c := newChain(3)
+		first := c.routers[0]
+		for _, r := range c.routers {
+			r.leap(30 * time.Minute)
+		}
+		going, err := first.Start(&first.env, c.sign(t, "count", 5*epoch+left))
+		stopped, other := first.Start(&first.env, c.sign(t, "count by x", time.Hour))
+		if c.run(5*epoch - epoch/12); err != nil || other != nil {
+			t.Fatal(err, other)
+		}
+		first.Stop(&first.env, stopped)
+		c.run(epoch / 12)
+		for _, r := range c.routers {
+			r.leap(lead)
+		}
+		c.run(epoch / 12)
+		c.boot(2)
+		c.routers[2].leap(30*time.Minute + lead)
+		c.run(epoch / 4)
+		for _, r := range c.routers {
+			if runs := r.in(firstAfter(&r.env, 0)); len(runs) != 1 || runs[0].ID != going {
+				t.Errorf("after a leap of %v, the next pass has %d questions", lead, len(runs))
+			}
+		}
+		if c.run(left - 2*epoch); c.running() != 3 || len(first.Runs(&first.env)) != 2 {
+			t.Errorf("after a leap of %v, %d routers go on, and the first knows %d questions", lead, c.running(), len(first.runs))
+		}
+		if c.run(3 * epoch); c.running() != 0 {
+			t.Errorf("after a leap of %v it outlasts its time", lead)
+		}
+	}
+}
