@@ -146,3 +146,48 @@ func TestAQuestionEndsWhenItsReaderHasGone(t *testing.T) {
 		return asks, err == nil && len(asks) == 1 && asks[0].State == tidepool.AskEnded
 	})
 }
+
+func TestAQuestionThatARevisionVoidsEndsOnEveryRouterAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	routers := m.grow(3)
+	r := routers[0]
+	token, err := store.ReadToken(r.Node.Dir)
+	must(t, err)
+	r.Token = token
+	asked, err := r.Ask(t.Context(), []byte(r.query("ask", "--sign", "--for", "24h", "count where region != west")))
+	must(t, err)
+	draft := m.write("new.toml", strings.Replace(r.query("revision", "show"), `, "west"`, "", 1))
+	r.change("revision", "submit", m.write("signed", r.query("revision", "sign", draft, "--remove", "region.west", "--in", epoch.String())))
+	for _, each := range routers {
+		each.await("ended it", func() (any, bool) {
+			now, err := each.Asked(t.Context(), asked.ID)
+			return now, err == nil && now.State == tidepool.AskEnded
+		})
+		if _, stderr, code := m.run("ask", "--show", asked.ID, "--http", each.Addr); code != 1 || !strings.Contains(stderr, "revision 1 has left the question without meaning") {
+			t.Errorf("exit code %d: %s", code, stderr)
+		}
+	}
+}
+
+func TestAFollowedQuestionOutlivesARestartOfItsRouter(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	r := m.grow(3)[1]
+	cmd := exec.CommandContext(t.Context(), testenv.Tidepool(t), "ask", "count", "--for", "24h", "--json", "--http", r.Addr, "--data", r.Node.Dir)
+	cmd.Dir = m.dir
+	out, err := cmd.StdoutPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	defer func() { _ = errors.Join(cmd.Process.Kill(), cmd.Wait()) }()
+	answers := json.NewDecoder(out)
+	var asked tidepool.Ask
+	must(t, answers.Decode(&asked))
+	must(t, answers.Decode(&asked))
+	plan := r.crash()
+	time.Sleep(time.Second) // several polls fail
+	m.start(plan)
+	for restarted := time.Now(); asked.Answer.Epoch.End.Before(restarted); {
+		must(t, answers.Decode(&asked))
+	}
+}
