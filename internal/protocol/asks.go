@@ -49,6 +49,9 @@ func (n *Node) replies(e EpochID, revision *mesh.Revision) string {
 	if listener, ok := n.host.(Listener); ok {
 		listener.Replied(e, revision.Questions.Current(record, e.End(time.Duration(n.env.Schedule))), heard)
 	}
+	if len(heard) > 0 {
+		n.env.BeginRidden(e, EpochID(parts{n}.Memory().Epoch))
+	}
 	return entries
 }
 

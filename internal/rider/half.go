@@ -11,6 +11,8 @@ const (
 	MaxPartBytes, maxHalfBytes = 16 << 10, 24 << 10
 	// BareBytes is the size of a half without parts.
 	BareBytes = 8
+	// LostHalf stands for one that is not sent. It cannot be read, so a vector that takes it bounds no question.
+	LostHalf = "\x00"
 )
 
 // Half encodes about half of v, to go with half of its carrier.

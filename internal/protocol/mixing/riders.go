@@ -3,6 +3,7 @@ package mixing
 import (
 	"math"
 	"slices"
+	"time"
 
 	"tidepool.example/tidepool/internal/protocol/seal"
 	"tidepool.example/tidepool/internal/protocol/wire"
@@ -15,8 +16,10 @@ import (
 const (
 	// The mixing goes on for at most riderRounds for the riders' sake, in which differences shrink a thousandfold.
 	riderRounds = 12
-	// An offer whose riders add datagrams and that fails is made up for by bareOffers without them, or by two with them that succeed.
+	// An offer whose riders add datagrams and that fails or is late is made up for by bareOffers without them, or by two with them that succeed.
+	// Each further one in a row takes twice as many.
 	bareOffers = 4
+	ladenTrips = 3
 	// besidesHalf is about what a swap holds besides its halves, in bytes.
 	besidesHalf = 130
 )
@@ -152,21 +155,41 @@ func (m *Mixer) laden(a wire.Amount, room func() bool) wire.Amount {
 	return a
 }
 
-// roomToOffer reports whether large offers have been getting through.
+// roomToOffer reports whether large offers have been getting through promptly.
 func (m *Mixer) roomToOffer() bool {
-	credit := bareOffers
+	credit, price := bareOffers, bareOffers
 	for i := range m.lines {
 		switch n := &m.lines[i]; {
 		case !n.offered || n.state == setAside:
 		case extraDatagrams(n.gave) == 0:
 			credit++
-		case n.queries > 0 || n.state == takenBack:
-			credit -= bareOffers
-		default:
-			credit += bareOffers / 2
+		case n.queries > 0 || n.state == takenBack || n.late:
+			credit, price = credit-price, 2*price
+		case n.state == booked:
+			credit, price = credit+bareOffers/2, bareOffers
 		}
+		credit = min(credit, bareOffers)
 	}
-	return credit >= 0 && !m.env.Congested()
+	return credit >= 0 && !m.env.Congested() && !m.env.RidersRest(m.epoch)
+}
+
+// promptTrip is the longest round trip of a large offer that leaves the lines room for the roll call. A hop would not do: it grows with the queues.
+func (m *Mixer) promptTrip() time.Duration { return m.env.RoundTrip()*3/2 + m.env.HopFor(0) }
+
+// ladenWait is how long a large offer is left before it is asked after. That brings the whole reply again, which may only have been slow.
+func (m *Mixer) ladenWait(n *line) time.Duration {
+	if extraDatagrams(n.gave) == 0 {
+		return 0
+	}
+	return ladenTrips * m.promptTrip()
+}
+
+// bequeathed leaves long riders behind if the candidate has none. All of a mixer's lines go at once, and would fill a slow line until the deadline.
+func (m *Mixer) bequeathed(a wire.Amount) wire.Amount {
+	if len(m.roll.riders) == 0 && extraDatagrams(a) > 0 {
+		a.Riders = rider.LostHalf
+	}
+	return a
 }
 
 // roomIn replies to an offer in kind.

@@ -1,0 +1,123 @@
+package mixing_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// withUplinks has each router's packets queue for a line of so many kbit/s, which holds a hundred.
+func (w *world) withUplinks(kbits int) {
+	const headerBytes, room = 75, 100
+	queues := map[*router][]time.Duration{}
+	w.meddle = func(p packet) []time.Duration {
+		queue, free := queues[p.from], w.now
+		for len(queue) > 0 && queue[0] <= w.now {
+			queue = queue[1:]
+		}
+		if len(queue) == room {
+			return nil
+		}
+		if len(queue) > 0 {
+			free = queue[len(queue)-1]
+		}
+		free += time.Duration(8*(len(p.payload)+headerBytes)) * time.Millisecond / time.Duration(kbits)
+		queues[p.from] = append(queue, free)
+		return []time.Duration{free - w.now}
+	}
+}
+
+var usualQuestions = []string{"count by firmware", "count, mean(loss), p95(uplink_mbps) by model, region", "top 10 loss"}
+
+// askedMesh has the questions that `tidepool init` writes, and two open categories.
+func askedMesh(t *testing.T, s setting) (w *world, ask func(text string)) {
+	const open = "\n[fields.firmware]\ntype = 'category'\nvalues = ['unknown']\nopen = true\n[fields.model]\ntype = 'category'\nvalues = ['unknown']\nopen = true\n"
+	key := mesh.NewSigningKey()
+	file, err := mesh.Parse(append(mesh.Template("slow", mesh.Key{1}, epoch, nil, key.Signer()), open...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w = unstarted(s)
+	for _, each := range w.routers {
+		each.boot(func(cfg *protocol.Config) {
+			cfg.Revisions, cfg.VerifyAsk = []*mesh.Revision{file.Revision}, func(text []byte) (*mesh.Ask, error) { return unsigned(string(text)), nil }
+			cfg.Record = mesh.NewRecord(map[string]mesh.Value{
+				"uplink_mbps": mesh.Number(float64(w.rand.IntN(50_000)) / 1000), "loss": mesh.Number(float64(w.rand.IntN(200)) / 10_000),
+				"region":   mesh.Category([]string{"north", "south", "east", "west"}[w.rand.IntN(4)]),
+				"firmware": mesh.Category(fmt.Sprintf("%d.05.%d", 21+w.rand.IntN(4), w.rand.IntN(4))),
+				"model":    mesh.Category(fmt.Sprintf("Example Wireless Router %d v%d", w.rand.IntN(6), w.rand.IntN(3))),
+			})
+		})
+	}
+	return w, func(text string) {
+		w.routers[0].call(func() {
+			if _, err := w.routers[0].node.Ask(w.now, unsigned(text)); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+// unsigned is as long as a signed question, and the same in every run.
+func unsigned(text string) *mesh.Ask {
+	return &mesh.Ask{Text: text, For: time.Hour, Expires: trialEpoch.End(epoch).Add(time.Hour), Document: fmt.Appendf(nil, "%-250s", text)}
+}
+
+// playAsked asks the usual questions among 40 routers. It counts the ids that most did not serve, and the complete answers that router 0 got.
+func playAsked(t *testing.T, seed uint64, kbits, ids int) (lost, complete int) {
+	const routers = 40
+	w, ask := askedMesh(t, setting{Seed: seed, Routers: routers, Latency: 2 * time.Millisecond})
+	w.withUplinks(kbits)
+	w.runUntil(end + epoch/8)
+	for _, text := range usualQuestions {
+		ask(text)
+	}
+	for id := trialEpoch + 1; id <= trialEpoch+meshtime.EpochID(ids); id++ {
+		w.runUntil(end + time.Duration(id+1-trialEpoch)*epoch/2 - time.Millisecond)
+		served := 0
+		for _, each := range w.routers {
+			if result, _, _ := each.node.ResultFor(w.now, id); result != nil {
+				served++
+			}
+		}
+		if 2*served < routers {
+			lost++
+		}
+		for _, run := range w.routers[0].node.Asks() {
+			if run.Answer != nil && run.Answer.Epoch == id && run.Answer.Complete {
+				complete++
+			}
+		}
+	}
+	return lost, complete
+}
+
+func TestQuestionsGiveWayOnSlowUplinks(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	const ids = 10
+	if lost, _ := playAsked(t, 1, 200, ids); lost > 2 {
+		t.Errorf("at 200 kbit/s, %d of %d ids were lost", lost, ids)
+	}
+	if lost, complete := playAsked(t, 1, 1000, 3); lost > 0 || complete < 2*len(usualQuestions) {
+		t.Errorf("at 1 Mbit/s, %d of 3 ids were lost, and the questions got %d answers", lost, complete)
+	}
+}
+
+// Such lines have room for the standing pass and hardly more, and nothing shows that until long halves have been tried.
+func TestOpenQuestionsCostNoIDOnVerySlowUplinks(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	var failure error
+	for seed := uint64(0); seed < 20 && failure == nil; seed++ {
+		if lost, _ := playAsked(t, seed, 100, 1); lost > 0 {
+			failure = fmt.Errorf("seed %d: at 100 kbit/s, the first pass with questions gave no answer", seed)
+		}
+	}
+	testenv.KnownBug(t, 2260, failure)
+}
