@@ -13,6 +13,9 @@ const mostExpected = 100_000_000
 // ErrInMesh is why a Node refuses to found a mesh.
 var ErrInMesh = errors.New("this router is already in a mesh, which it has founded or joined, so nothing was changed. A mesh is founded only once")
 
+// ErrInNoMesh is why a Node refuses to accept losses.
+var ErrInNoMesh = errors.New("this router has not joined a mesh, so it misses no routers, and nothing was changed. Try one that has joined")
+
 // ParseExpected reads the number of routers that an operator expects in a new mesh.
 func ParseExpected(text string) (uint32, error) {
 	routers, err := strconv.ParseUint(text, 10, 32)

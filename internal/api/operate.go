@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/netip"
 
@@ -53,7 +54,10 @@ func (s *Server) acceptLosses(r *http.Request, _ []byte) (reply, error) {
 		return reply{}, fail(http.StatusConflict, "%s, so it may be the one that is cut off, and would call its own side the whole mesh. "+
 			"Try a router on the larger side, or if the others are truly gone, force it (--force, or force=true)", doubt)
 	}
-	if err := s.cfg.Node.AcceptLosses(); err != nil {
+	switch err := s.cfg.Node.AcceptLosses(); {
+	case errors.Is(err, ErrInNoMesh):
+		return reply{}, fail(http.StatusConflict, "%v", err)
+	case err != nil:
 		return reply{}, err
 	}
 	return s.getStatus(r, nil)

@@ -64,7 +64,9 @@ func (d *Daemon) AcceptLosses() error {
 	defer d.changing.Unlock()
 	now := d.enter()
 	word := d.node.WordFor(now)
-	d.exit(now)
+	if d.exit(now); word.Count == 0 {
+		return api.ErrInNoMesh
+	}
 	stored := storedWord{ofMesh[protocol.Word]{d.cfg.Mesh.Identity(), word}, bootID(), sinceBoot()}
 	if err := d.store.Confirm(store.Word, stored); err != nil {
 		return err

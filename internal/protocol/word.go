@@ -66,9 +66,12 @@ func wordAbout(answer Memory) Word {
 }
 
 // WordFor is an operator's word that the routers which the side is missing are gone for good. It changes nothing.
+// It is none if the router is in no mesh.
 func (n *Node) WordFor(now Instant) Word {
 	word, today := wordAbout(n.memory), n.dateOf(n.env.Schedule.Ended(n.env.Clock.At(now)))
-	if n.memory.Epoch != 0 && n.newest(now) == nil {
+	if n.launching() {
+		word = n.wordBeforeAnyCount(today - 1)
+	} else if n.memory.Epoch != 0 && n.newest(now) == nil {
 		word = n.wordBySilence(today - 1)
 	}
 	if n.label.disk != nil && !n.label.accompanied && (word.Count == 1 || !n.label.heard) {
@@ -84,12 +87,30 @@ func (n *Node) wordBySilence(date int64) Word {
 		date = min(date, m.Date()+1)
 	}
 	had := int(max(m.Count+m.Joining, m.Usual))
-	count := uint32(min(n.mayBeThere(had), had))
+	known := had
+	if m.Guessed { // those that were only expected are nobody's contacts
+		known = int(m.Count + m.Joining)
+	}
+	count := uint32(min(n.mayBeThere(known), had))
 	word := Word{Date: max(date, m.Date()), Count: count, Since: m.Since, Newcomers: count}
 	if count > 1 || n.presence.Count() > 0 {
 		word.Knew = uint32(had)
 	}
 	return word
+}
+
+// wordBeforeAnyCount covers the routers that a new mesh expects, and has not heard of.
+func (n *Node) wordBeforeAnyCount(date int64) Word {
+	heard := n.launch.heard.Routers().Fewest
+	count := min(uint32(n.mayBeThere(0)), max(heard, 1))
+	return Word{Date: date, Count: count, Newcomers: count, Knew: max(n.launch.routers.Fewest, heard, 1)}
+}
+
+// widenWord keeps a word from covering routers that a new mesh hears of after it.
+func (n *Node) widenWord(routers uint32) {
+	if w := &n.label.word.acts; w.Count != 0 {
+		w.Count = min(w.Count+routers, max(w.Knew, w.Count))
+	}
 }
 
 // mayBeThere is how many routers a side without an answer can have left. One that is no contact, as behind NAT, is not known to be missing.
@@ -101,7 +122,8 @@ func (n *Node) mayBeThere(had int) int {
 	if n.orphaned() { // it has had no time to learn who they were
 		had = 0
 	}
-	return max(1+links, 1+live, had-n.sampler.Unanswering())
+	// A contact behind NAT is silent though it has booted, unless it has dialled this router.
+	return max(1+links, 1+live, had-n.sampler.Unanswering(), int(n.launch.heard.Routers().Fewest))
 }
 
 // AcceptLosses hands a word in until the side is whole. One that has been acted on, or is out of date, does no harm.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -22,6 +23,35 @@ func TestAMinorityThatWasNeverCountedIsLabeled(t *testing.T) {
 	}
 	if last := report.Epochs[len(report.Epochs)-1]; last.Answered != f.Nodes || last.Partition != minority {
 		t.Errorf("%d routers answered and %d said partition, want %d and %d", last.Answered, last.Partition, f.Nodes, minority)
+	}
+}
+
+// A mesh is founded with no expected size, and is cut soon after its routers have met. No one of them has heard from half.
+func TestEveryMinorityOfANewMeshIsLabeled(t *testing.T) {
+	for _, c := range []struct {
+		nodes, minority int
+		at              float64
+	}{{40, 19, 0.7}, {250, 124, 0.7}, {600, 290, 0.7}, {600, 0, 0}} {
+		t.Run(fmt.Sprint(c.minority, " of ", c.nodes), func(t *testing.T) {
+			t.Parallel()
+			f, err := scenario.Load("testdata/cut-before-first-answer.json")
+			if err != nil {
+				t.Fatal(err)
+			}
+			f.Nodes, f.Events[1].At = c.nodes, c.at
+			if c.minority == 0 {
+				f.Events = f.Events[:1]
+			} else if err := json.Unmarshal(fmt.Appendf(nil, `"0-%d"`, c.minority-1), &f.Events[1].Nodes); err != nil {
+				t.Fatal(err)
+			}
+			report := simulate(t, f, NoSabotage, 1)
+			last := report.Epochs[len(report.Epochs)-1]
+			// The rest may say either.
+			labeled := last.Partition == c.minority || c.minority > 0 && last.Partition == c.nodes
+			if report.Wrong != 0 || last.Answered != c.nodes || !labeled {
+				t.Errorf("%d routers answered and %d said partition: %v", last.Answered, last.Partition, report.Findings)
+			}
+		})
 	}
 }
 

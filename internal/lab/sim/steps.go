@@ -75,7 +75,7 @@ func (w *world) start(h *Host, step scenario.Step) {
 		return
 	}
 	if step.Disk != scenario.OwnDisk {
-		h.storedRecord, h.expects = nil, 0
+		h.storedRecord, h.founds = nil, false
 	}
 	blank := step.Disk == scenario.EmptyDisk
 	switch step.Disk {
@@ -128,12 +128,7 @@ func (w *world) leadIn(h *Host) {
 	}
 	switch survivor := w.survivorBesides(h, (*Host).rooted); {
 	case survivor == nil:
-		h.expects = 1
-		for _, up := range w.up {
-			if up {
-				h.expects++
-			}
-		}
+		h.founds = true
 	case circle && !w.memberReaches(h):
 		h.seeds = slices.Concat(h.seeds, w.addressesOf(survivor))
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 // fastWord is one that a lone router has dated so many ids ahead.
@@ -201,4 +202,43 @@ func TestALoneRoutersWordActsThoughItAnswersByAnUnsetClockFirst(t *testing.T) {
 			})
 		}
 	}
+}
+
+// hide puts routers behind NAT. They dial all others but those that they shun.
+func (w *world) hide(routers []int, shunned ...int) {
+	for _, i := range routers {
+		w.routers[i].dialed, w.routers[i].shuns = map[int]bool{}, shunned
+	}
+}
+
+// Four of eight are behind NAT. They are on the disk of the router that gets the word, and have booted, but have not dialled it.
+func TestAWordWithoutAnAnswerCoversNoSilentContactThatOthersHear(t *testing.T) {
+	play(t, func(w *world) {
+		hidden := span(4, 7)
+		w.hide(hidden)
+		w.launch(8)
+		w.crash(span(0, 7)...)
+		w.run(3)
+		w.hide(hidden, 1)
+		w.start(span(0, 7)...)
+		w.run(0.5)
+		w.acceptLosses(1)
+		w.crash(hidden...)
+		w.await(0, shortOf(8))
+	})
+}
+
+// The others are running, so they pass on no tags.
+func TestAWordJustAfterARebootCoversNoLaterCut(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(12)
+		w.phase(0.1)
+		w.routers[1].misses = func(kind wire.Kind) bool { return kind == wire.KindResult }
+		w.start(1)
+		w.run(0.1)
+		w.acceptLosses(1)
+		w.routers[1].misses = nil
+		w.move(1, span(0, 7)...)
+		w.await(0, shortOf(12))
+	})
 }

@@ -165,3 +165,59 @@ func TestTwoFoundingsThatMeetAreReportedAndTwoSidesAreNot(t *testing.T) {
 		}
 	})
 }
+
+func TestAWordBeforeTheFirstAnswerEndsTheWaitForTheExpected(t *testing.T) {
+	t.Parallel()
+	for _, after := range []float64{0, 0.3, 0.8, 1.2, 1.44} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint("given after ", after, ", restart ", restart), func(t *testing.T) {
+				play(t, func(w *world) {
+					w.listed = true
+					w.start(span(0, 3)...)
+					w.found(0, 40)
+					w.run(after)
+					word := w.acceptLosses(0)
+					if restart && after > 0 {
+						w.start(0)
+						w.routers[0].node.ResumeWord(w.now, word)
+					}
+					w.await(1, whole(4))
+					w.move(1, 1)
+					w.await(1, shortOf(4))
+				})
+			})
+		}
+	}
+}
+
+func TestAWordBeforeTheFirstAnswerCoversNoRouterThatHasComeByThen(t *testing.T) {
+	t.Parallel()
+	for _, after := range []float64{0, 0.3} {
+		t.Run(fmt.Sprint("given after ", after), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.listed = true
+				w.start(0)
+				w.found(0, 40)
+				w.start(span(1, 8)...)
+				w.run(after)
+				w.acceptLosses(0)
+				w.run(0.6 - after)
+				w.move(1, 0, 1, 2)
+				w.await(0, shortOf(9))
+			})
+		})
+	}
+}
+
+func TestAWordWithoutAnAnswerEndsTheWaitForTheExpected(t *testing.T) {
+	play(t, func(w *world) {
+		w.listed = true
+		w.start(span(0, 3)...)
+		w.found(0, 40)
+		w.await(0, shortOf(40))
+		w.start(span(0, 3)...)
+		w.run(0.3)
+		w.acceptLosses(0)
+		w.await(1, whole(4))
+	})
+}

@@ -96,3 +96,19 @@ func TestJoinersThatAreCutOffAtOnceMakeTheMeshWholeAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAFounderThatDiesBeforeItsJoinersAreCountedIsOneRouterLost(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(1)
+		w.phase(0.1)
+		w.start(span(1, 6)...)
+		w.run(0.3)
+		w.crash(0)
+		w.await(1, shortOf(7))
+		if w.routers[1].node.Saved().Memory.Minority() {
+			w.Error("six of seven are a minority, whose label never ends")
+		}
+		w.start(0)
+		w.await(1, whole(7))
+	})
+}

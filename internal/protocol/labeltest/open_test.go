@@ -33,3 +33,30 @@ func TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest(t *testing.T) 
 		w.await(1, whole(4))
 	})
 }
+
+func TestAWordWithoutAnAnswerCoversLostRoutersThatItsDiskNeverKnew(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(4)
+		w.crash(1)
+		w.start(span(4, 7)...)
+		w.await(0, whole(7))
+		w.crash(span(0, 7)...)
+		w.run(3)
+		w.start(span(0, 3)...)
+		w.run(0.5)
+		w.acceptLosses(1)
+		w.knownBug(2284, 0, whole(4))
+	})
+}
+
+func TestAPoliteStopAfterACrashKeepsTheMeshWhole(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.crash(3)
+		w.await(0, shortOf(10))
+		w.start(3)
+		w.await(0, whole(10))
+		w.stop(3)
+		w.knownBug(2285, 0, whole(9))
+	})
+}

@@ -10,7 +10,7 @@ func lineage(seed uint64) []Memory {
 	r := rand.New(rand.NewPCG(seed, 1))
 	var m Memory
 	if seed%4 == 0 {
-		m = Heard(r.Uint32N(1000), first+1)
+		m = Heard(Exactly(r.Uint32N(1000)), first+1)
 	}
 	all := []Memory{m}
 	for _, c := range wander(r, 60) {
@@ -69,8 +69,8 @@ func TestWhichMemoryPrevails(t *testing.T) {
 		"a forgiven remnant, over the whole mesh's":     {whole(5).forgiven().from(side(5, 1)), mesh},
 		"a large new mesh, over a small old one":        {whole(100).after(cut).from(Memory{}), whole(10).repeat(cut + 4).from(Memory{})},
 		"any count, over one that is dated ahead":       {side(1, 0), whole(1000).after(day).from(mesh)},
-		"any count, over routers that were heard of":    {settled(1), Heard(1000, e)},
-		"routers that were heard of, over no knowledge": {Heard(2, e), Memory{}},
+		"any count, over routers that were heard of":    {settled(1), Heard(Exactly(1000), e)},
+		"routers that were heard of, over no knowledge": {Heard(Exactly(2), e), Memory{}},
 	} {
 		if Merge(c.loser, c.winner, e) != c.winner {
 			t.Errorf("%s: %+v loses to %+v", name, c.winner, c.loser)

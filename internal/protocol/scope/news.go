@@ -44,7 +44,7 @@ func (n News) With(other News) News {
 	if n.Mixed, n.Leapt = n.Mixed || other.Mixed, n.Leapt || other.Leapt; len(other.Moves) > 0 {
 		moves := slices.Concat(n.Moves, other.Moves)
 		slices.SortStableFunc(moves, func(a, b Move) int {
-			return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.From, b.From))
+			return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.From, b.From), cmp.Compare(a.Until, b.Until))
 		})
 		moves = slices.Compact(moves)
 		n.Moves = moves[:min(len(moves), MostMoves)]
@@ -55,13 +55,15 @@ func (n News) With(other News) News {
 // least is the lesser of two numbers of which 0 is none.
 func least[T uint32 | int64](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
-// rank puts returns first and starts last, by the harm of losing one.
+// rank puts returns first and starts last, by the harm of losing one. What links tell of a return is mostly a repeat.
 func (l Move) rank() int {
 	switch {
+	case l.Back && l.Unsure:
+		return 2
 	case l.Back:
 		return 0
 	case l.Starts:
-		return 2
+		return 3
 	}
 	return 1
 }

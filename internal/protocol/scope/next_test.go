@@ -99,10 +99,10 @@ func TestLabels(t *testing.T) {
 		"a leave and a crash":      {settled(10), []step{short(8, 9).left(1)}},
 		"three leaves are a fall":  {settled(10), []step{short(7, 10).left(3)}},
 		"a disk from last month":   {settled(4), []step{short(2, 4).after(30 * day), short(2, 4)}},
-		"heard of":                 {Heard(100, first+1), []step{short(30, 100).newcomer(30).repeat(2 * day), short(50, 100).newcomer(50), whole(51).newcomer(51)}},
-		"heard of, and joining":    {Heard(100, first+1), []step{whole(5).joining(95)}},
-		"heard of none":            {Heard(0, first+1), []step{whole(1)}},
-		"a fall on a guessed side": {Heard(100, first+1), []step{short(50, 100), short(20, 100), whole(100).newcomer(100)}},
+		"heard of":                 {Heard(Exactly(100), first+1), []step{short(30, 100).newcomer(30).repeat(2 * day), short(50, 100).newcomer(50), whole(51).newcomer(51)}},
+		"heard of, and joining":    {Heard(Exactly(100), first+1), []step{whole(5).joining(95)}},
+		"heard of none":            {Heard(Exactly(0), first+1), []step{whole(1)}},
+		"a fall on a guessed side": {Heard(Exactly(100), first+1), []step{short(50, 100), short(20, 100), whole(100).newcomer(100)}},
 	} {
 		m := c.was
 		for i, s := range c.steps {

@@ -7,10 +7,15 @@ import (
 
 // What a census shows of the ids that were refused before it.
 
-// amidRefusals is the memory of a side that fell to under half in a refused id, though new routers have made up the number since. Otherwise it is m.
+// amidRefusals is the memory of a side that fell to under half in a refused id, though new routers have made up the number since. Otherwise it is m, but for a lone router's.
 func (m Memory) amidRefusals(c Census, length time.Duration) Memory {
 	young := m.youngIn(c)
 	if young == 0 || c.Epoch <= m.Epoch+2 || m.Minority() {
+		return m
+	}
+	// Whoever has a lone router's memory has met that router, or one that has. So they were all one side, which is short of one.
+	if m.total() == 1 && m.Usual == 0 && young == c.Count {
+		m.Joining = young
 		return m
 	}
 	// The count was at its lowest just before some of the young were first counted.

@@ -1,0 +1,27 @@
+package history
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// The clocks are an hour slow before a reboot and after it. The router sees the same as after a power cut of an hour, through which right clocks stood still.
+func TestSettingTheClocksMovesATimeThatWasSavedByThemBeforeAReboot(t *testing.T) {
+	f := threeRegions(t)
+	f.run(day, 20, 16, 12)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 0)
+	want := f.scope.Since.Add(time.Hour)
+	f.restart(f.saved())
+	f.SetClock(f.now, 0)
+	f.cuts.note(census{At: f.now.Add(f.epoch), Scope: f.scope}, f.epoch)
+	f.SetClock(f.now.Add(time.Hour+2*f.epoch), 2*f.epoch)
+	var failure error
+	if since := f.cuts.all[0].Since; !since.Equal(want) {
+		failure = fmt.Errorf("the cut is dated %v early", want.Sub(since))
+	}
+	testenv.KnownBug(t, 2287, failure)
+}
