@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
@@ -25,7 +26,7 @@ func (n *Node) gathersTags() bool {
 // hearOf adds to the routers that have been heard of.
 func (n *Node) hearOf(routers scope.Tags) {
 	h := &n.launch.hearsay
-	all := h.heard.With(routers).With(scope.TagsOf(n.origin().Tag))
+	all := cmp.Or(h.heard, scope.TagsOf(n.origin().Tag)).With(routers)
 	if all == h.heard {
 		return
 	}

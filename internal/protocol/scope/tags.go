@@ -1,9 +1,6 @@
 package scope
 
-import (
-	"encoding/binary"
-	"slices"
-)
+import "encoding/binary"
 
 const (
 	// KeptTags is how many Tags holds.
@@ -18,28 +15,28 @@ type Tags string
 // TagsOf is the set of one router.
 func TagsOf(tag uint32) Tags { return Tags(binary.AppendUvarint(nil, uint64(tag))) }
 
-// list reads as far as the tags are well formed.
-func (t Tags) list() (tags []uint32) {
-	for rest, last := []byte(t), uint64(0); len(tags) < KeptTags; {
-		gap, read := binary.Uvarint(rest)
-		if gap == 0 || gap > lastTag-last {
-			break
-		}
-		rest, last = rest[read:], last+gap
-		tags = append(tags, uint32(last))
+// nextTag returns the tag after another, and the rest. It is past lastTag once the tags end, or are malformed.
+func nextTag(gaps []byte, after uint32) (tag uint32, rest []byte) {
+	gap, read := binary.Uvarint(gaps)
+	if gap == 0 || gap > lastTag {
+		return lastTag + 1, nil
 	}
-	return tags
+	return after + uint32(gap), gaps[read:]
 }
 
 // With is the union of two sets.
 func (t Tags) With(other Tags) Tags {
-	tags := slices.Concat(t.list(), other.list())
-	slices.Sort(tags)
-	tags = slices.Compact(tags)
-	var gaps []byte
-	var last uint32
-	for _, tag := range tags[:min(len(tags), KeptTags)] {
-		gaps, last = binary.AppendUvarint(gaps, uint64(tag-last)), tag
+	own, owns := nextTag([]byte(t), 0)
+	their, theirs := nextTag([]byte(other), 0)
+	gaps := make([]byte, 0, 3*KeptTags)
+	for last, kept := uint32(0), 0; kept < KeptTags && min(own, their) <= lastTag; kept++ {
+		tag := min(own, their)
+		if gaps, last = binary.AppendUvarint(gaps, uint64(tag-last)), tag; own == tag {
+			own, owns = nextTag(owns, own)
+		}
+		if their == tag {
+			their, theirs = nextTag(theirs, their)
+		}
 	}
 	return Tags(gaps)
 }
@@ -57,10 +54,12 @@ func (h Hearsay) Or(other Hearsay) Hearsay {
 
 // Routers is exact while the set holds all of its tags.
 func (t Tags) Routers() Hearsay {
-	tags := t.list()
-	if len(tags) < KeptTags {
-		return Exactly(uint32(len(tags)))
+	tag, rest := uint32(0), []byte(t)
+	for kept := range uint32(KeptTags) {
+		if tag, rest = nextTag(rest, tag); tag > lastTag {
+			return Exactly(kept)
+		}
 	}
-	share := float64(tags[KeptTags-1]) / lastTag
+	share := float64(tag) / lastTag
 	return Hearsay{max(Routers(fewestPerShare/share), KeptTags), Routers(mostPerShare / share)}
 }
