@@ -21,9 +21,14 @@ func TestAMinorityThatWasNeverCountedIsLabeled(t *testing.T) {
 	if err := report.Verdict(f); err != nil {
 		t.Error(err)
 	}
-	if last := report.Epochs[len(report.Epochs)-1]; last.Answered != f.Nodes || last.Partition != minority {
-		t.Errorf("%d routers answered and %d said partition, want %d and %d", last.Answered, last.Partition, f.Nodes, minority)
+	if last := report.Epochs[len(report.Epochs)-1]; last.Answered != f.Nodes || !labelsMinority(last.Partition, minority, f.Nodes) {
+		t.Errorf("%d routers answered and %d said partition, want %d and %d or all", last.Answered, last.Partition, f.Nodes, minority)
 	}
+}
+
+// labelsMinority leaves it to the majority whether it is sure to have heard of more routers than it holds.
+func labelsMinority(labeled, minority, nodes int) bool {
+	return labeled == minority || minority > 0 && labeled == nodes
 }
 
 // A mesh is founded with no expected size, and is cut soon after its routers have met. No one of them has heard from half.
@@ -46,9 +51,7 @@ func TestEveryMinorityOfANewMeshIsLabeled(t *testing.T) {
 			}
 			report := simulate(t, f, NoSabotage, 1)
 			last := report.Epochs[len(report.Epochs)-1]
-			// The rest may say either.
-			labeled := last.Partition == c.minority || c.minority > 0 && last.Partition == c.nodes
-			if report.Wrong != 0 || last.Answered != c.nodes || !labeled {
+			if report.Wrong != 0 || last.Answered != c.nodes || !labelsMinority(last.Partition, c.minority, c.nodes) {
 				t.Errorf("%d routers answered and %d said partition: %v", last.Answered, last.Partition, report.Findings)
 			}
 		})

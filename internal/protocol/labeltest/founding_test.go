@@ -221,3 +221,31 @@ func TestAWordWithoutAnAnswerEndsTheWaitForTheExpected(t *testing.T) {
 		w.await(1, whole(4))
 	})
 }
+
+func TestBothSidesOfANewMeshAreLabeled(t *testing.T) {
+	play(t, func(w *world) {
+		for i := range 14 {
+			w.startAt(max(i-1, 0), i)
+			w.run(0.01)
+		}
+		w.run(0.3)
+		w.move(1, span(8, 13)...)
+		w.await(0, shortOf(14))
+		w.await(13, shortOf(14))
+		if w.routers[0].node.Saved().Memory.Minority() {
+			w.Error("8 of 14 are a minority, whose label never ends")
+		}
+		w.move(0, span(8, 13)...)
+		w.await(0, whole(14))
+	})
+}
+
+func TestARouterThatIsSetUpAnewBeforeTheFirstAnswerIsNotMissed(t *testing.T) {
+	play(t, func(w *world) {
+		w.start(0, 1, 2)
+		w.run(0.3)
+		w.routers[2].disk = nil
+		w.start(2)
+		w.await(0, whole(3))
+	})
+}

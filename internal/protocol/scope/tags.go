@@ -52,6 +52,25 @@ func (h Hearsay) Or(other Hearsay) Hearsay {
 	return Hearsay{max(h.Fewest, other.Fewest), max(h.Most, other.Most)}
 }
 
+// Expectation is all that a side which has never been counted can go by.
+type Expectation struct {
+	// Routers is what the founder has stated or any member has heard of. Met is how many this one surely has heard of.
+	Routers Hearsay
+	Met     uint32
+}
+
+// For is the memory with which such a side goes into the pass for an epoch, or none if it has all that it can expect.
+// One that holds over half is short of those that it has met, as after a crash, if they would make a fall. A few may only have been set up anew.
+func (e Expectation) For(count, joining uint32, epoch int64) Memory {
+	switch there := uint64(count) + uint64(joining); {
+	case 2*there <= uint64(e.Routers.Most):
+		return Heard(e.Routers, epoch)
+	case there+fallRouters <= uint64(e.Met) && !underHalf(count, e.Met):
+		return Memory{Epoch: epoch - 1, Most: Size{e.Met, epoch - 2}, Usual: e.Met, Since: epoch, Guessed: true}
+	}
+	return Memory{}
+}
+
 // Routers is exact while the set holds all of its tags.
 func (t Tags) Routers() Hearsay {
 	tag, rest := uint32(0), []byte(t)
