@@ -37,6 +37,6 @@ On real processes, five launches of 802's homes were all `whole`, where 33 of 45
 A swarm of 235 scenarios had no wrong answer before or after, and answered 88.4% and 88.8%. The parts were not measured by themselves.
 On seed 8101 the bad days answered 87 to 100% at 287 to 311 B/s, beside 86 to 95% at 283 to 302. On seed 8100 the redrawn launch met [830](bugs/830-a-failed-first-pass-makes-most-routers-mix.md), which raised the mean to between 840 and 1,335 B/s.
 
-**A large minority that is cut off before a mesh's first answer says `whole`,** unless the founder stated a size. The survey labeled 200 of 600, and one member hears from far fewer unless it is a hub. The promises allow that.
+**A large minority that is cut off before a mesh's first answer says `whole`,** unless the founder stated a size. The survey labeled 200 of 600, and one member hears from far fewer unless it is a hub. That was [bug 2280](bugs/2280-minority-of-a-new-mesh-says-whole.md), and is fixed.
 
 Only the routers whose memory gives way report that two foundings have met, and a restart ends the report.

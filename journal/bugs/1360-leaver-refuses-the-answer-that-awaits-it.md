@@ -16,6 +16,6 @@ Under seeds 33000 to 33299 the shrunk history was wrong 8 times before, and neve
 | The side allows two ids | It delays `whole` after each heal while any leave is booked |
 | Each restarted router that lacks the last answer says that it is back | After a power cut and one refusal, they would fill a census's 16 moves |
 
-**Limit.** A router that is counted, and gets that result neither from its mixer nor from any link, is still an id late. No run has shown that.
+**Limit.** A router that is counted, and gets that result neither from its mixer nor from any link, was still an id late: see [2282](2282-leaver-that-gets-no-result.md).
 
 **Test.** `TestALeaverIsBackThoughItRefusesTheFirstAnswerThatCountsIt` in `sim`.

@@ -8,4 +8,4 @@ Status: fixed, before any release had it.
 
 **Fix.** Routers that have said goodbye are not among the missing. That history failed in 9 of 48 seeds before, and in none of 144 now, as at `7dd1ba56`.
 
-**Left.** Any other refusal of that id would hide the return too. The promises let a side go by its own answers, but no independent reading has judged this case.
+**Left.** Any other refusal of that id would hide the return too. The promises let a side go by its own answers, but this is now fixed as [2281](2281-crash-after-a-polite-restart.md).

@@ -1,8 +1,15 @@
 # 304: six routers said partition of a usual count of 1
 
-Status: not a bug. The promises ask for it.
+Status: fixed. It was at first ruled no bug.
 
-**Found by** a model testing the fixes on real processes. A founder answered 1. Six joined, and it died 0.3 epochs later, before any answer had them. `3d43e06` does the same.
+**Found by** a model testing the fixes on real processes. A founder answered 1. Six joined, and it died 0.3 epochs later, before any answer had them. The label stayed until an operator came. `3d43e06` does the same.
 
-**Why it stays.** The side has lost all the routers that it ever counted. By [the label's rules](../../docs/promises.md#the-label), new routers do not make up its half, and `usual_count` is the size that it fell from, which need not be above the count.
-The founder's return or `accept-losses` ends the label.
+**Cause.** The side had lost all the routers that it ever counted, and new routers do not make up a half.
+
+**Fix.** That rule is for new routers that stand in for ones which they have never met. Whoever has a lone router's memory has met that router, or one that has. So the six are short of 7, which fades as after any crash.
+
+**Rejected on paper.** Saying `whole`: the founder may only be cut off.
+
+**Test.** `TestAFounderThatDiesBeforeItsJoinersAreCountedIsOneRouterLost` in `labeltest`. On real processes they said `partition` of 1 before and of 7 after.
+
+**Cost.** Routers that join after the founder's death and before the next answer are in that usual count too.

@@ -1,0 +1,19 @@
+# 2286: a forced word covered routers behind NAT that had booted
+
+Status: fixed for meshes of up to 255.
+
+**Found by** a model that was writing the test of [2284](2284-word-misses-routers-its-disk-never-knew.md). After a power cut all eight boot. Four are behind NAT, and do not dial the router that gets a forced `accept-losses`. They are lost before the first answer, and the rest said `whole`.
+
+**Cause.** A small mesh saves its links as contacts. Those four were silent to that router, so its word covered them.
+
+**Fix.** From a boot until the first answer, routers [pass on their tags](../counting-before-the-first-count.md), and a word covers none that has been heard of.
+
+**Test.** `TestAWordWithoutAnAnswerCoversNoSilentContactThatOthersHear` in `labeltest`. It was not shown on real processes.
+
+**Cost.** Up to about 500 bytes in a beat, until the first answer after a power cut. A router that boots and is lost again before such a word needs a second one.
+
+## The search for other misjudged words
+
+A pass goes by the word that leaves the least of a label, so one that is misjudged is enough for `whole`. [dense_labels.py](../recorder/dense_labels.py) drew 2,600 histories from seed 2280000, about a third of whose events were words. None said `whole` falsely.
+The checker convicted one `partition`, in 2280447, as it does without these fixes. There 6 routers fall short of an answer of 2 with 6 joining, which is right by the promises. Why the checker overlooks that size was not traced.
+A contact that is silent to the word's router amid refusals, though others reach it, is still covered. That was not played.
