@@ -66,6 +66,12 @@ func (p *pass) deadEnd() bool {
 	return p.client.Homeless()
 }
 
+// goesUnheard reports whether a canvass may have ended with the router, since its mixer has said nothing to it. One of the two may have a new address.
+func (n *Node) goesUnheard(p *pass, e *errand) bool {
+	m, ok := e.message.(*wire.Canvass)
+	return ok && m.Circle.Mixes() && m.Circle != p.circles.own && p.circles.replyBy != 0 && n.env.Due(p.circles.replyBy)
+}
+
 func (n *Node) runErrands(p *pass) {
 	if len(p.errands) == mostOnward+1 {
 		p.errands = append(p.errands, errand{message: n.presence.Call(p.epoch, p.client.Basis(), wire.Countless)})
@@ -73,7 +79,7 @@ func (n *Node) runErrands(p *pass) {
 	for i := range p.errands {
 		e := &p.errands[i]
 		// One that it has begun is finished, so that a withdrawal follows its doubt.
-		if e.rounds == onwardRounds || e.dueAt == 0 && (!p.deadEnd() || n.presence.Overrun(p.epoch)) || !n.env.Due(e.dueAt) {
+		if e.rounds == onwardRounds || e.dueAt == 0 && (!p.deadEnd() && !n.goesUnheard(p, e) || n.presence.Overrun(p.epoch)) || !n.env.Due(e.dueAt) {
 			continue
 		}
 		if !n.env.MayRetry() {

@@ -87,7 +87,10 @@ func (c *Clock) Add(s Sample) {
 		c.samples = slices.Delete(c.samples, 0, 1)
 	}
 	if !c.Synced {
-		c.offset, c.Synced = s.Mesh, true
+		// Until now the offset was the wall clock's. One that the reply allows is the better guess, since its line may be slow one way only.
+		if c.Synced = true; time.Duration(s.Mesh-c.offset).Abs() > s.Error {
+			c.offset = s.Mesh
+		}
 		c.beginRun(s.At)
 	}
 	if c.ballot = slices.DeleteFunc(c.ballot, func(old vote) bool { return same(old.peer) }); len(c.ballot) == Electorate {

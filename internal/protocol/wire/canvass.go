@@ -34,6 +34,9 @@ func (c Circle) Routers() int {
 	return 1 << ((c-Sidelined)/2 - 1)
 }
 
+// Mixes reports whether it names mixers, and stands for no routers.
+func (c Circle) Mixes() bool { return c&1 != 0 }
+
 // AnyBasis reports whether it holds whatever the basis of the mixer that hears it.
 func (c Circle) AnyBasis() bool { return c == Sidelined || c.Routers() > 0 }
 
