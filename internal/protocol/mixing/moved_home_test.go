@@ -16,6 +16,8 @@ type movedHome struct {
 	size int
 	// The address changes once that mixer has sent that router such a packet.
 	after wire.Kind
+	// shut has the two lose touch instead, as if the router had moved and the mixer were behind NAT. The router's links still work.
+	shut bool
 }
 
 func (h movedHome) first(r *router) bool { return r.index < h.size }
@@ -26,7 +28,7 @@ func (h movedHome) play(seed uint64) (w *world, happened bool) {
 	w = newWorld(setting{Seed: seed, Routers: 2 * h.size, Turn: 2, Latency: 40 * time.Millisecond})
 	w.runUntil(end - epoch/7)
 	addressOf := func(r, seenBy *router) netip.AddrPort {
-		if moved && h.first(r) && !h.first(seenBy) {
+		if moved && !h.shut && h.first(r) && !h.first(seenBy) {
 			return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 2}), r.addr().Port())
 		}
 		return r.addr()
@@ -41,7 +43,11 @@ func (h movedHome) play(seed uint64) (w *world, happened bool) {
 		lost := k.sentTo != addressOf(k.to, k.from)
 		switch m := wire.Decode(k.payload).(type) {
 		case *wire.Canvass:
-			lost = lost || moved && m.Leg == wire.ToLink && h.first(k.to)
+			if h.shut {
+				lost = moved && (m.Leg != wire.ToLink || h.first(k.to) && !guests[k.from])
+			} else {
+				lost = lost || moved && m.Leg == wire.ToLink && h.first(k.to)
+			}
 		case wire.AmongMixers, *wire.Meet:
 			lost = true
 		}
@@ -58,13 +64,17 @@ func (h movedHome) play(seed uint64) (w *world, happened bool) {
 }
 
 func TestAMixerThatGetsANewAddressInAPassHearsOfTheOtherCircle(t *testing.T) {
-	for name, after := range map[string]wire.Kind{"its receipt": wire.KindReceipt, "its first canvass": wire.KindCanvass} {
-		t.Run("after "+name, func(t *testing.T) {
+	for name, h := range map[string]movedHome{
+		"after its receipt":       {size: 6, after: wire.KindReceipt},
+		"after its first canvass": {size: 6, after: wire.KindCanvass},
+		"by way of a link":        {size: 6, after: wire.KindReceipt, shut: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var all error
 			moves := 0
 			for seed := range 20 * *seedsPerCase {
-				if w, happened := (movedHome{size: 6, after: after}).play(203200 + seed); happened {
+				if w, happened := h.play(203200 + seed); happened {
 					all, moves = errors.Join(all, w.wrongCount()), moves+1
 				}
 			}
