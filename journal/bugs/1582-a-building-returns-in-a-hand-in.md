@@ -1,7 +1,6 @@
 # 1582: a building that returns during a hand-in costs two ids
 
-Status: open. The mend below, and its test, are [a patch](../patches/soundings.patch). A scattered tenth passes its test of a building too, and then sends many doubts and twice the halves: `random-cut` took 351 B/s for 260 at 4,000 routers (seed 48300), and 244 to 345 for about 225 in six runs at 10,000.
-`TestOpenABuildingThatDropsBrieflyCostsNoID` is expected to fail, and any redraw may turn `swarm:3` red.
+Status: fixed, but for the cases at the end. It cost answers, against promises 6 and 7.
 
 **Found by** `TestASliceOfTheSwarm`, when the fix of [1581](1581-vigils-start-a-storm.md) redrew its luck: `swarm:3`, with 1,290 routers, has no answer two epochs after its last event.
 
@@ -40,9 +39,11 @@ None of these had a wrong answer or overlooked a router. The real day's differen
 **The cost.** About 100 probes for each sounding that runs to its end. When a third of 1,500 routers were cut off, soundings took 21 probes a router, and the busiest half epoch had 146 packets a router against 103 (one seed).
 For a tenth they took 14, and it had 97 against 115. On `full-machines.json` no sounding ran.
 
+A scattered tenth passes the test of a building too, and then sends many doubts: `random-cut` at 4,000 routers takes 303 B/s for 248 (seed 48300) and 302 for 238 (48301), together with the mends of omissions. The fix stays.
+
 **What still costs an id.** A drop that begins after the last flood, if the building has mixers, which are then another circle. One that heals before a sounding ends.
 A building that holds the winner, or over a third of those that a router last heard from. A router behind a queue takes no sounding.
 
 **Not tried.** A stricter rule for giving up early, which should lower the cost at a large cut. A group that keeps one path, by a router that the sounding does not ask or that counts as near, looks cut off until it finds that path, as a router alone does.
 
-**Test.** `TestABuildingThatDropsBrieflySeldomCostsAnID`: 20 drops lose 2 ids, and may lose 6. Before, the first 12 of those scenarios lost 10.
+**Test.** `TestABuildingThatDropsBrieflySeldomCostsAnID`: 20 drops lose 2 ids, and may lose 6. Before, the first 12 of those scenarios lost 10. `TestABuildingThatDropsBrieflyCostsNoID` in `mixing` was an expected failure.

@@ -1,6 +1,6 @@
 # 1726: the checker keeps a joiner for a stranger after it has met the mesh
 
-Status: open. By its trace it is the checker's fault; no independent reading has confirmed that.
+Status: fixed. It was the checker's fault.
 
 **Found by** the swarm, in `swarm:2000005300189`, at `7dd1ba56` and `98ab5e0e` alike: two replies of one router are convicted as another side's.
 
@@ -8,4 +8,6 @@ Status: open. By its trace it is the checker's fault; no independent reading has
 
 **Cause, by reading.** `world.tell` looks at the strangers again only if a packet's receiver did not know its sender. The leaver's last packets can tell both ends of each other.
 
-**Test.** None here: that seed is not convicted on the present code, for a reason that was not traced. It is with [the patch](../choosing-among-mends.md#what-landed), under the same checker, so the expected failure is there.
+**Fix.** It looks again at every packet that crosses such a cut between two running routers. That only ends a cut sooner: from then on both must be counted together.
+
+**Test.** `TestAPacketBetweenStrangersEndsTheirCut` in `sim` builds the history. It replaces an expected failure that rested on the one seed, which any redraw hid.

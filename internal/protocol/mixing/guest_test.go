@@ -2,7 +2,6 @@ package mixing_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -17,7 +16,7 @@ import (
 // mix apart and may each answer for themselves, but a router of the rest can have handed in to the few: it is their guest.
 type twoWinners struct {
 	rest, few int
-	// silent has a second cut keep the few's canvass from their guests.
+	// silent has a second cut begin at the epoch's end, so that no guest hears its mixer's canvass.
 	silent bool
 }
 
@@ -30,6 +29,9 @@ func (p twoWinners) play(seed uint64) (w *world, guest bool) {
 	w.meddle = func(k packet) []time.Duration {
 		if p.ofRest(k.from) == p.ofRest(k.to) {
 			return []time.Duration{0}
+		}
+		if p.silent && w.now > end {
+			return nil
 		}
 		switch m := wire.Decode(k.payload).(type) {
 		case *wire.Canvass:
@@ -54,7 +56,7 @@ func (p twoWinners) play(seed uint64) (w *world, guest bool) {
 }
 
 // leftOut looks for an answer of the rest that lacks some of them.
-func (p twoWinners) leftOut(t *testing.T) (all error) {
+func (p twoWinners) leftOut(t *testing.T) error {
 	t.Helper()
 	histories := 0
 	for seed := range 10 * *seedsPerCase {
@@ -67,13 +69,13 @@ func (p twoWinners) leftOut(t *testing.T) (all error) {
 			c := tally.LayoutOf(s.Revision.Questions).Count(s.Totals)
 			return p.ofRest(s.by) && c.Served && c.High < float64(p.rest) && c.High > float64(p.rest/2)
 		}) {
-			all = errors.Join(all, fmt.Errorf("seed %d: a count lacks some of %d routers", w.Seed, p.rest))
+			return fmt.Errorf("seed %d: a count lacks some of %d routers", w.Seed, p.rest)
 		}
 	}
-	if t.Logf("%d histories", histories); histories == 0 {
+	if histories == 0 {
 		t.Error("no router handed in to the few")
 	}
-	return all
+	return nil
 }
 
 func TestARouterThatHandsInToAnotherSideIsNotLeftOutOfItsOwn(t *testing.T) {
@@ -83,7 +85,16 @@ func TestARouterThatHandsInToAnotherSideIsNotLeftOutOfItsOwn(t *testing.T) {
 	}
 }
 
-func TestOpenARouterWhoseMixerOnAnotherSideFallsSilentIsNotLeftOut(t *testing.T) {
+func TestARouterWhoseMixerOnAnotherSideFallsSilentIsNotLeftOut(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, 2033, twoWinners{rest: 42, few: 10, silent: true}.leftOut(t))
+	if err := (twoWinners{rest: 42, few: 10, silent: true}).leftOut(t); err != nil {
+		t.Error(err)
+	}
+}
+
+// A circle of over 128 is named once, and nobody waits for a mixer's reply.
+func TestOpenARouterOfALargeSideWhoseMixerOnAnotherFallsSilentIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	testenv.KnownBug(t, 2033, twoWinners{rest: 150, few: 20, silent: true}.leftOut(t))
 }

@@ -1,0 +1,31 @@
+# 2033: a router hands in to the other side, and its own leaves it out
+
+Status: fixed where the mixer's canvass reaches that router, or its side has up to 128 routers. Open otherwise. It gives a wrong count, against promises 1 and 3.
+
+**Found by** the swarm (`swarm:7705026`), and traced by a model. It has been seen only in simulation.
+
+**What happens.** Short one-way cuts leave two halves with other winners, so their mixers mix apart, and each may answer for itself. Between two cuts a router hands in to a mixer of the other half. Its own half neither counts nor doubts it.
+
+**Cause.** That router, the *guest*, passes its mixer's canvass on to its links. The canvass carries the mixer's winners, so the guest's own side drops it as another side's.
+
+**A wrong guess.** The first trace blamed a receipt that does not say its basis. In three more wrong seeds of 100, every router had the same basis, so a basis in the receipt would have changed nothing.
+
+| Option | Outcome |
+| --- | --- |
+| A doubt from each router whose history has two winners | Not built. Mixers of the last release would keep each one |
+| Look the guest's mixer up in the canvass's roster | Not built. Hardly any mixer enrols |
+| **The guest also names its mixer's circle under its own basis and winners** | Taken. Switched on for that one id alone, so that nothing was redrawn, it turned all three seeds into refusals |
+| **If its links canvass and its mixer names nothing for six hops, it asks the family for its receipt, and gives a doubt if none answers** | Taken among up to 128. A crashed mixer's executors answer, so a crash costs only those queries |
+
+| Built histories that are wrong | Before | After |
+| --- | --- | --- |
+| The mixer's canvass reaches the guest | 6 of 20 | 0 of 20 |
+| A second cut keeps it away | 12 of 36 | 0 of 36 |
+
+Two tests that only replayed the cuts never showed it, since their halves refuse for having fallen so far.
+
+**Cost.** Such an id is refused. No packet is added to a calm pass.
+
+**What is open.** A circle of over 128 is named once, and its routers wait for no reply. Having them do so is untried: after a crash of many, each router of a dead mixer would send queries.
+
+**Tests.** In `mixing`: `TestARouterThatHandsInToAnotherSideIsNotLeftOutOfItsOwn`, `TestARouterWhoseMixerOnAnotherSideFallsSilentIsNotLeftOut`, and the expected failure `TestOpenARouterOfALargeSideWhoseMixerOnAnotherFallsSilentIsNotLeftOut`.
