@@ -20,4 +20,6 @@ On real processes the seven said `whole` before and `partition` of 8 after.
 
 **Cost.** About 10 bytes in each beat of a restarted router in a mesh of up to 400, until it is counted, and for as long as its side holds no more than half.
 
-**Left.** A process that crashes before it has a link is not seen at all. A goodbye is dated only by its id, so it also cancels the greeting of a further process that starts within that id. That takes two polite restarts and a crash within half an epoch.
+**Left.** A process that crashes before it has a link is not seen at all.
+
+**On the way.** A goodbye is dated only by its id, so at first it also cancelled the greeting of a further process within that id. A link that has heard both now dates the greeting later: `TestOnlyTheLastOfThreeProcessesWithinOneIDDecidesTheLabel`.

@@ -21,17 +21,13 @@ func TestAMinorityThatWasNeverCountedIsLabeled(t *testing.T) {
 	if err := report.Verdict(f); err != nil {
 		t.Error(err)
 	}
-	if last := report.Epochs[len(report.Epochs)-1]; last.Answered != f.Nodes || !labelsMinority(last.Partition, minority, f.Nodes) {
+	// The 400 are sure to have heard of more than they hold in about four seeds of five.
+	if last := report.Epochs[len(report.Epochs)-1]; last.Answered != f.Nodes || last.Partition != minority && last.Partition != f.Nodes {
 		t.Errorf("%d routers answered and %d said partition, want %d and %d or all", last.Answered, last.Partition, f.Nodes, minority)
 	}
 }
 
-// labelsMinority leaves it to the majority whether it is sure to have heard of more routers than it holds.
-func labelsMinority(labeled, minority, nodes int) bool {
-	return labeled == minority || minority > 0 && labeled == nodes
-}
-
-// A mesh is founded with no expected size, and is cut soon after its routers have met. No one of them has heard from half.
+// A mesh is founded with no expected size, and is cut soon after its routers have met. No one of them has heard from half. Both sides must say so.
 func TestEveryMinorityOfANewMeshIsLabeled(t *testing.T) {
 	for _, c := range []struct {
 		nodes, minority int
@@ -43,15 +39,15 @@ func TestEveryMinorityOfANewMeshIsLabeled(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			f.Nodes, f.Events[1].At = c.nodes, c.at
-			if c.minority == 0 {
-				f.Events = f.Events[:1]
+			labeled := c.nodes
+			if f.Nodes, f.Events[1].At = c.nodes, c.at; c.minority == 0 {
+				f.Events, labeled = f.Events[:1], 0
 			} else if err := json.Unmarshal(fmt.Appendf(nil, `"0-%d"`, c.minority-1), &f.Events[1].Nodes); err != nil {
 				t.Fatal(err)
 			}
 			report := simulate(t, f, NoSabotage, 1)
 			last := report.Epochs[len(report.Epochs)-1]
-			if report.Wrong != 0 || last.Answered != c.nodes || !labelsMinority(last.Partition, c.minority, c.nodes) {
+			if report.Wrong != 0 || last.Answered != c.nodes || last.Partition != labeled {
 				t.Errorf("%d routers answered and %d said partition: %v", last.Answered, last.Partition, report.Findings)
 			}
 		})

@@ -103,3 +103,22 @@ func TestALeaverIsBackThoughItGetsNoResult(t *testing.T) {
 		w.await(0, shortOf(6))
 	})
 }
+
+func TestOnlyTheLastOfThreeProcessesWithinOneIDDecidesTheLabel(t *testing.T) {
+	t.Parallel()
+	for want, end := range map[string]func(*world, ...int){shortOf(8): (*world).crash, whole(7): (*world).stop} {
+		t.Run(want, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(8)
+				w.phase(0.05)
+				for range 2 {
+					w.stop(3)
+					w.start(3)
+					w.run(0.1)
+				}
+				end(w, 3)
+				w.await(0, want)
+			})
+		})
+	}
+}
