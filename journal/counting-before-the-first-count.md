@@ -19,6 +19,8 @@ A side that holds over half has an ordinary shortfall if it lacks three or more 
 **Measured,** in the simulator, with a founder that states no size. Minorities of 19 of 40, 124 of 250, 200 and 290 of 600, and 700 of 1,500 were all labeled, on one seed each. 200 of 600 also were when the cut came 0.05 epochs after the start.
 1,053 scenarios from 9000022810000 had no wrong answer and answered 96.1%, before and after.
 
-**What it does not know.** A side that was never connected to the rest has not heard of them, and the tags are not saved, so a restart of a whole side before its first answer forgets them. `found --expect` covers the first.
+**What it does not know.** A side that was never connected to the rest has not heard of them. Only `found --expect` covers that.
+
+**Restarts.** The tags are not saved. A router without a count answers after a restart only once a member has answered it, so only the founder saves the two bounds, whenever they have grown by an eighth. `TestAMinorityOfANewMeshIsLabeledThoughAllOfItRestarts` said `whole` of 3 in 9 without that.
 
 The same tags keep a word after a power cut from covering routers that have booted ([2286](bugs/2286-word-covers-a-silent-contact-that-has-booted.md)).

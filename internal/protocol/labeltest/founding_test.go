@@ -249,3 +249,15 @@ func TestARouterThatIsSetUpAnewBeforeTheFirstAnswerIsNotMissed(t *testing.T) {
 		w.await(0, whole(3))
 	})
 }
+
+func TestAMinorityOfANewMeshIsLabeledThoughAllOfItRestarts(t *testing.T) {
+	play(t, func(w *world) {
+		w.start(span(0, 8)...)
+		w.run(0.6)
+		w.move(1, 0, 1, 2)
+		w.start(0, 1, 2)
+		w.await(1, shortOf(9))
+		w.move(0, 0, 1, 2)
+		w.await(1, whole(9))
+	})
+}

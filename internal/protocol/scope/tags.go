@@ -42,7 +42,10 @@ func (t Tags) With(other Tags) Tags {
 }
 
 // Hearsay bounds the number of routers in a mesh that has never been counted. Most is under twice Fewest, so a side that has them all holds over half.
-type Hearsay struct{ Fewest, Most uint32 }
+type Hearsay struct {
+	Fewest uint32 `json:"fewest"`
+	Most   uint32 `json:"most"`
+}
 
 // Exactly is the hearsay of a number that is known.
 func Exactly(routers uint32) Hearsay { return Hearsay{routers, routers} }
