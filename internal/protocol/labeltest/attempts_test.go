@@ -34,10 +34,10 @@ func TestABetterAttemptKeepsTheSidesName(t *testing.T) {
 		rough := *result
 		rough.Side, rough.Circle, rough.Bound[wire.Classes-1] = rough.Side+1, rough.Circle+2, wire.Unbounded
 		wire.Encode(&rough, deliver)
-		first := w.latest(p.to)
 		deliver(p.payload)
-		if second := w.latest(p.to); second == first || second.Epoch != first.Epoch || second.Side != first.Side {
-			w.Errorf("it served %+v, and then %+v", first, second)
+		name := wire.Hash(uint64(rough.Circle), uint64(rough.Memory.Epoch)) // which routers that got only the first attempt serve
+		if served := w.latest(p.to); served.Candidate != result.Side || served.Side != name {
+			w.Errorf("it served %+v, and the first attempt was named %d", served, name)
 		}
 	})
 }
