@@ -23,7 +23,7 @@ func TestARouterServesOneResultForAnEpochAndWaitsALittleForTheBest(t *testing.T)
 				return []time.Duration{0}
 			}
 			last, m.Bound[wire.Classes-1] = p.to, wire.Unbounded // as if a first attempt had left that open
-			wire.Encode(m, func(worse []byte) { w.after(w.Latency, packet{p.from, p.to, p.receiver, bytes.Clone(worse)}.deliver) })
+			wire.Encode(m, func(worse []byte) { w.after(w.Latency, p.from.packetTo(p.to, bytes.Clone(worse)).deliver) })
 			return []time.Duration{c.betterAfter}
 		}
 		w.runUntil(end + epoch/2)
