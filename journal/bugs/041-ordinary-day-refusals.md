@@ -24,3 +24,6 @@ In a smaller mesh, one doubt in a region of under about 50 routers still costs t
 **Cost.** A doubted record can reach every router, without its name. A listed doubt no longer hides an omission beside it, which made 338 worse until the doubts of routers without a mixer were taken off the list.
 
 **After [870](870-returning-uplink-costs-an-id.md),** on new seeds from 9101 at 40 s, the real day answered all 510 ids at 3,000 routers, and 99.6% of 995 at 200.
+
+**It also breaks promise 7.** In the third seed of `TestBadDay/reboots`, the majority loses three ids running, and that one failure is marked as expected. One router was dark in one marked slot, which leaves it in doubt for two ids. Another, behind a queue, was doubted for the third.
+Both are in regions of under 50. The attempt was to put lines on trial in meshes of over 640 too, from the id before. The first id was still lost, since neither line is lossy and so neither is tried; the other two were redrawn.
