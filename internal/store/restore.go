@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"tidepool.example/tidepool"
 )
@@ -62,10 +64,8 @@ func (s *Store) furnish(restored Contents, listed bool, revise func(restored, ow
 	if restored[SpareRecord] == nil {
 		restored[SpareRecord] = []byte{} // or with its token lost it would pass for an image
 	}
-	for _, f := range []File{Keys, SpareKeys, Privacy} {
-		if s.find(f+asideSuffix) == nil {
-			own.Lose(f)
-		}
+	if s.find(Privacy+asideSuffix) == nil {
+		own.Lose(Privacy)
 	}
 	if own.mendTwins(); sound(own[Record]) {
 		restored.put(Record, own[Record])
@@ -74,6 +74,9 @@ func (s *Store) furnish(restored Contents, listed bool, revise func(restored, ow
 	}
 	if err := revise(restored, own); err != nil {
 		return err
+	}
+	if restored[Keys] == nil && (restored.lost(Keys) || restored.lost(SpareKeys)) {
+		restored[Keys] = []byte{} // a node knows its keys for lost by a damaged file in their place
 	}
 	versions := restored.versions()
 	for _, f := range withAsides() {
@@ -110,18 +113,28 @@ func readBackup(backup string) (c Contents, listed bool, err error) {
 	return c, true, c.verify(want)
 }
 
-// refuseDraft knows what is left of an earlier release's backup that was killed: by the random number after its name, and if that could be a date or a time, by a file that it was writing.
+// refuseDraft knows what is left of an earlier release's backup that was killed by the random number after its name, or by a file that it was writing.
 func refuseDraft(backup string) error {
 	backup, err := filepath.Abs(backup)
 	if err != nil {
 		return err
 	}
-	number := strings.TrimPrefix(filepath.Ext(backup), ".")
+	number, err := strconv.ParseUint(strings.TrimPrefix(filepath.Ext(backup), "."), 10, 32)
+	if err != nil {
+		return nil //nolint:nilerr // it has no such number
+	}
+	folder, statErr := os.Stat(backup)
 	entries, err := os.ReadDir(backup)
-	writing := slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return isLeftover(e.Name()) })
-	dated := len(number) < 9 || len(number) > 10 || len(number) == 10 && slices.Contains([]string{"17", "18", "20"}, number[:2])
-	if number != "" && strings.Trim(number, "0123456789") == "" && (writing || !dated) {
+	if err = cmp.Or(statErr, err); err != nil {
+		return err
+	}
+	if !chosen(int64(number), folder.ModTime()) || slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return isLeftover(e.Name()) }) {
 		return errors.New("it has no manifest, and the name of a backup that was killed; if you know that it is whole, give it another name")
 	}
-	return err
+	return nil
+}
+
+// chosen reports whether a number is a serial one, a date such as 20270109, or the Unix time of the backup. One random number in 2,000 is.
+func chosen(number int64, made time.Time) bool {
+	return number < 1e6 || number/1e6 == 20 || made.Sub(time.Unix(number, 0)).Abs() < 24*time.Hour
 }
