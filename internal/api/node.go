@@ -39,6 +39,8 @@ type Node interface {
 	// Privacy returns what the member shares of the record. ChangePrivacy returns once the change is on disk.
 	Privacy() mesh.Privacy
 	ChangePrivacy(change tidepool.PrivacyChange) error
+	// ClockLead is how far MeshTime may be ahead of the other routers'.
+	ClockLead() time.Duration
 
 	Asker
 

@@ -56,20 +56,19 @@ func (s *Server) changePrivacy(r *http.Request, body []byte) (reply, error) {
 		return reply{}, err
 	}
 	out, err := s.getPrivacy(r, nil)
-	if left := fixedFor(s.cfg.Node.MeshTime(), s.cfg.Epoch); left > 0 && (len(change.Withhold) > 0 || change.Name != nil) {
+	if left := fixedFor(s.cfg.Node.MeshTime(), s.cfg.Node.ClockLead(), s.cfg.Epoch); left > 0 && (len(change.Withhold) > 0 || change.Name != nil) {
 		out.due = time.Now().Add(left)
 	}
 	return out, err
 }
 
 // fixedFor is how long an epoch goes on whose record may have left the router already, with a margin for clocks on either side.
-func fixedFor(now time.Time, epoch time.Duration) time.Duration {
+// It is negative once that epoch is over, even for routers that are behind this one by lead.
+func fixedFor(now time.Time, lead, epoch time.Duration) time.Duration {
 	s, t := meshtime.Schedule(epoch), meshtime.Time(now.UnixNano())
-	coming, margin := s.Ended(t)+1, s.Part(120)
-	if t.Add(margin) < s.PassStart(coming) {
-		return 0
-	}
-	return time.Duration(s.End(coming)-t) + margin
+	margin := s.Part(120)
+	fixed := s.Ended(t.Add(margin) - s.PassStart(0))
+	return time.Duration(s.End(fixed)-t) + lead + margin
 }
 
 func holdUntil(ctx context.Context, due time.Time) error {

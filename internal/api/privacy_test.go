@@ -19,6 +19,17 @@ func (n *fakeNode) Privacy() (p mesh.Privacy) {
 	return p
 }
 
+func (n *fakeNode) ClockLead() time.Duration { return 0 }
+
+// hasty is a node whose time is ahead of the mesh's by lead.
+type hasty struct {
+	*fakeNode
+	lead time.Duration
+}
+
+func (h hasty) MeshTime() time.Time      { return h.fakeNode.MeshTime().Add(h.lead) }
+func (h hasty) ClockLead() time.Duration { return h.lead }
+
 func (n *fakeNode) ChangePrivacy(change tidepool.PrivacyChange) error {
 	p := n.Privacy()
 	p, err := p.Changed(change, p.Fields(n.Record(), n.file.Revision.Questions))
@@ -92,6 +103,22 @@ func TestWithholdingIsNotConfirmedBeforeTheEndOfAnEpochWhoseRecordHasLeft(t *tes
 				t.Errorf("meanwhile another write gave %d after %v", code, took)
 			}
 			time.Sleep(epoch)
+		})
+	}
+}
+
+func TestARouterWhoseTimeIsAheadHoldsItsReplyUntilTheMeshsEpochHasEnded(t *testing.T) {
+	const lead = testEpoch / 50
+	for _, before := range []time.Duration{testEpoch / 25, lead, lead / 4} {
+		synctest.Test(t, func(t *testing.T) {
+			node := hasty{newFakeNode(t), lead}
+			node.now = meshtime.EpochID(1_000_000).End(testEpoch).Add(-before)
+			request, got, began := httptest.NewRequest(http.MethodPatch, "/v1/privacy", strings.NewReader(`{"withhold": ["loss"]}`)), httptest.NewRecorder(), time.Now()
+			request.Header.Set("Authorization", "Bearer "+testToken)
+			NewServer(Config{Node: node, Epoch: testEpoch, Token: tokenOf(testToken), Log: quiet}).Handler().ServeHTTP(got, request)
+			if got.Code != http.StatusOK || time.Since(began) < before {
+				t.Errorf("%v before the end it gave %d after %v", before, got.Code, time.Since(began))
+			}
 		})
 	}
 }

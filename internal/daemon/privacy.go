@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"time"
+
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
@@ -18,6 +20,12 @@ func readPrivacy(s *store.Store) (mesh.Privacy, store.Found) {
 func (d *Daemon) Privacy() mesh.Privacy {
 	defer d.exit(d.enter())
 	return d.privacy
+}
+
+// ClockLead is how far MeshTime may be ahead of the other routers'.
+func (d *Daemon) ClockLead() time.Duration {
+	defer d.exit(d.enter())
+	return d.node.ClockLead()
 }
 
 // ChangePrivacy returns once the new settings are on disk and in force.

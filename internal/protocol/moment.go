@@ -1,6 +1,10 @@
 package protocol
 
-import "tidepool.example/tidepool/internal/mesh"
+import (
+	"time"
+
+	"tidepool.example/tidepool/internal/mesh"
+)
 
 // Moment is the present as a record's ages are measured by it.
 func (n *Node) Moment(now Instant) mesh.Moment {
@@ -10,3 +14,6 @@ func (n *Node) Moment(now Instant) mesh.Moment {
 	}
 	return m
 }
+
+// ClockLead is how much later than the mesh the router may think it is, as on a line whose upload is slow.
+func (n *Node) ClockLead() time.Duration { return n.env.Clock.Lead() }
