@@ -8,6 +8,9 @@ import "slices"
 // Items is a set of the items in a candidate's lists, with a bit for each in the order in which they travel.
 type Items string
 
+// NoItems has only the bit before the first item's. That tells it from the empty string of a mixer of b1624841, which marks none.
+const NoItems Items = "\x01"
+
 func (s Items) has(item int) bool { return item/8 < len(s) && s[item/8]>>(item%8)&1 != 0 }
 
 func only(item int) Items { return Items(append(make([]byte, item/8), 1<<(item%8))) }
@@ -32,7 +35,7 @@ type list struct {
 
 // number gives all lists their places.
 func number(claims []*Claim) {
-	items := 0
+	items := 1
 	for _, c := range claims {
 		for _, g := range c.groups {
 			for i := range g.lists {

@@ -115,6 +115,23 @@ func (m *Mixer) markListed(r *rollCall) {
 	}
 }
 
+// heldForSwap is empty if the candidate has no list.
+func (r *rollCall) heldForSwap() string {
+	if !slices.ContainsFunc(r.riders, (*rider.Claim).Lists) {
+		return ""
+	}
+	return string(r.Held.With(rider.NoItems))
+}
+
+// trustUnmarked takes all items for held once the seal has a mixer that marks none. Its lists are then as good as that release's.
+func (r *rollCall) trustUnmarked(swap *wire.Seal) {
+	if swap.Held == "" {
+		for _, claim := range r.riders {
+			r.Held = r.Held.With(claim.Unheld(r.Held))
+		}
+	}
+}
+
 // unladen reports a doubted record's riders by themselves. In the seal's list they would take the room of other records, and give away a name.
 func (m *Mixer) unladen(r *rollCall, record wire.Record) wire.Record {
 	if len(r.riders) > 0 {
