@@ -11,6 +11,8 @@ type heldWord struct {
 	at   Instant
 	// timed is set unless a reboot has lost that moment.
 	timed bool
+	// resumed is set if it was given to an earlier process.
+	resumed bool
 }
 
 // wordIn is the word that the router holds, if any, as the pass for an epoch is to get it.
@@ -99,16 +101,16 @@ func (n *Node) wordBySilence(date int64) Word {
 	return word
 }
 
-// wordBeforeAnyCount covers the routers that a new mesh expects, and has not heard of.
+// wordBeforeAnyCount covers the routers that a new mesh expects, or has heard of and lost.
 func (n *Node) wordBeforeAnyCount(date int64) Word {
 	heard := n.launch.heard.Routers().Fewest
-	count := min(uint32(n.mayBeThere(0)), max(heard, 1))
+	count := min(uint32(n.mayBeThere(int(heard))), max(heard, 1))
 	return Word{Date: date, Count: count, Newcomers: count, Knew: max(n.launch.routers.Fewest, heard, 1)}
 }
 
-// widenWord keeps a word from covering routers that a new mesh hears of after it.
+// widenWord keeps a word from covering routers that a new mesh hears of after it. A later process hears of the same ones again.
 func (n *Node) widenWord(routers uint32) {
-	if w := &n.label.word.acts; w.Count != 0 {
+	if w := &n.label.word.acts; w.Count != 0 && !n.label.word.resumed {
 		w.Count = min(w.Count+routers, max(w.Knew, w.Count))
 	}
 }
@@ -122,8 +124,12 @@ func (n *Node) mayBeThere(had int) int {
 	if n.orphaned() { // it has had no time to learn who they were
 		had = 0
 	}
-	// A contact behind NAT is silent though it has booted, unless it has dialled this router.
-	return max(1+links, 1+live, had-n.sampler.Unanswering(), int(n.launch.heard.Routers().Fewest))
+	// A contact from the disk may be behind NAT, and silent though it has booted.
+	booted := 0
+	if n.label.disk != nil {
+		booted = int(n.launch.heard.Routers().Fewest) - n.sampler.FallenSilent()
+	}
+	return max(1+links, 1+live, had-n.sampler.Unanswering(), booted)
 }
 
 // AcceptLosses hands a word in until the side is whole. One that has been acted on, or is out of date, does no harm.
@@ -142,7 +148,7 @@ func (n *Node) ResumeWord(now Instant, word Word) {
 	if n.memory.Count > 1 && n.memory.Date() > word.Date { // the others had come
 		word.Term = 0
 	}
-	n.label.word.acts, n.label.word.timed = word, false
+	n.label.word.acts, n.label.word.timed, n.label.word.resumed = word, false, true
 }
 
 // ResumeWordOfAge is ResumeWord within one boot, whose uptime tells which sizes are older than the word.

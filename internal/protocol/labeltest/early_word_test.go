@@ -242,3 +242,17 @@ func TestAWordJustAfterARebootCoversNoLaterCut(t *testing.T) {
 		w.await(0, shortOf(12))
 	})
 }
+
+func TestAWordAfterAPowerCutCoversRoutersThatBootedAndAreGoneAgain(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(8)
+		w.crash(span(0, 7)...)
+		w.run(3)
+		w.start(span(0, 7)...)
+		w.run(0.3)
+		w.crash(span(3, 7)...)
+		w.run(0.7)
+		w.acceptLosses(1)
+		w.await(0, whole(3))
+	})
+}

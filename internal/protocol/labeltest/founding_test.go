@@ -261,3 +261,29 @@ func TestAMinorityOfANewMeshIsLabeledThoughAllOfItRestarts(t *testing.T) {
 		w.await(1, whole(9))
 	})
 }
+
+func TestAWordBeforeTheFirstAnswerCoversRoutersThatCameAndAreGone(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int{3, 7} {
+		for _, expected := range []uint32{0, 30} {
+			for _, restart := range []bool{false, true} {
+				t.Run(fmt.Sprint(left, " of 10 are left, ", expected, " expected, restart ", restart), func(t *testing.T) {
+					play(t, func(w *world) {
+						w.listed = true
+						w.start(0)
+						w.found(0, expected)
+						w.start(span(1, 9)...)
+						w.run(0.3)
+						w.crash(span(left, 9)...)
+						w.run(0.7)
+						if word := w.acceptLosses(2); restart {
+							w.start(2)
+							w.routers[2].node.ResumeWord(w.now, word)
+						}
+						w.await(0, whole(left))
+					})
+				})
+			}
+		}
+	}
+}

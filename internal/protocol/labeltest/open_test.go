@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -59,4 +60,28 @@ func TestAPoliteStopAfterACrashKeepsTheMeshWhole(t *testing.T) {
 		w.stop(3)
 		w.knownBug(2285, 0, whole(9))
 	})
+}
+
+// The paths from four of eight to router 1 have failed, but the others reach them. No record gets through, so the side refuses.
+func TestAWordAmidRefusalsCoversNoSilentContactThatOthersHear(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(8)
+		for i := range 8 {
+			w.routers[i].loses = allButPresence
+			if i >= 4 {
+				w.routers[i].shuns = []int{1}
+			}
+		}
+		w.run(4)
+		w.acceptLosses(1)
+		w.crash(span(4, 7)...)
+		for i := range 8 {
+			w.routers[i].loses = nil
+		}
+		w.knownBug(2288, 0, shortOf(8))
+	})
+}
+
+func allButPresence(kind wire.Kind) bool {
+	return kind != wire.KindBeat && kind != wire.KindProbe && kind != wire.KindWelcome
 }

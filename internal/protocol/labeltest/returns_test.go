@@ -46,9 +46,7 @@ func TestARefusalHidesNoReturnFromAPoliteLeave(t *testing.T) {
 		w.await(0, whole(7))
 		answers := len(w.routers[0].said)
 		for i := range 8 {
-			w.routers[i].loses = func(kind wire.Kind) bool {
-				return kind != wire.KindBeat && kind != wire.KindProbe && kind != wire.KindWelcome
-			}
+			w.routers[i].loses = allButPresence
 		}
 		w.start(3)
 		w.run(0.8)

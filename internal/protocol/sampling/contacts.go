@@ -228,6 +228,16 @@ func (s *Sampler) Count() int { return len(s.contacts.all) }
 // Answering is the number that have been heard since they were last probed.
 func (s *Sampler) Answering() int { return s.contacts.count(answering) }
 
+// FallenSilent counts those of the unanswering that this process has lately had a reply from.
+func (s *Sampler) FallenSilent() (silent int) {
+	for _, replier := range s.Repliers() {
+		if i := s.contacts.find(replier); i >= 0 && s.contacts.all[i].silences() > 1 {
+			silent++
+		}
+	}
+	return silent
+}
+
 // Unanswering counts the contacts that have left more than one probe unanswered. A single one may be on its way.
 func (s *Sampler) Unanswering() int {
 	return s.contacts.count(func(k contact) bool { return k.silences() > 1 })
