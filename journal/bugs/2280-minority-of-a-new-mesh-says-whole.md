@@ -11,4 +11,6 @@ Status: fixed. `612102d` labeled it, and `b1624841` did so only after `found --e
 **Tests.** `TestEveryMinorityOfANewMeshIsLabeled` and `TestAMinorityThatWasNeverCountedIsLabeled` in `sim`, which both failed before, and `TestBothSidesOfANewMeshAreLabeled` in `labeltest`.
 On real processes, 13 of 30 said `whole` before and `partition` of 30 after.
 
+**The fix caused another,** which the simulator's case `replays-fill-a-blackout` showed in 5 of 20 seeds. The routers that a majority had heard of stayed in its recent most after it was whole, and labeled 57 of 60 again. They are now forgotten then: `TestRoutersThatWereOnlyHeardOfAreForgottenOnceASideIsWhole` in `scope`.
+
 **Cost.** Until the first answer a beat may carry up to about 500 bytes more. A simulated launch and one epoch of 2,000 routers took 9.9 s of CPU for 8.4, in one run of each.

@@ -69,7 +69,9 @@ func (e Expectation) For(count, joining uint32, epoch int64) Memory {
 	case 2*there <= uint64(e.Routers.Most):
 		return Heard(e.Routers, epoch)
 	case there+fallRouters <= uint64(e.Met) && !underHalf(count, e.Met):
-		return Memory{Epoch: epoch - 1, Most: Size{e.Met, epoch - 2}, Usual: e.Met, Since: epoch, Guessed: true}
+		met := plain(Size{e.Met, epoch - 2})
+		met.Heard = true
+		return Memory{Epoch: epoch - 1, Most: met.Size, Books: books{Sizes: []kept{met}}.bytes(), Usual: e.Met, Since: epoch, Guessed: true}
 	}
 	return Memory{}
 }

@@ -3,6 +3,7 @@ package scope
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 )
 
 func someTags(r *rand.Rand, routers int) (tags Tags, distinct uint32) {
@@ -43,6 +44,15 @@ func TestMalformedTagsStandForNoMoreRouters(t *testing.T) {
 	for _, rest := range []Tags{"\x00\x01", "\xff", "\xff\xff\x7f", "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"} {
 		if got := (TagsOf(5) + rest).Routers(); got != Exactly(1) {
 			t.Errorf("%q after one tag makes %+v", rest, got)
+		}
+	}
+}
+
+func TestRoutersThatWereOnlyHeardOfAreForgottenOnceASideIsWhole(t *testing.T) {
+	m := Expectation{Met: 60}.For(56, 0, first)
+	for i, step := range []struct{ count, usual uint32 }{{56, 60}, {55, 60}, {56, 60}, {55, 60}, {56, 60}, {55, 60}, {58, 0}, {57, 0}, {57, 0}} {
+		if m = Next(m, Census{Epoch: first + int64(i), Count: step.count}, time.Minute); m.Usual != step.usual {
+			t.Errorf("answer %d counts %d, and is short of %d, want %d", i, step.count, m.Usual, step.usual)
 		}
 	}
 }
