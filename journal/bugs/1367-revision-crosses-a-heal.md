@@ -24,3 +24,6 @@ One late router withholds nothing, since the mixers of its own side still propos
 
 **Tests.** `TestNobodyServesACountThatARevisionHasSplitAsACutHealed` in `mixing` builds the joiner's case. `TestARevisionThatCrossesAHealLeavesNoRouterOut` in `sim` plays one of the two seeds.
 600 simulated runs with joiners, from seed 40000, had not shown that case.
+
+**The first test's oracle was wrong.** It demanded a count of 8 from every router, also from the six of the other side, which promise 5b lets answer for themselves. They did so in 5 of 600 seeds from 40000, and in 16 after later changes, one of them among the test's 30. In all 16 the answer was labeled `partition` and had those six routers' own mean.
+The test now allows just that: a router of that side, with the label, an exact 6, and bounds that hold that side's mean. All 600 seeds pass. Without this bug's fix it still fails, with 7 for 8.

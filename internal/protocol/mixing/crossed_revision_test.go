@@ -1,11 +1,25 @@
 package mixing_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/tally"
 )
+
+// isOwnAnswerOf reports whether a router of a side that was cut off serves that side's figures, labeled. The mean tells it from other sets of its size.
+func isOwnAnswerOf(side []*router, s serving) bool {
+	size, sum := float64(len(side)), 0.0
+	for _, r := range side {
+		sum += r.x
+	}
+	figures := tally.LayoutOf(s.Revision.Questions).Figures(s.Totals)
+	mean := figures.Fields["x"].Mean
+	return slices.Contains(side, s.by) && s.Partition && figures.Count.Low == size && figures.Count.High == size &&
+		mean != nil && mean.Low <= sum/size && sum/size <= mean.High
+}
 
 // A revision crosses a cut as that heals, just before the mixers meet. It reaches one router of the larger side
 // only once that has joined the pass of the earlier questions. A joiner is there to serve what the others seal.
@@ -40,6 +54,8 @@ func TestNobodyServesACountThatARevisionHasSplitAsACutHealed(t *testing.T) {
 		joiner.boot(trusting(r))
 		w.runUntil(end - epoch/50)
 		revise(last)
+		w.runUntil(end + epoch/2 - time.Second)
+		w.served = slices.DeleteFunc(w.served, func(s serving) bool { return isOwnAnswerOf(w.routers[lacking+1:], s) })
 		w.finish(t, lacking, lacking)
 	}
 }
