@@ -88,3 +88,24 @@ func TestNumbersOfTwoUnitsAreNotAveragedTogether(t *testing.T) {
 		t.Errorf("the new router says:\n%s", status)
 	}
 }
+
+func TestARouterThatMissedAFieldsFirstUnitDoesNotTakeTheSecond(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	routers := m.grow(3)
+	first := routers[0]
+	revise := func(number uint32, old, replacement string) {
+		draft := m.write("new.toml", strings.Replace(first.query("revision", "show"), old, replacement, 1))
+		first.change("revision", "submit", m.write("signed", first.query("revision", "sign", draft, "--in", epoch.String())))
+		first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == number })
+	}
+	revise(1, "[fields.loss]", "[fields.down]\ntype = 'number'\n[fields.loss]")
+	routers[2].change("record", "set", "down=20")
+	first.awaitStats("counted the number", func(a *tidepool.Answer) bool { return a.Fields["down"].Count.Value == 1 })
+	absent := routers[2].crash()
+	revise(2, "[fields.down]", "[fields.down]\nunit = 'MB/s'")
+	revise(3, "MB/s", "kB/s")
+	back := m.start(absent)
+	back.awaitProblem("value_missing")
+	contains(t, back.query("status"), "down counts as missing: its unit is not known, and the field's is kB/s")
+}

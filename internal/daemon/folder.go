@@ -131,6 +131,9 @@ func (d *Daemon) begin(f folder) error {
 	if f.word.Mesh == file.Identity() {
 		d.resumeWord(now, f.word)
 	}
+	if f.state.Memory.Count > 0 {
+		d.resumeUnits(now)
+	}
 	d.begun.Store(true)
 	d.wake(now, now)
 	return nil

@@ -14,7 +14,6 @@ import (
 // stays missing: the configured one may be years old, and a missing value misleads nobody.
 func (d *Daemon) firstRecord(f folder, revisions []*mesh.Revision, hasContacts bool) (mesh.Record, error) {
 	d.ages.Process = mesh.Process{Boot: bootID(), Began: sinceBoot(), Alone: true}
-	d.knowsUnits = f.state.Memory.Count > 0
 	if f.recordFound != store.Absent || d.cfg.FirstRecord == "" {
 		d.ages.Saved = f.record
 		return f.record.Resumed(d.ages.Process), nil
@@ -90,22 +89,31 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	return patched, d.confirmRecord(patched, now)
 }
 
+// resumeUnits holds a member's record to the questions that it stopped under, before a peer can bring others. The caller holds mu.
+func (d *Daemon) resumeUnits(now protocol.Instant) {
+	d.unitsAsOf = d.node.Status(now).Active
+	if record := d.record.WithUnits(d.unitsAsOf.Questions); !record.Equal(d.record) {
+		d.record, d.unitsUnsaved = record, true
+		d.node.SetRecord(now, d.privacy.Shared(record))
+	}
+}
+
 // withUnits gives numbers without a unit that of the questions in force, or else of the newest, or only the latter if ahead is set.
 // A new router waits for an answer, since its mesh file may have units that a revision has changed.
 func (d *Daemon) withUnits(r mesh.Record, ahead bool) mesh.Record {
 	now := d.enter()
 	defer d.exit(now)
-	answer, _ := d.node.Latest(now)
-	switch status := d.node.Status(now); {
-	case !d.knowsUnits && answer == nil:
+	if answer, _ := d.node.Latest(now); d.unitsAsOf == nil && answer == nil {
 		return r
-	case ahead:
-		r = r.WithUnits(status.Newest.Questions)
-	default:
-		r = r.WithUnits(status.Active.Questions, status.Newest.Questions)
 	}
-	d.knowsUnits = true
-	return r
+	status := d.node.Status(now)
+	if last := d.unitsAsOf; last != nil && status.Active.Number > last.Number+1 {
+		r = r.Skipping(last.Questions, status.Active.Questions)
+	}
+	if d.unitsAsOf = status.Active; ahead {
+		return r.WithUnits(status.Newest.Questions)
+	}
+	return r.WithUnits(status.Active.Questions, status.Newest.Questions)
 }
 
 func (d *Daemon) confirmRecord(r mesh.Record, now mesh.Moment) error {
@@ -138,9 +146,9 @@ func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	record, now := d.withUnits(d.record, false), d.recordMoment()
-	learned := !record.Equal(d.record)
+	learned := d.unitsUnsaved || !record.Equal(d.record)
 	if learned {
-		d.ages.Saved = record.Stored(now, d.ages.Process)
+		d.ages.Saved, d.unitsUnsaved = record.Stored(now, d.ages.Process), false
 	}
 	if learned || d.ages.Renew(record, q, now, d.cfg.Mesh.Epoch, stopping) {
 		d.store.Keep(store.Record, d.ages.Saved)

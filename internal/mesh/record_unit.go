@@ -27,3 +27,15 @@ func (r Record) WithUnits(all ...*Questions) Record {
 		}
 	})
 }
+
+// unknownUnit is that of a number whose field may have had a unit that the router never saw.
+const unknownUnit Unit = "not known"
+
+// Skipping returns r for a router that has missed the revisions between two. A unit that only the later names may not be its field's first.
+func (r Record) Skipping(before, after *Questions) Record {
+	return r.edited(func(e *entry) {
+		if e.unit == "" && before.Field(e.name) != nil && before.Field(e.name).In() == "" && after.Field(e.name).In() != "" {
+			e.unit = unknownUnit
+		}
+	})
+}

@@ -13,7 +13,7 @@ Status: fixed. The manual had stated it as a limit, and [349](349-history-percen
 | Convert | Not built. A unit is free text |
 | **Store each number with its unit, and count it only under that** | Taken |
 
-A number is in the unit that its field has in the questions in force, or in that of a waiting revision if only that allows it. [Three bugs](2140-units-of-a-write.md) came of the first form of that rule. One without a unit, from an earlier release or a field that had none, takes the first that its field is given, and that is written to disk.
+A number is in the unit that its field has in the questions in force, or in that of a waiting revision if only that allows it. [Four bugs](2140-units-of-a-write.md) came of the first form of that rule. One without a unit, from an earlier release or a field that had none, takes the first that its field is given, and that is written to disk.
 Under another unit it stays on disk, counts as missing, and says why in the status and on the page. Undoing the revision brings it back. A revision's preview says that this will happen.
 
 In the history, points without a unit used to join those of the newest. They now have their own column, and the page leaves them out and says so.
