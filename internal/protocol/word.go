@@ -11,6 +11,8 @@ type heldWord struct {
 	at   Instant
 	// timed is set unless a reboot has lost that moment.
 	timed bool
+	// resumed is set if it was given to an earlier process.
+	resumed bool
 }
 
 // wordIn is the word that the router holds, if any, as the pass for an epoch is to get it.
@@ -66,9 +68,12 @@ func wordAbout(answer Memory) Word {
 }
 
 // WordFor is an operator's word that the routers which the side is missing are gone for good. It changes nothing.
+// It is none if the router is in no mesh.
 func (n *Node) WordFor(now Instant) Word {
 	word, today := wordAbout(n.memory), n.dateOf(n.env.Schedule.Ended(n.env.Clock.At(now)))
-	if n.memory.Epoch != 0 && n.newest(now) == nil {
+	if n.launching() {
+		word = n.wordBeforeAnyCount(today - 1)
+	} else if n.memory.Epoch != 0 && n.newest(now) == nil {
 		word = n.wordBySilence(today - 1)
 	}
 	if n.label.disk != nil && !n.label.accompanied && (word.Count == 1 || !n.label.heard) {
@@ -84,12 +89,30 @@ func (n *Node) wordBySilence(date int64) Word {
 		date = min(date, m.Date()+1)
 	}
 	had := int(max(m.Count+m.Joining, m.Usual))
-	count := uint32(min(n.mayBeThere(had), had))
+	known := had
+	if m.Guessed { // those that were only expected are nobody's contacts
+		known = int(m.Count + m.Joining)
+	}
+	count := uint32(min(n.mayBeThere(known), had))
 	word := Word{Date: max(date, m.Date()), Count: count, Since: m.Since, Newcomers: count}
 	if count > 1 || n.presence.Count() > 0 {
 		word.Knew = uint32(had)
 	}
 	return word
+}
+
+// wordBeforeAnyCount covers the routers that a new mesh expects, or has heard of and lost.
+func (n *Node) wordBeforeAnyCount(date int64) Word {
+	heard := n.launch.heard.Routers().Fewest
+	count := min(uint32(n.mayBeThere(int(heard))), max(heard, 1))
+	return Word{Date: date, Count: count, Newcomers: count, Knew: max(n.launch.routers.Fewest, heard, 1)}
+}
+
+// widenWord keeps a word from covering routers that a new mesh hears of after it. A later process hears of the same ones again.
+func (n *Node) widenWord(routers uint32) {
+	if w := &n.label.word.acts; w.Count != 0 && !n.label.word.resumed {
+		w.Count = min(w.Count+routers, max(w.Knew, w.Count))
+	}
 }
 
 // mayBeThere is how many routers a side without an answer can have left. One that is no contact, as behind NAT, is not known to be missing.
@@ -101,7 +124,12 @@ func (n *Node) mayBeThere(had int) int {
 	if n.orphaned() { // it has had no time to learn who they were
 		had = 0
 	}
-	return max(1+links, 1+live, had-n.sampler.Unanswering())
+	// A contact from the disk may be behind NAT, and silent though it has booted.
+	booted := 0
+	if n.label.disk != nil {
+		booted = int(n.launch.heard.Routers().Fewest) - n.sampler.FallenSilent()
+	}
+	return max(1+links, 1+live, had-n.sampler.Unanswering(), booted)
 }
 
 // AcceptLosses hands a word in until the side is whole. One that has been acted on, or is out of date, does no harm.
@@ -120,7 +148,7 @@ func (n *Node) ResumeWord(now Instant, word Word) {
 	if n.memory.Count > 1 && n.memory.Date() > word.Date { // the others had come
 		word.Term = 0
 	}
-	n.label.word.acts, n.label.word.timed = word, false
+	n.label.word.acts, n.label.word.timed, n.label.word.resumed = word, false, true
 }
 
 // ResumeWordOfAge is ResumeWord within one boot, whose uptime tells which sizes are older than the word.

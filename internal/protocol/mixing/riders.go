@@ -2,6 +2,8 @@ package mixing
 
 import (
 	"math"
+	"slices"
+	"time"
 
 	"tidepool.example/tidepool/internal/protocol/seal"
 	"tidepool.example/tidepool/internal/protocol/wire"
@@ -14,8 +16,10 @@ import (
 const (
 	// The mixing goes on for at most riderRounds for the riders' sake, in which differences shrink a thousandfold.
 	riderRounds = 12
-	// An offer whose riders add datagrams and that fails is made up for by bareOffers without them, or by two with them that succeed.
+	// An offer whose riders add datagrams and that fails or is late is made up for by bareOffers without them, or by two with them that succeed.
+	// Each further one in a row takes twice as many.
 	bareOffers = 4
+	ladenTrips = 3
 	// besidesHalf is about what a swap holds besides its halves, in bytes.
 	besidesHalf = 130
 )
@@ -31,6 +35,8 @@ type riding struct {
 	layouts rider.Layouts
 	// agreed counts partners as calm does, for each question that most routers seem to have heard.
 	agreed map[uint32]int
+	// ranked counts the mixer's records that are in the balance's lists.
+	ranked int
 	// extraRounds have been spent on them, and extraDatagrams a message have been granted.
 	extraRounds, extraDatagrams int
 }
@@ -43,8 +49,27 @@ func (v *vector) Reset() {
 }
 
 func (v *vector) addRecord(r wire.Record) {
+	v.addSums(r)
+	v.addItems(r)
+}
+
+func (v *vector) addSums(r wire.Record) {
 	if v.AddEntry(r.Entry); !joining(r) {
-		v.riders.AddEntry(r.Riders)
+		v.riders.AddSums(r.Riders)
+	}
+}
+
+func (v *vector) addItems(r wire.Record) {
+	if !joining(r) {
+		v.riders.AddItems(r.Riders)
+	}
+}
+
+// rankRecords puts so many of the mixer's records in the balance's lists. An item that has left in a half cannot be taken back, so
+// each waits until its record would outlast the mixer, or the mixing ends. One that outlasts its record all the same is struck by the seal.
+func (m *Mixer) rankRecords(records int) {
+	for ; m.ranked < records; m.ranked++ {
+		m.balance.addItems(m.own.records[m.ranked])
 	}
 }
 
@@ -77,6 +102,36 @@ func (r *rollCall) loose(v *vector, token float64) seal.Term {
 	return t
 }
 
+// markListed tells the seal which items of the riders' lists are of this mixer's records.
+func (m *Mixer) markListed(r *rollCall) {
+	if !slices.ContainsFunc(r.riders, (*rider.Claim).Lists) {
+		return
+	}
+	for ; r.marked < len(m.own.records); r.marked++ {
+		record := &m.sum(m.own.records[r.marked]).riders
+		for _, claim := range r.riders {
+			r.Held = r.Held.With(claim.Held(record))
+		}
+	}
+}
+
+// heldForSwap is empty if the candidate has no list.
+func (r *rollCall) heldForSwap() string {
+	if !slices.ContainsFunc(r.riders, (*rider.Claim).Lists) {
+		return ""
+	}
+	return string(r.Held.With(rider.NoItems))
+}
+
+// trustUnmarked takes all items for held once the seal has a mixer that marks none. Its lists are then as good as that release's.
+func (r *rollCall) trustUnmarked(swap *wire.Seal) {
+	if swap.Held == "" {
+		for _, claim := range r.riders {
+			r.Held = r.Held.With(claim.Unheld(r.Held))
+		}
+	}
+}
+
 // unladen reports a doubted record's riders by themselves. In the seal's list they would take the room of other records, and give away a name.
 func (m *Mixer) unladen(r *rollCall, record wire.Record) wire.Record {
 	if len(r.riders) > 0 {
@@ -103,6 +158,9 @@ func (m *Mixer) laden(a wire.Amount, room func() bool) wire.Amount {
 	if !m.balance.riders.Touched() {
 		return a
 	}
+	if m.rankRecords(m.secured()); len(m.executors) == 0 {
+		m.rankRecords(len(m.own.records))
+	}
 	carrier := m.balance.carrier(m.lead, m.token(m.lead))
 	if a.Riders = m.balance.riders.Half(carrier); extraDatagrams(a) > 0 && (!m.takesRiders() || !room()) {
 		a.Riders = rider.BareHalf(carrier)
@@ -114,21 +172,41 @@ func (m *Mixer) laden(a wire.Amount, room func() bool) wire.Amount {
 	return a
 }
 
-// roomToOffer reports whether large offers have been getting through.
+// roomToOffer reports whether large offers have been getting through promptly.
 func (m *Mixer) roomToOffer() bool {
-	credit := bareOffers
+	credit, price := bareOffers, bareOffers
 	for i := range m.lines {
 		switch n := &m.lines[i]; {
 		case !n.offered || n.state == setAside:
 		case extraDatagrams(n.gave) == 0:
 			credit++
-		case n.queries > 0 || n.state == takenBack:
-			credit -= bareOffers
-		default:
-			credit += bareOffers / 2
+		case n.queries > 0 || n.state == takenBack || n.late:
+			credit, price = credit-price, 2*price
+		case n.state == booked:
+			credit, price = credit+bareOffers/2, bareOffers
 		}
+		credit = min(credit, bareOffers)
 	}
-	return credit >= 0 && !m.env.Congested()
+	return credit >= 0 && !m.env.Congested() && !m.env.RidersRest(m.epoch)
+}
+
+// promptTrip is the longest round trip of a large offer that leaves the lines room for the roll call. A hop would not do: it grows with the queues.
+func (m *Mixer) promptTrip() time.Duration { return m.env.RoundTrip()*3/2 + m.env.HopFor(0) }
+
+// ladenWait is how long a large offer is left before it is asked after. That brings the whole reply again, which may only have been slow.
+func (m *Mixer) ladenWait(n *line) time.Duration {
+	if extraDatagrams(n.gave) == 0 {
+		return 0
+	}
+	return ladenTrips * m.promptTrip()
+}
+
+// bequeathed leaves long riders behind if the candidate has none. All of a mixer's lines go at once, and would fill a slow line until the deadline.
+func (m *Mixer) bequeathed(a wire.Amount) wire.Amount {
+	if len(m.roll.riders) == 0 && extraDatagrams(a) > 0 {
+		a.Riders = rider.LostHalf
+	}
+	return a
 }
 
 // roomIn replies to an offer in kind.
@@ -178,6 +256,7 @@ func (m *Mixer) awaitsRiders(lateness int) bool {
 
 // ridersEstimate leaves out the questions that no partner has borne out. They would only make the candidate harder to spread.
 func (m *Mixer) ridersEstimate(token float64, alone bool) string {
+	m.rankRecords(len(m.own.records))
 	return m.balance.riders.Candidate(m.balance.carrier(m.lead, token), func(id uint32) bool {
 		return alone || m.agreed[id] > 0 && (m.takesRiders() || m.extraDatagrams == 0)
 	})
