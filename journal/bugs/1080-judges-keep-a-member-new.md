@@ -1,6 +1,6 @@
 # 1080: both judges kept a router new after a side of half had counted it
 
-Status: fixed, in the judges. The product is unchanged.
+Status: open in the product, which counts such a router toward a minority's half. Both judges allow that.
 
 **Found by** a model tracing `swarm:9000000510128` of [990](990-wrong-in-ten-thousand-scenarios.md). [250](250-replaced-under-a-fall.md) had foretold it.
 
@@ -13,7 +13,7 @@ Status: fixed, in the judges. The product is unchanged.
 | The product keeps them new while a fall stands | That was bug 250: a complete mesh says `partition` until an operator comes |
 | The judges take a router for the side's own once an answer of half or more could count it | Taken. They already did so for a slow fall to under half |
 
-The promise lets a side of half or more say either label once new routers have made up its number, and binds a smaller one. It did not say when a router stops being new. [promises.md](../../docs/promises.md#the-label) now does, so this is a reading and not a repair.
+The promise lets a side of half or more say either label once new routers have made up its number, and binds a smaller one. It did not say when a router stops being new. Release `b1624841` added a sentence that did, which was a reading and not a repair, and it has been taken out again.
 
 **At first this was too loose.** The judges went by the date of a disk, and so also excused a router that was born in time for such an answer, but was down or cut off. A fall now keeps the set of routers that those answers may have covered. By that rule too, none of 492 scenarios from seeds 9000004200000 and 9000004201000 was wrong.
 

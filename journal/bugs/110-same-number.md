@@ -1,6 +1,6 @@
 # 110: a second revision replaced a confirmed one of the same number
 
-Status: fixed.
+Status: fixed. What is left: `b1624841` signs no lineage, so its revisions can still lose unlisted.
 
 **Found by** a model testing the operator's tools, with `POST /v1/revision`.
 

@@ -1,6 +1,6 @@
 # 2003: a router from a bench replaced the mesh's questions
 
-Status: fixed. It deleted a confirmed revision on every router.
+Status: fixed. It deleted a confirmed revision on every router. What is left: a text that names no id is taken by a namesake with that signer, if an operator submits it there.
 
 **Found by** a model testing the operator's tools. A bench had its own `id`, key and contact, and the operator's one signer. One router was moved from it with revision 2, and the real mesh's revision 1 was gone within an epoch.
 

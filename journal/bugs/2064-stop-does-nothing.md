@@ -1,6 +1,6 @@
 # 2064: a confirmed stop did not end its question, or the question came back
 
-Status: fixed.
+Status: fixed. What is left: a stop is lost if all who know of it restart first.
 
 **Found by** a model testing the figures: behind a hub, a stop given while the line was down for E/10 never spread, even when repeated. The manual also admitted that a router which was cut off would bring a stopped question back after 15 minutes.
 
