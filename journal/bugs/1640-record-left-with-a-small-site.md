@@ -13,3 +13,5 @@ Why the site's mixers named neither a circle nor strays was not traced. A call o
 **Not tried.** A router whose mixer never takes up a candidate could give its record as a doubt. [Bridges at any size](../patches/bridges-at-any-size.patch) give the same wrong count.
 
 **Test.** `TestOpenASiteOfTenCostsAThousandNothing/count` in `mixing` is expected to fail.
+After a redraw that seed no longer showed the bug, nor did any of 16 from 49300, and nothing had mended it. So the test now builds the state: six routers hand in over last paths to the site's mixers, and no canvass gets over those paths. It serves 983 to 985 for 990.
+The test loses the canvasses, where in the trace none was sent. A mend that only has the site send one would therefore not turn it green.

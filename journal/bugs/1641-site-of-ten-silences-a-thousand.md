@@ -15,4 +15,4 @@ Ten routers reach each other, and keep a few paths to the other 990. Nothing is 
 
 **Not tried.** A circle of so few could give its records as doubts, for which a bound on 1,000 has room.
 
-**Test.** `TestOpenASiteOfTenCostsAThousandNothing/answers` in `mixing` is expected to fail.
+**Test.** `TestOpenASiteOfTenCostsAThousandNothing/answers` in `mixing` is expected to fail. It plays up to three seeds, and 15 of 16 from 49300 show the bug.

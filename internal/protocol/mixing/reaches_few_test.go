@@ -69,7 +69,7 @@ func (p packet) contacts() (named []*router) {
 // undercount ends a pass that must have an answer, and says whether that allows for so many routers.
 func (w *world) undercount(t *testing.T, routers int) error {
 	t.Helper()
-	if w.runUntil(end + epoch/2 - time.Second); len(w.served) == 0 {
+	if w.runUntil(end + time.Duration(w.later+1)*epoch/2 - time.Second); len(w.served) == 0 {
 		t.Errorf("%+v has no answer", w.setting)
 	}
 	for _, s := range w.served {

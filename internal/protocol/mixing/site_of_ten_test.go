@@ -2,38 +2,89 @@ package mixing_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-// Each router of the site keeps one path to the rest. One run shows two bugs, since a mesh of this size is slow to play.
 func TestOpenASiteOfTenCostsAThousandNothing(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	const routers, rest, ids = 1000, 990, 5
-	w := newWorld(setting{Seed: 49302, Routers: routers, Latency: 40 * time.Millisecond})
-	w.runUntil(end)
-	w.meddle = leavePaths(rest, routers-rest)
-	var short, silent error
-	for id := trialEpoch + 1; id <= trialEpoch+ids; id++ {
-		w.runUntil(time.Duration(id+1-firstEpoch) * epoch / 2)
-		if r, _, _ := w.routers[0].node.ResultFor(w.now, id); r != nil {
-			if count := tally.LayoutOf(r.Revision.Questions).Count(r.Totals); count.High < rest {
-				short = fmt.Errorf("at most %v are served for %d", count.High, rest)
+	for name, bug := range map[string]struct {
+		number int
+		play   func(*testing.T, *world) error
+	}{"count": {1640, recordsLeftAtASite}, "answers": {1641, refusalBesideASite}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// Each shows in most seeds.
+			var failure error
+			for seed := uint64(49302); failure == nil && seed < 49305; seed++ {
+				failure = bug.play(t, newWorld(setting{Seed: seed, Routers: besideTheSite + atTheSite, Latency: 40 * time.Millisecond}))
 			}
-		} else if id > trialEpoch+2 {
-			silent = fmt.Errorf("id %d is refused", id-trialEpoch)
+			testenv.KnownBug(t, bug.number, failure)
+		})
+	}
+}
+
+const besideTheSite, atTheSite = 990, 10
+
+// refusalBesideASite leaves each router of the site one path to the rest.
+func refusalBesideASite(_ *testing.T, w *world) error {
+	const ids = 5
+	w.runUntil(end)
+	w.meddle = leavePaths(besideTheSite, atTheSite)
+	for id := trialEpoch + 3; id <= trialEpoch+ids; id++ {
+		w.runUntil(time.Duration(id+1-firstEpoch) * epoch / 2)
+		if r, _, _ := w.routers[0].node.ResultFor(w.now, id); r == nil {
+			return fmt.Errorf("id %d is refused", id-trialEpoch)
 		}
 	}
-	t.Run("count", func(t *testing.T) {
-		t.Parallel()
-		testenv.KnownBug(t, 1640, short)
-	})
-	t.Run("answers", func(t *testing.T) {
-		t.Parallel()
-		testenv.KnownBug(t, 1641, silent)
-	})
+	return nil
+}
+
+// recordsLeftAtASite gives the site six mixers. Each keeps a path to one of its links, which finds no other mixer. No canvass gets over those paths.
+func recordsLeftAtASite(t *testing.T, w *world) error {
+	t.Helper()
+	const mixers = 6
+	linked := map[[2]*router]bool{}
+	w.runUntil(end - epoch/2 - epoch/12)
+	w.delivered = func(p packet) {
+		if p.kind() == wire.KindBeat {
+			linked[[2]*router{p.from, p.to}] = true
+		}
+	}
+	w.runUntil(end - epoch/2 + epoch/24)
+	w.delivered = nil
+
+	site, mixerOf, others := map[*router]bool{}, map[*router]*router{}, w.routers[atTheSite:] // the first are seeds
+	free := func(r *router) bool { return r.mixer() == nil && mixerOf[r] == nil }
+	for _, m := range others {
+		if m.mixer() == nil || len(site) == mixers {
+			continue
+		}
+		if i := slices.IndexFunc(others, func(r *router) bool { return linked[[2]*router{m, r}] && free(r) }); i >= 0 {
+			site[m], mixerOf[others[i]] = true, m
+		}
+	}
+	for _, r := range others {
+		if free(r) && len(site) < atTheSite {
+			site[r] = true
+		}
+	}
+	w.meddle = func(p packet) []time.Duration {
+		crosses, onPath := site[p.from] != site[p.to], mixerOf[p.from] == p.to || mixerOf[p.to] == p.from
+		if crosses && (!onPath || p.kind() == wire.KindCanvass) || !crosses && mixerOf[p.from] != nil && p.kind() == wire.KindReserve {
+			return nil
+		}
+		return []time.Duration{0}
+	}
+	w.runUntil(end + epoch/2 - time.Second)
+	w.served = slices.DeleteFunc(w.served, func(s serving) bool { return s.by != w.routers[0] })
+	if len(w.served) == 0 {
+		return nil
+	}
+	return w.undercount(t, besideTheSite)
 }
