@@ -41,6 +41,8 @@ For a tenth they took 14, and it had 97 against 115. On `full-machines.json` no 
 
 A scattered tenth passes the test of a building too, and then sends many doubts: `random-cut` at 4,000 routers takes 303 B/s for 248 (seed 48300) and 302 for 238 (48301), together with the mends of omissions. The fix stays.
 
+A failure of others could forge a sounding that no fall voided. That left routers out: see [369](369-the-few-open-routers-fail.md#a-forged-sounding).
+
 **What still costs an id.** A drop that begins after the last flood, if the building has mixers, which are then another circle. One that heals before a sounding ends.
 A building that holds the winner, or over a third of those that a router last heard from. A router behind a queue takes no sounding.
 

@@ -48,3 +48,30 @@ A contact gets one probe of the sweep, beside those of the search. That this one
 
 **Tests.** `TestARouterWhoseFewPeersFailUnnoticedIsNotLeftOut` and `TestAProofByFewRepliersAsksEveryContactOnce`. `TestOpenARouterThatKnowsNoneOfThoseItCouldDialIsNotLeftOut` shows the limit.
 They replace an expected failure that asked the judge to void every silence of a router that reaches few, which would doubt each of its blackouts.
+
+## A forged sounding
+
+Status: fixed for a router that reaches no mixer. It came with [1582](1582-a-building-returns-in-a-hand-in.md), so no release has it. Seen only in simulations.
+
+**Found by** `TestWhenTheOpenRoutersPauseNearlyAllRunsOverlookNobody`, after a redraw. Seed 13 served 567 to 569 for 570, and seed 10 overlooked ten routers.
+
+**Cause.** Router 459 lost its winner and nearly all that had answered it, so its sounding showed a cut. But the winner had paused too, and the router's new winner was everybody's, so its history agreed with the measure.
+In a later pass it found no mixer, and on the strength of the sounding gave only a silent doubt. A fall voids a silence in the slots that stray, and none did. The other two that the count lacked gave loud doubts, and the count had room for two.
+
+**Fix.** A silent doubt shows each sounded spell as dark, from the loss of links that led up to it. If the testimony did not show it and the old winner is not back, it weighs one probe, so any fall voids it.
+The router does this and not the judge, so that a judge of the last release should void it too. No mixed mesh was played.
+
+| `open-routers-pause` for two epochs, 48 seeds from 7000 | Wrong | Overlook a router | Answered | B/s |
+| --- | --- | --- | --- | --- |
+| `b1624841` | 0 | 0 | 40.5% | 404 |
+| With soundings | 0 | 6 | 38.2% | 437 |
+| With this fix | 0 | 0 | 38.2% | 436 |
+
+**On the way.** Each of two drafts mended those 48 seeds, and failed the test below. The first marked only the slots without a winner in office: in one seed of three the fall had come a slot earlier.
+The second kept the sounding's weight: in one of 12, a measured fall of 23% did not explain 11 probes, though it had taken 30 of the 34 that the router could dial. The final form passes those 12.
+
+**Cost.** No packet in a run without a sounding that shows a cut. The 20 drops of a building lose 2 ids, as before. Large cuts were not measured.
+
+**Left, by reading.** A spell that the testimony does show keeps its weight, which takes the failed to be drawn by chance. A small fall that takes nearly all that one router can dial may not void it. Nor may any fall, if the pass's own asks in vain outweigh it. No run has shown either.
+
+**Test.** `TestARouterThatTakesACrashOfOthersForACutIsDoubted`. Without the fix, each of its three runs counts 59 of 60.

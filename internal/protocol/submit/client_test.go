@@ -50,11 +50,13 @@ type overlay struct{ *router }
 func (o overlay) Line(meshtime.EpochID) Line {
 	return Line{HeardAt: o.heardAt, Replies: o.replies, Queued: o.Env.Lag > 0}
 }
-func (overlay) Ran(meshtime.EpochID) bool           { return true }
-func (overlay) Measurer(meshtime.EpochID) wire.Tag  { return 0 }
-func (overlay) AllJoining(meshtime.EpochID) bool    { return false }
-func (overlay) Link() wire.Address                  { return wire.Address{} }
-func (overlay) Contact() wire.Address               { return wire.Address{} }
+func (overlay) Ran(meshtime.EpochID) bool                       { return true }
+func (overlay) Measurer(meshtime.EpochID) wire.Tag              { return 0 }
+func (overlay) AllJoining(meshtime.EpochID) bool                { return false }
+func (overlay) Link() wire.Address                              { return wire.Address{} }
+func (overlay) Contact() wire.Address                           { return wire.Address{} }
+func (o overlay) Plea(e meshtime.EpochID) (wire.History, uint8) { return o.Evidence(e, false) }
+
 func (o overlay) WasDark(meshtime.EpochID) bool     { return o.wasDark }
 func (overlay) AskForHint()                         {}
 func (overlay) CallStrays(meshtime.EpochID, uint32) {}

@@ -99,9 +99,10 @@ func (c *Client) giveLastWord(to wire.Address) {
 	d, m := &c.doubt, c.asDoubt()
 	m.Ask, m.Stray, m.Silent = true, c.lacksFamily(), c.onlySilent()
 	m.Judged = d.withdrawals > 0 // or an earlier doubt's withdrawal would void this one
-	history, unanswered := c.overlay.Evidence(c.epoch, false)
+	history, _ := c.overlay.Evidence(c.epoch, false)
 	if m.Silent {
-		m.Unanswered = max(unanswered, c.vainAsks())
+		history, m.Unanswered = c.overlay.Plea(c.epoch)
+		m.Unanswered = max(m.Unanswered, c.vainAsks())
 	}
 	if !c.Refused() { // or a judge has doubted it already
 		m.History = history
