@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -108,4 +109,25 @@ func TestARouterThatMissedAFieldsFirstUnitDoesNotTakeTheSecond(t *testing.T) {
 	back := m.start(absent)
 	back.awaitProblem("value_missing")
 	contains(t, back.query("status"), "down counts as missing: its unit is not known, and the field's is kB/s")
+}
+
+func TestAFirstUnitUnderASkippedNumberLeavesTheNumbersCounting(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	routers := m.grow(3)
+	first := routers[0]
+	revise := func(number uint32, old, replacement string) *tidepool.Answer {
+		draft := m.write("new.toml", strings.Replace(first.query("revision", "show"), old, replacement, 1))
+		first.change("revision", "submit", m.write("signed", first.query("revision", "sign", draft, "--in", epoch.String(), "--number", fmt.Sprint(number))))
+		return first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == number })
+	}
+	revise(1, "[fields.loss]", "[fields.down]\ntype = 'number'\n[fields.loss]")
+	for _, r := range routers {
+		r.change("record", "set", "down=20")
+	}
+	since := revise(5, "[fields.down]", "[fields.down]\nunit = 'MB/s'").Epoch.ID
+	later := first.awaitStats("moved on", func(a *tidepool.Answer) bool { return a.Epoch.ID >= since+3 && exactly(a, 3) })
+	if count := later.Fields["down"].Count; count.Value != 3 {
+		t.Errorf("the field's count is %+v", count)
+	}
 }

@@ -76,6 +76,10 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 		return mesh.Record{}, err
 	}
 	defer d.changing.Unlock()
+	if held := d.withUnits(d.record, false); !held.Equal(d.record) { // so that no missed revision is held against the new values
+		d.unitsUnsaved = true
+		d.useRecord(held)
+	}
 	active, newest := d.Revisions()
 	now := d.recordMoment()
 	patched, err := patchUnder([]*mesh.Revision{newest, active}, base(), object, now.Time)
@@ -103,17 +107,29 @@ func (d *Daemon) resumeUnits(now protocol.Instant) {
 func (d *Daemon) withUnits(r mesh.Record, ahead bool) mesh.Record {
 	now := d.enter()
 	defer d.exit(now)
-	if answer, _ := d.node.Latest(now); d.unitsAsOf == nil && answer == nil {
+	answer, _ := d.node.Latest(now)
+	if d.unitsAsOf == nil && answer == nil {
 		return r
 	}
 	status := d.node.Status(now)
-	if last := d.unitsAsOf; last != nil && status.Active.Number > last.Number+1 {
+	if last := d.unitsAsOf; last != nil && status.Active.Number > last.Number+1 && !d.sawBegin(status.Active) {
 		r = r.Skipping(last.Questions, status.Active.Questions)
+	}
+	if answer != nil {
+		d.unitsAnswered = answer.Epoch
 	}
 	if d.unitsAsOf = status.Active; ahead {
 		return r.WithUnits(status.Newest.Questions)
 	}
 	return r.WithUnits(status.Active.Questions, status.Newest.Questions)
+}
+
+// sawBegin reports whether the router was answering until about a revision's first epoch, and not long after it under other questions.
+// The numbers that the revision skips were then never in force.
+func (d *Daemon) sawBegin(r *mesh.Revision) bool {
+	const refusedIDs = 6
+	gap := protocol.EpochID(r.FromEpoch) - d.unitsAnswered
+	return d.unitsAnswered != 0 && -1 <= gap && gap <= refusedIDs
 }
 
 func (d *Daemon) confirmRecord(r mesh.Record, now mesh.Moment) error {
