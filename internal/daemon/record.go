@@ -76,7 +76,7 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 		return mesh.Record{}, err
 	}
 	defer d.changing.Unlock()
-	if held := d.withUnits(d.record, false); !held.Equal(d.record) { // so that no missed revision is held against the new values
+	if held := d.withUnits(d.record); !held.Equal(d.record) { // so that no missed revision is held against the new values
 		d.unitsUnsaved = true
 		d.useRecord(held)
 	}
@@ -89,39 +89,48 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	// Numbers are in the units in force, unless the write is meant for the very next answer, under other questions.
 	_, objection := active.Questions.Patch(base(), object, now.Time)
 	imminent := !now.Time.Before(protocol.EpochID(newest.FromEpoch - 1).End(d.cfg.Mesh.Epoch))
-	patched = d.withUnits(patched, objection != nil && imminent).Written(now)
+	switch {
+	case d.unitsAsOf == nil: // they come with the first answer
+	case objection != nil && imminent:
+		patched = patched.WithUnits(newest.Questions)
+	default:
+		patched = patched.WithUnits(active.Questions, newest.Questions)
+	}
+	patched = patched.Written(now)
 	return patched, d.confirmRecord(patched, now)
 }
 
 // resumeUnits holds a member's record to the questions that it stopped under, before a peer can bring others. The caller holds mu.
 func (d *Daemon) resumeUnits(now protocol.Instant) {
-	d.unitsAsOf = d.node.Status(now).Active
+	active := d.node.Status(now).Active
+	unnoted := len(d.keptRevisions.Documents) == 0 // releases before 612102d had no such file, and noted no answers
+	for _, r := range d.node.Revisions() {
+		if !r.Supersedes(active) && (unnoted || d.node.AnsweredUnder(r)) { // its clock may be wrong
+			d.unitsAsOf = r
+		}
+	}
 	if record := d.record.WithUnits(d.unitsAsOf.Questions); !record.Equal(d.record) {
 		d.record, d.unitsUnsaved = record, true
 		d.node.SetRecord(now, d.privacy.Shared(record))
 	}
 }
 
-// withUnits gives numbers without a unit that of the questions in force, or else of the newest, or only the latter if ahead is set.
-// A new router waits for an answer, since its mesh file may have units that a revision has changed.
-func (d *Daemon) withUnits(r mesh.Record, ahead bool) mesh.Record {
+// withUnits gives numbers without a unit that of the questions in force, or else of the newest. It waits for an answer under the former,
+// since a new router's mesh file may have units that a revision has changed, and any router's clock may be wrong.
+func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
 	now := d.enter()
 	defer d.exit(now)
 	answer, _ := d.node.Latest(now)
-	if d.unitsAsOf == nil && answer == nil {
-		return r
-	}
-	status := d.node.Status(now)
-	if last := d.unitsAsOf; last != nil && status.Active.Number > last.Number+1 && !d.sawBegin(status.Active) {
-		r = r.Skipping(last.Questions, status.Active.Questions)
+	if status, last := d.node.Status(now), d.unitsAsOf; (last != nil || answer != nil) && d.node.AnsweredUnder(status.Active) {
+		if last != nil && status.Active.Number > last.Number+1 && !d.sawBegin(status.Active) {
+			r = r.Skipping(last.Questions, status.Active.Questions)
+		}
+		r, d.unitsAsOf = r.WithUnits(status.Active.Questions, status.Newest.Questions), status.Active
 	}
 	if answer != nil {
 		d.unitsAnswered = answer.Epoch
 	}
-	if d.unitsAsOf = status.Active; ahead {
-		return r.WithUnits(status.Newest.Questions)
-	}
-	return r.WithUnits(status.Active.Questions, status.Newest.Questions)
+	return r
 }
 
 // sawBegin reports whether the router was answering until about a revision's first epoch, and not long after it under other questions.
@@ -161,7 +170,7 @@ func (d *Daemon) recordMoment() mesh.Moment {
 func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	record, now := d.withUnits(d.record, false), d.recordMoment()
+	record, now := d.withUnits(d.record), d.recordMoment()
 	learned := d.unitsUnsaved || !record.Equal(d.record)
 	if learned {
 		d.ages.Saved, d.unitsUnsaved = record.Stored(now, d.ages.Process), false

@@ -1,28 +1,84 @@
 package daemon
 
 import (
+	"errors"
 	"strings"
 	"testing"
-	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
-func TestTheNumbersOfAnEarlierReleaseGetTheirUnitsOnDisk(t *testing.T) {
-	d := openCopy(t, "612102d/data")
-	active, _ := d.Revisions()
-	d.saveAges(active.Questions, false)
-	revised, err := mesh.ParseQuestions([]byte(strings.Replace(active.Questions.Text(), "Mbit/s", "kbit/s", 1)))
+// changingUnit returns a mesh with one field, x, and a revision that is due by any clock and gives that another unit.
+func changingUnit(t *testing.T, from, to string) (mesh.File, *mesh.Revision) {
+	t.Helper()
+	file, _ := folderOf612102d(t)
+	key := mesh.NewSigningKey()
+	in := func(unit string) *mesh.Questions {
+		q, err := mesh.ParseQuestions([]byte(strings.TrimSuffix("[fields.x]\ntype = 'number'\nunit = '"+unit+"'", "unit = ''")))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return q
+	}
+	file.Contacts, file.Signers, file.Revision = nil, append(file.Signers, key.Signer()), &mesh.Revision{Questions: in(from)}
+	revision, err := file.Sign(key, 1, 1, in(to))
 	if err != nil {
 		t.Fatal(err)
 	}
-	stored, _ := store.Load[mesh.StoredRecord](d.store, store.Record)
-	if lapses := revised.Lapses(mesh.Record(stored), time.Time{}); len(lapses) != 1 || lapses[0].Unit != "Mbit/s" || mesh.Record(stored).Len() != d.Record().Len() {
-		t.Errorf("under another unit, %+v lapses as %+v", stored, lapses)
-	}
-	writes := d.Status().FlashWrites
-	if d.saveAges(active.Questions, false); d.Status().FlashWrites != writes {
-		t.Error("the record was written again")
-	}
+	return file, revision
+}
+
+func counts(d *Daemon, q *mesh.Questions) bool { return q.Current(d.Record(), d.MeshTime()).Has("x") }
+
+// No answer has named the revision, so only this router's clock says that it is in force.
+func TestAStartWithAFastClockGivesNoNumberTheComingUnit(t *testing.T) {
+	file, revision := changingUnit(t, "", "Mbit/s")
+	dir := t.TempDir()
+	started(t, file, dir, func(d *Daemon) {
+		_, err := d.PutRecord([]byte(`{"x": 20}`))
+		state := saving.State{Mesh: file.Identity()}
+		state.Memory.Epoch, state.Memory.Count = 1, 4
+		if err := errors.Join(err, d.SubmitRevision(revision.Document), d.store.Save(store.State, state)); err != nil {
+			t.Fatal(err)
+		}
+	})
+	started(t, file, dir, func(d *Daemon) {
+		if d.saveAges(file.Revision.Questions, false); d.unitsAsOf == nil || !counts(d, file.Revision.Questions) {
+			t.Errorf("the record is %+v", d.Record())
+		}
+	})
+}
+
+func TestOpenANumberSetBeforeTheFirstAnswerKeepsItsUnit(t *testing.T) {
+	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
+	started(t, file, t.TempDir(), func(d *Daemon) {
+		if _, err := d.PutRecord([]byte(`{"x": 20}`)); err != nil || !d.Status().Joined || !counts(d, file.Revision.Questions) {
+			t.Fatalf("the record is %+v: %v", d.Record(), err)
+		}
+		var failure error
+		if counts(d, revision.Questions) {
+			failure = errors.New("20 Mbit/s counts as 20 kbit/s")
+		}
+		testenv.KnownBug(t, 2161, failure)
+	})
+}
+
+func TestANumberSetJustAfterMissedRevisionsCounts(t *testing.T) {
+	file, revision := changingUnit(t, "", "Mbit/s")
+	started(t, file, t.TempDir(), func(d *Daemon) {
+		_, err := d.PutRecord([]byte(`{"x": 20}`))
+		now, third := d.enter(), *revision
+		third.Number, d.unitsAsOf = 3, file.Revision
+		d.node = protocol.New(protocol.Config{ // as after a heal
+			ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, &third}, Saved: protocol.Saved{Begun: []uint64{third.Digest}},
+		}, host{d}, now)
+		d.exit(now)
+		if _, again := d.PatchRecord([]byte(`{"x": 77}`)); errors.Join(err, again) != nil || !counts(d, third.Questions) {
+			t.Errorf("the record is %+v: %v, %v", d.Record(), err, again)
+		}
+	})
 }

@@ -6,7 +6,7 @@ Status: fixed. It came with the fix of [2148](2140-units-of-a-write.md), and was
 
 **Cause.** A gap in the numbers was taken for a revision that the router had missed.
 
-**Fix.** It is not, if the router was answering until about the new revision's first epoch: from six ids before it to one after. One that was off or paused has no answer so late, and one that was cut off went on for longer under the old questions. A write's own values are no longer held to the gap.
+**Fix.** It is not, if the router was answering until about the new revision's first epoch: from six ids before it to one after. One that was off or paused has no answer so late, and one that was cut off went on for longer under the old questions.
 
 **Test.** `TestAFirstUnitUnderASkippedNumberLeavesTheNumbersCounting` in `cmd/tidepool`.
 
