@@ -6,9 +6,9 @@ Status: fixed.
 
 **Cause.** A result of a better grade replaced the first. In 3,010 epochs of the swarm that happened to about 6,000 of 341,000 answers, nearly always 1 to 3 s later.
 
-**Tried.** Serving the first result at once would lose every better one. Sending followers the second breaks the promise of one body. A timer for the wait redrew every run in which it fired, and a node steps often enough without one.
+**Tried.** Serving the first result at once would lose every better one. Sending followers the second breaks the promise of one body. A timer for the wait redrew every run in which it fired, and a node steps often enough without one. The wait first ended E/60 before the next epoch did, when no step is sure to come: two of 6,000 routers in `TestSixtyDoubtsCostNoAnswerAmidLoss` had not served their results by then. The figures below are from before that mend.
 
-**Fix.** A router serves one result for an id. One that misses numbers first waits 30 hops for a better one, or until E/60 before the next epoch ends. A still later one is only passed on to peers.
+**Fix.** A router serves one result for an id. One that misses numbers first waits 30 hops for a better one, or until the last slot of the next epoch begins. A still later one is only passed on to peers.
 
 **Test.** `TestARouterServesOneResultForAnEpochAndWaitsALittleForTheBest` in `mixing`. On real processes, 0 of 1,553 answers changed.
 
