@@ -1,6 +1,6 @@
 # 2110: setting the clocks deleted questions and their answers
 
-Status: fixed.
+Status: fixed. What is left: a member with a changed program can run a signed question again.
 
 **Found by** a model testing the clients. A step back made `ask --for` fail with "knows no question". A step forward ended it with exit code 0, and one of an hour deleted answers that were seconds old.
 

@@ -1,6 +1,6 @@
 # 2160: a field's first unit dropped every number, if the revision's number skipped one
 
-Status: fixed. It came with the fix of [2148](2140-units-of-a-write.md), and was in no release.
+Status: fixed, but for the cases under *Cost*. It came with the fix of [2148](2140-units-of-a-write.md), and was in no release.
 
 **Found by** a model trying to break the last fixes. A revision named a field's first unit and overtook one that was waiting, or was signed with a higher `--number`. With all routers up, the field's count became 0.
 
