@@ -11,6 +11,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | Entry | Question |
 | --- | --- |
 | [choosing-among-mends](choosing-among-mends.md) | Why were the mends of wrong counts shelved, and what did landing them cost? |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | What do all of these fixes cost together? |
 | [twins-and-facts](twins-and-facts.md) | Which copy of a file can be trusted, and what must be written down instead of guessed? |
 | [what-a-restore-trusts](what-a-restore-trusts.md) | How does a backup prove that it is whole, and what does a restore keep? |
 | [order-of-writes](order-of-writes.md) | How does a write that was given up undo no later one, behind a relay too? |

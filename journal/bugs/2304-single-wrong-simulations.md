@@ -13,6 +13,8 @@ Status: open, not traced.
 | `swarm:8000000098449` | `scope.joining` | Its own seed is right |
 | `swarm:8000000022143`, seed 8000000022327 | `scope.joining` | Wrong with the trial of [2306](2306-a-joiner-drops-the-last-address.md) |
 
+One count of a one-off question was wrong too, in seed 23 of `real-day` with `--nodes 100 --epochs 6 --asks groups,strings,top`, before the last changes to questions.
+
 Nothing records that their causes are gone. Three other leads had been closed because their seeds no longer showed them, and all three were still wrong on other seeds.
 
 **Test.** None.
