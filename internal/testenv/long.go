@@ -15,11 +15,13 @@ var longAnnounced sync.Once
 // Long marks a test that takes many seconds of a core, or that needs real time
 // to be punctual, which it is not beside the other packages of `go test ./...`.
 // Such a test runs only if -run selects it, so `-run .` runs every test.
+// With CI=true it fails where it would skip.
 func Long(t testing.TB) {
 	t.Helper()
 	if _, benchmark := t.(*testing.B); benchmark || flag.Lookup("test.run").Value.String() != "" {
 		return
 	}
+	failInCI(t, "-run to select it")
 	longAnnounced.Do(func() {
 		pkg := strings.TrimSuffix(filepath.Base(os.Args[0]), ".test")
 		announce(fmt.Sprintf("SKIP\tthe long tests of %s: -v names them, and -run . runs them\n", pkg))

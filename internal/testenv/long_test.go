@@ -10,10 +10,17 @@ import (
 func TestPlainGoTestSaysEveryTimeThatItSkipsLongTests(t *testing.T) {
 	Need(t, runtime.GOOS == "linux", "Linux")
 	for run := range 2 {
-		out, err := exec.Command("go", "test", "./testdata/long").CombinedOutput()
-		if err != nil || !strings.Contains(string(out), "SKIP\tthe long tests of long") {
+		out, err := goTest("", "long")
+		if err != nil || !strings.Contains(out, "SKIP\tthe long tests of long") {
 			t.Fatalf("run %d: error %v, output:\n%s", run, err, out)
 		}
+	}
+}
+
+func TestALongTestThatIsNotSelectedFailsInCI(t *testing.T) {
+	out, err := goTest("true", "long")
+	if err == nil || !strings.Contains(out, "nothing may be skipped in CI") {
+		t.Fatalf("error %v, output:\n%s", err, out)
 	}
 }
 

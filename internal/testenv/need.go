@@ -18,12 +18,18 @@ func Need(t testing.TB, ok bool, what string) {
 	if ok {
 		return
 	}
-	if os.Getenv("CI") == "true" {
-		t.Fatalf("needs %s, and nothing may be skipped in CI", what)
-	}
+	failInCI(t, what)
 	announce(fmt.Sprintf("SKIP\t%s needs %s\n", t.Name(), what))
 	preventCaching(t)
 	t.Skipf("needs %s", what)
+}
+
+// failInCI ends a test that is about to skip for lack of something.
+func failInCI(t testing.TB, what string) {
+	t.Helper()
+	if os.Getenv("CI") == "true" {
+		t.Fatalf("needs %s, and nothing may be skipped in CI", what)
+	}
 }
 
 // NeedRoot is Need for a test that must run as root.
