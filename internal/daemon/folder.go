@@ -128,6 +128,7 @@ func (d *Daemon) begin(f folder) error {
 		Folder:       d.folderID(),
 		KeepResults:  keepResults,
 	}, host{d}, now)
+	d.node.SetPort(d.PeerAddr().Port())
 	if f.word.Mesh == file.Identity() {
 		d.resumeWord(now, f.word)
 	}

@@ -75,6 +75,14 @@ func (l *lan) private(h *Host) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4(ip), firstPort)
 }
 
+// listeningPort is the same for all routers of a LAN. Here a new port stands for a new address, so it changes with that.
+func (h *Host) listeningPort() uint16 {
+	if h.lan != nil {
+		return h.lan.gateway().port
+	}
+	return h.port
+}
+
 // allSeeds adds the gateway to those of a router that is behind one.
 func (h *Host) allSeeds() []netip.AddrPort {
 	if !h.inner() || len(h.seeds) == 0 {
