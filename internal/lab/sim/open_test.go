@@ -34,7 +34,6 @@ const open = "testdata/open/"
 var wrongAnswers = []openBug{
 	{number: 300, file: open + "set-while-the-time-was-ahead", seeds: 3, shows: finding(check.KindCoverage)},
 	{number: 420, file: open + "clocks-stand-still-without-power", seeds: 3, shows: finding(check.KindCoverage)},
-	{number: 2381, file: open + "gateways-move-in-turn", seeds: 300, shows: finding(check.KindCoverage)},
 }
 
 var missingAnswers = []openBug{

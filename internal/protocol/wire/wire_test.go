@@ -110,6 +110,7 @@ func examples() []Message {
 		&Seal{Sealing: sealing, Long: &LongList{Sketch: sketch, Doubts: Listed{record}}},
 		&Cleared{About: about, Long: &LongList{Doubts: Listed{record}}},
 		&Result{Candidate: result.Candidate, Long: &LongDoubted{Bound: result.Bound, Entries: [][]byte{record.Entry}}},
+		&Probe{Nonce: 77, Questions: Questions{0xd1d2, true}, Port: 7440},
 	}
 }
 
