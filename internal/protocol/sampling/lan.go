@@ -20,7 +20,8 @@ func (s *Sampler) reviewAddresses() {
 		}
 	}
 	r := &s.reach
-	if r.amidPublic = public >= publicEnough && 2*public >= s.Live(); r.score > 0 && s.neighbour(r.provedBy) {
+	amidHomes := public > 0 && 2*(s.Live()-public+1) <= s.side.Size && s.small()
+	if r.amidPublic = public >= publicEnough && 2*public >= s.Live() || amidHomes; r.score > 0 && s.neighbour(r.provedBy) {
 		r.score = 0
 	}
 }
