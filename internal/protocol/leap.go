@@ -27,6 +27,8 @@ type dispute struct {
 	counting       bool // the last round's replies are still awaited
 	// deserted is set while peers are on the favoured time, and so missing from this node's passes.
 	deserted bool
+	// followedAt is when a peer last said that it had leapt.
+	followedAt Instant
 	// helpAt is when the node may next ask around for a peer's sake.
 	helpAt Instant
 	// appealAt is when it next does because its own clock differs, and appeals how often it has since that clock's offset became wall.
@@ -126,6 +128,15 @@ func (n *Node) canvass(why wire.Poll) {
 	n.dispute.helpAt = n.env.Now + n.env.Schedule.SlotLength()
 }
 
+// metOtherTime is when the node's side may first have met the time under dispute. A peer that has leapt before it did so up to pioneerSlots earlier.
+func (n *Node) metOtherTime() Instant {
+	d, lead := &n.dispute, pioneerSlots*n.env.Schedule.SlotLength()
+	if d.followedAt != 0 && d.followedAt > d.since-lead {
+		return min(d.since, d.followedAt-lead)
+	}
+	return d.since
+}
+
 // leap changes to another time and tells the peers. The node cannot say where it was in that time's epochs, so it starts afresh.
 func (n *Node) leap(to meshtime.Rival) {
 	e := &n.env
@@ -136,7 +147,7 @@ func (n *Node) leap(to meshtime.Rival) {
 	n.presence.Drifted()
 	n.restart()
 	// A minority that was answering on a time of its own was cut off until it met this one. It is out of the epochs that had begun by then, and not in doubt.
-	if returns && e.Schedule.Ended(e.Clock.At(n.dispute.since)) == e.Schedule.Ended(e.Mesh()) {
+	if returns && e.Schedule.Ended(e.Clock.At(n.metOtherTime())) == e.Schedule.Ended(e.Mesh()) {
 		n.presence.Woke()
 	}
 	e.Next = e.Clock.Instant(n.overlay.slotEnd)

@@ -100,6 +100,9 @@ func (n *Node) takeVote(from wire.Peer, m *wire.Welcome, trip time.Duration) {
 
 // onPoll does what a probe calls for beside its Welcome.
 func (n *Node) onPoll(from wire.Peer, why wire.Poll) {
+	if why == wire.PollLeapt {
+		n.dispute.followedAt = n.env.Now
+	}
 	// A plain vote is not asked back, or two routers on different times would never stop.
 	if why == wire.PollLeapt || from.ID == n.overlay.greeted && why != wire.PollVote {
 		n.overlay.greeted = 0

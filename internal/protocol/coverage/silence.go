@@ -6,7 +6,7 @@ package coverage
 // and as seldom that many and asksPerReply more for each reply among them. See journal/firm-silence.md.
 const SureAsks, asksPerReply = 80, 17
 
-// AimedAsks of them must go to routers that have answered before. Those of a search may all go to the dead, or to routers behind NAT.
+// As many must go to routers that have answered before, in turn to the last AimedAsks of them. Those of a search may all go to the dead, or to routers behind NAT.
 const AimedAsks = 24
 
 // Asks are the requests of some span of time, how many of them went to routers that had answered before, and how many had a prompt reply.
@@ -16,7 +16,7 @@ type Asks struct{ Sent, Aimed, Replied int }
 func (a Asks) Weight() int { return a.Sent - (1+asksPerReply)*a.Replied }
 
 // Lacking is how many more would make them proof, if those were aimed and in vain.
-func (a Asks) Lacking() int { return max(SureAsks-a.Weight(), AimedAsks-a.Aimed, 0) }
+func (a Asks) Lacking() int { return max(SureAsks-a.Weight(), SureAsks-a.Aimed, 0) }
 
 func (a Asks) plus(b Asks) Asks {
 	return Asks{a.Sent + b.Sent, a.Aimed + b.Aimed, a.Replied + b.Replied}

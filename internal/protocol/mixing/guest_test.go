@@ -92,9 +92,11 @@ func TestARouterWhoseMixerOnAnotherSideFallsSilentIsNotLeftOut(t *testing.T) {
 	}
 }
 
-// A circle of over 128 is named once, and nobody waits for a mixer's reply.
-func TestOpenARouterOfALargeSideWhoseMixerOnAnotherFallsSilentIsNotLeftOut(t *testing.T) {
+// A circle of over 128 is named once, and over each link from one end.
+func TestARouterOfALargeSideWhoseMixerOnAnotherFallsSilentIsNotLeftOut(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	testenv.KnownBug(t, 2033, twoWinners{rest: 150, few: 20, silent: true}.leftOut(t))
+	if err := (twoWinners{rest: 150, few: 20, silent: true}).leftOut(t); err != nil {
+		t.Error(err)
+	}
 }

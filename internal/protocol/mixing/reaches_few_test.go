@@ -32,13 +32,13 @@ func crashFewPeers(t *testing.T, seed uint64, contacts int) error {
 	const routers, crashAt = 100, end - epoch/2 - epoch/100
 	w := newWorld(setting{Seed: seed, Routers: routers, Turn: 1, Latency: 20 * time.Millisecond})
 	narrow, reached := w.routers[routers-1], w.routers[:2]
-	var named []*router
+	var named, told []*router
 	w.meddle = func(p packet) []time.Duration {
 		if p.from == narrow && !slices.Contains(reached, p.to) || p.to == narrow && !slices.Contains(reached, p.from) {
 			return nil
 		}
 		if p.to == narrow {
-			named = append(named, p.contacts()...)
+			named, told = append(named, p.contacts()...), append(told, p.otherAddresses()...)
 		}
 		return []time.Duration{0}
 	}
@@ -46,8 +46,14 @@ func crashFewPeers(t *testing.T, seed uint64, contacts int) error {
 	for _, r := range reached {
 		r.kill()
 	}
+	if contacts == 0 {
+		named = append(named, told...)
+	}
 	running := routers - len(reached)
 	reached = slices.DeleteFunc(slices.Clone(w.routers[len(reached):routers-1]), func(r *router) bool { return slices.Contains(named, r) == (contacts == 0) })
+	if len(reached) == 0 {
+		t.Error("the router has nobody that it could dial")
+	}
 	if contacts > 0 {
 		reached = reached[:contacts]
 	}
@@ -64,6 +70,23 @@ func (p packet) contacts() (named []*router) {
 		}
 	}
 	return named
+}
+
+// otherAddresses are those of a beat's news, and of any hint.
+func (p packet) otherAddresses() (told []*router) {
+	var named []wire.Contact
+	switch m := wire.Decode(p.payload).(type) {
+	case *wire.Beat:
+		named = append(m.News, wire.Contact{Addr: m.Hint.Addr})
+	case *wire.Welcome:
+		named = []wire.Contact{{Addr: m.Hint.Addr}}
+	}
+	for _, c := range named {
+		if c.Addr.Valid() {
+			told = append(told, p.to.world.routerAt(c.Addr.AddrPort()))
+		}
+	}
+	return told
 }
 
 // undercount ends a pass that must have an answer, and says whether that allows for so many routers.

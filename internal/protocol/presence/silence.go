@@ -12,13 +12,15 @@ import (
 // A full queue drops a burst whole, so they are spread: of a slot's insistParts, over those from firstPart to lastPart, and no more than mostAtOnce in each.
 const insistParts, firstPart, lastPart, mostAtOnce = 80, 54, 77, 4
 
+// Most first replies come within the firstReply-th part of an epoch.
+const firstReply = 60
+
 // A slot's proof rests on no more than proofSlots before it, which are still kept when the last pass that needs it ends.
 const proofSlots = keptSlots - wire.HistorySlots - meshtime.SlotsPerPass
 
 // provenSilent reports whether no line outside a blur would have shown the silence around a slot.
-// A joiner does not insist, since a crowd may share its seed, so it has only its search to go by.
 func (p *Presence) provenSilent(slot meshtime.Slot) bool {
-	return !p.metBy(slot) || p.asksLacking(slot) == 0
+	return !p.metBy(slot) && p.evidenceOf(slot).asked >= searchAsks || p.asksLacking(slot) == 0
 }
 
 // metBy reports whether the node's first reply came before a slot.
@@ -45,10 +47,10 @@ func (p *Presence) asksLacking(slot meshtime.Slot) int {
 }
 
 // Insist sends the probes that are due, for a slot without company or reply to end with one of those, or else with proof.
-// probe asks a router that has answered before.
+// probe asks a router that has answered before, or else a seed. A new process first gives those time to reply.
 func (p *Presence) Insist(probe func()) {
 	e, s := p.env, &p.seeking
-	unanswered := p.spell.metAt != 0 && p.company&1 == 0 && p.spell.answered&1 == 0
+	unanswered := (p.spell.metAt != 0 || e.Now-e.Born > e.Schedule.Part(firstReply)) && p.company&1 == 0 && p.spell.answered&1 == 0
 	start, length := e.Schedule.SlotStart(p.slot), e.Schedule.SlotLength()/insistParts
 	if !unanswered || s.part > lastPart || p.awaitsAQueue() || !e.Reached(start.Add(length*time.Duration(max(s.part, firstPart)))) {
 		return

@@ -27,7 +27,7 @@ func TestASilenceIsProofOnlyIfNoLineOutsideABlurWouldShowIt(t *testing.T) {
 		"a few asks that a full queue dropped": {evidence{asked: 16, calls: 12, probes: 4}, Doubt},
 		"a search among strangers":             {evidence{asked: 100, probes: 100}, Doubt},
 		"one reply in eight":                   {evidence{asked: 48, probes: 48, aimed: 24, replied: 6}, Doubt},
-		"a blackout":                           {evidence{asked: 40, calls: 12, probes: 28, aimed: 12}, Out},
+		"a blackout":                           {evidence{asked: 68, calls: 12, probes: 56, aimed: 40}, Out},
 	} {
 		if got := verdictAfter("0", c.evidence); got != c.want {
 			t.Errorf("%s: the verdict is %d, want %d", name, got, c.want)
@@ -63,7 +63,7 @@ func TestBehindAQueueARouterInsistsOnlyAfterASlotOfHearingNothing(t *testing.T) 
 
 func TestALongSilenceRenewsItsProofBeforeThatIsForgotten(t *testing.T) {
 	p, _ := seen("00000000000000")
-	*p.evidenceOf(p.slot - proofSlots - 1) = evidence{probes: coverage.SureAsks, aimed: coverage.AimedAsks}
+	*p.evidenceOf(p.slot - proofSlots - 1) = evidence{probes: coverage.SureAsks, aimed: coverage.SureAsks}
 	if before, now := p.asksLacking(p.slot-1), p.asksLacking(p.slot); before != 0 || now != coverage.SureAsks {
 		t.Errorf("the last slot lacks %d asks, and this one %d", before, now)
 	}

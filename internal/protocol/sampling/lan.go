@@ -9,6 +9,9 @@ import "tidepool.example/tidepool/internal/protocol/wire"
 // With fewer than publicEnough live contacts at public addresses, those may be the hubs of a mesh that runs on private ones.
 const publicEnough = 4
 
+// One is enough if the router and its private contacts are no more than largestHome, and half of its side.
+const largestHome = 8
+
 func private(a wire.Address) bool { return a.AddrPort().Addr().IsPrivate() }
 
 // reviewAddresses also voids a proof that came from a neighbour before the router knew the mesh.
@@ -20,7 +23,8 @@ func (s *Sampler) reviewAddresses() {
 		}
 	}
 	r := &s.reach
-	amidHomes := public > 0 && 2*(s.Live()-public+1) <= s.side.Size && s.small()
+	home := s.Live() - public + 1
+	amidHomes := public > 0 && home <= largestHome && 2*home <= s.side.Size && s.small()
 	if r.amidPublic = public >= publicEnough && 2*public >= s.Live() || amidHomes; r.score > 0 && s.neighbour(r.provedBy) {
 		r.score = 0
 	}

@@ -13,8 +13,23 @@ func inLAN(host byte) wire.Peer {
 }
 
 func TestANeighbourProvesNothingInAMeshOfPublicAddresses(t *testing.T) {
-	for public, local := range map[int]bool{0: false, publicEnough - 1: false, publicEnough: true} {
-		s, gateway := samplerOf(Side{Size: 30, Usual: 30}, public), inLAN(1)
+	for _, c := range []struct {
+		routers, public, private int
+		local                    bool
+	}{
+		{routers: 30},
+		{routers: 30, public: publicEnough - 1, private: largestHome},
+		{routers: 5, public: 1, private: 2},
+		{routers: 700, public: publicEnough - 1},
+		{routers: 700, public: publicEnough, local: true},
+		{routers: 30, public: publicEnough, local: true},
+		{routers: 12, public: 1, private: 2, local: true},
+	} {
+		public, local := c.public, c.local
+		s, gateway := samplerOf(Side{Size: c.routers, Usual: c.routers}, public), inLAN(1)
+		for i := range c.private {
+			s.Learn(inLAN(byte(100 + i)).Addr)
+		}
 		s.OnProbe(inLAN(2), &wire.Probe{}, false, nil)
 		s.OnWelcome(gateway, &wire.Welcome{Joined: true, Dialable: true})
 		w := s.OnProbe(inLAN(3), &wire.Probe{Want: wire.MaxSample}, false, []wire.Contact{{Addr: gateway.Addr}})

@@ -59,7 +59,7 @@ type Canvass struct {
 	Head
 	Circle Circle
 	Leg    Leg `wire:"bits=2"`
-	// Sparing says that each link is to be told only from the end that picked it.
+	// Sparing says that each link is to be told only from the end that picked it, unless nobody has picked the other.
 	Sparing bool
 	// Mixed is the roster of the mixer that began it.
 	Mixed Roster `wire:"added"`

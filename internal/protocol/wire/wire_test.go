@@ -111,6 +111,7 @@ func examples() []Message {
 		&Cleared{About: about, Long: &LongList{Doubts: Listed{record}}},
 		&Result{Candidate: result.Candidate, Long: &LongDoubted{Bound: result.Bound, Entries: [][]byte{record.Entry}}},
 		&Probe{Nonce: 77, Questions: Questions{0xd1d2, true}, Port: 7440},
+		&Beat{Slot: 513, Unpicked: true},
 	}
 }
 

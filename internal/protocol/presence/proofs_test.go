@@ -1,0 +1,45 @@
+package presence
+
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/protocol/coverage"
+)
+
+// A line that loses 30% fails twelve once in 3,000 times.
+func TestAJoinersFirstAsksAreProofOnlyIfTheyAreAsManyAsAnyRouters(t *testing.T) {
+	for asks, want := range map[uint8]Verdict{vainAsks: Doubt, coverage.SureAsks: Out} {
+		p, epoch := seen(".0066666666666")
+		p.spell.metAt, p.spell.contactBack = p.env.Clock.Instant(p.env.Schedule.SlotStart(slotIn(p.slot, 3))), true
+		for i := range uint8(2) {
+			slot := slotIn(p.slot, int(i+1))
+			p.tags[slot%keptSlots], *p.evidenceOf(slot) = history("b")[0], evidence{asked: (i + 1) * asks / 2, probes: asks / 2, aimed: asks / 2}
+		}
+		own, measure := p.Testimony(epoch, false), history("aaaaaaaaaaaaaa")
+		if got := Judge(&own, &measure, Hearing{}); got != want {
+			t.Errorf("after %d asks the verdict is %d, want %d", asks, got, want)
+		}
+	}
+}
+
+// Only the aimed asks could have been answered. The worst line outside a blur fails those once in 80 times.
+func TestAsksOfTheDeadAddNothingToAProof(t *testing.T) {
+	const each = coverage.SureAsks / 2
+	if verdictAfter("0", evidence{asked: each, probes: each, aimed: coverage.AimedAsks / 2}) == Out {
+		t.Error("24 asks of the living pass for proof of a dead line")
+	}
+}
+
+// That line fails twelve probes once in nine times, and loss alone can set the mark.
+func TestAMarkedWinnerOutOfOfficeIsProofOnlyIfLinksHaveMissedManyBeats(t *testing.T) {
+	for missed, want := range map[uint8]Verdict{sureMisses - 1: Doubt, sureMisses: Out} {
+		p, epoch := seen("66666616666666")
+		slot := slotIn(p.slot, 6)
+		p.spell.metAt = p.env.Clock.Instant(p.env.Schedule.SlotStart(p.slot - keptSlots))
+		p.tags[slot%keptSlots], *p.evidenceOf(slot) = history("b")[0]|oneWay, evidence{asked: vainAsks, probes: vainAsks, missed: missed}
+		own, measure := p.Testimony(epoch, false), history("aaaaaaaaaaaaaa")
+		if got := Judge(&own, &measure, Hearing{}); got != want {
+			t.Errorf("after %d misses the verdict is %d, want %d", missed, got, want)
+		}
+	}
+}
