@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"slices"
+
 	"tidepool.example/tidepool/internal/envelope"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/store"
@@ -14,15 +16,23 @@ type earlierRing struct {
 	SetAside   bool     `json:"overruled"`
 }
 
-// upgraded is the ring that the release ran with: the mesh file's keys, if the folder shows that a start has gone by them.
+// upgraded is the ring that the release ran with: the mesh file's keys, if the folder shows that a start has gone by them,
+// or that they were put there after its last step. That release's own next start would take them too.
 func (r earlierRing) upgraded(s *store.Store, file *mesh.File) (ring envelope.Keyring, known bool) {
 	if len(r.SavedUnder) == 0 || len(r.Keys) == 0 {
 		return r.Keyring, true
 	}
 	lastStart, state := store.Load[struct{ Key string }](s, store.State) // all that releases before 612102d noted
 	startedSinceEdit := lastStart.Key == file.Key.String() && lastStart.Key != r.SavedUnder[0]
-	if replaced, err := r.Replace(file.Keys()); err == nil && (r.SetAside || startedSinceEdit) {
+	if replaced, err := r.Replace(file.Keys()); err == nil && (r.SetAside || startedSinceEdit || r.installedOnly(file.Key)) {
 		return replaced, true
 	}
 	return r.Keyring, state != store.Unread
+}
+
+// installedOnly reports whether no step has put a key of the ring in use. One that did would have moved it ahead of the key that the ring began with.
+// A mesh file that names it is then no late record of those steps, but the operator's way to switch.
+func (r earlierRing) installedOnly(key mesh.Key) bool {
+	began := slices.IndexFunc(r.Keys, func(k mesh.Key) bool { return k.String() == r.SavedUnder[0] })
+	return began >= 0 && slices.Index(r.Keys, key) > began
 }

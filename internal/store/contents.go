@@ -37,7 +37,7 @@ func readContents(dir string, files ...File) (Contents, error) {
 
 // readAll returns a node's files, each made good by its twin if need be, and notes those that are lost.
 func readAll(dir string) (Contents, error) {
-	c, err := readContents(dir, Files()...)
+	c, err := readContents(dir, append(Files(), spareIsCurrent)...)
 	if err != nil {
 		return nil, err
 	}
@@ -76,9 +76,10 @@ func (c Contents) verify(want map[File]uint32) error {
 }
 
 func (c Contents) mendTwins() {
-	if sound(c[SpareRecord]) && sameVersion(c[Record], c[SpareRecord]) {
+	if sound(c[SpareRecord]) && sameVersion(c[Record], c[SpareRecord], c[spareIsCurrent] != nil) {
 		c[Record] = c[SpareRecord]
 	}
+	delete(c, spareIsCurrent) // it speaks only for its own folder
 	if sound(c[SpareKeys]) && !sound(c[Keys]) {
 		c[Keys] = c[SpareKeys]
 	}

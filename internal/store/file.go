@@ -58,18 +58,22 @@ func (f File) check(raw []byte) error {
 	return decode(raw, new(json.RawMessage))
 }
 
-func decode(raw []byte, value any) error {
-	line, body, _ := bytes.Cut(raw, []byte("\n"))
+func parseHeader(line []byte) (version int, sum uint32, ok bool) {
 	rest, named := strings.CutPrefix(string(line), "tidepool format ") // fmt.Sscanf would take 30 KB on MIPS
 	versionText, sumText, _ := strings.Cut(rest, " crc32 ")
 	version, versionErr := strconv.Atoi(versionText)
-	sum, sumErr := strconv.ParseUint(sumText, 16, 32)
-	switch {
-	case !named || versionErr != nil || sumErr != nil:
+	wide, sumErr := strconv.ParseUint(sumText, 16, 32)
+	return version, uint32(wide), named && versionErr == nil && sumErr == nil
+}
+
+func decode(raw []byte, value any) error {
+	line, body, _ := bytes.Cut(raw, []byte("\n"))
+	switch version, sum, ok := parseHeader(line); {
+	case !ok:
 		return errors.New("it has no header")
 	case version != format:
 		return fmt.Errorf("it is in format %d and this program reads format %d", version, format)
-	case uint32(sum) != crc32.ChecksumIEEE(body):
+	case sum != crc32.ChecksumIEEE(body):
 		return errors.New("its checksum is wrong")
 	}
 	return json.Unmarshal(body, value)

@@ -54,7 +54,7 @@ func (s *Store) furnish(restored Contents, listed bool, revise func(restored, ow
 	_, saved := Get[any](restored, Record)
 	keepsRecord := saved == Damaged || saved == Absent && (!listed || restored[OfferedRecord] != nil || sound(restored[SpareRecord]))
 	if keepsRecord {
-		needed = append(needed, Record, SpareRecord)
+		needed = append(needed, Record, SpareRecord, spareIsCurrent)
 	}
 	own, err := readContents(s.dir, needed...)
 	if err != nil {

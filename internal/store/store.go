@@ -52,8 +52,10 @@ type Store struct {
 	// home is nil while the disk will not even hold the folder.
 	home atomic.Pointer[home]
 
-	writing            sync.Mutex // held through each write; guards the next three
+	writing            sync.Mutex // held through each write; guards the next four
 	pathSynced, closed bool
+	// spareUnvouched is set from MendSpare until spareIsCurrent is there.
+	spareUnvouched bool
 	// owed has what files must hold and may not. Nil stands for no file.
 	owed map[File][]byte
 
@@ -217,7 +219,7 @@ func (s *Store) removeLeftovers() {
 }
 
 func isLeftover(name string) bool {
-	return slices.ContainsFunc(withAsides(), func(f File) bool {
+	return File(name) != spareIsCurrent && slices.ContainsFunc(withAsides(), func(f File) bool {
 		leftover, _ := filepath.Match("."+string(f)+"[0-9]*", name)
 		return leftover
 	})

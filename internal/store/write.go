@@ -169,6 +169,9 @@ func (s *Store) put(toConfirm bool, versions ...version) error {
 		}
 		outcome = cmp.Or(outcome, s.endWrite(v.file, !held, err))
 	}
+	if err == nil {
+		s.vouchForSpare()
+	}
 	return outcome
 }
 

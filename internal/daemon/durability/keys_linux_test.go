@@ -158,15 +158,38 @@ func TestWithBothCopiesOfTheKeysLostNoRetiredKeyReturnsUnasked(t *testing.T) {
 	}
 }
 
-// afe30fa noted no start's key. Its folder is the same whether it last ran with the edited file's keyC, as here, or with keyB.
-func TestAnUpgradeFromTheFirstReleaseKeepsAKeyThatItTookFromTheFile(t *testing.T) {
-	m, dir := newMesh(t), t.TempDir()
-	m.putKeys(t, keyC)
+// upgradeFromTheFirstRelease starts on a ring that afe30fa saved under a mesh file with keyA. That release noted no start's key.
+func (m testMesh) upgradeFromTheFirstRelease(t *testing.T, keys []mesh.Key, retired ...string) *router {
+	dir := t.TempDir()
 	folder, err := store.Open(dir)
 	must(t, err)
 	folder.LoadToken()
-	must(t, cmp.Or(folder.Save(store.Keys, map[string]any{"keys": []mesh.Key{keyB, keyC}, "file_keys": []string{keyA.String()}}), folder.Close()))
-	status, err := m.start(t, faultydisk.New(t, dir)).Status(t.Context())
+	must(t, cmp.Or(folder.Save(store.Keys, map[string]any{"keys": keys, "retired": retired, "file_keys": []string{keyA.String()}}), folder.Close()))
+	return m.start(t, faultydisk.New(t, dir))
+}
+
+func TestAnUpgradeFromTheFirstReleaseKeepsAKeyThatItTookFromTheFile(t *testing.T) {
+	m := newMesh(t)
+	for _, c := range []struct {
+		file       mesh.Key
+		ring, want []mesh.Key
+	}{
+		{keyC, []mesh.Key{keyA, keyC}, []mesh.Key{keyC}},
+		{keyC, []mesh.Key{keyB, keyA, keyC}, []mesh.Key{keyC}},
+		{keyA, []mesh.Key{keyA, keyC}, []mesh.Key{keyA, keyC}},
+		{keyA, []mesh.Key{keyC, keyA}, []mesh.Key{keyC, keyA}},
+		{keyC, []mesh.Key{keyB, keyC, keyA}, []mesh.Key{keyB, keyC, keyA}},
+	} {
+		m.putKeys(t, c.file)
+		m.upgradeFromTheFirstRelease(t, c.ring).hasKeys(c.want...)
+	}
+}
+
+// Steps replaced keyA by keyB and installed keyC, which the file then put in use. The folder is the same if they replaced keyA by keyC, and that by keyB.
+func TestOpenAnUpgradeFromTheFirstReleaseKeepsASecondKeyThatItTookFromTheFile(t *testing.T) {
+	m := newMesh(t)
+	m.putKeys(t, keyC)
+	status, err := m.upgradeFromTheFirstRelease(t, []mesh.Key{keyB, keyC}, keyA.String()).Status(t.Context())
 	if must(t, err); status.Keys[0].Fingerprint != keyC.String() {
 		err = errors.New("the key that the mesh file had replaced is in use again")
 	}

@@ -1,7 +1,7 @@
 package durability
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/store"
-	"tidepool.example/tidepool/internal/testenv"
 	"tidepool.example/tidepool/internal/testenv/faultydisk"
 )
 
@@ -27,6 +26,23 @@ func remove(t *testing.T, disk *faultydisk.Disk, files ...store.File) *faultydis
 	t.Helper()
 	for _, f := range files {
 		must(t, os.RemoveAll(filepath.Join(disk.Dir, string(f))))
+	}
+	return disk
+}
+
+func emptyRecord(t *testing.T, disk *faultydisk.Disk) *faultydisk.Disk {
+	t.Helper()
+	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 0))
+	return disk
+}
+
+// openedByARelease removes what every release takes for the leftovers of a write of the record. It may then write that, and no spare.
+func openedByARelease(t *testing.T, disk *faultydisk.Disk) *faultydisk.Disk {
+	t.Helper()
+	leftovers, err := filepath.Glob(filepath.Join(disk.Dir, ".record[0-9]*"))
+	must(t, err)
+	for _, path := range leftovers {
+		must(t, os.Remove(path))
 	}
 	return disk
 }
@@ -90,11 +106,11 @@ func TestARefusedWriteCopiesNoDamageOverTheSpare(t *testing.T) {
 func TestASecondDamageAddsToTheOffer(t *testing.T) {
 	m := newMesh(t)
 	disk, _ := m.usedDisk(t)
-	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 0))
+	emptyRecord(t, openedByARelease(t, disk))
 	r := m.start(t, disk)
 	must(t, errOf(r.PatchRecord(t.Context(), []byte(`{"uplink_mbps": 9}`))))
 	r.kill()
-	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 0))
+	emptyRecord(t, openedByARelease(t, disk))
 	for _, fate := range []faultydisk.Fate{faultydisk.Fails, faultydisk.Works, faultydisk.Fails} {
 		disk.Decide(func(c faultydisk.Call) faultydisk.Fate { return when(c.Name == "write" || c.Name == "rename", fate) })
 		r = m.start(t, disk)
@@ -106,7 +122,7 @@ func TestASecondDamageAddsToTheOffer(t *testing.T) {
 func TestADiskThatTakesNoWriteOffersTheSpare(t *testing.T) {
 	m := newMesh(t)
 	disk, _ := m.usedDisk(t)
-	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 0))
+	emptyRecord(t, openedByARelease(t, disk))
 	disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
 		return when(c.Name != "open" && c.Name != "read", faultydisk.Fails)
 	})
@@ -170,7 +186,7 @@ func TestANewTokenDoesNotBringBackTheFirstRecord(t *testing.T) {
 func TestASpareThatMayBeOlderIsOfferedAndNotUsed(t *testing.T) {
 	m := newMesh(t)
 	disk, _ := m.usedDisk(t)
-	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 10))
+	must(t, os.Truncate(filepath.Join(openedByARelease(t, disk).Dir, string(store.Record)), 10))
 	m.start(t, disk).kill()
 	r := m.start(t, disk)
 	expect := func(code int, want string, words ...string) {
@@ -192,14 +208,34 @@ func TestASpareThatMayBeOlderIsOfferedAndNotUsed(t *testing.T) {
 	expect(1, "no spare", "record", "spare")
 }
 
-// Nothing is left of it to show that the spare is the same version.
-func TestAnEmptiedRecordComesBackUnaided(t *testing.T) {
+func TestARecordOfWhichNothingIsLeftComesBackUnaided(t *testing.T) {
+	m := newMesh(t)
+	base, confirmed := m.usedDisk(t)
+	for _, left := range []string{"", "tidepool f", strings.Repeat("\x00", 200), strings.Repeat("\xff", 4096), "some other\nfile\n"} {
+		disk := base.AfterPowerCut(t)
+		for range 2 {
+			must(t, os.WriteFile(filepath.Join(disk.Dir, string(store.Record)), []byte(left), 0o600))
+			backup, restored := filepath.Join(t.TempDir(), "backup"), emptyDisk(t)
+			must(t, cmp.Or(backUp(t, disk.Dir, backup), restoreFrom(t, restored.Dir, backup)))
+			if got, saved := m.holdingsOf(t, disk), m.holdingsOf(t, restored); got != confirmed || saved != confirmed {
+				t.Fatalf("from %.12q the router has %s, and its backup %s; want %s", left, got, saved, confirmed)
+			}
+		}
+	}
+}
+
+func TestASpareThatADiskLeftBehindAtTheUpgradeIsTrustedOnlyOnceItIsMended(t *testing.T) {
 	m := newMesh(t)
 	disk, _ := m.usedDisk(t)
-	must(t, os.Truncate(filepath.Join(disk.Dir, string(store.Record)), 0))
-	record, err := m.start(t, disk).Record(t.Context())
-	if must(t, err); len(record) == 0 {
-		err = errors.New("it waits for `tidepool record spare --restore`")
-	}
-	testenv.KnownBug(t, 62, err)
+	older := textsIn(disk.Dir)[string(store.SpareRecord)]
+	r := m.start(t, disk)
+	must(t, errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0}`))))
+	confirmed := r.holdings()
+	r.kill()
+	must(t, os.WriteFile(filepath.Join(openedByARelease(t, disk).Dir, string(store.SpareRecord)), []byte(older), 0o600))
+	disk.Decide(func(c faultydisk.Call) faultydisk.Fate { return when(c.Name == "write", faultydisk.Full) })
+	r = m.start(t, disk)
+	m.start(t, emptyRecord(t, disk.AfterCrash(t))).offers("map[loss:0.5 uplink_mbps:7]")
+	disk.Decide(nil)
+	r.await("mended the spare", func() bool { return m.holdingsOf(t, emptyRecord(t, disk.AfterPowerCut(t))) == confirmed })
 }
