@@ -36,7 +36,7 @@ var (
 )
 
 // lastRelease is the commit that the upgrades start from.
-const lastRelease = "3d43e06"
+const lastRelease = "b1624841"
 
 // terrain is the kind of network that a scenario plays on.
 type terrain int

@@ -9,8 +9,7 @@ import (
 )
 
 // upgrade takes a mesh that the older program has run, revised and rekeyed to the audited one, on the same
-// data folders. Each wave upgrades the routers up to a share of them. Old and new do not understand each
-// other, so the history has a cut between them, and each must count itself.
+// data folders. Each wave upgrades the routers up to a share of them. Old and new must count each other.
 func upgrade(waves ...float64) func(*mesh) {
 	return func(m *mesh) {
 		m.at(1.2)
@@ -27,7 +26,7 @@ func upgrade(waves ...float64) func(*mesh) {
 		m.program = *given
 		for _, share := range append(waves, 1) {
 			next := int(share * float64(len(order)))
-			m.upgrade(order[:done], order[done:next])
+			m.upgrade(order[done:next])
 			done = next
 			m.wait(3.6, 3.9)
 		}
@@ -39,20 +38,13 @@ func upgrade(waves ...float64) func(*mesh) {
 }
 
 // upgrade restarts a wave with the audited program. Each router must keep its token and set no file aside.
-func (m *mesh) upgrade(earlier, wave []int) {
+func (m *mesh) upgrade(wave []int) {
 	tokens := map[int]string{}
 	for _, node := range wave {
 		tokens[node] = m.token(node)
 	}
 	m.kill(wave[:len(wave)/3]...)
 	m.leave(wave[len(wave)/3:]...)
-	now := instant(m.now())
-	if len(earlier) > 0 {
-		m.lastCut().ended = now
-	}
-	if len(earlier) < len(m.running) {
-		m.cuts = append(m.cuts, &cut{spell: spell{now, never}, side: sidesOf(append(earlier, wave...))})
-	}
 	m.start(wave...)
 	for _, node := range wave {
 		m.expect(http.StatusOK, "", node, http.MethodGet, recordPath, "", "")

@@ -335,3 +335,14 @@ func TestPagePutsTheUnitBeforeOrMore(t *testing.T) {
 	node.serve(node.result(firstEpoch, slices.Repeat([]mesh.Record{slow}, 3), nil))
 	node.openPage(t).Holds(`[...document.querySelectorAll("#tiles .big")].some(figure => figure.textContent === "500 ms or more")`)
 }
+
+func TestPageWordsAFallThatCostAnIDAsOne(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.adjust = quickPolls
+	lines := slices.Concat(fourLines, fourLines, fourLines)
+	node.serve(node.result(firstEpoch, lines, nil))
+	rest := slices.Concat(fourLines[:3], fourLines[:3], fourLines[:3])
+	node.serve(node.side(firstEpoch+2, rest, 12, firstEpoch+1))
+	node.openPage(t).Shows("3 of the usual 12 routers missing since", "down 3")
+}

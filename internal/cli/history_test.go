@@ -169,3 +169,17 @@ func TestHistorySaysWhichColumnsItLacks(t *testing.T) {
 		t.Errorf("got %s", out)
 	}
 }
+
+func TestStatsWordsAFallThatCostAnIDAsOne(t *testing.T) {
+	answer := &tidepool.Answer{}
+	answer.Scope, answer.Count = tidepool.Scope{Kind: tidepool.ScopePartition, UsualCount: 16, Since: noon}, number(12, 12, 12)
+	for after, want := range map[time.Duration]string{-time.Minute: "routers, since", time.Minute: "routers, short since"} {
+		losses := tidepool.Losses{By: "region", Current: []tidepool.Loss{{
+			Group: "west", Before: number(4, 4, 4), Count: new(number(0, 0, 0)), Missing: tidepool.Span{Low: 4, High: 4, Served: true},
+			After: noon.Add(after), Since: noon.Add(2 * time.Minute),
+		}}}
+		if got := printed(t, func(w *strings.Builder) error { printMissing(w, answer, losses); return nil }); !strings.Contains(got, want) {
+			t.Errorf("the last answer before the loss came %v after the label's time:\n%s", after, got)
+		}
+	}
+}
