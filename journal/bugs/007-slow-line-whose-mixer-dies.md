@@ -6,6 +6,6 @@ Status: fixed.
 
 **Rate.** It no longer shows: 0 of 200 drawn timings, and 0 of 300 seeds of the test's scenario.
 
-**Fix.** It was mended before `3d43e06`, or these draws miss it: that release passes them too, so the test was never seen to fail. Early doubts are the likely mend.
+**Fix.** It was mended before `3d43e06`. Early doubts are the likely mend, though the test passes 20 seeds without them.
 
-**Test.** `TestCase/mixer-of-a-slow-line-dies`.
+**Test.** `TestCase/mixer-of-a-slow-line-dies`, with 200 seeds. At `21eb0294`, which recorded the bug, its scenario is wrong in 2 of 60.

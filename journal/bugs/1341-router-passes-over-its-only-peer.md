@@ -21,4 +21,4 @@ By then the search has found somebody, so it no longer asks those that last answ
 
 It fires 19 times in six epochs of the real day with 5,000 routers, and 24 to 96 times in a crash, a cut or a wave of reboots among 10,000.
 
-**Test.** `TestCase/full-hubs`, with its floor unchanged. None by construction.
+**Tests.** `TestCase/full-hubs`, with its floor unchanged, and `TestARouterThatLosesItsLastLinkTakesTheFullHubThatHasJustAnswered` in `protocol`, which fails without the fix.

@@ -10,7 +10,8 @@ Status: open, not tried.
 | 49 | Three seeds, for 80 |
 | 41 | Its floor was withdrawn when it went red |
 | 41, again | `TestBadDay/reboots` passed at `b1624841`. Its third seed now loses three ids running, which is marked as an expected failure |
-| 1622, 1623, 1721 | As ordinary tests they play 30, 100 and 3 seeds, and would miss their bugs in 3%, 7% and 1% of redraws |
 | 362 | Its floor is halved |
+
+The tests of 1622, 1623 and 1721 had too few seeds. With 60, 280 and 5, each would miss its bug in under one redraw of 1,000.
 
 **Test.** The expected failures of 41 and 362 keep their former limits.

@@ -1,9 +1,21 @@
 # 2328: regression tests that may pass without their fixes
 
-Status: open, not tried.
+Status: open for the tests of 8, 9 and 1453.
 
 **Found by** a model that listed what the project's own records admit.
 
-The tests of bugs 7, 8, 9 and 32 have never been seen to fail. Those of 609, 893, 1241, 1341, 1369 and 1453 rest on one seed, on a chance refusal, or on too few runs.
+Each fix was taken out again, or the test's scenario was played at the commit that recorded the bug.
 
-**Test.** None.
+| Bug | Without the fix | Now |
+| --- | --- | --- |
+| 609 | **The test passed,** in all 5,000 seeds. Redraws had emptied it | Built, and fails in 4 seeds of 8 |
+| 893, 1341 | They rested on a chance refusal, and on a floor | Built, and fail |
+| 1369, 2034 | Their tests fail | Unchanged |
+| 7 | Wrong in 2 seeds of 60 at `21eb0294`, so 20 seeds missed it half of the time | 200 seeds |
+| 8 | Right in 30 seeds at each of `b0b83782`, `21eb0294` and `a2ca6355` | Still never seen to fail. It showed once, in a larger mesh |
+| 9 | Right in 60 seeds at each of those, and in 20 without the rule of mixers in the dark | Still never seen to fail |
+| 1453 | Not tried | |
+
+Bug 32 needed no fix, so its test is only a guard. The tests of 1241 are of its rule; the wrong count showed in one run of 100.
+
+**Lesson.** A test that needs thousands of seeds to show a bug stops showing it when the protocol moves on, and nothing says so. Build the history instead.

@@ -9,6 +9,6 @@ Status: fixed.
 **Fix.** A joiner that knows of a counted mesh, and whose mixer has no measure, gives up its turn. It then hands in, or gives its last word, like any other.
 A restarted router is left as it was, since after a power cut all would search for a mixer at once.
 
-**Test.** `TestCase/joiner-behind-a-slow-hub`, whose first seed was wrong. With 40% loss at the hub, 3 of 8,000 seeds were wrong and none is. It was not run on real processes.
+**Tests.** `TestAJoinerThatVolunteersWithoutAMeasureIsSaidToBeJoining` in `mixing` builds the history, and fails in 4 of its 8 seeds without the fix. `TestCase/joiner-behind-a-slow-hub` found it, but since its seeds were redrawn it passes without the fix. With 40% loss at the hub, 3 of 8,000 seeds were wrong and none is. It was not run on real processes.
 
 **Cost.** None: those seeds answer 12.4% for 12.5%.

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** It is one fall if the label's time lies between the loss's two answers.
 
-**Test.** That one, but only when an id is refused.
+**Tests.** `TestStatsWordsAFallThatCostAnIDAsOne` in `cli` and `TestPageWordsAFallThatCostAnIDAsOne` in `api`. Both fail without the fix.

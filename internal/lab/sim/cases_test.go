@@ -20,7 +20,7 @@ const (
 var caseEpochs = map[string]time.Duration{"outlier-on-a-poor-line": 48 * time.Second}
 
 // ownSeeds is for the cases whose bugs show in very few runs, or in all.
-var ownSeeds = map[string]int{"swamped-among-slow-links": 600, "slow-and-lossy-hub": 5000, "joiner-behind-a-slow-hub": 5000, "cut-within-a-one-way-cut": 40, "bursts-among-three": 200, "since-amid-overlapping-cuts": 300, "hub-outgrows-255-links": 3, "lone-clock-an-hour-ahead": 120}
+var ownSeeds = map[string]int{"mixer-of-a-slow-line-dies": 200, "swamped-among-slow-links": 600, "slow-and-lossy-hub": 5000, "joiner-behind-a-slow-hub": 5000, "cut-within-a-one-way-cut": 40, "bursts-among-three": 200, "since-amid-overlapping-cuts": 300, "hub-outgrows-255-links": 3, "lone-clock-an-hour-ahead": 120}
 
 // TestCase plays each history that once gave a wrong answer, or none.
 func TestCase(t *testing.T) { forEachFile(t, "testdata/cases", playCase) }

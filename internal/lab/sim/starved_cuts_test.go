@@ -8,7 +8,7 @@ import (
 // Bugs 1622 and 1623 showed in one seed of nine, and in one of 40.
 func TestNobodyIsCountedAcrossAOneWayCutAmongStarvedRouters(t *testing.T) {
 	t.Parallel()
-	for name, seeds := range map[string]uint64{"one-way-cut-beside-a-queue": 30, "late-pass-outlasts-a-one-way-cut": 100} {
+	for name, seeds := range map[string]uint64{"one-way-cut-beside-a-queue": 60, "late-pass-outlasts-a-one-way-cut": 280} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for report := range reportsOf(t, openBug{file: "testdata/" + name}.load(t), time.Minute, seeds) {

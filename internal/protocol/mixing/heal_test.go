@@ -12,7 +12,7 @@ import (
 func TestAJudgeThatSawLossDoesNotDoubtTheRoutersBackFromACut(t *testing.T) {
 	t.Parallel()
 	const routers, majority, cutAt, healAt = 64, 40, end + epoch/5, end + 2*epoch + epoch/5
-	for seed := range uint64(3) {
+	for seed := range uint64(5) {
 		w := newWorld(setting{Seed: seed, Routers: routers, Turn: 2, Latency: 40 * time.Millisecond})
 		w.runUntil(cutAt)
 		w.meddle = func(k packet) []time.Duration {
