@@ -104,7 +104,7 @@ func Start(cfg Config) (*Node, error) {
 func (n *Node) run(ctx context.Context, settings daemon.Config) error {
 	for {
 		err := n.daemon.Load().Run(ctx)
-		again := errors.Is(err, store.ErrSupplanted) || errors.Is(err, daemon.ErrBroken) && sleep.For(ctx, restartPause)
+		again := errors.Is(err, store.ErrSupplanted) || errors.Is(err, daemon.ErrStartAgain) || errors.Is(err, daemon.ErrBroken) && sleep.For(ctx, restartPause)
 		if !again {
 			return err
 		}

@@ -11,11 +11,15 @@ import (
 	"tidepool.example/tidepool/internal/store"
 )
 
-// keep does the chores that may block, after each result and every quarter epoch, until ctx ends or the data folder is supplanted.
+// keep does the chores that may block, after each result and every quarter epoch, until ctx ends or the Daemon is outdated.
 func (d *Daemon) keep(ctx context.Context) error {
 	var retries backoff
 	d.logOverruledMinGroup()
-	for !d.store.Supplanted() {
+	for {
+		if err := d.outdated(); err != nil {
+			return err
+		}
+		d.store.Refill()
 		active, _ := d.Revisions()
 		d.saveAges(active.Questions, false)
 		d.saveRevisions()
@@ -37,7 +41,6 @@ func (d *Daemon) keep(ctx context.Context) error {
 			return nil
 		}
 	}
-	return store.ErrSupplanted
 }
 
 // backoff spaces out attempts on a failing disk: soon in case it was only full for a moment, then rarely.

@@ -68,8 +68,8 @@ func (a *Allowance) Spend(now protocol.Instant, from netip.AddrPort, sender prot
 	var paid [len(accounts)]protocol.Instant
 	for i, each := range accounts {
 		until, known := a.accounts.Get(now, each.name)
-		// The last epoch's worth is kept for each process's first datagram, so that recordings of a few cannot take it.
-		reserved := known && each.name[0] == processKind && total > limit-a.epoch
+		// The last epoch's worth goes to the processes that have waited longest, so that recordings get no more turns than a joiner.
+		reserved := known && each.name[0] == processKind && total > limit-a.epoch+max(now-until, 0)/savedEpochs
 		if paid[i] = max(until, now) + a.price(each.rate); paid[i] > limit || reserved {
 			return false
 		}

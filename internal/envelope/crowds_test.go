@@ -261,3 +261,68 @@ func FuzzSealed(f *testing.F) {
 		}
 	})
 }
+
+func TestNoNumberOfDatagramsMakesANewOneARepeat(t *testing.T) {
+	for _, senders := range []int{1, 2000} {
+		_, hub := pair()
+		crowd := hub.crowd(senders, "10.0.%d.%d:7440")
+		for i := range 200_000 / min(senders, 2) {
+			if crowd[i%senders].send(hub, beat); len(hub.got) == 0 {
+				t.Fatalf("of %d senders, datagram %d was taken for a repeat", senders, i)
+			}
+			hub.got = nil
+		}
+	}
+}
+
+func TestNoNumberOfSendersLetsADatagramInAgain(t *testing.T) {
+	_, hub := pair()
+	senders := hub.crowd(2*exactRuns, "10.0.%d.%d:7440")
+	var recording [][]byte
+	for _, sender := range senders {
+		recording = append(recording, sender.seal(hub, beat))
+	}
+	for _, want := range []int{len(senders), 0} {
+		for i, datagram := range recording {
+			hub.take(senders[i], datagram)
+		}
+		if len(hub.got) > want || len(hub.got) < want-2 { // the filter may err
+			t.Errorf("%d were delivered, want %d", len(hub.got), want)
+		}
+		hub.got = nil
+	}
+}
+
+// The joiner's line loses the greetings of its first probes.
+func TestRecordingsGetNoMoreTurnsThanAJoinersRetries(t *testing.T) {
+	const steps = 240
+	for _, recorded := range []int{25, 100, 500} {
+		allowance := NewAllowance(epoch)
+		turns := make([]int, recorded+1)
+		for step := range 12 * steps {
+			for sender := range turns {
+				isJoiner := sender == recorded
+				from := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(sender >> 8), byte(sender)}), 9)
+				tries := !isJoiner || step%(steps/8) == 7
+				if tries && allowance.Spend(time.Duration(step)*epoch/steps, from, protocol.NodeID(sender+1)) && step >= 6*steps {
+					turns[sender]++
+				}
+			}
+		}
+		if fair := 6 * min(8, int(inAll)/len(turns)); turns[recorded] < fair*2/3 {
+			t.Errorf("amid recordings of %d processes the joiner had %d turns in six epochs, and its share is %d", recorded, turns[recorded], fair)
+		}
+	}
+}
+
+func TestABoxIsWornLongBeforeItsNoncesEnd(t *testing.T) {
+	a, b := pair()
+	if a.longs = longsForOutsiders - 1; a.Worn() {
+		t.Error("it is worn too soon")
+	}
+	if a.send(b, probe); !a.Worn() {
+		t.Error("it is not worn")
+	}
+	a.send(b, probe)
+	b.expect(t, "until it is replaced", "probe", "probe")
+}

@@ -226,6 +226,14 @@ func (s *sealer) open(dst []byte, now tick, datagram []byte) (l letter, err erro
 	return letter{}, err
 }
 
+// counter is the sender's number for a datagram. No other of its form and period has the same.
+func (l *letter) counter() uint32 {
+	if l.long {
+		return binary.BigEndian.Uint32(l.header[1+8:])
+	}
+	return binary.BigEndian.Uint32(l.header[:]) >> 8 % (1 << counterBits)
+}
+
 // sent is when a long datagram was sealed, if that was lately.
 func (l *letter) sent(now tick) tick {
 	return now.latest() - tick(byte(now.latest())-l.header[checkAt-1])

@@ -137,11 +137,11 @@ func (b *Box) release(at Moment, sender protocol.NodeID, n name) {
 
 // deliverHeld delivers a datagram that has been bound after all, and reports whether it did: a copy may have come since.
 func (b *Box) deliverHeld(at Moment, h *heldLetter, sent tick) bool {
-	if b.longMarks.has(sent.period(), h.mark) {
+	if b.longMarks.has(sent.period(), &h.letter) {
 		return false
 	}
 	if now := b.tick(at.Mesh); sent == h.sent(now) {
-		b.longMarks.add(now, sent.period(), h.mark)
+		b.longMarks.add(now, sent.period(), &h.letter)
 	} else {
 		b.unbound.Put(at.Uptime, h.mark, true) // a page for each wrong clock would push out those in use
 	}

@@ -2,8 +2,6 @@ package envelope
 
 import (
 	"errors"
-	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -24,28 +22,6 @@ func TestAWrongClockGetsThroughAmidStaleDatagramsFromEverywhere(t *testing.T) {
 	var failure error
 	if !slices.Contains(contact.got, "probe") {
 		failure = errors.New("the joiner's probe was not delivered")
-	}
-	testenv.KnownBug(t, 66, failure)
-}
-
-func TestNoNumberOfDatagramsMakesANewOneARepeat(t *testing.T) {
-	a, b := pair()
-	var failure error
-	for i := 0; i < 200_000 && failure == nil; i++ {
-		if a.send(b, beat); len(b.got) == 0 {
-			failure = fmt.Errorf("datagram %d was taken for a repeat", i)
-		}
-		b.got = nil
-	}
-	testenv.KnownBug(t, 66, failure)
-}
-
-func TestAProcessOutOfNoncesStillReachesStrangers(t *testing.T) {
-	a, b := pair()
-	a.longs = math.MaxUint32
-	var failure error
-	if len(a.seal(b, probe)) == 0 {
-		failure = errors.New("nothing was sealed")
 	}
 	testenv.KnownBug(t, 66, failure)
 }

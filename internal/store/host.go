@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -35,11 +36,51 @@ func hostViewOf(place string, device uint64) (view hostView) {
 	return view
 }
 
+// mountedTooEarly reports whether systemd gave the node a folder that the machine had ceased to have at that place by the node's start.
+// No other mount of the node's own need match the machine's: a container's does not.
+func (h *home) mountedTooEarly() bool {
+	given, givenErr := os.Stat(os.Getenv("STATE_DIRECTORY"))
+	locked, err := h.Stat()
+	if givenErr != nil || err != nil || !os.SameFile(given, locked) || h.host == (hostView{}) {
+		return false
+	}
+	own, machines := sourceOf("self", h.place), sourceOf("1", h.place)
+	if own.device == machines.device && own.root == machines.root {
+		return false
+	}
+	for m := range mountsOf("1") { // where the machine has no mount, it may have a link to the folder
+		shownAt := filepath.Join(m.point, strings.TrimPrefix(own.root, m.root))
+		if machines.point != h.place && m.device == own.device && isWithin(own.root, m.root) && shownAt != h.place {
+			return false
+		}
+	}
+	return true
+}
+
+// sourceOf is the mount that a process has nearest to a path, with the root of that very path.
+func sourceOf(process, path string) (nearest mountEntry) {
+	for m := range mountsOf(process) {
+		if m.leadsTo(path) && len(m.point) >= len(nearest.point) {
+			nearest = m
+		}
+	}
+	nearest.root = filepath.Join(nearest.root, strings.TrimPrefix(path, nearest.point))
+	return nearest
+}
+
 // mountEntry says that the folder root of a device shows at point.
 type mountEntry struct{ device, root, point string }
 
-func (m mountEntry) leadsTo(path string) bool {
-	return strings.HasPrefix(path+"/", strings.TrimSuffix(m.point, "/")+"/")
+func (m mountEntry) leadsTo(path string) bool { return isWithin(path, m.point) }
+
+func isWithin(path, folder string) bool {
+	return strings.HasPrefix(path+"/", strings.TrimSuffix(folder, "/")+"/")
+}
+
+// unescaped reads a path in a table of mounts.
+func unescaped(column string) string {
+	path, _ := strconv.Unquote(`"` + strings.ReplaceAll(column, `"`, `\"`) + `"`)
+	return path
 }
 
 func mountsOf(process string) iter.Seq[mountEntry] {
@@ -50,8 +91,7 @@ func mountsOf(process string) iter.Seq[mountEntry] {
 			if len(columns) < 6 {
 				continue
 			}
-			point, _ := strconv.Unquote(`"` + strings.ReplaceAll(columns[4], `"`, `\"`) + `"`)
-			if !yield(mountEntry{columns[2], columns[3], point}) {
+			if !yield(mountEntry{columns[2], unescaped(columns[3]), unescaped(columns[4])}) {
 				return
 			}
 		}

@@ -125,7 +125,10 @@ func (s *Store) tryAppend(f File, body []byte) (tried bool, err error) {
 		return false, nil
 	}
 	s.beginWrite(f)
-	return true, s.endWrite(f, true, s.inHome(func() error { return appendLine(s.path(f), line) }))
+	if err = s.inHome(func() error { return appendLine(s.path(f), line) }); err == nil {
+		s.remember(f, append(headerOf(body), body...))
+	}
+	return true, s.endWrite(f, true, err)
 }
 
 func appendLine(path string, line []byte) error {

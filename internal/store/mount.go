@@ -32,24 +32,25 @@ func homeAt(lock *os.File) *home {
 }
 
 // Supplanted reports whether the path now leads to another disk with a node's files: one that was mounted late,
-// or has come back as another device. It takes a new Store to use that.
+// or has come back as another device; or to a folder that was made anew with such files. It takes a new Store to use that.
 func (s *Store) Supplanted() bool {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	exists := func(f File) bool {
-		_, err := os.Lstat(s.path(f))
-		return err == nil
-	}
 	h := s.home.Load()
 	if h == nil {
-		return slices.ContainsFunc(Files(), func(f File) bool { return exists(f) && s.appeared(f) })
+		return slices.ContainsFunc(Files(), func(f File) bool { return s.exists(f) && s.appeared(f) })
 	}
 	if !errors.Is(h.isAt(s.dir), ErrSupplanted) {
 		return false
 	}
 	// A disk that has dropped out lays bare what is under it, which is never the later folder.
 	later := placeOf(h.File) == h.place || mountsAbove(h.place) >= h.mounts && deviceOf(os.Stat(s.dir)) != h.device
-	return later && slices.ContainsFunc(Files(), exists)
+	return (later || s.remade(h)) && slices.ContainsFunc(Files(), s.exists)
+}
+
+func (s *Store) exists(f File) bool {
+	_, err := os.Lstat(s.path(f))
+	return err == nil
 }
 
 // atHome fails unless the path leads to the folder that was locked, if one was, for the machine too. Its error never passes for that of an absent file.

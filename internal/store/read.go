@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 )
 
 const asideSuffix = ".damaged"
@@ -34,9 +35,16 @@ func Load[T any](s *Store, f File) (T, Found) {
 }
 
 func (s *Store) load(f File, parse func(raw []byte) error) Found {
-	found, fault := s.examine(f, parse)
+	var parsed []byte
+	found, fault := s.examine(f, func(raw []byte) error { parsed = raw; return parse(raw) })
+	if found == Intact {
+		s.remember(f, parsed)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.unread[f] == nil {
+		s.unreadSince[f] = time.Now()
+	}
 	delete(s.unread, f)
 	s.absent[f] = found == Absent
 	switch {
@@ -65,7 +73,7 @@ func (s *Store) examine(f File, parse func(raw []byte) error) (Found, error) {
 			return Intact, nil
 		}
 	} else if !errors.Is(err, syscall.EISDIR) {
-		return Unread, err
+		return s.examineTwin(f, parse, err)
 	}
 	if f == Record {
 		if spare, spareErr := s.restore(raw); spareErr != nil {
@@ -79,6 +87,34 @@ func (s *Store) examine(f File, parse func(raw []byte) error) (Found, error) {
 		outcome = "could not be set aside: " + err.Error()
 	}
 	return Damaged, fmt.Errorf("%s is damaged (%w) and %s%s", path, err, outcome, s.offerNote(f))
+}
+
+// examineTwin lets a current spare stand in for a file that has long been unreadable, which may then be written again.
+func (s *Store) examineTwin(f File, parse func(raw []byte) error, cause error) (Found, error) {
+	if f != Record && f != Keys || !s.LongUnread(f) || s.find(spareIsCurrent) != nil {
+		return Unread, cause
+	}
+	if spare, err := s.read(withTwin(f, nil)[1].file); err != nil || parse(spare) != nil {
+		return Unread, cause
+	}
+	_ = s.linkAside(f) // only for whoever looks into it
+	return Intact, fmt.Errorf("%s could not be read (%w), and its spare was intact", s.path(f), cause)
+}
+
+// LongUnread reports whether Load has found a file Unread for longer than a sound disk would take.
+func (s *Store) LongUnread(f File) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unread[f] != nil && time.Since(s.unreadSince[f]) >= Patience
+}
+
+// ReadsAgain reports whether Load would no longer find a file Unread. It still cannot be written until then.
+func (s *Store) ReadsAgain(f File) bool {
+	if s.ReadError(f) == nil {
+		return false
+	}
+	found, _ := s.examine(f, func([]byte) error { return nil })
+	return found != Unread
 }
 
 // examineVacancy tells a file that was never written from one that is lost.

@@ -28,6 +28,9 @@ func (s *Store) MendSpare() {
 		s.keep(SpareRecord, raw)
 	case errors.Is(err, fs.ErrNotExist):
 		s.keep(SpareRecord, []byte{})
+	case s.lastKnown(Record) != nil:
+		s.keep(Record, s.lastKnown(Record)) // which may have come from the spare
+		return
 	default:
 		return
 	}

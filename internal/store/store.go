@@ -52,10 +52,12 @@ type Store struct {
 	// home is nil while the disk will not even hold the folder.
 	home atomic.Pointer[home]
 
-	writing            sync.Mutex // held through each write; guards the next four
+	writing            sync.Mutex // held through each write; guards the next five
 	pathSynced, closed bool
 	// spareUnvouched is set from MendSpare until spareIsCurrent is there.
 	spareUnvouched bool
+	// newcomer is the folder that was last seen in the place of the locked one.
+	newcomer sighting
 	// owed has what files must hold and may not. Nil stands for no file.
 	owed map[File][]byte
 
@@ -66,6 +68,10 @@ type Store struct {
 	damaged   map[File]error
 	replaced  map[File]error // was damaged, and has been written since
 	unwritten map[File]error
+	// unreadSince has when each file in unread was first found so.
+	unreadSince map[File]time.Time
+	// known has what each file but the history held when it was last loaded or written.
+	known Contents
 	// absent has the files that Load did not find.
 	absent map[File]bool
 	// underWay is the file being written, if any, since began.
@@ -77,7 +83,7 @@ type Store struct {
 // Open creates the folder if need be and locks it against a second node.
 func Open(dir string) (*Store, error) {
 	s := &Store{
-		dir: dir, owed: map[File][]byte{}, absent: map[File]bool{},
+		dir: dir, owed: map[File][]byte{}, absent: map[File]bool{}, known: Contents{}, unreadSince: map[File]time.Time{},
 		unread: map[File]error{}, damaged: map[File]error{}, replaced: map[File]error{}, unwritten: map[File]error{},
 	}
 	lock, err := lockDir(dir)
@@ -87,7 +93,9 @@ func Open(dir string) (*Store, error) {
 	case err != nil:
 		return nil, err
 	}
-	s.home.Store(homeAt(lock))
+	if s.home.Store(homeAt(lock)); s.home.Load().mountedTooEarly() {
+		return nil, errors.Join(errLeftBehind, s.Close()) // the service's next start has the right one
+	}
 	s.removeLeftovers()
 	_ = lock.Sync() // the last node may have been killed between a rename and its sync; a failing disk shows at the next write
 	return s, nil

@@ -166,6 +166,7 @@ func (s *Store) put(toConfirm bool, versions ...version) error {
 		} else if err == nil {
 			delete(s.owed, v.file)
 			s.noteReplaced(v)
+			s.remember(v.file, v.raw)
 		}
 		outcome = cmp.Or(outcome, s.endWrite(v.file, !held, err))
 	}

@@ -61,3 +61,29 @@ func TestARouterThatWaitsForAFileTakesUpADiskThatIsMountedMeanwhile(t *testing.T
 		t.Errorf("got %s, want %s", got, confirmed)
 	}
 }
+
+func TestAFolderThatIsMadeAnewAndLeftEmptyGetsWhatTheFormerHeld(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	disk, confirmed := m.usedDisk(t)
+	r := m.start(t, disk)
+	must(t, cmp.Or(os.Rename(disk.Dir, t.TempDir()+"/former"), os.Mkdir(disk.Dir, 0o700)))
+	r.await("took a write", func() bool { return errOf(r.PatchRecord(t.Context(), []byte(`{}`))) == nil })
+	r.kill()
+	if got := m.holdingsOf(t, disk.AfterPowerCut(t)); got != confirmed {
+		t.Errorf("got %s, want %s", got, confirmed)
+	}
+}
+
+func TestAFolderThatIsCopiedIntoPlaceIsTakenUpOnceItIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	m, disk := newMesh(t), emptyDisk(t)
+	saved, confirmed := m.usedDisk(t)
+	r := m.start(t, disk, "--record", `{"loss": 0.125}`)
+	must(t, cmp.Or(os.Rename(disk.Dir, t.TempDir()+"/former"), os.CopyFS(disk.Dir, os.DirFS(saved.Dir))))
+	r.Token, _ = store.ReadToken(disk.Dir)
+	r.await("took the copy's token", func() bool { return errOf(r.PatchRecord(t.Context(), []byte(`{}`))) == nil })
+	if got := r.holdings(); got != confirmed {
+		t.Errorf("got %s, want %s", got, confirmed)
+	}
+}

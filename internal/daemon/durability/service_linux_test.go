@@ -24,15 +24,57 @@ mount --bind first data; change
 umount data; mount --bind second data; change
 `
 
-func TestAServiceWithItsOwnMountsConfirmsNothingOnADiskThatTheMachineHasLeft(t *testing.T) {
-	t.Parallel()
+// lateStart gives the node its own mount of the folder as systemd does, and changes the machine's mounts before the node runs.
+const lateStart = `
+ip link set lo up
+mkdir first second private
+mount -t tmpfs none first; mount -t tmpfs none second
+start() {
+	unshare --mount sh -ec 'mount --bind private/data first/given; mount -t tmpfs none private; mkdir private/data; mount --move first/given private/data
+		nsenter --mount=/proc/1/ns/mnt sh -ec "cd $PWD; $2"
+		STATE_DIRECTORY=$PWD/private/data exec "$0" node --mesh "$1" --data private/data --listen 127.0.0.1:7440' "$0" "$mesh" "$1" 2>log &
+	while kill -0 $! 2>/dev/null && ! "$0" status >/dev/null 2>&1; do sleep 0.05; done
+	if kill $! 2>/dev/null; then echo runs; else grep -q 'unmounted or replaced' log && echo ends || cat log; fi
+	wait
+}
+mesh=$1; mkdir first/given private/data
+start true
+start 'mount -t tmpfs none private/data'
+start true
+start 'umount private/data'
+mount --bind second private/data
+start true
+start 'umount private/data; mount --bind first private/data'
+umount private/data; rm -r private/data; ln -s ../second private/data
+start true
+`
+
+// asMachine runs a script as a machine's first process, and returns the words that it prints.
+func asMachine(t *testing.T, script string) string {
+	t.Helper()
 	testenv.NeedRoot(t)
 	testenv.NeedProgram(t, "ip")
 	cmd := exec.CommandContext(t.Context(), testenv.NeedProgram(t, "unshare"), "--net", "--pid", "--mount-proc", "--kill-child",
-		"sh", "-ec", service, testenv.Tidepool(t), newMesh(t).path)
+		"sh", "-ec", script, testenv.Tidepool(t), newMesh(t).path)
 	cmd.Dir = t.TempDir()
 	out, err := cmd.CombinedOutput()
-	if got, want := strings.Join(strings.Fields(string(out)), " "), "confirmed confirmed refused confirmed refused"; err != nil || got != want {
-		t.Errorf("got %q (%v), want %q", got, err, want)
+	if err != nil {
+		t.Errorf("the script failed: %v", err)
+	}
+	return strings.Join(strings.Fields(string(out)), " ")
+}
+
+func TestAServiceWithItsOwnMountsConfirmsNothingOnADiskThatTheMachineHasLeft(t *testing.T) {
+	t.Parallel()
+	if got, want := asMachine(t, service), "confirmed confirmed refused confirmed refused"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestAServiceDoesNotStartOnADiskThatTheMachineHasJustLeft(t *testing.T) {
+	t.Parallel()
+	testenv.NeedProgram(t, "nsenter")
+	if got, want := asMachine(t, lateStart), "runs ends runs ends runs ends runs"; got != want {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
