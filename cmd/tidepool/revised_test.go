@@ -131,3 +131,57 @@ func TestAFirstUnitUnderASkippedNumberLeavesTheNumbersCounting(t *testing.T) {
 		t.Errorf("the field's count is %+v", count)
 	}
 }
+
+// meshWithANumber has three routers, each with a number in a field that has no unit.
+func meshWithANumber(t *testing.T) (m *testMesh, routers []*router) {
+	t.Helper()
+	m = newMesh(t)
+	routers = m.grow(3)
+	first := routers[0]
+	draft := m.write("new.toml", first.query("revision", "show")+"\n[fields.down]\ntype = 'number'\n")
+	first.change("revision", "submit", m.write("signed", first.query("revision", "sign", draft, "--in", epoch.String())))
+	first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == 1 })
+	for _, r := range routers {
+		r.change("record", "set", "down=20")
+	}
+	return m, routers
+}
+
+// awaitNumbers wants all three numbers counted, some time after a revision has come into force.
+func awaitNumbers(t *testing.T, r *router, revision uint32) {
+	t.Helper()
+	since := r.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == revision && exactly(a, 3) }).Epoch.ID
+	later := r.awaitStats("moved on", func(a *tidepool.Answer) bool { return a.Epoch.ID >= since+3 && exactly(a, 3) })
+	if count := later.Fields["down"].Count; count.Value != 3 {
+		t.Errorf("the field's count is %+v", count)
+	}
+}
+
+func TestAFirstUnitThatComesLateWithNoLineageLeavesTheNumbersCounting(t *testing.T) {
+	t.Parallel()
+	m, routers := meshWithANumber(t)
+	first := routers[0]
+	edit := strings.NewReplacer("[fields.down]", "[fields.down]\nunit = 'MB/s'", "# lineage", "#")
+	draft := m.write("new.toml", edit.Replace(first.query("revision", "show")))
+	first.change("revision", "submit", m.write("signed", first.query("revision", "sign", draft, "--number", "5", "--from-epoch", "1")))
+	awaitNumbers(t, first, 5)
+}
+
+func TestARouterThatIsOffWhileAFirstUnitOvertakesARevisionKeepsItsNumber(t *testing.T) {
+	t.Parallel()
+	m, routers := meshWithANumber(t)
+	first := routers[0]
+	revise := func(old, replacement string, flags ...string) (signed string) {
+		draft := m.write("new.toml", strings.Replace(first.query("revision", "show"), old, replacement, 1))
+		signed = m.write("signed", first.query(append([]string{"revision", "sign", draft}, flags...)...))
+		first.change("revision", "submit", signed)
+		return signed
+	}
+	waiting := revise("[fields.down]", "[fields.up]\ntype = 'number'\n[fields.down]", "--in", "1h")
+	routers[2].awaitStatus("fetched the revision", func(s tidepool.Status) bool { return s.Revision.Newest == 2 })
+	routers[2].change("revision", "submit", waiting) // so that it is on disk
+	absent := routers[2].crash()
+	revise("[fields.down]", "[fields.down]\nunit = 'MB/s'", "--in", epoch.String(), "--number", "7")
+	first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == 7 })
+	awaitNumbers(t, m.start(absent), 7)
+}

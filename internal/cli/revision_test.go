@@ -50,7 +50,8 @@ func TestSigningWithoutANodeGoesByTheDraftAndTheClock(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		err = plan.completeFromDraft(d, epoch)
+		plan.follows = d.follows
+		err = plan.completeFromDraft(epoch)
 		return plan, err
 	}
 	for want, given := range map[time.Duration]*time.Duration{time.Hour: new(time.Hour), 0: new(time.Duration), 10 * epoch: nil} {

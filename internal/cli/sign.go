@@ -47,7 +47,7 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 			return fmt.Errorf("the draft differs from %s in more than its questions, and a revision carries nothing else; "+
 				"take the other keys out of it, and change them in each router's mesh file", *meshPath)
 		}
-		plan.lineage = draft.lineage
+		plan.lineage, plan.follows = draft.lineage, draft.follows
 		key, err := readSigningKey(keyPath())
 		if err != nil {
 			return err
@@ -59,13 +59,16 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 				printChanges(env.Stderr, newest, draft.questions)
 				err = mesh.CheckRemovals(newest, draft.questions, removes.has)
 			case awayFromNodes(flags, err):
-				if err = plan.completeFromDraft(draft, file.Epoch); err == nil {
+				if err = plan.completeFromDraft(file.Epoch); err == nil {
 					fmt.Fprintln(env.Stderr, "No node runs here, so this goes by this machine's clock. Removals are checked when it is submitted.")
 				}
 			}
 			if err != nil {
 				return err
 			}
+		}
+		if plan.follows != nil && *plan.follows == 0 && plan.number > 1 {
+			plan.lineage = mesh.FileLineage
 		}
 		revision, err := file.SignAfter(plan.lineage, key, uint32(plan.number), plan.fromEpoch, draft.questions, *removes...)
 		if err != nil {
@@ -94,6 +97,8 @@ type schedule struct {
 	fromEpoch int64
 	notice    *time.Duration
 	lineage   string
+	// follows is the number of the revision that it was made from, if that is known.
+	follows *uint32
 }
 
 func (s *schedule) validate() error {
@@ -106,9 +111,9 @@ func (s *schedule) validate() error {
 	return nil
 }
 
-// complete fills in what was not given, for a revision that follows the given one and is signed now.
-func (s *schedule) complete(follows uint32, now time.Time, epoch time.Duration) {
-	s.number = cmp.Or(s.number, uint64(follows)+1)
+// complete fills in what was not given, for a revision that is signed now.
+func (s *schedule) complete(now time.Time, epoch time.Duration) {
+	s.number = cmp.Or(s.number, uint64(*cmp.Or(s.follows, new(uint32)))+1)
 	if s.fromEpoch == 0 {
 		s.fromEpoch = int64(protocol.EndedBy(now.Add(*cmp.Or(s.notice, new(defaultNoticeEpochs*epoch))), epoch)) + 1
 	}
@@ -123,17 +128,17 @@ func (s *schedule) completeFromNode(ctx context.Context, client *tidepool.Client
 	case status.Mesh != file.Name:
 		return nil, fmt.Errorf("the node is in mesh %q and the mesh file is for %q", status.Mesh, file.Name)
 	}
-	s.lineage = status.Revision.Lineage
-	s.complete(newest.Number, status.MeshTime, file.Epoch)
+	s.lineage, s.follows = status.Revision.Lineage, &newest.Number
+	s.complete(status.MeshTime, file.Epoch)
 	return newest, nil
 }
 
 // completeFromDraft goes by this machine's clock and the revision that the draft says it follows.
-func (s *schedule) completeFromDraft(d draft, epoch time.Duration) error {
-	if s.number == 0 && d.follows == nil {
+func (s *schedule) completeFromDraft(epoch time.Duration) error {
+	if s.number == 0 && s.follows == nil {
 		return errors.New("no node runs here, and the file does not say which revision it follows; " +
 			"edit the output of `tidepool revision show`, or give --number, or name a node with --http")
 	}
-	s.complete(*cmp.Or(d.follows, new(uint32)), time.Now(), epoch)
+	s.complete(time.Now(), epoch)
 	return nil
 }

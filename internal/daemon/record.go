@@ -77,7 +77,7 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	}
 	defer d.changing.Unlock()
 	if held := d.withUnits(d.record); !held.Equal(d.record) { // so that no missed revision is held against the new values
-		d.unitsUnsaved = true
+		d.units.unsaved = true
 		d.useRecord(held)
 	}
 	active, newest := d.Revisions()
@@ -90,7 +90,7 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	_, objection := active.Questions.Patch(base(), object, now.Time)
 	imminent := !now.Time.Before(protocol.EpochID(newest.FromEpoch - 1).End(d.cfg.Mesh.Epoch))
 	switch {
-	case d.unitsAsOf == nil: // they come with the first answer
+	case d.units.asOf == nil: // they come with the first answer
 	case objection != nil && imminent:
 		patched = patched.WithUnits(newest.Questions)
 	default:
@@ -98,47 +98,6 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	}
 	patched = patched.Written(now)
 	return patched, d.confirmRecord(patched, now)
-}
-
-// resumeUnits holds a member's record to the questions that it stopped under, before a peer can bring others. The caller holds mu.
-func (d *Daemon) resumeUnits(now protocol.Instant) {
-	active := d.node.Status(now).Active
-	unnoted := len(d.keptRevisions.Documents) == 0 // releases before 612102d had no such file, and noted no answers
-	for _, r := range d.node.Revisions() {
-		if !r.Supersedes(active) && (unnoted || d.node.AnsweredUnder(r)) { // its clock may be wrong
-			d.unitsAsOf = r
-		}
-	}
-	if record := d.record.WithUnits(d.unitsAsOf.Questions); !record.Equal(d.record) {
-		d.record, d.unitsUnsaved = record, true
-		d.node.SetRecord(now, d.privacy.Shared(record))
-	}
-}
-
-// withUnits gives numbers without a unit that of the questions in force, or else of the newest. It waits for an answer under the former,
-// since a new router's mesh file may have units that a revision has changed, and any router's clock may be wrong.
-func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
-	now := d.enter()
-	defer d.exit(now)
-	answer, _ := d.node.Latest(now)
-	if status, last := d.node.Status(now), d.unitsAsOf; (last != nil || answer != nil) && d.node.AnsweredUnder(status.Active) {
-		if last != nil && status.Active.Number > last.Number+1 && !d.sawBegin(status.Active) {
-			r = r.Skipping(last.Questions, status.Active.Questions)
-		}
-		r, d.unitsAsOf = r.WithUnits(status.Active.Questions, status.Newest.Questions), status.Active
-	}
-	if answer != nil {
-		d.unitsAnswered = answer.Epoch
-	}
-	return r
-}
-
-// sawBegin reports whether the router was answering until about a revision's first epoch, and not long after it under other questions.
-// The numbers that the revision skips were then never in force.
-func (d *Daemon) sawBegin(r *mesh.Revision) bool {
-	const refusedIDs = 6
-	gap := protocol.EpochID(r.FromEpoch) - d.unitsAnswered
-	return d.unitsAnswered != 0 && -1 <= gap && gap <= refusedIDs
 }
 
 func (d *Daemon) confirmRecord(r mesh.Record, now mesh.Moment) error {
@@ -171,9 +130,9 @@ func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	record, now := d.withUnits(d.record), d.recordMoment()
-	learned := d.unitsUnsaved || !record.Equal(d.record)
+	learned := d.units.unsaved || !record.Equal(d.record)
 	if learned {
-		d.ages.Saved, d.unitsUnsaved = record.Stored(now, d.ages.Process), false
+		d.ages.Saved, d.units.unsaved = record.Stored(now, d.ages.Process), false
 	}
 	if learned || d.ages.Renew(record, q, now, d.cfg.Mesh.Epoch, stopping) {
 		d.store.Keep(store.Record, d.ages.Saved)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
@@ -47,7 +48,7 @@ func TestAStartWithAFastClockGivesNoNumberTheComingUnit(t *testing.T) {
 		}
 	})
 	started(t, file, dir, func(d *Daemon) {
-		if d.saveAges(file.Revision.Questions, false); d.unitsAsOf == nil || !counts(d, file.Revision.Questions) {
+		if d.saveAges(file.Revision.Questions, false); d.units.asOf == nil || !counts(d, file.Revision.Questions) {
 			t.Errorf("the record is %+v", d.Record())
 		}
 	})
@@ -72,13 +73,29 @@ func TestANumberSetJustAfterMissedRevisionsCounts(t *testing.T) {
 	started(t, file, t.TempDir(), func(d *Daemon) {
 		_, err := d.PutRecord([]byte(`{"x": 20}`))
 		now, third := d.enter(), *revision
-		third.Number, d.unitsAsOf = 3, file.Revision
+		third.Number, d.units.asOf = 3, file.Revision
 		d.node = protocol.New(protocol.Config{ // as after a heal
 			ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, &third}, Saved: protocol.Saved{Begun: []uint64{third.Digest}},
 		}, host{d}, now)
 		d.exit(now)
 		if _, again := d.PatchRecord([]byte(`{"x": 77}`)); errors.Join(err, again) != nil || !counts(d, third.Questions) {
 			t.Errorf("the record is %+v: %v, %v", d.Record(), err, again)
+		}
+	})
+}
+
+// The next answer is under the revision, but `record fields` still shows the unit before it.
+func TestANumberSetJustBeforeAChangeOfUnitIsInTheUnitShown(t *testing.T) {
+	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
+	file.Epoch = time.Hour
+	started(t, file, t.TempDir(), func(d *Daemon) {
+		now, next := d.enter(), *revision
+		next.FromEpoch, d.units.asOf = int64(protocol.EndedBy(d.node.MeshTime(now), file.Epoch))+1, file.Revision
+		d.node = protocol.New(protocol.Config{ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, &next}}, host{d}, now)
+		d.exit(now)
+		_, err := d.PutRecord([]byte(`{"x": 20}`))
+		if shown, _ := d.Revisions(); err != nil || shown.Number == 0 && (!counts(d, shown.Questions) || counts(d, next.Questions)) {
+			t.Errorf("the record is %+v: %v", d.Record(), err)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package mesh
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -15,6 +16,9 @@ const (
 	beaten        = "!"
 	maxLineage    = 40
 )
+
+// FileLineage is that of a revision which follows the mesh file's questions, though its number is not 1. It has no digest, since mesh files may differ.
+const FileLineage = "0"
 
 func (r *Revision) word() string { return fmt.Sprintf("%d:%08x", r.Number, uint32(r.Digest)) }
 
@@ -56,6 +60,27 @@ func (r *Revision) Overlooks(other *Revision) bool {
 	number, _, _ := strings.Cut(word, ":")
 	return r.Number > other.Number && !slices.Contains(words, word) && !slices.Contains(words, beaten+word) &&
 		slices.ContainsFunc(words, func(each string) bool { return strings.HasPrefix(each, number+":") })
+}
+
+// since finds among some revisions those that lie between an earlier one and r. known is false if there may be others.
+func (r *Revision) since(earlier *Revision, held []*Revision) (between []*Revision, known bool) {
+	oldest := uint64(r.Number)
+	for word := range strings.FieldsSeq(LineageIn(r.Document)) {
+		digits, _, _ := strings.Cut(word, ":")
+		number, err := strconv.ParseUint(digits, 10, 32)
+		if err != nil { // it is beaten
+			continue
+		}
+		if oldest = min(oldest, number); number <= uint64(earlier.Number) {
+			continue
+		}
+		i := slices.IndexFunc(held, func(h *Revision) bool { return h.word() == word })
+		if i < 0 {
+			return nil, false
+		}
+		between = append(between, held[i])
+	}
+	return between, oldest <= uint64(earlier.Number)+1
 }
 
 // lineageWithin is the line for as much of a lineage as fits in so many bytes.

@@ -3,6 +3,7 @@ package mesh
 import (
 	"cmp"
 	"fmt"
+	"slices"
 )
 
 // A number means nothing without its unit, and a revision converts none. So each keeps the unit that it was set in, and
@@ -31,10 +32,14 @@ func (r Record) WithUnits(all ...*Questions) Record {
 // unknownUnit is that of a number whose field may have had a unit that the router never saw.
 const unknownUnit Unit = "not known"
 
-// Skipping returns r for a router that has missed the revisions between two. A unit that only the later names may not be its field's first.
-func (r Record) Skipping(before, after *Questions) Record {
+// Skipping returns r for a router that goes from one revision to another, and may have been away while those between were in force.
+// A unit that only the later names is its field's first only if the router has held all of those, and none names another.
+func (r Record) Skipping(before, after *Revision, held []*Revision) Record {
+	between, known := after.since(before, held)
 	return r.edited(func(e *entry) {
-		if e.unit == "" && before.Field(e.name) != nil && before.Field(e.name).In() == "" && after.Field(e.name).In() != "" {
+		was, unit := before.Questions.Field(e.name), after.Questions.Field(e.name).In()
+		namesAnother := func(r *Revision) bool { return cmp.Or(r.Questions.Field(e.name).In(), unit) != unit }
+		if e.unit == "" && was != nil && was.In() == "" && unit != "" && (!known || slices.ContainsFunc(between, namesAnother)) {
 			e.unit = unknownUnit
 		}
 	})

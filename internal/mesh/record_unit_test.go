@@ -43,3 +43,47 @@ func TestANumberCountsOnlyInTheUnitThatItWasSetIn(t *testing.T) {
 		}
 	}
 }
+
+func TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother(t *testing.T) {
+	f, key, _ := signedMesh(t)
+	sign := func(number uint32, lineage, settings string) *Revision {
+		q, err := ParseQuestions([]byte("[fields.x]\ntype = 'number'\n" + settings))
+		if err != nil {
+			t.Fatal(err)
+		}
+		r, err := f.SignAfter(lineage, key, number, 1, q)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r
+	}
+	const mega, kilo = "unit = 'Mbit/s'", "unit = 'kbit/s'"
+	one := sign(1, "", "")
+	file := &Revision{Questions: one.Questions}
+	plain, same, other := sign(2, one.Lineage(nil), "min = 0"), sign(2, one.Lineage(nil), mega), sign(2, one.Lineage(nil), kilo)
+	for name, c := range map[string]struct {
+		before  *Revision
+		number  uint32
+		lineage string
+		held    []*Revision
+		counts  bool
+	}{
+		"the next":                      {one, 2, "", nil, true},
+		"a gap with no lineage":         {one, 5, "", nil, false},
+		"a gap":                         {one, 5, one.Lineage(nil), nil, true},
+		"a gap after the mesh file":     {file, 5, FileLineage, nil, true},
+		"the first was missed":          {file, 5, one.Lineage(nil), nil, false},
+		"the first was held":            {file, 5, one.Lineage(nil), []*Revision{one}, true},
+		"one between was missed":        {one, 3, plain.Lineage(nil), []*Revision{same}, false},
+		"one between names none":        {one, 3, plain.Lineage([]*Revision{other}), []*Revision{plain}, true},
+		"one between names the same":    {one, 3, same.Lineage(nil), []*Revision{same}, true},
+		"one between names another":     {one, 3, other.Lineage(nil), []*Revision{other}, false},
+		"the lineage ends before a gap": {file, 3, plain.word(), []*Revision{plain}, false},
+	} {
+		after := sign(c.number, c.lineage, mega)
+		r, err := one.Questions.ParseRecord([]byte(`{"x": 5}`), time.Time{})
+		if _, counts := after.Questions.Field("x").Current(r.Skipping(c.before, after, c.held), time.Time{}); err != nil || counts != c.counts {
+			t.Errorf("%s: it counts: %v, %v", name, counts, err)
+		}
+	}
+}
