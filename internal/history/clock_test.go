@@ -3,10 +3,13 @@ package history
 import (
 	"fmt"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 func TestABootWithAWrongClockAndOldQuestionsLeavesAFullMonthAlone(t *testing.T) {
@@ -78,6 +81,48 @@ func TestWhatIsNoLongerAskedStaysInThePointsThatHaveIt(t *testing.T) {
 	f.run(time.Hour, 40, 8, 5)
 	if counts := f.trend(tidepool.Month).Points[0].Counts; counts["r2"].Value != 5 {
 		t.Errorf("with the third region back the month begins with %v", counts)
+	}
+}
+
+// The districts fill the room for counts, which once was all that the counts of every earlier revision had too.
+func TestALargeCategoryThatComesAndGoesTakesNoCountFromEarlierPoints(t *testing.T) {
+	f := newFeed(t, time.Hour, 3)
+	f.run(day, 40, 8, 5)
+	for _, c := range []struct {
+		field  string
+		values int
+	}{{"district", 70}, {"ward", 64}, {"zone", 2}} {
+		var values []string
+		for i := range c.values {
+			values = append(values, fmt.Sprintf("'v%d'", i))
+		}
+		q, err := mesh.ParseQuestions(fmt.Appendf(nil, "locality = %[1]q\n[fields.%[1]s]\ntype = 'category'\nvalues = [%s]", c.field, strings.Join(values, ",")))
+		if err != nil {
+			t.Fatal(err)
+		}
+		counts := map[string]tidepool.Number{}
+		for _, value := range q.Field(c.field).Values {
+			counts[value] = tidepool.Number{Value: 1, Low: 1, High: 1, Served: true}
+		}
+		f.now = f.now.Add(day)
+		f.Add(&tidepool.Answer{
+			Heading: tidepool.Heading{Epoch: tidepool.Epoch{End: f.now}},
+			Figures: tidepool.Figures{Count: counts["v0"], Fields: map[string]tidepool.FieldFigures{c.field: {Counts: counts}}},
+		}, q)
+	}
+	for _, when := range []string{"before", "after"} {
+		for by, values := range map[string]int{"region": 3, "district": maxColumns, "ward": 64, "zone": 2} {
+			trend, err := f.Trend(f.now, tidepool.HistoryQuery{Period: tidepool.Month, By: by})
+			whole := func(p tidepool.Point) bool {
+				return len(p.Counts) == values && (p.Counts["v1"].Value == 1 || p.Counts["r2"].Value == 5)
+			}
+			if err != nil || !slices.ContainsFunc(trend.Points, whole) || f.Keeps(f.questions, by, "") != nil {
+				t.Errorf("%s a restart, no point has the counts by %s: %v", when, by, err)
+			}
+		}
+		if when == "before" {
+			f.restart(f.saved())
+		}
 	}
 }
 

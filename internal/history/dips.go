@@ -9,8 +9,8 @@ type dips struct {
 }
 
 // merge returns the point that stands for two of one step, with the dips that it would hide.
-func merge(old, next point, columns []column) point {
-	kept, other := old, next
+func merge(old, next point) point {
+	kept, other, columns := old, next, next.of.Columns
 	if next.outweighs(old) {
 		kept, other = next, old
 	}
@@ -19,15 +19,16 @@ func merge(old, next point, columns []column) point {
 	}
 	by := columns[0].Field // the regions come first
 	kept.Dips = dips{}
+	keptCounts, otherCounts := kept.rearranged(next.of).Counts, other.rearranged(next.of).Counts
 	for i, c := range columns {
 		if c.Field != by {
 			break
 		}
-		lowest := other.Counts[i]
+		lowest := otherCounts[i]
 		if dip, ok := old.Dips.Counts[c.Value]; ok && old.Dips.By == by && !(shortfall(dip.number(), lowest.number()).High > 0) {
 			lowest = dip
 		}
-		if shown := kept.Counts[i].number(); !lowest.number().Served || shown.Served && !exceeds(shortfall(shown, lowest.number()), shown, slightShare, 1) {
+		if shown := keptCounts[i].number(); !lowest.number().Served || shown.Served && !exceeds(shortfall(shown, lowest.number()), shown, slightShare, 1) {
 			continue
 		}
 		if kept.Dips.Counts == nil {

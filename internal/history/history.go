@@ -26,11 +26,8 @@ type History struct {
 // notes is all that a History has gathered.
 type notes struct {
 	hour, day, month series
-	// columns and measures say what each point's counts and figures are of.
-	columns  []column
-	measures []measure
-	// unasked follows them in each point.
-	unasked unasked
+	// asked is the layout of the newest answer's questions.
+	asked   *layout
 	regions vantage
 	// inherited holds the past losses of earlier programs.
 	inherited []tidepool.Loss
@@ -48,6 +45,7 @@ type notes struct {
 func New(epoch time.Duration) *History {
 	const day = 24 * time.Hour
 	return &History{epoch: epoch, notes: notes{
+		asked: &layout{},
 		hour:  series{period: time.Hour, step: epoch / 2},
 		day:   series{period: day, step: max(epoch/2, 15*time.Minute), keepFewest: true},
 		month: series{period: 30 * day, step: monthStep, keepFewest: true},
@@ -64,15 +62,15 @@ func (h *History) Add(answer *tidepool.Answer, q *mesh.Questions) {
 	if answer.Complete() {
 		h.completeAt = max(h.completeAt, answer.Epoch.End.Sub(h.startedAt))
 	}
-	h.arrange(columnsOf(q), measuresOf(q))
+	h.asked = h.asked.orFor(q)
 	now := censusOf(answer, q)
 	h.noteRegions(now)
 	h.cuts.note(now, h.epoch)
-	p := h.unasked.pad(pointOf(answer, q, h.columns, h.measures))
-	h.hour.add(p, h.columns)
+	p := pointOf(answer, q, h.asked)
+	h.hour.add(p)
 	h.hour.widen(p.End)
-	h.day.add(p, h.columns)
-	h.month.add(p, h.columns)
+	h.day.add(p)
+	h.month.add(p)
 }
 
 func (h *History) noteRegions(now census) {
@@ -94,9 +92,8 @@ func (h *History) Trend(now time.Time, q tidepool.HistoryQuery) (tidepool.Trend,
 		return tidepool.Trend{}, fmt.Errorf("the period is hour, day or month, not %q", q.Period)
 	}
 	trend := tidepool.Trend{StepSeconds: s.step.Seconds(), Points: []tidepool.Point{}}
-	all := h.layout()
 	for _, p := range s.within(now) {
-		trend.Points = append(trend.Points, p.public(all, len(h.columns), q))
+		trend.Points = append(trend.Points, p.public(h.asked, q))
 	}
 	trend.Cuts = h.cuts.public(func(c tidepool.Cut) bool { return c.Until.After(now.Add(-s.period)) && !c.Since.After(now) })
 	return trend, nil

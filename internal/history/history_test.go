@@ -360,8 +360,9 @@ func TestAMeanKeepsTheUnitOfItsOwnQuestions(t *testing.T) {
 
 func TestARefusedCountHidesNoDip(t *testing.T) {
 	of := func(x float64) count { return countOf(tidepool.Number{Value: x, Low: x, High: x, Served: true}) }
-	dipped, refused := point{Count: of(10), Counts: []count{of(2)}}, point{Count: of(9), Counts: []count{countOf(tidepool.Number{})}}
-	if got := merge(dipped, refused, []column{{Field: "region", Value: "r0"}}); got.Dips.Counts["r0"] != of(2) {
+	region := &layout{Columns: []column{{Field: "region", Value: "r0"}}}
+	dipped, refused := point{Count: of(10), Counts: []count{of(2)}, of: region}, point{Count: of(9), Counts: []count{countOf(tidepool.Number{})}, of: region}
+	if got := merge(dipped, refused); got.Dips.Counts["r0"] != of(2) {
 		t.Errorf("got %+v", got)
 	}
 }

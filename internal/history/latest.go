@@ -14,12 +14,8 @@ func (s Saved) With(l Latest) Saved {
 	if s.At.IsZero() || l.At.Before(s.At) {
 		return s
 	}
-	var earlier []point
-	for _, p := range s.Month {
-		if s.fits(p) && !l.hasStepOf(p) {
-			earlier = append(earlier, p.rearranged(layout{s.Columns, s.Measures}, layout{l.Columns, l.Measures}))
-		}
-	}
-	l.At, l.Month = s.At, append(earlier, l.Month...)
+	_, month := s.points()
+	month, earlier := flatten(slices.DeleteFunc(month, l.hasStepOf), &layout{l.Columns, l.Measures})
+	l.At, l.Month, l.Former = s.At, append(month, l.Month...), append(earlier, l.Former...)
 	return Saved(l)
 }

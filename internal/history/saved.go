@@ -15,14 +15,23 @@ type Saved struct {
 	// LabeledSince is the label's time, if the last of the cuts was open.
 	LabeledSince time.Time `json:"labeled_since,omitzero"`
 	Month        []point   `json:"month"`
-	Regions      vantage   `json:"regions,omitzero"`
+	// Former has what the month's points hold beyond Columns and Measures.
+	Former  []former `json:"former,omitempty"`
+	Regions vantage  `json:"regions,omitzero"`
 	// Past holds the losses that earlier programs listed, without their readings. At is the mesh time of such a program's daily write.
 	Past []tidepool.Loss `json:"past_losses,omitempty"`
 	At   time.Time       `json:"at,omitzero"`
 }
 
-func (s Saved) fits(p point) bool {
-	return len(p.Counts) == len(s.Columns) && len(p.Figures) == figureBytes*len(s.Measures)
+// points are those of the month that are sound.
+func (s Saved) points() (of *layout, month []point) {
+	of = &layout{s.Columns, s.Measures}
+	for _, p := range s.Month {
+		if p.of = of; of.fits(p.Counts, p.Figures) {
+			month = append(month, p.restored(s.Former))
+		}
+	}
+	return of, month
 }
 
 // Restore takes back what an earlier run saved. It forgets what this run has added so far.
@@ -31,11 +40,10 @@ func (h *History) Restore(s Saved) {
 	defer h.mu.Unlock()
 	h.notes = New(h.epoch).notes
 	h.restored = s.times()
-	h.columns, h.measures, h.regions, h.inherited, h.cuts = s.Columns, s.Measures, s.Regions, s.Past, restoreCuts(s, h.epoch)
-	for _, p := range s.Month {
-		if s.fits(p) {
-			h.month.add(p, h.columns)
-		}
+	asked, month := s.points()
+	h.asked, h.regions, h.inherited, h.cuts = asked, s.Regions, s.Past, restoreCuts(s, h.epoch)
+	for _, p := range month {
+		h.month.add(p)
 	}
 }
 
@@ -44,9 +52,9 @@ func (h *History) Saved() (s Saved, ok bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	cuts, labeledSince := h.cuts.saved()
+	month, earlier := flatten(h.month.points, h.asked)
 	return Saved{
-		Month:   slices.Clone(h.month.points),
-		Columns: slices.Concat(h.columns, h.unasked.columns), Measures: slices.Concat(h.measures, h.unasked.measures),
+		Month: month, Columns: h.asked.Columns, Measures: h.asked.Measures, Former: earlier,
 		Cuts: cuts, LabeledSince: labeledSince, Regions: h.regions, Past: h.inherited,
 	}, len(h.hour.points) > 0
 }

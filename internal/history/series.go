@@ -26,7 +26,7 @@ type series struct {
 func (s *series) stepOf(p point) int64 { return p.End.UnixMicro() / s.step.Microseconds() }
 
 // add lets points leave only to make room, so that a clock that is wrong for a while cannot wipe the month.
-func (s *series) add(p point, columns []column) {
+func (s *series) add(p point) {
 	step := s.stepOf(p)
 	i, found := slices.BinarySearchFunc(s.points, step, func(q point, step int64) int { return cmp.Compare(s.stepOf(q), step) })
 	if found {
@@ -36,7 +36,7 @@ func (s *series) add(p point, columns []column) {
 				s.points[i] = p
 			}
 		case step == s.begun || i == len(s.points)-1: // a clock that has gone back must not rewrite a step that is over
-			s.points[i] = merge(s.points[i], p, columns)
+			s.points[i] = merge(s.points[i], p)
 		}
 		return
 	}
