@@ -26,7 +26,7 @@ func GossipOf(turn *protocol.Turn, length time.Duration) tidepool.Gossip {
 		Epoch: EpochOf(turn.Epoch, length), Exchanges: turn.Exchanges, Partners: turn.Partners, Fields: map[string]tidepool.Mass{},
 	}
 	for i, e := range turn.Estimates {
-		if e.Weight > 0 {
+		if g.Fields[e.Name] = (tidepool.Mass{}); e.Weight > 0 {
 			g.Fields[e.Name] = tidepool.Mass{Value: e.Value, Weight: e.Weight, Estimate: e.Value / e.Weight, Rounds: slices.Clone(turn.Rounds[i])}
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/tally"
 )
 
 func TestGossipGivesTheLatestTurnOrWhyThereIsNone(t *testing.T) {
@@ -22,4 +24,13 @@ func TestGossipGivesTheLatestTurnOrWhyThereIsNone(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, turn)
 	}
 	send(t, connect(t, node.server().ReadOnlyHandler()), "GET", "/v1/gossip", "").want(t, 403)
+}
+
+func TestGossipHasAFieldOfWhichTheNodeHoldsNothing(t *testing.T) {
+	node, client := servingFourLines(t)
+	turn := GossipOf(&protocol.Turn{
+		Epoch: firstEpoch, Estimates: []tally.Estimate{{Name: "loss"}, {Name: "uplink_mbps", Value: 10, Weight: 0.5}}, Rounds: [][]float64{nil, {20}},
+	}, testEpoch)
+	node.change(func() { node.turn = &turn })
+	send(t, client, "GET", "/v1/gossip", "").want(t, 200, `"loss":{"value":0,"weight":0,"estimate":null}`, `"estimate":20`)
 }

@@ -42,6 +42,11 @@ func printGossip(w io.Writer, g tidepool.Gossip) error {
 	}
 	row("value", func(m tidepool.Mass) string { return digits(m.Value) })
 	row("weight", func(m tidepool.Mass) string { return digits(m.Weight) })
-	row("estimate", func(m tidepool.Mass) string { return digits(m.Estimate) })
+	row("estimate", func(m tidepool.Mass) string {
+		if m.Weight == 0 {
+			return "-"
+		}
+		return digits(m.Estimate)
+	})
 	return t.Flush()
 }
