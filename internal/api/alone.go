@@ -7,7 +7,7 @@ import (
 	"tidepool.example/tidepool"
 )
 
-// status is the node's own, with what follows from its newest answer.
+// status is the node's own, with what follows from its newest answer and its record.
 func (s *Server) status() tidepool.Status {
 	status := s.cfg.Node.Status()
 	if served, err := s.render(s.cfg.Node.Latest()); err == nil {
@@ -15,6 +15,8 @@ func (s *Server) status() tidepool.Status {
 	} else {
 		status.Alone = status.Joined && reports(status, "no_peers", "no_contacts")
 	}
+	active, _ := s.cfg.Node.Revisions()
+	status.Lapses = active.Questions.Lapses(s.cfg.Node.Record(), status.MeshTime)
 	return status
 }
 

@@ -144,6 +144,31 @@ func TestAOneOffAnswerSaysThatItsRouterIsAlone(t *testing.T) {
 	}
 }
 
+func TestAOneOffAnswerStaysAloneForAsLongAsItIsKept(t *testing.T) {
+	node := newFakeNode(t)
+	node.adjust = func(s *tidepool.Status) { s.Links = nil }
+	node.serve(node.result(firstEpoch, fourLines[:1], nil))
+	node.answer("count", fourLines[:1], 0)
+	c := connect(t, node.server().Handler())
+	for later := range protocol.EpochID(200) {
+		if must(c.Stats(t.Context())); later%70 == 0 && !must(c.Asks(t.Context()))[0].Answer.Scope.Alone {
+			t.Fatalf("after %d ids the answer is no longer that of a router alone", later)
+		}
+		node.change(func() { node.adjust = nil })
+		node.serve(node.result(firstEpoch+later+1, fourLines[:1], nil))
+	}
+}
+
+func TestPageThatIsFirstOpenedDuringARefusalShowsEachValueInItsOwnUnit(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	old := node.file.Revision.Questions
+	node.file, node.adjust = must(mesh.Parse([]byte(otherUnits))), quickPolls
+	node.newest, node.record = node.file.Revision, must(old.ParseRecord([]byte(`{"uplink_mbps": 18.5, "loss": 0.015}`), node.now)).WithUnits(old)
+	node.refuse(firstEpoch)
+	node.openPage(t).Shows("18.5Mbit/s", "1.5%")
+}
+
 func TestPageTakesTheUnitsOfARevisionThatHasWonAConflict(t *testing.T) {
 	t.Parallel()
 	node := newFakeNode(t)

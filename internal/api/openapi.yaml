@@ -728,16 +728,18 @@ components:
               median: {$ref: "#/components/schemas/Span"}
               text: {type: string, example: slower than 70–80% of routers in north}
               verdict: {type: string, example: slower than most in north}
-        lapses:
-          description: The record's values that count as missing.
-          type: array
-          items:
-            type: object
-            required: [field, why]
-            properties:
-              field: {type: string}
-              why: {type: string}
-              unit: {type: string, description: "The one that the value was set in, if the field now has another."}
+        lapses: {$ref: "#/components/schemas/Lapses"}
+
+    Lapses:
+      description: The record's values that count as missing.
+      type: array
+      items:
+        type: object
+        required: [field, why]
+        properties:
+          field: {type: string}
+          why: {type: string}
+          unit: {type: string, description: "The one that the value was set in, if the field now has another."}
 
     Prediction:
       type: object
@@ -903,7 +905,7 @@ components:
         exchanges: {type: integer}
         partners: {type: integer, description: Distinct peers among the exchanges.}
         fields:
-          description: Each number field of which the node holds any weight.
+          description: Each number field.
           type: object
           additionalProperties:
             type: object
@@ -911,7 +913,7 @@ components:
             properties:
               value: {type: number}
               weight: {type: number}
-              estimate: {type: number, description: Value over weight.}
+              estimate: {type: number, nullable: true, description: "Value over weight, or null if the node holds no weight."}
               rounds: {type: array, items: {type: number}, description: The estimate after each round.}
 
     Record:
@@ -1016,6 +1018,7 @@ components:
             properties:
               fingerprint: {type: string}
               in_use: {type: boolean}
+        lapses: {$ref: "#/components/schemas/Lapses"}
         problems:
           type: array
           items:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -104,21 +105,30 @@ type answerCache struct {
 
 	mu     sync.Mutex
 	recent [2]*rendered // most recent first
-	// unlinked outlasts the 32 epochs that a node keeps, so that an answer reads the same each time.
-	unlinked [64]struct {
-		epoch protocol.EpochID
-		was   bool
-	}
+	// linkage is oldest first. It has the epochs of the one-off answers that the node keeps, and the last keptLinkage that were asked for.
+	linkage []linkage
+}
+
+// keptLinkage outlasts the 32 epochs that a node keeps, so that an answer reads the same each time.
+const keptLinkage = 64
+
+type linkage struct {
+	epoch    protocol.EpochID
+	unlinked bool
 }
 
 // wasUnlinked reports whether the router had no link when an epoch was first asked for.
 // A mesh of one is labeled whole, and only the router knows whether others are about to be counted.
 func (c *answerCache) wasUnlinked(epoch protocol.EpochID) bool {
-	entry := &c.unlinked[uint64(epoch)%uint64(len(c.unlinked))]
-	if entry.epoch != epoch {
-		entry.epoch, entry.was = epoch, len(c.node.Status().Links) == 0
+	if i := slices.IndexFunc(c.linkage, func(l linkage) bool { return l.epoch == epoch }); i >= 0 {
+		return c.linkage[i].unlinked
 	}
-	return entry.was
+	now, runs, old := linkage{epoch, len(c.node.Status().Links) == 0}, c.node.Asks(), max(len(c.linkage)+1-keptLinkage, 0)
+	answered := slices.DeleteFunc(slices.Clone(c.linkage[:old]), func(l linkage) bool {
+		return !slices.ContainsFunc(runs, func(r protocol.Run) bool { return r.Answer != nil && r.Answer.Result.Epoch == l.epoch })
+	})
+	c.linkage = slices.Concat(answered, c.linkage[old:], []linkage{now})
+	return now.unlinked
 }
 
 // markAlone completes the scope of any kind of answer. The caller holds mu.

@@ -41,9 +41,6 @@ async function placeOf(record, answer) {
 // newer tells whether an answer is followed by another before it expires.
 export const newer = async (answer) => (await optional(`stats?after=${answer.epoch.id}`, { signal: null }))?.epoch.id > answer.epoch.id;
 
-// placed is the record as of the last answer. Only its lapses tell which values are in other units than their fields.
-let placed;
-
 // load rejects if the node does not reply. While it has no answer, the result has none either.
 export async function load(historyQuery) {
   const stats = await request("stats");
@@ -61,7 +58,5 @@ export async function load(historyQuery) {
   ]);
   const { asks } = (await optional("asks")) ?? {};
   const shared = { status, record, asks, privacy, questions, losses, history, historyQuery, now: Date.parse(status.mesh_time) };
-  if (answer) placed = { record: JSON.stringify(record), lapses: place.lapses };
-  const lapses = placed?.record === JSON.stringify(record) ? placed.lapses : [];
-  return inPercent(answer ? { ...shared, answer, endedAt, ...place } : { ...shared, refusal: body, lapses });
+  return inPercent(answer ? { ...shared, answer, endedAt, ...place } : { ...shared, refusal: body, lapses: status.lapses ?? [] });
 }
