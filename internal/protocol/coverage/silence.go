@@ -6,7 +6,7 @@ package coverage
 // and as seldom that many and asksPerReply more for each reply among them. See journal/firm-silence.md.
 const SureAsks, asksPerReply = 80, 17
 
-// As many must go to routers that have answered before, in turn to the last AimedAsks of them. Those of a search may all go to the dead, or to routers behind NAT.
+// AimedAsks reach each of the last routers that have answered before, and a proof needs SureAsks to those. Those of a search may all go to the dead, or to routers behind NAT.
 const AimedAsks = 24
 
 // Asks are the requests of some span of time, how many of them went to routers that had answered before, and how many had a prompt reply.

@@ -77,7 +77,7 @@ func (p packet) otherAddresses() (told []*router) {
 	var named []wire.Contact
 	switch m := wire.Decode(p.payload).(type) {
 	case *wire.Beat:
-		named = append(m.News, wire.Contact{Addr: m.Hint.Addr})
+		named = append([]wire.Contact{{Addr: m.Hint.Addr}}, m.News...)
 	case *wire.Welcome:
 		named = []wire.Contact{{Addr: m.Hint.Addr}}
 	}
