@@ -12,6 +12,9 @@ import (
 
 // reviewBridges is called at the start of each slot.
 func (n *Node) reviewBridges() {
+	if n.presence.ChangedWinner() {
+		n.overlay.regrouped = n.presence.Slot()
+	}
 	b, hemmed := &n.overlay.bridges, n.hemmed()
 	// The canvass is over by the middle of a pass, and the ends then have time to compare before the next.
 	if slot := n.presence.Slot(); slot%meshtime.SlotsPerPass == meshtime.SlotsPerPass/2 {
@@ -40,10 +43,15 @@ func (c *circles) note(circle wire.Circle) {
 
 // onceReachedMany is false where most are behind NAT. The peers whose mappings are still open to a router would pass for a group there.
 // It compares with the usual size, since those once reached include any that have gone.
-func (n *Node) onceReachedMany() bool { return 3*n.presence.Reachable > 2*n.env.Routers }
+// In a mesh that no table holds, no greetings have opened such mappings.
+func (n *Node) onceReachedMany() bool {
+	return 3*n.presence.Reachable > 2*n.env.Routers || !n.sampler.HoldsMesh()
+}
 
+// hemmed needs a new winner too where the contacts are only a sample. Each blackout would otherwise cost a round of trials.
 func (n *Node) hemmed() bool {
-	return n.onceReachedMany() && !n.presence.Queued() && n.sampler.Hemmed(n.presence.LatelyChangedWinner())
+	parted := n.sampler.HoldsMesh() || n.presence.Slot()-n.overlay.regrouped <= wire.HistorySlots
+	return parted && n.onceReachedMany() && !n.presence.Queued() && n.sampler.Hemmed(n.presence.LatelyChangedWinner())
 }
 
 // tryBridge takes a reply, after any link has been made of it. joins is set if that is a link to another side, and picked for any new one.

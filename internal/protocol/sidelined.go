@@ -25,7 +25,7 @@ func (n *Node) stepOutlets(p *pass) {
 // mayBeSidelined is false for a router that never reached a third of the mesh. Where most are behind NAT, every hub would pass for an outlet.
 // A lossy line would pass no trial, and the few replies to its sweep would weaken the proof that it is poor.
 func (n *Node) mayBeSidelined(e EpochID) bool {
-	return 3*n.presence.Reachable > n.size() && !n.presence.Lossy() && (!n.presence.Untroubled(e) || n.presence.Lacking()) && n.sampler.Hemmed(n.presence.LatelyChangedWinner())
+	return n.sampler.HoldsMesh() && 3*n.presence.Reachable > n.size() && !n.presence.Lossy() && (!n.presence.Untroubled(e) || n.presence.Lacking()) && n.sampler.Hemmed(n.presence.LatelyChangedWinner())
 }
 
 func (n *Node) useOutlet(p *pass, outlet wire.Peer) {

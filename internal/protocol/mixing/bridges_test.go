@@ -193,6 +193,7 @@ var shapes = []shape{
 	{"new-fan", setting{Routers: 28, Turn: 2}, 22, grown(fan), true},
 	{"new-kite", setting{Routers: 36, Turn: 2, Loss: 0.1}, 24, grown(kite), true},
 	{"forty", setting{Routers: 120, Turn: 8, Loss: 0.01}, 80, sites(1, 1), false},
+	{"large", setting{Routers: 700, Loss: 0.01}, 620, sites(1, 6), false},
 }
 
 // TestBridges plays each shape. For rates, give it -v, -bridges and -first.
@@ -212,5 +213,16 @@ func TestBridges(t *testing.T) {
 			}
 			t.Logf("%s: of %d ids, %d answered, %d apart, %d wrong", s.name, *bridgeSeeds*bridgeIDs, all.answered, all.apart, len(all.wrong))
 		})
+	}
+}
+
+// One of its six paths is used just after the others have failed, while both groups still have one winner.
+func TestASiteThatALargeMeshHasMetIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	s := shapes[len(shapes)-1]
+	s.Seed = 41307
+	for _, wrong := range s.play().wrong {
+		t.Error(wrong)
 	}
 }

@@ -17,8 +17,6 @@ const (
 	slowAsks, trialGrowth = 3, 8
 	// A trial is given up once one ask in hopelessAsks has had a reply, or after mostTrialAsks.
 	hopelessAsks, mostTrialAsks = 12, 3 * coverage.SureAsks
-	// Among more than mostTried routers a few doubts are listed, and cost no answer.
-	mostTried = 640
 )
 
 // trial is that of the present slot.
@@ -74,7 +72,7 @@ func (p *Presence) suspectsItsLine() bool {
 // and half to links that it hears, which may have poor lines themselves.
 func (p *Presence) TryLine(replier func() wire.Address, probe func(wire.Address)) {
 	e, t, v := p.env, &p.seeking.trial, p.evidenceOf(p.slot)
-	if t.over || p.size() > mostTried || !e.Due(t.dueAt) {
+	if t.over || !e.Due(t.dueAt) {
 		return
 	}
 	coming, lacking := p.slot.Coming(), v.trialLacks(t.sent)

@@ -31,7 +31,7 @@ func TestARouterThatStraysOnAVeryPoorLineProvesThatInCompany(t *testing.T) {
 		}
 		e := p.env
 		start := e.Clock.Instant(e.Schedule.SlotStart(p.slot))
-		p.Size, p.spell.metAt, p.line.loss = 30, start-time.Minute, c.loss
+		p.Size, p.spell.metAt, p.line.loss = 3000, start-time.Minute, c.loss
 		for e.Now = start; e.Now < start+e.Schedule.SlotLength(); e.Now += time.Millisecond {
 			p.TryLine(func() wire.Address { return wire.Address{} }, func(wire.Address) {
 				if e.Probes++; e.Probes%c.replyEvery == 0 {

@@ -84,9 +84,9 @@ func (b *Bridges) Try(peer wire.Peer) bool {
 	return untried
 }
 
-// Retry is Try in haste, for a peer that has given new cause. It reports false in a mesh that the table does not hold, where no link is tried.
+// Retry is Try in haste, for a peer that has given new cause. It reports false in a mesh that has never been counted.
 func (b *Bridges) Retry(s *Sampler, peer wire.Peer) bool {
-	if !s.small() {
+	if s.side.Usual == 0 {
 		return false
 	}
 	b.trials = slices.DeleteFunc(b.trials, func(t trial) bool { return t.ID == peer.ID && t.over() })
@@ -240,7 +240,7 @@ func (b *Bridges) own(s *Sampler) wire.Circle {
 	if !closed || b.uncounted > 0 || 3*live > 2*s.Count() || live <= fewBeyond {
 		return wire.GroupOf(1)
 	}
-	return wire.GroupOf(live)
+	return wire.GroupOf(live * max(s.side.Usual, s.capacity()) / s.capacity()) // a table that does not hold the mesh is a sample of it
 }
 
 func (s *Sampler) amongFew() bool { return s.Count()-s.Unanswering() <= fewBeyond }

@@ -29,10 +29,6 @@ type heardPeer struct {
 
 // Note takes any message.
 func (h *Heard) Note(s *Sampler, from wire.Address, m wire.Message) {
-	if !s.small() {
-		*h = Heard{}
-		return
-	}
 	peer := heardPeer{addr: from, at: s.env.Now}
 	if i := slices.IndexFunc(h.peers, func(p heardPeer) bool { return p.addr == from }); i >= 0 {
 		if _, answered := m.(*wire.Welcome); !answered {

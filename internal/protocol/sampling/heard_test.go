@@ -16,10 +16,17 @@ type byPort map[uint16]int
 func (b byPort) Send(to netip.AddrPort, _ wire.NodeID, _ []byte) { b[to.Port()]++ }
 
 func TestAHemmedRouterAsksAgainWhomItHasLatelyHeard(t *testing.T) {
+	for _, routers := range []int{100, 100_000} {
+		asksAgainAmong(t, routers)
+	}
+}
+
+func asksAgainAmong(t *testing.T, routers int) {
+	t.Helper()
 	const longAgo, answering, mute = 1, 2, 3
 	sent := byPort{}
 	e := env.New(1, time.Minute, sent, time.Hour)
-	s := New(&e, Side{Size: 100, Usual: 100}, nil)
+	s := New(&e, Side{Size: routers, Usual: routers}, nil)
 	var h Heard
 	h.Note(&s, contactAt(longAgo).Addr, &wire.Meet{})
 	e.Now += time.Minute

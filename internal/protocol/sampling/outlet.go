@@ -48,12 +48,15 @@ type neighbour struct {
 	replies int
 }
 
-// Hemmed reports whether the router may have lost most of a mesh that its table holds. Its search may have been lucky, so a lost link is enough beside a new winner.
+// Hemmed reports whether the router may have lost most of the mesh. Its search may have been lucky, so a lost link is enough beside a new winner.
 func (s *Sampler) Hemmed(newWinner bool) bool {
 	q := &s.search
-	return s.small() && min(s.Count(), s.side.Usual-1) > sweptAtOnce &&
+	return min(s.Count(), s.side.Usual-1) > sweptAtOnce &&
 		(q.urgent && q.asked >= scarceAfter && 2*q.found < q.asked || 3*s.Live() < 2*s.Count() || newWinner && s.scout.draws > 0)
 }
+
+// HoldsMesh reports whether the table has room for all routers.
+func (s *Sampler) HoldsMesh() bool { return s.small() }
 
 // AsksForLinks reports whether a probe's sender wants to know whom this router reaches now.
 func AsksForLinks(m *wire.Probe) bool { return m.Want == leadingLinks }
