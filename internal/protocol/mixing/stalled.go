@@ -1,6 +1,7 @@
 package mixing
 
 import (
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/presence"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
@@ -33,4 +34,30 @@ func (m *Mixer) unfitToJudge(h *wire.HandIn) bool {
 	}
 	spoiled := m.env.StalledSince(m.epoch) || m.presence.Queued() && m.presence.Hearing(m.epoch).Parted
 	return len(executors) == wire.MaxExecutors && (spoiled || presence.CameOver(&h.History, &m.measure))
+}
+
+// Leaving the stalled out keeps a few from withholding the answer of the rest. Where over mostStalled of the mixers have stalled
+// there is no such rest, and whoever is missing has more likely waited for a core than failed.
+const mostStalled = 0.5
+
+type stalls struct {
+	// share tends to that of the mixers that have stalled in the epoch, and noted is set once this one has added itself.
+	share float64
+	noted bool
+}
+
+// noteStall passes over a router that has slept for so long that it must be out.
+func (m *Mixer) noteStall() {
+	if !m.stalls.noted && m.env.StalledIn(m.epoch) && m.presence.Ran(m.epoch) {
+		m.stalls = stalls{share: min(m.stalls.share+1, 1), noted: true}
+	}
+}
+
+// lacksStalled reports whether the mesh at large has stalled, and the estimate misses a router.
+// Some may really be gone, so that holds for overdueIDs from the last answer.
+func (m *Mixer) lacksStalled() bool {
+	last, token := m.council.Memory, m.token(m.lead)
+	counted := m.expected() - float64(last.Joining)
+	short := m.balance.Weight() < token*(counted-0.5) || m.balance.Weight()+m.balance.Joining() < token*(m.expected()-0.5)
+	return short && m.stalls.share > mostStalled && m.epoch-meshtime.EpochID(last.Epoch) <= overdueIDs
 }

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/tally"
 )
 
 func TestOneStalledRouterCostsNoAnswer(t *testing.T) {
@@ -43,6 +45,59 @@ func TestTheLateRecordOfAStalledRouterCostsNoAttempt(t *testing.T) {
 		h.Routers, h.Turn = 48, 4
 		if o := mustBeRight(t, h); o.complete < h.Routers*3/4 || o.attempts() > 1 {
 			t.Errorf("seed %d: %d of %d routers have an answer, after %d attempts", seed, o.complete, h.Routers, o.attempts())
+		}
+	}
+}
+
+// stallAll holds every router up for a moment in each of so many passes' epochs, as busy cores do.
+func (w *world) stallAll(passes int) {
+	for pass := range passes {
+		for _, r := range w.routers {
+			at := end + time.Duration(pass)*epoch/2 - epoch/5 - time.Duration(w.rand.Int64N(int64(epoch/4)))
+			w.after(at-w.now, func() { r.pause(epoch / 40) })
+		}
+	}
+}
+
+// countAt is the most that the first router serves as the count of an id, or 0.
+func (w *world) countAt(id meshtime.EpochID) float64 {
+	w.runUntil(time.Duration(id+1-firstEpoch) * epoch / 2)
+	if r, _, _ := w.routers[0].node.ResultFor(w.now, id); r != nil {
+		return tally.LayoutOf(r.Revision.Questions).Count(r.Totals).High
+	}
+	return 0
+}
+
+func TestAMeshThatStallsAsAWholeLeavesNobodyOut(t *testing.T) {
+	t.Parallel()
+	for _, held := range []int{0, 1, 8} {
+		for seed := range uint64(4) {
+			w := newWorld(setting{Seed: seed, Routers: 40, Turn: 1 + int(seed%2), Latency: 10 * time.Millisecond})
+			w.stallAll(1)
+			w.runUntil(passStart - epoch/100)
+			for _, r := range w.routers[w.Routers-held:] {
+				r.pause(epoch / 6)
+			}
+			if count := w.countAt(trialEpoch); count < 40 && (count > 0 || held == 0) {
+				t.Errorf("seed %d, with %d held up through the hand-in: the count is %v", seed, held, count)
+			}
+			if count := w.countAt(trialEpoch + 3); count < 40 {
+				t.Errorf("seed %d, with %d held up: the count is %v after the stalls", seed, held, count)
+			}
+		}
+	}
+}
+
+func TestAMeshThatKeepsStallingAnswersAgainAfterACrash(t *testing.T) {
+	t.Parallel()
+	const refused = 8
+	w := newWorld(setting{Routers: 20, Latency: 10 * time.Millisecond})
+	w.stallAll(refused + 2)
+	w.runUntil(end - epoch/2 + epoch/4)
+	w.routers[19].kill()
+	for id := trialEpoch + refused; id <= trialEpoch+refused+1; id++ {
+		if count := w.countAt(id); count < 19 || count >= 20 {
+			t.Errorf("id %d has a count of %v", id-trialEpoch, count)
 		}
 	}
 }
