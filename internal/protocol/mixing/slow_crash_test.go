@@ -7,27 +7,36 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-// The router's download is slow and it has just begun to lose 29% each way, which is no blur. It crashes after the blur, so it is still owed its place.
-func TestOpenARouterOnASlowLineThatCrashesAfterTheBlurIsNotLeftOut(t *testing.T) {
+// The router's download is slow and it has just begun to lose packets each way, which is no blur. It crashes after the blur, so it is still owed its place.
+func TestARouterOnASlowLineThatCrashesAfterTheBlurIsNotLeftOut(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	var failure error
-	for seed := uint64(0); seed < 2000 && failure == nil; seed++ {
-		w := newWorld(setting{Seed: 211800 + seed, Routers: 10, Turn: 2, Latency: 10 * time.Millisecond})
-		slow := w.routers[9]
-		w.meddle = func(k packet) []time.Duration {
-			switch {
-			case (k.from == slow || k.to == slow) && w.now > end-epoch/6 && w.rand.Float64() < 0.29:
-				return nil
-			case k.to == slow:
-				return []time.Duration{epoch * 29 / 1000}
+	for name, line := range map[string]struct {
+		loss  float64
+		delay time.Duration
+		seeds uint64
+	}{"slow": {0.29, epoch * 29 / 1000, 2000}, "lossy": {0.45, epoch * 14 / 1000, 200}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range line.seeds {
+				w := newWorld(setting{Seed: 211800 + seed, Routers: 10, Turn: 2, Latency: 10 * time.Millisecond})
+				slow := w.routers[9]
+				w.meddle = func(k packet) []time.Duration {
+					switch {
+					case (k.from == slow || k.to == slow) && w.now > end-epoch/6 && w.rand.Float64() < line.loss:
+						return nil
+					case k.to == slow:
+						return []time.Duration{line.delay}
+					}
+					return []time.Duration{0}
+				}
+				w.runUntil(end + epoch/27)
+				slow.kill()
+				w.runUntil(end + epoch/3)
+				if err := w.wrongCount(); err != nil {
+					t.Error(err)
+				}
 			}
-			return []time.Duration{0}
-		}
-		w.runUntil(end + epoch/27)
-		slow.kill()
-		w.runUntil(end + epoch/3)
-		failure = w.wrongCount()
+		})
 	}
-	testenv.KnownBug(t, 2118, failure)
 }
