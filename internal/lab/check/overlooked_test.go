@@ -1,6 +1,10 @@
 package check
 
-import "testing"
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/lab/scenario"
+)
 
 func TestARefusedResultShowsWhomItOverlooks(t *testing.T) {
 	for _, c := range []struct {
@@ -17,7 +21,12 @@ func TestARefusedResultShowsWhomItOverlooks(t *testing.T) {
 		f.NoteHeld(6, "refused", []int{0, 1, 2})
 		f.NoteSealed(6, "refused")
 		c.prepare(f)
-		got := NewGrader(f.History).Report().Overlooked
+		r := NewGrader(f.History).Report()
+		gravest, _ := r.Gravest()
+		if fails := c.want > 0; (r.Verdict(scenario.File{}) != nil) != fails || (gravest.Kind == KindOverlooked) != fails {
+			t.Errorf("%s: the verdict is %v, and the gravest finding %v", c.name, r.Verdict(scenario.File{}), gravest)
+		}
+		got := r.Overlooked
 		if len(got) != c.want || c.want > 0 && got[0].Node != 3 {
 			t.Errorf("%s: got %v", c.name, got)
 		}

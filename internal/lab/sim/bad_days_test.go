@@ -55,7 +55,7 @@ func TestASideSeldomRefusesLongAfterItsCut(t *testing.T) {
 	f, refusing := openBug{file: "testdata/large-cut-on-uneven-lines"}.load(t), 0
 	for range seeds {
 		report := simulateAt(t, f, 26*time.Second, NoSabotage, 1)
-		if gravest, _ := report.Gravest(); report.Wrong > 0 {
+		if gravest, _ := report.Gravest(); report.Unsound() {
 			t.Errorf("seed %d: %v", f.Seed, gravest)
 		}
 		if aSideRefusesFrom(3)(report) != nil {

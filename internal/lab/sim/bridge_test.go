@@ -11,7 +11,7 @@ func TestGroupsKeepALinkToTheirBridge(t *testing.T) {
 	const seeds, least = 40, 0.08
 	f, answered := openBug{file: "testdata/bridge-without-a-link"}.load(t), 0.0
 	for report := range reportsOf(t, f, time.Minute, seeds) {
-		if gravest, _ := report.Gravest(); report.Wrong > 0 {
+		if gravest, _ := report.Gravest(); report.Unsound() {
 			t.Errorf("seed %d: %v", report.Seed, gravest)
 		}
 		answered += report.AnsweredShare / seeds

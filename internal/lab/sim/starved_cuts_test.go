@@ -12,7 +12,7 @@ func TestNobodyIsCountedAcrossAOneWayCutAmongStarvedRouters(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for report := range reportsOf(t, openBug{file: "testdata/" + name}.load(t), time.Minute, seeds) {
-				if gravest, _ := report.Gravest(); report.Wrong > 0 {
+				if gravest, _ := report.Gravest(); report.Unsound() {
 					t.Errorf("seed %d: %v", report.Seed, gravest)
 				}
 			}
