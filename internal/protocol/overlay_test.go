@@ -1,14 +1,11 @@
 package protocol
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
-	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol/wire"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // unheard is a Host whose packets go nowhere.
@@ -24,10 +21,6 @@ func numberedPeer(i int) wire.Peer {
 
 // Five peers that cannot mix answer a router behind a queue, early in its search.
 func TestBehindAQueueADanglingRouterJoinsOneOtherPiece(t *testing.T) {
-	questions, err := mesh.ParseQuestions([]byte("[fields.x]\ntype = 'number'\n"))
-	if err != nil {
-		t.Fatal(err)
-	}
 	var saved Saved
 	for i := range 40 {
 		saved.Contacts = append(saved.Contacts, Contact{Addr: numberedPeer(i).Addr.AddrPort()})
@@ -42,7 +35,7 @@ func TestBehindAQueueADanglingRouterJoinsOneOtherPiece(t *testing.T) {
 		"peers that are lone": {links: 1, want: 1},
 		"a standing queue":    {links: 1, winner: 34, swamped: true, want: 1},
 	} {
-		n := New(Config{ID: 1, Epoch: time.Minute, Revisions: []*mesh.Revision{{Questions: questions, Digest: 1}}, Saved: saved}, unheard{}, 0)
+		n := newUnheard(t, saved)
 		for i := range c.links {
 			n.presence.Pick(numberedPeer(i), true)
 		}
@@ -55,14 +48,8 @@ func TestBehindAQueueADanglingRouterJoinsOneOtherPiece(t *testing.T) {
 				Mesh: time.Duration(n.env.Mesh()).Milliseconds(), Joined: true, Dialable: true, Room: true, Winner: c.winner,
 			})
 		}
-		var err error
 		if got := n.presence.Count(); got != c.want {
-			err = fmt.Errorf("%s: %d links, want %d", name, got, c.want)
-		}
-		if c.want > c.links {
-			testenv.KnownBug(t, 1681, err)
-		} else if err != nil {
-			t.Error(err)
+			t.Errorf("%s: %d links, want %d", name, got, c.want)
 		}
 	}
 }
