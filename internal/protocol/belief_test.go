@@ -10,7 +10,7 @@ import (
 // All that a joiner was told of fail at once. When they are back, it still cannot know which other joiners ran meanwhile.
 func TestAnOrphanBelievesNoCountOfAnEpochThatEndedBeforeItFoundTheMesh(t *testing.T) {
 	const peers = 8
-	n := newUnheard(t, Saved{})
+	n := newUnheard(t, Saved{Outsider: true, Contacts: []Contact{{Addr: numberedPeer(0).Addr.AddrPort()}}})
 	meet := func() {
 		for i := range peers {
 			from := numberedPeer(i)

@@ -100,7 +100,9 @@ func TestAMinorityCountsAPairThatFindsItSoon(t *testing.T) {
 // A pair that has searched to the end, and in vain, sees just what it would if it were cut off. So do the rest.
 func TestAMajorityDoubtsAPairWhoseSearchWasHeldUp(t *testing.T) {
 	t.Parallel()
-	if _, err := countWithALatePair(100, 70, 9, true); err != nil {
-		t.Error(err)
+	for slots := 6; slots <= 9; slots++ {
+		if _, err := countWithALatePair(100, 70, slots, true); err != nil {
+			t.Errorf("after %d slots: %v", slots, err)
+		}
 	}
 }
