@@ -128,9 +128,9 @@ func (n *Node) canvass(why wire.Poll) {
 	n.dispute.helpAt = n.env.Now + n.env.Schedule.SlotLength()
 }
 
-// metOtherTime is when the node's side may first have met the time under dispute. A peer that has leapt before it did so up to pioneerSlots earlier.
+// metOtherTime is when the node's side may first have met the time under dispute. A peer that has leapt before it did so up to followSlots and a round earlier.
 func (n *Node) metOtherTime() Instant {
-	d, lead := &n.dispute, pioneerSlots*n.env.Schedule.SlotLength()
+	d, lead := &n.dispute, followSlots*n.env.Schedule.SlotLength()+roundHops*n.env.Patience()
 	if d.followedAt != 0 && d.followedAt > d.since-lead {
 		return min(d.since, d.followedAt-lead)
 	}

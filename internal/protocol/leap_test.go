@@ -18,13 +18,13 @@ func newUnheard(t *testing.T, saved Saved) *Node {
 	return New(Config{ID: 1, Epoch: time.Minute, Revisions: []*mesh.Revision{{Questions: questions, Digest: 1}}, Saved: saved}, unheard{}, 0)
 }
 
-// A router of a minority first hears of another time a slot after an epoch of that time has begun.
-// If a peer has told it so by leaping, its side may have been in touch with the mesh since long before.
+// A router of a minority first hears of another time just after an epoch of that time has begun.
+// If a peer has told it so by leaping, its side may have been in touch with the mesh since before.
 func TestARouterThatFollowsALeapDoubtsTheEpochThatHasJustBegun(t *testing.T) {
 	for _, follows := range []bool{false, true} {
 		n := newUnheard(t, Saved{})
 		n.presence.Answered(0)
-		for n.env.Now < 2*time.Minute+5*time.Second {
+		for n.env.Now < 2*time.Minute+3*time.Second {
 			n.Tick(n.env.Now + time.Second)
 			n.presence.Answered(n.env.Now)
 		}
