@@ -24,8 +24,8 @@ func TestARouterThatFollowsALeapDoubtsTheEpochThatHasJustBegun(t *testing.T) {
 	for _, follows := range []bool{false, true} {
 		n := newUnheard(t, Saved{})
 		n.presence.Answered(0)
-		for n.env.Now < 2*time.Minute+3*time.Second {
-			n.Tick(n.env.Now + time.Second)
+		for n.env.Now < time.Minute || time.Duration(n.env.Mesh())%(30*time.Second)/time.Second != 2 {
+			n.Tick(n.env.Now + time.Second/2)
 			n.presence.Answered(n.env.Now)
 		}
 		n.memory, n.dispute.since = Memory{Count: 3, Usual: 30, MinorityOf: 30}, n.env.Now
