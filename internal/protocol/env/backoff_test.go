@@ -114,3 +114,17 @@ func TestWhileRepliesComeLateOneRequestGoesOutInEachRoundTrip(t *testing.T) {
 		t.Errorf("%d went out in ten", sent)
 	}
 }
+
+func TestAQueueThatARouterHasAlwaysKnownStillPacesIt(t *testing.T) {
+	const queued = epoch / 50
+	e := New(1, epoch, new(counter), time.Hour)
+	e.Grant(100 * full)
+	for range 24 {
+		e.NoteTrip(queued)
+		e.BeginSlot(0, false, false)
+		e.Now += e.Schedule.SlotLength()
+	}
+	if e.NoteTrip(queued); insist(&e) > perSlot+retryBurst+1 {
+		t.Error("it retries as on a line that only loses packets")
+	}
+}
