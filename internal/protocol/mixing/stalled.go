@@ -26,14 +26,15 @@ func (m *Mixer) hearHandIn(from wire.Peer, h *wire.HandIn) {
 }
 
 // unfitToJudge reports whether the mixer's own machine may have spoiled its hearing, or it missed the end of the router's long cut,
-// while four others can judge that router.
+// while four others can judge that router. Nor has one seen the early slots that has started since. All five may have, so the last judges all the same.
 func (m *Mixer) unfitToJudge(h *wire.HandIn) bool {
-	executors := m.executors
+	executors, last := m.executors, false
 	if w := m.ward(h.Ward); w != nil {
-		executors = w.executors
+		executors, last = w.executors, w.place == wire.MaxExecutors-1
 	}
 	spoiled := m.env.StalledSince(m.epoch) || m.presence.Queued() && m.presence.Hearing(m.epoch).Parted
-	return len(executors) == wire.MaxExecutors && (spoiled || presence.CameOver(&h.History, &m.measure))
+	young := !m.presence.Ran(m.epoch) && !last
+	return len(executors) == wire.MaxExecutors && (spoiled || young || presence.CameOver(&h.History, &m.measure))
 }
 
 // Leaving the stalled out keeps a few from withholding the answer of the rest. Where over mostStalled of the mixers have stalled

@@ -22,3 +22,24 @@ func TestALittleLossCostsATurnOnlyAmongCleanLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestARouterBehindItsOwnQueueLearnsWhetherItLosesPacketsToo(t *testing.T) {
+	for name, c := range map[string]struct {
+		link  link
+		lossy bool
+	}{
+		"late beats":     {link{heard: 3, clean: true, asks: 2}, false},
+		"lost beats":     {link{heard: 3, asks: 2}, true},
+		"a shared queue": {link{heard: 3, asks: 2, slow: true}, false},
+	} {
+		p, _ := seen("66666666666666")
+		c.link.dialable = true
+		p.links, p.swamped = []link{c.link, c.link}, 1
+		for range lossSlots / 8 {
+			p.reviewLoss()
+		}
+		if p.Weak() != c.lossy {
+			t.Errorf("%s: the loss is %v", name, p.line.loss)
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package presence
 
-import "tidepool.example/tidepool/internal/protocol/meshtime"
+import (
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
 
 // A beat fills a slot if its sender heard the node in the slot before, so the first slot of a one-way cut seems shared.
 // The second may then be the only one to stray, and a further cut can hide from it all that would mark it.
@@ -11,6 +14,8 @@ type vouching struct {
 	// unvouched counts those that have not said so since, and denied is set once one has said the opposite.
 	unvouched uint16
 	denied    bool
+	// heardUnder is the slot's winner at a link that heard the node in it or in the slot before.
+	heardUnder wire.Tag
 }
 
 // awaitVouchers ends a slot.
@@ -21,6 +26,7 @@ func (p *Presence) awaitVouchers() {
 		if l.awaited = l.since < p.slot && l.heard&2 != 0 && !l.proven; l.awaited {
 			v.unvouched++
 		}
+		l.missedWinner = l.heard&3 != 0 && p.ledIn(p.slot) && l.winner.Tag() != p.winnerOf(p.slot)
 	}
 }
 
@@ -51,4 +57,30 @@ func (p *Presence) wasUnheard(slot meshtime.Slot) bool {
 	v := p.evidenceOf(slot)
 	beyondLoss := !p.Lossy() || v.denied && p.askedInVain(slot)
 	return slot < p.slot && (v.denied || v.lopsided && v.heard) && 2*int(v.unvouched) > int(v.links) && beyondLoss
+}
+
+// It takes most links only because some may be behind the same cut. One that had the measure's winner in the second slot was not.
+// If it had heard the node by that slot's end, no cut has covered both slots, whatever the other links have missed.
+
+// vouchFor is the Vouch of a beat.
+func (p *Presence) vouchFor(l *link) wire.Tag {
+	if !l.missedWinner {
+		return 0
+	}
+	return p.Settled(p.slot - 1)
+}
+
+// noteVouch takes that of a beat which was sent in the slot after this one.
+func (p *Presence) noteVouch(slot meshtime.Slot, winner wire.Tag) {
+	if winner != 0 {
+		p.evidenceOf(slot).heardUnder = winner
+	}
+}
+
+// vouched takes the mark off a slot alone for which there is such word.
+func (p *Presence) vouched(own wire.Tag, slot meshtime.Slot, measure wire.Tag) wire.Tag {
+	if own == lone|oneWay && measure != 0 && p.evidenceOf(slot).heardUnder == measure {
+		return lone
+	}
+	return own
 }

@@ -74,3 +74,14 @@ func TestAfterClosingARouterWithADoubtOnlyAsksForItsAcknowledgement(t *testing.T
 		t.Errorf("of %d packets, %d were copies, or none a query", len(r.sent), records(r.sent))
 	}
 }
+
+func TestAWeakLineIsNotPacedByAQueueOfItsOwn(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		r := newRouter(0)
+		r.Env.NoteQueue()
+		r.line.Line = Line{Lossy: true, Weak: true, Faulty: true, Shared: shared}
+		if r.line.tempo = r.chooseTempo(); r.line.unpaced() == shared {
+			t.Errorf("shared: %v, and the tempo is %d", shared, r.line.tempo)
+		}
+	}
+}
