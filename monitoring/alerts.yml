@@ -46,10 +46,10 @@ groups:
       - alert: TidepoolPartition
         expr: |
           last_over_time(tidepool_answer_partition[1d]) == 1
-          and on (job, instance) last_over_time(tidepool_converged[10m])
-          unless on (job, instance) last_over_time(tidepool_alone[10m]) == 1
-          unless on (job, instance) last_over_time(tidepool_links[10m]) == 0
-          unless on (job, instance) last_over_time(tidepool_nodes{bound="high"}[1d]) < 2
+          and on (job, instance, mesh) last_over_time(tidepool_converged[10m])
+          unless on (job, instance, mesh) last_over_time(tidepool_alone[10m]) == 1
+          unless on (job, instance, mesh) last_over_time(tidepool_links[10m]) == 0
+          unless on (job, instance, mesh) last_over_time(tidepool_nodes{bound="high"}[1d]) < 2
         labels:
           severity: warning
         annotations:

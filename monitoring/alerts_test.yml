@@ -81,6 +81,21 @@ tests:
         eval_time: 251m
         exp_samples: []
 
+  - name: a router that has moved to another mesh takes no label along, and its loneliness there hides none
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_converged{instance="moved",mesh="bench"}', values: 1x4 stale}
+      - {series: 'tidepool_answer_partition{instance="moved",mesh="bench"}', values: 1x4 stale}
+      - {series: 'tidepool_converged{instance="moved",mesh="m"}', values: _x5 1x20}
+      - {series: 'tidepool_answer_partition{instance="moved",mesh="m"}', values: _x5 0x20}
+      - {series: 'tidepool_nodes{instance="cut",mesh="bench",bound="high"}', values: 1x4 stale}
+      - {series: 'tidepool_converged{instance="cut",mesh="m"}', values: _x5 1x20}
+      - {series: 'tidepool_answer_partition{instance="cut",mesh="m"}', values: _x5 1x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidepoolPartition",alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{instance="cut"}', value: 1}]
+
   - name: a target that never answered, or is another program, is down
     interval: 1m
     input_series:

@@ -99,7 +99,7 @@ func TestFeederLeavesAloneAFieldThatOnlySharesADeviceFieldsName(t *testing.T) {
 	f := newOpenWrtFeeder(t)
 	set := filepath.Join(f.root, "set")
 	check(t, os.Remove(filepath.Join(f.bin, "tidepool")))
-	const fields = `'model category indoor, rooftop' 'firmware number' 'clients category few, many' 'uptime number %' 'uptime_days number days'`
+	const fields = `'model category indoor, rooftop' 'firmware number' 'clients category few, many' 'uptime number %' 'uptime_hours number min' 'uptime_days number days'`
 	f.replace("tidepool", fmt.Sprintf(`case $2 in fields) printf '%%s\n' %s ;; set) for last; do :; done; echo "$last" >>%q ;; esac`, fields, set))
 	f.feed(0, "--device")
 	if got := run(t, "cat", set); got != "uptime_days=1.500\n" {

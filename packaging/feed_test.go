@@ -157,7 +157,7 @@ func TestPingsThatCannotBeSentAreLost(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bin := t.TempDir()
-			writeScript(t, filepath.Join(bin, "tidepool"), "")
+			writeScript(t, filepath.Join(bin, "tidepool"), "echo loss number")
 			writeScript(t, filepath.Join(bin, "ping"), "exec "+ping+` "$@"`)
 			// The first two pings go at once and the rest a second apart, so this takes two of the seven.
 			flap := fmt.Sprintf(`ip link set lo up; ip addr add %[1]s dev lo
