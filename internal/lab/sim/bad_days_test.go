@@ -6,9 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 const badDays = "bad-days"
@@ -28,24 +26,10 @@ func TestBadDay(t *testing.T) {
 			t.Fatal(err)
 		}
 		rates := playSeeds(t, plan, seeds)
-		if f.Name == "reboots" {
-			expectThreeLostRunning(t, f, &rates.Outages)
-		}
 		if err := errors.Join(rates.Verdict(f), rates.Outages.Verdict()); err != nil {
 			t.Errorf("%s\n%v", f.Why, err)
 		}
 	})
-}
-
-// expectThreeLostRunning excuses one failure: in the third seed, single doubts in small regions cost three ids running.
-// Those still count towards the mean, and use up all that it allows, so no other seed may lose any.
-func expectThreeLostRunning(t *testing.T, f scenario.File, all *check.Outages) {
-	t.Helper()
-	f.Seed += 2
-	shows := simulateAt(t, f, 40*time.Second, NoSabotage, 1).Outages.MostRunning == 3
-	if testenv.KnownBug(t, 41, errorIf(shows, "seed %d loses 3 ids running", f.Seed)); shows && all.MostRunning == 3 {
-		all.MostRunning = 2
-	}
 }
 
 // Half of the seeds once did. One doubt still costs so small a side an id now and then.

@@ -1,6 +1,7 @@
 package mixing_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -60,7 +61,7 @@ func (s *scarceOpen) meddle(p packet) []time.Duration {
 			return nil
 		}
 	case *wire.HandIn:
-		if p.from == s.seeker && m.Unanswered > 0 {
+		if p.from == s.seeker && m.Unanswered > 0 && m.Pass() == uint16(trialEpoch&math.MaxUint16) {
 			m.Unanswered, s.handedIn = 120, true
 			wire.Encode(m, func(payload []byte) { copy(p.payload, payload) })
 		}
