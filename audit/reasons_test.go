@@ -59,10 +59,20 @@ type routerDisk struct {
 	since float64
 }
 
+// firstLine is since when a router has had both its disk and a line. No answer can have had it before.
+func (v *verdict) firstLine(r *run) float64 {
+	for _, c := range v.cuts {
+		if c.blackout && c.divides(r.node, mainland) && c.surely().touches(instant(r.remembers)) {
+			return c.surely().to
+		}
+	}
+	return r.remembers
+}
+
 // surelyNew counts the routers that a count must have had, and whose disks are newer than a moment and not the side's own.
 func (v *verdict) surelyNew(since float64, own map[routerDisk]bool, in headcount) (least float64) {
 	for _, c := range v.candidatesOf(in.view) {
-		if !c.optional && c.run.remembers > since && !own[routerDisk{c.run.node, c.run.remembers}] {
+		if !c.optional && v.firstLine(c.run) > since && !own[routerDisk{c.run.node, c.run.remembers}] {
 			least++
 		}
 	}
@@ -76,7 +86,7 @@ func (v *verdict) newcomers(earlier, later headcount) (most float64) {
 		since = earlier.end() + 1.5
 	}
 	for _, c := range v.candidatesOf(later.view) {
-		if c.run.remembers >= since || c.run.copied != nil && c.run.copied.flashed >= since {
+		if v.firstLine(c.run) >= since || c.run.copied != nil && c.run.copied.flashed >= since {
 			most++
 		}
 	}

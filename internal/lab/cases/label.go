@@ -229,9 +229,14 @@ func memberCases() []Case {
 	missed := counted("70 of 100 take in 20, who are down from then until 30 more have failed", 100,
 		fault(Crash, nodes(0, 30), 1.2, 0), fault(Join, nodes(100, 120), 2.2, 0), fault(Crash, nodes(30, 60), 4.2, 0),
 		fault(Crash, nodes(100, 120), 2.4, 5.2), fault(Join, nodes(120, 160), 5.2, 0))
+	waited := counted("60 of 100 fail, and then the lines of 60 come up that were switched on long before", 100,
+		fault(Blackout, nodes(100, 160), 0.1, 5.2), fault(Join, nodes(100, 160), 0.2, 0), fault(Crash, nodes(0, 60), 3.2, 0))
 	short := func(end float64, routers []int) Reply { return partition(99, end, routers, 100, 1.5) }
 	majority := short(2, nodes(30, 100))
+	waited = waited.seen(whole(99, 2.5, nodes(0, 100)), whole(99, 3, nodes(0, 100)), partition(99, 3.5, nodes(60, 100), 100, 3.5), partition(99, 7, nodes(60, 160), 100, 3.5))
 	return []Case{
+		waited.right("partition", partition(99, 10, nodes(60, 160), 100, 3.5)),
+		waited.wrong("whole", Label, whole(99, 10, nodes(60, 160))),
 		thinned.seen(majority, short(4, nodes(30, 120)), short(5, nodes(60, 100))).right("whole, as it had counted them", whole(99, 8, nodes(60, 160))),
 		thinned.seen(majority, short(5, nodes(60, 100))).wrong("whole, though it had never counted them", Label, whole(99, 8, nodes(60, 160))),
 		missed.seen(majority, short(4, nodes(30, 100)), short(5, nodes(60, 100))).wrong("whole", Label, whole(99, 8, nodes(60, 160))),

@@ -72,7 +72,7 @@ func (v *view) falseJoining(now showing) string {
 	return ""
 }
 
-// birth is when a router that an answer may cover got its disk. One with a wiped disk is a new router, and one with a copy may be.
+// birth is when a router that an answer may cover got its disk, and a line. One with a wiped disk is a new router, and one with a copy may be.
 type birth struct {
 	disk
 	sure bool
@@ -104,10 +104,18 @@ func (m members) with(v *view, moment time.Duration) members {
 func (e *epoch) birthOf(node int, p presence) (b birth, born bool) {
 	for _, r := range slices.Backward(e.nodes[node].runs) {
 		if !r.ownDisk && r.From <= e.From+e.blur {
-			return birth{disk{node, r.From}, p == in && !r.copiedDisk}, r.From > e.firstEnd()+e.Epoch/2
+			return birth{disk{node, e.nodes[node].firstLine(r.From)}, p == in && !r.copiedDisk}, r.From > e.firstEnd()+e.Epoch/2
 		}
 	}
 	return birth{}, false
+}
+
+// firstLine is when a router that has started first had its own line. No answer can have had it before.
+func (l *life) firstLine(started time.Duration) time.Duration {
+	for _, blackout := range touching(l.trouble().blackouts, instant(started)) {
+		started = max(started, blackout.To)
+	}
+	return started
 }
 
 // bornAfter bounds the routers in the view's answer that are new since a moment, and no members.
