@@ -123,6 +123,7 @@ func (s *Saver) lacksFactOf(current State) bool {
 	case was.Usual != 0 && is.Usual == 0,
 		countMoved(was.Count, is.Count),
 		is.JoinersOutgrow(was),
+		is.Redates(was),
 		current.Heard.Most > s.onDisk.Heard.Most+s.onDisk.Heard.Most/8,
 		is.Joining == 0 && was.JoinersOutgrow(is), // they have gone, or taken others' places
 		current.Origin.Outdates(s.onDisk.Origin),

@@ -189,3 +189,31 @@ func TestALeaveOnUnsetClocksOverridesNoLaterDisk(t *testing.T) {
 		})
 	}
 }
+
+// The disks were last written 30 hours ago, as in any steady mesh. Five of eight boot, and soon lose power again.
+func TestALabelThatBeganOnWrongClocksOutlastsABootWithRightOnes(t *testing.T) {
+	t.Parallel()
+	const steady = 30 * time.Hour
+	for name, c := range map[string]struct {
+		clocks lag
+		timed  bool
+	}{"unset, then set": {unset, true}, "slow, then set": {lag(steady), true}, "never set": {unset, false}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(8)
+				w.crash(span(0, 7)...)
+				w.now += steady
+				w.bootWith(c.clocks, span(0, 4)...)
+				if w.await(0, shortOf(8)); c.timed {
+					w.timeComes()
+					w.run(3)
+					w.await(0, shortOf(8))
+				}
+				w.crash(span(0, 4)...)
+				w.timeComes()
+				w.start(span(0, 4)...)
+				w.await(0, shortOf(8))
+			})
+		})
+	}
+}
