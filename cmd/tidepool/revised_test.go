@@ -185,3 +185,40 @@ func TestARouterThatIsOffWhileAFirstUnitOvertakesARevisionKeepsItsNumber(t *test
 	first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == 7 })
 	awaitNumbers(t, m.start(absent), 7)
 }
+
+// No answer comes before the revision, which is long overdue.
+func TestFirstRecordsKeepTheUnitThatTheirMeshHadWhenTheyJoined(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	first := m.start(m.plan(10))
+	signed := m.write("signed", first.query("revision", "sign", m.write("new.toml", strings.Replace(first.query("revision", "show"), "Mbit/s", "kbit/s", 1)), "--from-epoch", "1"))
+	second := m.start(m.plan(20, first))
+	second.awaitStatus("linked", func(s tidepool.Status) bool { return len(s.Links) > 0 })
+	first.change("revision", "submit", signed)
+	for _, r := range []*router{first, second} {
+		r.awaitProblem("value_missing")
+		contains(t, r.query("status"), "its unit is Mbit/s, and the field's is kbit/s")
+	}
+}
+
+func TestANewRoutersNumbersAreInTheUnitInForceWhenTheyAreSet(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	first := m.grow(2)[0]
+	early := m.plan(30)
+	early.Join = []string{m.address()} // its contact is not up yet
+	waiting := m.start(early)
+	draft := m.write("new.toml", strings.Replace(first.query("revision", "show"), "Mbit/s", "kbit/s", 1))
+	first.change("revision", "submit", m.write("signed", first.query("revision", "sign", draft, "--in", epoch.String())))
+	first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == 1 })
+
+	late := m.plan(0, first)
+	late.Listen, late.HTTP, late.Record = early.Join[0], early.Join[0], ""
+	m.start(late).change("record", "set", "uplink_mbps=40000") // as an installer would, at once
+	waiting.awaitProblem("value_missing")
+	contains(t, waiting.query("status"), "its unit is Mbit/s, and the field's is kbit/s")
+	since := first.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 4) })
+	if uplink := since.Fields["uplink_mbps"]; uplink.Count.Value != 1 || uplink.Mean.Value != 40000 {
+		t.Errorf("the uplinks are %+v", uplink)
+	}
+}

@@ -76,6 +76,7 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 		return mesh.Record{}, err
 	}
 	defer d.changing.Unlock()
+	d.awaitQuestions()
 	if held := d.withUnits(d.record); !held.Equal(d.record) { // so that no missed revision is held against the new values
 		d.units.unsaved = true
 		d.useRecord(held)
@@ -89,12 +90,10 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	// Numbers are in the units in force, unless the write is meant for the very next answer, under other questions.
 	_, objection := active.Questions.Patch(base(), object, now.Time)
 	imminent := !now.Time.Before(protocol.EpochID(newest.FromEpoch - 1).End(d.cfg.Mesh.Epoch))
-	switch {
-	case d.units.asOf == nil: // they come with the first answer
-	case objection != nil && imminent:
-		patched = patched.WithUnits(newest.Questions)
-	default:
-		patched = patched.WithUnits(active.Questions, newest.Questions)
+	if objection != nil && imminent {
+		patched = patched.SetIn(now.Time, newest.Questions)
+	} else {
+		patched = patched.SetIn(now.Time, active.Questions, newest.Questions)
 	}
 	patched = patched.Written(now)
 	return patched, d.confirmRecord(patched, now)

@@ -10,7 +10,6 @@ import (
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // changingUnit returns a mesh with one field, x, and a revision that is due by any clock and gives that another unit.
@@ -54,18 +53,16 @@ func TestAStartWithAFastClockGivesNoNumberTheComingUnit(t *testing.T) {
 	})
 }
 
-func TestOpenANumberSetBeforeTheFirstAnswerKeepsItsUnit(t *testing.T) {
-	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
-	started(t, file, t.TempDir(), func(d *Daemon) {
-		if _, err := d.PutRecord([]byte(`{"x": 20}`)); err != nil || !d.Status().Joined || !counts(d, file.Revision.Questions) {
-			t.Fatalf("the record is %+v: %v", d.Record(), err)
-		}
-		var failure error
-		if counts(d, revision.Questions) {
-			failure = errors.New("20 Mbit/s counts as 20 kbit/s")
-		}
-		testenv.KnownBug(t, 2161, failure)
-	})
+func TestANumberSetBeforeTheFirstAnswerKeepsItsUnit(t *testing.T) {
+	for name, contacts := range map[string][]string{"a founder": nil, "a router without a line": {"192.0.2.1:7440"}} {
+		file, revision := changingUnit(t, "Mbit/s", "kbit/s")
+		file.Contacts = contacts
+		started(t, file, t.TempDir(), func(d *Daemon) {
+			if _, err := d.PutRecord([]byte(`{"x": 20}`)); err != nil || !counts(d, file.Revision.Questions) || counts(d, revision.Questions) {
+				t.Errorf("%s: the record is %+v: %v", name, d.Record(), err)
+			}
+		})
+	}
 }
 
 func TestANumberSetJustAfterMissedRevisionsCounts(t *testing.T) {

@@ -1,11 +1,14 @@
 package daemon
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 )
 
@@ -24,5 +27,27 @@ func TestTheNumbersOfAnEarlierReleaseGetTheirUnitsOnDisk(t *testing.T) {
 	writes := d.Status().FlashWrites
 	if d.saveAges(active.Questions, false); d.Status().FlashWrites != writes {
 		t.Error("the record was written again")
+	}
+}
+
+// Releases before 612102d kept their revisions in the state, and did not note which had begun.
+func TestANumberOfAnEarlyReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
+	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
+	began := protocol.EpochID(revision.FromEpoch).End(file.Epoch)
+	for setAt, in := range map[time.Time]*mesh.Revision{began.Add(-time.Second): file.Revision, began.Add(time.Second): revision} {
+		dir := t.TempDir()
+		started(t, file, dir, func(d *Daemon) {
+			record, err := file.Revision.Questions.ParseRecord([]byte(`{"x": 20}`), setAt)
+			state := saving.State{Mesh: file.Identity(), Revisions: []string{string(revision.Document)}}
+			state.Memory.Epoch, state.Memory.Count = 1, 4
+			if err := errors.Join(err, d.store.Save(store.Record, mesh.StoredRecord(record)), d.store.Save(store.State, state)); err != nil {
+				t.Fatal(err)
+			}
+		})
+		started(t, file, dir, func(d *Daemon) {
+			if counts(d, revision.Questions) != (in == revision) || !counts(d, in.Questions) {
+				t.Errorf("set at %v, the record is %+v", setAt, d.Record())
+			}
+		})
 	}
 }

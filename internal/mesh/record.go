@@ -23,6 +23,8 @@ type entry struct {
 	name  string
 	value Value
 	unit  Unit
+	// bare is set if its field had no unit when it was set.
+	bare  bool
 	setAt int64 // Unix milliseconds; 0 if unknown
 	// since is the uptime at which it was set, or at which saved was true. That is negative for an earlier process.
 	since time.Duration

@@ -95,10 +95,12 @@ func (r Record) edited(edit func(*entry)) Record {
 	return Record{entries, r.name}
 }
 
+func (e *entry) justSet(at time.Time) bool { return e.saved == nil && e.setAt == at.UnixMilli() }
+
 // Written returns r with the values that were set at now.Time aging by the uptime.
 func (r Record) Written(now Moment) Record {
 	return r.edited(func(e *entry) {
-		if e.saved == nil && e.setAt == now.Time.UnixMilli() {
+		if e.justSet(now.Time) {
 			e.setAt, e.since = 0, now.Uptime
 		}
 	})

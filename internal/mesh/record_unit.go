@@ -4,29 +4,76 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // A number means nothing without its unit, and a revision converts none. So each keeps the unit that it was set in, and
-// counts only while its field has that one. A number that was set in none takes the first that its field is given.
+// counts only while its field has that one. A number that was set in none takes the first that its field is given,
+// and counts under none too, so that such a revision can be undone.
 
 func (f *Field) inOtherUnit(e *entry) bool {
-	return e.unit != "" && f.Kind == KindNumber && e.unit != f.In()
+	return e.unit != "" && f.Kind == KindNumber && e.unit != f.In() && (!e.bare || f.In() != "")
 }
 
 func (f *Field) whyOtherUnit(e *entry) string {
 	return fmt.Sprintf("its unit is %s, and the field's is %s; set it again", e.unit, cmp.Or(f.In(), "not named"))
 }
 
-// WithUnits returns r with a unit on each value that has none yet: that of the first of some questions that allow it.
-func (r Record) WithUnits(all ...*Questions) Record {
+// WithUnits returns r with the unit of the questions in force on each number that has none yet, whether they allow it or not.
+// A number whose field is still to come, or that was set for waiting questions which name no unit, goes by those.
+func (r Record) WithUnits(inForce *Questions, waiting ...*Questions) Record {
 	return r.edited(func(e *entry) {
-		for _, q := range all {
-			if f := q.Field(e.name); e.unit == "" && f != nil && f.Allows(e.value) {
-				e.unit = f.In()
-				return
-			}
+		f := inForce.Field(e.name)
+		if next := e.allowedBy(waiting); next != nil && (f == nil || f.Kind != KindNumber || e.bare && next.In() == "" && !f.Allows(e.value)) {
+			f = next
+		}
+		e.takeUnit(f)
+	})
+}
+
+// MeantFor returns r with each number that has no unit yet in that of the first of some questions that allow it.
+func (r Record) MeantFor(all ...*Questions) Record {
+	return r.edited(func(e *entry) { e.takeUnit(e.allowedBy(all)) })
+}
+
+// SetIn is MeantFor for the values that have just been set, at a given time.
+func (r Record) SetIn(at time.Time, all ...*Questions) Record {
+	return r.unitsOf(func(e *entry) bool { return e.justSet(at) }, func(e *entry) *Field { return e.allowedBy(all) })
+}
+
+// WithUnitsIfOlder is WithUnits for the values that, at a given uptime, have surely been there for longer than some age.
+func (r Record) WithUnitsIfOlder(age, uptime time.Duration, q *Questions) Record {
+	return r.unitsOf(func(e *entry) bool { return e.carried(uptime).Proved > age }, q.fieldOf)
+}
+
+// WithUnitsIfSetBefore is WithUnits for the values whose dates do not show them to be from a given time or later.
+func (r Record) WithUnitsIfSetBefore(at time.Time, q *Questions) Record {
+	return r.unitsOf(func(e *entry) bool { return e.setAt < at.UnixMilli() }, q.fieldOf)
+}
+
+func (r Record) unitsOf(chosen func(*entry) bool, field func(*entry) *Field) Record {
+	return r.edited(func(e *entry) {
+		if chosen(e) {
+			e.takeUnit(field(e))
 		}
 	})
+}
+
+func (q *Questions) fieldOf(e *entry) *Field { return q.Field(e.name) }
+
+func (e *entry) allowedBy(all []*Questions) *Field {
+	for _, q := range all {
+		if f := q.fieldOf(e); f != nil && f.Allows(e.value) {
+			return f
+		}
+	}
+	return nil
+}
+
+func (e *entry) takeUnit(f *Field) {
+	if e.unit == "" && f != nil && f.Kind == KindNumber && !e.value.isCategory {
+		e.unit, e.bare = f.In(), e.bare || f.In() == ""
+	}
 }
 
 // unknownUnit is that of a number whose field may have had a unit that the router never saw.
@@ -40,7 +87,7 @@ func (r Record) Skipping(before, after *Revision, held []*Revision) Record {
 		was, unit := before.Questions.Field(e.name), after.Questions.Field(e.name).In()
 		namesAnother := func(r *Revision) bool { return cmp.Or(r.Questions.Field(e.name).In(), unit) != unit }
 		if e.unit == "" && was != nil && was.In() == "" && unit != "" && (!known || slices.ContainsFunc(between, namesAnother)) {
-			e.unit = unknownUnit
+			e.unit, e.bare = unknownUnit, true
 		}
 	})
 }

@@ -23,6 +23,8 @@ func TestANumberCountsOnlyInTheUnitThatItWasSetIn(t *testing.T) {
 		{[]string{mega, mega}, true}, {[]string{mega, kilo}, false}, {[]string{mega, kilo, mega}, true}, {[]string{mega, none}, false},
 		{[]string{fraction, "unit = '%'"}, false}, {[]string{fraction, "min = 0\nmax = 100"}, false},
 		{[]string{none, mega}, true}, {[]string{none, fraction}, true}, {[]string{none, mega, kilo}, false},
+		{[]string{none, mega, none}, true}, {[]string{none, fraction, none}, true}, {[]string{none, mega, none, kilo}, false},
+		{[]string{none, mega + "\nmin = 1", kilo}, false}, {[]string{none, mega + "\nmin = 1", mega}, true},
 	} {
 		q := with(c.revisions[0])
 		first := q
@@ -85,5 +87,18 @@ func TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother(t *testing.T
 		if _, counts := after.Questions.Field("x").Current(r.Skipping(c.before, after, c.held), time.Time{}); err != nil || counts != c.counts {
 			t.Errorf("%s: it counts: %v, %v", name, counts, err)
 		}
+	}
+}
+
+func TestANumberThatOnlyAWaitingRevisionAllowsIsInThatOnesUnitThoughThatIsNone(t *testing.T) {
+	inForce, err := ParseQuestions([]byte("[fields.x]\ntype = 'number'\nmin = 0\nmax = 1"))
+	waiting, other := ParseQuestions([]byte("[fields.x]\ntype = 'number'"))
+	if err != nil || other != nil {
+		t.Fatal(err, other)
+	}
+	now := time.Now()
+	r, err := waiting.Patch(Record{}, []byte(`{"x": 40}`), now)
+	if r = r.SetIn(now, inForce, waiting).WithUnits(inForce, waiting); err != nil || len(waiting.Lapses(r, now)) != 0 {
+		t.Errorf("it lapses as %v: %v", waiting.Lapses(r, now), err)
 	}
 }

@@ -68,6 +68,11 @@ func (c *Courier) put(s source) {
 	c.sources = slices.Insert(c.sources, i, s)
 }
 
+// Busy reports whether any source has yet to be asked, or to answer.
+func (c *Courier) Busy() bool {
+	return slices.ContainsFunc(c.sources, func(s source) bool { return s.tries > 0 })
+}
+
 // Step asks the next source, if that is due.
 func (c *Courier) Step(e *env.Env, shelf Shelf) {
 	if len(c.sources) == 0 {
