@@ -126,7 +126,7 @@ func (c Client) Asks(ctx context.Context) ([]Ask, error) {
 	return reply.Asks, err
 }
 
-// StopAsk ends a question in the whole mesh.
+// StopAsk ends a question for good. Routers that are cut off end it once they are back.
 func (c Client) StopAsk(ctx context.Context, id string) (Ask, error) {
 	return write[Ask](ctx, c, http.MethodDelete, "/v1/asks/"+url.PathEscape(id), nil)
 }

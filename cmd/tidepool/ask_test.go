@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
 )
@@ -127,6 +129,46 @@ func TestQuestionsThatCannotRunAreRefusedAndOthersOutliveTheirRouter(t *testing.
 	})
 	r.change("ask", "--stop", running[0].ID)
 	contains(t, r.ask("sum(uplink_mbps) where uplink_mbps > 20"), "Matching 2 ± 0", "(too few)")
+}
+
+// The third router sleeps through the stop, and wakes among routers that have all restarted.
+func TestAStoppedQuestionStaysStoppedThoughAllWhoKnowOfItRestart(t *testing.T) {
+	t.Parallel()
+	for name, survivor := range map[string]int{"the router that confirmed it": 0, "one that had heard of it": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t)
+			routers := m.grow(3)
+			first, sleeper := routers[0], routers[2]
+			token, err := store.ReadToken(first.Node.Dir)
+			must(t, err)
+			first.Token = token
+			asked, err := first.Ask(t.Context(), []byte(first.query("ask", "--sign", "--for", "1h", "count")))
+			must(t, err)
+			awaitState := func(r *router, state string) {
+				r.await("had the question "+state, func() (any, bool) {
+					got, err := r.Asked(t.Context(), asked.ID)
+					return got, err == nil && got.State == state
+				})
+			}
+			awaitState(routers[1], tidepool.AskRunning)
+			awaitState(sleeper, tidepool.AskRunning)
+			sleeper.Pause()
+			first.change("ask", "--stop", asked.ID)
+			if survivor == 1 {
+				routers[1].await("saved the stop", func() (any, bool) {
+					text, err := os.ReadFile(filepath.Join(routers[1].Node.Dir, string(store.Word)))
+					return err, strings.Contains(string(text), "stops")
+				})
+			}
+			plans := []fleet.Node{first.crash(), routers[1].crash()}
+			// The stop waits in the sleeper's socket, until it is too old to be taken.
+			stale := time.Now().Add(2 * epoch)
+			m.start(plans[survivor]).awaitStats("answered alone", func(a *tidepool.Answer) bool { return a.Epoch.End.After(stale) })
+			sleeper.Resume()
+			awaitState(sleeper, tidepool.AskEnded)
+		})
+	}
 }
 
 func TestAQuestionEndsWhenItsReaderHasGone(t *testing.T) {

@@ -15,7 +15,8 @@ import (
 type Asker interface {
 	// Ask verifies a signed question and spreads it.
 	Ask(document []byte) (id uint32, err error)
-	StopAsking(id uint32)
+	// StopAsking ends one, and returns once that outlasts a restart.
+	StopAsking(id uint32) error
 	// Asks returns those that are running or have lately ended, the newest first.
 	Asks() []protocol.Run
 }
@@ -99,6 +100,8 @@ func (s *Server) stopAsk(r *http.Request, _ []byte) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	s.cfg.Node.StopAsking(run.ID)
+	if err := s.cfg.Node.StopAsking(run.ID); err != nil {
+		return reply{}, err
+	}
 	return s.getAsk(r, nil)
 }

@@ -26,7 +26,10 @@ func (n *fakeNode) Ask(document []byte) (uint32, error) {
 	return 0xabc, Invalid(err)
 }
 
-func (n *fakeNode) StopAsking(uint32) { n.change(func() { n.asks[len(n.asks)-1].Ended = true }) }
+func (n *fakeNode) StopAsking(uint32) error {
+	n.change(func() { n.asks[len(n.asks)-1].Ended = true })
+	return nil
+}
 
 func (n *fakeNode) Asks() (asks []protocol.Run) {
 	n.change(func() { asks = slices.Clone(n.asks) })

@@ -299,7 +299,8 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
     delete:
       operationId: stopAsk
-      summary: End it in the whole mesh
+      summary: End it; the reply comes once that is on disk
+      description: Routers that are cut off end it once they are back. If the disk fails, it is stopped all the same, but a restart could bring it back.
       security: [{token: []}]
       responses:
         "200": {$ref: "#/components/responses/Ask"}

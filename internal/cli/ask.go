@@ -55,7 +55,7 @@ func askCommand(env Env, flags *flag.FlagSet) action {
 	flags.StringVar(&a.signed, "signed", "", "ask what --sign has printed to this `FILE`; needs no key")
 	flags.BoolVar(&a.list, "list", false, "list the questions that are running or have lately ended")
 	flags.StringVar(&a.show, "show", "", "print the answers to the question with this `ID`")
-	flags.StringVar(&a.stop, "stop", "", "end the question with this `ID` in the whole mesh")
+	flags.StringVar(&a.stop, "stop", "", "end the question with this `ID`; routers that are cut off end it once they are back")
 	return a.run
 }
 

@@ -14,7 +14,7 @@ type inheritedPrivacy struct {
 // shedOriginal keeps a router that was flashed from an image from passing for the one that the image was taken from.
 // The folder is an image until it has a token, a record or a spare, so all of this reaches the disk before those.
 func (d *Daemon) shedOriginal(f *folder) {
-	if f.word != (storedWord{}) {
+	if f.word.Mesh != "" {
 		f.word = storedWord{}
 		d.store.KeepFirst(store.Word, f.word)
 	}

@@ -62,7 +62,7 @@ func TestACloneDoesNotBringItsOriginalsWord(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if (d.keptWord.Count != 0) != holdsWord {
+		if (d.keptWord.Value.Count != 0) != holdsWord {
 			t.Errorf("at start %d the word is %+v", start, d.keptWord)
 		}
 		switch start {

@@ -28,6 +28,7 @@ func (d *Daemon) keep(ctx context.Context) error {
 		}
 		d.saveState()
 		d.retireWord()
+		d.saveStops(false)
 		d.retireFounding()
 		d.keepHistory(false)
 		if !d.keeping.await(ctx) {
@@ -37,6 +38,7 @@ func (d *Daemon) keep(ctx context.Context) error {
 			d.saver.Hurry()
 			d.saveState()
 			d.retireWord()
+			d.saveStops(true)
 			d.keepHistory(true)
 			return nil
 		}

@@ -76,7 +76,7 @@ func TestOnlyTheIDTellsAMeshFromItsNamesake(t *testing.T) {
 					err = d.AcceptLosses()
 				}
 				keeps := start == 0 || c.was == c.is
-				size, word, join := d.node.Saved().Memory.Usual, d.keptWord.Count, d.cfg.Join
+				size, word, join := d.node.Saved().Memory.Usual, d.keptWord.Value.Count, d.cfg.Join
 				if err != nil || (size != 0) != keeps || (word != 0) != keeps || d.Status().Joined != keeps || len(join) == 0 {
 					t.Errorf("start %d: a usual count of %d, a word for %d, --join %q, %v", start, size, word, join, err)
 				}
@@ -121,11 +121,11 @@ func TestOneStartWithANamesakesFileLosesNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 		if cfg.Join = nil; start == 0 {
-			d.keptWord.Count = 1
-			err = errors.Join(d.store.Save(store.State, saving.State{Mesh: own.Name}), d.store.Save(store.Word, ofMesh[protocol.Word]{own.Name, d.keptWord}))
+			d.keptWord.Value.Count = 1
+			err = errors.Join(d.store.Save(store.State, saving.State{Mesh: own.Name}), d.store.Save(store.Word, ofMesh[protocol.Word]{own.Name, d.keptWord.Value}))
 		}
 		served, failure := d.history.Trend(time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC), tidepool.HistoryQuery{Period: tidepool.Month})
-		kept, atHome := [...]bool{len(served.Points) > 0, len(d.cfg.Join) > 0, d.keptWord.Count > 0}, file == own
+		kept, atHome := [...]bool{len(served.Points) > 0, len(d.cfg.Join) > 0, d.keptWord.Value.Count > 0}, file == own
 		if err := errors.Join(err, failure); err != nil || kept != [...]bool{atHome, atHome, atHome} {
 			t.Errorf("start %d: %d points, --join %q, the word %+v, %v", start, len(served.Points), d.cfg.Join, d.keptWord, err)
 		}

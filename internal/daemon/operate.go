@@ -45,15 +45,28 @@ type storedWord struct {
 	ofMesh[protocol.Word]
 	Boot   string        `json:"boot,omitempty"`
 	Uptime time.Duration `json:"uptime,omitempty"`
+	// Stops are of one-off questions. They share the file, and need no word.
+	Stops []protocol.Stop `json:"stops,omitempty"`
 }
 
 func (d *Daemon) resumeWord(now protocol.Instant, word storedWord) {
-	d.keptWord = word.Value
-	if word.Boot != "" && word.Boot == bootID() {
+	d.keptWord = word
+	d.node.ResumeStops(word.Stops)
+	switch {
+	case word.Value.Count == 0:
+	case word.Boot != "" && word.Boot == bootID():
 		d.node.ResumeWordOfAge(now, word.Value, sinceBoot()-word.Uptime)
-	} else {
+	default:
 		d.node.ResumeWord(now, word.Value)
 	}
+}
+
+func (d *Daemon) confirmWord(next storedWord) error {
+	if err := d.store.Confirm(store.Word, next); err != nil {
+		return err
+	}
+	d.keptWord = next
+	return nil
 }
 
 // AcceptLosses declares that the routers missing from this side are gone for good, and returns once that is on disk.
@@ -67,13 +80,12 @@ func (d *Daemon) AcceptLosses() error {
 	if d.exit(now); word.Count == 0 {
 		return api.ErrInNoMesh
 	}
-	stored := storedWord{ofMesh[protocol.Word]{d.cfg.Mesh.Identity(), word}, bootID(), sinceBoot()}
-	if err := d.store.Confirm(store.Word, stored); err != nil {
+	stored := storedWord{ofMesh[protocol.Word]{d.cfg.Mesh.Identity(), word}, bootID(), sinceBoot(), d.keptWord.Stops}
+	if err := d.confirmWord(stored); err != nil {
 		return err
 	}
 	now = d.enter()
 	defer d.exit(now)
-	d.keptWord = word
 	d.node.AcceptLosses(now, word)
 	return nil
 }
@@ -83,10 +95,12 @@ func (d *Daemon) retireWord() {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	now := d.enter()
-	needed := d.node.Needs(d.keptWord, d.saver.OnDisk().Memory)
+	needed := d.node.Needs(d.keptWord.Value, d.saver.OnDisk().Memory)
 	d.exit(now)
-	if d.keptWord.Count != 0 && !needed {
-		d.keptWord = protocol.Word{}
-		d.store.Keep(store.Word, ofMesh[protocol.Word]{})
+	if d.keptWord.Value.Count != 0 && !needed {
+		if d.keptWord = (storedWord{Stops: d.keptWord.Stops}); len(d.keptWord.Stops) > 0 {
+			d.keptWord.Mesh = d.cfg.Mesh.Identity()
+		}
+		d.store.Keep(store.Word, d.keptWord)
 	}
 }

@@ -34,7 +34,7 @@ func TestTheFoldersOf612102dOpenWhole(t *testing.T) {
 			if saved := d.saver.OnDisk(); saved.Memory.Count != 5 || saved.Memory.Usual != 12 || len(saved.Contacts) != 11 || len(d.store.Faults()) > 0 {
 				t.Errorf("the state is %+v, with faults %v", saved, d.store.Faults())
 			}
-			if int(d.keptWord.Count) != wordCount {
+			if int(d.keptWord.Value.Count) != wordCount {
 				t.Errorf("the operator's word is %+v", d.keptWord)
 			}
 		})

@@ -22,7 +22,7 @@ func TestARouterInNoMeshAcceptsNoLosses(t *testing.T) {
 	if err := d.AcceptLosses(); !errors.Is(err, api.ErrInNoMesh) {
 		t.Errorf("before it has joined: %v", err)
 	}
-	if err := errors.Join(d.Found(40), d.AcceptLosses()); err != nil || d.keptWord.Count != 1 {
+	if err := errors.Join(d.Found(40), d.AcceptLosses()); err != nil || d.keptWord.Value.Count != 1 {
 		t.Errorf("once it has founded a mesh, it keeps %+v: %v", d.keptWord, err)
 	}
 }

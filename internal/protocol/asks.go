@@ -41,6 +41,15 @@ func (n *Node) StopAsking(now Instant, id uint32) {
 	n.step()
 }
 
+// Stop is what a router keeps of a question that was cut short.
+type Stop = agenda.Stop
+
+// Stops lists those that are to outlast a restart.
+func (n *Node) Stops() []Stop { return n.agenda.Stops(&n.env) }
+
+// ResumeStops takes back what an earlier process has listed.
+func (n *Node) ResumeStops(stops []Stop) { n.agenda.Restore(stops) }
+
 // Asks returns the one-off questions that are running or have lately ended, the newest first.
 func (n *Node) Asks() []Run {
 	runs := n.agenda.Runs(&n.env)

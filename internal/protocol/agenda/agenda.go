@@ -1,4 +1,4 @@
-// Package agenda holds the one-off questions that a router knows, in memory only. It spreads them over the links
+// Package agenda holds the one-off questions that a router knows. Only their stops are saved. It spreads them over the links
 // (spread.go), gives the router's replies to each pass, fetches what the pass has found (findings.go), and keeps those that have ended (keep.go).
 package agenda
 
@@ -128,7 +128,7 @@ func (a *Agenda[R]) Start(e *env.Env, ask *mesh.Ask) (id uint32, err error) {
 	switch now := time.Unix(0, int64(e.Mesh())).UTC(); {
 	case now.After(ask.Expires):
 		return 0, fmt.Errorf("the question's signature expired at %s UTC, and mesh time is %s; sign it again", ask.Expires.Format(time.DateTime), now.Format(time.DateTime))
-	case a.find(r.ID) != nil:
+	case a.find(r.ID) != nil, a.findStop(r.ID) != nil:
 		return 0, errors.New("this question has just been stopped; sign it again")
 	case a.lasting(r.First) >= rider.MaxRunning:
 		return 0, fmt.Errorf("%d questions are running, which is the limit; `tidepool ask --list` shows them, and `--stop` ends one", rider.MaxRunning)

@@ -17,19 +17,65 @@ const (
 	maxKeptBytes, runBytes, stopBytes = 1 << 20, 512, 32
 )
 
-// stop is what remains of a forgotten run, for as long as a router that has missed its end could go on with it.
-type stop struct {
-	id          uint32
-	last, until meshtime.EpochID
+// Stop is what must outlast a restart of a run that was cut short, for as long as a router that has missed its end could go on with it.
+type Stop struct {
+	ID uint32 `json:"id"`
+	// Until is the last epoch as it was signed. Once is set if only one answer was wanted, so that it would soon have ended anyway.
+	Until meshtime.EpochID `json:"until"`
+	Once  bool             `json:"once,omitempty"`
 }
+
+// stop is what remains of a forgotten run.
+type stop struct {
+	Stop
+	// last is its last epoch, unless it comes from the disk. Its dates are then those of another process, and no leap moves them.
+	last     meshtime.EpochID
+	restored bool
+}
+
+// needed gives the router's clock time to be set, before a stop from the disk is judged by it.
+func (s stop) needed(e *env.Env) bool {
+	return s.Until+1 >= coming(e) || s.restored && e.Now < e.Born+keptFor
+}
+
+func (s stop) lastEpoch(e *env.Env) meshtime.EpochID {
+	if s.restored {
+		return firstAfter(e, 0) - 1
+	}
+	return s.last
+}
+
+func (r *Run[R]) stop() stop { return stop{Stop: Stop{r.ID, r.until, r.For == 0}, last: r.Last} }
 
 func (a *Agenda[R]) findStop(id uint32) *stop {
 	for i := range a.stops {
-		if a.stops[i].id == id {
+		if a.stops[i].ID == id {
 			return &a.stops[i]
 		}
 	}
 	return nil
+}
+
+// Stops lists those that the next process is to know.
+func (a *Agenda[R]) Stops(e *env.Env) (stops []Stop) {
+	for _, s := range a.stops {
+		if s.needed(e) {
+			stops = append(stops, s.Stop)
+		}
+	}
+	for _, r := range a.runs {
+		if r.Last < r.until && r.mayRunElsewhere(e) && !r.settled {
+			stops = append(stops, r.stop().Stop)
+		}
+	}
+	return stops
+}
+
+// Restore takes back what Stops has listed.
+func (a *Agenda[R]) Restore(stops []Stop) {
+	for _, s := range stops {
+		a.stops = append(a.stops, stop{Stop: s, restored: true})
+	}
 }
 
 func (a *Agenda[R]) keptBytes() int {
@@ -47,11 +93,11 @@ func (a *Agenda[R]) forget(e *env.Env) {
 	a.runs = slices.DeleteFunc(a.runs, func(r *Run[R]) bool {
 		over := e.Mesh() > e.Schedule.End(r.Last+1).Add(keptFor) && (!r.mayRunElsewhere(e) || e.Now > r.shortenedAt+keptFor)
 		if over && r.mayRunElsewhere(e) {
-			a.stops = append(a.stops, stop{r.ID, r.Last, r.until})
+			a.stops = append(a.stops, r.stop())
 		}
 		return over
 	})
-	a.stops = slices.DeleteFunc(a.stops, func(s stop) bool { return s.until+1 < coming(e) })
+	a.stops = slices.DeleteFunc(a.stops, func(s stop) bool { return !s.needed(e) })
 	if a.Idle() {
 		*a = Agenda[R]{stops: a.stops, offset: a.offset}
 	}

@@ -34,6 +34,43 @@ func TestAStopEndsAQuestionOnThoseThatWereDeafForAnyTime(t *testing.T) {
 	}
 }
 
+func TestAStopOutlastsARestartOfAllWhoKnowOfIt(t *testing.T) {
+	const today = 30 * time.Minute
+	for name, clockAtBoot := range map[string]time.Duration{"right": today, "unset": 0, "fast": today + 48*time.Hour} {
+		c := newChain(4)
+		for _, r := range c.routers {
+			r.leap(today)
+		}
+		first := c.routers[0]
+		id, err := first.Start(&first.env, c.sign(t, "count", time.Hour))
+		if c.run(epoch); err == nil && c.running() != 4 {
+			t.Fatalf("%d of 4 routers have it", c.running())
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		c.deaf = c.routers[3]
+		first.Stop(&first.env, id)
+		saved := first.Stops(&first.env)
+		for i := range 3 {
+			c.boot(i)
+			c.routers[i].leap(clockAtBoot)
+		}
+		first = c.routers[0]
+		first.Restore(saved)
+		c.run(epoch)
+		for _, r := range c.routers[:3] {
+			r.leap(today - clockAtBoot)
+		}
+		c.deaf = nil
+		if c.run(2 * epoch); c.running() != 0 {
+			t.Errorf("%s clock: %d routers go on with it", name, c.running())
+		}
+		if c.run(time.Hour); len(first.Stops(&first.env)) != 0 {
+			t.Errorf("%s clock: the stop is never forgotten", name)
+		}
+	}
+}
+
 func TestNoQuestionIsForgottenEarlyAndAFullRouterSaysSo(t *testing.T) {
 	c := newChain(2)
 	r := c.routers[0]

@@ -15,7 +15,9 @@ func (a *Agenda[R]) FollowLeap(e *env.Env) {
 		r.retellAt = e.Now + s.Part(1) // a link that has yet to leap would move its Last twice
 	}
 	for i := range a.stops {
-		a.stops[i].last, a.stops[i].until = a.stops[i].last+is-was, a.stops[i].until+is-was
+		if s := &a.stops[i]; !s.restored {
+			s.last, s.Until = s.last+is-was, s.Until+is-was
+		}
 	}
 	a.offset, a.spreadAt = e.Clock.At(0), 0
 }

@@ -91,7 +91,7 @@ func (a *Agenda[R]) OnAsking(e *env.Env, from wire.Peer, m *wire.Asking, verify 
 	// One that it has no use for, or has refused, it claims to know, so that it is left in peace.
 	reply := &wire.Asking{ID: m.ID, First: m.First, Last: m.Last, Lacks: len(m.Document) == 0 && last+1 >= coming(e)}
 	if stopped != nil {
-		reply.Last, reply.Lacks = int64(min(last, stopped.last)), false
+		reply.Last, reply.Lacks = int64(min(last, stopped.lastEpoch(e))), false
 	}
 	if r != nil {
 		a.shorten(e, r, last)
