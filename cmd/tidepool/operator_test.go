@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/mesh"
 )
 
@@ -159,4 +160,28 @@ func TestPartitionLabelOutlivesRestartsUntilLossesAreAccepted(t *testing.T) {
 	a.refuses("2 of the usual 6", "accept-losses")
 	a.change("accept-losses", "--force")
 	b.awaitStats("was whole", scoped(tidepool.ScopeWhole))
+}
+
+// The first router is off while the mesh doubles. After a power cut only those boot that it knows.
+func TestAForcedWordBeforeAnyAnswerCoversLostRoutersThatItsRouterNeverKnew(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	routers := m.grow(3)
+	plans := []fleet.Node{routers[0].crash()}
+	for range 4 {
+		routers = append(routers, m.start(m.plan(20, routers[1])))
+	}
+	for _, r := range routers[1:3] {
+		counted := r.awaitStats("counted six", func(a *tidepool.Answer) bool { return exactly(a, 6) && a.Scope.Kind == tidepool.ScopeWhole })
+		r.awaitStats("had time to save that", func(a *tidepool.Answer) bool { return a.Epoch.ID > counted.Epoch.ID+1 })
+	}
+	for _, r := range routers[1:] {
+		plans = append(plans, r.crash())
+	}
+	first, second, third := m.start(plans[0]), m.start(plans[1]), m.start(plans[2])
+	for _, r := range []*router{first, second, third} {
+		r.awaitStatus("linked", func(s tidepool.Status) bool { return len(s.Links) == 2 })
+	}
+	first.change("accept-losses", "--force")
+	second.awaitStats("was whole", func(a *tidepool.Answer) bool { return exactly(a, 3) && a.Scope.Kind == tidepool.ScopeWhole })
 }

@@ -75,6 +75,7 @@ func (d *Daemon) AcceptLosses() error {
 		return err
 	}
 	defer d.changing.Unlock()
+	d.callRoll()
 	now := d.enter()
 	word := d.node.WordFor(now)
 	if d.exit(now); word.Count == 0 {
@@ -88,6 +89,21 @@ func (d *Daemon) AcceptLosses() error {
 	defer d.exit(now)
 	d.node.AcceptLosses(now, word)
 	return nil
+}
+
+// callRoll finds out who is there, if no answer shows that.
+func (d *Daemon) callRoll() {
+	now := d.enter()
+	d.node.CallRoll(now)
+	d.exit(now)
+	calling := func() bool {
+		now := d.enter()
+		defer d.exit(now)
+		return d.node.CallingRoll(now)
+	}
+	for calling() {
+		time.Sleep(5 * time.Millisecond)
+	}
 }
 
 // retireWord clears a word that has done its work, so that no later start gives it to another side.

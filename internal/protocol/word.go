@@ -1,6 +1,13 @@
 package protocol
 
-import "time"
+import (
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/scope"
+)
+
+// knewAll is the Knew of a word after a complete roll call: however many the side has had, those that did not answer are missing.
+const knewAll = 1<<28 - 1
 
 // heldWord is an operator's word that the router hands in.
 type heldWord struct {
@@ -74,7 +81,7 @@ func (n *Node) WordFor(now Instant) Word {
 	if n.launching() {
 		word = n.wordBeforeAnyCount(today - 1)
 	} else if n.memory.Epoch != 0 && n.newest(now) == nil {
-		word = n.wordBySilence(today - 1)
+		word = n.wordBySilence(today-1, n.calledRoll(now))
 	}
 	if n.label.disk != nil && !n.label.accompanied && (word.Count == 1 || !n.label.heard) {
 		word.Term = today
@@ -83,17 +90,20 @@ func (n *Node) WordFor(now Instant) Word {
 }
 
 // wordBySilence lets what the router sees stand in for an answer, dated no later than any that may still come.
-func (n *Node) wordBySilence(date int64) Word {
+func (n *Node) wordBySilence(date int64, called scope.Roll) Word {
 	m := n.memory
 	if n.presence.Count() == 0 { // it has only its own clock, which may be fast
 		date = min(date, m.Date()+1)
+	}
+	if present := called.Present(); n.foundAll(called) {
+		return Word{Date: max(date, m.Date()), Count: present, Since: m.Since, Newcomers: present, Knew: knewAll}
 	}
 	had := int(max(m.Count+m.Joining, m.Usual))
 	known := had
 	if m.Guessed { // those that were only expected are nobody's contacts
 		known = int(m.Count + m.Joining)
 	}
-	count := uint32(min(n.mayBeThere(known), had))
+	count := uint32(min(max(n.mayBeThere(known), int(called.Present())), had))
 	word := Word{Date: max(date, m.Date()), Count: count, Since: m.Since, Newcomers: count}
 	if count > 1 || n.presence.Count() > 0 {
 		word.Knew = uint32(had)
@@ -117,7 +127,7 @@ func (n *Node) widenWord(routers uint32) {
 
 // mayBeThere is how many routers a side without an answer can have left. One that is no contact, as behind NAT, is not known to be missing.
 func (n *Node) mayBeThere(had int) int {
-	links, live := n.presence.Count(), n.sampler.Count()-n.sampler.Unanswering()
+	links, live := n.presence.Count(), n.sampler.MayAnswer()
 	if links == 0 {
 		return 1
 	}

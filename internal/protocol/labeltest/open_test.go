@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -35,21 +34,6 @@ func TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest(t *testing.T) 
 	})
 }
 
-func TestAWordWithoutAnAnswerCoversLostRoutersThatItsDiskNeverKnew(t *testing.T) {
-	play(t, func(w *world) {
-		w.launch(4)
-		w.crash(1)
-		w.start(span(4, 7)...)
-		w.await(0, whole(7))
-		w.crash(span(0, 7)...)
-		w.run(3)
-		w.start(span(0, 3)...)
-		w.run(0.5)
-		w.acceptLosses(1)
-		w.knownBug(2284, 0, whole(4))
-	})
-}
-
 func TestAPoliteStopAfterACrashKeepsTheMeshWhole(t *testing.T) {
 	play(t, func(w *world) {
 		w.launch(10)
@@ -62,26 +46,55 @@ func TestAPoliteStopAfterACrashKeepsTheMeshWhole(t *testing.T) {
 	})
 }
 
-// The paths from four of eight to router 1 have failed, but the others reach them. No record gets through, so the side refuses.
-func TestAWordAmidRefusalsCoversNoSilentContactThatOthersHear(t *testing.T) {
+// The hub has no contact, as the first router of the README's mesh.
+func TestAHubWithoutContactsThatIsWipedBehindACutSaysPartition(t *testing.T) {
 	play(t, func(w *world) {
-		w.launch(8)
-		for i := range 8 {
-			w.routers[i].loses = allButPresence
-			if i >= 4 {
-				w.routers[i].shuns = []int{1}
-			}
-		}
-		w.run(4)
-		w.acceptLosses(1)
-		w.crash(span(4, 7)...)
-		for i := range 8 {
-			w.routers[i].loses = nil
-		}
-		w.knownBug(2288, 0, shortOf(8))
+		w.launch(5)
+		w.crash(0)
+		w.move(1, 0)
+		w.routers[0].disk = nil
+		w.start(0)
+		w.knownBug(38, 0, shortOf(5))
 	})
 }
 
-func allButPresence(kind wire.Kind) bool {
-	return kind != wire.KindBeat && kind != wire.KindProbe && kind != wire.KindWelcome
+func TestCopiesOfAWholeDiskMakeUpNoMinoritysHalf(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.move(1, span(3, 9)...)
+		w.await(0, shortOf(10))
+		for _, i := range span(10, 16) {
+			w.routers[i].disk = w.routers[1].disk
+			w.start(i)
+		}
+		w.knownBug(135, 0, shortOf(10))
+	})
+}
+
+// Amid refusals, four of six crash one by one, each after its replacement has run for over an epoch.
+func TestRoutersThatCrashOneByOneAmidRefusalsAndAreReplacedMakeNoMinority(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(6)
+		for i := range 10 {
+			w.routers[i].loses = allButPresence
+		}
+		for i := 2; i < 6; i++ {
+			w.start(i + 4)
+			w.run(2)
+			w.crash(i)
+		}
+		for i := range 10 {
+			w.routers[i].loses = nil
+		}
+		w.knownBug(1210, 0, whole(6))
+	})
+}
+
+func TestARouterThatIsMovedToANamesakeWithoutAnIDLabelsNothingThere(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(8)
+		w.rekey(10, 10)
+		w.rekey(10, 7)
+		w.knownBug(280, 10, whole(2))
+	})
 }

@@ -1,0 +1,97 @@
+package labeltest
+
+import (
+	"fmt"
+	"testing"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// acceptAfterRoll is the whole of the command. acceptLosses is what is left of it where no peer takes part in a roll call.
+func (w *world) acceptAfterRoll(i int) {
+	node := w.routers[i].node
+	for node.CallRoll(w.now); node.CallingRoll(w.now); {
+		w.run(0.001)
+	}
+	w.acceptLosses(i)
+}
+
+func allButPresence(kind wire.Kind) bool {
+	return kind != wire.KindBeat && kind != wire.KindProbe && kind != wire.KindWelcome
+}
+
+// The paths from half of the routers to router 1 have failed, but the others reach them. No record gets through, so the side refuses.
+func TestAWordAmidRefusalsCoversNoSilentContactThatOthersHear(t *testing.T) {
+	t.Parallel()
+	for _, routers := range []int{8, 30} {
+		t.Run(fmt.Sprint(routers), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(routers)
+				for i := range routers {
+					w.routers[i].loses = allButPresence
+					if i >= routers/2 {
+						w.routers[i].shuns = []int{1}
+					}
+				}
+				w.run(4)
+				w.acceptAfterRoll(1)
+				w.crash(span(routers/2, routers-1)...)
+				for i := range routers {
+					w.routers[i].loses = nil
+				}
+				w.await(0, shortOf(routers))
+			})
+		})
+	}
+}
+
+// Router 1 is off while the mesh grows from 4 to 8. After a power cut, some boot.
+func TestAWordWithoutAnAnswerCoversTheLostThatItsDiskNeverKnewAndNoOthers(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		booted, lostLater []int
+		want              string
+	}{
+		"only those that it knew boot": {span(0, 3), nil, whole(4)},
+		"two more boot":                {span(0, 5), nil, whole(6)},
+		"and are lost after it":        {span(0, 5), span(3, 5), shortOf(6)},
+		"all boot, and some are lost":  {span(0, 7), span(4, 7), shortOf(7)},
+	} {
+		for _, after := range []float64{0.03, 0.5} {
+			t.Run(fmt.Sprint(name, ", given after ", after), func(t *testing.T) {
+				play(t, func(w *world) {
+					w.launch(4)
+					w.crash(1)
+					w.start(span(4, 7)...)
+					w.await(0, whole(7))
+					w.crash(span(0, 7)...)
+					w.run(3)
+					w.start(c.booted...)
+					w.run(after)
+					w.acceptAfterRoll(1)
+					w.crash(c.lostLater...)
+					w.await(0, c.want)
+				})
+			})
+		}
+	}
+}
+
+func TestARollCallJustAfterARebootFindsThoseThatRanOn(t *testing.T) {
+	t.Parallel()
+	for _, after := range []float64{0.002, 0.01, 0.1} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(24)
+				w.phase(0.1)
+				w.routers[1].misses = func(kind wire.Kind) bool { return kind == wire.KindResult }
+				w.start(1)
+				w.run(after)
+				w.acceptAfterRoll(1)
+				w.routers[1].misses = nil
+				w.move(1, span(0, 15)...)
+				w.await(0, shortOf(24))
+			})
+		})
+	}
+}

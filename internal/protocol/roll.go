@@ -1,0 +1,111 @@
+package protocol
+
+import (
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/scope"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// A router without an answer calls the roll before it takes an operator's word. Its own contacts tell neither of those
+// that only others reach, nor of the lost that it never knew. Each router passes on who has answered, and whose links have not.
+
+const (
+	// A call that stays incomplete lasts for the rollPart-th part of an epoch, and no longer than a command can wait.
+	rollPart, longestRoll = 4, 3 * time.Second
+	// It has rollRounds of beats. What is new goes out in rollRepeats of them.
+	rollRounds, rollRepeats = 32, 3
+)
+
+type roll struct {
+	scope.Roll
+	until, dueAt Instant
+	repeats      int
+	// telling is set while its beats are being sent.
+	telling bool
+	// The router that has called it goes through its contacts from place on, next at askAt.
+	called bool
+	place  int
+	askAt  Instant
+}
+
+func (n *Node) rollLength() time.Duration { return min(n.env.Schedule.Part(rollPart), longestRoll) }
+
+// takesRoll is false on a side so large that the tags would tell nothing.
+func (n *Node) takesRoll() bool { return n.memory.Count < 2*scope.KeptTags }
+
+// CallRoll begins a call, if a word would need one. WordFor is due once CallingRoll has ended.
+func (n *Node) CallRoll(now Instant) {
+	n.advance(now)
+	if n.memory.Epoch != 0 && n.newest(now) == nil && n.presence.Count() > 0 && n.takesRoll() {
+		n.joinRoll(int64(n.env.Mesh() / meshtime.Time(time.Millisecond)))
+		n.label.roll.called = true
+	}
+	n.step()
+}
+
+// CallingRoll reports whether more routers may yet answer.
+func (n *Node) CallingRoll(now Instant) bool {
+	return now < n.label.roll.until && !n.foundAll(n.label.roll.Roll)
+}
+
+// foundAll wants more than a complete call. Just after a boot, the router's links may not yet lead to all of its contacts that are up.
+func (n *Node) foundAll(called scope.Roll) bool {
+	return called.Complete() && int(called.Present()) > max(n.sampler.MayAnswer(), 1)
+}
+
+// calledRoll is what a call that has only just ended has found, or nothing.
+func (n *Node) calledRoll(now Instant) scope.Roll {
+	if r := n.label.roll; now < r.until+n.rollLength() {
+		return r.Roll
+	}
+	return scope.Roll{}
+}
+
+func (n *Node) joinRoll(began int64) {
+	own := scope.Roll{Began: began, Answered: scope.TagsOf(scope.TagOf(uint64(n.env.ID)))}
+	for link := range n.presence.Alive {
+		own = own.With(scope.Roll{Awaited: scope.TagsOf(scope.TagOf(uint64(link.ID)))})
+	}
+	n.label.roll = roll{Roll: own, until: n.env.Now + n.rollLength(), repeats: rollRepeats}
+}
+
+// hearRoll takes a link's account. Of two calls at once, all go on with the later.
+func (n *Node) hearRoll(theirs scope.Roll) {
+	r := &n.label.roll
+	if longOver := n.env.Now > r.until+n.env.Schedule.Part(1); theirs.Began > r.Began || theirs.Began < r.Began && longOver || r.Answered == "" {
+		n.joinRoll(theirs.Began)
+	}
+	if theirs.Began != r.Began {
+		return
+	}
+	if all := r.With(theirs); all != r.Roll {
+		r.Roll, r.repeats = all, rollRepeats
+	} else if all != theirs {
+		r.repeats = max(r.repeats, 1)
+	}
+}
+
+func (n *Node) stepRoll() {
+	r := &n.label.roll
+	if n.env.Now >= r.until {
+		return
+	}
+	if r.called && r.Complete() && !n.foundAll(r.Roll) && n.env.Every(&r.askAt, n.env.Patience()) {
+		r.place = n.sampler.AskOn(r.place)
+	}
+	if r.repeats > 0 && n.env.Every(&r.dueAt, n.rollLength()/rollRounds) {
+		r.repeats, r.telling = r.repeats-1, true
+		n.presence.Announce()
+		r.telling = false
+	}
+}
+
+// tellRoll reports whether it has added the call to a beat.
+func (n *Node) tellRoll(b *wire.Beat) bool {
+	if r := &n.label.roll; r.telling {
+		b.Roll = &r.Roll
+	}
+	return b.Roll != nil
+}

@@ -1,0 +1,64 @@
+package scope
+
+import "encoding/binary"
+
+// Roll is what a roll call has found so far. It goes by tags of processes, which a router knows of its links without their help.
+type Roll struct {
+	// Began is mesh time in milliseconds, and tells the calls apart.
+	Began int64 `wire:"varint"`
+	// Answered have taken part. Awaited are links of theirs that have not.
+	Answered, Awaited Tags
+}
+
+// With is what two accounts of one call show together.
+func (r Roll) With(other Roll) Roll {
+	r.Answered = r.Answered.With(other.Answered)
+	r.Awaited = r.Awaited.With(other.Awaited).without(r.Answered)
+	// Beyond KeptTags in all a call cannot be complete, and must still fit a packet.
+	if room := KeptTags - r.Answered.count(); r.Awaited.count() > max(room, 1) {
+		r.Awaited = r.Awaited.filtered(func(uint32) bool { room--; return room >= 0 })
+	}
+	return r
+}
+
+// Present is how many routers have surely answered.
+func (r Roll) Present() uint32 { return r.Answered.Routers().Fewest }
+
+// Complete reports whether those are all that have any way to the caller.
+func (r Roll) Complete() bool {
+	return r.Answered != "" && r.Awaited == "" && r.Answered.count() < KeptTags
+}
+
+func (t Tags) all(yield func(tag uint32) bool) {
+	for tag, rest := nextTag([]byte(t), 0); tag <= lastTag && yield(tag); {
+		tag, rest = nextTag(rest, tag)
+	}
+}
+
+func (t Tags) count() (tags int) {
+	for range t.all {
+		tags++
+	}
+	return tags
+}
+
+func (t Tags) filtered(keep func(tag uint32) bool) Tags {
+	var gaps []byte
+	last := uint32(0)
+	for tag := range t.all {
+		if keep(tag) {
+			gaps, last = binary.AppendUvarint(gaps, uint64(tag-last)), tag
+		}
+	}
+	return Tags(gaps)
+}
+
+func (t Tags) without(other Tags) Tags {
+	their, rest := nextTag([]byte(other), 0)
+	return t.filtered(func(tag uint32) bool {
+		for their < tag {
+			their, rest = nextTag(rest, their)
+		}
+		return their != tag
+	})
+}
