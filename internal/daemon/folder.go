@@ -20,6 +20,7 @@ const firstReread = 10 * time.Millisecond
 
 // folder is what a node must know of its disk before it takes part. Without any one of these it could hand in
 // a record that is not its own or a withheld value, accept a retired key, ask withdrawn questions, or take itself for the whole mesh.
+// See canGoOn for a file that stays unreadable.
 type folder struct {
 	keys        envelope.Keyring
 	keysFound   store.Found
@@ -162,7 +163,7 @@ func (d *Daemon) tryToBegin() error {
 		return nil
 	}
 	f, complete := d.readFolder()
-	if !complete {
+	if !complete && (condition == store.Image || !d.canGoOn(f)) { // an image sheds only what it has read
 		return nil
 	}
 	if condition == store.Image {

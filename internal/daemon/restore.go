@@ -29,7 +29,9 @@ func dropFounding(restored store.Contents) error {
 func keepRetired(restored, own store.Contents) error {
 	saved, found := store.Get[earlierRing](restored, store.Keys)
 	current, ownFound := store.Get[earlierRing](own, store.Keys)
-	retired := func(key mesh.Key) bool { return slices.Contains(current.Retired, key.String()) }
+	retired := func(key mesh.Key) bool {
+		return slices.Contains(slices.Concat(current.Retired, current.Dropped), key.String())
+	}
 	switch {
 	case len(current.Keys) == 0:
 		if ownFound == store.Damaged && found == store.Absent {
@@ -40,6 +42,7 @@ func keepRetired(restored, own store.Contents) error {
 		return restored.Put(store.Keys, current)
 	}
 	saved.Retired = append(saved.Retired, slices.DeleteFunc(current.Retired, saved.Knows)...)
+	saved.Dropped = slices.Compact(slices.Sorted(slices.Values(slices.Concat(saved.Dropped, current.Dropped))))
 	return restored.Put(store.Keys, saved)
 }
 
@@ -48,7 +51,8 @@ func keepWithheld(restored, own store.Contents) error {
 	saved, savedFound := store.Get[mesh.Privacy](restored, store.Privacy)
 	current, found := store.Get[inheritedPrivacy](own, store.Privacy)
 	sameRouter := bytes.Equal(own[store.Token], restored[store.Token])
-	if found == store.Damaged && savedFound == store.Absent {
+	if found == store.Damaged { // it withholds everything
+		delete(restored, store.Privacy)
 		restored.Lose(store.Privacy)
 	}
 	if found != store.Intact || savedFound == store.Damaged && !sameRouter {

@@ -18,6 +18,8 @@ type Keyring struct {
 	Keys []mesh.Key `json:"keys"`
 	// Retired holds fingerprints, so that a mesh file that is behind cannot bring a key back.
 	Retired []string `json:"retired,omitempty"`
+	// Dropped holds the fingerprints of keys that gave way to a mesh file's. Another file may bring one back, but no backup.
+	Dropped []string `json:"dropped,omitempty"`
 }
 
 // Unknown lists the fingerprints of those keys that the ring has never held.
@@ -41,8 +43,16 @@ func (r Keyring) Replace(keys []mesh.Key) (Keyring, error) {
 	if r.retired(keys[0]) {
 		return r, fmt.Errorf("the mesh file's key %s is retired; only `tidepool key install` brings it back", keys[0])
 	}
-	r.Keys = slices.DeleteFunc(slices.Clone(keys), r.retired)
-	return r, nil
+	for _, key := range r.Keys {
+		r.Dropped = append(slices.Clip(r.Dropped), key.String())
+	}
+	return r.holding(slices.DeleteFunc(slices.Clone(keys), r.retired)), nil
+}
+
+func (r Keyring) holding(keys []mesh.Key) Keyring {
+	r.Keys = keys
+	r.Dropped = slices.DeleteFunc(slices.Clone(r.Dropped), r.Knows)
+	return r
 }
 
 func (r Keyring) retired(key mesh.Key) bool { return slices.Contains(r.Retired, key.String()) }
@@ -62,8 +72,7 @@ func (r Keyring) Install(key mesh.Key) (Keyring, error) {
 	}
 	// An operator who retired a key too early must be able to undo it.
 	r.Retired = slices.DeleteFunc(slices.Clone(r.Retired), func(retired string) bool { return retired == key.String() })
-	r.Keys = append(slices.Clone(r.Keys), key)
-	return r, nil
+	return r.holding(append(slices.Clone(r.Keys), key)), nil
 }
 
 // Use makes the node send under the installed key with that fingerprint.
@@ -81,9 +90,9 @@ func (r Keyring) Retire(fingerprint string) (Keyring, error) {
 	switch i := r.index(fingerprint); {
 	case i == 0:
 		return r, errors.New("that key is in use; use another on every router first")
-	case i > 0:
-		r.Keys = slices.DeleteFunc(slices.Clone(r.Keys), func(k mesh.Key) bool { return k == r.Keys[i] }) // a mesh file may list it twice
+	case i > 0, slices.Contains(r.Dropped, fingerprint):
 		r.Retired = append(slices.Clone(r.Retired), fingerprint)
+		r = r.holding(slices.DeleteFunc(slices.Clone(r.Keys), func(k mesh.Key) bool { return k.String() == fingerprint })) // a mesh file may list it twice
 	case !slices.Contains(r.Retired, fingerprint):
 		return r, fmt.Errorf("no key %s is installed", fingerprint)
 	}

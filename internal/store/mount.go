@@ -48,9 +48,10 @@ func (s *Store) Supplanted() bool {
 	return (later || s.remade(h)) && slices.ContainsFunc(Files(), s.exists)
 }
 
+// exists takes a folder that is closed to the node for one with files, as another machine's data disk is.
 func (s *Store) exists(f File) bool {
 	_, err := os.Lstat(s.path(f))
-	return err == nil
+	return err == nil || errors.Is(err, fs.ErrPermission)
 }
 
 // atHome fails unless the path leads to the folder that was locked, if one was, for the machine too. Its error never passes for that of an absent file.

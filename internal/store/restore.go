@@ -103,7 +103,7 @@ func readBackup(backup string) (c Contents, listed bool, err error) {
 		return nil, false, fmt.Errorf("%w: %s", errDamaged, manifest)
 	}
 	if found == Absent {
-		return c, false, cmp.Or(refuseDraft(backup), c.verify(nil))
+		return c, false, cmp.Or(refuseDraft(backup, c), c.verify(nil))
 	}
 	for f := range want {
 		if strings.HasSuffix(string(f), asideSuffix) {
@@ -114,24 +114,29 @@ func readBackup(backup string) (c Contents, listed bool, err error) {
 }
 
 // refuseDraft knows what is left of an earlier release's backup that was killed by the random number after its name, or by a file that it was writing.
-func refuseDraft(backup string) error {
+func refuseDraft(backup string, c Contents) error {
 	backup, err := filepath.Abs(backup)
 	if err != nil {
 		return err
-	}
-	number, err := strconv.ParseUint(strings.TrimPrefix(filepath.Ext(backup), "."), 10, 32)
-	if err != nil {
-		return nil //nolint:nilerr // it has no such number
 	}
 	folder, statErr := os.Stat(backup)
 	entries, err := os.ReadDir(backup)
 	if err = cmp.Or(statErr, err); err != nil {
 		return err
 	}
-	if !chosen(int64(number), folder.ModTime()) || slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return isLeftover(e.Name()) }) {
+	if i := slices.IndexFunc(entries, func(e fs.DirEntry) bool { return isFirstDraft(e.Name(), c) }); i >= 0 {
+		return fmt.Errorf("it has no manifest, and the unfinished file %s of a backup that was killed; if you know that it is whole, remove that file", entries[i].Name())
+	}
+	number, err := strconv.ParseUint(strings.TrimPrefix(filepath.Ext(backup), "."), 10, 32)
+	if err == nil && (!chosen(int64(number), folder.ModTime()) || slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return isLeftover(e.Name()) })) {
 		return errors.New("it has no manifest, and the name of a backup that was killed; if you know that it is whole, give it another name")
 	}
 	return nil
+}
+
+// isFirstDraft reports whether a name is the leftover of a file that was never there. A plain copy of a node's folder may have any other.
+func isFirstDraft(name string, c Contents) bool {
+	return isLeftover(name) && c[File(strings.TrimRight(name[1:], "0123456789"))] == nil
 }
 
 // chosen reports whether a number is a serial one, a date such as 20270109, or the Unix time of the backup. One random number in 2,000 is.

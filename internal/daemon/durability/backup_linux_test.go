@@ -52,12 +52,12 @@ func folderOf(t *testing.T, text string) string {
 	return dir
 }
 
-// textsIn leaves out a backup's manifest.
+// textsIn leaves out a backup's manifest, and a folder's mark of its spare: neither is copied.
 func textsIn(dir string) map[string]string {
 	texts := map[string]string{}
 	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
-		if text, err := os.ReadFile(filepath.Join(dir, e.Name())); err == nil && e.Name() != "manifest" {
+		if text, err := os.ReadFile(filepath.Join(dir, e.Name())); err == nil && e.Name() != "manifest" && e.Name() != ".record0-spare-is-current" {
 			texts[e.Name()] = string(text)
 		}
 	}

@@ -3,8 +3,11 @@ package durability
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -146,4 +149,63 @@ func TestTheSpareKeysServeIfTheOthersAreGone(t *testing.T) {
 	disk, _ := m.usedDisk(t)
 	must(t, os.Remove(filepath.Join(disk.Dir, string(store.Keys))))
 	m.start(t, disk).hasKeys(keyB)
+}
+
+func unreadable(disk *faultydisk.Disk, files ...store.File) *faultydisk.Disk {
+	disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
+		return when(c.Name == "read" && slices.Contains(files, store.File(c.File)), faultydisk.Fails)
+	})
+	return disk
+}
+
+func TestARouterGoesOnWithoutAnyOneFileThatStaysUnreadable(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	base, _ := m.usedDisk(t)
+	files := []store.File{store.Record, store.Keys, store.State, store.Revisions, store.Join, store.Word, store.Privacy}
+	hub, routers := m.start(t, emptyDisk(t)), map[store.File]*router{}
+	hub.replaceKey(keyA, keyB)
+	must(t, errOf(hub.SubmitRevision(t.Context(), m.revision(t, 1, 10))))
+	for _, file := range files {
+		routers[file] = m.start(t, unreadable(base.AfterCrash(t), file), "--join", hub.Addr)
+	}
+	values := hub.awaitAnswer(1+len(files), "whole").Fields["uplink_mbps"].Count
+	if values.Value != float64(len(files)-1) {
+		t.Errorf("%v routers gave a value; all have one, and one must withhold it", values)
+	}
+	routers[store.Privacy].withholdsAll()
+	want := routers[store.Word].shown()
+	for file, r := range routers {
+		if file != store.Record && file != store.Keys && textsIn(r.disk.Dir)[string(file)] != textsIn(base.Dir)[string(file)] || !r.reports("disk_damaged", file) {
+			t.Errorf("%s was replaced, or the status is silent", file)
+		}
+		r.disk.Decide(nil)
+	}
+	for file, r := range routers {
+		r.await("read "+string(file), func() bool {
+			written := errOf(r.PatchRecord(t.Context(), []byte(`{}`))) == nil
+			status, err := r.Status(t.Context()) // which fails while it starts again
+			return written && err == nil && status.Joined && !strings.Contains(fmt.Sprint(status.Problems), "disk_damaged")
+		})
+		if got := r.shown(); got != want {
+			t.Errorf("after an unreadable %s the router has %s, want %s", file, got, want)
+		}
+	}
+}
+
+func TestARouterWaitsForAnUnreadableFileThatNothingCanMakeUpFor(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	base, _ := m.usedDisk(t)
+	routers := []*router{
+		m.start(t, unreadable(base.AfterCrash(t), store.Record, store.SpareRecord)),
+		m.start(t, unreadable(base.AfterCrash(t), store.Keys, store.SpareKeys)),
+		m.start(t, unreadable(openedByARelease(t, base.AfterCrash(t)), store.Record)),
+		m.start(t, unreadable(base.AfterCrash(t), store.State), "--join", "none"),
+		m.start(t, unreadable(imageOf(t, base), store.Word)),
+	}
+	time.Sleep(store.Patience + epoch)
+	for _, r := range routers {
+		r.takesNoPart()
+	}
 }

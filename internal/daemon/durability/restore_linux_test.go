@@ -7,11 +7,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
 	"tidepool.example/tidepool/internal/testenv/faultydisk"
@@ -202,4 +204,85 @@ func TestARestartLetsAFolderWithAnyOneDamagedFileBeBackedUp(t *testing.T) {
 		r.savedCopy()
 		r.kill()
 	}
+}
+
+func TestAKilledBackupIsKnownByItsUnfinishedFileUnderAnyName(t *testing.T) {
+	testenv.Long(t)
+	for leftover, whole := range map[string]bool{".privacy8812": false, ".state8812": true} {
+		backup := remove(t, faultydisk.New(t, folderOf(t, "old")), store.Privacy, store.PrivacyChosen).Dir
+		must(t, os.WriteFile(filepath.Join(backup, leftover), nil, 0o600))
+		if err := restoreFrom(t, t.TempDir(), copyOf(t, backup, "monday")); (err == nil) != whole {
+			t.Errorf("with %s the restore gave %v", leftover, err)
+		}
+	}
+}
+
+func TestARestoreDoesNotEndTheLossOfLaterPrivacySettings(t *testing.T) {
+	m := newMesh(t)
+	r := m.start(t, emptyDisk(t))
+	must(t, r.withhold())
+	backup := r.savedCopy()
+	must(t, r.withholdUplink())
+	r.kill()
+	for how, spoil := range spoilers {
+		for _, seen := range []bool{false, true} {
+			t.Run(fmt.Sprint(how, " ", seen), func(t *testing.T) {
+				disk := r.disk.AfterCrash(t)
+				if spoil(t, filepath.Join(disk.Dir, string(store.Privacy))); seen {
+					m.start(t, disk).kill()
+				}
+				must(t, cmp.Or(restoreFrom(t, disk.Dir, backup), restoreFrom(t, disk.Dir, backup)))
+				m.start(t, disk).withholdsAll()
+			})
+		}
+	}
+}
+
+func TestAKeyThatGaveWayToTheMeshFilesCanBeRetiredAndNoRestoreBringsItBack(t *testing.T) {
+	m := newMesh(t)
+	r := m.start(t, emptyDisk(t))
+	must(t, r.key(tidepool.KeyInstall, keyB))
+	backup := r.savedCopy()
+	r.kill()
+	settle := func(key mesh.Key) {
+		m.putKeys(t, key)
+		m.settle(t, r.disk, "file")
+	}
+	settle(keyB)
+	settle(keyA) // as after a slip
+	settle(keyB)
+	must(t, restoreFrom(t, r.disk.Dir, backup))
+	r = m.start(t, r.disk)
+	r.hasKeys(keyB)
+	must(t, cmp.Or(r.key(tidepool.KeyRetire, keyA), r.key(tidepool.KeyRetire, keyA)))
+	if r.key(tidepool.KeyRetire, keyC) == nil {
+		t.Error("a key that it never held was retired")
+	}
+}
+
+// The next two backups stand for histories that leave the same files as ones in which nothing was withheld.
+
+func TestOpenARenamedDraftOfAnEarlierReleaseSharesNothingWithheld(t *testing.T) {
+	m := newMesh(t)
+	saved, _ := m.usedDisk(t)
+	disk := emptyDisk(t)
+	must(t, restoreFrom(t, disk.Dir, remove(t, saved, store.Privacy, store.PrivacyChosen).Dir)) // killed before its last file
+	testenv.KnownBug(t, 2128, m.start(t, disk).sharing("loss"))
+}
+
+func TestOpenARestoreOntoANewDiskSharesNothingWithheldSince(t *testing.T) {
+	m, disk := newMesh(t), emptyDisk(t)
+	r := m.start(t, emptyDisk(t), "--record", `{"loss": 0.5}`)
+	backup := r.savedCopy()
+	must(t, cmp.Or(r.withhold(), restoreFrom(t, disk.Dir, backup)))
+	testenv.KnownBug(t, 2344, m.start(t, disk).sharing("loss"))
+}
+
+// sharing is an error if the router shares a field.
+func (r *router) sharing(field string) error {
+	p, err := r.Privacy(r.t.Context())
+	if must(r.t, err); p.Lost || slices.Contains(p.Withheld, field) {
+		return nil
+	}
+	return fmt.Errorf("the router shares %s, which its member withheld", field)
 }

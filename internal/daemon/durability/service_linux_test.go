@@ -78,3 +78,21 @@ func TestAServiceDoesNotStartOnADiskThatTheMachineHasJustLeft(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+// foreignDisk mounts a data disk of another user over the folder of a running node, which must end so that its service mends the owner.
+const foreignDisk = `
+ip link set lo up
+mount -t tmpfs -o mode=755 none /mnt; cp "$0" "$1" /mnt; cd /mnt; chmod a+r *; install -d -o 4242 data
+setpriv --reuid 4242 ./"${0##*/}" node --mesh mesh.toml --data data --listen 127.0.0.1:7440 2>log &
+until "$0" status >/dev/null 2>&1; do kill -0 $!; sleep 0.05; done
+mount -t tmpfs -o uid=4343,mode=700 none data; cp log data/token
+for _ in $(seq 600); do kill -0 $! 2>/dev/null || { echo ends; exit; }; sleep 0.05; done
+`
+
+func TestAServiceEndsForADiskThatIsClosedToIt(t *testing.T) {
+	t.Parallel()
+	testenv.NeedProgram(t, "setpriv")
+	if got := asMachine(t, foreignDisk); got != "ends" {
+		t.Errorf("got %q", got)
+	}
+}
