@@ -43,7 +43,7 @@ func (all *errands) addDoubt(m *wire.Doubt) {
 			old.Withdrawn, old.Record.Entry, (*all)[i].rounds = true, nil, 0
 		}
 	} else if (m.Stray || m.Ask) && !m.Silent && all.lack(about) {
-		d := wire.Doubt{Epoch: m.Epoch, Stray: true, Invited: m.Invited, History: m.History, Revision: m.Revision, Record: m.Record}
+		d := wire.Doubt{Epoch: m.Epoch, Withdrawn: m.Withdrawn, Stray: true, Invited: m.Invited, History: m.History, Revision: m.Revision, Record: m.Record}
 		d.Record.Entry = bytes.Clone(d.Record.Entry)
 		*all = append(*all, errand{about: about, message: &d})
 	}
