@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
@@ -59,20 +60,23 @@ const (
 // idPrefix begins a comment, so that the signature covers the id and every version can read the text.
 const idPrefix = "# mesh id "
 
+// noID stands in a signed text for the id of a mesh file that has none.
+const noID = "none"
+
 // addressee is the lines by which a signed text names its mesh.
 func (f *File) addressee() string {
 	lines := "mesh = " + quote(f.Name) + "\n"
-	if f.ID != "" {
-		lines += idPrefix + f.ID + "\n"
+	if f.ID != "" || f.Revision != nil { // or no file was read, and only the name is known
+		lines += idPrefix + cmp.Or(f.ID, noID) + "\n"
 	}
 	return lines
 }
 
-// checkID refuses a signed text for a namesake of the mesh. One that has no id goes by its name.
+// checkID refuses a signed text for a namesake of the mesh. One that says nothing of an id goes by its name.
 func (f *File) checkID(body string) error {
 	_, rest, named := strings.Cut(body, "\n"+idPrefix)
-	if id, _, _ := strings.Cut(rest, "\n"); named && id != f.ID {
-		return fmt.Errorf("it was signed with a mesh file whose id is %s, and this one's is %q; sign it with this mesh's file", brief(id), f.ID)
+	if id, _, _ := strings.Cut(rest, "\n"); named && id != cmp.Or(f.ID, noID) {
+		return fmt.Errorf("it was signed with a mesh file whose id is %s, and this one's is %q; sign it with this mesh's file", brief(id), cmp.Or(f.ID, noID))
 	}
 	return nil
 }
