@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/tally"
 )
@@ -103,6 +104,25 @@ func TestADraftWithWhatARevisionCannotCarryIsRefused(t *testing.T) {
 		out, code := runCommand(t, "revision", "sign", "new.toml", "--number", "1", "--from-epoch", "9")
 		if (code == ExitOK) != (refusal == "") || !strings.Contains(out, refusal) {
 			t.Errorf("%.40q gave exit %d: %s", draft, code, out)
+		}
+	}
+}
+
+func TestSigningDoesNotGoByANodeOfANamesake(t *testing.T) {
+	file := &mesh.File{Name: "m", ID: "00000000000000aa", Epoch: time.Minute}
+	for id, follows := range map[string]bool{file.ID: true, "00000000000000bb": false} {
+		status := tidepool.Status{Mesh: file.Name, MeshID: id, Joined: true, MeshTime: time.Now(), Revision: tidepool.Revisions{Active: 4, Newest: 4}}
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/status" {
+				_ = json.NewEncoder(w).Encode(status)
+				return
+			}
+			_ = json.NewEncoder(w).Encode(tidepool.Questions{Text: "fields.x.type = 'number'\n"})
+		}))
+		var plan schedule
+		_, err := plan.completeFromNode(t.Context(), &tidepool.Client{Addr: node.URL}, file)
+		if node.Close(); follows && (err != nil || plan.number != 5) || !follows && !strings.Contains(fmt.Sprint(err), "another mesh named") {
+			t.Errorf("a node whose id is %s: %+v, %v", id, plan, err)
 		}
 	}
 }

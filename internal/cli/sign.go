@@ -127,6 +127,8 @@ func (s *schedule) completeFromNode(ctx context.Context, client *tidepool.Client
 		return nil, err
 	case status.Mesh != file.Name:
 		return nil, fmt.Errorf("the node is in mesh %q and the mesh file is for %q", status.Mesh, file.Name)
+	case status.MeshID != "" && status.MeshID != file.ID:
+		return nil, fmt.Errorf("the node is in another mesh named %q: its id is %s, and the mesh file's is %q; stop it, or name a node of this mesh with --http", file.Name, status.MeshID, file.ID)
 	}
 	s.lineage, s.follows = status.Revision.Lineage, &newest.Number
 	s.complete(status.MeshTime, file.Epoch)
