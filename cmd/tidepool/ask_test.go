@@ -233,3 +233,31 @@ func TestAFollowedQuestionOutlivesARestartOfItsRouter(t *testing.T) {
 		must(t, answers.Decode(&asked))
 	}
 }
+
+func TestTwoCommandsWithOneTextShareAQuestionOnlyIfItIsOneSignedText(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	r := m.grow(1)[0]
+	follow := func(args ...string) (*exec.Cmd, string) {
+		cmd := exec.CommandContext(t.Context(), testenv.Tidepool(t), append([]string{"ask", "--json", "--http", r.Addr, "--data", r.Node.Dir}, args...)...)
+		cmd.Dir = m.dir
+		out, err := cmd.StdoutPipe()
+		must(t, err)
+		must(t, cmd.Start())
+		var asked tidepool.Ask
+		must(t, json.NewDecoder(out).Decode(&asked))
+		return cmd, asked.ID
+	}
+	sign := func() string { return r.query("ask", "--sign", "--for", "1h", "count") }
+	texts := []string{sign(), sign(), sign()} // two of them within one second
+	if texts[0] == texts[1] || texts[1] == texts[2] {
+		t.Errorf("two signings gave one text: %q", texts)
+	}
+	signed := m.write("signed", texts[0])
+	first, id := follow("--signed", signed)
+	second, same := follow("--signed", signed)
+	must(t, errors.Join(second.Process.Signal(os.Interrupt), second.Wait()))
+	if err := first.Wait(); same != id || first.ProcessState.ExitCode() != 1 {
+		t.Errorf("they followed %s and %s, and the one that stayed ended with %v", id, same, err)
+	}
+}

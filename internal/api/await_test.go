@@ -13,6 +13,7 @@ import (
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestThoseWhoWaitKeepNobodyOutAndGetTheNextAnswer(t *testing.T) {
@@ -117,4 +118,20 @@ func TestTheAnswersAgeDoesNotLeapWithTheClocks(t *testing.T) {
 		node.leap(by)
 		send(t, client, http.MethodGet, "/metrics", "").want(t, http.StatusOK, `tidepool_answer_age_seconds{mesh="lanternmesh"} 6`+"\n")
 	}
+}
+
+// The router has served firstEpoch, and has come back from a power cut without its history, two hours earlier.
+func TestOpenAFollowerGoesOnWhenItsRouterRestartsAtAnEarlierTime(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.leap(-2 * time.Hour)
+	node.serve(node.result(firstEpoch-238, fourLines, nil))
+	client := tidepool.Client{Addr: listen(t, node.server().Handler())}
+	if _, err := client.Stats(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 4*silenceGrace)
+	defer cancel()
+	_, err := client.StatsAfter(ctx, int64(firstEpoch))
+	testenv.KnownBug(t, 2421, err)
 }

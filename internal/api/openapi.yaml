@@ -951,6 +951,7 @@ components:
                  joined, contacts, round_trip_seconds, traffic, stalls, flash_writes, revision]
       properties:
         mesh: {type: string}
+        mesh_id: {type: string, description: Given if the node's mesh file has an id.}
         version: {type: string}
         node_id: {type: string}
         listen: {type: string}

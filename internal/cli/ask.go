@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -170,12 +171,24 @@ func (a *ask) submit(ctx context.Context, document []byte) error {
 	}
 	ended, err := a.follow(ctx, asked.ID)
 	if ended {
-		return err
+		return cmp.Or(err, a.stoppedByAnother(ctx, asked))
 	}
 	if failure := a.end(context.WithoutCancel(ctx), asked.ID); failure != nil {
 		return errors.Join(err, fmt.Errorf("the question may still be running, and `tidepool ask --stop %s` on any router ends it: %w", asked.ID, failure))
 	}
 	return err
+}
+
+// stoppedByAnother fails if a question that has ended had fewer epochs than it was given.
+func (a *ask) stoppedByAnother(ctx context.Context, given tidepool.Ask) error {
+	if given.ForSeconds == 0 {
+		return nil
+	}
+	now, err := a.client.Asked(ctx, given.ID)
+	if err == nil && now.Last.ID-now.First.ID < given.Last.ID-given.First.ID {
+		return fmt.Errorf("question %s was stopped before its time, by `ask --stop` or by another command that gave the same signed text", given.ID)
+	}
+	return nil
 }
 
 func (a *ask) end(ctx context.Context, id string) error {

@@ -36,6 +36,9 @@ type Ask struct {
 // SignAsk makes a one-off question for this mesh. It refuses what VerifyAsk would.
 func (f *File) SignAsk(key SigningKey, text string, runFor time.Duration, expires time.Time) (*Ask, error) {
 	body := fmt.Sprintf("%sask = %s\nfor_ms = %d\nexpires = %d\n", f.addressee(), quote(text), runFor.Milliseconds(), expires.Unix())
+	if rest := expires.Nanosecond(); rest != 0 { // one document is one question, and two may be signed within a second
+		body += fmt.Sprintf("# %d\n", rest)
+	}
 	signature := base64.StdEncoding.EncodeToString(ed25519.Sign(key.private, []byte(signingContext+askContext+body)))
 	return f.VerifyAsk([]byte(signaturePrefix + FormatSigner(key.Signer()) + " " + signature + "\n" + body))
 }

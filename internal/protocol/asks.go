@@ -31,7 +31,10 @@ func (n *Node) Ask(now Instant, ask *mesh.Ask) (id uint32, err error) {
 	if _, err := query.Parse(ask.Text, n.revisions.For(n.coming().epoch).Questions); err != nil {
 		return 0, err
 	}
-	return n.agenda.Start(&n.env, ask)
+	if id, err = n.agenda.Start(&n.env, ask); err == nil {
+		n.agenda.ReadUnder(id, n.revisions.For(n.coming().epoch-1))
+	}
+	return id, err
 }
 
 // StopAsking ends a one-off question in the whole mesh.
@@ -55,7 +58,7 @@ func (n *Node) Asks() []Run {
 	runs := n.agenda.Runs(&n.env)
 	for i, run := range runs {
 		if r := n.revisions.For(run.Last + 1); run.CutShort && r.Number > 0 && EpochID(r.FromEpoch) <= run.Last+1 {
-			if _, err := query.Parse(run.Text, r.Questions); err != nil {
+			if err := run.Misfit(r); err != nil {
 				runs[i].Void = fmt.Errorf("revision %d has left the question without meaning: %w", r.Number, err)
 			}
 		}

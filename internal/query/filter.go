@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -123,6 +124,7 @@ func (p *parser) comparison(f *mesh.Field, passing []int) condition {
 
 func (p *parser) number(f *mesh.Field, t token) func(mesh.Value) int {
 	text := t.text
+	p.query.compared = append(p.query.compared, f)
 	switch sign := p.next; {
 	case !p.accept("%") || f.Unit == "%":
 	case f.IsFraction():
@@ -157,4 +159,14 @@ func (p *parser) category(f *mesh.Field, t token) func(mesh.Value) int {
 	return func(v mesh.Value) int {
 		return strings.Compare(strings.ToLower(spelled(f, v)), strings.ToLower(wanted.String()))
 	}
+}
+
+// MeansAsUnder fails if the filter's numbers had other units under some earlier questions. A field's first unit is no change.
+func (q *Query) MeansAsUnder(earlier *mesh.Questions) error {
+	for _, f := range q.compared {
+		if was := earlier.Field(f.Name).In(); was != "" && was != f.In() {
+			return fmt.Errorf("its filter gives %s in %s, which is no longer that field's unit", f.Name, was)
+		}
+	}
+	return nil
 }

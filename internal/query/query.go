@@ -50,6 +50,8 @@ type Query struct {
 	Figures []Figure
 	By      []*mesh.Field
 	filter  condition
+	// compared has the fields that the filter compares with a number.
+	compared []*mesh.Field
 	// minGroup is this router's, and at least the shape's.
 	minGroup int
 	// shape lacks its ID. fields has that of each of its columns.

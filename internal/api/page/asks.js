@@ -4,6 +4,7 @@ import { html } from "./dom.js";
 import { heading, note } from "./parts.js";
 import * as words from "./words.js";
 
+const ALL_DIGITS = 17;
 const LACKING = { min_group: "too few to show", no_values: "no values" };
 
 const table = (...lines) => html("table", html("tbody", lines));
@@ -17,7 +18,7 @@ function figure(column, { status = "ok", value, low, high, exact }) {
   if (column.kind === "count") return words.count({ low, high });
   const unit = column.kind === "variance" ? squared(column.unit) : column.unit;
   if (exact === undefined) return words.withUnit(words.range({ low, high }, 3), unit);
-  return words.withUnit(words.format(value, 6), unit) + (exact ? "" : ` or ${column.kind === "min" ? "less" : "more"}`);
+  return words.withUnit(words.format(value, ALL_DIGITS), unit) + (exact ? "" : ` or ${column.kind === "min" ? "less" : "more"}`);
 }
 
 // rows keeps to two columns, which fit a phone: a group with several figures has a line for each.

@@ -45,7 +45,7 @@ type Run[R any] struct {
 	// until is Last as it was signed, and shortenedAt when that last came nearer.
 	until       meshtime.EpochID
 	shortenedAt time.Duration
-	// fitted is the last revision that the question has made sense under, or nil.
+	// fitted is the last revision that the question was given or has made sense under, or nil.
 	fitted *mesh.Revision
 	// own is set on the router that it was given to, and settled once it has the one answer that it wants.
 	own, settled bool
@@ -180,16 +180,32 @@ func (a *Agenda[R]) describe(e *env.Env, r *Run[R]) Run[R] {
 	return run
 }
 
+// Misfit says how a revision leaves the question without the meaning that it has had here, if it does.
+func (r *Run[R]) Misfit(revision *mesh.Revision) error {
+	q, err := query.Parse(r.Text, revision.Questions)
+	if err != nil || r.fitted == nil {
+		return err
+	}
+	return q.MeansAsUnder(r.fitted.Questions)
+}
+
+// ReadUnder notes the revision that an operator saw on giving a question, unless it has been through a pass.
+func (a *Agenda[R]) ReadUnder(id uint32, shown *mesh.Revision) {
+	if r := a.find(id); r != nil && r.fitted == nil {
+		r.fitted = shown
+	}
+}
+
 // EndVoid ends the questions that a pass's revision has left without meaning. One that the router has never understood goes on, since it may be the router that is behind.
 func (a *Agenda[R]) EndVoid(e *env.Env, id meshtime.EpochID, revision *mesh.Revision) {
 	for _, r := range a.in(id) {
 		if r.fitted == revision {
 			continue
 		}
-		switch _, err := query.Parse(r.Text, revision.Questions); {
-		case err == nil:
+		switch {
+		case r.Misfit(revision) == nil:
 			r.fitted = revision
-		case (r.own || r.fitted != nil) && revision.Supersedes(r.fitted):
+		case r.fitted != nil && revision.Supersedes(r.fitted):
 			a.shorten(e, r, id-1)
 		}
 	}

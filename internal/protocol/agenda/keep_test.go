@@ -126,3 +126,41 @@ func TestARevisionEndsAQuestionThatItVoidsButARouterThatLacksOneDoesNot(t *testi
 		}
 	}
 }
+
+func TestARevisionEndsAQuestionWhoseFilterItGivesAnotherUnit(t *testing.T) {
+	revision := func(number uint32, keys string) *mesh.Revision {
+		q, err := mesh.ParseQuestions([]byte("[fields.x]\ntype = 'number'\n" + keys))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return &mesh.Revision{Number: number, Questions: q}
+	}
+	const mega, kilo, fraction = "unit = 'Mbit/s'", "unit = 'kbit/s'", "min = 0\nmax = 1"
+	for _, test := range []struct {
+		text, before, after string
+		running             int
+	}{
+		{"count where x < 20", mega, kilo, 0},
+		{"count where not x in (1, 2)", mega, "", 0},
+		{"count where x > 0.05", fraction, "unit = '%'", 0},
+		{"count where x < 20", "", kilo, 3},
+		{"count where x < 20", mega, mega + "\nmax = 99", 3},
+		{"mean(x) where x is not missing", mega, kilo, 3},
+	} {
+		for _, passed := range []bool{false, true} {
+			c := newChain(3)
+			r := c.routers[0]
+			id, err := r.Start(&r.env, c.sign(t, test.text, time.Hour))
+			if c.run(epoch); passed {
+				r = c.routers[2]
+				r.EndVoid(&r.env, coming(&r.env), revision(1, test.before))
+			} else {
+				r.ReadUnder(id, revision(1, test.before))
+			}
+			r.EndVoid(&r.env, coming(&r.env), revision(2, test.after))
+			if c.run(2 * epoch); err != nil || c.running() != test.running {
+				t.Errorf("%+v, after a pass %v: %d routers go on with it: %v", test, passed, c.running(), err)
+			}
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# 2420: a revision changed what a running question's filter meant
+
+Status: fixed.
+
+**Found by** a model checking its record of clients' requests. `count where uplink < 20` said 3 in Mbit/s, and an exact 0 after a revision to kbit/s. Nothing in the answer showed why.
+
+**Cause.** A question is its text, which each pass reads by its own revision. It ended only if that reading failed.
+
+**Fix.** It also ends, with a `cause`, when a field that its filter compares with a number has another unit than at the last pass, or than the router showed when it was given the question. A field's first unit is no change, as for records.
+
+**Not chosen.** Converting the number needs a table of units, which Tidepool does not have.
+
+**Test.** `TestARevisionEndsAQuestionWhoseFilterItGivesAnotherUnit` in `agenda`.
+
+**Cost.** None. A text that is signed before such a revision and given after it is read in the new unit, as is a number that is typed then.
