@@ -223,12 +223,21 @@ func TestDailyMeasuresBeforeARouterGoesOffAgain(t *testing.T) {
 		check(t, err)
 		longest = max(longest, wait)
 	}
-	measuresWithin := func(hours int) error {
-		if longest >= hours*hour {
-			return fmt.Errorf("a router that is on for %d hours waited %d s", hours, longest)
-		}
-		return nil
+	if longest >= hour {
+		t.Errorf("a router that is on for an hour waited %d s", longest)
 	}
-	check(t, measuresWithin(8))
-	testenv.KnownBug(t, 792, measuresWithin(2))
+}
+
+func TestDailyComesBackToABusyServerButNotForEver(t *testing.T) {
+	for refusals, want := range map[int]any{3: 20.0, 1000: nil} {
+		f := newFeeder(t)
+		log := filepath.Join(t.TempDir(), "log")
+		f.replace("iperf3", fmt.Sprintf(`echo >>%q; [ $(wc -l <%[1]q) -le %d ] || exec echo '20000 Kbits/sec receiver'
+			echo 'iperf3: error - the server is busy running a test. try again later' >&2; exit 1`, log, refusals))
+		// The rest of the day is the first long sleep, after which all fail.
+		f.replace("sleep", `[ "$1" -lt 3600 ] || : >"$0.over"; [ ! -e "$0.over" ]`)
+		if record := f.feed(1, "--daily", "--iperf3", "127.0.0.1"); record["uplink_mbps"] != want {
+			t.Errorf("with %d refusals the record is %v", refusals, record)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/testenv"
 	"tidepool.example/tidepool/internal/mesh"
 )
 
@@ -142,4 +144,54 @@ func TestSettingTheClocksLeavesTheTimesFromBeforeAPowerCut(t *testing.T) {
 			t.Errorf("with clocks off by %v, the cut since %v is %+v", wrong, since, cuts)
 		}
 	}
+}
+
+// The points that make room for a wrong clock's are those that the true time has put out of the month.
+func TestAClockThatStaysWrongForDaysCostsTheMonthOnlyThoseDays(t *testing.T) {
+	for name, wrongBy := range map[string]time.Duration{"unset": -56 * 365 * day, "years ahead": 3650 * day, "ten days ahead": 10 * day, "a week behind": -7 * day, "months behind": -70 * day} {
+		for _, spell := range []time.Duration{day, 5 * day, 20 * day} {
+			f, off := newFeed(t, time.Hour, 1), newFeed(t, time.Hour, 1)
+			f.run(35*day, 40)
+			off.run(35*day, 40)
+			f.restart(f.saved())
+			f.skip(wrongBy)
+			from := f.now.Truncate(6 * time.Hour)
+			f.run(spell, 20)
+			until := f.now
+			f.restart(f.saved())
+			off.skip(spell)
+			f.now = off.now
+			for passed := range 35 {
+				got := f.trend(tidepool.Month).Points
+				for _, want := range off.trend(tidepool.Month).Points {
+					step := want.End.Truncate(6 * time.Hour)
+					if wrongBy > 0 && !step.Before(from) && !step.After(until) {
+						continue // see the next test
+					}
+					if !slices.ContainsFunc(got, func(p tidepool.Point) bool { return p.End.Truncate(6 * time.Hour).Equal(step) }) {
+						t.Fatalf("%s for %v: %d days later the month lacks %v, which a router that was off instead has", name, spell, passed, want.End)
+					}
+				}
+				f.run(day, 40)
+				off.run(day, 40)
+			}
+		}
+	}
+}
+
+// The same happens if the first clock is right, the router is then off for nine days, and the last clock is behind. Then the earlier points must stay.
+func TestOpenPointsOfAClockThatWasAheadGiveWayWhenTheirTimeComes(t *testing.T) {
+	f := newFeed(t, time.Hour, 1)
+	f.run(day, 40)
+	f.restart(f.saved())
+	f.skip(10 * day)
+	f.run(day, 20)
+	f.restart(f.saved())
+	f.skip(-10 * day)
+	f.run(12*day, 40)
+	var failure error
+	if points := f.trend(tidepool.Month).Points; slices.ContainsFunc(points, func(p tidepool.Point) bool { return p.Count.Value == 20 }) {
+		failure = errors.New("a day of the month has the counts of another")
+	}
+	testenv.KnownBug(t, 119, failure)
 }

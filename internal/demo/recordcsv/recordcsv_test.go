@@ -3,13 +3,13 @@ package recordcsv
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/plaintext"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 const (
@@ -341,13 +341,36 @@ func TestARouterThatMayBeASummaryIsRefusedWithAWayOut(t *testing.T) {
 	}
 }
 
-// Nothing but its numbers marks such a row, and in a long file some routers have those by chance.
-func TestOpenASubtotalInAnotherLanguageIsNoRouter(t *testing.T) {
-	var failure error
-	if _, records, err := read("region,uplink\nnorth,10\nnorth,25\nYhteensä,35\nsouth,50\nsouth,18\nYhteensä,68\n"); err == nil {
-		failure = fmt.Errorf("four routers and two subtotals are read as %d routers", len(records))
+func TestASubtotalInAnotherLanguageIsNoRouter(t *testing.T) {
+	for _, text := range []string{
+		"region,uplink\nnorth,10\nnorth,25\nYhteensä,35\nsouth,50\nsouth,18\nYhteensä,68\n",
+		"region,uplink\nnorth,10\nnorth,10\n小計,20\neast,7\n小計,7\nsouth,50\nsouth,18\n小計,68\n合計,95\n",
+		"region,uplink\nnorth,10\nnorth,25\nnorth Ergebnis,35\nsouth,50\nsouth,18\nsouth Ergebnis,68\n",
+		"name,region,uplink,loss\na,north,10,0.01\nb,north,25,0.03\n,Итого,35,0.02\nc,south,50,0\nd,south,18,0.02\n,Итого,68,0.01\n,Итого,103,0.015\n",
+		"region,uplink\nnorth,10\nnorth,25\nMoyenne,17.5\nsouth,50\nsouth,18\nMoyenne,34\n",
+	} {
+		if _, _, err := read(text); !strings.HasPrefix(fmt.Sprint(err), "line 4") || !strings.Contains(fmt.Sprint(err), "--every-row") {
+			t.Errorf("%q: got %v", text, err)
+		}
 	}
-	testenv.KnownBug(t, 2262, failure)
+}
+
+func TestRoutersSeldomPassForSubtotals(t *testing.T) {
+	const files = 2000
+	chance, refused := rand.New(rand.NewPCG(2262, 0)), 0
+	for range files {
+		text := "region,uplink\n"
+		for range 6 + chance.IntN(60) {
+			text += fmt.Sprintf("r%c,%d\n", 'a'+chance.IntN(8), []int{10, 20, 50, 50, 100, 100}[chance.IntN(6)])
+		}
+		if _, _, err := read(text + "ra,10\n"); err != nil {
+			refused++
+		}
+	}
+	if refused > files/500 {
+		t.Errorf("%d files of %d were refused", refused, files)
+	}
+	t.Log(refused)
 }
 
 func TestTheWidestFileIsRead(t *testing.T) {

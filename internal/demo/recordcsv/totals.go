@@ -1,6 +1,7 @@
 package recordcsv
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -34,6 +35,11 @@ func checkAllAreRouters(columns []column) error {
 	const advice = "%.64q looks like a summary of the rows above or below" + wayOut
 	for _, c := range b.texts {
 		if row := slices.IndexFunc(c.cells, hasSummaryWord); row >= 0 && len(columns) > 1 {
+			return c.errorAt(c.cells[row], advice, c.cells[row].text)
+		}
+	}
+	for _, c := range b.texts {
+		if row := b.firstSubtotal(c); row >= 0 {
 			return c.errorAt(c.cells[row], advice, c.cells[row].text)
 		}
 	}
@@ -106,6 +112,43 @@ func (b body) isBareSummary(row int) bool {
 	})
 }
 
+// firstSubtotal finds a label in any language of which each row sums up those since the last, or returns -1. One such row may be chance, but hardly all of several.
+// A label may have its group's name in it, as in "North yhteensä".
+func (b body) firstSubtotal(c column) int {
+	labelOf := func(row int) string {
+		return cmp.Or(strings.Replace(c.cells[row].text, c.cells[row-1].text, "", 1), c.cells[row].text)
+	}
+	for end := max(b.last-1, 1); end <= b.last; end++ { // a grand total may follow
+		var rows []int
+		for row := 1; row <= end; row++ {
+			if labelOf(row) == labelOf(end) {
+				rows = append(rows, row)
+			}
+		}
+		if b.areSubtotals(rows) {
+			return rows[0]
+		}
+	}
+	return -1
+}
+
+func (b body) areSubtotals(rows []int) bool {
+	from, telling := 0, 0
+	for _, row := range rows {
+		tells := false // which a row does not that only repeats the others
+		if !b.summarizes(row, span{from, row}, func(x float64, t tally) bool {
+			tells = tells || t.nonzero > 1 && x != t.last
+			return near(x, t.sum, rounding) || near(x, t.mean(), rounding)
+		}) {
+			return false
+		}
+		if from = row + 1; tells {
+			telling++
+		}
+	}
+	return telling > 1
+}
+
 func (b body) nameless(row int) bool { return len(b.texts) > 0 && !anyFilled(b.texts, row) }
 
 // span is the rows from one up to another.
@@ -113,7 +156,7 @@ type span struct{ from, to int }
 
 // tally adds up some of a column's numbers.
 type tally struct {
-	sum             float64
+	sum, last       float64
 	filled, nonzero int
 }
 
@@ -134,7 +177,7 @@ func (b body) summarizes(row int, over span, matches func(float64, tally) bool) 
 			if !filled {
 				continue
 			}
-			if t.sum, t.filled = t.sum+y, t.filled+1; y != 0 {
+			if t.sum, t.last, t.filled = t.sum+y, y, t.filled+1; y != 0 {
 				t.nonzero++
 			}
 		}
