@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
-	"tidepool.example/tidepool/internal/testenv"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestABootWithAWrongClockAndOldQuestionsLeavesAFullMonthAlone(t *testing.T) {
