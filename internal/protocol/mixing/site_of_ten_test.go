@@ -16,7 +16,7 @@ func TestOpenASiteOfTenCostsAThousandNothing(t *testing.T) {
 	for name, bug := range map[string]struct {
 		number int
 		play   func(*testing.T, *world) error
-	}{"count": {1640, recordsLeftAtASite}, "answers": {1641, refusalBesideASite}} {
+	}{"uncanvassed": {730, func(t *testing.T, w *world) error { return recordsLeftAtASite(t, w, true) }}, "answers": {1641, refusalBesideASite}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			// Each shows in most seeds.
@@ -26,6 +26,17 @@ func TestOpenASiteOfTenCostsAThousandNothing(t *testing.T) {
 			}
 			testenv.KnownBug(t, bug.number, failure)
 		})
+	}
+}
+
+// The rest miss under 2%, so they send no canvass. The site's mixers are strained, and issue no candidate.
+func TestRecordsThatAreLeftAtASmallSiteAreNotLeftOut(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for seed := uint64(49300); seed < 49303; seed++ {
+		if err := recordsLeftAtASite(t, newWorld(setting{Seed: seed, Routers: besideTheSite + atTheSite, Latency: 40 * time.Millisecond}), false); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }
 
@@ -45,8 +56,8 @@ func refusalBesideASite(_ *testing.T, w *world) error {
 	return nil
 }
 
-// recordsLeftAtASite gives the site six mixers. Each keeps a path to one of its links, which finds no other mixer. No canvass gets over those paths.
-func recordsLeftAtASite(t *testing.T, w *world) error {
+// recordsLeftAtASite gives the site six mixers. Each keeps a path to one of its links, which finds no other mixer.
+func recordsLeftAtASite(t *testing.T, w *world, canvassesLost bool) error {
 	t.Helper()
 	const mixers = 6
 	linked := map[[2]*router]bool{}
@@ -76,12 +87,15 @@ func recordsLeftAtASite(t *testing.T, w *world) error {
 	}
 	w.meddle = func(p packet) []time.Duration {
 		crosses, onPath := site[p.from] != site[p.to], mixerOf[p.from] == p.to || mixerOf[p.to] == p.from
-		if crosses && (!onPath || p.kind() == wire.KindCanvass) || !crosses && mixerOf[p.from] != nil && p.kind() == wire.KindReserve {
+		if crosses && (!onPath || canvassesLost && p.kind() == wire.KindCanvass) || !crosses && mixerOf[p.from] != nil && p.kind() == wire.KindReserve {
 			return nil
 		}
 		return []time.Duration{0}
 	}
 	w.runUntil(end + epoch/2 - time.Second)
+	if !w.answeredBefore {
+		t.Error("the mesh did not answer while it had all paths")
+	}
 	w.served = slices.DeleteFunc(w.served, func(s serving) bool { return s.by != w.routers[0] })
 	if len(w.served) == 0 {
 		return nil
