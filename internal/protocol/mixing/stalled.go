@@ -1,8 +1,11 @@
 package mixing
 
 import (
+	"slices"
+
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/presence"
+	"tidepool.example/tidepool/internal/protocol/seal"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
@@ -37,9 +40,14 @@ func (m *Mixer) unfitToJudge(h *wire.HandIn) bool {
 	return len(executors) == wire.MaxExecutors && (spoiled || young || presence.CameOver(&h.History, &m.measure))
 }
 
-// Leaving the stalled out keeps a few from withholding the answer of the rest. Where over mostStalled of the mixers have stalled
-// there is no such rest, and whoever is missing has more likely waited for a core than failed.
-const mostStalled = 0.5
+// Leaving the stalled out keeps a few from withholding the answer of the rest. Where the mesh at large has stalled,
+// whoever is missing has more likely waited for a core than failed.
+const (
+	// That takes over half of the mixers, or over manyStalled of them if that stands for over fewStalled routers. Those that stall longest do not mix.
+	manyStalled, fewStalled = 0.2, 3.5
+	// A count that misses under churnShare misses no more than an ordinary day takes.
+	churnShare = 0.01
+)
 
 type stalls struct {
 	// share tends to that of the mixers that have stalled in the epoch, and noted is set once this one has added itself.
@@ -54,11 +62,23 @@ func (m *Mixer) noteStall() {
 	}
 }
 
-// lacksStalled reports whether the mesh at large has stalled, and the estimate misses a router.
-// Some may really be gone, so that holds for overdueIDs from the last answer.
-func (m *Mixer) lacksStalled() bool {
-	last, token := m.council.Memory, m.token(m.lead)
-	counted := m.expected() - float64(last.Joining)
-	short := m.balance.Weight() < token*(counted-0.5) || m.balance.Weight()+m.balance.Joining() < token*(m.expected()-0.5)
-	return short && m.stalls.share > mostStalled && m.epoch-meshtime.EpochID(last.Epoch) <= overdueIDs
+// shortAmidStalls reports whether the mesh at large has stalled, and a count misses routers.
+func (m *Mixer) shortAmidStalls(count, joining float64) bool {
+	share, expected := m.stalls.share, m.expected()
+	missing := expected - count - min(joining, float64(m.council.Memory.Joining))
+	return missing > max(churnShare*expected, 0.5) && (share > 0.5 || share > manyStalled && share*expected > fewStalled)
+}
+
+// awaitsStalled holds the candidate back. Some routers may really be gone, so it does that only for overdueIDs from the last answer.
+func (m *Mixer) awaitsStalled() bool {
+	token := m.token(m.lead)
+	return m.epoch-meshtime.EpochID(m.council.Memory.Epoch) <= overdueIDs && m.shortAmidStalls(m.balance.Weight()/token, m.balance.Joining()/token)
+}
+
+// reportStalled leaves no bound after those either, if one of the missing may be a router that has reserved this mixer, and so is not gone.
+func (m *Mixer) reportStalled(r *rollCall) {
+	missing := m.presence.Ran(m.epoch) && !m.hasEntry(m.env.ID) || slices.ContainsFunc(m.clients, func(c client) bool { return c.expected && c.index < 0 })
+	if missing && m.shortAmidStalls(r.totals.Count(), r.totals.Joining()) {
+		m.report(r, outsiders, seal.Boundless, 0)
+	}
 }

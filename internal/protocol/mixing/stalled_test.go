@@ -101,3 +101,21 @@ func TestAMeshThatKeepsStallingAnswersAgainAfterACrash(t *testing.T) {
 		}
 	}
 }
+
+// Their reservations show that the routers are not gone, however long the mesh has had no answer.
+func TestAMeshThatKeepsStallingWaitsForRoutersThatReserve(t *testing.T) {
+	t.Parallel()
+	const passes = 12
+	w := newWorld(setting{Routers: 20, Turn: 4, Latency: 10 * time.Millisecond})
+	w.stallAll(passes)
+	for pass := range meshtime.EpochID(passes) {
+		w.runUntil(passStart + time.Duration(pass)*epoch/2 - epoch/100)
+		for _, r := range w.routers[16:] {
+			r.pause(epoch / 6)
+		}
+		w.runUntil(w.now + epoch/3)
+		if r, _, _ := w.routers[0].node.ResultFor(w.now, trialEpoch+pass); r != nil && tally.LayoutOf(r.Revision.Questions).Count(r.Totals).High < 20 {
+			t.Errorf("id %d lacks routers", pass)
+		}
+	}
+}

@@ -37,8 +37,8 @@ func (c *Client) forewarn() {
 	}
 }
 
-// keepWarning is for a router on a bad line that has no receipt by the epoch's end. It is covered even if it fails E/30 later, which is before its last word.
-// A slow line has time for only a copy or two of its record by then, and may not know yet that it loses packets.
+// keepWarning is for a router on a slow line that has no receipt by the epoch's end. It is covered even if it fails E/30 later, which is before its last word.
+// Such a line has time for only a copy or two of its record by then, and may not know yet that it loses packets.
 func (c *Client) keepWarning() {
 	e, w, end := c.env, &c.doubt.warnings, c.env.Schedule.End(c.epoch)
 	underWay := c.state < finished && c.family.ack < lacking && c.family.waits == 0
@@ -46,7 +46,8 @@ func (c *Client) keepWarning() {
 		return
 	}
 	l := c.overlay.Line(c.epoch)
-	if bad := l.Faulty || e.RoundTrip() > e.Schedule.Part(longTrip); !bad || l.Overloaded || !e.Reached(end) || !e.Every(&w.dueAt, e.Schedule.Part(warningGap)) {
+	slow := e.RoundTrip() > e.Schedule.Part(longTrip) || l.Faulty && 2*e.Lag > e.Schedule.Part(longTrip)
+	if !slow || l.Overloaded || !e.Reached(end) || !e.Every(&w.dueAt, e.Schedule.Part(warningGap)) {
 		return
 	}
 	if to := c.toBeWarned(); len(to) > 0 {
