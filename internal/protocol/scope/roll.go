@@ -21,8 +21,8 @@ func (r Roll) With(other Roll) Roll {
 	return r
 }
 
-// Present is how many routers have surely answered.
-func (r Roll) Present() uint32 { return r.Answered.Routers().Fewest }
+// Present is how many routers have answered, or have a working link to one that has. Those of release b1624841 never answer.
+func (r Roll) Present() uint32 { return r.Answered.With(r.Awaited).Routers().Fewest }
 
 // Complete reports whether those are all that have any way to the caller.
 func (r Roll) Complete() bool {

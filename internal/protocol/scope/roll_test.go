@@ -20,3 +20,9 @@ func TestARollIsCompleteOnlyOnceEveryLinkHasAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestLinksThatTakeNoPartInARollCallArePresent(t *testing.T) {
+	if r := (Roll{Answered: TagsOf(1), Awaited: TagsOf(2).With(TagsOf(3))}); r.Complete() || r.Present() != 3 {
+		t.Errorf("%d are present, and it is complete: %v", r.Present(), r.Complete())
+	}
+}
