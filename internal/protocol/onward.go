@@ -63,7 +63,7 @@ func (p *pass) deadEnd() bool {
 		}
 		return p.client.Homeless() || p.mixer.Forsaken()
 	}
-	return p.client.Homeless()
+	return p.client.Homeless() || p.relaying.bypassed && p.carrier.Valid() // it may reach no executor but by way of a carrier
 }
 
 // goesUnheard reports whether a canvass may have ended with the router, since its mixer has said nothing to it. One of the two may have a new address.

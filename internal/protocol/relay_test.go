@@ -4,9 +4,29 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
+
+func TestADoubtThatACarriedLinkCannotGetNotedGoesOnOverItsLinks(t *testing.T) {
+	n := newUnheard(t, Saved{})
+	p, mixer := n.coming(), numberedPeer(0)
+	executors := wire.Executors{numberedPeer(1).Addr, numberedPeer(2).Addr, numberedPeer(3).Addr, numberedPeer(4).Addr}
+	p.client.Hints.Hear(mixer.Addr, wire.Hint{Hops: 1}, true)
+	for p.client.Mixer != mixer && n.env.Now < 25*time.Second {
+		n.Tick(n.NextTick())
+		p.onReservation(mixer, &wire.Reservation{Epoch: wire.Epoch(p.epoch), Granted: true, Executors: executors})
+	}
+	p.carrier = numberedPeer(5).Addr
+	for _, want := range []bool{false, true} {
+		n.onDoubt(p, numberedPeer(6), &wire.Doubt{Epoch: wire.Epoch(p.epoch), Ask: true, Record: wire.Record{Name: 6}})
+		if p.deadEnd() != want {
+			t.Errorf("it sends doubts on: %v", !want)
+		}
+		n.env.Now += n.env.Patience()
+	}
+}
 
 func TestAWithdrawalGoesToEveryMixerThatGotItsDoubt(t *testing.T) {
 	mixer := func(port uint16) wire.Address {

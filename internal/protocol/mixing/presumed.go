@@ -2,6 +2,8 @@ package mixing
 
 import (
 	"bytes"
+	"math"
+	"slices"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
@@ -20,12 +22,31 @@ func (m *Mixer) copyPresumed(p presumption) {
 	}
 }
 
+// Nobody acknowledges those. So after a fall of over one in recopyFall, up to mostRecopied go out in recopyRounds more, recopyHops apart.
+const recopyFall, mostRecopied, recopyRounds, recopyHops = 20, 4, 2, 2
+
+// recopyPresumed adds nothing to a queue, nor to a heal, at which each judge has many.
+func (m *Mixer) recopyPresumed() {
+	if len(m.presumed) == 0 || len(m.presumed) > mostRecopied || m.recopied == recopyRounds || m.roll != nil {
+		return
+	}
+	falls := m.meanFalls()
+	if slices.Max(falls[:]) <= math.MaxUint8/recopyFall || m.env.BackedOff() || !m.env.Every(&m.recopyAt, recopyHops*m.env.Hop()) {
+		return
+	}
+	m.recopied++
+	for _, p := range m.presumed {
+		m.copyPresumed(p)
+	}
+}
+
 // hearDoubt files such a copy under its ward, and takes any other doubt as the mixer's own.
 func (m *Mixer) hearDoubt(from wire.Peer, d *wire.Doubt) {
 	w := m.ward(from.ID)
 	switch {
 	case !d.Silent || !d.Copy || w == nil:
 		m.onDoubt(d)
+	case slices.ContainsFunc(w.presumed, func(k presumption) bool { return k.Name == d.Record.Name && k.judged == d.Judged }):
 	case d.Revision == uint32(m.revision.Digest) && m.valid(d.Record) && len(w.presumed) <= maxDoubts:
 		d.Record.Entry = bytes.Clone(d.Record.Entry)
 		w.presumed = append(w.presumed, presumption{Record: d.Record, history: d.History, unanswered: d.Unanswered, judged: d.Judged})

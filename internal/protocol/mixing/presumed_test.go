@@ -11,6 +11,16 @@ import (
 // So many routers pause that they explain another's silence. Its mixer tells it that it is out, and crashes before any candidate shows that.
 func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
 	t.Parallel()
+	judgeCrashes(t, 0)
+}
+
+func TestASilenceIsDoubtedThoughItsJudgesFirstCopiesAreLostToo(t *testing.T) {
+	t.Parallel()
+	judgeCrashes(t, hop)
+}
+
+// judgeCrashes loses the copies of the router's record that go out within some time of the first.
+func judgeCrashes(t *testing.T, lostFor time.Duration) {
 	const routers, paused, pauseAt, pauseFor = 100, 40, end - epoch/2 + epoch/13, epoch/6 + epoch/60
 	// The fall explains so many probes in vain. All that the router sends could prove it to be out.
 	const explainedProbes = 16
@@ -22,6 +32,7 @@ func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
 			r.pause(pauseFor)
 		}
 		var judge *router
+		copiedAt := never
 		w.meddle = func(p packet) []time.Duration {
 			if (p.from == silent || p.to == silent) && w.now < pauseAt+pauseFor {
 				return nil
@@ -29,6 +40,11 @@ func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
 			if m, ok := wire.Decode(p.payload).(*wire.HandIn); ok && p.from == silent {
 				m.Unanswered = min(m.Unanswered, explainedProbes)
 				wire.Encode(m, func(payload []byte) { copy(p.payload, payload) })
+			}
+			if m, ok := wire.Decode(p.payload).(*wire.Doubt); ok && m.Silent && m.Copy && m.Record.Name == silent.id() {
+				if copiedAt = min(copiedAt, w.now); w.now < copiedAt+lostFor {
+					return nil
+				}
 			}
 			if m, ok := wire.Decode(p.payload).(*wire.Receipt); ok && m.Out && p.to == silent && judge == nil {
 				judge = p.from

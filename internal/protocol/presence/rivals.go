@@ -7,10 +7,10 @@ import (
 
 // Where queues hold the floods up, an election can put several winners in office at once, without any cut. The judge may have seen nothing of it.
 
-// discountRivals takes the proof out of another winner that the node had behind a queue, unless it kept that one for frayedSlots.
+// discountRivals takes the proof out of another winner that the node had behind a queue of its own or its links', unless it kept that one for frayedSlots.
 func (p *Presence) discountRivals(e meshtime.EpochID, own, measure *wire.History) {
 	first := slotIn(e.LastSlot(), 0)
-	queued := p.slotsWith(e.LastSlot(), func(v *evidence) bool { return v.queued || v.slow })
+	queued := p.slotsWith(e.LastSlot(), func(v *evidence) bool { return v.queued || v.slow || v.slowLinks })
 	queued |= queued<<1 | queued<<2 // a winner takes office in the slot after its election
 	for i, tag := range own {
 		if tag < leastTag || queued>>i&1 == 0 {

@@ -2,6 +2,21 @@ package presence
 
 import "testing"
 
+func TestABriefRivalIsNoProofOfACutWhereOnlyTheLinksHaveQueues(t *testing.T) {
+	p, epoch := seen("66666666666666")
+	last, measure := p.slot, history("aaaaaaaaaaaaaa")
+	p.slot, p.links = slotIn(last, 4), []link{{slow: true, proven: true, heard: 3}, {slow: true, proven: true, heard: 3}}
+	p.reviewEvidence()
+	p.slot = last
+	for i, tag := range history("aaaabbaaaaaaaa") {
+		p.tags[slotIn(last, i)%keptSlots] = tag
+	}
+	p.inOffice, p.winners[(p.slot-1)%openSlots].history = p.company, measure
+	if own := p.Testimony(epoch, false); Judge(&own, &measure, Hearing{}) != Doubt {
+		t.Error("the router is not in doubt")
+	}
+}
+
 func TestABriefRivalBehindAQueueIsNoProofOfACut(t *testing.T) {
 	const calm, none = "aaaaaaaaaaaaaa", -1
 	for _, c := range []struct {

@@ -34,6 +34,8 @@ const (
 	isWide = 1 << 7
 	// isMet is set once either router has probed the other.
 	isMet = 1 << 6
+	// isAwaited is set while one probe is out to a contact that was answering.
+	isAwaited = 1 << 5
 )
 
 func (k contact) silences() uint8 { return k.state & maxSilences }

@@ -28,19 +28,33 @@ type freshness struct {
 	joinedAt time.Duration
 	// probes and replies are counted from then.
 	probes, replies uint32
+	// tried counts those to contacts that were answering, and answered their replies. The dead add at most one each.
+	tried, answered uint32
 	// briefings counts the full samples that it has asked settled routers for.
 	briefings uint8
 }
 
 // noteFreshness takes a Welcome before that has made the router a member.
-func (s *Sampler) noteFreshness(m *wire.Welcome) {
+func (s *Sampler) noteFreshness(from wire.Address, m *wire.Welcome) {
 	s.replies++
+	if i := s.contacts.find(from); i >= 0 && s.contacts.all[i].state&isAwaited != 0 {
+		s.contacts.all[i].state &^= isAwaited
+		s.answered++
+	}
 	switch {
 	case !m.Joined:
 	case !s.joined:
 		s.freshness = freshness{fresh: true, joinedAt: s.env.Now}
 	case !m.Fresh && m.Room && s.hadTime(): // one without room may be amid a crowd, whose addresses nobody has had time for
 		s.Settle()
+	}
+}
+
+// noteAsked takes a probe before that has made its contact silent.
+func (s *Sampler) noteAsked(k *contact) {
+	if k.state &^= isAwaited; s.fresh && answering(*k) {
+		k.state |= isAwaited
+		s.tried++
 	}
 }
 
@@ -62,7 +76,8 @@ func (s *Sampler) askForBriefing(from wire.Address, m *wire.Welcome) {
 
 func (s *Sampler) hadTime() bool {
 	since := s.env.Now - s.joinedAt
-	if s.replies < max(s.probes-s.probes/4, settlingReplies) && !s.seedTrips.clean() {
+	lossy := s.replies < max(s.probes-s.probes/4, settlingReplies) && s.answered < max(s.tried-s.tried/8, settlingReplies)
+	if lossy && !s.seedTrips.clean() {
 		return since >= s.env.Schedule.Part(1)
 	}
 	return since >= s.env.Schedule.Part(freshTime) || s.small() && s.side.Usual <= fewForHaste && since >= s.env.Schedule.Part(hastyFreshTime)

@@ -41,6 +41,25 @@ func TestAJoinerIsOrphanedUnlessAMemberHasAnsweredItLateEnough(t *testing.T) {
 	}
 }
 
+// A third of its probes go to routers that crashed before it came. It would otherwise refuse for good if it outlived the rest within an epoch.
+func TestDeadContactsDoNotKeepAJoinerOnAGoodLineFresh(t *testing.T) {
+	for lostOneIn, fresh := range map[int]bool{100: false, 3: true} {
+		s, member := samplerOf(Side{Size: 20, Usual: 20}, 0), wire.Peer{ID: 2, Addr: contactAt(1).Addr}
+		welcome := wire.Welcome{Joined: true, Dialable: true, Room: true, Contacts: []wire.Contact{contactAt(2)}}
+		s.OnWelcome(member, &welcome)
+		for i := range 4 * settlingReplies {
+			s.Probe(contactAt(2).Addr, 0)
+			if s.Probe(member.Addr, 0); (i+1)%lostOneIn != 0 {
+				s.OnWelcome(member, &welcome)
+			}
+			s.env.Now += time.Second / 2
+		}
+		if s.fresh != fresh {
+			t.Errorf("with one reply in %d lost, it is fresh: %v", lostOneIn, s.fresh)
+		}
+	}
+}
+
 func TestAMemberWithoutRoomSettlesNoJoiner(t *testing.T) {
 	seed := wire.Peer{ID: 2, Addr: contactAt(1).Addr}
 	s := samplerOf(Side{Size: 20, Usual: 20}, 0)
