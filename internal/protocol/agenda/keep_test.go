@@ -34,6 +34,43 @@ func TestAStopEndsAQuestionOnThoseThatWereDeafForAnyTime(t *testing.T) {
 	}
 }
 
+func TestAStopOutlastsARestartOfAllWhoKnowOfIt(t *testing.T) {
+	const today = 30 * time.Minute
+	for name, clockAtBoot := range map[string]time.Duration{"right": today, "unset": 0, "fast": today + 48*time.Hour} {
+		c := newChain(4)
+		for _, r := range c.routers {
+			r.leap(today)
+		}
+		first := c.routers[0]
+		id, err := first.Start(&first.env, c.sign(t, "count", time.Hour))
+		if c.run(epoch); err == nil && c.running() != 4 {
+			t.Fatalf("%d of 4 routers have it", c.running())
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		c.deaf = c.routers[3]
+		first.Stop(&first.env, id)
+		saved := first.Stops(&first.env)
+		for i := range 3 {
+			c.boot(i)
+			c.routers[i].leap(clockAtBoot)
+		}
+		first = c.routers[0]
+		first.Restore(saved)
+		c.run(epoch)
+		for _, r := range c.routers[:3] {
+			r.leap(today - clockAtBoot)
+		}
+		c.deaf = nil
+		if c.run(2 * epoch); c.running() != 0 {
+			t.Errorf("%s clock: %d routers go on with it", name, c.running())
+		}
+		if c.run(time.Hour); len(first.Stops(&first.env)) != 0 {
+			t.Errorf("%s clock: the stop is never forgotten", name)
+		}
+	}
+}
+
 func TestNoQuestionIsForgottenEarlyAndAFullRouterSaysSo(t *testing.T) {
 	c := newChain(2)
 	r := c.routers[0]
@@ -86,6 +123,44 @@ func TestARevisionEndsAQuestionThatItVoidsButARouterThatLacksOneDoesNot(t *testi
 		last.EndVoid(&last.env, coming(&last.env), step.under)
 		if c.run(epoch); err != nil || c.running() != step.running || first.Runs(&first.env)[0].CutShort != (step.running == 0) {
 			t.Errorf("after a pass under revision %d, %d routers go on with it: %v", step.under.Number, c.running(), err)
+		}
+	}
+}
+
+func TestARevisionEndsAQuestionWhoseFilterItGivesAnotherUnit(t *testing.T) {
+	revision := func(number uint32, keys string) *mesh.Revision {
+		q, err := mesh.ParseQuestions([]byte("[fields.x]\ntype = 'number'\n" + keys))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return &mesh.Revision{Number: number, Questions: q}
+	}
+	const mega, kilo, fraction = "unit = 'Mbit/s'", "unit = 'kbit/s'", "min = 0\nmax = 1"
+	for _, test := range []struct {
+		text, before, after string
+		running             int
+	}{
+		{"count where x < 20", mega, kilo, 0},
+		{"count where not x in (1, 2)", mega, "", 0},
+		{"count where x > 0.05", fraction, "unit = '%'", 0},
+		{"count where x < 20", "", kilo, 3},
+		{"count where x < 20", mega, mega + "\nmax = 99", 3},
+		{"mean(x) where x is not missing", mega, kilo, 3},
+	} {
+		for _, passed := range []bool{false, true} {
+			c := newChain(3)
+			r := c.routers[0]
+			id, err := r.Start(&r.env, c.sign(t, test.text, time.Hour))
+			if c.run(epoch); passed {
+				r = c.routers[2]
+				r.EndVoid(&r.env, coming(&r.env), revision(1, test.before))
+			} else {
+				r.ReadUnder(id, revision(1, test.before))
+			}
+			r.EndVoid(&r.env, coming(&r.env), revision(2, test.after))
+			if c.run(2 * epoch); err != nil || c.running() != test.running {
+				t.Errorf("%+v, after a pass %v: %d routers go on with it: %v", test, passed, c.running(), err)
+			}
 		}
 	}
 }
