@@ -20,6 +20,10 @@ const (
 	// Each further one in a row takes twice as many.
 	bareOffers = 4
 	ladenTrips = 3
+	// A prompt reply to an offer of its own lets a mixer accept up to ladenAccepts with long halves.
+	ladenAccepts = 2
+	// Late ones slow the pass to a round trip of at most the longestLadenPace-th part of an epoch.
+	longestLadenPace = 180
 	// besidesHalf is about what a swap holds besides its halves, in bytes.
 	besidesHalf = 130
 )
@@ -209,9 +213,29 @@ func (m *Mixer) bequeathed(a wire.Amount) wire.Amount {
 	return a
 }
 
-// roomIn replies to an offer in kind.
-func roomIn(offer *wire.Swap) func() bool {
-	return func() bool { return len(offer.Amount.Riders) > rider.BareBytes }
+// roomToAccept replies to an offer in kind, as long as the mixer's own are answered promptly. One that is widely known would otherwise fill its line.
+func (m *Mixer) roomToAccept(offer *wire.Swap) func() bool {
+	return func() bool {
+		credit := ladenAccepts
+		for i := range m.lines {
+			switch n := &m.lines[i]; {
+			case !n.offered && extraDatagrams(n.gave) > 0:
+				credit--
+			case n.offered && n.state == booked && !n.late:
+				credit = min(credit+ladenAccepts, ladenAccepts)
+			}
+		}
+		return credit > 0 && len(offer.Amount.Riders) > rider.BareBytes
+	}
+}
+
+// noteLateness takes the reply to an offer. A large one that is late has left queues, and the roll call must allow for those.
+// The usual round trip does not, since most offers are small and the latest replies are to queries.
+func (m *Mixer) noteLateness(n *line) {
+	trip := m.env.Now - n.sentAt
+	if n.late = trip > m.promptTrip(); n.late && n.queries == 0 && extraDatagrams(n.gave) > 0 {
+		m.leastPace = max(m.leastPace, min(trip, m.env.Schedule.Part(longestLadenPace)))
+	}
 }
 
 // accept repeats the same bytes for a line with large riders, so that the fragments of its copies add up.

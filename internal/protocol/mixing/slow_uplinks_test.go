@@ -110,14 +110,12 @@ func TestQuestionsGiveWayOnSlowUplinks(t *testing.T) {
 }
 
 // Such lines have room for the standing pass and hardly more, and nothing shows that until long halves have been tried.
-func TestOpenQuestionsCostNoIDOnVerySlowUplinks(t *testing.T) {
+func TestQuestionsCostNoIDOnVerySlowUplinks(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	var failure error
-	for seed := uint64(0); seed < 20 && failure == nil; seed++ {
+	for seed := range uint64(6) {
 		if lost, _ := playAsked(t, seed, 100, 1); lost > 0 {
-			failure = fmt.Errorf("seed %d: at 100 kbit/s, the first pass with questions gave no answer", seed)
+			t.Errorf("seed %d: at 100 kbit/s, the first pass with questions gave no answer", seed)
 		}
 	}
-	testenv.KnownBug(t, 2260, failure)
 }

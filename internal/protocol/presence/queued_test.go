@@ -27,3 +27,14 @@ func TestOneSilentSlotBesideAQueueProvesNothing(t *testing.T) {
 		}
 	}
 }
+
+// A queue that drops packets after 200 ms makes no beat late enough to swamp a router. In an election, every router behind it would send 100 probes.
+func TestAShortQueueHoldsUpASounding(t *testing.T) {
+	p, _ := seen("66666666666666")
+	if p.heldUp() {
+		t.Fatal("a calm router is held up")
+	}
+	if p.env.NoteQueue(); !p.heldUp() {
+		t.Error("it sounds into the queue")
+	}
+}
