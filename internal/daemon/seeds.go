@@ -182,11 +182,19 @@ func (p *lookupPace) due(n need) bool {
 	return true
 }
 
+// sideLookups in an epoch are shared out among the routers of a side that is short, since one that finds a moved contact is enough.
+const sideLookups = 4
+
+// drawsLookup is called at each check by a router on such a side.
+func drawsLookup(routers uint32) bool {
+	return rand.Uint64N(checksPerEpoch*uint64(max(routers, 1))) < sideLookups
+}
+
 // resolveSeeds follows the configured names for as long as the node runs.
 func (d *Daemon) resolveSeeds(ctx context.Context) {
 	var pace lookupPace
 	for d.lookUpSeeds(ctx, true); sleep.For(ctx, d.cfg.Mesh.Epoch/checksPerEpoch); {
-		if n := d.needOfSeeds(); pace.due(n) {
+		if n, routers := d.needOfSeeds(); pace.due(n) || n == missesRouters && drawsLookup(routers) {
 			d.lookUpSeeds(ctx, n == lacksMesh)
 		}
 	}
@@ -216,14 +224,15 @@ func (d *Daemon) updateSeed(i int, s seed) {
 	}
 }
 
-func (d *Daemon) needOfSeeds() need {
+// needOfSeeds also gives the size of the side.
+func (d *Daemon) needOfSeeds() (need, uint32) {
 	now := d.enter()
 	defer d.exit(now)
-	switch status := d.node.Status(now); {
+	switch status, memory := d.node.Status(now), d.node.Saved().Memory; {
 	case !status.Joined || len(status.Links) == 0:
-		return lacksMesh
-	case d.node.Saved().Memory.Usual != 0:
-		return missesRouters
+		return lacksMesh, 1
+	case memory.Usual != 0:
+		return missesRouters, memory.Count
 	}
-	return noNeed
+	return noNeed, 0
 }

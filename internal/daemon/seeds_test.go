@@ -8,8 +8,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool"
 )
 
 // nameServer gives every name the same answer, which a test may change.
@@ -143,4 +146,45 @@ func FuzzParseSeed(f *testing.F) {
 			t.Fatalf("%q gave %+v", contact, s)
 		}
 	})
+}
+
+func TestASideThatIsShortSharesOutItsLookups(t *testing.T) {
+	const epochs = 1000
+	for _, routers := range []uint32{2, 8, 500} {
+		lookups := 0
+		for range epochs * checksPerEpoch * routers {
+			if drawsLookup(routers) {
+				lookups++
+			}
+		}
+		if want := epochs * sideLookups; lookups < want*85/100 || lookups > want*115/100 {
+			t.Errorf("%d routers made %d look-ups in %d epochs", routers, lookups, epochs)
+		}
+	}
+}
+
+// countedLookups answers as its name server does.
+type countedLookups struct {
+	nameServer
+	count atomic.Int32
+}
+
+func (c *countedLookups) LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error) {
+	c.count.Add(1)
+	return c.nameServer.LookupNetIP(ctx, network, host)
+}
+
+// By itself the joiner would make nine look-ups in the minute that await allows.
+func TestAShortSideGoesOnLookingForAContactThatMayHaveMoved(t *testing.T) {
+	t.Parallel()
+	var dns countedLookups
+	dns.set("127.0.0.1")
+	hub := run(t, Config{Join: []string{"gone.test:7440"}, Resolver: &nameServer{}})
+	if err := hub.Found(10); err != nil {
+		t.Fatal(err)
+	}
+	joiner := run(t, Config{Join: []string{fmt.Sprint("hub.test:", hub.PeerAddr().Port())}, Resolver: &dns})
+	await(t, joiner, "had the label", hasProblem("partition"))
+	dns.count.Store(0)
+	await(t, joiner, "looked up often enough", func(tidepool.Status) bool { return dns.count.Load() > 20 })
 }

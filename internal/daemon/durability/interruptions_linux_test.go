@@ -299,7 +299,11 @@ func TestNoOneSpoiledFileLosesWhatHasACopyOrSharesAValueOrRevivesAKey(t *testing
 				for _, aside := range asides {
 					must(t, os.Remove(aside))
 				}
-				m.start(t, disk).hasOutlived(store.File(file.Name()), holdings)
+				r := m.start(t, disk)
+				if file.Name() == string(store.Record) && how == "removed" { // which is how an operator gives it up
+					must(t, errOf(r.RestoreSpareRecord(t.Context())))
+				}
+				r.hasOutlived(store.File(file.Name()), holdings)
 			})
 		}
 	}
@@ -311,10 +315,6 @@ func (r *router) hasOutlived(spoiled store.File, holdings string) {
 	case store.Privacy:
 		r.withholdsAll()
 		must(r.t, cmp.Or(r.share("uplink_mbps"), r.share("region"), r.share("clients"), r.withhold()))
-	case store.Record:
-		if errOf(r.SpareRecord(r.t.Context())) == nil {
-			must(r.t, errOf(r.RestoreSpareRecord(r.t.Context())))
-		}
 	case store.Revisions: // whose copies are the peers'
 		holdings = strings.Replace(holdings, "revision 1", "revision 0", 1)
 	default:

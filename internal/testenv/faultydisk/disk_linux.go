@@ -20,7 +20,7 @@ type Fate uint8
 // The fates.
 const (
 	Works Fate = iota
-	Fails      // with EIO
+	Fails      // with EIO; after such a sync of a file, later ones of it succeed and write nothing, as on Linux
 	Full       // with ENOSPC
 	Hangs
 	Kills // the process, before the call is made
@@ -37,6 +37,8 @@ type Disk struct {
 	// synced is each file's content at its last sync, and lasting what each folder's names stood for at its own. Both go by inode.
 	synced  map[uint64]string
 	lasting map[uint64]map[string]version
+	// dropped has the name under which a file's sync failed, by inode. Under another the number has been used again.
+	dropped map[uint64]string
 }
 
 // version has its own content, since an inode's number may be used again.
@@ -52,7 +54,7 @@ func New(t testing.TB, from string) *Disk {
 	dir, err := filepath.EvalSymlinks(t.TempDir())
 	must(t, err)
 	must(t, os.CopyFS(dir, os.DirFS(from)))
-	d := &Disk{Dir: dir, synced: map[uint64]string{}, lasting: map[uint64]map[string]version{}}
+	d := &Disk{Dir: dir, synced: map[uint64]string{}, lasting: map[uint64]map[string]version{}, dropped: map[uint64]string{}}
 	d.syncAll(t, dir)
 	return d
 }
@@ -80,8 +82,16 @@ func (d *Disk) fateOf(c Call) (fate Fate) {
 	if d.fate != nil {
 		fate = d.fate(c)
 	}
-	if (fate == Works || fate == FailsLate) && c.Name == "sync" {
-		d.noteSync(filepath.Join(d.Dir, c.File))
+	if c.Name != "sync" {
+		return fate
+	}
+	path := filepath.Join(d.Dir, c.File)
+	switch v := inspect(path); {
+	case fate == Fails && !v.isFolder:
+		d.dropped[v.inode] = c.File
+	case (fate == Works || fate == FailsLate) && d.dropped[v.inode] != c.File:
+		delete(d.dropped, v.inode)
+		d.noteSync(path)
 	}
 	return fate
 }

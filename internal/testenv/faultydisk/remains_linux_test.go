@@ -21,3 +21,15 @@ func TestAPowerCutMayKeepAnyOneChangeAndHalfOfAWrite(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestASyncAfterAFailedOneSavesNothing(t *testing.T) {
+	d := Remains{"log": "ab"}.Disk(t)
+	must(t, os.WriteFile(filepath.Join(d.Dir, "log"), []byte("abcd"), 0o600))
+	for _, fate := range []Fate{Fails, Works} {
+		d.Decide(func(Call) Fate { return fate })
+		d.fateOf(Call{"sync", "log"})
+	}
+	if got, err := os.ReadFile(filepath.Join(d.AfterPowerCut(t).Dir, "log")); string(got) != "ab" {
+		t.Errorf("the log has %q (%v)", got, err)
+	}
+}

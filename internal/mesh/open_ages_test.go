@@ -1,0 +1,24 @@
+package mesh
+
+import (
+	"errors"
+	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// Each router has the same disk and reads the same clocks as one whose value has expired: the first as one whose clock was
+// a month ahead and that lay off for a month, the second as one whose first time was right.
+func TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt(t *testing.T) {
+	for bug, a := range map[int]*aged{
+		263: setBy(t, Process{Alone: true}, Moment{Time: noon}).reboot(past(noon, 5)),
+		911: setAt(t, noon).leap(monthLater).run(1).reboot(past(monthLater, 5)),
+	} {
+		a.process.Alone = false
+		var failure error
+		if why := a.lapse(); why != "" {
+			failure = errors.New(why)
+		}
+		testenv.KnownBug(t, bug, failure)
+	}
+}
