@@ -18,14 +18,14 @@ func newUnheard(t *testing.T, saved Saved) *Node {
 	return New(Config{ID: 1, Epoch: time.Minute, Revisions: []*mesh.Revision{{Questions: questions, Digest: 1}}, Saved: saved}, unheard{}, 0)
 }
 
-// A router of a minority first hears of another time a slot after an epoch of that time has begun.
-// If a peer has told it so by leaping, its side may have been in touch with the mesh since long before.
+// A router of a minority first hears of another time just after an epoch of that time has begun.
+// If a peer has told it so by leaping, its side may have been in touch with the mesh since before.
 func TestARouterThatFollowsALeapDoubtsTheEpochThatHasJustBegun(t *testing.T) {
 	for _, follows := range []bool{false, true} {
 		n := newUnheard(t, Saved{})
 		n.presence.Answered(0)
-		for n.env.Now < 2*time.Minute+5*time.Second {
-			n.Tick(n.env.Now + time.Second)
+		for n.env.Now < time.Minute || time.Duration(n.env.Mesh())%(30*time.Second)/time.Second != 2 {
+			n.Tick(n.env.Now + time.Second/2)
 			n.presence.Answered(n.env.Now)
 		}
 		n.memory, n.dispute.since = Memory{Count: 3, Usual: 30, MinorityOf: 30}, n.env.Now
