@@ -98,3 +98,21 @@ func TestARouterThatIsMovedToANamesakeWithoutAnIDLabelsNothingThere(t *testing.T
 		w.knownBug(280, 10, whole(2))
 	})
 }
+
+// These two have no roll call, as among routers of release b1624841 or on a side of 512.
+func TestAWordAmidRefusalsCoversNoSilentContactBehindRoutersThatTakeNoPart(t *testing.T) {
+	play(t, func(w *world) {
+		w.hideHalf(8, func(w *world, i int) { w.acceptLosses(i) })
+		w.knownBug(2288, 0, shortOf(8))
+	})
+}
+
+func TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart(t *testing.T) {
+	play(t, func(w *world) {
+		w.growUnseen()
+		w.start(span(0, 3)...)
+		w.run(0.5)
+		w.acceptLosses(1)
+		w.knownBug(2284, 0, whole(4))
+	})
+}

@@ -20,32 +20,46 @@ func allButPresence(kind wire.Kind) bool {
 	return kind != wire.KindBeat && kind != wire.KindProbe && kind != wire.KindWelcome
 }
 
-// The paths from half of the routers to router 1 have failed, but the others reach them. No record gets through, so the side refuses.
+// hideHalf fails the paths from half of a mesh to router 1, though the others reach them. No record gets through, so the side refuses.
+// That half is lost after the word.
+func (w *world) hideHalf(routers int, word func(*world, int)) {
+	w.launch(routers)
+	for i := range routers {
+		w.routers[i].loses = allButPresence
+		if i >= routers/2 {
+			w.routers[i].shuns = []int{1}
+		}
+	}
+	w.run(4)
+	word(w, 1)
+	w.crash(span(routers/2, routers-1)...)
+	for i := range routers {
+		w.routers[i].loses = nil
+	}
+}
+
 func TestAWordAmidRefusalsCoversNoSilentContactThatOthersHear(t *testing.T) {
 	t.Parallel()
 	for _, routers := range []int{8, 30} {
 		t.Run(fmt.Sprint(routers), func(t *testing.T) {
 			play(t, func(w *world) {
-				w.launch(routers)
-				for i := range routers {
-					w.routers[i].loses = allButPresence
-					if i >= routers/2 {
-						w.routers[i].shuns = []int{1}
-					}
-				}
-				w.run(4)
-				w.acceptAfterRoll(1)
-				w.crash(span(routers/2, routers-1)...)
-				for i := range routers {
-					w.routers[i].loses = nil
-				}
+				w.hideHalf(routers, (*world).acceptAfterRoll)
 				w.await(0, shortOf(routers))
 			})
 		})
 	}
 }
 
-// Router 1 is off while the mesh grows from 4 to 8. After a power cut, some boot.
+// growUnseen has router 1 off while the mesh grows from 4 to 8, and then cuts the power of all.
+func (w *world) growUnseen() {
+	w.launch(4)
+	w.crash(1)
+	w.start(span(4, 7)...)
+	w.await(0, whole(7))
+	w.crash(span(0, 7)...)
+	w.run(3)
+}
+
 func TestAWordWithoutAnAnswerCoversTheLostThatItsDiskNeverKnewAndNoOthers(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -60,12 +74,7 @@ func TestAWordWithoutAnAnswerCoversTheLostThatItsDiskNeverKnewAndNoOthers(t *tes
 		for _, after := range []float64{0.03, 0.5} {
 			t.Run(fmt.Sprint(name, ", given after ", after), func(t *testing.T) {
 				play(t, func(w *world) {
-					w.launch(4)
-					w.crash(1)
-					w.start(span(4, 7)...)
-					w.await(0, whole(7))
-					w.crash(span(0, 7)...)
-					w.run(3)
+					w.growUnseen()
 					w.start(c.booted...)
 					w.run(after)
 					w.acceptAfterRoll(1)
