@@ -30,10 +30,10 @@ type sent struct {
 // router is a Client that has reserved a mixer and whose pass has started. Some packet reaches it in every step.
 type router struct {
 	Client
-	Env     *env.Env
-	heardAt time.Duration
-	sent    []sent
-	wasDark bool
+	Env                 *env.Env
+	heardAt             time.Duration
+	sent                []sent
+	wasDark, overloaded bool
 	// mute is set if no ask goes out, and probedAt lists the probes that did.
 	mute     bool
 	probedAt []time.Duration
@@ -48,7 +48,7 @@ var submission = Submission{Record: &wire.Record{Name: 1, Entry: []byte{1}}, Bas
 type overlay struct{ *router }
 
 func (o overlay) Line(meshtime.EpochID) Line {
-	return Line{HeardAt: o.heardAt, Replies: o.replies, Queued: o.Env.Lag > 0}
+	return Line{HeardAt: o.heardAt, Replies: o.replies, Overloaded: o.overloaded, Queued: o.Env.Lag > 0}
 }
 func (overlay) Ran(meshtime.EpochID) bool                       { return true }
 func (overlay) Measurer(meshtime.EpochID) wire.Tag              { return 0 }

@@ -56,6 +56,9 @@ func (c *Client) sayLastWord() {
 	}
 	w.rounds++
 	line := c.overlay.Line(c.epoch)
+	if line.Overloaded && !insisting {
+		c.warnAgain(int(w.rounds))
+	}
 	// Where queues are the cause, an early doubt is on its way, and more would keep them full.
 	if spared := !insisting && w.rounds > 1 && c.doubt.early && !c.line.lossy(); spared || line.Overloaded {
 		return
@@ -67,6 +70,16 @@ func (c *Client) sayLastWord() {
 	works := len(c.line.test.prompt) >= fewReplies && !line.Queued
 	if unnoted := insisting && w.aloud && w.notes == 0; unnoted && works && c.own.Standing == Covered {
 		c.overlay.CallStrays(c.epoch, c.own.Basis)
+	}
+}
+
+// warnAgain sends one more copy of an early doubt, in place of a retry of the record.
+func (c *Client) warnAgain(round int) {
+	if !c.doubt.early || !c.owesWarning() || !c.env.MayRetry() {
+		return
+	}
+	if to := c.toBeWarned(); len(to) > 0 {
+		c.warn(to[round%len(to)])
 	}
 }
 

@@ -43,6 +43,18 @@ func TestABlackoutFromBeforeThePassLeavesOnlyASilentDoubt(t *testing.T) {
 }
 
 // A line that seemed queued gets few copies, and may lose them all.
+// It gives no last word, so nothing else would make up for two packets that a full queue has dropped.
+func TestAnOverloadedRouterRepeatsItsEarlyDoubt(t *testing.T) {
+	r := newRouter(time.Second)
+	r.overloaded = true
+	if to := recipients(r.run(time.Second), isEarly); len(to) == 0 {
+		t.Fatal("it gives no early doubt")
+	}
+	if to := recipients(r.run(epochLength/8), isEarly); len(to) != 2 {
+		t.Errorf("it has gone again to %v", to)
+	}
+}
+
 func TestALastWordIsRepeatedUntilItsOwnPassHasNotedIt(t *testing.T) {
 	isLastWord := func(m *wire.Doubt) bool { return !m.Early && !m.Withdrawn }
 	for _, lag := range []time.Duration{0, epochLength / 100} {
