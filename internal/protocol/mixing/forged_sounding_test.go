@@ -51,12 +51,15 @@ func TestARouterThatTakesACrashOfOthersForACutIsDoubted(t *testing.T) {
 		if !last.seemsCutOff() {
 			continue
 		}
+		if w.runUntil(laterEnd + epoch/2 - time.Second); len(w.served) == 0 {
+			continue // its word that it found no mixer can stop the pass, which shows nothing
+		}
 		forged++
 		if err := w.undercount(t, routers-crashed); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 	if forged < wanted {
-		t.Errorf("only %d seeds forge a sounding", forged)
+		t.Errorf("only %d seeds forge a sounding and answer", forged)
 	}
 }
