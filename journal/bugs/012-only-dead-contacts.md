@@ -24,3 +24,5 @@ It was also the one wrong scenario of 3,522 with dates from seed 1500005000000, 
 
 **The rest** was 7 of 200 seeds, in which the router had known the address for seconds. A short list was written only once two answers had the same count. And it was offered only when it outgrew its most so far, which had once included the router's own address. Without either rule none of 1,500 seeds is wrong; without only the first, as many as before.
 A router that never heard of the others is a side of its own.
+
+A joiner now also keeps the news and hints that it used to drop. [2306](2306-a-joiner-drops-the-last-address.md) has that, and the test of what is left.

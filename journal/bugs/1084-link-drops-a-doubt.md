@@ -1,6 +1,6 @@
 # 1084: a link passes no doubt on, and a connected router is left out
 
-Status: fixed. What is left: a link that cannot reach the mixer's executors.
+Status: fixed.
 
 **Found by** a model running 560 new scenarios of homes behind gateways, of up to 24 routers, at `ff95593`: `swarm --max-nodes 24 --epochs 1 --seed 8000000015939`. Seven routers serve an exact count of 7, labeled, where 8 ran and were connected.
 
@@ -17,3 +17,5 @@ A link that reaches its mixer only through a carrier may not reach the executors
 An earlier draft, [never measured](../patches/unnoted-relays.patch), had the link take itself for a dead end after four unnoted doubts.
 
 **Cost.** On full machines it probably loses answers: see [1240](1240-doubts-outlast-the-attempts.md).
+
+**A link with a carrier** now also sends such doubts on over its links, as a router without a mixer does. `TestADoubtThatACarriedLinkCannotGetNotedGoesOnOverItsLinks` shows that on one router, and no whole mesh was played. Those doubts count as a stray's, so they cannot be listed.

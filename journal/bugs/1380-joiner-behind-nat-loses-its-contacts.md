@@ -15,3 +15,5 @@ One of those that it probes is alive, but behind NAT too. If it knows nobody tha
 With only that change, the seed has no wrong answer at `bbc1cd31`. It still fails as `slow_recovery` there, since router 48 does not answer for itself. Seed 3401817 was not played again.
 
 **Tests.** `TestARouterBehindNATKnowsOnlyTheAddressesThatItWasSent` in `sim`. `TestEachRoutersBookHasAllOfItsContacts` makes sure that no address which a router really has is left out.
+
+Router 48's own missing answer is that of a joiner amid loss, which refuses by design. [2306](2306-a-joiner-drops-the-last-address.md) has the addresses that joiners used to drop.

@@ -1,8 +1,8 @@
 # 1541: the odds of a proof of silence are for one line, not for the mesh
 
-Status: open, not tried. It is split from [bug 1](001-wrong-swarm-scenarios.md), and no run has been convicted of it.
+Status: partly fixed: one proof on the worst line fails 4 times in ten million, where it could once in 80. The odds for a whole mesh are still open. It is split from [bug 1](001-wrong-swarm-scenarios.md), and no run has been convicted of it.
 
-**Cause.** A bound may fail once in a million epochs for the whole mesh. [The firm proof](../firm-silence.md) meets that figure for one run of asks on one line, and only if all whom it asks would answer. Just 24 of its 80 asks need go to routers that have answered before.
+**Cause.** A bound may fail once in a million epochs for the whole mesh. [The firm proof](../firm-silence.md) meets that figure for one run of asks on one line, and only if all whom it asks would answer. Just 24 of its 80 asks had to go to routers that have answered before.
 
 | A line loses, each way | 80 round trips all fail | 24 all fail |
 | --- | --- | --- |
@@ -16,6 +16,11 @@ Three more chances have not been added up: that [a sweep's](369-the-few-open-rou
 
 **Measured.** Ten of 100 routers lost 58% for 30 epochs, in 20 seeds from 42100 at `7dd1ba56`. In those 12,000 hand-ins none was left out or overlooked. That says little about one in a million.
 
-**What could be built.** Count only aimed asks, and let their number grow with the logarithm of the mesh's size: 160 give 2 in 10¹³ on the worst line. At most 96 now fit in a slot, and a blackout that lacks its proof costs a doubt, which sank the firm proof's first form.
+**Fix.** All 80 asks must go to routers that have answered before, so the table's first column holds.
 
-**Test.** `TestOpenAsksOfTheDeadAddNothingToAProof` is expected to fail.
+**Cost.** Up to 56 more probes for each blackout. With this and the other mends of proofs, 2,000 routers on the real day send 199 B/s either way, in four seeds from 250100.
+
+**Left.** The number does not grow with the mesh. Three lines that lose 59% and need a proof in every epoch exceed one in a million, as do 10,000 that lose 50%. The blur for unlucky routers covers such runs if they last E/12.
+160 asks would give 2 in 10¹³, but only 96 fit in a slot, and a blackout without its proof costs a doubt. That was not built.
+
+**Tests.** `TestAsksOfTheDeadAddNothingToAProof`, and the expected failure `TestOpenAProofHoldsForAMeshOfManyBadLines`, in `presence`.

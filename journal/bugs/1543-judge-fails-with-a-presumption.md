@@ -1,6 +1,6 @@
 # 1543: a router is left out if the mixer that found it out then fails
 
-Status: fixed, unless all four copies are lost too: see *Left*. It gave a wrong count.
+Status: fixed, unless all twelve copies are lost too: see *Left*. It gave a wrong count.
 
 **Found by** a model going through the silent paths of [bug 1](001-wrong-swarm-scenarios.md), where it was listed and had never been shown.
 
@@ -13,6 +13,8 @@ The copy is a silent doubt, so the format is unchanged, and an earlier release k
 **Cost.** Four packets for each such record. Two runs of each bad day at 2,000 routers had 900 to 4,100 records, and took from 1% fewer to 2% more bytes. No executor doubted one there.
 With the sweep of [369](369-the-few-open-routers-fail.md), 503 scenarios of up to 60 routers from offset 4,400,000 had no wrong answer before or after. Their three families answered 87.1, 87.1 and 81.0%, for 87.1, 86.8 and 81.2%.
 
-**Left.** Like those of a doubt, the copies are not acknowledged. All four can be lost, or held back by a swamped mixer, which must then fail too ([1541](1541-odds-of-a-proof.md)).
+**Lost copies.** With the first four dropped, three seeds of three counted 59 for 60. So a mixer that has seen a fall sends them twice more, two hops apart, unless it has over four such records or a queue. `TestASilenceIsDoubtedThoughItsJudgesFirstCopiesAreLostToo` shows it.
+
+**Left.** The copies are not acknowledged. A judge from which none gets out before it crashes looks like one that never had the record, as in [502](502-only-holders-fail-amid-loss.md).
 
 **Test.** `TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes`. It caps the probes that the router reports at 16: it sends 54 or more, and in one draw the measured fall did not explain those, so it was rightly out. That makes the test narrower, but it fails on all three seeds without the fix.

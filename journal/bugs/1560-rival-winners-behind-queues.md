@@ -1,6 +1,6 @@
 # 1560: rival winners behind queues pass for a cut
 
-Status: fixed, but for the two cases under *Left*, which no run has shown.
+Status: fixed, but for the limit under *Left*, which no run has shown.
 
 **Found by** a model [reading the changes](../third-reading.md), as routers that `sick-machines` overlooks. At `7dd1ba56` and a 48 s epoch, seed 37800 overlooks 28 in three ids, and 43000 six. Another model traced it.
 
@@ -21,6 +21,8 @@ Of ten new seeds from 43700, one overlooked a router before, and none with this 
 
 **Cost.** The doubts can refuse an id that would have lacked routers, as one of seed 37800.
 
-**Left.** A router that sees no queue itself, or keeps a rival for three slots, would still be out. No run with the fix has shown either.
+**A router that sees no queue itself** now goes by its links too: half of them saying that they are slow counts as one. `TestABriefRivalIsNoProofOfACutWhereOnlyTheLinksHaveQueues` failed before.
+
+**Left.** A router that keeps a rival for three slots is out, unless its [search was held up](1680-a-majority-leaves-out-a-late-pair.md). No flood has then reached it for E/4, and no probe has found the rest. A cut of E/4 behind the same queue gives every router the same packets.
 
 **Test.** `TestABriefRivalBehindAQueueIsNoProofOfACut`.

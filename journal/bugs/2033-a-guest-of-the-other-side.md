@@ -1,6 +1,6 @@
 # 2033: a router hands in to the other side, and its own leaves it out
 
-Status: fixed where the mixer's canvass reaches that router, or its side has up to 128 routers. Open otherwise. It gives a wrong count, against promises 1 and 3.
+Status: fixed. It gave a wrong count, against promises 1 and 3.
 
 **Found by** the swarm (`swarm:7705026`), and traced by a model. It has been seen only in simulation.
 
@@ -15,7 +15,7 @@ Status: fixed where the mixer's canvass reaches that router, or its side has up 
 | A doubt from each router whose history has two winners | Not built. Mixers of the last release would keep each one |
 | Look the guest's mixer up in the canvass's roster | Not built. Hardly any mixer enrols |
 | **The guest also names its mixer's circle under its own basis and winners** | Taken. Switched on for that one id alone, so that nothing was redrawn, it turned all three seeds into refusals |
-| **If its links canvass and its mixer names nothing for six hops, it asks the family for its receipt, and gives a doubt if none answers** | Taken among up to 128. A crashed mixer's executors answer, so a crash costs only those queries |
+| **If its links canvass and its mixer names nothing for six hops, it asks the family for its receipt, and gives a doubt if none answers** | Taken. A crashed mixer's executors answer, so a crash costs only those queries |
 
 | Built histories that are wrong | Before | After |
 | --- | --- | --- |
@@ -26,6 +26,8 @@ Two tests that only replayed the cuts never showed it, since their halves refuse
 
 **Cost.** Such an id is refused. No packet is added to a calm pass.
 
-**What is open.** A circle of over 128 is named once, and its routers wait for no reply. Having them do so is untried: after a crash of many, each router of a dead mixer would send queries.
+**Among over 128** a router now waits for its mixer's reply too. Such a circle is named over each link only by the end that picked it, so a router that nobody has picked, as any behind NAT, would hear nothing. It says so to one link in each epoch's last slot, and that link tells it.
+That costs three bytes a pass for such a router, and a query from each whose mixer is late with its canvass. On `winner-dies` the worst half epoch took 66 to 97 packets with the wait and 63 to 93 without, in eight seeds.
+A guest that loses that one canvass is still missed.
 
-**Tests.** In `mixing`: `TestARouterThatHandsInToAnotherSideIsNotLeftOutOfItsOwn`, `TestARouterWhoseMixerOnAnotherSideFallsSilentIsNotLeftOut`, and the expected failure `TestOpenARouterOfALargeSideWhoseMixerOnAnotherFallsSilentIsNotLeftOut`.
+**Tests.** In `mixing`: `TestARouterThatHandsInToAnotherSideIsNotLeftOutOfItsOwn`, `TestARouterWhoseMixerOnAnotherSideFallsSilentIsNotLeftOut` and `TestARouterOfALargeSideWhoseMixerOnAnotherFallsSilentIsNotLeftOut`.

@@ -1,6 +1,6 @@
 # 700: a router with a long queue, among slow links, was left out
 
-Status: fixed. What is left: in a larger mesh both early doubts may be lost.
+Status: fixed, unless all five copies of the early doubt are lost.
 
 **Found by** a model looking for the causes of [54](054-slow-recovery-in-tiny-meshes.md), in the simulator.
 
@@ -16,4 +16,5 @@ The router was itself a mixer whose rations had kept its will from going out, so
 
 **Cost.** That case answers 67.6% for 67.8%. Six seeds of `overload-passes` answer 53.8% with it and without.
 
-**Left.** In a larger mesh such a router's early doubt is two packets, and both may be lost. That was not seen.
+**In a larger mesh** such a router's early doubt was two packets, sent at once. It now sends three more, in place of its last words and within its ration. `TestAnOverloadedRouterRepeatsItsEarlyDoubt` in `submit` failed before; no whole mesh has shown the omission.
+`overload-passes` answers 53.8% either way, in 12 seeds from 250010. At a 48 s epoch, where half of the runs recover slowly either way, four seeds answered 40% for 46%.

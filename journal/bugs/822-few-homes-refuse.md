@@ -1,6 +1,6 @@
 # 822: routers in homes refuse many ids where few can be dialed from outside
 
-Status: open. It costs answers. The circles that it makes also showed [bug 823](823-joiners-hide-a-circle.md).
+Status: open, but rarer. It costs answers. The circles that it makes also showed [bug 823](823-joiners-hide-a-circle.md).
 
 **Found by** the homes' swarm, in which 15 of 457 scenarios are short of answers, and 5% of ids are refused for no fault where 3% are allowed.
 
@@ -8,6 +8,10 @@ Status: open. It costs answers. The circles that it makes also showed [bug 823](
 
 **Cause.** With under four public contacts a router takes its neighbours' probes for proof that strangers can reach it, since [the mesh may run on private addresses](../shared-addresses.md). So does one that a hairpin or a kept port lets a checker reach.
 It then mixes, and other homes cannot dial it.
+
+**Partly fixed.** Once the mesh has a count, one public contact is enough if the router's private contacts are few and at most half of its side. Three homes then answer 84% for 49% on 40 seeds, and two homes whose gateways move 75% for 51%, with a third and a fifth fewer bytes.
+Those figures are from before the limit of eight routers to a home, which these homes are under. The limit keeps a private mesh with one public hub, and many routers behind a second NAT, from relying on that hub alone.
+Some seeds still answer under half, and were not traced.
 
 **A way out.** Prove an address and not a router: pass on only one at which a second peer has reached the same id.
 

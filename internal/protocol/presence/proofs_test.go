@@ -1,9 +1,12 @@
 package presence
 
 import (
+	"fmt"
+	"math"
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol/coverage"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // A line that loses 30% fails twelve once in 3,000 times.
@@ -42,4 +45,15 @@ func TestAMarkedWinnerOutOfOfficeIsProofOnlyIfLinksHaveMissedManyBeats(t *testin
 			t.Errorf("after %d misses the verdict is %d, want %d", missed, got, want)
 		}
 	}
+}
+
+// A bound may fail once in a million epochs for the whole mesh, and each such line may need a proof in every one.
+func TestOpenAProofHoldsForAMeshOfManyBadLines(t *testing.T) {
+	const lines, each = 10, coverage.SureAsks / 2
+	var failure error
+	chance := lines * math.Pow(1-1.0/poorTrips, 2*each)
+	if verdictAfter("0", evidence{asked: each, probes: each, aimed: each}) == Out && chance > 1e-6 {
+		failure = fmt.Errorf("one of %d lines gives such a proof with a chance of %.1g", lines, chance)
+	}
+	testenv.KnownBug(t, 1541, failure)
 }
