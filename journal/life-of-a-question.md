@@ -1,7 +1,7 @@
 # The life of a one-off question
 
 **The problem.** A question was a range of ids in a list of 16, and a stop only shortened the range. Testers showed five ways in which that lost a stop or an answer: bugs [2064](bugs/2064-stop-does-nothing.md), [2065](bugs/2065-seventeenth-question.md), [2067](bugs/2067-void-or-too-large.md), [2110](bugs/2110-clock-step-deletes-questions.md) and [2111](bugs/2111-clock-step-revives-a-question.md).
-A mesh with no question must still send no byte for one, and nothing of a question goes to the flash.
+A mesh with no question must still send no byte for one, and nothing of a question goes to the flash but [its stop](bugs/2064-stop-does-nothing.md).
 
 **How a stop reaches everyone.**
 

@@ -12,6 +12,8 @@
 
 So the inference decides only where the side has no count for that moment, or where the word comes over an id late. A poor one hides no other word, and adds no label where it is taken.
 
+The silent contacts now count only where a [roll call](roll-before-a-word.md) stays incomplete.
+
 ## The search
 
 The swarm's family for the label had no failure in 940 scenarios from seed 9000003300000, before any of these fixes. So histories were drawn more densely: 4 to 9 routers, 4 to 8 events mostly under an epoch apart, a third of them words, and late revisions to make runs of refusals.

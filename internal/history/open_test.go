@@ -25,3 +25,11 @@ func TestSettingTheClocksMovesATimeThatWasSavedByThemBeforeAReboot(t *testing.T)
 	}
 	testenv.KnownBug(t, 2287, failure)
 }
+
+func TestRoutersThatOnlyChangeTheirRegionAreNoLoss(t *testing.T) {
+	var failure error
+	if listed := played(t, "10: 20 16 12, 10: 17 16 15").Losses().Current; len(listed) > 0 {
+		failure = fmt.Errorf("it lists %s", brief(listed[0]))
+	}
+	testenv.KnownBug(t, 355, failure)
+}

@@ -25,3 +25,18 @@ func TestOpenARemovalOfMinGroupOutlastsALaterRevisionOfTheLastRelease(t *testing
 	}
 	testenv.KnownBug(t, 2147, failure)
 }
+
+// Release 612102d could name no min_group. Its text is that of b1624841 for a revision that raises it to 3.
+func TestOpenALaxerMinGroupOfTheMeshFileHoldsUnderARevisionThatCouldNameNone(t *testing.T) {
+	f, _, first := signedMesh(t)
+	f.Revision = &Revision{Questions: f.Revision.Questions.WithMinGroup(1)}
+	read, err := f.Verify(first.Document)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var failure error
+	if got := read.Questions.MinGroup(); got != 1 {
+		failure = fmt.Errorf("the file has 1, and the revision %d", got)
+	}
+	testenv.KnownBug(t, 2102, failure)
+}

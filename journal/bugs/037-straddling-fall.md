@@ -13,3 +13,4 @@ Status: a limit. The promise now says that a fall is between answers.
 **On the way.** Up to 120 routers, three are also a shortfall of 2.5%, under which either label is right. That fades within minutes, and a fall lasts a day, so it gives no rule either. A plain threshold of 1% labels a steady loss of 1% an epoch for a day.
 
 **Now.** The mend for larger meshes is deleted with its test, since it labeled a loss of 1% for a day. `TestAFallIsBetweenAnswers` and `TestAFallIsLabeledHoweverTwoIDsShareIt` hold both sides of the line, and `stepCases` in `internal/lab/cases` holds both judges to it.
+`TestThreeRoutersThatGoWithinAnEpochAreAFall` in `scope` is expected to fail, for as long as answers come only every E/2.

@@ -11,7 +11,7 @@ Status: fixed. The numbers were right. What is left: the case under *Limit*.
 **Fix.** The census already has the dates of starts and polite leaves. `Memory.amidRefusals` works out the least count of the refused ids from those, and assumes the worst only of the rest.
 Under seeds 33000 to 33199, the shrunk history was wrong 21 times before and never after, with the same answered share.
 
-**Limit.** A crash has no date, and a census holds 16 moves. If over half of a side crash one by one and are replaced, all between two of its answers, it says `partition` until the operator's word. Its counts are those of a side that was wiped at once, which must say so.
+**Limit.** A crash has no date, and a census holds 16 moves. If over half of a side crash one by one and are replaced, all between two of its answers, it says `partition` until the operator's word. Its counts are those of a side that was wiped at once, which must say so. The routers' links do see when each went, and no pass carries that; it was not tried. `TestRoutersThatCrashOneByOneAmidRefusalsAndAreReplacedMakeNoMinority` in `labeltest` is expected to fail.
 
 **Tests.** `TestAReplacementAmidRefusalsMakesAMinorityOnlyIfAnIDCanHaveShownOne` in `scope`, and `TestRoutersThatAreReplacedByDegreesAmidRefusalsMakeNoMinority` in `sim`.
 

@@ -12,6 +12,6 @@ Status: fixed. The label erred toward `partition`.
 
 **Tried.** A patch that carried one word by the silent and one about an answer. It changed the bytes of every candidate, and took a lone router's word for one about an answer.
 
-**Limit.** With five different words in one pass, the earliest waits.
+**Limit.** With five different words in one pass, the earliest waits. `TestAWordAboutAnAnswerActsAmongFourLaterOnes` in `scope` is expected to fail. After a [roll call](../roll-before-a-word.md) the later ones cover as much, unless routers have come back.
 
 **Tests.** `TestAWordByTheSilentHidesNoEarlierOneAmidRefusals` and `TestAWordActsAmongLaterOnesThatCoverLessWhateverTheirOrder` in `scope`.

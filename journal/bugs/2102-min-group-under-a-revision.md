@@ -13,3 +13,5 @@ Status: fixed for a stricter value. A laxer one is still overruled, and the log 
 **Tests.** `TestARevisionThatNamesNoMinGroupKeepsAStricterOneOfTheMeshFile` in `mesh`, and `TestAMeshFilesStricterMinGroupHidesFiguresAndSplitsNoQuestion` in `query`.
 
 **Cost.** A mesh that lowered its file's value to 3 by a revision of b1624841, and then revised again with that release, gets the file's back until its next revision. That text cannot be told from one of 612102d, and in doubt the figures are withheld.
+
+**A laxer value stays overruled.** Under a file with 1, a revision of 612102d and one of `b1624841` that raised it to 3 are the same text. `TestOpenALaxerMinGroupOfTheMeshFileHoldsUnderARevisionThatCouldNameNone` in `mesh` is expected to fail.

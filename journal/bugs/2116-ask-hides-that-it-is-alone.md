@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** Only the cache of standing answers set `scope.alone` for a whole mesh of one.
 
-**Fix.** A question's answer gets it from the same place, and the page's card says so. That place remembers 64 ids, which outlasts the answer at epochs of 30 s or more. After that it goes by the router's present links.
+**Fix.** A question's answer gets it from the same place, and the page's card says so. It once forgot that after 64 ids: see [2341](2341-small-gaps-in-units-and-alone.md).
 
 The same model saw that `Client.Predict` returned an empty result and no error for a linear model. That is now an error, as is `PredictNumber` for a classifier.
 

@@ -8,6 +8,8 @@ Status: open. It hides more than was signed, and gives no wrong figure.
 
 **Why it stays.** The two cases are the same text under the same file, so no rule can serve both. Undoing 2102 would publish groups that the operator has asked to hide, which is worse.
 
+**Looked at again.** A lineage shows that a revision is of `b1624841`, since 612102d wrote none. But revision 1 may as well have been of 612102d, and revision 2 a copy of it that never asked for a removal. The two differ only in a digest of a text that is gone.
+
 **The way out.** Sign a revision with `min_group = 3` and `--remove min_group`.
 
 **Test.** `TestOpenARemovalOfMinGroupOutlastsALaterRevisionOfTheLastRelease` in `mesh` is expected to fail.

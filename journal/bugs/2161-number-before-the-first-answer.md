@@ -1,13 +1,21 @@
-# 2161: a number that is set before a router's first answer can be served in another unit
+# 2161: a number that was set before a router's first answer was served in another unit
 
-Status: open. The figure is wrong, against promise 3.
+Status: fixed. The figure was wrong, against promise 3.
 
 **Found by** a model trying to break the last fixes. A router had joined a new mesh that had no answer yet, and confirmed 20 while it showed Mbit/s. A revision changed the unit before that router's first answer, and the mesh served exactly 20 kbit/s.
 
-**Cause.** A new router's numbers get their units with its first answer ([2141](2140-units-of-a-write.md)).
+**Cause.** A new router's numbers got their units with its first answer ([2141](2140-units-of-a-write.md)).
 
-**Not tried, for lack of time.** A write on a joined router could take the unit shown. But a router has joined before it has fetched the mesh's revisions, so an installer that waits for that and then writes would get the mesh file's unit, which is 2141 again. The greeting tells a joiner whether its questions are the mesh's; the node should pass that on, and only the write's own values should take a unit by it.
+| Option | Outcome |
+| --- | --- |
+| A write takes the unit shown once the router has joined | On paper: it has joined before it has fetched the revisions, so an installer's write would get the mesh file's unit |
+| Every number takes the unit that the mesh has when the router is first in step | On paper: a member who reads Mbit/s on a router without a line is served in kbit/s |
+| **A write always takes the unit shown, and first waits up to a second for the mesh's revisions** | Taken |
 
-**The way out.** Set the value again.
+`--record` is shown no unit. It takes that of the revision in force when the router first has a link and no revision left to fetch. If that revision began after the record was given, it takes the mesh file's.
 
-**Test.** `TestOpenANumberSetBeforeTheFirstAnswerKeepsItsUnit` in `daemon` is expected to fail.
+**Tests.** `TestANumberSetBeforeTheFirstAnswerKeepsItsUnit` in `daemon`. On real processes, `TestFirstRecordsKeepTheUnitThatTheirMeshHadWhenTheyJoined` and `TestANewRoutersNumbersAreInTheUnitInForceWhenTheyAreSet`, which both failed before.
+
+**Cost.** A write in a new router's first second can take that second. A number that is set without a line, under a mesh file whose unit is outdated, is missing until it is set again, and the status says so.
+
+**What it cannot see.** A `--record` in the old unit, on a router that joins after a revision with a `--from-epoch` from before the record. That looks like a record in the new unit, given after a revision that was in force then.

@@ -1,10 +1,14 @@
 # 2341: a page's own value in a newer unit, and a forgotten `scope.alone`
 
-Status: open, not tried.
+Status: fixed.
 
-**Found by** the model that mended [2031](2031-figures-in-another-revisions-unit.md) and 2116, by reading.
+**Found by** the model that mended [2031](2031-figures-in-another-revisions-unit.md) and 2116, by reading. Both showed once they were built as tests.
 
-- A page that is first opened during a refusal labels its router's own value with the unit in force, though that may have been set in an earlier one.
-- A router remembers for 64 ids whether it was alone. At an epoch of under 30 s that is less than the 15 minutes for which a question's answer is kept, and the answer then lacks `scope.alone`.
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A page that was first opened during a refusal showed its router's 18.5 Mbit/s in kbit/s | Only `/v1/ranks` told a value's own unit, and that needs an answer | `/v1/status` has `lapses` too, and the page keeps no earlier ones |
+| At epochs under 30 s, an old answer to a question lost `scope.alone` | A router remembered for 64 ids whether it had been alone | It also remembers that for the answers that it keeps |
 
-**Test.** None.
+**Tests.** `TestPageThatIsFirstOpenedDuringARefusalShowsEachValueInItsOwnUnit`, in a browser, and `TestAOneOffAnswerStaysAloneForAsLongAsItIsKept`, both in `api`.
+
+**Cost.** None.

@@ -6,6 +6,8 @@ Status: fixed. What is left: a move between two meshes of one name whose files h
 
 **Test.** `TestOnlyTheIDTellsAMeshFromItsNamesake` in `internal/daemon`, and `TestMovedRoutersLabelNoYoungMeshOfTheSameName` in `internal/protocol/labeltest`.
 
+`TestARouterThatIsMovedToANamesakeWithoutAnIDLabelsNothingThere` shows what is left, and is expected to fail.
+
 ## Before that fix
 
 **Found by** a model checking the replaced tests. A router of a mesh of 8 was moved to a new lone hub, with the same mesh name and another key. The two said `partition` of 8.

@@ -1,0 +1,18 @@
+# 2400, 2401: a label that began on wrong clocks ended at the next boot
+
+Status: fixed. A side said `whole` falsely, as it does in `b1624841`.
+
+**Found by** a model testing lines and clocks, on real processes. The disks were last written 30 hours ago, as in any steady mesh. After a power cut five of eight booted with unset or slow clocks, and said `partition`. After a second, with right clocks, they said `whole`, a minute after the fall.
+
+**Cause.** The fall was dated just after the disks' last write, so the second boot took it to be 30 hours old.
+
+| Bug | What was missing | Fix |
+| --- | --- | --- |
+| 2400 | The clocks had been set in between. That moved the label's dates, but only in memory | A label's later date is worth a write |
+| 2401 | No process saw the clocks set. The disk showed that its dates had been ahead of its clock, and that was ignored | The gap after such a memory ages nothing |
+
+**Test.** `TestALabelThatBeganOnWrongClocksOutlastsABootWithRightOnes` in `labeltest` has three forms, which all failed before. Both of the finder's scripts pass on real processes.
+
+**Cost.** One write of the state when the clocks are set under a label. It comes with the next answer, and within the flash's ration.
+
+**What no router can tell.** Clocks that resume where the disk was written, and are first set during a power cut, look like right clocks and that many hours without power. A fall on a side of half then ends that much early.
