@@ -9,11 +9,13 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/daemon"
 	"tidepool.example/tidepool/internal/envelope"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol/wire"
@@ -135,6 +137,32 @@ func TestAPacketIsAcceptedOnceAfterAnyNumberOfOthers(t *testing.T) {
 	first, second := c.play(member, recording).Rejected["malformed"], c.play(member, recording).Rejected["malformed"]
 	if first-before < 19_990 || second != first {
 		t.Errorf("the protocol got %d of the originals and %d repeats", first-before, second-first)
+	}
+}
+
+func TestARecordingIsNotAcceptedAgainWhenTheTimeGoesBackToIt(t *testing.T) {
+	c := newCrowded(t)
+	joiner := c.m.plan(20)
+	joiner.Join = []string{c.addr.String()}
+	peer := c.m.start(joiner) // a first contact is worth a write
+	c.await("saved its state", func() (any, bool) {
+		_, err := os.Stat(filepath.Join(c.Node.Dir, "state"))
+		return err, err == nil
+	})
+	peer.crash()
+	member := c.standIn(1, 10*time.Second)
+	recording := member.record(10, c.addr, []byte("\xe0a message cut short"))
+	if got := c.play(member, recording).Rejected["malformed"]; got != 10 {
+		t.Fatalf("the protocol got %d of the 10 originals", got)
+	}
+	time.Sleep(15 * time.Second)
+	const back = -15 * time.Second
+	plan := c.crash()
+	plan.Env = []string{daemon.ClockFaultVariable + "=" + c.m.write("offset", back.String())}
+	c.router = c.m.start(plan)
+	c.introduce(c.standIn(2, back+time.Second))
+	if got := c.play(member, recording).Rejected["malformed"]; got != 1 {
+		t.Errorf("the protocol got %d packets, and only one was new", got)
 	}
 }
 

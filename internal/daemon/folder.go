@@ -99,7 +99,7 @@ func (d *Daemon) begin(f folder) error {
 	d.keepKeys(f.keys)
 	d.keptRevisions = f.revisions
 	d.saver = saving.New(state, d.store.Troubled(store.State), d.clock.now(), func(s saving.State) error {
-		s.Mesh = file.Identity()
+		s.Mesh, s.Lived = file.Identity(), d.life.latest
 		return d.store.Append(store.State, s)
 	})
 	if f.state.Mesh != file.Identity() {
@@ -135,6 +135,8 @@ func (d *Daemon) begin(f folder) error {
 	if f.state.Memory.Count > 0 {
 		d.resumeUnits(now)
 	}
+	d.life = life{state.Lived, state.Lived, d.historySaver.OnDisk.At}
+	d.noteLife(now)
 	d.begun.Store(true)
 	d.wake(now, now)
 	return nil

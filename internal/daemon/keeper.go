@@ -73,6 +73,7 @@ func (d *Daemon) saveState() {
 	now := d.enter()
 	current := saving.StateOf(d.node, d.cfg.Join, now)
 	meshTime := saving.TrustedTime(d.node, now)
+	d.noteLife(now)
 	d.exit(now)
 	current.Month = d.latestMonth()
 	d.saver.Consider(current, now, meshTime)

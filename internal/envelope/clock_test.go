@@ -23,18 +23,44 @@ func TestARecordingIsNotBoundAtARouterThatBootsAtItsTime(t *testing.T) {
 	b.expect(t, "a live probe of the same sender", "unbound probe", "probe")
 }
 
-func TestARecordingIsNotBoundInAMeshThatBootsAtItsTime(t *testing.T) {
-	a, b := pair()
-	recording := a.seal(b, probe)
+// afterAPowerCut has two routers whose time is back at that of a recording of packets to the second.
+func afterAPowerCut(t *testing.T) (a, b *router, recording [][]byte, lived time.Time) {
+	a, b = pair()
+	recording = [][]byte{a.seal(b, probe), a.seal(b, beat)}
 	a.now += 100 * epoch
+	lived = b.at().Mesh
 	for _, r := range []*router{a, b} {
 		r.restart()
 		r.skew = -100 * epoch
 	}
 	a.send(b, beat)
 	b.expect(t, "a live peer", "beat")
+	return a, b, recording, lived
+}
+
+func TestARecordingIsNotBoundInAMeshThatBootsAtItsTime(t *testing.T) {
+	a, b, recording, lived := afterAPowerCut(t)
+	b.SetLived(lived)
+	for _, datagram := range recording {
+		b.take(a, datagram)
+	}
+	b.expect(t, "the recording", "unbound probe")
+	for i, asked := range []int{1, 0} {
+		stranger := a.crowd(2, "10.0.%d.%d:9")[i]
+		stranger.skew, b.sent = a.skew, 0
+		stranger.send(b, beat)
+		if b.expect(t, "a live stranger", "beat"); b.sent != asked {
+			t.Errorf("stranger %d was asked %d times, want %d", i, b.sent, asked)
+		}
+		a.now += 101 * epoch
+	}
+}
+
+// It has the same disk, clock and packets as a new router, to which the sender's packets are new.
+func TestOpenARecordingIsNotBoundAtAWipedRouterInAMeshThatBootsAtItsTime(t *testing.T) {
+	a, b, recording, _ := afterAPowerCut(t)
 	var failure error
-	if b.take(a, recording); slices.Contains(b.got, "probe") {
+	if b.take(a, recording[0]); slices.Contains(b.got, "probe") {
 		failure = fmt.Errorf("it was delivered as %v", b.got)
 	}
 	testenv.KnownBug(t, 65, failure)

@@ -28,6 +28,8 @@ type State struct {
 	Budget store.Budget   `json:"budget"`
 	// ContactBudget is for a long list of contacts, and Budget for the rest.
 	ContactBudget store.Budget `json:"contact_budget,omitzero"`
+	// Lived is no reason for a write, and goes along with each.
+	Lived Lived `json:"lived,omitzero"`
 	// links are the router's at the time, and are not written.
 	links []netip.AddrPort
 }
