@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"errors"
 	"os/exec"
 	"strings"
 	"testing"
@@ -38,6 +39,9 @@ start() {
 	wait
 }
 mesh=$1; mkdir first/given private/data
+`
+
+const lateChanges = `
 start true
 start 'mount -t tmpfs none private/data'
 start true
@@ -74,9 +78,31 @@ func TestAServiceWithItsOwnMountsConfirmsNothingOnADiskThatTheMachineHasLeft(t *
 func TestAServiceDoesNotStartOnADiskThatTheMachineHasJustLeft(t *testing.T) {
 	t.Parallel()
 	testenv.NeedProgram(t, "nsenter")
-	if got, want := asMachine(t, lateStart), "runs ends runs ends runs ends runs"; got != want {
+	if got, want := asMachine(t, lateStart+lateChanges), "runs ends runs ends runs ends runs"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
+}
+
+// The machine's mounts are then the same as where its place for the folder is a link, with which the node must run.
+func TestOpenAServiceDoesNotStartOnABindMountThatWasJustUndone(t *testing.T) {
+	t.Parallel()
+	testenv.NeedProgram(t, "nsenter")
+	var failure error
+	if asMachine(t, lateStart+"mount --bind second private/data; start 'umount private/data'") == "runs" {
+		failure = errors.New("it runs on a folder that its next start will lack")
+	}
+	testenv.KnownBug(t, 790, failure)
+}
+
+// The new disk is hidden from the node, so it looks like a blank one, for which it must not give up its record and settings.
+func TestOpenAServiceWithItsOwnMountsEndsForACopyOfItsDisk(t *testing.T) {
+	t.Parallel()
+	start, _, _ := strings.Cut(service, "change()")
+	var failure error
+	if asMachine(t, start+"cp first/* second; umount data; mount --bind second data; sleep 12; ! kill -0 $! || echo runs") == "runs" {
+		failure = errors.New("it takes no writes until someone restarts it")
+	}
+	testenv.KnownBug(t, 314, failure)
 }
 
 // foreignDisk mounts a data disk of another user over the folder of a running node, which must end so that its service mends the owner.

@@ -2,6 +2,7 @@ package durability
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
 	"tidepool.example/tidepool/internal/testenv/faultydisk"
 )
 
@@ -238,4 +240,15 @@ func TestASpareThatADiskLeftBehindAtTheUpgradeIsTrustedOnlyOnceItIsMended(t *tes
 	m.start(t, emptyRecord(t, disk.AfterCrash(t))).offers("map[loss:0.5 uplink_mbps:7]")
 	disk.Decide(nil)
 	r.await("mended the spare", func() bool { return m.holdingsOf(t, emptyRecord(t, disk.AfterPowerCut(t))) == confirmed })
+}
+
+// The folder is the same if that release had replaced the record, so that the spare's values must not come back.
+func TestOpenARecordThatIsEmptiedBeforeAnUpgradeComesBackUnaided(t *testing.T) {
+	m := newMesh(t)
+	disk, _ := m.usedDisk(t)
+	record, err := m.start(t, emptyRecord(t, openedByARelease(t, disk))).Record(t.Context())
+	if must(t, err); len(record) == 0 {
+		err = errors.New("it waits for `tidepool record spare --restore`")
+	}
+	testenv.KnownBug(t, 62, err)
 }
