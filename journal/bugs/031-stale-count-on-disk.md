@@ -20,3 +20,5 @@ A reserve for growth would have to come out of the writes for labels, which woul
 ## Later
 
 `state` is [a log](../flash-log.md), and a count is saved as it changes. `TestADiskHoldsTheCountHoweverOftenThatChanged` passes. After over 300 changes in a day one waits up to five minutes, and the status says so.
+
+**Why the rest stays.** The changes of a day have no bound, and a flash takes only so many writes. Whatever the ration, the change after its end must wait, and no count is confirmed data. A larger one worsens [2318](2318-a-bad-day-wears-the-flash.md). `TestOpenACountIsSavedAtOnceHoweverOftenItHasChanged` in `internal/saving` is expected to fail.

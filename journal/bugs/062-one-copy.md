@@ -1,6 +1,6 @@
 # 062: the record and the keys could be lost with their only copy
 
-Status: fixed, but for an emptied record, which waits for an operator.
+Status: fixed. What is left is a limit: both copies are damaged, or nothing is left of a record that an earlier release may have written last.
 
 **Found by** reading the guides, which admitted three ways.
 
@@ -24,4 +24,12 @@ It costs a second write and two more syncs for each write of the record. Damage 
 
 **Since then** a confirmed change is in both copies of the record and of the keys, and a router that has lost both copies of its keys waits for `key settle file`; see [twins and stated facts](../twins-and-facts.md). So no damage undoes a confirmed key step.
 
-**What is left.** An emptied or zeroed record is missing until `tidepool record spare --restore`. Its spare is current if only this release has written the folder, but nothing in the spare can show that no earlier release has written the record since. `TestAnEmptiedRecordComesBackUnaided` is expected to fail.
+## An emptied record
+
+It waited for `tidepool record spare --restore`, since nothing in the spare could show that no earlier release had written the record since. The folder can: see [a mark that earlier releases remove](../a-mark-that-releases-remove.md).
+
+**Tests.** `TestARecordOfWhichNothingIsLeftComesBackUnaided` and `TestASpareThatADiskLeftBehindAtTheUpgradeIsTrustedOnlyOnceItIsMended`. On real processes a zeroed record came back, and was only offered after a run of `afe30fa`, `3d43e06`, `612102d` or `b1624841`.
+
+**Cost.** One empty file, made once.
+
+**The limit.** An earlier release ran last, and the record is then emptied. In one history that release left the record alone, and in the other it confirmed a new one without a spare. The folders are the same, and only in the first may the spare's values count. `TestOpenARecordThatIsEmptiedBeforeAnUpgradeComesBackUnaided` is expected to fail.

@@ -29,3 +29,5 @@ The tests are `TestARevisionIsPendingUntilAnAnswerNamesIt` and `TestTheLoserOfTw
 
 Only the routers that held the loser show it. A revision that b1624841 signed has no lineage, nor has one signed without a node from a draft that lacks the line.
 The tests are `TestARevisionThatALaterOneOverlooksIsKeptAndShown` in `cmd/tidepool` and `TestARevisionOverlooksOnlyARivalOfItsLineageThatItsSignerWasNotShown` in `mesh`. It costs about 12 bytes for each entry; a revision at the size limit has fewer.
+
+**The limit.** A router holds revision 1 and gets a revision 2 that names no lineage. It has the same bytes whether it was made from that revision 1 or from a rival, and the rival's routers have forgotten theirs. Listing both would report a conflict at each revision. `TestOpenARevisionOfAnEarlierReleaseShowsWhatItOverlooks` in `mesh` is expected to fail.

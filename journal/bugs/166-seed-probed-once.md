@@ -15,3 +15,5 @@ Status: fixed.
 **Test.** `TestASilentSeedIsRetriedForEverButNotFlooded` and `TestASeedThatNoOtherRouterKnowsIsWaitedFor`. In the finder's script all 14 are counted within six seconds.
 
 **Cost.** A hub answers four more probes a slot. A dead address that many routers were given by `--join` gets a probe a slot from each, for 1,000 slots after its start.
+
+**The limit.** Such an address is silent alike if it is dead and if its hub is switched on later. Any shorter wait brings this bug back sooner. `TestOpenADeadContactIsSoonLeftAlone` is expected to fail.

@@ -13,3 +13,12 @@ A redirect that carries a ticket would say it, but `curl` follows none unless to
 **Way out.** The commands and the Go client take a ticket, and are not affected. Any other client can: see docs/api.md.
 
 **Test.** `TestOpenAPlainWriteThatAProxyDeliversLateOnAnOpenConnectionUndoesNoLaterOne` in `api` is an expected failure.
+
+**The other ways out, each worked through.** The two histories are: a client sends X, gives up and has Y confirmed, while a proxy holds X; and a client has Y confirmed and then sends X.
+
+| Option | Why not |
+| --- | --- |
+| Refuse a write without a ticket | Breaks every client of `b1624841`'s manual |
+| Refuse one whose connection is older than the last write | A proxy may open its connection late, and a client that keeps one alive would be refused |
+| Refuse one that has `Via` or `X-Forwarded-For` | A TCP proxy adds neither, and each client behind an honest one would break |
+| Date arrivals to the nanosecond | It orders two writes that come under 20 ms apart by their arrival. But the first was given up before the second was sent, so something has held it, and may as well let it arrive second |

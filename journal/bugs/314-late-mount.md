@@ -1,6 +1,6 @@
 # 314: a disk that was mounted after the start had its record overwritten
 
-Status: fixed. What is left: a node whose folder is made anew takes no writes until it is restarted.
+Status: fixed. What is left is a limit: a Debian service that keeps its dynamic user needs a restart for another disk.
 
 **Found by** a model testing the operator's tools. The node started on the empty mount point with `--record`. When it came to date those values, it wrote them over the confirmed ones. 3d43e06 does so too.
 
@@ -10,4 +10,15 @@ Status: fixed. What is left: a node whose folder is made anew takes no writes un
 
 **Test.** `TestAFolderThatIsMountedLateIsReadAndNotOverwritten` in `internal/daemon/durability`.
 
-**Cost.** Two `stat` calls after each result and four for each write. A folder that is removed and made anew under a running node takes no writes until a restart.
+**Cost.** Two `stat` calls after each result and four for each write.
+
+## A folder that is made anew
+
+**Fix.** Once such a folder has not changed for 10 s, the node starts again from its files. If it has none, the store writes back what it last read or wrote, the privacy settings and keys first. The history follows at its next write.
+Starting afresh on the empty folder was simpler, but drops the last copy of the record, and then shares withheld values and takes a retired key, though nobody restarted anything. Making a folder that is only removed would make a later `cp -a` land inside it.
+
+**Tests.** `TestAFolderThatIsMadeAnewAndLeftEmptyGetsWhatTheFormerHeld` and `TestAFolderThatIsCopiedIntoPlaceIsTakenUpOnceItIsLeftAlone`.
+
+**Cost.** The small files are held in memory. A copy that stalls for over 10 s is taken up in part. A wipe needs a stopped node.
+
+**The limit.** With its dynamic user the service cannot look at the machine's new disk. A copy of the data and a blank disk are alike to it, and a restart on the blank one would do the harm above. `TestOpenAServiceWithItsOwnMountsEndsForACopyOfItsDisk` is expected to fail.

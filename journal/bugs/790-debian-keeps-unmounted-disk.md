@@ -1,6 +1,6 @@
 # 790: the Debian service keeps writing to a disk that has been unmounted
 
-Status: fixed.
+Status: fixed. What is left is a limit: in the milliseconds of the start, a bind mount is undone or a disk above the folder is swapped, and the old disk stays mounted elsewhere.
 
 **Found by** a model testing the operator's tools, with systemd 252 in an emulator. The data folder's disk was replaced by a copy while the node ran. A value that was confirmed after that was gone at the next start. A disk that dropped out and came back was not taken up until a restart. The last release loses the value too.
 
@@ -47,4 +47,15 @@ They were confirmed after an unrelated mount, and once the same disk was back. T
 
 **Test.** `TestAServiceWithItsOwnMountsConfirmsNothingOnADiskThatTheMachineHasLeft` in `internal/daemon/durability`.
 
-**Cost.** Such a service can see other users' processes; its exposure rating stays 1.9. A folder that an automounter releases when idle takes no writes until something uses it. A change in the milliseconds between systemd's mount and the node's start is seen only if the device is no longer mounted anywhere.
+**Cost.** Such a service can see other users' processes; its exposure rating stays 1.9. A folder that an automounter releases when idle takes no writes until something uses it.
+
+## A change just as the service starts
+
+The store compared the machine's mounts with those that it saw at its own start, so it saw no change that came before that. An earlier version of this file said that it saw one if the device was gone, which was wrong.
+
+**Fix.** If systemd has given it the folder (`STATE_DIRECTORY`), the node compares the device and path behind its own mount with those behind the machine's. If they differ it ends before reading anything, and the service's next start has the right disk.
+Doing so for every node would stop one in a container that shares the machine's processes. Handing the node a table from before the mount would be exact, but needs another line in the unit, which I could not try.
+
+**Test.** `TestAServiceDoesNotStartOnADiskThatTheMachineHasJustLeft` plays a late mount, an unmount and a swap on the real program, with mounts made as systemd makes them. It was not run under systemd itself.
+
+**The limit.** The machine has no mount at the folder's place, and shows the node's folder elsewhere. Either that place is a link to it, and the node must run, or a bind mount was just undone. The node cannot look into `/var/lib/private`. `TestOpenAServiceDoesNotStartOnABindMountThatWasJustUndone` is expected to fail.

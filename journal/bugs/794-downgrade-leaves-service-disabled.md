@@ -1,6 +1,6 @@
 # 794: after a downgrade on OpenWrt, a reinstall leaves the service disabled
 
-Status: open, tried.
+Status: open. It is a limit of a downgrade to `3d43e06` or earlier; later releases know the mark.
 
 **Found by** a model checking the fix of [793](793-sysupgrade-enables-service.md), which caused it, with both releases' scripts and a stand-in for the service. Go back to the last release in place, remove that, and install this one: a service that was enabled stays off.
 
@@ -11,3 +11,10 @@ Status: open, tried.
 **Left.** A downgrade by apk or by a sysupgrade runs no script of the outgoing package.
 
 **Test.** `TestAServiceStaysEnabledThroughAnEarlierRelease` in `packaging`. Its second half is expected to fail.
+
+**Why the rest stays.** A member disables the service and does a `sysupgrade`. Or a `sysupgrade` goes back to `3d43e06`, whose removal disables it. Both leave the mark and no links, and only the second should be enabled.
+
+| Worked through | Why not |
+| --- | --- |
+| Let the init script write the mark at `disable` | It must copy a part of OpenWrt's `rc.common`, and a member who removes the links by hand would be overruled |
+| Void the mark if [an earlier release has run](../a-mark-that-releases-remove.md) | A restored or full data folder looks the same, and a disabled service would start |

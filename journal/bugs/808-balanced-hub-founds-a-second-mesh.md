@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `TestASeedThatLeadsBackIsLeftAloneAndThenTriedAgain` in `internal/protocol/sampling`. The finder's script passes on real processes: all eight were `whole` 45 s after the hub started.
 
 **Cost.** Until then the hub and those that reach only it refuse. Under anycast the contact always leads back, so the hub needs a member's address by `--join`, as its status says.
+
+**The limit.** Under anycast the hub hears only itself, as does a first router whose mesh has not begun, and it has no other address to try. `TestOpenAHubBehindAnAnycastContactJoins` is expected to fail.

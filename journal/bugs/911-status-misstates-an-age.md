@@ -14,3 +14,5 @@ A value that only waited for the clocks to be set was told "set it again", which
 **On the way.** Going by the later date would keep the value, but every clock then reads as in [300](300-time-ahead-hides-time-off.md), where it had expired.
 
 **Cost.** Nothing.
+
+`TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt` in `mesh` is expected to fail.
