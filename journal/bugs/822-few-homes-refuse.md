@@ -11,7 +11,7 @@ It then mixes, and other homes cannot dial it.
 
 **Partly fixed.** Once the mesh has a count, one public contact is enough if the router's private contacts are few and at most half of its side. Three homes then answer 84% for 49% on 40 seeds, and two homes whose gateways move 75% for 51%, with a third and a fifth fewer bytes.
 Those figures are from before the limit of eight routers to a home, which these homes are under. The limit keeps a private mesh with one public hub, and many routers behind a second NAT, from relying on that hub alone.
-Some seeds still answer under half, and were not traced.
+Homes that mixed apart from the start never got a first count, and so never answered. After two epochs without one, a router therefore goes by the routers that it has heard of. On 80 new seeds that took the mean from 88% to 92%, and the worst seed from 0% to 61%. What is still refused was not traced.
 
 **A way out.** Prove an address and not a router: pass on only one at which a second peer has reached the same id.
 

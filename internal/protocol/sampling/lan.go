@@ -24,10 +24,25 @@ func (s *Sampler) reviewAddresses() {
 	}
 	r := &s.reach
 	home := s.Live() - public + 1
-	amidHomes := public > 0 && home <= largestHome && 2*home <= s.side.Size && s.small()
+	amidHomes := public > 0 && home <= largestHome && 2*home <= s.smallSize()
 	if r.amidPublic = public >= publicEnough && 2*public >= s.Live() || amidHomes; r.score > 0 && s.neighbour(r.provedBy) {
 		r.score = 0
 	}
+}
+
+// SetHeard says how many routers a mesh that has no count is known to have.
+func (s *Sampler) SetHeard(routers int) { s.reach.heardOf = routers }
+
+// smallSize is that of a small side, or 0. Homes that mix apart may never get a first count, so the routers that have been heard of stand in
+// for it once it is overdue. Any sooner, those of a private mesh may not have learnt of each other.
+func (s *Sampler) smallSize() int {
+	switch {
+	case s.small():
+		return s.side.Size
+	case s.side.Size == 0 && s.reach.heardOf <= leastContacts && s.env.Now-s.env.Born > 2*s.env.Schedule.Part(1):
+		return s.reach.heardOf
+	}
+	return 0
 }
 
 func (s *Sampler) neighbour(a wire.Address) bool { return s.reach.amidPublic && private(a) }

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
@@ -39,6 +40,18 @@ func TestANeighbourProvesNothingInAMeshOfPublicAddresses(t *testing.T) {
 		}
 		if s.OnProbe(wire.Peer{ID: 3, Addr: contactAt(99).Addr}, &wire.Probe{}, false, nil); !s.Dialable() || s.Local(gateway.Addr) {
 			t.Errorf("with %d public contacts, a stranger from outside has proved nothing", public)
+		}
+	}
+}
+
+func TestAHomeWhoseMeshHasNoCountGoesByTheRoutersThatItHasHeardOf(t *testing.T) {
+	for age, dialable := range map[time.Duration]bool{time.Minute: true, 3 * time.Minute: false} {
+		s := samplerOf(Side{}, 1)
+		s.SetHeard(12)
+		s.OnProbe(inLAN(2), &wire.Probe{}, false, nil)
+		s.env.Now += age
+		if s.OnWelcome(inLAN(1), &wire.Welcome{Joined: true, Dialable: true}); s.Dialable() != dialable {
+			t.Errorf("after %v it is dialable: %v", age, !dialable)
 		}
 	}
 }
