@@ -75,3 +75,17 @@ The second kept the sounding's weight: in one of 12, a measured fall of 23% did 
 **Left, by reading.** A spell that the testimony does show keeps its weight, which takes the failed to be drawn by chance. A small fall that takes nearly all that one router can dial may not void it. Nor may any fall, if the pass's own asks in vain outweigh it. No run has shown either.
 
 **Test.** `TestARouterThatTakesACrashOfOthersForACutIsDoubted`. Without the fix, each of its three runs counts 59 of 60.
+
+## A weight that the mixers' links did not explain
+
+Status: fixed. Seen only in a simulation, where the id was refused for other reasons.
+
+**Found by** the same test after another redraw. In seed 13 a router behind NAT lost all of its links to the pause, and its 83 probes in vain weighed 30. The mixers had seen 27% of their links fail, which does not explain that many. Most of its probes still went unanswered once it had company again.
+
+**Cause.** Probes count for less where few are answered on a working line. But that share was taken over the whole history, whose calm slots hid the bad one. And it was applied before the cap of one probe for each contact, which undid it.
+
+**Fix.** The worst slot with 12 probes gives the share, and it applies after the cap. That silence now weighs 14, and the router is doubted in the same draw. Changing only the order did nothing there.
+
+**Cost.** No packet. After a fall, a blackout of a router with many dead contacts is doubted more often, which was not measured.
+
+**Test.** `TestProbesThatGoOnFailingInCompanyTakeTheWeightOutOfASilence` in `presence`.

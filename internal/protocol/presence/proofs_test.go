@@ -47,6 +47,20 @@ func TestAMarkedWinnerOutOfOfficeIsProofOnlyIfLinksHaveMissedManyBeats(t *testin
 	}
 }
 
+// Nearly all that a router can dial pause for three slots. It finds one that has not after a slot, and the rest still ignore it in the next.
+func TestProbesThatGoOnFailingInCompanyTakeTheWeightOutOfASilence(t *testing.T) {
+	for replied, want := range map[uint8]uint8{50: 30, 3: 3} {
+		p, epoch := seen("66666606666666")
+		p.Reachable = 30
+		p.evidenceOf(slotIn(p.slot, 6)).probes = 80
+		*p.evidenceOf(slotIn(p.slot, 2)) = evidence{probes: 100, replied: 100}
+		*p.evidenceOf(slotIn(p.slot, 8)) = evidence{probes: 60, replied: replied}
+		if got := p.Unanswered(epoch); got != want {
+			t.Errorf("with %d replies to 60 later probes, the silence weighs %d, want %d", replied, got, want)
+		}
+	}
+}
+
 // A bound may fail once in a million epochs for the whole mesh, and each such line may need a proof in every one.
 func TestOpenAProofHoldsForAMeshOfManyBadLines(t *testing.T) {
 	const lines, each = 10, coverage.SureAsks / 2
