@@ -42,12 +42,8 @@ func (m *Mixer) unfitToJudge(h *wire.HandIn) bool {
 
 // Leaving the stalled out keeps a few from withholding the answer of the rest. Where the mesh at large has stalled,
 // whoever is missing has more likely waited for a core than failed.
-const (
-	// That takes over half of the mixers, or over manyStalled of them if that stands for over fewStalled routers. Those that stall longest do not mix.
-	manyStalled, fewStalled = 0.2, 3.5
-	// A count that misses under churnShare misses no more than an ordinary day takes.
-	churnShare = 0.01
-)
+// That takes over half of the mixers, or over manyStalled of them if that stands for over fewStalled routers. Those that stall longest do not mix.
+const manyStalled, fewStalled = 0.2, 3.5
 
 type stalls struct {
 	// share tends to that of the mixers that have stalled in the epoch, and noted is set once this one has added itself.
@@ -62,11 +58,11 @@ func (m *Mixer) noteStall() {
 	}
 }
 
-// shortAmidStalls reports whether the mesh at large has stalled, and a count misses routers.
+// shortAmidStalls reports whether the mesh at large has stalled, and a count is below the usual one.
 func (m *Mixer) shortAmidStalls(count, joining float64) bool {
 	share, expected := m.stalls.share, m.expected()
 	missing := expected - count - min(joining, float64(m.council.Memory.Joining))
-	return missing > max(churnShare*expected, 0.5) && (share > 0.5 || share > manyStalled && share*expected > fewStalled)
+	return missing > max(usualGap*expected, 0.5) && (share > 0.5 || share > manyStalled && share*expected > fewStalled)
 }
 
 // awaitsStalled holds the candidate back. Some routers may really be gone, so it does that only for overdueIDs from the last answer.
