@@ -18,7 +18,7 @@ func Backup(dir, backup string) error {
 		err = files.verify(nil)
 	}
 	if errors.Is(err, errDamaged) {
-		return fmt.Errorf("%s: %w. Restart the node, which mends them or sets them aside, and read its status", dir, err)
+		return fmt.Errorf("%s: %w. Restart the node, which mends them or sets them aside, and read its status or, if it does not start, its log", dir, err)
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", dir, err)
 	}

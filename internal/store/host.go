@@ -6,6 +6,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -55,6 +56,27 @@ func (h *home) mountedTooEarly() bool {
 		}
 	}
 	return true
+}
+
+// missingDisk is a place above the folder at which /etc/fstab has a disk that the machine may boot without, and has. It is empty if there is none.
+// The folder is then the bare one beneath, which knows nothing of the router's own.
+func (h *home) missingDisk() string {
+	table, _ := os.ReadFile("/etc/fstab") // without one, no disk is awaited
+	process := "1"
+	if h.host == (hostView{}) {
+		process = "self"
+	}
+	for line := range strings.Lines(string(table)) {
+		columns := strings.Fields(line)
+		if len(columns) < 4 || strings.HasPrefix(columns[0], "#") || !slices.Contains(strings.Split(columns[3], ","), "nofail") {
+			continue
+		}
+		point := filepath.Clean(unescaped(columns[1]))
+		if isWithin(h.place, point) && !isWithin(sourceOf(process, h.place).point, point) {
+			return point
+		}
+	}
+	return ""
 }
 
 // sourceOf is the mount that a process has nearest to a path, with the root of that very path.

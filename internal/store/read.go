@@ -139,6 +139,9 @@ func (s *Store) examineVacancy(f File) (Found, error) {
 		if err = s.find(PrivacyChosen); err == nil {
 			return Damaged, fmt.Errorf("%s is gone", path)
 		}
+		if h := s.home.Load(); h != nil && h.missingDisk() != "" {
+			return Damaged, fmt.Errorf("%s may be on the disk that /etc/fstab has for %s, which is not mounted", path, h.missingDisk())
+		}
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return Unread, err

@@ -122,3 +122,29 @@ func TestAServiceEndsForADiskThatIsClosedToIt(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+// bootWithoutDisk prints whether the node withholds everything, as its data disk comes and goes.
+const bootWithoutDisk = `
+ip link set lo up
+mount -t tmpfs none /etc; mkdir 'usb stick' disk
+start() {
+	"$0" node --mesh "$mesh" --data 'usb stick/data' --listen 127.0.0.1:7440 --record '{"loss": 0.5}' 2>log &
+	until "$0" privacy --json >settings 2>/dev/null; do kill -0 $!; sleep 0.05; done
+	if grep -q '"lost":true' settings; then echo withholds; else echo shares; fi
+	kill $!; wait
+}
+mesh=$1
+printf '%s\n' "#LABEL=old $PWD/usb\\040stick ext4 nofail" "LABEL=other $PWD/usb ext4 nofail" 'LABEL=root / ext4 nofail' >/etc/fstab
+start
+printf '%s\n' "LABEL=data $PWD/usb\\040stick/ ext4 defaults,nofail 0 2" >>/etc/fstab
+start
+mount --bind disk 'usb stick'; start
+umount 'usb stick'; start
+`
+
+func TestANodeThatBootsWithoutItsDataDiskSharesNothing(t *testing.T) {
+	t.Parallel()
+	if got, want := asMachine(t, bootWithoutDisk), "shares withholds shares withholds"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
