@@ -13,12 +13,16 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [choosing-among-mends](choosing-among-mends.md) | Why were the mends of wrong counts shelved, and what did landing them cost? |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What do all of these fixes cost together? |
 | [twins-and-facts](twins-and-facts.md) | Which copy of a file can be trusted, and what must be written down instead of guessed? |
+| [a-mark-that-releases-remove](a-mark-that-releases-remove.md) | How does a folder show that no earlier release has written its record? |
 | [what-a-restore-trusts](what-a-restore-trusts.md) | How does a backup prove that it is whole, and what does a restore keep? |
 | [order-of-writes](order-of-writes.md) | How does a write that was given up undo no later one, behind a relay too? |
 | [life-of-a-question](life-of-a-question.md) | How does a stop reach everyone, and last? |
 | [lists-and-their-routers](lists-and-their-routers.md) | How is a listed value shown to be a counted router's? |
 | [questions-give-way](questions-give-way.md) | How do one-off questions spare the standing answer on slow lines? |
 | [counting-before-the-first-count](counting-before-the-first-count.md) | How does a new mesh's minority know that it is one? |
+| [roll-before-a-word](roll-before-a-word.md) | How does a router without an answer learn who is missing? |
+| [doors](doors.md) | How do homes find a gateway that has moved? |
+| [times-lived-twice](times-lived-twice.md) | How is a recording refused when the mesh's time goes back to it? |
 
 ## Correctness after `3d43e06`
 
