@@ -65,4 +65,4 @@ They are doubted in up to three ids, and in the first as strays, which are not l
 | With the limit | 92.8% | 0 | 199 | 203 |
 | Without | 90.7% | 1 | 206 | 205 |
 
-One seed's share varies from 73% up, so these runs show neither a cost nor a gain. [Deleting the limit](patches/trials-at-any-size.patch) waits until such a group costs no id, since `TestASliceOfTheSwarm` fails with it.
+One seed's share varies from 73% up, so these runs show neither a cost nor a gain. The limit stayed at first, since `TestASliceOfTheSwarm` failed without it. It has [since been deleted](bugs/2334-trials-stop-at-640.md).

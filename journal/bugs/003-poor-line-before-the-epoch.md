@@ -30,3 +30,5 @@ Status: a stated limit.
 Together with acknowledged doubts, but before bug 441, the real day at 40 s answered 99.55% for 99.88% among 200 routers (920 ids), and 99.98% as before among 900 (345 ids), for 1% more bytes. The two were not measured apart.
 
 **Since then** a poor spell that reaches into an epoch is timed in full, so such a router is in a blur. The test of echoes is deleted.
+
+**Expected failure.** `TestOpenRunningRoutersAreCounted/3` in `mixing`. The two histories: a line loses 98% from before the epoch until E/14 into it, and by chance lets nothing through; or it is down for that time. Every router gets the same packets. Doubting both would doubt each blackout, and one flapping line would withhold a small mesh's answer, against promise 6.

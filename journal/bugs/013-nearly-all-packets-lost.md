@@ -30,3 +30,5 @@ The second rule was not run on real processes.
 **Test.** `TestHowOftenAFewRoutersCountWrongly` allows no wrong seed among two, three or eight.
 
 **Since then** the promises let an unlucky router answer for itself, and the checker grants that from a trace of its asks.
+
+**Expected failure.** `TestOpenRunningRoutersAreCounted/13` in `mixing`, also for [69](069-promise-3-has-gaps.md). The two histories: all of a router's probes and all packets to it are lost by chance for an epoch, or it is cut off. It gets nothing in either, and promise 5b wants its own answer in the second.

@@ -28,3 +28,5 @@ In that form the scenario of `swarm:3` lost 17 ids of 180 from seed 41600, for 1
 - A mixer that fails before it pledges may have enrolled, so its executors cover four bits. By calculation 30 of those in one pass hide a site in 4 cases of 100, and 100 nearly always.
 
 **Test.** `TestAGoBetweenFailsAmongManyMixers` in `mixing`.
+
+**Played since.** Sites of 36 and 40 mixers beside 60 and 80, with three moments of failure and 15 seeds each: all 90 passes were refused, so the second case did not show. The other two were not tried. The first cannot be mended from this side, since that release passes no roster on.

@@ -1,6 +1,6 @@
 # 1640: a record that is left with a small site's mixer is not counted
 
-Status: open. The count is wrong. It has been seen only since bridges and rosters.
+Status: fixed. The id is now refused, which is [1641](1641-site-of-ten-silences-a-thousand.md). If every canvass is lost too, it is [730](730-large-site-left-out.md).
 
 **Found by** the model that mended [1620](1620-bridge-silences-a-shrunken-mesh.md).
 
@@ -8,10 +8,19 @@ Ten of 1,000 routers lose their paths to the rest, but for one each. For the nex
 `7dd1ba56` draws that seed differently and refuses the id, so it is not known whether it has the fault.
 
 **The trace.** Two of the 990 handed in over their last paths, to two mixers of the site, and had receipts. Neither gave a doubt. Nobody sent a canvass in that pass: the rest were short by under 2%, which passes for the usual count.
-Why the site's mixers named neither a circle nor strays was not traced. A call of strays is not heeded under 2% either.
+A call of strays is not heeded under 2% either.
 
-**Not tried.** A router whose mixer never takes up a candidate could give its record as a doubt. [Bridges at any size](../patches/bridges-at-any-size.patch) give the same wrong count.
+**Cause.** The site's mixers keep offering to the rest, who never reply, so they count as strained. A strained mixer stops before the point at which it would begin a canvass. The rest send none either, so neither circle hears of the other.
 
-**Test.** `TestOpenASiteOfTenCostsAThousandNothing/count` in `mixing` is expected to fail.
-After a redraw that seed no longer showed the bug, nor did any of 16 from 49300, and nothing had mended it. So the test now builds the state: six routers hand in over last paths to the site's mixers, and no canvass gets over those paths. It serves 983 to 985 for 990.
-The test loses the canvasses, where in the trace none was sent. A mend that only has the site send one would therefore not turn it green.
+**Fix.** A strained mixer that keeps meeting the same few, and has under half of the last count, names its circle after 16 rounds.
+
+| Six routers hand in over last paths to the site's mixers; 24 seeds from 49300 | Wrong | Refused |
+| --- | --- | --- |
+| Before | 17 | 6 |
+| After, with a draft that counted the exchanges itself | 0 | 24 |
+
+**A mistake.** The expected failure also dropped the canvasses on those paths, so it hid that none was sent, and this mend would not have turned it green.
+
+**Cost.** No packet unless a few mixers are strained by themselves. It has not run on real processes.
+
+**Test.** `TestRecordsThatAreLeftAtASmallSiteAreNotLeftOut` in `mixing`.

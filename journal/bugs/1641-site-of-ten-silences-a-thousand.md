@@ -6,7 +6,7 @@ Status: open. It breaks promise 6, and `7dd1ba56` has it too.
 
 Ten routers reach each other, and keep a few paths to the other 990. Nothing is lost on those paths, and nobody crashes.
 
-| Ids that the rest answer | `7dd1ba56` | Now | With [bridges at any size](../patches/bridges-at-any-size.patch) |
+| Ids that the rest answer | `7dd1ba56` | With bridges up to 640 | With bridges at any size |
 | --- | --- | --- | --- |
 | Ten paths, seeds 49300 to 49302 | 3 of 15, on the last seed | 3 of 45 | 1 of 30 |
 | Two paths, seeds 49310 and 49311 | Not played | 0 of 30 | 10 of 20, all without the site |
@@ -16,3 +16,6 @@ Ten routers reach each other, and keep a few paths to the other 990. Nothing is 
 **Not tried.** A circle of so few could give its records as doubts, for which a bound on 1,000 has room.
 
 **Test.** `TestOpenASiteOfTenCostsAThousandNothing/answers` in `mixing` is expected to fail. It plays up to three seeds, and 15 of 16 from 49300 show the bug.
+
+**Since then** bridges are found at any size. With ten paths, 12 seeds from 49300 served a count for 34 of the first five ids' 60, but for only 7 of the last two's 24. The fix of [1640](1640-record-left-with-a-small-site.md) came after that, and can only lower it.
+Doubts alone would not do: the rest must also know that all of the site's have crossed, so a canvass would have to name its routers.

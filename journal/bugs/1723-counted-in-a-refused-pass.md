@@ -1,6 +1,6 @@
 # 1723: a group that was in a refused pass is left out of the next
 
-Status: narrowed; the rest is part of [730](730-large-site-left-out.md). It gave a wrong count.
+Status: narrowed, at any size of mesh; the rest is part of [730](730-large-site-left-out.md). It gave a wrong count.
 
 **Found by** `TestASiteWhoseLastPathLosesItsCanvassIsNotLeftOut`, at seed 19, once the mend of [1620](1620-bridge-silences-a-shrunken-mesh.md) met the other changes. That mend had given this case up knowingly.
 

@@ -1,6 +1,6 @@
 # 2342: two wrong answers under pauses and delay
 
-Status: open, not traced.
+Status: the second is fixed. The first is not traced, and may be [920](920-three-left-out-in-a-starved-reboot-wave.md).
 
 **Found by** a model testing the core on real processes, at `650a4f1f`.
 
@@ -9,4 +9,22 @@ Once each, without a control:
 - A router was left out after two mass pauses.
 - Nine routers whose downlink held packets for 0.36 E answered for themselves, though replies reached them.
 
-**Test.** None.
+**Cause of the second.** Single routers behind such a downlink refuse: none of two did otherwise in 19 ids on real processes. Nine that share it miss the floods, find each other, and pass for a side. Only a lone router asked whether replies had reached it.
+
+**Fix** (`late_replies.go`). A router that gets a reply over a slot late, under another winner, asks the sender for its last count. If the sender is able, and that count is over twice the side's, the router neither seals nor serves the epoch.
+
+| 30 real processes, nine behind a hold of 0.36 E; 20 ids | The site answers for itself | The rest answer |
+| --- | --- | --- |
+| `9c515681` | 15 | 13 |
+| With the fix | 0 | 18 |
+
+**What failed.**
+
+- Only refusing to serve. A router's own asks break off now and then, and a third or more of the simulated runs stayed wrong. One mixer's infinite term speaks for all: none of 20 runs is wrong.
+- Heeding only a recent count. The rest refuse many ids beside such a site, so theirs is often old.
+
+Any late reply under another winner would have been simpler evidence, but one slow router would then silence a true minority.
+
+**Cost.** A probe in every second slot, from a router that gets such replies. A site of a third of the mesh or more still answers for itself. With holds of E/10 and E/7, the rest answered at most 4 of 14 ids, before and after.
+
+**Test.** `TestASiteBehindASlowDownlinkDoesNotAnswerForItself` in `mixing`.

@@ -1,6 +1,6 @@
 # 730: a large site with one path left is left out
 
-Status: open. [Bridges](../bridges-on-links.md) mend a site with a few paths in a mesh of up to 640. A larger mesh needs [a patch](../patches/bridges-at-any-size.patch) that is not applied. A site whose gateway reaches many of the rest has no bridge, and is still left out if every canvass is lost, which has been seen only by construction.
+Status: mended at any size of mesh by [bridges](../bridges-on-links.md). Open for a site that has no bridge, since its gateway reaches many of the rest, if every canvass is lost. That has been seen only by construction.
 
 **Found by** the model that mended [607](607-last-path-is-found-late.md), of which it is the rest.
 
@@ -9,14 +9,14 @@ Status: open. [Bridges](../bridges-on-links.md) mend a site with a few paths in 
 | Case | Rate |
 | --- | --- |
 | A site of over 32 routers, or of about half of the mesh | As before that fix, when a site of 24 had about half of its runs wrong |
-| A mesh of over 640, or with over two thirds behind NAT | The fix does not apply; not measured |
+| A mesh of over 640, or with over two thirds behind NAT | That fix did not apply; not measured |
 | Sites of 11 to 24, or 10% loss | 1 to 3 in 100 runs, in late drafts |
 
 **Cause.** The search for an outlet stops at 32 replies, since every router of a true minority pays for it too. In a larger mesh no table need hold the far end of the last path.
 
 **Tried.** Raising that limit from 16 to 32 helped to take a site of 24 from 22 wrong runs in 40 to 1. Without a limit, each router of a cut-off region would send over a thousand probes a pass; that was not built.
 
-**Test.** `TestOpenASiteInALargeMeshThatLosesItsCanvassIsNotLeftOut` in `internal/protocol/mixing` is expected to fail. `TestBridges` gives rates.
+**Test.** `TestASiteThatALargeMeshHasMetIsNotLeftOut` in `internal/protocol/mixing`. `TestOpenASiteInALargeMeshThatLosesItsCanvassIsNotLeftOut` and `TestOpenASiteOfTenCostsAThousandNothing/uncanvassed` are expected to fail. `TestBridges` gives rates.
 
 **Under the promises' new words** two such groups may be separate sides until E/4 after a round trip has crossed. Over ten ids a run, with the mends of [732](732-one-way-site-amid-loss.md) in the last two rows:
 
@@ -53,7 +53,11 @@ Nearly all other ids are refused. No site in a mesh of over 700 was played. The 
 
 In the third row each blackout cost a round of trials. In the last, probes and their replies add 3 to 5 B/s, and 13 with the region's cut. The rest of the random cut's rise is mostly doubts, and was not traced. No group was named in those 16 runs.
 
-**Why it is not applied.** With it `swarm:3` recovers too slowly, which fails `TestASliceOfTheSwarm`. No group is named there. About five routers are cut off together for four slots, under a winner of their own that is not yet in office. They are doubted for three ids, and with the patch all three are lost, for two without it.
-On twelve seeds of that scenario from 41600, none recovered too slowly with or without the patch. That was [1582](1582-a-building-returns-in-a-hand-in.md), which soundings have since mended, and the patch has not been tried with them.
+**Why it was held back.** With it `swarm:3` recovered too slowly, which failed `TestASliceOfTheSwarm`. No group is named there. About five routers are cut off together for four slots, under a winner of their own that is not yet in office. They are doubted for three ids, and with the patch all three are lost, for two without it.
+On twelve seeds of that scenario from 41600, none recovered too slowly with or without the patch. That was [1582](1582-a-building-returns-in-a-hand-in.md), which soundings have since mended.
 
-A second reason is [1641](1641-site-of-ten-silences-a-thousand.md): a site of ten that keeps a link stops the passes of a thousand, and the patch is there to keep such links. Too few seeds were played to tell whether it makes that worse.
+A second reason was [1641](1641-site-of-ten-silences-a-thousand.md): a site of ten that keeps a link stops the passes of a thousand, and the patch is there to keep such links. Too few seeds were played to tell whether it makes that worse.
+
+**Now applied.** With soundings, `swarm:3` fails none of 12 seeds from 55000. On `load/winner-dies`, asking again and the trials add about 20 packets a router to the half epoch after a cut, 67 for 49. None of this has run on real processes.
+
+**Left.** The history of [1640](1640-record-left-with-a-small-site.md) is still wrong if every canvass on its last paths is lost. A gateway that reaches six of 49 is no bridge, since some links of each peer answer it. In a traced run of such a site, the test had to drop 52 copies of the canvass in one pass.

@@ -37,5 +37,17 @@ Status: mended in part. It is open for the first pass after the paths fail, if t
 **Fourth attempt: the first pass is refused** if over a fifth and at most 300 of the routers are missing, and most links failed in the epoch's last three slots or after. `TestASiteThatLosesItsFirstCanvassIsNotLeftOut` then passes on its 40 seeds.
 Eleven shapes had 2 wrong ids in 6,600 from seed 41300, both such first passes, and both are now refused. The site behind a chain did not recur there, and has no test.
 
-Nothing cheaper can work. Until a packet crosses the last path, the rest see exactly what the site's crash would show, so they must refuse both or neither.
+Until a packet crosses the last path, the rest see exactly what the site's crash would show, so they must refuse both or neither.
 The promises would allow refusing every late fall. The limits are a choice: without them about half of all outages would cost an id.
+
+**Two attempts at the small site,** neither of them kept. The first mends it, but breaks promise 7 at an ordinary crash, where the old bug has shown only with every canvass dropped. The site has 11 of 60 routers, and its gateway reaches six of the rest.
+
+| Attempt | The expected failure | Cost |
+| --- | --- | --- |
+| [Refuse every late fall](../patches/every-late-fall.patch) of six routers and 2% | Passes on 200 seeds | A crash of a tenth of 1,000 loses 6 ids in four runs, for 1. Promise 7 allows 4 |
+| [Hold the candidate](../patches/late-fall-waits.patch) until a bridge could be known | Wrong in 5 of 120 runs over four timings, for 6 | Not measured |
+
+Waiting fails because such a gateway is no bridge. With 10% loss in place of the test's dropped canvasses, none of 300 runs over five timings was wrong, with the wait or without.
+
+**Why one promise must give.** In one history a tenth of the routers crash in an epoch's last slots. In the other they only lose their paths then, but for a few on which nothing gets through before the seal. The rest get the same packets in both.
+Serving is wrong in the second. Refusing costs the first an id, on top of those that a crash costs anyway.

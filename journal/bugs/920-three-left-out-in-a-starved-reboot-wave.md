@@ -1,6 +1,6 @@
 # 920: three routers are left out in a wave of reboots on saturated cores
 
-Status: open, not tried. Under both engines, like omissions were stalls, which the promises allow as pauses at any length, though nobody paused those routers. If all stall, an exact 32 for 40 can be served where it used to be refused. The first three left no record of stalls, so for them the cause is inferred.
+Status: mended where the mesh at large has stalled. Open if the count misses under 2% of 100 or more, if under a fifth of the mixers have stalled, and now and then after eight refused ids. The promises allow those as pauses, though nobody paused the routers. The first three left no record of stalls, so for them the cause is inferred.
 
 **Found by** a model in [the recorded check](../recorded-check.md), at fe2799a: `outages` with seed 92020, 1,000 processes on three cores, a 28 s epoch, 1% loss, half behind a firewall.
 
@@ -34,3 +34,28 @@ A stall is now lateness of over E/64. The rig still wants the kernel to confirm 
 **A mistake.** Four runs before that one had the lab's network on the nodes' cores. It ran 10 to 244 s late, and said so. In the worst, half of the nodes never joined, and 42 counts of 1 were called wrong, as if their routers had been connected; at least one was also served past its expiry by the lab's clock. Those were not traced.
 
 **Test.** `TestWatchdogReportsEachStallOnceAndInFull`. The recorder's judge still knows no pause that it did not cause.
+
+## A stall of the mesh at large
+
+**Cause.** A stalled router is in or out and never in doubt, so that [one sick machine](../sick-machines.md) withholds no answer. Nothing asked whether the others had stalled too.
+
+**Fix** (`mixing/stalled.go`). The mixers average how many of them have stalled in the epoch. If many have, no candidate is issued that misses a router, or 2% of 100 or more. The mixing goes on meanwhile, so a late record still makes an answer.
+A real crash must not silence a mesh that keeps stalling, so the wait ends after eight ids. A mixer that then lacks a record which was promised to it still leaves no bound.
+
+Forty real processes at a 6 s epoch, each stopped by signals about 1.2 times an epoch, for 0.03 E and on average as long again:
+
+| One run of 60 ids each | Served too low | Refused |
+| --- | --- | --- |
+| `9c515681` | 16 | 19 |
+| Only if over half of the mixers have stalled | 8 | 25 |
+| Over a fifth, and the rule for promised records | 1 | 40 |
+
+Those that stall longest do not mix, which is the likely reason that half was too high. The one id that was still low was not traced.
+Busy loops did not show the bug this time: with one a core nothing stalled at that epoch, and with more, or in bursts, `9c515681` refused most ids and served none too low.
+
+**What failed.** Waiting for any missing router in a mesh of any size. Churn alone makes a count of 1,200 short, and `squeezed-hand-in` lost all three ids.
+With a limit of 1%, one of its seeds still lost two running, which its test forbids: the second lacked 12 routers, which had each followed another winner in one slot of the squeeze. **The limit of 2% was chosen after that failure,** as the one by which the protocol takes a count for the usual one. Such routers are still left out.
+
+**Cost.** No bytes until a mixer has stalled. While most keep stalling, a crash costs eight ids.
+
+**Tests.** `TestAMeshThatStallsAsAWholeLeavesNobodyOut`, `TestAMeshThatKeepsStallingAnswersAgainAfterACrash` and `TestAMeshThatKeepsStallingWaitsForRoutersThatReserve` in `mixing`. `TestOpenRunningRoutersAreCounted/920` is expected to fail.

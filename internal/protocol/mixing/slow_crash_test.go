@@ -18,6 +18,7 @@ func TestARouterOnASlowLineThatCrashesAfterTheBlurIsNotLeftOut(t *testing.T) {
 	}{"slow": {0.29, epoch * 29 / 1000, 2000}, "lossy": {0.45, epoch * 14 / 1000, 200}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			answered := uint64(0)
 			for seed := range line.seeds {
 				w := newWorld(setting{Seed: 211800 + seed, Routers: 10, Turn: 2, Latency: 10 * time.Millisecond})
 				slow := w.routers[9]
@@ -36,6 +37,10 @@ func TestARouterOnASlowLineThatCrashesAfterTheBlurIsNotLeftOut(t *testing.T) {
 				if err := w.wrongCount(); err != nil {
 					t.Error(err)
 				}
+				answered += uint64(min(len(w.served), 1))
+			}
+			if 2*answered < line.seeds {
+				t.Errorf("only %d of %d passes have an answer", answered, line.seeds)
 			}
 		})
 	}

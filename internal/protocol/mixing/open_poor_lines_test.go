@@ -1,0 +1,82 @@
+package mixing_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/envelope"
+	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// The promises allow all but the last of these, though every router runs throughout and some of its packets get through.
+func TestOpenRunningRoutersAreCounted(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for bug, play := range map[int]func(seed uint64) error{3: poorBeforeTheEpoch, 13: nearlyAllLost, 920: oneOfManyHeldUp, 2302: repliesTakeTwoEpochs} {
+		t.Run(fmt.Sprint(bug), func(t *testing.T) {
+			t.Parallel()
+			var failure error
+			for seed := uint64(0); seed < 100 && failure == nil; seed++ {
+				failure = play(seed)
+			}
+			testenv.KnownBug(t, bug, failure)
+		})
+	}
+}
+
+// poorBeforeTheEpoch has one line lose 98% for E/4, until E/14 into the epoch.
+func poorBeforeTheEpoch(seed uint64) error {
+	const until = end + epoch/14
+	w := newWorld(setting{Seed: seed, Routers: 12, Latency: 20 * time.Millisecond})
+	w.later, w.meddle = 2, func(p packet) []time.Duration {
+		if max(p.from.index, p.to.index) == 11 && w.now > until-epoch/4 && w.now < until && w.rand.Float64() < 0.98 {
+			return nil
+		}
+		return []time.Duration{0}
+	}
+	w.runUntil(end + epoch*3/2)
+	return w.wrongCount()
+}
+
+func nearlyAllLost(seed uint64) error {
+	w := newWorld(setting{Seed: seed, Routers: 3, Latency: 20 * time.Millisecond, Loss: 0.995})
+	w.later = 6
+	w.runUntil(end + epoch*7/2)
+	return w.wrongCount()
+}
+
+// oneOfManyHeldUp has all stall, and under 2% miss the hand-in.
+func oneOfManyHeldUp(seed uint64) error {
+	w := newWorld(setting{Seed: seed, Routers: 120, Latency: 10 * time.Millisecond})
+	w.stallAll(1)
+	w.runUntil(passStart - epoch/100)
+	w.routers[119].pause(epoch / 6)
+	w.runUntil(end + epoch/2)
+	return w.wrongCount()
+}
+
+// repliesTakeTwoEpochs looks for a router that answers for itself, though replies reach it. No envelope opens so late.
+func repliesTakeTwoEpochs(seed uint64) error {
+	const hold = 2 * epoch
+	w := newWorld(setting{Seed: seed, Routers: 8, Latency: 10 * time.Millisecond})
+	slow := w.routers[7]
+	w.runUntil(end)
+	w.later, w.meddle = 8, func(p packet) []time.Duration {
+		if p.to != slow {
+			return []time.Duration{0}
+		}
+		if sealed, _ := slow.Wall(); envelope.InWindow(sealed, sealed.Add(hold), epoch) {
+			return []time.Duration{hold}
+		}
+		return nil
+	}
+	w.runUntil(end + epoch*9/2)
+	for _, s := range w.served {
+		if s.by == slow && tally.LayoutOf(s.Revision.Questions).Count(s.Totals).High < 2 {
+			return fmt.Errorf("seed %d: %v counts only itself", seed, slow)
+		}
+	}
+	return nil
+}
