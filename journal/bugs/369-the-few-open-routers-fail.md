@@ -53,7 +53,7 @@ They replace an expected failure that asked the judge to void every silence of a
 
 Status: fixed for a router that reaches no mixer. It came with [1582](1582-a-building-returns-in-a-hand-in.md), so no release has it. Seen only in simulations.
 
-**Found by** `TestWhenTheOpenRoutersPauseNearlyAllRunsOverlookNobody`, after a redraw. Seed 13 served 567 to 569 for 570, and seed 10 overlooked ten routers.
+**Found by** `TestWhenTheOpenRoutersPauseNoRunOverlooksARouter`, under its earlier name, after a redraw. Seed 13 served 567 to 569 for 570, and seed 10 overlooked ten routers.
 
 **Cause.** Router 459 lost its winner and nearly all that had answered it, so its sounding showed a cut. But the winner had paused too, and the router's new winner was everybody's, so its history agreed with the measure.
 In a later pass it found no mixer, and on the strength of the sounding gave only a silent doubt. A fall voids a silence in the slots that stray, and none did. The other two that the count lacked gave loud doubts, and the count had room for two.
