@@ -8,7 +8,7 @@ Status: fixed where the router knows an address that it can dial. The rest is a 
 
 **Fix.** Two rules, either of which has the router doubted after a fall. Its probes count for nothing if over half went unanswered in slots in which its line worked. And an overfull mixer takes a fall of as many routers as seem still to mix to explain any silence. Together they leave 3 of 50 new seeds wrong, and 6 that overlook a router. With a crash for the pause, 5 of 12 became 0.
 
-**Test.** `TestCase/open-routers-pause` and `TestWhenTheOpenRoutersPauseNearlyAllRunsOverlookNobody`.
+**Test.** `TestCase/open-routers-pause` and `TestWhenTheOpenRoutersPauseNoRunOverlooksARouter`.
 
 **On the way.** The mixer's rule alone, at three times its room, took 10 of 24 to 6: scarce mixers take extra turns, so most are only a little overfull. Both rules at that threshold left 2 of 30, so lowering it gained nothing that these runs can show. In the seeds that we read, the router's later probes had gone mostly to links, which answer. A judge's own contacts say little, since routers behind NAT that probe it count as answering.
 
@@ -53,7 +53,7 @@ They replace an expected failure that asked the judge to void every silence of a
 
 Status: fixed for a router that reaches no mixer. It came with [1582](1582-a-building-returns-in-a-hand-in.md), so no release has it. Seen only in simulations.
 
-**Found by** `TestWhenTheOpenRoutersPauseNearlyAllRunsOverlookNobody`, after a redraw. Seed 13 served 567 to 569 for 570, and seed 10 overlooked ten routers.
+**Found by** `TestWhenTheOpenRoutersPauseNoRunOverlooksARouter`, under its earlier name, after a redraw. Seed 13 served 567 to 569 for 570, and seed 10 overlooked ten routers.
 
 **Cause.** Router 459 lost its winner and nearly all that had answered it, so its sounding showed a cut. But the winner had paused too, and the router's new winner was everybody's, so its history agreed with the measure.
 In a later pass it found no mixer, and on the strength of the sounding gave only a silent doubt. A fall voids a silence in the slots that stray, and none did. The other two that the count lacked gave loud doubts, and the count had room for two.
