@@ -1,6 +1,6 @@
 # 2421: a follower is silent after a restart at an earlier time
 
-Status: open. The router cannot mend it.
+Status: open, not tried. The router cannot mend it by itself; a call by which the follower says that it was served the id would.
 
 **Found by** a model checking its record of clients' requests. After a power cut of all, with clocks that came back an hour behind, `StatsAfter` passed over every answer for that hour. This is what is left of [2063](2063-followers-go-silent-or-spin.md).
 
