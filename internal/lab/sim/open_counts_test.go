@@ -27,7 +27,7 @@ func TestOpenRoutersThatDrawOneIDAreBothCounted(t *testing.T) {
 // The promises allow this as a blur, though the router runs and is heard throughout.
 func TestOpenARouterOnAPoorLineIsCounted(t *testing.T) {
 	t.Parallel()
-	const poorLine = `{"at": 0, "do": "set_loss", "nodes": 7, "value": 0.8, "for": 9}`
+	const poorLine = `{"at": 0, "do": "set_loss", "nodes": 7, "value": 0.9, "for": 9}`
 	testenv.KnownBug(t, 70, miscountsEight(t, poorLine, func(p Protocol) Protocol { return p }))
 }
 

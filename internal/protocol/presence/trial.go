@@ -64,7 +64,10 @@ func (p *Presence) needsTrial(e meshtime.EpochID) bool {
 
 // suspectsItsLine reports whether that loses packets, unlike those of enough others, and neither to a queue nor to a blackout.
 func (p *Presence) suspectsItsLine() bool {
-	return p.Lossy() && p.Fault() != "" && !p.FewWitnesses() && !p.Queued() && !p.env.Congested() &&
+	// The beats take several slots to show a loss that has just begun. The last slot's probes show it at once.
+	before := p.evidenceOf(p.slot - 1)
+	sudden := before.inVain() && before.heard && !before.queued && 2*p.faultyLinks() < len(p.links)
+	return (p.Lossy() && p.Fault() != "" || sudden) && !p.FewWitnesses() && !p.Queued() && !p.env.Congested() &&
 		p.metBy(p.slot) && p.company&(2<<meshtime.SlotsPerPass-1) != 0
 }
 

@@ -55,3 +55,23 @@ func TestATrialLeavesInARouterThatIsInWithoutIt(t *testing.T) {
 		t.Errorf("the verdict is %d, and the proof %v", got, p.provenPoor(p.slot))
 	}
 }
+
+func TestALineIsSuspectedOnceASlotsProbesWereInVain(t *testing.T) {
+	for name, c := range map[string]struct {
+		before evidence
+		faulty bool
+		want   bool
+	}{
+		"sudden loss":       {evidence{asked: 40, probes: 40, replied: 1, heard: true}, false, true},
+		"a search":          {evidence{asked: 40, probes: 40, replied: 10, heard: true}, false, false},
+		"a queue":           {evidence{asked: 40, probes: 40, heard: true, queued: true}, false, false},
+		"loss on all lines": {evidence{asked: 40, probes: 40, replied: 1, heard: true}, true, false},
+	} {
+		p, _ := seen("66666666666611")
+		p.spell.metAt = p.env.Clock.Instant(p.env.Schedule.SlotStart(p.slot - keptSlots))
+		p.links, *p.evidenceOf(p.slot - 1) = []link{{faulty: c.faulty}, {faulty: c.faulty}}, c.before
+		if p.suspectsItsLine() != c.want {
+			t.Errorf("%s: it is the opposite", name)
+		}
+	}
+}
