@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"errors"
 	"os/exec"
 	"strings"
 	"testing"
@@ -38,6 +39,9 @@ start() {
 	wait
 }
 mesh=$1; mkdir first/given private/data
+`
+
+const lateChanges = `
 start true
 start 'mount -t tmpfs none private/data'
 start true
@@ -74,9 +78,31 @@ func TestAServiceWithItsOwnMountsConfirmsNothingOnADiskThatTheMachineHasLeft(t *
 func TestAServiceDoesNotStartOnADiskThatTheMachineHasJustLeft(t *testing.T) {
 	t.Parallel()
 	testenv.NeedProgram(t, "nsenter")
-	if got, want := asMachine(t, lateStart), "runs ends runs ends runs ends runs"; got != want {
+	if got, want := asMachine(t, lateStart+lateChanges), "runs ends runs ends runs ends runs"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
+}
+
+// The machine's mounts are then the same as where its place for the folder is a link, with which the node must run.
+func TestOpenAServiceDoesNotStartOnABindMountThatWasJustUndone(t *testing.T) {
+	t.Parallel()
+	testenv.NeedProgram(t, "nsenter")
+	var failure error
+	if asMachine(t, lateStart+"mount --bind second private/data; start 'umount private/data'") == "runs" {
+		failure = errors.New("it runs on a folder that its next start will lack")
+	}
+	testenv.KnownBug(t, 790, failure)
+}
+
+// The new disk is hidden from the node, so it looks like a blank one, for which it must not give up its record and settings.
+func TestOpenAServiceWithItsOwnMountsEndsForACopyOfItsDisk(t *testing.T) {
+	t.Parallel()
+	start, _, _ := strings.Cut(service, "change()")
+	var failure error
+	if asMachine(t, start+"cp first/* second; umount data; mount --bind second data; sleep 12; ! kill -0 $! || echo runs") == "runs" {
+		failure = errors.New("it takes no writes until someone restarts it")
+	}
+	testenv.KnownBug(t, 314, failure)
 }
 
 // foreignDisk mounts a data disk of another user over the folder of a running node, which must end so that its service mends the owner.
@@ -94,5 +120,31 @@ func TestAServiceEndsForADiskThatIsClosedToIt(t *testing.T) {
 	testenv.NeedProgram(t, "setpriv")
 	if got := asMachine(t, foreignDisk); got != "ends" {
 		t.Errorf("got %q", got)
+	}
+}
+
+// bootWithoutDisk prints whether the node withholds everything, as its data disk comes and goes.
+const bootWithoutDisk = `
+ip link set lo up
+mount -t tmpfs none /etc; mkdir 'usb stick' disk
+start() {
+	"$0" node --mesh "$mesh" --data 'usb stick/data' --listen 127.0.0.1:7440 --record '{"loss": 0.5}' 2>log &
+	until "$0" privacy --json >settings 2>/dev/null; do kill -0 $!; sleep 0.05; done
+	if grep -q '"lost":true' settings; then echo withholds; else echo shares; fi
+	kill $!; wait
+}
+mesh=$1
+printf '%s\n' "#LABEL=old $PWD/usb\\040stick ext4 nofail" "LABEL=other $PWD/usb ext4 nofail" 'LABEL=root / ext4 nofail' >/etc/fstab
+start
+printf '%s\n' "LABEL=data $PWD/usb\\040stick/ ext4 defaults,nofail 0 2" >>/etc/fstab
+start
+mount --bind disk 'usb stick'; start
+umount 'usb stick'; start
+`
+
+func TestANodeThatBootsWithoutItsDataDiskSharesNothing(t *testing.T) {
+	t.Parallel()
+	if got, want := asMachine(t, bootWithoutDisk), "shares withholds shares withholds"; got != want {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
