@@ -113,7 +113,7 @@ func TestQuestionsGiveWayOnSlowUplinks(t *testing.T) {
 func TestQuestionsCostNoIDOnVerySlowUplinks(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range uint64(20) {
 		if lost, _ := playAsked(t, seed, 100, 1); lost > 0 {
 			t.Errorf("seed %d: at 100 kbit/s, the first pass with questions gave no answer", seed)
 		}
