@@ -45,9 +45,13 @@ func (d *Daemon) resumeUnits(now protocol.Instant) {
 		if r.Supersedes(status.Active) || !unnoted && !d.node.AnsweredUnder(r) { // its clock may be wrong
 			continue
 		}
-		// It may have fallen due since the router stopped. The mesh file's questions stay on the shelf however many revisions have followed.
-		if before := d.units.asOf; unnoted && before != nil && (before.Number > 0 || r.Number == 1) {
+		// An earlier release's number that was set before a revision is not in its unit, though that release counted it so.
+		switch before := d.units.asOf; {
+		case before == nil:
+		case before.Number > 0 || r.Number == 1:
 			record = record.WithUnitsIfSetBefore(d.beginningOf(r), before.Questions)
+		default: // the mesh file's questions stay on the shelf however many revisions have followed
+			record = record.DoubtingIfSetBefore(d.beginningOf(r), before.Questions, r.Questions)
 		}
 		d.units.asOf = r
 	}

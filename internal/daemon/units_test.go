@@ -10,6 +10,7 @@ import (
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // changingUnit returns a mesh with one field, x, and a revision that is due by any clock and gives that another unit.
@@ -94,5 +95,27 @@ func TestANumberSetJustBeforeAChangeOfUnitIsInTheUnitShown(t *testing.T) {
 		if shown, _ := d.Revisions(); err != nil || shown.Number == 0 && (!counts(d, shown.Questions) || counts(d, next.Questions)) {
 			t.Errorf("the record is %+v: %v", d.Record(), err)
 		}
+	})
+}
+
+// The router is cut off for an epoch, in which revision 1 names the first unit and revision 2 another.
+func TestOpenARouterThatIsBrieflyAwayTakesNoSecondUnitForTheFirst(t *testing.T) {
+	file, revision := changingUnit(t, "", "kbit/s")
+	file.Epoch = time.Hour
+	started(t, file, t.TempDir(), func(d *Daemon) {
+		if _, err := d.PutRecord([]byte(`{"x": 20}`)); err != nil {
+			t.Fatal(err)
+		}
+		now, second := d.enter(), *revision
+		second.Number, d.units.asOf, d.units.abreast = 2, file.Revision, protocol.EndedBy(d.node.MeshTime(now), file.Epoch)-3
+		d.node = protocol.New(protocol.Config{
+			ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, &second}, Saved: protocol.Saved{Begun: []uint64{second.Digest}},
+		}, host{d}, now)
+		d.exit(now)
+		var failure error
+		if d.saveAges(second.Questions, false); counts(d, second.Questions) {
+			failure = errors.New("20 counts in the second unit")
+		}
+		testenv.KnownBug(t, 2160, failure)
 	})
 }

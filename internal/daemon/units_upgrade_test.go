@@ -51,3 +51,33 @@ func TestANumberOfAnEarlyReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
 		})
 	}
 }
+
+// Release b1624841 has answered under the revision, and counted the old number in the new unit.
+func TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
+	file, first := changingUnit(t, "Mbit/s", "kbit/s")
+	key := mesh.NewSigningKey()
+	file.Signers = append(file.Signers, key.Signer())
+	third, err := file.Sign(key, 3, first.FromEpoch, first.Questions)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, revision := range []*mesh.Revision{first, third} {
+		for _, after := range []time.Duration{-time.Second, time.Second} {
+			dir := t.TempDir()
+			started(t, file, dir, func(d *Daemon) {
+				record, err := file.Revision.Questions.ParseRecord([]byte(`{"x": 20}`), d.beginningOf(revision).Add(after))
+				state := saving.State{Mesh: file.Identity()}
+				state.Memory.Epoch, state.Memory.Count = 1, 4
+				held := shelved{Documents: []string{string(revision.Document)}, Begun: []uint64{revision.Digest}}
+				if err := errors.Join(err, d.store.Save(store.Record, mesh.StoredRecord(record)), d.store.Save(store.State, state), d.store.Save(store.Revisions, held)); err != nil {
+					t.Fatal(err)
+				}
+			})
+			started(t, file, dir, func(d *Daemon) {
+				if counts(d, revision.Questions) != (after > 0) {
+					t.Errorf("set %v after revision %d, the record is %+v", after, revision.Number, d.Record())
+				}
+			})
+		}
+	}
+}

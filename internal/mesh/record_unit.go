@@ -79,6 +79,15 @@ func (e *entry) takeUnit(f *Field) {
 // unknownUnit is that of a number whose field may have had a unit that the router never saw.
 const unknownUnit Unit = "not known"
 
+// DoubtingIfSetBefore gives no known unit to the numbers from before a time, if their field has changed its unit in some revision up to then.
+func (r Record) DoubtingIfSetBefore(at time.Time, first, last *Questions) Record {
+	return r.edited(func(e *entry) {
+		if was := first.fieldOf(e).In(); e.unit == "" && !e.bare && e.setAt < at.UnixMilli() && was != "" && was != last.fieldOf(e).In() && last.fieldOf(e) != nil {
+			e.unit = unknownUnit
+		}
+	})
+}
+
 // Skipping returns r for a router that goes from one revision to another, and may have been away while those between were in force.
 // A unit that only the later names is its field's first only if the router has held all of those, and none names another.
 func (r Record) Skipping(before, after *Revision, held []*Revision) Record {

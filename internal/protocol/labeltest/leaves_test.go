@@ -3,6 +3,7 @@ package labeltest
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 func TestPoliteRestartsEndNoLabel(t *testing.T) {
@@ -174,5 +175,23 @@ func TestAReplacedRoutersVisitAfterAPowerCutEndsNoLabel(t *testing.T) {
 				w.throughout(0, []string{shortOf(10)}, func() { w.run(3) })
 			})
 		})
+	}
+}
+
+func TestAPoliteStopJustAfterTheClocksWereSetBackKeepsTheMeshWhole(t *testing.T) {
+	t.Parallel()
+	for _, back := range []time.Duration{15 * epoch, 2*epoch + epoch/5} {
+		for tenths := 2; tenths <= 24; tenths += 2 {
+			t.Run(fmt.Sprint("by ", back, ", after ", tenths), func(t *testing.T) {
+				play(t, func(w *world) {
+					w.ahead = back
+					w.launch(7)
+					w.ahead = 0
+					w.run(float64(tenths) / 10)
+					w.stop(3)
+					w.await(0, whole(6))
+				})
+			})
+		}
 	}
 }
