@@ -112,3 +112,31 @@ func TestAFounderThatDiesBeforeItsJoinersAreCountedIsOneRouterLost(t *testing.T)
 		w.await(1, whole(7))
 	})
 }
+
+// The mixer that dies holds a share of the new routers' number, which its heir must make good.
+func TestAMixerThatDiesInMidPassHidesNoNewRouter(t *testing.T) {
+	t.Parallel()
+	for moment := range 10 {
+		t.Run(fmt.Sprint(moment), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.turn = 1
+				w.launch(12)
+				w.crash(span(5, 11)...)
+				w.start(span(12, 18)...)
+				w.await(0, shortOf(12))
+				w.phase(0)
+				w.throughout(0, []string{shortOf(12)}, func() {
+					for exchanges := w.routers[4].node.Exchanges(); w.routers[4].node.Exchanges() <= exchanges+uint32(moment); {
+						w.run(0.0002)
+					}
+					w.crash(3, 4)
+					for range 20 {
+						if w.run(0.1); w.routers[0].node.Saved().Memory.Newcomers != 7 {
+							w.Fatalf("7 are new, and the side has %+v", w.routers[0].node.Saved().Memory)
+						}
+					}
+				})
+			})
+		})
+	}
+}

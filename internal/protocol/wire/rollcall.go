@@ -190,6 +190,9 @@ type Bequest struct {
 	Key       uint32
 	Gave, Got Amount    `wire:"without=Newcomers"`
 	Executors Executors `wire:"max=4"` // the sender's
+	// GaveNew and GotNew are the Newcomers of the two amounts.
+	GaveNew float32 `wire:"added,opt"`
+	GotNew  float32 `wire:"opt"`
 }
 
 // Cleared says that Sketch covers all that there is to report about a mixer.
