@@ -1,6 +1,6 @@
 # 1543: a router is left out if the mixer that found it out then fails
 
-Status: fixed, unless all twelve copies are lost too: see *Left*. It gave a wrong count.
+Status: fixed, but open if all copies are lost too: see *Left*. It gave a wrong count.
 
 **Found by** a model going through the silent paths of [bug 1](001-wrong-swarm-scenarios.md), where it was listed and had never been shown.
 
@@ -18,3 +18,5 @@ With the sweep of [369](369-the-few-open-routers-fail.md), 503 scenarios of up t
 **Left.** The copies are not acknowledged. A judge from which none gets out before it crashes looks like one that never had the record, as in [502](502-only-holders-fail-amid-loss.md).
 
 **Test.** `TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes`. It caps the probes that the router reports at 16: it sends 54 or more, and in one draw the measured fall did not explain those, so it was rightly out. That makes the test narrower, but it fails on all three seeds without the fix.
+
+`TestOpenASilenceIsDoubtedThoughAllOfItsJudgesCopiesAreLost` is expected to fail, for what is open. Withholding the verdict until an executor has acknowledged its copy is left to try.

@@ -1,6 +1,6 @@
 # 2033: a router hands in to the other side, and its own leaves it out
 
-Status: fixed. It gave a wrong count, against promises 1 and 3.
+Status: fixed, but open for a guest of a side of over 128 that loses the canvasses of its links, which may be a single packet. It gives a wrong count, against promises 1 and 3.
 
 **Found by** the swarm (`swarm:7705026`), and traced by a model. It has been seen only in simulation.
 
@@ -31,3 +31,5 @@ That costs three bytes a pass for such a router, and a query from each whose mix
 A guest that loses that one canvass is still missed.
 
 **Tests.** In `mixing`: `TestARouterThatHandsInToAnotherSideIsNotLeftOutOfItsOwn`, `TestARouterWhoseMixerOnAnotherSideFallsSilentIsNotLeftOut` and `TestARouterOfALargeSideWhoseMixerOnAnotherFallsSilentIsNotLeftOut`.
+
+`TestOpenAGuestOfALargeSideThatLosesItsCanvassIsNotLeftOut` is expected to fail, for what is open. Sending more rounds is left to try.

@@ -1,6 +1,6 @@
 # 2338: routers that follow a minority's leap give no doubt
 
-Status: fixed. Only a constructed router has shown it.
+Status: fixed for a router that follows the first to leap, and open for one that follows a follower. Only a constructed router has shown either.
 
 **Found by** a model reading `returns` in `leap.go`.
 
@@ -13,3 +13,5 @@ When a minority leaps in time across an epoch's start, the routers that follow t
 **Cost.** About one such heal in six costs the majority one more id, by estimate. A router that follows a follower gains nothing more, and rests on the E/4 that sides have to meet.
 
 **Test.** `TestARouterThatFollowsALeapDoubtsTheEpochThatHasJustBegun` in `protocol`.
+
+`TestOpenARouterThatFollowsAFollowerDoubtsThatEpochToo` is expected to fail, for what is open. A leap could say when its side met the other time, which was not tried.

@@ -1,6 +1,6 @@
 # 700: a router with a long queue, among slow links, was left out
 
-Status: fixed, unless all five copies of the early doubt are lost.
+Status: fixed among up to 24. Open in a larger mesh, if all five copies of the early doubt are lost.
 
 **Found by** a model looking for the causes of [54](054-slow-recovery-in-tiny-meshes.md), in the simulator.
 
@@ -18,3 +18,5 @@ The router was itself a mixer whose rations had kept its will from going out, so
 
 **In a larger mesh** such a router's early doubt was two packets, sent at once. It now sends three more, in place of its last words and within its ration. `TestAnOverloadedRouterRepeatsItsEarlyDoubt` in `submit` failed before; no whole mesh has shown the omission.
 `overload-passes` answers 53.8% either way, in 12 seeds from 250010. At a 48 s epoch, where half of the runs recover slowly either way, four seeds answered 40% for 46%.
+
+`TestOpenAnOverloadedRouterGoesOnUntilItsDoubtIsNoted` is expected to fail, for what is open.

@@ -18,6 +18,8 @@ type twoWinners struct {
 	rest, few int
 	// silent has a second cut begin at the epoch's end, so that no guest hears its mixer's canvass.
 	silent bool
+	// untold also loses the canvasses that a guest's links send it.
+	untold bool
 }
 
 func (p twoWinners) ofRest(r *router) bool { return r.index < p.rest }
@@ -26,7 +28,11 @@ func (p twoWinners) ofRest(r *router) bool { return r.index < p.rest }
 func (p twoWinners) play(seed uint64) (w *world, guest bool) {
 	w = newWorld(setting{Seed: seed, Routers: p.rest + p.few, Turn: 2, Latency: 40 * time.Millisecond})
 	w.runUntil(end - epoch/7)
+	guests := map[*router]bool{}
 	w.meddle = func(k packet) []time.Duration {
+		if p.untold && guests[k.to] && k.kind() == wire.KindCanvass {
+			return nil
+		}
 		if p.ofRest(k.from) == p.ofRest(k.to) {
 			return []time.Duration{0}
 		}
@@ -47,7 +53,7 @@ func (p twoWinners) play(seed uint64) (w *world, guest bool) {
 				return nil
 			}
 		case *wire.Receipt:
-			guest = guest || m.Held
+			guest, guests[k.to] = guest || m.Held, guests[k.to] || m.Held
 		}
 		return []time.Duration{0}
 	}
@@ -99,4 +105,11 @@ func TestARouterOfALargeSideWhoseMixerOnAnotherFallsSilentIsNotLeftOut(t *testin
 	if err := (twoWinners{rest: 150, few: 20, silent: true}).leftOut(t); err != nil {
 		t.Error(err)
 	}
+}
+
+// There a guest may be sent only one.
+func TestOpenAGuestOfALargeSideThatLosesItsCanvassIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	testenv.KnownBug(t, 2033, twoWinners{rest: 150, few: 20, silent: true, untold: true}.leftOut(t))
 }

@@ -1,26 +1,37 @@
 package mixing_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // So many routers pause that they explain another's silence. Its mixer tells it that it is out, and crashes before any candidate shows that.
 func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
 	t.Parallel()
-	judgeCrashes(t, 0)
+	if err := judgeCrashes(t, 0); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestASilenceIsDoubtedThoughItsJudgesFirstCopiesAreLostToo(t *testing.T) {
 	t.Parallel()
-	judgeCrashes(t, hop)
+	if err := judgeCrashes(t, hop); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOpenASilenceIsDoubtedThoughAllOfItsJudgesCopiesAreLost(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, 1543, judgeCrashes(t, epoch))
 }
 
 // judgeCrashes loses the copies of the router's record that go out within some time of the first.
-func judgeCrashes(t *testing.T, lostFor time.Duration) {
+func judgeCrashes(t *testing.T, lostFor time.Duration) (wrong error) {
 	const routers, paused, pauseAt, pauseFor = 100, 40, end - epoch/2 + epoch/13, epoch/6 + epoch/60
 	// The fall explains so many probes in vain. All that the router sends could prove it to be out.
 	const explainedProbes = 16
@@ -52,8 +63,9 @@ func judgeCrashes(t *testing.T, lostFor time.Duration) {
 			}
 			return []time.Duration{0}
 		}
-		if err := w.undercount(t, routers-paused); err != nil || judge == nil {
-			t.Errorf("seed %d, with judge %v: %v", seed, judge, err)
+		if wrong = errors.Join(wrong, w.undercount(t, routers-paused)); judge == nil {
+			t.Errorf("seed %d: nobody found the router out", seed)
 		}
 	}
+	return wrong
 }

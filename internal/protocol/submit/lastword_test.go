@@ -1,11 +1,13 @@
 package submit
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/coverage"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestABlackoutFromBeforeThePassLeavesOnlyASilentDoubt(t *testing.T) {
@@ -112,4 +114,15 @@ func TestLateRepliesTakeAProofAway(t *testing.T) {
 	if to := recipients(r.run(epochLength/12), func(m *wire.Doubt) bool { return m.Ask && !m.Silent }); len(to) == 0 || r.blurred() {
 		t.Errorf("with all of them answered, its last word went aloud to %v", to)
 	}
+}
+
+func TestOpenAnOverloadedRouterGoesOnUntilItsDoubtIsNoted(t *testing.T) {
+	r := newRouter(time.Second)
+	r.overloaded = true
+	r.run(epochLength / 6)
+	var failure error
+	if len(recipients(r.run(epochLength/6), func(m *wire.Doubt) bool { return !m.Withdrawn })) == 0 {
+		failure = errors.New("it has stopped, though nobody is known to have its record or its doubt")
+	}
+	testenv.KnownBug(t, 700, failure)
 }
