@@ -47,12 +47,11 @@ func nearlyAllLost(seed uint64) error {
 	return w.wrongCount()
 }
 
-// oneOfManyHeldUp has all stall, and under 2% miss the hand-in.
+// oneOfManyHeldUp has one router stall through the hand-in, while the rest run.
 func oneOfManyHeldUp(seed uint64) error {
-	w := newWorld(setting{Seed: seed, Routers: 120, Latency: 10 * time.Millisecond})
-	w.stallAll(1)
+	w := newWorld(setting{Seed: seed, Routers: 40, Latency: 10 * time.Millisecond})
 	w.runUntil(passStart - epoch/100)
-	w.routers[119].pause(epoch / 6)
+	w.routers[39].pause(epoch / 6)
 	w.runUntil(end + epoch/2)
 	return w.wrongCount()
 }

@@ -167,17 +167,18 @@ func TestASiteThatLosesItsFirstCanvassIsNotLeftOut(t *testing.T) {
 }
 
 // It is the same site, but under a fifth of the mesh. Its gateway reaches over 1% of the pairs.
-func TestOpenASmallSiteThatLosesItsFirstCanvassIsNotLeftOut(t *testing.T) {
+func TestASmallSiteThatLosesItsFirstCanvassIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const gateway, reached = 49, 6
 	failed := func(from, to int) bool {
 		return from > gateway && to < gateway || max(from, to) == gateway && min(from, to) < gateway-reached
 	}
-	var failure error
-	for seed := uint64(0); seed < 200 && failure == nil; seed++ {
-		failure = omitsUncanvassed(setting{Seed: seed, Routers: 60, Turn: 2, Latency: 40 * time.Millisecond}, gateway, end+epoch/2-epoch/7, failed, 1, 1)
+	for seed := range uint64(40) {
+		if err := omitsUncanvassed(setting{Seed: seed, Routers: 60, Turn: 2, Latency: 40 * time.Millisecond}, gateway, end+epoch/2-epoch/7, failed, 1, 1); err != nil {
+			t.Error(err)
+		}
 	}
-	testenv.KnownBug(t, 732, failure)
 }
 
 // The gateway reaches over 100 of the rest, so the site is no side of its own.

@@ -45,9 +45,6 @@ func (m *Mixer) unfitToJudge(h *wire.HandIn) bool {
 // That takes over half of the mixers, or over manyStalled of them if that stands for over fewStalled routers. Those that stall longest do not mix.
 const manyStalled, fewStalled = 0.2, 3.5
 
-// Under fewToChurn routers seldom lose one between two ids. More may miss usualGap.
-const fewToChurn = 100
-
 type stalls struct {
 	// share tends to that of the mixers that have stalled in the epoch, and noted is set once this one has added itself.
 	share float64
@@ -61,11 +58,11 @@ func (m *Mixer) noteStall() {
 	}
 }
 
-// shortAmidStalls reports whether the mesh at large has stalled, and a count is below the usual one.
+// shortAmidStalls reports whether the mesh at large has stalled, and a count misses a router.
 func (m *Mixer) shortAmidStalls(count, joining float64) bool {
 	share, expected := m.stalls.share, m.expected()
 	missing := expected - count - min(joining, float64(m.council.Memory.Joining))
-	return missing > 0.5 && (expected < fewToChurn || missing > usualGap*expected) && (share > 0.5 || share > manyStalled && share*expected > fewStalled)
+	return missing > 0.5 && (share > 0.5 || share > manyStalled && share*expected > fewStalled)
 }
 
 // awaitsStalled holds the candidate back. Some routers may really be gone, so it does that only for overdueIDs from the last answer.

@@ -119,3 +119,14 @@ func TestAMeshThatKeepsStallingWaitsForRoutersThatReserve(t *testing.T) {
 		}
 	}
 }
+
+func TestALargerMeshThatStallsAsAWholeLeavesNotEvenOneOut(t *testing.T) {
+	t.Parallel()
+	w := newWorld(setting{Routers: 150, Latency: 10 * time.Millisecond})
+	w.stallAll(1)
+	w.runUntil(passStart - epoch/100)
+	w.routers[149].pause(epoch / 6)
+	if w.runUntil(end + epoch/2); w.wrongCount() != nil || !w.answeredBefore {
+		t.Errorf("answered before: %v; %v", w.answeredBefore, w.wrongCount())
+	}
+}
