@@ -44,6 +44,7 @@ var missingAnswers = []openBug{
 	{number: 880, file: open + "one-machine-too-slow", epoch: rigEpoch, seeds: 16, shows: answersUnder(0.97)},
 	{number: 1240, file: open + "full-machines", epoch: rigEpoch, seeds: 8, shows: answersUnder(0.99)},
 	{number: 1240, file: open + "sick-machines", epoch: rigEpoch, seeds: 8, shows: answersUnder(0.99)},
+	{number: 2521, file: underLoad + "squeezed-hand-in", epoch: rigEpoch, seeds: 12, shows: losesTwoRunning},
 	{number: 881, file: open + "ten-slow-and-poor", epoch: rigEpoch, seeds: 6, shows: answersUnder(0.99)},
 	{number: 59, file: open + "crowd-joins-at-once", seeds: 8, shows: answersUnder(0.5)},
 	{number: 60, file: scenarios + "/real-day", nodes: 3000, epochs: 2, epoch: 40 * time.Second, seeds: 3, shows: missesTargets(30, 200)},

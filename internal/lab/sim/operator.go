@@ -59,8 +59,14 @@ type signer struct {
 	verified sync.Map
 }
 
+// signingKey is the same in every run. A question's id follows from its signature, and decides draws.
+const signingKey = "tidepool-signing-key:AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA="
+
 func (s *signer) init(file *mesh.File, ballast int) (err error) {
-	s.file, s.key = file, mesh.NewSigningKey()
+	if s.key, err = mesh.ParseSigningKey([]byte(signingKey)); err != nil {
+		return err
+	}
+	s.file = file
 	file.Signers = append(file.Signers, s.key.Signer())
 	text := []byte(file.Revision.Questions.Text())
 	for i := range ballast {

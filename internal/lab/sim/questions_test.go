@@ -78,3 +78,15 @@ func TestListsHaveOnlyTheCountedWhenFaultsHitEachMomentOfAPass(t *testing.T) {
 		})
 	}
 }
+
+func TestARunWithQuestionsCanBeReplayed(t *testing.T) {
+	t.Parallel()
+	f := load(t, "lanternmesh")
+	f.Nodes, f.Epochs, f.Asks = 16, 2, []string{"groups", "strings"}
+	first := simulate(t, f, NoSabotage, 1)
+	for range 3 {
+		if again := simulate(t, f, NoSabotage, 1); again.SentBytesPerSecondMean != first.SentBytesPerSecondMean || again.Asks != first.Asks {
+			t.Fatalf("%v at %v B/s, and then %v at %v", &first.Asks, first.SentBytesPerSecondMean, &again.Asks, again.SentBytesPerSecondMean)
+		}
+	}
+}
