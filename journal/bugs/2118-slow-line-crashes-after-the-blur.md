@@ -26,7 +26,7 @@ It takes a router that does not yet know its line to be lossy, as after a restar
 
 - Repeating the doubt only to a router's family, from a line that counts as queued. 26 of 4,800 stayed wrong.
 - Leaving out swamped routers. A download of 0.029 E is enough to count as swamped.
-- Having every faulty line do so, fast ones too. That mended it, but `lines-turn-lossy` answered 75% for 86%, and the real day among 200 97.7% for 99.5%. A fast line has time for its copies.
+- Having every faulty line do so, fast ones too. That mended it, but `lines-turn-lossy` answered 75% for 86%, and the real day among 200 97.7% for 99.5%. A fast line has time for its copies: none of 1,600 runs at 55% loss was wrong without it. The only omissions that it is known to stop are those of poor lines, which are [70](070-blurs.md).
 
 **Cost.** Up to 16 packets a pass from each slow line. `lines-turn-lossy` answers 89.8% on its own 20 seeds.
 

@@ -1,6 +1,6 @@
 # 2303: results that neither count nor doubt a connected router
 
-Status: open, not traced.
+Status: one cause is fixed. The real day at 100,000 and `full-machines` were not played again.
 
 **Found by** the simulator's list of [overlooked routers](../overlooked.md).
 
@@ -11,6 +11,14 @@ In each run a refusal or a wide bound kept the answer right. Earlier leads of th
 - 2 of 20 seeds of `full-machines`.
 - `swarm:8000003000095` and `swarm:8000003100119`.
 
-All were on earlier protocols. A change redraws every seed, so each scenario needs some 200 new ones before it can be called gone.
+All were on earlier protocols. Played again on 200 seeds from 5500000 each, the two swarm scenarios overlook nobody. 823's homes were not found by name. `open-routers-pause` overlooks a router in one seed, and in one of its test's 16 after a redraw. 405 new scenarios of the swarm, of up to 100 routers, overlook none.
 
-**Test.** None: such a run does not fail ([2325](2325-overlooked-routers-fail-no-run.md)).
+**Cause, in both seeds.** A router behind NAT asked in vain while all that it could dial were paused. Such probes are no proof where few can be dialed, but each judge told that from its own links. A mixer with few links, or one whose hidden links had just left it, took the mesh for an open one.
+
+**Fix.** The mixers average how many more of their links are behind NAT than are not, and the candidate carries the sign.
+
+**What failed.** A vote of the mixers. It mended the first seed, but in the second only 45% voted so, with 95% of the routers behind NAT: one hub held 272 hidden links, and most mixers under six.
+
+**Cost.** About three bytes in each swap. Where most are behind NAT, a fall voids more silences, so more blackouts are doubted then.
+
+**Tests.** `TestAJudgeWithOpenLinksKnowsThatFewCanBeDialed` in `mixing`. Any run that overlooks a router [now fails](2325-overlooked-routers-fail-no-run.md).

@@ -1,6 +1,6 @@
 # 2304: single wrong simulations that nobody traced
 
-Status: open, not traced.
+Status: open. Played again; two scenarios and the question are still wrong now and then.
 
 **Found by** models running the swarm, on earlier protocols.
 
@@ -15,6 +15,15 @@ Status: open, not traced.
 
 One count of a one-off question was wrong too, in seed 23 of `real-day` with `--nodes 100 --epochs 6 --asks groups,strings,top`, before the last changes to questions.
 
-Nothing records that their causes are gone. Three other leads had been closed because their seeds no longer showed them, and all three were still wrong on other seeds.
+Each was played again on 200 seeds from 5500000, before the mends of [2306](2306-a-joiner-drops-the-last-address.md):
+
+| Scenario | Wrong seeds |
+| --- | --- |
+| `swarm:2000000022049`, `2000000000020`, `8000000093570`, `8000000098449` | None |
+| `swarm:3401794` | 2. In the one that was traced, a joiner is paused 0.05 E after its start, and afterwards knows only seven contacts, none of which answers. That is [1380](1380-joiner-behind-nat-loses-its-contacts.md) |
+| `swarm:8000000022143` | 3, each leaving out joiners behind gateways, which is 2306 |
+| The question, in 60 seeds | 1: an exact 57 for a group of 58. It could not be replayed ([2520](2520-runs-with-questions-do-not-repeat.md)) |
+
+The question's grader holds an answer to exactly the records that the mixers say they held. The grader of standing answers also lets a blurred router be missing, as when its record comes after the seal. So that conviction may be the grader's fault.
 
 **Test.** None.

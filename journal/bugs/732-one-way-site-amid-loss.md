@@ -1,12 +1,12 @@
 # 732: amid loss, a site whose direct paths fail one way is left out
 
-Status: mended in part. It is open for the first pass after the paths fail, if the site is under a fifth of the side or over 300 routers, and for a site at the end of a chain. Even within those limits, paths that failed in the epoch's fifth slot from the end gave [9 wrong runs of 90](../choosing-among-mends.md#cost-or-redraw).
+Status: mended for the first pass of a site of 6 to 300 routers that is 2% of its side or more. Open for any other, for a site at the end of a chain, and for paths that fail four or five slots before the end, which once gave [9 wrong runs of 90](../choosing-among-mends.md#cost-or-redraw).
 
 **Found by** the model that mended [731](731-one-way-site-left-out.md), of which it is the rest: 4 of 60 runs at 10% loss, and 2 of 160 at 1%.
 
 **Cause.** That fix needs all five queries, at a mixer that does not take its line for lossy. And the word of strays goes only over the links of that mixer's routers, none of which may lead to the core.
 
-**Test.** `TestASiteThatStillHearsTheRestAmidLossIsNotLeftOut` and `TestASiteWithOneMixerIsNotLeftOutAmidLoss` in `internal/protocol/mixing`. `TestOpenASmallSiteThatLosesItsFirstCanvassIsNotLeftOut` is expected to fail.
+**Test.** `TestASiteThatStillHearsTheRestAmidLossIsNotLeftOut` and `TestASiteWithOneMixerIsNotLeftOutAmidLoss` in `internal/protocol/mixing`. `TestASmallSiteThatLosesItsFirstCanvassIsNotLeftOut` has the first pass, and `TestOpenASiteWhosePathsFailEarlierAndThatLosesItsCanvassIsNotLeftOut` is expected to fail.
 
 **Second attempt.** Over ten ids instead of three it was far commoner, and ten traces showed two causes.
 
@@ -38,16 +38,18 @@ Status: mended in part. It is open for the first pass after the paths fail, if t
 Eleven shapes had 2 wrong ids in 6,600 from seed 41300, both such first passes, and both are now refused. The site behind a chain did not recur there, and has no test.
 
 Until a packet crosses the last path, the rest see exactly what the site's crash would show, so they must refuse both or neither.
-The promises would allow refusing every late fall. The limits are a choice: without them about half of all outages would cost an id.
+The promises would allow refusing every late fall. The limit of a fifth was a choice, since without it about half of all outages cost an id.
 
-**Two attempts at the small site,** neither of them kept. The first mends it, but breaks promise 7 at an ordinary crash, where the old bug has shown only with every canvass dropped. The site has 11 of 60 routers, and its gateway reaches six of the rest.
+**Fifth attempt: the limit of a fifth is deleted.** That was undone once for its cost, and put back. The site has 11 of 60 routers, and its gateway reaches six of the rest.
 
-| Attempt | The expected failure | Cost |
+| Attempt | With every canvass dropped | Cost |
 | --- | --- | --- |
-| [Refuse every late fall](../patches/every-late-fall.patch) of six routers and 2% | Passes on 200 seeds | A crash of a tenth of 1,000 loses 6 ids in four runs, for 1. Promise 7 allows 4 |
+| **Refuse every late fall** of six routers and 2% | Passes on 200 seeds | A crash of a tenth of 1,000 loses 6 ids in four runs, for 1. Promise 7 allows 4. On a later protocol `TestBadDay` passes, though each such crash uses up what the promise allows |
 | [Hold the candidate](../patches/late-fall-waits.patch) until a bridge could be known | Wrong in 5 of 120 runs over four timings, for 6 | Not measured |
 
 Waiting fails because such a gateway is no bridge. With 10% loss in place of the test's dropped canvasses, none of 300 runs over five timings was wrong, with the wait or without.
 
-**Why one promise must give.** In one history a tenth of the routers crash in an epoch's last slots. In the other they only lose their paths then, but for a few on which nothing gets through before the seal. The rest get the same packets in both.
+**Why the id cannot be saved.** In one history a tenth of the routers crash in an epoch's last slots. In the other they only lose their paths then, but for a few on which nothing gets through before the seal. The rest get the same packets in both.
 Serving is wrong in the second. Refusing costs the first an id, on top of those that a crash costs anyway.
+
+A sign that somebody has lost most of its contacts would tell the two apart once a packet has crossed. It was not built: among 1,000 some line is always that poor.

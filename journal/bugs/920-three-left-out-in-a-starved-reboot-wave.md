@@ -1,6 +1,6 @@
 # 920: three routers are left out in a wave of reboots on saturated cores
 
-Status: mended where the mesh at large has stalled. Open if the count misses under 2% of 100 or more, if under a fifth of the mixers have stalled, and now and then after eight refused ids. The promises allow those as pauses, though nobody paused the routers. The first three left no record of stalls, so for them the cause is inferred.
+Status: mended where the mesh at large has stalled. Open if under a fifth of the mixers have, and now and then after eight refused ids. The promises allow those as pauses, though nobody paused the routers. The first three left no record of stalls, so for them the cause is inferred.
 
 **Found by** a model in [the recorded check](../recorded-check.md), at fe2799a: `outages` with seed 92020, 1,000 processes on three cores, a 28 s epoch, 1% loss, half behind a firewall.
 
@@ -39,7 +39,7 @@ A stall is now lateness of over E/64. The rig still wants the kernel to confirm 
 
 **Cause.** A stalled router is in or out and never in doubt, so that [one sick machine](../sick-machines.md) withholds no answer. Nothing asked whether the others had stalled too.
 
-**Fix** (`mixing/stalled.go`). The mixers average how many of them have stalled in the epoch. If many have, no candidate is issued that misses a router, or 2% of 100 or more. The mixing goes on meanwhile, so a late record still makes an answer.
+**Fix** (`mixing/stalled.go`). The mixers average how many of them have stalled in the epoch. If many have, no candidate is issued that misses a router. The mixing goes on meanwhile, so a late record still makes an answer.
 A real crash must not silence a mesh that keeps stalling, so the wait ends after eight ids. A mixer that then lacks a record which was promised to it still leaves no bound.
 
 Forty real processes at a 6 s epoch, each stopped by signals about 1.2 times an epoch, for 0.03 E and on average as long again:
@@ -53,9 +53,8 @@ Forty real processes at a 6 s epoch, each stopped by signals about 1.2 times an 
 Those that stall longest do not mix, which is the likely reason that half was too high. The one id that was still low was not traced.
 Busy loops did not show the bug this time: with one a core nothing stalled at that epoch, and with more, or in bursts, `9c515681` refused most ids and served none too low.
 
-**What failed.** Waiting for any missing router in a mesh of any size. Churn alone makes a count of 1,200 short, and `squeezed-hand-in` lost all three ids.
-With a limit of 1%, one of its seeds still lost two running, which its test forbids: the second lacked 12 routers, which had each followed another winner in one slot of the squeeze. **The limit of 2% was chosen after that failure,** as the one by which the protocol takes a count for the usual one. Such routers are still left out.
+**What failed.** Letting a large count miss 1%, and then 2%, which kept `squeezed-hand-in` to one lost id. That let the first symptom back: a count of 1,187 for 1,199, whose missing routers had each followed another winner in one slot of the squeeze. The allowance is deleted.
 
-**Cost.** No bytes until a mixer has stalled. While most keep stalling, a crash costs eight ids.
+**Cost.** No bytes until a mixer has stalled. While many keep stalling, any crash costs eight ids, so a large mesh with churn answers few. One squeeze costs up to three ([2521](2521-a-squeeze-costs-three-ids.md)).
 
-**Tests.** `TestAMeshThatStallsAsAWholeLeavesNobodyOut`, `TestAMeshThatKeepsStallingAnswersAgainAfterACrash` and `TestAMeshThatKeepsStallingWaitsForRoutersThatReserve` in `mixing`. `TestOpenRunningRoutersAreCounted/920` is expected to fail.
+**Tests.** `TestAMeshThatStallsAsAWholeLeavesNobodyOut`, `TestALargerMeshThatStallsAsAWholeLeavesNotEvenOneOut`, `TestAMeshThatKeepsStallingAnswersAgainAfterACrash` and `TestAMeshThatKeepsStallingWaitsForRoutersThatReserve` in `mixing`. `TestOpenRunningRoutersAreCounted/920` is expected to fail.

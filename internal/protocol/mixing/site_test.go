@@ -166,19 +166,34 @@ func TestASiteThatLosesItsFirstCanvassIsNotLeftOut(t *testing.T) {
 	}
 }
 
-// It is the same site, but under a fifth of the mesh. Its gateway reaches over 1% of the pairs.
-func TestASmallSiteThatLosesItsFirstCanvassIsNotLeftOut(t *testing.T) {
-	testenv.Long(t)
-	t.Parallel()
+// omitsASmallSite has the same site, but under a fifth of the mesh. Its gateway reaches over 1% of the pairs.
+func omitsASmallSite(seed uint64, beforeTheEnd time.Duration) error {
 	const gateway, reached = 49, 6
 	failed := func(from, to int) bool {
 		return from > gateway && to < gateway || max(from, to) == gateway && min(from, to) < gateway-reached
 	}
+	return omitsUncanvassed(setting{Seed: seed, Routers: 60, Turn: 2, Latency: 40 * time.Millisecond}, gateway, end+epoch/2-beforeTheEnd, failed, 1, 1)
+}
+
+func TestASmallSiteThatLosesItsFirstCanvassIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
 	for seed := range uint64(40) {
-		if err := omitsUncanvassed(setting{Seed: seed, Routers: 60, Turn: 2, Latency: 40 * time.Millisecond}, gateway, end+epoch/2-epoch/7, failed, 1, 1); err != nil {
+		if err := omitsASmallSite(seed, epoch/7); err != nil {
 			t.Error(err)
 		}
 	}
+}
+
+// The fall is not late, and such a gateway is no bridge.
+func TestOpenASiteWhosePathsFailEarlierAndThatLosesItsCanvassIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	var failure error
+	for seed := uint64(0); seed < 400 && failure == nil; seed++ {
+		failure = omitsASmallSite(seed, epoch*3/8)
+	}
+	testenv.KnownBug(t, 732, failure)
 }
 
 // The gateway reaches over 100 of the rest, so the site is no side of its own.
