@@ -67,9 +67,6 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 				return err
 			}
 		}
-		if plan.follows != nil && *plan.follows == 0 && plan.number > 1 {
-			plan.lineage = mesh.FileLineage
-		}
 		revision, err := file.SignAfter(plan.lineage, key, uint32(plan.number), plan.fromEpoch, draft.questions, *removes...)
 		if err != nil {
 			return err
@@ -132,6 +129,7 @@ func (s *schedule) completeFromNode(ctx context.Context, client *tidepool.Client
 	}
 	s.lineage, s.follows = status.Revision.Lineage, &newest.Number
 	s.complete(status.MeshTime, file.Epoch)
+	s.lineage = mesh.Skipping(s.lineage, newest.Number, s.number)
 	return newest, nil
 }
 

@@ -93,7 +93,7 @@ func (d *Daemon) awaitQuestions() {
 // firstUnits gives a new router's numbers the units of the revision that it has joined under, unless they were set before that began.
 func (d *Daemon) firstUnits(r mesh.Record, joinedUnder *mesh.Revision, now protocol.Instant) mesh.Record {
 	if age := d.node.MeshTime(now).Sub(d.beginningOf(joinedUnder)); joinedUnder.Number > 0 && age >= 0 {
-		r = r.WithUnitsIfOlder(age, now, d.cfg.Mesh.Revision.Questions)
+		r = r.JoiningUnder(d.cfg.Mesh.Revision, joinedUnder, age, now)
 	}
 	newest := d.node.Status(now).Newest.Questions
 	return r.MeantFor(joinedUnder.Questions, newest).WithUnits(joinedUnder.Questions, newest)

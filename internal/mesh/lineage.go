@@ -3,7 +3,6 @@ package mesh
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -17,8 +16,16 @@ const (
 	maxLineage    = 40
 )
 
-// FileLineage is that of a revision which follows the mesh file's questions, though its number is not 1. It has no digest, since mesh files may differ.
-const FileLineage = "0"
+// skipsFormat is the word for some numbers that no revision had, by the node that the signer asked.
+const skipsFormat = "skips=%d-%d"
+
+// Skipping adds to a lineage that the revision with a number follows a node's newest, if there are numbers between the two.
+func Skipping(lineage string, newest uint32, number uint64) string {
+	if first := uint64(newest) + 1; number > first {
+		return strings.TrimSpace(fmt.Sprintf(skipsFormat, first, number-1) + " " + lineage)
+	}
+	return lineage
+}
 
 func (r *Revision) word() string { return fmt.Sprintf("%d:%08x", r.Number, uint32(r.Digest)) }
 
@@ -64,23 +71,24 @@ func (r *Revision) Overlooks(other *Revision) bool {
 
 // since finds among some revisions those that lie between an earlier one and r. known is false if there may be others.
 func (r *Revision) since(earlier *Revision, held []*Revision) (between []*Revision, known bool) {
-	oldest := uint64(r.Number)
-	for word := range strings.FieldsSeq(LineageIn(r.Document)) {
-		digits, _, _ := strings.Cut(word, ":")
-		number, err := strconv.ParseUint(digits, 10, 32)
-		if err != nil { // it is beaten
-			continue
-		}
-		if oldest = min(oldest, number); number <= uint64(earlier.Number) {
-			continue
-		}
-		i := slices.IndexFunc(held, func(h *Revision) bool { return h.word() == word })
-		if i < 0 {
+	words := strings.Fields(LineageIn(r.Document))
+	for number := uint64(earlier.Number) + 1; number < uint64(r.Number); number++ {
+		var first, last uint64
+		skipped := slices.ContainsFunc(words, func(word string) bool {
+			_, err := fmt.Sscanf(word, skipsFormat, &first, &last)
+			return err == nil && first <= number && number <= last && last < uint64(r.Number)
+		})
+		i := slices.IndexFunc(held, func(h *Revision) bool { return uint64(h.Number) == number && slices.Contains(words, h.word()) })
+		switch {
+		case i >= 0:
+			between = append(between, held[i])
+		case skipped:
+			number = last
+		default: // a lineage tells what a text was made from, and others may have been in force
 			return nil, false
 		}
-		between = append(between, held[i])
 	}
-	return between, oldest <= uint64(earlier.Number)+1
+	return between, true
 }
 
 // lineageWithin is the line for as much of a lineage as fits in so many bytes.

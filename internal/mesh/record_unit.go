@@ -41,9 +41,19 @@ func (r Record) SetIn(at time.Time, all ...*Questions) Record {
 	return r.unitsOf(func(e *entry) bool { return e.justSet(at) }, func(e *entry) *Field { return e.allowedBy(all) })
 }
 
-// WithUnitsIfOlder is WithUnits for the values that, at a given uptime, have surely been there for longer than some age.
-func (r Record) WithUnitsIfOlder(age, uptime time.Duration, q *Questions) Record {
-	return r.unitsOf(func(e *entry) bool { return e.carried(uptime).Proved > age }, q.fieldOf)
+// JoiningUnder returns r for a new router that finds a revision in force, which began some time before an uptime.
+// A number that may be older than that is in the mesh file's unit. If other revisions may have changed that meanwhile, it is in no known one.
+func (r Record) JoiningUnder(file, found *Revision, age, uptime time.Duration) Record {
+	return r.edited(func(e *entry) {
+		if e.unit != "" || e.inBootOfWrite() && e.carried(uptime).Proved <= age {
+			return
+		}
+		was, is := file.Questions.fieldOf(e), found.Questions.fieldOf(e)
+		if found.Number > 1 && is != nil && was.In() != is.In() {
+			e.unit = unknownUnit
+		}
+		e.takeUnit(was)
+	})
 }
 
 // WithUnitsIfSetBefore is WithUnits for the values whose dates do not show them to be from a given time or later.

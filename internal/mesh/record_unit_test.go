@@ -72,10 +72,11 @@ func TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother(t *testing.T
 	}{
 		"the next":                      {one, 2, "", nil, true},
 		"a gap with no lineage":         {one, 5, "", nil, false},
-		"a gap":                         {one, 5, one.Lineage(nil), nil, true},
-		"a gap after the mesh file":     {file, 5, FileLineage, nil, true},
-		"the first was missed":          {file, 5, one.Lineage(nil), nil, false},
-		"the first was held":            {file, 5, one.Lineage(nil), []*Revision{one}, true},
+		"a gap":                         {one, 5, Skipping(one.Lineage(nil), 1, 5), nil, true},
+		"a gap after a kept draft":      {one, 5, one.Lineage(nil), nil, false},
+		"a gap after the mesh file":     {file, 5, Skipping("", 0, 5), nil, true},
+		"the first was missed":          {file, 5, Skipping(one.Lineage(nil), 1, 5), nil, false},
+		"the first was held":            {file, 5, Skipping(one.Lineage(nil), 1, 5), []*Revision{one}, true},
 		"one between was missed":        {one, 3, plain.Lineage(nil), []*Revision{same}, false},
 		"one between names none":        {one, 3, plain.Lineage([]*Revision{other}), []*Revision{plain}, true},
 		"one between names the same":    {one, 3, same.Lineage(nil), []*Revision{same}, true},
@@ -100,5 +101,35 @@ func TestANumberThatOnlyAWaitingRevisionAllowsIsInThatOnesUnitThoughThatIsNone(t
 	r, err := waiting.Patch(Record{}, []byte(`{"x": 40}`), now)
 	if r = r.SetIn(now, inForce, waiting).WithUnits(inForce, waiting); err != nil || len(waiting.Lapses(r, now)) != 0 {
 		t.Errorf("it lapses as %v: %v", waiting.Lapses(r, now), err)
+	}
+}
+
+func TestAFirstRecordTakesNoUnitThatMayHaveComeAfterIt(t *testing.T) {
+	const other, none, milli, whole = "[fields.y]\n", "[fields.x]\n", "[fields.x]\nunit = 'ms'\n", "[fields.x]\nunit = 's'\n"
+	revision := func(number uint32, field string) *Revision {
+		q, err := ParseQuestions([]byte(field + "type = 'number'"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return &Revision{Number: number, Questions: q}
+	}
+	for _, c := range []struct {
+		file   string
+		found  uint32
+		counts bool
+	}{{milli, 1, false}, {milli, 2, false}, {none, 1, true}, {none, 2, false}, {other, 1, true}, {other, 2, false}, {whole, 2, true}} {
+		found := revision(c.found, whole)
+		given, err := found.Questions.ParseRecord([]byte(`{"x": 25}`), time.Time{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		counts := func(r Record, uptime time.Duration) bool {
+			r = r.JoiningUnder(revision(0, c.file), found, time.Minute, uptime).WithUnits(found.Questions)
+			return len(found.Questions.Lapses(r, time.Time{})) == 0
+		}
+		rebooted := given.Stored(Moment{}, Process{Boot: "first", Alone: true}).Resumed(Process{Boot: "second"})
+		if !counts(given, time.Second) || counts(given, time.Hour) != c.counts || counts(rebooted, time.Second) != c.counts {
+			t.Errorf("%+v: it counts if given later: %v, earlier: %v, before a reboot: %v", c, counts(given, time.Second), counts(given, time.Hour), counts(rebooted, time.Second))
+		}
 	}
 }
