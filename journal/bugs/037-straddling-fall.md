@@ -1,6 +1,6 @@
 # 037: no label for a fall of 2% that straddles epochs
 
-Status: a limit. The promise now says that a fall is between answers.
+Status: open. The promise now says that a fall is between answers.
 
 **Known from** the project's own records. Counts of 1,000, 991, 989 and 980 can hide one.
 

@@ -19,7 +19,7 @@ Status: fixed.
 **Tests.** `TestRoutersThatWaitedForTheirLinesMakeUpNoMinority` in `labeltest` has six forms. The three that it began with all failed before. `TestJoinersThatAreCutOffAtOnceMakeTheMeshWholeAgain` guards the other side. The finder's script passes on real processes.
 
 **The promise and the judges.** The promise now says which routers are new: those that no answer from before the fall had. Both judges had dated a router by its disk, and accepted `whole` here. They now date it by its first line, and the case "60 of 100 fail" in `internal/lab/cases` holds both to that.
-They still take a router whose line worked only for a moment for an old one, and could convict its side's `partition`.
+They still take a router that started behind a cut, or whose line worked only for a moment, for an old one, and could convict its side's `partition`.
 
 **Cost.** No byte on the wire. A joiner whose record got in, and which lost its line before the receipt came, is taken for new. That errs toward `partition`.
 The swarm's rates are in [2051](2051-mixers-that-slept-forget-a-fall.md).

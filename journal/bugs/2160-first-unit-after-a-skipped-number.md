@@ -1,6 +1,6 @@
 # 2160: a field's first unit dropped every number, if the revision's number skipped one
 
-Status: fixed. It came with the fix of [2148](2140-units-of-a-write.md), and was in no release.
+Status: fixed, but for the wrong figure under *What is left*. It came with the fix of [2148](2140-units-of-a-write.md), and was in no release.
 
 **Found by** a model trying to break the last fixes. A revision named a field's first unit and overtook one that was waiting, or was signed with a higher `--number`. With all routers up, the field's count became 0.
 
@@ -11,8 +11,10 @@ Status: fixed. It came with the fix of [2148](2140-units-of-a-write.md), and was
 **Fix.** Either of two things shows that the unit is the first.
 
 - The router has been answering on a side of over half, until six ids ago or later. A revision that it has not seen in force was then never the mesh's.
-- The revision's lineage leads back to the router's own, through revisions that it has held and that name no other unit. `sign` now says so if a revision that is not number 1 follows the mesh file.
+- Each number between the two is of a revision that the router has held and that names no other unit, or [was skipped](2482-kept-draft-hides-a-revision.md).
 
 **Tests.** `TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother` in `mesh`. On real processes, `TestAFirstUnitUnderASkippedNumberLeavesTheNumbersCounting`, `TestAFirstUnitThatComesLateWithNoLineageLeavesTheNumbersCounting` and `TestARouterThatIsOffWhileAFirstUnitOvertakesARevisionKeepsItsNumber`.
 
-**Cost.** A router that was away, and never held a revision of that lineage, must have its number set again, as its status says. One that is away for under three epochs, in which both a first unit and a second begin, takes the second for the first.
+**Cost.** A router that was away, and never held a revision of that lineage, must have its number set again, as its status says.
+
+**What is left.** A router that is away for under three epochs, in which both a first unit and a second begin, takes the second for the first. A side refuses for that long after a late revision, so a shorter limit would empty the field again. Asking its peers was not tried. `TestOpenARouterThatIsBrieflyAwayTakesNoSecondUnitForTheFirst` in `daemon` is expected to fail.

@@ -9,9 +9,11 @@ Status: fixed. A side said `whole` falsely, as it does in `b1624841`.
 | Bug | What was missing | Fix |
 | --- | --- | --- |
 | 2400 | The clocks had been set in between. That moved the label's dates, but only in memory | A label's later date is worth a write |
-| 2401 | No process saw the clocks set. The disk showed that its dates had been ahead of its clock, and that was ignored | The gap after such a memory ages nothing |
+| 2401 | No process saw the clocks set. The disk showed that its dates had been ahead of its clock, and that was ignored | The gap after such a memory ages nothing, if the label began with that boot. Otherwise it counts less by as much as the clock was behind |
 
-**Test.** `TestALabelThatBeganOnWrongClocksOutlastsABootWithRightOnes` in `labeltest` has three forms, which all failed before. Both of the finder's scripts pass on real processes.
+**The first fix caused 2460,** which a model testing the core found on real processes. It ignored every gap once the dates were ahead, and they stay so for good after one step back. A day without power then ended no fall. `TestADayWithoutPowerEndsAFallThoughTheClocksWereOnceSetBack` has that.
+
+**Test.** `TestALabelThatBeganOnWrongClocksOutlastsABootWithRightOnes` in `labeltest` has four forms. The three that it began with all failed before. Both of the finder's scripts pass on real processes.
 
 **Cost.** One write of the state when the clocks are set under a label. It comes with the next answer, and within the flash's ration.
 

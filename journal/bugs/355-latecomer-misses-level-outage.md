@@ -18,3 +18,4 @@ A model testing the fixes showed the reverse at any router: three that move to a
 
 The list now [states only counts](../losses-without-causes.md). Each region is judged by itself, so the latecomer lists the fall. So is a move of three, as the fall that it is. The tests above gave way to the case of this number in `TestLosses`.
 `TestRoutersThatOnlyChangeTheirRegionAreNoLoss` is expected to fail. The same answers come when three fail in one region as three return from a cut to another.
+A pass could count the routers that have changed their region, which was not built.

@@ -197,7 +197,7 @@ func TestALabelThatBeganOnWrongClocksOutlastsABootWithRightOnes(t *testing.T) {
 	for name, c := range map[string]struct {
 		clocks lag
 		timed  bool
-	}{"unset, then set": {unset, true}, "slow, then set": {lag(steady), true}, "never set": {unset, false}} {
+	}{"unset, then set": {unset, true}, "slow, then set": {lag(steady), true}, "never set": {unset, false}, "slow, and never set": {lag(steady + time.Hour), false}} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
 				w.launch(8)
@@ -216,4 +216,20 @@ func TestALabelThatBeganOnWrongClocksOutlastsABootWithRightOnes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADayWithoutPowerEndsAFallThoughTheClocksWereOnceSetBack(t *testing.T) {
+	play(t, func(w *world) {
+		w.ahead = 15 * epoch
+		w.launch(8)
+		w.ahead = 0
+		w.run(3)
+		w.await(0, whole(8))
+		w.crash(5, 6, 7)
+		w.await(0, shortOf(8))
+		w.crash(span(0, 4)...)
+		w.now += 25 * time.Hour
+		w.start(span(0, 4)...)
+		w.await(0, whole(5))
+	})
 }
