@@ -1,14 +1,27 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
 
-// TestAnsweredShare holds this to what it answers today.
 func TestOpenBusyMachinesAnswerNearlyAll(t *testing.T) {
 	expectBugs(t, []openBug{
-		{number: 48, file: underLoad + "turn-1-on-shared-machines", nodes: 400, turn: 1, epoch: 4 * time.Minute, seeds: 24, shows: answersUnder(0.97)},
 		{number: 1701, file: open + "close-election", epoch: rigEpoch, seeds: 80, shows: answersUnder(0.85)},
 	}, (*testing.T).Errorf)
+}
+
+func TestAllMixOnSharedMachines(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := openBug{file: underLoad + "turn-1-on-shared-machines", nodes: 400, turn: 1}.load(t)
+			f.Seed += seed
+			if report := simulateAt(t, f, 4*time.Minute, NoSabotage, 1); report.Wrong > 0 || report.AnsweredShare < 0.97 {
+				t.Errorf("%d answers are wrong, and the answered share is %.4f", report.Wrong, report.AnsweredShare)
+			}
+		})
+	}
 }

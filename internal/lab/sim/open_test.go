@@ -44,11 +44,11 @@ var missingAnswers = []openBug{
 	{number: 880, file: open + "one-machine-too-slow", epoch: rigEpoch, seeds: 16, shows: answersUnder(0.97)},
 	{number: 1240, file: open + "full-machines", epoch: rigEpoch, seeds: 8, shows: answersUnder(0.99)},
 	{number: 1240, file: open + "sick-machines", epoch: rigEpoch, seeds: 8, shows: answersUnder(0.99)},
-	{number: 881, file: open + "ten-slow-and-poor", epoch: rigEpoch, seeds: 6, shows: answersUnder(0.99)},
+	{number: 881, file: open + "ten-slow-and-poor", epoch: rigEpoch, seeds: 24, shows: answersUnder(0.99)},
 	{number: 59, file: open + "crowd-joins-at-once", seeds: 8, shows: answersUnder(0.5)},
 	{number: 60, file: scenarios + "/real-day", nodes: 3000, epochs: 2, epoch: 40 * time.Second, seeds: 3, shows: missesTargets(30, 200)},
 	{number: 822, file: open + "few-homes", seeds: 10, shows: answersUnder(0.97)},
-	{number: 681, file: open + "majority-on-uneven-lines", epoch: 16 * time.Second, seeds: 30, shows: aSideRefusesFrom(2.5)},
+	{number: 681, file: open + "majority-on-uneven-lines", epoch: 16 * time.Second, seeds: 60, shows: aSideRefusesFrom(2.5)},
 }
 
 // The limits that tests had before they were loosened. The loose ones still apply in TestScenario and TestRace.

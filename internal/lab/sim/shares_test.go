@@ -19,6 +19,7 @@ func TestAnsweredShare(t *testing.T) {
 		least float64
 	}{
 		{openBug{file: "testdata/ten-slow-and-lossy", epoch: 48 * time.Second, seeds: 16}, 0.99},
+		{openBug{file: open + "ten-slow-and-poor", epoch: rigEpoch, seeds: 6}, 0.75},
 		{openBug{file: "testdata/short-queues", seeds: 24}, 0.93},
 		{openBug{file: "testdata/blackout-after-a-fall", seeds: 100}, 0.85},
 		{openBug{file: "testdata/blackouts-long-after-a-fall", seeds: 20}, 0.65},
