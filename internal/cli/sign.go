@@ -57,6 +57,7 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 			switch {
 			case err == nil:
 				printChanges(env.Stderr, newest, draft.questions)
+				plan.noteUnits(newest, draft.questions)
 				err = mesh.CheckRemovals(newest, draft.questions, removes.has)
 			case awayFromNodes(flags, err):
 				if err = plan.completeFromDraft(file.Epoch); err == nil {
@@ -131,6 +132,13 @@ func (s *schedule) completeFromNode(ctx context.Context, client *tidepool.Client
 	s.complete(status.MeshTime, file.Epoch)
 	s.lineage = mesh.Skipping(s.lineage, newest.Number, s.number)
 	return newest, nil
+}
+
+// noteUnits adds to the lineage the units of a node's newest revision that some questions replace. One that they overtake is never in force.
+func (s *schedule) noteUnits(newest *mesh.Revision, q *mesh.Questions) {
+	if newest.Number > 0 && newest.FromEpoch < s.fromEpoch {
+		s.lineage = mesh.Replacing(s.lineage, newest.Questions, q, s.number)
+	}
 }
 
 // completeFromDraft goes by this machine's clock and the revision that the draft says it follows.

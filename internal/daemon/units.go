@@ -113,9 +113,7 @@ func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
 		r, u.asOf = d.firstUnits(r, u.joinedUnder, now), u.joinedUnder
 	}
 	if u.asOf != nil && d.node.AnsweredUnder(status.Active) {
-		if !u.keptUp(protocol.EndedBy(d.node.MeshTime(now), d.cfg.Mesh.Epoch)) {
-			r = r.Skipping(u.asOf, status.Active, u.later)
-		}
+		r = r.Skipping(u.asOf, status.Active, u.later, u.keptUp(protocol.EndedBy(d.node.MeshTime(now), d.cfg.Mesh.Epoch)))
 		r, u.asOf = r.WithUnits(status.Active.Questions, status.Newest.Questions), status.Active
 	}
 	if u.note(d.node.Revisions()); answer != nil && u.asOf != nil && answer.Revision.Digest == u.asOf.Digest && ofMost(answer) {

@@ -2,7 +2,9 @@ package mesh
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -25,6 +27,30 @@ func Skipping(lineage string, newest uint32, number uint64) string {
 		return strings.TrimSpace(fmt.Sprintf(skipsFormat, first, number-1) + " " + lineage)
 	}
 	return lineage
+}
+
+// replacedPrefix begins the word for a field whose unit was replaced. The number of the revision that did so follows.
+func replacedPrefix(field string) string {
+	return fmt.Sprintf("unit=%08x@", crc32.ChecksumIEEE([]byte(field)))
+}
+
+// Replacing adds to a lineage which named units the revision with a number replaces. A router that misses the one before could not tell.
+func Replacing(lineage string, before, after *Questions, number uint64) string {
+	for _, f := range before.Fields {
+		if next := after.Field(f.Name); next != nil && f.In() != "" && next.In() != f.In() {
+			lineage = fmt.Sprintf("%s %s%d", lineage, replacedPrefix(f.Name), number)
+		}
+	}
+	return strings.TrimSpace(lineage)
+}
+
+// replacesUnit reports whether r's lineage says that a revision after a given number has replaced a field's unit.
+func (r *Revision) replacesUnit(field string, after uint32) bool {
+	return slices.ContainsFunc(strings.Fields(LineageIn(r.Document)), func(word string) bool {
+		digits, found := strings.CutPrefix(word, replacedPrefix(field))
+		number, err := strconv.ParseUint(digits, 10, 32)
+		return found && err == nil && number > uint64(after)
+	})
 }
 
 func (r *Revision) word() string { return fmt.Sprintf("%d:%08x", r.Number, uint32(r.Digest)) }

@@ -49,7 +49,7 @@ func (r Record) JoiningUnder(file, found *Revision, age, uptime time.Duration) R
 			return
 		}
 		was, is := file.Questions.fieldOf(e), found.Questions.fieldOf(e)
-		if found.Number > 1 && is != nil && was.In() != is.In() {
+		if found.Number > 1 && is != nil && (was.In() != is.In() || found.replacesUnit(e.name, 1)) {
 			e.unit = unknownUnit
 		}
 		e.takeUnit(was)
@@ -100,12 +100,14 @@ func (r Record) DoubtingIfSetBefore(at time.Time, first, last *Questions) Record
 
 // Skipping returns r for a router that goes from one revision to another, and may have been away while those between were in force.
 // A unit that only the later names is its field's first only if the router has held all of those, and none names another.
-func (r Record) Skipping(before, after *Revision, held []*Revision) Record {
+// If the router has kept up with its mesh, it is the first unless the lineage says otherwise.
+func (r Record) Skipping(before, after *Revision, held []*Revision, keptUp bool) Record {
 	between, known := after.since(before, held)
 	return r.edited(func(e *entry) {
 		was, unit := before.Questions.Field(e.name), after.Questions.Field(e.name).In()
 		namesAnother := func(r *Revision) bool { return cmp.Or(r.Questions.Field(e.name).In(), unit) != unit }
-		if e.unit == "" && was != nil && was.In() == "" && unit != "" && (!known || slices.ContainsFunc(between, namesAnother)) {
+		first := (keptUp || known && !slices.ContainsFunc(between, namesAnother)) && !after.replacesUnit(e.name, before.Number)
+		if e.unit == "" && was != nil && was.In() == "" && unit != "" && !first {
 			e.unit, e.bare = unknownUnit, true
 		}
 	})

@@ -85,7 +85,7 @@ func TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother(t *testing.T
 	} {
 		after := sign(c.number, c.lineage, mega)
 		r, err := one.Questions.ParseRecord([]byte(`{"x": 5}`), time.Time{})
-		if _, counts := after.Questions.Field("x").Current(r.Skipping(c.before, after, c.held), time.Time{}); err != nil || counts != c.counts {
+		if _, counts := after.Questions.Field("x").Current(r.Skipping(c.before, after, c.held, false), time.Time{}); err != nil || counts != c.counts {
 			t.Errorf("%s: it counts: %v, %v", name, counts, err)
 		}
 	}
@@ -130,6 +130,35 @@ func TestAFirstRecordTakesNoUnitThatMayHaveComeAfterIt(t *testing.T) {
 		rebooted := given.Stored(Moment{}, Process{Boot: "first", Alone: true}).Resumed(Process{Boot: "second"})
 		if !counts(given, time.Second) || counts(given, time.Hour) != c.counts || counts(rebooted, time.Second) != c.counts {
 			t.Errorf("%+v: it counts if given later: %v, earlier: %v, before a reboot: %v", c, counts(given, time.Second), counts(given, time.Hour), counts(rebooted, time.Second))
+		}
+	}
+}
+
+func TestALineageTellsOfAUnitThatARouterNeverSaw(t *testing.T) {
+	f, key, _ := signedMesh(t)
+	in := func(unit string) *Questions {
+		q, err := ParseQuestions([]byte("[fields.x]\ntype = 'number'\n" + unit))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return q
+	}
+	whole := in("unit = 's'")
+	given, err := whole.ParseRecord([]byte(`{"x": 25}`), time.Time{})
+	for missed, counts := range map[*Questions]bool{in("unit = 'ms'"): false, whole: true, in(""): true} {
+		second, other := f.SignAfter(Replacing("", missed, whole, 2), key, 2, 1, whole)
+		if err != nil || other != nil {
+			t.Fatal(err, other)
+		}
+		third, err := f.SignAfter(second.Lineage(nil), key, 3, 1, whole)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, found := range []*Revision{second, third} {
+			member, joiner := given.Skipping(&Revision{Questions: in("")}, found, nil, true), given.JoiningUnder(&Revision{Questions: whole}, found, time.Minute, time.Hour)
+			if (len(whole.Lapses(member, time.Time{})) == 0) != counts || (len(whole.Lapses(joiner, time.Time{})) == 0) != counts {
+				t.Errorf("after %q, under revision %d, a member has %+v and a joiner %+v", missed.Field("x").In(), found.Number, member, joiner)
+			}
 		}
 	}
 }

@@ -17,4 +17,4 @@ Status: fixed, but for the wrong figure under *What is left*. It came with the f
 
 **Cost.** A router that was away, and never held a revision of that lineage, must have its number set again, as its status says.
 
-**What is left.** A router that is away for under three epochs, in which both a first unit and a second begin, takes the second for the first. A side refuses for that long after a late revision, so a shorter limit would empty the field again. Asking its peers was not tried. `TestOpenARouterThatIsBrieflyAwayTakesNoSecondUnitForTheFirst` in `daemon` is expected to fail.
+**What is left.** A router that is away for under three epochs, in which both a first unit and a second begin, takes the second for the first, if that was signed away from a node or by an earlier release. Otherwise [its lineage tells](2480-first-record-takes-a-later-unit.md). A side refuses for that long after a late revision, so a shorter limit would empty the field again. Asking its peers was not tried. `TestOpenARouterThatIsBrieflyAwayTakesNoSecondUnitForTheFirst` in `daemon` is expected to fail.
