@@ -8,6 +8,8 @@ Status: fixed.
 
 **Fix.** It also ends, with a `cause`, when a field that its filter compares with a number has another unit than at the last pass, or than the router showed when it was given the question. A field's first unit is no change, as for records.
 
+**2481, caused by that fix.** A model testing it found that a router which was slow to fetch an earlier revision took its arrival for a change, and ended the question everywhere. Now a revision that began before the question ends it only at the router that was asked. If such a revision is submitted late and that router has gone, the question goes on in the new unit.
+
 **Not chosen.** Converting the number needs a table of units, which Tidepool does not have.
 
 **Test.** `TestARevisionEndsAQuestionWhoseFilterItGivesAnotherUnit` in `agenda`.

@@ -183,7 +183,8 @@ func (a *Agenda[R]) describe(e *env.Env, r *Run[R]) Run[R] {
 // Misfit says how a revision leaves the question without the meaning that it has had here, if it does.
 func (r *Run[R]) Misfit(revision *mesh.Revision) error {
 	q, err := query.Parse(r.Text, revision.Questions)
-	if err != nil || r.fitted == nil {
+	// One that began before the question is the one that it was asked under. Only the router that was asked can know otherwise.
+	if err != nil || r.fitted == nil || !r.own && meshtime.EpochID(revision.FromEpoch) <= min(r.First, r.origin) {
 		return err
 	}
 	return q.MeansAsUnder(r.fitted.Questions)
