@@ -19,6 +19,9 @@ func (d *Daemon) loadHistory() {
 		d.store.Keep(store.History, saved) // the state is about to forget that mesh
 	case d.owns(saved):
 		d.history.Restore(saved.With(d.saver.OnDisk().Month))
+		if saved.Boot != "" && saved.Boot == bootID() {
+			d.history.ResumeClock(saved.BootedAt, d.clock.started)
+		}
 	}
 	if d.store.Troubled(store.History) {
 		saved.Month = nil // so that the next answer is worth a write
@@ -49,7 +52,8 @@ func (d *Daemon) keepHistory(stopping bool) {
 	d.exit(now)
 	// Another mesh's month is kept until a step of this one's has ended, in case the mesh file was a mistake.
 	if saved, ok := d.history.Saved(); ok && (d.owns(d.historySaver.OnDisk) || len(saved.Month) > 1) {
-		d.historySaver.Consider(saving.History{Saved: saved, Mesh: d.cfg.Mesh.Identity()}, stopping, now, meshTime)
+		current := saving.History{Saved: saved, Mesh: d.cfg.Mesh.Identity(), Boot: bootID(), BootedAt: d.history.BootedAt(d.clock.started)}
+		d.historySaver.Consider(current, stopping, now, meshTime)
 	}
 	if stopping && d.historySaver.Delayed() {
 		d.cfg.Log.Warn("the latest history is not saved, since its ration of flash is spent")

@@ -128,6 +128,26 @@ func TestALargeCategoryThatComesAndGoesTakesNoCountFromEarlierPoints(t *testing.
 	}
 }
 
+// The clocks are an hour slow. The process restarts in an outage, and they are set while it is down, or afterwards.
+func TestSettingTheClocksMovesATimeThatAnEarlierProcessOfTheBootHasSaved(t *testing.T) {
+	const began = day + 15*time.Minute
+	for _, answersFirst := range []bool{false, true} {
+		f := threeRegions(t)
+		f.run(day, 20, 16, 12)
+		f.fall(48)
+		f.run(10*time.Minute, 20, 16, 0)
+		want, bootedAt := f.scope.Since.Add(time.Hour), f.BootedAt(0)
+		f.restart(f.saved())
+		if f.ResumeClock(bootedAt, began); answersFirst {
+			f.SetClock(bootedAt.Add(began+f.epoch), f.epoch)
+		}
+		f.SetClock(bootedAt.Add(began+time.Hour+2*f.epoch), 2*f.epoch)
+		if since := f.cuts.all[0].Since; !since.Equal(want) {
+			t.Errorf("the cut is dated %v early", want.Sub(since))
+		}
+	}
+}
+
 func TestSettingTheClocksLeavesTheTimesFromBeforeAPowerCut(t *testing.T) {
 	for _, wrong := range []time.Duration{-time.Hour, time.Hour} {
 		f := threeRegions(t)

@@ -21,6 +21,20 @@ func (h *History) SetClock(meshTime time.Time, uptime time.Duration) {
 	h.startedAt = startedAt
 }
 
+// BootedAt is the system's boot by the mesh time of the newest answer, if this process began so long after it.
+func (h *History) BootedAt(began time.Duration) time.Time {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.startedAt.Add(-began).Round(time.Second)
+}
+
+// ResumeClock follows Restore if the system has not booted since. Its uptime then shows any leap since the times were saved.
+func (h *History) ResumeClock(bootedAt time.Time, began time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.startedAt, h.restored = bootedAt.Add(began), slices.DeleteFunc(h.restored, bootedAt.Before)
+}
+
 // Revoked reports whether the node had answers at about a time that is still to come, because mesh time has gone back since.
 func (h *History) Revoked(at, now time.Time) bool {
 	h.mu.Lock()
@@ -73,7 +87,7 @@ func (s Saved) times() (times []time.Time) {
 
 func (c *cuts) redate(by redating) {
 	by.move(&c.last.At)
-	if c.leapt = true; c.open {
+	if c.leapt = true; c.last.partition() { // the newest is open, or was when it was saved
 		cut := &c.all[len(c.all)-1]
 		by.move(&cut.Since, &cut.Until)
 	}

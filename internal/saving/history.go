@@ -14,6 +14,9 @@ type History struct {
 	// Mesh is empty if an earlier program wrote the file.
 	Mesh   string       `json:"mesh,omitempty"`
 	Budget store.Budget `json:"budget,omitzero"`
+	// Boot names the system's run in which it was written, and BootedAt is when that began, by the mesh time of its points.
+	Boot     string    `json:"boot,omitempty"`
+	BootedAt time.Time `json:"booted_at,omitzero"`
 }
 
 // HistorySaver holds the rule for one process.

@@ -1,6 +1,6 @@
 # 2287: an outage stays dated by a slow clock if the router has rebooted since
 
-Status: open.
+Status: fixed where only the process has restarted. Open after a reboot.
 
 **Known from** [771](771-clock-step-in-outage.md). An outage begins while the clocks are an hour slow. The router reboots, and the clocks are set. `/v1/losses` dates the outage an hour early.
 
@@ -9,6 +9,9 @@ Status: open.
 **No rule in one router can mend it after a reboot.** Right clocks that stood still through a power cut of an hour give the same disk, the same time at the boot and the same leap. There the saved time is right.
 Moving it was the first fix of 771, and `TestSettingTheClocksLeavesTheTimesFromBeforeAPowerCut` plays that history.
 
-**Not tried.** If only the process restarts, the system's uptime tells the two apart. So would a peer that has run throughout.
+**Fix, within one boot.** The history's file names the boot, and dates it by the mesh time of its points. The uptime then shows any leap since, even one while the process was down. That costs about 80 bytes in the file.
+On real processes an outage was dated an hour early before, on the restarted router and on a peer, and is now right to 2 s. `TestSettingTheClocksMovesATimeThatAnEarlierProcessOfTheBootHasSaved` has both orders.
+
+**Not tried.** After a reboot, a peer that has run throughout could tell the two apart.
 
 **Test.** `TestSettingTheClocksMovesATimeThatWasSavedByThemBeforeAReboot` in `internal/history` is expected to fail.

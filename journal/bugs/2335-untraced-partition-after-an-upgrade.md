@@ -1,9 +1,12 @@
 # 2335: an upgrade ended in `partition`
 
-Status: open, not traced.
+Status: not traced, and not seen again.
 
 **Found by** a model testing real processes at `b1624841`.
 
 One of 20 upgrades from `612102d` ended in `partition`. It had no control.
+
+**Looked for.** Meshes of six were upgraded to this program by polite stops in random order, 0 to 1.25 epochs apart, on real processes: 40 from `612102d` and 40 from `b1624841`. All ended `whole`.
+That does not show it gone, and nothing shows that it was [2283](2283-second-polite-stop-after-a-late-line.md).
 
 **Test.** None.
