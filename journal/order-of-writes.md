@@ -35,4 +35,6 @@ With 8 and with 100 plain writers beside a command, on a process that was paused
 | Plain HTTP | 2.5 ms | 14 ms |
 | `tidepool record set` | 13 ms | 15 ms |
 
+Arrivals have since been [dated by the kernel's timestamps](bugs/2220-late-plain-write.md#writes-that-arrive-in-order), which adds 19 ms to a plain write.
+
 **What is left.** The third case without a ticket, which no node can mend: [2220](bugs/2220-late-plain-write.md). The calls for macOS and FreeBSD compile, and have never run.

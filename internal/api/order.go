@@ -51,6 +51,13 @@ func (l *lane) join(age func() time.Duration) *slot {
 	return l.insert(&slot{at: time.Since(l.began) - ago, slack: arrivalSlack, moved: make(chan struct{}, 1)})
 }
 
+// joinAt is join for a write whose arrival the kernel has dated.
+func (l *lane) joinAt(arrival time.Time) *slot {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.insert(&slot{at: arrival.Sub(l.began), slack: timestampSlack, moved: make(chan struct{}, 1)})
+}
+
 // issue holds a place for a write that its client has yet to send, in place of the ticket that it brought.
 func (l *lane) issue(former string) (ticket string) {
 	hold := ticketHold

@@ -36,6 +36,7 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, names Host
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
+	dateArrivals(l)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(&meteredListener{l, gate}) }()
 	select {

@@ -22,6 +22,8 @@ const (
 	// clockTick is the coarsest step of a kernel's clock for connections, and arrivalSlack the most by which that misdates one write against another.
 	clockTick    = 10 * time.Millisecond
 	arrivalSlack = 2 * clockTick
+	// timestampSlack is the same where the kernel has dated the bytes themselves.
+	timestampSlack = time.Millisecond
 )
 
 // peer is the far end of a request's connection. A nil one is a caller within the program.
@@ -51,6 +53,18 @@ func (p *peer) silence() (least time.Duration) {
 		_ = p.socket.Control(func(fd uintptr) { least = max(0, sinceData(int(fd))-clockTick) }) // it fails only if the socket is closed
 	}
 	return least
+}
+
+// arrival is when the kernel got the bytes that were read last, if it has dated them. That is by the wall clock, which
+// may have been set since, so it only places them within what silence allows.
+func (p *peer) arrival() (at time.Time, known bool) {
+	if p == nil || p.dated.Load() == 0 {
+		return at, false
+	}
+	least := p.silence()
+	now := time.Now()
+	age := max(least, now.Sub(time.Unix(0, p.dated.Load())))
+	return now.Add(-min(age, p.silence()+arrivalSlack)), true
 }
 
 // provesPresence reports whether the peer can get a reply at this moment. Its close may still be on the way, except over loopback.

@@ -1,7 +1,10 @@
 package api
 
 import (
+	"errors"
+	"net"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,4 +28,33 @@ func sinceData(fd int) time.Duration {
 		return 0
 	}
 	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
+
+// dateArrivals has the kernel date what comes on a listener's connections. Without that, sinceData serves.
+func dateArrivals(l net.Listener) {
+	if tcp, ok := l.(*net.TCPListener); ok {
+		if socket, err := tcp.SyscallConn(); err == nil {
+			_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) })
+		}
+	}
+}
+
+// peekDate waits as a read would, and notes the date of the bytes that one would give. That read then has any error.
+func (c *meteredConn) peekDate(room []byte) {
+	tcp, ok := c.Conn.(*net.TCPConn)
+	if !ok || len(room) == 0 {
+		return
+	}
+	socket, _ := tcp.SyscallConn() // it fails only for a nil connection
+	_ = socket.Read(func(fd uintptr) (done bool) {
+		var control struct {
+			unix.Cmsghdr
+			date unix.Timeval
+		}
+		n, _, _, _, err := unix.Recvmsg(int(fd), room, unsafe.Slice((*byte)(unsafe.Pointer(&control)), unsafe.Sizeof(control)), unix.MSG_PEEK)
+		if err == nil && n > 0 {
+			c.dated.Store(control.date.Nano()) // 0 if there is none
+		}
+		return !errors.Is(err, unix.EAGAIN)
+	})
 }

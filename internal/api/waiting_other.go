@@ -4,6 +4,7 @@ package api
 
 import (
 	"errors"
+	"net"
 	"runtime"
 	"time"
 
@@ -34,3 +35,7 @@ func acknowledged(fd int) bool {
 
 // sinceData is unknown here, so a write is dated by when the node reads it.
 func sinceData(int) time.Duration { return 0 }
+
+func dateArrivals(net.Listener) {}
+
+func (*meteredConn) peekDate([]byte) {}

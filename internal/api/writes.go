@@ -71,7 +71,9 @@ func (l *lane) admit(r *http.Request) error {
 	tooLong, client := time.After(turnTimeout), peerOf(r)
 	var s *slot
 	ticket := r.Header.Get(tidepool.TurnHeader)
-	if ticket == "" {
+	if arrival, dated := client.arrival(); ticket == "" && dated {
+		s = l.joinAt(arrival)
+	} else if ticket == "" {
 		s = l.join(client.silence)
 	} else if s = l.redeem(ticket); s == nil {
 		return errOvertaken
@@ -100,7 +102,8 @@ func (l *lane) vet(r *http.Request, s *slot, client *peer) bool {
 	if l.ahead(s) >= maxWrites {
 		defer yield(r.Context())()
 	}
-	sleep.For(r.Context(), min(max(client.silence(), leastGathering), mostGathering))
+	// One with less slack has waited for longer, so that no more are refused for being read late.
+	sleep.For(r.Context(), min(max(client.silence(), leastGathering), mostGathering)+arrivalSlack-s.slack)
 	return client.provesPresence()
 }
 

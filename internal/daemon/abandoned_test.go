@@ -150,6 +150,13 @@ func TestAWriteThatWasGivenUpDuringAPauseUndoesNoLaterOne(t *testing.T) {
 func TestWritesThatWaitedThroughAPauseAreAllAppliedInTheOrderOfTheirArrival(t *testing.T) {
 	t.Parallel()
 	p := startPausable(t)
+	p.appliesInOrder(50 * time.Millisecond)
+	for range 8 {
+		p.appliesInOrder(0) // as from a relay that has been held up
+	}
+}
+
+func (p pausable) appliesInOrder(apart time.Duration) {
 	conns := make([]net.Conn, 8)
 	for i := range conns {
 		conns[len(conns)-1-i] = p.dial()
@@ -157,13 +164,14 @@ func TestWritesThatWaitedThroughAPauseAreAllAppliedInTheOrderOfTheirArrival(t *t
 	p.pause()
 	for i, conn := range conns {
 		p.send(conn, "PATCH /v1/record", fmt.Sprintf(`{"uplink_mbps": %d}`, 7000+i))
-		time.Sleep(50 * time.Millisecond)
+		time.Sleep(apart)
 	}
+	time.Sleep(200 * time.Millisecond) // the rest of the pause
 	p.must(p.Signal(syscall.SIGCONT))
 	for _, conn := range conns {
 		p.confirmed(conn)
 	}
 	if got := p.confirmed(p.send(p.dial(), "GET /v1/record", "")); !strings.Contains(got, "7007") {
-		t.Errorf("the record is %s", got)
+		p.Errorf("the record is %s", got)
 	}
 }

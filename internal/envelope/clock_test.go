@@ -1,6 +1,7 @@
 package envelope
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -80,4 +81,18 @@ func TestAProbeIsAnsweredWhateverTheClocksDifferBy(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A stranger on a lossy line needs one more round trip at each meeting, and so more often fails to hand in.
+func TestOpenAStrangersFirstDatagramNeedsNoRoundTripAfterAPowerCutOfAll(t *testing.T) {
+	a, b := pair()
+	b.SetLived(b.at().Mesh.Add(time.Hour))
+	opened, err := b.Open(b.at(), Arrival{a.seal(b, beat), a.public, b.local})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(opened.Deliveries) == 0 {
+		err = errors.New("it is lost unless a question and its answer get through too")
+	}
+	testenv.KnownBug(t, 2581, err)
 }

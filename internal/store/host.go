@@ -58,25 +58,39 @@ func (h *home) mountedTooEarly() bool {
 	return true
 }
 
-// missingDisk is a place above the folder at which /etc/fstab has a disk that the machine may boot without, and has. It is empty if there is none.
+// missingDisk is a place at or above the folder that lacks a disk which the machine is set up to mount there, or is empty.
 // The folder is then the bare one beneath, which knows nothing of the router's own.
 func (h *home) missingDisk() string {
-	table, _ := os.ReadFile("/etc/fstab") // without one, no disk is awaited
 	process := "1"
 	if h.host == (hostView{}) {
 		process = "self"
 	}
-	for line := range strings.Lines(string(table)) {
-		columns := strings.Fields(line)
-		if len(columns) < 4 || strings.HasPrefix(columns[0], "#") || !slices.Contains(strings.Split(columns[3], ","), "nofail") {
-			continue
-		}
-		point := filepath.Clean(unescaped(columns[1]))
-		if isWithin(h.place, point) && !isWithin(sourceOf(process, h.place).point, point) {
+	for _, point := range optionalMounts() {
+		if point = filepath.Clean(point); isWithin(h.place, point) && !isWithin(sourceOf(process, h.place).point, point) {
 			return point
 		}
 	}
 	return ""
+}
+
+// optionalMounts lists the places of the disks that the machine boots without if they fail. A file that is not there names none.
+func optionalMounts() (points []string) {
+	table, _ := os.ReadFile("/etc/fstab")
+	for line := range strings.Lines(string(table)) {
+		if columns := strings.Fields(line); len(columns) >= 4 && columns[0][0] != '#' && slices.Contains(strings.Split(columns[3], ","), "nofail") {
+			points = append(points, unescaped(columns[1]))
+		}
+	}
+	enabled, _ := filepath.Glob("/etc/systemd/system/*.wants/*.mount")
+	for _, path := range enabled {
+		unit, _ := os.ReadFile(path)
+		for line := range strings.Lines(string(unit)) {
+			if key, point, _ := strings.Cut(line, "="); strings.TrimSpace(key) == "Where" {
+				points = append(points, strings.TrimSpace(point))
+			}
+		}
+	}
+	return points
 }
 
 // sourceOf is the mount that a process has nearest to a path, with the root of that very path.

@@ -140,7 +140,7 @@ func (s *Store) examineVacancy(f File) (Found, error) {
 			return Damaged, fmt.Errorf("%s is gone", path)
 		}
 		if h := s.home.Load(); h != nil && h.missingDisk() != "" {
-			return Damaged, fmt.Errorf("%s may be on the disk that /etc/fstab has for %s, which is not mounted", path, h.missingDisk())
+			return Damaged, fmt.Errorf("%s may be on the disk for %s, which is not mounted", path, h.missingDisk())
 		}
 	}
 	if !errors.Is(err, fs.ErrNotExist) {

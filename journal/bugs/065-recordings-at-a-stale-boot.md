@@ -1,5 +1,5 @@
 # 065: a router whose clock boots at, or goes back to, the time of a recording accepts it
-Status: fixed for a power cut of all. What is left: a router that has lost its `state`, and a time that goes back under a running process.
+Status: fixed for a power cut of all. Open for a router that has lost its `state`, and for a time that goes back under a running process.
 
 **Found by** a model [checking the platform](../platform-check.md). OpenWrt boots with the date of its newest file, which counts as set.
 
@@ -11,7 +11,9 @@ Status: fixed for a power cut of all. What is left: a router that has lost its `
 
 **Tests.** `TestARecordingIsNotBoundAtARouterThatBootsAtItsTime` and `TestARecordingIsNotBoundInAMeshThatBootsAtItsTime` in `internal/envelope`, and `TestWhichTimesAnEarlierProcessMayHaveBeenThrough` in `internal/saving`. `TestARecordingIsNotAcceptedAgainWhenTheTimeGoesBackToIt` plays ten packets to a real process again, which took all ten before and none now. A reboot was not played on real processes, only a restart with the clock set back.
 
-**Cost.** For up to seven hours after a power cut of all, about 15% more bytes. Beside a router that loses 70%, four points fewer answers in that time.
+**Cost.** For up to seven hours after a power cut of all, about 15% more bytes. Beside a router that loses 70%, four points fewer answers in that time, which is [2581](2581-a-challenge-costs-answers.md).
 
 **What is left.** A wiped router has the same disk as a new one, so only a challenge of every stranger would cover it; that was built in the simulator, and breaks promise 6 on every day. `TestOpenARecordingIsNotBoundAtAWipedRouterInAMeshThatBootsAtItsTime` is expected to fail.
 If the time goes back under a running process, its id and its peers are the same, so a challenge proves nothing. It would have to remember every packet, or start again at each leap.
+
+Starting again is left to try. All routers leap together, and over eight polite leaves at once count as crashes, so it risks a false `partition`.

@@ -16,4 +16,4 @@ Status: fixed.
 
 **Cost.** A hub answers four more probes a slot. A dead address that many routers were given by `--join` gets a probe a slot from each, for 1,000 slots after its start.
 
-**The limit.** Such an address is silent alike if it is dead and if its hub is switched on later. Any shorter wait brings this bug back sooner. `TestOpenADeadContactIsSoonLeftAlone` is expected to fail.
+**What is left is a trade-off.** Such an address is silent alike if it is dead and if its hub is switched on later. Any shorter wait brings this bug back sooner. `TestOpenADeadContactIsSoonLeftAlone` is expected to fail.

@@ -1,6 +1,6 @@
 # 2300: going back to an earlier release sets aside the contacts and the history
 
-Status: open. It is a limit of the earlier program.
+Status: open, as a trade-off: no code is kept for the earlier program.
 
 **Found by** a model that listed what the project's own records admit, in [the entry on logs](../flash-log.md).
 

@@ -1,16 +1,16 @@
 # 2580: a router that booted without its data disk shared withheld values
 
-Status: fixed for a disk in `/etc/fstab`.
+Status: fixed for a disk in `/etc/fstab` or an enabled mount unit. Open for any other.
 
 **Found by** a model testing the operator's tools, as a lead. The node started on the bare mount point, which has no privacy settings. The feeder or `--record` then gave it the values that its member had withheld.
 
 **Cause.** A folder without settings passed for one whose member withholds nothing.
 
-**Fix.** If `/etc/fstab` has a `nofail` disk at or above the folder and that is not mounted, absent settings count as lost. The router withholds everything and its status says why, until the disk comes. Without `nofail` the machine does not boot.
+**Fix.** If `/etc/fstab` has a `nofail` disk, or an enabled mount unit has one, at or above the folder and that is not mounted, absent settings count as lost. The router withholds everything and its status says why, until the disk comes. Without `nofail` the machine does not boot.
 Making the feeder's unit require the mount would miss `--record`, and would leave the feeder stopped after a late mount.
 
 **Test.** `TestANodeThatBootsWithoutItsDataDiskSharesNothing` in `internal/daemon/durability`.
 
-**Not covered.** A disk that only a mount unit, a script or OpenWrt's own table mounts, or that the folder reaches by a link: its bare folder looks like a new router's.
+**What is left.** A disk that only a script mounts leaves a bare folder that looks like a new router's: `TestOpenANodeThatBootsWithoutADiskThatAScriptMountsSharesNothing` is expected to fail. OpenWrt's own table is not read, since its package keeps the folder on the flash.
 
 **Cost.** A line that was left in `/etc/fstab` withholds the values until `tidepool privacy share` names them.

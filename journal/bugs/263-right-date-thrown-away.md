@@ -1,5 +1,5 @@
 # 263: a value set before its router met the mesh does not age while the router is off
-Status: fixed, but for a limit: a value whose age nothing can prove is in no answer until it is set again.
+Status: open: a value whose age nothing proves is in no answer until it is set again.
 
 **Found by** a model testing the fix of [184](184-stale-clock-dates-record.md). 3d43e06 has it too. A value was set with a right clock and no link. The router lay off for over `max_age`, then joined, and the value counted. It does so for at most one `max_age` more.
 
@@ -15,6 +15,8 @@ That costs a lone router one write, and a small mesh its figures for that field 
 
 **Fix.** A lone router's clock dates nothing, so after a reboot the value is [missing, and the status says why](../ages-of-values.md#the-rule). A value that is set on a bench must be set again. The test is `TestAValueWhoseAgeIsUnknownIsMissingAndTheStatusSaysWhy`.
 
-**Why that is a limit.** A lone router's clock reads T at the write, and after a reboot its mesh says T plus five minutes. Either the clock was right, or it was a month ahead and the router lay off for a month. The disk, the clocks and the packets are the same, and promise 3 forbids counting the second value.
+**What the node cannot tell.** A lone router's clock reads T at the write, and after a reboot its mesh says T plus five minutes. Either the clock was right, or it was a month ahead and the router lay off for a month. The disk, the clocks and the packets are the same, and promise 3 forbids counting the second value.
 One narrower gain was worked through and not built. A router that had met its mesh in an earlier boot could bound the age by its last trusted date. That helps only if a whole boot passes without any peer, and not on a bench.
 `TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt` in `mesh` is expected to fail, for this bug and for 911.
+
+**Left to try.** Where a time service has run, the kernel's flag would tell the two apart. It would be a new assumption, and the test machine's kernel never sets it.

@@ -1,6 +1,6 @@
 # 314: a disk that was mounted after the start had its record overwritten
 
-Status: fixed. What is left is a limit: a Debian service that keeps its dynamic user needs a restart for another disk.
+Status: open for a Debian service that keeps its dynamic user, which needs a restart for another disk.
 
 **Found by** a model testing the operator's tools. The node started on the empty mount point with `--record`. When it came to date those values, it wrote them over the confirmed ones. 3d43e06 does so too.
 
@@ -21,4 +21,6 @@ Starting afresh on the empty folder was simpler, but drops the last copy of the 
 
 **Cost.** The small files are held in memory. A copy that stalls for over 10 s is taken up in part. A wipe needs a stopped node.
 
-**The limit.** With its dynamic user the service cannot look at the machine's new disk. A copy of the data and a blank disk are alike to it, and a restart on the blank one would do the harm above. `TestOpenAServiceWithItsOwnMountsEndsForACopyOfItsDisk` is expected to fail.
+**What is left.** With its dynamic user the service cannot look at the machine's new disk. A copy of the data and a blank disk are alike to it, and a restart on the blank one would do the harm above. `TestOpenAServiceWithItsOwnMountsEndsForACopyOfItsDisk` is expected to fail.
+
+Tying the unit to the mount, or moving the upgrade to the static user, would end it. [790](790-debian-keeps-unmounted-disk.md) has what each of those broke.

@@ -1,6 +1,6 @@
 # 356: an upgrade put a replaced key back in use
 
-Status: fixed. What is left is a limit: a second replacement by the mesh file, with no restart since a first one by steps. The changelog's step covers it.
+Status: open for a second replacement by the mesh file, with no restart since a first one by steps. The changelog's step covers it.
 
 **Found by** a model testing the operator's tools. Under any release, a key was installed by a step and then put in use by the mesh file. The upgrade went back to the one before, and the mesh split.
 
@@ -21,5 +21,7 @@ Status: fixed. What is left is a limit: a second replacement by the mesh file, w
 **The third fix.** I had read that such a folder is the same as one between `use` and `retire`. Mostly it is not. `install` appends a key and `use` moves it to the front, so a key that stands behind the one that the ring began with was never used by a step. A mesh file that names it is the operator's way to switch, and the earlier release's own next start would follow it. The upgrade now does too.
 `TestAnUpgradeFromTheFirstReleaseKeepsAKeyThatItTookFromTheFile` has five rings. A real `afe30fa` folder came up with the replaced key before, and with the right one now. An operator who used a key, went back by `use` and left the file naming the first gets the file's key, as under that release.
 
-**The limit.** Steps replace A by B and install C, and the edited file then puts C in use. Or steps replace A by C, the file is edited, and steps go on to B without a restart. Both leave the ring [B, C], with A retired and a file that names C. The first needs C and the second B.
+**What is left.** Steps replace A by B and install C, and the edited file then puts C in use. Or steps replace A by C, the file is edited, and steps go on to B without a restart. Both leave the ring [B, C], with A retired and a file that names C. The first needs C and the second B.
 The files' dates would tell, but any copy of the mesh file renews its date. Stopping the start of both would break the upgrade of the second, which follows the guide. `TestOpenAnUpgradeFromTheFirstReleaseKeepsASecondKeyThatItTookFromTheFile` is expected to fail.
+
+**Not built: asking the peers.** Their packets may differ where the disks do not. But peers seal with C in both histories, until their own `use`. Only one that cannot read B shows the first, and it looks like a peer whose downlink is lossy, which would then undo a confirmed `use`. A rule with enough evidence is left to try.

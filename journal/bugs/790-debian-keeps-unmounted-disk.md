@@ -1,6 +1,6 @@
 # 790: the Debian service keeps writing to a disk that has been unmounted
 
-Status: fixed. What is left is a limit: in the milliseconds of the start, a bind mount is undone or a disk above the folder is swapped, and the old disk stays mounted elsewhere.
+Status: open for one narrow case: in the milliseconds of the start, a bind mount is undone or a disk above the folder is swapped, and the old disk stays mounted elsewhere.
 
 **Found by** a model testing the operator's tools, with systemd 252 in an emulator. The data folder's disk was replaced by a copy while the node ran. A value that was confirmed after that was gone at the next start. A disk that dropped out and came back was not taken up until a restart. The last release loses the value too.
 
@@ -58,4 +58,4 @@ Doing so for every node would stop one in a container that shares the machine's 
 
 **Test.** `TestAServiceDoesNotStartOnADiskThatTheMachineHasJustLeft` plays a late mount, an unmount and a swap on the real program, with mounts made as systemd makes them. It was not run under systemd itself.
 
-**The limit.** The machine has no mount at the folder's place, and shows the node's folder elsewhere. Either that place is a link to it, and the node must run, or a bind mount was just undone. The node cannot look into `/var/lib/private`. `TestOpenAServiceDoesNotStartOnABindMountThatWasJustUndone` is expected to fail.
+**What is left.** The machine has no mount at the folder's place, and shows the node's folder elsewhere. Either that place is a link to it, and the node must run, or a bind mount was just undone. The node cannot look into `/var/lib/private`, so the line in the unit is the fix left to try. `TestOpenAServiceDoesNotStartOnABindMountThatWasJustUndone` is expected to fail.

@@ -1,6 +1,6 @@
 # 794: after a downgrade on OpenWrt, a reinstall leaves the service disabled
 
-Status: open. It is a limit of a downgrade to `3d43e06` or earlier; later releases know the mark.
+Status: open, as a trade-off. It takes a downgrade to `3d43e06` or earlier; later releases know the mark.
 
 **Found by** a model checking the fix of [793](793-sysupgrade-enables-service.md), which caused it, with both releases' scripts and a stand-in for the service. Go back to the last release in place, remove that, and install this one: a service that was enabled stays off.
 

@@ -134,17 +134,33 @@ start() {
 	kill $!; wait
 }
 mesh=$1
+`
+
+const declaredDisks = `
 printf '%s\n' "#LABEL=old $PWD/usb\\040stick ext4 nofail" "LABEL=other $PWD/usb ext4 nofail" 'LABEL=root / ext4 nofail' >/etc/fstab
 start
 printf '%s\n' "LABEL=data $PWD/usb\\040stick/ ext4 defaults,nofail 0 2" >>/etc/fstab
 start
 mount --bind disk 'usb stick'; start
 umount 'usb stick'; start
+rm /etc/fstab; mkdir -p /etc/systemd/system/local-fs.target.wants; cd /etc/systemd/system
+printf '[Mount]\nWhere = %s\n' "$OLDPWD/usb stick" >stick.mount; cd - >/dev/null; start
+ln -s ../stick.mount /etc/systemd/system/local-fs.target.wants/; start
 `
 
 func TestANodeThatBootsWithoutItsDataDiskSharesNothing(t *testing.T) {
 	t.Parallel()
-	if got, want := asMachine(t, bootWithoutDisk), "shares withholds shares withholds"; got != want {
+	if got, want := asMachine(t, bootWithoutDisk+declaredDisks), "shares withholds shares withholds shares withholds"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
+}
+
+// The machine is then the same as a new router's.
+func TestOpenANodeThatBootsWithoutADiskThatAScriptMountsSharesNothing(t *testing.T) {
+	t.Parallel()
+	var failure error
+	if asMachine(t, bootWithoutDisk+"mount --bind disk 'usb stick'; start; : >disk/data/privacy; start; umount 'usb stick'; start") == "shares withholds shares" {
+		failure = errors.New("it shares what the settings on its disk withhold")
+	}
+	testenv.KnownBug(t, 2580, failure)
 }

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -62,7 +60,7 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 	}
 	r.kill()
 	offering := used.AfterCrash(t)
-	must(t, os.Truncate(filepath.Join(offering.Dir, "record"), 0))
+	emptyRecord(t, openedByARelease(t, offering))
 	m.start(t, offering).kill()
 	joining := spentDisk(t)
 	m.start(t, joining, "--join", address()).kill()
