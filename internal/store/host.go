@@ -6,6 +6,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -55,6 +56,41 @@ func (h *home) mountedTooEarly() bool {
 		}
 	}
 	return true
+}
+
+// missingDisk is a place at or above the folder that lacks a disk which the machine is set up to mount there, or is empty.
+// The folder is then the bare one beneath, which knows nothing of the router's own.
+func (h *home) missingDisk() string {
+	process := "1"
+	if h.host == (hostView{}) {
+		process = "self"
+	}
+	for _, point := range optionalMounts() {
+		if point = filepath.Clean(point); isWithin(h.place, point) && !isWithin(sourceOf(process, h.place).point, point) {
+			return point
+		}
+	}
+	return ""
+}
+
+// optionalMounts lists the places of the disks that the machine boots without if they fail. A file that is not there names none.
+func optionalMounts() (points []string) {
+	table, _ := os.ReadFile("/etc/fstab")
+	for line := range strings.Lines(string(table)) {
+		if columns := strings.Fields(line); len(columns) >= 4 && columns[0][0] != '#' && slices.Contains(strings.Split(columns[3], ","), "nofail") {
+			points = append(points, unescaped(columns[1]))
+		}
+	}
+	enabled, _ := filepath.Glob("/etc/systemd/system/*.wants/*.mount")
+	for _, path := range enabled {
+		unit, _ := os.ReadFile(path)
+		for line := range strings.Lines(string(unit)) {
+			if key, point, _ := strings.Cut(line, "="); strings.TrimSpace(key) == "Where" {
+				points = append(points, strings.TrimSpace(point))
+			}
+		}
+	}
+	return points
 }
 
 // sourceOf is the mount that a process has nearest to a path, with the root of that very path.
