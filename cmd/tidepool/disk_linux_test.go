@@ -20,7 +20,7 @@ func (r *router) fillDisk(path string) {
 	wasIdle := false
 	r.await("had a full disk", func() (any, bool) {
 		added, err := filler.Write(make([]byte, 64<<10))
-		drafts, _ := filepath.Glob(filepath.Join(r.Node.Dir, ".*")) // the pattern is valid
+		drafts, _ := filepath.Glob(filepath.Join(r.Node.Dir, ".*[0-9]")) // the pattern is valid
 		full := wasIdle && len(drafts) == 0 && added == 0 && errors.Is(err, syscall.ENOSPC)
 		wasIdle = len(drafts) == 0
 		return []any{added, err, drafts}, full

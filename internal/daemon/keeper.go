@@ -19,7 +19,9 @@ func (d *Daemon) keep(ctx context.Context) error {
 		if err := d.outdated(); err != nil {
 			return err
 		}
-		d.store.Refill()
+		if d.store.Refill() {
+			d.historySaver.OnDisk.Month = nil // so that the history is worth a write
+		}
 		active, _ := d.Revisions()
 		d.saveAges(active.Questions, false)
 		d.saveRevisions()

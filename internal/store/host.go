@@ -31,7 +31,7 @@ func hostViewOf(place string, device uint64) (view hostView) {
 	for m := range mountsOf("1") {
 		view.hasDisk = view.hasDisk || m.device == disk
 		if m.leadsTo(place) {
-			view.above += fmt.Sprint(m)
+			view.above += fmt.Sprintln(m.device, m.root, m.point)
 		}
 	}
 	return view
@@ -93,19 +93,25 @@ func optionalMounts() (points []string) {
 	return points
 }
 
-// sourceOf is the mount that a process has nearest to a path, with the root of that very path.
-func sourceOf(process, path string) (nearest mountEntry) {
-	for m := range mountsOf(process) {
-		if m.leadsTo(path) && len(m.point) >= len(nearest.point) {
-			nearest = m
+// sourceOf is the mount in which a process finds a path, with the root of that very path.
+func sourceOf(process, path string) (found mountEntry) {
+	mounts := slices.DeleteFunc(slices.Collect(mountsOf(process)), func(m mountEntry) bool { return !m.leadsTo(path) })
+	isOnFound := func(m mountEntry) bool {
+		if found.id == "" {
+			return !slices.ContainsFunc(mounts, func(below mountEntry) bool { return below.id == m.parent && below != m })
 		}
+		return m.parent == found.id && m != found
 	}
-	nearest.root = filepath.Join(nearest.root, strings.TrimPrefix(path, nearest.point))
-	return nearest
+	slices.SortStableFunc(mounts, func(a, b mountEntry) int { return len(a.point) - len(b.point) }) // of two on one mount, the outer covers the other
+	for i := slices.IndexFunc(mounts, isOnFound); i >= 0; i = slices.IndexFunc(mounts, isOnFound) {
+		found = mounts[i]
+	}
+	found.root = filepath.Join(found.root, strings.TrimPrefix(path, found.point))
+	return found
 }
 
 // mountEntry says that the folder root of a device shows at point.
-type mountEntry struct{ device, root, point string }
+type mountEntry struct{ id, parent, device, root, point string }
 
 func (m mountEntry) leadsTo(path string) bool { return isWithin(path, m.point) }
 
@@ -127,7 +133,7 @@ func mountsOf(process string) iter.Seq[mountEntry] {
 			if len(columns) < 6 {
 				continue
 			}
-			if !yield(mountEntry{columns[2], unescaped(columns[3]), unescaped(columns[4])}) {
+			if !yield(mountEntry{columns[0], columns[1], columns[2], unescaped(columns[3]), unescaped(columns[4])}) {
 				return
 			}
 		}

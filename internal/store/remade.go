@@ -37,17 +37,17 @@ func (s *Store) remade(h *home) bool {
 	return time.Since(s.newcomer.since) >= Patience
 }
 
-// Refill moves into a folder that was made anew and left empty, and writes there what the former one held. The history follows at its next write.
-func (s *Store) Refill() {
+// Refill moves into a folder that was made anew and left empty, and writes there what the former one held, but for the history. It reports whether it has.
+func (s *Store) Refill() bool {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	h := s.home.Load()
 	if h == nil || !errors.Is(h.isAt(s.dir), ErrSupplanted) || !s.remade(h) || slices.ContainsFunc(Files(), s.exists) {
-		return
+		return false
 	}
 	lock, err := lockDir(s.dir)
 	if err != nil {
-		return // another node or a restore has it
+		return false // another node or a restore has it
 	}
 	s.home.Store(homeAt(lock))
 	_ = h.Close() // it was only read
@@ -56,6 +56,7 @@ func (s *Store) Refill() {
 	s.first = append(s.remembered(), s.first...)
 	s.mu.Unlock()
 	_ = s.writeFirst() // a failure is among the faults, and Retry makes up for it
+	return true
 }
 
 // remembered is in an order that shares nothing withheld and revives no key if it is cut short.

@@ -13,7 +13,7 @@ Status: fixed for a power cut of all. Open for a router that has lost its `state
 
 **Cost.** For up to seven hours after a power cut of all, about 15% more bytes. Beside a router that loses 70%, four points fewer answers in that time, which is [2581](2581-a-challenge-costs-answers.md).
 
-**What is left.** A wiped router has the same disk as a new one, so only a challenge of every stranger would cover it; that was built in the simulator, and breaks promise 6 on every day. `TestOpenARecordingIsNotBoundAtAWipedRouterInAMeshThatBootsAtItsTime` is expected to fail.
+**What is left.** An upgraded router is covered only from its first write of `state`. A wiped router has the same disk as a new one, so only a challenge of every stranger would cover it; that was built in the simulator, and breaks promise 6 on every day. `TestOpenARecordingIsNotBoundAtAWipedRouterInAMeshThatBootsAtItsTime` is expected to fail.
 If the time goes back under a running process, its id and its peers are the same, so a challenge proves nothing. It would have to remember every packet, or start again at each leap.
 
 Starting again is left to try. All routers leap together, and over eight polite leaves at once count as crashes, so it risks a false `partition`.

@@ -14,7 +14,7 @@ Status: open for a Debian service that keeps its dynamic user, which needs a res
 
 ## A folder that is made anew
 
-**Fix.** Once such a folder has not changed for 10 s, the node starts again from its files. If it has none, the store writes back what it last read or wrote, the privacy settings and keys first. The history follows at its next write.
+**Fix.** Once such a folder has not changed for 10 s, the node starts again from its files. If it has none, the store writes back what it last read or wrote, the privacy settings and keys first. The history follows from memory.
 Starting afresh on the empty folder was simpler, but drops the last copy of the record, and then shares withheld values and takes a retired key, though nobody restarted anything. Making a folder that is only removed would make a later `cp -a` land inside it.
 
 **Tests.** `TestAFolderThatIsMadeAnewAndLeftEmptyGetsWhatTheFormerHeld` and `TestAFolderThatIsCopiedIntoPlaceIsTakenUpOnceItIsLeftAlone`.

@@ -56,6 +56,6 @@ The store compared the machine's mounts with those that it saw at its own start,
 **Fix.** If systemd has given it the folder (`STATE_DIRECTORY`), the node compares the device and path behind its own mount with those behind the machine's. If they differ it ends before reading anything, and the service's next start has the right disk.
 Doing so for every node would stop one in a container that shares the machine's processes. Handing the node a table from before the mount would be exact, but needs another line in the unit, which I could not try.
 
-**Test.** `TestAServiceDoesNotStartOnADiskThatTheMachineHasJustLeft` plays a late mount, an unmount and a swap on the real program, with mounts made as systemd makes them. It was not run under systemd itself.
+**Test.** `TestAServiceDoesNotStartOnADiskThatTheMachineHasJustLeft` plays a late mount, an unmount and a swap on the real program, with mounts made as systemd makes them. It was not run under systemd itself. My first version took the deepest mount at the folder, though another covered it, and would then have refused every start; a model testing the fix pointed that out.
 
 **What is left.** The machine has no mount at the folder's place, and shows the node's folder elsewhere. Either that place is a link to it, and the node must run, or a bind mount was just undone. The node cannot look into `/var/lib/private`, so the line in the unit is the fix left to try. `TestOpenAServiceDoesNotStartOnABindMountThatWasJustUndone` is expected to fail.

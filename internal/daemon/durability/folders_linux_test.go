@@ -75,6 +75,15 @@ func TestAFolderThatIsMadeAnewAndLeftEmptyGetsWhatTheFormerHeld(t *testing.T) {
 	}
 }
 
+func TestAFolderThatIsMadeAnewGetsTheHistoryToo(t *testing.T) {
+	t.Parallel()
+	r := newMesh(t).start(t, emptyDisk(t))
+	hasHistory := func() bool { return errOf(os.Stat(r.disk.Dir+"/history")) == nil }
+	r.await("wrote its history", hasHistory)
+	must(t, cmp.Or(os.Rename(r.disk.Dir, t.TempDir()+"/former"), os.Mkdir(r.disk.Dir, 0o700)))
+	r.await("wrote it again", hasHistory)
+}
+
 func TestAFolderThatIsCopiedIntoPlaceIsTakenUpOnceItIsLeftAlone(t *testing.T) {
 	t.Parallel()
 	m, disk := newMesh(t), emptyDisk(t)

@@ -51,6 +51,8 @@ start true
 start 'umount private/data; mount --bind first private/data'
 umount private/data; rm -r private/data; ln -s ../second private/data
 start true
+rm private/data; mkdir private/data; mount -t tmpfs none private/data; mount -t tmpfs none private; mkdir private/data
+start true
 `
 
 // asMachine runs a script as a machine's first process, and returns the words that it prints.
@@ -78,7 +80,7 @@ func TestAServiceWithItsOwnMountsConfirmsNothingOnADiskThatTheMachineHasLeft(t *
 func TestAServiceDoesNotStartOnADiskThatTheMachineHasJustLeft(t *testing.T) {
 	t.Parallel()
 	testenv.NeedProgram(t, "nsenter")
-	if got, want := asMachine(t, lateStart+lateChanges), "runs ends runs ends runs ends runs"; got != want {
+	if got, want := asMachine(t, lateStart+lateChanges), "runs ends runs ends runs ends runs runs"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
