@@ -31,6 +31,8 @@ The same seeds, without and with a challenge of every stranger. No run had a wro
 | `lines-turn-lossy` | 20 | 89.2%, 88.6% | 1,332, 1,307 |
 | `one-router-70pc-loss` | 10 | 99.99%, 95.99% | 193, 220 |
 
-The last breaks promise 6, so the challenge cannot be the rule. I had guessed that it would leave routers on lossy lines out, since their first packet then needs a round trip; these runs did not show that. The simulator does not model the challenge that was taken, so the table is also its cost while it lasts.
+In 108 runs of the swarm with up to 150 routers, from seed 7700000, neither form gave a wrong answer; they answered 82.9% and 82.6%.
+
+The last row breaks promise 6, so the challenge cannot be the rule. I had guessed that it would leave routers on lossy lines out, since their first packet then needs a round trip; these runs did not show that. The simulator does not model the challenge that was taken, so the table is also its cost while it lasts.
 
 With right clocks a power cut of all looks the same, and pays the same.
