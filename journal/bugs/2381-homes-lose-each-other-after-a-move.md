@@ -23,3 +23,5 @@ Two further runs on each build, of four meshes for 280 s, show it at `b1624841` 
 **What it needs.** The gateway must be open at the port that some router of its home listens on, and that router must run this release. Two homes that both move before any probe has crossed know no address of each other.
 
 **Tests.** `TestHomesWhoseGatewaysMoveInTurnAreCountedTogether` in `sim`, and `doors_test.go` in `sampling`.
+
+**A fault of that fix.** The demo's relay is on the same loopback address as its nodes, so they found each other's doors and `cut` no longer cut anything. `TestCuttingTheMeshAndHealingIt` and `TestRecordedPacketsAreWorthless` caught it. A loopback address now has no door (`TestARelayOnLoopbackIsNotBypassed`). A relay on a node's other addresses can still be bypassed.

@@ -47,8 +47,9 @@ func (d *doors) find(a wire.Address) int {
 }
 
 // note takes a probe's source and the port that it names. A door that has never answered gives way first.
+// No gateway is on loopback: another port there is a relay's, such as the demo's, and not to be bypassed.
 func (d *doors) note(from wire.Address, port uint16) {
-	if port == 0 || port == from.Port {
+	if port == 0 || port == from.Port || from.AddrPort().Addr().IsLoopback() {
 		return
 	}
 	k := door{addr: wire.Address{IP: from.IP, Port: port}, tries: doorTries}

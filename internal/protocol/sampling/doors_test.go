@@ -1,6 +1,7 @@
 package sampling
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -57,5 +58,18 @@ func TestADoorThatStaysShutIsNoContactAndIsLeftAlone(t *testing.T) {
 	s.idle(10 * time.Minute)
 	if tries := sent[contactAt(listening).Addr.AddrPort()]; tries != doorTries || s.Count() > 0 {
 		t.Errorf("%d probes, and the contacts %v", tries, s.Contacts())
+	}
+}
+
+func TestARelayOnLoopbackIsNotBypassed(t *testing.T) {
+	for _, relay := range []string{"127.0.0.1:50000", "[::1]:50000"} {
+		sent := destinations{}
+		e := env.New(1, time.Minute, sent, time.Hour)
+		s, from := New(&e, Side{Size: 12, Usual: 12}, nil), netip.MustParseAddrPort(relay)
+		s.Join()
+		s.OnProbe(wire.Peer{ID: 2, Addr: wire.AddressOf(from)}, &wire.Probe{Joined: true, Port: listening}, false, nil)
+		if s.idle(time.Minute); sent[from] == 0 || sent[netip.AddrPortFrom(from.Addr(), listening)] > 0 {
+			t.Errorf("it has sent to %v", sent)
+		}
 	}
 }
