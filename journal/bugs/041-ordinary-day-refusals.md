@@ -1,6 +1,6 @@
 # 041: one or two ids in 100 are refused on an ordinary day
 
-Status: open, tried.
+Status: open. Three of its commonest causes are fixed: see the end.
 
 **Found by** a model measuring the real day ([last-causes](../last-causes.md)). At 10,000 routers it answered 96.7% of 216 ids, and `3d43e06` 97.7%.
 
@@ -25,5 +25,26 @@ In a smaller mesh, one doubt in a region of under about 50 routers still costs t
 
 **After [870](870-returning-uplink-costs-an-id.md),** on new seeds from 9101 at 40 s, the real day answered all 510 ids at 3,000 routers, and 99.6% of 995 at 200.
 
-**It also breaks promise 7.** In the third seed of `TestBadDay/reboots`, the majority loses three ids running, and that one failure is marked as expected. One router was dark in one marked slot, which leaves it in doubt for two ids. Another, behind a queue, was doubted for the third.
+**It also breaks promise 7.** In the third seed of `TestBadDay/reboots`, the majority loses three ids running, which was marked as expected until the mends below. One router was dark in one marked slot, which leaves it in doubt for two ids. Another, behind a queue, was doubted for the third.
 Both are in regions of under 50. The attempt was to put lines on trial in meshes of over 640 too, from the id before. The first id was still lost, since neither line is lossy and so neither is tried; the other two were redrawn.
+
+## Three more causes
+
+A build that prints each doubt that stands in a last attempt, with its router's evidence, named them. The real day was 60 seeds from 57000, with 200 routers at 48 s. The day of reboots was 26 seeds, with 1,000.
+
+| Cause | Lost ids | Fix |
+| --- | --- | --- |
+| One slot alone, marked because most links had not vouched for it. Often the router with 10 s queues | 9 of 15 on the real day | One link that had the measure's winner in that slot, and had heard the router by its end, is enough. It says so in its next beat |
+| A line that holds packets for over E/30 is too slow for any proof | Among those | If it would be doubted, it is out. That is a blur |
+| The judge had rebooted since the router's blackout, and so could not tell it from loss in the whole mesh | 6 of 11 on the day of reboots | It keeps silent, and the rest of the family judge. The last executor always does |
+
+On the same seeds the real day went from 15 ids that nobody served to 8, of 1,140. That build also had a rule that was not kept: replies to later probes no longer voided a finished proof of silence. It could gain little, and would have weakened a guard against full queues.
+Seven of the seeds of reboots lost five ids without the third fix, and none with it. `TestBadDay/reboots` has lost its mark. None of this was played on real processes.
+
+**Why one link is enough.** Most links were asked for only because some may be behind the same cut. One that has the winner in the cut's second slot is not. If it is outside and heard the router in either slot, no cut covered both.
+
+**Cost.** Five bytes in a beat to a link that seemed to miss a flood. The real day sent 743 B/s before and after. Earlier releases do not send the field, and skip it.
+
+**Left.** Two slots alone on a line that is slow and lossy, and a line with long blackouts that finds no mixer or gets no receipt.
+
+**Tests.** `TestOneLinkOnTheMeasuresSideVouchesForASlotAlone` and `TestALineThatHoldsPacketsIsOutAndNotInDoubt` in `presence`, and `TestAMixerThatHasRebootedLeavesAnEarlierBlackoutToItsExecutors` in `mixing`.

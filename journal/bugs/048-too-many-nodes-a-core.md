@@ -1,6 +1,6 @@
 # 048: no answer with hundreds of mixers on one core
 
-Status: open. `TestOpenBusyMachinesAnswerNearlyAll` asks 0.97 of each seed and is expected to fail; `TestAnsweredShare` guards a mean of 0.87 to 0.90. It is much improved in the simulator by [the back-off](../storms.md) and [three rules for the roll call](#the-roll-call-again). Real machines answered 0% and 1.1% at `c1ee506`, and have not been tried since.
+Status: fixed in the simulator for 128 to 639 routers at an epoch of two minutes or more. Open for larger meshes and shorter epochs. Real machines answered 0% and 1.1% at `c1ee506`, and have not been tried since.
 
 **Found by** a model running the rig ([rig](../rig.md)).
 
@@ -49,3 +49,20 @@ A single copy of the audit's last asks after a jam was tried too. The three runs
 **Left.** Both ids still lost followed the first pass in which all 400 mixed. Too few mixers remembered a jam, so the hop was short.
 
 **Tests.** `repeats_test.go` and `standstill_test.go` in `mixing`.
+
+## The first pass of all
+
+`TestAnsweredShare/turn-1-on-shared-machines` twice went red after a redraw, and it did hide a bug. In 8 of 12 seeds, 89 to 806 mixers dropped out of a roll call. Mostly a further attempt made up for that, but one seed lost four ids running.
+The rules above need a mixer that remembers a jam, and the first pass in which all mix has none.
+
+| Least hop with `turn = 1`, seeds 11 to 22 | Seeds in which many drop out | Ids lost of 60 |
+| --- | --- | --- |
+| As measured | 8 | 4 |
+| E/200 | 9 | 2 |
+| **E/120, as after a jam** | 0 | 0, and 0 of 60 on seeds 23 to 34 |
+
+**Cost.** None on those machines, where later passes went at that pace anyway. On idle ones the answer comes about E/5 later.
+At first the rule held at any size and epoch. Then 600 routers at 48 s served after 14 to 20 s for 5, and 2,000 at 40 s lost three ids of six. Hence the two limits, which were chosen by those runs and not searched for.
+Slowing only the roll call, and not the mixing, might lift them. It was not tried.
+
+**Test.** `TestAllMixOnSharedMachines` holds all 24 seeds to 97%, which was the expected failure.

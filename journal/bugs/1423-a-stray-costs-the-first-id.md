@@ -8,4 +8,4 @@ A router that found no mixer is not listed, since others may be behind it. Its t
 **A patch, not proven.** [1423-list-strays](../patches/1423-list-strays.patch) lists strays in the further attempts of 4,800 routers or more. It serves all three lost ids (seeds 36100, 36101 and 36103, which guided it), and none is wrong.
 The first id of a cut is where routers get overlooked ([1422](1422-a-run-of-dead-contacts.md)), and these refusals hide some of that. It needs a few hundred cuts, old against new, with wrong answers counted.
 
-**Test.** None fails for it. `TestTheDoubtOfARouterWithoutAMixerIsNotListed` states the present rule.
+**Test.** `TestOpenOneStrayCostsNoAnswer` in `mixing` is expected to fail. `TestTheDoubtOfARouterWithoutAMixerIsNotListed` states the present rule.

@@ -49,3 +49,6 @@ A building that holds the winner, or over a third of those that a router last he
 **Not tried.** A stricter rule for giving up early, which should lower the cost at a large cut. A group that keeps one path, by a router that the sounding does not ask or that counts as near, looks cut off until it finds that path, as a router alone does.
 
 **Test.** `TestABuildingThatDropsBrieflySeldomCostsAnID`: 20 drops lose 2 ids, and may lose 6. Before, the first 12 of those scenarios lost 10. `TestABuildingThatDropsBrieflyCostsNoID` in `mixing` was an expected failure.
+
+**Measured again,** 48 drops of six among 150 routers lost four ids. Three drops began in the epoch's last slot, so the routers were judged before a sounding could end. In the fourth, a judge from the same building doubted a router that took itself for in.
+No mend was built. Giving the sounding in every such testimony would leave out routers that are now counted, and any fall would turn those into doubts. `TestOpenBriefCutsCostNoID/1582-` in `internal/lab/sim` is expected to fail.

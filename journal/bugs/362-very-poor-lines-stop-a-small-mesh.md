@@ -21,3 +21,9 @@ Neither was kept. A test of echoes also fails if the other end's line is poor, s
 **Test.** `TestCase` expects a seed of that case to miss its floor; the mean would flip at every second redraw. Its seeds and limits are the same, and a wrong answer or a share under half of the floor still fails.
 
 **Cost.** This is the price of the attempts at 3: `3d43e06` answers 58% there, but wrongly in 106 of 300 seeds.
+
+**Third attempt, kept.** Most doubted routers had had company, and under three replies to 30 to 90 probes in a slot. [A trial](../trial-of-a-line.md) would have proved the line poor, but the beats take several slots to show the loss that calls for one.
+A slot of probes in vain now does too, unless a queue has shown or half of the links are faulty. The proof is unchanged. Forty seeds from 57000 went from 32.2% to 45.4%, and none was wrong. Trials for mixers too gave 46.7%, and were left out.
+It costs up to 240 probes a slot on such a line. `TestALineIsSuspectedOnceASlotsProbesWereInVain` is in `presence`.
+
+What is left is mostly a mixer on such a line, and loss that ends as the epoch begins, where a trial proves no blur.

@@ -35,3 +35,5 @@ A silence that is under way as the history begins is still doubted.
 **Test.** `TestAnsweredShare/blackouts-long-after-a-fall` in `internal/lab/sim`. `TestOpenMissingAnswer/681-` is expected to fail.
 
 **Since then** the rule of two answers has given way to [falls by slot](../falls-by-slot.md). The mesh of 60 still shows it, in its seventh seed; that was not traced.
+
+With the mends of [41](041-ordinary-day-refusals.md) and those that landed beside them, 20 seeds from 57000 answer 94.7% for 91.5%, and three still show it. The one that was read had a router whose line is both very slow and lossy in doubt.

@@ -34,8 +34,9 @@ func TestADoubtedOutlierStillCostsTheMean(t *testing.T) {
 	}
 }
 
-func TestTheDoubtOfARouterWithoutAMixerIsNotListed(t *testing.T) {
-	t.Parallel()
+// totalsWithAStray are those of a mesh in which one router finds no mixer.
+func totalsWithAStray(t *testing.T) tally.Totals {
+	t.Helper()
 	h := neverHandsIn(0, 1)
 	w := newWorld(h.setting)
 	stray := w.routers[h.Routers-1]
@@ -48,7 +49,21 @@ func TestTheDoubtOfARouterWithoutAMixerIsNotListed(t *testing.T) {
 	if w.runUntil(end + epoch/2); len(w.served) == 0 {
 		t.Fatal("not even the count was served")
 	}
-	if totals := w.served[0].Totals; len(totals.Doubted) > 0 || totals.Bound.Core() <= 1 {
+	return w.served[0].Totals
+}
+
+func TestOpenOneStrayCostsNoAnswer(t *testing.T) {
+	t.Parallel()
+	var failure error
+	if bound := totalsWithAStray(t).Bound; bound.Core() > 1 {
+		failure = fmt.Errorf("the bound is %v", bound)
+	}
+	testenv.KnownBug(t, 1423, failure)
+}
+
+func TestTheDoubtOfARouterWithoutAMixerIsNotListed(t *testing.T) {
+	t.Parallel()
+	if totals := totalsWithAStray(t); len(totals.Doubted) > 0 || totals.Bound.Core() <= 1 {
 		t.Errorf("%d doubts are listed, and the bound is %v", len(totals.Doubted), totals.Bound)
 	}
 }

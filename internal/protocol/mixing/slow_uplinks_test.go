@@ -119,3 +119,14 @@ func TestQuestionsCostNoIDOnVerySlowUplinks(t *testing.T) {
 		}
 	}
 }
+
+// The standing answer takes two thirds of such a line while the mixers swap.
+func TestOpenQuestionsAreAnsweredOnVerySlowUplinks(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	var failure error
+	if _, complete := playAsked(t, 0, 100, 4); complete < len(usualQuestions) {
+		failure = fmt.Errorf("at 100 kbit/s, three questions got %d answers in two epochs", complete)
+	}
+	testenv.KnownBug(t, 2260, failure)
+}
