@@ -45,9 +45,13 @@ func (d *Daemon) resumeUnits(now protocol.Instant) {
 		if r.Supersedes(status.Active) || !unnoted && !d.node.AnsweredUnder(r) { // its clock may be wrong
 			continue
 		}
-		// It may have fallen due since the router stopped. The mesh file's questions stay on the shelf however many revisions have followed.
-		if before := d.units.asOf; unnoted && before != nil && (before.Number > 0 || r.Number == 1) {
+		// An earlier release's number that was set before a revision is not in its unit, though that release counted it so.
+		switch before := d.units.asOf; {
+		case before == nil:
+		case before.Number > 0 || r.Number == 1:
 			record = record.WithUnitsIfSetBefore(d.beginningOf(r), before.Questions)
+		default: // the mesh file's questions stay on the shelf however many revisions have followed
+			record = record.DoubtingIfSetBefore(d.beginningOf(r), before.Questions, r.Questions)
 		}
 		d.units.asOf = r
 	}
@@ -89,7 +93,7 @@ func (d *Daemon) awaitQuestions() {
 // firstUnits gives a new router's numbers the units of the revision that it has joined under, unless they were set before that began.
 func (d *Daemon) firstUnits(r mesh.Record, joinedUnder *mesh.Revision, now protocol.Instant) mesh.Record {
 	if age := d.node.MeshTime(now).Sub(d.beginningOf(joinedUnder)); joinedUnder.Number > 0 && age >= 0 {
-		r = r.WithUnitsIfOlder(age, now, d.cfg.Mesh.Revision.Questions)
+		r = r.JoiningUnder(d.cfg.Mesh.Revision, joinedUnder, age, now)
 	}
 	newest := d.node.Status(now).Newest.Questions
 	return r.MeantFor(joinedUnder.Questions, newest).WithUnits(joinedUnder.Questions, newest)
@@ -109,9 +113,7 @@ func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
 		r, u.asOf = d.firstUnits(r, u.joinedUnder, now), u.joinedUnder
 	}
 	if u.asOf != nil && d.node.AnsweredUnder(status.Active) {
-		if !u.keptUp(protocol.EndedBy(d.node.MeshTime(now), d.cfg.Mesh.Epoch)) {
-			r = r.Skipping(u.asOf, status.Active, u.later)
-		}
+		r = r.Skipping(u.asOf, status.Active, u.later, u.keptUp(protocol.EndedBy(d.node.MeshTime(now), d.cfg.Mesh.Epoch)))
 		r, u.asOf = r.WithUnits(status.Active.Questions, status.Newest.Questions), status.Active
 	}
 	if u.note(d.node.Revisions()); answer != nil && u.asOf != nil && answer.Revision.Digest == u.asOf.Digest && ofMost(answer) {

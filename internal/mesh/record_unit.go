@@ -41,9 +41,19 @@ func (r Record) SetIn(at time.Time, all ...*Questions) Record {
 	return r.unitsOf(func(e *entry) bool { return e.justSet(at) }, func(e *entry) *Field { return e.allowedBy(all) })
 }
 
-// WithUnitsIfOlder is WithUnits for the values that, at a given uptime, have surely been there for longer than some age.
-func (r Record) WithUnitsIfOlder(age, uptime time.Duration, q *Questions) Record {
-	return r.unitsOf(func(e *entry) bool { return e.carried(uptime).Proved > age }, q.fieldOf)
+// JoiningUnder returns r for a new router that finds a revision in force, which began some time before an uptime.
+// A number that may be older than that is in the mesh file's unit. If other revisions may have changed that meanwhile, it is in no known one.
+func (r Record) JoiningUnder(file, found *Revision, age, uptime time.Duration) Record {
+	return r.edited(func(e *entry) {
+		if e.unit != "" || e.inBootOfWrite() && e.carried(uptime).Proved <= age {
+			return
+		}
+		was, is := file.Questions.fieldOf(e), found.Questions.fieldOf(e)
+		if found.Number > 1 && is != nil && (was.In() != is.In() || found.replacesUnit(e.name, 1)) {
+			e.unit = unknownUnit
+		}
+		e.takeUnit(was)
+	})
 }
 
 // WithUnitsIfSetBefore is WithUnits for the values whose dates do not show them to be from a given time or later.
@@ -79,14 +89,25 @@ func (e *entry) takeUnit(f *Field) {
 // unknownUnit is that of a number whose field may have had a unit that the router never saw.
 const unknownUnit Unit = "not known"
 
+// DoubtingIfSetBefore gives no known unit to the numbers from before a time, if their field has changed its unit in some revision up to then.
+func (r Record) DoubtingIfSetBefore(at time.Time, first, last *Questions) Record {
+	return r.edited(func(e *entry) {
+		if was := first.fieldOf(e).In(); e.unit == "" && !e.bare && e.setAt < at.UnixMilli() && was != "" && was != last.fieldOf(e).In() && last.fieldOf(e) != nil {
+			e.unit = unknownUnit
+		}
+	})
+}
+
 // Skipping returns r for a router that goes from one revision to another, and may have been away while those between were in force.
 // A unit that only the later names is its field's first only if the router has held all of those, and none names another.
-func (r Record) Skipping(before, after *Revision, held []*Revision) Record {
+// If the router has kept up with its mesh, it is the first unless the lineage says otherwise.
+func (r Record) Skipping(before, after *Revision, held []*Revision, keptUp bool) Record {
 	between, known := after.since(before, held)
 	return r.edited(func(e *entry) {
 		was, unit := before.Questions.Field(e.name), after.Questions.Field(e.name).In()
 		namesAnother := func(r *Revision) bool { return cmp.Or(r.Questions.Field(e.name).In(), unit) != unit }
-		if e.unit == "" && was != nil && was.In() == "" && unit != "" && (!known || slices.ContainsFunc(between, namesAnother)) {
+		first := (keptUp || known && !slices.ContainsFunc(between, namesAnother)) && !after.replacesUnit(e.name, before.Number)
+		if e.unit == "" && was != nil && was.In() == "" && unit != "" && !first {
 			e.unit, e.bare = unknownUnit, true
 		}
 	})

@@ -31,7 +31,7 @@ func hostViewOf(place string, device uint64) (view hostView) {
 	for m := range mountsOf("1") {
 		view.hasDisk = view.hasDisk || m.device == disk
 		if m.leadsTo(place) {
-			view.above += fmt.Sprint(m)
+			view.above += fmt.Sprintln(m.device, m.root, m.point)
 		}
 	}
 	return view
@@ -58,40 +58,60 @@ func (h *home) mountedTooEarly() bool {
 	return true
 }
 
-// missingDisk is a place above the folder at which /etc/fstab has a disk that the machine may boot without, and has. It is empty if there is none.
+// missingDisk is a place at or above the folder that lacks a disk which the machine is set up to mount there, or is empty.
 // The folder is then the bare one beneath, which knows nothing of the router's own.
 func (h *home) missingDisk() string {
-	table, _ := os.ReadFile("/etc/fstab") // without one, no disk is awaited
 	process := "1"
 	if h.host == (hostView{}) {
 		process = "self"
 	}
-	for line := range strings.Lines(string(table)) {
-		columns := strings.Fields(line)
-		if len(columns) < 4 || strings.HasPrefix(columns[0], "#") || !slices.Contains(strings.Split(columns[3], ","), "nofail") {
-			continue
-		}
-		point := filepath.Clean(unescaped(columns[1]))
-		if isWithin(h.place, point) && !isWithin(sourceOf(process, h.place).point, point) {
+	for _, point := range optionalMounts() {
+		if point = filepath.Clean(point); isWithin(h.place, point) && !isWithin(sourceOf(process, h.place).point, point) {
 			return point
 		}
 	}
 	return ""
 }
 
-// sourceOf is the mount that a process has nearest to a path, with the root of that very path.
-func sourceOf(process, path string) (nearest mountEntry) {
-	for m := range mountsOf(process) {
-		if m.leadsTo(path) && len(m.point) >= len(nearest.point) {
-			nearest = m
+// optionalMounts lists the places of the disks that the machine boots without if they fail. A file that is not there names none.
+func optionalMounts() (points []string) {
+	table, _ := os.ReadFile("/etc/fstab")
+	for line := range strings.Lines(string(table)) {
+		if columns := strings.Fields(line); len(columns) >= 4 && columns[0][0] != '#' && slices.Contains(strings.Split(columns[3], ","), "nofail") {
+			points = append(points, unescaped(columns[1]))
 		}
 	}
-	nearest.root = filepath.Join(nearest.root, strings.TrimPrefix(path, nearest.point))
-	return nearest
+	enabled, _ := filepath.Glob("/etc/systemd/system/*.wants/*.mount")
+	for _, path := range enabled {
+		unit, _ := os.ReadFile(path)
+		for line := range strings.Lines(string(unit)) {
+			if key, point, _ := strings.Cut(line, "="); strings.TrimSpace(key) == "Where" {
+				points = append(points, strings.TrimSpace(point))
+			}
+		}
+	}
+	return points
+}
+
+// sourceOf is the mount in which a process finds a path, with the root of that very path.
+func sourceOf(process, path string) (found mountEntry) {
+	mounts := slices.DeleteFunc(slices.Collect(mountsOf(process)), func(m mountEntry) bool { return !m.leadsTo(path) })
+	isOnFound := func(m mountEntry) bool {
+		if found.id == "" {
+			return !slices.ContainsFunc(mounts, func(below mountEntry) bool { return below.id == m.parent && below != m })
+		}
+		return m.parent == found.id && m != found
+	}
+	slices.SortStableFunc(mounts, func(a, b mountEntry) int { return len(a.point) - len(b.point) }) // of two on one mount, the outer covers the other
+	for i := slices.IndexFunc(mounts, isOnFound); i >= 0; i = slices.IndexFunc(mounts, isOnFound) {
+		found = mounts[i]
+	}
+	found.root = filepath.Join(found.root, strings.TrimPrefix(path, found.point))
+	return found
 }
 
 // mountEntry says that the folder root of a device shows at point.
-type mountEntry struct{ device, root, point string }
+type mountEntry struct{ id, parent, device, root, point string }
 
 func (m mountEntry) leadsTo(path string) bool { return isWithin(path, m.point) }
 
@@ -113,7 +133,7 @@ func mountsOf(process string) iter.Seq[mountEntry] {
 			if len(columns) < 6 {
 				continue
 			}
-			if !yield(mountEntry{columns[2], unescaped(columns[3]), unescaped(columns[4])}) {
+			if !yield(mountEntry{columns[0], columns[1], columns[2], unescaped(columns[3]), unescaped(columns[4])}) {
 				return
 			}
 		}

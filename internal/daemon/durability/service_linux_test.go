@@ -51,6 +51,8 @@ start true
 start 'umount private/data; mount --bind first private/data'
 umount private/data; rm -r private/data; ln -s ../second private/data
 start true
+rm private/data; mkdir private/data; mount -t tmpfs none private/data; mount -t tmpfs none private; mkdir private/data
+start true
 `
 
 // asMachine runs a script as a machine's first process, and returns the words that it prints.
@@ -78,7 +80,7 @@ func TestAServiceWithItsOwnMountsConfirmsNothingOnADiskThatTheMachineHasLeft(t *
 func TestAServiceDoesNotStartOnADiskThatTheMachineHasJustLeft(t *testing.T) {
 	t.Parallel()
 	testenv.NeedProgram(t, "nsenter")
-	if got, want := asMachine(t, lateStart+lateChanges), "runs ends runs ends runs ends runs"; got != want {
+	if got, want := asMachine(t, lateStart+lateChanges), "runs ends runs ends runs ends runs runs"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
@@ -134,17 +136,33 @@ start() {
 	kill $!; wait
 }
 mesh=$1
+`
+
+const declaredDisks = `
 printf '%s\n' "#LABEL=old $PWD/usb\\040stick ext4 nofail" "LABEL=other $PWD/usb ext4 nofail" 'LABEL=root / ext4 nofail' >/etc/fstab
 start
 printf '%s\n' "LABEL=data $PWD/usb\\040stick/ ext4 defaults,nofail 0 2" >>/etc/fstab
 start
 mount --bind disk 'usb stick'; start
 umount 'usb stick'; start
+rm /etc/fstab; mkdir -p /etc/systemd/system/local-fs.target.wants; cd /etc/systemd/system
+printf '[Mount]\nWhere = %s\n' "$OLDPWD/usb stick" >stick.mount; cd - >/dev/null; start
+ln -s ../stick.mount /etc/systemd/system/local-fs.target.wants/; start
 `
 
 func TestANodeThatBootsWithoutItsDataDiskSharesNothing(t *testing.T) {
 	t.Parallel()
-	if got, want := asMachine(t, bootWithoutDisk), "shares withholds shares withholds"; got != want {
+	if got, want := asMachine(t, bootWithoutDisk+declaredDisks), "shares withholds shares withholds shares withholds"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
+}
+
+// The machine is then the same as a new router's.
+func TestOpenANodeThatBootsWithoutADiskThatAScriptMountsSharesNothing(t *testing.T) {
+	t.Parallel()
+	var failure error
+	if asMachine(t, bootWithoutDisk+"mount --bind disk 'usb stick'; start; : >disk/data/privacy; start; umount 'usb stick'; start") == "shares withholds shares" {
+		failure = errors.New("it shares what the settings on its disk withhold")
+	}
+	testenv.KnownBug(t, 2580, failure)
 }
