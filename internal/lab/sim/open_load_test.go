@@ -8,6 +8,7 @@ import (
 
 func TestOpenBusyMachinesAnswerNearlyAll(t *testing.T) {
 	expectBugs(t, []openBug{
+		{number: 48, file: underLoad + "turn-1-on-shared-machines", nodes: 400, epochs: 2, turn: 1, epoch: 110 * time.Second, seeds: 8, shows: answersUnder(0.97)},
 		{number: 1701, file: open + "close-election", epoch: rigEpoch, seeds: 80, shows: answersUnder(0.85)},
 	}, (*testing.T).Errorf)
 }

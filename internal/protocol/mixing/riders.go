@@ -213,7 +213,8 @@ func (m *Mixer) bequeathed(a wire.Amount) wire.Amount {
 	return a
 }
 
-// roomToAccept replies to an offer in kind, as long as the mixer's own are answered promptly. One that is widely known would otherwise fill its line.
+// roomToAccept replies to an offer in kind. Once a mixer has had to slow down, it does so only as fast as its own are answered promptly:
+// one that is widely known would otherwise fill its line. Until then, missing replies are more likely lost.
 func (m *Mixer) roomToAccept(offer *wire.Swap) func() bool {
 	return func() bool {
 		credit := ladenAccepts
@@ -225,7 +226,7 @@ func (m *Mixer) roomToAccept(offer *wire.Swap) func() bool {
 				credit = min(credit+ladenAccepts, ladenAccepts)
 			}
 		}
-		return credit > 0 && len(offer.Amount.Riders) > rider.BareBytes
+		return (credit > 0 || m.leastPace == 0) && len(offer.Amount.Riders) > rider.BareBytes
 	}
 }
 
