@@ -13,11 +13,16 @@ import (
 // It asks once in askSlots.
 const askSlots = 2
 
+// A count stands for staleIDs. After a great fall, a slow site that never learns the new one must not silence the rest for good.
+const staleIDs = 8
+
 // lateReplies is a run of those that have brought a count. They lie under an epoch apart.
 type lateReplies struct {
 	from, until meshtime.Time
-	count       uint32
-	askedIn     meshtime.Slot
+	// count is the largest of the last epoch, which came at countAt.
+	count   uint32
+	countAt meshtime.Time
+	askedIn meshtime.Slot
 }
 
 // noteLateReply takes a reply that was over a slot on its way.
@@ -27,11 +32,13 @@ func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome) {
 	if sent.Add(s.Part(1)*2) < now { // a recording
 		return
 	}
-	if m.Memory.Count > 0 && m.Able { // or the sender may be a slow router of this side, with an old count
+	if m.Memory.Count > 0 && m.Able && EpochID(m.Memory.Epoch) >= s.Ended(now)-staleIDs { // or the sender may be a slow router of this side, with an old count
 		if l.until.Add(s.Part(1)) < now {
-			l.from, l.count = now, 0
+			l.from = now
 		}
-		l.until, l.count = now, max(l.count, m.Memory.Count)
+		if l.until = now; m.Memory.Count >= l.count || l.countAt.Add(s.Part(1)) < now {
+			l.count, l.countAt = m.Memory.Count, now
+		}
 	}
 	apart := m.Winner != 0 && m.Winner != n.presence.Settled(slot-1) || int(m.Memory.Count) > 2*n.size()
 	if apart && slot >= l.askedIn+askSlots {
