@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
 )
@@ -129,6 +131,46 @@ func TestQuestionsThatCannotRunAreRefusedAndOthersOutliveTheirRouter(t *testing.
 	contains(t, r.ask("sum(uplink_mbps) where uplink_mbps > 20"), "Matching 2 ± 0", "(too few)")
 }
 
+// The third router sleeps through the stop, and wakes among routers that have all restarted.
+func TestAStoppedQuestionStaysStoppedThoughAllWhoKnowOfItRestart(t *testing.T) {
+	t.Parallel()
+	for name, survivor := range map[string]int{"the router that confirmed it": 0, "one that had heard of it": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t)
+			routers := m.grow(3)
+			first, sleeper := routers[0], routers[2]
+			token, err := store.ReadToken(first.Node.Dir)
+			must(t, err)
+			first.Token = token
+			asked, err := first.Ask(t.Context(), []byte(first.query("ask", "--sign", "--for", "1h", "count")))
+			must(t, err)
+			awaitState := func(r *router, state string) {
+				r.await("had the question "+state, func() (any, bool) {
+					got, err := r.Asked(t.Context(), asked.ID)
+					return got, err == nil && got.State == state
+				})
+			}
+			awaitState(routers[1], tidepool.AskRunning)
+			awaitState(sleeper, tidepool.AskRunning)
+			sleeper.Pause()
+			first.change("ask", "--stop", asked.ID)
+			if survivor == 1 {
+				routers[1].await("saved the stop", func() (any, bool) {
+					text, err := os.ReadFile(filepath.Join(routers[1].Node.Dir, string(store.Word)))
+					return err, strings.Contains(string(text), "stops")
+				})
+			}
+			plans := []fleet.Node{first.crash(), routers[1].crash()}
+			// The stop waits in the sleeper's socket, until it is too old to be taken.
+			stale := time.Now().Add(2 * epoch)
+			m.start(plans[survivor]).awaitStats("answered alone", func(a *tidepool.Answer) bool { return a.Epoch.End.After(stale) })
+			sleeper.Resume()
+			awaitState(sleeper, tidepool.AskEnded)
+		})
+	}
+}
+
 func TestAQuestionEndsWhenItsReaderHasGone(t *testing.T) {
 	t.Parallel()
 	r := newMesh(t).grow(1)[0]
@@ -189,5 +231,33 @@ func TestAFollowedQuestionOutlivesARestartOfItsRouter(t *testing.T) {
 	m.start(plan)
 	for restarted := time.Now(); asked.Answer.Epoch.End.Before(restarted); {
 		must(t, answers.Decode(&asked))
+	}
+}
+
+func TestTwoCommandsWithOneTextShareAQuestionOnlyIfItIsOneSignedText(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	r := m.grow(1)[0]
+	follow := func(args ...string) (*exec.Cmd, string) {
+		cmd := exec.CommandContext(t.Context(), testenv.Tidepool(t), append([]string{"ask", "--json", "--http", r.Addr, "--data", r.Node.Dir}, args...)...)
+		cmd.Dir = m.dir
+		out, err := cmd.StdoutPipe()
+		must(t, err)
+		must(t, cmd.Start())
+		var asked tidepool.Ask
+		must(t, json.NewDecoder(out).Decode(&asked))
+		return cmd, asked.ID
+	}
+	sign := func() string { return r.query("ask", "--sign", "--for", "1h", "count") }
+	texts := []string{sign(), sign(), sign()} // two of them within one second
+	if texts[0] == texts[1] || texts[1] == texts[2] {
+		t.Errorf("two signings gave one text: %q", texts)
+	}
+	signed := m.write("signed", texts[0])
+	first, id := follow("--signed", signed)
+	second, same := follow("--signed", signed)
+	must(t, errors.Join(second.Process.Signal(os.Interrupt), second.Wait()))
+	if err := first.Wait(); same != id || first.ProcessState.ExitCode() != 1 {
+		t.Errorf("they followed %s and %s, and the one that stayed ended with %v", id, same, err)
 	}
 }

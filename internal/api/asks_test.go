@@ -26,7 +26,10 @@ func (n *fakeNode) Ask(document []byte) (uint32, error) {
 	return 0xabc, Invalid(err)
 }
 
-func (n *fakeNode) StopAsking(uint32) { n.change(func() { n.asks[len(n.asks)-1].Ended = true }) }
+func (n *fakeNode) StopAsking(uint32) error {
+	n.change(func() { n.asks[len(n.asks)-1].Ended = true })
+	return nil
+}
 
 func (n *fakeNode) Asks() (asks []protocol.Run) {
 	n.change(func() { asks = slices.Clone(n.asks) })
@@ -194,4 +197,12 @@ func TestEachKindOfModelRefusesTheOtherKindOfPrediction(t *testing.T) {
 	if !strings.Contains(fmt.Sprint(linear), "is a linear model") || !strings.Contains(fmt.Sprint(classes), "is a classifier") {
 		t.Errorf("got %v and %v", linear, classes)
 	}
+}
+
+func TestPageShowsEveryDigitOfAnExactValue(t *testing.T) {
+	t.Parallel()
+	node, lines := newFakeNode(t), []mesh.Record{line(99.99996, 0, "north"), line(1.0000004, 0, "north"), line(5, 0, "north")}
+	node.serve(node.result(firstEpoch, lines, nil))
+	node.answer("max(uplink_mbps), bottom 1 uplink_mbps", lines, 0)
+	node.openPage(t).Shows("99.99996 Mbit/s", "1.0000004 Mbit/s")
 }

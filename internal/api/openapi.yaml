@@ -299,7 +299,8 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
     delete:
       operationId: stopAsk
-      summary: End it in the whole mesh
+      summary: End it; the reply comes once that is on disk
+      description: Routers that are cut off end it once they are back. If the disk fails, it is stopped all the same, but a restart could bring it back.
       security: [{token: []}]
       responses:
         "200": {$ref: "#/components/responses/Ask"}
@@ -950,6 +951,7 @@ components:
                  joined, contacts, round_trip_seconds, traffic, stalls, flash_writes, revision]
       properties:
         mesh: {type: string}
+        mesh_id: {type: string, description: Given if the node's mesh file has an id.}
         version: {type: string}
         node_id: {type: string}
         listen: {type: string}

@@ -30,6 +30,7 @@ func (d *Daemon) keep(ctx context.Context) error {
 		}
 		d.saveState()
 		d.retireWord()
+		d.saveStops(false)
 		d.retireFounding()
 		d.keepHistory(false)
 		if !d.keeping.await(ctx) {
@@ -39,6 +40,7 @@ func (d *Daemon) keep(ctx context.Context) error {
 			d.saver.Hurry()
 			d.saveState()
 			d.retireWord()
+			d.saveStops(true)
 			d.keepHistory(true)
 			return nil
 		}

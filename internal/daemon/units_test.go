@@ -54,18 +54,16 @@ func TestAStartWithAFastClockGivesNoNumberTheComingUnit(t *testing.T) {
 	})
 }
 
-func TestOpenANumberSetBeforeTheFirstAnswerKeepsItsUnit(t *testing.T) {
-	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
-	started(t, file, t.TempDir(), func(d *Daemon) {
-		if _, err := d.PutRecord([]byte(`{"x": 20}`)); err != nil || !d.Status().Joined || !counts(d, file.Revision.Questions) {
-			t.Fatalf("the record is %+v: %v", d.Record(), err)
-		}
-		var failure error
-		if counts(d, revision.Questions) {
-			failure = errors.New("20 Mbit/s counts as 20 kbit/s")
-		}
-		testenv.KnownBug(t, 2161, failure)
-	})
+func TestANumberSetBeforeTheFirstAnswerKeepsItsUnit(t *testing.T) {
+	for name, contacts := range map[string][]string{"a founder": nil, "a router without a line": {"192.0.2.1:7440"}} {
+		file, revision := changingUnit(t, "Mbit/s", "kbit/s")
+		file.Contacts = contacts
+		started(t, file, t.TempDir(), func(d *Daemon) {
+			if _, err := d.PutRecord([]byte(`{"x": 20}`)); err != nil || !counts(d, file.Revision.Questions) || counts(d, revision.Questions) {
+				t.Errorf("%s: the record is %+v: %v", name, d.Record(), err)
+			}
+		})
+	}
 }
 
 func TestANumberSetJustAfterMissedRevisionsCounts(t *testing.T) {
@@ -97,5 +95,27 @@ func TestANumberSetJustBeforeAChangeOfUnitIsInTheUnitShown(t *testing.T) {
 		if shown, _ := d.Revisions(); err != nil || shown.Number == 0 && (!counts(d, shown.Questions) || counts(d, next.Questions)) {
 			t.Errorf("the record is %+v: %v", d.Record(), err)
 		}
+	})
+}
+
+// The router is cut off for an epoch, in which revision 1 names the first unit and revision 2 another.
+func TestOpenARouterThatIsBrieflyAwayTakesNoSecondUnitForTheFirst(t *testing.T) {
+	file, revision := changingUnit(t, "", "kbit/s")
+	file.Epoch = time.Hour
+	started(t, file, t.TempDir(), func(d *Daemon) {
+		if _, err := d.PutRecord([]byte(`{"x": 20}`)); err != nil {
+			t.Fatal(err)
+		}
+		now, second := d.enter(), *revision
+		second.Number, d.units.asOf, d.units.abreast = 2, file.Revision, protocol.EndedBy(d.node.MeshTime(now), file.Epoch)-3
+		d.node = protocol.New(protocol.Config{
+			ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, &second}, Saved: protocol.Saved{Begun: []uint64{second.Digest}},
+		}, host{d}, now)
+		d.exit(now)
+		var failure error
+		if d.saveAges(second.Questions, false); counts(d, second.Questions) {
+			failure = errors.New("20 counts in the second unit")
+		}
+		testenv.KnownBug(t, 2160, failure)
 	})
 }

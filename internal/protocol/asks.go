@@ -31,7 +31,10 @@ func (n *Node) Ask(now Instant, ask *mesh.Ask) (id uint32, err error) {
 	if _, err := query.Parse(ask.Text, n.revisions.For(n.coming().epoch).Questions); err != nil {
 		return 0, err
 	}
-	return n.agenda.Start(&n.env, ask)
+	if id, err = n.agenda.Start(&n.env, ask); err == nil {
+		n.agenda.ReadUnder(id, n.revisions.For(n.coming().epoch-1))
+	}
+	return id, err
 }
 
 // StopAsking ends a one-off question in the whole mesh.
@@ -41,12 +44,21 @@ func (n *Node) StopAsking(now Instant, id uint32) {
 	n.step()
 }
 
+// Stop is what a router keeps of a question that was cut short.
+type Stop = agenda.Stop
+
+// Stops lists those that are to outlast a restart.
+func (n *Node) Stops() []Stop { return n.agenda.Stops(&n.env) }
+
+// ResumeStops takes back what an earlier process has listed.
+func (n *Node) ResumeStops(stops []Stop) { n.agenda.Restore(stops) }
+
 // Asks returns the one-off questions that are running or have lately ended, the newest first.
 func (n *Node) Asks() []Run {
 	runs := n.agenda.Runs(&n.env)
 	for i, run := range runs {
 		if r := n.revisions.For(run.Last + 1); run.CutShort && r.Number > 0 && EpochID(r.FromEpoch) <= run.Last+1 {
-			if _, err := query.Parse(run.Text, r.Questions); err != nil {
+			if err := run.Misfit(r); err != nil {
 				runs[i].Void = fmt.Errorf("revision %d has left the question without meaning: %w", r.Number, err)
 			}
 		}

@@ -8,7 +8,7 @@ Status: fixed where the router knows an address that it can dial. The rest is a 
 
 **Fix.** Two rules, either of which has the router doubted after a fall. Its probes count for nothing if over half went unanswered in slots in which its line worked. And an overfull mixer takes a fall of as many routers as seem still to mix to explain any silence. Together they leave 3 of 50 new seeds wrong, and 6 that overlook a router. With a crash for the pause, 5 of 12 became 0.
 
-**Test.** `TestCase/open-routers-pause` and `TestWhenTheOpenRoutersPauseNearlyAllRunsOverlookNobody`.
+**Test.** `TestCase/open-routers-pause` and `TestWhenTheOpenRoutersPauseNoRunOverlooksARouter`.
 
 **On the way.** The mixer's rule alone, at three times its room, took 10 of 24 to 6: scarce mixers take extra turns, so most are only a little overfull. Both rules at that threshold left 2 of 30, so lowering it gained nothing that these runs can show. In the seeds that we read, the router's later probes had gone mostly to links, which answer. A judge's own contacts say little, since routers behind NAT that probe it count as answering.
 
@@ -53,7 +53,7 @@ They replace an expected failure that asked the judge to void every silence of a
 
 Status: fixed for a router that reaches no mixer. It came with [1582](1582-a-building-returns-in-a-hand-in.md), so no release has it. Seen only in simulations.
 
-**Found by** `TestWhenTheOpenRoutersPauseNearlyAllRunsOverlookNobody`, after a redraw. Seed 13 served 567 to 569 for 570, and seed 10 overlooked ten routers.
+**Found by** `TestWhenTheOpenRoutersPauseNoRunOverlooksARouter`, under its earlier name, after a redraw. Seed 13 served 567 to 569 for 570, and seed 10 overlooked ten routers.
 
 **Cause.** Router 459 lost its winner and nearly all that had answered it, so its sounding showed a cut. But the winner had paused too, and the router's new winner was everybody's, so its history agreed with the measure.
 In a later pass it found no mixer, and on the strength of the sounding gave only a silent doubt. A fall voids a silence in the slots that stray, and none did. The other two that the count lacked gave loud doubts, and the count had room for two.
@@ -75,3 +75,17 @@ The second kept the sounding's weight: in one of 12, a measured fall of 23% did 
 **Left, by reading.** A spell that the testimony does show keeps its weight, which takes the failed to be drawn by chance. A small fall that takes nearly all that one router can dial may not void it. Nor may any fall, if the pass's own asks in vain outweigh it. No run has shown either.
 
 **Test.** `TestARouterThatTakesACrashOfOthersForACutIsDoubted`. Without the fix, each of its three runs counts 59 of 60.
+
+## A weight that the mixers' links did not explain
+
+Status: fixed. Seen only in a simulation, where the id was refused for other reasons.
+
+**Found by** the same test after another redraw. In seed 13 a router behind NAT lost all of its links to the pause, and its 83 probes in vain weighed 30. The mixers had seen 27% of their links fail, which does not explain that many. Most of its probes still went unanswered once it had company again.
+
+**Cause.** Probes count for less where few are answered on a working line. But that share was taken over the whole history, whose calm slots hid the bad one. And it was applied before the cap of one probe for each contact, which undid it.
+
+**Fix.** The worst slot with 12 probes gives the share, and it applies after the cap. That silence now weighs 14, and the router is doubted in the same draw. Changing only the order did nothing there.
+
+**Cost.** No packet. After a fall, a blackout of a router with many dead contacts is doubted more often, which was not measured.
+
+**Test.** `TestProbesThatGoOnFailingInCompanyTakeTheWeightOutOfASilence` in `presence`.

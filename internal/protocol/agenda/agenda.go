@@ -1,4 +1,4 @@
-// Package agenda holds the one-off questions that a router knows, in memory only. It spreads them over the links
+// Package agenda holds the one-off questions that a router knows. Only their stops are saved. It spreads them over the links
 // (spread.go), gives the router's replies to each pass, fetches what the pass has found (findings.go), and keeps those that have ended (keep.go).
 package agenda
 
@@ -45,7 +45,7 @@ type Run[R any] struct {
 	// until is Last as it was signed, and shortenedAt when that last came nearer.
 	until       meshtime.EpochID
 	shortenedAt time.Duration
-	// fitted is the last revision that the question has made sense under, or nil.
+	// fitted is the last revision that the question was given or has made sense under, or nil.
 	fitted *mesh.Revision
 	// own is set on the router that it was given to, and settled once it has the one answer that it wants.
 	own, settled bool
@@ -128,7 +128,7 @@ func (a *Agenda[R]) Start(e *env.Env, ask *mesh.Ask) (id uint32, err error) {
 	switch now := time.Unix(0, int64(e.Mesh())).UTC(); {
 	case now.After(ask.Expires):
 		return 0, fmt.Errorf("the question's signature expired at %s UTC, and mesh time is %s; sign it again", ask.Expires.Format(time.DateTime), now.Format(time.DateTime))
-	case a.find(r.ID) != nil:
+	case a.find(r.ID) != nil, a.findStop(r.ID) != nil:
 		return 0, errors.New("this question has just been stopped; sign it again")
 	case a.lasting(r.First) >= rider.MaxRunning:
 		return 0, fmt.Errorf("%d questions are running, which is the limit; `tidepool ask --list` shows them, and `--stop` ends one", rider.MaxRunning)
@@ -180,16 +180,33 @@ func (a *Agenda[R]) describe(e *env.Env, r *Run[R]) Run[R] {
 	return run
 }
 
+// Misfit says how a revision leaves the question without the meaning that it has had here, if it does.
+func (r *Run[R]) Misfit(revision *mesh.Revision) error {
+	q, err := query.Parse(r.Text, revision.Questions)
+	// One that began before the question is the one that it was asked under. Only the router that was asked can know otherwise.
+	if err != nil || r.fitted == nil || !r.own && meshtime.EpochID(revision.FromEpoch) <= min(r.First, r.origin) {
+		return err
+	}
+	return q.MeansAsUnder(r.fitted.Questions)
+}
+
+// ReadUnder notes the revision that an operator saw on giving a question, unless it has been through a pass.
+func (a *Agenda[R]) ReadUnder(id uint32, shown *mesh.Revision) {
+	if r := a.find(id); r != nil && r.fitted == nil {
+		r.fitted = shown
+	}
+}
+
 // EndVoid ends the questions that a pass's revision has left without meaning. One that the router has never understood goes on, since it may be the router that is behind.
 func (a *Agenda[R]) EndVoid(e *env.Env, id meshtime.EpochID, revision *mesh.Revision) {
 	for _, r := range a.in(id) {
 		if r.fitted == revision {
 			continue
 		}
-		switch _, err := query.Parse(r.Text, revision.Questions); {
-		case err == nil:
+		switch {
+		case r.Misfit(revision) == nil:
 			r.fitted = revision
-		case (r.own || r.fitted != nil) && revision.Supersedes(r.fitted):
+		case r.fitted != nil && revision.Supersedes(r.fitted):
 			a.shorten(e, r, id-1)
 		}
 	}

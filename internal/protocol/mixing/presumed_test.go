@@ -1,16 +1,37 @@
 package mixing_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // So many routers pause that they explain another's silence. Its mixer tells it that it is out, and crashes before any candidate shows that.
 func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
 	t.Parallel()
+	if err := judgeCrashes(t, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASilenceIsDoubtedThoughItsJudgesFirstCopiesAreLostToo(t *testing.T) {
+	t.Parallel()
+	if err := judgeCrashes(t, hop); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOpenASilenceIsDoubtedThoughAllOfItsJudgesCopiesAreLost(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, 1543, judgeCrashes(t, epoch))
+}
+
+// judgeCrashes loses the copies of the router's record that go out within some time of the first.
+func judgeCrashes(t *testing.T, lostFor time.Duration) (wrong error) {
 	const routers, paused, pauseAt, pauseFor = 100, 40, end - epoch/2 + epoch/13, epoch/6 + epoch/60
 	// The fall explains so many probes in vain. All that the router sends could prove it to be out.
 	const explainedProbes = 16
@@ -22,6 +43,7 @@ func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
 			r.pause(pauseFor)
 		}
 		var judge *router
+		copiedAt := never
 		w.meddle = func(p packet) []time.Duration {
 			if (p.from == silent || p.to == silent) && w.now < pauseAt+pauseFor {
 				return nil
@@ -30,14 +52,20 @@ func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
 				m.Unanswered = min(m.Unanswered, explainedProbes)
 				wire.Encode(m, func(payload []byte) { copy(p.payload, payload) })
 			}
+			if m, ok := wire.Decode(p.payload).(*wire.Doubt); ok && m.Silent && m.Copy && m.Record.Name == silent.id() {
+				if copiedAt = min(copiedAt, w.now); w.now < copiedAt+lostFor {
+					return nil
+				}
+			}
 			if m, ok := wire.Decode(p.payload).(*wire.Receipt); ok && m.Out && p.to == silent && judge == nil {
 				judge = p.from
 				w.after(end+epoch/25-w.now, judge.kill)
 			}
 			return []time.Duration{0}
 		}
-		if err := w.undercount(t, routers-paused); err != nil || judge == nil {
-			t.Errorf("seed %d, with judge %v: %v", seed, judge, err)
+		if wrong = errors.Join(wrong, w.undercount(t, routers-paused)); judge == nil {
+			t.Errorf("seed %d: nobody found the router out", seed)
 		}
 	}
+	return wrong
 }

@@ -17,8 +17,6 @@ const (
 	slowAsks, trialGrowth = 3, 8
 	// A trial is given up once one ask in hopelessAsks has had a reply, or after mostTrialAsks.
 	hopelessAsks, mostTrialAsks = 12, 3 * coverage.SureAsks
-	// Among more than mostTried routers a few doubts are listed, and cost no answer.
-	mostTried = 640
 )
 
 // trial is that of the present slot.
@@ -66,7 +64,10 @@ func (p *Presence) needsTrial(e meshtime.EpochID) bool {
 
 // suspectsItsLine reports whether that loses packets, unlike those of enough others, and neither to a queue nor to a blackout.
 func (p *Presence) suspectsItsLine() bool {
-	return p.Lossy() && p.Fault() != "" && !p.FewWitnesses() && !p.Queued() && !p.env.Congested() &&
+	// The beats take several slots to show a loss that has just begun. The last slot's probes show it at once.
+	before := p.evidenceOf(p.slot - 1)
+	sudden := before.inVain() && before.heard && !before.queued && 2*p.faultyLinks() < len(p.links)
+	return (p.Lossy() && p.Fault() != "" || sudden) && !p.FewWitnesses() && !p.Queued() && !p.env.Congested() &&
 		p.metBy(p.slot) && p.company&(2<<meshtime.SlotsPerPass-1) != 0
 }
 
@@ -74,7 +75,7 @@ func (p *Presence) suspectsItsLine() bool {
 // and half to links that it hears, which may have poor lines themselves.
 func (p *Presence) TryLine(replier func() wire.Address, probe func(wire.Address)) {
 	e, t, v := p.env, &p.seeking.trial, p.evidenceOf(p.slot)
-	if t.over || p.size() > mostTried || !e.Due(t.dueAt) {
+	if t.over || !e.Due(t.dueAt) {
 		return
 	}
 	coming, lacking := p.slot.Coming(), v.trialLacks(t.sent)
