@@ -104,8 +104,10 @@ func TestRecordedPacketsAreWorthless(t *testing.T) {
 	toHub = line.toHub
 	line.mu.Unlock()
 	rebooted := joiner.crash()
-	m.start(hub.crash()).replay(t, "after a reboot", toHub[len(toHub)-40:])
+	hub = m.start(hub.crash())
+	hub.replay(t, "after a reboot", toHub[len(toHub)-40:])
 
+	hub.crash() // it has learned the joiner's own port, and so could set its clock without the tap
 	line.conn.Close()
 	rebooted.Env = []string{daemon.ClockFaultVariable + "=" + m.write("offset", "87600h")}
 	joiner = m.start(rebooted)
