@@ -62,7 +62,8 @@ The rules above need a mixer that remembers a jam, and the first pass in which a
 | **E/120, as after a jam** | 0 | 0, and 0 of 60 on seeds 23 to 34 |
 
 **Cost.** None on those machines, where later passes went at that pace anyway. On idle ones the answer comes about E/5 later.
-At first the rule held at any size and epoch. Then 600 routers at 48 s served after 14 to 20 s for 5, and 2,000 at 40 s lost three ids of six. Hence the two limits, which were chosen by those runs and not searched for.
+At first the rule held at any size and epoch. Then 600 routers at 48 s served after 14 to 20 s for 5, and 2,000 at 40 s lost three ids of six. The two limits only keep the rule away from those runs, and are not derived. The one of the epoch alone would do that, and the rule does nothing at the default epoch.
+Among 1,000 at four minutes, two seeds answered every id with the rule and without. The limit of size stays because no larger mesh was played on uneven lines, where the slow pace leaves no time for further attempts.
 Slowing only the roll call, and not the mixing, might lift them. It was not tried.
 
-**Test.** `TestAllMixOnSharedMachines` holds all 24 seeds to 97%, which was the expected failure.
+**Test.** `TestAllMixOnSharedMachines` holds all 24 seeds to 97%, which was the expected failure. `TestOpenBusyMachinesAnswerNearlyAll/48-` now has an epoch of 110 s, at which its first seed answers nothing.

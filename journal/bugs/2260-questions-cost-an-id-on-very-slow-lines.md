@@ -24,6 +24,11 @@ Nor was anything done about questions that get no answer within 2E amid faults, 
 
 Over six ids of five new seeds, 100 kbit/s lost 0 ids of 30, for 13. The questions got 12 of 90 answers for 10 at 200 kbit/s, 90 for 86 at 400, and all at 1,000.
 
+**A regression of the fix.** Lost offers earn no long accepts either. At 10% loss, 8 questions of 335 were late for 4 of 356, and the test of that scenario went red. The limit now holds only at a mixer that has had to slow down.
+That gives 4 of 356 again, and still loses none of the 60 first passes at 100 kbit/s. Three of those 20 seeds have a late question with or without the fix, so a redraw can turn that test red. In one, a stand-in issued its candidate without the questions.
+
+On real processes with 128 kbit/s, 40 routers served all seven ids beside three questions.
+
 **Cost.** Where long halves come late, the standing answer does too, by up to a few seconds.
 
 **Tests.** `TestQuestionsCostNoIDOnVerySlowUplinks` in `mixing`. `TestOpenQuestionsAreAnsweredOnVerySlowUplinks` is expected to fail. The late questions amid faults have no test, and were not traced.
