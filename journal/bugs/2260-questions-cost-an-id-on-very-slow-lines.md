@@ -27,7 +27,7 @@ Over six ids of five new seeds, 100 kbit/s lost 0 ids of 30, for 13. The questio
 **A regression of the fix.** Lost offers earn no long accepts either. At 10% loss, 8 questions of 335 were late for 4 of 356, and the test of that scenario went red. The limit now holds only at a mixer that has had to slow down.
 That gives 4 of 356 again, and still loses none of the 60 first passes at 100 kbit/s. Three of those 20 seeds have a late question with or without the fix, so a redraw can turn that test red. In one, a stand-in issued its candidate without the questions.
 
-On real processes with 128 kbit/s, 40 routers served all seven ids beside three questions.
+On real processes with 128 kbit/s, 40 routers served all seven ids beside three questions, where the code before lost three.
 
 **Cost.** Where long halves come late, the standing answer does too, by up to a few seconds.
 
