@@ -9,7 +9,6 @@ The lab's network shared the nodes' cores, and ran 10 to 244 s late. Half of the
 **Cause of the counts.** An envelope opens for at most 1.5 E after it was sealed. A router whose replies all take longer reads none, and answers for itself, labeled `partition`.
 On real processes, each of two routers with a downlink of 2 E did so in all of 15 ids. Those with 0.36, 0.6 and 1.2 E never did.
 
-**Why it is not fixed.** In one history the replies are late. In the other the router is cut off, and gets datagrams from its contacts' addresses that no key of its own opens: old recordings, or those of a mesh with another key. It can read nothing in either, and must answer for itself in the second.
-A wider window only moves the limit, and needs the marks against replays to be kept as much longer. That was not tried.
+**Left to try.** Opening a late reply just far enough to see that it answers a probe of this process, and taking it for nothing else. A first argument that such a reply looks like a foreign packet was wrong, as another model pointed out: it is under the router's own key, and names its own nonce.
 
 **Test.** `TestOpenRunningRoutersAreCounted/2302` in `mixing` is expected to fail.

@@ -1,6 +1,6 @@
 # 2342: two wrong answers under pauses and delay
 
-Status: the second is fixed. The first is not traced, and may be [920](920-three-left-out-in-a-starved-reboot-wave.md).
+Status: the second is fixed for a site of under a third of the mesh, and open for a larger one. The first is not traced, and may be [920](920-three-left-out-in-a-starved-reboot-wave.md).
 
 **Found by** a model testing the core on real processes, at `650a4f1f`.
 
@@ -25,6 +25,8 @@ Once each, without a control:
 
 Any late reply under another winner would have been simpler evidence, but one slow router would then silence a true minority.
 
+**A bug in the fix,** which a model testing the core suspected. After most of the mesh had crashed, a slow site kept replying with the old count, and the rest never answered again: in all four seeds of a constructed test. A count now stands for eight ids, and the largest is kept for only an epoch.
+
 **Cost.** A probe in every second slot, from a router that gets such replies. A site of a third of the mesh or more still answers for itself. With holds of E/10 and E/7, the rest answered at most 4 of 14 ids, before and after.
 
-**Test.** `TestASiteBehindASlowDownlinkDoesNotAnswerForItself` in `mixing`.
+**Test.** `TestASiteBehindASlowDownlinkDoesNotAnswerForItself` and `TestAnOldCountFromASlowSiteDoesNotSilenceTheRest` in `mixing`. `TestOpenALargeSiteBehindASlowDownlinkDoesNotAnswerForItself` is expected to fail.

@@ -8,4 +8,4 @@ Status: open. It came with the fix of [920](920-three-left-out-in-a-starved-rebo
 
 **Tried.** Letting the count miss 1% or 2%, which brings 920 back. Doubting those routers was not built: a dozen doubts among 1,200 would probably still cost the small regions' fractions.
 
-**Test.** `TestOpenMissingAnswer/2521-squeezed-hand-in` is expected to fail. `TestTroubleDoesNotMultiply` still holds those seeds to their limits on packets and mixers, and no longer to that on lost ids.
+**Test.** `TestOpenMissingAnswer/2521-squeezed-hand-in` is expected to fail. `TestTroubleDoesNotMultiply` still holds those seeds to their limits on packets and mixers, and no longer to that on lost ids. `TestASqueezeCostsNoIDAfterItsEpochs` allows them to lose no fourth.
