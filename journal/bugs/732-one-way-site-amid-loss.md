@@ -53,3 +53,5 @@ Waiting fails because such a gateway is no bridge. With 10% loss in place of the
 Serving is wrong in the second. Refusing costs the first an id, on top of those that a crash costs anyway.
 
 A sign that somebody has lost most of its contacts would tell the two apart once a packet has crossed. It was not built: among 1,000 some line is always that poor.
+
+The same cost, for a building that drops briefly, is [2522](2522-a-late-drop-costs-an-id.md).

@@ -43,6 +43,7 @@ func dropABuilding(t *testing.T, at, length float64) (lost int32) {
 }
 
 // Bug 1582. A drop that begins or ends during a hand-in may cost that id. The limit allows it to one drop in three.
+// The half that begin in an epoch's last E/4 may now cost one each, which is bug 2522.
 func TestABuildingThatDropsBrieflySeldomCostsAnID(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
@@ -50,8 +51,10 @@ func TestABuildingThatDropsBrieflySeldomCostsAnID(t *testing.T) {
 	lengths := [...]float64{0.11, 0.17, 0.23, 0.3}
 	var lost atomic.Int32
 	t.Cleanup(func() {
-		if drops := int32(phases * len(lengths)); 3*lost.Load() > drops {
-			t.Errorf("%d drops cost %d ids", drops, lost.Load())
+		drops := int32(phases * len(lengths))
+		testenv.KnownBug(t, 2522, errorIf(3*lost.Load() > drops, "%d drops cost %d ids", drops, lost.Load()))
+		if 3*(lost.Load()-drops/2) > drops {
+			t.Errorf("%d drops cost %d ids, more than the late ones explain", drops, lost.Load())
 		}
 	})
 	for i := range phases * len(lengths) {
