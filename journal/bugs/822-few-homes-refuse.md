@@ -16,3 +16,5 @@ Homes that mixed apart from the start never got a first count, and so never answ
 **A way out.** Prove an address and not a router: pass on only one at which a second peer has reached the same id.
 
 **Test.** `TestOpenMissingAnswer/822-few-homes` in `internal/lab/sim`, expected to fail.
+
+**On real gateways** a model testing the core found that launch too, as 2461: 4 of 15 new meshes of three homes gave no answer in 11 to 16 epochs. With the fix all 12 launches answered, by their fourth id. Eleven served 82 to 100% of the ids, and one 64%, which fails the finder's floor of 80%.
