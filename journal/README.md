@@ -22,6 +22,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [counting-before-the-first-count](counting-before-the-first-count.md) | How does a new mesh's minority know that it is one? |
 | [roll-before-a-word](roll-before-a-word.md) | How does a router without an answer learn who is missing? |
 | [doors](doors.md) | How do homes find a gateway that has moved? |
+| [whose-queue-and-whose-loss](whose-queue-and-whose-loss.md) | When should a router behind a queue back off, and when send more? |
 | [times-lived-twice](times-lived-twice.md) | How is a recording refused when the mesh's time goes back to it? |
 
 ## Correctness after `3d43e06`
