@@ -104,6 +104,7 @@ func (n *Node) onFindings(from wire.Peer, m *wire.Findings) {
 		return
 	}
 	for _, run := range n.agenda.OnFindings(&n.env, from.Addr, m, served) {
+		n.agenda.ReadUnder(run.ID, served.Result.Revision)
 		if listener, ok := n.host.(Listener); ok {
 			listener.Answered(run)
 		}

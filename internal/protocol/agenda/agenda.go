@@ -47,6 +47,8 @@ type Run[R any] struct {
 	shortenedAt time.Duration
 	// fitted is the last revision that the question was given or has made sense under, or nil.
 	fitted *mesh.Revision
+	// proven is set once that is known to have the question's units. Until then the router may be behind.
+	proven bool
 	// own is set on the router that it was given to, and settled once it has the one answer that it wants.
 	own, settled bool
 	links        []link
@@ -183,17 +185,16 @@ func (a *Agenda[R]) describe(e *env.Env, r *Run[R]) Run[R] {
 // Misfit says how a revision leaves the question without the meaning that it has had here, if it does.
 func (r *Run[R]) Misfit(revision *mesh.Revision) error {
 	q, err := query.Parse(r.Text, revision.Questions)
-	// One that began before the question is the one that it was asked under. Only the router that was asked can know otherwise.
-	if err != nil || r.fitted == nil || !r.own && meshtime.EpochID(revision.FromEpoch) <= min(r.First, r.origin) {
+	if err != nil || !r.proven {
 		return err
 	}
 	return q.MeansAsUnder(r.fitted.Questions)
 }
 
-// ReadUnder notes the revision that an operator saw on giving a question, unless it has been through a pass.
-func (a *Agenda[R]) ReadUnder(id uint32, shown *mesh.Revision) {
-	if r := a.find(id); r != nil && r.fitted == nil {
-		r.fitted = shown
+// ReadUnder notes the revision that an operator saw on giving a question, or that of its first answer.
+func (a *Agenda[R]) ReadUnder(id uint32, revision *mesh.Revision) {
+	if r := a.find(id); r != nil && !r.proven {
+		r.fitted, r.proven = revision, true
 	}
 }
 

@@ -147,24 +147,20 @@ func TestARevisionEndsAQuestionWhoseFilterItGivesAnotherUnit(t *testing.T) {
 		{"count where x < 20", mega, mega + "\nmax = 99", 3},
 		{"mean(x) where x is not missing", mega, kilo, 3},
 	} {
-		for _, how := range []string{"asked", "told", "told, and behind"} {
+		for _, how := range []string{"asked", "given an answer", "behind"} {
 			c := newChain(3)
-			r := c.routers[0]
+			r, want := c.routers[0], test.running
 			id, err := r.Start(&r.env, c.sign(t, test.text, time.Hour))
 			if c.run(epoch); how != "asked" {
 				r = c.routers[2]
 				r.EndVoid(&r.env, coming(&r.env), revision(1, test.before))
+			}
+			if how == "behind" {
+				want = 3
 			} else {
 				r.ReadUnder(id, revision(1, test.before))
 			}
-			after, want := revision(2, test.after), test.running
-			if how == "told" {
-				after.FromEpoch = int64(coming(&r.env)) + 1
-			} else if how != "asked" {
-				want = 3
-			}
-			c.run(epoch / 2)
-			r.EndVoid(&r.env, coming(&r.env), after)
+			r.EndVoid(&r.env, coming(&r.env), revision(2, test.after))
 			if c.run(2 * epoch); err != nil || c.running() != want {
 				t.Errorf("%+v, at a router that was %s: %d go on with it: %v", test, how, c.running(), err)
 			}
