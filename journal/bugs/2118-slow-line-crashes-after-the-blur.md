@@ -22,6 +22,9 @@ It takes a router that does not yet know its line to be lossy, as after a restar
 | 0.014 E and 45% loss: new, old | 22, 2 | 0 |
 | No delay and 55% loss | 0 | Not played |
 
+On real processes, four of 44 routers had a download of 0.014 E, began to lose 45%, and were killed 0.04 E after the end. `9c515681` served too low a count in 7 of 36 trials and refused 2; the fix none, and 9.
+An earlier pair of runs gave 2 and 1 of 30, but its relay was late by up to E/30, which is a blur.
+
 **What failed.**
 
 - Repeating the doubt only to a router's family, from a line that counts as queued. 26 of 4,800 stayed wrong.

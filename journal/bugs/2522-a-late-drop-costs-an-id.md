@@ -8,4 +8,4 @@ Status: open, against promise 6. It came with the fix of [732](732-one-way-site-
 
 **Tried.** Waiting in place of refusing, which did not mend 732. Taking off the missing those that have come back and been judged out was not built; it would save only the drops that are over by the pass.
 
-**Test.** That test's limit is now an expected failure. It still fails if the drops cost over 16, which is the old limit and one id for each that is late.
+**Test.** That test's limit is now an expected failure. It still holds the ten early drops to the old rate, and fails if all cost over 16, which is the old limit and one id for each that is late.

@@ -49,8 +49,9 @@ Forty real processes at a 6 s epoch, each stopped by signals about 1.2 times an 
 | `9c515681` | 16 | 19 |
 | Only if over half of the mixers have stalled | 8 | 25 |
 | Over a fifth, and the rule for promised records | 1 | 40 |
+| The same on the final protocol | 1 | 41 |
 
-Those that stall longest do not mix, which is the likely reason that half was too high. The one id that was still low was not traced.
+Those that stall longest do not mix, which is the likely reason that half was too high. The ids that were still low were not traced; the last came just after the stalls began.
 Busy loops did not show the bug this time: with one a core nothing stalled at that epoch, and with more, or in bursts, `9c515681` refused most ids and served none too low.
 
 **What failed.** Letting a large count miss 1%, and then 2%, which kept `squeezed-hand-in` to one lost id. That let the first symptom back: a count of 1,187 for 1,199, whose missing routers had each followed another winner in one slot of the squeeze. The allowance is deleted.

@@ -49,10 +49,13 @@ func TestABuildingThatDropsBrieflySeldomCostsAnID(t *testing.T) {
 	t.Parallel()
 	const phases = 5
 	lengths := [...]float64{0.11, 0.17, 0.23, 0.3}
-	var lost atomic.Int32
+	var lost, lostEarly atomic.Int32
 	t.Cleanup(func() {
 		drops := int32(phases * len(lengths))
 		testenv.KnownBug(t, 2522, errorIf(3*lost.Load() > drops, "%d drops cost %d ids", drops, lost.Load()))
+		if 3*lostEarly.Load() > drops/2 {
+			t.Errorf("the %d early drops cost %d ids", drops/2, lostEarly.Load())
+		}
 		if 3*(lost.Load()-drops/2) > drops {
 			t.Errorf("%d drops cost %d ids, more than the late ones explain", drops, lost.Load())
 		}
@@ -63,7 +66,9 @@ func TestABuildingThatDropsBrieflySeldomCostsAnID(t *testing.T) {
 			t.Parallel()
 			ids := dropABuilding(t, at, length)
 			t.Log(ids, "lost")
-			lost.Add(ids)
+			if lost.Add(ids); 2*i < phases*len(lengths) {
+				lostEarly.Add(ids)
+			}
 		})
 	}
 }
