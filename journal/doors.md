@@ -25,3 +25,5 @@ A move there changes the port and keeps the address. So the port that a process 
 ## Cost
 
 With the other mends of the same days, 200 routers on the real day send 799 B/s for 734, and 2,000 send 199 either way. Both answer over 99.9%. Those are eight and four seeds from 250100, at a 48 s epoch.
+
+Loopback addresses have no door, since another port there is a relay's and not a gateway's. See the end of [2381](bugs/2381-homes-lose-each-other-after-a-move.md).

@@ -65,23 +65,23 @@ func (h *home) missingDisk() string {
 	if h.host == (hostView{}) {
 		process = "self"
 	}
-	for _, point := range optionalMounts() {
-		if point = filepath.Clean(point); isWithin(h.place, point) && !isWithin(sourceOf(process, h.place).point, point) {
+	for _, named := range declaredMounts() {
+		if point, err := filepath.EvalSymlinks(named); err == nil && isWithin(h.place, point) && !isWithin(sourceOf(process, h.place).point, point) {
 			return point
 		}
 	}
 	return ""
 }
 
-// optionalMounts lists the places of the disks that the machine boots without if they fail. A file that is not there names none.
-func optionalMounts() (points []string) {
+// declaredMounts lists the places at which the machine is set up to have disks. A file that is not there names none.
+func declaredMounts() (points []string) {
 	table, _ := os.ReadFile("/etc/fstab")
 	for line := range strings.Lines(string(table)) {
-		if columns := strings.Fields(line); len(columns) >= 4 && columns[0][0] != '#' && slices.Contains(strings.Split(columns[3], ","), "nofail") {
+		if columns := strings.Fields(line); len(columns) >= 2 && columns[0][0] != '#' {
 			points = append(points, unescaped(columns[1]))
 		}
 	}
-	enabled, _ := filepath.Glob("/etc/systemd/system/*.wants/*.mount")
+	enabled, _ := filepath.Glob("/etc/systemd/system/*/*.mount")
 	for _, path := range enabled {
 		unit, _ := os.ReadFile(path)
 		for line := range strings.Lines(string(unit)) {

@@ -1,4 +1,4 @@
-# 2580: a router that booted without its data disk shared withheld values
+# 2580, 2662: a router that booted without its data disk shared withheld values
 
 Status: fixed for a disk in `/etc/fstab` or an enabled mount unit. Open for any other.
 
@@ -6,8 +6,10 @@ Status: fixed for a disk in `/etc/fstab` or an enabled mount unit. Open for any 
 
 **Cause.** A folder without settings passed for one whose member withholds nothing.
 
-**Fix.** If `/etc/fstab` has a `nofail` disk, or an enabled mount unit has one, at or above the folder and that is not mounted, absent settings count as lost. The router withholds everything and its status says why, until the disk comes. Without `nofail` the machine does not boot.
+**Fix.** If `/etc/fstab` has a disk, or an enabled mount unit has one, at or above the folder and that is not mounted, absent settings count as lost. The router withholds everything and its status says why, until the disk comes.
 Making the feeder's unit require the mount would miss `--record`, and would leave the feeder stopped after a late mount.
+
+**2662.** The first fix read only lines with `nofail`, and units under `*.wants`, and followed no link. A model testing it booted past each of the three. Those conditions are deleted, and links are followed.
 
 **Test.** `TestANodeThatBootsWithoutItsDataDiskSharesNothing` in `internal/daemon/durability`.
 

@@ -148,11 +148,14 @@ umount 'usb stick'; start
 rm /etc/fstab; mkdir -p /etc/systemd/system/local-fs.target.wants; cd /etc/systemd/system
 printf '[Mount]\nWhere = %s\n' "$OLDPWD/usb stick" >stick.mount; cd - >/dev/null; start
 ln -s ../stick.mount /etc/systemd/system/local-fs.target.wants/; start
+mv /etc/systemd/system/local-fs.target.wants /etc/systemd/system/local-fs.target.requires; start
+rm -r /etc/systemd; ln -s 'usb stick' link; echo "LABEL=data $PWD/link ext4 _netdev" >/etc/fstab; start
+mount --bind disk link; start
 `
 
 func TestANodeThatBootsWithoutItsDataDiskSharesNothing(t *testing.T) {
 	t.Parallel()
-	if got, want := asMachine(t, bootWithoutDisk+declaredDisks), "shares withholds shares withholds shares withholds"; got != want {
+	if got, want := asMachine(t, bootWithoutDisk+declaredDisks), "shares withholds shares withholds shares withholds withholds withholds shares"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
