@@ -66,4 +66,6 @@ At first the rule held at any size and epoch. Then 600 routers at 48 s served af
 Among 1,000 at four minutes, two seeds answered every id with the rule and without. The limit of size stays because no larger mesh was played on uneven lines, where the slow pace leaves no time for further attempts.
 Slowing only the roll call, and not the mixing, might lift them. It was not tried.
 
+**On real processes,** one run of 600 on three cores with `turn = 1` and a 120 s epoch answered all three ids, and none wrongly. The code before was not played there, so that shows no gain.
+
 **Test.** `TestAllMixOnSharedMachines` holds all 24 seeds to 97%, which was the expected failure. `TestOpenBusyMachinesAnswerNearlyAll/48-` now has an epoch of 110 s, at which its first seed answers nothing.
