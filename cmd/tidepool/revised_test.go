@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -181,9 +182,39 @@ func TestARouterThatIsOffWhileAFirstUnitOvertakesARevisionKeepsItsNumber(t *test
 	routers[2].awaitStatus("fetched the revision", func(s tidepool.Status) bool { return s.Revision.Newest == 2 })
 	routers[2].change("revision", "submit", waiting) // so that it is on disk
 	absent := routers[2].crash()
-	revise("[fields.down]", "[fields.down]\nunit = 'MB/s'", "--in", epoch.String(), "--number", "7")
-	first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == 7 })
-	awaitNumbers(t, m.start(absent), 7)
+	revise("[fields.down]", "[fields.down]\nunit = 'MB/s'", "--in", epoch.String())
+	first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == 3 })
+	awaitNumbers(t, m.start(absent), 3)
+}
+
+func TestARouterThatIsOffForTwoUnitsThatWereSignedAheadTakesNeither(t *testing.T) {
+	t.Parallel()
+	m, routers := meshWithANumber(t)
+	first, absent := routers[0], routers[2].crash()
+	for i, signed := range []string{signUnit(m, first, "ms", "--in", epoch.String()), signUnit(m, first, "s", "--in", (4 * epoch).String(), "--number", "3")} {
+		first.change("revision", "submit", m.write("signed", signed))
+		first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return int(a.Revision) == 2+i })
+	}
+	back := m.start(absent)
+	back.awaitProblem("value_missing")
+	contains(t, back.query("status"), "its unit is not known, and the field's is s")
+}
+
+// signUnit signs the newest questions with a unit for the field of meshWithANumber.
+func signUnit(m *testMesh, r *router, unit string, flags ...string) string {
+	field := regexp.MustCompile(`\[fields\.down\]\n(?:[^\[\n].*\n)*`)
+	draft := field.ReplaceAllString(r.query("revision", "show"), "[fields.down]\ntype = 'number'\nunit = '"+unit+"'\n")
+	return r.query(append([]string{"revision", "sign", m.write("new.toml", draft)}, flags...)...)
+}
+
+func TestAFirstUnitThatOvertakesTwoOthersLeavesTheNumbersCounting(t *testing.T) {
+	t.Parallel()
+	m, routers := meshWithANumber(t)
+	first := routers[0]
+	for _, next := range [][2]string{{"us", "1h"}, {"s", "2h"}, {"ms", (3 * epoch).String()}} {
+		first.change("revision", "submit", m.write("signed", signUnit(m, first, next[0], "--in", next[1])))
+	}
+	awaitNumbers(t, first, 4)
 }
 
 // No answer comes before the revision, which is long overdue.

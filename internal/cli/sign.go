@@ -130,7 +130,6 @@ func (s *schedule) completeFromNode(ctx context.Context, client *tidepool.Client
 	}
 	s.lineage, s.follows = status.Revision.Lineage, &newest.Number
 	s.complete(status.MeshTime, file.Epoch)
-	s.lineage = mesh.Skipping(s.lineage, newest.Number, s.number)
 	return newest, nil
 }
 

@@ -37,6 +37,11 @@ func (u *units) keptUp(until protocol.EpochID) bool {
 	return u.abreast != 0 && u.abreast <= until+1 && until-u.abreast <= refusedIDs
 }
 
+// wentStraightTo reports whether most of the mesh has answered under asOf and, in the very next epoch, under a revision. That leaves no epoch for another.
+func (u *units) wentStraightTo(r *mesh.Revision, answer *protocol.Result) bool {
+	return answer != nil && answer.Epoch == u.abreast+1 && answer.Revision.Digest == r.Digest && ofMost(answer)
+}
+
 // resumeUnits holds a member's record to the questions that it stopped under, before a peer can bring others. The caller holds mu.
 func (d *Daemon) resumeUnits(now protocol.Instant) {
 	status, record := d.node.Status(now), d.record
@@ -51,7 +56,7 @@ func (d *Daemon) resumeUnits(now protocol.Instant) {
 		case before.Number > 0 || r.Number == 1:
 			record = record.WithUnitsIfSetBefore(d.beginningOf(r), before.Questions)
 		default: // the mesh file's questions stay on the shelf however many revisions have followed
-			record = record.DoubtingIfSetBefore(d.beginningOf(r), before.Questions, r.Questions)
+			record = record.DoubtingIfSetBefore(d.beginningOf(r), before, r)
 		}
 		d.units.asOf = r
 	}
@@ -113,7 +118,9 @@ func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
 		r, u.asOf = d.firstUnits(r, u.joinedUnder, now), u.joinedUnder
 	}
 	if u.asOf != nil && d.node.AnsweredUnder(status.Active) {
-		r = r.Skipping(u.asOf, status.Active, u.later, u.keptUp(protocol.EndedBy(d.node.MeshTime(now), d.cfg.Mesh.Epoch)))
+		if !u.wentStraightTo(status.Active, answer) {
+			r = r.Skipping(u.asOf, status.Active, u.later, u.keptUp(protocol.EndedBy(d.node.MeshTime(now), d.cfg.Mesh.Epoch)))
+		}
 		r, u.asOf = r.WithUnits(status.Active.Questions, status.Newest.Questions), status.Active
 	}
 	if u.note(d.node.Revisions()); answer != nil && u.asOf != nil && answer.Revision.Digest == u.asOf.Digest && ofMost(answer) {

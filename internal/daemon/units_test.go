@@ -119,3 +119,25 @@ func TestOpenARouterThatIsBrieflyAwayTakesNoSecondUnitForTheFirst(t *testing.T) 
 		testenv.KnownBug(t, 2160, failure)
 	})
 }
+
+// Revision 3 has inherited the note that revision 2 replaces a unit, though neither that nor revision 1 was ever in force.
+func TestOpenAFirstUnitThatOvertakesTwoOthersCountsAfterARefusedEpoch(t *testing.T) {
+	file, second := inKilobits(t, "", 2, true)
+	file.Epoch = time.Hour
+	started(t, file, t.TempDir(), func(d *Daemon) {
+		if _, err := d.PutRecord([]byte(`{"x": 20}`)); err != nil {
+			t.Fatal(err)
+		}
+		now, third := d.enter(), *second
+		third.Number, d.units.asOf, d.units.abreast = 3, file.Revision, protocol.EndedBy(d.node.MeshTime(now), file.Epoch)-2
+		d.node = protocol.New(protocol.Config{
+			ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, &third}, Saved: protocol.Saved{Begun: []uint64{third.Digest}},
+		}, host{d}, now)
+		d.exit(now)
+		var failure error
+		if d.saveAges(third.Questions, false); !counts(d, third.Questions) {
+			failure = errors.New("20 is missing under the first unit")
+		}
+		testenv.KnownBug(t, 2664, failure)
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestTheNumbersOfAnEarlierReleaseGetTheirUnitsOnDisk(t *testing.T) {
@@ -52,32 +53,60 @@ func TestANumberOfAnEarlyReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
 	}
 }
 
-// Release b1624841 has answered under the revision, and counted the old number in the new unit.
-func TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
-	file, first := changingUnit(t, "Mbit/s", "kbit/s")
-	key := mesh.NewSigningKey()
+// countsAfterUpgrade reports whether a number counts that release b1624841 took some time after a revision began, having answered under that.
+func countsAfterUpgrade(t *testing.T, file mesh.File, revision *mesh.Revision, after time.Duration) (counted bool) {
+	t.Helper()
+	dir := t.TempDir()
+	started(t, file, dir, func(d *Daemon) {
+		record, err := revision.Questions.ParseRecord([]byte(`{"x": 20}`), d.beginningOf(revision).Add(after))
+		state := saving.State{Mesh: file.Identity()}
+		state.Memory.Epoch, state.Memory.Count = 1, 4
+		held := shelved{Documents: []string{string(revision.Document)}, Begun: []uint64{revision.Digest}}
+		if err := errors.Join(err, d.store.Save(store.Record, mesh.StoredRecord(record)), d.store.Save(store.State, state), d.store.Save(store.Revisions, held)); err != nil {
+			t.Fatal(err)
+		}
+	})
+	started(t, file, dir, func(d *Daemon) { counted = counts(d, revision.Questions) })
+	return counted
+}
+
+// inKilobits returns a mesh whose file gives x some unit, and a revision that has kbit/s and may note that it replaces Mbit/s.
+func inKilobits(t *testing.T, fileUnit string, number uint32, noted bool) (mesh.File, *mesh.Revision) {
+	t.Helper()
+	file, kilo := changingUnit(t, fileUnit, "kbit/s")
+	key, lineage := mesh.NewSigningKey(), ""
+	if _, mega := changingUnit(t, "", "Mbit/s"); noted {
+		lineage = mesh.Replacing("", mega.Questions, kilo.Questions, uint64(number))
+	}
 	file.Signers = append(file.Signers, key.Signer())
-	third, err := file.Sign(key, 3, first.FromEpoch, first.Questions)
+	revision, err := file.SignAfter(lineage, key, number, kilo.FromEpoch, kilo.Questions)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, revision := range []*mesh.Revision{first, third} {
-		for _, after := range []time.Duration{-time.Second, time.Second} {
-			dir := t.TempDir()
-			started(t, file, dir, func(d *Daemon) {
-				record, err := file.Revision.Questions.ParseRecord([]byte(`{"x": 20}`), d.beginningOf(revision).Add(after))
-				state := saving.State{Mesh: file.Identity()}
-				state.Memory.Epoch, state.Memory.Count = 1, 4
-				held := shelved{Documents: []string{string(revision.Document)}, Begun: []uint64{revision.Digest}}
-				if err := errors.Join(err, d.store.Save(store.Record, mesh.StoredRecord(record)), d.store.Save(store.State, state), d.store.Save(store.Revisions, held)); err != nil {
-					t.Fatal(err)
-				}
-			})
-			started(t, file, dir, func(d *Daemon) {
-				if counts(d, revision.Questions) != (after > 0) {
-					t.Errorf("set %v after revision %d, the record is %+v", after, revision.Number, d.Record())
-				}
-			})
+	return file, revision
+}
+
+func TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
+	for _, c := range []struct {
+		fileUnit           string
+		number             uint32
+		noted, olderCounts bool
+	}{
+		{"Mbit/s", 1, false, false}, {"Mbit/s", 3, false, false}, {"", 1, false, true}, {"", 2, false, false},
+		{"kbit/s", 2, true, false}, {"kbit/s", 1, false, true},
+	} {
+		file, revision := inKilobits(t, c.fileUnit, c.number, c.noted)
+		if older, newer := countsAfterUpgrade(t, file, revision, -time.Second), countsAfterUpgrade(t, file, revision, time.Second); older != c.olderCounts || !newer {
+			t.Errorf("%+v: it counts if set before the revision: %v, after it: %v", c, older, newer)
 		}
 	}
+}
+
+// The number was set under revision 1, in Mbit/s. An earlier release signed revision 2, which goes back to the mesh file's unit.
+func TestOpenANumberOfTheLastReleaseTakesNoUnitThatWasRestoredWithoutANote(t *testing.T) {
+	var failure error
+	if file, revision := inKilobits(t, "kbit/s", 2, false); countsAfterUpgrade(t, file, revision, -time.Second) {
+		failure = errors.New("20 Mbit/s counts as 20 kbit/s")
+	}
+	testenv.KnownBug(t, 2660, failure)
 }

@@ -18,17 +18,6 @@ const (
 	maxLineage    = 40
 )
 
-// skipsFormat is the word for some numbers that no revision had, by the node that the signer asked.
-const skipsFormat = "skips=%d-%d"
-
-// Skipping adds to a lineage that the revision with a number follows a node's newest, if there are numbers between the two.
-func Skipping(lineage string, newest uint32, number uint64) string {
-	if first := uint64(newest) + 1; number > first {
-		return strings.TrimSpace(fmt.Sprintf(skipsFormat, first, number-1) + " " + lineage)
-	}
-	return lineage
-}
-
 // replacedPrefix begins the word for a field whose unit was replaced. The number of the revision that did so follows.
 func replacedPrefix(field string) string {
 	return fmt.Sprintf("unit=%08x@", crc32.ChecksumIEEE([]byte(field)))
@@ -99,20 +88,11 @@ func (r *Revision) Overlooks(other *Revision) bool {
 func (r *Revision) since(earlier *Revision, held []*Revision) (between []*Revision, known bool) {
 	words := strings.Fields(LineageIn(r.Document))
 	for number := uint64(earlier.Number) + 1; number < uint64(r.Number); number++ {
-		var first, last uint64
-		skipped := slices.ContainsFunc(words, func(word string) bool {
-			_, err := fmt.Sscanf(word, skipsFormat, &first, &last)
-			return err == nil && first <= number && number <= last && last < uint64(r.Number)
-		})
 		i := slices.IndexFunc(held, func(h *Revision) bool { return uint64(h.Number) == number && slices.Contains(words, h.word()) })
-		switch {
-		case i >= 0:
-			between = append(between, held[i])
-		case skipped:
-			number = last
-		default: // a lineage tells what a text was made from, and others may have been in force
+		if i < 0 { // a lineage tells what a text was made from, and others may have been in force
 			return nil, false
 		}
+		between = append(between, held[i])
 	}
 	return between, true
 }

@@ -48,12 +48,17 @@ func (r Record) JoiningUnder(file, found *Revision, age, uptime time.Duration) R
 		if e.unit != "" || e.inBootOfWrite() && e.carried(uptime).Proved <= age {
 			return
 		}
-		was, is := file.Questions.fieldOf(e), found.Questions.fieldOf(e)
-		if found.Number > 1 && is != nil && (was.In() != is.In() || found.replacesUnit(e.name, 1)) {
+		if found.mayHaveChangedUnit(e.name, file) {
 			e.unit = unknownUnit
 		}
-		e.takeUnit(was)
+		e.takeUnit(file.Questions.fieldOf(e))
 	})
+}
+
+// mayHaveChangedUnit reports whether there are signs that the revisions between the mesh file and r gave a field another unit than either does.
+func (r *Revision) mayHaveChangedUnit(field string, file *Revision) bool {
+	is := r.Questions.Field(field)
+	return r.Number > 1 && is != nil && (file.Questions.Field(field).In() != is.In() || r.replacesUnit(field, 1))
 }
 
 // WithUnitsIfSetBefore is WithUnits for the values whose dates do not show them to be from a given time or later.
@@ -89,10 +94,10 @@ func (e *entry) takeUnit(f *Field) {
 // unknownUnit is that of a number whose field may have had a unit that the router never saw.
 const unknownUnit Unit = "not known"
 
-// DoubtingIfSetBefore gives no known unit to the numbers from before a time, if their field has changed its unit in some revision up to then.
-func (r Record) DoubtingIfSetBefore(at time.Time, first, last *Questions) Record {
+// DoubtingIfSetBefore gives no known unit to the numbers from before a time, if their field may have changed its unit in some revision up to then.
+func (r Record) DoubtingIfSetBefore(at time.Time, file, last *Revision) Record {
 	return r.edited(func(e *entry) {
-		if was := first.fieldOf(e).In(); e.unit == "" && !e.bare && e.setAt < at.UnixMilli() && was != "" && was != last.fieldOf(e).In() && last.fieldOf(e) != nil {
+		if e.unit == "" && !e.bare && e.setAt < at.UnixMilli() && last.mayHaveChangedUnit(e.name, file) {
 			e.unit = unknownUnit
 		}
 	})

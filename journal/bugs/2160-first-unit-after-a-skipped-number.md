@@ -11,7 +11,7 @@ Status: fixed, but for the wrong figure under *What is left*. It came with the f
 **Fix.** Either of two things shows that the unit is the first.
 
 - The router has been answering on a side of over half, until six ids ago or later. A revision that it has not seen in force was then never the mesh's.
-- Each number between the two is of a revision that the router has held and that names no other unit, or [was skipped](2482-kept-draft-hides-a-revision.md).
+- Each number between the two is of a revision that the router has held and that names no other unit. A lineage alone [does not show it](2482-kept-draft-hides-a-revision.md).
 
 **Tests.** `TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother` in `mesh`. On real processes, `TestAFirstUnitUnderASkippedNumberLeavesTheNumbersCounting`, `TestAFirstUnitThatComesLateWithNoLineageLeavesTheNumbersCounting` and `TestARouterThatIsOffWhileAFirstUnitOvertakesARevisionKeepsItsNumber`.
 

@@ -6,8 +6,8 @@ Status: fixed. It came with the second fix of [2160](2160-first-unit-after-a-ski
 
 **Cause.** A lineage was taken to list every revision that had been in force. It tells only what the text was made from.
 
-**Fix.** Each number between must be that of a revision which the router has held, or one that the signer's node has shown to be skipped. `sign` notes those in the lineage.
+**Fix.** Each number between must be that of a revision which the router has held. At first `sign` could also vouch that a number was skipped, which caused [2661](2661-a-skipped-number-was-used.md).
 
 **Test.** `TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother` in `mesh`. The finder's script passes on real processes.
 
-**Cost.** A router that is away while a first unit comes under a skipped number, signed without a node, must have that number set again.
+**Cost.** A router that is away while a first unit comes under a skipped number must have that number set again.

@@ -1,0 +1,17 @@
+# 2661: a lineage vouched that a number was skipped, though a revision had it
+
+Status: fixed. It came with the fix of [2482](2482-kept-draft-hides-a-revision.md), and was in no release.
+
+**Found by** a model testing the last fixes, on real processes. Revisions 1 (ms) and 2 (s) were both signed at a node before either was submitted. A router that was off for both served 25 ms as 25 s.
+
+**Cause.** `sign` took a number that its node had not seen for one that no revision had, and wrote `skips=` into the lineage.
+
+**Fix.** That word is neither written nor read. No signer can know what else has been signed.
+
+**Tests.** `TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother` in `mesh`, and `TestARouterThatIsOffForTwoUnitsThatWereSignedAheadTakesNeither` on real processes. The finder's script passes.
+
+**Changed tests.** The former wanted a number to count on the strength of `skips=`, and now wants it missing. `TestARouterThatIsOffWhileAFirstUnitOvertakesARevisionKeepsItsNumber` no longer skips numbers, since its router then saw just what the finder's did.
+
+**Cost.** A router that is away while a first unit comes under a skipped number must have that number set again, as its status says.
+
+**Nearby.** A revision that is signed ahead has no note of the unit that it replaces, so [2160](2160-first-unit-after-a-skipped-number.md) and [2480](2480-first-record-takes-a-later-unit.md) are open for it. By reading, the same goes for one that overtakes a waiting revision: `sign` then notes no unit, not even the one in force.
