@@ -6,4 +6,4 @@ Status: open, not tried. A side says `whole` falsely. It is what is left of [240
 
 **Cause,** by reading. Unless a label began with the boot, `aged` shortens the gap only by as much as the clock was behind the disk. Shortening it further would worsen [2641](2641-old-step-back-stops-a-resumed-label.md).
 
-**Test.** None.
+**Test.** `TestOpenAFallOnStaleClocksOutlastsABootWithRightOnes` in `labeltest` is the expected failure.

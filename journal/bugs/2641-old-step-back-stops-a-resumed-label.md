@@ -6,4 +6,4 @@ Status: open, not tried. It errs toward `partition`, and is what is left of [246
 
 **Cause,** by reading. `Ahead` stays for good after one step back, so `aged` ignores the gap for every later label that begins at a boot.
 
-**Test.** None.
+**Test.** `TestOpenADayWithoutPowerEndsAFallThatBeganAtABootThoughTheClocksWereOnceSetBack` in `labeltest` is the expected failure.
