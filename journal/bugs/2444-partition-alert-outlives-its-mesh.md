@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** The case of a router that has moved, in `monitoring/alerts_test.yml`.
 
-**Cost.** None.
+**Cost.** None. The alert still lasts for the ten minutes in which the rule holds a router to be present.
