@@ -1,6 +1,6 @@
 # 011: routers that join just before a cut count only themselves
 
-Status: fixed. What is left: such a router has no answer until the cut heals.
+Status: the wrong count is fixed. Open: such a router has no answer until the cut heals.
 
 **Found by** a model tracing the swarm ([addresses](../addresses.md)).
 
@@ -26,3 +26,5 @@ On real processes, three joiners of a mesh of six were cut off after their first
 **Left.** Freshness is not on the disk, so a joiner that restarts behind the cut counts itself, as in [bug 12](012-only-dead-contacts.md).
 
 **Tests.** `TestCase/joiners-just-before-a-cut`, and `TestAJoinerIsOrphanedUnlessAMemberHasAnsweredItLateEnough`.
+
+**What is left** shows in `TestOpenRefusalsAfterAFault/11-` in `internal/lab/sim`, expected to fail.

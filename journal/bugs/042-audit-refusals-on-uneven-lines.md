@@ -1,6 +1,6 @@
 # 042: the audit's `real-day` and `large-cuts` refuse calm figures
 
-Status: fixed in the simulator; the audit's `large-cuts` was not run again. What is left: seeds 1 and 29 of its test's scenario still refuse calm ids, which was not traced.
+Status: fixed in the simulator. One run in 16 of its scenario still refuses a calm id; that was not traced, and is counted under [41](041-ordinary-day-refusals.md).
 
 **Found by** a model running the audit ([audit](../audit.md)): 645 and 1,558 calm answers under seed 90417733.
 

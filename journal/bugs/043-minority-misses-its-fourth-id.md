@@ -1,6 +1,6 @@
 # 043: a minority missed its fourth id if most of it failed just before
 
-Status: fixed. What is left: a minority sometimes still misses that id.
+Status: fixed. The fourth ids that a minority still misses are counted under [55](055-swarm-refusals.md).
 
 **Found by** a model running the audit's `moves` ([fourth-id-on-real-processes](../fourth-id-on-real-processes.md)), and in a second form by one running `blackouts`.
 

@@ -1,6 +1,6 @@
 # 2315: the demo refuses ids on a busy machine
 
-Status: open, not traced.
+Status: counted under [44](044-refusals-on-a-busy-machine.md), the refusals of a busy machine. It was not traced by itself.
 
 **Found by** a model [trying the README](../last-check.md#at-6bc4af18).
 

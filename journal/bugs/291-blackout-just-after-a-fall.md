@@ -1,6 +1,6 @@
 # 291: one blackout costs a small mesh up to three answers if it has just lost many routers
 
-Status: fixed.
+Status: narrowed. In 3 of 100 runs of `sole-mixer-blacked-out` a calm id is still refused.
 
 **Found by** a model tracing [290](290-old-loss-taken-for-fresh.md).
 
@@ -25,3 +25,5 @@ Status: fixed.
 It fell to 75% when last words began to be repeated, since the rule at first covered only hand-ins.
 
 **Left.** A judge that was no link of the router still doubts it. **Cost.** No packet; 16 bytes of memory for each silent link and slot.
+
+**What is left** shows in `TestOpenRefusalsAfterAFault/291-` in `internal/lab/sim`, expected to fail.

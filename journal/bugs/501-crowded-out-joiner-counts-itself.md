@@ -1,6 +1,6 @@
 # 501: a joiner that a crowd kept out counted only itself
 
-Status: fixed. What is left: such a router has no answer until it meets the mesh again.
+Status: fixed. That such a joiner has no answer while it is cut off is [bug 11](011-joiners-count-only-themselves.md).
 
 **Found by** CI, in seed 1 of `crowd-joins-at-once` at `59a2188`: one router served 1 for 620.
 

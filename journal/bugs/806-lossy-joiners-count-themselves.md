@@ -1,6 +1,6 @@
 # 806: joiners that lose the mesh amid heavy loss each count only themselves
 
-Status: fixed. What is left: on a lossy line a joiner that is cut off within a whole epoch has no answer until the cut heals.
+Status: the wrong count is fixed. Open: on a lossy line a joiner that is cut off within a whole epoch has no answer until the cut heals.
 
 **Found by** a model running the swarm on `612102d`, as `swarm:6262000903`. It is not bug 12, as was guessed.
 
@@ -11,3 +11,5 @@ Status: fixed. What is left: on a lossy line a joiner that is cut off within a w
 **Test.** `TestCase/joiners-amid-loss-lose-the-rest`, of whose 20 seeds 6 were wrong. It was not played on real processes.
 
 **Cost.** A joiner on a lossy line that is cut off within its first epoch refuses until it meets the mesh again.
+
+**What is left** shows in `TestOpenRefusalsAfterAFault/806-` in `internal/lab/sim`, expected to fail.

@@ -1,6 +1,6 @@
 # 890: a joiner took its peers' NAT for loss, and refused for good
 
-Status: fixed. What is left: some runs of the swarm still recover slowly ([55](055-swarm-refusals.md)).
+Status: fixed. The refusals that remain in its scenario are [bug 891](891-own-hints-stop-all-mixing.md).
 
 **Found by** `TestRace/joiners-outlive-the-open`. The fix of [806](806-lossy-joiners-count-themselves.md) had taken its runs without an answer from 6 to 22 of 400.
 

@@ -1,6 +1,6 @@
 # 891: a router's own hints kept a remnant from mixing
 
-Status: narrowed; what is left is among the refusals of bug 54.
+Status: narrowed. In 3 of 100 runs a side still refuses an id two epochs after its open routers failed.
 
 **Found by** `TestRace/joiners-outlive-the-open`, at seed 12.
 
@@ -11,3 +11,5 @@ Status: narrowed; what is left is among the refusals of bug 54.
 **Left.** It tries again afterwards, and loses that id. The cause is that a hint names an address and no router; an id would add bytes to every beat.
 
 **Test.** The same. It was not played on real processes.
+
+**What is left** shows in `TestOpenRefusalsAfterAFault/891-` in `internal/lab/sim`, expected to fail.
