@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"tidepool.example/tidepool/internal/envelope"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
@@ -22,7 +21,7 @@ const firstReread = 10 * time.Millisecond
 // a record that is not its own or a withheld value, accept a retired key, ask withdrawn questions, or take itself for the whole mesh.
 // See canGoOn for a file that stays unreadable.
 type folder struct {
-	keys        envelope.Keyring
+	keys        savedRing
 	keysFound   store.Found
 	state       saving.State
 	stateFound  store.Found
@@ -72,7 +71,7 @@ func (d *Daemon) standBy() {
 // begin starts the node from what its disk held.
 func (d *Daemon) begin(f folder) error {
 	file := d.cfg.Mesh
-	keys, err := d.startingKeys(f.keys, f.keysFound)
+	keys, err := d.startingKeys(f.keys.Keyring, f.keysFound)
 	if err != nil {
 		return err
 	}
@@ -114,6 +113,7 @@ func (d *Daemon) begin(f folder) error {
 	d.keys, d.seeds, d.record, d.privacy = keys, contacts, record, f.privacy
 	d.conflicts, d.lastHeld = lost, revisions
 	d.wire.box.SetKeys(keys.Keys)
+	d.wire.muted = f.keys.undecided
 	d.node = protocol.New(protocol.Config{
 		ID:           d.wire.box.ID(),
 		Epoch:        file.Epoch,

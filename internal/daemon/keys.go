@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tidepool.example/tidepool"
@@ -13,9 +14,20 @@ import (
 	"tidepool.example/tidepool/internal/store"
 )
 
+// savedRing is what the folder says of the keys.
+type savedRing struct {
+	envelope.Keyring
+	// undecided is set if an earlier release may have run with the mesh file's key, and may as well have left that by a step.
+	// Either key may then be one that was given up, so the router uses neither until a step says which.
+	undecided bool
+}
+
+const undecidedAdvice = "the mesh file names key %s and the key steps put %s in use, and the release before did not note which came last. " +
+	"This router stays out of the mesh until you run `tidepool key use` for the right one, or `tidepool key retire` for the other"
+
 // readKeys returns the saved ring, which is Absent until the first key step. Each confirmed step is in both
 // of its copies, so either serves. Nobody else can tell the router which keys it has retired.
-func readKeys(s *store.Store, file *mesh.File) (envelope.Keyring, store.Found) {
+func readKeys(s *store.Store, file *mesh.File) (savedRing, store.Found) {
 	saved, found := store.Load[earlierRing](s, store.Keys)
 	if first := found; first == store.Damaged || first == store.Absent {
 		if saved, found = store.Load[earlierRing](s, store.SpareKeys); found == store.Absent {
@@ -53,9 +65,9 @@ func (d *Daemon) startingKeys(saved envelope.Keyring, found store.Found) (envelo
 }
 
 // keepKeys mends whichever copy of the saved ring is damaged, missing or behind.
-func (d *Daemon) keepKeys(saved envelope.Keyring) {
-	if len(saved.Keys) > 0 {
-		d.store.Keep(store.Keys, saved)
+func (d *Daemon) keepKeys(saved savedRing) {
+	if len(saved.Keys) > 0 && !saved.undecided {
+		d.store.Keep(store.Keys, saved.Keyring)
 	}
 }
 
@@ -67,6 +79,9 @@ func (d *Daemon) ChangeKey(step tidepool.KeyStep, text string) error {
 	}
 	defer d.changing.Unlock()
 	ring, err := afterStep(d.keys, step, text)
+	if err == nil && d.wire.muted && step != tidepool.KeyUse && slices.Contains(ring.Keys, d.cfg.Mesh.Key) {
+		err = fmt.Errorf(undecidedAdvice, d.cfg.Mesh.Key, d.keys.Keys[0])
+	}
 	if err != nil {
 		return api.Invalid(err)
 	}
@@ -74,7 +89,7 @@ func (d *Daemon) ChangeKey(step tidepool.KeyStep, text string) error {
 		return err
 	}
 	d.mu.Lock()
-	d.keys = ring
+	d.keys, d.wire.muted = ring, false
 	d.wire.box.SetKeys(ring.Keys)
 	d.mu.Unlock()
 	d.cfg.Log.Info("keys changed", "step", step, "in_use", ring.Keys[0].String(), "installed", len(ring.Keys))
@@ -106,7 +121,8 @@ func SettleKeys(dir string, file *mesh.File, byFile bool) (ring envelope.Keyring
 		return ring, err
 	}
 	defer s.Close()
-	ring, found := readKeys(s, file)
+	saved, found := readKeys(s, file)
+	ring = saved.Keyring
 	switch {
 	case found == store.Unread:
 		return ring, cmp.Or(s.ReadError(store.Keys), s.ReadError(store.SpareKeys), s.ReadError(store.State))

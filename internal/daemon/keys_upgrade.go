@@ -18,16 +18,18 @@ type earlierRing struct {
 
 // upgraded is the ring that the release ran with: the mesh file's keys, if the folder shows that a start has gone by them,
 // or that they were put there after its last step. That release's own next start would take them too.
-func (r earlierRing) upgraded(s *store.Store, file *mesh.File) (ring envelope.Keyring, known bool) {
+func (r earlierRing) upgraded(s *store.Store, file *mesh.File) (ring savedRing, known bool) {
 	if len(r.SavedUnder) == 0 || len(r.Keys) == 0 {
-		return r.Keyring, true
+		return savedRing{Keyring: r.Keyring}, true
 	}
-	lastStart, state := store.Load[struct{ Key string }](s, store.State) // all that releases before 612102d noted
-	startedSinceEdit := lastStart.Key == file.Key.String() && lastStart.Key != r.SavedUnder[0]
-	if replaced, err := r.Replace(file.Keys()); err == nil && (r.SetAside || startedSinceEdit || r.installedOnly(file.Key)) {
-		return replaced, true
+	lastStart, state := store.Load[struct{ Key string }](s, store.State) // all that releases before 612102d noted, and not at once
+	edited := file.Key.String() != r.SavedUnder[0]
+	if replaced, err := r.Replace(file.Keys()); err == nil && (r.SetAside || edited && lastStart.Key == file.Key.String() || r.installedOnly(file.Key)) {
+		return savedRing{Keyring: replaced}, true
 	}
-	return r.Keyring, state != store.Unread
+	_, spare := store.Load[earlierRing](s, store.SpareKeys) // 612102d, which noted each edit that won, was the first to write it
+	undecided := edited && slices.Index(r.Keys, file.Key) > 0 && spare != store.Intact
+	return savedRing{r.Keyring, undecided}, state != store.Unread
 }
 
 // installedOnly reports whether no step has put a key of the ring in use. One that did would have moved it ahead of the key that the ring began with.

@@ -22,6 +22,8 @@ type wire struct {
 	box     *envelope.Box
 	sources sources
 	out     [protocol.MaxDatagram]byte
+	// muted is set while the router does not know which key it may use. It changes as the Daemon's keys do.
+	muted bool
 	// outbox is what the protocol has sent in the present call, and payloads their bytes in a row.
 	outbox   []outgoing
 	payloads []byte
@@ -98,6 +100,9 @@ func (w *wire) reply(at envelope.Moment, to netip.AddrPort, r envelope.Reply) {
 }
 
 func (w *wire) send(now protocol.Instant, to netip.AddrPort, datagram []byte) {
+	if w.muted {
+		return
+	}
 	if err := w.socket.send(w.sources.toward(to, now), to, datagram); err != nil {
 		w.fail(to, err)
 		return
@@ -115,6 +120,9 @@ func (w *wire) fail(to netip.AddrPort, err error) {
 
 // open returns what a datagram leads to, which is nothing if it is rejected.
 func (w *wire) open(at envelope.Moment, a envelope.Arrival) envelope.Opened {
+	if w.muted {
+		return envelope.Opened{}
+	}
 	opened, err := w.box.Open(at, a)
 	seen := sighting{a.From, at.Uptime}
 	switch {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
@@ -158,14 +159,14 @@ func TestWithBothCopiesOfTheKeysLostNoRetiredKeyReturnsUnasked(t *testing.T) {
 	}
 }
 
-// upgradeFromTheFirstRelease starts on a ring that afe30fa saved under a mesh file with keyA. That release noted no start's key.
-func (m testMesh) upgradeFromTheFirstRelease(t *testing.T, keys []mesh.Key, retired ...string) *router {
+// folderOfTheFirstRelease has a ring that afe30fa saved under a mesh file with keyA. That release noted no start's key, and kept no spare.
+func folderOfTheFirstRelease(t *testing.T, keys []mesh.Key, retired ...string) *faultydisk.Disk {
 	dir := t.TempDir()
 	folder, err := store.Open(dir)
 	must(t, err)
 	folder.LoadToken()
 	must(t, cmp.Or(folder.Save(store.Keys, map[string]any{"keys": keys, "retired": retired, "file_keys": []string{keyA.String()}}), folder.Close()))
-	return m.start(t, faultydisk.New(t, dir))
+	return remove(t, faultydisk.New(t, dir), store.SpareKeys)
 }
 
 func TestAnUpgradeFromTheFirstReleaseKeepsAKeyThatItTookFromTheFile(t *testing.T) {
@@ -181,19 +182,34 @@ func TestAnUpgradeFromTheFirstReleaseKeepsAKeyThatItTookFromTheFile(t *testing.T
 		{keyC, []mesh.Key{keyB, keyC, keyA}, []mesh.Key{keyB, keyC, keyA}},
 	} {
 		m.putKeys(t, c.file)
-		m.upgradeFromTheFirstRelease(t, c.ring).hasKeys(c.want...)
+		m.start(t, folderOfTheFirstRelease(t, c.ring)).hasKeys(c.want...)
 	}
 }
 
-// Steps replaced keyA by keyB and installed keyC, which the file then put in use. The folder is the same if they replaced keyA by keyC, and that by keyB.
-func TestOpenAnUpgradeFromTheFirstReleaseKeepsASecondKeyThatItTookFromTheFile(t *testing.T) {
+// Steps put keyB in use, and the file then put keyC in use. The folder is the same if the file named keyC before the steps went on to keyB.
+func TestAnUpgradeThatCannotTellWhichKeyRanLastUsesNeitherUntilAStepSays(t *testing.T) {
 	m := newMesh(t)
 	m.putKeys(t, keyC)
-	status, err := m.upgradeFromTheFirstRelease(t, []mesh.Key{keyB, keyC}, keyA.String()).Status(t.Context())
-	if must(t, err); status.Keys[0].Fingerprint != keyC.String() {
-		err = errors.New("the key that the mesh file had replaced is in use again")
+	for step, want := range map[tidepool.KeyStep][]mesh.Key{tidepool.KeyUse: {keyC, keyB}, tidepool.KeyRetire: {keyB}} {
+		disk := folderOfTheFirstRelease(t, []mesh.Key{keyB, keyC}, keyA.String())
+		m.start(t, disk).kill()
+		r := m.start(t, disk, "--join", address())
+		r.hasKeys(keyB, keyC)
+		sent := func() bool {
+			status, err := r.Status(t.Context())
+			must(t, err)
+			return status.Traffic.SentPackets > 0
+		}
+		if time.Sleep(epoch / 4); sent() || r.key(tidepool.KeyInstall, keyD) == nil {
+			t.Error("it goes on under a key that may have been given up")
+		}
+		must(t, r.key(step, keyC))
+		r.await("sent", sent)
+		r.kill()
+		r = m.start(t, disk)
+		r.await("sent after a restart", sent)
+		r.hasKeys(want...)
 	}
-	testenv.KnownBug(t, 356, err)
 }
 
 // 612102d goes by a ring only if that names the mesh file's keys as of its write, or has retired them.
