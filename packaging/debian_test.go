@@ -33,6 +33,7 @@ func TestTheNodesUnitHasNoMountThatOutlivesItsDisk(t *testing.T) {
 
 func TestANodeWithADynamicUserCanSeeTheMachinesMounts(t *testing.T) {
 	run(t, "grep", "-qx", "ProtectProc=default", script(t, "debian/dynamic-user.conf"))
+	run(t, "grep", "-qx", "LoadCredential=mounts:/proc/1/mountinfo", script(t, "debian/dynamic-user.conf"))
 }
 
 func TestOnlyAnEarlierInstallKeepsItsDynamicUser(t *testing.T) {

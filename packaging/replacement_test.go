@@ -54,7 +54,7 @@ func TestADeadRouterIsReplacedByTheGuidesWords(t *testing.T) {
 		t.Run(system, func(t *testing.T) {
 			cmd := exec.CommandContext(t.Context(), testenv.NeedProgram(t, "unshare"), "--net", "--pid", "--mount-proc", "--kill-child",
 				"sh", "-ec", newRouter+install+"\n"+restore+afterTheRestore, "sh", backup)
-			cmd.Dir, cmd.Env = script(t, ""), append(cmd.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
+			cmd.Dir, cmd.Env = script(t, ""), append(cmd.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "XDG_STATE_HOME="+t.TempDir())
 			out, err := cmd.CombinedOutput()
 			for _, want := range []string{`"withheld":["uplink_mbps"]`, `{"region":"north","uplink_mbps":42}`, "say with --data which"} {
 				if err != nil || !strings.Contains(string(out), want) {

@@ -17,3 +17,9 @@ func sinceBoot() time.Duration {
 	}
 	return time.Duration(ts.Nano())
 }
+
+// timeServiceRuns reports whether the kernel has a time service's word that its clock is right. Setting the clock by hand ends that.
+func timeServiceRuns() bool {
+	state, err := unix.Adjtimex(new(unix.Timex))
+	return err == nil && state != unix.TIME_ERROR
+}

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 func TestWatchdogReportsEachStallOnceAndInFull(t *testing.T) {
@@ -43,5 +45,17 @@ func TestADriftingClockGainsOnBothReadings(t *testing.T) {
 	}
 	if got := c.trueTime(11 * time.Second).Round(time.Millisecond); got != 10*time.Second {
 		t.Errorf("11 of its seconds take %v", got)
+	}
+}
+
+func TestOnlyASynchronisedClockThatAgreesConfirmsMeshTime(t *testing.T) {
+	d := Daemon{cfg: Config{Mesh: &mesh.File{Epoch: time.Hour}}, clock: clock{faultFile: filepath.Join(t.TempDir(), "offset")}}
+	for text, want := range map[string]bool{"0s": false, "0s synchronised": true, "1h synchronised": false} {
+		if err := os.WriteFile(d.clock.faultFile, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got := d.confirms(time.Now()); got != want {
+			t.Errorf("with %q it confirms: %v", text, got)
+		}
 	}
 }

@@ -17,7 +17,10 @@ type life struct {
 // noteLife tells the envelope how far those times reach, by what the node now knows. The caller holds mu.
 func (d *Daemon) noteLife(now protocol.Instant) {
 	moment, l := d.node.Moment(now), &d.life
-	process := saving.Lived{Run: moment.Run.Since, Boot: d.ages.Process.Boot, SinceBoot: d.clock.started}
+	process := saving.Lived{
+		At: moment.Time.Add(-now), Run: moment.Run.Since, Boot: d.ages.Process.Boot, SinceBoot: d.clock.started,
+		Confirmed: d.confirms(moment.Time),
+	}
 	until := l.earlier.Until(process, l.historyAt)
 	d.wire.box.SetLived(until)
 	if !saving.Isolated(d.node.Status(now)) { // or its time is only its own clock's

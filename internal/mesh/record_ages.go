@@ -23,6 +23,8 @@ type Moment struct {
 	Uptime time.Duration
 	// Unbacked is set until three clocks have shown the time.
 	Unbacked bool
+	// Confirmed is set if the router's own clock shows the time too, and a time service keeps that.
+	Confirmed bool
 	// Run is zero among routers that have yet to meet their mesh.
 	Run meshtime.Run
 }
@@ -48,7 +50,7 @@ type savedAge struct {
 	// After that it is evidence, and never changes.
 	DateOpen bool `json:"date_open,omitempty"`
 	// FirstDate is the one that the first leap replaced, in milliseconds, since a leap may as well be to a wrong time as from one.
-	// 612102d listed later ones too.
+	// A Confirmed time ends that doubt. 612102d listed later ones too.
 	FirstDate [1]int64 `json:"former_dates,omitzero"`
 	// Run is the Since of the run of mesh time that gave the date.
 	Run uint64 `json:"run,omitempty"`
@@ -171,7 +173,9 @@ func (r Record) Stored(now Moment, p Process) StoredRecord {
 		s.Boot, s.SinceBoot = p.Boot, p.Began+now.Uptime
 		if dates && e.inBootOfWrite() {
 			at := now.Time.Add(-s.Proved).UnixMilli()
-			if s.FirstDate[0] == 0 && e.setAt != 0 && leapt(e.setAt, at, s.Proved, jitter) {
+			if now.Confirmed {
+				s.FirstDate[0], s.FirstUnbacked = 0, false
+			} else if s.FirstDate[0] == 0 && e.setAt != 0 && leapt(e.setAt, at, s.Proved, jitter) {
 				s.FirstDate[0], s.FirstUnbacked = e.setAt, s.Unbacked
 			}
 			e.setAt, s.DateOpen, s.Run, s.Unbacked = at, true, now.Run.Since, now.Unbacked && !e.backedAs(at, s.Proved)
@@ -203,7 +207,7 @@ func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 	for i, e := range s.entries {
 		before := saved.entries[i]
 		is, was := e.carried(e.since), before.carried(before.since)
-		if is.Unbacked != was.Unbacked || !meshtime.SameRun(is.Run, was.Run) || leapt(before.setAt, e.setAt, is.Proved, slack) {
+		if is.Unbacked != was.Unbacked || is.FirstDate[0] == 0 && was.FirstDate[0] != 0 || !meshtime.SameRun(is.Run, was.Run) || leapt(before.setAt, e.setAt, is.Proved, slack) {
 			return true
 		}
 	}

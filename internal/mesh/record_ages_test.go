@@ -41,7 +41,7 @@ func (a *aged) run(minutes int) *aged {
 }
 
 func (a *aged) leap(to time.Time) *aged {
-	a.now.Time = to
+	a.now.Time, a.now.Confirmed = to, false
 	return a.keptSince(to)
 }
 
@@ -78,6 +78,12 @@ func (a *aged) backed(backed bool) *aged {
 	return a
 }
 
+// confirmed has a time service agree with the present time, until the next leap.
+func (a *aged) confirmed() *aged {
+	a.now.Confirmed = true
+	return a
+}
+
 // lapse is what the status says of the value, or empty if it counts.
 func (a *aged) lapse() string {
 	dated := a.record.Dated(a.now)
@@ -99,23 +105,24 @@ func TestAValueWhoseAgeIsKnownExpiresOnTime(t *testing.T) {
 	byFew := func(at time.Time) *aged { return setBy(t, Process{}, Moment{Time: at, Unbacked: true}) }
 	// Each is 55 minutes old.
 	for name, a := range map[string]*aged{
-		"a right clock":                          setAt(t, noon).run(55),
-		"a reboot":                               setAt(t, noon).reboot(past(noon, 55)).keptSince(noon),
-		"a power cut of all":                     setAt(t, noon).run(5).reboot(past(noon, 50)).run(5),
-		"a power cut of a mesh of one":           byFew(noon).reboot(past(noon, 55)).backed(false),
-		"dated by a pair whose time lasts":       byFew(noon).reboot(past(noon, 55)).keptSince(noon),
-		"a lone restart after a sound date":      setAt(t, noon).backed(false).run(5).reboot(past(noon, 55)),
-		"set before the time is known":           setAt(t, in1970).run(30).leap(noon).run(25),
-		"and rebooted afterwards":                setAt(t, in1970).run(30).leap(noon).run(1).reboot(past(noon, 25)),
-		"set on a time that was put back":        setAt(t, monthLater).run(30).leap(noon).run(1).reboot(past(noon, 25)),
-		"set on a stale time that was put right": setAt(t, monthEarlier).leap(noon).run(1).reboot(past(noon, 55)).keptSince(noon),
-		"first dated by a stale founder":         byFew(monthEarlier).leap(noon).run(1).backed(true).run(1).reboot(past(noon, 55)),
-		"the time comes back after a boot":       setAt(t, noon).reboot(in1970).run(20).leap(past(noon, 55)),
-		"a stale boot is put right":              setAt(t, noon).reboot(monthEarlier).run(20).leap(past(noon, 55)),
-		"a fast boot is put right":               setAt(t, noon).reboot(monthLater).run(20).leap(past(noon, 55)),
-		"off during a small leap back":           setAt(t, noon).reboot(past(noon, 25)).leaptBack(noon, 30*time.Minute),
-		"a leap back from another run":           setAt(t, noon).reboot(past(noon, 55)).leaptBack(monthLater, 720*time.Hour),
-		"a crash without a reboot or a date":     setBy(t, Process{Boot: "a"}, Moment{Time: in1970}).run(10).restart(45, noon),
+		"a right clock":                                  setAt(t, noon).run(55),
+		"a reboot":                                       setAt(t, noon).reboot(past(noon, 55)).keptSince(noon),
+		"a power cut of all":                             setAt(t, noon).run(5).reboot(past(noon, 50)).run(5),
+		"a power cut of a mesh of one":                   byFew(noon).reboot(past(noon, 55)).backed(false),
+		"dated by a pair whose time lasts":               byFew(noon).reboot(past(noon, 55)).keptSince(noon),
+		"a lone restart after a sound date":              setAt(t, noon).backed(false).run(5).reboot(past(noon, 55)),
+		"set before the time is known":                   setAt(t, in1970).run(30).leap(noon).run(25),
+		"and rebooted afterwards":                        setAt(t, in1970).run(30).leap(noon).run(1).reboot(past(noon, 25)),
+		"set on a time that was put back":                setAt(t, monthLater).run(30).leap(noon).run(1).reboot(past(noon, 25)),
+		"set on a stale time that was put right":         setAt(t, monthEarlier).leap(noon).run(1).reboot(past(noon, 55)).keptSince(noon),
+		"put right by a time service, then all were off": setAt(t, monthEarlier).leap(noon).run(1).confirmed().run(1).reboot(past(noon, 55)),
+		"first dated by a stale founder":                 byFew(monthEarlier).leap(noon).run(1).backed(true).run(1).reboot(past(noon, 55)),
+		"the time comes back after a boot":               setAt(t, noon).reboot(in1970).run(20).leap(past(noon, 55)),
+		"a stale boot is put right":                      setAt(t, noon).reboot(monthEarlier).run(20).leap(past(noon, 55)),
+		"a fast boot is put right":                       setAt(t, noon).reboot(monthLater).run(20).leap(past(noon, 55)),
+		"off during a small leap back":                   setAt(t, noon).reboot(past(noon, 25)).leaptBack(noon, 30*time.Minute),
+		"a leap back from another run":                   setAt(t, noon).reboot(past(noon, 55)).leaptBack(monthLater, 720*time.Hour),
+		"a crash without a reboot or a date":             setBy(t, Process{Boot: "a"}, Moment{Time: in1970}).run(10).restart(45, noon),
 	} {
 		if fresh, stale := a.lapse(), a.run(10).lapse(); fresh != "" || !strings.Contains(stale, "more than its max_age") {
 			t.Errorf("%s: its lapse is %q at 55 minutes, and %q at 65", name, fresh, stale)
@@ -136,6 +143,7 @@ func TestAValueWhoseAgeIsUnknownIsMissingAndTheStatusSaysWhy(t *testing.T) {
 		"a boot on an earlier date":       {setAt(t, noon).reboot(past(noon, -5)), "gone back since the value was set; it is judged again"},
 		"dated only by a pair's clocks":   {setBy(t, Process{}, Moment{Time: noon, Unbacked: true}).reboot(past(noon, 5)), "one or two clocks"},
 		"a leap ahead, then all were off": {setAt(t, noon).leap(monthLater).run(1).reboot(past(monthLater, 5)), leap},
+		"the same from a confirmed time":  {setAt(t, noon).confirmed().run(1).leap(monthLater).run(1).reboot(past(monthLater, 5)), leap},
 		"set while the time was ahead":    {setAt(t, monthLater).reboot(past(monthLater, 5)).keptSince(noon).leaptBack(monthLater, monthLater.Sub(noon)), leap},
 	} {
 		c.process.Alone = false

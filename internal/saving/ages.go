@@ -12,6 +12,8 @@ const promptAgeWrites, slowAgeWrite = 16, 12 * time.Hour
 
 // Ages is what the disk knows of how old the record's values are.
 type Ages struct {
+	// Confirms, if set, reports whether a time service agrees with mesh time.
+	Confirms  func(meshTime time.Time) bool
 	Process   mesh.Process
 	Saved     mesh.StoredRecord
 	writes    int
@@ -21,7 +23,9 @@ type Ages struct {
 // Moment is the present, for a write of the record by a process that has or has not had a link yet.
 func (a *Ages) Moment(node *protocol.Node, now protocol.Instant, linked bool) mesh.Moment {
 	a.Process.Alone = !linked && Isolated(node.Status(now))
-	return node.Moment(now)
+	m := node.Moment(now)
+	m.Confirmed = a.Confirms != nil && a.Confirms(m.Time)
+	return m
 }
 
 // Confirmed notes that a changed record is on disk.

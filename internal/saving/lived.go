@@ -17,11 +17,13 @@ type Lived struct {
 	Run       uint64        `json:"run,omitempty"`
 	Boot      string        `json:"boot,omitempty"`
 	SinceBoot time.Duration `json:"since_boot,omitempty"`
+	// Confirmed is set if a time service agreed with At.
+	Confirmed bool `json:"confirmed,omitempty"`
 	// Again is set while the router is going through times for a second time, to their end.
 	Again time.Time `json:"again,omitzero"`
 }
 
-// Until is the latest mesh time that a process which saved l may have reached. next began with that boot and uptime, and knows of that run.
+// Until is the latest mesh time that a process which saved l may have reached. next began at that time, boot and uptime, and knows of that run.
 func (l Lived) Until(next Lived, historyAt time.Time) time.Time {
 	until := later(l.At, historyAt).Add(longestUnwritten)
 	switch {
@@ -31,6 +33,8 @@ func (l Lived) Until(next Lived, historyAt time.Time) time.Time {
 		until = l.At.Add(next.SinceBoot - l.SinceBoot)
 	case l.Run != 0 && meshtime.SameRun(l.Run, next.Run): // some peer has kept the time since
 		until = l.At
+	case l.Confirmed && next.Confirmed: // both are the true time, which has only gone on
+		until = later(l.At, next.At)
 	}
 	return later(until, l.Again)
 }

@@ -26,9 +26,12 @@ type hostView struct {
 	hasDisk bool
 }
 
-func hostViewOf(place string, device uint64) (view hostView) {
+// The tables of mounts: the machine's first process's, and the node's own. Only Linux has them, and only there are they needed.
+const machineMounts, ownMounts = "/proc/1/mountinfo", "/proc/self/mountinfo"
+
+func hostViewOf(table, place string, device uint64) (view hostView) {
 	disk := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
-	for m := range mountsOf("1") {
+	for m := range mountsOf(table) {
 		view.hasDisk = view.hasDisk || m.device == disk
 		if m.leadsTo(place) {
 			view.above += fmt.Sprintln(m.device, m.root, m.point)
@@ -40,16 +43,22 @@ func hostViewOf(place string, device uint64) (view hostView) {
 // mountedTooEarly reports whether systemd gave the node a folder that the machine had ceased to have at that place by the node's start.
 // No other mount of the node's own need match the machine's: a container's does not.
 func (h *home) mountedTooEarly() bool {
-	given, givenErr := os.Stat(os.Getenv("STATE_DIRECTORY"))
+	first, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
+	given, givenErr := os.Stat(first)
 	locked, err := h.Stat()
 	if givenErr != nil || err != nil || !os.SameFile(given, locked) || h.host == (hostView{}) {
 		return false
 	}
-	own, machines := sourceOf("self", h.place), sourceOf("1", h.place)
+	// The unit hands over the machine's table from before the node's mount was made.
+	before := hostViewOf(filepath.Join(os.Getenv("CREDENTIALS_DIRECTORY"), "mounts"), h.place, h.device)
+	if before != (hostView{}) && before != h.host {
+		return true
+	}
+	own, machines := sourceOf(ownMounts, h.place), sourceOf(machineMounts, h.place)
 	if own.device == machines.device && own.root == machines.root {
 		return false
 	}
-	for m := range mountsOf("1") { // where the machine has no mount, it may have a link to the folder
+	for m := range mountsOf(machineMounts) { // where the machine has no mount, it may have a link to the folder
 		shownAt := filepath.Join(m.point, strings.TrimPrefix(own.root, m.root))
 		if machines.point != h.place && m.device == own.device && isWithin(own.root, m.root) && shownAt != h.place {
 			return false
@@ -58,44 +67,9 @@ func (h *home) mountedTooEarly() bool {
 	return true
 }
 
-// missingDisk is a place at or above the folder that lacks a disk which the machine is set up to mount there, or is empty.
-// The folder is then the bare one beneath, which knows nothing of the router's own.
-func (h *home) missingDisk() string {
-	process := "1"
-	if h.host == (hostView{}) {
-		process = "self"
-	}
-	for _, named := range declaredMounts() {
-		if point, err := filepath.EvalSymlinks(named); err == nil && isWithin(h.place, point) && !isWithin(sourceOf(process, h.place).point, point) {
-			return point
-		}
-	}
-	return ""
-}
-
-// declaredMounts lists the places at which the machine is set up to have disks. A file that is not there names none.
-func declaredMounts() (points []string) {
-	table, _ := os.ReadFile("/etc/fstab")
-	for line := range strings.Lines(string(table)) {
-		if columns := strings.Fields(line); len(columns) >= 2 && columns[0][0] != '#' {
-			points = append(points, unescaped(columns[1]))
-		}
-	}
-	enabled, _ := filepath.Glob("/etc/systemd/system/*/*.mount")
-	for _, path := range enabled {
-		unit, _ := os.ReadFile(path)
-		for line := range strings.Lines(string(unit)) {
-			if key, point, _ := strings.Cut(line, "="); strings.TrimSpace(key) == "Where" {
-				points = append(points, strings.TrimSpace(point))
-			}
-		}
-	}
-	return points
-}
-
 // sourceOf is the mount in which a process finds a path, with the root of that very path.
-func sourceOf(process, path string) (found mountEntry) {
-	mounts := slices.DeleteFunc(slices.Collect(mountsOf(process)), func(m mountEntry) bool { return !m.leadsTo(path) })
+func sourceOf(table, path string) (found mountEntry) {
+	mounts := slices.DeleteFunc(slices.Collect(mountsOf(table)), func(m mountEntry) bool { return !m.leadsTo(path) })
 	isOnFound := func(m mountEntry) bool {
 		if found.id == "" {
 			return !slices.ContainsFunc(mounts, func(below mountEntry) bool { return below.id == m.parent && below != m })
@@ -125,10 +99,10 @@ func unescaped(column string) string {
 	return path
 }
 
-func mountsOf(process string) iter.Seq[mountEntry] {
+func mountsOf(table string) iter.Seq[mountEntry] {
 	return func(yield func(mountEntry) bool) {
-		table, _ := os.ReadFile("/proc/" + process + "/mountinfo") // only Linux has it, and only there is it needed
-		for line := range strings.Lines(string(table)) {
+		text, _ := os.ReadFile(table) // one that is not there lists none
+		for line := range strings.Lines(string(text)) {
 			columns := strings.SplitN(line, " ", 6)
 			if len(columns) < 6 {
 				continue

@@ -28,7 +28,7 @@ type home struct {
 
 func homeAt(lock *os.File) *home {
 	place, device := placeOf(lock), deviceOf(lock.Stat())
-	return &home{lock, place, mountsAbove(place), device, hostViewOf(place, device)}
+	return &home{lock, place, mountsAbove(place), device, hostViewOf(machineMounts, place, device)}
 }
 
 // Supplanted reports whether the path now leads to another disk with a node's files: one that was mounted late,
@@ -63,7 +63,7 @@ func (s *Store) atHome() error {
 	if err := h.isAt(s.dir); err != nil {
 		return err
 	}
-	if hostViewOf(h.place, h.device) != h.host {
+	if hostViewOf(machineMounts, h.place, h.device) != h.host {
 		return errLeftBehind
 	}
 	return nil
@@ -98,7 +98,7 @@ func placeOf(folder *os.File) string {
 
 // mountsAbove counts the mounts at a path and at the folders that lead to it.
 func mountsAbove(path string) (count int) {
-	for m := range mountsOf("self") {
+	for m := range mountsOf(ownMounts) {
 		if m.leadsTo(path) {
 			count++
 		}

@@ -67,6 +67,7 @@ func (s *Store) examine(f File, parse func(raw []byte) error) (Found, error) {
 	}
 	if f == Privacy && s.find(f) == nil {
 		s.noteChosen()
+		s.noteDisk()
 	}
 	if err == nil {
 		if err = parse(raw); err == nil {

@@ -173,6 +173,9 @@ func (s *Store) put(toConfirm bool, versions ...version) error {
 	if err == nil {
 		s.vouchForSpare()
 	}
+	if versions[0].file == Privacy {
+		s.noteDisk()
+	}
 	return outcome
 }
 

@@ -18,6 +18,7 @@ contents:
   - { src: debian/tidepool.service, dst: /lib/systemd/system/tidepool.service }
   - { src: debian/tidepool-feed.service, dst: /lib/systemd/system/tidepool-feed.service }
   - { src: debian/dynamic-user.conf, dst: /usr/share/tidepool/dynamic-user.conf }
+  - { src: debian/follow-disk, dst: /usr/share/tidepool/follow-disk }
   - { src: debian/default, dst: /etc/default/tidepool, type: config }
   - { dst: /etc/tidepool, type: dir, file_info: { mode: 0o700 } }
 scripts:

@@ -3,6 +3,7 @@ package durability
 import (
 	"errors"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -63,6 +64,7 @@ func asMachine(t *testing.T, script string) string {
 	cmd := exec.CommandContext(t.Context(), testenv.NeedProgram(t, "unshare"), "--net", "--pid", "--mount-proc", "--kill-child",
 		"sh", "-ec", script, testenv.Tidepool(t), newMesh(t).path)
 	cmd.Dir = t.TempDir()
+	cmd.Env = append(cmd.Environ(), "XDG_STATE_HOME="+cmd.Dir, "PACKAGING="+filepath.Join(testenv.Root(t), "packaging"))
 	out, err := cmd.CombinedOutput()
 	if err != nil {
 		t.Errorf("the script failed: %v", err)
@@ -85,26 +87,46 @@ func TestAServiceDoesNotStartOnADiskThatTheMachineHasJustLeft(t *testing.T) {
 	}
 }
 
-// The machine's mounts are then the same as where its place for the folder is a link, with which the node must run.
-func TestOpenAServiceDoesNotStartOnABindMountThatWasJustUndone(t *testing.T) {
+// Without the unit's table of mounts this looks like a link to the folder, with which the node must run.
+func TestAServiceDoesNotStartOnABindMountThatWasJustUndone(t *testing.T) {
 	t.Parallel()
 	testenv.NeedProgram(t, "nsenter")
-	var failure error
-	if asMachine(t, lateStart+"mount --bind second private/data; start 'umount private/data'") == "runs" {
-		failure = errors.New("it runs on a folder that its next start will lack")
+	const changes = `
+export CREDENTIALS_DIRECTORY=$PWD
+byUnit() { cat /proc/1/mountinfo >mounts; start "$1"; }
+mount --bind second private/data; byUnit true
+byUnit 'mount -t tmpfs none first'; umount first
+byUnit 'umount private/data'
+mount --bind second private; mkdir private/data; byUnit 'umount private; mount --bind first private'
+umount private; rm -r private/data; ln -s ../second private/data; byUnit true
+`
+	if got, want := asMachine(t, lateStart+changes), "runs runs ends ends runs"; got != want {
+		t.Errorf("got %q, want %q", got, want)
 	}
-	testenv.KnownBug(t, 790, failure)
 }
 
-// The new disk is hidden from the node, so it looks like a blank one, for which it must not give up its record and settings.
-func TestOpenAServiceWithItsOwnMountsEndsForACopyOfItsDisk(t *testing.T) {
+// replacedDisks has the package's watcher look once after each change of the machine's mounts.
+const replacedDisks = `
+mkdir first second data bin; touch data/token
+mount -t tmpfs none first; mount -t tmpfs none second; touch first/token; mount --bind first data
+mkfifo turn; printf '#!/bin/sh\necho waits >turn; read _ <turn' >bin/sleep; chmod +x bin/sleep
+unshare --mount sh -c 'echo >turn; exec sleep 600' & service=$!; read _ <turn
+{ PATH=$PWD/bin:$PATH sh "$PACKAGING/debian/follow-disk" "$PWD/data" $service; echo ends >turn; } &
+look() { echo >turn; cat turn; }
+cat turn
+umount data; look
+mount --bind first data; look
+umount data; mount --bind second data; look
+cp first/token second; look
+wait $service || echo $?
+`
+
+func TestAServiceWithItsOwnMountsIsEndedOnlyForAnotherDiskWithANodesFiles(t *testing.T) {
 	t.Parallel()
-	start, _, _ := strings.Cut(service, "change()")
-	var failure error
-	if asMachine(t, start+"cp first/* second; umount data; mount --bind second data; sleep 12; ! kill -0 $! || echo runs") == "runs" {
-		failure = errors.New("it takes no writes until someone restarts it")
+	testenv.NeedProgram(t, "findmnt")
+	if got, want := asMachine(t, replacedDisks), "waits waits waits waits ends 143"; got != want {
+		t.Errorf("got %q, want %q", got, want)
 	}
-	testenv.KnownBug(t, 314, failure)
 }
 
 // foreignDisk mounts a data disk of another user over the folder of a running node, which must end so that its service mends the owner.
@@ -133,6 +155,7 @@ start() {
 	"$0" node --mesh "$mesh" --data 'usb stick/data' --listen 127.0.0.1:7440 --record '{"loss": 0.5}' 2>log &
 	until "$0" privacy --json >settings 2>/dev/null; do kill -0 $!; sleep 0.05; done
 	if grep -q '"lost":true' settings; then echo withholds; else echo shares; fi
+	"$@" >/dev/null
 	kill $!; wait
 }
 mesh=$1
@@ -160,11 +183,26 @@ func TestANodeThatBootsWithoutItsDataDiskSharesNothing(t *testing.T) {
 	}
 }
 
-// The machine is then the same as a new router's.
-func TestOpenANodeThatBootsWithoutADiskThatAScriptMountsSharesNothing(t *testing.T) {
+// scriptedDisk has the member withhold a value on a disk that no table names.
+const scriptedDisk = `
+mount --bind disk 'usb stick'; start; umount 'usb stick'; start; mount --bind disk 'usb stick'
+start "$0" privacy withhold loss --data 'usb stick/data'
+umount 'usb stick'; start
+`
+
+func TestANodeThatBootsWithoutADiskThatAScriptMountsSharesNothing(t *testing.T) {
+	t.Parallel()
+	const upgraded = "rm -r tidepool; mount --bind disk 'usb stick'; start; umount 'usb stick'; start"
+	if got, want := asMachine(t, bootWithoutDisk+scriptedDisk+upgraded), "shares shares shares withholds shares withholds"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+// With nothing written outside the disk, the machine is the same as a new router's.
+func TestOpenANodeThatCanWriteOnlyToItsMissingDiskSharesNothing(t *testing.T) {
 	t.Parallel()
 	var failure error
-	if asMachine(t, bootWithoutDisk+"mount --bind disk 'usb stick'; start; : >disk/data/privacy; start; umount 'usb stick'; start") == "shares withholds shares" {
+	if asMachine(t, bootWithoutDisk+"mkdir tidepool; mount -t tmpfs -o ro none tidepool"+scriptedDisk) == "shares shares shares shares" {
 		failure = errors.New("it shares what the settings on its disk withhold")
 	}
 	testenv.KnownBug(t, 2580, failure)
