@@ -3,30 +3,16 @@ package daemon
 import (
 	"log/slog"
 	"net"
-	"os/exec"
 	"runtime"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestAListenerFollowsAnInterfaceThatIsMadeAnew(t *testing.T) {
 	t.Parallel()
-	testenv.NeedRoot(t)
-	testenv.NeedProgram(t, "ip")
-	runtime.LockOSThread() // the thread ends with the test, and its namespace with it
-	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
-		t.Fatal(err)
-	}
-	sh := func(script string) {
-		t.Helper()
-		if out, err := exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
-	}
+	sh := onOwnNetwork(t)
 	const makeLAN = "ip link add name lan type bridge; ip addr add 192.0.2.1/24 dev lan; ip link set lan up"
 	sh("ip link set lo up; " + makeLAN)
 	l, err := listenOnDevice(":7442", "lan", slog.New(slog.DiscardHandler))
