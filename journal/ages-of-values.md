@@ -17,7 +17,7 @@ The earlier rule, below, kept a least and a most age, and tried never to drop a 
 | Mesh time is unset, or earlier than the date plus the uptime since | Unknown, until the time comes |
 | The date's run of mesh time lasts | By the date, exactly |
 | The run has ended; one or two clocks gave the date, and there are now more | Unknown |
-| The run has ended otherwise | By the earlier of its first and last dates, plus any leap back that the peers remember of that run |
+| The run has ended otherwise | By the earlier of its first and last dates (the last, if [a time service confirmed it](bugs/911-status-misstates-an-age.md)), plus any leap back that the peers remember of that run |
 
 That removed the twins in `tally`, the least age, the lone router's date, the look at the side's calendar, and all writes of the age but the one at expiry. Replies now name a leap back where they named one ahead, since only that makes a value look young.
 

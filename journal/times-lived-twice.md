@@ -16,6 +16,7 @@ Each write of `state` has the mesh time, its run, the boot and the uptime. The e
 | --- | --- |
 | In the same boot | That time plus the uptime since. With right clocks this is the present |
 | After a reboot, once peers show that the run has lasted | That time |
+| After a reboot, if a time service confirmed that time and confirms the present | The new process's start |
 | Otherwise | Seven hours after the last write of the state or the history, which is written every six |
 
 ## What a challenge costs
@@ -35,4 +36,4 @@ In 108 runs of the swarm with up to 150 routers, from seed 7700000, neither form
 
 The last row breaks promise 6, so the challenge cannot be the rule. I had guessed that it would leave routers on lossy lines out, since their first packet then needs a round trip; these runs did not show that. The simulator does not model the challenge that was taken, so the table is also its cost while it lasts.
 
-With right clocks a power cut of all looks the same, and pays the same.
+With right clocks but no time service, a power cut of all looks the same, and pays the same.

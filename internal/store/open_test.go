@@ -16,8 +16,7 @@ func TestOpenACopyOfAnUnpreparedImageHasATokenOfItsOwn(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer s.Close()
-		token, _ := s.LoadToken()
-		return token
+		return s.LoadToken()
 	}
 	original, clone := t.TempDir(), t.TempDir()
 	token := tokenIn(original)

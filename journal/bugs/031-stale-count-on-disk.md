@@ -1,6 +1,6 @@
 # 031: a stale usual_count after a crash
 
-Status: fixed. What is left: a power cut can lose five minutes of counts, once the day's ration is spent.
+Status: fixed. What is left is the price of a bounded wear: a power cut can lose five minutes of counts, once the day's ration is spent.
 
 **Known from** the project's own records. A router whose writes are spent restarts alone, and compares with an older count.
 
@@ -22,3 +22,6 @@ A reserve for growth would have to come out of the writes for labels, which woul
 `state` is [a log](../flash-log.md), and a count is saved as it changes. `TestADiskHoldsTheCountHoweverOftenThatChanged` passes. After over 300 changes in a day one waits up to five minutes, and the status says so.
 
 **Why the rest stays.** The changes of a day have no bound, and a flash takes only so many writes. Whatever the ration, the change after its end must wait, and no count is confirmed data. A larger one worsens [2318](2318-a-bad-day-wears-the-flash.md). `TestOpenACountIsSavedAtOnceHoweverOftenItHasChanged` in `internal/saving` is expected to fail.
+
+**Tried and left out: no ration.** Both expected failures, this one's and [63](063-half-the-month.md)'s, then stop showing. A day on which every answer changes the count and brings a cut takes 7,200 writes for 940, or 211 MiB on ext4. A crash loop writes at every start, 7,200 times in 20 hours for at most 704, and three tests of the ration's limit fail.
+A flash that wears out loses the record and the keys, which nobody else has. A count or a point of the history is never confirmed, and comes back from any peer that has it. A graver label never waits.

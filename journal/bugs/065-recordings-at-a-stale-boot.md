@@ -16,4 +16,13 @@ Status: fixed for a power cut of all. Open for a router that has lost its `state
 **What is left.** An upgraded router is covered only from its first write of `state`. A wiped router has the same disk as a new one, so only a challenge of every stranger would cover it; that was built in the simulator, and breaks promise 6 on every day. `TestOpenARecordingIsNotBoundAtAWipedRouterInAMeshThatBootsAtItsTime` is expected to fail.
 If the time goes back under a running process, its id and its peers are the same, so a challenge proves nothing. It would have to remember every packet, or start again at each leap.
 
-Starting again is left to try. All routers leap together, and over eight polite leaves at once count as crashes, so it risks a false `partition`.
+`TestOpenARecordingIsNotBoundWhenTheTimeGoesBackUnderARunningProcess` is expected to fail.
+
+**Tried and left out: starting again at a leap back** ([patch](../patches/restart-at-a-leap-back.patch)). All routers leap together, so all lose their memory together. In five of five real meshes, of three and five routers, setting the clocks back by 75 s then deleted a question's answer on every router, where it stays without the patch. That is [2110](2110-clock-step-deletes-questions.md) again, from an ordinary correction of the clocks, to stop someone who has recorded the line. The new processes would also have to challenge every stranger for as long as the leap, at the price of [2581](2581-a-challenge-costs-answers.md).
+I had expected a false `partition`, and that the leap would be forgotten and [300](300-time-ahead-hides-time-off.md) return. Neither showed, since the restarts were a moment apart and the first learned from the last. Nothing makes sure of that.
+
+| Also worked through | Why not |
+| --- | --- |
+| Remember each sender's highest counter | A router of a large mesh meets new senders without end, and the short counter comes round in three days. A forgotten sender must be believed or cut off |
+| Ask a sender for its present counter | The reply of `b1624841` echoes nothing, so it can be a recording too |
+| Seal for the run of mesh time | `b1624841` could not read it, and a router that took both forms would take recordings in the older |

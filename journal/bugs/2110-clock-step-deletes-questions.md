@@ -14,3 +14,5 @@ Status: fixed. What is left: a member with a changed program can run a signed qu
 
 **Why that stays.** A question is asked on a side whose clocks are a week slow, and that side then takes the mesh's time. Or a member sends a question of last week, with its last id moved by a week. The other routers get the same packets, and their own time has not leapt in either.
 Asking for a leap of their own would leave the first question without their replies. A member with a changed program can forge any result anyway.
+
+`TestOpenAMemberCannotRunLastWeeksQuestionAgain` in `agenda` is expected to fail.

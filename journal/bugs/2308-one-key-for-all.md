@@ -6,4 +6,4 @@ Status: open, not tried.
 
 All routers share one key, and results are not signed. Whoever has a router's flash can forge a result for the whole mesh, run many nodes, and read traffic that was recorded earlier. [The promises](../../docs/promises.md#what-the-bounds-assume) assume that holders of the key follow the protocol.
 
-**Test.** None.
+**Test.** `TestOpenOneRoutersKeyCannotSpeakForAnother` in `internal/envelope` is expected to fail.

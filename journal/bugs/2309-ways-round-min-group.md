@@ -6,4 +6,4 @@ Status: open, not tried.
 
 `min_group` hides only a field's own figures. A small group's values can still be read by subtraction, from extremes, or from a classifier's counts. [The manual](../../docs/security.md#members-privacy) lists the ways.
 
-**Test.** None.
+**Test.** `TestOpenAHiddenGroupsValueCannotBeHadBySubtraction` in `internal/api` is expected to fail.

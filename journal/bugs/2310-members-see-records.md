@@ -6,4 +6,4 @@ Status: open, not tried.
 
 A mixer and its four executors see each record that it takes, and those roles keep changing. A doubted record may reach all mixers, and without its name all routers. The bound needs those copies, and they are not encrypted for anyone in particular.
 
-**Test.** None.
+**Test.** `TestOpenAnEntryHidesItsRoutersValues` in `internal/tally` is expected to fail.

@@ -1,6 +1,6 @@
 # 2580, 2662: a router that booted without its data disk shared withheld values
 
-Status: fixed for a disk in `/etc/fstab` or an enabled mount unit. Open for any other.
+Status: fixed, if the machine's tables name the disk or the node can leave a note outside it. The rest is a limit.
 
 **Found by** a model testing the operator's tools, as a lead. The node started on the bare mount point, which has no privacy settings. The feeder or `--record` then gave it the values that its member had withheld.
 
@@ -13,6 +13,10 @@ Making the feeder's unit require the mount would miss `--record`, and would leav
 
 **Test.** `TestANodeThatBootsWithoutItsDataDiskSharesNothing` in `internal/daemon/durability`.
 
-**What is left.** A disk that only a script mounts leaves a bare folder that looks like a new router's: `TestOpenANodeThatBootsWithoutADiskThatAScriptMountsSharesNothing` is expected to fail. OpenWrt's own table is not read, since its package keeps the folder on the flash.
+**A disk that only a script mounts** is in no table. A node that reads or writes privacy settings on a mount of their own now leaves an empty file that names it, in `$XDG_STATE_HOME/tidepool/disks`, and such notes count like lines of `/etc/fstab`. Both packages give it a place on the system's disk.
+A mark in the bare folder would need no second place, but only root can reach that under a mount. Withholding by default in every new folder would silence each new router.
+`TestANodeThatBootsWithoutADiskThatAScriptMountsSharesNothing` was expected to fail. With systemd 252 in an emulator, the service withheld everything without its disk, with a static user and with a dynamic one. The OpenWrt package's line was not run under procd.
 
-**Cost.** A line that was left in `/etc/fstab` withholds the values until `tidepool privacy share` names them.
+**The limit.** If the node can write nowhere but on the missing disk, the rest of the machine is the same as a new router's, which must share. Refusing the settings there would leave the member no way to withhold. `TestOpenANodeThatCanWriteOnlyToItsMissingDiskSharesNothing` is expected to fail.
+
+**Cost.** A line that was left in `/etc/fstab`, or a note of a disk that was given up, withholds the values of a new folder there until `tidepool privacy share` names them.

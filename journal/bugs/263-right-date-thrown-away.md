@@ -1,5 +1,5 @@
 # 263: a value set before its router met the mesh does not age while the router is off
-Status: open: a value whose age nothing proves is in no answer until it is set again.
+Status: open, as a limit: a value whose age nothing proves is in no answer until it is set again. The one fix that was left to try gave a wrong answer.
 
 **Found by** a model testing the fix of [184](184-stale-clock-dates-record.md). 3d43e06 has it too. A value was set with a right clock and no link. The router lay off for over `max_age`, then joined, and the value counted. It does so for at most one `max_age` more.
 
@@ -19,4 +19,11 @@ That costs a lone router one write, and a small mesh its figures for that field 
 One narrower gain was worked through and not built. A router that had met its mesh in an earlier boot could bound the age by its last trusted date. That helps only if a whole boot passes without any peer, and not on a bench.
 `TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt` in `mesh` is expected to fail, for this bug and for 911.
 
-**Left to try.** Where a time service has run, the kernel's flag would tell the two apart. It would be a new assumption, and the test machine's kernel never sets it.
+**Tried and left out: the kernel's flag** that a time service keeps the clock ([patch](../patches/a-synchronised-clock-dates-alone.patch)). A lone router with that flag dates its value as three clocks would.
+
+| Five real routers, one set up alone and then rebooted | Without the patch | With it |
+| --- | --- | --- |
+| Its time service was right | The fresh value is missing | It counts |
+| Its time service was 75 s ahead, and `max_age` is 60 s | Missing | **It counts at 92 s** |
+
+The flag only repeats one server's word, so the two histories above remain, with that server in the clock's place. One bad clock would then give every router a wrong figure, where now its value is missing, stays on disk and is named by the status. Where the mesh's clocks agree with the flag it is used, which ends [911](911-status-misstates-an-age.md).

@@ -1,6 +1,6 @@
 # 314: a disk that was mounted after the start had its record overwritten
 
-Status: open for a Debian service that keeps its dynamic user, which needs a restart for another disk.
+Status: fixed.
 
 **Found by** a model testing the operator's tools. The node started on the empty mount point with `--record`. When it came to date those values, it wrote them over the confirmed ones. 3d43e06 does so too.
 
@@ -21,6 +21,12 @@ Starting afresh on the empty folder was simpler, but drops the last copy of the 
 
 **Cost.** The small files are held in memory. A copy that stalls for over 10 s is taken up in part. A wipe needs a stopped node.
 
-**What is left.** With its dynamic user the service cannot look at the machine's new disk. A copy of the data and a blank disk are alike to it, and a restart on the blank one would do the harm above. `TestOpenAServiceWithItsOwnMountsEndsForACopyOfItsDisk` is expected to fail.
+## A service with a dynamic user
 
-Tying the unit to the mount, or moving the upgrade to the static user, would end it. [790](790-debian-keeps-unmounted-disk.md) has what each of those broke.
+It cannot look at the machine's new disk. A copy of the data and a blank disk are alike to it, and a restart on the blank one would do the harm above. So it refused writes until someone restarted it.
+
+**Fix.** The drop-in starts `follow-disk`, a root shell that looks every 10 s. It ends the service if the machine has another folder there, with a token, on a mount that is no further out than the service's own. So the folder that an unmount lays bare ends nothing ([329](329-unmount-brings-stale-folder.md)). Such a watcher could not fix [790](790-debian-keeps-unmounted-disk.md), since it comes late. Here it need not be in time: the node refuses meanwhile.
+
+**Test.** `TestAServiceWithItsOwnMountsIsEndedOnlyForAnotherDiskWithANodesFiles` replaces an expected failure that ran the node without its package. With systemd 252 in an emulator, the service ran on through an unmount, and confirmed a write within 20 s of the copy's mount.
+
+**Cost.** One sleeping shell for each of the two services, on upgraded machines only.

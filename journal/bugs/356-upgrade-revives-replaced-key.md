@@ -1,6 +1,6 @@
 # 356: an upgrade put a replaced key back in use
 
-Status: open for a second replacement by the mesh file, with no restart since a first one by steps. The changelog's step covers it.
+Status: fixed. A folder that cannot show which key ran last keeps its router out of the mesh until a key step says.
 
 **Found by** a model testing the operator's tools. Under any release, a key was installed by a step and then put in use by the mesh file. The upgrade went back to the one before, and the mesh split.
 
@@ -21,7 +21,18 @@ Status: open for a second replacement by the mesh file, with no restart since a 
 **The third fix.** I had read that such a folder is the same as one between `use` and `retire`. Mostly it is not. `install` appends a key and `use` moves it to the front, so a key that stands behind the one that the ring began with was never used by a step. A mesh file that names it is the operator's way to switch, and the earlier release's own next start would follow it. The upgrade now does too.
 `TestAnUpgradeFromTheFirstReleaseKeepsAKeyThatItTookFromTheFile` has five rings. A real `afe30fa` folder came up with the replaced key before, and with the right one now. An operator who used a key, went back by `use` and left the file naming the first gets the file's key, as under that release.
 
-**What is left.** Steps replace A by B and install C, and the edited file then puts C in use. Or steps replace A by C, the file is edited, and steps go on to B without a restart. Both leave the ring [B, C], with A retired and a file that names C. The first needs C and the second B.
-The files' dates would tell, but any copy of the mesh file renews its date. Stopping the start of both would break the upgrade of the second, which follows the guide. `TestOpenAnUpgradeFromTheFirstReleaseKeepsASecondKeyThatItTookFromTheFile` is expected to fail.
+**The fourth fix.** Steps replace A by B and install C, and the edited file then puts C in use. Or steps replace A by C, the file is edited, and steps go on to B without a restart. Both leave the ring [B, C], with A retired and a file that names C. The first needs C and the second B.
+That was not only so under `afe30fa`: up to `3d43e06` a new key was no reason to write the state, and a real router of that release came back with the replaced key too.
 
-**Not built: asking the peers.** Their packets may differ where the disks do not. But peers seal with C in both histories, until their own `use`. Only one that cannot read B shows the first, and it looks like a peer whose downlink is lossy, which would then undo a confirmed `use`. A rule with enough evidence is left to try.
+| Option | Outcome |
+| --- | --- |
+| Go by the files' dates | Any copy of the mesh file renews its date, and the Debian service is given one at each start |
+| Learn the key from the peers | Cannot work. Give both histories the same routers: some that took the steps, and some that were added with the edited file and so hold only C. Every disk is then the same in both, and so is every packet |
+| Stop the start until `key settle` | Built. It broke `TestAFolderOfEachReleaseOpensWhole`, whose folders are the second history |
+| **Open the folder, and neither send nor receive until a step** | Taken |
+
+Such a router serves its record and keys, answers as one that is cut off, and shows `wrong_key` with the two commands. `key use` ends that in either history, and so does the second one's next step, `key retire`. Until then the ring is not rewritten, so a restart decides nothing. A folder with `keys.spare` is of `612102d`, which noted each edit that won.
+
+**Test.** `TestAnUpgradeThatCannotTellWhichKeyRanLastUsesNeitherUntilAStepSays` in `internal/daemon/durability`. Three real routers were upgraded from `afe30fa` in each history. Before, the first came back under B. Now neither sent a packet, and both were `3 whole` under the right key after one step.
+
+**Cost.** A mesh that upgrades from `3d43e06` or earlier between `use` and `retire` of a second replacement, with no restart since the first, is apart until that `retire`.

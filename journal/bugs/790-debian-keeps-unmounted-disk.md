@@ -1,6 +1,6 @@
 # 790: the Debian service keeps writing to a disk that has been unmounted
 
-Status: open for one narrow case: in the milliseconds of the start, a bind mount is undone or a disk above the folder is swapped, and the old disk stays mounted elsewhere.
+Status: fixed.
 
 **Found by** a model testing the operator's tools, with systemd 252 in an emulator. The data folder's disk was replaced by a copy while the node ran. A value that was confirmed after that was gone at the next start. A disk that dropped out and came back was not taken up until a restart. The last release loses the value too.
 
@@ -58,4 +58,14 @@ Doing so for every node would stop one in a container that shares the machine's 
 
 **Test.** `TestAServiceDoesNotStartOnADiskThatTheMachineHasJustLeft` plays a late mount, an unmount and a swap on the real program, with mounts made as systemd makes them. It was not run under systemd itself. My first version took the deepest mount at the folder, though another covered it, and would then have refused every start; a model testing the fix pointed that out.
 
-**What is left.** The machine has no mount at the folder's place, and shows the node's folder elsewhere. Either that place is a link to it, and the node must run, or a bind mount was just undone. The node cannot look into `/var/lib/private`, so the line in the unit is the fix left to try. `TestOpenAServiceDoesNotStartOnABindMountThatWasJustUndone` is expected to fail.
+## A bind mount that is undone just then
+
+That left one case. The machine has no mount at the folder's place, and shows the node's folder elsewhere. Either that place is a link to it, and the node must run, or a bind mount was just undone or a disk above it swapped. The node cannot look into `/var/lib/private`.
+
+**Fix.** `LoadCredential=mounts:/proc/1/mountinfo` in the drop-in. systemd reads credentials before it makes the service's mounts, so the node ends if what leads to its folder has changed since. The earlier check stays, for a disk that is taken off and put back within those milliseconds.
+
+**Seen** with systemd 252 in an emulator, after an upgrade from `612102d`, with the start slowed by 5 s and the bind mount undone meanwhile. Without the line the node ran on the folder that was gone. With it, it ended, and the next start had the machine's folder.
+
+**Test.** `TestAServiceDoesNotStartOnABindMountThatWasJustUndone`, which was expected to fail.
+
+**Cost.** A machine whose table of mounts is over 1 MiB, the limit of a credential, cannot start the service with its dynamic user.

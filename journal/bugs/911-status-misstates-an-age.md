@@ -1,6 +1,6 @@
 # 911: the status gave a fresh value a false date, and the wrong advice
 
-Status: fixed. The value itself stays missing, which is open as part of [263](263-right-date-thrown-away.md).
+Status: fixed. The value itself counts too, if a time service put the clock right. Without one it stays missing, as part of [263](263-right-date-thrown-away.md).
 
 **Found by** a model testing the operator's tools. Six routers booted 104 days behind, two got a value, the clocks were put right, and all lost power. Both values, a minute old, were then "set at" the stale date, with no word of the leap or of a remedy. In a mesh of one a single reboot does it.
 A value that only waited for the clocks to be set was told "set it again", which for an old measurement would make it look fresh.
@@ -15,4 +15,12 @@ A value that only waited for the clocks to be set was told "set it again", which
 
 **Cost.** Nothing.
 
-`TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt` in `mesh` is expected to fail.
+## The value itself
+
+After a leap both dates were kept, since a leap may as well be to a wrong time. It is not, if the kernel says that a time service keeps the router's clock and that clock shows mesh time. The first date is then dropped. To be wrong, most of the side's clocks would have to be wrong alike, which [the promises](../../docs/promises.md#what-the-bounds-assume) already leave out, and their time service too.
+
+**Test.** A row of `TestAValueWhoseAgeIsKnownExpiresOnTime` in `mesh`. Five real routers booted 104 days behind, were put right and lost power: the value counted with the flag, and not without. The flag was given through `TIDEPOOL_LAB_CLOCK` there; both forms of the Debian service read the kernel's own in an emulator.
+
+**Cost.** One more write of the record after such a leap, and the Debian unit allows `adjtimex`, which without a capability only reads.
+
+For clocks that were set by hand, `TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt` in `mesh` is expected to fail.
