@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/check"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 const (
@@ -20,14 +19,12 @@ const (
 func storms(r Report) error { return errors.Join(multiplies(r), losesTwoRunning(r)) }
 
 // multiplies holds the majority to twice the packets of its first half epoch, and three times the mixers of its median pass.
-func multiplies(r Report) error { return multipliesBeyond(r, 2) }
-
-func multipliesBeyond(r Report, timesCalm float64) error {
+func multiplies(r Report) error {
 	var mixers []int
 	var problems []error
 	for _, half := range r.Load {
 		sent, calm := half.Majority.PacketsEach(), r.Load[0].Majority.PacketsEach()
-		problems = append(problems, errorIf(sent > timesCalm*calm, "a node sent %.0f packets up to %v, and %.0f in calm", sent, half.End, calm))
+		problems = append(problems, errorIf(sent > 2*calm, "a node sent %.0f packets up to %v, and %.0f in calm", sent, half.End, calm))
 		mixers = append(mixers, half.Majority.Mixers)
 	}
 	most, usual := slices.Max(mixers), slices.Sorted(slices.Values(mixers))[len(mixers)/2]
@@ -67,12 +64,7 @@ func TestTroubleDoesNotMultiply(t *testing.T) {
 			t.Run(fmt.Sprintf("%s-%d", f.Name, f.Seed), func(t *testing.T) {
 				t.Parallel()
 				report := simulateAt(t, f, c.epoch, NoSabotage, 1)
-				failure := c.shows(report)
-				if f.Name == "storm" && f.Seed == 2 { // it may send a tenth more, and every other limit holds
-					testenv.KnownBug(t, 1581, multiplies(report))
-					failure = errors.Join(multipliesBeyond(report, 2.2), losesTwoRunning(report))
-				}
-				if err := errors.Join(failure, report.Verdict(f)); err != nil {
+				if err := errors.Join(c.shows(report), report.Verdict(f)); err != nil {
 					t.Error(err)
 				}
 			})

@@ -7,13 +7,12 @@ import (
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
-// firstReceipt is the client's, when its mixer has met a queue, and two executors answer the first copy and then get no other for a while.
+// firstReceipt is the client's, when two executors answer the first copy and then get no other for a while.
 func firstReceipt(seed uint64, lostFor time.Duration) (first *wire.Receipt) {
 	h := hardCase{faults: []fault{at(executor0, wire.KindCopied).drop(ward, executor0|executor1, only(wire.KindCopy), lostFor)}}.on(seed)
 	h.Routers, h.Turn, h.Loss = 48, 4, 0
 	p := stage(h)
 	p.runUntil(passStart)
-	p.with(ward)[0].mixer().NoteQueue()
 	p.meddle = func(k packet) []time.Duration {
 		if m, ok := wire.Decode(k.payload).(*wire.Receipt); ok && m.Held && first == nil && k.from == p.with(ward)[0] && k.to == p.with(client)[0] {
 			first = m
