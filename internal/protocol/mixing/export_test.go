@@ -60,9 +60,6 @@ type Books struct {
 	Lines                   []LineView
 }
 
-// NoteQueue has the mixer back off.
-func (m *Mixer) NoteQueue() { m.env.NoteQueue() }
-
 // Rank is that of the token that the mixer began with.
 func (m *Mixer) Rank() uint64 { return m.rankOf(m.env.ID) }
 

@@ -1,6 +1,12 @@
 package presence
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/env"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
 
 func TestAFewRepliesBehindAQueueProveNoPoorLine(t *testing.T) {
 	for _, c := range []struct {
@@ -36,5 +42,31 @@ func TestAShortQueueHoldsUpASounding(t *testing.T) {
 	}
 	if p.env.NoteQueue(); !p.heldUp() {
 		t.Error("it sounds into the queue")
+	}
+}
+
+// The first flood of an election is prompt, and the later ones fill the queues.
+func TestAQueueShowsThatBuildsUpWithinASlot(t *testing.T) {
+	for _, c := range []struct {
+		lateFrom []int
+		queued   bool
+	}{{[]int{0, 1, 2}, true}, {[]int{0, 1, 0, 1}, false}} {
+		e := env.New(1, time.Minute, nil, 0)
+		e.NoteTrip(60 * time.Millisecond)
+		e.BeginSlot(4, false, false)
+		p := New(&e, nil)
+		p.slot = e.Schedule.SlotAt(e.Mesh())
+		for id := range wire.NodeID(4) {
+			p.links = append(p.links, link{Peer: wire.Peer{ID: id + 2}})
+			p.noteLateness(&p.links[id], 0, p.phase())
+		}
+		sent := p.phase()
+		e.Now += 300 * time.Millisecond
+		for _, i := range c.lateFrom {
+			p.noteLateness(&p.links[i], 0, sent)
+		}
+		if e.BackedOff() != c.queued {
+			t.Errorf("after late beats from links %v, a queue shows: %v", c.lateFrom, !c.queued)
+		}
 	}
 }
