@@ -78,6 +78,7 @@ func (n *Node) takeVote(from wire.Peer, m *wire.Welcome, trip time.Duration) {
 	e := &n.env
 	offset := meshtime.Time(m.Mesh * int64(time.Millisecond)).Add(trip/2 - e.Now)
 	was := e.Mesh()
+	n.noteRun(offset, m.Backing.Run)
 	e.Clock.Add(meshtime.Sample{
 		Peer: from, Nonce: m.Nonce, At: e.Now, Mesh: offset, Wall: offset.Add(time.Duration(m.WallAhead) * time.Millisecond),
 		Error: max(trip-e.Schedule.Part(300), 0) / 2, Synced: m.Synced, HasWall: m.HasWall, Outvoted: m.Outvoted, Backing: m.Backing,
