@@ -140,3 +140,59 @@ func TestAMixerThatDiesInMidPassHidesNoNewRouter(t *testing.T) {
 		})
 	}
 }
+
+// Ten fall to five, and take in two. They then dip to four, and one is back. Only three of the ten are left when new routers make up the number.
+func TestRoutersThatJoinedUnderAFallMakeUpNoLaterHalf(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*world){
+		"plainly":               func(*world) {},
+		"through a power cut":   func(w *world) { w.crash(0, 1, 2, 3, 4, 10, 11); w.run(2); w.start(0, 1, 2, 3, 4, 10, 11) },
+		"after polite restarts": func(w *world) { w.restartInTurn(0, 1, 2, 3, 4, 10, 11) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(10)
+				w.move(1, span(5, 9)...)
+				w.await(0, shortOf(10))
+				w.start(10, 11)
+				w.await(0, shortOf(10))
+				meanwhile(w)
+				w.await(0, shortOf(10))
+				w.move(1, 2, 3, 4)
+				w.await(0, shortOf(10))
+				w.move(0, 2)
+				w.start(span(12, 16)...)
+				w.await(0, shortOf(10))
+				w.move(0, span(3, 9)...)
+				w.await(0, whole(17))
+			})
+		})
+	}
+}
+
+// Five of the seven are replaced politely, and the three that were cut off stay away.
+func TestPoliteReplacementsUnderAFallMakeUpNoLaterHalf(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.move(1, 7, 8, 9)
+		w.await(0, shortOf(10))
+		for i := 1; i <= 5; i++ {
+			w.stop(i)
+			w.start(i + 9)
+			w.run(2.5)
+		}
+		w.move(2, 12, 13, 14)
+		w.await(0, shortOf(10))
+		w.move(0, 12, 13, 14)
+		w.start(15, 16, 17)
+		w.await(0, shortOf(10))
+	})
+}
+
+func (w *world) restartInTurn(routers ...int) {
+	for _, i := range routers {
+		w.stop(i)
+		w.start(i)
+		w.run(2)
+	}
+}

@@ -116,19 +116,3 @@ func TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart(t *test
 		w.knownBug(2284, 0, whole(4))
 	})
 }
-
-// Ten fall to five, and take in two. They then dip to four, and one is back. Only three of the ten are left when new routers make up the number.
-func TestRoutersThatJoinedUnderAFallMakeUpNoLaterHalf(t *testing.T) {
-	play(t, func(w *world) {
-		w.launch(10)
-		w.move(1, span(5, 9)...)
-		w.await(0, shortOf(10))
-		w.start(10, 11)
-		w.await(0, shortOf(10))
-		w.move(1, 2, 3, 4)
-		w.await(0, shortOf(10))
-		w.move(0, 2)
-		w.start(span(12, 16)...)
-		w.knownBug(1080, 0, shortOf(10))
-	})
-}
