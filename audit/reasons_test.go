@@ -53,26 +53,23 @@ func (v *verdict) countLeft(earlier, later headcount) float64 {
 	return float64(len(gone))
 }
 
-// routerDisk tells a router from the one that its node was before a wipe.
-type routerDisk struct {
-	node  int
-	since float64
-}
-
-// firstLine is since when a router has had both its disk and a line. No answer can have had it before.
+// firstLine is since when a router has had both its disk and a way to an older one. No answer can have had it before.
 func (v *verdict) firstLine(r *run) float64 {
 	for _, c := range v.cuts {
-		if c.blackout && c.divides(r.node, mainland) && c.surely().touches(instant(r.remembers)) {
+		older := func(other *run) bool {
+			return !c.divides(r.node, other.node) && other.possibly().touches(c.surely()) && (other.remembers <= c.surely().from || other.copied != nil)
+		}
+		if c.surely().touches(instant(r.remembers)) && (c.blackout && c.divides(r.node, mainland) || !slices.ContainsFunc(v.runs, older)) {
 			return c.surely().to
 		}
 	}
 	return r.remembers
 }
 
-// surelyNew counts the routers that a count must have had, and whose disks are newer than a moment and not the side's own.
-func (v *verdict) surelyNew(since float64, own map[routerDisk]bool, in headcount) (least float64) {
+// surelyNew counts the routers that a count must have had, and whose disks are newer than a moment.
+func (v *verdict) surelyNew(since float64, in headcount) (least float64) {
 	for _, c := range v.candidatesOf(in.view) {
-		if !c.optional && v.firstLine(c.run) > since && !own[routerDisk{c.run.node, c.run.remembers}] {
+		if !c.optional && v.firstLine(c.run) > since {
 			least++
 		}
 	}
@@ -186,19 +183,19 @@ func fellFast(p past, from, to headcount) bool {
 }
 
 // stands reports whether none of the answers since the first to show a fall can have ended it.
-// Routers that a side did not count while it held half do not bring it back to half.
+// New routers do not bring a side back to half while the lost are away.
 func (v *verdict) stands(from headcount, usual float64, answers past, first int) bool {
 	smaller, was := false, min(usual, from.least)
-	newFrom, own := from.end()+0.5, map[routerDisk]bool{}
+	newFrom := from.end() + 0.5
 	if last := answers[first-1]; 2*last.least >= usual {
 		newFrom = max(newFrom, last.end()-1+edgeBlur)
 	}
 	for _, c := range answers[first:] {
-		if smaller = 2*c.most < usual || smaller && 2*(c.most-v.surelyNew(newFrom, own, c)) < usual; !smaller {
-			for _, member := range v.candidatesOf(c.view) {
-				own[routerDisk{member.run.node, member.run.remembers}] = true
-			}
+		if smaller {
+			own := c.most - v.surelyNew(newFrom, c)
+			smaller = 2*own < usual && own+v.replaced(from, answers[first], c) < usual
 		}
+		smaller = smaller || 2*c.most < usual
 		if !smaller && (c.most >= was-near(was) || v.hours(c.end()+1-from.end()) >= 24) {
 			return false
 		}

@@ -233,11 +233,21 @@ func memberCases() []Case {
 		fault(Blackout, nodes(100, 160), 0.1, 5.2), fault(Join, nodes(100, 160), 0.2, 0), fault(Crash, nodes(0, 60), 3.2, 0))
 	short := func(end float64, routers []int) Reply { return partition(99, end, routers, 100, 1.5) }
 	majority := short(2, nodes(30, 100))
-	waited = waited.seen(whole(99, 2.5, nodes(0, 100)), whole(99, 3, nodes(0, 100)), partition(99, 3.5, nodes(60, 100), 100, 3.5), partition(99, 7, nodes(60, 160), 100, 3.5))
+	behind := counted("60 of 100 fail, and then 60 come that had started behind a cut long before", 100,
+		fault(Cut, nodes(100, 160), 0.1, 5.2), fault(Join, nodes(100, 160), 0.2, 0), fault(Crash, nodes(0, 60), 3.2, 0))
+	filled := []Reply{whole(99, 2.5, nodes(0, 100)), whole(99, 3, nodes(0, 100)), partition(99, 3.5, nodes(60, 100), 100, 3.5), partition(99, 7, nodes(60, 160), 100, 3.5)}
+	waited, behind = waited.seen(filled...), behind.seen(filled...)
+	replaced := counted("60 of 70 of 100 are replaced, the side dips under half, and the 30 come back", 100,
+		fault(Crash, nodes(0, 30), 1.2, 6.2), fault(Join, nodes(100, 160), 2.2, 0), fault(Crash, nodes(30, 90), 3.1, 0), fault(Crash, nodes(100, 130), 4.2, 6.2)).
+		seen(majority, short(4, nodes(90, 160)), short(5, slices.Concat(nodes(90, 100), nodes(130, 160))))
 	return []Case{
 		waited.right("partition", partition(99, 10, nodes(60, 160), 100, 3.5)),
 		waited.wrong("whole", Label, whole(99, 10, nodes(60, 160))),
-		thinned.seen(majority, short(4, nodes(30, 120)), short(5, nodes(60, 100))).right("whole, as it had counted them", whole(99, 8, nodes(60, 160))),
+		behind.right("partition", partition(99, 10, nodes(60, 160), 100, 3.5)),
+		behind.wrong("whole", Label, whole(99, 10, nodes(60, 160))),
+		thinned.seen(majority, short(4, nodes(30, 120)), short(5, nodes(60, 100))).wrong("whole, though it had counted them", Label, whole(99, 8, nodes(60, 160))),
+		thinned.seen(majority, short(4, nodes(30, 120)), short(5, nodes(60, 100))).right("partition", short(8, nodes(60, 160))),
+		replaced.right("whole, as the lost are back", whole(99, 9, slices.Concat(nodes(0, 30), nodes(90, 160)))),
 		thinned.seen(majority, short(5, nodes(60, 100))).wrong("whole, though it had never counted them", Label, whole(99, 8, nodes(60, 160))),
 		missed.seen(majority, short(4, nodes(30, 100)), short(5, nodes(60, 100))).wrong("whole", Label, whole(99, 8, nodes(60, 160))),
 	}

@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 )
@@ -74,55 +73,61 @@ func (v *view) falseJoining(now showing) string {
 
 // birth is when a router that an answer may cover got its disk, and a line. One with a wiped disk is a new router, and one with a copy may be.
 type birth struct {
-	disk
-	sure bool
-}
-
-// disk names a router by its node, and when it got its disk.
-type disk struct {
-	node int
 	at   time.Duration
-}
-
-// members is a set that is never changed, since duties share it.
-type members map[disk]bool
-
-// with adds the routers that a view may cover, of those that got their disks after a moment.
-func (m members) with(v *view, moment time.Duration) members {
-	v.truth()
-	more := members{}
-	maps.Copy(more, m)
-	for _, b := range v.expected.births {
-		if b.at > moment {
-			more[b.disk] = true
-		}
-	}
-	return more
+	sure bool
 }
 
 // birthOf gives no birth for a router that has had its disk since the mesh was founded.
 func (e *epoch) birthOf(node int, p presence) (b birth, born bool) {
 	for _, r := range slices.Backward(e.nodes[node].runs) {
 		if !r.ownDisk && r.From <= e.From+e.blur {
-			return birth{disk{node, e.nodes[node].firstLine(r.From)}, p == in && !r.copiedDisk}, r.From > e.firstEnd()+e.Epoch/2
+			return birth{e.firstLine(node, r.From), p == in && !r.copiedDisk}, r.From > e.firstEnd()+e.Epoch/2
 		}
 	}
 	return birth{}, false
 }
 
-// firstLine is when a router that has started first had its own line. No answer can have had it before.
-func (l *life) firstLine(started time.Duration) time.Duration {
-	for _, blackout := range touching(l.trouble().blackouts, instant(started)) {
-		started = max(started, blackout.To)
+// firstLine is when a router that has started first had a way to an older one. No answer can have had it before.
+func (e *epoch) firstLine(node int, started time.Duration) time.Duration {
+	for was := always.From; was != started; {
+		was = started
+		for _, blackout := range touching(e.nodes[node].trouble().blackouts, instant(was)) {
+			started = max(started, blackout.To)
+		}
+		for i, c := range e.Cuts {
+			if touches(c.Span, instant(was)) && !e.hasOldRouter(cutSide{i, c.SideOf(node)}) {
+				started = max(started, c.To)
+			}
+		}
 	}
 	return started
 }
 
-// bornAfter bounds the routers in the view's answer that are new since a moment, and no members.
-func (v *view) bornAfter(moment time.Duration, known members) (count interval) {
+// cutSide is one side of one of the history's cuts.
+type cutSide struct {
+	cut  int
+	side int32
+}
+
+// hasOldRouter reports whether any router ran there with a disk from before the cut, or with a copy of one, or as the mesh was founded.
+func (e *epoch) hasOldRouter(s cutSide) bool {
+	has, known := e.peopled[s]
+	for c, node := &e.Cuts[s.cut], 0; !known && !has && node < len(e.nodes); node++ {
+		old := false
+		for _, r := range e.nodes[node].runs {
+			old = r.ownDisk && old || r.copiedDisk || r.From <= max(c.From, e.firstEnd())
+			has = has || old && c.SideOf(node) == s.side && touches(r.span, c.Span)
+		}
+	}
+	e.peopled[s] = has
+	return has
+}
+
+// bornAfter bounds the routers in the view's answer that are new since a moment.
+func (v *view) bornAfter(moment time.Duration) (count interval) {
 	v.truth()
 	for _, b := range v.expected.births {
-		if b.at <= moment || known[b.disk] {
+		if b.at <= moment {
 			continue
 		}
 		if count.high++; b.sure {

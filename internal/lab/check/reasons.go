@@ -93,9 +93,16 @@ type fall struct {
 	// The side must come back to half of usual, and near to what it counted.
 	usual, counted float64
 	underHalf      bool
-	// Routers that got their disks after newFrom do not make up the half, unless the side may have counted them while it held half.
+	// Routers that got their disks after newFrom do not make up the half while the lost are away.
 	newFrom time.Duration
-	own     members
+	// stayed holds the routers that the first answer to show it surely had.
+	stayed *nodeSet
+}
+
+// lacksHalf reports whether new routers are needed for a count to be half, and do more than take the places of some that stayed.
+func (f fall) lacksHalf(v *view, count float64) bool {
+	own := count - v.bornAfter(f.newFrom).low
+	return 2*own < f.usual && own+v.goneSince(f.before, f.stayed) < f.usual
 }
 
 func (d duty) binds() bool { return len(d.falls) > 0 || d.short > 0 }
@@ -105,19 +112,14 @@ func (d duty) after(v *view, now showing, fast func(last showing) bool) duty {
 	d = d.forgiven(v)
 	next, count := duty{past: d.past.with(v.History, now)}, now.count.high
 	for _, f := range d.falls {
-		if f.underHalf {
-			f.underHalf = 2*(count-v.bornAfter(f.newFrom, f.own).low) < f.usual
-		}
-		if f.underHalf = f.underHalf || 2*count < f.usual; !f.underHalf {
-			f.own = f.own.with(v, f.newFrom)
-		}
+		f.underHalf = 2*count < f.usual || f.underHalf && f.lacksHalf(v, count)
 		if f.underHalf || !isBack(f.counted, count) && now.end+v.Epoch-f.before < fallLasts {
 			next.falls = append(next.falls, f)
 		}
 	}
 	if from, fell := d.fallTo(v, now, fast); fell {
 		// Those that the earlier answer may have had as joiners need not be new.
-		next.add(fall{from.end, now.end, from.count.low, from.count.low, 2*count < from.count.low, from.end + v.Epoch/2, members{}})
+		next.add(fall{from.end, now.end, from.count.low, from.count.low, 2*count < from.count.low, from.end + v.Epoch/2, v.surelyIn()})
 	}
 	var from showing
 	most := 0.0
@@ -135,7 +137,7 @@ func (d duty) after(v *view, now showing, fast func(last showing) bool) duty {
 		if last := d.past[len(d.past)-1]; 2*last.count.low >= most { // nor those that came while the side still held half
 			newFrom = max(newFrom, last.end-v.Epoch/2)
 		}
-		next.add(fall{from.end, now.end, most, min(most, from.count.low), true, newFrom, members{}})
+		next.add(fall{from.end, now.end, most, min(most, from.count.low), true, newFrom, v.surelyIn()})
 	}
 	if below(count, most, shortShare) {
 		if next.short, next.shortSince = most, now.end; d.short > 0 {
@@ -237,7 +239,7 @@ func (l leeway) after(v *view, now showing) leeway {
 		if from.hearsay {
 			known = from.end + 3*v.Epoch/2
 		}
-		own := count - v.bornAfter(known, nil).high
+		own := count - v.bornAfter(known).high
 		return 2*own >= from.count.high && (isBack(from.count.high, own) || now.end-from.end > fallLasts+v.Epoch ||
 			isBack(from.count.high, count) && isBack(from.count.high, own+v.goneSince(known, from.stayed)))
 	})
