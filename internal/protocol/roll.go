@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
@@ -9,7 +10,8 @@ import (
 )
 
 // A router without an answer calls the roll before it takes an operator's word. Its own contacts tell neither of those
-// that only others reach, nor of the lost that it never knew. Each router passes on who has answered, and whose links have not.
+// that only others reach, nor of the lost that it never knew. Each router passes on who has answered, whose links have not,
+// and which of the caller's silent contacts no router has a link to.
 
 const (
 	// A call that stays incomplete lasts for the rollPart-th part of an epoch, and no longer than a command can wait.
@@ -32,14 +34,31 @@ type roll struct {
 
 func (n *Node) rollLength() time.Duration { return min(n.env.Schedule.Part(rollPart), longestRoll) }
 
-// takesRoll is false on a side so large that the tags would tell nothing.
-func (n *Node) takesRoll() bool { return n.memory.Count < 2*scope.KeptTags }
+// answersByName is false on a side so large that the tags of those who answer would tell nothing.
+func (n *Node) answersByName() bool { return n.memory.Count < 2*scope.KeptTags }
+
+func addressTags(addresses []wire.Address) scope.Tags {
+	tags := make([]uint32, len(addresses))
+	for i, a := range addresses {
+		tags[i] = scope.TagOf(wire.Hash(binary.BigEndian.Uint64(a.IP[:]), binary.BigEndian.Uint64(a.IP[8:]), uint64(a.Port)))
+	}
+	return scope.AllOf(tags)
+}
+
+// silentToAll counts the contacts that are unanswering, less those that a call has not sought in vain.
+func (n *Node) silentToAll(called scope.Roll) int {
+	if called.Began == 0 {
+		return n.sampler.Unanswering()
+	}
+	silent := addressTags(n.sampler.Unheard(2))
+	return silent.Count() - silent.Without(called.Sought).Count()
+}
 
 // CallRoll begins a call, if a word would need one. WordFor is due once CallingRoll has ended.
 func (n *Node) CallRoll(now Instant) {
 	n.advance(now)
-	if n.memory.Epoch != 0 && n.newest(now) == nil && n.presence.Count() > 0 && n.takesRoll() {
-		n.joinRoll(int64(n.env.Mesh() / meshtime.Time(time.Millisecond)))
+	if n.memory.Epoch != 0 && n.newest(now) == nil && n.presence.Count() > 0 {
+		n.joinRoll(int64(n.env.Mesh()/meshtime.Time(time.Millisecond)), addressTags(n.sampler.Unheard(0)))
 		n.label.roll.called = true
 	}
 	n.step()
@@ -63,10 +82,15 @@ func (n *Node) calledRoll(now Instant) scope.Roll {
 	return scope.Roll{}
 }
 
-func (n *Node) joinRoll(began int64) {
-	own := scope.Roll{Began: began, Answered: scope.TagsOf(scope.TagOf(uint64(n.env.ID)))}
+func (n *Node) joinRoll(began int64, sought scope.Tags) {
+	var links []uint32
+	var reached []wire.Address
 	for link := range n.presence.Alive {
-		own = own.With(scope.Roll{Awaited: scope.TagsOf(scope.TagOf(uint64(link.ID)))})
+		links, reached = append(links, scope.TagOf(uint64(link.ID))), append(reached, link.Addr)
+	}
+	own := scope.Roll{Began: began, Sought: sought.Without(addressTags(reached))}
+	if n.answersByName() {
+		own.Answered, own.Awaited = scope.TagsOf(scope.TagOf(uint64(n.env.ID))), scope.AllOf(links)
 	}
 	n.label.roll = roll{Roll: own, until: n.env.Now + n.rollLength(), repeats: rollRepeats}
 }
@@ -74,8 +98,11 @@ func (n *Node) joinRoll(began int64) {
 // hearRoll takes a link's account. Of two calls at once, all go on with the later.
 func (n *Node) hearRoll(theirs scope.Roll) {
 	r := &n.label.roll
-	if longOver := n.env.Now > r.until+n.env.Schedule.Part(1); theirs.Began > r.Began || theirs.Began < r.Began && longOver || r.Answered == "" {
-		n.joinRoll(theirs.Began)
+	if longOver := n.env.Now > r.until+n.env.Schedule.Part(1); theirs.Began > r.Began || theirs.Began < r.Began && longOver || r.Began == 0 {
+		n.joinRoll(theirs.Began, theirs.Sought)
+	}
+	if !n.answersByName() {
+		theirs.Answered, theirs.Awaited = "", ""
 	}
 	if theirs.Began != r.Began {
 		return

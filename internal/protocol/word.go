@@ -103,7 +103,7 @@ func (n *Node) wordBySilence(date int64, called scope.Roll) Word {
 	if m.Guessed { // those that were only expected are nobody's contacts
 		known = int(m.Count + m.Joining)
 	}
-	count := uint32(min(max(n.mayBeThere(known), int(called.Present())), had))
+	count := uint32(min(max(n.mayBeThere(known, n.silentToAll(called)), int(called.Present())), had))
 	word := Word{Date: max(date, m.Date()), Count: count, Since: m.Since, Newcomers: count}
 	if count > 1 || n.presence.Count() > 0 {
 		word.Knew = uint32(had)
@@ -114,7 +114,7 @@ func (n *Node) wordBySilence(date int64, called scope.Roll) Word {
 // wordBeforeAnyCount covers the routers that a new mesh expects, or has heard of and lost.
 func (n *Node) wordBeforeAnyCount(date int64) Word {
 	heard := n.launch.heard.Routers().Fewest
-	count := min(uint32(n.mayBeThere(int(heard))), max(heard, 1))
+	count := min(uint32(n.mayBeThere(int(heard), n.sampler.Unanswering())), max(heard, 1))
 	return Word{Date: date, Count: count, Newcomers: count, Knew: max(n.launch.routers.Fewest, heard, 1)}
 }
 
@@ -125,9 +125,9 @@ func (n *Node) widenWord(routers uint32) {
 	}
 }
 
-// mayBeThere is how many routers a side without an answer can have left. One that is no contact, as behind NAT, is not known to be missing.
-func (n *Node) mayBeThere(had int) int {
-	links, live := n.presence.Count(), n.sampler.MayAnswer()
+// mayBeThere is how many routers a side without an answer can have left, if so many contacts are silent. One that is no contact, as behind NAT, is not known to be missing.
+func (n *Node) mayBeThere(had, silent int) int {
+	links, live := n.presence.Count(), n.sampler.Count()-silent
 	if links == 0 {
 		return 1
 	}
@@ -139,7 +139,7 @@ func (n *Node) mayBeThere(had int) int {
 	if n.label.disk != nil {
 		booted = int(n.launch.heard.Routers().Fewest) - n.sampler.FallenSilent()
 	}
-	return max(1+links, 1+live, had-n.sampler.Unanswering(), booted)
+	return max(1+links, 1+live, had-silent, booted)
 }
 
 // AcceptLosses hands a word in until the side is whole. One that has been acted on, or is out of date, does no harm.

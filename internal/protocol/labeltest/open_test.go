@@ -99,10 +99,10 @@ func TestARouterThatIsMovedToANamesakeWithoutAnIDLabelsNothingThere(t *testing.T
 	})
 }
 
-// These two have no roll call, as among routers of release b1624841 or on a side of 512.
+// These two have no roll call, as among routers of release b1624841.
 func TestAWordAmidRefusalsCoversNoSilentContactBehindRoutersThatTakeNoPart(t *testing.T) {
 	play(t, func(w *world) {
-		w.hideHalf(8, func(w *world, i int) { w.acceptLosses(i) })
+		w.hideHalf(8, (*world).acceptLosses)
 		w.knownBug(2288, 0, shortOf(8))
 	})
 }

@@ -1,19 +1,21 @@
 package labeltest
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 // acceptAfterRoll is the whole of the command. acceptLosses is what is left of it where no peer takes part in a roll call.
-func (w *world) acceptAfterRoll(i int) {
+func (w *world) acceptAfterRoll(i int) protocol.Word {
 	node := w.routers[i].node
 	for node.CallRoll(w.now); node.CallingRoll(w.now); {
 		w.run(0.001)
 	}
-	w.acceptLosses(i)
+	return w.acceptLosses(i)
 }
 
 func allButPresence(kind wire.Kind) bool {
@@ -22,7 +24,7 @@ func allButPresence(kind wire.Kind) bool {
 
 // hideHalf fails the paths from half of a mesh to router 1, though the others reach them. No record gets through, so the side refuses.
 // That half is lost after the word.
-func (w *world) hideHalf(routers int, word func(*world, int)) {
+func (w *world) hideHalf(routers int, word func(*world, int) protocol.Word) {
 	w.launch(routers)
 	for i := range routers {
 		w.routers[i].loses = allButPresence
@@ -103,4 +105,24 @@ func TestARollCallJustAfterARebootFindsThoseThatRanOn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Sixteen routers boot with the memory of 600, and so call the roll as a large side does. Four stay off, and four cannot reach router 1.
+func TestOnALargeSideAWordCoversOnlyContactsThatNoRouterReaches(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(16)
+		w.crash(span(0, 15)...)
+		for i := range 16 {
+			r := &w.routers[i]
+			r.disk, r.loses = bytes.Replace(r.disk, []byte(`"count":16`), []byte(`"count":600`), 1), allButPresence
+			if i >= 8 {
+				r.shuns = []int{1}
+			}
+		}
+		w.start(span(0, 11)...)
+		w.run(4)
+		if word := w.acceptAfterRoll(1); word.Count != 596 {
+			w.Errorf("the word leaves %d of 600, and four are missing", word.Count)
+		}
+	})
 }

@@ -1,5 +1,7 @@
 package sampling
 
+import "tidepool.example/tidepool/internal/protocol/wire"
+
 // MayAnswer counts the contacts that have not left two probes unanswered.
 func (s *Sampler) MayAnswer() int { return s.Count() - s.Unanswering() }
 
@@ -12,4 +14,14 @@ func (s *Sampler) AskOn(place int) int {
 		}
 	}
 	return place
+}
+
+// Unheard lists the contacts that are not known to answer, and have left at least so many probes unanswered.
+func (s *Sampler) Unheard(probes uint8) (addresses []wire.Address) {
+	for i, k := range s.contacts.all {
+		if !answering(k) && k.silences() >= probes {
+			addresses = append(addresses, s.contacts.address(i))
+		}
+	}
+	return addresses
 }
