@@ -119,17 +119,9 @@ func TestAMixerThatDiesInMidPassHidesNoNewRouter(t *testing.T) {
 	for moment := range 10 {
 		t.Run(fmt.Sprint(moment), func(t *testing.T) {
 			play(t, func(w *world) {
-				w.turn = 1
-				w.launch(12)
-				w.crash(span(5, 11)...)
-				w.start(span(12, 18)...)
-				w.await(0, shortOf(12))
-				w.phase(0)
+				w.wipeSeven()
 				w.throughout(0, []string{shortOf(12)}, func() {
-					for exchanges := w.routers[4].node.Exchanges(); w.routers[4].node.Exchanges() <= exchanges+uint32(moment); {
-						w.run(0.0002)
-					}
-					w.crash(3, 4)
+					w.crashInMidPass(moment, 4, 3)
 					for range 20 {
 						if w.run(0.1); w.routers[0].node.Saved().Memory.Newcomers != 7 {
 							w.Fatalf("7 are new, and the side has %+v", w.routers[0].node.Saved().Memory)
@@ -194,5 +186,42 @@ func (w *world) restartInTurn(routers ...int) {
 		w.stop(i)
 		w.start(i)
 		w.run(2)
+	}
+}
+
+// wipeSeven leaves five of twelve, and seven new routers.
+func (w *world) wipeSeven() {
+	w.turn = 1
+	w.launch(12)
+	w.crash(span(5, 11)...)
+	w.start(span(12, 18)...)
+	w.await(0, shortOf(12))
+	w.phase(0)
+}
+
+// crashInMidPass waits until the first of some routers has made so many more exchanges.
+func (w *world) crashInMidPass(exchanges int, routers ...int) {
+	node := w.routers[routers[0]].node
+	for before := node.Exchanges(); node.Exchanges() <= before+uint32(exchanges); {
+		w.run(0.0002)
+	}
+	w.crash(routers...)
+}
+
+func TestNewRoutersThatAnHeirOverlooksMakeUpNoHalf(t *testing.T) {
+	t.Parallel()
+	for moment := range 5 {
+		t.Run(fmt.Sprint(moment), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.bareBequests = true
+				w.wipeSeven()
+				w.crashInMidPass(moment, 4, 3)
+				for range 10 {
+					if w.run(0.1); !w.routers[0].node.Saved().Memory.Minority() {
+						w.Fatalf("five of twelve are no minority: %+v", w.routers[0].node.Saved().Memory)
+					}
+				}
+			})
+		})
 	}
 }

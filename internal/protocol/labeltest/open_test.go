@@ -116,3 +116,23 @@ func TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart(t *test
 		w.knownBug(2284, 0, whole(4))
 	})
 }
+
+// The label outlasts one such pass, and not two running.
+func TestAnHeirOfBareBequestsCountsAllNewRouters(t *testing.T) {
+	play(t, func(w *world) {
+		w.bareBequests = true
+		w.wipeSeven()
+		var failure error
+		for i := 12; i < 19 && failure == nil; i++ {
+			w.crashInMidPass(0, 4, i)
+			w.run(0.45)
+			if m := w.routers[0].node.Saved().Memory; m.Count-m.Newcomers > 5 {
+				failure = fmt.Errorf("five are left of twelve, and the side has %d", m.Count-m.Newcomers)
+			}
+			w.start(4, i)
+			w.run(2)
+			w.phase(0)
+		}
+		testenv.KnownBug(w, 2562, failure)
+	})
+}

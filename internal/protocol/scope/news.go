@@ -14,7 +14,7 @@ type News struct {
 	Recalled Memory
 	// Since is that of a label whose memory has given way to one that is too old to date a label, or 0.
 	Since int64 `wire:"opt,date"`
-	// Mixed is set if some router may have judged by another side's memory that it is no newcomer.
+	// Mixed is set if some router may have judged by another side's memory that it is no newcomer, or their number is otherwise unsure. One such pass ends no minority.
 	Mixed bool
 	// Leapt is set if mesh time has leapt ahead since some router's last answer.
 	Leapt bool
