@@ -17,4 +17,4 @@
 
 **Measured.** The simulator gives its words without a call, so that no seed is redrawn. A build that makes the call played 2,400 [dense histories](recorder/dense_labels.py), from 2560000 and 2562000, the first half before it probed its contacts. The checker convicted six, all of which it also convicts without these changes: see [2343](bugs/2343-a-partition-that-looks-right-is-convicted.md). None said `whole` falsely.
 
-**Limits.** The tags are exact up to 255, and a side of 512 or more makes no call.
+**Limits.** The tags are exact up to 255, and a side of 512 or more leaves them out. There a call only [seeks the silent contacts](bugs/2288-word-covers-a-contact-that-only-its-router-misses.md#large-sides).

@@ -14,3 +14,8 @@ Status: open. The promise now says that a fall is between answers.
 
 **Now.** The mend for larger meshes is deleted with its test, since it labeled a loss of 1% for a day. `TestAFallIsBetweenAnswers` and `TestAFallIsLabeledHoweverTwoIDsShareIt` hold both sides of the line, and `stepCases` in `internal/lab/cases` holds both judges to it.
 `TestThreeRoutersThatGoWithinAnEpochAreAFall` in `scope` is expected to fail, for as long as answers come only every E/2.
+
+## Why no fix keeps the promise
+
+Take 150 routers, and three crashes that give the counts 150, 149, 148 and 147. They are 2% and three routers. No two answers at most two ids apart differ by three, and 2% is under the 2.5% from which a shortfall may be labeled.
+So the promise requires `whole`, whether the three went within one epoch or not. A rule that labels them, even one that knew the moment of each crash, breaks it. This can be mended only by changing what a fall is, or by answering more often.

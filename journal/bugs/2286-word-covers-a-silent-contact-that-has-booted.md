@@ -1,6 +1,6 @@
 # 2286: a forced word covered routers behind NAT that had booted
 
-Status: fixed for meshes of up to 255.
+Status: fixed. On a side of over 255 the fix is that of [2288](2288-word-covers-a-contact-that-only-its-router-misses.md#large-sides).
 
 **Found by** a model that was writing the test of [2284](2284-word-misses-routers-its-disk-never-knew.md). After a power cut all eight boot. Four are behind NAT, and do not dial the router that gets a forced `accept-losses`. They are lost before the first answer, and the rest said `whole`.
 

@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** The first fix of [131](131-replacements-stay-new.md) made members only of answers without a fall.
 
-**Fix.** Any answer of a side that is no minority does.
+**Fix.** Any answer of a side that is no minority did. That was [1080](1080-judges-keep-a-member-new.md), whose fix has replaced it: a minority ends once all whom it fell from are counted or have left politely.
 
 **Test.** `TestRoutersReplacedUnderAFallAreNotNewToALaterMinority` in `internal/protocol/labeltest`. The finder's script passes on real processes.
 
-**Cost.** Both judges still date newness by the first fall. They could convict such a side for saying `whole`; no scenario has drawn that.
+**Left.** If they crashed, it is [2741](2741-replaced-by-crashes-under-a-fall.md).

@@ -195,19 +195,24 @@ func TestADiskThatHoldsNoAnswerHoldsItsBirth(t *testing.T) {
 	})
 }
 
+// replaceUnderAFall replaces six of seven while three are cut off. The side dips under half, and then all meet again.
+func (w *world) replaceUnderAFall(end func(...int)) {
+	w.launch(10)
+	w.move(1, 7, 8, 9)
+	w.await(0, shortOf(10))
+	for i := 1; i <= 6; i++ {
+		end(i)
+		w.start(i + 9)
+		w.run(2.5)
+	}
+	w.move(2, 13, 14, 15)
+	w.await(0, shortOf(10))
+	w.move(0, span(7, 15)...)
+}
+
 func TestRoutersReplacedUnderAFallAreNotNewToALaterMinority(t *testing.T) {
 	play(t, func(w *world) {
-		w.launch(10)
-		w.move(1, 7, 8, 9)
-		w.await(0, shortOf(10))
-		for i := 1; i <= 6; i++ {
-			w.stop(i)
-			w.start(i + 9)
-			w.run(2.5)
-		}
-		w.move(2, 13, 14, 15)
-		w.await(0, shortOf(10))
-		w.move(0, span(7, 15)...)
+		w.replaceUnderAFall(w.stop)
 		w.await(0, whole(10))
 	})
 }

@@ -136,3 +136,10 @@ func TestAnHeirOfBareBequestsCountsAllNewRouters(t *testing.T) {
 		testenv.KnownBug(w, 2562, failure)
 	})
 }
+
+func TestRoutersThatReplaceCrashedOnesUnderAFallAreNotNewOnceTheLostAreBack(t *testing.T) {
+	play(t, func(w *world) {
+		w.replaceUnderAFall(w.crash)
+		w.knownBug(2741, 0, whole(10))
+	})
+}
