@@ -119,23 +119,108 @@ func TestAMixerThatDiesInMidPassHidesNoNewRouter(t *testing.T) {
 	for moment := range 10 {
 		t.Run(fmt.Sprint(moment), func(t *testing.T) {
 			play(t, func(w *world) {
-				w.turn = 1
-				w.launch(12)
-				w.crash(span(5, 11)...)
-				w.start(span(12, 18)...)
-				w.await(0, shortOf(12))
-				w.phase(0)
+				w.wipeSeven()
 				w.throughout(0, []string{shortOf(12)}, func() {
-					for exchanges := w.routers[4].node.Exchanges(); w.routers[4].node.Exchanges() <= exchanges+uint32(moment); {
-						w.run(0.0002)
-					}
-					w.crash(3, 4)
+					w.crashInMidPass(moment, 4, 3)
 					for range 20 {
 						if w.run(0.1); w.routers[0].node.Saved().Memory.Newcomers != 7 {
 							w.Fatalf("7 are new, and the side has %+v", w.routers[0].node.Saved().Memory)
 						}
 					}
 				})
+			})
+		})
+	}
+}
+
+// Ten fall to five, and take in two. They then dip to four, and one is back. Only three of the ten are left when new routers make up the number.
+func TestRoutersThatJoinedUnderAFallMakeUpNoLaterHalf(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*world){
+		"plainly":               func(*world) {},
+		"through a power cut":   func(w *world) { w.crash(0, 1, 2, 3, 4, 10, 11); w.run(2); w.start(0, 1, 2, 3, 4, 10, 11) },
+		"after polite restarts": func(w *world) { w.restartInTurn(0, 1, 2, 3, 4, 10, 11) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(10)
+				w.move(1, span(5, 9)...)
+				w.await(0, shortOf(10))
+				w.start(10, 11)
+				w.await(0, shortOf(10))
+				meanwhile(w)
+				w.await(0, shortOf(10))
+				w.move(1, 2, 3, 4)
+				w.await(0, shortOf(10))
+				w.move(0, 2)
+				w.start(span(12, 16)...)
+				w.await(0, shortOf(10))
+				w.move(0, span(3, 9)...)
+				w.await(0, whole(17))
+			})
+		})
+	}
+}
+
+// Five of the seven are replaced politely, and the three that were cut off stay away.
+func TestPoliteReplacementsUnderAFallMakeUpNoLaterHalf(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.move(1, 7, 8, 9)
+		w.await(0, shortOf(10))
+		for i := 1; i <= 5; i++ {
+			w.stop(i)
+			w.start(i + 9)
+			w.run(2.5)
+		}
+		w.move(2, 12, 13, 14)
+		w.await(0, shortOf(10))
+		w.move(0, 12, 13, 14)
+		w.start(15, 16, 17)
+		w.await(0, shortOf(10))
+	})
+}
+
+func (w *world) restartInTurn(routers ...int) {
+	for _, i := range routers {
+		w.stop(i)
+		w.start(i)
+		w.run(2)
+	}
+}
+
+// wipeSeven leaves five of twelve, and seven new routers.
+func (w *world) wipeSeven() {
+	w.turn = 1
+	w.launch(12)
+	w.crash(span(5, 11)...)
+	w.start(span(12, 18)...)
+	w.await(0, shortOf(12))
+	w.phase(0)
+}
+
+// crashInMidPass waits until the first of some routers has made so many more exchanges.
+func (w *world) crashInMidPass(exchanges int, routers ...int) {
+	node := w.routers[routers[0]].node
+	for before := node.Exchanges(); node.Exchanges() <= before+uint32(exchanges); {
+		w.run(0.0002)
+	}
+	w.crash(routers...)
+}
+
+func TestNewRoutersThatAnHeirOverlooksMakeUpNoHalf(t *testing.T) {
+	t.Parallel()
+	for moment := range 5 {
+		t.Run(fmt.Sprint(moment), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.bareBequests = true
+				w.wipeSeven()
+				w.crashInMidPass(moment, 4, 3)
+				for range 10 {
+					if w.run(0.1); !w.routers[0].node.Saved().Memory.Minority() {
+						w.Fatalf("five of twelve are no minority: %+v", w.routers[0].node.Saved().Memory)
+					}
+				}
 			})
 		})
 	}
