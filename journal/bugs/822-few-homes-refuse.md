@@ -13,6 +13,8 @@ It then mixes, and other homes cannot dial it.
 Those figures are from before the limit of eight routers to a home, which these homes are under. The limit keeps a private mesh with one public hub, and many routers behind a second NAT, from relying on that hub alone.
 Homes that mixed apart from the start never got a first count, and so never answered. After two epochs without one, a router therefore goes by the routers that it has heard of. On 80 new seeds that took the mean from 88% to 92%, and the worst seed from 0% to 61%. What is still refused was not traced.
 
+[2800](2800-the-only-open-router-takes-no-turn.md) was one cause. Since its fix, 95% are answered.
+
 **A way out.** Prove an address and not a router: pass on only one at which a second peer has reached the same id.
 
 **Test.** `TestOpenMissingAnswer/822-few-homes` in `internal/lab/sim`, expected to fail.

@@ -33,13 +33,18 @@ func (s *Sampler) reviewAddresses() {
 // SetHeard says how many routers a mesh that has no count is known to have.
 func (s *Sampler) SetHeard(routers int) { s.reach.heardOf = routers }
 
-// smallSize is that of a small side, or 0. Homes that mix apart may never get a first count, so the routers that have been heard of stand in
-// for it once it is overdue. Any sooner, those of a private mesh may not have learnt of each other.
+// smallSize is that of a small side, or 0.
 func (s *Sampler) smallSize() int {
-	switch {
-	case s.small():
+	if s.small() {
 		return s.side.Size
-	case s.side.Size == 0 && s.reach.heardOf <= leastContacts && s.env.Now-s.env.Born > 2*s.env.Schedule.Part(1):
+	}
+	return s.Uncounted()
+}
+
+// Uncounted is the size of a small mesh whose first count is overdue, or 0. Homes that mix apart may never get one, so the routers that have
+// been heard of stand in for it. Any sooner, those of a private mesh may not have learnt of each other.
+func (s *Sampler) Uncounted() int {
+	if s.side.Size == 0 && s.reach.heardOf <= leastContacts && s.env.Now-s.env.Born > 2*s.env.Schedule.Part(1) {
 		return s.reach.heardOf
 	}
 	return 0
