@@ -12,7 +12,7 @@ func (a *Agenda[R]) FollowLeap(e *env.Env) {
 	was, is := s.Ended(a.offset.Add(e.Now)-s.PassStart(0)), s.Ended(e.Mesh()-s.PassStart(0))
 	for _, r := range a.runs {
 		r.move(is - was)
-		r.retellAt = e.Now + s.Part(1) // a link that has yet to leap would move its Last twice
+		r.retellAt = e.Now + s.Part(1) // a link on another time may have refused it
 	}
 	for i := range a.stops {
 		if s := &a.stops[i]; !s.restored {
@@ -25,3 +25,5 @@ func (a *Agenda[R]) FollowLeap(e *env.Env) {
 func (r *Run[R]) move(ids meshtime.EpochID) {
 	r.First, r.Last, r.until, r.answered = r.First+ids, r.Last+ids, r.until+ids, r.answered+ids
 }
+
+func (r *Run[R]) moved() meshtime.EpochID { return r.First - r.origin }

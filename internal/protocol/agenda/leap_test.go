@@ -47,3 +47,66 @@ func TestALeapOfMeshTimeNeitherEndsNorRevivesNorForgetsAQuestion(t *testing.T) {
 		}
 	}
 }
+
+// leapApart starts a question on three routers, of which the middle one then stays on the old time, and is a new link to the others.
+func leapApart(t *testing.T, lead time.Duration) (c *chain, id uint32) {
+	t.Helper()
+	c = newChain(3)
+	for _, r := range c.routers {
+		r.leap(30 * time.Minute)
+	}
+	first := c.routers[0]
+	id, err := first.Start(&first.env, c.sign(t, "count", 15*epoch))
+	if c.run(5 * epoch); err != nil {
+		t.Fatal(err)
+	}
+	first.leap(lead)
+	c.routers[2].leap(lead)
+	c.routers[1].self.ID++
+	c.run(epoch / 12)
+	return c, id
+}
+
+var longLeaps = []time.Duration{-20 * time.Minute, -3 * epoch, 3 * epoch, 12 * time.Minute}
+
+func TestALinkThatLeapsLaterOrNeverEndsNoQuestion(t *testing.T) {
+	for _, lead := range longLeaps {
+		c, _ := leapApart(t, lead)
+		if c.run(9 * epoch); c.running() != 3 {
+			t.Errorf("with a leap of %v, %d routers go on to the end", lead, c.running())
+		}
+		c.routers[1].leap(lead)
+		if c.run(2 * epoch); c.running() != 0 {
+			t.Errorf("with a leap of %v it outlasts its time", lead)
+		}
+	}
+}
+
+func TestAStopCrossesALeap(t *testing.T) {
+	for _, lead := range longLeaps {
+		for stopper := range 2 {
+			c, id := leapApart(t, lead)
+			c.routers[stopper].Stop(&c.routers[stopper].env, id)
+			if c.run(epoch / 12); c.running() != 0 {
+				t.Errorf("with a leap of %v, %d routers go on after the stop of router %d", lead, c.running(), stopper)
+			}
+		}
+	}
+}
+
+// The router has the question from a link that had leapt, and then leaps itself.
+func TestAStopEndsAQuestionThatHasMovedTwice(t *testing.T) {
+	const lead = 3 * epoch
+	c, id := leapApart(t, lead)
+	c.boot(1)
+	c.routers[1].leap(30 * time.Minute)
+	c.run(epoch / 12)
+	c.routers[1].leap(lead)
+	if c.running() != 3 {
+		t.Fatal("the restarted router lacks the question")
+	}
+	c.routers[0].Stop(&c.routers[0].env, id)
+	if c.run(epoch * 7 / 12); c.running() != 0 {
+		t.Errorf("%d routers go on", c.running())
+	}
+}

@@ -32,8 +32,9 @@ func (r *Run[R]) link(id wire.NodeID) *link {
 	return &r.links[i]
 }
 
+// asking names the epochs as they were before any leap, since a link may leap later, or by another number of ids.
 func (r *Run[R]) asking() *wire.Asking {
-	return &wire.Asking{ID: r.ID, First: int64(r.origin), Last: int64(r.Last)}
+	return &wire.Asking{ID: r.ID, First: int64(r.origin), Last: int64(r.Last - r.moved()), Moved: int64(r.moved())}
 }
 
 // Spread tells the links that are due.
@@ -84,17 +85,19 @@ func (r *Run[R]) tell(e *env.Env, to wire.Address, l *link) {
 
 // OnAsking takes a peer's word of a run. verify checks a document's signature.
 func (a *Agenda[R]) OnAsking(e *env.Env, from wire.Peer, m *wire.Asking, verify func(document []byte) (*mesh.Ask, error)) {
-	r, stopped, last := a.find(m.ID), a.findStop(m.ID), meshtime.EpochID(m.Last)
+	r, stopped, last := a.find(m.ID), a.findStop(m.ID), meshtime.EpochID(m.Last+m.Moved)
 	if r == nil && stopped == nil && len(m.Document) > 0 && verify != nil {
 		r = a.admit(e, m, verify)
 	}
 	// One that it has no use for, or has refused, it claims to know, so that it is left in peace.
 	reply := &wire.Asking{ID: m.ID, First: m.First, Last: m.Last, Lacks: len(m.Document) == 0 && last+1 >= coming(e)}
 	if stopped != nil {
-		reply.Last, reply.Lacks = int64(min(last, stopped.lastEpoch(e))), false
+		reply.Last, reply.Lacks = int64(min(last, stopped.lastEpoch(e)))-m.Moved, false
 	}
 	if r != nil {
-		a.shorten(e, r, last)
+		if last = meshtime.EpochID(m.Last) + r.moved(); last < r.until {
+			a.shorten(e, r, min(last, firstAfter(e, 0))) // a stop is never for later, however the router has counted the leaps
+		}
 		l := r.link(from.ID)
 		if m.Lacks && !l.lacks {
 			l.dueAt, a.spreadAt = 0, 0
@@ -115,9 +118,7 @@ func (a *Agenda[R]) admit(e *env.Env, m *wire.Asking, verify func([]byte) (*mesh
 	}
 	r := newRun[R](e, ask, meshtime.EpochID(m.First))
 	expired := (r.First - aheadIDs).End(time.Duration(e.Schedule)).After(ask.Expires)
-	if last := meshtime.EpochID(m.Last); last > r.Last || r.First > coming(e)+aheadIDs {
-		r.move(last - r.Last) // it began before a leap
-	}
+	r.move(meshtime.EpochID(m.Moved))
 	if r.ID != m.ID || expired || r.First > coming(e)+aheadIDs || !r.live(e) || a.lasting(coming(e)) >= maxLive || a.keptBytes() >= 2*maxKeptBytes {
 		return nil
 	}

@@ -19,6 +19,8 @@ type Asking struct {
 	Reply, Lacks bool
 	// Document goes only to a link that lacks it.
 	Document []byte
+	// Moved is how many ids the sender's time has leapt since the question began. First and Last are as they were before.
+	Moved int64 `wire:"added"`
 }
 
 // Findings are the riders of the result with the same Side. Without a Candidate, it asks for them.
