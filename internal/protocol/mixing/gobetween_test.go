@@ -73,15 +73,14 @@ func (g goBetween) play(seed uint64) (w *world, failed bool) {
 		if c, ok := wire.Decode(k.payload).(*wire.Canvass); ok && g.relayed && c.Leg == wire.ToLink && k.to.mixer() != nil {
 			return nil
 		}
-		if _, mixing := wire.Decode(k.payload).(wire.AmongMixers); !mixing && k.kind() != wire.KindMeet || k.kind() == wire.KindCanvass {
-			return []time.Duration{0}
+		if _, mixing := wire.Decode(k.payload).(wire.AmongMixers); (mixing || k.kind() == wire.KindMeet) && k.kind() != wire.KindCanvass {
+			between := w.routers[g.core-1]
+			if !g.carries(k) || failed && (k.from == between || k.to == between) {
+				return nil
+			}
+			failed = failed || k.from == between && g.failsAfter(k)
 		}
-		between := w.routers[g.core-1]
-		if !g.carries(k) || failed && (k.from == between || k.to == between) {
-			return nil
-		}
-		failed = failed || k.from == between && g.failsAfter(k)
-		if g.rosterless && k.from.index == 0 {
+		if g.rosterless && min(k.from.index, k.to.index) == 0 {
 			return w.withoutRoster(k)
 		}
 		return []time.Duration{0}
@@ -172,7 +171,23 @@ func TestASiteIsCountedThroughAGoBetweenThatWorks(t *testing.T) {
 
 func TestAGoBetweenFailsWhereNoRosterIsKept(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, 1453, goBetween{core: 7, site: 5, rosterless: true, failsAfter: ofKind(wire.KindCandidate)}.wrongCounts(t))
+	for _, kind := range []wire.Kind{wire.KindCandidate, wire.KindSeal} {
+		if err := (goBetween{core: 7, site: 5, rosterless: true, failsAfter: ofKind(kind)}).wrongCounts(t); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// Its mixers are too many to meet each other twice.
+func TestTheGoBetweenOfALargeSiteFails(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for seed := uint64(41200); seed < 41203; seed++ {
+		w, failed := goBetween{core: 70, site: 55, acquainted: true, failsAfter: ofKind(wire.KindCandidate)}.play(seed)
+		if err := w.wrongCount(); err != nil || !failed {
+			t.Errorf("the go-between has failed: %v; wrong count: %v", failed, err)
+		}
+	}
 }
 
 func TestMixersThatKeepNoRosterCostNoAnswer(t *testing.T) {
@@ -180,7 +195,7 @@ func TestMixersThatKeepNoRosterCostNoAnswer(t *testing.T) {
 	for _, later := range []int{2, 10, 39} {
 		w := newWorld(setting{Seed: 38000, Routers: 40, Turn: 1, Latency: 40 * time.Millisecond})
 		w.meddle = func(k packet) []time.Duration {
-			if k.from.index < later {
+			if max(k.from.index, k.to.index) < later {
 				return []time.Duration{0}
 			}
 			return w.withoutRoster(k)
@@ -191,7 +206,7 @@ func TestMixersThatKeepNoRosterCostNoAnswer(t *testing.T) {
 	}
 }
 
-// withoutRoster replaces a packet with what an earlier release would have sent.
+// withoutRoster replaces a packet with what an earlier release would have sent, or have read.
 func (w *world) withoutRoster(k packet) []time.Duration {
 	message := wire.Decode(k.payload)
 	switch m := message.(type) {
@@ -200,7 +215,9 @@ func (w *world) withoutRoster(k packet) []time.Duration {
 	case *wire.Accept:
 		m.Mixed = 0
 	case *wire.Seal:
-		m.Covers = 0
+		m.Covers, m.Lacks = 0, 0
+	case *wire.Canvass:
+		m.Mixed = 0
 	default:
 		return []time.Duration{0}
 	}

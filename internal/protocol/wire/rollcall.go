@@ -246,6 +246,8 @@ type Seal struct {
 	Covers Roster
 	// Held has the items of the riders' lists whose records are in the balances that the sender's sketch answers for.
 	Held string
+	// Lacks has the enrolled mixers that the sender knows of, and that its sketch does not cover.
+	Lacks Roster `wire:"opt"`
 }
 
 // MaxFamilies is how many wards one copy names.

@@ -99,6 +99,7 @@ func examples() []Message {
 		&Copied{Head: head, Ward: 9, ShortWills: 2},
 		&Accept{Swap{Head: head, Amount: amount, Mixed: 1<<63 | 5}},
 		&Seal{Sealing: sealing, Covers: 1<<63 | 5},
+		&Seal{Sealing: sealing, Covers: 1, Lacks: 6},
 		&Pledge{Sealing: sealing, Marks: 4},
 		&Canvass{Head: head, Circle: 7, Mixed: 1<<63 | 5},
 		&Pledge{Sealing: sealing, HandIns: Term{wholeTerm, 7}},
