@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
@@ -27,8 +28,8 @@ type dispute struct {
 	counting       bool // the last round's replies are still awaited
 	// deserted is set while peers are on the favoured time, and so missing from this node's passes.
 	deserted bool
-	// followedAt is when a peer last said that it had leapt.
-	followedAt Instant
+	// followedAt is when a peer last said that it had leapt, and sideMetAt the earliest that such peers say their side met that time.
+	followedAt, sideMetAt Instant
 	// helpAt is when the node may next ask around for a peer's sake.
 	helpAt Instant
 	// appealAt is when it next does because its own clock differs, and appeals how often it has since that clock's offset became wall.
@@ -121,18 +122,39 @@ func (n *Node) canvass(why wire.Poll) {
 		most = max(most, len(first))
 	}
 	for i, voter := range n.sampler.Voters(first, most) {
-		if i < urgentVoters || n.env.Spare() {
+		switch {
+		case i >= urgentVoters && !n.env.Spare():
+		case why == wire.PollLeapt:
+			n.sampler.TellLeap(voter, max(n.metOtherTime(), n.env.Born))
+		default:
 			n.sampler.Poll(voter, why)
 		}
 	}
 	n.dispute.helpAt = n.env.Now + n.env.Schedule.SlotLength()
 }
 
-// metOtherTime is when the node's side may first have met the time under dispute. A peer that has leapt before it did so up to followSlots and a round earlier.
+// followTime is the longest that a router takes to follow a leap.
+func (n *Node) followTime() time.Duration {
+	return followSlots*n.env.Schedule.SlotLength() + roundHops*n.env.Patience()
+}
+
+// noteLeap keeps the moment that a peer gives with its leap. One that gives none met the other time itself, and has followed it since.
+func (n *Node) noteLeap(m *wire.Probe) {
+	e, d := &n.env, &n.dispute
+	if m.Poll != wire.PollLeapt {
+		return
+	}
+	metAt := e.Now - cmp.Or(time.Duration(m.Met)*e.Schedule.Part(wire.MetUnits), n.followTime())
+	if d.followedAt == 0 || e.Now-d.followedAt > n.followTime() && d.rounds == 0 || metAt < d.sideMetAt {
+		d.sideMetAt = metAt
+	}
+}
+
+// metOtherTime is when the node's side may first have met the time under dispute.
 func (n *Node) metOtherTime() Instant {
-	d, lead := &n.dispute, followSlots*n.env.Schedule.SlotLength()+roundHops*n.env.Patience()
-	if d.followedAt != 0 && d.followedAt > d.since-lead {
-		return min(d.since, d.followedAt-lead)
+	d := &n.dispute
+	if d.followedAt != 0 && d.followedAt > d.since-n.followTime() {
+		return min(d.since, d.sideMetAt)
 	}
 	return d.since
 }

@@ -108,8 +108,10 @@ func TestARouterOfALargeSideWhoseMixerOnAnotherFallsSilentIsNotLeftOut(t *testin
 }
 
 // There a guest may be sent only one.
-func TestOpenAGuestOfALargeSideThatLosesItsCanvassIsNotLeftOut(t *testing.T) {
+func TestAGuestOfALargeSideThatLosesItsCanvassIsNotLeftOut(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	testenv.KnownBug(t, 2033, twoWinners{rest: 150, few: 20, silent: true, untold: true}.leftOut(t))
+	if err := (twoWinners{rest: 150, few: 20, silent: true, untold: true}).leftOut(t); err != nil {
+		t.Error(err)
+	}
 }

@@ -13,19 +13,22 @@ import (
 func TestOpenASiteOfTenCostsAThousandNothing(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	for name, bug := range map[string]struct {
-		number int
-		play   func(*testing.T, *world) error
-	}{"uncanvassed": {730, func(t *testing.T, w *world) error { return recordsLeftAtASite(t, w, true) }}, "answers": {1641, refusalBesideASite}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			// Each shows in most seeds.
-			var failure error
-			for seed := uint64(49302); failure == nil && seed < 49305; seed++ {
-				failure = bug.play(t, newWorld(setting{Seed: seed, Routers: besideTheSite + atTheSite, Latency: 40 * time.Millisecond}))
-			}
-			testenv.KnownBug(t, bug.number, failure)
-		})
+	// It shows in most seeds.
+	var failure error
+	for seed := uint64(49302); failure == nil && seed < 49305; seed++ {
+		failure = refusalBesideASite(newWorld(setting{Seed: seed, Routers: besideTheSite + atTheSite, Latency: 40 * time.Millisecond}))
+	}
+	testenv.KnownBug(t, 1641, failure)
+}
+
+// Only the receipts of the site's mixers then name their circle.
+func TestRecordsAtASmallSiteThatLosesItsCanvassesAreNotLeftOut(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for seed := uint64(49302); seed < 49305; seed++ {
+		if err := recordsLeftAtASite(t, newWorld(setting{Seed: seed, Routers: besideTheSite + atTheSite, Latency: 40 * time.Millisecond}), true); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }
 
@@ -43,7 +46,7 @@ func TestRecordsThatAreLeftAtASmallSiteAreNotLeftOut(t *testing.T) {
 const besideTheSite, atTheSite = 990, 10
 
 // refusalBesideASite leaves each router of the site one path to the rest.
-func refusalBesideASite(_ *testing.T, w *world) error {
+func refusalBesideASite(w *world) error {
 	const ids = 5
 	w.runUntil(end)
 	w.meddle = leavePaths(besideTheSite, atTheSite)

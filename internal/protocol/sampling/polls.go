@@ -1,6 +1,7 @@
 package sampling
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -57,6 +58,12 @@ func (s *Sampler) recallCallers() {
 // Poll asks a peer for its time.
 func (s *Sampler) Poll(to wire.Address, why wire.Poll) {
 	s.probe(to, s.contacts.find(to), wire.Probe{Poll: why})
+}
+
+// TellLeap is the Poll of a router that has leapt to a time which its side met at some moment.
+func (s *Sampler) TellLeap(to wire.Address, metAt time.Duration) {
+	met := min((s.env.Now-metAt)/s.env.Schedule.Part(wire.MetUnits)+1, math.MaxUint8)
+	s.probe(to, s.contacts.find(to), wire.Probe{Poll: wire.PollLeapt, Met: uint8(met)})
 }
 
 // Voters lists up to most peers, each once: the given ones, then those that have called lately, then contacts, of which the silent come last.

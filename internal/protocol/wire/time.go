@@ -25,6 +25,9 @@ const (
 	PollLeapt
 )
 
+// MetUnits of a Probe's Met make an epoch.
+const MetUnits = 256
+
 // Run is an unbroken stretch of one mesh time. A leap ends it, and so does a moment at which no router keeps it.
 type Run struct {
 	// Since is what that time showed when the run began, in seconds.
