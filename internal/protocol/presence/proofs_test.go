@@ -1,12 +1,11 @@
 package presence
 
 import (
-	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool/internal/protocol/coverage"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // A line that loses 30% fails twelve once in 3,000 times.
@@ -62,12 +61,17 @@ func TestProbesThatGoOnFailingInCompanyTakeTheWeightOutOfASilence(t *testing.T) 
 }
 
 // A bound may fail once in a million epochs for the whole mesh, and each such line may need a proof in every one.
-func TestOpenAProofHoldsForAMeshOfManyBadLines(t *testing.T) {
-	const lines, each = 10, coverage.SureAsks / 2
-	var failure error
-	chance := lines * math.Pow(1-1.0/poorTrips, 2*each)
-	if verdictAfter("0", evidence{asked: each, probes: each, aimed: each}) == Out && chance > 1e-6 {
-		failure = fmt.Errorf("one of %d lines gives such a proof with a chance of %.1g", lines, chance)
+func TestAProofHoldsForAMeshOfManyBadLines(t *testing.T) {
+	for _, lines := range []int{1, 10, 4_000_000} {
+		p, _ := seen("66666666666660")
+		e := p.env
+		start := e.Clock.Instant(e.Schedule.SlotStart(p.slot))
+		p.spell.metAt, e.Routers = start-time.Minute, lines
+		for e.Now = start; e.Now < start+e.Schedule.SlotLength() && !p.provenSilent(p.slot); e.Now += time.Millisecond {
+			p.Insist(func() { e.Probes++ })
+		}
+		if chance := float64(lines) * math.Pow(1-1.0/poorTrips, float64(e.Probes)); chance > 1e-6 || !p.provenSilent(p.slot) {
+			t.Errorf("one of %d lines loses %d asks with a chance of %.1g; they are proof: %v", lines, e.Probes, chance, p.provenSilent(p.slot))
+		}
 	}
-	testenv.KnownBug(t, 1541, failure)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A router without company makes up the asks that a proof still lacks, or each blackout would cost a doubt.
-// A full queue drops a burst whole, so they are spread: of a slot's insistParts, over those from firstPart to lastPart, and no more than mostAtOnce in each.
+// A full queue drops a burst whole, so they are spread: of a slot's insistParts, over those from firstPart to lastPart, and no more than mostAtOnce in each, if that is enough.
 const insistParts, firstPart, lastPart, mostAtOnce = 80, 54, 77, 4
 
 // Most first replies come within the firstReply-th part of an epoch.
@@ -43,7 +43,20 @@ func (p *Presence) asksLacking(slot meshtime.Slot) int {
 		}
 		spans = append(spans, coverage.Asks{Sent: sent, Aimed: int(v.aimed), Replied: int(v.replied)})
 	}
-	return coverage.Silence(spans, int(slot-first)).Lacking()
+	return coverage.Silence(spans, int(slot-first)).Lacking(p.routersIn(slot))
+}
+
+// routersIn keeps a proof from lapsing because the side has grown since.
+func (p *Presence) routersIn(slot meshtime.Slot) int {
+	if slot >= p.slot {
+		return p.env.Routers
+	}
+	return int(p.evidenceOf(slot).routers)
+}
+
+// atOnce is the most asks for one part of a slot.
+func (p *Presence) atOnce() int {
+	return max(mostAtOnce, 1+coverage.ProofAmong(p.env.Routers)/(lastPart-firstPart+1))
 }
 
 // Insist sends the probes that are due, for a slot without company or reply to end with one of those, or else with proof.
@@ -60,7 +73,7 @@ func (p *Presence) Insist(probe func()) {
 		return
 	}
 	part, before := max(part, s.part), e.Probes
-	for range min(1+(lacking-1)/(lastPart-part+1), mostAtOnce) {
+	for range min(1+(lacking-1)/(lastPart-part+1), p.atOnce()) {
 		e.GrantAtLeast(1)
 		probe()
 	}

@@ -15,7 +15,7 @@ import (
 const (
 	// The first slowAsks are a round trip apart. Each round then has one ask, and one more for each trialGrowth before.
 	slowAsks, trialGrowth = 3, 8
-	// A trial is given up once one ask in hopelessAsks has had a reply, or after mostTrialAsks.
+	// A trial is given up once one ask in hopelessAsks has had a reply, or after mostTrialAsks, which is about what a slot holds and its evidence can count.
 	hopelessAsks, mostTrialAsks = 12, 3 * coverage.SureAsks
 )
 
@@ -29,11 +29,11 @@ type trial struct {
 // provenPoor reports whether a slot's trial has shown what no line outside a blur would. A reply to any probe of the slot counts against it.
 func (p *Presence) provenPoor(slot meshtime.Slot) bool {
 	v := p.evidenceOf(slot)
-	return slot <= p.slot && !v.queued && !v.dozed && v.trialLacks(int(v.tried)) == 0
+	return slot <= p.slot && !v.queued && !v.dozed && p.trialLacks(slot, int(v.tried)) == 0
 }
 
-func (v *evidence) trialLacks(sent int) int {
-	return coverage.Asks{Sent: sent, Aimed: sent, Replied: int(v.replied)}.Lacking()
+func (p *Presence) trialLacks(slot meshtime.Slot, sent int) int {
+	return coverage.Asks{Sent: sent, Aimed: sent, Replied: int(p.evidenceOf(slot).replied)}.Lacking(p.routersIn(slot))
 }
 
 // addTrials darkens the slots of an epoch that have such proof, unless the router is in without them. Each is marked, since it may hide another winner.
@@ -78,7 +78,7 @@ func (p *Presence) TryLine(replier func() wire.Address, probe func(wire.Address)
 	if t.over || !e.Due(t.dueAt) {
 		return
 	}
-	coming, lacking := p.slot.Coming(), v.trialLacks(t.sent)
+	coming, lacking := p.slot.Coming(), p.trialLacks(p.slot, t.sent)
 	hopeless := hopelessAsks*int(v.replied) > t.sent || t.sent+lacking > mostTrialAsks
 	if t.over = hopeless || !p.suspectsItsLine() || t.sent == 0 && !p.needsTrial(coming) && !p.needsTrial(coming+1); t.over {
 		return
@@ -98,7 +98,7 @@ func (p *Presence) TryLine(replier func() wire.Address, probe func(wire.Address)
 	}
 	gap := e.Schedule.SlotLength() / insistParts
 	switch {
-	case v.trialLacks(t.sent) == 0: // the last may yet be answered
+	case p.trialLacks(p.slot, t.sent) == 0: // the last may yet be answered
 		gap = max(e.CalmHop(), e.RoundTrip())
 	case t.sent <= slowAsks:
 		gap = max(gap, e.RoundTrip())
