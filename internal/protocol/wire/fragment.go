@@ -53,22 +53,12 @@ func Split(payload []byte, send func([]byte)) (fits bool) {
 	return split(payload, fragmentBytes, send)
 }
 
-// SplitWithParity is Split, with parity fragments first. Their indexes go on from the count.
-func SplitWithParity(payload []byte, send func([]byte)) (fits bool) {
-	return splitWithParity(payload, fragmentBytes-lengthBytes, send)
-}
-
-// SplitSurely also gives parity to a payload that two fragments would hold. Up to five are then lost no more often than one datagram, at a loss of up to 10%.
+// SplitSurely is Split, with parity fragments first. Their indexes go on from the count. A payload that two would hold takes three, so that it gets one.
+// Up to five are then lost no more often than one datagram, at a loss of up to 10%.
 func SplitSurely(payload []byte, send func([]byte)) (fits bool) {
-	if len(payload) <= MaxPayload {
-		return Split(payload, send)
-	}
-	return splitWithParity(payload, min(len(payload)/fewestWithParity+1, fragmentBytes-lengthBytes), send)
-}
-
-func splitWithParity(payload []byte, pieceBytes int, send func([]byte)) (fits bool) {
+	pieceBytes := min(len(payload)/fewestWithParity+1, fragmentBytes-lengthBytes)
 	pieces := slices.Collect(slices.Chunk(payload, pieceBytes))
-	if parities(len(pieces)) == 0 || len(pieces) > maxFragments {
+	if len(payload) <= MaxPayload || len(pieces) > maxFragments {
 		return Split(payload, send)
 	}
 	m := Fragment{Checksum: checksum(payload), Index: uint8(len(pieces)), Count: uint8(len(pieces))}

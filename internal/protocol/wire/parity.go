@@ -45,7 +45,7 @@ func ListsMany(message Message) bool {
 	return false
 }
 
-// parities is how many go with some pieces. Two seldom lose one.
+// parities is how many go with some pieces.
 func parities(pieces int) int {
 	if pieces < fewestWithParity {
 		return 0

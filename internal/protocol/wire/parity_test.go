@@ -15,7 +15,7 @@ func TestParityStandsInForAnyOneFragment(t *testing.T) {
 			_, _ = random.Read(whole)
 			var got []byte
 			sent := 0
-			SplitWithParity(whole, func(payload []byte) {
+			SplitSurely(whole, func(payload []byte) {
 				m, ok := Decode(payload).(*Fragment)
 				if !ok || len(payload) > MaxPayload {
 					t.Fatalf("a fragment of %d bytes is too long or malformed", len(payload))
