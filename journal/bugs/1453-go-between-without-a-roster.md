@@ -1,6 +1,6 @@
 # 1453: among many mixers, a site is still left out when its go-between fails
 
-Status: mended at any size of mesh, and open in the three cases under *Left*. It is what remained of [1451](1451-site-that-nobody-watches.md), and has been seen only by construction.
+Status: fixed. It is what remained of [1451](1451-site-that-nobody-watches.md), and has been seen only by construction. Mixers of an earlier release still have [its wrong answers](2320-upgrades-split-a-mesh-or-skip-guards.md) among themselves.
 
 **Found by** the model that fixed that bug.
 
@@ -21,12 +21,21 @@ In that form the scenario of `swarm:3` lost 17 ids of 180 from seed 41600, for 1
 - One bit for each that enrols. A site of eight beside 30 was miscounted once, with a roster that had no more bits than the 30 explain.
 - No roster, but a mixer whose audit of a partner fails says so over the links ([patch](../patches/lost-partner-is-canvassed.patch)). A third to two thirds of most shapes' runs stayed wrong: the site skips the audit of a hopeless attempt, and speaks after the rest have sealed.
 
-**Left.**
+## The three cases that this left
 
-- No roster is kept once a mixer of an earlier release has taken part, since it would pass none on. `TestAGoBetweenFailsWhereNoRosterIsKept` is the expected failure.
-- The mixers of a site with over about 30 may not enrol. Not played.
-- A mixer that fails before it pledges may have enrolled, so its executors cover four bits. By calculation 30 of those in one pass hide a site in 4 cases of 100, and 100 nearly always.
+A site of 36 or 40 mixers had been played in vain. One of 70 beside 120 showed the first case at once.
 
-**Test.** `TestAGoBetweenFailsAmongManyMixers` in `mixing`.
+| Case | Cause | Fix | Wrong before | After |
+| --- | --- | --- | --- | --- |
+| A site of over about 30 mixers | They do not meet each other twice, so none enrols | One go-between cannot bring so many their share of the token. A mixer whose estimate is still over twice the last count, once the mixing has converged anywhere, enrols and canvasses | 8 of 12 with 70 beside 120, and 2 of 3 with 55 beside 70 | 0 of 18 with 55 beside 70 |
+| Dozens fail in the same pass | Each failed mixer had four bits covered, in case it had enrolled | Only an executor that has enrolled covers those. It is of its ward's group and has mixed for longer. If that is wrong, the pass is refused | 100 covered every bit | None |
+| One mixer is of an earlier release | All then dropped the roster | They keep it. As the audit ends, one that still lacks a mixer asks all that it knows, twice, and reports at once, before the earlier release trusts its sketch | 31 of 90 | 0 of 90 |
 
-**Played since.** Sites of 36 and 40 mixers beside 60 and 80, with three moments of failure and 15 seeds each: all 90 passes were refused, so the second case did not show. The other two were not tried. The first cannot be mended from this side, since that release passes no roster on.
+A fourth was found by reading. A mixer that alone had heard of a site reported it as the others were sealing. Swaps now carry the bits that their sender lacks.
+
+**Not built.** Having the starved mixers name another circle. A name lasts for the pass, so the early crash of a token's owner would have cost the id. A needless mark costs nothing.
+
+**Cost.** Up to nine bytes in a few swaps of a small mesh. Beside an earlier release there are two more rounds of swaps, and the crash of an enrolled mixer whose executors are all of that release costs the id. With a go-between that works, 29 of 30 passes are answered, as before.
+
+**Tests.** In `mixing`: `TestAGoBetweenFailsAmongManyMixers`, `TestTheGoBetweenOfALargeSiteFails`, `TestAGoBetweenFailsWhereNoRosterIsKept` and `TestManyMixersThatFailHideNoGroupFromTheRoster`.
+Their stand-in for an earlier release now reads no roster either, where it had only sent none.

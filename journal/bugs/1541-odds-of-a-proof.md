@@ -1,6 +1,6 @@
 # 1541: the odds of a proof of silence are for one line, not for the mesh
 
-Status: partly fixed: one proof on the worst line fails 4 times in ten million, where it could once in 80. The odds for a whole mesh are still open. It is split from [bug 1](001-wrong-swarm-scenarios.md), and no run has been convicted of it.
+Status: fixed for the proofs of a silence and of a poor line, whose odds now hold for the whole mesh. It is split from [bug 1](001-wrong-swarm-scenarios.md), and no run has been convicted of it.
 
 **Cause.** A bound may fail once in a million epochs for the whole mesh. [The firm proof](../firm-silence.md) meets that figure for one run of asks on one line, and only if all whom it asks would answer. Just 24 of its 80 asks had to go to routers that have answered before.
 
@@ -20,7 +20,8 @@ Three more chances have not been added up: that [a sweep's](369-the-few-open-rou
 
 **Cost.** Up to 56 more probes for each blackout. With this and the other mends of proofs, 2,000 routers on the real day send 199 B/s either way, in four seeds from 250100.
 
-**Left.** The number does not grow with the mesh. Three lines that lose 59% and need a proof in every epoch exceed one in a million, as do 10,000 that lose 50%. The blur for unlucky routers covers such runs if they last E/12.
-160 asks would give 2 in 10¹³, but only 96 fit in a slot, and a blackout without its proof costs a doubt. That was not built.
+**The mesh's odds.** That number did not grow with the mesh, so three lines that lose 59% exceeded one in a million. Each ask takes a sixth off the odds, so a proof among n routers now takes ln n / ln 1.2 more: 93 among ten, 118 among 1,000 and 164 among four million.
+It still fits in a slot, at up to seven asks at once for four. A slot keeps the size by which its proof was made, or growth would void all of them at once.
+Asking more only on lines that have shown loss was not built, since a loss that has just begun has not shown.
 
-**Tests.** `TestAsksOfTheDeadAddNothingToAProof`, and the expected failure `TestOpenAProofHoldsForAMeshOfManyBadLines`, in `presence`.
+**Tests.** `TestAsksOfTheDeadAddNothingToAProof` and `TestAProofHoldsForAMeshOfManyBadLines`, in `presence`.

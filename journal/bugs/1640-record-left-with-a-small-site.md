@@ -1,6 +1,6 @@
 # 1640: a record that is left with a small site's mixer is not counted
 
-Status: fixed. The id is now refused, which is [1641](1641-site-of-ten-silences-a-thousand.md). If every canvass is lost too, it is [730](730-large-site-left-out.md).
+Status: fixed. The id is now refused, which is [1641](1641-site-of-ten-silences-a-thousand.md). If every canvass is lost too, [the receipts](2033-a-guest-of-the-other-side.md) name the circle.
 
 **Found by** the model that mended [1620](1620-bridge-silences-a-shrunken-mesh.md).
 

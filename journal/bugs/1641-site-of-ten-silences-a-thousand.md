@@ -15,7 +15,7 @@ Ten routers reach each other, and keep a few paths to the other 990. Nothing is 
 
 **Not tried.** A circle of so few could give its records as doubts, for which a bound on 1,000 has room.
 
-**Test.** `TestOpenASiteOfTenCostsAThousandNothing/answers` in `mixing` is expected to fail. It plays up to three seeds, and 15 of 16 from 49300 show the bug.
+**Test.** `TestOpenASiteOfTenCostsAThousandNothing` in `mixing` is expected to fail. It plays up to three seeds, and 15 of 16 from 49300 show the bug.
 
 **Since then** bridges are found at any size. With ten paths, 12 seeds from 49300 served a count for 34 of the first five ids' 60, but for only 7 of the last two's 24. The fix of [1640](1640-record-left-with-a-small-site.md) came after that, and can only lower it.
 Doubts alone would not do: the rest must also know that all of the site's have crossed, so a canvass would have to name its routers.

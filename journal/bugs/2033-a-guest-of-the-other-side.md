@@ -1,6 +1,6 @@
 # 2033: a router hands in to the other side, and its own leaves it out
 
-Status: fixed, but open for a guest of a side of over 128 that loses the canvasses of its links, which may be a single packet. It gives a wrong count, against promises 1 and 3.
+Status: fixed. It gave a wrong count, against promises 1 and 3.
 
 **Found by** the swarm (`swarm:7705026`), and traced by a model. It has been seen only in simulation.
 
@@ -28,8 +28,13 @@ Two tests that only replayed the cuts never showed it, since their halves refuse
 
 **Among over 128** a router now waits for its mixer's reply too. Such a circle is named over each link only by the end that picked it, so a router that nobody has picked, as any behind NAT, would hear nothing. It says so to one link in each epoch's last slot, and that link tells it.
 That costs three bytes a pass for such a router, and a query from each whose mixer is late with its canvass. On `winner-dies` the worst half epoch took 66 to 97 packets with the wait and 63 to 93 without, in eight seeds.
-A guest that loses that one canvass is still missed.
+
+**A guest that loses that one canvass** was still missed, and so was one whose side missed too few to canvass at all. Silence passed for good news.
+A family goes unwatched only if a cut lay between the mixers while they met, and its mixer can tell: half of those that it asked were silent, or it knows of under eight.
+Its receipts now say so. Its routers then ask the family every eight hops until they have its circle or the result, and give a doubt if none answers. The reply names the circle, so no packet can reassure a guest without telling it.
+That also mends the lost canvasses of [1640](1640-record-left-with-a-small-site.md). It costs those routers about six queries, mostly in the pass after a cut or a crash of half.
+More rounds of the canvass were not built, since a side that sends none gains nothing by them.
 
 **Tests.** In `mixing`: `TestARouterThatHandsInToAnotherSideIsNotLeftOutOfItsOwn`, `TestARouterWhoseMixerOnAnotherSideFallsSilentIsNotLeftOut` and `TestARouterOfALargeSideWhoseMixerOnAnotherFallsSilentIsNotLeftOut`.
 
-`TestOpenAGuestOfALargeSideThatLosesItsCanvassIsNotLeftOut` is expected to fail, for what is open. Sending more rounds is left to try.
+`TestAGuestOfALargeSideThatLosesItsCanvassIsNotLeftOut` and `TestRecordsAtASmallSiteThatLosesItsCanvassesAreNotLeftOut` were expected failures.

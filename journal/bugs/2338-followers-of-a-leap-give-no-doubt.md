@@ -1,6 +1,6 @@
 # 2338: routers that follow a minority's leap give no doubt
 
-Status: fixed for a router that follows the first to leap, and open for one that follows a follower. Only a constructed router has shown either.
+Status: fixed. Only a constructed router has shown it.
 
 **Found by** a model reading `returns` in `leap.go`.
 
@@ -8,10 +8,9 @@ When a minority leaps in time across an epoch's start, the routers that follow t
 
 **Cause.** A router dated its side's return by its own dispute. A follower's begins only when a peer has leapt, up to a slot and a round after that peer met the other time.
 
-**Fix.** A follower counts from so much earlier. Going back three slots was tried first, and cost `side-returns-on-another-time` an id in every seed.
+**Fix.** The probe that tells of a leap says how long ago its sender's side met the other time, and each follower passes that on.
+At first a follower only counted from a slot and a round earlier, which missed one that follows a follower. It still does so for a peer that gives no moment. Going back three slots cost `side-returns-on-another-time` an id in every seed.
 
-**Cost.** About one such heal in six costs the majority one more id, by estimate. A router that follows a follower gains nothing more, and rests on the E/4 that sides have to meet.
+**Cost.** About one such heal in six costs the majority one more id, by estimate, and that probe is two or three bytes longer.
 
-**Test.** `TestARouterThatFollowsALeapDoubtsTheEpochThatHasJustBegun` in `protocol`.
-
-`TestOpenARouterThatFollowsAFollowerDoubtsThatEpochToo` is expected to fail, for what is open. A leap could say when its side met the other time, which was not tried.
+**Tests.** `TestARouterThatFollowsALeapDoubtsTheEpochThatHasJustBegun` in `protocol` plays a chain of three followers, of which the last two took themselves for cut off. `TestASideThatMetAnotherTimeDuringAnEpochIsOutOfIt` holds the cost down.

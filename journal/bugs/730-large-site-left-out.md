@@ -16,7 +16,7 @@ Status: mended at any size of mesh by [bridges](../bridges-on-links.md). Open fo
 
 **Tried.** Raising that limit from 16 to 32 helped to take a site of 24 from 22 wrong runs in 40 to 1. Without a limit, each router of a cut-off region would send over a thousand probes a pass; that was not built.
 
-**Test.** `TestASiteThatALargeMeshHasMetIsNotLeftOut` in `internal/protocol/mixing`. `TestOpenASiteInALargeMeshThatLosesItsCanvassIsNotLeftOut` and `TestOpenASiteOfTenCostsAThousandNothing/uncanvassed` are expected to fail. `TestBridges` gives rates.
+**Test.** `TestASiteThatALargeMeshHasMetIsNotLeftOut` in `internal/protocol/mixing`. `TestOpenASiteInALargeMeshThatLosesItsCanvassIsNotLeftOut` is expected to fail. `TestBridges` gives rates.
 
 **Under the promises' new words** two such groups may be separate sides until E/4 after a round trip has crossed. Over ten ids a run, with the mends of [732](732-one-way-site-amid-loss.md) in the last two rows:
 
