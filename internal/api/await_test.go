@@ -13,7 +13,6 @@ import (
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/protocol"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestThoseWhoWaitKeepNobodyOutAndGetTheNextAnswer(t *testing.T) {
@@ -120,18 +119,37 @@ func TestTheAnswersAgeDoesNotLeapWithTheClocks(t *testing.T) {
 	}
 }
 
-// The router has served firstEpoch, and has come back from a power cut without its history, two hours earlier.
-func TestOpenAFollowerGoesOnWhenItsRouterRestartsAtAnEarlierTime(t *testing.T) {
+// The router comes back from a power cut without its history. No other test is served these ids.
+func TestAFollowerGoesOnWhenItsRouterRestartsAtAnEarlierTime(t *testing.T) {
 	t.Parallel()
-	node := newFakeNode(t)
-	node.leap(-2 * time.Hour)
-	node.serve(node.result(firstEpoch-238, fourLines, nil))
-	client := tidepool.Client{Addr: listen(t, node.server().Handler())}
-	if _, err := client.Stats(t.Context()); err != nil {
+	const last = firstEpoch + 5000
+	routerAt := func(id protocol.EpochID) tidepool.Client {
+		node := newFakeNode(t)
+		node.serve(node.result(id, fourLines, nil))
+		node.change(func() { node.now = id.End(testEpoch).Add(testEpoch - 10*time.Millisecond) })
+		return tidepool.Client{Addr: listen(t, node.server().Handler())}
+	}
+	if _, err := routerAt(last).Stats(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 4*silenceGrace)
-	defer cancel()
-	_, err := client.StatsAfter(ctx, int64(firstEpoch))
-	testenv.KnownBug(t, 2421, err)
+	for _, c := range []struct {
+		name         string
+		newest, from protocol.EpochID
+		goesOn       bool
+	}{
+		{"two hours earlier", last - 238, last, true},
+		{"two epochs earlier", last - 4, last, true},
+		{"an answer behind", last - 1, last, false},
+		{"a coming epoch", last - 238, last + 1, false},
+	} {
+		patience := 2 * silenceGrace
+		if c.goesOn {
+			patience = testEpoch / 4
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		if answer, err := routerAt(c.newest).StatsAfter(ctx, int64(c.from)); (err == nil) != c.goesOn {
+			t.Errorf("%s: answered is %t: %v", c.name, answer != nil, err)
+		}
+		cancel()
+	}
 }
