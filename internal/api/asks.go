@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -47,12 +48,20 @@ func AskOf(run protocol.Run, length time.Duration) tidepool.Ask {
 	return ask
 }
 
-func (s *Server) getAsks(*http.Request, []byte) (reply, error) {
-	out := tidepool.Asks{Asks: []tidepool.Ask{}}
-	for _, run := range s.cfg.Node.Asks() {
-		out.Asks = append(out.Asks, s.askOf(run))
+// getAsks writes a tidepool.Asks, one question at a time.
+func (s *Server) getAsks(r *http.Request, _ []byte) (reply, error) {
+	out, runs := reply{code: http.StatusOK, contentType: "application/json", body: []byte(`{"asks":[`), tail: []byte("]}\n")}, s.cfg.Node.Asks()
+	for i := range runs {
+		one := s.costly(func(*http.Request, []byte) (piece reply, err error) {
+			defer s.survive(r, &err)
+			if piece.body, err = json.Marshal(s.askOf(runs[i])); i < len(runs)-1 {
+				piece.tail = []byte(",")
+			}
+			return piece, err
+		})
+		out.pieces = append(out.pieces, func() (reply, error) { return one(r, nil) })
 	}
-	return jsonReply(http.StatusOK, out)
+	return out, nil
 }
 
 // askOf gives the answer the scope of its standing one.

@@ -25,8 +25,7 @@ const maxBodyBytes = 64 << 10
 // contentPolicy lets the page load nothing but this server's own files.
 const contentPolicy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
-// reply is a response that is complete in memory, so that no lock is held
-// while a slow client reads it.
+// reply is a response that is in memory, so that no lock is held while a slow client reads it.
 type reply struct {
 	code        int
 	contentType string
@@ -34,6 +33,8 @@ type reply struct {
 	// tail follows body, so that a large body can be shared by replies that end differently.
 	tail   []byte
 	header map[string]string
+	// pieces lie between body and tail. Each is made once the last has been sent, since together they may not fit a router's memory.
+	pieces []func() (reply, error)
 	// due, if set, is when what a write confirms has become true. Other writes go on meanwhile.
 	due time.Time
 }
@@ -86,13 +87,16 @@ func (s *Server) handler(readOnly bool) http.Handler {
 	return mux
 }
 
+// survive is deferred, and turns a panic into the request's error.
+func (s *Server) survive(r *http.Request, err *error) {
+	if cause := recover(); cause != nil {
+		s.cfg.Log.Error("a fault in the program; please report it", "route", r.Pattern, "cause", cause, "stack", string(debug.Stack()))
+		*err = fail(http.StatusInternalServerError, "a fault in the program broke off the request; the node's log has more")
+	}
+}
+
 func (s *Server) dispatch(route route, readOnly bool, r *http.Request) (_ reply, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			s.cfg.Log.Error("a fault in the program; please report it", "route", r.Pattern, "cause", cause, "stack", string(debug.Stack()))
-			err = fail(http.StatusInternalServerError, "a fault in the program broke off the request; the node's log has more")
-		}
-	}()
+	defer s.survive(r, &err)
 	if readOnly && route.access != anyone {
 		return reply{}, fail(http.StatusForbidden, "this listener is read-only; use the node's --http address")
 	}
@@ -207,14 +211,31 @@ func (s *Server) failure(r *http.Request, err error) reply {
 func (p reply) write(w http.ResponseWriter) {
 	header := w.Header()
 	header.Set("Content-Type", p.contentType)
-	header.Set("Content-Length", strconv.Itoa(len(p.body)+len(p.tail)))
+	if len(p.pieces) == 0 {
+		header.Set("Content-Length", strconv.Itoa(len(p.body)+len(p.tail)))
+	}
 	header.Set("Cache-Control", "no-store")
 	header.Set("X-Content-Type-Options", "nosniff")
 	for name, value := range p.header {
 		header.Set(name, value)
 	}
 	w.WriteHeader(p.code)
-	if _, err := w.Write(p.body); err == nil {
-		_, _ = w.Write(p.tail) // the client has gone; there is no one to tell
+	_ = p.writeBody(w) // the client has gone, or can tell by the lack of the tail
+}
+
+func (p reply) writeBody(w io.Writer) error {
+	if _, err := w.Write(p.body); err != nil {
+		return err
 	}
+	for _, next := range p.pieces {
+		piece, err := next()
+		if err == nil {
+			err = piece.writeBody(w)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := w.Write(p.tail)
+	return err
 }

@@ -14,13 +14,14 @@ const countFigure = (group) => ({
 });
 
 // fieldFigure is a field's "mean" or "sum": in the chosen group if the history has that, and else plainly of all routers.
-function fieldFigure(data, name, kind) {
+// It is in the field's present unit, unless an earlier one is given, which may be "" for none.
+function fieldFigure(data, name, kind, earlierUnit) {
   const { by, group } = data.historyQuery;
-  const unit = unitOf(data, name);
-  const inOtherUnit = (m) => m.field === name && m.unit !== unit;
+  const unit = earlierUnit ?? unitOf(data, name) ?? "";
+  const inOtherUnit = (m) => m.field === name && (m.unit ?? "") !== unit;
   const find = (means) => means?.find((m) => m.field === name && !inOtherUnit(m))?.[kind];
   const grouped = data.history.points.some((p) => find(p.group_means));
-  const what = `${kind === "sum" ? "Total" : "Mean"} ${titleOf(data, name).toLowerCase()}`;
+  const what = `${kind === "sum" ? "Total" : "Mean"} ${titleOf(data, name).toLowerCase()}${earlierUnit === undefined ? "" : ` [${unit || "no unit"}]`}`;
   return {
     label: group === undefined ? what : grouped ? `${what} in ${group}` : `${what}, all routers`,
     of: (p) => find(grouped ? p.group_means : p.means),
@@ -30,6 +31,12 @@ function fieldFigure(data, name, kind) {
       data.history.points.some((p) => p.means?.some(inOtherUnit)) && "Figures in another unit are left out.",
     ].filter(Boolean).join(" "),
   };
+}
+
+function earlierUnits(data, name) {
+  const units = new Set(data.history.points.flatMap((p) => p.means ?? []).filter((m) => m.field === name).map((m) => m.unit ?? ""));
+  units.delete(unitOf(data, name) ?? "");
+  return [...units];
 }
 
 function earlier(data) {
@@ -51,7 +58,9 @@ export function history(data, view) {
   const mean = means.includes(view.mean) ? view.mean : undefined;
   const summable = mean && unitOf(data, mean) !== "%";
   const summed = Boolean(summable && view.sum);
-  const figure = mean ? fieldFigure(data, mean, summed ? "sum" : "mean") : countFigure(group);
+  const units = mean ? earlierUnits(data, mean) : [];
+  const unit = units.find((each) => each === view.unit);
+  const figure = mean ? fieldFigure(data, mean, summed ? "sum" : "mean", unit) : countFigure(group);
   const series = points.map((p) => ({ time: Date.parse(p.end), partition: p.scope === "partition", ...(p.alone ? { alone: true } : figure.of(p)) }));
   const drawn = series.some(words.served);
   const showsOutages = !mean && (group === undefined || data.historyQuery.by === data.losses.by);
@@ -63,8 +72,9 @@ export function history(data, view) {
     html("div.chips.figures",
       chip(view, "trend", "Routers", !mean && !view.group, { mean: undefined, group: undefined }),
       offered && chip(view, "trend-group", `Routers in ${offered.group}`, !mean && view.group !== undefined, { mean: undefined, group: offered }),
-      means.map((name) => chip(view, `mean-${name}`, fieldFigure(data, name, "mean").label, name === mean && !summed, { mean: name, sum: false })),
-      summable && chip(view, "trend-sum", fieldFigure(data, mean, "sum").label, summed, { sum: true })),
+      means.map((name) => chip(view, `mean-${name}`, fieldFigure(data, name, "mean").label, name === mean && !summed && unit === undefined, { mean: name, sum: false, unit: undefined })),
+      units.map((each, i) => chip(view, `earlier-unit-${i}`, fieldFigure(data, mean, "mean", each).label, each === unit, { sum: false, unit: each })),
+      summable && chip(view, "trend-sum", fieldFigure(data, mean, "sum").label, summed, { sum: true, unit: undefined })),
     drawn
       ? trend(view, series.filter((p) => p.alone || words.served(p)), { ...figure, cuts, stepMs: step_seconds * 1000, end })
       : html("p.note.empty", `This router has no record of that for the last ${period}.`),
