@@ -7,7 +7,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -37,7 +40,7 @@ func TestFeederWritesInTheUnitOfTheField(t *testing.T) {
 				check(t, os.Symlink(busybox, filepath.Join(bin, applet)))
 			}
 			set := filepath.Join(bin, "set")
-			writeScript(t, filepath.Join(bin, "tidepool"), fmt.Sprintf(`if [ "$2" = fields ]; then echo '%s  number  %s'; else echo "$3" >>%q; fi`, c.field, c.unit, set))
+			writeScript(t, filepath.Join(bin, "tidepool"), fmt.Sprintf(`if [ "$2" = fields ]; then echo '%s  number  %s'; elif [ "$2" = set ]; then echo "$3" >>%q; fi`, c.field, c.unit, set))
 			writeScript(t, filepath.Join(bin, "iperf3"), "echo '[  5] 0.00-10.04 sec 22.1 MBytes 20000 Kbits/sec   receiver'")
 			writeScript(t, filepath.Join(bin, "ping"), "echo '200 packets transmitted, 190 received'")
 			out, err := exec.CommandContext(t.Context(), "env", "PATH="+bin+":"+os.Getenv("PATH"), "sh", script(t, "tidepool-feed"), "--"+c.tool, "127.0.0.1").CombinedOutput()
@@ -45,5 +48,27 @@ func TestFeederWritesInTheUnitOfTheField(t *testing.T) {
 				t.Errorf("%+v with %v: it set %q, and ended with %v:\n%s", c, applets, got, err, out)
 			}
 		}
+	}
+}
+
+func TestFeederLeavesNoMeasurementInTheUnitOfAWaitingRevision(t *testing.T) {
+	testenv.NeedProgram(t, "timeout")
+	file, err := mesh.Load("testdata/mesh.toml")
+	check(t, err)
+	key, dir, program := mesh.NewSigningKey(), t.TempDir(), testenv.Tidepool(t)
+	file.Signers = append(file.Signers, key.Signer())
+	check(t, os.WriteFile(filepath.Join(dir, "mesh.toml"), file.Text(), 0o600))
+	inKilobits, err := mesh.ParseQuestions([]byte(strings.Replace(file.Revision.Questions.Text(), "max = 0.056", "max = 56\nunit = 'kbit/s'", 1)))
+	check(t, err)
+	waiting, err := file.Sign(key, 1, int64(protocol.EndedBy(time.Now().Add(time.Hour), file.Epoch)), inKilobits)
+	check(t, err)
+	check(t, os.WriteFile(filepath.Join(dir, "revision"), waiting.Document, 0o600))
+
+	f := feeder{t: t, node: startNodeOf(t, filepath.Join(dir, "mesh.toml"), program, `{"region": "north"}`), bin: dir, root: t.TempDir()}
+	check(t, os.Symlink(program, filepath.Join(f.bin, "tidepool")))
+	run(t, program, "revision", "submit", filepath.Join(dir, "revision"), "--data", f.node.Dir, "--http", f.node.HTTP)
+	f.replace("iperf3", "echo '[  5] 0.00-10.04 sec 22.1 MBytes 20000 Kbits/sec   receiver'")
+	if record := f.feed(1, "--iperf3", "127.0.0.1", "--uplink-field", "dialup_mbps"); record["dialup_mbps"] != nil {
+		t.Errorf("the record is %v", record)
 	}
 }

@@ -71,10 +71,15 @@ type node struct {
 // startNode returns once the node serves HTTP.
 func startNode(t *testing.T, program, record string, join ...string) node {
 	t.Helper()
+	return startNodeOf(t, "testdata/mesh.toml", program, record, join...)
+}
+
+func startNodeOf(t *testing.T, meshFile, program, record string, join ...string) node {
+	t.Helper()
 	testenv.Long(t)
 	addr := freeAddr(t) // free for both UDP and TCP
 	n := node{
-		Node:   fleet.Node{Mesh: "testdata/mesh.toml", Dir: t.TempDir(), Listen: addr, HTTP: addr, Join: join, Record: record},
+		Node:   fleet.Node{Mesh: meshFile, Dir: t.TempDir(), Listen: addr, HTTP: addr, Join: join, Record: record},
 		client: tidepool.Client{Addr: addr},
 	}
 	nodes := fleet.New(program)

@@ -200,6 +200,21 @@ func TestARouterThatIsOffForTwoUnitsThatWereSignedAheadTakesNeither(t *testing.T
 	contains(t, back.query("status"), "its unit is not known, and the field's is s")
 }
 
+func TestASignerCanVouchForRevisionsThatARouterHasMissed(t *testing.T) {
+	t.Parallel()
+	m, routers := meshWithANumber(t)
+	first, absent := routers[0], routers[2].crash()
+	first.change("revision", "submit", m.write("signed", signUnit(m, first, "ms", "--in", epoch.String(), "--number", "5")))
+	first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == 5 })
+	first.change("revision", "submit", m.write("signed", signUnit(m, first, "ms", "--in", "0s")))
+	first.awaitStats("answered under the next", func(a *tidepool.Answer) bool { return a.Revision == 6 })
+	back := m.start(absent)
+	back.awaitProblem("value_missing")
+	contains(t, back.query("status"), "its unit is not known", "--same-units")
+	first.change("revision", "submit", m.write("signed", signUnit(m, first, "ms", "--in", epoch.String(), "--same-units")))
+	awaitNumbers(t, first, 7)
+}
+
 // signUnit signs the newest questions with a unit for the field of meshWithANumber.
 func signUnit(m *testMesh, r *router, unit string, flags ...string) string {
 	field := regexp.MustCompile(`\[fields\.down\]\n(?:[^\[\n].*\n)*`)

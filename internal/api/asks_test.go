@@ -115,7 +115,7 @@ func TestPageShowsEachFigureInTheUnitOfItsOwnRevision(t *testing.T) {
 	page.Check("units")
 
 	node.change(func() {
-		node.record = must(old.ParseRecord([]byte(`{"uplink_mbps": 18.5, "loss": 0.015}`), node.now)).WithUnits(old)
+		node.record = must(old.ParseRecord([]byte(`{"uplink_mbps": 18.5, "loss": 0.015}`), node.now)).SetIn(node.now, &mesh.Revision{Questions: old}, &mesh.Revision{Questions: old})
 	})
 	page.Shows("18.5Mbit/s", "1.5%", "Not counted: its unit is Mbit/s, and the field's is kbit/s")
 	node.refuse(firstEpoch + 4)
@@ -167,7 +167,7 @@ func TestPageThatIsFirstOpenedDuringARefusalShowsEachValueInItsOwnUnit(t *testin
 	node := newFakeNode(t)
 	old := node.file.Revision.Questions
 	node.file, node.adjust = must(mesh.Parse([]byte(otherUnits))), quickPolls
-	node.newest, node.record = node.file.Revision, must(old.ParseRecord([]byte(`{"uplink_mbps": 18.5, "loss": 0.015}`), node.now)).WithUnits(old)
+	node.newest, node.record = node.file.Revision, must(old.ParseRecord([]byte(`{"uplink_mbps": 18.5, "loss": 0.015}`), node.now)).SetIn(node.now, &mesh.Revision{Questions: old}, &mesh.Revision{Questions: old})
 	node.refuse(firstEpoch)
 	node.openPage(t).Shows("18.5Mbit/s", "1.5%")
 }

@@ -26,6 +26,7 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 	var plan schedule
 	flags.Uint64Var(&plan.number, "number", 0, "the revision's number `N` (default one more than the node's newest or, with no node, than the one that the file follows)")
 	flags.Int64Var(&plan.fromEpoch, "from-epoch", 0, "the `ID` of the first epoch that it applies to")
+	sameUnits := flags.Bool("same-units", false, "state that no revision so far has changed a unit, so that routers count the numbers whose unit they cannot tell")
 	flags.Func("in", "or the `TIME` until it applies (default ten epochs); under half an epoch may cost an answer", func(text string) error {
 		notice, err := time.ParseDuration(text)
 		plan.notice = &notice
@@ -52,13 +53,13 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
+		before := draft.questions
 		if plan.number == 0 || plan.fromEpoch == 0 {
 			newest, err := plan.completeFromNode(ctx, client, file)
 			switch {
 			case err == nil:
 				printChanges(env.Stderr, newest, draft.questions)
-				plan.noteUnits(newest, draft.questions)
-				err = mesh.CheckRemovals(newest, draft.questions, removes.has)
+				before, err = newest.Questions, mesh.CheckRemovals(newest, draft.questions, removes.has)
 			case awayFromNodes(flags, err):
 				if err = plan.completeFromDraft(file.Epoch); err == nil {
 					fmt.Fprintln(env.Stderr, "No node runs here, so this goes by this machine's clock. Removals are checked when it is submitted.")
@@ -68,9 +69,15 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 				return err
 			}
 		}
+		if *sameUnits {
+			plan.lineage = mesh.WithSameUnits(plan.lineage, uint32(plan.number))
+		}
 		revision, err := file.SignAfter(plan.lineage, key, uint32(plan.number), plan.fromEpoch, draft.questions, *removes...)
 		if err != nil {
 			return err
+		}
+		for _, field := range revision.DoubtfulFirstUnits(before) {
+			fmt.Fprintf(env.Stderr, "This may not be the first unit of %s, so its numbers may count as missing until they are set again. See --same-units.\n", field)
 		}
 		fmt.Fprintf(env.Stderr, "Revision %d applies from epoch %d, which ends at %s UTC. Submit it well before then.\n",
 			revision.Number, revision.FromEpoch, protocol.EpochID(revision.FromEpoch).End(file.Epoch).Format(time.DateTime))
@@ -131,13 +138,6 @@ func (s *schedule) completeFromNode(ctx context.Context, client *tidepool.Client
 	s.lineage, s.follows = status.Revision.Lineage, &newest.Number
 	s.complete(status.MeshTime, file.Epoch)
 	return newest, nil
-}
-
-// noteUnits adds to the lineage the units of a node's newest revision that some questions replace. One that they overtake is never in force.
-func (s *schedule) noteUnits(newest *mesh.Revision, q *mesh.Questions) {
-	if newest.Number > 0 && newest.FromEpoch < s.fromEpoch {
-		s.lineage = mesh.Replacing(s.lineage, newest.Questions, q, s.number)
-	}
 }
 
 // completeFromDraft goes by this machine's clock and the revision that the draft says it follows.

@@ -133,7 +133,7 @@ func (d *Daemon) begin(f folder) error {
 	if f.word.Mesh == file.Identity() {
 		d.resumeWord(now, f.word)
 	}
-	if f.state.Memory.Count > 0 {
+	if state.Memory.Count > 0 {
 		d.resumeUnits(now)
 	}
 	d.life = life{state.Lived, state.Lived, d.historySaver.OnDisk.At}

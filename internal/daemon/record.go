@@ -6,7 +6,6 @@ import (
 
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/store"
 )
 
@@ -15,6 +14,9 @@ import (
 func (d *Daemon) firstRecord(f folder, revisions []*mesh.Revision, hasContacts bool) (mesh.Record, error) {
 	d.ages.Process = mesh.Process{Boot: bootID(), Began: sinceBoot(), Alone: true}
 	if f.recordFound != store.Absent || d.cfg.FirstRecord == "" {
+		if f.state.For(d.cfg.Mesh).Memory.Count == 0 { // it has yet to join
+			f.record = mesh.StoredRecord(mesh.Record(f.record).Early(revisions[0]))
+		}
 		d.ages.Saved = f.record
 		return f.record.Resumed(d.ages.Process), nil
 	}
@@ -22,6 +24,7 @@ func (d *Daemon) firstRecord(f folder, revisions []*mesh.Revision, hasContacts b
 	if err != nil {
 		return first, fmt.Errorf("the first record: %w", err)
 	}
+	first = first.Early(revisions[0])
 	d.ages.Saved = first.Stored(mesh.Moment{}, d.ages.Process)
 	d.store.Keep(store.Record, d.ages.Saved)
 	return first, nil
@@ -77,25 +80,13 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	}
 	defer d.changing.Unlock()
 	d.awaitQuestions()
-	if held := d.withUnits(d.record); !held.Equal(d.record) { // so that no missed revision is held against the new values
-		d.units.unsaved = true
-		d.useRecord(held)
-	}
 	active, newest := d.Revisions()
 	now := d.recordMoment()
 	patched, err := patchUnder([]*mesh.Revision{newest, active}, base(), object, now.Time)
 	if err != nil {
 		return mesh.Record{}, api.Invalid(err)
 	}
-	// Numbers are in the units in force, unless the write is meant for the very next answer, under other questions.
-	_, objection := active.Questions.Patch(base(), object, now.Time)
-	imminent := !now.Time.Before(protocol.EpochID(newest.FromEpoch - 1).End(d.cfg.Mesh.Epoch))
-	if objection != nil && imminent {
-		patched = patched.SetIn(now.Time, newest.Questions)
-	} else {
-		patched = patched.SetIn(now.Time, active.Questions, newest.Questions)
-	}
-	patched = patched.Written(now)
+	patched = patched.SetIn(now.Time, active, newest).Written(now)
 	return patched, d.confirmRecord(patched, now)
 }
 

@@ -27,7 +27,7 @@ func (d *Daemon) RestoreSpare() (mesh.Record, error) {
 	if err != nil {
 		return mesh.Record{}, err
 	}
-	restored := d.record.FilledFrom(mesh.StoredRecord(spare).Resumed(d.ages.Process))
+	restored := d.withUnits(d.record.FilledFrom(mesh.StoredRecord(spare).Resumed(d.ages.Process)))
 	if err := d.confirmRecord(restored, d.recordMoment()); err != nil {
 		return mesh.Record{}, err
 	}

@@ -6,70 +6,100 @@ import (
 
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/tally"
 )
 
-// units is what the router knows of the revisions that give its numbers their units.
+// units is what a process has seen of the revisions that give its numbers their units.
 type units struct {
-	// asOf last gave the record its units. It is nil until the router's questions are known to have been its mesh's.
-	asOf    *mesh.Revision
+	// member is set if the router had been in its mesh before this process.
+	member  bool
 	unsaved bool
-	// joinedUnder was in force when a new router first knew its questions to be its mesh's, or is nil. It alone is guarded by mu.
+	// joinedUnder was in force when the process first knew its questions to be its mesh's, or is nil. It alone is guarded by mu.
 	joinedUnder *mesh.Revision
-	// later are the revisions after that one which the router has held, though another may have overtaken them.
-	later []*mesh.Revision
-	// abreast is the epoch of its newest answer under asOf on a side of over half.
-	abreast protocol.EpochID
+	// Most of the mesh was under abreastOf in the router's newest answer of such a side. That speaks for the present until the uptime abreastUntil.
+	abreastOf    *mesh.Revision
+	abreastUntil protocol.Instant
 }
 
-func (u *units) note(held []*mesh.Revision) {
-	for _, r := range held {
-		if !slices.Contains(u.later, r) {
-			u.later = append(u.later, r)
-		}
+// sight is what the node knows of the revisions at one moment.
+type sight struct {
+	now   mesh.Moment
+	epoch time.Duration
+	// held are the node's revisions, and answered those of them that an answer has named. Its clock alone says that one is active.
+	held, answered []*mesh.Revision
+	active         *mesh.Revision
+	inStep         bool
+	// ofMost is the revision of its answer, if it has one of a side of over half, and ofMostIn that answer's epoch.
+	ofMost   *mesh.Revision
+	ofMostIn protocol.EpochID
+}
+
+func (s sight) newest() *mesh.Revision { return s.held[len(s.held)-1] }
+
+// course is the answered revisions up to the active one.
+func (s sight) course() mesh.Course {
+	return mesh.Course{
+		Revisions: slices.DeleteFunc(slices.Clone(s.answered), func(r *mesh.Revision) bool { return r.Supersedes(s.active) }),
+		Began:     func(r *mesh.Revision) time.Time { return protocol.EpochID(r.FromEpoch).End(s.epoch) },
 	}
-	u.later = slices.DeleteFunc(u.later, func(r *mesh.Revision) bool { return u.asOf == nil || r.Number <= u.asOf.Number })
 }
 
-// keptUp reports whether the router has been answering with most of its mesh until about an epoch. A revision that it has not seen in force was then never the mesh's.
-func (u *units) keptUp(until protocol.EpochID) bool {
-	const refusedIDs = 6
-	return u.abreast != 0 && u.abreast <= until+1 && until-u.abreast <= refusedIDs
+// settle returns r with all that is now known of its numbers' units.
+func (u *units) settle(r mesh.Record, s sight) mesh.Record {
+	course := s.course()
+	if u.joinedUnder != nil {
+		found := mesh.Course{Revisions: slices.Compact([]*mesh.Revision{s.held[0], u.joinedUnder}), Began: course.Began}
+		r = r.Joined(found, s.newest(), s.now)
+	}
+	r = r.PlacedBy(course, s.newest()).Under(course.Revisions[len(course.Revisions)-1])
+	if s.ofMost != nil { // the keeper may look a period after the answer has expired
+		u.abreastOf, u.abreastUntil = s.ofMost, s.now.Uptime+s.ofMostIn.End(s.epoch).Sub(s.now.Time)+s.epoch+saving.Period(s.epoch)
+	}
+	// Peers keep the revision that was last answered under until the next has begun, so a router in step with them has missed none.
+	last := s.answered[len(s.answered)-1]
+	if s.inStep && u.abreastOf != nil && u.abreastOf.Digest == last.Digest && s.now.Uptime <= u.abreastUntil {
+		r = r.Awaiting(last, s.held[slices.Index(s.held, last)+1:])
+	}
+	return r
 }
 
-// wentStraightTo reports whether most of the mesh has answered under asOf and, in the very next epoch, under a revision. That leaves no epoch for another.
-func (u *units) wentStraightTo(r *mesh.Revision, answer *protocol.Result) bool {
-	return answer != nil && answer.Epoch == u.abreast+1 && answer.Revision.Digest == r.Digest && ofMost(answer)
+// sight is called between enter and exit.
+func (d *Daemon) sight(now protocol.Instant) sight {
+	s := sight{now: d.node.Moment(now), epoch: d.cfg.Mesh.Epoch, held: d.node.Revisions(), active: d.node.Status(now).Active}
+	s.answered = slices.DeleteFunc(slices.Clone(s.held), func(r *mesh.Revision) bool { return !d.node.AnsweredUnder(r) })
+	if answer, _ := d.node.Latest(now); answer != nil && ofMost(answer) {
+		s.ofMost, s.ofMostIn = answer.Revision, answer.Epoch
+	}
+	s.inStep = !d.node.Fetching()
+	return s
+}
+
+func ofMost(answer *protocol.Result) bool {
+	return 2*tally.LayoutOf(answer.Revision.Questions).Count(answer.Totals).Value > float64(answer.UsualCount)
+}
+
+// withUnits is settle for the present. The caller holds changing.
+func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
+	now := d.enter()
+	defer d.exit(now)
+	if answer, _ := d.node.Latest(now); d.units.joinedUnder == nil && answer != nil {
+		d.units.joinedUnder = answer.Revision
+	}
+	return d.units.settle(r, d.sight(now))
 }
 
 // resumeUnits holds a member's record to the questions that it stopped under, before a peer can bring others. The caller holds mu.
 func (d *Daemon) resumeUnits(now protocol.Instant) {
-	status, record := d.node.Status(now), d.record
-	unnoted := len(d.keptRevisions.Documents) == 0 // releases before 612102d had no such file, and noted no answers
-	for _, r := range d.node.Revisions() {
-		if r.Supersedes(status.Active) || !unnoted && !d.node.AnsweredUnder(r) { // its clock may be wrong
-			continue
-		}
-		// An earlier release's number that was set before a revision is not in its unit, though that release counted it so.
-		switch before := d.units.asOf; {
-		case before == nil:
-		case before.Number > 0 || r.Number == 1:
-			record = record.WithUnitsIfSetBefore(d.beginningOf(r), before.Questions)
-		default: // the mesh file's questions stay on the shelf however many revisions have followed
-			record = record.DoubtingIfSetBefore(d.beginningOf(r), before, r)
-		}
-		d.units.asOf = r
+	s := d.sight(now)
+	if len(d.keptRevisions.Documents) == 0 { // releases before 612102d had no such file, and noted no answers
+		s.answered = s.held
 	}
-	d.units.note(d.node.Revisions())
-	if record = record.WithUnits(d.units.asOf.Questions, status.Newest.Questions); !record.Equal(d.record) {
+	d.units.member = true
+	if record := d.record.PlacedBy(s.course(), s.newest()); !record.Equal(d.record) {
 		d.record, d.units.unsaved = record, true
 		d.node.SetRecord(now, d.privacy.Shared(record))
 	}
-}
-
-// beginningOf is the moment from which a revision is shown as the one in force.
-func (d *Daemon) beginningOf(r *mesh.Revision) time.Time {
-	return protocol.EpochID(r.FromEpoch).End(d.cfg.Mesh.Epoch)
 }
 
 // noteJoining is called between enter and exit, whenever the node may have changed.
@@ -79,6 +109,7 @@ func (d *Daemon) noteJoining() {
 	}
 	if active := d.node.InForce(); d.node.AnsweredUnder(active) { // its clock may be wrong
 		d.units.joinedUnder = active
+		d.keeping.in(0)
 	}
 }
 
@@ -88,47 +119,9 @@ func (d *Daemon) awaitQuestions() {
 	learning := func() bool {
 		now := d.enter()
 		defer d.exit(now)
-		return d.node.Fetching() || now < patience && !d.node.Status(now).Joined
+		return d.units.joinedUnder == nil && (d.node.Fetching() || now < patience && !d.node.Status(now).Joined)
 	}
-	for until := d.clock.now() + patience; d.units.asOf == nil && len(d.cfg.Mesh.Signers) > 0 && d.clock.now() < until && learning(); {
+	for until := d.clock.now() + patience; !d.units.member && len(d.cfg.Mesh.Signers) > 0 && d.clock.now() < until && learning(); {
 		time.Sleep(patience / 100)
 	}
-}
-
-// firstUnits gives a new router's numbers the units of the revision that it has joined under, unless they were set before that began.
-func (d *Daemon) firstUnits(r mesh.Record, joinedUnder *mesh.Revision, now protocol.Instant) mesh.Record {
-	if age := d.node.MeshTime(now).Sub(d.beginningOf(joinedUnder)); joinedUnder.Number > 0 && age >= 0 {
-		r = r.JoiningUnder(d.cfg.Mesh.Revision, joinedUnder, age, now)
-	}
-	newest := d.node.Status(now).Newest.Questions
-	return r.MeantFor(joinedUnder.Questions, newest).WithUnits(joinedUnder.Questions, newest)
-}
-
-// withUnits gives numbers without a unit that of the questions in force, or else of the newest. It waits for an answer under the former,
-// since any router's clock may be wrong. A new router's mesh file may have units that a revision has changed, so that waits for its mesh too.
-func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
-	now := d.enter()
-	defer d.exit(now)
-	u, status := &d.units, d.node.Status(now)
-	answer, _ := d.node.Latest(now)
-	if u.joinedUnder == nil && answer != nil {
-		u.joinedUnder = answer.Revision
-	}
-	if u.asOf == nil && u.joinedUnder != nil {
-		r, u.asOf = d.firstUnits(r, u.joinedUnder, now), u.joinedUnder
-	}
-	if u.asOf != nil && d.node.AnsweredUnder(status.Active) {
-		if !u.wentStraightTo(status.Active, answer) {
-			r = r.Skipping(u.asOf, status.Active, u.later, u.keptUp(protocol.EndedBy(d.node.MeshTime(now), d.cfg.Mesh.Epoch)))
-		}
-		r, u.asOf = r.WithUnits(status.Active.Questions, status.Newest.Questions), status.Active
-	}
-	if u.note(d.node.Revisions()); answer != nil && u.asOf != nil && answer.Revision.Digest == u.asOf.Digest && ofMost(answer) {
-		u.abreast = answer.Epoch
-	}
-	return r
-}
-
-func ofMost(answer *protocol.Result) bool {
-	return 2*tally.LayoutOf(answer.Revision.Questions).Count(answer.Totals).Value > float64(answer.UsualCount)
 }

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // changingUnit returns a mesh with one field, x, and a revision that is due by any clock and gives that another unit.
@@ -48,7 +48,7 @@ func TestAStartWithAFastClockGivesNoNumberTheComingUnit(t *testing.T) {
 		}
 	})
 	started(t, file, dir, func(d *Daemon) {
-		if d.saveAges(file.Revision.Questions, false); d.units.asOf == nil || !counts(d, file.Revision.Questions) {
+		if d.saveAges(file.Revision.Questions, false); !d.units.member || !counts(d, file.Revision.Questions) {
 			t.Errorf("the record is %+v", d.Record())
 		}
 	})
@@ -71,7 +71,7 @@ func TestANumberSetJustAfterMissedRevisionsCounts(t *testing.T) {
 	started(t, file, t.TempDir(), func(d *Daemon) {
 		_, err := d.PutRecord([]byte(`{"x": 20}`))
 		now, third := d.enter(), *revision
-		third.Number, d.units.asOf = 3, file.Revision
+		third.Number = 3
 		d.node = protocol.New(protocol.Config{ // as after a heal
 			ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, &third}, Saved: protocol.Saved{Begun: []uint64{third.Digest}},
 		}, host{d}, now)
@@ -82,62 +82,111 @@ func TestANumberSetJustAfterMissedRevisionsCounts(t *testing.T) {
 	})
 }
 
-// The next answer is under the revision, but `record fields` still shows the unit before it.
+// The next answer is under the revision, but `record fields` still shows the unit before it. The write also has a field that only the revision knows.
 func TestANumberSetJustBeforeAChangeOfUnitIsInTheUnitShown(t *testing.T) {
 	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
 	file.Epoch = time.Hour
+	withY, err := mesh.ParseQuestions([]byte(revision.Questions.Text() + "[fields.y]\ntype = 'number'"))
+	if err != nil {
+		t.Fatal(err)
+	}
 	started(t, file, t.TempDir(), func(d *Daemon) {
 		now, next := d.enter(), *revision
-		next.FromEpoch, d.units.asOf = int64(protocol.EndedBy(d.node.MeshTime(now), file.Epoch))+1, file.Revision
+		next.Questions = withY
+		next.FromEpoch = int64(protocol.EndedBy(d.node.MeshTime(now), file.Epoch)) + 1
 		d.node = protocol.New(protocol.Config{ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, &next}}, host{d}, now)
 		d.exit(now)
-		_, err := d.PutRecord([]byte(`{"x": 20}`))
+		_, err := d.PutRecord([]byte(`{"x": 20, "y": 3}`))
 		if shown, _ := d.Revisions(); err != nil || shown.Number == 0 && (!counts(d, shown.Questions) || counts(d, next.Questions)) {
 			t.Errorf("the record is %+v: %v", d.Record(), err)
 		}
 	})
 }
 
+// holding replaces the router's node by one that holds a revision, which may have begun. Most of the mesh has just answered under the mesh file.
+func holding(d *Daemon, r *mesh.Revision, begun ...uint64) {
+	now, file := d.enter(), d.cfg.Mesh
+	d.units.abreastOf, d.units.abreastUntil = file.Revision, now+file.Epoch
+	d.node = protocol.New(protocol.Config{ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, r}, Saved: protocol.Saved{Begun: begun}}, host{d}, now)
+	d.exit(now)
+	d.saveAges(r.Questions, false)
+}
+
 // The router is cut off for an epoch, in which revision 1 names the first unit and revision 2 another.
-func TestOpenARouterThatIsBrieflyAwayTakesNoSecondUnitForTheFirst(t *testing.T) {
-	file, revision := changingUnit(t, "", "kbit/s")
-	file.Epoch = time.Hour
+func TestARouterThatIsBrieflyAwayTakesNoSecondUnitForTheFirst(t *testing.T) {
+	file, second := inKilobits(t, "", 2, "")
 	started(t, file, t.TempDir(), func(d *Daemon) {
-		if _, err := d.PutRecord([]byte(`{"x": 20}`)); err != nil {
-			t.Fatal(err)
+		_, err := d.PutRecord([]byte(`{"x": 20}`))
+		if holding(d, second, second.Digest); err != nil || counts(d, second.Questions) {
+			t.Errorf("the record is %+v: %v", d.Record(), err)
 		}
-		now, second := d.enter(), *revision
-		second.Number, d.units.asOf, d.units.abreast = 2, file.Revision, protocol.EndedBy(d.node.MeshTime(now), file.Epoch)-3
-		d.node = protocol.New(protocol.Config{
-			ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, &second}, Saved: protocol.Saved{Begun: []uint64{second.Digest}},
-		}, host{d}, now)
-		d.exit(now)
-		var failure error
-		if d.saveAges(second.Questions, false); counts(d, second.Questions) {
-			failure = errors.New("20 counts in the second unit")
-		}
-		testenv.KnownBug(t, 2160, failure)
 	})
 }
 
-// Revision 3 has inherited the note that revision 2 replaces a unit, though neither that nor revision 1 was ever in force.
-func TestOpenAFirstUnitThatOvertakesTwoOthersCountsAfterARefusedEpoch(t *testing.T) {
-	file, second := inKilobits(t, "", 2, true)
-	file.Epoch = time.Hour
-	started(t, file, t.TempDir(), func(d *Daemon) {
+// The revision tells of another unit before it, which was never in force. The router restarts, and has no answer while the revision begins.
+func TestAFirstUnitThatOvertakesAnotherCountsAfterARefusedEpoch(t *testing.T) {
+	file, third := inKilobits(t, "", 3, "Mbit/s")
+	dir := t.TempDir()
+	started(t, file, dir, func(d *Daemon) {
 		if _, err := d.PutRecord([]byte(`{"x": 20}`)); err != nil {
 			t.Fatal(err)
 		}
-		now, third := d.enter(), *second
-		third.Number, d.units.asOf, d.units.abreast = 3, file.Revision, protocol.EndedBy(d.node.MeshTime(now), file.Epoch)-2
-		d.node = protocol.New(protocol.Config{
-			ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, &third}, Saved: protocol.Saved{Begun: []uint64{third.Digest}},
-		}, host{d}, now)
-		d.exit(now)
-		var failure error
-		if d.saveAges(third.Questions, false); !counts(d, third.Questions) {
-			failure = errors.New("20 is missing under the first unit")
-		}
-		testenv.KnownBug(t, 2664, failure)
+		holding(d, third)
 	})
+	started(t, file, dir, func(d *Daemon) {
+		if holding(d, third, third.Digest); !counts(d, third.Questions) {
+			t.Errorf("the record is %+v", d.Record())
+		}
+	})
+}
+
+func TestARestoredSpareTakesNoUnitThatCameAfterIt(t *testing.T) {
+	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
+	started(t, file, t.TempDir(), func(d *Daemon) {
+		spare, err := file.Revision.Questions.ParseRecord([]byte(`{"x": 20}`), beginning(file, revision).Add(-time.Second))
+		holding(d, revision, revision.Digest)
+		saved := d.store.Save(store.OfferedRecord, mesh.StoredRecord(spare))
+		if _, restored := d.RestoreSpare(); errors.Join(err, saved, restored) != nil || counts(d, revision.Questions) || !counts(d, file.Revision.Questions) {
+			t.Errorf("the record is %+v: %v", d.Record(), errors.Join(err, saved, restored))
+		}
+	})
+}
+
+func beginning(file mesh.File, r *mesh.Revision) time.Time {
+	return protocol.EpochID(r.FromEpoch).End(file.Epoch)
+}
+
+func TestAMembersFirstRecordIsInTheUnitInForce(t *testing.T) {
+	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
+	dir := t.TempDir()
+	started(t, file, dir, func(d *Daemon) {
+		state := saving.State{Mesh: file.Identity()}
+		state.Memory.Epoch, state.Memory.Count = 1, 4
+		held := shelved{Documents: []string{string(revision.Document)}, Begun: []uint64{revision.Digest}}
+		if err := errors.Join(d.store.Save(store.State, state), d.store.Save(store.Revisions, held)); err != nil {
+			t.Fatal(err)
+		}
+	})
+	d, err := Open(Config{Mesh: &file, Dir: dir, Listen: "127.0.0.1:0", FirstRecord: `{"x": 20}`, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.close()
+	d.units.joinedUnder, _ = d.Revisions()
+	if d.saveAges(revision.Questions, false); !counts(d, revision.Questions) || counts(d, file.Revision.Questions) {
+		t.Errorf("the record is %+v", d.Record())
+	}
+}
+
+// The router is back from a pause, and has fetched revision 2 but not yet revision 1, which is in force and has another unit.
+func TestARouterThatIsStillFetchingVouchesForNoRevision(t *testing.T) {
+	file, second := inKilobits(t, "", 2, "Mbit/s")
+	record := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)})
+	for _, inStep := range []bool{false, true} {
+		u, held := units{abreastOf: file.Revision}, []*mesh.Revision{file.Revision, second}
+		settled := u.settle(record, sight{epoch: file.Epoch, held: held, answered: held[:1], active: file.Revision, inStep: inStep})
+		if second.Questions.Current(settled, time.Time{}).Has("x") != inStep {
+			t.Errorf("in step %v: the record is %+v", inStep, settled)
+		}
+	}
 }

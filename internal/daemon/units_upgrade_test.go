@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
@@ -34,7 +33,7 @@ func TestTheNumbersOfAnEarlierReleaseGetTheirUnitsOnDisk(t *testing.T) {
 // Releases before 612102d kept their revisions in the state, and did not note which had begun.
 func TestANumberOfAnEarlyReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
 	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
-	began := protocol.EpochID(revision.FromEpoch).End(file.Epoch)
+	began := beginning(file, revision)
 	for setAt, in := range map[time.Time]*mesh.Revision{began.Add(-time.Second): file.Revision, began.Add(time.Second): revision} {
 		dir := t.TempDir()
 		started(t, file, dir, func(d *Daemon) {
@@ -58,7 +57,7 @@ func countsAfterUpgrade(t *testing.T, file mesh.File, revision *mesh.Revision, a
 	t.Helper()
 	dir := t.TempDir()
 	started(t, file, dir, func(d *Daemon) {
-		record, err := revision.Questions.ParseRecord([]byte(`{"x": 20}`), d.beginningOf(revision).Add(after))
+		record, err := revision.Questions.ParseRecord([]byte(`{"x": 20}`), beginning(file, revision).Add(after))
 		state := saving.State{Mesh: file.Identity()}
 		state.Memory.Epoch, state.Memory.Count = 1, 4
 		held := shelved{Documents: []string{string(revision.Document)}, Begun: []uint64{revision.Digest}}
@@ -70,13 +69,14 @@ func countsAfterUpgrade(t *testing.T, file mesh.File, revision *mesh.Revision, a
 	return counted
 }
 
-// inKilobits returns a mesh whose file gives x some unit, and a revision that has kbit/s and may note that it replaces Mbit/s.
-func inKilobits(t *testing.T, fileUnit string, number uint32, noted bool) (mesh.File, *mesh.Revision) {
+// inKilobits returns a mesh whose file gives x some unit, and a revision that has kbit/s. If before is given, it tells of a revision before it with that unit.
+func inKilobits(t *testing.T, fileUnit string, number uint32, before string) (mesh.File, *mesh.Revision) {
 	t.Helper()
 	file, kilo := changingUnit(t, fileUnit, "kbit/s")
 	key, lineage := mesh.NewSigningKey(), ""
-	if _, mega := changingUnit(t, "", "Mbit/s"); noted {
-		lineage = mesh.Replacing("", mega.Questions, kilo.Questions, uint64(number))
+	if _, parent := changingUnit(t, "", before); before != "" {
+		parent.Number = number - 1
+		lineage = parent.Lineage(nil)
 	}
 	file.Signers = append(file.Signers, key.Signer())
 	revision, err := file.SignAfter(lineage, key, number, kilo.FromEpoch, kilo.Questions)
@@ -88,25 +88,26 @@ func inKilobits(t *testing.T, fileUnit string, number uint32, noted bool) (mesh.
 
 func TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
 	for _, c := range []struct {
-		fileUnit           string
-		number             uint32
-		noted, olderCounts bool
+		fileUnit    string
+		number      uint32
+		before      string
+		olderCounts bool
 	}{
-		{"Mbit/s", 1, false, false}, {"Mbit/s", 3, false, false}, {"", 1, false, true}, {"", 2, false, false},
-		{"kbit/s", 2, true, false}, {"kbit/s", 1, false, true},
+		{"Mbit/s", 1, "", false}, {"Mbit/s", 3, "", false}, {"", 1, "", true}, {"", 2, "", false},
+		{"kbit/s", 2, "Mbit/s", false}, {"kbit/s", 2, "", false}, {"kbit/s", 2, "kbit/s", true}, {"kbit/s", 1, "", true},
 	} {
-		file, revision := inKilobits(t, c.fileUnit, c.number, c.noted)
+		file, revision := inKilobits(t, c.fileUnit, c.number, c.before)
 		if older, newer := countsAfterUpgrade(t, file, revision, -time.Second), countsAfterUpgrade(t, file, revision, time.Second); older != c.olderCounts || !newer {
 			t.Errorf("%+v: it counts if set before the revision: %v, after it: %v", c, older, newer)
 		}
 	}
 }
 
-// The number was set under revision 1, in Mbit/s. An earlier release signed revision 2, which goes back to the mesh file's unit.
-func TestOpenANumberOfTheLastReleaseTakesNoUnitThatWasRestoredWithoutANote(t *testing.T) {
+// The revision was submitted a minute after its first epoch, and the number was set in between.
+func TestOpenANumberOfTheLastReleaseTakesNoUnitThatWasSubmittedAfterIt(t *testing.T) {
 	var failure error
-	if file, revision := inKilobits(t, "kbit/s", 2, false); countsAfterUpgrade(t, file, revision, -time.Second) {
+	if file, revision := inKilobits(t, "Mbit/s", 1, ""); countsAfterUpgrade(t, file, revision, time.Second) {
 		failure = errors.New("20 Mbit/s counts as 20 kbit/s")
 	}
-	testenv.KnownBug(t, 2660, failure)
+	testenv.KnownBug(t, 2780, failure)
 }

@@ -1,10 +1,8 @@
 package mesh
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"tidepool.example/tidepool/internal/testenv"
 )
@@ -41,20 +39,4 @@ func TestOpenALaxerMinGroupOfTheMeshFileHoldsUnderARevisionThatCouldNameNone(t *
 		failure = fmt.Errorf("the file has 1, and the revision %d", got)
 	}
 	testenv.KnownBug(t, 2102, failure)
-}
-
-// The mesh file has s, revision 1 had ms, and revision 2 has s again. The number was given under revision 1.
-func TestOpenAFirstRecordTakesNoUnitThatWasUndoneBeforeItsRouterJoined(t *testing.T) {
-	q, err := ParseQuestions([]byte("[fields.x]\ntype = 'number'\nunit = 's'"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	given, failure := q.ParseRecord([]byte(`{"x": 25}`), time.Time{})
-	if failure != nil {
-		t.Fatal(failure)
-	}
-	if r := given.JoiningUnder(&Revision{Questions: q}, &Revision{Number: 2, Questions: q}, time.Minute, time.Hour); len(q.Lapses(r, time.Time{})) == 0 {
-		failure = errors.New("25 ms counts as 25 s")
-	}
-	testenv.KnownBug(t, 2480, failure)
 }

@@ -25,6 +25,7 @@ type entry struct {
 	unit  Unit
 	// bare is set if its field had no unit when it was set.
 	bare  bool
+	doubt unitDoubt
 	setAt int64 // Unix milliseconds; 0 if unknown
 	// since is the uptime at which it was set, or at which saved was true. That is negative for an earlier process.
 	since time.Duration
@@ -140,7 +141,7 @@ func unixMilli(t time.Time) int64 {
 // Current returns the field's value, and whether it counts at the given time. At the zero time none is too old.
 func (f *Field) Current(r Record, at time.Time) (Value, bool) {
 	i, ok := r.find(f.Name)
-	if !ok || f.inOtherUnit(&r.entries[i]) || !f.Allows(r.entries[i].value) || f.mayHaveExpired(&r.entries[i], at) {
+	if !ok || f.otherUnit(&r.entries[i]) != "" || !f.Allows(r.entries[i].value) || f.mayHaveExpired(&r.entries[i], at) {
 		return Value{}, false
 	}
 	return r.entries[i].value, true
@@ -186,8 +187,8 @@ func (q *Questions) Lapses(r Record, at time.Time) []tidepool.Lapse {
 		switch f := q.Field(e.name); {
 		case f == nil:
 			lapse.Why = "the questions in force do not have this field"
-		case f.inOtherUnit(&e):
-			lapse.Why, lapse.Unit = f.whyOtherUnit(&e), string(e.unit)
+		case f.otherUnit(&e) != "":
+			lapse.Why, lapse.Unit = f.whyOtherUnit(&e), string(f.otherUnit(&e))
 		case !f.Allows(e.value):
 			lapse.Why = "not allowed by the questions in force: " + f.objection(e.value).Error()
 		case f.mayHaveExpired(&e, at):

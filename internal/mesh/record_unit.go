@@ -7,113 +7,181 @@ import (
 	"time"
 )
 
-// A number means nothing without its unit, and a revision converts none. So each keeps the unit that it was set in, and
-// counts only while its field has that one. A number that was set in none takes the first that its field is given,
-// and counts under none too, so that such a revision can be undone.
+// A number counts only in the unit that it was set in, and is missing while that is in doubt. One that was set before its field had
+// any is in the first, and counts under none too, so that such a revision can be undone.
+// Whether it counts follows from the number and the field alone. The functions here only write down what the router has
+// learnt, so one that runs late can withhold a number and cannot mislabel it. See journal/units-of-numbers.md.
 
-func (f *Field) inOtherUnit(e *entry) bool {
-	return e.unit != "" && f.Kind == KindNumber && e.unit != f.In() && (!e.bare || f.In() != "")
+// unitDoubt is zero once a number's unit is settled. Until then the number counts only if its field can have had no other.
+type unitDoubt struct {
+	// After is one more than the number of the earliest revision that it can have been set under.
+	After uint32 `json:"after"`
+	// Clear is the number of a revision before which the field had no unit, as the router saw for itself.
+	Clear uint32 `json:"clear,omitempty"`
+	// Early marks a number of the first record until its router has joined.
+	Early bool `json:"early,omitempty"`
+}
+
+func (d unitDoubt) standsUnder(p unitPast) bool {
+	return d.After != 0 && max(p.unknown, p.other) >= max(d.Clear, 1)
+}
+
+// unknownUnit is shown for a number whose unit is in doubt.
+const unknownUnit Unit = "not known"
+
+// otherUnit is the unit of a number that is not known to be in the field's, or "".
+func (f *Field) otherUnit(e *entry) Unit {
+	switch {
+	case f.Kind != KindNumber || e.bare && f.In() == "":
+		return ""
+	case e.doubt.standsUnder(f.past):
+		return unknownUnit
+	case e.unit == f.In():
+		return ""
+	}
+	return e.unit
 }
 
 func (f *Field) whyOtherUnit(e *entry) string {
-	return fmt.Sprintf("its unit is %s, and the field's is %s; set it again", e.unit, cmp.Or(f.In(), "not named"))
+	why := fmt.Sprintf("its unit is %s, and the field's is %s; set it again", f.otherUnit(e), cmp.Or(f.In(), "not named"))
+	if vouched := (Field{Kind: f.Kind, Unit: string(f.In()), past: unitPast{other: f.past.other}}); vouched.otherUnit(e) == "" {
+		why += ", or if no revision has changed a unit, sign the next with --same-units"
+	}
+	return why
 }
 
-// WithUnits returns r with the unit of the questions in force on each number that has none yet, whether they allow it or not.
-// A number whose field is still to come, or that was set for waiting questions which name no unit, goes by those.
-func (r Record) WithUnits(inForce *Questions, waiting ...*Questions) Record {
+// unplaced reports whether nothing is written down of a number's unit, as in the record of an earlier release.
+func (e *entry) unplaced() bool { return !e.value.isCategory && e.unit == "" && e.doubt.After == 0 }
+
+// setUnder notes the revision that was in force when a number was set or, unless that is certain, the earliest that may have been.
+func (e *entry) setUnder(r *Revision, certain bool) {
+	f := r.Questions.Field(e.name)
+	e.unit, e.bare, e.doubt = f.In(), certain && f != nil && f.In() == "", unitDoubt{}
+	if !certain || e.unit == "" {
+		e.doubt.After = r.Number + 1
+	}
+}
+
+func (e *entry) allowedBy(r *Revision) bool {
+	f := r.Questions.Field(e.name)
+	return f != nil && f.Allows(e.value)
+}
+
+// meantFor is the revision in force, unless only the newest allows the number.
+func (e *entry) meantFor(inForce, newest *Revision) *Revision {
+	if !e.allowedBy(inForce) && e.allowedBy(newest) {
+		return newest
+	}
+	return inForce
+}
+
+// SetIn gives the numbers that have just been set, at a given time, the units in force, or those of the newest revision if only that allows them.
+// One that makes sense only in its field's coming unit shows that the whole write is in the newest units.
+func (r Record) SetIn(at time.Time, inForce, newest *Revision) Record {
+	if slices.ContainsFunc(r.entries, func(e entry) bool {
+		shown := inForce.Questions.Field(e.name)
+		return e.unplaced() && e.justSet(at) && shown != nil && shown.In() != e.meantFor(inForce, newest).Questions.Field(e.name).In()
+	}) {
+		inForce = newest
+	}
 	return r.edited(func(e *entry) {
-		f := inForce.Field(e.name)
-		if next := e.allowedBy(waiting); next != nil && (f == nil || f.Kind != KindNumber || e.bare && next.In() == "" && !f.Allows(e.value)) {
-			f = next
+		if e.unplaced() && e.justSet(at) {
+			e.setUnder(e.meantFor(inForce, newest), true)
 		}
-		e.takeUnit(f)
 	})
 }
 
-// MeantFor returns r with each number that has no unit yet in that of the first of some questions that allow it.
-func (r Record) MeantFor(all ...*Questions) Record {
-	return r.edited(func(e *entry) { e.takeUnit(e.allowedBy(all)) })
+// Course lists revisions that are known to have been in force, oldest first, from the mesh file's questions on. Others may lie between.
+type Course struct {
+	Revisions []*Revision
+	// Began is when one came into force.
+	Began func(*Revision) time.Time
 }
 
-// SetIn is MeantFor for the values that have just been set, at a given time.
-func (r Record) SetIn(at time.Time, all ...*Questions) Record {
-	return r.unitsOf(func(e *entry) bool { return e.justSet(at) }, func(e *entry) *Field { return e.allowedBy(all) })
+// at is the last revision that is known to have begun by a date, which may be unknown. certain is false if another may have followed by then.
+func (c Course) at(date time.Time) (r *Revision, certain bool) {
+	last := len(c.Revisions) - 1
+	i := last
+	for i > 0 && (date.IsZero() || date.Before(c.Began(c.Revisions[i]))) {
+		i--
+	}
+	r = c.Revisions[i]
+	return r, i == last || !date.IsZero() && c.Revisions[i+1].Number <= r.Number+1
 }
 
-// JoiningUnder returns r for a new router that finds a revision in force, which began some time before an uptime.
-// A number that may be older than that is in the mesh file's unit. If other revisions may have changed that meanwhile, it is in no known one.
-func (r Record) JoiningUnder(file, found *Revision, age, uptime time.Duration) Record {
+// PlacedBy goes by their dates for the numbers that an earlier release has stored. One whose field is still to come was set for the newest revision.
+func (r Record) PlacedBy(c Course, newest *Revision) Record {
 	return r.edited(func(e *entry) {
-		if e.unit != "" || e.inBootOfWrite() && e.carried(uptime).Proved <= age {
+		if !e.unplaced() {
 			return
 		}
-		if found.mayHaveChangedUnit(e.name, file) {
-			e.unit = unknownUnit
+		under, certain := c.at(r.SetAt(e.name))
+		if under == c.Revisions[len(c.Revisions)-1] && under.Questions.Field(e.name) == nil {
+			under = e.meantFor(under, newest)
 		}
-		e.takeUnit(file.Questions.fieldOf(e))
+		e.setUnder(under, certain)
 	})
 }
 
-// mayHaveChangedUnit reports whether there are signs that the revisions between the mesh file and r gave a field another unit than either does.
-func (r *Revision) mayHaveChangedUnit(field string, file *Revision) bool {
-	is := r.Questions.Field(field)
-	return r.Number > 1 && is != nil && (file.Questions.Field(field).In() != is.In() || r.replacesUnit(field, 1))
-}
-
-// WithUnitsIfSetBefore is WithUnits for the values whose dates do not show them to be from a given time or later.
-func (r Record) WithUnitsIfSetBefore(at time.Time, q *Questions) Record {
-	return r.unitsOf(func(e *entry) bool { return e.setAt < at.UnixMilli() }, q.fieldOf)
-}
-
-func (r Record) unitsOf(chosen func(*entry) bool, field func(*entry) *Field) Record {
+// Early is for the record of a router that has yet to join, and knows only its mesh file.
+func (r Record) Early(file *Revision) Record {
 	return r.edited(func(e *entry) {
-		if chosen(e) {
-			e.takeUnit(field(e))
+		if e.unplaced() {
+			e.setUnder(file, false)
+			e.doubt.Early = true
 		}
 	})
 }
 
-func (q *Questions) fieldOf(e *entry) *Field { return q.Field(e.name) }
-
-func (e *entry) allowedBy(all []*Questions) *Field {
-	for _, q := range all {
-		if f := q.fieldOf(e); f != nil && f.Allows(e.value) {
-			return f
-		}
-	}
-	return nil
-}
-
-func (e *entry) takeUnit(f *Field) {
-	if e.unit == "" && f != nil && f.Kind == KindNumber && !e.value.isCategory {
-		e.unit, e.bare = f.In(), e.bare || f.In() == ""
-	}
-}
-
-// unknownUnit is that of a number whose field may have had a unit that the router never saw.
-const unknownUnit Unit = "not known"
-
-// DoubtingIfSetBefore gives no known unit to the numbers from before a time, if their field may have changed its unit in some revision up to then.
-func (r Record) DoubtingIfSetBefore(at time.Time, file, last *Revision) Record {
+// Joined gives the Early numbers the units that the mesh had when they were given, as far as the uptime tells. c ends with the revision that the router has found in force.
+func (r Record) Joined(c Course, newest *Revision, now Moment) Record {
 	return r.edited(func(e *entry) {
-		if e.unit == "" && !e.bare && e.setAt < at.UnixMilli() && last.mayHaveChangedUnit(e.name, file) {
-			e.unit = unknownUnit
+		if !e.doubt.Early {
+			return
+		}
+		var given time.Time
+		if e.inBootOfWrite() {
+			given = now.Time.Add(-e.carried(now.Uptime).Proved)
+		}
+		under, certain := c.at(given)
+		if under == c.Revisions[len(c.Revisions)-1] {
+			under = e.meantFor(under, newest)
+		}
+		shown := e.unit
+		if e.setUnder(under, certain); under.Number == 0 && shown != "" { // the file may have been edited since
+			e.unit = shown
 		}
 	})
 }
 
-// Skipping returns r for a router that goes from one revision to another, and may have been away while those between were in force.
-// A unit that only the later names is its field's first only if the router has held all of those, and none names another.
-// If the router has kept up with its mesh, it is the first unless the lineage says otherwise.
-func (r Record) Skipping(before, after *Revision, held []*Revision, keptUp bool) Record {
-	between, known := after.since(before, held)
+// Under settles the units that a revision leaves in no doubt, once an answer has named it. They then outlast whatever follows.
+func (r Record) Under(answered *Revision) Record {
 	return r.edited(func(e *entry) {
-		was, unit := before.Questions.Field(e.name), after.Questions.Field(e.name).In()
-		namesAnother := func(r *Revision) bool { return cmp.Or(r.Questions.Field(e.name).In(), unit) != unit }
-		first := (keptUp || known && !slices.ContainsFunc(between, namesAnother)) && !after.replacesUnit(e.name, before.Number)
-		if e.unit == "" && was != nil && was.In() == "" && unit != "" && !first {
-			e.unit, e.bare = unknownUnit, true
+		f := answered.Questions.Field(e.name)
+		switch {
+		case f == nil || e.doubt.After == 0 || e.doubt.After > answered.Number+1 || e.doubt.Early || e.doubt.standsUnder(f.past):
+		case f.In() == "":
+			e.bare = e.unit == ""
+		case e.unit == "" || e.unit == f.In():
+			e.unit, e.doubt = f.In(), unitDoubt{}
+		}
+	})
+}
+
+// Awaiting is for a router which knows that only the waiting revisions can follow the one in force, whatever their numbers and lineages.
+func (r Record) Awaiting(inForce *Revision, waiting []*Revision) Record {
+	return r.edited(func(e *entry) {
+		names := func(r *Revision) bool { return r.Questions.Field(e.name).In() != "" }
+		if e.unit != "" || e.doubt.Early || names(inForce) || e.doubt.standsUnder(inForce.past.of(e.name)) {
+			return
+		}
+		for _, next := range waiting {
+			if e.doubt.standsUnder(next.past.of(e.name)) {
+				e.doubt.Clear = next.Number
+			}
+			if names(next) {
+				return
+			}
 		}
 	})
 }

@@ -9,13 +9,7 @@ import (
 
 func TestANumberCountsOnlyInTheUnitThatItWasSetIn(t *testing.T) {
 	const none, fraction, mega, kilo = "", "min = 0\nmax = 1", "unit = 'Mbit/s'", "unit = 'kbit/s'"
-	with := func(settings string) *Questions {
-		q, err := ParseQuestions([]byte("[fields.x]\ntype = 'number'\n" + settings))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return q
-	}
+	f, key, _ := signedMesh(t)
 	for _, c := range []struct {
 		revisions []string
 		counts    bool
@@ -26,16 +20,16 @@ func TestANumberCountsOnlyInTheUnitThatItWasSetIn(t *testing.T) {
 		{[]string{none, mega, none}, true}, {[]string{none, fraction, none}, true}, {[]string{none, mega, none, kilo}, false},
 		{[]string{none, mega + "\nmin = 1", kilo}, false}, {[]string{none, mega + "\nmin = 1", mega}, true},
 	} {
-		q := with(c.revisions[0])
-		first := q
-		r, err := q.ParseRecord([]byte(`{"x": 0.5}`), time.Time{})
+		last := withX(t, f, key, 0, "", c.revisions[0])
+		first, r := last.Questions, setUnder(0.5, last, last)
 		for _, settings := range c.revisions[1:] {
 			var stored StoredRecord
-			if text, _ := json.Marshal(StoredRecord(r.WithUnits(q))); err != nil || json.Unmarshal(text, &stored) != nil {
+			if text, err := json.Marshal(StoredRecord(r.Under(last))); err != nil || json.Unmarshal(text, &stored) != nil {
 				t.Fatal(err, string(text))
 			}
-			r, q = Record(stored), with(settings)
+			r, last = Record(stored), withX(t, f, key, last.Number+1, last.Lineage(nil), settings)
 		}
+		q := last.Questions
 		if _, counts := q.Field("x").Current(r, time.Time{}); counts != c.counts || (len(q.Lapses(r, time.Time{})) == 0) != c.counts || !r.Has("x") {
 			t.Errorf("%q: it counts: %v, and lapses as %v", c.revisions, counts, q.Lapses(r, time.Time{}))
 		}
@@ -46,119 +40,134 @@ func TestANumberCountsOnlyInTheUnitThatItWasSetIn(t *testing.T) {
 	}
 }
 
+// withX signs questions whose field x has some settings.
+func withX(t *testing.T, f *File, key SigningKey, number uint32, lineage, settings string) *Revision {
+	t.Helper()
+	q, err := ParseQuestions([]byte("[fields.x]\ntype = 'number'\n" + settings))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if number == 0 {
+		return &Revision{Questions: q}
+	}
+	r, err := f.SignAfter(lineage, key, number, 1, q)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func setUnder(x float64, inForce, newest *Revision) Record {
+	return Record{}.With("x", Number(x), time.Time{}).SetIn(time.UnixMilli(0), inForce, newest)
+}
+
+func counts(r Record, under *Revision) bool {
+	_, ok := under.Questions.Field("x").Current(r, time.Time{})
+	return ok
+}
+
 func TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother(t *testing.T) {
 	f, key, _ := signedMesh(t)
 	sign := func(number uint32, lineage, settings string) *Revision {
-		q, err := ParseQuestions([]byte("[fields.x]\ntype = 'number'\n" + settings))
-		if err != nil {
-			t.Fatal(err)
-		}
-		r, err := f.SignAfter(lineage, key, number, 1, q)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return r
+		return withX(t, f, key, number, lineage, settings)
 	}
 	const mega, kilo = "unit = 'Mbit/s'", "unit = 'kbit/s'"
-	one := sign(1, "", "")
-	file := &Revision{Questions: one.Questions}
+	file, one, rival := sign(0, "", ""), sign(1, "", ""), sign(1, "", kilo)
 	plain, same, other := sign(2, one.Lineage(nil), "min = 0"), sign(2, one.Lineage(nil), mega), sign(2, one.Lineage(nil), kilo)
+	untold, undone := sign(2, "", ""), sign(3, other.Lineage(nil), "")
 	for name, c := range map[string]struct {
 		before  *Revision
 		number  uint32
 		lineage string
-		held    []*Revision
 		counts  bool
 	}{
-		"the next":                      {one, 2, "", nil, true},
-		"a gap with no lineage":         {one, 5, "", nil, false},
-		"a gap that its signer saw":     {one, 5, "skips=2-4 " + one.Lineage(nil), nil, false},
-		"a gap after a kept draft":      {one, 5, one.Lineage(nil), nil, false},
-		"a gap after the mesh file":     {file, 5, "", nil, false},
-		"the first was missed":          {file, 2, one.Lineage(nil), nil, false},
-		"the first was held":            {file, 2, one.Lineage(nil), []*Revision{one}, true},
-		"one between was missed":        {one, 3, plain.Lineage(nil), []*Revision{same}, false},
-		"one between names none":        {one, 3, plain.Lineage([]*Revision{other}), []*Revision{plain}, true},
-		"one between names the same":    {one, 3, same.Lineage(nil), []*Revision{same}, true},
-		"one between names another":     {one, 3, other.Lineage(nil), []*Revision{other}, false},
-		"the lineage ends before a gap": {file, 3, plain.word(), []*Revision{plain}, false},
+		"the next":                        {one, 2, one.Lineage(nil), true},
+		"the next, perhaps after a rival": {one, 2, "", false},
+		"the next after a rival":          {one, 2, rival.Lineage(nil), false},
+		"a gap with no lineage":           {one, 5, "", false},
+		"a gap after a kept draft":        {one, 5, one.Lineage(nil), false},
+		"a gap that its signer vouches":   {one, 5, WithSameUnits(one.Lineage(nil), 5), true},
+		"the first names none":            {file, 2, one.Lineage(nil), true},
+		"the first is not told of":        {file, 2, "", false},
+		"one between names none":          {one, 3, plain.Lineage(nil), true},
+		"its loser names another":         {one, 3, plain.Lineage([]*Revision{other}), false},
+		"one between names the same":      {one, 3, same.Lineage(nil), true},
+		"one between names another":       {one, 3, other.Lineage(nil), false},
+		"whatever its signer vouches":     {one, 3, WithSameUnits(other.Lineage(nil), 3), false},
+		"another was undone":              {one, 4, undone.Lineage(nil), false},
+		"the lineage ends before a gap":   {file, 3, untold.Lineage(nil), false},
+		"the gap lies before the number":  {untold, 3, untold.Lineage(nil), false},
+		"its field had lost a unit":       {undone, 4, undone.Lineage(nil), false},
+		"the word about units is damaged": {one, 3, "units@2=0,x", false},
 	} {
-		after := sign(c.number, c.lineage, mega)
-		r, err := one.Questions.ParseRecord([]byte(`{"x": 5}`), time.Time{})
-		if _, counts := after.Questions.Field("x").Current(r.Skipping(c.before, after, c.held, false), time.Time{}); err != nil || counts != c.counts {
-			t.Errorf("%s: it counts: %v, %v", name, counts, err)
+		if counts(setUnder(5, c.before, c.before), sign(c.number, c.lineage, mega)) != c.counts {
+			t.Errorf("%s: it counts: %v", name, !c.counts)
 		}
 	}
 }
 
 func TestANumberThatOnlyAWaitingRevisionAllowsIsInThatOnesUnitThoughThatIsNone(t *testing.T) {
-	inForce, err := ParseQuestions([]byte("[fields.x]\ntype = 'number'\nmin = 0\nmax = 1"))
-	waiting, other := ParseQuestions([]byte("[fields.x]\ntype = 'number'"))
-	if err != nil || other != nil {
-		t.Fatal(err, other)
+	f, key, _ := signedMesh(t)
+	inForce, waiting := withX(t, f, key, 0, "", "min = 0\nmax = 1"), withX(t, f, key, 1, "", "")
+	r := setUnder(40, inForce, waiting).Under(inForce)
+	if !counts(r, waiting) {
+		t.Errorf("the record is %+v", r)
 	}
-	now := time.Now()
-	r, err := waiting.Patch(Record{}, []byte(`{"x": 40}`), now)
-	if r = r.SetIn(now, inForce, waiting).WithUnits(inForce, waiting); err != nil || len(waiting.Lapses(r, now)) != 0 {
-		t.Errorf("it lapses as %v: %v", waiting.Lapses(r, now), err)
+}
+
+func TestAWriteIsInTheComingUnitsOnlyIfOneOfItsNumbersMustBe(t *testing.T) {
+	f, key, _ := signedMesh(t)
+	inForce := withX(t, f, key, 0, "", "unit = 'Mbit/s'\n[fields.loss]\ntype = 'number'\nmin = 0\nmax = 1")
+	waiting := withX(t, f, key, 1, "", "unit = 'kbit/s'\n[fields.loss]\ntype = 'number'\nunit = '%'\n[fields.added]\ntype = 'number'")
+	for object, coming := range map[string]bool{`{"x": 20, "loss": 2}`: true, `{"x": 20, "loss": 0.02}`: false, `{"x": 20, "added": 3}`: false} {
+		now := time.Now()
+		r, err := waiting.Questions.ParseRecord([]byte(object), now)
+		if r = r.SetIn(now, inForce, waiting); err != nil || counts(r, waiting) != coming || counts(r, inForce) == coming {
+			t.Errorf("%s is stored as %+v: %v", object, r, err)
+		}
+	}
+}
+
+func TestUndoingARevisionMakesNoPercentageAFraction(t *testing.T) {
+	f, key, _ := signedMesh(t)
+	const fraction = "min = 0\nmax = 1"
+	f.Revision = withX(t, f, key, 0, "", fraction)
+	percent := withX(t, f, key, 1, "", "min = 0\nmax = 100")
+	undone := withX(t, f, key, 2, percent.Lineage(nil), fraction)
+	r := setUnder(0.5, percent, percent).Under(percent).Awaiting(percent, []*Revision{undone}).Under(undone)
+	if counts(r, undone) || !counts(r, percent) || !slices.Equal(undone.DoubtfulFirstUnits(percent.Questions), []string{"x"}) {
+		t.Errorf("the record is %+v", r)
+	}
+	if ahead := setUnder(0.5, percent, percent).Awaiting(f.Revision, []*Revision{percent, undone}); counts(ahead, undone) {
+		t.Errorf("set while the revision waited, the record is %+v", ahead)
 	}
 }
 
 func TestAFirstRecordTakesNoUnitThatMayHaveComeAfterIt(t *testing.T) {
-	const other, none, milli, whole = "[fields.y]\n", "[fields.x]\n", "[fields.x]\nunit = 'ms'\n", "[fields.x]\nunit = 's'\n"
-	revision := func(number uint32, field string) *Revision {
-		q, err := ParseQuestions([]byte(field + "type = 'number'"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return &Revision{Number: number, Questions: q}
-	}
+	f, key, _ := signedMesh(t)
+	const none, milli, whole = "", "unit = 'ms'", "unit = 's'"
 	for _, c := range []struct {
-		file   string
-		found  uint32
-		counts bool
-	}{{milli, 1, false}, {milli, 2, false}, {none, 1, true}, {none, 2, false}, {other, 1, true}, {other, 2, false}, {whole, 2, true}} {
-		found := revision(c.found, whole)
-		given, err := found.Questions.ParseRecord([]byte(`{"x": 25}`), time.Time{})
-		if err != nil {
-			t.Fatal(err)
+		file, first string
+		told        bool
+		found       uint32
+		counts      bool
+	}{
+		{milli, none, false, 1, false}, {milli, whole, true, 2, false}, {none, none, false, 1, true}, {none, milli, true, 2, false}, {none, whole, true, 2, true},
+		{whole, whole, true, 2, true}, {whole, none, true, 2, true}, {whole, milli, true, 2, false}, {whole, milli, false, 2, false},
+	} {
+		file, lineage := withX(t, f, key, 0, "", c.file), ""
+		if c.told {
+			lineage = withX(t, f, key, 1, "", c.first).Lineage(nil)
 		}
-		counts := func(r Record, uptime time.Duration) bool {
-			r = r.JoiningUnder(revision(0, c.file), found, time.Minute, uptime).WithUnits(found.Questions)
-			return len(found.Questions.Lapses(r, time.Time{})) == 0
+		found, now := withX(t, f, key, c.found, lineage, whole), time.Now()
+		given := NewRecord(map[string]Value{"x": Number(25)}).Early(file)
+		course := Course{[]*Revision{file, found}, func(*Revision) time.Time { return now.Add(-time.Minute) }}
+		joined := func(r Record, uptime time.Duration) bool {
+			return counts(r.Joined(course, found, Moment{Time: now, Uptime: uptime}), found)
 		}
 		rebooted := given.Stored(Moment{}, Process{Boot: "first", Alone: true}).Resumed(Process{Boot: "second"})
-		if !counts(given, time.Second) || counts(given, time.Hour) != c.counts || counts(rebooted, time.Second) != c.counts {
-			t.Errorf("%+v: it counts if given later: %v, earlier: %v, before a reboot: %v", c, counts(given, time.Second), counts(given, time.Hour), counts(rebooted, time.Second))
-		}
-	}
-}
-
-func TestALineageTellsOfAUnitThatARouterNeverSaw(t *testing.T) {
-	f, key, _ := signedMesh(t)
-	in := func(unit string) *Questions {
-		q, err := ParseQuestions([]byte("[fields.x]\ntype = 'number'\n" + unit))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return q
-	}
-	whole := in("unit = 's'")
-	given, err := whole.ParseRecord([]byte(`{"x": 25}`), time.Time{})
-	for missed, counts := range map[*Questions]bool{in("unit = 'ms'"): false, whole: true, in(""): true} {
-		second, other := f.SignAfter(Replacing("", missed, whole, 2), key, 2, 1, whole)
-		if err != nil || other != nil {
-			t.Fatal(err, other)
-		}
-		third, err := f.SignAfter(second.Lineage(nil), key, 3, 1, whole)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, found := range []*Revision{second, third} {
-			member, joiner := given.Skipping(&Revision{Questions: in("")}, found, nil, true), given.JoiningUnder(&Revision{Questions: whole}, found, time.Minute, time.Hour)
-			if (len(whole.Lapses(member, time.Time{})) == 0) != counts || (len(whole.Lapses(joiner, time.Time{})) == 0) != counts {
-				t.Errorf("after %q, under revision %d, a member has %+v and a joiner %+v", missed.Field("x").In(), found.Number, member, joiner)
-			}
+		if !joined(given, time.Second) || joined(given, time.Hour) != c.counts || joined(rebooted, time.Second) != c.counts || counts(given, found) != c.counts {
+			t.Errorf("%+v: it counts if given later: %v, earlier: %v, before a reboot: %v", c, joined(given, time.Second), joined(given, time.Hour), joined(rebooted, time.Second))
 		}
 	}
 }

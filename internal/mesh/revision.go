@@ -28,6 +28,7 @@ type Revision struct {
 	Document []byte
 	// Signer is the public key that signed the document, as bytes.
 	Signer string
+	past   unitsPast
 }
 
 // Supersedes reports whether r replaces other. Of two with one number the greater digest wins, on every node alike.
@@ -161,6 +162,7 @@ func (f *File) Verify(document []byte) (*Revision, error) {
 	}
 	r.Digest, r.Document, r.Signer = digestOf(body), []byte(text), string(signer)
 	f.guard(r)
+	r.readPast(f.Revision)
 	return r, nil
 }
 

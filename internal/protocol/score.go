@@ -28,7 +28,7 @@ func (n *Node) scored(e EpochID, layout *tally.Layout, entry tally.Entry) tally.
 	if o == nil || !o.counted {
 		return entry
 	}
-	if was := n.answers.submitted.at(o.epoch); was.epoch == o.epoch && was.layout == layout {
+	if was := n.answers.submitted.at(o.epoch); was.epoch == o.epoch && layout.Matches(was.layout) {
 		return layout.Scored(entry, o.result.Totals, was.entry)
 	}
 	return entry

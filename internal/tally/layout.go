@@ -50,17 +50,22 @@ const MaxWeight = math.MaxUint32
 
 func (t *table) end() int { return t.start + t.size }
 
-// layouts holds one Layout for each digest seen, so that simulated nodes share it. It grows by one a revision.
+// layouts holds one Layout for each mesh.Reading seen, so that simulated nodes share it. It grows by one a revision.
 var layouts sync.Map
 
 // LayoutOf returns the layout for the questions.
 func LayoutOf(q *mesh.Questions) *Layout {
-	cached, ok := layouts.Load(q.Digest())
+	cached, ok := layouts.Load(q.Reading())
 	if !ok {
-		cached, _ = layouts.LoadOrStore(q.Digest(), NewLayout(q))
+		cached, _ = layouts.LoadOrStore(q.Reading(), NewLayout(q))
 	}
 	l, _ := cached.(*Layout)
 	return l
+}
+
+// Matches reports whether two layouts are for the same questions.
+func (l *Layout) Matches(other *Layout) bool {
+	return other != nil && l.questions.Digest() == other.questions.Digest()
 }
 
 // NewLayout is LayoutOf for questions that are soon forgotten.

@@ -1,6 +1,6 @@
 # 2422, 2423, 2442, 2447: stored numbers inherited the wrong unit, or none
 
-Status: fixed, but for a form of 2447: see [2660](2660-upgrade-takes-a-later-unit.md). They came with the fix of [2263](2263-numbers-of-two-units.md), and were in no release.
+Status: fixed; for one form of 2447 see [2660](2660-upgrade-takes-a-later-unit.md). They came with the fix of [2263](2263-numbers-of-two-units.md), and were in no release.
 
 **Found by** a model checking its record of clients' requests (2422, 2423), and one testing the operator's tools (2442, 2447), all on real processes.
 

@@ -6,7 +6,7 @@ Status: fixed. It came with the second fix of [2160](2160-first-unit-after-a-ski
 
 **Cause.** A lineage was taken to list every revision that had been in force. It tells only what the text was made from.
 
-**Fix.** Each number between must be that of a revision which the router has held. At first `sign` could also vouch that a number was skipped, which caused [2661](2661-a-skipped-number-was-used.md).
+**Fix.** Each number between must be that of a revision which the router has held. At first `sign` could also vouch that a number was skipped, which caused [2661](2661-a-skipped-number-was-used.md). [Today](../units-of-numbers.md) a lineage counts only if it describes the number just before.
 
 **Test.** `TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother` in `mesh`. The finder's script passes on real processes.
 

@@ -14,4 +14,4 @@ Status: fixed. It came with the fix of [2482](2482-kept-draft-hides-a-revision.m
 
 **Cost.** A router that is away while a first unit comes under a skipped number must have that number set again, as its status says.
 
-**Nearby.** A revision that is signed ahead has no note of the unit that it replaces, so [2160](2160-first-unit-after-a-skipped-number.md) and [2480](2480-first-record-takes-a-later-unit.md) are open for it. By reading, the same goes for one that overtakes a waiting revision: `sign` then notes no unit, not even the one in force.
+**Since then** [the rules were replaced](../units-of-numbers.md), and a revision that is signed ahead leaves older numbers in doubt.

@@ -1,0 +1,13 @@
+# 2781: after two revisions of an earlier release, the upgrade withholds older numbers
+
+Status: a limit. It is the cost of the fix of [2660](2660-upgrade-takes-a-later-unit.md) and [2480](2480-first-record-takes-a-later-unit.md).
+
+**Found by** the model that made that fix, and in a narrower form by a model testing the operator's tools, on real processes.
+
+**How it shows.** The mesh's revision is the second or later, and `b1624841` or an earlier release signed it. Numbers that were set before it began count as missing after the upgrade, though no unit ever changed. So does the `--record` of a router that reboots before it joins. A first unit that is named later finds its field's numbers in doubt too, as it does after a skipped number. They stay on disk, and the status says why.
+
+**Why no router can do better.** Let the mesh file and revision 2 have s. In one history revision 1 has s too, and in the other ms. A number was set under it. Once revision 2 has begun no router holds revision 1, so all disks and packets are alike. One history needs the number served, and the other withheld.
+
+**The way out.** The signer knows. One revision with `--same-units` says so, and all such numbers count again. It may be signed before the routers are upgraded, and then none is ever missing.
+
+**Tests.** `TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet` in `daemon` shows the two histories. `TestASignerCanVouchForRevisionsThatARouterHasMissed` shows the way out on real processes.
