@@ -2,8 +2,10 @@ package daemon
 
 import (
 	"net/netip"
+	"time"
 
 	"tidepool.example/tidepool/internal/history"
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 )
@@ -48,11 +50,15 @@ func (d *Daemon) keepHistory(stopping bool) {
 	}
 	now := d.enter()
 	meshTime := saving.TrustedTime(d.node, now)
+	moment, onDisk := d.node.Moment(now), d.historySaver.OnDisk
+	if onDisk.Run != 0 && meshtime.SameRun(onDisk.Run, moment.Run.Since) && onDisk.Boot != bootID() {
+		d.history.ResumeRun(time.Unix(int64(onDisk.Run), 0), moment.Time, now)
+	}
 	d.catchUp.Step(now, func() []netip.AddrPort { return d.node.Status(now).Links })
 	d.exit(now)
 	// Another mesh's month is kept until a step of this one's has ended, in case the mesh file was a mistake.
 	if saved, ok := d.history.Saved(); ok && (d.owns(d.historySaver.OnDisk) || len(saved.Month) > 1) {
-		current := saving.History{Saved: saved, Mesh: d.cfg.Mesh.Identity(), Boot: bootID(), BootedAt: d.history.BootedAt(d.clock.started)}
+		current := saving.History{Saved: saved, Mesh: d.cfg.Mesh.Identity(), Boot: bootID(), BootedAt: d.history.BootedAt(d.clock.started), Run: moment.Run.Since}
 		d.historySaver.Consider(current, stopping, now, meshTime)
 	}
 	if stopping && d.historySaver.Delayed() {

@@ -25,8 +25,8 @@ const (
 	// maxPieces hold about a hundred losses at 4 million routers.
 	maxPieces       = 16
 	maxAccountBytes = maxPieces * pieceBytes
-	// A gap gets maxAsks: the first within an epoch, and each further one within twice as long as the last.
-	maxAsks = 4
+	// A gap gets maxAsks that are answered: the first within an epoch, and each further one within twice as long as the last, up to slowestAsk times.
+	maxAsks, slowestAsk = 4, 10
 	// Asks and replies share a token bucket of bytes, IP headers included. It refills at 1 B/s, under 1% of a router's traffic.
 	bucketBytes   = 8 << 10
 	datagramBytes = 80
@@ -36,14 +36,14 @@ const (
 type coverage struct {
 	// since is the end of the first epoch from which on it has them all. newest is that of the last.
 	since, newest time.Time
-	// asksLeft is how often it may still ask for the earlier ones.
-	asksLeft int
+	// asksLeft is how often it may still ask for the earlier ones, and asked how often it has, answered or not.
+	asksLeft, asked int
 }
 
 // note takes an answer of a router that is not alone. One id without an answer hides no loss, since a router that fails is out of two.
 func (c *coverage) note(at time.Time, sameSide bool, epoch time.Duration) {
 	if !sameSide || at.Sub(c.newest).Abs() > epoch {
-		c.since, c.asksLeft = at, maxAsks
+		c.since, c.asksLeft, c.asked = at, maxAsks, 0
 	}
 	c.newest = at
 }
@@ -112,12 +112,12 @@ func (c *CatchUp) Step(now time.Duration, peers func() []netip.AddrPort) {
 	case h.coverage.asksLeft == 0 || h.regions.Alone || h.regions.view().Last.By == "":
 		c.askAt = 0
 	case c.askAt == 0:
-		window := h.epoch << (maxAsks - h.coverage.asksLeft)
+		window := h.epoch << min(h.coverage.asked, slowestAsk)
 		c.askAt = now + window/4 + time.Duration(c.Rand.Int64N(int64(window*3/4)))
 	case now >= c.askAt && c.affords(now):
 		if peers := peers(); len(peers) > 0 {
 			c.askAt, c.number, c.pieces = 0, c.number+1, make([][]byte, maxPieces)
-			h.coverage.asksLeft--
+			h.coverage.asked++
 			a, out := h.regions.view().ask(c.number), coder{buf: []byte{kindAsk}}
 			a.code(&out)
 			c.send(now, peers[c.Rand.IntN(len(peers))], wire.Anyone, out.buf)
@@ -200,7 +200,7 @@ func (c *CatchUp) onPiece(payload []byte) (wellFormed bool) {
 	if r.since.Before(h.coverage.since) {
 		h.coverage.since = r.since
 	}
-	if !r.asking {
+	if h.coverage.asksLeft = max(h.coverage.asksLeft-1, 0); !r.asking {
 		h.coverage.asksLeft = 0
 	}
 	return true

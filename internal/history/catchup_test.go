@@ -85,6 +85,19 @@ func TestARouterThatMissedAnswersGetsItsPeersLosses(t *testing.T) {
 	}
 }
 
+func TestARouterAsksAgainUntilAPeerReplies(t *testing.T) {
+	f, peer := played(t, whole+", restart, skip 20, fall 47, skip 10, 1: 19 16 0"), played(t, twoOutages)
+	net := connect(1, f, peer)
+	send, lost := net.routers[0].Send, 0
+	peer.coverage.asksLeft = 0
+	net.routers[0].Send = func(netip.AddrPort, wire.NodeID, []byte) { lost++ }
+	net.run(100 * f.epoch)
+	net.routers[0].Send = send
+	if net.run(400 * f.epoch); !f.agreesWith(peer) || lost > 8 {
+		t.Errorf("after %d lost asks it has %+v", lost, f.Losses())
+	}
+}
+
 func TestAPeerTellsNoRouterOfItsOwnCut(t *testing.T) {
 	f, peer := played(t, whole+", fall 48, skip 3, 7: 0 0 12, heal, 1: 20 16 12"), played(t, whole+", fall 48, 10: 20 16 0, heal, 1: 20 16 12")
 	connect(1, f, peer).run(time.Hour)

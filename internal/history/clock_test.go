@@ -148,6 +148,21 @@ func TestSettingTheClocksMovesATimeThatAnEarlierProcessOfTheBootHasSaved(t *test
 	}
 }
 
+func TestSettingTheClocksMovesATimeFromBeforeARebootIfPeersHaveKeptThatTime(t *testing.T) {
+	f := threeRegions(t)
+	began := f.now
+	f.run(day, 20, 16, 12)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 0)
+	want := f.scope.Since.Add(time.Hour)
+	f.restart(f.saved())
+	f.ResumeRun(began, f.now.Add(time.Minute), time.Second)
+	f.SetClock(f.now.Add(time.Hour+2*time.Minute), time.Second+time.Minute)
+	if since := f.cuts.all[0].Since; !since.Equal(want) {
+		t.Errorf("the cut is dated %v early", want.Sub(since))
+	}
+}
+
 func TestSettingTheClocksLeavesTheTimesFromBeforeAPowerCut(t *testing.T) {
 	for _, wrong := range []time.Duration{-time.Hour, time.Hour} {
 		f := threeRegions(t)

@@ -35,6 +35,11 @@ func (h *History) ResumeClock(bootedAt time.Time, began time.Duration) {
 	h.startedAt, h.restored = bootedAt.Add(began), slices.DeleteFunc(h.restored, bootedAt.Before)
 }
 
+// ResumeRun is ResumeClock after a reboot, once peers show that they have kept the time of the saved history unbroken from some start until now.
+func (h *History) ResumeRun(since, meshTime time.Time, uptime time.Duration) {
+	h.ResumeClock(since, meshTime.Sub(since)-uptime)
+}
+
 // Revoked reports whether the node had answers at about a time that is still to come, because mesh time has gone back since.
 func (h *History) Revoked(at, now time.Time) bool {
 	h.mu.Lock()

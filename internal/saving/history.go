@@ -17,6 +17,8 @@ type History struct {
 	// Boot names the system's run in which it was written, and BootedAt is when that began, by the mesh time of its points.
 	Boot     string    `json:"boot,omitempty"`
 	BootedAt time.Time `json:"booted_at,omitzero"`
+	// Run is the start of the run of mesh time in which it was written, or 0.
+	Run uint64 `json:"run,omitempty"`
 }
 
 // HistorySaver holds the rule for one process.
