@@ -1,6 +1,6 @@
 # 2287: an outage stays dated by a slow clock if the router has rebooted since
 
-Status: fixed where only the process has restarted. Open after a reboot.
+Status: fixed where only the process has restarted, or peers have kept the wrong time until the router is back. Open after other reboots.
 
 **Known from** [771](771-clock-step-in-outage.md). An outage begins while the clocks are an hour slow. The router reboots, and the clocks are set. `/v1/losses` dates the outage an hour early.
 
@@ -12,6 +12,11 @@ Moving it was the first fix of 771, and `TestSettingTheClocksLeavesTheTimesFromB
 **Fix, within one boot.** The history's file names the boot, and dates it by the mesh time of its points. The uptime then shows any leap since, even one while the process was down. That costs about 80 bytes in the file.
 On real processes an outage was dated an hour early before, on the restarted router and on a peer, and is now right to 2 s. `TestSettingTheClocksMovesATimeThatAnEarlierProcessOfTheBootHasSaved` has both orders.
 
-**Not tried.** After a reboot, a peer that has run throughout could tell the two apart.
+That test, run without the fix, dates the cut an hour early in both orders.
+
+**Fix, after a reboot.** The file also names the run of mesh time that it was written in. If the router joins peers on that same run, its saved times are by their clocks, and a leap moves them.
+On real processes one of five rebooted in an outage. Before, it dated the outage an hour early, and so did a peer that had asked it. Now both are right. `TestSettingTheClocksMovesATimeFromBeforeARebootIfPeersHaveKeptThatTime` fails without it.
+
+**Left.** All lose power, which the argument above covers. Or the clocks are set while the router is off: a run names its predecessor only after a leap back, and naming it after each was not built.
 
 **Test.** `TestSettingTheClocksMovesATimeThatWasSavedByThemBeforeAReboot` in `internal/history` is expected to fail.
