@@ -109,16 +109,16 @@ umount private; rm -r private/data; ln -s ../second private/data; byUnit true
 const replacedDisks = `
 mkdir first second data bin; touch data/token
 mount -t tmpfs none first; mount -t tmpfs none second; touch first/token; mount --bind first data
-mkfifo turn; printf '#!/bin/sh\necho waits >turn; read _ <turn' >bin/sleep; chmod +x bin/sleep
-unshare --mount sh -c 'echo >turn; exec sleep 600' & service=$!; read _ <turn
-{ PATH=$PWD/bin:$PATH sh "$PACKAGING/debian/follow-disk" "$PWD/data" $service; echo ends >turn; } &
+mkfifo ready turn; printf '#!/bin/sh\necho waits >turn; read _ <turn' >bin/sleep; chmod +x bin/sleep
+unshare --mount sh -c 'echo >ready; exec sleep 600' & service=$!; read _ <ready
+{ PATH=$PWD/bin:$PATH sh "$PACKAGING/debian/follow-disk" "$PWD/data" $service; while echo ends >turn; do read _ <turn; done; } &
 look() { echo >turn; cat turn; }
 cat turn
 umount data; look
 mount --bind first data; look
 umount data; mount --bind second data; look
 cp first/token second; look
-wait $service || echo $?
+kill -9 $service 2>/dev/null || true; wait $service 2>/dev/null || echo $?
 `
 
 func TestAServiceWithItsOwnMountsIsEndedOnlyForAnotherDiskWithANodesFiles(t *testing.T) {
