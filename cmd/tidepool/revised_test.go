@@ -247,6 +247,29 @@ func TestFirstRecordsKeepTheUnitThatTheirMeshHadWhenTheyJoined(t *testing.T) {
 	}
 }
 
+// The contact has the revision from a peer, and from its own disk.
+func TestAFirstRecordTakesNoUnitThatWasSubmittedAfterItThoughDueBefore(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	first := m.grow(2)[0]
+	early := m.plan(30)
+	early.Join = []string{m.address()} // its contact is not up yet
+	waiting := m.start(early)
+	draft := m.write("new.toml", strings.Replace(first.query("revision", "show"), "Mbit/s", "kbit/s", 1))
+	first.change("revision", "submit", m.write("signed", first.query("revision", "sign", draft, "--from-epoch", "1")))
+	first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == 1 })
+
+	elsewhere := m.start(m.plan(40000, first))
+	elsewhere.awaitStats("counted the later record", func(a *tidepool.Answer) bool { return exactly(a, 3) && a.Fields["uplink_mbps"].Count.Value == 1 })
+	contact := elsewhere.crash()
+	contact.Listen, contact.HTTP = early.Join[0], early.Join[0]
+	m.start(contact)
+	uplink := waiting.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 4) }).Fields["uplink_mbps"]
+	if uplink.Count.Value != 1 {
+		t.Errorf("the uplinks are %+v", uplink)
+	}
+}
+
 func TestANewRoutersNumbersAreInTheUnitInForceWhenTheyAreSet(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)

@@ -26,7 +26,7 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 	var plan schedule
 	flags.Uint64Var(&plan.number, "number", 0, "the revision's number `N` (default one more than the node's newest or, with no node, than the one that the file follows)")
 	flags.Int64Var(&plan.fromEpoch, "from-epoch", 0, "the `ID` of the first epoch that it applies to")
-	sameUnits := flags.Bool("same-units", false, "state that no revision so far has changed a unit, so that routers count the numbers whose unit they cannot tell")
+	sameUnits := flags.Bool("same-units", false, "state that no revision has changed a unit, so that routers count the numbers whose unit they cannot tell")
 	flags.Func("in", "or the `TIME` until it applies (default ten epochs); under half an epoch may cost an answer", func(text string) error {
 		notice, err := time.ParseDuration(text)
 		plan.notice = &notice
@@ -70,7 +70,7 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 			}
 		}
 		if *sameUnits {
-			plan.lineage = mesh.WithSameUnits(plan.lineage, uint32(plan.number))
+			plan.lineage = mesh.WithSameUnits(plan.lineage, uint32(plan.number), before)
 		}
 		revision, err := file.SignAfter(plan.lineage, key, uint32(plan.number), plan.fromEpoch, draft.questions, *removes...)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 )
@@ -19,6 +20,8 @@ type shelved struct {
 	// Begun and Answered are those of protocol.Saved.
 	Begun    []uint64 `json:"begun,omitempty"`
 	Answered []uint64 `json:"answered,omitempty"`
+	// Late has that of mesh.Revision by digest, where it is set.
+	Late map[uint64]int64 `json:"late,omitempty"`
 	// Conflicts has the documents that lost to another of their number.
 	Conflicts []string `json:"conflicts,omitempty"`
 }
@@ -41,7 +44,7 @@ func (d *Daemon) ownRevisions(f folder) shelved {
 }
 
 // verified returns the mesh file's questions, then the saved revisions that it trusts, each once.
-func (d *Daemon) verified(documents []string) []*mesh.Revision {
+func (d *Daemon) verified(documents []string, late map[uint64]int64) []*mesh.Revision {
 	revisions := []*mesh.Revision{d.cfg.Mesh.Revision}
 	for i, document := range documents {
 		if slices.Contains(documents[i+1:], document) {
@@ -52,7 +55,7 @@ func (d *Daemon) verified(documents []string) []*mesh.Revision {
 			d.cfg.Log.Warn("ignoring a saved revision", "cause", err)
 			continue
 		}
-		revisions = append(revisions, revision)
+		revisions = append(revisions, revision.LateAt(late[revision.Digest]))
 	}
 	return revisions
 }
@@ -83,6 +86,10 @@ func (d *Daemon) SubmitRevision(document []byte) error {
 	}
 	next := d.shelved()
 	next.Documents = append(next.Documents, string(revision.Document))
+	if now := d.MeshTime(); now.After(protocol.EpochID(revision.FromEpoch).End(d.cfg.Mesh.Epoch)) {
+		revision = revision.LateAt(now.UnixMilli())
+		next.Late[revision.Digest] = revision.Late
+	}
 	if err := d.confirmRevisions(next); err != nil {
 		return err
 	}
@@ -131,8 +138,13 @@ func (d *Daemon) checkRevision(revision *mesh.Revision) error {
 
 func (d *Daemon) shelved() shelved {
 	defer d.exit(d.enter())
-	saved := d.node.Saved()
-	return shelved{d.cfg.Mesh.Identity(), saving.Documents(d.node), saved.Begun, saved.Answered, d.noteConflicts().documents()}
+	saved, late := d.node.Saved(), map[uint64]int64{}
+	for _, r := range d.node.Revisions() {
+		if r.Late != 0 {
+			late[r.Digest] = r.Late
+		}
+	}
+	return shelved{d.cfg.Mesh.Identity(), saving.Documents(d.node), saved.Begun, saved.Answered, late, d.noteConflicts().documents()}
 }
 
 // saveRevisions writes the node's revisions if one is new, or has come into force. Only a signer can cause that, or a leap across its epoch, so it needs no budget.

@@ -37,22 +37,19 @@ type sight struct {
 
 func (s sight) newest() *mesh.Revision { return s.held[len(s.held)-1] }
 
-// course is the answered revisions up to the active one.
-func (s sight) course() mesh.Course {
-	return mesh.Course{
-		Revisions: slices.DeleteFunc(slices.Clone(s.answered), func(r *mesh.Revision) bool { return r.Supersedes(s.active) }),
-		Began:     func(r *mesh.Revision) time.Time { return protocol.EpochID(r.FromEpoch).End(s.epoch) },
-	}
+// course is for some revisions that the router had by a given time.
+func (s sight) course(revisions []*mesh.Revision, held time.Time) mesh.Course {
+	due := func(r *mesh.Revision) time.Time { return protocol.EpochID(r.FromEpoch).End(s.epoch) }
+	return mesh.Course{Revisions: revisions, Due: due, Held: held}
 }
 
 // settle returns r with all that is now known of its numbers' units.
 func (u *units) settle(r mesh.Record, s sight) mesh.Record {
-	course := s.course()
 	if u.joinedUnder != nil {
-		found := mesh.Course{Revisions: slices.Compact([]*mesh.Revision{s.held[0], u.joinedUnder}), Began: course.Began}
-		r = r.Joined(found, s.newest(), s.now)
+		r = r.Joined(s.course(slices.Compact([]*mesh.Revision{s.held[0], u.joinedUnder}), time.Time{}), s.newest(), s.now)
 	}
-	r = r.PlacedBy(course, s.newest()).Under(course.Revisions[len(course.Revisions)-1])
+	inForce := slices.DeleteFunc(slices.Clone(s.answered), func(r *mesh.Revision) bool { return r.Supersedes(s.active) })
+	r = r.PlacedBy(s.course(s.held, s.now.Time)).Under(inForce[len(inForce)-1]) // a spare can bring numbers of an earlier release
 	if s.ofMost != nil { // the keeper may look a period after the answer has expired
 		u.abreastOf, u.abreastUntil = s.ofMost, s.now.Uptime+s.ofMostIn.End(s.epoch).Sub(s.now.Time)+s.epoch+saving.Period(s.epoch)
 	}
@@ -90,13 +87,10 @@ func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
 }
 
 // resumeUnits holds a member's record to the questions that it stopped under, before a peer can bring others. The caller holds mu.
-func (d *Daemon) resumeUnits(now protocol.Instant) {
+func (d *Daemon) resumeUnits(now protocol.Instant, revised time.Time) {
 	s := d.sight(now)
-	if len(d.keptRevisions.Documents) == 0 { // releases before 612102d had no such file, and noted no answers
-		s.answered = s.held
-	}
 	d.units.member = true
-	if record := d.record.PlacedBy(s.course(), s.newest()); !record.Equal(d.record) {
+	if record := d.record.PlacedBy(s.course(s.held, revised)); !record.Equal(d.record) {
 		d.record, d.units.unsaved = record, true
 		d.node.SetRecord(now, d.privacy.Shared(record))
 	}

@@ -36,7 +36,7 @@ type unitsModel struct {
 	// drafted was the newest revision when a draft was last saved.
 	drafted *mesh.Revision
 	// answered lists the revision of each answer so far.
-	answered, submitted []*mesh.Revision
+	answered []*mesh.Revision
 	// Each history has its own odds against a revision, against one that tells nothing of those before, and against the router going or coming.
 	oddsOfRevision, oddsOfUntold, oddsOfMove int
 	router                                   modelRouter
@@ -57,6 +57,8 @@ type modelRouter struct {
 	started                  protocol.EpochID
 	answer                   *mesh.Revision
 	answerID                 protocol.EpochID
+	// revised is when its shelf last changed.
+	revised time.Time
 }
 
 // modelNumber is the truth about the number, and what its router has to prove that.
@@ -64,13 +66,10 @@ type modelNumber struct {
 	unit mesh.Unit
 	// bare is set if its field had none, and late if that had had one before. Only otherwise is it in the next.
 	bare, late bool
-	// set is its id, under the revision that the router showed or, for a first record, that the mesh had.
-	set   protocol.EpochID
+	// under is the revision that the router showed or, for a first record, that the mesh had.
 	under *mesh.Revision
 	// named: the router has had its unit named. watched: it has seen each revision come since, while it had an answer.
 	named, watched bool
-	// backdated: a revision that came later claims to have begun by then, which is bug 2780.
-	backdated bool
 }
 
 func unitOf(r *mesh.Revision) mesh.Unit { return r.Questions.Field("x").In() }
@@ -128,20 +127,27 @@ func (m *unitsModel) revise() (r *mesh.Revision, told bool) {
 		m.t.Fatal(err)
 	}
 	m.note("revision %d after %d from %d has %q", number, parent.Number, from%1000, unitOf(r))
-	if m.shelf, _ = m.shelf.With(r, false); from <= m.id {
-		m.refusesTo = m.id + protocol.EpochID(m.rand.IntN(4))
+	if from <= m.id {
+		r, m.refusesTo = r.LateAt(m.now().Time.UnixMilli()), m.id+protocol.EpochID(m.rand.IntN(4))
 	}
+	m.shelf, _ = m.shelf.With(r, false)
 	return r, parent.Number+1 == number
 }
 
 // fetch gives the router its peers' revisions in any order, and its keeper may look in between.
 func (m *unitsModel) fetch() {
-	r, all := &m.router, m.shelf.Revisions()
+	all := m.shelf.Revisions()
 	for _, i := range m.rand.Perm(len(all)) {
-		r.shelf, _ = r.shelf.With(all[i], answeredOn(m.shelf, all[i]))
+		m.shelve(all[i], answeredOn(m.shelf, all[i]))
 		if m.chance(2) {
 			m.keep(false)
 		}
+	}
+}
+
+func (m *unitsModel) shelve(r *mesh.Revision, begun bool) {
+	if shelf, changed := m.router.shelf.With(r, begun); changed {
+		m.router.shelf, m.router.revised = shelf, m.now().Time.Add(time.Millisecond)
 	}
 }
 
@@ -152,7 +158,7 @@ func answeredOn(shelf revision.Shelf, r *mesh.Revision) bool {
 
 func (m *unitsModel) setUnder(r *mesh.Revision) {
 	hadUnit := func(earlier *mesh.Revision) bool { return earlier.Number < r.Number && unitOf(earlier) != "" }
-	m.number = modelNumber{unit: unitOf(r), bare: unitOf(r) == "", set: m.id, under: r}
+	m.number = modelNumber{unit: unitOf(r), bare: unitOf(r) == "", under: r}
 	m.number.late = m.number.bare && slices.ContainsFunc(m.answered, hadUnit)
 }
 
@@ -160,8 +166,7 @@ func (m *unitsModel) setUnder(r *mesh.Revision) {
 func (m *unitsModel) write() bool {
 	r, now := &m.router, m.now()
 	active, newest := r.shelf.For(m.id), r.shelf.Newest()
-	// A date does not show that an earlier release was behind its mesh, or that the revision it showed was never answered under.
-	if r.oldRelease && (r.away || !answeredOn(r.shelf, active) || active.Questions.Field("x") == nil) {
+	if r.oldRelease && active.Questions.Field("x") == nil {
 		return false
 	}
 	record, err := patchUnder([]*mesh.Revision{newest, active}, mesh.Record{}, []byte(`{"x": 25}`), now.Time)
@@ -216,7 +221,7 @@ func (m *unitsModel) sight(inStep bool) sight {
 
 func (m *unitsModel) resume() {
 	if r, s := &m.router, m.sight(false); r.joined {
-		r.record = r.record.PlacedBy(s.course(), s.newest())
+		r.record = r.record.PlacedBy(s.course(s.held, r.revised))
 	} else {
 		r.record = r.record.Early(m.file.Revision)
 	}
@@ -263,21 +268,20 @@ func (m *unitsModel) submit() {
 	r, n, before := &m.router, &m.number, m.shelf.Newest()
 	next, tells := m.revise()
 	m.told = m.told && tells && (len(m.named) == 1 || unitOf(next) != "" && unitOf(next) == unitOf(before))
-	m.named[unitOf(next)], m.submitted = true, append(m.submitted, next)
+	m.named[unitOf(next)] = true
 	n.watched = n.watched && !r.away && r.answer != nil && r.answerID == m.id-1 && answeredOn(m.shelf, r.answer)
-	n.backdated = n.backdated || (r.oldRelease || !r.joined) && n.predatedBy(next)
 	if !r.away || !r.joined || r.oldRelease || r.answerID+2 >= m.id {
 		return
 	}
 	switch own := r.shelf.Newest(); {
 	case m.chance(2): // it is submitted on both sides of the cut
-		r.shelf, _ = r.shelf.With(next, false)
+		m.shelve(next, false)
 	case own.Number+1 < m.answered[len(m.answered)-1].Number && answeredOn(r.shelf, own): // the router's side answers under a rival of an earlier one
 		rival, err := m.file.SignAfter(own.Lineage(nil), m.key, own.Number+1, int64(m.id), own.Questions)
 		if err != nil {
 			m.t.Fatal(err)
 		}
-		r.shelf, _ = r.shelf.With(rival, true)
+		m.shelve(rival, true)
 		m.note("a rival %d", rival.Number)
 	}
 	m.keep(true)
@@ -296,12 +300,15 @@ func (m *unitsModel) play() (wrong, needless string) {
 			m.keep(true)
 		}
 		under := m.shelf.For(m.id)
+		if before := m.shelf.For(m.id - 1); before != under && !answeredOn(m.shelf, before) {
+			n.watched = false // others may have answered under that
+		}
 		if m.id > m.refusesTo && !m.chance(8) {
 			m.shelf, _ = m.shelf.With(under, true)
 			m.note("answered under %d, away %v", under.Number, r.away)
 			m.answered = append(m.answered, under)
 			for _, since := range m.answered {
-				if n.under != nil && !n.late && since.Number >= n.under.Number {
+				if n.under != nil && !n.late && (since.Number >= n.under.Number || since == under) {
 					n.unit = cmp.Or(n.unit, unitOf(since))
 				}
 			}
@@ -322,7 +329,7 @@ func (m *unitsModel) play() (wrong, needless string) {
 // judge looks at the record that the router hands in, before it knows of the answer.
 func (m *unitsModel) judge(under *mesh.Revision) (wrong, needless string) {
 	r, n, f := &m.router, &m.number, under.Questions.Field("x")
-	if r.oldRelease || n.under == nil || f == nil || n.backdated {
+	if r.oldRelease || n.under == nil || f == nil {
 		return "", ""
 	}
 	layout := tally.LayoutOf(under.Questions)
@@ -343,16 +350,12 @@ func (m *unitsModel) judge(under *mesh.Revision) (wrong, needless string) {
 // backUp keeps the record as a spare does, apart from the revisions.
 func (m *unitsModel) backUp() {
 	r, kept, number := &m.router, m.router.record.Stored(m.now(), m.router.process), m.number
-	oldRelease, since := r.oldRelease, len(m.submitted)
 	m.restore = func() {
 		r.record, m.number, m.number.watched = kept.Resumed(r.process), number, false
-		m.number.backdated = number.backdated || oldRelease && slices.ContainsFunc(m.submitted[since:], number.predatedBy)
 		m.note("restored")
 		m.keep(false)
 	}
 }
-
-func (n modelNumber) predatedBy(r *mesh.Revision) bool { return protocol.EpochID(r.FromEpoch) <= n.set }
 
 func (m *unitsModel) befall() {
 	switch r := &m.router; {
@@ -369,7 +372,7 @@ func (m *unitsModel) befall() {
 	case m.chance(10):
 		m.restart(m.chance(2))
 	case r.away && m.chance(2) && !answeredOn(m.shelf, m.shelf.Newest()): // its line is back for just long enough to fetch one revision
-		r.shelf, _ = r.shelf.With(m.shelf.Newest(), false)
+		m.shelve(m.shelf.Newest(), false)
 		m.keep(false)
 	case m.chance(m.oddsOfMove):
 		r.away = !r.away

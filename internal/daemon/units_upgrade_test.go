@@ -2,6 +2,8 @@ package daemon
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -52,8 +54,8 @@ func TestANumberOfAnEarlyReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
 	}
 }
 
-// countsAfterUpgrade reports whether a number counts that release b1624841 took some time after a revision began, having answered under that.
-func countsAfterUpgrade(t *testing.T, file mesh.File, revision *mesh.Revision, after time.Duration) (counted bool) {
+// countsAfterUpgrade reports whether a number counts that release b1624841 took some time after a revision was due, having answered under that some time after.
+func countsAfterUpgrade(t *testing.T, file mesh.File, revision *mesh.Revision, after, answered time.Duration) (counted bool) {
 	t.Helper()
 	dir := t.TempDir()
 	started(t, file, dir, func(d *Daemon) {
@@ -65,6 +67,9 @@ func countsAfterUpgrade(t *testing.T, file mesh.File, revision *mesh.Revision, a
 			t.Fatal(err)
 		}
 	})
+	if err := os.Chtimes(filepath.Join(dir, string(store.Revisions)), time.Time{}, beginning(file, revision).Add(answered)); err != nil {
+		t.Fatal(err)
+	}
 	started(t, file, dir, func(d *Daemon) { counted = counts(d, revision.Questions) })
 	return counted
 }
@@ -97,16 +102,23 @@ func TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
 		{"kbit/s", 2, "Mbit/s", false}, {"kbit/s", 2, "", false}, {"kbit/s", 2, "kbit/s", true}, {"kbit/s", 1, "", true},
 	} {
 		file, revision := inKilobits(t, c.fileUnit, c.number, c.before)
-		if older, newer := countsAfterUpgrade(t, file, revision, -time.Second), countsAfterUpgrade(t, file, revision, time.Second); older != c.olderCounts || !newer {
+		if older, newer := countsAfterUpgrade(t, file, revision, -time.Second, 0), countsAfterUpgrade(t, file, revision, time.Second, 0); older != c.olderCounts || !newer {
 			t.Errorf("%+v: it counts if set before the revision: %v, after it: %v", c, older, newer)
 		}
 	}
 }
 
 // The revision was submitted a minute after its first epoch, and the number was set in between.
-func TestOpenANumberOfTheLastReleaseTakesNoUnitThatWasSubmittedAfterIt(t *testing.T) {
+func TestANumberOfTheLastReleaseTakesNoUnitThatWasSubmittedAfterIt(t *testing.T) {
+	if file, revision := inKilobits(t, "Mbit/s", 1, ""); countsAfterUpgrade(t, file, revision, time.Second, time.Minute) {
+		t.Error("20 Mbit/s counts as 20 kbit/s")
+	}
+}
+
+// As above, but the router's own clock was a minute behind the mesh's, which dated the number.
+func TestOpenANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind(t *testing.T) {
 	var failure error
-	if file, revision := inKilobits(t, "Mbit/s", 1, ""); countsAfterUpgrade(t, file, revision, time.Second) {
+	if file, revision := inKilobits(t, "Mbit/s", 1, ""); countsAfterUpgrade(t, file, revision, time.Second, 0) {
 		failure = errors.New("20 Mbit/s counts as 20 kbit/s")
 	}
 	testenv.KnownBug(t, 2780, failure)

@@ -14,7 +14,7 @@ import (
 
 // unitDoubt is zero once a number's unit is settled. Until then the number counts only if its field can have had no other.
 type unitDoubt struct {
-	// After is one more than the number of the earliest revision that it can have been set under.
+	// After is one more than the number of the latest revision that it can have been set under.
 	After uint32 `json:"after"`
 	// Clear is the number of a revision before which the field had no unit, as the router saw for itself.
 	Clear uint32 `json:"clear,omitempty"`
@@ -53,12 +53,20 @@ func (f *Field) whyOtherUnit(e *entry) string {
 // unplaced reports whether nothing is written down of a number's unit, as in the record of an earlier release.
 func (e *entry) unplaced() bool { return !e.value.isCategory && e.unit == "" && e.doubt.After == 0 }
 
-// setUnder notes the revision that was in force when a number was set or, unless that is certain, the earliest that may have been.
-func (e *entry) setUnder(r *Revision, certain bool) {
-	f := r.Questions.Field(e.name)
-	e.unit, e.bare, e.doubt = f.In(), certain && f != nil && f.In() == "", unitDoubt{}
-	if !certain || e.unit == "" {
-		e.doubt.After = r.Number + 1
+// span is the revisions under which a number can have been set: the first, and if that is not certain any up to the number last.
+type span struct {
+	first   *Revision
+	last    uint32
+	certain bool
+}
+
+func only(r *Revision) span { return span{r, r.Number, true} }
+
+func (e *entry) setUnder(s span) {
+	f := s.first.Questions.Field(e.name)
+	e.unit, e.bare, e.doubt = f.In(), s.certain && f != nil && f.In() == "", unitDoubt{}
+	if !s.certain || e.unit == "" {
+		e.doubt.After = s.last + 1
 	}
 }
 
@@ -86,40 +94,43 @@ func (r Record) SetIn(at time.Time, inForce, newest *Revision) Record {
 	}
 	return r.edited(func(e *entry) {
 		if e.unplaced() && e.justSet(at) {
-			e.setUnder(e.meantFor(inForce, newest), true)
+			e.setUnder(only(e.meantFor(inForce, newest)))
 		}
 	})
 }
 
-// Course lists revisions that are known to have been in force, oldest first, from the mesh file's questions on. Others may lie between.
+// Course lists the revisions that a router holds, oldest first, from the mesh file's questions on. Others may have lain between.
 type Course struct {
 	Revisions []*Revision
-	// Began is when one came into force.
-	Began func(*Revision) time.Time
+	// Due is the end of one's first epoch.
+	Due func(*Revision) time.Time
+	// Held is a time before which any of them may have been due and yet unknown.
+	Held time.Time
 }
 
-// at is the last revision that is known to have begun by a date, which may be unknown. certain is false if another may have followed by then.
-func (c Course) at(date time.Time) (r *Revision, certain bool) {
+// at finds the revisions that can have been in force at a date, which may be unknown.
+func (c Course) at(date time.Time) span {
 	last := len(c.Revisions) - 1
-	i := last
-	for i > 0 && (date.IsZero() || date.Before(c.Began(c.Revisions[i]))) {
-		i--
+	for last > 0 && !date.IsZero() && date.Before(c.Due(c.Revisions[last])) {
+		last--
 	}
-	r = c.Revisions[i]
-	return r, i == last || !date.IsZero() && c.Revisions[i+1].Number <= r.Number+1
+	r, later := c.Revisions[last], c.Revisions[last+1:]
+	came := r.Number == 0 || !date.IsZero() && !date.Before(c.Held) && date.UnixMilli() >= r.Late
+	if came && (len(later) == 0 || later[0].Number <= r.Number+1) {
+		return only(r)
+	}
+	if len(later) > 0 {
+		return span{first: c.Revisions[0], last: later[0].Number - 1}
+	}
+	return span{first: c.Revisions[0], last: r.Number}
 }
 
-// PlacedBy goes by their dates for the numbers that an earlier release has stored. One whose field is still to come was set for the newest revision.
-func (r Record) PlacedBy(c Course, newest *Revision) Record {
+// PlacedBy goes by their dates for the numbers that an earlier release has stored.
+func (r Record) PlacedBy(c Course) Record {
 	return r.edited(func(e *entry) {
-		if !e.unplaced() {
-			return
+		if e.unplaced() {
+			e.setUnder(c.at(r.SetAt(e.name)))
 		}
-		under, certain := c.at(r.SetAt(e.name))
-		if under == c.Revisions[len(c.Revisions)-1] && under.Questions.Field(e.name) == nil {
-			under = e.meantFor(under, newest)
-		}
-		e.setUnder(under, certain)
 	})
 }
 
@@ -127,7 +138,7 @@ func (r Record) PlacedBy(c Course, newest *Revision) Record {
 func (r Record) Early(file *Revision) Record {
 	return r.edited(func(e *entry) {
 		if e.unplaced() {
-			e.setUnder(file, false)
+			e.setUnder(span{first: file})
 			e.doubt.Early = true
 		}
 	})
@@ -143,12 +154,11 @@ func (r Record) Joined(c Course, newest *Revision, now Moment) Record {
 		if e.inBootOfWrite() {
 			given = now.Time.Add(-e.carried(now.Uptime).Proved)
 		}
-		under, certain := c.at(given)
-		if under == c.Revisions[len(c.Revisions)-1] {
-			under = e.meantFor(under, newest)
+		under, shown := c.at(given), e.unit
+		if found := c.Revisions[len(c.Revisions)-1]; under == only(found) {
+			under = only(e.meantFor(found, newest))
 		}
-		shown := e.unit
-		if e.setUnder(under, certain); under.Number == 0 && shown != "" { // the file may have been edited since
+		if e.setUnder(under); under.first.Number == 0 && shown != "" { // the file may have been edited since
 			e.unit = shown
 		}
 	})

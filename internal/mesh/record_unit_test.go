@@ -86,14 +86,15 @@ func TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother(t *testing.T
 		"the next after a rival":          {one, 2, rival.Lineage(nil), false},
 		"a gap with no lineage":           {one, 5, "", false},
 		"a gap after a kept draft":        {one, 5, one.Lineage(nil), false},
-		"a gap that its signer vouches":   {one, 5, WithSameUnits(one.Lineage(nil), 5), true},
+		"a gap that its signer vouches":   {one, 5, WithSameUnits(one.Lineage(nil), 5, one.Questions), true},
 		"the first names none":            {file, 2, one.Lineage(nil), true},
 		"the first is not told of":        {file, 2, "", false},
 		"one between names none":          {one, 3, plain.Lineage(nil), true},
 		"its loser names another":         {one, 3, plain.Lineage([]*Revision{other}), false},
 		"one between names the same":      {one, 3, same.Lineage(nil), true},
 		"one between names another":       {one, 3, other.Lineage(nil), false},
-		"whatever its signer vouches":     {one, 3, WithSameUnits(other.Lineage(nil), 3), false},
+		"whatever its signer vouches":     {one, 3, WithSameUnits(other.Lineage(nil), 3, one.Questions), false},
+		"an older node shows the change":  {one, 3, WithSameUnits("", 3, other.Questions), false},
 		"another was undone":              {one, 4, undone.Lineage(nil), false},
 		"the lineage ends before a gap":   {file, 3, untold.Lineage(nil), false},
 		"the gap lies before the number":  {untold, 3, untold.Lineage(nil), false},
@@ -161,7 +162,7 @@ func TestAFirstRecordTakesNoUnitThatMayHaveComeAfterIt(t *testing.T) {
 		}
 		found, now := withX(t, f, key, c.found, lineage, whole), time.Now()
 		given := NewRecord(map[string]Value{"x": Number(25)}).Early(file)
-		course := Course{[]*Revision{file, found}, func(*Revision) time.Time { return now.Add(-time.Minute) }}
+		course := Course{Revisions: []*Revision{file, found}, Due: func(*Revision) time.Time { return now.Add(-time.Minute) }}
 		joined := func(r Record, uptime time.Duration) bool {
 			return counts(r.Joined(course, found, Moment{Time: now, Uptime: uptime}), found)
 		}

@@ -28,7 +28,19 @@ type Revision struct {
 	Document []byte
 	// Signer is the public key that signed the document, as bytes.
 	Signer string
-	past   unitsPast
+	// Late is when it was submitted, in Unix milliseconds, if that is known to have been after its first epoch. No signature covers it.
+	Late int64
+	past unitsPast
+}
+
+// LateAt returns r with a given Late.
+func (r *Revision) LateAt(late int64) *Revision {
+	if late == r.Late {
+		return r
+	}
+	dated := *r
+	dated.Late = late
+	return &dated
 }
 
 // Supersedes reports whether r replaces other. Of two with one number the greater digest wins, on every node alike.

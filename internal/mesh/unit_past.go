@@ -82,8 +82,9 @@ func cutUnitsWord(lineage string) (parts, rest []string) {
 }
 
 // WithSameUnits adds to the lineage of the revision with a number that the earlier ones of which it tells nothing changed no unit.
-func WithSameUnits(lineage string, number uint32) string {
-	parts, rest := cutUnitsWord(lineage)
+// The last of those had the given questions.
+func WithSameUnits(lineage string, number uint32, before *Questions) string {
+	parts, rest := cutUnitsWord(lineage + " " + (&Revision{Questions: before}).unitsWord(nil))
 	parts[0] = fmt.Sprintf(unitsFormat, number-1, 0)
 	return strings.Join(slices.Insert(rest, 0, strings.Join(parts, ",")), " ")
 }

@@ -1,13 +1,24 @@
-# 2780: a revision that came late looks as if it had been in force all along
+# 2780: a revision that came late looked as if it had been in force all along
 
-Status: open. It is a wrong figure, and the only known way to end it costs far more right ones.
+Status: fixed, but for the wrong figures under *What is left*.
 
-**Found by** the model that rebuilt [the rules of units](../units-of-numbers.md), by reading.
+**Found by** the model that rebuilt [the rules of units](../units-of-numbers.md), by reading, and then shown on real processes. A revision changed a unit, and was submitted after its first epoch. A number that `b1624841` had stored in between was served in the new unit after the upgrade. So was a `--record` of that time, if its router joined afterwards.
 
-**How it shows.** A revision changes a unit, and reaches a router only after its first epoch, because it was submitted late or the router was cut off. A number that was set in between is taken to be in the new unit, if it was stored by `b1624841` or earlier, or is a `--record` whose router joins afterwards. That release served it so too.
+**Cause.** The number's date was compared with the revision's first epoch.
 
-**Why.** The router holds a date and a first epoch. They are the same if the revision came in time and the number is in the new unit. Withholding both means that no number of an earlier release, and no `--record`, counts once a unit has or may have changed. That was [2141](2140-units-of-a-write.md).
+| Option | Outcome |
+| --- | --- |
+| Trust no date | On paper: an upgrade after two revisions would empty every field, and no `--record` would count after a change of unit, as in [2141](2140-units-of-a-write.md) |
+| Refuse a late revision that changes a unit | On paper: a mesh that was restored could not get its revisions back |
+| **An upgrade also goes by when the file of revisions was last written** | Taken. That is no earlier than the router had them |
+| **A node notes when it is given a late revision, and the note travels and is stored with it** | Taken. A revision that is in time has no note, so no other packet changes |
 
-**Near it.** Two operators on two sides of a cut can each give a field another first unit. A router that never hears of one of them, and whose number has no unit, takes the other. No revision can tell of one that its signer never saw.
+**Tests.** `TestANumberOfTheLastReleaseTakesNoUnitThatWasSubmittedAfterIt` and the random histories in `daemon`, and `TestAFirstRecordTakesNoUnitThatWasSubmittedAfterItThoughDueBefore` on real processes.
 
-**Test.** `TestOpenANumberOfTheLastReleaseTakesNoUnitThatWasSubmittedAfterIt` in `daemon` is the expected failure.
+**Cost.** A folder that was copied or restored just before its upgrade has no number that its date settles, so [2781](2781-upgrade-withholds-older-numbers.md) takes them all.
+
+**What is left.** In each, the router's disk and packets are those of a history in which the number is right, and only the first option would end it.
+
+- The upgraded router's own clock was behind when it got the late revision, or its release is older than `612102d` and has no such file. `TestOpenANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind` in `daemon` is the expected failure.
+- The late revision reaches the new router by way of a router of `b1624841`, which has no note.
+- Two sides of a cut are given two different first units for a field, by a signer who never sees one of them. A router that never hears of that one takes the other.
