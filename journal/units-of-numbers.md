@@ -21,7 +21,7 @@ A loss is needless if the router had the unit named, or saw each revision come, 
 
 ## The design
 
-1. Such a number is stored as being in doubt, with the unit that it has if none ever changed. Only a date or an uptime that is later than the start of the revision in force, or lies between two that the router holds, settles it at once.
+1. Such a number is stored as being in doubt, with the unit that it has if none ever changed. Only a date or an uptime that shows which revision the router or its mesh then had settles it at once.
 2. Each lineage has one word with the units of the revision that it follows, and for each field the last revision that named another. `revision show` prints it, so signing needs no node. The reader compares, so the signer needs no rule. A revision without that word, or that is not the next by number, tells nothing of those before it.
 3. The number counts if that shows that its field has never had another unit. This is decided from the number and the field alone, so it no longer matters when the keeper runs.
 4. A router that has a present answer of most of its mesh, and is in step with its peers, knows that only the revisions which it holds can come next. It stores that with the number.
@@ -37,13 +37,15 @@ All on paper.
 | Routers pass on the units that they have seen | It would also help a router that was away across a skipped number. But it needs new messages, and routers of `b1624841` have seen nothing |
 | Routers keep every revision | Up to 24 KiB each, and those of `b1624841` are gone already |
 | An upgrade goes by the units in its history | That has eight fields for a month, one point to a step, so it proves nothing about a unit that was soon undone |
-| An upgrade ignores the numbers' dates | It would end [2780](bugs/2780-late-revision-looks-older.md) for upgrades, but any mesh with two revisions would lose every number, and a changed unit all that were set since |
+| An upgrade ignores the numbers' dates | It would end what is left of [2780](bugs/2780-late-revision-looks-older.md) for upgrades, but any mesh with two revisions would lose every number, and a changed unit all that were set since |
 
 ## On the way
 
 At first a number was in doubt only about the revisions after its own. That let [a rival and an undoing](bugs/2782-numbers-that-no-rule-looked-at.md) through, and needed a write of the record at each revision. Doubting the field's whole past is simpler, and ends both.
 
 That form passed the random histories and failed on real processes. A pass reads records through a layout that is cached by the questions' digest, so a revision that restored the mesh file's questions was read with the file's past. The cache now goes by both, and the histories go through it.
+
+The histories first excused late revisions. Without that excuse they found one more fault: an older revision settled a number that may have been set under a later one. The figures of the first and third rows are from before that.
 
 The tests of 2447, 2460, 2480 and 2482 had never been run without their fixes. With each taken out of the code before this change, its test failed.
 

@@ -4,7 +4,7 @@ Status: a limit. It is the cost of the fix of [2660](2660-upgrade-takes-a-later-
 
 **Found by** the model that made that fix, and in a narrower form by a model testing the operator's tools, on real processes.
 
-**How it shows.** The mesh's revision is the second or later, and `b1624841` or an earlier release signed it. Numbers that were set before it began count as missing after the upgrade, though no unit ever changed. So does the `--record` of a router that reboots before it joins. A first unit that is named later finds its field's numbers in doubt too, as it does after a skipped number. They stay on disk, and the status says why.
+**How it shows.** The mesh's revision is the second or later, and `b1624841` or an earlier release signed it. Numbers that were set before the router last stored a revision count as missing after the upgrade, though no unit ever changed. So does the `--record` of a router that reboots before it joins. A first unit that is named later finds its field's numbers in doubt too, as it does after a skipped number. They stay on disk, and the status says why.
 
 **Why no router can do better.** Let the mesh file and revision 2 have s. In one history revision 1 has s too, and in the other ms. A number was set under it. Once revision 2 has begun no router holds revision 1, so all disks and packets are alike. One history needs the number served, and the other withheld.
 
