@@ -50,7 +50,7 @@ func (u *units) settle(r mesh.Record, s sight) mesh.Record {
 	}
 	inForce := slices.DeleteFunc(slices.Clone(s.answered), func(r *mesh.Revision) bool { return r.Supersedes(s.active) })
 	r = r.PlacedBy(s.course(s.held, s.now.Time)).Under(inForce[len(inForce)-1]) // a spare can bring numbers of an earlier release
-	if s.ofMost != nil { // the keeper may look a period after the answer has expired
+	if s.ofMost != nil {                                                        // the keeper may look a period after the answer has expired
 		u.abreastOf, u.abreastUntil = s.ofMost, s.now.Uptime+s.ofMostIn.End(s.epoch).Sub(s.now.Time)+s.epoch+saving.Period(s.epoch)
 	}
 	// Peers keep the revision that was last answered under until the next has begun, so a router in step with them has missed none.
