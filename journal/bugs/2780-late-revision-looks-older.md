@@ -1,0 +1,24 @@
+# 2780: a revision that came late looked as if it had been in force all along
+
+Status: fixed, but for the wrong figures under *What is left*.
+
+**Found by** the model that rebuilt [the rules of units](../units-of-numbers.md), by reading, and then shown on real processes. A revision changed a unit, and was submitted after its first epoch. A number that `b1624841` had stored in between was served in the new unit after the upgrade. So was a `--record` of that time, if its router joined afterwards.
+
+**Cause.** The number's date was compared with the revision's first epoch.
+
+| Option | Outcome |
+| --- | --- |
+| Trust no date | On paper: an upgrade after two revisions would empty every field, and no `--record` would count after a change of unit, as in [2141](2140-units-of-a-write.md) |
+| Refuse a late revision that changes a unit | On paper: a mesh that was restored could not get its revisions back |
+| **An upgrade also goes by when the file of revisions was last written** | Taken. That is no earlier than the router had them |
+| **A node notes when it is given a late revision, and the note travels and is stored with it** | Taken. A revision that is in time has no note, so no other packet changes |
+
+**Tests.** `TestANumberOfTheLastReleaseTakesNoUnitThatWasSubmittedAfterIt` and the random histories in `daemon`, and `TestAFirstRecordTakesNoUnitThatWasSubmittedAfterItThoughDueBefore` on real processes.
+
+**Cost.** A folder that was copied or restored just before its upgrade has no number that its date settles, so [2781](2781-upgrade-withholds-older-numbers.md) takes them all.
+
+**What is left.** In each, the router's disk and packets are those of a history in which the number is right, and only the first option would end it.
+
+- The upgraded router's own clock was behind when it got the late revision, or its release is older than `612102d` and has no such file. `TestOpenANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind` in `daemon` is the expected failure.
+- The late revision reaches the new router by way of a router of `b1624841`, which has no note.
+- Two sides of a cut are given two different first units for a field, by a signer who never sees one of them. A router that never hears of that one takes the other.
