@@ -201,8 +201,8 @@ func TestEachKindOfModelRefusesTheOtherKindOfPrediction(t *testing.T) {
 
 func TestPageShowsEveryDigitOfAnExactValue(t *testing.T) {
 	t.Parallel()
-	node, lines := newFakeNode(t), []mesh.Record{line(99.99996, 0, "north"), line(1.0000004, 0, "north"), line(5, 0, "north")}
+	node, lines := newFakeNode(t), []mesh.Record{line(99.99996, 0.9999999999999999, "north"), line(1.0000004, 0, "north"), line(5, 0, "north")}
 	node.serve(node.result(firstEpoch, lines, nil))
-	node.answer("max(uplink_mbps), bottom 1 uplink_mbps", lines, 0)
-	node.openPage(t).Shows("99.99996 Mbit/s", "1.0000004 Mbit/s")
+	node.answer("max(uplink_mbps), bottom 1 uplink_mbps, max(loss)", lines, 0)
+	node.openPage(t).Shows("99.99996 Mbit/s", "1.0000004 Mbit/s", "99.99999999999999%")
 }

@@ -80,7 +80,11 @@ func (s scale) suffix() string {
 	return " " + s.unit
 }
 
-func (s scale) number(x float64) mesh.Value { return mesh.Number(tidy(x * s.factor)) }
+// number moves the decimal point, since multiplying would change the last digits, as in 0.0007 × 100.
+func (s scale) number(x float64) mesh.Value {
+	x, _ = strconv.ParseFloat(fmt.Sprintf("%se%.0f", strconv.FormatFloat(x, 'f', -1, 64), math.Log10(s.factor)), 64) // what was formatted parses
+	return mesh.Number(x)
+}
 
 func (s scale) value(x float64) string { return s.number(x).String() + s.suffix() }
 
@@ -112,12 +116,6 @@ func (s scale) span(span tidepool.Span) string {
 		return s.value(span.High) + " or less"
 	}
 	return fmt.Sprintf("%s to %s", s.number(span.Low), s.value(span.High))
-}
-
-// tidy drops the last bits that arithmetic on decimals leaves, as in 0.0007 × 100.
-func tidy(x float64) float64 {
-	x, _ = strconv.ParseFloat(strconv.FormatFloat(x, 'g', 15, 64), 64) // what was formatted parses
-	return x
 }
 
 // beyond says what a percentile means, from its nearer end.

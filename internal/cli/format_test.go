@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 func number(value, low, high float64) tidepool.Number {
@@ -57,6 +58,23 @@ func TestASpanWithoutALimitIsPrintedAsOpen(t *testing.T) {
 	for want, ends := range map[string][2]float64{"50 or more": {50, 1e100}, "5 or less": {-1e100, 5}, "5 to 50": {5, 50}, "unknown": {-1e100, 1e100}} {
 		if got := (scale{factor: 1}).span(tidepool.Span{Low: ends[0], High: ends[1], Served: true}); got != want {
 			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestAnExactValueIsPrintedWithEveryDigit(t *testing.T) {
+	for _, c := range []struct {
+		unit mesh.Unit
+		x    float64
+		want string
+	}{
+		{"", 1799549579574701, "1.799549579574701e+15"},
+		{"s", 0.30000000000000004, "0.30000000000000004 s"},
+		{mesh.Fraction, 0.0007, "0.07%"},
+		{mesh.Fraction, 0.9999999999999999, "99.99999999999999%"},
+	} {
+		if got := scaleOf(c.unit).value(c.x); got != c.want {
+			t.Errorf("got %q, want %q", got, c.want)
 		}
 	}
 }

@@ -5,9 +5,9 @@ const POWERS = { mean: 1, plausible_mean: 1, trimmed_mean: 1, sum: 1, variance: 
 
 const mapped = (object, change) => Object.fromEntries(Object.entries(object).map(([key, value]) => [key, change(value, key)]));
 
-// scaled multiplies every number within x by 100, or by its square.
+// scaled multiplies every number within x by 100, or by its square. It moves the decimal point, so that no digit changes.
 function scaled(x, power = 1) {
-  if (typeof x === "number") return Number((x * 100 ** power).toPrecision(15));
+  if (typeof x === "number") return Number(x.toExponential().replace(/[-+]\d+$/, (exponent) => Number(exponent) + 2 * power));
   if (Array.isArray(x)) return x.map((item) => scaled(item, power));
   return typeof x === "object" ? mapped(x, (value) => scaled(value, power)) : x;
 }

@@ -209,7 +209,7 @@ func TestTablesWithoutAModel(t *testing.T) {
 		"outage,x\nfull,1\nfull,1\n":           `[{"outage":"full","x":1},{"outage":"full","x":1}]`,
 		"x\nNA\n-\n10\n":                       `[{},{},{"x":10}]`,
 		"a, s;b, s\n18,5;12,5\n":               `[{"a_s":18.5,"b_s":12.5}]`,
-		"Title\nx\n1\n":                        `[{"x":1}]`,
+		"Title\n\nx\n1\n":                      `[{"x":1}]`,
 		"link\n4G\n5G\nNA\n4g\n":               `[{"link":"4G"},{"link":"5G"},{"link":"NA"},{"link":"4G"}]`,
 	} {
 		q, records, err := read(text)
@@ -268,6 +268,10 @@ func TestNothingIsMisreadInSilence(t *testing.T) {
 		"kbit,bands\n\"1,200\",\"2,5\"\n950,5\n":                `line 2: kbit: the comma in "1,200"`,
 		head + "north,10Mbps\nsouth,20Mbps\n":                   `line 2: uplink: "10Mbps" is not a plain number`,
 		head + "north,10 °C\nsouth,20 °C\n":                     `line 2: uplink: "10 °C" is not a plain number`,
+		"uplink\nabout 18.5\n42\n7\n":                           `line 2: "about 18.5" may be a record or the column's name`,
+		"uplink\n#DIV/0!\n42\n7\n":                              `line 2: "#DIV/0!" may be a record or the column's name`,
+		"Title\n\nuplink\ninf\n42\n":                            `line 4: "inf" may be a record or the column's name`,
+		"Title\nuplink\n42\n":                                   `if line 1 is a title, remove it or put an empty line under it`,
 		head + "north,<5\nsouth,~20\n":                          `line 2: uplink: "<5" is not a plain number`,
 	} {
 		if _, _, err := read(text); !strings.Contains(fmt.Sprint(err), want) {

@@ -62,9 +62,13 @@ func readColumns(text string, separator rune) ([]column, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows = fromHeader(rows)
-	if len(rows) < 2 {
+	all := rows
+	if rows = fromHeader(all); len(rows) < 2 {
 		return nil, errors.New("the file needs a row of column names and at least one record")
+	}
+	if titles, header := all[:len(all)-len(rows)], rows[0]; len(header.cells) == 1 && len(titles) > 0 && titles[len(titles)-1].line == header.line-1 {
+		return nil, fmt.Errorf("line %d: %.64q may be a record or the column's name; write a record like 1234.5, and if line %d is a title, remove it or put an empty line under it",
+			header.line, header.cells[0], header.line-1)
 	}
 	columns, err := readHeader(rows[0])
 	if err != nil {
