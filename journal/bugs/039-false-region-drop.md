@@ -13,3 +13,5 @@ Status: fixed.
 **On the way.** A full hold for 6 hours would let one stuck node hide a true outage for that long. After eight epochs a side of half or more therefore speaks, as the largest that has figures.
 
 **Cost.** A true drop is reported up to eight epochs later if a scraped node refuses throughout.
+
+`TestOpenAnOutageThatTakesAScrapedNodeAlertsAtOnce` in `monitoring` is the expected failure for the late alert.

@@ -10,3 +10,5 @@ Status: fixed.
 **Test.** `TestCase/time-arrives-behind-a-hub`, which also covers bug 116. The reproduction passes on real processes.
 
 **Cost.** As before, a leap of the whole mesh costs the two or three ids under way.
+
+`TestOpenALeapOfAllClocksCostsNoID` in `mixing` is the expected failure for that.

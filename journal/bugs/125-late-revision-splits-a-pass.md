@@ -15,3 +15,5 @@ A mixer could also open its pass a little early with the old questions, and then
 **Not built.** The node that takes a due revision could put it off by an epoch. That would save the id, but does nothing for a revision that crosses a healing cut.
 
 **Cost.** A revision that is due when it arrives costs one id, about half of the time. One that is submitted ahead of its epoch, as by default, costs none.
+
+`TestOpenARevisionThatIsDueCostsNoID` in `mixing` is the expected failure for that.

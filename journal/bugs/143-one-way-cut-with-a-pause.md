@@ -15,3 +15,5 @@ Of 150 random timings, three still had the router counted. Their pause covered m
 **Test.** `TestCase/one-way-cut-with-a-pause` has five such timings: 20 of 20 seeds wrong before, and 0 of 200 after. The finder's script passes.
 
 **Cost.** A router that sleeps through two slots refuses the two or three ids that it is out of: in that case the 99th percentile of the age goes from 58 to 100 s. The real day has no pauses.
+
+`TestOpenARouterThatSleptThroughTwoSlotsServesEachID` in `mixing` is the expected failure for that.

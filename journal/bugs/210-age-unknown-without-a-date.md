@@ -1,5 +1,5 @@
 # 210: after a reboot, a value counted past its `max_age` until the mesh had the date
-Status: fixed. What is left: after a power cut of all, such a field has a count of 0 until the clocks are set.
+Status: fixed. What is left is beyond fixing: after a power cut of all, such a field has a count of 0 until the clocks are set.
 
 **Found by** the model that fixed [114](114-values-dated-1970.md), by reasoning. It needs a side on which no two routers have the time, as after a power cut of all and before NTP answers.
 
@@ -12,3 +12,6 @@ Status: fixed. What is left: after a power cut of all, such a field has a count 
 **Cost.** After such a power cut, fields with a `max_age` are refused until the time comes. The count, the label and the other fields are served.
 
 **Since then** [the rule has changed](../ages-of-values.md#the-rule): after a reboot, a value that no dates prove fresh is missing, and the status says why.
+
+**Why that stays.** Take a mesh that was off for five minutes, and one that was off for a month. Both boot with the same disks and unset clocks, so they exchange the same packets. The first must count a value with a `max_age` of three days, and the second must not. No reply is right for both but a refusal, which also serves no mean, and which let one router [withhold everyone's](324-unknown-age-withholds-means.md).
+`TestOpenAFreshValueCountsBeforeTheClocksAreSet` in `mesh` is the expected failure.

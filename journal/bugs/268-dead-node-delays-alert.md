@@ -13,3 +13,5 @@ Status: fixed.
 **On the way.** A second outage that takes a scraped node while the label is on is still reported two minutes late.
 
 **Cost.** Nothing measurable.
+
+`TestOpenAnOutageThatTakesAScrapedNodeAlertsAtOnce` in `monitoring` is the expected failure for the late alert.

@@ -14,3 +14,5 @@ Ignoring every minority would be simpler still, but an outage of over half leave
 **Test.** Two cases in `monitoring/alerts_test.yml`.
 
 **Cost.** An outage of over half that takes a scraped node alerts two minutes late, since that node may be a majority's, restarting.
+
+`TestOpenAnOutageThatTakesAScrapedNodeAlertsAtOnce` in `monitoring` is the expected failure for the late alert.

@@ -11,4 +11,12 @@ A mean within σ/64 of 0 is also refused in a pass that has no time for a furthe
 
 **Mended.** Such a mean used to cancel the listing of doubts, so that one doubt cost the fractions too. `TestAMeanNearZeroDoesNotMakeADoubtCostTheFractions` shows that. The doubt can still cost the other fields' means, since all means share one bound.
 
+**Tried.** [A patch](../patches/finer-rounding.patch) allows 2⁻⁵¹ for rounding, and takes a σ down to 2⁻⁴⁸ of the mean. With 30,000 routers at c and c + 1, the variance is then served up to c = 10¹³, for 10¹⁰. That only moves the limit, and it fails in three ways:
+
+- At 10¹⁴ the bound of the variances' class is 404 where 1 is needed, so one such field costs every field its variance. `TestNearlyEqualValuesSpoilNoOtherFigure` fails.
+- That allowance covers four roundings, and a pass has thousands, so the bounds are no longer proved.
+- Mixers of `b1624841` would report their residuals in other units.
+
+Mixing shrinks an error by a fixed ratio in each round, and a pass has time for only so many. So some mean is always too near 0 to be bounded to 1%, and promise 3 then wants a refusal. Exact sums along a tree would serve it, but are not the brief's method.
+
 **Test.** `TestFiguresWithinRoundingAreServed` in `internal/tally`, expected to fail.

@@ -12,3 +12,6 @@ No rule of that change was found to bear on either, but chance has not been show
 **Tried.** The deleted survey had delayed a first candidate. But with that held back until E/9, four of the five still had over 120 stand in. In one, 287 routers of two mixers had no receipt.
 
 **Test.** `TestAFirstPassWithoutReceiptsLeavesFewMixing` in `internal/protocol/labeltest`. It failed alike before that change.
+
+**Still open** is the lost pass. About one launch in 150 of 300 routers on the real day's lines has its first answer later than two epochs, as `sim scenarios/real-day.json --nodes 300 --epochs 1 --epoch 40s --seed 940058` had at `fdfe50d1`. That seed is not traced.
+`TestOpenANewMeshAnswersWithinTwoEpochs` in `mixing` is the expected failure. It builds the cause above, by losing the beats until the first whole epoch is two slots old.

@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** `TestSigningWithoutANodeGoesByTheDraftAndTheClock` and `TestAnIDThatIsLostToALateRevisionIsBlamedOnIt`.
 
 **Cost.** Nothing. The id is still lost.
+
+`TestOpenARevisionThatIsDueCostsNoID` in `mixing` is the expected failure for that.
