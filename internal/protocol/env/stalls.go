@@ -24,6 +24,11 @@ func (e *Env) StalledSince(epoch meshtime.EpochID) bool {
 	return e.stalls != stalls{} && e.Clock.At(e.stalledUntil) > e.Schedule.End(epoch-2)
 }
 
+// StalledWithin reports whether it has done so in the last d.
+func (e *Env) StalledWithin(d time.Duration) bool {
+	return e.stalls != stalls{} && e.Now-e.stalledUntil < d
+}
+
 // StalledIn reports whether a pause has put the router in a blur for an epoch. That reaches E/30 past the end, of which E/120 is left for clock error.
 func (e *Env) StalledIn(epoch meshtime.EpochID) bool {
 	return e.StalledSince(epoch) && e.Clock.At(e.stalledFrom) < e.Schedule.End(epoch).Add(e.Schedule.Part(40))

@@ -1,6 +1,9 @@
 package mixing_test
 
 import (
+	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,6 +105,21 @@ func TestAMeshThatKeepsStallingAnswersAgainAfterACrash(t *testing.T) {
 	}
 }
 
+func TestACrashCostsAMeshThatKeepsStallingOneID(t *testing.T) {
+	for _, routers := range []int{20, 150} {
+		t.Run(fmt.Sprint(routers), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(setting{Routers: routers, Latency: 10 * time.Millisecond})
+			w.stallAll(4)
+			w.runUntil(end - epoch/4)
+			w.routers[routers-1].kill()
+			if count := w.countAt(trialEpoch + 1); math.Floor(count) != float64(routers-1) {
+				t.Errorf("the second id has a count of %v", count)
+			}
+		})
+	}
+}
+
 // Their reservations show that the routers are not gone, however long the mesh has had no answer.
 func TestAMeshThatKeepsStallingWaitsForRoutersThatReserve(t *testing.T) {
 	t.Parallel()
@@ -128,5 +146,39 @@ func TestALargerMeshThatStallsAsAWholeLeavesNotEvenOneOut(t *testing.T) {
 	w.routers[149].pause(epoch / 6)
 	if w.runUntil(end + epoch/2); w.wrongCount() != nil || !w.answeredBefore {
 		t.Errorf("answered before: %v; %v", w.answeredBefore, w.wrongCount())
+	}
+}
+
+// starve has each of the last so many routers stand still for up to E/5, again and again, until a moment.
+func (w *world) starve(routers int, until time.Duration) {
+	for _, r := range w.routers[w.Routers-routers:] {
+		for at := w.now; at < until; {
+			length := time.Duration(w.rand.Int64N(int64(epoch / 5)))
+			at += epoch/20 + time.Duration(w.rand.Int64N(int64(epoch/2)))
+			w.after(at-w.now, func() { r.pause(length) })
+			at += length
+		}
+	}
+}
+
+// The starved routers hardly mix, so the mixers must hear of them in other ways.
+func TestRoutersOnABusyCoreAreCountedOrTheIDIsRefused(t *testing.T) {
+	const ids = 12
+	for _, c := range []struct{ routers, starved, turn int }{{24, 12, 0}, {24, 8, 0}, {48, 20, 4}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(2) {
+				w := newWorld(setting{Seed: seed, Routers: c.routers, Turn: c.turn, Latency: 10 * time.Millisecond})
+				w.runUntil(end)
+				w.starve(c.starved, end+ids*epoch/2)
+				var counts []float64
+				for id := range meshtime.EpochID(ids + 5) {
+					counts = append(counts, w.countAt(trialEpoch+2+id))
+				}
+				if slices.ContainsFunc(counts, func(n float64) bool { return n > 0 && n < float64(c.routers) }) || counts[len(counts)-1] == 0 {
+					t.Errorf("seed %d has the counts %.0f", seed, counts)
+				}
+			}
+		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 // Where queues hold the floods up, an election can put several winners in office at once, without any cut. The judge may have seen nothing of it.
 
 // discountRivals takes the proof out of another winner that the node had behind a queue of its own or its links', unless it kept that one for frayedSlots.
+// Late beats also look like a one-way cut, so a single such slot loses its mark on a link's word.
 func (p *Presence) discountRivals(e meshtime.EpochID, own, measure *wire.History) {
 	first := slotIn(e.LastSlot(), 0)
 	queued := p.slotsWith(e.LastSlot(), func(v *evidence) bool { return v.queued || v.slow || v.slowLinks })
@@ -29,6 +30,9 @@ func (p *Presence) discountRivals(e meshtime.EpochID, own, measure *wire.History
 		}
 		if to > i && to-from < frayedSlots {
 			own[i] &^= firm
+		}
+		if to-from == 1 && to > i && p.isVouchedFor(first+meshtime.Slot(i), measure[i]) {
+			own[i] &^= oneWay
 		}
 	}
 }

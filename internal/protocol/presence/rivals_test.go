@@ -44,3 +44,16 @@ func TestABriefRivalBehindAQueueIsNoProofOfACut(t *testing.T) {
 		}
 	}
 }
+
+func TestALinksWordTakesTheMarkOffARivalBehindAQueue(t *testing.T) {
+	for voucher, want := range map[string]Verdict{"a": In, "b": Doubt} {
+		p, epoch := seen("66666666666666")
+		measure, slot := history("aaaaaaaaaaaaaa"), slotIn(p.slot, 6)
+		p.tags[slot%keptSlots], p.evidenceOf(slot).queued = history("b")[0]|oneWay, true
+		p.winners[(p.slot-1)%openSlots].history = measure
+		p.noteVouch(slot, history(voucher)[0])
+		if own := p.Testimony(epoch, false); Judge(&own, &measure, Hearing{}) != want {
+			t.Errorf("on the word of a link under winner %s, the verdict is not %d", voucher, want)
+		}
+	}
+}

@@ -26,7 +26,7 @@ func (p *Presence) awaitVouchers() {
 		if l.awaited = l.since < p.slot && l.heard&2 != 0 && !l.proven; l.awaited {
 			v.unvouched++
 		}
-		l.missedWinner = l.heard&3 != 0 && p.ledIn(p.slot) && l.winner.Tag() != p.winnerOf(p.slot)
+		l.heardLately, l.named = l.heard&3 != 0, l.winner.Tag()
 	}
 }
 
@@ -62,9 +62,9 @@ func (p *Presence) wasUnheard(slot meshtime.Slot) bool {
 // It takes most links only because some may be behind the same cut. One that had the measure's winner in the second slot was not.
 // If it had heard the node by that slot's end, no cut has covered both slots, whatever the other links have missed.
 
-// vouchFor is the Vouch of a beat.
+// vouchFor is the Vouch of a beat. Behind a queue, the winner may have come only after its slot.
 func (p *Presence) vouchFor(l *link) wire.Tag {
-	if !l.missedWinner {
+	if !l.heardLately || !p.ledIn(p.slot-1) || l.named == p.winnerOf(p.slot-1) {
 		return 0
 	}
 	return p.Settled(p.slot - 1)
@@ -79,8 +79,12 @@ func (p *Presence) noteVouch(slot meshtime.Slot, winner wire.Tag) {
 
 // vouched takes the mark off a slot alone for which there is such word.
 func (p *Presence) vouched(own wire.Tag, slot meshtime.Slot, measure wire.Tag) wire.Tag {
-	if own == lone|oneWay && measure != 0 && p.evidenceOf(slot).heardUnder == measure {
+	if own == lone|oneWay && p.isVouchedFor(slot, measure) {
 		return lone
 	}
 	return own
+}
+
+func (p *Presence) isVouchedFor(slot meshtime.Slot, measure wire.Tag) bool {
+	return measure != 0 && p.evidenceOf(slot).heardUnder == measure
 }

@@ -43,10 +43,21 @@ func TestALinkVouchesOnlyForWhatItHadHeardWhenTheSlotEnded(t *testing.T) {
 		p, _ := seen("66666666666666")
 		p.inOffice, p.links = 1, []link{{heard: heard}}
 		p.awaitVouchers()
-		p.slot, p.company, p.links[0].heard = p.slot+1, p.company<<1, 0b111
+		p.slot, p.company, p.inOffice, p.links[0].heard = p.slot+1, p.company<<1, p.inOffice<<1, 0b111
 		if got := p.vouchFor(&p.links[0]); (got == history("a")[0]) != vouches {
 			t.Errorf("having heard %03b, it vouches with %x", heard, got)
 		}
+	}
+}
+
+func TestALinkVouchesForAWinnerThatCameAfterItsSlot(t *testing.T) {
+	p, _ := seen("66666666666666")
+	p.tags[p.slot%keptSlots], p.links = history("b")[0], []link{{heard: 1}}
+	p.awaitVouchers()
+	p.tags[p.slot%keptSlots] = history("a")[0]
+	p.slot, p.company, p.inOffice = p.slot+1, p.company<<1, 0b10
+	if got := p.vouchFor(&p.links[0]); got != history("a")[0] {
+		t.Errorf("it vouches with %x", got)
 	}
 }
 

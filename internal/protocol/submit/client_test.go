@@ -57,9 +57,10 @@ func (overlay) Link() wire.Address                              { return wire.Ad
 func (overlay) Contact() wire.Address                           { return wire.Address{} }
 func (o overlay) Plea(e meshtime.EpochID) (wire.History, uint8) { return o.Evidence(e, false) }
 
-func (o overlay) WasDark(meshtime.EpochID) bool     { return o.wasDark }
-func (overlay) AskForHint()                         {}
-func (overlay) CallStrays(meshtime.EpochID, uint32) {}
+func (o overlay) WasDark(meshtime.EpochID) bool       { return o.wasDark }
+func (overlay) StalledNear(meshtime.EpochID) []uint32 { return nil }
+func (overlay) AskForHint()                           {}
+func (overlay) CallStrays(meshtime.EpochID, uint32)   {}
 
 func (overlay) Replier() wire.Address { return peer(30).Addr }
 

@@ -110,6 +110,9 @@ func examples() []Message {
 		&Seal{Sealing: sealing, Long: &LongList{Sketch: sketch, Doubts: Listed{record}}},
 		&Cleared{About: about, Long: &LongList{Doubts: Listed{record}}},
 		&Result{Candidate: result.Candidate, Long: &LongDoubted{Bound: result.Bound, Entries: [][]byte{record.Entry}}},
+		&Beat{Slot: 513, Stalled: true},
+		&HandIn{Epoch: 0x8700, Query: true, StalledNear: []uint32{7, 8}},
+		&Accept{Swap{Head: head, Amount: amount, Stalled: []uint32{7, 8}}},
 		&Probe{Nonce: 77, Questions: Questions{0xd1d2, true}, Port: 7440},
 		&Beat{Slot: 513, Unpicked: true},
 	}
