@@ -1,6 +1,6 @@
 # 048: no answer with hundreds of mixers on one core
 
-Status: fixed in the simulator for 128 to 639 routers at an epoch of two minutes or more. Open for larger meshes and shorter epochs. Real machines answered 0% and 1.1% at `c1ee506`, and have not been tried since.
+Status: fixed in the simulator where the machines can carry a pass at the slowest pace. Open where they cannot, as with 200 routers each at a 110 s epoch. Real machines answered 0% and 1.1% at `c1ee506`, and have not been tried since.
 
 **Found by** a model running the rig ([rig](../rig.md)).
 
@@ -69,3 +69,19 @@ Slowing only the roll call, and not the mixing, might lift them. It was not trie
 **On real processes,** one run of 600 on three cores with `turn = 1` and a 120 s epoch answered all three ids, and none wrongly. The code before was not played there, so that shows no gain.
 
 **Test.** `TestAllMixOnSharedMachines` holds all 24 seeds to 97%, which was the expected failure. `TestOpenBusyMachinesAnswerNearlyAll/48-` now has an epoch of 110 s, at which its first seed answers nothing.
+
+## The condition, from the cause
+
+The limits of 639 routers and two minutes are deleted. They stood for "the machines are shared", and that can be measured before any pass: a flood is a small roll call. On the shared machines its beats are 185 ms late, at a round trip of 84 ms. On machines of their own they are 35 to 60 ms late, at 80 ms.
+The rules that look for a queue missed this, since their margins are parts of the epoch. So mixers now take the slow pace if beats wait for longer than a round trip, at any size and epoch. The limit of 128 stays: the default turn lets fewer all mix, so that load is the usual one.
+
+| 400 routers at 240 s, 12 seeds from 70000 | Ids lost of 60 |
+| --- | --- |
+| The two limits | 1 |
+| No slow pace, but the calls get as long as the mixing took ([patch](../patches/calls-get-their-own-time.patch)) | 9 |
+| That, at a hop of E/200 | 9 |
+| **The slow pace where floods wait** | 0 |
+
+The slow pace for all was tried too. On the real day with 700 routers at 48 s it lost 3 ids of 9 for 2, and its answers were older.
+
+**Cost.** Less than before: on idle machines the answer no longer comes E/5 later. At 110 s six seeds answer nothing, and answered one id of 18 before.

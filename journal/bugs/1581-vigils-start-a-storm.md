@@ -1,6 +1,6 @@
 # 1581: a few lost copies start a vigil at every router
 
-Status: mended in part. Only a mixer that has seen a queue waits, which keeps little of the gain below. The wait at every mixer redrew nearly all runs, and [one case](../choosing-among-mends.md#the-second-choice) then failed. It was not shown to be the cause, so it should be tried again. The second table is of that wider form.
+Status: fixed in the simulator, but for about one storm in 15. Every mixer now waits. The first two tables are from before that.
 
 **Found by** the model that mended [1412](1412-a-squeeze-multiplies-packets.md), in a count of the packets of `load/storm` by the function that sent them.
 
@@ -29,9 +29,14 @@ At 5,000 packets a second, no vigil at all behind a queue gave 58.0 for 63.0, an
 
 **Left.** One machine that is far too slow still multiplies the packets in some seeds ([880](880-one-full-machine-costs-a-pass.md)): over twice in 3 of those 30 for 5, but by up to 3.6 times for 2.9.
 
-**Test.** `TestAMixerRepeatsLostCopiesBeforeItStartsAVigil`. It was narrowed with the rule, so an independent reading found it less strict than before.
+**Every mixer waits.** For a time only a mixer that had seen a queue did so, and seed 2 of `storm` was an expected failure with a looser limit. The limit is restored. These are 15 new seeds of `load/storm` from 70006:
 
-**The wider form again.** [A patch](../patches/every-mixer-waits.patch) has every mixer wait. On 14 new seeds of `load/storm`, the most packets in a half epoch had a mean of 60 for 65, and the worst was 80 for 119, where 43 are calm.
-It was measured too late to land, since it redraws every run with loss. It should go in next.
+| | Most packets in a half epoch, over the calm ones | Seeds over twice | Ids lost of 105 |
+| --- | --- | --- | --- |
+| Before | 1.59 | 3 | 1 |
+| Every mixer waits | 1.51 | 1 | 0 |
+| And the fix of [1701](1701-a-close-election-on-slow-machines.md) | 1.35 | 1 | 0 |
 
-**Expected failure.** Seed 2 of `TestTroubleDoesNotMultiply/storm` sends 88 packets where the limit is 84. That is marked, up to 2.2 times the calm packets, and its other limits hold. Any redraw will move it.
+**Left.** That one is seed 70015, at 2.3 times. Its cut takes the winner, and the search for bridges and for new links then fills the machines for two seconds. It loses no id.
+
+**Tests.** `TestAMixerRepeatsLostCopiesBeforeItStartsAVigil`, again without a queue at the mixer, and `TestTroubleDoesNotMultiply/storm`.

@@ -1,6 +1,6 @@
 # 1701: on slow machines an election can still start a storm
 
-Status: open, tried.
+Status: the storm is fixed in the simulator, and not played on real machines. About one such election in 30 still costs its id.
 
 **Found by** the model that mended [1583](1583-an-election-runs-into-the-hand-in.md), which has the causes and what was tried.
 
@@ -20,3 +20,22 @@ It then sends unpaced copies of its record and of its doubt, and probes for a pr
 
 Pacing those copies was not tried. They are what gets a record or a doubt through a line that has really just turned bad.
 `TestAShortQueueHoldsUpASounding` is in `presence`.
+
+## The cause
+
+The packets of seeds 70004 and 70005 of `winner-dies` were counted by the rule that sent them, and by whether their sender was backed off. For the first three seconds of full queues, nearly all came from routers that were not.
+A router went by the *least* lateness of each link in the slot. An election's first flood is prompt, so the queue that the later ones build up never showed, and each late beat even counted as a prompt packet.
+
+**Fix.** A queue also shows when the latest beats of the last three links to be heard were all late.
+
+| `winner-dies`, seeds from 70000 | Seeds | Over twice the calm packets | Most packets | Ids lost |
+| --- | --- | --- | --- | --- |
+| Before | 6 | 2 | 231 | 1 |
+| Every mixer waits ([1581](1581-vigils-start-a-storm.md)) | 12 | 2 | 314 | 2 |
+| And the fix | 24 | 0 | 86 | 1 |
+
+Six seeds of `close-election` from 52010 lose no id, and send at most 71.
+
+**Cost.** None showed: with the fixes of 48 and 2642 too, 227 swarm scenarios from 27000000 answer 84.2% for 83.9%, and none is wrong.
+
+**Tests.** `TestAQueueShowsThatBuildsUpWithinASlot` in `presence`. The expected failure above stays, for the lost id.

@@ -1,6 +1,6 @@
 # 920: three routers are left out in a wave of reboots on saturated cores
 
-Status: mended where the mesh at large has stalled. Open if under a fifth of the mixers have, and now and then after eight refused ids. The promises allow those as pauses, though nobody paused the routers. The first three left no record of stalls, so for them the cause is inferred.
+Status: mended where over three routers and a fifth have stalled ([2642](2642-half-on-a-busy-core-are-left-out.md), [2521](2521-a-squeeze-costs-three-ids.md), which replace the rule below). Open for fewer. The promises allow those as pauses, though nobody paused the routers. The first three left no record of stalls, so for them the cause is inferred.
 
 **Found by** a model in [the recorded check](../recorded-check.md), at fe2799a: `outages` with seed 92020, 1,000 processes on three cores, a 28 s epoch, 1% loss, half behind a firewall.
 
@@ -59,3 +59,8 @@ Busy loops did not show the bug this time: with one a core nothing stalled at th
 **Cost.** No bytes until a mixer has stalled. While many keep stalling, any crash costs eight ids, so a large mesh with churn answers few. One squeeze costs up to three ([2521](2521-a-squeeze-costs-three-ids.md)).
 
 **Tests.** `TestAMeshThatStallsAsAWholeLeavesNobodyOut`, `TestALargerMeshThatStallsAsAWholeLeavesNotEvenOneOut`, `TestAMeshThatKeepsStallingAnswersAgainAfterACrash` and `TestAMeshThatKeepsStallingWaitsForRoutersThatReserve` in `mixing`. `TestOpenRunningRoutersAreCounted/920` is expected to fail.
+
+## What is left
+
+A router that stands still from before the hand-in until the seal sends what a crashed one sends: nothing. If the mesh refused for it, one sick router could withhold every answer, against promise 6. Its record is unknown, so it cannot be doubted either. So for up to three routers, or ten in 1,000, an omission can only be made rarer.
+Between those and a fifth it is a choice. A twentieth was considered and not built: machines on which that many stall would answer hardly any id ([1240](1240-doubts-outlast-the-attempts.md)).
