@@ -18,7 +18,7 @@ Where many have stalled, late records are taken, and a mixer that finds one of t
 
 **What failed.** Collecting only the senders of hand-ins was enough where all mix. With 12 mixers for 48 routers it left 15 ids of 72 low.
 
-**Cost.** The low answers have become refusals, since a router that slept through a slot can seldom show that no long cut lay around it. With stalls of up to E/5 at a third or a half of the routers, about one id in seven is answered. SICK
+**Cost.** The low answers have become refusals, since a router that slept through a slot can seldom show that no long cut lay around it. With stalls of up to E/5 at a third or a half of the routers, about one id in seven is answered. `sick-machines`, in which about a fifth stall in each epoch, answers 37% for 73% (three seeds from 70000).
 There are no more bytes until a router has stalled, and then up to 52 in a hand-in or an exchange.
 
 **Test.** `TestRoutersOnABusyCoreAreCountedOrTheIDIsRefused` in `mixing`.
