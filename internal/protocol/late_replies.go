@@ -8,7 +8,7 @@ import (
 )
 
 // Routers that share a slow downlink miss the mesh's floods and find each other, as a side does. But replies still reach them, so they are none.
-// One that gets late replies under another winner therefore asks for the sender's last answer, and neither seals nor serves a count of under half of that.
+// One that gets late replies under another winner therefore asks for the sender's last answer, and neither seals nor serves the count of a smaller part.
 
 // It asks once in askSlots.
 const askSlots = 2
@@ -47,8 +47,10 @@ func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome) {
 	}
 }
 
-// ReachedByMore reports whether replies came during an epoch from a side of over twice a count.
+// ReachedByMore reports whether replies came during an epoch from a side of over twice a count, or from any larger one if that is at most half of the mesh.
+// One side's slow downlink is the other's slow uplink, so only their sizes can say which is the mesh at large.
 func (n parts) ReachedByMore(e EpochID, count float64) bool {
 	l, s := &n.overlay.late, n.env.Schedule
-	return float64(l.count) > 2*count && l.until > s.End(e-2) && l.from < s.End(e)
+	more := float64(l.count) > 2*count || float64(l.count) > count+0.5 && 2*count < float64(max(n.memory.Usual, n.memory.Count))+0.5
+	return more && l.until > s.End(e-2) && l.from < s.End(e)
 }

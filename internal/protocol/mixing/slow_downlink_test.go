@@ -51,10 +51,17 @@ func TestASiteBehindASlowDownlinkDoesNotAnswerForItself(t *testing.T) {
 	}
 }
 
-func TestOpenALargeSiteBehindASlowDownlinkDoesNotAnswerForItself(t *testing.T) {
+func TestALargeSiteBehindASlowDownlinkDoesNotAnswerForItself(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	testenv.KnownBug(t, 2342, siteAnswersForItself(t, 0, 12, epoch*3/4))
+	for seed, c := range []struct {
+		site int
+		hold time.Duration
+	}{{12, epoch * 3 / 4}, {12, epoch / 5}, {14, epoch * 36 / 100}, {11, epoch * 36 / 100}, {14, epoch * 3 / 4}} {
+		if err := siteAnswersForItself(t, uint64(seed), c.site, c.hold); err != nil {
+			t.Errorf("a site of %d: %v", c.site, err)
+		}
+	}
 }
 
 // Most of the mesh crashes. Three routers behind a slow uplink never learn of a smaller count, and keep replying with the old one.
