@@ -1,6 +1,6 @@
 # 2342: two wrong answers under pauses and delay
 
-Status: the second is fixed for a site of under a third of the mesh, and open for a larger one. The first is not traced, and may be [920](920-three-left-out-in-a-starved-reboot-wave.md).
+Status: the second is fixed for any site of under half of the mesh. The first is not traced, and may be [920](920-three-left-out-in-a-starved-reboot-wave.md).
 
 **Found by** a model testing the core on real processes, at `650a4f1f`.
 
@@ -27,6 +27,9 @@ Any late reply under another winner would have been simpler evidence, but one sl
 
 **A bug in the fix,** which a model testing the core suspected. After most of the mesh had crashed, a slow site kept replying with the old count, and the rest never answered again: in all four seeds of a constructed test. A count now stands for eight ids, and the largest is kept for only an epoch.
 
-**Cost.** A probe in every second slot, from a router that gets such replies. A site of a third of the mesh or more still answers for itself. With holds of E/10 and E/7, the rest answered at most 4 of 14 ids, before and after.
+**Cost.** A probe in every second slot, from a router that gets such replies. With holds of E/10 and E/7, the rest answered at most 4 of 14 ids, before and after.
 
-**Test.** `TestASiteBehindASlowDownlinkDoesNotAnswerForItself` and `TestAnOldCountFromASlowSiteDoesNotSilenceTheRest` in `mixing`. `TestOpenALargeSiteBehindASlowDownlinkDoesNotAnswerForItself` is expected to fail.
+**A larger site.** Twelve of 30 still answered for themselves, since the other 18 are not twice as many. Now any larger count stops a side that holds no more than half of the mesh. A larger side still needs twice its count, or the old count of a few slow routers would silence it.
+Over half cannot be told from the mesh at large: its slow downlink is the others' slow uplink, and then they are the ones that refuse. Two exact halves were not played. The larger sites were played only in the simulator.
+
+**Test.** `TestASiteBehindASlowDownlinkDoesNotAnswerForItself` and `TestAnOldCountFromASlowSiteDoesNotSilenceTheRest` in `mixing`. `TestALargeSiteBehindASlowDownlinkDoesNotAnswerForItself` was the expected failure, and now has sites of 11 to 14.
