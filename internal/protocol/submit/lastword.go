@@ -59,8 +59,9 @@ func (c *Client) sayLastWord() {
 	if line.Overloaded && !insisting {
 		c.warnAgain(int(w.rounds))
 	}
-	// Where queues are the cause, an early doubt is on its way, and more would keep them full.
-	if spared := !insisting && w.rounds > 1 && c.doubt.early && !c.line.lossy(); spared || line.Overloaded {
+	// Where queues are the cause, an early doubt is on its way, and more would keep them full. It may be lost, so the later rounds go out within the ration.
+	spared := !insisting && (line.Overloaded || w.rounds > 1 && c.doubt.early && !c.line.lossy())
+	if spared || line.Overloaded && !e.MayRetry() {
 		return
 	}
 	for link := 0; link < links && (link == 0 || !e.BackedOff() || c.line.lossy()); link++ {

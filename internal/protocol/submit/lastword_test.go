@@ -1,13 +1,11 @@
 package submit
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/coverage"
 	"tidepool.example/tidepool/internal/protocol/wire"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestABlackoutFromBeforeThePassLeavesOnlyASilentDoubt(t *testing.T) {
@@ -116,13 +114,11 @@ func TestLateRepliesTakeAProofAway(t *testing.T) {
 	}
 }
 
-func TestOpenAnOverloadedRouterGoesOnUntilItsDoubtIsNoted(t *testing.T) {
+func TestAnOverloadedRouterGoesOnUntilItsDoubtIsNoted(t *testing.T) {
 	r := newRouter(time.Second)
 	r.overloaded = true
 	r.run(epochLength / 6)
-	var failure error
 	if len(recipients(r.run(epochLength/6), func(m *wire.Doubt) bool { return !m.Withdrawn })) == 0 {
-		failure = errors.New("it has stopped, though nobody is known to have its record or its doubt")
+		t.Error("it has stopped, though nobody is known to have its record or its doubt")
 	}
-	testenv.KnownBug(t, 700, failure)
 }
