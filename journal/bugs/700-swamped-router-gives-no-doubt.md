@@ -1,6 +1,6 @@
 # 700: a router with a long queue, among slow links, was left out
 
-Status: fixed among up to 24. Open in a larger mesh, if all five copies of the early doubt are lost.
+Status: fixed. That a doubt must reach the seal at all is [502](502-only-holders-fail-amid-loss.md).
 
 **Found by** a model looking for the causes of [54](054-slow-recovery-in-tiny-meshes.md), in the simulator.
 
@@ -19,4 +19,5 @@ The router was itself a mixer whose rations had kept its will from going out, so
 **In a larger mesh** such a router's early doubt was two packets, sent at once. It now sends three more, in place of its last words and within its ration. `TestAnOverloadedRouterRepeatsItsEarlyDoubt` in `submit` failed before; no whole mesh has shown the omission.
 `overload-passes` answers 53.8% either way, in 12 seeds from 250010. At a 48 s epoch, where half of the runs recover slowly either way, four seeds answered 40% for 46%.
 
-`TestOpenAnOverloadedRouterGoesOnUntilItsDoubtIsNoted` is expected to fail, for what is open.
+**All five could be lost.** So such a router now goes on like any other until mixers have noted its doubt, one packet a round and within its ration. `TestAnOverloadedRouterGoesOnUntilItsDoubtIsNoted` was the expected failure.
+Six seeds from 70000 of `overload-passes` and of `overload-on-slower-machines` answer 53.8% with it and without. The second sends 1.5% more bytes.

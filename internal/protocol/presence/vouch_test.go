@@ -77,3 +77,15 @@ func TestALineThatHoldsPacketsIsOutAndNotInDoubt(t *testing.T) {
 		}
 	}
 }
+
+// Its own rank has no mark, since a queue kept it from noticing the cut in time. The cut may heal for a late hand-in.
+func TestALastSlotAloneIsMarkedIfLinksDenyHavingHeardTheRouter(t *testing.T) {
+	p, epoch := seen("66666666666660")
+	last, measure := p.slot, history("aaaaaaaaaaaaaa")
+	p.tags[last%keptSlots], *p.evidenceOf(last) = history("b")[0], evidence{links: 6, vouching: vouching{unvouched: 6, denied: true}}
+	p.winners[(last-1)%openSlots] = winner{rank: wire.Rank(measure[0]), history: measure}
+	p.slot, p.company = last+1, p.company<<1
+	if own := p.Testimony(epoch, false); Judge(&own, &measure, Hearing{}) == In {
+		t.Error("the router is in")
+	}
+}
