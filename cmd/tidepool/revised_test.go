@@ -200,6 +200,21 @@ func TestARouterThatIsOffForTwoUnitsThatWereSignedAheadTakesNeither(t *testing.T
 	contains(t, back.query("status"), "its unit is not known, and the field's is s")
 }
 
+func TestASignerCanVouchForRevisionsThatARouterHasMissed(t *testing.T) {
+	t.Parallel()
+	m, routers := meshWithANumber(t)
+	first, absent := routers[0], routers[2].crash()
+	first.change("revision", "submit", m.write("signed", signUnit(m, first, "ms", "--in", epoch.String(), "--number", "5")))
+	first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == 5 })
+	first.change("revision", "submit", m.write("signed", signUnit(m, first, "ms", "--in", "0s")))
+	first.awaitStats("answered under the next", func(a *tidepool.Answer) bool { return a.Revision == 6 })
+	back := m.start(absent)
+	back.awaitProblem("value_missing")
+	contains(t, back.query("status"), "its unit is not known", "--same-units")
+	first.change("revision", "submit", m.write("signed", signUnit(m, first, "ms", "--in", epoch.String(), "--same-units")))
+	awaitNumbers(t, first, 7)
+}
+
 // signUnit signs the newest questions with a unit for the field of meshWithANumber.
 func signUnit(m *testMesh, r *router, unit string, flags ...string) string {
 	field := regexp.MustCompile(`\[fields\.down\]\n(?:[^\[\n].*\n)*`)
@@ -229,6 +244,29 @@ func TestFirstRecordsKeepTheUnitThatTheirMeshHadWhenTheyJoined(t *testing.T) {
 	for _, r := range []*router{first, second} {
 		r.awaitProblem("value_missing")
 		contains(t, r.query("status"), "its unit is Mbit/s, and the field's is kbit/s")
+	}
+}
+
+// The contact has the revision from a peer, and from its own disk.
+func TestAFirstRecordTakesNoUnitThatWasSubmittedAfterItThoughDueBefore(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	first := m.grow(2)[0]
+	early := m.plan(30)
+	early.Join = []string{m.address()} // its contact is not up yet
+	waiting := m.start(early)
+	draft := m.write("new.toml", strings.Replace(first.query("revision", "show"), "Mbit/s", "kbit/s", 1))
+	first.change("revision", "submit", m.write("signed", first.query("revision", "sign", draft, "--from-epoch", "1")))
+	first.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == 1 })
+
+	elsewhere := m.start(m.plan(40000, first))
+	elsewhere.awaitStats("counted the later record", func(a *tidepool.Answer) bool { return exactly(a, 3) && a.Fields["uplink_mbps"].Count.Value == 1 })
+	contact := elsewhere.crash()
+	contact.Listen, contact.HTTP = early.Join[0], early.Join[0]
+	m.start(contact)
+	uplink := waiting.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 4) }).Fields["uplink_mbps"]
+	if uplink.Count.Value != 1 {
+		t.Errorf("the uplinks are %+v", uplink)
 	}
 }
 

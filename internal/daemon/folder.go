@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"tidepool.example/tidepool/internal/envelope"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
@@ -22,7 +21,7 @@ const firstReread = 10 * time.Millisecond
 // a record that is not its own or a withheld value, accept a retired key, ask withdrawn questions, or take itself for the whole mesh.
 // See canGoOn for a file that stays unreadable.
 type folder struct {
-	keys        envelope.Keyring
+	keys        savedRing
 	keysFound   store.Found
 	state       saving.State
 	stateFound  store.Found
@@ -32,6 +31,8 @@ type folder struct {
 	revisions   shelved
 	join        keptJoin
 	word        storedWord
+	// revised is when the revisions were last written, by the router's clock.
+	revised time.Time
 }
 
 // ofMesh is the content of a file that means nothing once the router has been moved to another mesh.
@@ -48,6 +49,7 @@ func (d *Daemon) readFolder() (f folder, complete bool) {
 	f.record, f.recordFound = store.Load[mesh.StoredRecord](d.store, store.Record)
 	f.privacy, privacy = readPrivacy(d.store)
 	f.revisions, revisions = store.Load[shelved](d.store, store.Revisions)
+	f.revised = d.store.Written(store.Revisions)
 	f.join, join = store.Load[keptJoin](d.store, store.Join)
 	f.word, word = store.Load[storedWord](d.store, store.Word)
 	if f.join.Mesh == d.cfg.Mesh.Identity() && d.store.Troubled(store.State) {
@@ -72,7 +74,7 @@ func (d *Daemon) standBy() {
 // begin starts the node from what its disk held.
 func (d *Daemon) begin(f folder) error {
 	file := d.cfg.Mesh
-	keys, err := d.startingKeys(f.keys, f.keysFound)
+	keys, err := d.startingKeys(f.keys.Keyring, f.keysFound)
 	if err != nil {
 		return err
 	}
@@ -86,9 +88,9 @@ func (d *Daemon) begin(f folder) error {
 	for i, contact := range join {
 		contacts[len(file.Contacts)+i].private = !slices.Contains(file.Contacts, contact)
 	}
-	revisions := d.verified(slices.Concat(state.Revisions, f.revisions.Documents))
+	revisions := d.verified(slices.Concat(state.Revisions, f.revisions.Documents), f.revisions.Late)
 	state.Begun = slices.Concat(state.Begun, f.revisions.Begun)
-	lost := d.verified(f.revisions.Conflicts)[1:]
+	lost := d.verified(f.revisions.Conflicts, nil)[1:]
 	state.Answered = f.revisions.Answered
 	record, err := d.firstRecord(f, revisions, len(contacts) > 0)
 	if err != nil {
@@ -114,6 +116,7 @@ func (d *Daemon) begin(f folder) error {
 	d.keys, d.seeds, d.record, d.privacy = keys, contacts, record, f.privacy
 	d.conflicts, d.lastHeld = lost, revisions
 	d.wire.box.SetKeys(keys.Keys)
+	d.wire.muted = f.keys.undecided
 	d.node = protocol.New(protocol.Config{
 		ID:           d.wire.box.ID(),
 		Epoch:        file.Epoch,
@@ -133,8 +136,8 @@ func (d *Daemon) begin(f folder) error {
 	if f.word.Mesh == file.Identity() {
 		d.resumeWord(now, f.word)
 	}
-	if f.state.Memory.Count > 0 {
-		d.resumeUnits(now)
+	if state.Memory.Count > 0 {
+		d.resumeUnits(now, f.revised)
 	}
 	d.life = life{state.Lived, state.Lived, d.historySaver.OnDisk.At}
 	d.noteLife(now)

@@ -7,113 +7,191 @@ import (
 	"time"
 )
 
-// A number means nothing without its unit, and a revision converts none. So each keeps the unit that it was set in, and
-// counts only while its field has that one. A number that was set in none takes the first that its field is given,
-// and counts under none too, so that such a revision can be undone.
+// A number counts only in the unit that it was set in, and is missing while that is in doubt. One that was set before its field had
+// any is in the first, and counts under none too, so that such a revision can be undone.
+// Whether it counts follows from the number and the field alone. The functions here only write down what the router has
+// learnt, so one that runs late can withhold a number and cannot mislabel it. See journal/units-of-numbers.md.
 
-func (f *Field) inOtherUnit(e *entry) bool {
-	return e.unit != "" && f.Kind == KindNumber && e.unit != f.In() && (!e.bare || f.In() != "")
+// unitDoubt is zero once a number's unit is settled. Until then the number counts only if its field can have had no other.
+type unitDoubt struct {
+	// After is one more than the number of the latest revision that it can have been set under.
+	After uint32 `json:"after"`
+	// Clear is the number of a revision before which the field had no unit, as the router saw for itself.
+	Clear uint32 `json:"clear,omitempty"`
+	// Early marks a number of the first record until its router has joined.
+	Early bool `json:"early,omitempty"`
+}
+
+func (d unitDoubt) standsUnder(p unitPast) bool {
+	return d.After != 0 && max(p.unknown, p.other) >= max(d.Clear, 1)
+}
+
+// unknownUnit is shown for a number whose unit is in doubt.
+const unknownUnit Unit = "not known"
+
+// otherUnit is the unit of a number that is not known to be in the field's, or "".
+func (f *Field) otherUnit(e *entry) Unit {
+	switch {
+	case f.Kind != KindNumber || e.bare && f.In() == "":
+		return ""
+	case e.doubt.standsUnder(f.past):
+		return unknownUnit
+	case e.unit == f.In():
+		return ""
+	}
+	return e.unit
 }
 
 func (f *Field) whyOtherUnit(e *entry) string {
-	return fmt.Sprintf("its unit is %s, and the field's is %s; set it again", e.unit, cmp.Or(f.In(), "not named"))
+	why := fmt.Sprintf("its unit is %s, and the field's is %s; set it again", f.otherUnit(e), cmp.Or(f.In(), "not named"))
+	if vouched := (Field{Kind: f.Kind, Unit: string(f.In()), past: unitPast{other: f.past.other}}); vouched.otherUnit(e) == "" {
+		why += ", or if no revision has changed a unit, sign the next with --same-units"
+	}
+	return why
 }
 
-// WithUnits returns r with the unit of the questions in force on each number that has none yet, whether they allow it or not.
-// A number whose field is still to come, or that was set for waiting questions which name no unit, goes by those.
-func (r Record) WithUnits(inForce *Questions, waiting ...*Questions) Record {
+// unplaced reports whether nothing is written down of a number's unit, as in the record of an earlier release.
+func (e *entry) unplaced() bool { return !e.value.isCategory && e.unit == "" && e.doubt.After == 0 }
+
+// span is the revisions under which a number can have been set: the first, and if that is not certain any up to the number last.
+type span struct {
+	first   *Revision
+	last    uint32
+	certain bool
+}
+
+func only(r *Revision) span { return span{r, r.Number, true} }
+
+func (e *entry) setUnder(s span) {
+	f := s.first.Questions.Field(e.name)
+	e.unit, e.bare, e.doubt = f.In(), s.certain && f != nil && f.In() == "", unitDoubt{}
+	if !s.certain || e.unit == "" {
+		e.doubt.After = s.last + 1
+	}
+}
+
+func (e *entry) allowedBy(r *Revision) bool {
+	f := r.Questions.Field(e.name)
+	return f != nil && f.Allows(e.value)
+}
+
+// meantFor is the revision in force, unless only the newest allows the number.
+func (e *entry) meantFor(inForce, newest *Revision) *Revision {
+	if !e.allowedBy(inForce) && e.allowedBy(newest) {
+		return newest
+	}
+	return inForce
+}
+
+// SetIn gives the numbers that have just been set, at a given time, the units in force, or those of the newest revision if only that allows them.
+// One that makes sense only in its field's coming unit shows that the whole write is in the newest units.
+func (r Record) SetIn(at time.Time, inForce, newest *Revision) Record {
+	if slices.ContainsFunc(r.entries, func(e entry) bool {
+		shown := inForce.Questions.Field(e.name)
+		return e.unplaced() && e.justSet(at) && shown != nil && shown.In() != e.meantFor(inForce, newest).Questions.Field(e.name).In()
+	}) {
+		inForce = newest
+	}
 	return r.edited(func(e *entry) {
-		f := inForce.Field(e.name)
-		if next := e.allowedBy(waiting); next != nil && (f == nil || f.Kind != KindNumber || e.bare && next.In() == "" && !f.Allows(e.value)) {
-			f = next
+		if e.unplaced() && e.justSet(at) {
+			e.setUnder(only(e.meantFor(inForce, newest)))
 		}
-		e.takeUnit(f)
 	})
 }
 
-// MeantFor returns r with each number that has no unit yet in that of the first of some questions that allow it.
-func (r Record) MeantFor(all ...*Questions) Record {
-	return r.edited(func(e *entry) { e.takeUnit(e.allowedBy(all)) })
+// Course lists the revisions that a router holds, oldest first, from the mesh file's questions on. Others may have lain between.
+type Course struct {
+	Revisions []*Revision
+	// Due is the end of one's first epoch.
+	Due func(*Revision) time.Time
+	// Held is a time before which any of them may have been due and yet unknown.
+	Held time.Time
 }
 
-// SetIn is MeantFor for the values that have just been set, at a given time.
-func (r Record) SetIn(at time.Time, all ...*Questions) Record {
-	return r.unitsOf(func(e *entry) bool { return e.justSet(at) }, func(e *entry) *Field { return e.allowedBy(all) })
+// at finds the revisions that can have been in force at a date, which may be unknown.
+func (c Course) at(date time.Time) span {
+	last := len(c.Revisions) - 1
+	for last > 0 && !date.IsZero() && date.Before(c.Due(c.Revisions[last])) {
+		last--
+	}
+	r, later := c.Revisions[last], c.Revisions[last+1:]
+	came := r.Number == 0 || !date.IsZero() && !date.Before(c.Held) && date.UnixMilli() >= r.Late
+	if came && (len(later) == 0 || later[0].Number <= r.Number+1) {
+		return only(r)
+	}
+	if len(later) > 0 {
+		return span{first: c.Revisions[0], last: later[0].Number - 1}
+	}
+	return span{first: c.Revisions[0], last: r.Number}
 }
 
-// JoiningUnder returns r for a new router that finds a revision in force, which began some time before an uptime.
-// A number that may be older than that is in the mesh file's unit. If other revisions may have changed that meanwhile, it is in no known one.
-func (r Record) JoiningUnder(file, found *Revision, age, uptime time.Duration) Record {
+// PlacedBy goes by their dates for the numbers that an earlier release has stored.
+func (r Record) PlacedBy(c Course) Record {
 	return r.edited(func(e *entry) {
-		if e.unit != "" || e.inBootOfWrite() && e.carried(uptime).Proved <= age {
+		if e.unplaced() {
+			e.setUnder(c.at(r.SetAt(e.name)))
+		}
+	})
+}
+
+// Early is for the record of a router that has yet to join, and knows only its mesh file.
+func (r Record) Early(file *Revision) Record {
+	return r.edited(func(e *entry) {
+		if e.unplaced() {
+			e.setUnder(span{first: file})
+			e.doubt.Early = true
+		}
+	})
+}
+
+// Joined gives the Early numbers the units that the mesh had when they were given, as far as the uptime tells. c ends with the revision that the router has found in force.
+func (r Record) Joined(c Course, newest *Revision, now Moment) Record {
+	return r.edited(func(e *entry) {
+		if !e.doubt.Early {
 			return
 		}
-		if found.mayHaveChangedUnit(e.name, file) {
-			e.unit = unknownUnit
+		var given time.Time
+		if e.inBootOfWrite() {
+			given = now.Time.Add(-e.carried(now.Uptime).Proved)
 		}
-		e.takeUnit(file.Questions.fieldOf(e))
-	})
-}
-
-// mayHaveChangedUnit reports whether there are signs that the revisions between the mesh file and r gave a field another unit than either does.
-func (r *Revision) mayHaveChangedUnit(field string, file *Revision) bool {
-	is := r.Questions.Field(field)
-	return r.Number > 1 && is != nil && (file.Questions.Field(field).In() != is.In() || r.replacesUnit(field, 1))
-}
-
-// WithUnitsIfSetBefore is WithUnits for the values whose dates do not show them to be from a given time or later.
-func (r Record) WithUnitsIfSetBefore(at time.Time, q *Questions) Record {
-	return r.unitsOf(func(e *entry) bool { return e.setAt < at.UnixMilli() }, q.fieldOf)
-}
-
-func (r Record) unitsOf(chosen func(*entry) bool, field func(*entry) *Field) Record {
-	return r.edited(func(e *entry) {
-		if chosen(e) {
-			e.takeUnit(field(e))
+		under, shown := c.at(given), e.unit
+		if found := c.Revisions[len(c.Revisions)-1]; under == only(found) {
+			under = only(e.meantFor(found, newest))
+		}
+		if e.setUnder(under); under.first.Number == 0 && shown != "" { // the file may have been edited since
+			e.unit = shown
 		}
 	})
 }
 
-func (q *Questions) fieldOf(e *entry) *Field { return q.Field(e.name) }
-
-func (e *entry) allowedBy(all []*Questions) *Field {
-	for _, q := range all {
-		if f := q.fieldOf(e); f != nil && f.Allows(e.value) {
-			return f
-		}
-	}
-	return nil
-}
-
-func (e *entry) takeUnit(f *Field) {
-	if e.unit == "" && f != nil && f.Kind == KindNumber && !e.value.isCategory {
-		e.unit, e.bare = f.In(), e.bare || f.In() == ""
-	}
-}
-
-// unknownUnit is that of a number whose field may have had a unit that the router never saw.
-const unknownUnit Unit = "not known"
-
-// DoubtingIfSetBefore gives no known unit to the numbers from before a time, if their field may have changed its unit in some revision up to then.
-func (r Record) DoubtingIfSetBefore(at time.Time, file, last *Revision) Record {
+// Under settles the units that a revision leaves in no doubt, once an answer has named it. They then outlast whatever follows.
+func (r Record) Under(answered *Revision) Record {
 	return r.edited(func(e *entry) {
-		if e.unit == "" && !e.bare && e.setAt < at.UnixMilli() && last.mayHaveChangedUnit(e.name, file) {
-			e.unit = unknownUnit
+		f := answered.Questions.Field(e.name)
+		switch {
+		case f == nil || e.doubt.After == 0 || e.doubt.After > answered.Number+1 || e.doubt.Early || e.doubt.standsUnder(f.past):
+		case f.In() == "":
+			e.bare = e.unit == ""
+		case e.unit == "" || e.unit == f.In():
+			e.unit, e.doubt = f.In(), unitDoubt{}
 		}
 	})
 }
 
-// Skipping returns r for a router that goes from one revision to another, and may have been away while those between were in force.
-// A unit that only the later names is its field's first only if the router has held all of those, and none names another.
-// If the router has kept up with its mesh, it is the first unless the lineage says otherwise.
-func (r Record) Skipping(before, after *Revision, held []*Revision, keptUp bool) Record {
-	between, known := after.since(before, held)
+// Awaiting is for a router which knows that only the waiting revisions can follow the one in force, whatever their numbers and lineages.
+func (r Record) Awaiting(inForce *Revision, waiting []*Revision) Record {
 	return r.edited(func(e *entry) {
-		was, unit := before.Questions.Field(e.name), after.Questions.Field(e.name).In()
-		namesAnother := func(r *Revision) bool { return cmp.Or(r.Questions.Field(e.name).In(), unit) != unit }
-		first := (keptUp || known && !slices.ContainsFunc(between, namesAnother)) && !after.replacesUnit(e.name, before.Number)
-		if e.unit == "" && was != nil && was.In() == "" && unit != "" && !first {
-			e.unit, e.bare = unknownUnit, true
+		names := func(r *Revision) bool { return r.Questions.Field(e.name).In() != "" }
+		if e.unit != "" || e.doubt.Early || names(inForce) || e.doubt.standsUnder(inForce.past.of(e.name)) {
+			return
+		}
+		for _, next := range waiting {
+			if e.doubt.standsUnder(next.past.of(e.name)) {
+				e.doubt.Clear = next.Number
+			}
+			if names(next) {
+				return
+			}
 		}
 	})
 }

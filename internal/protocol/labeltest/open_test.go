@@ -99,10 +99,10 @@ func TestARouterThatIsMovedToANamesakeWithoutAnIDLabelsNothingThere(t *testing.T
 	})
 }
 
-// These two have no roll call, as among routers of release b1624841 or on a side of 512.
+// These two have no roll call, as among routers of release b1624841.
 func TestAWordAmidRefusalsCoversNoSilentContactBehindRoutersThatTakeNoPart(t *testing.T) {
 	play(t, func(w *world) {
-		w.hideHalf(8, func(w *world, i int) { w.acceptLosses(i) })
+		w.hideHalf(8, (*world).acceptLosses)
 		w.knownBug(2288, 0, shortOf(8))
 	})
 }
@@ -117,18 +117,29 @@ func TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart(t *test
 	})
 }
 
-// Ten fall to five, and take in two. They then dip to four, and one is back. Only three of the ten are left when new routers make up the number.
-func TestRoutersThatJoinedUnderAFallMakeUpNoLaterHalf(t *testing.T) {
+// The label outlasts one such pass, and not two running.
+func TestAnHeirOfBareBequestsCountsAllNewRouters(t *testing.T) {
 	play(t, func(w *world) {
-		w.launch(10)
-		w.move(1, span(5, 9)...)
-		w.await(0, shortOf(10))
-		w.start(10, 11)
-		w.await(0, shortOf(10))
-		w.move(1, 2, 3, 4)
-		w.await(0, shortOf(10))
-		w.move(0, 2)
-		w.start(span(12, 16)...)
-		w.knownBug(1080, 0, shortOf(10))
+		w.bareBequests = true
+		w.wipeSeven()
+		var failure error
+		for i := 12; i < 19 && failure == nil; i++ {
+			w.crashInMidPass(0, 4, i)
+			w.run(0.45)
+			if m := w.routers[0].node.Saved().Memory; m.Count-m.Newcomers > 5 {
+				failure = fmt.Errorf("five are left of twelve, and the side has %d", m.Count-m.Newcomers)
+			}
+			w.start(4, i)
+			w.run(2)
+			w.phase(0)
+		}
+		testenv.KnownBug(w, 2562, failure)
+	})
+}
+
+func TestRoutersThatReplaceCrashedOnesUnderAFallAreNotNewOnceTheLostAreBack(t *testing.T) {
+	play(t, func(w *world) {
+		w.replaceUnderAFall(w.crash)
+		w.knownBug(2741, 0, whole(10))
 	})
 }
