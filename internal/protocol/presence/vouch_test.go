@@ -43,10 +43,21 @@ func TestALinkVouchesOnlyForWhatItHadHeardWhenTheSlotEnded(t *testing.T) {
 		p, _ := seen("66666666666666")
 		p.inOffice, p.links = 1, []link{{heard: heard}}
 		p.awaitVouchers()
-		p.slot, p.company, p.links[0].heard = p.slot+1, p.company<<1, 0b111
+		p.slot, p.company, p.inOffice, p.links[0].heard = p.slot+1, p.company<<1, p.inOffice<<1, 0b111
 		if got := p.vouchFor(&p.links[0]); (got == history("a")[0]) != vouches {
 			t.Errorf("having heard %03b, it vouches with %x", heard, got)
 		}
+	}
+}
+
+func TestALinkVouchesForAWinnerThatCameAfterItsSlot(t *testing.T) {
+	p, _ := seen("66666666666666")
+	p.tags[p.slot%keptSlots], p.links = history("b")[0], []link{{heard: 1}}
+	p.awaitVouchers()
+	p.tags[p.slot%keptSlots] = history("a")[0]
+	p.slot, p.company, p.inOffice = p.slot+1, p.company<<1, 0b10
+	if got := p.vouchFor(&p.links[0]); got != history("a")[0] {
+		t.Errorf("it vouches with %x", got)
 	}
 }
 
@@ -64,5 +75,17 @@ func TestALineThatHoldsPacketsIsOutAndNotInDoubt(t *testing.T) {
 		if swamped := Judge(&own, &measure, Hearing{Unsound: 1 << (wire.HistorySlots - 1)}); swamped != Doubt {
 			t.Errorf("a swamped judge's verdict is %d", swamped)
 		}
+	}
+}
+
+// Its own rank has no mark, since a queue kept it from noticing the cut in time. The cut may heal for a late hand-in.
+func TestALastSlotAloneIsMarkedIfLinksDenyHavingHeardTheRouter(t *testing.T) {
+	p, epoch := seen("66666666666660")
+	last, measure := p.slot, history("aaaaaaaaaaaaaa")
+	p.tags[last%keptSlots], *p.evidenceOf(last) = history("b")[0], evidence{links: 6, vouching: vouching{unvouched: 6, denied: true}}
+	p.winners[(last-1)%openSlots] = winner{rank: wire.Rank(measure[0]), history: measure}
+	p.slot, p.company = last+1, p.company<<1
+	if own := p.Testimony(epoch, false); Judge(&own, &measure, Hearing{}) == In {
+		t.Error("the router is in")
 	}
 }
