@@ -56,6 +56,7 @@ func (n *Node) settleWord(m Memory) {
 func (n *Node) retireWord(whole Memory) {
 	switch held := &n.label.word; {
 	case whole.Date() <= n.wordIn(EpochID(whole.Epoch)).Date: // that was another word's doing
+	case n.env.Clock.At(held.at) >= n.env.Schedule.End(EpochID(whole.Epoch)): // so was this, for all that it can tell
 	case held.acts.Term != 0:
 		held.acts.Date, held.acts.Since = 1, 0
 	default:

@@ -67,7 +67,7 @@ func (v *view) cutOffWith(grp *group, c cut) int {
 		}
 		switch {
 		case v.excludes(v.viewOf(s)):
-			out += s.size
+			out += s.size - v.neverJoined(s)
 		case s == own && v.runThrough(grp.node) != nil:
 			out, blurred = out+1, blurred+s.size-1
 		default:
@@ -79,6 +79,16 @@ func (v *view) cutOffWith(grp *group, c cut) int {
 	}
 	mayLack := math.Round(v.truth().cells[nodesCell].high - grp.answer.Count.Low)
 	return out + min(blurred, int(max(mayLack, 0)))
+}
+
+// neverJoined counts the routers of a side that ran through the epoch from an empty disk, and that no reply had reached by its end. Each is a side of its own.
+func (e *epoch) neverJoined(s *side) (routers int) {
+	for _, node := range s.nodes {
+		if r := e.runThrough(int(node)); r != nil && !r.ownDisk && !r.copiedDisk && anyHolds(e.nodes[node].trouble().silences, span{From: r.From, To: e.To}) {
+			routers++
+		}
+	}
+	return routers
 }
 
 // neverMet reports whether cuts kept two sides apart for all of a time, from when each had a process that ran through the epoch.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/testenv"
 )
@@ -36,7 +35,7 @@ func seenByTheLast(t *testing.T, events string) (Report, []string) {
 }
 
 // Twenty processes start behind the router's cut, and never reach anyone.
-func TestOpenARouterCannotTellThatJoinersWereCutOffWithIt(t *testing.T) {
+func TestJoinersThatReachNobodyAreNoCompanyBehindACut(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
 	const cut = `{"at": 1.45, "do": "partition", "nodes": "0-1798", "for": 0.6}`
@@ -45,5 +44,7 @@ func TestOpenARouterCannotTellThatJoinersWereCutOffWithIt(t *testing.T) {
 	if alone.Wrong != 0 || alone.Uncovered != 2 || !slices.Equal(seenAlone, seenAmid) {
 		t.Errorf("alone it served %d uncovered answers, and its traces have %d and %d lines: %v", alone.Uncovered, len(seenAlone), len(seenAmid), alone.Findings)
 	}
-	testenv.KnownBug(t, 1220, finding(check.KindOtherSide)(amid))
+	if amid.Wrong != 0 {
+		t.Error(amid.Findings)
+	}
 }

@@ -71,25 +71,6 @@ func TestCopiesOfAWholeDiskMakeUpNoMinoritysHalf(t *testing.T) {
 	})
 }
 
-// Amid refusals, four of six crash one by one, each after its replacement has run for over an epoch.
-func TestRoutersThatCrashOneByOneAmidRefusalsAndAreReplacedMakeNoMinority(t *testing.T) {
-	play(t, func(w *world) {
-		w.launch(6)
-		for i := range 10 {
-			w.routers[i].loses = allButPresence
-		}
-		for i := 2; i < 6; i++ {
-			w.start(i + 4)
-			w.run(2)
-			w.crash(i)
-		}
-		for i := range 10 {
-			w.routers[i].loses = nil
-		}
-		w.knownBug(1210, 0, whole(6))
-	})
-}
-
 func TestARouterThatIsMovedToANamesakeWithoutAnIDLabelsNothingThere(t *testing.T) {
 	play(t, func(w *world) {
 		w.launch(8)
@@ -141,5 +122,49 @@ func TestRoutersThatReplaceCrashedOnesUnderAFallAreNotNewOnceTheLostAreBack(t *t
 	play(t, func(w *world) {
 		w.replaceUnderAFall(w.crash)
 		w.knownBug(2741, 0, whole(10))
+	})
+}
+
+// No router has links to half of them.
+func TestTwelveThatAreReplacedOneByOneAmidRefusalsMakeNoMinority(t *testing.T) {
+	play(t, func(w *world) {
+		w.replaceAmidRefusals(12, 2, 0)
+		w.knownBug(1210, 0, whole(12))
+	})
+}
+
+// Two of the folders share a token, and so a tag.
+func TestPoliteStopsOfTwoRoutersWithOneTagKeepTheMeshWhole(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.crash(4)
+		w.routers[4].disk = w.routers[3].disk
+		w.crash(span(0, 9)...)
+		w.launch(10)
+		w.stop(3)
+		w.await(0, whole(9))
+		w.stop(4)
+		w.knownBug(368, 0, whole(8))
+	})
+}
+
+// Router 9 was there before the power cut. Its disk has missed that router 8 was replaced.
+func TestALateBootersPoliteStopKeepsTheMeshWholeThoughItsDiskIsOld(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		old := w.routers[9].disk
+		w.crash(8)
+		w.await(0, shortOf(10))
+		w.start(10)
+		w.await(0, whole(10))
+		w.crash(span(0, 10)...)
+		w.run(3)
+		w.start(append(span(0, 7), 10)...)
+		w.await(0, shortOf(10))
+		w.routers[9].disk = old
+		w.start(9)
+		w.await(0, whole(10))
+		w.stop(9)
+		w.knownBug(625, 0, whole(9))
 	})
 }

@@ -273,3 +273,23 @@ func TestAWordCountsTheJoinersOfAnOlderDiskOnce(t *testing.T) {
 		w.await(0, whole(7))
 	})
 }
+
+// The word comes just too late for a pass that a joiner makes whole, and that carries an earlier word.
+func TestAWordActsThoughTheNextAnswerIsWholeWithoutIt(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(11)
+		w.crash(10)
+		w.await(0, shortOf(11))
+		w.phase(0.3)
+		w.crash(9)
+		w.acceptLosses(1)
+		w.await(0, shortOf(10))
+		w.phase(0.4)
+		w.start(11)
+		w.run(1.1 + 0.02)
+		w.acceptLosses(0)
+		w.await(0, whole(10))
+		w.stop(11)
+		w.await(0, whole(9))
+	})
+}

@@ -12,3 +12,13 @@ func (p *Presence) Steady(e meshtime.EpochID, slots int) bool {
 	}
 	return p.troubledIn < first
 }
+
+// Stayed counts the links that were there before an epoch began, and have sent a beat after its end. It is for the second slot after that.
+func (p *Presence) Stayed(e meshtime.EpochID) (links uint32) {
+	for _, l := range p.links {
+		if l.since <= (e-2).LastSlot() && l.heard&2 != 0 {
+			links++
+		}
+	}
+	return links
+}

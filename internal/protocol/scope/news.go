@@ -22,6 +22,8 @@ type News struct {
 	OtherWords []Word `wire:"added,opt,max=3"`
 	// Revised is set if some record of the pass is. It is for the mixers, and has no bearing on the label.
 	Revised bool
+	// Floor is the least that any id since its date can have counted, by one router's links.
+	Floor Size
 }
 
 // mostWords go into one census.
@@ -29,7 +31,7 @@ const mostWords = 4
 
 // Empty reports whether there is nothing to tell.
 func (n News) Empty() bool {
-	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && n.Since == 0 && !n.Mixed && !n.Leapt && !n.Revised
+	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && n.Since == 0 && !n.Mixed && !n.Leapt && !n.Revised && n.Floor.Routers == 0
 }
 
 // With returns what two know together, whatever their order. Leaves beyond MostMoves are not taken off.
@@ -39,6 +41,9 @@ func (n News) With(other News) News {
 	}
 	if cmp.Or(cmp.Compare(other.Recalled.Term(), n.Recalled.Term()), cmp.Compare(other.Recalled.Date(), n.Recalled.Date())) > 0 {
 		n.Recalled = other.Recalled
+	}
+	if cmp.Or(cmp.Compare(other.Floor.Routers, n.Floor.Routers), cmp.Compare(n.Floor.Epoch, other.Floor.Epoch)) > 0 {
+		n.Floor = other.Floor
 	}
 	n.Since, n.Revised = least(n.Since, other.Since), n.Revised || other.Revised
 	if n.Mixed, n.Leapt = n.Mixed || other.Mixed, n.Leapt || other.Leapt; len(other.Moves) > 0 {

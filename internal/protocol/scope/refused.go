@@ -21,6 +21,9 @@ func (m Memory) amidRefusals(c Census, length time.Duration) Memory {
 	// The count was at its lowest just before some of the young were first counted.
 	for _, due := range append(m.youngDue(c), c.Epoch) {
 		low := Census{Epoch: due - 1, Count: c.Count - young + c.yetToLeave(due-1), Unproved: c.Unproved, News: c.News}
+		if c.Floor.Epoch <= m.Epoch {
+			low.Count = max(low.Count, c.Floor.Routers)
+		}
 		if is := m.after(low, length); is.Minority() {
 			return is
 		}
