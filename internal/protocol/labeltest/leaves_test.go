@@ -195,3 +195,31 @@ func TestAPoliteStopJustAfterTheClocksWereSetBackKeepsTheMeshWhole(t *testing.T)
 		}
 	}
 }
+
+func TestAPoliteStopAfterAllHaveBootedTogetherKeepsTheMeshWhole(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(6)
+		w.crash(span(0, 5)...)
+		w.run(3)
+		w.launch(6)
+		w.stop(1)
+		w.await(0, whole(5))
+	})
+}
+
+func TestAWrittenOffRouterThatBootsInAnothersPlaceHidesNoLossByLeaving(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.crash(9)
+		w.await(0, shortOf(10))
+		w.phase(0.3)
+		w.acceptLosses(0)
+		w.await(0, whole(9))
+		w.crash(span(0, 8)...)
+		w.run(3)
+		w.start(append(span(0, 7), 9)...)
+		w.await(0, whole(9))
+		w.stop(9)
+		w.await(0, shortOf(9))
+	})
+}

@@ -58,19 +58,6 @@ func TestAHubWithoutContactsThatIsWipedBehindACutSaysPartition(t *testing.T) {
 	})
 }
 
-func TestCopiesOfAWholeDiskMakeUpNoMinoritysHalf(t *testing.T) {
-	play(t, func(w *world) {
-		w.launch(10)
-		w.move(1, span(3, 9)...)
-		w.await(0, shortOf(10))
-		for _, i := range span(10, 16) {
-			w.routers[i].disk = w.routers[1].disk
-			w.start(i)
-		}
-		w.knownBug(135, 0, shortOf(10))
-	})
-}
-
 func TestARouterThatIsMovedToANamesakeWithoutAnIDLabelsNothingThere(t *testing.T) {
 	play(t, func(w *world) {
 		w.launch(8)
@@ -130,21 +117,6 @@ func TestTwelveThatAreReplacedOneByOneAmidRefusalsMakeNoMinority(t *testing.T) {
 	play(t, func(w *world) {
 		w.replaceAmidRefusals(12, 2, 0)
 		w.knownBug(1210, 0, whole(12))
-	})
-}
-
-// Two of the folders share a token, and so a tag.
-func TestPoliteStopsOfTwoRoutersWithOneTagKeepTheMeshWhole(t *testing.T) {
-	play(t, func(w *world) {
-		w.launch(10)
-		w.crash(4)
-		w.routers[4].disk = w.routers[3].disk
-		w.crash(span(0, 9)...)
-		w.launch(10)
-		w.stop(3)
-		w.await(0, whole(9))
-		w.stop(4)
-		w.knownBug(368, 0, whole(8))
 	})
 }
 

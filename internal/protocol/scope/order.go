@@ -46,6 +46,9 @@ func (m Memory) succeeding(was Memory, c Census, forgave bool) Memory {
 	whole := m.Usual == 0
 	m.Founding, m.Settled, m.Shrank = was.Founding, was.Term(), was.Shrank
 	m.Resumed = !whole && !forgave && (was.Resumed || was.FromDisk && was.Usual == 0)
+	if whole && !forgave && was.FromDisk && was.Usual == 0 && was.HeedsLeaves() {
+		m.WentBeforeBoot = max(was.Went, 1)
+	}
 	switch {
 	case m.Resumed:
 		m.Went = was.Went // the missing may only be slow to boot

@@ -1,0 +1,38 @@
+package protocol
+
+import (
+	"slices"
+
+	"tidepool.example/tidepool/internal/protocol/scope"
+)
+
+// Two processes that run at once with one tag have copies of one disk. Links see that in their greetings, and tell the later one.
+
+// copyAt is a link's tag if this router, or another link that has been heard since, has had it for longer.
+func (n *Node) copyAt(link NodeID) uint32 {
+	i := slices.IndexFunc(n.label.restarts, func(r restart) bool { return r.link == link })
+	if i < 0 {
+		return 0
+	}
+	r := n.label.restarts[i]
+	before := func(from int64, id NodeID) bool { return from < r.back.From || from == r.back.From && id < link }
+	original := func(other restart) bool {
+		return other.back.Tag == r.back.Tag && before(other.back.From, other.link) && other.last > r.first+n.env.Schedule.SlotLength()/2
+	}
+	if r.back.Tag == n.origin().Tag && before(n.started(), n.env.ID) || slices.ContainsFunc(n.label.restarts, original) {
+		return r.back.Tag
+	}
+	return 0
+}
+
+// noteCopy makes a new router of one that runs from a copy of another's disk. One that an earlier release may have counted as a copy only takes another tag.
+func (n *Node) noteCopy(tag uint32) {
+	o := &n.label.origin
+	if tag == 0 || tag != o.Tag || n.label.counted {
+		return
+	}
+	if o.Checked {
+		*o = scope.Origin{Born: n.dateOf(n.coming().epoch)}
+	}
+	o.Tag = scope.TagOf(uint64(n.env.ID))
+}

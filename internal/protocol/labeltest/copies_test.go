@@ -1,0 +1,99 @@
+package labeltest
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+)
+
+// fillWithCopies cuts the first few off from a mesh, and makes up their number with copies of one disk.
+func (w *world) fillWithCopies(mesh, side, original int) {
+	w.launch(mesh)
+	w.move(1, span(side, mesh-1)...)
+	w.await(0, shortOf(mesh))
+	for _, i := range span(mesh, 2*mesh-side-1) {
+		w.routers[i].disk = w.routers[original].disk
+		w.start(i)
+	}
+}
+
+func TestCopiesOfAWholeDiskMakeUpNoMinoritysHalf(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ mesh, side, original int }{{10, 3, 1}, {10, 4, 1}, {10, 3, 7}, {16, 7, 1}, {16, 3, 12}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.fillWithCopies(c.mesh, c.side, c.original)
+				w.await(0, shortOf(c.mesh))
+				w.move(0, span(c.side, c.mesh-1)...)
+				w.await(0, whole(2*c.mesh-c.side))
+			})
+		})
+	}
+}
+
+// One copy passes for its original, which is beyond the cut.
+func TestACopyOfARouterBeyondTheCutMakesUpNoHalf(t *testing.T) {
+	play(t, func(w *world) {
+		w.fillWithCopies(10, 4, 7)
+		w.knownBug(135, 0, shortOf(10))
+	})
+}
+
+// upgradeCopies cuts the power of a mesh in which an earlier release has counted some copies of router 1's disk.
+func (w *world) upgradeCopies(routers int, copies ...int) {
+	w.launch(routers)
+	w.crash(span(0, routers-1)...)
+	w.routers[1].disk = bytes.Replace(w.routers[1].disk, []byte(`,"checked":true`), nil, 1)
+	for _, i := range copies {
+		w.routers[i].disk = w.routers[1].disk
+	}
+	w.run(3)
+}
+
+func TestAFleetThatWasCopiedUnderAnEarlierReleaseBootsWhole(t *testing.T) {
+	t.Parallel()
+	for _, routers := range []int{10, 30} {
+		t.Run(fmt.Sprint(routers), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.upgradeCopies(routers, span(2, routers-1)...)
+				for range 2 {
+					w.start(0, 1, 2)
+					w.await(0, shortOf(routers))
+					w.start(span(3, routers-1)...)
+					w.await(0, whole(routers))
+					w.crash(span(0, routers-1)...)
+					w.run(3)
+				}
+			})
+		})
+	}
+}
+
+func TestPoliteStopsOfRoutersThatHadOneTagKeepTheMeshWhole(t *testing.T) {
+	play(t, func(w *world) {
+		w.upgradeCopies(6, 2)
+		w.launch(6)
+		w.stop(1)
+		w.await(0, whole(5))
+		w.stop(2)
+		w.await(0, whole(4))
+	})
+}
+
+// A router that an answer has counted no longer greets, so only a link of its own can tell a copy.
+func TestPoliteStopsOfDistantRoutersWithOneTagKeepTheMeshWhole(t *testing.T) {
+	play(t, func(w *world) {
+		w.upgradeCopies(6, 2)
+		w.start(0, 1, 3, 4, 5)
+		w.await(0, shortOf(6))
+		w.routers[1].shuns, w.routers[2].shuns = []int{2}, []int{1}
+		w.start(2)
+		w.await(0, whole(6))
+		w.routers[1].shuns, w.routers[2].shuns = nil, nil
+		w.run(2)
+		w.stop(1)
+		w.await(0, whole(5))
+		w.stop(2)
+		w.knownBug(368, 0, whole(4))
+	})
+}
