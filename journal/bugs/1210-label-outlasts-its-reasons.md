@@ -1,6 +1,6 @@
 # 1210: a slow replacement amid refusals passed for a fall to under half
 
-Status: fixed. The numbers were right. What is left: the case under *Limit*.
+Status: fixed, but for crashes in a mesh so large that no router has links to half of it. The numbers were right.
 
 **Found by** a model comparing builds with the swarm: `swarm:2000000022576`, at `e7a893e` and at `902dc3e`. Six routers said `partition` for good, though both reasons had ended.
 
@@ -11,7 +11,11 @@ Status: fixed. The numbers were right. What is left: the case under *Limit*.
 **Fix.** The census already has the dates of starts and polite leaves. `Memory.amidRefusals` works out the least count of the refused ids from those, and assumes the worst only of the rest.
 Under seeds 33000 to 33199, the shrunk history was wrong 21 times before and never after, with the same answered share.
 
-**Limit.** A crash has no date, and a census holds 16 moves. If over half of a side crash one by one and are replaced, all between two of its answers, it says `partition` until the operator's word. Its counts are those of a side that was wiped at once, which must say so. The routers' links do see when each went, and no pass carries that; it was not tried. `TestRoutersThatCrashOneByOneAmidRefusalsAndAreReplacedMakeNoMinority` in `labeltest` is expected to fail.
+**Crashes.** Those have no date in a census, so a side whose routers crashed one by one looked like one that was wiped at once. Now each router notes how many of its links lasted through each id. After refusals it hands in the least of those, if that is half of the side: no refused id can have counted fewer.
+`TestRoutersThatCrashOneByOneAmidRefusalsAndAreReplacedMakeNoMinority` in `labeltest` failed before, for 3 and 6 routers. It costs about eight bytes in the first pass after two refused ids, on such a side.
+
+**Limit.** That failed for 9 and 12 routers, where none has enough links. Adding up the links that several routers saw end was not built: a router whose link only broke would be counted twice, and could make a minority say `whole`.
+`TestTwelveThatAreReplacedOneByOneAmidRefusalsMakeNoMinority` is expected to fail.
 
 **Tests.** `TestAReplacementAmidRefusalsMakesAMinorityOnlyIfAnIDCanHaveShownOne` in `scope`, and `TestRoutersThatAreReplacedByDegreesAmidRefusalsMakeNoMinority` in `sim`.
 

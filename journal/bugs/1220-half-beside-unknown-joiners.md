@@ -1,6 +1,9 @@
 # 1220: a router that is back cannot know of joiners behind a cut
 
-Status: open, as a fault of the checker. [An independent reading](../fourth-reading.md#is-no-fix-possible) did not accept the argument below, but found the replies right: routers that know no address of each other are separate sides, and the simulator follows addresses only among up to 1,000. Meshes of up to 1,600 refuse instead of serving. The numbers are right for the side that they cover, and the reply says that it does not cover the router.
+Status: fixed, in the checker. Meshes of up to 1,600 still refuse instead of serving, which no promise forbids.
+
+[An independent reading](../fourth-reading.md#is-no-fix-possible) found the replies right: routers that know no address of each other are separate sides, and the simulator follows addresses only among up to 1,000.
+So the checker now takes no router for company behind a cut that started from an empty disk, and that no reply had reached by the epoch's end. A joiner in reach is still convicted, in `TestWhoWasCutOffWithARouterThatIsBack`.
 
 **Found by** a model mending [1020](1020-half-taken-for-the-mesh.md).
 
@@ -49,4 +52,4 @@ By itself, on the real day at 40 s, with 40 epochs under each seed from 32000. N
 
 The last row is luck, since the change can only refuse. The median age moves by 0.1 s at most.
 
-**Tests,** in `sim`. `TestOpenARouterCannotTellThatJoinersWereCutOffWithIt` plays the first pair, requires the same trace, and expects the conviction. `TestARouterThatIsBackTakesNoHalfForTheMesh` has a small mesh refuse.
+**Tests,** in `sim`. `TestJoinersThatReachNobodyAreNoCompanyBehindACut` plays the first pair, and requires the same trace. The checker convicted it before. `TestARouterThatIsBackTakesNoHalfForTheMesh` has a small mesh refuse.

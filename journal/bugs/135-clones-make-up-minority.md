@@ -1,6 +1,6 @@
 # 135: clones of an image ended a minority's label
 
-Status: fixed for an image that is made by the guide. Open for a copy that keeps its token, which passes for the original.
+Status: fixed for an image that is made by the guide, and for copies that run beside each other. One copy that keeps its token still passes for an original that is elsewhere.
 
 **Found by** a model testing the operator's tools. Seven routers flashed by the guide joined 3 of 10, and they said `whole`.
 
@@ -16,9 +16,16 @@ Status: fixed for an image that is made by the guide. Open for a copy that keeps
 
 ## Copies that keep their token
 
-**Tried.** [A patch](../patches/copies-are-new.patch) makes a new router of any process whose tag a link has, or a link's link, and has had for longer. Of 12 histories that say `whole` falsely it mends 8. It was not taken:
+A restarted process greets its links with its tag. A link that has that tag itself, or hears it from a process that began earlier, says so, and the later one becomes a new router.
 
-- In the other four the original is beyond the cut, and the side is one short of half. One copy is then left, and no rule can mend that. The original may as well have been carried across the cut, which gives the same disk and the same packets, and must end the label.
-- A fleet that an earlier release has counted with one tag says `partition` for good after its next power cut. A mark for the disks that have been checked might mend that, and was not built.
+| Version | Outcome |
+| --- | --- |
+| Every such process is new | Not taken. A fleet that an earlier release had counted with one tag said `partition` for good after its next power cut |
+| **Only if this program has counted that disk.** Otherwise it just takes another tag | Taken |
 
-**Test.** `TestCopiesOfAWholeDiskMakeUpNoMinoritysHalf` in `labeltest` is expected to fail.
+**Tests.** `TestCopiesOfAWholeDiskMakeUpNoMinoritysHalf` and `TestAFleetThatWasCopiedUnderAnEarlierReleaseBootsWhole` in `labeltest`. On real processes, seven copies of a running router's folder made 3 of 10 say `whole`, and no longer do.
+
+**Cost.** One write at the upgrade, and four bytes in the beats to a copy.
+
+**Left.** Sides of over 400 send no greetings, a copy may have no link that knows its twin, and copies of an earlier release's disk pass until they are counted.
+If the original is beyond the cut, one copy passes for it, and no rule can mend that. The original may as well have been carried across the cut, which gives the same disk and the same packets, and must end the label. `TestACopyOfARouterBeyondTheCutMakesUpNoHalf` is expected to fail.

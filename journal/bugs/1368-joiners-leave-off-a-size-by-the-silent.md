@@ -13,5 +13,6 @@ That date alone would mend one id: the next answer is as large, and so was taken
 That covers a second form, which the test found: the joiner is counted in the lost one's place, and leaves ids later.
 
 **Cost.** After a forced word, the polite leave of a router that restarted amid the refusals is a shortfall until that fades. The promise allows it, since a leave only may be taken off. No test of `labeltest` changed, nor did the summary of 142 scenarios from seed 9000004200000.
+`TestTheLeaveOfOneThatRestartedAmidRefusalsComesOffASizeByTheSilent` in `scope` is expected to fail: that goodbye is the same as a joiner's.
 
 **Tests.** `TestAJoinersLeaveComesOffNoSizeByTheSilentThatLackedIt` in `scope`: 10 of its 12 histories failed before. The test beside it keeps a counted router's leave off.

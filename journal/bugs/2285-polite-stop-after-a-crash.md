@@ -12,4 +12,4 @@ Status: open. The label errs toward `partition`, for no longer than the crash al
 | The same, if no router went between that write and the size | Not built. A crash goes unnoticed if a router returns from a cut in the same id, which would hide a loss in the same way |
 
 **Test.** `TestAPoliteStopAfterACrashKeepsTheMeshWhole` in `labeltest` is expected to fail.
-No further form was built. The like costs of 311, 368, 625 and 1368 were not tried. [2283](2283-second-polite-stop-after-a-late-line.md) was another, and is fixed.
+No further form was built. Its links could vouch that it ran until the crash, which was not built either. The like costs of 311, 368, 625 and 1368 have expected failures of their own, and [2743](2743-polite-stop-after-all-booted-together.md) was the form after a power cut. [2283](2283-second-polite-stop-after-a-late-line.md) was another, and is fixed.

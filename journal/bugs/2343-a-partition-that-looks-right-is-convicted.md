@@ -1,17 +1,19 @@
 # 2343: the checker convicts some labels of `partition` in dense histories
 
-Status: open. The side's memory has been traced in four of the seven, and the checker's reasoning in none. No label said `whole` falsely.
+Status: open, in the checker. Five of the seven are traced, and two no longer show by their seeds. No label said `whole` falsely.
 
 **Found by** the models that mended the label, with [dense histories](../recorder/dense_labels.py): about one in 400.
 
-| History | What the side did | At fault |
+| History | What happened | At fault |
 | --- | --- | --- |
-| 2280447 | An answer counted 2 with 6 joining, and two ids later 6 are short of those 8 | By the promise, the checker |
-| 2560106 | A word came just before an answer of all 10. One then crashed, and 9 are short of 10 | By the promise, the checker |
-| 2560824 | One old router and four new ones are a minority of 4 | By the promise, the checker |
-| 2560939 | A side of 2 that a word had made whole met a minority of 3, and went on from that one's memory. All 5 said `partition` for one id, until each had judged by it whether it is new | The product, for one id |
-| 2560008 | After a word just after a heal, the usual count was 8, where the checker wants 13 | Not traced |
-| 2560431 | `since` was that of an earlier label | Not traced |
-| 2562540 | Six said `partition` | Not traced |
+| 2280447 | A pass counted 2 with 6 joining, and no router served it. Two ids later 6 are short of those 8. The checker allows the counts of refused ids, but not their joiners, nor past an answer of `whole` | The checker |
+| 2560106 | A word was dropped before it had acted, so 9 were short of 10 one id early | The product: [2742](2742-word-dropped-before-it-acted.md), fixed |
+| 2560939 | A whole side of 2 met a minority, and all 5 said `partition` for one id. The checker had taken the minority's answer for the whole side's own past, since that was the lighter duty, and so allowed no label from it | The checker |
+| 2560008 | Two routers of a side of 8, whole by a word, formed a side with four that remembered 13. They went by the 8. The checker lets a side borrow a usual count only from a labeled or larger one | The checker |
+| 2560431 | A router that had answered alone booted, and the side recalled its disk, with that label's `since`. The checker did not have that disk among the sides that had merged; why was not found | The checker, by the promise on merged sides |
+| 2560824 | One old router and four new ones are a minority of 4. The seed has been redrawn | By the promise, the checker |
+| 2562540 | Six said `partition`. The seed has been redrawn | Not traced |
 
-**Test.** None. Each needs its seed, and a redraw would end it.
+Each of the checker's faults would be mended by letting it allow more, which needs an independent reading of the promise first.
+
+**Test.** `TestAMergedSideMayGoByTheSizeOfOneThatWasWhole` in `internal/lab/check` builds 2560008, and is expected to fail.

@@ -13,3 +13,4 @@ Status: fixed.
 **On the way.** Adding newcomers too counted a wiped hub twice.
 
 **Cost.** A router whose disk has missed the end of a label is counted twice if it is up first, which is a shortfall of one.
+`TestARouterWhoseDiskMissedTheEndOfALabelIsCountedOnce` in `scope` is expected to fail. Its counts are those of a router that had been written off, which must be added.

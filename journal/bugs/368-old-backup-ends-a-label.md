@@ -13,3 +13,4 @@ Status: fixed.
 **On the way.** New folders still draw their tags: an image that wrongly kept its token would give a whole fleet one tag. A router that is wiped, or restored to before its first count, is a new one.
 
 **Cost.** Old folders that share a token now share a tag, so their polite leaves can count as losses.
+Since [135](135-clones-make-up-minority.md#copies-that-keep-their-token), one of two takes another tag if a link hears both start. For the rest, `TestPoliteStopsOfDistantRoutersWithOneTagKeepTheMeshWhole` in `labeltest` is expected to fail.

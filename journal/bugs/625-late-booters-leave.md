@@ -17,3 +17,4 @@ Status: fixed.
 - The second judged each size by itself. A model testing it replaced a router during a power cut, so that an earlier size had it, and its leave came off the later one too.
 
 **Cost.** Up to eight bytes in the memory of a side of up to 400. The polite leave of a late booter with an older disk may be labeled, for up to the hours of a shortfall.
+`TestALateBootersPoliteStopKeepsTheMeshWholeThoughItsDiskIsOld` in `labeltest` is expected to fail. That disk, and the side's, are the same as if it had been the router that was replaced, whose leave must not come off.
