@@ -14,4 +14,6 @@ Status: fixed. The label erred toward `partition`.
 
 **Limit.** With five different words in one pass, the earliest waits. `TestAWordAboutAnAnswerActsAmongFourLaterOnes` in `scope` is expected to fail. After a [roll call](../roll-before-a-word.md) the later ones cover as much, unless routers have come back.
 
+**Tried for that.** [A patch](../patches/words-take-turns.patch) has each epoch draw its own three beside the foremost, so that every word gets into some pass. It failed: once a later word has acted, the side's sizes bear that word's date, and the earlier one no longer reaches them. It helped only where the first draw was lucky.
+
 **Tests.** `TestAWordByTheSilentHidesNoEarlierOneAmidRefusals` and `TestAWordActsAmongLaterOnesThatCoverLessWhateverTheirOrder` in `scope`.

@@ -16,4 +16,6 @@ Status: open, in the checker. Five of the seven are traced, and two no longer sh
 
 Each of the checker's faults would be mended by letting it allow more, which needs an independent reading of the promise first.
 
+Of 700 further histories one was convicted, 2741056, as it is without these mends: a usual count of 8 where 7 routers had run. It was not traced.
+
 **Test.** `TestAMergedSideMayGoByTheSizeOfOneThatWasWhole` in `internal/lab/check` builds 2560008, and is expected to fail.

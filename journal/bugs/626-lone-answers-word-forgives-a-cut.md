@@ -14,4 +14,4 @@ The window was wider than it seemed: a router that was switched off just after t
 **On the way.** A word could carry the date since which its side had been small, but a rebooted router has none. Dropping the stray word altogether would also drop it where no cut follows. Neither was built.
 
 **Cost.** No bytes. A word may have to be repeated if its side has both doubled and fallen again before it acts.
-`TestAWordActsThoughItsSideHasDoubledAndFallenSince` in `scope` is expected to fail.
+`TestAWordActsThoughItsSideHasDoubledAndFallenSince` in `scope` is expected to fail. Such a word has the same fields as the stray one, and the side the same memory, so no rule over those tells them apart.
