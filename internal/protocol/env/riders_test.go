@@ -17,6 +17,7 @@ func TestQuestionsThatKeepCostingAnAnswerRestEverLonger(t *testing.T) {
 			answered = id
 			got.WriteByte('-')
 		case id < 1035 || id == 1085:
+			r.NoteRidersQueued(id)
 			got.WriteByte('x')
 		default:
 			answered = id

@@ -236,6 +236,7 @@ func (m *Mixer) noteLateness(n *line) {
 	trip := m.env.Now - n.sentAt
 	if n.late = trip > m.promptTrip(); n.late && n.queries == 0 && extraDatagrams(n.gave) > 0 {
 		m.leastPace = max(m.leastPace, min(trip, m.env.Schedule.Part(longestLadenPace)))
+		m.env.NoteRidersQueued(m.epoch)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -129,4 +130,32 @@ func TestOpenQuestionsAreAnsweredOnVerySlowUplinks(t *testing.T) {
 		failure = fmt.Errorf("at 100 kbit/s, three questions got %d answers in two epochs", complete)
 	}
 	testenv.KnownBug(t, 2260, failure)
+}
+
+// Each id that is lost here is lost with its roll call, on lines that have room for any question.
+func TestIDsThatFaultsHaveCostTakeNoLaterAnswerFromTheQuestions(t *testing.T) {
+	t.Parallel()
+	w, ask := askedMesh(t, setting{Routers: 16, Latency: 2 * time.Millisecond})
+	w.runUntil(end + epoch/8)
+	ask(usualQuestions[1])
+	endOf := func(id meshtime.EpochID) time.Duration { return end + time.Duration(id-trialEpoch)*epoch/2 }
+	hub := w.routers[0].node
+	for id := trialEpoch + 2; id < trialEpoch+8; id += 2 {
+		w.runUntil(endOf(id) - epoch/40)
+		w.meddle = func(p packet) []time.Duration {
+			if p.kind() == wire.KindCall || p.kind() == wire.KindSeal {
+				return nil
+			}
+			return []time.Duration{0}
+		}
+		w.runUntil(endOf(id+1) - epoch/30)
+		w.meddle = nil
+		w.runUntil(endOf(id+2) - epoch/30)
+		if result, _, _ := hub.ResultFor(w.now, id); result != nil {
+			t.Fatalf("the fault did not cost id %d", id)
+		}
+		if answer := hub.Asks()[0].Answer; answer == nil || answer.Epoch != id+1 || !answer.Complete {
+			t.Errorf("the question has no answer in the calm pass after id %d", id)
+		}
+	}
 }
