@@ -20,3 +20,4 @@ The wrong guess was that a mixer should give up as soon as it knows its line to 
 The surprise was the roll call. With the mixing made short, it still failed, because bequests carried two long halves for each line. A half that is left out makes the heir's vector unreadable on purpose, as bad bytes do, so it bounds no question for the rest of that turn. Older heirs do the same.
 
 The rest needs no knowledge of the cause, and all routers see the same refusals, so it also holds where each mixes only now and then. That was not measured. Its price is that a large question waits an id after any refusal.
+Since [2814](bugs/2814-questions-rest-after-any-refusal.md), only a mixer whose long offers met queues rests.
