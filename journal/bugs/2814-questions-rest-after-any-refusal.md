@@ -16,6 +16,6 @@ Status: fixed. It came with the fix of [2061](2061-questions-silence-a-slow-mesh
 
 Each is the first ten ids of seeds 28100 to 28105. Without questions, 70 kbit/s loses none. I meant to delete the rest, since the fix of [2260](2260-questions-cost-an-id-on-very-slow-lines.md) has removed its use from 100 kbit/s on. It stays for slower lines, where only its doubling ends the losses.
 
-**Test.** `TestIDsThatFaultsHaveCostTakeNoLaterAnswerFromTheQuestions` in `mixing` failed before. RESULT
+**Test.** `TestIDsThatFaultsHaveCostTakeNoLaterAnswerFromTheQuestions` in `mixing` failed before. The finder's script passes on real processes: the question has an answer in every id that has a standing one.
 
 **Cost.** A router that did not mix in the lost pass does not rest, so very slow lines are less protected where routers take turns.
