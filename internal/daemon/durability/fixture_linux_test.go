@@ -118,7 +118,9 @@ func (m testMesh) plan(t *testing.T, disk *faultydisk.Disk, options ...string) *
 	addr := address()
 	args := append([]string{"node", "--mesh", m.path, "--data", disk.Dir, "--listen", addr, "--http", addr}, options...)
 	client := tidepool.Client{Addr: addr, HTTP: &http.Client{Transport: &http.Transport{}, Timeout: 3 * store.Patience}}
-	return &router{Client: client, t: t, disk: disk, cmd: exec.Command(testenv.Tidepool(t), args...)}
+	cmd := exec.Command(testenv.Tidepool(t), args...)
+	cmd.Env = append(cmd.Environ(), "XDG_STATE_HOME="+filepath.Dir(m.path))
+	return &router{Client: client, t: t, disk: disk, cmd: cmd}
 }
 
 func (m testMesh) start(t *testing.T, disk *faultydisk.Disk, options ...string) *router {
