@@ -17,13 +17,17 @@ type account struct {
 
 // merged adds a peer's account to the losses of a router that has every answer from since on. Of two that overlap,
 // the one that was seen sooner stands. A fall between two distant answers gives way to what the peer saw in between.
-func (r regions) merged(a account, since time.Time, epoch time.Duration) regions {
+// Where both saw one fall and date it differently, one has missed a leap, so the router keeps its own date unless that is unsure.
+func (r regions) merged(a account, since time.Time, unsure func(time.Time) bool, epoch time.Duration) regions {
 	theirs, mine := slices.Clone(a.losses), slices.Clone(r.Losses)
 	mine = slices.DeleteFunc(mine, func(l loss) bool {
 		first := l.Falls[0]
 		knowsMore := !first.From.At.Before(a.since) || !a.late && a.since.Before(first.To.At)
 		watched := knowsMore && first.From.At.Before(since) && first.To.At.Sub(first.From.At) > epoch/2
 		return watched || slices.ContainsFunc(theirs, func(their loss) bool {
+			if l.isRedated(their) {
+				return unsure(l.since())
+			}
 			return l.overlaps(their) && (their.since().Before(l.since()) || their.since().Equal(l.since()) && a.since.Before(since))
 		})
 	})
@@ -32,6 +36,13 @@ func (r regions) merged(a account, since time.Time, epoch time.Duration) regions
 	sortLosses(all, func(x, y loss) bool { return x.End.To.At.After(y.End.To.At) })
 	r.Losses, r.Late = pruned(all, epoch), r.Late && a.late
 	return r
+}
+
+// isRedated reports whether two open losses began with the same readings, at different times.
+func (l loss) isRedated(other loss) bool {
+	a, b := l.Falls[0], other.Falls[0]
+	alike := a.From.Count == b.From.Count && a.To.Count == b.To.Count && a.To.At.Sub(a.From.At) == b.To.At.Sub(b.From.At)
+	return alike && l.Group == other.Group && l.open() && other.open() && !a.To.At.Equal(b.To.At)
 }
 
 func (l loss) overlaps(other loss) bool {

@@ -195,7 +195,7 @@ func (c *CatchUp) onPiece(payload []byte) (wellFormed bool) {
 		return !in.bad
 	}
 	if !r.same {
-		*view = view.merged(r.account, h.coverage.since, h.epoch)
+		*view = view.merged(r.account, h.coverage.since, h.unsure, h.epoch)
 	}
 	if r.since.Before(h.coverage.since) {
 		h.coverage.since = r.since

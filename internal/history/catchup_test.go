@@ -98,6 +98,24 @@ func TestARouterAsksAgainUntilAPeerReplies(t *testing.T) {
 	}
 }
 
+// The clocks are set by an hour while one router is off.
+func TestADateThatHasMissedALeapGivesWayAndDoesNotSpread(t *testing.T) {
+	const outage = whole + ", fall 48, 10: 20 16 0"
+	off, ran := played(t, outage+", restart"), played(t, outage)
+	want := ran.Losses().Current[0].Since.Add(time.Hour)
+	for _, f := range []*feed{off, ran} {
+		f.ahead = time.Hour
+		f.skip(time.Hour)
+		f.play("skip 3, 2: 20 16 0")
+	}
+	connect(1, off, ran).run(time.Hour)
+	for name, f := range map[string]*feed{"was off": off, "ran on": ran} {
+		if since := f.Losses().Current[0].Since; !since.Equal(want) {
+			t.Errorf("the router that %s dates it %v early", name, want.Sub(since))
+		}
+	}
+}
+
 func TestAPeerTellsNoRouterOfItsOwnCut(t *testing.T) {
 	f, peer := played(t, whole+", fall 48, skip 3, 7: 0 0 12, heal, 1: 20 16 12"), played(t, whole+", fall 48, 10: 20 16 0, heal, 1: 20 16 12")
 	connect(1, f, peer).run(time.Hour)

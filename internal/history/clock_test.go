@@ -150,16 +150,33 @@ func TestSettingTheClocksMovesATimeThatAnEarlierProcessOfTheBootHasSaved(t *test
 
 func TestSettingTheClocksMovesATimeFromBeforeARebootIfPeersHaveKeptThatTime(t *testing.T) {
 	f := threeRegions(t)
-	began := f.now
 	f.run(day, 20, 16, 12)
 	f.fall(48)
 	f.run(10*time.Minute, 20, 16, 0)
+	began := f.now // by a leap, which has moved the outage's date
 	want := f.scope.Since.Add(time.Hour)
 	f.restart(f.saved())
 	f.ResumeRun(began, f.now.Add(time.Minute), time.Second)
 	f.SetClock(f.now.Add(time.Hour+2*time.Minute), time.Second+time.Minute)
 	if since := f.cuts.all[0].Since; !since.Equal(want) {
 		t.Errorf("the cut is dated %v early", want.Sub(since))
+	}
+}
+
+func TestATimeFromBeforeAPowerCutStaysPutThroughARestart(t *testing.T) {
+	f := threeRegions(t)
+	f.run(day, 20, 16, 12)
+	f.fall(48)
+	f.run(10*time.Minute, 20, 16, 0)
+	since := f.scope.Since
+	f.restart(f.saved())
+	bootedAt := f.now
+	f.run(5*time.Minute, 20, 16, 0)
+	f.restart(f.saved())
+	f.ResumeClock(bootedAt, 5*time.Minute)
+	f.SetClock(f.now.Add(time.Hour), 0)
+	if got := f.cuts.all[0].Since; !got.Equal(since) {
+		t.Errorf("the cut has moved by %v", got.Sub(since))
 	}
 }
 

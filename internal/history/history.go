@@ -39,6 +39,8 @@ type notes struct {
 	startedAt time.Time
 	// restored are the times that came from the disk.
 	restored []time.Time
+	// restoredUnsure are those of them that were so when they were saved.
+	restoredUnsure []time.Time
 }
 
 // New returns an empty history for a mesh whose epochs have the given length.

@@ -28,11 +28,11 @@ func (h *History) BootedAt(began time.Duration) time.Time {
 	return h.startedAt.Add(-began).Round(time.Second)
 }
 
-// ResumeClock follows Restore if the system has not booted since. Its uptime then shows any leap since the times were saved.
+// ResumeClock follows Restore if the system has not booted since. Its uptime then shows any leap since the times were saved, so only those stay unsure that were so then.
 func (h *History) ResumeClock(bootedAt time.Time, began time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.startedAt, h.restored = bootedAt.Add(began), slices.DeleteFunc(h.restored, bootedAt.Before)
+	h.startedAt, h.restored = bootedAt.Add(began), h.restoredUnsure
 }
 
 // ResumeRun is ResumeClock after a reboot, once peers show that they have kept the time of the saved history unbroken from some start until now.
@@ -76,6 +76,9 @@ func (by redating) move(times ...*time.Time) {
 	}
 }
 
+// unsure reports whether a time may be by a clock that has been set since.
+func (h *History) unsure(t time.Time) bool { return slices.ContainsFunc(h.restored, t.Equal) }
+
 // times are those from which something that is still going on may be dated.
 func (s Saved) times() (times []time.Time) {
 	for _, p := range s.Month {
@@ -84,10 +87,19 @@ func (s Saved) times() (times []time.Time) {
 	for _, cut := range s.Cuts {
 		times = append(times, cut.Since, cut.Until)
 	}
+	return append(times, s.goingOn()...)
+}
+
+// goingOn lists, once each, the times that a leap would move.
+func (s Saved) goingOn() (times []time.Time) {
+	if !s.LabeledSince.IsZero() && len(s.Cuts) > 0 {
+		times = append(times, s.Cuts[len(s.Cuts)-1].Since)
+	}
 	for _, r := range []regions{s.Regions.Mesh, s.Regions.Side} {
 		r.eachOpenTime(func(t *time.Time) { times = append(times, *t) })
 	}
-	return times
+	slices.SortFunc(times, time.Time.Compare)
+	return slices.CompactFunc(times, time.Time.Equal)
 }
 
 func (c *cuts) redate(by redating) {

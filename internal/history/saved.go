@@ -18,6 +18,8 @@ type Saved struct {
 	// Former has what the month's points hold beyond Columns and Measures.
 	Former  []former `json:"former,omitempty"`
 	Regions vantage  `json:"regions,omitzero"`
+	// Unsure are the times that an earlier boot had saved, by a clock that nothing ties to the present one.
+	Unsure []time.Time `json:"unsure,omitempty"`
 	// Past holds the losses that earlier programs listed, without their readings. At is the mesh time of such a program's daily write.
 	Past []tidepool.Loss `json:"past_losses,omitempty"`
 	At   time.Time       `json:"at,omitzero"`
@@ -39,7 +41,7 @@ func (h *History) Restore(s Saved) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.notes = New(h.epoch).notes
-	h.restored = s.times()
+	h.restored, h.restoredUnsure = s.times(), s.Unsure
 	asked, month := s.points()
 	h.asked, h.regions, h.inherited, h.cuts = asked, s.Regions, s.Past, restoreCuts(s, h.epoch)
 	for _, p := range month {
@@ -53,10 +55,12 @@ func (h *History) Saved() (s Saved, ok bool) {
 	defer h.mu.Unlock()
 	cuts, labeledSince := h.cuts.saved()
 	month, earlier := flatten(h.month.points, h.asked)
-	return Saved{
+	s = Saved{
 		Month: month, Columns: h.asked.Columns, Measures: h.asked.Measures, Former: earlier,
 		Cuts: cuts, LabeledSince: labeledSince, Regions: h.regions, Past: h.inherited,
-	}, len(h.hour.points) > 0
+	}
+	s.Unsure = slices.DeleteFunc(s.goingOn(), func(t time.Time) bool { return !h.unsure(t) })
+	return s, len(h.hour.points) > 0
 }
 
 // Outdates reports whether s is worth a write over old: for a step of the month, a cut, or a loss that is more than churn.
