@@ -36,6 +36,15 @@ func TestANodeWithADynamicUserCanSeeTheMachinesMounts(t *testing.T) {
 	run(t, "grep", "-qx", "LoadCredential=mounts:/proc/1/mountinfo", script(t, "debian/dynamic-user.conf"))
 }
 
+// The watcher itself is tested in internal/daemon/durability.
+func TestANodeWithADynamicUserStartsTheWatcherThatThePackageInstalls(t *testing.T) {
+	const watcher = "/usr/share/tidepool/follow-disk"
+	run(t, "grep", "-qF", "src: debian/follow-disk, dst: "+watcher+" ", script(t, "debian/nfpm.yaml"))
+	// Only root, among the machine's mounts, sees the new disk.
+	run(t, "grep", "-qE", `^ExecStartPost=-\+.*nsenter --mount=/proc/1/ns/mnt sh `+watcher+` /var/lib/private/tidepool \$MAINPID &`,
+		script(t, "debian/dynamic-user.conf"))
+}
+
 func TestOnlyAnEarlierInstallKeepsItsDynamicUser(t *testing.T) {
 	testenv.NeedRoot(t)
 	testenv.NeedProgram(t, "useradd")
