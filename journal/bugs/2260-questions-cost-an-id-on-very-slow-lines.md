@@ -32,3 +32,5 @@ On real processes with 128 kbit/s, 40 routers served all seven ids beside three 
 **Cost.** Where long halves come late, the standing answer does too, by up to a few seconds.
 
 **Tests.** `TestQuestionsCostNoIDOnVerySlowUplinks` in `mixing`. `TestOpenQuestionsAreAnsweredOnVerySlowUplinks` is expected to fail. The late questions amid faults have no test, and were not traced.
+
+With [2814](2814-questions-rest-after-any-refusal.md) or without, `swarm --asks groups,strings,top --max-nodes 24 --epochs 300 --seed 710060` answers 345 of 365 questions within 2E, while 91% of the standing answers come.

@@ -1,6 +1,6 @@
 # 2304: single wrong simulations that nobody traced
 
-Status: open. Played again; two scenarios and the question are still wrong now and then.
+Status: traced. What is still wrong in the scenarios is 1380 and 2306. The question was the grader's fault.
 
 **Found by** models running the swarm, on earlier protocols.
 
@@ -24,6 +24,15 @@ Each was played again on 200 seeds from 5500000, before the mends of [2306](2306
 | `swarm:8000000022143` | 3, each leaving out joiners behind gateways, which is 2306 |
 | The question, in 60 seeds | 1: an exact 57 for a group of 58. It could not be replayed ([2520](2520-runs-with-questions-do-not-repeat.md)) |
 
-The question's grader holds an answer to exactly the records that the mixers say they held. The grader of standing answers also lets a blurred router be missing, as when its record comes after the seal. So that conviction may be the grader's fault.
+**The question** was played again at `fdfe50d1`, where seeds repeat: 2 of seeds 1 to 90 were convicted. Its grader held an answer to exactly the records that the mixers say they held.
 
-**Test.** None.
+| Seed | Held | Standing count | The question |
+| --- | --- | --- | --- |
+| 21 | 93, and one more that the bound covered | Exactly 94 | One more in one group |
+| 50 | 96 | Exactly 95 | One fewer in one group |
+
+Both were in a run's last id, whose standing answer is not graded. With one more epoch the same convictions came, and the standing answers were graded as right. So the mixers' word was off by a blurred router, and each question agreed with its standing answer.
+
+**Fix.** If the standing count rules out the mixers' word by one router, the question must be right for a set that is so much nearer. Both seeds then pass. The grader does not check that this router is the blurred one.
+
+**Test.** `TestAWitnessYieldsOnlyToTheStandingCountAndByOneRouter` in `lab/check`.
