@@ -1,5 +1,5 @@
 # 210: after a reboot, a value counted past its `max_age` until the mesh had the date
-Status: fixed. What is left is beyond fixing: after a power cut of all, such a field has a count of 0 until the clocks are set.
+Status: fixed. What is left is open: after a power cut of all, such a field has a count of 0 until the clocks are set.
 
 **Found by** the model that fixed [114](114-values-dated-1970.md), by reasoning. It needs a side on which no two routers have the time, as after a power cut of all and before NTP answers.
 
@@ -13,5 +13,7 @@ Status: fixed. What is left is beyond fixing: after a power cut of all, such a f
 
 **Since then** [the rule has changed](../ages-of-values.md#the-rule): after a reboot, a value that no dates prove fresh is missing, and the status says why.
 
-**Why that stays.** Take a mesh that was off for five minutes, and one that was off for a month. Both boot with the same disks and unset clocks, so they exchange the same packets. The first must count a value with a `max_age` of three days, and the second must not. No reply is right for both but a refusal, which also serves no mean, and which let one router [withhold everyone's](324-unknown-age-withholds-means.md).
+**No mean can be served then.** Take a mesh that was off for five minutes, and one that was off for a month. Both boot with the same disks and unset clocks, so they exchange the same packets. The first must count a value with a `max_age` of three days, and the second must not. No reply is right for both but a refusal, and an earlier form of that let one router [withhold everyone's means](324-unknown-age-withholds-means.md).
+
+**Left to try,** as a second reader pointed out: refuse the field, and not give a count of 0, while most of the side has no time. One router cannot force that. A mesh that never has the time must still serve the values of the present boot, so the pass would have to count those of unknown age.
 `TestOpenAFreshValueCountsBeforeTheClocksAreSet` in `mesh` is the expected failure.
