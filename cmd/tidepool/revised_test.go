@@ -241,9 +241,12 @@ func TestFirstRecordsKeepTheUnitThatTheirMeshHadWhenTheyJoined(t *testing.T) {
 	second := m.start(m.plan(20, first))
 	second.awaitStatus("linked", func(s tidepool.Status) bool { return len(s.Links) > 0 })
 	first.change("revision", "submit", signed)
+	first.awaitStats("left out both", func(a *tidepool.Answer) bool {
+		return a.Revision == 1 && exactly(a, 2) && a.Fields["uplink_mbps"].Count == tidepool.Number{Served: true}
+	})
 	for _, r := range []*router{first, second} {
 		r.awaitProblem("value_missing")
-		contains(t, r.query("status"), "its unit is Mbit/s, and the field's is kbit/s")
+		contains(t, r.query("status"), "and the field's is kbit/s")
 	}
 }
 

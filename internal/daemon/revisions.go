@@ -94,9 +94,6 @@ func (d *Daemon) SubmitRevision(document []byte) error {
 		return err
 	}
 	now := d.enter()
-	if d.units.joinedUnder == nil && d.node.Status(now).Joined && !d.node.Fetching() { // a founder may have had neither a peer nor an answer
-		d.units.joinedUnder = d.node.InForce()
-	}
 	err = d.node.Revise(now, revision)
 	d.noteConflicts()
 	d.exit(now)

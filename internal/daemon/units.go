@@ -15,8 +15,8 @@ type units struct {
 	// member is set if the router had been in its mesh before this process.
 	member  bool
 	unsaved bool
-	// joinedUnder was in force when the process first knew its questions to be its mesh's, or is nil. It alone is guarded by mu.
-	joinedUnder *mesh.Revision
+	// fetching is what the node last said. It alone is guarded by mu.
+	fetching bool
 	// Most of the mesh was under abreastOf in the router's newest answer of such a side. That speaks for the present until the uptime abreastUntil.
 	abreastOf    *mesh.Revision
 	abreastUntil protocol.Instant
@@ -45,10 +45,8 @@ func (s sight) course(revisions []*mesh.Revision, held time.Time) mesh.Course {
 
 // settle returns r with all that is now known of its numbers' units.
 func (u *units) settle(r mesh.Record, s sight) mesh.Record {
-	if u.joinedUnder != nil {
-		r = r.Joined(s.course(slices.Compact([]*mesh.Revision{s.held[0], u.joinedUnder}), time.Time{}), s.newest(), s.now)
-	}
 	inForce := slices.DeleteFunc(slices.Clone(s.answered), func(r *mesh.Revision) bool { return r.Supersedes(s.active) })
+	r = r.Joining(s.course(inForce, time.Time{}), s.newest(), s.now, s.ofMost != nil)
 	r = r.PlacedBy(s.course(s.held, s.now.Time)).Under(inForce[len(inForce)-1]) // a spare can bring numbers of an earlier release
 	if s.ofMost != nil {                                                        // the keeper may look a period after the answer has expired
 		u.abreastOf, u.abreastUntil = s.ofMost, s.now.Uptime+s.ofMostIn.End(s.epoch).Sub(s.now.Time)+s.epoch+saving.Period(s.epoch)
@@ -80,9 +78,6 @@ func ofMost(answer *protocol.Result) bool {
 func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
 	now := d.enter()
 	defer d.exit(now)
-	if answer, _ := d.node.Latest(now); d.units.joinedUnder == nil && answer != nil {
-		d.units.joinedUnder = answer.Revision
-	}
 	return d.units.settle(r, d.sight(now))
 }
 
@@ -96,13 +91,10 @@ func (d *Daemon) resumeUnits(now protocol.Instant, revised time.Time) {
 	}
 }
 
-// noteJoining is called between enter and exit, whenever the node may have changed.
-func (d *Daemon) noteJoining() {
-	if d.units.joinedUnder != nil || !d.node.InStep() {
-		return
-	}
-	if active := d.node.InForce(); d.node.AnsweredUnder(active) { // its clock may be wrong
-		d.units.joinedUnder = active
+// noteFetched has the keeper look at new revisions at once. It is called between enter and exit.
+func (d *Daemon) noteFetched() {
+	was := d.units.fetching
+	if d.units.fetching = d.node.Fetching(); was && !d.units.fetching {
 		d.keeping.in(0)
 	}
 }
@@ -113,9 +105,9 @@ func (d *Daemon) awaitQuestions() {
 	learning := func() bool {
 		now := d.enter()
 		defer d.exit(now)
-		return d.units.joinedUnder == nil && (d.node.Fetching() || now < patience && !d.node.Status(now).Joined)
+		return d.node.Fetching() || now < patience && !d.node.Status(now).Joined
 	}
-	for until := d.clock.now() + patience; !d.units.member && len(d.cfg.Mesh.Signers) > 0 && d.clock.now() < until && learning(); {
+	for until := d.clock.now() + patience; !d.units.member && d.units.abreastOf == nil && len(d.cfg.Mesh.Signers) > 0 && d.clock.now() < until && learning(); {
 		time.Sleep(patience / 100)
 	}
 }

@@ -229,8 +229,8 @@ func (m *unitsModel) resume() {
 
 func (m *unitsModel) keep(inStep bool) {
 	r := &m.router
-	if active := r.shelf.For(m.id); inStep && answeredOn(r.shelf, active) {
-		r.units.joinedUnder, r.joined, r.process.Alone = cmp.Or(r.units.joinedUnder, active), true, false
+	if inStep {
+		r.joined, r.process.Alone = true, false
 	}
 	if !r.oldRelease {
 		r.record = r.units.settle(r.record, m.sight(inStep))
@@ -363,6 +363,8 @@ func (m *unitsModel) befall() {
 		if m.chance(3) {
 			m.install()
 		}
+	case !r.joined && m.chance(4): // it meets a peer that is behind
+		m.keep(true)
 	case m.chance(25) || m.number.under == nil && m.chance(2):
 		m.write()
 	case m.restore == nil && r.joined && m.number.under != nil && m.chance(8):

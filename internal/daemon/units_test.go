@@ -172,7 +172,6 @@ func TestAMembersFirstRecordIsInTheUnitInForce(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer d.close()
-	d.units.joinedUnder, _ = d.Revisions()
 	if d.saveAges(revision.Questions, false); !counts(d, revision.Questions) || counts(d, file.Revision.Questions) {
 		t.Errorf("the record is %+v", d.Record())
 	}
@@ -188,5 +187,18 @@ func TestARouterThatIsStillFetchingVouchesForNoRevision(t *testing.T) {
 		if second.Questions.Current(settled, time.Time{}).Has("x") != inStep {
 			t.Errorf("in step %v: the record is %+v", inStep, settled)
 		}
+	}
+}
+
+// The router's first peer has the mesh file's questions, being new itself or cut off.
+func TestAFirstRecordDoesNotGoByAPeerThatIsBehind(t *testing.T) {
+	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
+	var u units
+	record, held := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(file.Revision), []*mesh.Revision{file.Revision, revision}
+	for _, known := range [][]*mesh.Revision{held[:1], held} {
+		record = u.settle(record, sight{now: mesh.Moment{Time: time.Now()}, epoch: file.Epoch, held: known, answered: known, active: known[len(known)-1], inStep: true})
+	}
+	if !revision.Questions.Current(record, time.Time{}).Has("x") || file.Revision.Questions.Current(record, time.Time{}).Has("x") {
+		t.Errorf("the record is %+v", record)
 	}
 }

@@ -115,7 +115,16 @@ func TestANumberOfTheLastReleaseTakesNoUnitThatWasSubmittedAfterIt(t *testing.T)
 	}
 }
 
-// As above, but the router's own clock was a minute behind the mesh's, which dated the number.
+func TestTheStatusNamesNoUnitThatAnUpgradeOnlySupposes(t *testing.T) {
+	file, revision := inKilobits(t, "Mbit/s", 1, "")
+	due := func(r *mesh.Revision) time.Time { return beginning(file, r) }
+	record := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).PlacedBy(mesh.Course{Revisions: []*mesh.Revision{file.Revision, revision}, Due: due})
+	if lapses := revision.Questions.Lapses(record, time.Time{}); len(lapses) != 1 || lapses[0].Unit != "not known" {
+		t.Errorf("it lapses as %+v", lapses)
+	}
+}
+
+// The revision came a minute late, and the router's own clock was a minute behind the mesh's, which dated the number.
 func TestOpenANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind(t *testing.T) {
 	var failure error
 	if file, revision := inKilobits(t, "Mbit/s", 1, ""); countsAfterUpgrade(t, file, revision, time.Second, 0) {

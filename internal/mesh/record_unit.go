@@ -18,7 +18,7 @@ type unitDoubt struct {
 	After uint32 `json:"after"`
 	// Clear is the number of a revision before which the field had no unit, as the router saw for itself.
 	Clear uint32 `json:"clear,omitempty"`
-	// Early marks a number of the first record until its router has joined.
+	// Early marks a number of the first record until its router has an answer of most of its mesh.
 	Early bool `json:"early,omitempty"`
 }
 
@@ -38,6 +38,8 @@ func (f *Field) otherUnit(e *entry) Unit {
 		return unknownUnit
 	case e.unit == f.In():
 		return ""
+	case e.unit != "" && e.doubt.After != 0 && !e.doubt.Early:
+		return unknownUnit
 	}
 	return e.unit
 }
@@ -144,23 +146,27 @@ func (r Record) Early(file *Revision) Record {
 	})
 }
 
-// Joined gives the Early numbers the units that the mesh had when they were given, as far as the uptime tells. c ends with the revision that the router has found in force.
-func (r Record) Joined(c Course, newest *Revision, now Moment) Record {
+// Joining gives the Early numbers the units that the mesh had when they were given. c ends with the revision that the router finds in force.
+// Its peers may be behind, so that is final only once most of the mesh has answered under it.
+func (r Record) Joining(c Course, newest *Revision, now Moment, final bool) Record {
+	found := c.Revisions[len(c.Revisions)-1]
+	timely := found.Number == 0 || !now.Time.Before(c.Due(found)) // or mesh time is unset, or has gone back
 	return r.edited(func(e *entry) {
-		if !e.doubt.Early {
+		if !e.doubt.Early || found.Number == 0 && !final {
 			return
 		}
 		var given time.Time
-		if e.inBootOfWrite() {
-			given = now.Time.Add(-e.carried(now.Uptime).Proved)
+		if age, basis := e.age(now); basis == exactAge && timely {
+			given = now.Time.Add(-age)
 		}
-		under, shown := c.at(given), e.unit
-		if found := c.Revisions[len(c.Revisions)-1]; under == only(found) {
+		under, was := c.at(given), *e
+		if under == only(found) {
 			under = only(e.meantFor(found, newest))
 		}
-		if e.setUnder(under); under.first.Number == 0 && shown != "" { // the file may have been edited since
-			e.unit = shown
+		if e.setUnder(under); under.first.Number == 0 && was.doubt.After != 0 && was.unit != "" { // the file may have been edited since
+			e.unit = was.unit
 		}
+		e.doubt.Early = !final || !timely
 	})
 }
 

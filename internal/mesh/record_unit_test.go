@@ -164,7 +164,7 @@ func TestAFirstRecordTakesNoUnitThatMayHaveComeAfterIt(t *testing.T) {
 		given := NewRecord(map[string]Value{"x": Number(25)}).Early(file)
 		course := Course{Revisions: []*Revision{file, found}, Due: func(*Revision) time.Time { return now.Add(-time.Minute) }}
 		joined := func(r Record, uptime time.Duration) bool {
-			return counts(r.Joined(course, found, Moment{Time: now, Uptime: uptime}), found)
+			return counts(r.Joining(course, found, Moment{Time: now, Uptime: uptime}, true), found)
 		}
 		rebooted := given.Stored(Moment{}, Process{Boot: "first", Alone: true}).Resumed(Process{Boot: "second"})
 		if !joined(given, time.Second) || joined(given, time.Hour) != c.counts || joined(rebooted, time.Second) != c.counts || counts(given, found) != c.counts {

@@ -12,7 +12,7 @@ Status: fixed. The figure was wrong, against promise 3.
 | Every number takes the unit that the mesh has when the router is first in step | On paper: a member who reads Mbit/s on a router without a line is served in kbit/s |
 | **A write always takes the unit shown, and first waits up to a second for the mesh's revisions** | Taken |
 
-`--record` is shown no unit. It takes that of the revision in force when the router first has a link and no revision left to fetch. If that revision began after the record was given, it takes the mesh file's: see [2480](2480-first-record-takes-a-later-unit.md).
+`--record` is shown no unit. Until [2789](2789-joiners-behind-a-joiner.md) it took that of the revision in force when the router first has a link and no revision left to fetch. If that revision began after the record was given, it takes the mesh file's: see [2480](2480-first-record-takes-a-later-unit.md).
 
 **Tests.** `TestANumberSetBeforeTheFirstAnswerKeepsItsUnit` in `daemon`. On real processes, `TestFirstRecordsKeepTheUnitThatTheirMeshHadWhenTheyJoined` and `TestANewRoutersNumbersAreInTheUnitInForceWhenTheyAreSet`, which both failed before.
 

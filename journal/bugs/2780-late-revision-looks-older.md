@@ -15,7 +15,7 @@ Status: fixed, but for the wrong figures under *What is left*.
 
 **Tests.** `TestANumberOfTheLastReleaseTakesNoUnitThatWasSubmittedAfterIt` and the random histories in `daemon`, and `TestAFirstRecordTakesNoUnitThatWasSubmittedAfterItThoughDueBefore` on real processes.
 
-**Cost.** A folder that was copied or restored just before its upgrade has no number that its date settles, so [2781](2781-upgrade-withholds-older-numbers.md) takes them all.
+**Cost.** A model testing this fix measured it on real processes. The file is also written for a revision that waits, by a router that joins, and by a restore. All numbers from before that are then in doubt at the upgrade, so [2781](2781-upgrade-withholds-older-numbers.md) takes them, and a field whose unit has changed must be set again. The status also gave such a number the mesh file's unit as a fact, which is mended. Ignoring the file's date in those cases would bring the wrong figure back, since a `--record` and a write before the router had the revision are alike on that release's disk.
 
 **What is left.** In each, the router's disk and packets are those of a history in which the number is right, and only the first option would end it.
 
