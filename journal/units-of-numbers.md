@@ -26,7 +26,7 @@ A loss is needless if the router had the unit named, or saw each revision come, 
 3. The number counts if that shows that its field has never had another unit. This is decided from the number and the field alone, so it no longer matters when the keeper runs.
 4. A router that has a present answer of most of its mesh, and is in step with its peers, knows that only the revisions which it holds can come next. It stores that with the number.
 
-Gone are the notes that `sign` wrote, the list of revisions held, the limit of six ids, the rule of consecutive answers, and the separate rules for an upgrade and for a first record.
+Gone are the notes that `sign` wrote, the list of revisions held, the limit of six ids, the rule of consecutive answers, and the moment at which a new router took its peer's questions for the mesh's ([2789](bugs/2789-joiners-behind-a-joiner.md)).
 
 ## Not chosen
 

@@ -26,7 +26,7 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 	var plan schedule
 	flags.Uint64Var(&plan.number, "number", 0, "the revision's number `N` (default one more than the node's newest or, with no node, than the one that the file follows)")
 	flags.Int64Var(&plan.fromEpoch, "from-epoch", 0, "the `ID` of the first epoch that it applies to")
-	sameUnits := flags.Bool("same-units", false, "state that no revision has changed a unit, so that routers count the numbers whose unit they cannot tell")
+	sameUnits := flags.Bool("same-units", false, "state that neither this revision nor an earlier one changes a unit, so that routers count the numbers whose unit they cannot tell")
 	flags.Func("in", "or the `TIME` until it applies (default ten epochs); under half an epoch may cost an answer", func(text string) error {
 		notice, err := time.ParseDuration(text)
 		plan.notice = &notice
@@ -75,6 +75,11 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 		revision, err := file.SignAfter(plan.lineage, key, uint32(plan.number), plan.fromEpoch, draft.questions, *removes...)
 		if err != nil {
 			return err
+		}
+		if *sameUnits {
+			fmt.Fprintln(env.Stderr, "This states that no unit has changed, in this revision either. If one has, routers will serve old numbers in the new unit.")
+		} else if !revision.TellsOfUnits() {
+			fmt.Fprintln(env.Stderr, "This tells nothing of the units before it, so routers that are upgraded or installed later may count numbers as missing. See --same-units.")
 		}
 		for _, field := range revision.DoubtfulFirstUnits(before) {
 			fmt.Fprintf(env.Stderr, "This may not be the first unit of %s, so its numbers may count as missing until they are set again. See --same-units.\n", field)

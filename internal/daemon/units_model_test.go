@@ -70,6 +70,9 @@ type modelNumber struct {
 	under *mesh.Revision
 	// named: the router has had its unit named. watched: it has seen each revision come since, while it had an answer.
 	named, watched bool
+	// behind: it was set after a revision was due that its router did not hold yet. excused: a waiting revision hid that at the upgrade, which is bug 2780.
+	behind, excused bool
+	set             protocol.EpochID
 }
 
 func unitOf(r *mesh.Revision) mesh.Unit { return r.Questions.Field("x").In() }
@@ -148,6 +151,7 @@ func (m *unitsModel) fetch() {
 func (m *unitsModel) shelve(r *mesh.Revision, begun bool) {
 	if shelf, changed := m.router.shelf.With(r, begun); changed {
 		m.router.shelf, m.router.revised = shelf, m.now().Time.Add(time.Millisecond)
+		m.number.behind = m.number.behind || m.number.under != nil && r.Number > m.number.under.Number && protocol.EpochID(r.FromEpoch) <= m.number.set
 	}
 }
 
@@ -158,7 +162,7 @@ func answeredOn(shelf revision.Shelf, r *mesh.Revision) bool {
 
 func (m *unitsModel) setUnder(r *mesh.Revision) {
 	hadUnit := func(earlier *mesh.Revision) bool { return earlier.Number < r.Number && unitOf(earlier) != "" }
-	m.number = modelNumber{unit: unitOf(r), bare: unitOf(r) == "", under: r}
+	m.number = modelNumber{unit: unitOf(r), bare: unitOf(r) == "", under: r, set: m.id}
 	m.number.late = m.number.bare && slices.ContainsFunc(m.answered, hadUnit)
 }
 
@@ -221,7 +225,11 @@ func (m *unitsModel) sight(inStep bool) sight {
 
 func (m *unitsModel) resume() {
 	if r, s := &m.router, m.sight(false); r.joined {
-		r.record = r.record.PlacedBy(s.course(s.held, r.revised))
+		came := s.came(r.revised, 1)
+		if placed := r.record.PlacedBy(s.course(s.held, came)); came.IsZero() && !placed.Equal(r.record) && m.number.behind {
+			m.number.excused = true
+		}
+		r.record = r.record.PlacedBy(s.course(s.held, came))
 	} else {
 		r.record = r.record.Early(m.file.Revision)
 	}
@@ -329,7 +337,7 @@ func (m *unitsModel) play() (wrong, needless string) {
 // judge looks at the record that the router hands in, before it knows of the answer.
 func (m *unitsModel) judge(under *mesh.Revision) (wrong, needless string) {
 	r, n, f := &m.router, &m.number, under.Questions.Field("x")
-	if r.oldRelease || n.under == nil || f == nil {
+	if r.oldRelease || n.under == nil || f == nil || n.excused {
 		return "", ""
 	}
 	layout := tally.LayoutOf(under.Questions)

@@ -190,6 +190,19 @@ func TestARouterThatIsStillFetchingVouchesForNoRevision(t *testing.T) {
 	}
 }
 
+// Most of the mesh answers under the revision, at a time before its first epoch.
+func TestAFirstRecordIsNotDatedByEarlyClocks(t *testing.T) {
+	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
+	var u units
+	record, held := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(file.Revision), []*mesh.Revision{file.Revision, revision}
+	for _, at := range []time.Time{beginning(file, revision).Add(-time.Second), time.Now()} {
+		record = u.settle(record, sight{now: mesh.Moment{Time: at}, epoch: file.Epoch, held: held, answered: held, active: revision, ofMost: revision})
+	}
+	if !revision.Questions.Current(record, time.Time{}).Has("x") || file.Revision.Questions.Current(record, time.Time{}).Has("x") {
+		t.Errorf("the record is %+v", record)
+	}
+}
+
 // The router's first peer has the mesh file's questions, being new itself or cut off.
 func TestAFirstRecordDoesNotGoByAPeerThatIsBehind(t *testing.T) {
 	file, revision := changingUnit(t, "Mbit/s", "kbit/s")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
@@ -61,7 +62,7 @@ func countsAfterUpgrade(t *testing.T, file mesh.File, revision *mesh.Revision, a
 	started(t, file, dir, func(d *Daemon) {
 		record, err := revision.Questions.ParseRecord([]byte(`{"x": 20}`), beginning(file, revision).Add(after))
 		state := saving.State{Mesh: file.Identity()}
-		state.Memory.Epoch, state.Memory.Count = 1, 4
+		state.Memory.Epoch, state.Memory.Count, state.Origin.Born = 1, 4, 1
 		held := shelved{Documents: []string{string(revision.Document)}, Begun: []uint64{revision.Digest}}
 		if err := errors.Join(err, d.store.Save(store.Record, mesh.StoredRecord(record)), d.store.Save(store.State, state), d.store.Save(store.Revisions, held)); err != nil {
 			t.Fatal(err)
@@ -108,10 +109,29 @@ func TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
 	}
 }
 
-// The revision was submitted a minute after its first epoch, and the number was set in between.
+// The revision was submitted an hour after its first epoch, and the number was set in between.
 func TestANumberOfTheLastReleaseTakesNoUnitThatWasSubmittedAfterIt(t *testing.T) {
-	if file, revision := inKilobits(t, "Mbit/s", 1, ""); countsAfterUpgrade(t, file, revision, time.Second, time.Minute) {
+	if file, revision := inKilobits(t, "Mbit/s", 1, ""); countsAfterUpgrade(t, file, revision, time.Second, time.Hour) {
 		t.Error("20 Mbit/s counts as 20 kbit/s")
+	}
+}
+
+func TestAnUpgradeTakesNoOtherWriteOfTheRevisionsForALateOne(t *testing.T) {
+	file, first := inKilobits(t, "Mbit/s", 1, "")
+	waiting, written := *first, time.Now()
+	waiting.Number, waiting.FromEpoch = 2, int64(protocol.EndedBy(written.Add(time.Hour), file.Epoch))
+	record, err := first.Questions.ParseRecord([]byte(`{"x": 20}`), written.Add(-time.Second))
+	for name, c := range map[string]struct {
+		held []*mesh.Revision
+		born protocol.EpochID
+	}{
+		"another waits":     {[]*mesh.Revision{file.Revision, first, &waiting}, 1},
+		"it joined by then": {[]*mesh.Revision{file.Revision, first}, protocol.EndedBy(written, file.Epoch) + 1},
+	} {
+		s := sight{epoch: file.Epoch, held: c.held, active: first}
+		if placed := record.PlacedBy(s.course(s.held, s.came(written, c.born))); err != nil || !first.Questions.Current(placed, time.Time{}).Has("x") {
+			t.Errorf("%s: the record is %+v: %v", name, placed, err)
+		}
 	}
 }
 

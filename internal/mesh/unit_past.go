@@ -110,6 +110,9 @@ func (r *Revision) readPast(file *Revision) {
 	}
 }
 
+// TellsOfUnits reports whether r tells of those of the revision before it, if there is one.
+func (r *Revision) TellsOfUnits() bool { return r.Number == 1 || r.past.unknown < r.Number-1 }
+
 // DoubtfulFirstUnits lists the fields to which r gives a unit that they lack in some questions, though it may not be their first.
 func (r *Revision) DoubtfulFirstUnits(before *Questions) (names []string) {
 	for _, f := range r.Questions.Fields {

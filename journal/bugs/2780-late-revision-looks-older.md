@@ -15,10 +15,12 @@ Status: fixed, but for the wrong figures under *What is left*.
 
 **Tests.** `TestANumberOfTheLastReleaseTakesNoUnitThatWasSubmittedAfterIt` and the random histories in `daemon`, and `TestAFirstRecordTakesNoUnitThatWasSubmittedAfterItThoughDueBefore` on real processes.
 
-**Cost.** A model testing this fix measured it on real processes. The file is also written for a revision that waits, by a router that joins, and by a restore. All numbers from before that are then in doubt at the upgrade, so [2781](2781-upgrade-withholds-older-numbers.md) takes them, and a field whose unit has changed must be set again. The status also gave such a number the mesh file's unit as a fact, which is mended. Ignoring the file's date in those cases would bring the wrong figure back, since a `--record` and a write before the router had the revision are alike on that release's disk.
+**A regression of that fix.** A model testing it found that a plain upgrade lost numbers which were set after the revision, since the file is also written for a revision that waits and by a router that joins. Its date is now ignored in those two cases, which `TestAnUpgradeTakesNoOtherWriteOfTheRevisionsForALateOne` and the finder's script show. The status also gave a number in doubt the mesh file's unit as a fact.
+
+**Cost.** A folder that was copied or restored just before its upgrade has no number that its date settles, so [2781](2781-upgrade-withholds-older-numbers.md) takes them all.
 
 **What is left.** In each, the router's disk and packets are those of a history in which the number is right, and only the first option would end it.
 
-- The upgraded router's own clock was behind when it got the late revision, or its release is older than `612102d` and has no such file. `TestOpenANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind` in `daemon` is the expected failure.
+- The upgraded router's own clock was behind when it got the late revision, or another revision is waiting at its upgrade, or its release is older than `b1624841`. The random histories excuse the second of these. `TestOpenANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind` in `daemon` is the expected failure.
 - The late revision reaches the new router by way of a router of `b1624841`, which has no note.
 - Two sides of a cut are given two different first units for a field, by a signer who never sees one of them. A router that never hears of that one takes the other.

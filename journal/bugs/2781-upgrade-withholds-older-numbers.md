@@ -4,10 +4,12 @@ Status: a limit. It is the cost of the fix of [2660](2660-upgrade-takes-a-later-
 
 **Found by** the model that made that fix, and in a narrower form by a model testing the operator's tools, on real processes.
 
-**How it shows.** The mesh's revision is the second or later, and `b1624841` or an earlier release signed it. Numbers that were set before the router last stored a revision count as missing after the upgrade, though no unit ever changed. So does the `--record` of a router that reboots before it joins. A first unit that is named later finds its field's numbers in doubt too, as it does after a skipped number. They stay on disk, and the status says why.
+**How it shows.** The mesh's revision is the second or later, and `b1624841` or an earlier release signed it. Numbers that were set before the router had it count as missing after the upgrade, though no unit ever changed. So does the `--record` of a router that reboots before it joins. A first unit that is named later finds its field's numbers in doubt too, as it does after a skipped number. They stay on disk, and the status says why.
 
 **Why no router can do better.** Let the mesh file and revision 2 have s. In one history revision 1 has s too, and in the other ms. A number was set under it. Once revision 2 has begun no router holds revision 1, so all disks and packets are alike. One history needs the number served, and the other withheld.
 
 **The way out.** The signer knows. One revision with `--same-units` says so, and all such numbers count again. It may be signed before the routers are upgraded, and then none is ever missing.
+
+Nothing can check that word where only a router of `b1624841` has supplied the draft. A model testing it used the option on a revision that itself changed a unit, and got 25 ms as 25 s. The manual and the command now say that it covers that revision too. A later draft from such a router opens a new gap, and `sign` says so.
 
 **Tests.** `TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet` in `daemon` shows the two histories. `TestASignerCanVouchForRevisionsThatARouterHasMissed` shows the way out on real processes.

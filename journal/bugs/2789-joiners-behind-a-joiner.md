@@ -8,7 +8,9 @@ Status: fixed. It came with the fix of [2161](2161-number-before-the-first-answe
 
 **Fix.** That rule is gone. The record follows the revisions that the router has, by its age, until most of the mesh has answered.
 
-**Tests.** `TestAFirstRecordDoesNotGoByAPeerThatIsBehind` and the random histories in `daemon`. The finder's script passes in both forms.
+**A second form** came with the rebuilt rules. Under clocks that were earlier than the revision in force, a new record seemed older than that. Such a time now settles nothing.
+
+**Tests.** `TestAFirstRecordIsNotDatedByEarlyClocks`, `TestAFirstRecordDoesNotGoByAPeerThatIsBehind` and the random histories in `daemon`. The finder's scripts pass.
 
 **Changed test.** `TestFirstRecordsKeepTheUnitThatTheirMeshHadWhenTheyJoined` wanted the status to name the old unit. It may now say that the unit is not known, and the test also wants the answer to lack both numbers.
 
