@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math"
 	"time"
 
@@ -76,18 +77,22 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
-		if *sameUnits {
-			fmt.Fprintln(env.Stderr, "This states that no unit has changed, in this revision either. If one has, routers will serve old numbers in the new unit.")
-		} else if !revision.TellsOfUnits() {
-			fmt.Fprintln(env.Stderr, "This tells nothing of the units before it, so routers that are upgraded or installed later may count numbers as missing. See --same-units.")
-		}
-		for _, field := range revision.DoubtfulFirstUnits(before) {
-			fmt.Fprintf(env.Stderr, "This may not be the first unit of %s, so its numbers may count as missing until they are set again. See --same-units.\n", field)
-		}
+		printUnitNotes(env.Stderr, revision, before, *sameUnits)
 		fmt.Fprintf(env.Stderr, "Revision %d applies from epoch %d, which ends at %s UTC. Submit it well before then.\n",
 			revision.Number, revision.FromEpoch, protocol.EpochID(revision.FromEpoch).End(file.Epoch).Format(time.DateTime))
 		_, err = env.Stdout.Write(revision.Document)
 		return err
+	}
+}
+
+func printUnitNotes(w io.Writer, revision *mesh.Revision, before *mesh.Questions, sameUnits bool) {
+	if sameUnits {
+		fmt.Fprintln(w, "This states that no unit has changed, in this revision either. If one has, routers will serve old numbers in the new unit.")
+	} else if !revision.TellsOfUnits() {
+		fmt.Fprintln(w, "This tells nothing of the units before it, so routers that are upgraded or installed later may count numbers as missing. See --same-units.")
+	}
+	for _, field := range revision.DoubtfulFirstUnits(before) {
+		fmt.Fprintf(w, "This may not be the first unit of %s, so its numbers may count as missing until they are set again. See --same-units.\n", field)
 	}
 }
 
