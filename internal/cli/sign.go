@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math"
 	"time"
 
@@ -26,7 +27,7 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 	var plan schedule
 	flags.Uint64Var(&plan.number, "number", 0, "the revision's number `N` (default one more than the node's newest or, with no node, than the one that the file follows)")
 	flags.Int64Var(&plan.fromEpoch, "from-epoch", 0, "the `ID` of the first epoch that it applies to")
-	sameUnits := flags.Bool("same-units", false, "state that no revision has changed a unit, so that routers count the numbers whose unit they cannot tell")
+	sameUnits := flags.Bool("same-units", false, "state that neither this revision nor an earlier one changes a unit, so that routers count the numbers whose unit they cannot tell")
 	flags.Func("in", "or the `TIME` until it applies (default ten epochs); under half an epoch may cost an answer", func(text string) error {
 		notice, err := time.ParseDuration(text)
 		plan.notice = &notice
@@ -76,13 +77,22 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
-		for _, field := range revision.DoubtfulFirstUnits(before) {
-			fmt.Fprintf(env.Stderr, "This may not be the first unit of %s, so its numbers may count as missing until they are set again. See --same-units.\n", field)
-		}
+		printUnitNotes(env.Stderr, revision, before, *sameUnits)
 		fmt.Fprintf(env.Stderr, "Revision %d applies from epoch %d, which ends at %s UTC. Submit it well before then.\n",
 			revision.Number, revision.FromEpoch, protocol.EpochID(revision.FromEpoch).End(file.Epoch).Format(time.DateTime))
 		_, err = env.Stdout.Write(revision.Document)
 		return err
+	}
+}
+
+func printUnitNotes(w io.Writer, revision *mesh.Revision, before *mesh.Questions, sameUnits bool) {
+	if sameUnits {
+		fmt.Fprintln(w, "This states that no unit has changed, in this revision either. If one has, routers will serve old numbers in the new unit.")
+	} else if !revision.TellsOfUnits() {
+		fmt.Fprintln(w, "This tells nothing of the units before it, so routers that are upgraded or installed later may count numbers as missing. See --same-units.")
+	}
+	for _, field := range revision.DoubtfulFirstUnits(before) {
+		fmt.Fprintf(w, "This may not be the first unit of %s, so its numbers may count as missing until they are set again. See --same-units.\n", field)
 	}
 }
 
