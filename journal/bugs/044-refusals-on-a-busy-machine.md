@@ -28,3 +28,5 @@ On real processes those five scenarios passed at `d0d032c`, before this change, 
 **Left.** The pace is found only by losing ids, and found again every 60 epochs. On a machine of 40% of that speed nothing is answered.
 
 **Test,** now, in `internal/lab/sim`: `TestAnsweredShare/all-mix-on-a-busy-machine`. The first five ids of eight seeds were all answered.
+
+**Expected failure.** `TestOpenBusyMachinesAnswerNearlyAll/44-` has that machine of 40%. Four seeds of six answer none of its three ids.

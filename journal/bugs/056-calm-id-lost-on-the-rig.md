@@ -17,3 +17,5 @@ So 210 mixers were simulated, seven to a machine of 900 to 1,800 packets a secon
 **Left.** When machines become too slow, two ids go before the pace follows. A single lost id, as on the rig, changes nothing. And with a long turn few mixers have had the two lost turns.
 
 **Test,** now, in `internal/lab/sim`: `TestAnsweredShare/mixers-on-slow-machines`. Eight of eight seeds answered.
+
+**Expected failure.** `TestOpenBusyMachinesAnswerNearlyAll/56-` has machines of under half that speed. Three seeds of six lose the id in which the other work begins.

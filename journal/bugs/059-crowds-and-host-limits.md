@@ -33,3 +33,16 @@ In ten new seeds, all 620 answer within two epochs of the crowd. The two ids tha
 
 **Tests.** `TestTheMeshAnswersWithinTwoEpochsOfACrowd` in `internal/lab/sim`, and `TestAQueueThatARouterHasAlwaysKnownStillPacesIt` in `env`. `TestOpenMissingAnswer/59-` is unchanged, and expected to fail.
 Small socket buffers, a full connection table, mixed address families and a side with no open port have no test here.
+
+## Two more attempts
+
+At 400 packets a second, a calm mesh of 620 now answers 47%, and after the crowd none of eight ids, at 1,100 B/s. The queue holds 120 packets and a flood is about 470, so every flood is cut short.
+That queue is never longer than 300 ms, and it takes E/80 to be swamped. So routers pace themselves, but do not take the queue for a shared one. Most packets are doubts that routers without a mixer send on, and further floods.
+
+| Three seeds | B/s | Ids answered after the crowd |
+| --- | --- | --- |
+| Unchanged | 1,150 | 0 |
+| Nothing is sent on behind any queue | 1,050 | 0 |
+| Swamped from E/300 on | 320 | 0 |
+
+The second ends the storm, but the mesh then always counts as overloaded. Neither was kept. Making a flood fit such a queue, by spreading it over its slot, was not tried.

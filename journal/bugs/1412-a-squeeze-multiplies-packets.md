@@ -42,3 +42,5 @@ So this fix needs those. The loss without them was not traced.
 **Not tried.** Holding back a result from E/40 before an epoch's end until the hand-in is over. In one trial run, a result that came just before the mixers met was followed by a lost pass.
 
 **Tests.** `TestTroubleDoesNotMultiply/squeezed-hand-in`, `TestAProcessIsTardyForTwiceItsWait`, `TestATardyProcessSendsOneRequestAndWaits`.
+
+**Expected failure.** `TestOpenBusyMachinesAnswerNearlyAll/1412-` has the squeeze among 400. Six seeds of six lose that id.

@@ -1,12 +1,10 @@
 # 1701: on slow machines an election can still start a storm
 
-Status: the storm is fixed in the simulator, and not played on real machines. About one such election in 30 still costs its id.
+Status: fixed in the simulator, and not played on real machines. About one such election in 30 still costs its id, which promise 7 allows.
 
 **Found by** the model that mended [1583](1583-an-election-runs-into-the-hand-in.md), which has the causes and what was tried.
 
 With 200 routers on cores of 4,800 packets a second, one election in 12 still costs an id, and three times the calm packets, if a tenth has just been cut off. That is seed 52010, whose election takes 19 beats a router, for 8.
-
-**Test.** `open/close-election.json` is an expected failure.
 
 **The tests did hide it.** On 12 new seeds of `load/winner-dies` from 57200, four had over 100 packets a router in a half epoch, and up to 292, where 47 are calm. So a test that plays two seeds fails at many redraws, and `storm` likewise.
 
@@ -38,4 +36,6 @@ Six seeds of `close-election` from 52010 lose no id, and send at most 71.
 
 **Cost.** None showed: with the fixes of 48 and 2642 too, 227 swarm scenarios from 27000000 answer 84.2% for 83.9%, and none is wrong.
 
-**Tests.** `TestAQueueShowsThatBuildsUpWithinASlot` in `presence`. The expected failure above stays, for the lost id.
+**Tests.** `TestAQueueShowsThatBuildsUpWithinASlot` in `presence`.
+
+`close-election` was the expected failure, and is now in `TestTroubleDoesNotMultiply`.

@@ -12,3 +12,5 @@ An election as the reservations begin can still fill all machines once.
 **Test.** `TestOpenMissingAnswer/880-` in `internal/lab/sim`, expected to fail. Its last machine is slower than the rig's.
 
 **Read again,** six new seeds lose 2 ids of 30. Of four traced ids, on two builds, three had a late first candidate or one that lacked a seventh of the routers, and no sound attempt after it. The fourth had doubts of routers behind the queue. No mend was built.
+
+**Since the fix of [1701](1701-a-close-election-on-slow-machines.md),** the first of the test's seeds to lose an id is the twelfth, so it now searches 80.

@@ -52,6 +52,7 @@ func TestTroubleDoesNotMultiply(t *testing.T) {
 		{file: underLoad + "storm", epoch: rigEpoch, seeds: 2, shows: storms},
 		{file: underLoad + "election", epoch: rigEpoch, seeds: 1, shows: storms},
 		{file: underLoad + "winner-dies", epoch: rigEpoch, seeds: 2, shows: storms},
+		{file: underLoad + "close-election", epoch: rigEpoch, seeds: 1, shows: storms},
 		{file: underLoad + "squeezed-hand-in", epoch: rigEpoch, seeds: 3, shows: multiplies}, // its lost ids are bug 2521
 		{file: underLoad + "starved", epoch: rigEpoch, seeds: 3, shows: finding(check.KindUnrecovered)},
 		{file: underLoad + "overload-on-slower-machines", epoch: time.Minute, seeds: 3, shows: finding(check.KindUnrecovered)},

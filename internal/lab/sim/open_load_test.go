@@ -9,7 +9,9 @@ import (
 func TestOpenBusyMachinesAnswerNearlyAll(t *testing.T) {
 	expectBugs(t, []openBug{
 		{number: 48, file: underLoad + "turn-1-on-shared-machines", nodes: 400, epochs: 2, turn: 1, epoch: 110 * time.Second, seeds: 8, shows: answersUnder(0.97)},
-		{number: 1701, file: open + "close-election", epoch: rigEpoch, seeds: 80, shows: answersUnder(0.85)},
+		{number: 44, file: open + "all-mix-on-a-slow-machine", epoch: 8 * time.Second, seeds: 12, shows: answersUnder(0.97)},
+		{number: 56, file: open + "mixers-on-slower-machines", seeds: 12, shows: answersUnder(0.97)},
+		{number: 1412, file: underLoad + "squeezed-hand-in", nodes: 400, epochs: 1, epoch: rigEpoch, seeds: 8, shows: answersUnder(0.97)},
 	}, (*testing.T).Errorf)
 }
 

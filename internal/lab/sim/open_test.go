@@ -41,7 +41,7 @@ var missingAnswers = []openBug{
 	{number: 46, file: open + "queued-lines", epoch: 48 * time.Second, seeds: 8, shows: answersUnder(0.97)},
 	{number: 54, file: open + "checker-paused-go-between", seeds: 4000, shows: finding(check.KindUnrecovered)},
 	{number: 50, file: open + "wave-restarts-behind-a-cut", epoch: 26 * time.Second, seeds: 8, shows: answersUnder(0.5)},
-	{number: 880, file: open + "one-machine-too-slow", epoch: rigEpoch, seeds: 16, shows: answersUnder(0.97)},
+	{number: 880, file: open + "one-machine-too-slow", epoch: rigEpoch, seeds: 80, shows: answersUnder(0.97)},
 	{number: 1240, file: open + "full-machines", epoch: rigEpoch, seeds: 8, shows: answersUnder(0.99)},
 	{number: 1240, file: open + "sick-machines", epoch: rigEpoch, seeds: 8, shows: answersUnder(0.99)},
 	{number: 2521, file: underLoad + "squeezed-hand-in", epoch: rigEpoch, seeds: 12, shows: losesTwoRunning},
