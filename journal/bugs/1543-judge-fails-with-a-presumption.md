@@ -20,3 +20,5 @@ With the sweep of [369](369-the-few-open-routers-fail.md), 503 scenarios of up t
 **Test.** `TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes`. It caps the probes that the router reports at 16: it sends 54 or more, and in one draw the measured fall did not explain those, so it was rightly out. That makes the test narrower, but it fails on all three seeds without the fix.
 
 `TestOpenASilenceIsDoubtedThoughAllOfItsJudgesCopiesAreLost` is expected to fail, for what is open. Withholding the verdict until an executor has acknowledged its copy is left to try.
+
+**The tests now crash the 40,** where they paused them. A pause of so many is a stall of the mesh, whose id is refused since [2642](2642-half-on-a-busy-core-are-left-out.md). With all copies lost, all three seeds still count 59 for 60.

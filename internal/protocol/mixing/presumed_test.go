@@ -10,7 +10,7 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-// So many routers pause that they explain another's silence. Its mixer tells it that it is out, and crashes before any candidate shows that.
+// So many routers crash that they explain another's silence. Its mixer tells it that it is out, and crashes before any candidate shows that.
 func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
 	t.Parallel()
 	if err := judgeCrashes(t, 0); err != nil {
@@ -32,20 +32,20 @@ func TestOpenASilenceIsDoubtedThoughAllOfItsJudgesCopiesAreLost(t *testing.T) {
 
 // judgeCrashes loses the copies of the router's record that go out within some time of the first.
 func judgeCrashes(t *testing.T, lostFor time.Duration) (wrong error) {
-	const routers, paused, pauseAt, pauseFor = 100, 40, end - epoch/2 + epoch/13, epoch/6 + epoch/60
+	const routers, crashed, crashAt, silentFor = 100, 40, end - epoch/2 + epoch/13, epoch/6 + epoch/60
 	// The fall explains so many probes in vain. All that the router sends could prove it to be out.
 	const explainedProbes = 16
 	for seed := range uint64(3) {
 		w := newWorld(setting{Seed: seed, Routers: routers, Turn: 2, Latency: 20 * time.Millisecond})
-		w.runUntil(pauseAt)
-		silent := w.routers[paused+slices.IndexFunc(w.routers[paused:], func(r *router) bool { return r.mixer() == nil })]
-		for _, r := range w.routers[:paused] {
-			r.pause(pauseFor)
+		w.runUntil(crashAt)
+		silent := w.routers[crashed+slices.IndexFunc(w.routers[crashed:], func(r *router) bool { return r.mixer() == nil })]
+		for _, r := range w.routers[:crashed] {
+			r.kill()
 		}
 		var judge *router
 		copiedAt := never
 		w.meddle = func(p packet) []time.Duration {
-			if (p.from == silent || p.to == silent) && w.now < pauseAt+pauseFor {
+			if (p.from == silent || p.to == silent) && w.now < crashAt+silentFor {
 				return nil
 			}
 			if m, ok := wire.Decode(p.payload).(*wire.HandIn); ok && p.from == silent {
@@ -63,7 +63,7 @@ func judgeCrashes(t *testing.T, lostFor time.Duration) (wrong error) {
 			}
 			return []time.Duration{0}
 		}
-		if wrong = errors.Join(wrong, w.undercount(t, routers-paused)); judge == nil {
+		if wrong = errors.Join(wrong, w.undercount(t, routers-crashed)); judge == nil {
 			t.Errorf("seed %d: nobody found the router out", seed)
 		}
 	}
