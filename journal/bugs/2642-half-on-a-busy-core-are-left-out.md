@@ -16,6 +16,15 @@ Where many have stalled, late records are taken, and a mixer that finds one of t
 | `fdfe50d1` | 12, down to an exact 12 | 2 |
 | The fix | 0 | 10 |
 
+Later runs shared their cores with simulations too, so stalls may have passed E/4, which must put a router out. Their low ids were not traced.
+
+| Low and refused ids | The fix | For comparison |
+| --- | --- | --- |
+| 7 of 24 on the busy core, 24 ids | 0 and 6 | |
+| 12 of 24 and a crash, 24 ids | 0 and 17 | |
+| The same, 26 ids | 1, an exact 17, and 14 | `fdfe50d1`: 5 and 10 |
+| Half of the routers are `b1624841`, 24 ids | 1 and 13 | All of them: 3 and 14 |
+
 **What failed.** Collecting only the senders of hand-ins was enough where all mix. With 12 mixers for 48 routers it left 15 ids of 72 low.
 
 **Cost.** The low answers have become refusals, since a router that slept through a slot can seldom show that no long cut lay around it. With stalls of up to E/5 at a third or a half of the routers, about one id in seven is answered. `sick-machines`, in which about a fifth stall in each epoch, answers 37% for 73% (three seeds from 70000).
