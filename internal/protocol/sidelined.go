@@ -1,6 +1,10 @@
 package protocol
 
-import "tidepool.example/tidepool/internal/protocol/wire"
+import (
+	"slices"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
 
 // While a router searches for its last path to the mesh, it asks in vain and may follow another winner, as it would in a cut.
 // So one that has lately been in trouble looks for an outlet in each pass, whose links tell their mixers not to take the missing for gone.
@@ -8,7 +12,14 @@ import "tidepool.example/tidepool/internal/protocol/wire"
 // After sidelinedPasses the search is in no history, and a router that still reaches few is counted or doubted like any other.
 const sidelinedPasses = 4
 
+// stepOutlets takes the first look while the mixers meet. The outlet may fail E/30 after the end, and those behind it must be counted all the same.
 func (n *Node) stepOutlets(p *pass) {
+	if p.begun {
+		p.outlets.Begin()
+		defer n.callOutlets(p)
+	} else if p.outlets.Looked() || !n.env.Reached(n.env.Schedule.Meeting(p.epoch)) {
+		return
+	}
 	if p.outlets.Done() || n.env.Mesh() >= n.env.Schedule.Closing(p.epoch) || n.env.Congested() || n.env.Rationed() || n.presence.Queued() {
 		return
 	}
@@ -30,13 +41,17 @@ func (n *Node) mayBeSidelined(e EpochID) bool {
 
 func (n *Node) useOutlet(p *pass, outlet wire.Peer) {
 	n.presence.KeepInstead(outlet.ID)
-	if n.overlay.sidelined = max(n.overlay.sidelined, 1); n.overlay.sidelined > sidelinedPasses {
-		return
+	if n.overlay.sidelined = max(n.overlay.sidelined, 1); n.overlay.sidelined <= sidelinedPasses {
+		p.circles.outlets = append(p.circles.outlets, outlet.Addr)
 	}
-	for range relayCopies {
+}
+
+func (n *Node) callOutlets(p *pass) {
+	for _, outlet := range slices.Repeat(p.circles.outlets, relayCopies) {
 		n.env.GrantMore(1)
-		n.env.Send(outlet.Addr, n.presence.Call(p.epoch, 0, wire.Sidelined).On(wire.ToRouter))
+		n.env.Send(outlet, n.presence.Call(p.epoch, 0, wire.Sidelined).On(wire.ToRouter))
 	}
+	p.circles.outlets = nil
 }
 
 // speakForSidelined goes by way of the links, since the outlet's own mixer may be one of the sidelined.

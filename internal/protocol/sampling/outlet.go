@@ -32,6 +32,7 @@ type Outlets struct {
 	look
 	looks int
 	dueAt time.Duration
+	begun bool
 }
 
 // look is one sweep and its trial.
@@ -64,6 +65,17 @@ func AsksForLinks(m *wire.Probe) bool { return m.Want == leadingLinks }
 // UnderWay reports whether the search has begun, and is not over.
 func (o *Outlets) UnderWay() bool { return o.dueAt != 0 && !o.Done() }
 
+// Looked reports whether a look is over.
+func (o *Outlets) Looked() bool { return o.looks > 0 }
+
+// Begin says that the pass has begun. A search that was given up before then starts again, since more paths may have failed.
+func (o *Outlets) Begin() {
+	if !o.begun && o.Done() {
+		*o = Outlets{}
+	}
+	o.begun = true
+}
+
 // Done reports whether it is over.
 func (o *Outlets) Done() bool { return o.looks == outletLooks }
 
@@ -73,7 +85,7 @@ func (o *Outlets) Step(s *Sampler) (found []wire.Peer) {
 		return nil
 	}
 	if o.reachesMany(s) {
-		*o = Outlets{looks: outletLooks}
+		o.look, o.looks = look{}, outletLooks
 		return nil
 	}
 	if o.rounds == 0 && o.sweep(s) {
@@ -85,7 +97,7 @@ func (o *Outlets) Step(s *Sampler) (found []wire.Peer) {
 		return nil
 	}
 	if len(tried) > max(fewOutlets, s.Count()/outletShare) {
-		*o = Outlets{looks: outletLooks}
+		o.look, o.looks = look{}, outletLooks
 		return nil
 	}
 	for _, n := range tried {
