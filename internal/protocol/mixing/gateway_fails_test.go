@@ -2,19 +2,21 @@ package mixing_test
 
 import (
 	"fmt"
+	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
-// wideGateway is a site of the last routers. The first of them keeps paths to so many of the rest that it is no bridge.
+// wideGateway is a site of the last routers. The first of them keeps paths to many of the rest.
 type wideGateway struct{ rest, site, reached int }
 
-// crashesAfter fails the other paths some time before the next epoch's end. The gateway crashes so many ids later, just too late for a blur.
-func (g wideGateway) crashesAfter(seed uint64, beforeTheEnd time.Duration, ids meshtime.EpochID) error {
+// crashesAfter fails the other paths 3E/8 before the next epoch's end. The gateway crashes after that or a later end, just too late for a blur and before any canvass.
+func (g wideGateway) crashesAfter(seed uint64, ids meshtime.EpochID) error {
 	w := newWorld(setting{Seed: seed, Routers: g.rest + g.site, Turn: 2, Latency: 150 * time.Millisecond})
-	w.runUntil(end + epoch/2 - beforeTheEnd)
+	w.runUntil(end + epoch/8)
 	w.meddle = func(k packet) []time.Duration {
 		inner, outer := min(k.from.index, k.to.index), max(k.from.index, k.to.index)
 		if inner < g.rest && (outer > g.rest || outer == g.rest && inner < g.rest-g.reached) {
@@ -31,4 +33,42 @@ func (g wideGateway) crashesAfter(seed uint64, beforeTheEnd time.Duration, ids m
 		}
 	}
 	return nil
+}
+
+// omission plays up to the first wrong seed.
+func (g wideGateway) omission(t *testing.T, seeds uint64, ids meshtime.EpochID) (failure error) {
+	t.Helper()
+	testenv.Long(t)
+	for seed := uint64(0); seed < seeds && failure == nil; seed++ {
+		failure = g.crashesAfter(seed, ids)
+	}
+	return failure
+}
+
+var smallSite, largeSite = wideGateway{rest: 49, site: 11, reached: 25}, wideGateway{rest: 60, site: 40, reached: 30}
+
+func TestASmallSiteWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	if err := smallSite.omission(t, 12, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALargeSiteWhoseGatewayFailsInALaterPassIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	if err := largeSite.omission(t, 4, 4); err != nil {
+		t.Error(err)
+	}
+}
+
+// Its routers still reach so many that they look for no gateway, until a canvass has shown two circles.
+func TestOpenALargeSiteWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, 732, largeSite.omission(t, 40, 1))
+}
+
+// The site was in the circle of the last pass, which was refused like the eight before it.
+func TestOpenALargeSiteWhoseGatewayFailsLongAfterTheLastAnswerIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, 1723, largeSite.omission(t, 40, 11))
 }
