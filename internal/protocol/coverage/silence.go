@@ -26,6 +26,11 @@ func (a Asks) Weight() int { return a.Sent - (1+asksPerReply)*a.Replied }
 // Lacking is how many more would make them proof among so many routers, if those were aimed and in vain.
 func (a Asks) Lacking(routers int) int { return max(ProofAmong(routers)-min(a.Weight(), a.Aimed), 0) }
 
+// OfShare is what they prove if only some of those to whom they went could have answered.
+func (a Asks) OfShare(some, of int) Asks {
+	return Asks{a.Sent * some / of, a.Aimed * some / of, a.Replied}
+}
+
 func (a Asks) plus(b Asks) Asks {
 	return Asks{a.Sent + b.Sent, a.Aimed + b.Aimed, a.Replied + b.Replied}
 }

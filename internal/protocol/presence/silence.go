@@ -15,12 +15,27 @@ const insistParts, firstPart, lastPart, mostAtOnce = 80, 54, 77, 4
 // Most first replies come within the firstReply-th part of an epoch.
 const firstReply = 60
 
+// Until the first, a process asks enough for a proof if one in upOneIn of its seeds or contacts is up. With fewer it is in doubt.
+const upOneIn = 3
+
 // A slot's proof rests on no more than proofSlots before it, which are still kept when the last pass that needs it ends.
 const proofSlots = keptSlots - wire.HistorySlots - meshtime.SlotsPerPass
 
 // provenSilent reports whether no line outside a blur would have shown the silence around a slot.
 func (p *Presence) provenSilent(slot meshtime.Slot) bool {
-	return !p.metBy(slot) && p.evidenceOf(slot).asked >= searchAsks || p.asksLacking(slot) == 0
+	switch s := &p.spell; {
+	case p.metBy(slot):
+	case s.firstAnswered > 0:
+		return p.silenceAround(slot).OfShare(s.firstAnswered, s.firstAsked).Lacking(p.routersIn(slot)) == 0
+	case p.evidenceOf(slot).asked >= searchAsks: // it knew of nobody who was up
+		return true
+	}
+	return p.asksLacking(slot) == 0
+}
+
+// FirstAsked takes the number of seeds or contacts that were asked before the first reply, and how many of those have turned out to be up.
+func (p *Presence) FirstAsked(all, answered int) {
+	p.spell.firstAsked, p.spell.firstAnswered = all, answered
 }
 
 // metBy reports whether the node's first reply came before a slot.
@@ -30,6 +45,10 @@ func (p *Presence) metBy(slot meshtime.Slot) bool {
 
 // asksLacking is how many more the slots without company around one need for a proof.
 func (p *Presence) asksLacking(slot meshtime.Slot) int {
+	return p.silenceAround(slot).Lacking(p.routersIn(slot))
+}
+
+func (p *Presence) silenceAround(slot meshtime.Slot) coverage.Asks {
 	first := slot
 	for first > max(slot-proofSlots, p.slot-keptSlots+1) && p.Shared(first-1) == 0 {
 		first--
@@ -43,7 +62,7 @@ func (p *Presence) asksLacking(slot meshtime.Slot) int {
 		}
 		spans = append(spans, coverage.Asks{Sent: sent, Aimed: int(v.aimed), Replied: int(v.replied)})
 	}
-	return coverage.Silence(spans, int(slot-first)).Lacking(p.routersIn(slot))
+	return coverage.Silence(spans, int(slot-first))
 }
 
 // routersIn keeps a proof from lapsing because the side has grown since.
@@ -69,6 +88,9 @@ func (p *Presence) Insist(probe func()) {
 		return
 	}
 	part, lacking := min(int(time.Duration(e.Mesh()-start)/length), lastPart), p.asksLacking(p.slot)
+	if p.spell.metAt == 0 {
+		lacking = p.silenceAround(p.slot).OfShare(1, min(max(p.spell.firstAsked, 1), upOneIn)).Lacking(e.Routers)
+	}
 	if lacking == 0 {
 		return
 	}

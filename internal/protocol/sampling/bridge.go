@@ -67,7 +67,9 @@ type trial struct {
 
 func (t *trial) bridge() bool { return t.silences >= bridgeSilences || t.beyond.proven() }
 
-func (t *trial) over() bool { return t.crossed && t.silences < fewSilences && len(t.beyond) == 0 && t.owed == 0 }
+func (t *trial) over() bool {
+	return t.crossed && t.silences < fewSilences && len(t.beyond) == 0 && t.owed == 0
+}
 
 // noteSilences ends the wait for the named links.
 func (t *trial) noteSilences() {

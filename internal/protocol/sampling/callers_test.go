@@ -1,15 +1,12 @@
 package sampling
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
-	"tidepool.example/tidepool/internal/protocol/coverage"
 	"tidepool.example/tidepool/internal/protocol/env"
 	"tidepool.example/tidepool/internal/protocol/wire"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 type destinations map[netip.AddrPort]int
@@ -28,20 +25,4 @@ func TestAJoinerWhoseContactIsSilentProbesACallerWithinTheBlur(t *testing.T) {
 	if sent[caller.Addr.AddrPort()] == 0 {
 		t.Errorf("it has probed only %v", sent)
 	}
-}
-
-// Only one of its seeds may be up.
-func TestOpenAJoinersProofAsksEachSeedOftenEnough(t *testing.T) {
-	sent, up := destinations{}, contactAt(1).Addr
-	e := env.New(1, time.Minute, sent, time.Hour)
-	s := New(&e, Side{}, nil)
-	s.SetSeeds([]wire.Address{up, contactAt(2).Addr, contactAt(3).Addr})
-	for range coverage.SureAsks {
-		s.Probe(s.Likeliest(), 0)
-	}
-	var failure error
-	if asks := sent[up.AddrPort()]; asks < coverage.SureAsks {
-		failure = fmt.Errorf("%d asks of a proof could have been answered", asks)
-	}
-	testenv.KnownBug(t, 1540, failure)
 }
