@@ -234,6 +234,12 @@ func (b *Bridges) OnProbe(s *Sampler, from wire.Peer, m *wire.Probe) {
 	}
 }
 
+// LeadsToFew reports whether a link is a bridge with only a few at its far end.
+func (b *Bridges) LeadsToFew(link wire.NodeID) bool {
+	i := b.find(link)
+	return i >= 0 && b.trials[i].few
+}
+
 // shares reports whether the last canvass showed both ends one circle, and nobody outside it.
 func (b *Bridges) shares(far wire.Circle) bool {
 	return far == b.Circle && far != 0 && far != wire.Strays
