@@ -14,7 +14,7 @@ import (
 func TestOpenRunningRoutersAreCounted(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	for bug, play := range map[int]func(seed uint64) error{3: poorBeforeTheEpoch, 13: nearlyAllLost, 920: oneOfManyHeldUp, 2302: repliesTakeTwoEpochs} {
+	for bug, play := range map[int]func(seed uint64) error{3: poorBeforeTheEpoch, 13: nearlyAllLost(3), 69: nearlyAllLost(2), 920: oneOfManyHeldUp, 2302: repliesTakeTwoEpochs} {
 		t.Run(fmt.Sprint(bug), func(t *testing.T) {
 			t.Parallel()
 			var failure error
@@ -40,11 +40,13 @@ func poorBeforeTheEpoch(seed uint64) error {
 	return w.wrongCount()
 }
 
-func nearlyAllLost(seed uint64) error {
-	w := newWorld(setting{Seed: seed, Routers: 3, Latency: 20 * time.Millisecond, Loss: 0.995})
-	w.later = 6
-	w.runUntil(end + epoch*7/2)
-	return w.wrongCount()
+func nearlyAllLost(routers int) func(seed uint64) error {
+	return func(seed uint64) error {
+		w := newWorld(setting{Seed: seed, Routers: routers, Latency: 20 * time.Millisecond, Loss: 0.995})
+		w.later = 6
+		w.runUntil(end + epoch*7/2)
+		return w.wrongCount()
+	}
 }
 
 // oneOfManyHeldUp has one router stall through the hand-in, while the rest run.

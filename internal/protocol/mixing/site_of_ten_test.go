@@ -1,7 +1,6 @@
 package mixing_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -51,9 +50,8 @@ func refusalBesideASite(w *world) error {
 	w.runUntil(end)
 	w.meddle = leavePaths(besideTheSite, atTheSite)
 	for id := trialEpoch + 3; id <= trialEpoch+ids; id++ {
-		w.runUntil(time.Duration(id+1-firstEpoch) * epoch / 2)
-		if r, _, _ := w.routers[0].node.ResultFor(w.now, id); r == nil {
-			return fmt.Errorf("id %d is refused", id-trialEpoch)
+		if err := w.refuses(id); err != nil {
+			return err
 		}
 	}
 	return nil
