@@ -9,7 +9,8 @@ import (
 
 // Amid loss those may be the only routers that it is ever told of.
 func TestAJoinerKeepsTheAddressesOfTheMixersThatItIsToldOf(t *testing.T) {
-	n, seed := newUnheard(t, Saved{}), numberedPeer(0)
+	seed := numberedPeer(0)
+	n := newUnheard(t, Saved{Outsider: true, Contacts: []Contact{{Addr: seed.Addr.AddrPort()}}})
 	n.onWelcome(seed, &wire.Welcome{
 		Nonce: n.sampler.Probe(seed.Addr, 0), Questions: n.revisions.Questions(n.coming().epoch),
 		Mesh: time.Duration(n.env.Mesh()).Milliseconds(), Joined: true, Memory: Memory{Epoch: 1, Count: 48},

@@ -20,7 +20,7 @@ func TestOpenRoutersThatLackEachOthersAddressesAreAllCounted(t *testing.T) {
 			w, called := unstarted(setting{Routers: old + 1 + young, Latency: 20 * time.Millisecond}), map[*router]bool{}
 			hidden := w.routers[old]
 			w.meddle = func(p packet) []time.Duration {
-				if called[p.to] = called[p.to] || p.from == hidden; p.to == hidden && !called[p.from] {
+				if called[p.to] = called[p.to] || p.from == hidden; p.to == hidden && (!called[p.from] || w.now < hidden.wakeAt) {
 					return nil
 				}
 				return []time.Duration{0}
