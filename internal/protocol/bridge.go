@@ -20,11 +20,7 @@ func (n *Node) reviewBridges() {
 	if slot := n.presence.Slot(); slot%meshtime.SlotsPerPass == meshtime.SlotsPerPass/2 {
 		p := &n.passes[(slot.Coming()+1)%2]
 		p.circles.note(p.circle())
-		if b.Circle = cmp.Or(p.circles.only, b.Circle); p.circles.parted && n.onceReachedMany() && !n.presence.Queued() {
-			for link := range n.presence.Alive {
-				b.TryFully(&n.sampler, link)
-			}
-		}
+		b.Circle = cmp.Or(p.circles.only, b.Circle)
 	}
 	b.Heard.BeginSlot(&n.sampler, hemmed, n.presence.ChangedWinner())
 	if b.BeginSlot(&n.sampler, n.presence.Linked); !hemmed {
@@ -32,14 +28,6 @@ func (n *Node) reviewBridges() {
 	}
 	for link := range n.presence.Alive {
 		b.Try(link)
-	}
-}
-
-// noteParting looks for two circles under the router's own basis. A gateway then lies near, though the router may not have noticed how few it reaches.
-func (n *Node) noteParting(p *pass, m *wire.Canvass) {
-	if c := &p.circles; m.Circle.Mixes() && n.presence.Call(p.epoch, p.client.Basis(), 0).Agrees(&m.Head) {
-		c.first = cmp.Or(c.first, p.circle(), m.Circle)
-		c.parted = c.parted || m.Circle != c.first
 	}
 }
 
@@ -85,7 +73,11 @@ func (n *Node) speakForGroup(p *pass) {
 	if c.calls == onwardRounds {
 		return
 	}
-	if group, ok := n.overlay.bridges.Group(&n.sampler); ok && n.env.Every(&c.callAt, onwardHops*n.env.Hop()) {
+	group, ok := n.overlay.bridges.Group(&n.sampler)
+	if recalled, parted := n.partedGroup(p); parted && (!ok || group.Counted()) {
+		group, ok = recalled, true
+	}
+	if ok && n.env.Every(&c.callAt, onwardHops*n.env.Hop()) {
 		c.calls++
 		call := n.presence.Call(p.epoch, 0, group)
 		if n.presence.Canvass(call); p.mixer != nil {

@@ -54,21 +54,16 @@ func TestASmallSiteWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
 	}
 }
 
+// All passes since the paths failed have been refused, and in some the gateway has mixed with both groups.
 func TestALargeSiteWhoseGatewayFailsInALaterPassIsNotLeftOut(t *testing.T) {
 	t.Parallel()
-	if err := largeSite.omission(t, 4, 4); err != nil {
+	if err := largeSite.omission(t, 2, 11); err != nil {
 		t.Error(err)
 	}
 }
 
-// Its routers still reach so many that they look for no gateway, until a canvass has shown two circles.
+// Its routers still reach so many that they look for no gateway, and no canvass has shown two circles yet.
 func TestOpenALargeSiteWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	testenv.KnownBug(t, 732, largeSite.omission(t, 40, 1))
-}
-
-// The site was in the circle of the last pass, which was refused like the eight before it.
-func TestOpenALargeSiteWhoseGatewayFailsLongAfterTheLastAnswerIsNotLeftOut(t *testing.T) {
-	t.Parallel()
-	testenv.KnownBug(t, 1723, largeSite.omission(t, 40, 11))
 }

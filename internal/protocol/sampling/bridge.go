@@ -48,14 +48,11 @@ type Bridges struct {
 type trial struct {
 	wire.Peer
 	// named are the peer's links that have not answered since it was last asked.
-	named  []wire.Address
-	beyond beyond
+	named []wire.Address
 	// nonce is that of the last ask, until it is answered.
 	nonce uint64
 	// asks are left in this slot, and unheard counts the slots since its last reply. After each of hasty replies it is asked again at once.
 	asks, unheard, hasty, silences uint8
-	// owed replies must still come before it is over.
-	owed uint8
 	// crossed is set once one of its links has answered, and missed once one has not.
 	crossed, missed bool
 	// few is set while the peer says that only a few are at its end.
@@ -65,11 +62,9 @@ type trial struct {
 	circle  wire.Circle
 }
 
-func (t *trial) bridge() bool { return t.silences >= bridgeSilences || t.beyond.proven() }
+func (t *trial) bridge() bool { return t.silences >= bridgeSilences }
 
-func (t *trial) over() bool {
-	return t.crossed && t.silences < fewSilences && len(t.beyond) == 0 && t.owed == 0
-}
+func (t *trial) over() bool { return t.crossed && t.silences < fewSilences }
 
 // noteSilences ends the wait for the named links.
 func (t *trial) noteSilences() {
@@ -100,13 +95,6 @@ func (b *Bridges) Retry(s *Sampler, peer wire.Peer) bool {
 		b.trials[i].asks, b.trials[i].hasty, b.dueAt = trialAsks, hastyRounds, 0
 	}
 	return true
-}
-
-// TryFully is Retry for a link that may be a gateway, most of whose own links answer. It is asked until it has named them all, most likely.
-func (b *Bridges) TryFully(s *Sampler, peer wire.Peer) {
-	if b.Retry(s, peer) && b.find(peer.ID) >= 0 {
-		b.trials[b.find(peer.ID)].owed = hastyRounds
-	}
 }
 
 // TryNow is Retry for a peer that has had no trial.
@@ -174,7 +162,6 @@ func (b *Bridges) ask(s *Sampler, t *trial) {
 	}
 	if t.nonce != 0 {
 		t.silences -= min(t.silences, leadingLinks)
-		t.beyond.peerMissed()
 	}
 	e, ask := s.env, wire.Probe{Want: leadingLinks}
 	if t.asks--; t.bridge() {
@@ -194,7 +181,6 @@ func (b *Bridges) ask(s *Sampler, t *trial) {
 func (b *Bridges) OnWelcome(s *Sampler, from wire.Peer, m *wire.Welcome) (keep bool) {
 	for i := range b.trials {
 		t := &b.trials[i]
-		t.beyond.answered(from.Addr)
 		if at := slices.Index(t.named, from.Addr); at >= 0 {
 			t.named, t.silences, t.crossed = slices.Delete(t.named, at, at+1), t.silences/2, true
 		}
@@ -204,10 +190,10 @@ func (b *Bridges) OnWelcome(s *Sampler, from wire.Peer, m *wire.Welcome) (keep b
 		if t.named, t.nonce, t.asks, t.unheard, m.Contacts = linksIn(m), 0, 0, 0, nil; t.hasty > 0 {
 			t.asks, t.hasty = trialAsks, t.hasty-1
 		}
-		if t.owed -= min(t.owed, 1); len(t.named) < leadingLinks { // no group is beyond it, and one link may be silent for reasons of its own
+		if len(t.named) < leadingLinks { // no group is beyond it, and one link may be silent for reasons of its own
 			t.named, t.silences, t.crossed = nil, t.silences/2, true
 		}
-		for _, link := range slices.Concat(t.named, t.beyond.note(s, t.named)) {
+		for _, link := range t.named {
 			s.sendAside(link, -1, wire.Probe{})
 		}
 		keep = t.silences >= leadingLinks
@@ -232,12 +218,6 @@ func (b *Bridges) OnProbe(s *Sampler, from wire.Peer, m *wire.Probe) {
 			t.claimed, t.few = true, m.Few
 		}
 	}
-}
-
-// LeadsToFew reports whether a link is a bridge with only a few at its far end.
-func (b *Bridges) LeadsToFew(link wire.NodeID) bool {
-	i := b.find(link)
-	return i >= 0 && b.trials[i].few
 }
 
 // shares reports whether the last canvass showed both ends one circle, and nobody outside it.

@@ -17,8 +17,14 @@ const Sidelined Circle = 6
 // GroupOf stands for routers that depend on a bridge. Their number is rounded down to a power of two. It holds for any basis too.
 func GroupOf(routers int) Circle { return Sidelined + 2*Circle(bits.Len(uint(routers))) }
 
-// countedMark is above any GroupOf.
-const countedMark Circle = 128
+// These marks are above any GroupOf.
+const countedMark, recalledMark Circle = 128, 256
+
+// AsRecalled marks a group that has lately been a circle of its own.
+func (c Circle) AsRecalled() Circle { return c | recalledMark }
+
+// Recalled reports whether a group has that mark.
+func (c Circle) Recalled() bool { return c&recalledMark != 0 }
 
 // AsCounted marks a group that was in the last pass.
 func (c Circle) AsCounted() Circle { return c | countedMark }
@@ -28,7 +34,7 @@ func (c Circle) Counted() bool { return c&countedMark != 0 }
 
 // Routers is the size of a group, or 0 for any other Circle.
 func (c Circle) Routers() int {
-	if c &^= countedMark; c&1 != 0 || c <= Sidelined || c > GroupOf(1<<30) {
+	if c &^= countedMark | recalledMark; c&1 != 0 || c <= Sidelined || c > GroupOf(1<<30) {
 		return 0
 	}
 	return 1 << ((c-Sidelined)/2 - 1)
@@ -63,9 +69,11 @@ type Canvass struct {
 	Sparing bool
 	// Mixed is the roster of the mixer that began it.
 	Mixed Roster `wire:"added"`
+	// Size is the GroupOf the routers that the circle seems to have.
+	Size Circle `wire:"bits=7"`
 }
 
 // On is the canvass for another leg.
 func (m *Canvass) On(leg Leg) *Canvass {
-	return &Canvass{Head: m.Head, Circle: m.Circle, Leg: leg, Sparing: m.Sparing, Mixed: m.Mixed}
+	return &Canvass{Head: m.Head, Circle: m.Circle, Leg: leg, Sparing: m.Sparing, Mixed: m.Mixed, Size: m.Size}
 }

@@ -68,6 +68,7 @@ func examples() []Message {
 		&Receipt{Epoch: 0x8700, Held: true, Lagging: 0b1100},
 		&Receipt{Epoch: 0x8700, Held: true, Member: 3},
 		&Receipt{Epoch: 0x8700, Held: true, Apart: true, Circle: 5},
+		&Canvass{Head: head, Circle: 5, Size: GroupOf(40)},
 		&Probe{Nonce: 77, Poll: PollLeapt, Met: 30},
 		&Doubt{Epoch: 0x8700, Relayed: true, Revision: 7, Record: record},
 		&Doubt{Epoch: 0x8700, Relayed: true, Ask: true, From: v4, Revision: 7, Record: record},
