@@ -85,3 +85,9 @@ func TestASideThatMetAnotherTimeDuringAnEpochIsOutOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARouterThatFollowsAPeerWhoGivesNoMomentDoubtsThatEpochToo(t *testing.T) {
+	if doubts, _ := leapAfter(t, 2, &wire.Probe{Poll: wire.PollLeapt}); !doubts {
+		t.Error("it takes itself for cut off when the epoch began")
+	}
+}
