@@ -87,7 +87,9 @@ func TestASideThatMetAnotherTimeDuringAnEpochIsOutOfIt(t *testing.T) {
 }
 
 func TestARouterThatFollowsAPeerWhoGivesNoMomentDoubtsThatEpochToo(t *testing.T) {
-	if doubts, _ := leapAfter(t, 2, &wire.Probe{Poll: wire.PollLeapt}); !doubts {
+	_, told := leapAfter(t, 20, nil)
+	told.Met = 0
+	if doubts, _ := leapAfter(t, 2, told); !doubts {
 		t.Error("it takes itself for cut off when the epoch began")
 	}
 }
