@@ -26,3 +26,11 @@ It was also the one wrong scenario of 3,522 with dates from seed 1500005000000, 
 A router that never heard of the others is a side of its own.
 
 A joiner now also keeps the news and hints that it used to drop. [2306](2306-a-joiner-drops-the-last-address.md) has that, and the test of what is left.
+
+## The limit
+
+A router R behind NAT is away. Others join, and all that R knew fail before it is back. R could dial the new ones, but nobody is left to name them, and they cannot call R.
+In a second history nobody joined, and R is the last survivor, which must answer for itself. R gets no packet in either. In a third R never comes back, and the new ones get the same packets as in the first.
+So no protocol gives one count in the first without refusing for ever in the other two. Passing addresses on sooner cannot help a router that is away, and for one that is there the failures need only come within one packet's time.
+
+`TestOpenRoutersThatLackEachOthersAddressesAreAllCounted` in `mixing` is expected to fail, with a restart and with a pause.

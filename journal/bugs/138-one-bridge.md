@@ -27,3 +27,5 @@ Those two are [bug 240](240-bridge-without-a-link.md).
 
 **Cost.** Epochs in which the bridge does not mix are refused: the script's five meshes answered 81 of 110 ids, each with 17. In the simulator, 17 routers that all mix answer 97%, and 41 only 36% of a run that is bridged for two thirds of its length.
 A result is 4 bytes longer. A calm pass sends nothing more. The real day is in [the canvass](../canvass.md#cost).
+
+**Expected failure** for the refusals: `TestOpenGroupsThatMeetThroughOneRouterAreAnswered/138` in `mixing`. [1641](1641-site-of-ten-silences-a-thousand.md) has an attempt.

@@ -17,3 +17,5 @@ With only that change, the seed has no wrong answer at `bbc1cd31`. It still fail
 **Tests.** `TestARouterBehindNATKnowsOnlyTheAddressesThatItWasSent` in `sim`. `TestEachRoutersBookHasAllOfItsContacts` makes sure that no address which a router really has is left out.
 
 Router 48's own missing answer is that of a joiner amid loss, which refuses by design. [2306](2306-a-joiner-drops-the-last-address.md) has the addresses that joiners used to drop.
+
+What is left is [the limit of bug 12](012-only-dead-contacts.md#the-limit), whose expected failure also plays this case.

@@ -19,3 +19,5 @@ Ten routers reach each other, and keep a few paths to the other 990. Nothing is 
 
 **Since then** bridges are found at any size. With ten paths, 12 seeds from 49300 served a count for 34 of the first five ids' 60, but for only 7 of the last two's 24. The fix of [1640](1640-record-left-with-a-small-site.md) came after that, and can only lower it.
 Doubts alone would not do: the rest must also know that all of the site's have crossed, so a canvass would have to name its routers.
+
+**Tried.** A router that has heard of two circles and reaches few [takes no turns](../patches/parted-routers-take-no-turns.patch), so that its records are carried or doubted. In two seeds from 49301, the count was served for 8 ids of 20, for 4. No mean was served with it or without: the doubts of routers without a family are not listed, and widen the bound too far.

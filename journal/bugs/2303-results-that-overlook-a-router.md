@@ -1,6 +1,6 @@
 # 2303: results that neither count nor doubt a connected router
 
-Status: one cause is fixed. The real day at 100,000 and `full-machines` were not played again.
+Status: fixed, as far as any run shows it. Each overlooked router that was found again has been traced. The real day at 100,000 was not played again.
 
 **Found by** the simulator's list of [overlooked routers](../overlooked.md).
 
@@ -22,3 +22,6 @@ All were on earlier protocols. Played again on 200 seeds from 5500000 each, the 
 **Cost.** About three bytes in each swap. Where most are behind NAT, a fall voids more silences, so more blackouts are doubted then.
 
 **Tests.** `TestAJudgeWithOpenLinksKnowsThatFewCanBeDialed` in `mixing`. Any run that overlooks a router [now fails](2325-overlooked-routers-fail-no-run.md).
+
+**Played again** with no overlooked router: 20 seeds of `full-machines`, 188 scenarios of homes from 8000000500000, 200 seeds of the real day at 100 routers, and 150 of `swarm:8000000022143`.
+One of 100 seeds of `swarm:3401794` overlooked a joiner, which is [2721](2721-a-joiner-drops-the-mixers-it-met.md).

@@ -1,6 +1,6 @@
 # 2304: single wrong simulations that nobody traced
 
-Status: open. Played again; two scenarios and the question are still wrong now and then.
+Status: traced. The question's convictions were the grader's fault, which is fixed, and the scenario's was [2721](2721-a-joiner-drops-the-mixers-it-met.md).
 
 **Found by** models running the swarm, on earlier protocols.
 
@@ -24,6 +24,17 @@ Each was played again on 200 seeds from 5500000, before the mends of [2306](2306
 | `swarm:8000000022143` | 3, each leaving out joiners behind gateways, which is 2306 |
 | The question, in 60 seeds | 1: an exact 57 for a group of 58. It could not be replayed ([2520](2520-runs-with-questions-do-not-repeat.md)) |
 
-The question's grader holds an answer to exactly the records that the mixers say they held. The grader of standing answers also lets a blurred router be missing, as when its record comes after the seal. So that conviction may be the grader's fault.
+## The traces
 
-**Test.** None.
+The question's grader holds an answer to exactly the records that the mixers say they held. Two of 200 seeds were convicted at `fdfe50d1`, and in both the standing count differed from that list too.
+
+| Seed | Served, and listed | Why |
+| --- | --- | --- |
+| 21 | 57, and 56 | A mixer was in the seal by its executors' consents, but never learnt that, so nobody listed its records |
+| 50 | 5, and 6 | A record in a blur reached a mixer eight seconds after the end, when the others had sealed, and was listed all the same |
+
+Executors now list the records of such a mixer, and a record that comes after the audit is listed only as covered. No packet changes, and both seeds are right.
+
+`swarm:3401794` had one wrong seed in 100 from 5500000, which is [2721](2721-a-joiner-drops-the-mixers-it-met.md). `swarm:8000000022143` had none in 150, before that fix.
+
+**Test.** `TestAnAuditorIsToldOfTheRecordsOfAMixerThatFailsOnceItHasPledged` in `mixing`. The late record has none but that replay.

@@ -1,6 +1,6 @@
 # 2306: a joiner counts only itself after most routers have left
 
-Status: two causes are fixed. It is open for a joiner that was never sent the address of a router that lasts, which gives a wrong count by the checker.
+Status: three causes are fixed, the last being [2721](2721-a-joiner-drops-the-mixers-it-met.md). What is left is a limit: a joiner that was never sent the address of a router that lasts, which the checker convicts.
 
 **Found by** the swarm, as `swarm:8000000022143`, and traced by a model.
 
@@ -28,6 +28,6 @@ Keeping hints in a mesh that has no count yet was tried and dropped. Many who mi
 
 In `swarm:2000022810104` the left-out joiners get one reply, which names only routers that crash 0.14 s later. No survivor has heard of them. Had they crashed too, each survivor would get the same packets, so no rule can tell the two histories apart.
 A longer first reply would not help there: the only routers that last are other joiners, none of which is yet known to be reachable.
-`swarm:8000000022143` still had 2 wrong seeds of 200 before the second fix. In each, all that one router exchanged packets with had gone. Whether those could have named a survivor was not established.
+`swarm:8000000022143` still had 2 wrong seeds of 200 before the second fix. In each, all that one router exchanged packets with had gone. Since then 150 seeds from 5500000 had none.
 
 **Tests.** `TestAnOrphanBelievesNoCountOfAnEpochThatEndedBeforeItFoundTheMesh` in `protocol` and `TestAJoinerKeepsEachAddressThatItIsTold` in `sampling`. `TestOpenJoinersThatOutliveTheMeshAreAllCounted` in `swarm` is expected to fail. None of this ran on real processes.

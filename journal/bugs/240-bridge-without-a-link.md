@@ -31,3 +31,5 @@ The rule that keeps a gateway never applied: it needs a contact that is known to
 **What it broke.** Full queues silence links too, and the scouts took `overload-passes` from 42% answered to 6%. They now rest after queues. The second search caused bug 440.
 
 **Cost.** 225 B/s for 217 on the real day with 3,000 routers at 40 s. A bridged mesh still answers only when the bridge mixes: 17% of that case's ids.
+
+**Expected failure** for the refusals: `TestOpenGroupsThatMeetThroughOneRouterAreAnswered/240` in `mixing`. [1641](1641-site-of-ten-silences-a-thousand.md) has an attempt.

@@ -1,6 +1,6 @@
 # 730: a large site with one path left is left out
 
-Status: mended at any size of mesh by [bridges](../bridges-on-links.md). Open for a site that has no bridge, since its gateway reaches many of the rest, if every canvass is lost. That has been seen only by construction.
+Status: mended by [bridges](../bridges-on-links.md), and for a gateway that reaches many by recalling its site. Open if every canvass over the last paths is lost in every pass, which has been seen only by construction. The first pass in which a site mixes apart is [732](732-one-way-site-amid-loss.md).
 
 **Found by** the model that mended [607](607-last-path-is-found-late.md), of which it is the rest.
 
@@ -61,3 +61,21 @@ A second reason was [1641](1641-site-of-ten-silences-a-thousand.md): a site of t
 **Now applied.** With soundings, `swarm:3` fails none of 12 seeds from 55000. On `load/winner-dies`, asking again and the trials add about 20 packets a router to the half epoch after a cut, 67 for 49. None of this has run on real processes.
 
 **Left.** The history of [1640](1640-record-left-with-a-small-site.md) is still wrong if every canvass on its last paths is lost. A gateway that reaches six of 49 is no bridge, since some links of each peer answer it. In a traced run of such a site, the test had to drop 52 copies of the canvass in one pass.
+
+## A gateway that reaches many
+
+Lost canvasses are not needed. On lines of 150 ms the first crosses about E/20 after the end, so a gateway that crashes at E/28 takes all of them with it, and its site must still be counted.
+
+| The gateway crashes in the 4th, 5th or 11th pass; sites of 40 beside 60 and 36 beside 100 | Wrong, of 30 | A region's cut among 200 answers |
+| --- | --- | --- |
+| Before | 15 | 81% |
+| A router calls strays in the pass after one with two circles | No better, on the first ten | Not played |
+| [A trial follows each of a peer's links](../patches/links-beyond-a-gateway.patch) until it answers | 1 | **33%** |
+| **Each canvass gives its circle's size, and a router that has heard of two names the smaller for eight passes** | 1 | 83% |
+
+The first failed because the groups are one circle whenever the gateway mixes. The second took links behind NAT for the far side of a gateway, and the majority then named itself as a group in every pass.
+The last rests on two circles that were really seen. A mixer heeds it only for a fall of between three quarters and four times that size, so that a few who strayed in a crash of many do not prolong it. From a half it refused two more ids in `TestASiteWithTwoPathsDoesNotSilenceAMeshThatHasLostFive`.
+
+**Cost.** A byte in each canvass. While two circles keep forming, a crash of about the smaller one's size is refused.
+
+**Test.** `TestALargeSiteWhoseGatewayFailsInALaterPassIsNotLeftOut`.

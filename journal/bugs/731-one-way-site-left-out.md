@@ -13,3 +13,5 @@ In the simulator, wrong runs on new seeds fell from 22 of 160 to 2. The finder's
 **Test.** `TestASiteThatStillHearsTheRestIsNotLeftOut` in `internal/protocol/mixing`, of whose 24 seeds 3 were wrong.
 
 **Cost.** Measured only together with [607](607-last-path-is-found-late.md). Such a mesh answers as few ids as before: 5% if the gateway reaches two of the core, and 36% if all.
+
+**Expected failure** for the refusals: `TestOpenGroupsThatMeetThroughOneRouterAreAnswered/731` in `mixing`. [1641](1641-site-of-ten-silences-a-thousand.md) has an attempt.

@@ -1,6 +1,6 @@
 # 732: amid loss, a site whose direct paths fail one way is left out
 
-Status: mended for the first pass of a site of 6 to 300 routers that is 2% of its side or more. Open for any other, for a site at the end of a chain, and for paths that fail four or five slots before the end, which once gave [9 wrong runs of 90](../choosing-among-mends.md#cost-or-redraw).
+Status: mended for paths that fail in an epoch's last three slots, at a site of 6 to 300 routers that is 2% of its side, and for earlier ones at a site of up to 32 in a mesh of up to 640. Open for the first pass in which any other site mixes apart, if its gateway fails before the canvass, and for any site if all canvasses are lost.
 
 **Found by** the model that mended [731](731-one-way-site-left-out.md), of which it is the rest: 4 of 60 runs at 10% loss, and 2 of 160 at 1%.
 
@@ -55,3 +55,14 @@ Serving is wrong in the second. Refusing costs the first an id, on top of those 
 A sign that somebody has lost most of its contacts would tell the two apart once a packet has crossed. It was not built: among 1,000 some line is always that poor.
 
 The same cost, for a building that drops briefly, is [2522](2522-a-late-drop-costs-an-id.md).
+
+**Sixth attempt: outlets are sought before the pass.** No canvass need be lost by chance. With paths that fail 3E/8 before the end, on lines of 150 ms, it is enough that the gateway crashes E/28 after it. The site's search for an outlet began with the pass, and ended a second too late.
+Its first look now begins as the mixers meet, and only the second waits for the pass.
+
+| Wrong first passes | Before | After |
+| --- | --- | --- |
+| 11 routers beside 49 | 5 of 30 | 0 of 30 |
+| 40 beside 60 | 3 of 10 | 4 of 10, and 2 with [a trial of each link](../patches/links-beyond-a-gateway.patch) |
+
+The 40 still reach so many that most never look for a gateway. Refusing every fall since the last pass would cover them. It was not built, since each outage would then cost the one id that promise 7 allows before any other trouble.
+`TestASmallSiteWhoseGatewayFailsInItsFirstPassIsNotLeftOut` has the first row, and `TestOpenALargeSiteWhoseGatewayFailsInItsFirstPassIsNotLeftOut` is expected to fail.
