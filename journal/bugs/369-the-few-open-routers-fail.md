@@ -73,6 +73,7 @@ The second kept the sounding's weight: in one of 12, a measured fall of 23% did 
 **Cost.** No packet in a run without a sounding that shows a cut. The 20 drops of a building lose 2 ids, as before. Large cuts were not measured.
 
 **Left, by reading.** A spell that the testimony does show keeps its weight, which takes the failed to be drawn by chance. A small fall that takes nearly all that one router can dial may not void it. Nor may any fall, if the pass's own asks in vain outweigh it. No run has shown either.
+[Giving every sounding the weight of one probe](../patches/any-fall-voids-a-sounding.patch) was tried. The 20 drops of a building then cost 11 ids for 9. It was not kept, since no test shows what it gains, and it mends neither a fall of under 5% nor the pass's own asks.
 
 **Test.** `TestARouterThatTakesACrashOfOthersForACutIsDoubted`. Without the fix, each of its three runs counts 59 of 60.
 

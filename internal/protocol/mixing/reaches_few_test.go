@@ -72,7 +72,7 @@ func (p packet) contacts() (named []*router) {
 	return named
 }
 
-// otherAddresses are those of a beat's news, and of any hint.
+// otherAddresses are those of a beat's news, of any hint, and of the mixers that a pass names.
 func (p packet) otherAddresses() (told []*router) {
 	var named []wire.Contact
 	switch m := wire.Decode(p.payload).(type) {
@@ -80,6 +80,10 @@ func (p packet) otherAddresses() (told []*router) {
 		named = append([]wire.Contact{{Addr: m.Hint.Addr}}, m.News...)
 	case *wire.Welcome:
 		named = []wire.Contact{{Addr: m.Hint.Addr}}
+	case wire.InPass:
+		for _, addr := range wire.MixersIn(m) {
+			named = append(named, wire.Contact{Addr: addr})
+		}
 	}
 	for _, c := range named {
 		if c.Addr.Valid() {
