@@ -38,3 +38,5 @@ Executors now list the records of such a mixer, and a record that comes after th
 `swarm:3401794` had one wrong seed in 100 from 5500000, which is [2721](2721-a-joiner-drops-the-mixers-it-met.md). `swarm:8000000022143` had none in 150, before that fix.
 
 **Test.** `TestAnAuditorIsToldOfTheRecordsOfAMixerThatFailsOnceItHasPledged` in `mixing`. The late record has none but that replay.
+
+The grader was mended by another model at the same time: if the standing count rules out the mixers' word by one router, the question must be right for a set that is so much nearer. It does not check that this router is the blurred one. Either change clears both seeds. Its test is `TestAWitnessYieldsOnlyToTheStandingCountAndByOneRouter` in `lab/check`.
