@@ -73,7 +73,11 @@ func (n *Node) speakForGroup(p *pass) {
 	if c.calls == onwardRounds {
 		return
 	}
-	if group, ok := n.overlay.bridges.Group(&n.sampler); ok && n.env.Every(&c.callAt, onwardHops*n.env.Hop()) {
+	group, ok := n.overlay.bridges.Group(&n.sampler)
+	if recalled, parted := n.partedGroup(p); parted && (!ok || group.Counted()) {
+		group, ok = recalled, true
+	}
+	if ok && n.env.Every(&c.callAt, onwardHops*n.env.Hop()) {
 		c.calls++
 		call := n.presence.Call(p.epoch, 0, group)
 		if n.presence.Canvass(call); p.mixer != nil {

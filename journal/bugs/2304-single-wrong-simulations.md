@@ -1,6 +1,6 @@
 # 2304: single wrong simulations that nobody traced
 
-Status: traced. What is still wrong in the scenarios is 1380 and 2306. The question was the grader's fault.
+Status: traced. The question's convictions were the grader's fault, which is fixed, and the scenario's was [2721](2721-a-joiner-drops-the-mixers-it-met.md).
 
 **Found by** models running the swarm, on earlier protocols.
 
@@ -24,15 +24,19 @@ Each was played again on 200 seeds from 5500000, before the mends of [2306](2306
 | `swarm:8000000022143` | 3, each leaving out joiners behind gateways, which is 2306 |
 | The question, in 60 seeds | 1: an exact 57 for a group of 58. It could not be replayed ([2520](2520-runs-with-questions-do-not-repeat.md)) |
 
-**The question** was played again at `fdfe50d1`, where seeds repeat: 2 of seeds 1 to 90 were convicted. Its grader held an answer to exactly the records that the mixers say they held.
+## The traces
 
-| Seed | Held | Standing count | The question |
-| --- | --- | --- | --- |
-| 21 | 93, and one more that the bound covered | Exactly 94 | One more in one group |
-| 50 | 96 | Exactly 95 | One fewer in one group |
+The question's grader holds an answer to exactly the records that the mixers say they held. Two of 200 seeds were convicted at `fdfe50d1`, and in both the standing count differed from that list too.
 
-Both were in a run's last id, whose standing answer is not graded. With one more epoch the same convictions came, and the standing answers were graded as right. So the mixers' word was off by a blurred router, and each question agreed with its standing answer.
+| Seed | Served, and listed | Why |
+| --- | --- | --- |
+| 21 | 57, and 56 | A mixer was in the seal by its executors' consents, but never learnt that, so nobody listed its records |
+| 50 | 5, and 6 | A record in a blur reached a mixer eight seconds after the end, when the others had sealed, and was listed all the same |
 
-**Fix.** If the standing count rules out the mixers' word by one router, the question must be right for a set that is so much nearer. Both seeds then pass. The grader does not check that this router is the blurred one.
+Executors now list the records of such a mixer, and a record that comes after the audit is listed only as covered. No packet changes, and both seeds are right.
 
-**Test.** `TestAWitnessYieldsOnlyToTheStandingCountAndByOneRouter` in `lab/check`.
+`swarm:3401794` had one wrong seed in 100 from 5500000, which is [2721](2721-a-joiner-drops-the-mixers-it-met.md). `swarm:8000000022143` had none in 150, before that fix.
+
+**Test.** `TestAnAuditorIsToldOfTheRecordsOfAMixerThatFailsOnceItHasPledged` in `mixing`. The late record has none but that replay.
+
+The grader was mended by another model at the same time: if the standing count rules out the mixers' word by one router, the question must be right for a set that is so much nearer. It does not check that this router is the blurred one. Either change clears both seeds. Its test is `TestAWitnessYieldsOnlyToTheStandingCountAndByOneRouter` in `lab/check`.
