@@ -7,7 +7,9 @@ Status: fixed.
 **Cause.** A router moves a question's last epoch when it leaps, and told its links the moved one. The earliest last epoch wins, since that is how a stop spreads. So the word of a link that had not moved it passed for a stop, and a true stop could pass for none.
 The same holds within one release, for a new link between a router that has leapt and one that has yet to. That was shown only by construction: eight real processes leapt too closely together.
 
-**Fix.** Routers name the epochs as they were when the question began, as `b1624841` does, and each adds its own leaps. An added field gives the sender's, for a router that first hears of the question. That one may count a leap twice, so a stop holds at the latest after the receiver's next pass.
+**Fix.** Routers name the epochs as they were when the question began, as `b1624841` does, and each adds its own leaps. An added field gives the sender's, for a router that first hears of the question. That one may count a leap twice, so after a leap any stop is one for now.
+
+**A regression of the fix.** A model testing it found that routers of `b1624841` ran on after a stop if time had gone back, since the unmoved epoch lay in their future. A stop now names the earlier of the two. `TestAStopEndsAQuestionThatHasNotMovedWithTheTime` failed before, and the finder's script passes.
 
 **Not built.** Ignoring a last epoch that equals the unmoved one would also ignore a true stop that falls on it.
 

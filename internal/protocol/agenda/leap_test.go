@@ -110,3 +110,18 @@ func TestAStopEndsAQuestionThatHasMovedTwice(t *testing.T) {
 		t.Errorf("%d routers go on", c.running())
 	}
 }
+
+// The middle router stands for one of an earlier release, whose time goes back while its questions stay where they were.
+func TestAStopEndsAQuestionThatHasNotMovedWithTheTime(t *testing.T) {
+	const lead = -3 * epoch
+	c, id := leapApart(t, lead)
+	old := c.routers[1]
+	old.env.Clock.Leap(meshtime.Rival{Lead: lead}, old.env.Now)
+	c.routers[0].Stop(&c.routers[0].env, id)
+	if c.run(epoch / 12); c.running() != 0 {
+		t.Errorf("%d routers go on", c.running())
+	}
+	if sent := c.run(epoch); sent != 0 {
+		t.Errorf("%d packets were sent after all knew it", sent)
+	}
+}

@@ -33,8 +33,28 @@ func (r *Run[R]) link(id wire.NodeID) *link {
 }
 
 // asking names the epochs as they were before any leap, since a link may leap later, or by another number of ids.
+// A stop is named so that it is past for a link that has moved neither way.
 func (r *Run[R]) asking() *wire.Asking {
-	return &wire.Asking{ID: r.ID, First: int64(r.origin), Last: int64(r.Last - r.moved()), Moved: int64(r.moved())}
+	last := r.Last - r.moved()
+	if r.Last < r.until {
+		last = min(last, r.Last)
+	}
+	return &wire.Asking{ID: r.ID, First: int64(r.origin), Last: int64(last), Moved: int64(r.moved())}
+}
+
+// heed takes the last epoch that a link names, and reports whether the link has all that this router knows of it.
+// After a leap the two may count the epochs differently, so any stop is one for now, and as good as another.
+func (a *Agenda[R]) heed(e *env.Env, r *Run[R], m *wire.Asking) (agrees bool) {
+	last := meshtime.EpochID(m.Last)
+	if r.moved() == 0 && m.Moved == 0 {
+		a.shorten(e, r, last)
+		return last == r.Last
+	}
+	stops := last+r.moved() < r.until
+	if stops {
+		a.shorten(e, r, min(firstAfter(e, 0), r.until)-1)
+	}
+	return stops == (r.Last < r.until)
 }
 
 // Spread tells the links that are due.
@@ -95,14 +115,13 @@ func (a *Agenda[R]) OnAsking(e *env.Env, from wire.Peer, m *wire.Asking, verify 
 		reply.Last, reply.Lacks = int64(min(last, stopped.lastEpoch(e)))-m.Moved, false
 	}
 	if r != nil {
-		if last = meshtime.EpochID(m.Last) + r.moved(); last < r.until {
-			a.shorten(e, r, min(last, firstAfter(e, 0))) // a stop is never for later, however the router has counted the leaps
-		}
+		agrees := a.heed(e, r, m)
 		l := r.link(from.ID)
 		if m.Lacks && !l.lacks {
 			l.dueAt, a.spreadAt = 0, 0
 		}
-		l.knows, l.lacks, reply = !m.Lacks && last == r.Last, m.Lacks, r.asking()
+		l.knows, l.lacks, reply = !m.Lacks && agrees, m.Lacks, r.asking()
+		reply.Last = min(reply.Last, m.Last)
 	}
 	if reply.Reply = true; !m.Reply {
 		e.SendRevisions(from.Addr, reply)
