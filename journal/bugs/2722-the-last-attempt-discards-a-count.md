@@ -8,4 +8,4 @@ Status: fixed. It cost an id, and gave no wrong answer.
 
 **Fix.** If the last attempt misses the count and the one before has it, the mixer delivers that one. It costs no packet.
 
-**Test.** That seed passed with only this change. The protocol has been redrawn since, and no test is built to show it.
+**Test.** `TestACountThatOnlyTheLastAttemptMissesIsServed` in `mixing`. That seed also passed with only this change.

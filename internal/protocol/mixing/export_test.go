@@ -87,3 +87,8 @@ func (m *Mixer) Books(rank uint64) *Books {
 	}
 	return b
 }
+
+// OnlyEarlierServes reports whether the last attempt has missed the count, though the one before had it.
+func (m *Mixer) OnlyEarlierServes() bool {
+	return m.roll != nil && m.roll.phase == sealed && !m.servesCount(m.roll) && m.servesCount(m.lastRoll)
+}
