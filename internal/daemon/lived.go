@@ -21,6 +21,9 @@ func (d *Daemon) noteLife(now protocol.Instant) {
 		At: moment.Time.Add(-now), Run: moment.Run.Since, Boot: d.ages.Process.Boot, SinceBoot: d.clock.started,
 		Confirmed: d.confirms(moment.Time),
 	}
+	if process.Confirmed {
+		d.node.ConfirmTime()
+	}
 	until := l.earlier.Until(process, l.historyAt)
 	d.wire.box.SetLived(until)
 	if !saving.Isolated(d.node.Status(now)) { // or its time is only its own clock's

@@ -44,6 +44,15 @@ func TestADayWithoutPowerEndsAFallOnClocksThatWereSeenToBeSet(t *testing.T) {
 			w.bootWith(lag(time.Hour), span(0, 7)...)
 			w.await(0, whole(8))
 		},
+		"they were stale, and a time service vouches for them after a further boot": func(w *world) {
+			w.launch(8)
+			w.bootWith(lag(time.Hour), span(0, 6)...)
+			w.await(0, shortOf(8))
+			w.bootWith(lag(-time.Second), span(0, 7)...)
+			w.run(0.2)
+			w.routers[3].node.ConfirmTime()
+			w.await(0, whole(8))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
@@ -80,4 +89,18 @@ func TestARollingRestartOntoLaterClocksEndsNoFall(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADayWithoutPowerEndsAFallOnClocksThatWereSetUnseen(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(8)
+		w.bootWith(lag(time.Hour), span(0, 4)...)
+		w.await(0, shortOf(8))
+		w.bootWith(lag(-time.Second), span(0, 4)...)
+		w.await(0, shortOf(8))
+		w.crash(span(0, 4)...)
+		w.now += 25 * time.Hour
+		w.start(span(0, 4)...)
+		w.knownBug(2744, 0, whole(5))
+	})
 }

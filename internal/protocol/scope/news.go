@@ -24,6 +24,8 @@ type News struct {
 	Revised bool
 	// Floor is the least that any id since its date can have counted, by one router's links.
 	Floor Size
+	// Timed is set if some router's time service bears out mesh time.
+	Timed bool
 }
 
 // mostWords go into one census.
@@ -31,7 +33,7 @@ const mostWords = 4
 
 // Empty reports whether there is nothing to tell.
 func (n News) Empty() bool {
-	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && n.Since == 0 && !n.Mixed && !n.Leapt && !n.Revised && n.Floor.Routers == 0
+	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && n.Since == 0 && !n.Mixed && !n.Leapt && !n.Revised && n.Floor.Routers == 0 && !n.Timed
 }
 
 // With returns what two know together, whatever their order. Leaves beyond MostMoves are not taken off.
@@ -45,7 +47,7 @@ func (n News) With(other News) News {
 	if cmp.Or(cmp.Compare(other.Floor.Routers, n.Floor.Routers), cmp.Compare(n.Floor.Epoch, other.Floor.Epoch)) > 0 {
 		n.Floor = other.Floor
 	}
-	n.Since, n.Revised = least(n.Since, other.Since), n.Revised || other.Revised
+	n.Since, n.Revised, n.Timed = least(n.Since, other.Since), n.Revised || other.Revised, n.Timed || other.Timed
 	if n.Mixed, n.Leapt = n.Mixed || other.Mixed, n.Leapt || other.Leapt; len(other.Moves) > 0 {
 		moves := slices.Concat(n.Moves, other.Moves)
 		slices.SortStableFunc(moves, func(a, b Move) int {
