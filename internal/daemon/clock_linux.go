@@ -20,6 +20,13 @@ func sinceBoot() time.Duration {
 
 // timeServiceRuns reports whether the kernel has a time service's word that its clock is right. Setting the clock by hand ends that.
 func timeServiceRuns() bool {
-	state, err := unix.Adjtimex(new(unix.Timex))
-	return err == nil && state != unix.TIME_ERROR
+	var clock unix.Timex
+	state, err := unix.Adjtimex(&clock)
+	return err == nil && isSteered(state, &clock)
+}
+
+// isSteered reads the kernel's answer. BusyBox's service states no error, so the kernel calls the clock unsynchronised within a second of each poll.
+// What lasts is the correction that it has handed in, which the kernel works off over many polls, and drops when the clock is set.
+func isSteered(state int, clock *unix.Timex) bool {
+	return state != unix.TIME_ERROR || clock.Status&unix.STA_PLL != 0 && clock.Offset != 0
 }
