@@ -21,6 +21,21 @@ If the time goes back under a running process, its id and its peers are the same
 **Tried and left out: starting again at a leap back** ([patch](../patches/restart-at-a-leap-back.patch)). All routers leap together, so all lose their memory together. In five of five real meshes, of three and five routers, setting the clocks back by 75 s then deleted a question's answer on every router, where it stays without the patch. That is [2110](2110-clock-step-deletes-questions.md) again, from an ordinary correction of the clocks, to stop someone who has recorded the line. The new processes would also have to challenge every stranger for as long as the leap, at the price of [2581](2581-a-challenge-costs-answers.md).
 I had expected a false `partition`, and that the leap would be forgotten and [300](300-time-ahead-hides-time-off.md) return. Neither showed, since the restarts were a moment apart and the first learned from the last. Nothing makes sure of that.
 
+**Tried and left out: a new id that inherits the memory** ([patch](../patches/a-new-id-at-a-leap-back.patch), the last row's). The node says goodbye and is replaced within the process. The new one has its time, questions, revisions and word, and the listeners stay open.
+That stops the recording: of about 180 packets played again, nine in ten were rejected, where none had been. The rest were not traced. Kept answers stayed, too. But routers change their ids at different moments, and the others count in between.
+
+Real meshes of eight routers, three of them three epochs old, had their clocks set back by about 30 s. No router was stopped or cut off.
+
+| The id changes | Meshes with a wrong answer | Which |
+| --- | --- | --- |
+| Never | 0 of 9 | |
+| When the time reaches packets that were forgotten | 1 of 1 | `5 partition of 8`. The young routers got there later |
+| At the leap | 2 of 9 | `7 partition of 8`, where one router changed twice, and `6 whole of 6` on all eight |
+| A quarter of an epoch after it | 1 of 8 | `2 partition of 8`, on the two routers of `b1624841`, which keep their ids |
+
+Two meshes in each row but the second had two such routers. At the leap, a heal, a standing partition and 24 clocks that were set one by one were each right once.
+So an ordinary correction of the clocks would risk a wrong answer, to stop someone who has recorded the line. The patch also restarts the uptime by which values age, which it would have to hand over.
+
 | Also worked through | Why not |
 | --- | --- |
 | Remember each sender's highest counter | A router of a large mesh meets new senders without end, and the short counter comes round in three days. A forgotten sender must be believed or cut off |

@@ -19,7 +19,7 @@ A value that only waited for the clocks to be set was told "set it again", which
 
 After a leap both dates were kept, since a leap may as well be to a wrong time. It is not, if the kernel says that a time service keeps the router's clock and that clock shows mesh time. The first date is then dropped. To be wrong, most of the side's clocks would have to be wrong alike, which [the promises](../../docs/promises.md#what-the-bounds-assume) already leave out, and their time service too.
 
-**Test.** A row of `TestAValueWhoseAgeIsKnownExpiresOnTime` in `mesh`. Five real routers booted 104 days behind, were put right and lost power: the value counted with the flag, and not without. The flag was given through `TIDEPOOL_LAB_CLOCK` there; both forms of the Debian service read the kernel's own in an emulator.
+**Test.** A row of `TestAValueWhoseAgeIsKnownExpiresOnTime` in `mesh`. Five real routers booted 104 days behind, were put right and lost power: the value counted with the flag, and not without. The flag was given through `TIDEPOOL_LAB_CLOCK` there; both forms of the Debian service read the kernel's own in an emulator. OpenWrt's time service needed [2830](2830-busybox-time-service.md).
 
 **Cost.** One more write of the record after such a leap, and the Debian unit allows `adjtimex`, which without a capability only reads.
 
