@@ -19,8 +19,11 @@ Status: fixed, but for the wrong figures under *What is left*.
 
 **Cost.** A folder that was copied or restored just before its upgrade has no number that its date settles, so [2781](2781-upgrade-withholds-older-numbers.md) takes them all.
 
-**What is left.** In each, the router's disk and packets are those of a history in which the number is right, and only the first option would end it.
+**What is left.** In each, the router's disk and packets are those of a history in which the number is right, so ending it costs right numbers.
 
 - The upgraded router's own clock was behind when it got the late revision, or another revision is waiting at its upgrade, or its release is older than `b1624841`. The random histories excuse the second of these. `TestOpenANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind` in `daemon` is the expected failure.
+- The late revision reached the upgraded router within an epoch of its joining, so that the write looks like a joiner's.
 - The late revision reaches the new router by way of a router of `b1624841`, which has no note.
 - Two sides of a cut are given two different first units for a field, by a signer who never sees one of them. A router that never hears of that one takes the other.
+
+`TestOpenALateRevisionGivesNoNumberItsUnitThoughNothingShowsThatItWasLate` is the expected failure for the waiting revision, the joiner and the router of `b1624841`. The first two were withheld until the regression above was mended, and would be again if `came` in `daemon` always gave the file's date.
