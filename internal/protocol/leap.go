@@ -145,15 +145,24 @@ func (n *Node) noteLeap(m *wire.Probe) {
 		return
 	}
 	metAt := e.Now - cmp.Or(time.Duration(m.Met)*e.Schedule.Part(wire.MetUnits), n.followTime())
-	if d.followedAt == 0 || e.Now-d.followedAt > n.followTime() && d.rounds == 0 || metAt < d.sideMetAt {
+	since := e.Now
+	if d.rounds > 0 {
+		since = d.since
+	}
+	if !n.follows(since) || metAt < d.sideMetAt {
 		d.sideMetAt = metAt
 	}
+}
+
+// follows reports whether a peer's leap belongs to a dispute that began at some moment.
+func (n *Node) follows(since Instant) bool {
+	return n.dispute.followedAt != 0 && n.dispute.followedAt > since-n.followTime()
 }
 
 // metOtherTime is when the node's side may first have met the time under dispute.
 func (n *Node) metOtherTime() Instant {
 	d := &n.dispute
-	if d.followedAt != 0 && d.followedAt > d.since-n.followTime() {
+	if n.follows(d.since) {
 		return min(d.since, d.sideMetAt)
 	}
 	return d.since

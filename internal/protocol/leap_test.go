@@ -93,3 +93,15 @@ func TestARouterThatFollowsAPeerWhoGivesNoMomentDoubtsThatEpochToo(t *testing.T)
 		t.Error("it takes itself for cut off when the epoch began")
 	}
 }
+
+func TestALeapOfLongAgoDatesNoLaterDispute(t *testing.T) {
+	n, leapt := newUnheard(t, Saved{}), &wire.Probe{Poll: wire.PollLeapt, Met: 1}
+	for _, now := range []time.Duration{time.Minute, 5 * time.Minute} {
+		n.env.Now, n.dispute.since, n.dispute.rounds = now, now, 1
+		n.noteLeap(leapt)
+		n.onPoll(numberedPeer(0), leapt.Poll)
+		if ago := now - n.metOtherTime(); ago > time.Second {
+			t.Errorf("its side met the other time %v ago", ago)
+		}
+	}
+}
