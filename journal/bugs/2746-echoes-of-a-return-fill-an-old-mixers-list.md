@@ -8,6 +8,6 @@ Status: fixed. The label erred toward `partition`.
 
 **Fix.** A link's copy has a bit beyond the tag, so that it sorts apart. That release then ignores it, as it has no such rule.
 
-**Test.** `TestAReturnAndItsEchoFillNoListOfTheFormerRelease` in `scope` fails without the bit. With the finder's script, passes had full lists before, and none has now.
+**Test.** `TestAReturnAndItsEchoFillNoListOfTheFormerRelease` in `scope` fails without the bit. With the finder's script, 5 of 8 runs had such repeats before, and none has now.
 
 **Cost.** None. Three polite stops within two ids are still a fall, and its label may last an id longer than it. This is not [2335](2335-untraced-partition-after-an-upgrade.md), whose releases had no such moves.
