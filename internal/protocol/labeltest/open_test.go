@@ -91,13 +91,13 @@ func TestAnHeirOfBareBequestsCountsAllNewRouters(t *testing.T) {
 		w.bareBequests = true
 		w.wipeSeven()
 		var failure error
-		for i := 12; i < 19 && failure == nil; i++ {
-			w.crashInMidPass(0, 4, i)
+		for trial := 0; trial < 40 && failure == nil; trial++ { // about one in three shows it
+			w.crashInMidPass(trial%4, 4, 3)
 			w.run(0.45)
 			if m := w.routers[0].node.Saved().Memory; m.Count-m.Newcomers > 5 {
 				failure = fmt.Errorf("five are left of twelve, and the side has %d", m.Count-m.Newcomers)
 			}
-			w.start(4, i)
+			w.start(3, 4)
 			w.run(2)
 			w.phase(0)
 		}
