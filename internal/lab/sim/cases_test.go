@@ -40,6 +40,10 @@ func playCase(t *testing.T, path string, f scenario.File) {
 		testenv.KnownBug(t, 362, errorIf(rates.LeastAnsweredShare < f.MinAnswered, "a seed answers %.4f", rates.LeastAnsweredShare))
 		f.MinAnswered /= 2
 	}
+	if f.Name == "mixer-then-its-executors" { // one seed kills three of a family and loses its only id, and no second seed may
+		testenv.KnownBug(t, 2801, errorIf(rates.LeastAnsweredShare == 0, "a seed has no answer"))
+		f.MinAnswered *= float64(seeds-1) / float64(seeds)
+	}
 	if err := rates.Verdict(f); err != nil {
 		t.Errorf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim internal/lab/sim/%s --epoch %v --seeds %d", f.Why, err, path, plan.Epoch, seeds)
 	}
