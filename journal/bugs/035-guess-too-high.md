@@ -18,7 +18,7 @@ Status: fixed.
 
 Naming only the most routers that were there at once, plus one, can never be too high. It was rejected on paper: no guessed minority would then look like under half, and `accept-losses` would ask for no `--force` there.
 
-**Test.** `TestAGuessNamesOnlyRoutersThatAreKnown` and `TestFewContactsAreNotScaledUp` pass. `TestAGuessThatWasFarTooHighEndsOnACompleteMesh` in `internal/protocol/scope` is expected to fail.
+**Test.** `TestAGuessNamesOnlyRoutersThatAreKnown` and `TestFewContactsAreNotScaledUp` pass. `TestAGuessThatWasFarTooHighEndsOnACompleteMesh` in `internal/protocol/scope` was expected to fail.
 
 So is `TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce` in `internal/protocol/labeltest`.
 

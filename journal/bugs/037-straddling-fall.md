@@ -1,6 +1,6 @@
 # 037: no label for a fall of 2% that straddles epochs
 
-Status: open. The promise now says that a fall is between answers.
+Status: a limit: a fall is between answers, and a rule that labeled this one would break the promise.
 
 **Known from** the project's own records. Counts of 1,000, 991, 989 and 980 can hide one.
 
@@ -19,3 +19,5 @@ Status: open. The promise now says that a fall is between answers.
 
 Take 150 routers, and three crashes that give the counts 150, 149, 148 and 147. They are 2% and three routers. No two answers at most two ids apart differ by three, and 2% is under the 2.5% from which a shortfall may be labeled.
 So the promise requires `whole`, whether the three went within one epoch or not. A rule that labels them, even one that knew the moment of each crash, breaks it. This can be mended only by changing what a fall is, or by answering more often.
+
+A second model accepts that argument. It rests on a fall of 1% to 2% needing three routers too, as both judges read the promise.

@@ -1,6 +1,6 @@
 # 039: a false region alert when the larger side refused for long
 
-Status: fixed.
+Status: fixed. Open: the alert is late while a scraped node refuses.
 
 **Found by** a model reviewing the alerts. In a cut, `TidepoolRegionDrop` named the larger side's regions once that side had refused for two minutes, which with a long epoch is one id.
 

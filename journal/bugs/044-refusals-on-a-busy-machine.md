@@ -1,6 +1,6 @@
 # 044: calm ids and fourth ids are refused on a busy machine
 
-Status: open. Its expected failure showed in none of 24 seeds, so `TestTroubleDoesNotMultiply` now requires that 0.97 of each. It is much improved in the simulator by [the back-off and the roll call's sparing repeats](../storms.md), and not played on real processes. What follows is from before that.
+Status: open. It is much improved in the simulator by [the back-off and the roll call's sparing repeats](../storms.md), and not played on real processes. The expected failure now has a slower machine.
 
 **Found by** a model running the audit ([fourth-id-on-real-processes](../fourth-id-on-real-processes.md)): five scenarios under seed 55120934, with more work than cores.
 

@@ -1,6 +1,6 @@
 # 056: a calm id was lost on 100 machines
 
-Status: open. Its expected failure showed in none of 24 seeds, so `TestTroubleDoesNotMultiply` now requires that 0.97 of each. It is much improved in the simulator by [the back-off and the roll call's sparing repeats](../storms.md), and not played on real processes. What follows is from before that.
+Status: open. It is much improved in the simulator by [the back-off and the roll call's sparing repeats](../storms.md), and not played on real processes. The expected failure now has slower machines.
 
 **Found by** a model running the rig ([rig](../rig.md)), once, at `c1ee506`. All 489 mixers said that too many routers had failed, and none had.
 

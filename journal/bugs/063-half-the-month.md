@@ -16,7 +16,7 @@ A step that ended while the router was off now also counts as ended, or a router
 **On the way.** Writing the whole month at each step was simpler, but is up to 880 KB a day and breaks the limit of one write.
 
 **What remains.** Points since the daily write are lost in a restart if labels have spent the budget. A higher urgency would take the writes that the label needs.
-`TestAStepOfTheMonthIsSavedAfterLabelsHaveSpentTheBudget` in `internal/saving` is expected to fail.
+`TestAStepOfTheMonthIsSavedAfterLabelsHaveSpentTheBudget` in `internal/saving` was expected to fail.
 
 **Cost.** Four more writes of `state` a day, within its 22, and about 6 KB more in each for the reference mesh.
 

@@ -1,5 +1,5 @@
 # 122: when the time arrived, a lone hub stayed in 1970 and served 1 of 12
-Status: fixed.
+Status: fixed. Open: a leap of the mesh's time costs two or three ids.
 
 **Found by** a model testing lines and NAT. Twelve routers, all but one behind NAT, booted with unset clocks and then all got the time.
 

@@ -1,6 +1,6 @@
 # 1222: amid refusals, a word by the silent hid one about an answer
 
-Status: fixed. The label erred toward `partition`.
+Status: fixed for up to four words in a pass. Open: the earliest of five waits. The label errs toward `partition`.
 
 **Found by** a model reading the fix of [1221](1221-word-by-the-silent-hides-another.md). No scenario has shown it.
 

@@ -1,6 +1,6 @@
 # 125: a revision that came as a pass started split the answer
 
-Status: fixed.
+Status: fixed. Open: a revision that is due when it arrives costs an id about half of the time.
 
 **Found by** a model testing the core. A revision that was already due was submitted milliseconds before a pass. All 16 routers served an exact count of 12, 14 or 15.
 

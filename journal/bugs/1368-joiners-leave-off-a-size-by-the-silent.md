@@ -1,6 +1,6 @@
 # 1368: a joiner's leave came off a word's size that lacked it
 
-Status: fixed. The numbers were right. A run showed a usual count that was one too low, and the test showed `whole` with one router lost.
+Status: fixed. Open: after a forced word, the polite leave of a router that restarted amid refusals is a shortfall.
 
 **Found by** a model playing [dense histories of words](../words-by-counts.md): 1 of 8,375 runs.
 

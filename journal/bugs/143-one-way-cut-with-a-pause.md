@@ -1,6 +1,6 @@
 # 143: a router that was paused behind a one-way cut served the other side's answer
 
-Status: fixed.
+Status: the wrong count is fixed. Open: a router that sleeps through two slots refuses two or three ids.
 
 **Found by** a model checking histories, on six real processes: a cut of 0.33 E with a pause of 0.175 E in it.
 

@@ -1,6 +1,6 @@
 # 166: a replaced hub ran a second mesh without end
 
-Status: fixed.
+Status: fixed. Open, as a trade-off: a dead address is probed for an hour.
 
 **Found by** a model testing the operator's tools. A contact's name was pointed at a new hub, which was switched on ten epochs later. Eleven routers served `11 whole`, and three `3 whole`.
 

@@ -1,6 +1,6 @@
 # 2032: a canvass went to a mixer's old address
 
-Status: fixed. It gave a wrong count, against promises 1 and 3. Homes that lose each other after a move are [2381](2381-homes-lose-each-other-after-a-move.md), which is open.
+Status: fixed. It gave a wrong count, against promises 1 and 3. Homes that lose each other after a move are [2381](2381-homes-lose-each-other-after-a-move.md), which is fixed too.
 
 **Found by** the swarm (`swarm:8000000098449`), traced by a model, and shown by a model on real processes behind masquerading gateways.
 

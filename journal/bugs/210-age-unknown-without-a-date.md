@@ -1,5 +1,5 @@
 # 210: after a reboot, a value counted past its `max_age` until the mesh had the date
-Status: fixed. What is left is open: after a power cut of all, such a field has a count of 0 until the clocks are set.
+Status: fixed. Open: after a power cut of all, such a field has a count of 0 until the clocks are set.
 
 **Found by** the model that fixed [114](114-values-dated-1970.md), by reasoning. It needs a side on which no two routers have the time, as after a power cut of all and before NTP answers.
 
@@ -17,3 +17,5 @@ Status: fixed. What is left is open: after a power cut of all, such a field has 
 
 **Left to try,** as a second reader pointed out: refuse the field, and not give a count of 0, while most of the side has no time. One router cannot force that. A mesh that never has the time must still serve the values of the present boot, so the pass would have to count those of unknown age.
 `TestOpenAFreshValueCountsBeforeTheClocksAreSet` in `mesh` is the expected failure.
+
+**Left to try.** A second model accepts that no mean can be served, but not that the count must be 0: a refusal is right in both histories. A field could be refused only while most of the side has no time. One router cannot bring that about, so 324 would not return.

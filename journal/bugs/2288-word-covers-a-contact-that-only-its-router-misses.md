@@ -23,3 +23,5 @@ With 300 and 520 simulated routers, the word had covered 44 to 45 and 27 to 34 t
 **Cost.** Such a word sends each router's links three or more beats, with two bytes for each silent contact. Among millions, any address shares its tag with some link, so the word covers no contact; they would be too few to change the label.
 
 **Behind the former release.** Its routers pass no call on, and name only a few of their links, by chance. So a contact that only they reach, and one that is gone, can give the caller the same packets: the word must cover both or neither. It covers both, as that release's does.
+
+Covering neither would err toward `partition`, and is left to try.

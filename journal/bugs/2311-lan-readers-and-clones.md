@@ -1,6 +1,6 @@
 # 2311: the LAN reads a router's record, and clones share secrets
 
-Status: open. Each part was worked through, and none has a fix that keeps what the manual promises.
+Status: open. Each part was worked through on paper, and two have a fix left to try.
 
 **Found by** a model that listed what the project's own records admit.
 
@@ -15,3 +15,5 @@ Status: open. Each part was worked through, and none has a fix that keeps what t
 | The nonces | Both copies have the same memory, so only fresh chance in each packet could part them. The short header has 20 bits for that, which its counter needs to tell repeats, and a longer one is another packet format. The copies also share their id, which is [24](024-two-routers-one-id.md) |
 
 **Tests.** `TestOpenTheLANCannotReadARoutersRecord` in `internal/api`, `TestOpenACopyOfAnUnpreparedImageHasATokenOfItsOwn` in `internal/store` and `TestOpenCopiesOfARunningMachineRepeatNoNonce` in `internal/envelope` are expected to fail.
+
+**Left to try,** by a second model's reading. A copy that [learns that it is one](135-clones-make-up-minority.md#copies-that-keep-their-token) could draw a new token. A process could draw new nonces after a resume or a jump of its clock.

@@ -1,6 +1,6 @@
 # 2313: small real meshes answer less under faults than they did
 
-Status: not a bug. Side by side, the newer build answers no less.
+Status: no longer shows. The two builds of the report were never played side by side.
 
 **Found by** models that [recorded real processes](../last-check.md).
 

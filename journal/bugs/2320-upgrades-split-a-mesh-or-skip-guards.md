@@ -8,4 +8,4 @@ Each release up to `b1624841` has a packet format of its own, so old and new rou
 
 Later releases share format 6, and an earlier one ignores the fields that it does not know. So while a mesh has both, it can give the wrong answers of the earlier one, as in [1453](1453-go-between-without-a-roster.md) and [2143](2143-old-mixers-values-struck.md). By reading, mixers of `b1624841` also take a bridge's group for another circle, and may refuse.
 
-**Test.** `TestAGoBetweenFailsWhereNoRosterIsKept` in `mixing` is an expected failure.
+**Test.** None, since no test runs the earlier program.

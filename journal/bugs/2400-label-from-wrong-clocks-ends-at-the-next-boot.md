@@ -1,6 +1,6 @@
 # 2400, 2401: a label that began on wrong clocks ended at the next boot
 
-Status: fixed. A side said `whole` falsely, as it does in `b1624841`.
+Status: fixed. What is left is a limit: clocks that are first set during a power cut end a fall's 24 hours early.
 
 **Found by** a model testing lines and clocks, on real processes. The disks were last written 30 hours ago, as in any steady mesh. After a power cut five of eight booted with unset or slow clocks, and said `partition`. After a second, with right clocks, they said `whole`, a minute after the fall.
 

@@ -20,3 +20,5 @@ A mark in the bare folder would need no second place, but only root can reach th
 **The limit.** If the node can write nowhere but on the missing disk, the rest of the machine is the same as a new router's, which must share. Refusing the settings there would leave the member no way to withhold. `TestOpenANodeThatCanWriteOnlyToItsMissingDiskSharesNothing` is expected to fail.
 
 **Cost.** A line that was left in `/etc/fstab`, or a note of a disk that was given up, withholds the values of a new folder there until `tidepool privacy share` names them.
+
+A second model has read the argument for the limit, and accepts it.

@@ -1,6 +1,6 @@
 # 268: a dead scraped node delayed the region alert
 
-Status: fixed.
+Status: fixed. Open: a second outage that takes a scraped node alerts two minutes late.
 
 **Found by** a model testing the fixes of the clients. A region failed with a scraped node in it. The alert came after 120 s, where the released rules took 4 s.
 

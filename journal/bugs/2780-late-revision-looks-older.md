@@ -24,3 +24,5 @@ Status: fixed, but for the wrong figures under *What is left*.
 - The upgraded router's own clock was behind when it got the late revision, or another revision is waiting at its upgrade, or its release is older than `b1624841`. The random histories excuse the second of these. `TestOpenANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind` in `daemon` is the expected failure.
 - The late revision reaches the new router by way of a router of `b1624841`, which has no note.
 - Two sides of a cut are given two different first units for a field, by a signer who never sees one of them. A router that never hears of that one takes the other.
+
+A second model does not take that for a proof that nothing can be done: withholding the number is safe in both histories, and was declined for its cost. It is left to try where the unit has changed, and the folder has no file of revisions or the revision came by way of `b1624841`.

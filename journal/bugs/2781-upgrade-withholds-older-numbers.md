@@ -13,3 +13,5 @@ Status: a limit. It is the cost of the fix of [2660](2660-upgrade-takes-a-later-
 Nothing can check that word where only a router of `b1624841` has supplied the draft. A model testing it used the option on a revision that itself changed a unit, and got 25 ms as 25 s. The manual and the command now say that it covers that revision too. A later draft from such a router opens a new gap, and `sign` says so.
 
 **Tests.** `TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet` in `daemon` shows the two histories. `TestASignerCanVouchForRevisionsThatARouterHasMissed` shows the way out on real processes.
+
+A second model has read the argument, and accepts it.

@@ -26,7 +26,7 @@ An operator who replaces all three at once has begun a new mesh, in which a few 
 **Tried**, and undone since it caused 302: [seed-tells-a-move.patch](../patches/seed-tells-a-move.patch), against `1e6d892`. The disk cannot tell a move from a new key, so it is only marked as in doubt, and the peers decide. A router gets into another mesh by a seed. So it becomes a new router if a seed that is none of its saved contacts remembers under half of its size, or nothing.
 Until it has been counted, it takes that back if a seed that it knew answers under the new key, or most of its side, or eight of its contacts. The mark outlasts restarts, since the new hub may not be up yet.
 
-**Test.** `TestMovedRoutersLabelNoYoungMeshOfTheSameName` and `TestARouterThatIsMovedBeforeItsHubIsUpLabelsNothingThere` in `internal/protocol/labeltest` are expected to fail. They pass with the patch, which also has a test on real processes.
+**Test.** `TestMovedRoutersLabelNoYoungMeshOfTheSameName` and `TestARouterThatIsMovedBeforeItsHubIsUpLabelsNothingThere` in `internal/protocol/labeltest` were expected to fail. They pass with the patch, which also has a test on real processes.
 
 **On the way.**
 

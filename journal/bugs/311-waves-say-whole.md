@@ -1,6 +1,6 @@
 # 311: an upgrade in waves said whole too soon
 
-Status: fixed.
+Status: fixed. Open: a router whose disk has missed the end of a label can be counted twice in the usual count.
 
 **Found by** a model testing the operator's tools. Twelve routers were upgraded politely in waves of 1, 2 and 6. The nine said `whole` while three still ran the old release.
 

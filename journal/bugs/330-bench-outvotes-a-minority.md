@@ -1,6 +1,6 @@
 # 330: routers from a bench outvoted a minority
 
-Status: fixed.
+Status: fixed. What is left is the limit of [601](601-bench-outweighs-an-old-minority.md).
 
 **Found by** a model testing the fix of bug 305. Three routers from a bench and 2 of 12 still said `whole` if all booted together, or the three got their line late.
 

@@ -1,6 +1,6 @@
 # 352: a lone scraped router delayed the region alert by two minutes
 
-Status: fixed.
+Status: fixed. Open: an outage of over half that takes a scraped node alerts two minutes late.
 
 **Found by** a model testing the clients. The released rules took 8 s.
 

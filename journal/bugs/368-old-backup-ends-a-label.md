@@ -1,6 +1,6 @@
 # 368: restoring a backup from before the upgrade ended a true label
 
-Status: fixed.
+Status: fixed. Open: the polite leaves of distant routers that share a tag can count as losses.
 
 **Found by** a model testing the operator's tools, with random upgrades of real processes. Two of ten routers were cut off. Two others were stopped, restored from backups that `3d43e06` had written, and started. The eight then said `whole`.
 

@@ -1,6 +1,6 @@
 # 625: a leave came off a size from before a power cut, which had lacked the router
 
-Status: fixed.
+Status: fixed. Open: the polite leave of a late booter with an older disk may be labeled.
 
 **Found by** a model running the label's swarm, in `swarm:9000040001430`: 1 of 2,792 scenarios. There `usual_count` was one too low, but it can hide a label. One of ten is written off. After a power cut another stays away. The first comes by and leaves politely, and 8 of 9 say `whole`.
 

@@ -1,6 +1,6 @@
 # 626: a forced word at a lone router forgave a cut that came just after it
 
-Status: fixed.
+Status: fixed. Open: a word may have to be repeated if its side has doubled and fallen again.
 
 **Found by** a model testing the fix of bug 620 on real processes. A router whose line was down answered alone, and got a forced `accept-losses`. Four of 11 were cut off 0.1 epochs later, and its line came back on their side. They said `whole`. `3d43e06` has it too.
 The window was wider than it seemed: a router that was switched off just after the word forgave the cut whenever it came back.

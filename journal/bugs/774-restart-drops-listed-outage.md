@@ -13,7 +13,7 @@ Status: fixed.
 **On the way.** Making each ended loss a reason for a write of the lowest urgency changed nothing on real processes: the outage itself had spent those writes. A higher urgency at all times would let a flapping region take the label's writes.
 
 **Other forms.** A crash before the next write loses the entry, as does any restart before the first daily write. Open losses are not saved, so one that ends while the router is off is never listed. Saving them needs a write at each fall, and a new part in the file; that was not built.
-`TestAnOutageThatEndsDuringARestartIsListed` in `internal/history` is expected to fail. Nothing false is stated.
+`TestAnOutageThatEndsDuringARestartIsListed` in `internal/history` was expected to fail. Nothing false is stated.
 
 **Cost.** None.
 

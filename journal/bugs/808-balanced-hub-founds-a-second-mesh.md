@@ -1,6 +1,6 @@
 # 808: a hub that was added behind a balancer founded a second mesh
 
-Status: fixed.
+Status: fixed. What is left is a limit: a hub behind an anycast contact needs `--join`.
 
 **Found by** a model testing homes behind NAT. Six routers said `whole` beside two, with no cut between them.
 

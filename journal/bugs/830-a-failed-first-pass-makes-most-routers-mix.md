@@ -1,6 +1,6 @@
 # 830: a failed first pass makes most routers mix
 
-Status: fixed. A link stands in only for a router that has no mixer, and for four passes ([storms](../storms.md)). The lost first pass itself was not looked into.
+Status: the extra mixing is fixed ([storms](../storms.md)). Open: about one new mesh in 150 loses its first passes.
 
 **Found by** a model comparing the bad days before and after [stated founding](../stated-founding.md), on the real day with 10,000 routers, `--epoch 40s --seed 8100`. The first three ids were lost, and a router sent 2,350 B/s over the first two epochs. No answer was wrong.
 

@@ -1,6 +1,6 @@
 # 850: `revision sign --in 0s` meant ten epochs, and a late revision passed for a slow pass
 
-Status: fixed.
+Status: fixed. Open: a revision with no notice can still cost an id, as in [125](125-late-revision-splits-a-pass.md).
 
 **Found by** a model testing the operator's tools.
 

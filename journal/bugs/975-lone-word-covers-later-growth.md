@@ -1,6 +1,6 @@
 # 975: a lone router's word covered routers that joined after it
 
-Status: fixed.
+Status: fixed. What is left is a form of the limit in 620.
 
 **Found by** a model reading [620](620-lone-word-undone.md). After a power cut, the first router up got a forced `accept-losses` and ran on, cut off. The rest grew to 6 and lost power. Three booted, the cut healed, and the four said `whole`.
 
