@@ -1,6 +1,6 @@
 # 012: a router that restarts with only dead contacts counts only itself
 
-Status: fixed. What is left: routers that lack each other's addresses count as separate sides, even where others could have passed those on.
+Status: fixed. What is left is [a limit](#the-limit): routers that lack each other's addresses count as separate sides.
 
 **Found by** a model tracing the swarm ([finding peers](../finding-peers.md)).
 
@@ -34,3 +34,5 @@ In a second history nobody joined, and R is the last survivor, which must answer
 So no protocol gives one count in the first without refusing for ever in the other two. Passing addresses on sooner cannot help a router that is away, and for one that is there the failures need only come within one packet's time.
 
 `TestOpenRoutersThatLackEachOthersAddressesAreAllCounted` in `mixing` is expected to fail, with a restart and with a pause.
+
+A second model has read that argument, and accepts it.

@@ -26,3 +26,5 @@ In a second history the line is cut for the same E/2, and the router must be out
 
 So the blur cannot be deleted. It could begin at a higher loss than 60%, for more packets: a proof takes 14 asks for each one that a line answers, so 80 at 60% and 1,400 at 90%, in each blackout of each router.
 [3](003-poor-line-before-the-epoch.md), [13](013-nearly-all-packets-lost.md) and [69](069-promise-3-has-gaps.md) are the same pair of histories, at an epoch's start and for a router that answers for itself.
+
+A second model has read that argument, and accepts it.

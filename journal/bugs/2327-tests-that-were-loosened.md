@@ -11,6 +11,7 @@ Status: open, not tried.
 | 41 | Its floor was withdrawn when it went red |
 | 41, again | `TestBadDay/reboots` passed at `b1624841`. Its third seed now loses three ids running, which is marked as an expected failure |
 | 362 | Its floor is halved |
+| 2521, 2522, 2801 | May lose the ids that those open bugs cost |
 
 The tests of 1622, 1623 and 1721 had too few seeds. With 60, 280 and 5, each would miss its bug in under one redraw of 1,000.
 

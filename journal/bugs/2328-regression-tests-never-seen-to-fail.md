@@ -1,6 +1,6 @@
 # 2328: regression tests that may pass without their fixes
 
-Status: open for the tests of 8, 9 and 1453.
+Status: open for the tests of 8 and 9.
 
 **Found by** a model that listed what the project's own records admit.
 
@@ -14,7 +14,7 @@ Each fix was taken out again, or the test's scenario was played at the commit th
 | 7 | Wrong in 2 seeds of 60 at `21eb0294`, so 20 seeds missed it half of the time | 200 seeds |
 | 8 | Right in 30 seeds at each of `b0b83782`, `21eb0294` and `a2ca6355` | Still never seen to fail. It showed once, in a larger mesh |
 | 9 | Right in 60 seeds at each of those, and in 20 without the rule of mixers in the dark | Still never seen to fail |
-| 1453 | Not tried | |
+| 1453 | Its cases were wrong in [the runs before its fix](1453-go-between-without-a-roster.md#the-three-cases-that-this-left) | Unchanged |
 
 Bug 32 needed no fix, so its test is only a guard. The tests of 1241 are of its rule; the wrong count showed in one run of 100.
 

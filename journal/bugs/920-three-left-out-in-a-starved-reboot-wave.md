@@ -64,3 +64,5 @@ Busy loops did not show the bug this time: with one a core nothing stalled at th
 
 A router that stands still from before the hand-in until the seal sends what a crashed one sends: nothing. If the mesh refused for it, one sick router could withhold every answer, against promise 6. Its record is unknown, so it cannot be doubted either. So for up to three routers, or ten in 1,000, an omission can only be made rarer.
 Between those and a fifth it is a choice. A twentieth was considered and not built: machines on which that many stall would answer hardly any id ([1240](1240-doubts-outlast-the-attempts.md)).
+
+A second model accepts the argument for those few: waiting out each missing router's E/4 would break promise 6's limit on age.
