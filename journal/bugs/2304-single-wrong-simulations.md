@@ -39,4 +39,4 @@ Executors now list the records of such a mixer, and a record that comes after th
 
 **Test.** `TestAnAuditorIsToldOfTheRecordsOfAMixerThatFailsOnceItHasPledged` in `mixing`. The late record has none but that replay.
 
-The grader was mended by another model at the same time: if the standing count rules out the mixers' word by one router, the question must be right for a set that is so much nearer. It does not check that this router is the blurred one. Either change clears both seeds. Its test is `TestAWitnessYieldsOnlyToTheStandingCountAndByOneRouter` in `lab/check`.
+**Not kept.** A second mend let the grader take a set that was one router nearer to the standing count, whether or not that router was blurred. An independent reader found it more lenient and not needed, so the grader is as it was.

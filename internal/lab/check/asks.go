@@ -110,28 +110,6 @@ func holds(n tidepool.Number, truth, tolerance float64) string {
 	return ""
 }
 
-// GradeWitnessed is Grade for the routers that the mixers say they held. Those can lack one whose mixer missed the seal, or have one whose
-// record came after it. The standing count then rules them out, and the answer must be right for a set that is one router nearer to it.
-func (q Question) GradeWitnessed(a *tidepool.AskAnswer, held, others []Router) string {
-	var sets [][]Router
-	switch size := float64(len(held)); {
-	case size+1 == a.Count.Low:
-		for _, r := range others {
-			sets = append(sets, append(slices.Clone(held), r))
-		}
-	case size-1 == a.Count.High:
-		for i := range held {
-			sets = append(sets, slices.Delete(slices.Clone(held), i, i+1))
-		}
-	default:
-		return q.Grade(a, held)
-	}
-	if slices.ContainsFunc(sets, func(set []Router) bool { return q.Grade(a, set) == "" }) {
-		return ""
-	}
-	return fmt.Sprintf("fits no set of %v routers that is one from the %d held", Number(a.Count), len(held))
-}
-
 // Grade says why an answer is wrong for the routers that its result holds, or is empty.
 func (q Question) Grade(a *tidepool.AskAnswer, held []Router) string {
 	missed := float64(len(slices.DeleteFunc(slices.Clone(held), func(r Router) bool { return r.Heard })))

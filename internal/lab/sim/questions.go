@@ -179,12 +179,10 @@ func (m *member) Answered(run protocol.Run) {
 func (w *world) gradeAnswer(run protocol.Run) {
 	q, e := w.inquiry, run.Answer.Epoch
 	nodes := w.history.Held(&check.Answer{Epoch: check.Epoch{ID: int64(e)}, Result: api.SideName(run.Answer.Side)})
-	var held, others []check.Router
+	var held []check.Router
 	for node, r := range q.replies[e] {
 		if _, in := slices.BinarySearch(nodes, int(node)); in {
 			held = append(held, r.router(run.ID))
-		} else {
-			others = append(others, r.router(run.ID))
 		}
 	}
 	answer := api.AskOf(run, w.plan.Epoch).Answer
@@ -197,7 +195,7 @@ func (w *world) gradeAnswer(run protocol.Run) {
 		if question.Text != run.Text {
 			continue
 		}
-		if why := question.GradeWitnessed(answer, held, others); why != "" {
+		if why := question.Grade(answer, held); why != "" {
 			q.Wrong++
 			q.findings = append(q.findings, check.Finding{Kind: check.KindAsk, Epoch: int64(e), End: w.lengths(w.endOf(int64(e))), Nodes: 1, Detail: run.Text + ": " + why})
 		}
