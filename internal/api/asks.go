@@ -1,15 +1,18 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/query"
+	"tidepool.example/tidepool/internal/tally"
 )
 
 // Asker is the part of a Node that runs one-off questions.
@@ -41,9 +44,17 @@ func AskOf(run protocol.Run, length time.Duration) tidepool.Ask {
 	if run.Answer == nil {
 		return ask
 	}
-	if q, err := query.Parse(run.Text, run.Answer.Result.Revision.Questions); err == nil {
-		standing := AnswerOf(run.Answer.Result, length)
+	result := run.Answer.Result
+	q, err := query.Parse(run.Text, result.Revision.Questions)
+	if err != nil {
+		return ask
+	}
+	awaiting := tally.LayoutOf(result.Revision.Questions).AwaitingDate(result.Totals)
+	if i := slices.IndexFunc(awaiting, q.Names); i < 0 {
+		standing := AnswerOf(result, length)
 		ask.Answer = q.Answer(run.Answer.Finding(), standing.Heading, standing.Count)
+	} else if run.Ended {
+		ask.Cause = cmp.Or(ask.Cause, fmt.Sprintf("the mesh has lost the date, so the ages of most values of %s are unknown; ask again once the clocks are set", awaiting[i].Name))
 	}
 	return ask
 }

@@ -95,6 +95,7 @@ func (p *parser) field() *mesh.Field {
 		p.failf(name, "%v", err)
 		return &mesh.Field{}
 	}
+	p.query.named = append(p.query.named, f)
 	return f
 }
 

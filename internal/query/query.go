@@ -52,11 +52,18 @@ type Query struct {
 	filter  condition
 	// compared has the fields that the filter compares with a number.
 	compared []*mesh.Field
+	// named has all that the question names.
+	named []*mesh.Field
 	// minGroup is this router's, and at least the shape's.
 	minGroup int
 	// shape lacks its ID. fields has that of each of its columns.
 	shape  rider.Shape
 	fields []*mesh.Field
+}
+
+// Names reports whether a field is in the question's figures, filter or groups.
+func (q *Query) Names(f *mesh.Field) bool {
+	return slices.ContainsFunc(q.named, func(named *mesh.Field) bool { return named.Name == f.Name })
 }
 
 // add gives a figure a column. Those of one field share it, but for different trims.

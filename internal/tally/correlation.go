@@ -121,13 +121,13 @@ func (c claim) correlations(f *mesh.Field) (numbers map[string]Number) {
 	for _, name := range f.Correlate {
 		t := c.layout.table(mesh.PairSum(f, c.layout.questions.Field(name)))
 		p := c.pair(t)
-		if !p.varies() && !math.IsInf(c.bound[t.grade.spread], 1) {
+		if !p.varies() && !math.IsInf(c.boundOf(t, 0)[t.grade.spread], 1) {
 			continue
 		}
 		if numbers == nil {
 			numbers = make(map[string]Number, len(f.Correlate))
 		}
-		numbers[name] = p.correlation(c.bound, t)
+		numbers[name] = p.correlation(c.boundOf(t, 0), t)
 	}
 	return numbers
 }

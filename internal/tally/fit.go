@@ -17,9 +17,18 @@ type fit struct {
 	cross, shape float64
 }
 
+// fitGap is the bound of a regression's sums.
+func (c claim) fitGap(i int) float64 {
+	var fields []*mesh.Field
+	for _, variable := range c.layout.regressions[i].variables {
+		fields = append(fields, c.layout.questions.Fields[variable])
+	}
+	return c.boundOver(fields...)[classDetail]
+}
+
 // fit reports whether the bound proves that the regression has one solution.
 func (c claim) fit(i int) (f fit, count Count, ok bool) {
-	claimed, gap := &c.regressions[i], c.bound[classDetail]
+	claimed, gap := &c.regressions[i], c.fitGap(i)
 	count = detail.bounds(claimed.n, gap).orMore(c.doubted.regressions[i][0])
 	if claimed.white == nil || count.Sure < uint64(c.layout.questions.MinGroup()) {
 		return f, count, false
@@ -90,7 +99,7 @@ func (c claim) regression(i int) tidepool.Regression {
 	switch {
 	case count.most() < uint64(c.layout.questions.MinGroup()):
 		out.Omitted = tidepool.OmittedMinGroup
-	case !out.Intercept.Served && c.bound[classDetail] <= 1:
+	case !out.Intercept.Served && c.fitGap(i) <= 1:
 		out.Omitted = tidepool.OmittedIllConditioned
 	}
 	return out

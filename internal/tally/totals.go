@@ -2,6 +2,7 @@ package tally
 
 import (
 	"math"
+	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
 )
@@ -13,20 +14,23 @@ type Totals struct {
 	Bound     Gap
 	// Doubted are records that the truth may have besides. Bound covers how they Shift it, but not their counts.
 	Doubted []Entry
+	// Undated is how long the side has run without the date, if it has had it before. Older values have expired whatever their age.
+	Undated time.Duration
 }
 
 // claim is Totals, unpacked.
 type claim struct {
 	*Candidate
-	bound   Gap
-	doubted *Vector
+	bound    Gap
+	doubted  *Vector
+	awaiting []*mesh.Field
 }
 
 func (l *Layout) claim(t Totals) claim {
 	c, err := l.ParseCandidate(t.Candidate)
 	if err != nil {
 		c, _ = l.ParseCandidate(l.NewVector().Candidate(1))
-		return claim{c, unbounded(), l.NewVector()}
+		return claim{Candidate: c, bound: unbounded(), doubted: l.NewVector()}
 	}
 	doubted := l.NewVector()
 	for _, entry := range t.Doubted {
@@ -35,7 +39,9 @@ func (l *Layout) claim(t Totals) claim {
 	for i := range c.moments {
 		c.moments[i].doubted = doubted.moments[i].n.value()
 	}
-	return claim{c, t.bound(), doubted}
+	claimed := claim{Candidate: c, bound: t.bound(), doubted: doubted}
+	claimed.awaiting = claimed.awaitingDate(t)
+	return claimed
 }
 
 // orMore widens a count by some routers that may be missing from it.
@@ -66,7 +72,7 @@ func (c claim) boundOf(t *table, row int) Gap {
 	if row >= t.keptRows(c.shed) {
 		return unbounded()
 	}
-	return c.bound
+	return c.boundOver(t.Field, t.By, t.With)
 }
 
 // counts returns one row of a table of counts.

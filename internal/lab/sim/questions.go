@@ -186,6 +186,9 @@ func (w *world) gradeAnswer(run protocol.Run) {
 		}
 	}
 	answer := api.AskOf(run, w.plan.Epoch).Answer
+	if answer == nil { // it is refused
+		return
+	}
 	if q.Graded++; answer.Status == tidepool.StatusTooLarge {
 		q.TooLarge++
 	} else if run.Answer.Complete {

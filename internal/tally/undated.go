@@ -1,0 +1,39 @@
+package tally
+
+import (
+	"slices"
+
+	"tidepool.example/tidepool/internal/mesh"
+)
+
+// A side that has lost the date cannot age the values from before its routers' boots, and they are missing from its sums.
+// While that can be why most routers lack a field, the field is refused: a count of 0 would pass for the truth.
+
+// AwaitingDate lists the fields that are refused for that reason.
+func (l *Layout) AwaitingDate(t Totals) []*mesh.Field { return l.claim(t).awaiting }
+
+func (c claim) awaitingDate(t Totals) (fields []*mesh.Field) {
+	for _, f := range c.layout.questions.Fields {
+		if 0 < t.Undated && t.Undated < f.MaxAge && 2*c.holders(f) < c.weight {
+			fields = append(fields, f)
+		}
+	}
+	return fields
+}
+
+// holders estimates how many routers have a value for a field.
+func (c claim) holders(f *mesh.Field) float64 {
+	if f.Kind == mesh.KindCategory {
+		return float64(Total(c.counts(mesh.Sum{Kind: mesh.SumBins, Field: f}, 0)).Likely)
+	}
+	claimed, _ := c.values(mesh.Sum{Kind: mesh.SumMoments, Field: f}, 0)
+	return claimed.n
+}
+
+// boundOver returns the bound of the sums that some fields go into.
+func (c claim) boundOver(fields ...*mesh.Field) Gap {
+	if slices.ContainsFunc(c.awaiting, func(f *mesh.Field) bool { return slices.Contains(fields, f) }) {
+		return unbounded()
+	}
+	return c.bound
+}
