@@ -1,7 +1,6 @@
 package packaging
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -90,6 +89,7 @@ func TestAnUpgradeLeavesTheServiceEnabledOrNotAsItWas(t *testing.T) {
 		for _, choice := range []string{"disable", "enable"} {
 			run(t, service, choice)
 			hook("prerm", inPlace)
+			hook("preinst", inPlace)
 			hook("postinst", inPlace)
 			if got := strings.TrimSpace(run(t, service, "show")); got != choice {
 				t.Errorf("with %s a service that was %sd is %sd", inPlace, choice, got)
@@ -125,6 +125,10 @@ func TestASysupgradeLeavesTheServiceEnabledOrNotAsItWas(t *testing.T) {
 					check(t, os.Remove(strings.TrimSpace(path)))
 				}
 			}
+			if removed {
+				check(t, os.Remove(filepath.Join(lists, "tidepool")))
+			}
+			hook("preinst", "PKG_UPGRADE=0")
 			hook("postinst", "PKG_UPGRADE=0")
 			if links := strings.Fields(run(t, "ls", etc+"/rc.d")); len(links) != wantLinks {
 				t.Errorf("a service that was %sd (removed: %v) has the links %q", choice, removed, links)
@@ -133,23 +137,26 @@ func TestASysupgradeLeavesTheServiceEnabledOrNotAsItWas(t *testing.T) {
 	}
 }
 
-// The last release's removal disables the service and knows of no mark.
-func TestAServiceStaysEnabledThroughAnEarlierRelease(t *testing.T) {
-	stateAfter := func(downgradeHooks ...string) error {
-		service, _, hook := hooked(t)
+// The removal by 3d43e06 disables the service, takes the list for sysupgrade away and knows of no mark.
+func TestAServiceStaysAsItWasThroughAnEarlierRelease(t *testing.T) {
+	// Only opkg runs a hook of the outgoing package.
+	for _, c := range []struct {
+		choice string
+		byOpkg bool
+	}{{"enable", true}, {"enable", false}, {"disable", true}} {
+		service, lists, hook := hooked(t)
 		hook("postinst", "PKG_UPGRADE=0")
-		for _, name := range downgradeHooks {
-			hook(name, "PKG_UPGRADE=1")
+		if run(t, service, c.choice); c.byOpkg {
+			hook("prerm", "PKG_UPGRADE=1")
 		}
 		run(t, service, "disable")
+		check(t, os.Remove(filepath.Join(lists, "tidepool")))
+		hook("preinst", "PKG_UPGRADE=0")
 		hook("postinst", "PKG_UPGRADE=0")
-		if strings.TrimSpace(run(t, service, "show")) != "enable" {
-			return errors.New("the service is left disabled")
+		if got := strings.TrimSpace(run(t, service, "show")); got != c.choice {
+			t.Errorf("%+v: the service is %sd", c, got)
 		}
-		return nil
 	}
-	check(t, stateAfter("prerm"))
-	testenv.KnownBug(t, 794, stateAfter()) // only opkg runs a hook of the outgoing package
 }
 
 func TestTheNodeNeverRunsAsRootForLackOfItsUser(t *testing.T) {

@@ -15,6 +15,7 @@ contents:
   - { src: openwrt/keep, dst: /lib/upgrade/keep.d/tidepool }
   - { dst: /etc/tidepool, type: dir, file_info: { mode: 0o700 } }
 scripts:
+  preinstall: openwrt/preinst
   postinstall: openwrt/postinst
   preremove: openwrt/prerm
 apk:
