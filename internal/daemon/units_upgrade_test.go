@@ -15,6 +15,16 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
+// No unit has ever changed, but the router no longer holds the first revision, which would show that.
+func TestOpenANumberFromBeforeTwoRevisionsOfTheLastReleaseCounts(t *testing.T) {
+	file, revision := inKilobits(t, "kbit/s", 2, "")
+	var failure error
+	if !countsAfterUpgrade(t, file, revision, -time.Second, 0) {
+		failure = errors.New("it is missing after the upgrade")
+	}
+	testenv.KnownBug(t, 2781, failure)
+}
+
 func TestTheNumbersOfAnEarlierReleaseGetTheirUnitsOnDisk(t *testing.T) {
 	d := openCopy(t, "612102d/data")
 	active, _ := d.Revisions()

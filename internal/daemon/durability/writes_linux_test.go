@@ -14,6 +14,7 @@ import (
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/cli"
+	"tidepool.example/tidepool/internal/testenv"
 	"tidepool.example/tidepool/internal/testenv/faultydisk"
 )
 
@@ -194,6 +195,24 @@ func TestARefusedWriteIsTakenBackThoughNoSyncWorks(t *testing.T) {
 	if got := m.holdingsOf(t, disk); err == nil || got != before {
 		t.Errorf("the write gave %v, and left %s", err, got)
 	}
+}
+
+func TestOpenAWriteThatFailsAsTheDiskDiesIsGoneAfterARestart(t *testing.T) {
+	m, disk := newMesh(t), emptyDisk(t)
+	r := m.start(t, disk)
+	must(t, errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0.5}`))))
+	before := r.holdings()
+	disk.Decide(deadAfterARename())
+	if err := errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0}`))); !errors.Is(err, tidepool.ErrOutcomeUnknown) {
+		t.Fatalf("the write gave %v", err)
+	}
+	r.kill()
+	disk.Decide(nil)
+	var failure error
+	if got := m.holdingsOf(t, disk); got != before {
+		failure = fmt.Errorf("it left %s", got)
+	}
+	testenv.KnownBug(t, 61, failure)
 }
 
 func TestASecondRevisionOfOneNumberIsRefused(t *testing.T) {

@@ -79,6 +79,20 @@ func TestListsHaveOnlyTheCountedWhenFaultsHitEachMomentOfAPass(t *testing.T) {
 	}
 }
 
+// The epochs that a cut overlaps may be refused, and a question has no answer without the standing one.
+func TestOpenAQuestionIsAnsweredWithinTwoEpochsThroughAShortCut(t *testing.T) {
+	f := calmMeshWith(t, 11, `{"at": 2.001, "do": "partition_one_way", "sides": [0.55, 0.45], "for": 0.55}`)
+	f.Epochs, f.Asks = 6, []string{"groups", "strings", "top"}
+	t.Parallel()
+	var all Asks
+	for r := range reportsOf(t, f, time.Minute, 20) {
+		if all.Add(r.Asks); r.Wrong > 0 {
+			t.Errorf("seed %d: %v", r.Seed, r.Findings)
+		}
+	}
+	testenv.KnownBug(t, 2260, errorIf(all.Answered < all.Asked, "%v", &all))
+}
+
 func TestARunWithQuestionsCanBeReplayed(t *testing.T) {
 	t.Parallel()
 	f := load(t, "lanternmesh")

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // uncoveredAmongThree counts the replies that do not cover their router, where one of three is cut off for a while after some other events.
@@ -18,6 +20,11 @@ func uncoveredAmongThree(t *testing.T, before string) int {
 		uncovered += simulate(t, f, NoSabotage, 1).Uncovered
 	}
 	return uncovered
+}
+
+func TestOpenARouterThatIsBackInASmallMeshServesTheIDsThatItMissed(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, 1220, errorIf(uncoveredAmongThree(t, "") == 0, "it served none in eight runs"))
 }
 
 // aFourthJoins at a time, and is cut off from 1.8 on, before any count can show it.
