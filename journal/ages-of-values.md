@@ -36,7 +36,7 @@ That removed the twins in `tally`, the least age, the lone router's date, the lo
 
 I expected more answers, since no field is refused for a doubt any more. The rate does not show it. The new case `off-while-the-time-is-put-back` was wrong in 20 of 20 seeds, and is now in none.
 
-**The cost** is fresh values that go missing until they are set again: one that was set on a bench, or on a stale time that was put right after its router rebooted. After a power cut of all, fields with a `max_age` count 0 until the time comes. And since the age is no longer saved at each quarter, a stale time shows only if it is earlier than the record's last write.
+**The cost** is fresh values that go missing until they are set again: one that was set on a bench, or on a stale time that was put right after its router rebooted. After a power cut of all, fields with a `max_age` are [refused](bugs/210-age-unknown-without-a-date.md#the-field-is-refused) until the time comes. And since the age is no longer saved at each quarter, a stale time shows only if it is earlier than the record's last write.
 
 **Assumed** is that most clocks of a side are not wrong alike across a power cut of all. Such clocks look exactly like another date.
 

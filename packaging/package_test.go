@@ -64,12 +64,14 @@ func TestPackages(t *testing.T) {
 		root := t.TempDir()
 		run(t, "tar", "-xzf", prefix+"_x86_64.ipk", "-C", root)
 		run(t, "tar", "-xzf", filepath.Join(root, "data.tar.gz"), "-C", root)
+		run(t, "tar", "-tzf", filepath.Join(root, "control.tar.gz"), "./preinst")
 		expectSizeInBytes(t, root)
 		expectOpenWrtFiles(t, root)
 	})
 	t.Run("apk", func(t *testing.T) {
 		root := t.TempDir()
 		run(t, "tar", "-xzf", filepath.Join(dist, "x86_64/tidepool-"+testVersion+".apk"), "-C", root)
+		run(t, "cmp", "openwrt/preinst", filepath.Join(root, ".pre-install"))
 		if info := run(t, "cat", filepath.Join(root, ".PKGINFO")); !strings.Contains(info, "pkgver = "+testVersion+"\n") {
 			t.Errorf("the file's name has another version than:\n%s", info)
 		}

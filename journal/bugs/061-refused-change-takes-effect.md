@@ -19,3 +19,5 @@ The running node keeps the old value, and writes it back when the disk recovers.
 **Cost.** A link and an unlink for each write.
 
 **Since then** such a write is no longer called refused: [its outcome is unknown](../one-source-of-truth.md#an-unknown-outcome), with a status of its own in HTTP, the client and the command. The test is `TestAWriteThatADyingDiskLeavesOpenHasAStatusOfItsOwn`.
+
+`TestOpenAWriteThatFailsAsTheDiskDiesIsGoneAfterARestart` is the expected failure for the limit.

@@ -53,3 +53,5 @@ By itself, on the real day at 40 s, with 40 epochs under each seed from 32000. N
 The last row is luck, since the change can only refuse. The median age moves by 0.1 s at most.
 
 **Tests,** in `sim`. `TestJoinersThatReachNobodyAreNoCompanyBehindACut` plays the first pair, and requires the same trace. The checker convicted it before. `TestARouterThatIsBackTakesNoHalfForTheMesh` has a small mesh refuse.
+
+`TestOpenARouterThatIsBackInASmallMeshServesTheIDsThatItMissed` is the expected failure for the refusal.

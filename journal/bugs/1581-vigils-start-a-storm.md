@@ -39,4 +39,4 @@ At 5,000 packets a second, no vigil at all behind a queue gave 58.0 for 63.0, an
 
 **Left.** That one is seed 70015, at 2.3 times. Its cut takes the winner, and the search for bridges and for new links then fills the machines for two seconds. It loses no id.
 
-**Tests.** `TestAMixerRepeatsLostCopiesBeforeItStartsAVigil`, again without a queue at the mixer, and `TestTroubleDoesNotMultiply/storm`.
+**Tests.** `TestAMixerRepeatsLostCopiesBeforeItStartsAVigil`, again without a queue at the mixer, and `TestTroubleDoesNotMultiply/storm`. `TestOpenACutThatTakesTheWinnerDoesNotMultiply` is expected to fail.

@@ -1,5 +1,5 @@
 # 210: after a reboot, a value counted past its `max_age` until the mesh had the date
-Status: fixed. Open: after a power cut of all, such a field has a count of 0 until the clocks are set.
+Status: fixed, and so is the count of 0 under unset clocks. Open under clocks that come back stale: the count is then still 0. No mean can be served in either case.
 
 **Found by** the model that fixed [114](114-values-dated-1970.md), by reasoning. It needs a side on which no two routers have the time, as after a power cut of all and before NTP answers.
 
@@ -15,7 +15,21 @@ Status: fixed. Open: after a power cut of all, such a field has a count of 0 unt
 
 **No mean can be served then.** Take a mesh that was off for five minutes, and one that was off for a month. Both boot with the same disks and unset clocks, so they exchange the same packets. The first must count a value with a `max_age` of three days, and the second must not. No reply is right for both but a refusal, and an earlier form of that let one router [withhold everyone's means](324-unknown-age-withholds-means.md).
 
-**Left to try,** as a second reader pointed out: refuse the field, and not give a count of 0, while most of the side has no time. One router cannot force that. A mesh that never has the time must still serve the values of the present boot, so the pass would have to count those of unknown age.
-`TestOpenAFreshValueCountsBeforeTheClocksAreSet` in `mesh` is the expected failure.
+## The field is refused
 
-**Left to try.** A second model accepts that no mean can be served, but not that the count must be 0: a refusal is right in both histories. A field could be refused only while most of the side has no time. One router cannot bring that about, so 324 would not return.
+A second reader pointed out that an exact count of 0 is right in only one of those histories, and a refusal in both. So a router now refuses every figure that a field with a `max_age` goes into, and a question that names it, while all of this holds:
+
+| Condition | Why |
+| --- | --- |
+| The answer's epoch is no date, but that of the side's memory is | A mesh that never had the time has no values that await it, and serves as before |
+| Under half of the routers have a value | One router cannot force the refusal, so 324 does not return. The field comes back once most have measured again |
+| The unset time has run for less than `max_age` | By then every earlier value has expired, and the count is true |
+
+It is judged from the result alone, so no packet changes. Counting the values of unknown age in the pass was not built: it needs another layout, which `b1624841` could not mix with.
+
+**Cost.** In a mesh that has lost the date for good, a field that under half of the routers hold is refused for `max_age` after each power cut of all. The swarm with dates is unchanged: 176 scenarios from seed 1500008200000, none wrong and 82.2% answered, before and after.
+
+**Left.** Clocks that come back as a date before the values' own give a count of 0 as before. Nothing in a result tells how long such a side has run, so that refusal would have no end. The count is also 0 on a side whose disks hold no dated answer. From half of the routers on, the figures are those of the values that are in.
+
+**Tests.** `TestAFieldWithAMaxAgeIsRefusedUntilTheClocksAreSet` on real processes, where it counted 0 before, and `TestAFieldThatMostLackIsRefusedWhileOlderValuesMayBeFresh` in `tally`.
+`TestOpenAFieldWithAMaxAgeIsRefusedWhileTheClocksAreStale` and `TestOpenAFreshValueCountsBeforeTheClocksAreSet` are expected to fail.

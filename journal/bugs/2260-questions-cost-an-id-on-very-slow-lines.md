@@ -1,6 +1,6 @@
 # 2260: on very slow lines, questions still cost an id now and then
 
-Status: fixed for the standing answer. Open for the questions: on such lines they get no answer, and amid faults one in ten is late.
+Status: fixed for the standing answer. Open for the questions: on such lines they get no answer, and amid faults a question waits for a standing answer.
 
 **Found by** a model mending that bug, in a simulation of 40 routers with three questions. Over their first 16 ids, lines of 100 kbit/s lose 15% of the standing answers, and lines of 200 kbit/s 2.5%. Without questions they lose none.
 
@@ -31,6 +31,20 @@ On real processes with 128 kbit/s, 40 routers served all seven ids beside three 
 
 **Cost.** Where long halves come late, the standing answer does too, by up to a few seconds.
 
-**Tests.** `TestQuestionsCostNoIDOnVerySlowUplinks` in `mixing`. `TestOpenQuestionsAreAnsweredOnVerySlowUplinks` is expected to fail. The late questions amid faults have no test, and were not traced.
+**Tests.** `TestQuestionsCostNoIDOnVerySlowUplinks` in `mixing`. `TestOpenQuestionsAreAnsweredOnVerySlowUplinks` is expected to fail.
 
 With [2814](2814-questions-rest-after-any-refusal.md) or without, `swarm --asks groups,strings,top --max-nodes 24 --epochs 300 --seed 710060` answers 345 of 365 questions within 2E, while 91% of the standing answers come.
+
+## The late questions, traced
+
+That run now has 20 late of 369. In 7 the router that was asked crashed first, which the simulator counts as late. Of the other 13, all but two were answered with the first standing answer that their router had for one of their epochs, and those two a pass later.
+A larger run, of 2,500 epochs from seed 720000, has 259 late of 2,730:
+
+| Late | Why |
+| --- | --- |
+| 127 | The router that was asked took no part in the last passes, as after a crash |
+| 112 | It had no standing answer in that time for any of the question's epochs |
+| 20 | It had one. Ten were traced: in seven, questions had piled up, and the pass had taken its four. In three, the router's own line was bad or cut, so the question or the findings did not get through in time |
+
+No fault in the questions' own code was found. A question has the routers of a standing answer, so it cannot come sooner, and a cut of just over E/2 overlaps four ids that may all be refused.
+`TestOpenAQuestionIsAnsweredWithinTwoEpochsThroughAShortCut` in `sim` is expected to fail.

@@ -17,4 +17,4 @@ Status: fixed. What is left is a limit: clocks that are first set during a power
 
 **Cost.** One write of the state when the clocks are set under a label. It comes with the next answer, and within the flash's ration.
 
-**What no router can tell.** Clocks that resume where the disk was written, and are first set during a power cut, look like right clocks and that many hours without power. A fall on a side of half then ends that much early.
+**What no router can tell.** Clocks that resume where the disk was written, and are first set during a power cut, look like right clocks and that many hours without power. A fall on a side of half then ends that much early. `TestOpenAFallOutlastsClocksThatAreSetWithoutPower` is expected to fail.

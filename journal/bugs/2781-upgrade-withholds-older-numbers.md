@@ -14,4 +14,6 @@ Nothing can check that word where only a router of `b1624841` has supplied the d
 
 **Tests.** `TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet` in `daemon` shows the two histories. `TestASignerCanVouchForRevisionsThatARouterHasMissed` shows the way out on real processes.
 
+`TestOpenANumberFromBeforeTwoRevisionsOfTheLastReleaseCounts` is the expected failure.
+
 A second model has read the argument, and accepts it.

@@ -22,7 +22,7 @@ From inside the two histories differ only in their sizes. `TestTheLastRouterOfAL
 - Among disks, or on a labeled side, the larger mesh prevails unless only one router is left of it. That errs toward `partition`: a minority of a larger bench labels a mesh that boots together with it, until `accept-losses`.
 - A router from another founding is a new router.
 
-**Test.** `bench_test.go` in `internal/protocol/labeltest`.
+**Test.** `bench_test.go` in `internal/protocol/labeltest`. `TestOpenAnOldMinorityKeepsItsLabelBesideALargerBench` is the expected failure for the limit.
 
 ## An independent reading
 

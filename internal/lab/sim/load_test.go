@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/check"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 const (
@@ -43,6 +44,23 @@ func losesTwoRunning(r Report) error {
 func majorityLoses(e check.EpochGrade) bool {
 	side := slices.MaxFunc(e.Sides, func(a, b check.SideGrade) int { return cmp.Compare(a.Eligible, b.Eligible) })
 	return 100*side.Answered < 99*side.Eligible
+}
+
+// About one seed in 15 shows it, and the search begins at one whose cut takes the winner.
+func TestOpenACutThatTakesTheWinnerDoesNotMultiply(t *testing.T) {
+	t.Parallel()
+	f := openBug{file: underLoad + "storm", epochs: 2}.load(t)
+	f.Seed = 70015
+	var failure error
+	for report := range reportsOf(t, f, rigEpoch, 100) {
+		if report.Wrong > 0 {
+			t.Errorf("seed %d: %v", report.Seed, report.Findings)
+		}
+		if failure = multiplies(report); failure != nil {
+			break
+		}
+	}
+	testenv.KnownBug(t, 1581, failure)
 }
 
 // TestTroubleDoesNotMultiply holds each seed to its limits. TestAnsweredShare has the scenarios whose floors apply to the mean.
