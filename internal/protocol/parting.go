@@ -12,6 +12,9 @@ import (
 // Such groups are one circle whenever the gateway mixes, so they are named for recalledPasses.
 const recalledPasses = 8
 
+// Loss alone parts a family from the rest now and then, and churn takes as many. Nor is a link to so few a bridge.
+const fewParted = wire.MaxExecutors + 1
+
 // parting is the smaller of two circles that the router has heard of in a pass.
 type parting struct {
 	epoch EpochID
@@ -27,8 +30,8 @@ func (n *Node) noteParting(p *pass, m *wire.Canvass) {
 	if c.first = cmp.Or(c.first, m); c.first.Circle == m.Circle {
 		return
 	}
-	// A stray few must not displace a site.
-	if last, group := &n.overlay.parting, min(c.first.Size, m.Size); group >= last.group || p.epoch > last.epoch+recalledPasses {
+	last, group := &n.overlay.parting, min(c.first.Size, m.Size)
+	if group.Routers() > fewParted && (group >= last.group || p.epoch > last.epoch+recalledPasses) {
 		*last = parting{p.epoch, group}
 	}
 }

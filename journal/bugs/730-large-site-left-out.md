@@ -76,6 +76,8 @@ Lost canvasses are not needed. On lines of 150 ms the first crosses about E/20 a
 The first failed because the groups are one circle whenever the gateway mixes. The second took links behind NAT for the far side of a gateway, and the majority then named itself as a group in every pass.
 The last rests on two circles that were really seen. A mixer heeds it only for a fall of between three quarters and four times that size, so that a few who strayed in a crash of many do not prolong it. From a half it refused two more ids in `TestASiteWithTwoPathsDoesNotSilenceAMeshThatHasLostFive`.
 
+It also cost `alone-in-heavy-loss` 7 seeds of 64, and `loss-after-delay` one, where heavy loss had parted two to four routers. So a circle of under eight is not recalled, and a count smaller than the circle does not heed it.
+
 **Cost.** A byte in each canvass. While two circles keep forming, a crash of about the smaller one's size is refused.
 
 **Test.** `TestALargeSiteWhoseGatewayFailsInALaterPassIsNotLeftOut`.
