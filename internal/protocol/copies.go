@@ -25,13 +25,13 @@ func (n *Node) copyAt(link NodeID) uint32 {
 	return 0
 }
 
-// noteCopy makes a new router of one that runs from a copy of another's disk. One that an earlier release may have counted as a copy only takes another tag.
+// noteCopy makes a new router of one that runs from a copy of another's disk. One that the mesh may already have counted as a copy only takes another tag.
 func (n *Node) noteCopy(tag uint32) {
 	o := &n.label.origin
-	if tag == 0 || tag != o.Tag || n.label.counted {
+	if tag == 0 || tag != o.Tag {
 		return
 	}
-	if o.Checked {
+	if o.Checked && !n.label.member {
 		*o = scope.Origin{Born: n.dateOf(n.coming().epoch)}
 	}
 	o.Tag = scope.TagOf(uint64(n.env.ID))

@@ -31,6 +31,41 @@ func TestCopiesOfAWholeDiskMakeUpNoMinoritysHalf(t *testing.T) {
 	}
 }
 
+// bootCopiesAlone starts copies of router 1's disk without their lines, for long enough that each answers for itself.
+func (w *world) bootCopiesAlone(copies ...int) {
+	for _, i := range copies {
+		w.routers[i].disk = w.routers[1].disk
+		w.move(i, i)
+	}
+	w.start(copies...)
+	w.run(6)
+	w.move(0, copies...)
+}
+
+func TestCopiesWhoseLinesComeUpLateMakeUpNoMinoritysHalf(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.move(1, span(3, 9)...)
+		w.await(0, shortOf(10))
+		w.bootCopiesAlone(span(10, 16)...)
+		w.await(0, shortOf(10))
+	})
+}
+
+func TestCopiesThatTheMeshHasCountedAreNotNewAtTheirNextBoot(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(2)
+		w.start(2)
+		w.await(0, whole(3))
+		w.bootCopiesAlone(span(3, 9)...)
+		w.await(0, whole(10))
+		w.crash(span(3, 9)...)
+		w.await(0, shortOf(10))
+		w.start(span(3, 9)...)
+		w.await(0, whole(10))
+	})
+}
+
 // One copy passes for its original, which is beyond the cut.
 func TestACopyOfARouterBeyondTheCutMakesUpNoHalf(t *testing.T) {
 	play(t, func(w *world) {
