@@ -1,6 +1,6 @@
 # 1220: a router that is back cannot know of joiners behind a cut
 
-Status: fixed, in the checker. Meshes of up to 1,600 still refuse instead of serving, which no promise forbids.
+Status: fixed, in the checker. Open: meshes of up to 1,600 refuse instead of serving, which no promise forbids.
 
 [An independent reading](../fourth-reading.md#is-no-fix-possible) found the replies right: routers that know no address of each other are separate sides, and the simulator follows addresses only among up to 1,000.
 So the checker now takes no router for company behind a cut that started from an empty disk, and that no reply had reached by the epoch's end. A joiner in reach is still convicted, in `TestWhoWasCutOffWithARouterThatIsBack`.

@@ -1,6 +1,6 @@
 # 2304: single wrong simulations that nobody traced
 
-Status: traced. The question's convictions were the grader's fault, which is fixed, and the scenario's was [2721](2721-a-joiner-drops-the-mixers-it-met.md).
+Status: traced. The question's convictions came from the list of records that the grader was given, which is fixed, and the scenario's was [2721](2721-a-joiner-drops-the-mixers-it-met.md).
 
 **Found by** models running the swarm, on earlier protocols.
 

@@ -9,7 +9,6 @@ Status: open, not tried.
 | 42 | May refuse in two seeds of eight, where it allowed none in 30 |
 | 49 | Three seeds, for 80 |
 | 41 | Its floor was withdrawn when it went red |
-| 41, again | `TestBadDay/reboots` passed at `b1624841`. Its third seed now loses three ids running, which is marked as an expected failure |
 | 362 | Its floor is halved |
 | 2521, 2522, 2801 | May lose the ids that those open bugs cost |
 
