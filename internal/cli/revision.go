@@ -68,7 +68,12 @@ func newestRevision(ctx context.Context, client *tidepool.Client) (*mesh.Revisio
 		return nil, status, err
 	case !status.Joined:
 		return nil, status, errors.New("the node has not joined, so it knows neither the mesh's time nor its newest revision")
-	case status.Revision.Newest == status.Revision.Active:
+	case status.Revision.Newest > 0 && status.Revision.Lineage == "":
+		if status.Revision.Lineage, err = lineageOfOlderNode(ctx, client, status.Revision.Active); err != nil {
+			return nil, status, err
+		}
+	}
+	if status.Revision.Newest == status.Revision.Active {
 		questions, err := questionsOf(ctx, client)
 		return &mesh.Revision{Number: status.Revision.Active, Questions: questions}, status, err
 	}
@@ -78,6 +83,31 @@ func newestRevision(ctx context.Context, client *tidepool.Client) (*mesh.Revisio
 	}
 	newest, err := mesh.ReadUnverified([]byte(reply.Document))
 	return newest, status, err
+}
+
+// lineageOfOlderNode works out from the revisions of a node of an earlier release what its status lacks.
+func lineageOfOlderNode(ctx context.Context, client *tidepool.Client, active uint32) (string, error) {
+	inForce, err := questionsOf(ctx, client)
+	if err != nil {
+		return "", err
+	}
+	reply, err := client.Revision(ctx)
+	if err != nil || reply.Document == "" {
+		return "", err
+	}
+	others := []*mesh.Revision{{Number: active, Questions: inForce}}
+	for _, conflict := range reply.Conflicts {
+		lost, err := mesh.ReadUnverified([]byte(conflict.Document))
+		if err != nil {
+			return "", err
+		}
+		others = append(others, lost)
+	}
+	newest, err := mesh.ReadUnverified([]byte(reply.Document))
+	if err != nil {
+		return "", err
+	}
+	return mesh.LineageAfter(newest, others), nil
 }
 
 // shownRevision is what `revision show --json` prints.

@@ -27,7 +27,8 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 	var plan schedule
 	flags.Uint64Var(&plan.number, "number", 0, "the revision's number `N` (default one more than the node's newest or, with no node, than the one that the file follows)")
 	flags.Int64Var(&plan.fromEpoch, "from-epoch", 0, "the `ID` of the first epoch that it applies to")
-	sameUnits := flags.Bool("same-units", false, "state that neither this revision nor an earlier one changes a unit, so that routers count the numbers whose unit they cannot tell")
+	flags.BoolVar(&plan.sameUnits, "same-units", false, "state that no earlier revision has changed a unit, so that routers count the numbers whose unit they cannot tell")
+	flags.BoolVar(&plan.onTime, "on-time", false, "state that no router got an earlier revision late, so that the numbers of an earlier release go by their dates")
 	flags.Func("in", "or the `TIME` until it applies (default ten epochs); under half an epoch may cost an answer", func(text string) error {
 		notice, err := time.ParseDuration(text)
 		plan.notice = &notice
@@ -70,14 +71,15 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 				return err
 			}
 		}
-		if *sameUnits {
-			plan.lineage = mesh.WithSameUnits(plan.lineage, uint32(plan.number), before)
-		}
-		revision, err := file.SignAfter(plan.lineage, key, uint32(plan.number), plan.fromEpoch, draft.questions, *removes...)
+		lineage, err := plan.vouchedLineage(file)
 		if err != nil {
 			return err
 		}
-		printUnitNotes(env.Stderr, revision, before, *sameUnits)
+		revision, err := file.SignAfter(lineage, key, uint32(plan.number), plan.fromEpoch, draft.questions, *removes...)
+		if err != nil {
+			return err
+		}
+		printUnitNotes(env.Stderr, revision, before, plan)
 		fmt.Fprintf(env.Stderr, "Revision %d applies from epoch %d, which ends at %s UTC. Submit it well before then.\n",
 			revision.Number, revision.FromEpoch, protocol.EpochID(revision.FromEpoch).End(file.Epoch).Format(time.DateTime))
 		_, err = env.Stdout.Write(revision.Document)
@@ -85,11 +87,15 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 	}
 }
 
-func printUnitNotes(w io.Writer, revision *mesh.Revision, before *mesh.Questions, sameUnits bool) {
-	if sameUnits {
-		fmt.Fprintln(w, "This states that no unit has changed, in this revision either. If one has, routers will serve old numbers in the new unit.")
+func printUnitNotes(w io.Writer, revision *mesh.Revision, before *mesh.Questions, plan schedule) {
+	if plan.onTime {
+		fmt.Fprintln(w, "This states that no router got a revision after its first epoch, unless it joined then. If one did, it may serve old numbers in a new unit.")
+	}
+	if plan.sameUnits {
+		fmt.Fprintln(w, "This states that no earlier revision has changed a unit. If one has, routers will serve old numbers in the new unit.")
 	} else if !revision.TellsOfUnits() {
-		fmt.Fprintln(w, "This tells nothing of the units before it, so routers that are upgraded or installed later may count numbers as missing. See --same-units.")
+		fmt.Fprintln(w, "This tells nothing of the units before it, so routers that are upgraded or installed later may count numbers as missing. "+
+			"Sign the next number, beside a node or from a draft that this release's `tidepool revision show` has printed.")
 	}
 	for _, field := range revision.DoubtfulFirstUnits(before) {
 		fmt.Fprintf(w, "This may not be the first unit of %s, so its numbers may count as missing until they are set again. See --same-units.\n", field)
@@ -114,6 +120,20 @@ type schedule struct {
 	lineage   string
 	// follows is the number of the revision that it was made from, if that is known.
 	follows *uint32
+	// sameUnits and onTime are what the signer vouches for.
+	sameUnits, onTime bool
+}
+
+// vouchedLineage is the lineage with what the signer vouches for.
+func (s *schedule) vouchedLineage(file *mesh.File) (string, error) {
+	lineage := file.WithLostUnits(s.lineage)
+	if s.onTime {
+		lineage = mesh.WithOnTime(lineage, uint32(s.number))
+	}
+	if s.sameUnits {
+		return mesh.WithSameUnits(lineage, uint32(s.number))
+	}
+	return lineage, nil
 }
 
 func (s *schedule) validate() error {

@@ -137,7 +137,7 @@ func (d *Daemon) begin(f folder) error {
 		d.resumeWord(now, f.word)
 	}
 	if state.Memory.Count > 0 {
-		d.resumeUnits(now, f.revised, protocol.EpochID(state.Origin.Born))
+		d.resumeUnits(now, f.revised)
 	}
 	d.life = life{state.Lived, state.Lived, d.historySaver.OnDisk.At}
 	d.noteLife(now)

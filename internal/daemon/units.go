@@ -43,15 +43,6 @@ func (s sight) course(revisions []*mesh.Revision, held time.Time) mesh.Course {
 	return mesh.Course{Revisions: revisions, Due: due, Held: held}
 }
 
-// came is when the revision in force reached a router that was born in a given epoch, if the last write of its revisions shows that.
-// It does not if that was for a waiting one, or as the router joined.
-func (s sight) came(revised time.Time, born protocol.EpochID) time.Time {
-	if s.newest() != s.active || born == 0 || revised.Before(born.End(s.epoch).Add(s.epoch)) {
-		return time.Time{}
-	}
-	return revised
-}
-
 // settle returns r with all that is now known of its numbers' units.
 func (u *units) settle(r mesh.Record, s sight) mesh.Record {
 	inForce := slices.DeleteFunc(slices.Clone(s.answered), func(r *mesh.Revision) bool { return r.Supersedes(s.active) })
@@ -91,10 +82,14 @@ func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
 }
 
 // resumeUnits holds a member's record to the questions that it stopped under, before a peer can bring others. The caller holds mu.
-func (d *Daemon) resumeUnits(now protocol.Instant, revised time.Time, born protocol.EpochID) {
+func (d *Daemon) resumeUnits(now protocol.Instant, revised time.Time) {
 	s := d.sight(now)
 	d.units.member = true
-	if record := d.record.PlacedBy(s.course(s.held, s.came(revised, born))); !record.Equal(d.record) {
+	course := s.course(s.held, revised)
+	course.Shown = func(field string, in mesh.Unit, by time.Time) bool {
+		return d.history.HadMean(field, in, by.Add(-2*s.epoch)) // an answer can come until it expires
+	}
+	if record := d.record.PlacedBy(course); !record.Equal(d.record) {
 		d.record, d.units.unsaved = record, true
 		d.node.SetRecord(now, d.privacy.Shared(record))
 	}

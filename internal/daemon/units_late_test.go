@@ -1,39 +1,141 @@
 package daemon
 
 import (
+	"encoding/json"
 	"errors"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/history"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/saving"
+	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-// Revision 1 reached the router a second after the number was set in Mbit/s, long after its first epoch.
-func TestOpenALateRevisionGivesNoNumberItsUnitThoughNothingShowsThatItWasLate(t *testing.T) {
-	file, late := inKilobits(t, "Mbit/s", 1, "")
-	waiting, came := *late, time.Now()
-	waiting.Number, waiting.FromEpoch = 2, int64(protocol.EndedBy(came.Add(time.Hour), file.Epoch))
-	stored, err := file.Revision.Questions.ParseRecord([]byte(`{"x": 20}`), came.Add(-time.Second))
+// lateMesh has x in Mbit/s, a revision 1 with kbit/s that is long overdue, and a key for more.
+type lateMesh struct {
+	t     *testing.T
+	file  mesh.File
+	key   mesh.SigningKey
+	first *mesh.Revision
+	// written is when a router of b1624841 last wrote its revisions. It took its number a second before.
+	written time.Time
+}
+
+func newLateMesh(t *testing.T, fileUnit string) lateMesh {
+	t.Helper()
+	m := lateMesh{t: t, key: mesh.NewSigningKey(), written: time.Now().Add(-time.Minute)}
+	m.file, m.first = changingUnit(t, fileUnit, "kbit/s")
+	m.file.Signers = append(m.file.Signers, m.key.Signer())
+	return m
+}
+
+func (m lateMesh) sign(number uint32, lineage string, q *mesh.Questions) *mesh.Revision {
+	m.t.Helper()
+	r, err := m.file.SignAfter(lineage, m.key, number, int64(protocol.EndedBy(time.Now().Add(time.Hour), m.file.Epoch)), q)
 	if err != nil {
+		m.t.Fatal(err)
+	}
+	return r
+}
+
+// upgraded is that router's record as the disk has it after the upgrade.
+func (m lateMesh) upgraded(born protocol.EpochID, month history.Saved, waiting ...string) mesh.Record {
+	t, dir := m.t, m.t.TempDir()
+	t.Helper()
+	started(t, m.file, dir, func(d *Daemon) {
+		record, err := m.first.Questions.ParseRecord([]byte(`{"x": 20}`), m.written.Add(-time.Second))
+		state := saving.State{Mesh: m.file.Identity()}
+		state.Memory.Epoch, state.Memory.Count, state.Origin.Born = 1, 4, int64(born)
+		held := shelved{Documents: append(waiting, string(m.first.Document)), Begun: []uint64{m.first.Digest}}
+		if err := errors.Join(err, d.store.Save(store.Record, mesh.StoredRecord(record)), d.store.Save(store.State, state),
+			d.store.Save(store.Revisions, held), d.store.Save(store.History, saving.History{Saved: month})); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if err := os.Chtimes(filepath.Join(dir, string(store.Revisions)), time.Time{}, m.written); err != nil {
 		t.Fatal(err)
 	}
-	upgraded := func(born protocol.EpochID, held ...*mesh.Revision) mesh.Record {
-		s := sight{epoch: file.Epoch, held: held, active: late}
-		return stored.PlacedBy(s.course(held, s.came(came, born)))
-	}
-	held, first := []*mesh.Revision{file.Revision, late}, mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(file.Revision)
-	joining := sight{now: mesh.Moment{Time: came, Uptime: time.Second}, epoch: file.Epoch, held: held, answered: held, active: late, ofMost: late}
+	var stored mesh.StoredRecord
+	started(t, m.file, dir, func(d *Daemon) {
+		if text, err := json.Marshal(mesh.StoredRecord(d.Record())); err != nil || json.Unmarshal(text, &stored) != nil {
+			t.Fatal(err, string(text))
+		}
+	})
+	return mesh.Record(stored)
+}
+
+func countsUnder(r *mesh.Revision, record mesh.Record) bool {
+	return r.Questions.Current(record, time.Time{}).Has("x")
+}
+
+// The write may have been for the waiting revision or the joining, and may have been for a late revision 1.
+func TestAnUpgradeWithholdsANumberThatMayBeFromBeforeALateRevisionUntilItsSignerVouches(t *testing.T) {
+	m := newLateMesh(t, "Mbit/s")
+	plain := m.sign(2, m.first.Lineage(nil), m.first.Questions)
+	vouching := m.sign(3, mesh.WithOnTime(plain.Lineage(nil), 3), m.first.Questions)
+	later, undone := m.sign(4, vouching.Lineage(nil), m.first.Questions), m.sign(4, vouching.Lineage(nil), m.file.Revision.Questions)
 	for form, record := range map[string]mesh.Record{
-		"another revision waits at the upgrade":       upgraded(1, file.Revision, late, &waiting),
-		"it came in the router's first epoch":         upgraded(protocol.EndedBy(came, file.Epoch)+1, held...),
-		"b1624841 has passed it on to the new router": new(units).settle(first, joining),
+		"another revision waits": m.upgraded(1, history.Saved{}, string(plain.Document)),
+		"the router joined then": m.upgraded(protocol.EndedBy(m.written, m.file.Epoch)+1, history.Saved{}),
+	} {
+		if lapses := plain.Questions.Lapses(record.Under(plain), time.Time{}); countsUnder(m.first, record) ||
+			len(lapses) != 1 || lapses[0].Unit != "not known" || !strings.Contains(lapses[0].Why, "--on-time") {
+			t.Errorf("%s: %+v lapses as %+v", form, record, lapses)
+		}
+		if !countsUnder(vouching, record.Under(vouching)) || !countsUnder(later, record.Under(later)) || countsUnder(undone, record.Under(undone)) {
+			t.Errorf("%s: once vouched for, the record is %+v", form, record.Under(vouching))
+		}
+	}
+	if m = newLateMesh(t, "kbit/s"); !countsUnder(m.first, m.upgraded(1, history.Saved{})) {
+		t.Error("a number is withheld whose unit the revision has kept")
+	}
+}
+
+func TestAnUpgradeGoesByAnAnswerThatTheRouterHadInTheNewUnit(t *testing.T) {
+	m := newLateMesh(t, "Mbit/s")
+	for _, c := range []struct {
+		under  *mesh.Revision
+		before time.Duration
+		counts bool
+	}{{m.first, time.Hour, true}, {m.file.Revision, time.Hour, false}, {m.first, m.file.Epoch, false}} {
+		var answer tidepool.Answer
+		answer.Fields = map[string]tidepool.FieldFigures{"x": {Mean: &tidepool.Number{Served: true}}}
+		answer.Epoch.End = m.written.Add(-c.before)
+		kept := history.New(m.file.Epoch)
+		kept.Add(&answer, c.under.Questions)
+		if month, _ := kept.Saved(); countsUnder(m.first, m.upgraded(1, month)) != c.counts {
+			t.Errorf("with an answer under revision %d from %v before, it counts: %v", c.under.Number, c.before, !c.counts)
+		}
+	}
+}
+
+// In each form the number was set in Mbit/s.
+func TestOpenANumberTakesNoUnitOfWhoseComingNothingTells(t *testing.T) {
+	m := newLateMesh(t, "Mbit/s")
+	twenty, held := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}), []*mesh.Revision{m.file.Revision, m.first}
+	joining := sight{now: mesh.Moment{Time: m.written, Uptime: time.Second}, epoch: m.file.Epoch, held: held, answered: held, active: m.first, ofMost: m.first}
+
+	// One side of a cut answers under a first unit of Mbit/s. The router is off, and comes back to the other side's revision.
+	cut := newLateMesh(t, "")
+	bare := twenty.SetIn(time.UnixMilli(0), cut.file.Revision, cut.file.Revision)
+	rival := cut.sign(1, "", m.file.Revision.Questions)
+
+	for form, counted := range map[string]bool{
+		"b1624841 has passed a late revision on to a new router": countsUnder(m.first, new(units).settle(twenty.Early(m.file.Revision), joining)),
+		"a release before 612102d got a late revision":           countsAfterAnEarlyRelease(t, m.file, m.first, m.written)[m.first],
+		"its side of a cut had another first unit":               countsUnder(rival, bare) && countsUnder(cut.first, bare.Under(cut.first)),
 	} {
 		var failure error
-		if late.Questions.Current(record, time.Time{}).Has("x") {
+		if counted {
 			failure = errors.New("20 Mbit/s counts as 20 kbit/s, where " + form)
 		}
-		testenv.KnownBug(t, 2780, failure)
+		t.Run(form, func(t *testing.T) { testenv.KnownBug(t, 2780, failure) })
 	}
 }

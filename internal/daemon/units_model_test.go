@@ -46,6 +46,9 @@ type unitsModel struct {
 	named map[mesh.Unit]bool
 	// restore puts an earlier record back, if one has been kept.
 	restore func()
+	// signed lists every revision, and oldWrites has the number of the one that the earlier release had at each write.
+	signed    []*mesh.Revision
+	oldWrites map[protocol.EpochID]uint32
 }
 
 type modelRouter struct {
@@ -70,9 +73,6 @@ type modelNumber struct {
 	under *mesh.Revision
 	// named: the router has had its unit named. watched: it has seen each revision come since, while it had an answer.
 	named, watched bool
-	// behind: it was set after a revision was due that its router did not hold yet. excused: a waiting revision hid that at the upgrade, which is bug 2780.
-	behind, excused bool
-	set             protocol.EpochID
 }
 
 func unitOf(r *mesh.Revision) mesh.Unit { return r.Questions.Field("x").In() }
@@ -125,16 +125,31 @@ func (m *unitsModel) revise() (r *mesh.Revision, told bool) {
 		m.drafted = parent
 	}
 	from := m.id + oneOf[protocol.EpochID](m, -9, 0, 0, 1, 1, 2, 3, 6, 30)
-	r, err := m.file.SignAfter(parent.Lineage(nil), m.key, number, int64(from), q)
+	lineage := parent.Lineage(nil)
+	if number%2 == 0 && m.allOnTime() {
+		lineage = mesh.WithOnTime(lineage, number)
+	}
+	r, err := m.file.SignAfter(lineage, m.key, number, int64(from), q)
 	if err != nil {
 		m.t.Fatal(err)
 	}
+	m.signed = append(m.signed, r)
 	m.note("revision %d after %d from %d has %q", number, parent.Number, from%1000, unitOf(r))
 	if from <= m.id {
 		r, m.refusesTo = r.LateAt(m.now().Time.UnixMilli()), m.id+protocol.EpochID(m.rand.IntN(4))
 	}
 	m.shelf, _ = m.shelf.With(r, false)
 	return r, parent.Number+1 == number
+}
+
+// allOnTime reports whether the router has been upgraded, and until then took no write while it lacked a revision that was due.
+func (m *unitsModel) allOnTime() bool {
+	for id, had := range m.oldWrites {
+		if slices.ContainsFunc(m.signed, func(r *mesh.Revision) bool { return r.Number > had && protocol.EpochID(r.FromEpoch) <= id }) {
+			return false
+		}
+	}
+	return !m.router.oldRelease
 }
 
 // fetch gives the router its peers' revisions in any order, and its keeper may look in between.
@@ -151,7 +166,6 @@ func (m *unitsModel) fetch() {
 func (m *unitsModel) shelve(r *mesh.Revision, begun bool) {
 	if shelf, changed := m.router.shelf.With(r, begun); changed {
 		m.router.shelf, m.router.revised = shelf, m.now().Time.Add(time.Millisecond)
-		m.number.behind = m.number.behind || m.number.under != nil && r.Number > m.number.under.Number && protocol.EpochID(r.FromEpoch) <= m.number.set
 	}
 }
 
@@ -162,7 +176,7 @@ func answeredOn(shelf revision.Shelf, r *mesh.Revision) bool {
 
 func (m *unitsModel) setUnder(r *mesh.Revision) {
 	hadUnit := func(earlier *mesh.Revision) bool { return earlier.Number < r.Number && unitOf(earlier) != "" }
-	m.number = modelNumber{unit: unitOf(r), bare: unitOf(r) == "", under: r, set: m.id}
+	m.number = modelNumber{unit: unitOf(r), bare: unitOf(r) == "", under: r}
 	m.number.late = m.number.bare && slices.ContainsFunc(m.answered, hadUnit)
 }
 
@@ -179,6 +193,8 @@ func (m *unitsModel) write() bool {
 	}
 	if r.record = record; !r.oldRelease {
 		r.record = m.setIn(record, active, newest).Written(now)
+	} else {
+		m.oldWrites[m.id] = active.Number
 	}
 	if active.Questions.Field("x") == nil {
 		active = newest
@@ -225,11 +241,7 @@ func (m *unitsModel) sight(inStep bool) sight {
 
 func (m *unitsModel) resume() {
 	if r, s := &m.router, m.sight(false); r.joined {
-		came := s.came(r.revised, 1)
-		if placed := r.record.PlacedBy(s.course(s.held, came)); came.IsZero() && !placed.Equal(r.record) && m.number.behind {
-			m.number.excused = true
-		}
-		r.record = r.record.PlacedBy(s.course(s.held, came))
+		r.record = r.record.PlacedBy(s.course(s.held, r.revised))
 	} else {
 		r.record = r.record.Early(m.file.Revision)
 	}
@@ -247,7 +259,7 @@ func (m *unitsModel) keep(inStep bool) {
 
 func newUnitsModel(t *testing.T, file mesh.File, key mesh.SigningKey, seed uint64) *unitsModel {
 	t.Helper()
-	m := &unitsModel{t: t, rand: rand.New(rand.NewPCG(seed, 0)), file: file, key: key, id: 60_000_000}
+	m := &unitsModel{t: t, rand: rand.New(rand.NewPCG(seed, 0)), file: file, key: key, id: 60_000_000, oldWrites: map[protocol.EpochID]uint32{}}
 	m.file.Revision = &mesh.Revision{Questions: m.questions(oneOf(m, "", m.anyUnit()))}
 	m.oddsOfRevision, m.oddsOfUntold, m.oddsOfMove = oneOf(m, 2, 3, 6), oneOf(m, 1, 1, 8), oneOf(m, 2, 5, 20)
 	m.shelf, m.drafted = revision.NewShelf([]*mesh.Revision{m.file.Revision}, nil), m.file.Revision
@@ -337,7 +349,7 @@ func (m *unitsModel) play() (wrong, needless string) {
 // judge looks at the record that the router hands in, before it knows of the answer.
 func (m *unitsModel) judge(under *mesh.Revision) (wrong, needless string) {
 	r, n, f := &m.router, &m.number, under.Questions.Field("x")
-	if r.oldRelease || n.under == nil || f == nil || n.excused {
+	if r.oldRelease || n.under == nil || f == nil {
 		return "", ""
 	}
 	layout := tally.LayoutOf(under.Questions)

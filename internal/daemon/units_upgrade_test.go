@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
@@ -33,25 +32,31 @@ func TestTheNumbersOfAnEarlierReleaseGetTheirUnitsOnDisk(t *testing.T) {
 	}
 }
 
-// Releases before 612102d kept their revisions in the state, and did not note which had begun.
+// countsAfterAnEarlyRelease says under which revisions a number counts. Releases before 612102d kept those in the state, and did not note which had begun.
+func countsAfterAnEarlyRelease(t *testing.T, file mesh.File, revision *mesh.Revision, setAt time.Time) (under map[*mesh.Revision]bool) {
+	t.Helper()
+	dir := t.TempDir()
+	started(t, file, dir, func(d *Daemon) {
+		record, err := file.Revision.Questions.ParseRecord([]byte(`{"x": 20}`), setAt)
+		state := saving.State{Mesh: file.Identity(), Revisions: []string{string(revision.Document)}}
+		state.Memory.Epoch, state.Memory.Count = 1, 4
+		if err := errors.Join(err, d.store.Save(store.Record, mesh.StoredRecord(record)), d.store.Save(store.State, state)); err != nil {
+			t.Fatal(err)
+		}
+	})
+	started(t, file, dir, func(d *Daemon) {
+		under = map[*mesh.Revision]bool{file.Revision: counts(d, file.Revision.Questions), revision: counts(d, revision.Questions)}
+	})
+	return under
+}
+
 func TestANumberOfAnEarlyReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
 	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
 	began := beginning(file, revision)
 	for setAt, in := range map[time.Time]*mesh.Revision{began.Add(-time.Second): file.Revision, began.Add(time.Second): revision} {
-		dir := t.TempDir()
-		started(t, file, dir, func(d *Daemon) {
-			record, err := file.Revision.Questions.ParseRecord([]byte(`{"x": 20}`), setAt)
-			state := saving.State{Mesh: file.Identity(), Revisions: []string{string(revision.Document)}}
-			state.Memory.Epoch, state.Memory.Count = 1, 4
-			if err := errors.Join(err, d.store.Save(store.Record, mesh.StoredRecord(record)), d.store.Save(store.State, state)); err != nil {
-				t.Fatal(err)
-			}
-		})
-		started(t, file, dir, func(d *Daemon) {
-			if counts(d, revision.Questions) != (in == revision) || !counts(d, in.Questions) {
-				t.Errorf("set at %v, the record is %+v", setAt, d.Record())
-			}
-		})
+		if under := countsAfterAnEarlyRelease(t, file, revision, setAt); under[revision] != (in == revision) || !under[in] {
+			t.Errorf("set at %v, it counts under the file: %v, under the revision: %v", setAt, under[file.Revision], under[revision])
+		}
 	}
 }
 
@@ -62,7 +67,7 @@ func countsAfterUpgrade(t *testing.T, file mesh.File, revision *mesh.Revision, a
 	started(t, file, dir, func(d *Daemon) {
 		record, err := revision.Questions.ParseRecord([]byte(`{"x": 20}`), beginning(file, revision).Add(after))
 		state := saving.State{Mesh: file.Identity()}
-		state.Memory.Epoch, state.Memory.Count, state.Origin.Born = 1, 4, 1
+		state.Memory.Epoch, state.Memory.Count = 1, 4
 		held := shelved{Documents: []string{string(revision.Document)}, Begun: []uint64{revision.Digest}}
 		if err := errors.Join(err, d.store.Save(store.Record, mesh.StoredRecord(record)), d.store.Save(store.State, state), d.store.Save(store.Revisions, held)); err != nil {
 			t.Fatal(err)
@@ -113,25 +118,6 @@ func TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
 func TestANumberOfTheLastReleaseTakesNoUnitThatWasSubmittedAfterIt(t *testing.T) {
 	if file, revision := inKilobits(t, "Mbit/s", 1, ""); countsAfterUpgrade(t, file, revision, time.Second, time.Hour) {
 		t.Error("20 Mbit/s counts as 20 kbit/s")
-	}
-}
-
-func TestAnUpgradeTakesNoOtherWriteOfTheRevisionsForALateOne(t *testing.T) {
-	file, first := inKilobits(t, "Mbit/s", 1, "")
-	waiting, written := *first, time.Now()
-	waiting.Number, waiting.FromEpoch = 2, int64(protocol.EndedBy(written.Add(time.Hour), file.Epoch))
-	record, err := first.Questions.ParseRecord([]byte(`{"x": 20}`), written.Add(-time.Second))
-	for name, c := range map[string]struct {
-		held []*mesh.Revision
-		born protocol.EpochID
-	}{
-		"another waits":     {[]*mesh.Revision{file.Revision, first, &waiting}, 1},
-		"it joined by then": {[]*mesh.Revision{file.Revision, first}, protocol.EndedBy(written, file.Epoch) + 1},
-	} {
-		s := sight{epoch: file.Epoch, held: c.held, active: first}
-		if placed := record.PlacedBy(s.course(s.held, s.came(written, c.born))); err != nil || !first.Questions.Current(placed, time.Time{}).Has("x") {
-			t.Errorf("%s: the record is %+v: %v", name, placed, err)
-		}
 	}
 }
 

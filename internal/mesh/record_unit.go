@@ -20,6 +20,9 @@ type unitDoubt struct {
 	Clear uint32 `json:"clear,omitempty"`
 	// Early marks a number of the first record until its router has an answer of most of its mesh.
 	Early bool `json:"early,omitempty"`
+	// Due is the revision that its date points to, if the router cannot show that it had that by then. DueUnit is its field's unit there.
+	Due     uint32 `json:"due,omitempty"`
+	DueUnit Unit   `json:"due_unit,omitempty"`
 }
 
 func (d unitDoubt) standsUnder(p unitPast) bool {
@@ -49,6 +52,12 @@ func (f *Field) whyOtherUnit(e *entry) string {
 	if vouched := (Field{Kind: f.Kind, Unit: string(f.In()), past: unitPast{other: f.past.other}}); vouched.otherUnit(e) == "" {
 		why += ", or if no revision has changed a unit, sign the present questions with --same-units"
 	}
+	if onTime := *e; e.doubt.Due != 0 {
+		why += fmt.Sprintf(". An earlier release stored it, and this router may not have had revision %d yet", e.doubt.Due)
+		if onTime.takeDueUnit(); f.otherUnit(&onTime) == "" {
+			why += "; if no router got a revision late, sign the present questions with --on-time"
+		}
+	}
 	return why
 }
 
@@ -69,6 +78,14 @@ func (e *entry) setUnder(s span) {
 	e.unit, e.bare, e.doubt = f.In(), s.certain && f != nil && f.In() == "", unitDoubt{}
 	if !s.certain || e.unit == "" {
 		e.doubt.After = s.last + 1
+	}
+}
+
+// takeDueUnit is setUnder for the revision that was due, which the router may have forgotten.
+func (e *entry) takeDueUnit() {
+	e.unit, e.bare = e.doubt.DueUnit, e.doubt.DueUnit == ""
+	if e.doubt.Due, e.doubt.DueUnit = 0, ""; !e.bare {
+		e.doubt = unitDoubt{}
 	}
 }
 
@@ -108,6 +125,8 @@ type Course struct {
 	Due func(*Revision) time.Time
 	// Held is a time before which any of them may have been due and yet unknown.
 	Held time.Time
+	// Shown, if set, reports whether the router had an answer with a field in a unit by some time.
+	Shown func(field string, in Unit, by time.Time) bool
 }
 
 // at finds the revisions that can have been in force at a date, which may be unknown.
@@ -130,8 +149,18 @@ func (c Course) at(date time.Time) span {
 // PlacedBy goes by their dates for the numbers that an earlier release has stored.
 func (r Record) PlacedBy(c Course) Record {
 	return r.edited(func(e *entry) {
-		if e.unplaced() {
-			e.setUnder(c.at(r.SetAt(e.name)))
+		if !e.unplaced() {
+			return
+		}
+		date := r.SetAt(e.name)
+		under, due := c.at(date), Course{Revisions: c.Revisions, Due: c.Due}.at(date)
+		e.setUnder(under)
+		if f := due.first.Questions.Field(e.name); due != under && f != nil {
+			e.doubt.Due, e.doubt.DueUnit = due.first.Number, f.In()
+			// After the first revision, an answer in the unit may also be from before another that changed it.
+			if e.doubt.Due == 1 && f.In() != "" && c.Shown != nil && c.Shown(e.name, f.In(), date) {
+				e.takeDueUnit()
+			}
 		}
 	})
 }
@@ -173,6 +202,9 @@ func (r Record) Joining(c Course, newest *Revision, now Moment, final bool) Reco
 // Under settles the units that a revision leaves in no doubt, once an answer has named it. They then outlast whatever follows.
 func (r Record) Under(answered *Revision) Record {
 	return r.edited(func(e *entry) {
+		if e.doubt.Due != 0 && e.doubt.Due <= answered.onTime() {
+			e.takeDueUnit()
+		}
 		f := answered.Questions.Field(e.name)
 		switch {
 		case f == nil || e.doubt.After == 0 || e.doubt.After > answered.Number+1 || e.doubt.Early || e.doubt.standsUnder(f.past):

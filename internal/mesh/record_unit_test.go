@@ -75,6 +75,13 @@ func TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother(t *testing.T
 	file, one, rival := sign(0, "", ""), sign(1, "", ""), sign(1, "", kilo)
 	plain, same, other := sign(2, one.Lineage(nil), "min = 0"), sign(2, one.Lineage(nil), mega), sign(2, one.Lineage(nil), kilo)
 	untold, undone := sign(2, "", ""), sign(3, other.Lineage(nil), "")
+	vouched := func(lineage string, number uint32) string {
+		lineage, err := WithSameUnits(lineage, number)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return lineage
+	}
 	for name, c := range map[string]struct {
 		before  *Revision
 		number  uint32
@@ -86,15 +93,15 @@ func TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother(t *testing.T
 		"the next after a rival":          {one, 2, rival.Lineage(nil), false},
 		"a gap with no lineage":           {one, 5, "", false},
 		"a gap after a kept draft":        {one, 5, one.Lineage(nil), false},
-		"a gap that its signer vouches":   {one, 5, WithSameUnits(one.Lineage(nil), 5, one.Questions), true},
+		"a gap that its signer vouches":   {one, 5, vouched(sign(4, one.Lineage(nil), "").Lineage(nil), 5), true},
 		"the first names none":            {file, 2, one.Lineage(nil), true},
 		"the first is not told of":        {file, 2, "", false},
 		"one between names none":          {one, 3, plain.Lineage(nil), true},
 		"its loser names another":         {one, 3, plain.Lineage([]*Revision{other}), false},
 		"one between names the same":      {one, 3, same.Lineage(nil), true},
 		"one between names another":       {one, 3, other.Lineage(nil), false},
-		"whatever its signer vouches":     {one, 3, WithSameUnits(other.Lineage(nil), 3, one.Questions), false},
-		"an older node shows the change":  {one, 3, WithSameUnits("", 3, other.Questions), false},
+		"whatever its signer vouches":     {one, 3, vouched(other.Lineage(nil), 3), false},
+		"an older node shows the change":  {one, 3, vouched(LineageAfter(sign(2, "", kilo), nil), 3), false},
 		"another was undone":              {one, 4, undone.Lineage(nil), false},
 		"the lineage ends before a gap":   {file, 3, untold.Lineage(nil), false},
 		"the gap lies before the number":  {untold, 3, untold.Lineage(nil), false},

@@ -200,7 +200,14 @@ func (f *File) checkSignature(header, body string) (ed25519.PublicKey, error) {
 var revisionKeys = []string{"mesh", "revision", "from_epoch", localityKey, minGroupKey, "fields", "models"}
 
 // ReadUnverified reads a revision's number, epoch and questions, for a client that leaves the signature to a node.
-func ReadUnverified(document []byte) (*Revision, error) { return parse(document, readRevisionBody) }
+func ReadUnverified(document []byte) (*Revision, error) {
+	r, err := parse(document, readRevisionBody)
+	if err == nil {
+		r.Document = document
+		r.readPast(nil)
+	}
+	return r, err
+}
 
 func (f *File) readRevision(t table) (*Revision, error) {
 	if name := get(t, "mesh", asText); t.has("mesh") && name != f.Name {

@@ -81,12 +81,59 @@ func cutUnitsWord(lineage string) (parts, rest []string) {
 	return strings.Split(word, ","), slices.DeleteFunc(words, isUnitsWord)
 }
 
-// WithSameUnits adds to the lineage of the revision with a number that the earlier ones of which it tells nothing changed no unit.
-// The last of those had the given questions.
-func WithSameUnits(lineage string, number uint32, before *Questions) string {
-	parts, rest := cutUnitsWord(lineage + " " + (&Revision{Questions: before}).unitsWord(nil))
-	parts[0] = fmt.Sprintf(unitsFormat, number-1, 0)
+// LineageAfter stands in for a router of an earlier release, which gives no lineage for the successor of its newest revision.
+// The others are those that it holds beside that: the one in force, and the losers.
+func LineageAfter(newest *Revision, others []*Revision) string {
+	_, earlier := cutUnitsWord(LineageIn(newest.Document))
+	return strings.Join(slices.Insert(earlier, 0, newest.unitsWord(others)), " ")
+}
+
+// WithLostUnits adds to a lineage what LineageAfter cannot know: the fields that have a unit in the mesh file, and none in the parent.
+func (f *File) WithLostUnits(lineage string) string {
+	parts, rest := cutUnitsWord(lineage)
+	for _, field := range slices.Sorted(maps.Keys(f.Revision.Questions.namedUnits())) {
+		listed := func(part string) bool { return strings.HasPrefix(part, fmt.Sprintf("%x:", field)) }
+		if parts[0] != "" && !slices.ContainsFunc(parts, listed) {
+			parts = append(parts, fmt.Sprintf(fieldFormat, field, 0, 1))
+		}
+	}
+	return joinUnitsWord(parts, rest)
+}
+
+func joinUnitsWord(parts, rest []string) string {
 	return strings.Join(slices.Insert(rest, 0, strings.Join(parts, ",")), " ")
+}
+
+// WithSameUnits adds to the lineage of the revision with a number that the earlier ones of which it tells nothing changed no unit.
+// That must have the units of the last of those, so that a change which this revision makes is seen.
+func WithSameUnits(lineage string, number uint32) (string, error) {
+	parts, rest := cutUnitsWord(lineage)
+	if number > 1 && !strings.HasPrefix(parts[0], fmt.Sprintf("%s%d=", unitsPrefix, number-1)) {
+		return "", fmt.Errorf("nothing here shows the units of revision %d, so --same-units could hide a change; "+
+			"sign the next number, beside a node or from a draft that this release's `tidepool revision show` has printed", number-1)
+	}
+	parts[0] = fmt.Sprintf(unitsFormat, number-1, 0)
+	return joinUnitsWord(parts, rest), nil
+}
+
+// onTimeFormat is the word by which a signer states that no router got a revision late, up to some number.
+const onTimeFormat = "on-time@%d"
+
+// WithOnTime adds that word to the lineage of the revision with a number. It goes near the front, since a long lineage loses its end.
+func WithOnTime(lineage string, number uint32) string {
+	parts, rest := cutUnitsWord(lineage)
+	return joinUnitsWord(parts, slices.Insert(rest, 0, fmt.Sprintf(onTimeFormat, number-1)))
+}
+
+// onTime is the highest number that such a word of r has.
+func (r *Revision) onTime() (upTo uint32) {
+	for word := range strings.FieldsSeq(LineageIn(r.Document)) {
+		var number uint32
+		if _, err := fmt.Sscanf(word, onTimeFormat, &number); err == nil {
+			upTo = max(upTo, number)
+		}
+	}
+	return upTo
 }
 
 // readPast takes the past of r's units from its document, and from the mesh file's questions.
