@@ -133,3 +133,15 @@ func TestADraftFromAnOlderNodeDoesNotPassAReturningUnitForTheFirst(t *testing.T)
 		t.Errorf("signed %s", second.Document)
 	}
 }
+
+// Both revisions have one first epoch, so the mesh never answers in ms.
+func TestOpenAVouchCoversAFirstUnitThatWasOvertaken(t *testing.T) {
+	s := newOfflineSigner(t, latencyIn(""))
+	first, _ := s.sign(latencyIn("ms"), "1")
+	second, _ := s.sign(mesh.LineageLine(first.Lineage(nil))+latencyIn("s"), "2")
+	var failure error
+	if third, _ := s.sign(mesh.LineageLine(second.Lineage(nil))+latencyIn("s"), "3", "--same-units"); !s.oldNumberCounts(third) {
+		failure = errors.New("the number is missing")
+	}
+	testenv.KnownBug(t, 2892, failure)
+}

@@ -107,7 +107,7 @@ func TestAnUpgradeGoesByAnAnswerThatTheRouterHadInTheNewUnit(t *testing.T) {
 	}{{m.first, time.Hour, true}, {m.file.Revision, time.Hour, false}, {m.first, m.file.Epoch, false}} {
 		var answer tidepool.Answer
 		answer.Fields = map[string]tidepool.FieldFigures{"x": {Mean: &tidepool.Number{Served: true}}}
-		answer.Epoch.End = m.written.Add(-c.before)
+		answer.Epoch.End, answer.Count = m.written.Add(-c.before), tidepool.Number{Value: 4, Low: 4, High: 4, Served: true}
 		kept := history.New(m.file.Epoch)
 		kept.Add(&answer, c.under.Questions)
 		if month, _ := kept.Saved(); countsUnder(m.first, m.upgraded(1, month)) != c.counts {
