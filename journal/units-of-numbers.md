@@ -53,4 +53,6 @@ The tests of 2447, 2460, 2480 and 2482 had never been run without their fixes. W
 
 [2781](bugs/2781-upgrade-withholds-older-numbers.md): in a mesh with two or more revisions of `b1624841`, numbers from before the last are missing after the upgrade. The doubt is stored, and not its outcome, so one revision with `--same-units` brings them all back.
 
+Numbers from before a router last stored a revision are in doubt too, until one is signed with `--on-time` ([2780](bugs/2780-late-revision-looks-older.md)).
+
 A skipped number, or a revision of an earlier release, also leaves a later first unit in doubt, with the same way out. A revision grows by about 20 bytes for each field with a unit.

@@ -15,15 +15,25 @@ Status: fixed, but for the wrong figures under *What is left*.
 
 **Tests.** `TestANumberOfTheLastReleaseTakesNoUnitThatWasSubmittedAfterIt` and the random histories in `daemon`, and `TestAFirstRecordTakesNoUnitThatWasSubmittedAfterItThoughDueBefore` on real processes.
 
-**A regression of that fix.** A model testing it found that a plain upgrade lost numbers which were set after the revision, since the file is also written for a revision that waits and by a router that joins. Its date is now ignored in those two cases, which `TestAnUpgradeTakesNoOtherWriteOfTheRevisionsForALateOne` and the finder's script show. The status also gave a number in doubt the mesh file's unit as a fact.
+**Cost.** A model testing the fix measured it on real processes. The file is also written for a revision that waits, by a router that joins, and by a restore. Numbers from before that write are then in doubt at the upgrade: 3 of 3 under a waiting revision, and the joiner's 1 of 4. Under revision 1 that is only a field whose unit it changed. Under a later one of `b1624841` it is any, as in [2781](2781-upgrade-withholds-older-numbers.md).
 
-**Cost.** A folder that was copied or restored just before its upgrade has no number that its date settles, so [2781](2781-upgrade-withholds-older-numbers.md) takes them all.
+| To make that smaller | Outcome |
+| --- | --- |
+| Ignore the file's date if a revision waits, or the router joined then | Tried and taken back. It saved those numbers, and served 20 Mbit/s as 20 kbit/s in both forms, which the random histories then had to excuse |
+| **Go by the router's own month of answers** | Taken for revision 1: an answer in its unit shows that the router had it. That has eight fields and one point in six hours. After a later revision it proves nothing, since one in between may have had another unit |
+| Go by the dates in the earlier versions that `state` holds | On paper: those stand still while a router trusts no clock, as in the cut that makes a revision late, and a rewrite drops them |
+| Go by the date of `record` | On paper: the record is written again for its ages, so it shows no order |
+| **Store the unit that the number's date points to, and let the signer vouch** | Taken. `--on-time` states that no router got a revision late. The status names it where it would help. On real processes all numbers came back in the finder's three forms |
 
-**What is left.** In each, the router's disk and packets are those of a history in which the number is right, so ending it costs right numbers.
+`--on-time` comes after the upgrade, because a router of `b1624841` forgets the revision in question once that one begins. Nothing can check it, but a revision with a note of its lateness is not covered.
 
-- The upgraded router's own clock was behind when it got the late revision, or another revision is waiting at its upgrade, or its release is older than `b1624841`. The random histories excuse the second of these. `TestOpenANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind` in `daemon` is the expected failure.
-- The late revision reached the upgraded router within an epoch of its joining, so that the write looks like a joiner's.
-- The late revision reaches the new router by way of a router of `b1624841`, which has no note.
+`TestAnUpgradeWithholdsANumberThatMayBeFromBeforeALateRevisionUntilItsSignerVouches` and `TestAnUpgradeGoesByAnAnswerThatTheRouterHadInTheNewUnit` in `daemon` show these. The random histories excuse nothing, and vouch where that is true.
+
+**What is left.** In each, the router's disk and packets are those of a history in which the number is right. Withholding would end the first three, at the cost of every number in a changed unit until a signer vouches. That was not built.
+
+- The upgraded router's own clock was behind when it got the late revision.
+- Its release is older than `612102d`, and has no file of revisions.
+- The late revision reaches a new router by way of a router of `b1624841`, which has no note.
 - Two sides of a cut are given two different first units for a field, by a signer who never sees one of them. A router that never hears of that one takes the other.
 
-`TestOpenALateRevisionGivesNoNumberItsUnitThoughNothingShowsThatItWasLate` is the expected failure for the waiting revision, the joiner and the router of `b1624841`. The first two were withheld until the regression above was mended, and would be again if `came` in `daemon` always gave the file's date.
+The expected failures in `daemon` are `TestOpenANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind` for the first, and `TestOpenANumberTakesNoUnitOfWhoseComingNothingTells` for the others.

@@ -10,7 +10,7 @@ Status: a limit. It is the cost of the fix of [2660](2660-upgrade-takes-a-later-
 
 **The way out.** The signer knows. One revision with `--same-units` says so, and all such numbers count again. It may be signed before the routers are upgraded, and then none is ever missing.
 
-Nothing can check that word where only a router of `b1624841` has supplied the draft. A model testing it used the option on a revision that itself changed a unit, and got 25 ms as 25 s. The manual and the command now say that it covers that revision too. A later draft from such a router opens a new gap, and `sign` says so.
+The option once hid a change that its own revision made ([2890](2890-a-vouch-hides-its-own-change.md)), and a later draft could undo it ([2891](2891-a-later-draft-undoes-a-vouch.md)).
 
 **Tests.** `TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet` in `daemon` shows the two histories. `TestASignerCanVouchForRevisionsThatARouterHasMissed` shows the way out on real processes.
 
