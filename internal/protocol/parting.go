@@ -22,8 +22,9 @@ type parting struct {
 }
 
 // noteParting takes a canvass. Only those under the router's own basis are of its side.
+// Full queues part mixers too, and the calls of all who heard that would keep them full.
 func (n *Node) noteParting(p *pass, m *wire.Canvass) {
-	if !m.Circle.Mixes() || m.Size == 0 || !n.presence.Call(p.epoch, p.client.Basis(), 0).Agrees(&m.Head) {
+	if !m.Circle.Mixes() || m.Size == 0 || n.presence.Queued() || !n.presence.Call(p.epoch, p.client.Basis(), 0).Agrees(&m.Head) {
 		return
 	}
 	c := &p.circles
@@ -39,5 +40,5 @@ func (n *Node) noteParting(p *pass, m *wire.Canvass) {
 // partedGroup is the one to name in a pass.
 func (n *Node) partedGroup(p *pass) (group wire.Circle, ok bool) {
 	last := n.overlay.parting
-	return last.group.AsRecalled(), last.group != 0 && last.epoch < p.epoch && p.epoch <= last.epoch+recalledPasses
+	return last.group.AsRecalled(), last.group != 0 && last.epoch < p.epoch && p.epoch <= last.epoch+recalledPasses && !n.presence.Queued()
 }

@@ -78,6 +78,8 @@ The last rests on two circles that were really seen. A mixer heeds it only for a
 
 It also cost `alone-in-heavy-loss` 7 seeds of 64, and `loss-after-delay` one, where heavy loss had parted two to four routers. So a circle of under eight is not recalled, and a count smaller than the circle does not heed it.
 
+In `load/starved` full queues parted the mixers, and the calls of 500 routers kept one seed of 12 overloaded. Nothing is now recalled behind a queue, and those 12 answer as they do without the rule.
+
 **Cost.** A byte in each canvass. While two circles keep forming, a crash of about the smaller one's size is refused.
 
 **Test.** `TestALargeSiteWhoseGatewayFailsInALaterPassIsNotLeftOut`.
