@@ -145,6 +145,9 @@ func (w *wire) open(at envelope.Moment, a envelope.Arrival) envelope.Opened {
 	case errors.Is(err, envelope.ErrMisdirected):
 		w.misdirected++
 		w.foreign.doubt(a.From)
+		if reply, ok := w.box.OpenLate(at, a); ok {
+			return envelope.Opened{Late: &reply}
+		}
 	default:
 		w.junk++
 		w.foreign.doubt(a.From)

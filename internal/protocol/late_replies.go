@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"net/netip"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
@@ -16,6 +17,9 @@ const askSlots = 2
 // A count stands for staleIDs. After a great fall, a slow site that never learns the new one must not silence the rest for good.
 const staleIDs = 8
 
+// LatestReply is for how many epochs after its probe a reply still shows that. A recording does so for as long.
+const LatestReply = 32
+
 // lateReplies is a run of those that have brought a count. They lie under an epoch apart.
 type lateReplies struct {
 	from, until meshtime.Time
@@ -25,20 +29,51 @@ type lateReplies struct {
 	askedIn meshtime.Slot
 }
 
+// ReceiveLate handles an authentic payload whose envelope is too old to bind it. Only a reply to a probe of this process's counts, and only as late.
+func (n *Node) ReceiveLate(now Instant, from netip.AddrPort, payload []byte) {
+	n.advance(now)
+	if m, ok := wire.Decode(payload).(*wire.Welcome); ok {
+		if trip, prompt := n.sampler.RoundTrip(m); !prompt && n.compatible(m.Questions) {
+			n.noteLateReply(wire.AddressOf(from), m, trip)
+		}
+	}
+	n.step()
+}
+
+// note takes a count that a reply has brought.
+func (l *lateReplies) note(count uint32, now meshtime.Time, epoch time.Duration) {
+	if l.until.Add(epoch) < now {
+		l.from = now
+	}
+	if l.until = now; count >= l.count || l.countAt.Add(epoch) < now {
+		l.count, l.countAt = count, now
+	}
+}
+
+// presumedCount stands for that of a sender whose replies take over an epoch. It is the usual one until the router
+// has had the time to ask since its count fell, and then the least of any side that has both.
+func (n *Node) presumedCount(trip time.Duration) uint32 {
+	s, m := n.env.Schedule, &n.memory
+	if m.Usual == 0 || n.env.Mesh() < s.End(EpochID(m.Since-m.Ahead)+2).Add(2*trip) {
+		return max(m.Usual, m.Count)
+	}
+	return 2
+}
+
 // noteLateReply takes a reply that was over a slot on its way.
-func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome) {
+func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome, trip time.Duration) {
 	l, s, now, slot := &n.overlay.late, n.env.Schedule, n.env.Mesh(), n.presence.Slot()
-	sent := meshtime.Time(m.Mesh * int64(time.Millisecond))
-	if sent.Add(s.Part(1)*2) < now { // a recording
+	sent, epoch := meshtime.Time(m.Mesh*int64(time.Millisecond)), s.Part(1)
+	justWoken := n.env.StalledWithin(s.SlotLength()) // so the reply may have waited in the socket
+	if trip > LatestReply*epoch || justWoken && sent.Add(2*epoch) < now {
 		return
 	}
-	if m.Memory.Count > 0 && m.Able && EpochID(m.Memory.Epoch) >= s.Ended(now)-staleIDs { // or the sender may be a slow router of this side, with an old count
-		if l.until.Add(s.Part(1)) < now {
-			l.from = now
-		}
-		if l.until = now; m.Memory.Count >= l.count || l.countAt.Add(s.Part(1)) < now {
-			l.count, l.countAt = m.Memory.Count, now
-		}
+	switch {
+	case !m.Able: // the sender may be a slow router of this side, with an old count
+	case m.Memory.Count > 0 && EpochID(m.Memory.Epoch) >= s.Ended(min(now, sent.Add(epoch)))-staleIDs:
+		l.note(m.Memory.Count, now, epoch)
+	case m.Memory.Count == 0 && trip > epoch && !justWoken:
+		l.note(n.presumedCount(trip), now, epoch)
 	}
 	apart := m.Winner != 0 && m.Winner != n.presence.Settled(slot-1) || int(m.Memory.Count) > 2*n.size()
 	if apart && slot >= l.askedIn+askSlots {

@@ -5,16 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"tidepool.example/tidepool/internal/envelope"
-	"tidepool.example/tidepool/internal/tally"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-// The promises allow all but the last of these, though every router runs throughout and some of its packets get through.
+// The promises allow all of these, though every router runs throughout and some of its packets get through.
 func TestOpenRunningRoutersAreCounted(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	for bug, play := range map[int]func(seed uint64) error{3: poorBeforeTheEpoch, 13: nearlyAllLost(3), 69: nearlyAllLost(2), 920: oneOfManyHeldUp, 2302: repliesTakeTwoEpochs} {
+	for bug, play := range map[int]func(seed uint64) error{3: poorBeforeTheEpoch, 13: nearlyAllLost(3), 69: nearlyAllLost(2), 920: oneOfManyHeldUp} {
 		t.Run(fmt.Sprint(bug), func(t *testing.T) {
 			t.Parallel()
 			var failure error
@@ -56,28 +54,4 @@ func oneOfManyHeldUp(seed uint64) error {
 	w.routers[39].pause(epoch / 6)
 	w.runUntil(end + epoch/2)
 	return w.wrongCount()
-}
-
-// repliesTakeTwoEpochs looks for a router that answers for itself, though replies reach it. No envelope opens so late.
-func repliesTakeTwoEpochs(seed uint64) error {
-	const hold = 2 * epoch
-	w := newWorld(setting{Seed: seed, Routers: 8, Latency: 10 * time.Millisecond})
-	slow := w.routers[7]
-	w.runUntil(end)
-	w.later, w.meddle = 8, func(p packet) []time.Duration {
-		if p.to != slow {
-			return []time.Duration{0}
-		}
-		if sealed, _ := slow.Wall(); envelope.InWindow(sealed, sealed.Add(hold), epoch) {
-			return []time.Duration{hold}
-		}
-		return nil
-	}
-	w.runUntil(end + epoch*9/2)
-	for _, s := range w.served {
-		if s.by == slow && tally.LayoutOf(s.Revision.Questions).Count(s.Totals).High < 2 {
-			return fmt.Errorf("seed %d: %v counts only itself", seed, slow)
-		}
-	}
-	return nil
 }

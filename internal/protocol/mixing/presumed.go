@@ -25,13 +25,18 @@ func (m *Mixer) copyPresumed(p presumption) {
 // Nobody acknowledges those. So after a fall of over one in recopyFall, up to mostRecopied go out in recopyRounds more, recopyHops apart.
 const recopyFall, mostRecopied, recopyRounds, recopyHops = 20, 4, 2, 2
 
-// recopyPresumed adds nothing to a queue, nor to a heal, at which each judge has many.
-func (m *Mixer) recopyPresumed() {
-	if len(m.presumed) == 0 || len(m.presumed) > mostRecopied || m.recopied == recopyRounds || m.roll != nil {
-		return
+// presumesAfterAFall leaves out a heal, at which each judge has many.
+func (m *Mixer) presumesAfterAFall() bool {
+	if len(m.presumed) == 0 || len(m.presumed) > mostRecopied {
+		return false
 	}
 	falls := m.meanFalls()
-	if slices.Max(falls[:]) <= math.MaxUint8/recopyFall || m.env.BackedOff() || !m.env.Every(&m.recopyAt, recopyHops*m.env.Hop()) {
+	return slices.Max(falls[:]) > math.MaxUint8/recopyFall
+}
+
+// recopyPresumed adds nothing to a queue.
+func (m *Mixer) recopyPresumed() {
+	if !m.presumesAfterAFall() || m.recopied == recopyRounds || m.roll != nil || m.env.BackedOff() || !m.env.Every(&m.recopyAt, recopyHops*m.env.Hop()) {
 		return
 	}
 	m.recopied++

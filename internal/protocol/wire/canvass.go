@@ -71,6 +71,8 @@ type Canvass struct {
 	Mixed Roster `wire:"added"`
 	// Size is the GroupOf the routers that the circle seems to have.
 	Size Circle `wire:"bits=7"`
+	// Appeal asks a router that the sender has found out to give its plea to other mixers too. It goes no further.
+	Appeal bool
 }
 
 // On is the canvass for another leg.
