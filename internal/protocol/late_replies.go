@@ -33,7 +33,7 @@ type lateReplies struct {
 func (n *Node) ReceiveLate(now Instant, from netip.AddrPort, payload []byte) {
 	n.advance(now)
 	if m, ok := wire.Decode(payload).(*wire.Welcome); ok {
-		if trip, prompt := n.sampler.RoundTrip(m); !prompt && n.compatible(m.Questions) {
+		if trip, _ := n.sampler.RoundTrip(m); trip > n.env.Schedule.Part(1) && n.compatible(m.Questions) {
 			n.noteLateReply(wire.AddressOf(from), m, trip)
 		}
 	}
@@ -76,7 +76,10 @@ func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome, trip time.Durat
 		l.note(n.presumedCount(trip), now, epoch)
 	}
 	apart := m.Winner != 0 && m.Winner != n.presence.Settled(slot-1) || int(m.Memory.Count) > 2*n.size()
-	if apart && slot >= l.askedIn+askSlots {
+	switch {
+	case apart && trip > epoch: // it may be a recording, which must draw no packet
+		n.sampler.WantMemories(epoch)
+	case apart && slot >= l.askedIn+askSlots:
 		l.askedIn = slot
 		n.sampler.AskForMemory(from)
 	}

@@ -60,13 +60,8 @@ func judgeCrashes(t *testing.T, lostFor time.Duration, early bool) (wrong error)
 			if (p.from == silent || p.to == silent) && w.now < crashAt+silentFor {
 				return nil
 			}
-			if m, ok := wire.Decode(p.payload).(*wire.HandIn); ok && p.from == silent {
-				m.Unanswered = min(m.Unanswered, explainedProbes)
-				wire.Encode(m, func(payload []byte) { copy(p.payload, payload) })
-			}
-			if m, ok := wire.Decode(p.payload).(*wire.Doubt); ok && p.from == silent && m.Appeal {
-				m.Unanswered = min(m.Unanswered, explainedProbes)
-				wire.Encode(m, func(payload []byte) { copy(p.payload, payload) })
+			if p.from == silent {
+				p.capUnanswered(explainedProbes)
 			}
 			if m, ok := wire.Decode(p.payload).(*wire.Doubt); ok && m.Silent && m.Copy && m.Record.Name == silent.id() {
 				if copiedAt = min(copiedAt, w.now); w.now < copiedAt+lostFor {
@@ -95,4 +90,17 @@ func (r *router) crashLinks() (crashed int) {
 		}
 	}
 	return crashed
+}
+
+// capUnanswered rewrites a hand-in or an appeal.
+func (p packet) capUnanswered(most uint8) {
+	message := wire.Decode(p.payload)
+	if m, ok := message.(*wire.HandIn); ok {
+		m.Unanswered = min(m.Unanswered, most)
+	} else if m, ok := message.(*wire.Doubt); ok && m.Appeal {
+		m.Unanswered = min(m.Unanswered, most)
+	} else {
+		return
+	}
+	wire.Encode(message, func(payload []byte) { copy(p.payload, payload) })
 }
