@@ -19,3 +19,5 @@ The sender's count takes another round trip to come. Until then it is taken for 
 **Left.** A short envelope has only two bits of its time, so each further two epochs cost another try. And a recorded reply passes for a late one, so whoever has some can make a cut-off minority refuse for as long as the window is. So it has an end. 32 epochs are 25 minutes by default.
 
 **Tests.** `TestRoutersWhoseRepliesTakeEpochsDoNotAnswerForThemselves` in `mixing` replaces the expected failure, whose network dropped what no envelope opened. All four of its cases fail without the fix. `late_test.go` in `envelope` has the opening.
+
+**On real processes,** one of eight routers had each packet held for up to ten epochs of 6 s. It served a count of 1 in 3 ids of 47 before the fix, and in none with it. No answer of either run's 586 was served past its expiry. The first report's run kept no record of its clocks, so that one cannot be traced further.
