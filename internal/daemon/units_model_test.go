@@ -46,9 +46,6 @@ type unitsModel struct {
 	named map[mesh.Unit]bool
 	// restore puts an earlier record back, if one has been kept.
 	restore func()
-	// signed lists every revision, and oldWrites has the number of the one that the earlier release had at each write.
-	signed    []*mesh.Revision
-	oldWrites map[protocol.EpochID]uint32
 }
 
 type modelRouter struct {
@@ -125,31 +122,16 @@ func (m *unitsModel) revise() (r *mesh.Revision, told bool) {
 		m.drafted = parent
 	}
 	from := m.id + oneOf[protocol.EpochID](m, -9, 0, 0, 1, 1, 2, 3, 6, 30)
-	lineage := parent.Lineage(nil)
-	if number%2 == 0 && m.allOnTime() {
-		lineage = mesh.WithOnTime(lineage, number)
-	}
-	r, err := m.file.SignAfter(lineage, m.key, number, int64(from), q)
+	r, err := m.file.SignAfter(parent.Lineage(nil), m.key, number, int64(from), q)
 	if err != nil {
 		m.t.Fatal(err)
 	}
-	m.signed = append(m.signed, r)
 	m.note("revision %d after %d from %d has %q", number, parent.Number, from%1000, unitOf(r))
 	if from <= m.id {
 		r, m.refusesTo = r.LateAt(m.now().Time.UnixMilli()), m.id+protocol.EpochID(m.rand.IntN(4))
 	}
 	m.shelf, _ = m.shelf.With(r, false)
 	return r, parent.Number+1 == number
-}
-
-// allOnTime reports whether the router has been upgraded, and until then took no write while it lacked a revision that was due.
-func (m *unitsModel) allOnTime() bool {
-	for id, had := range m.oldWrites {
-		if slices.ContainsFunc(m.signed, func(r *mesh.Revision) bool { return r.Number > had && protocol.EpochID(r.FromEpoch) <= id }) {
-			return false
-		}
-	}
-	return !m.router.oldRelease
 }
 
 // fetch gives the router its peers' revisions in any order, and its keeper may look in between.
@@ -193,8 +175,6 @@ func (m *unitsModel) write() bool {
 	}
 	if r.record = record; !r.oldRelease {
 		r.record = m.setIn(record, active, newest).Written(now)
-	} else {
-		m.oldWrites[m.id] = active.Number
 	}
 	if active.Questions.Field("x") == nil {
 		active = newest
@@ -259,7 +239,7 @@ func (m *unitsModel) keep(inStep bool) {
 
 func newUnitsModel(t *testing.T, file mesh.File, key mesh.SigningKey, seed uint64) *unitsModel {
 	t.Helper()
-	m := &unitsModel{t: t, rand: rand.New(rand.NewPCG(seed, 0)), file: file, key: key, id: 60_000_000, oldWrites: map[protocol.EpochID]uint32{}}
+	m := &unitsModel{t: t, rand: rand.New(rand.NewPCG(seed, 0)), file: file, key: key, id: 60_000_000}
 	m.file.Revision = &mesh.Revision{Questions: m.questions(oneOf(m, "", m.anyUnit()))}
 	m.oddsOfRevision, m.oddsOfUntold, m.oddsOfMove = oneOf(m, 2, 3, 6), oneOf(m, 1, 1, 8), oneOf(m, 2, 5, 20)
 	m.shelf, m.drafted = revision.NewShelf([]*mesh.Revision{m.file.Revision}, nil), m.file.Revision

@@ -27,7 +27,7 @@ Status: fixed, but for the wrong figures under *What is left*.
 
 `--on-time` comes after the upgrade, because a router of `b1624841` forgets the revision in question once that one begins. Nothing can check it, but a revision with a note of its lateness is not covered.
 
-`TestAnUpgradeWithholdsANumberThatMayBeFromBeforeALateRevisionUntilItsSignerVouches` and `TestAnUpgradeGoesByAnAnswerThatTheRouterHadInTheNewUnit` in `daemon` show these. The random histories excuse nothing, and vouch where that is true.
+`TestAnUpgradeWithholdsANumberThatMayBeFromBeforeALateRevisionUntilItsSignerVouches` and `TestAnUpgradeGoesByAnAnswerThatTheRouterHadInTheNewUnit` in `daemon` show these. The random histories excuse nothing. Vouches were added to them and taken out again: true ones passed 20,000 histories, but false ones passed 3,000 too, so they showed little.
 
 **What is left.** In each, the router's disk and packets are those of a history in which the number is right. Withholding would end the first three, at the cost of every number in a changed unit until a signer vouches. That was not built.
 
