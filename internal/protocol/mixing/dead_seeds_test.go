@@ -1,6 +1,7 @@
 package mixing_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -10,8 +11,8 @@ import (
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
-// joinAmidDeadSeeds starts a ninth router just before the epoch, with two seeds that are down and one that is up. What it sends is dropped while lost says so.
-func joinAmidDeadSeeds(seed uint64, lost func(w *world, asks int) bool) *world {
+// joinAmidDeadSeeds starts a ninth router just before the epoch, with some seeds that are down and one that is up. What it sends is dropped while lost says so.
+func joinAmidDeadSeeds(seed uint64, dead uint16, lost func(w *world, asks int) bool) *world {
 	const routers = 8
 	w := unstarted(setting{Seed: seed, Routers: routers + 1, Latency: 50 * time.Millisecond})
 	joiner, asks := w.routers[routers], 0
@@ -29,7 +30,7 @@ func joinAmidDeadSeeds(seed uint64, lost func(w *world, asks int) bool) *world {
 	}
 	w.runUntil(end - epoch - epoch/14)
 	joiner.boot(func(cfg *protocol.Config) {
-		for port := range uint16(2) {
+		for port := range dead {
 			cfg.Seeds = append(cfg.Seeds, netip.AddrPortFrom(joiner.addr().Addr(), 100+port))
 		}
 	})
@@ -41,17 +42,25 @@ func joinAmidDeadSeeds(seed uint64, lost func(w *world, asks int) bool) *world {
 func TestAJoinerWhoseAsksOfItsOneLiveSeedAreLostIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
-		if err := joinAmidDeadSeeds(seed, func(_ *world, asks int) bool { return asks < coverage.SureAsks*3/4 }).wrongCount(); err != nil {
+		if err := joinAmidDeadSeeds(seed, 2, func(_ *world, asks int) bool { return asks < coverage.SureAsks*3/4 }).wrongCount(); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
+// lateLineCost has the joiner's line come up E/4 into the epoch.
+func lateLineCost(seed uint64, dead uint16) error {
+	if w := joinAmidDeadSeeds(seed, dead, func(w *world, _ int) bool { return w.now < end-epoch*3/4 }); len(w.served) < w.Routers-1 {
+		return fmt.Errorf("seed %d: %d serve", seed, len(w.served))
+	}
+	return nil
+}
+
 func TestAJoinerWithDeadSeedsWhoseLineComesUpLateCostsNoAnswer(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
-		if w := joinAmidDeadSeeds(seed, func(w *world, _ int) bool { return w.now < end-epoch*3/4 }); len(w.served) < w.Routers-1 {
-			t.Errorf("seed %d: %d serve", seed, len(w.served))
+		if err := lateLineCost(seed, 2); err != nil {
+			t.Error(err)
 		}
 	}
 }

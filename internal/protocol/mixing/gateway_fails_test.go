@@ -13,8 +13,8 @@ import (
 // wideGateway is a site of the last routers. The first of them keeps paths to many of the rest.
 type wideGateway struct{ rest, site, reached int }
 
-// crashesAfter fails the other paths 3E/8 before the next epoch's end. The gateway crashes after that or a later end, just too late for a blur and before any canvass.
-func (g wideGateway) crashesAfter(seed uint64, ids meshtime.EpochID) error {
+// part fails the other paths 3E/8 before the next epoch's end.
+func (g wideGateway) part(seed uint64) *world {
 	w := newWorld(setting{Seed: seed, Routers: g.rest + g.site, Turn: 2, Latency: 150 * time.Millisecond})
 	w.runUntil(end + epoch/8)
 	w.meddle = func(k packet) []time.Duration {
@@ -24,12 +24,21 @@ func (g wideGateway) crashesAfter(seed uint64, ids meshtime.EpochID) error {
 		}
 		return []time.Duration{0}
 	}
+	return w
+}
+
+func (g wideGateway) crashesAfter(seed uint64, ids meshtime.EpochID) error {
+	return g.crash(g.part(seed), ids)
+}
+
+// crash kills the gateway after that or a later end, just too late for a blur and before any canvass.
+func (g wideGateway) crash(w *world, ids meshtime.EpochID) error {
 	w.runUntil(end + time.Duration(ids)*epoch/2 + epoch/28)
 	w.routers[g.rest].kill()
 	w.runUntil(end + time.Duration(ids+1)*epoch/2)
 	if r, _, _ := w.routers[0].node.ResultFor(w.now, trialEpoch+ids); r != nil {
 		if count := tally.LayoutOf(r.Revision.Questions).Count(r.Totals); count.High < float64(w.Routers) {
-			return fmt.Errorf("seed %d: %v to %v is served for %d", seed, count.Low, count.High, w.Routers)
+			return fmt.Errorf("seed %d: %v to %v is served for %d", w.Seed, count.Low, count.High, w.Routers)
 		}
 	}
 	return nil
