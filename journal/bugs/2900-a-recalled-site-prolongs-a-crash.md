@@ -1,0 +1,27 @@
+# 2900: a site that was behind a gateway makes a crash cost up to eight ids
+
+Status: open, tried. It came with the fix of [730](730-large-site-left-out.md), and is the lesser bug: no answer is wrong.
+
+**Found by** a model testing the last fixes, on 50 real processes, of which 18 spent about three epochs behind one gateway.
+
+| Then | Ids that the rest refused | `fdfe50d1` |
+| --- | --- | --- |
+| All paths come back, 50 are counted, and 14 other routers crash | 3, 5, 5, 5 | 1, 1, 1, 1 |
+| The gateway crashes | 8, 0, 8, 5, 7, 0 | Not run |
+
+**Cause.** A router that has heard of two circles names the smaller for eight passes (`parting.go`), and each count that lacks about as many is refused. Nothing tells it that the site has rejoined or is gone.
+An answer does not, since the groups are one circle whenever the gateway mixes. Without that rule, ten constructed seeds of each history refuse none of three ids. With it nine refuse all three.
+
+**Tried.** [Forget the group](../patches/forget-a-rejoined-group.patch) once an answer has had it, and a later pass has lacked as many and shown no second circle. It does nothing for the gateway's crash, unless an answer came between.
+
+| Seeds from 290000, in `mixing` | Now | With the patch |
+| --- | --- | --- |
+| The crash after a rejoin: refused ids of 30 | 27 | 9, one in each such run |
+| 40 beside 60 rejoin and part again. The gateway's canvasses are lost in one pass, and it crashes in the next: wrong of 16 | 1 | **5** |
+
+The last row is why it is not applied: it trades refusals for wrong counts. Its first pass shows the mixers what a crash would, so any rule that forgets after one such pass should fail there too. The patch has that history as a test.
+The one seed that is wrong without it was not traced. It may be [732](732-one-way-site-amid-loss.md), if no router had heard of two circles.
+
+**Not tried.** Forgetting after two such passes, which only asks for one more lost canvass. Telling the missing routers from the site's by name, which a canvass does not carry.
+
+**Tests.** `TestOpenACrashAfterASiteHasRejoinedCostsAtMostTwoIDs` and `TestOpenTheCrashOfAGatewayCostsAtMostTwoIDs` in `internal/protocol/mixing` are expected to fail.
