@@ -17,10 +17,11 @@ An answer does not, since the groups are one circle whenever the gateway mixes. 
 | Seeds from 290000, in `mixing` | Now | With the patch |
 | --- | --- | --- |
 | The crash after a rejoin: refused ids of 30 | 27 | 9, one in each such run |
+| The gateway of 40 beside 60 crashes in the 4th or 11th pass, or that of 11 beside 49 in the first: wrong of 90 | 1 | 1, the same |
 | 40 beside 60 rejoin and part again. The gateway's canvasses are lost in one pass, and it crashes in the next: wrong of 16 | 1 | **5** |
 
 The last row is why it is not applied: it trades refusals for wrong counts. Its first pass shows the mixers what a crash would, so any rule that forgets after one such pass should fail there too. The patch has that history as a test.
-The one seed that is wrong without it was not traced. It may be [732](732-one-way-site-amid-loss.md), if no router had heard of two circles.
+The two runs that are wrong without it were not traced: seed 290003 of that row, and 290028 in the 11th pass. They may be [732](732-one-way-site-amid-loss.md), if no router had heard of two circles.
 
 **Not tried.** Forgetting after two such passes, which only asks for one more lost canvass. Telling the missing routers from the site's by name, which a canvass does not carry.
 
