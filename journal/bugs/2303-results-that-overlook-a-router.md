@@ -1,6 +1,6 @@
 # 2303: results that neither count nor doubt a connected router
 
-Status: fixed, as far as any run shows it. Each overlooked router that was found again has been traced. The real day at 100,000 was not played again.
+Status: fixed in the smaller runs, where each overlooked router has been traced. Open for the real day at 100,000, which was not played again.
 
 **Found by** the simulator's list of [overlooked routers](../overlooked.md).
 
