@@ -19,3 +19,5 @@ After two rounds without a receipt it gives a doubt. The vigil ends with a fourt
 
 **The rest, built.** `TestOpenTheOnlyHoldersFailAndEveryDoubtIsLost` also drops each doubt of the router, and is expected to fail. Its ninth seed has a wrong seal.
 No survivor then has the record or any word of it. Had the router's hand-in never been sent, they would get the same packets of the pass. So only an earlier rule could help, such as no receipt before four hold the record, and one slow executor would then hold up every router of its ward. That was not tried.
+
+**A fix is ready, and not applied:** [three-silent-leave-no-bound.patch](../patches/three-silent-leave-no-bound.patch). An executor leaves no bound if its mixer and two other executors fall silent before a pledge. It gave no wrong seal in 200 seeds, for one. It can redraw a mass crash, and has not met the simulation packages in full.

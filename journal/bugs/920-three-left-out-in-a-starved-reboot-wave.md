@@ -66,3 +66,5 @@ A router that stands still from before the hand-in until the seal sends what a c
 Between those and a fifth it is a choice. A twentieth was considered and not built: machines on which that many stall would answer hardly any id ([1240](1240-doubts-outlast-the-attempts.md)).
 
 A second model accepts the argument for those few: waiting out each missing router's E/4 would break promise 6's limit on age.
+
+**A threshold of a hundredth is ready, and not applied:** [a-hundredth-is-many-stalled.patch](../patches/a-hundredth-is-many-stalled.patch). With 7 of 48 or 8 of 100 starved, it took the low ids from 20 of 34 to none. But where 2% of 1,000 stand still briefly in each half epoch, 14% are answered for 95%, which would be a new bug against promise 2. It redraws every run with pauses, and has met neither the simulation packages in full nor real processes.
