@@ -20,6 +20,8 @@ type unitDoubt struct {
 	Clear uint32 `json:"clear,omitempty"`
 	// Early marks a number of the first record until its router has an answer of most of its mesh.
 	Early bool `json:"early,omitempty"`
+	// Found is the digest of the revision that was in force when an Early number was last placed by its exact age.
+	Found uint64 `json:"found,omitempty"`
 	// Due is the revision that its date points to, if the router cannot show that it had that by then. DueUnit is its field's unit there.
 	Due     uint32 `json:"due,omitempty"`
 	DueUnit Unit   `json:"due_unit,omitempty"`
@@ -187,6 +189,12 @@ func (r Record) Joining(c Course, newest *Revision, now Moment, final bool) Reco
 		var given time.Time
 		if age, basis := e.age(now); basis == exactAge && timely {
 			given = now.Time.Add(-age)
+		} else if e.doubt.Found != 0 && e.doubt.Found == found.Digest && basis != timeWentBack {
+			// It has lost its age, but has learnt of no other revision, nor that the time which placed it was ahead.
+			if final && timely {
+				e.doubt.Early, e.doubt.Found = false, 0
+			}
+			return
 		}
 		under, was := c.at(given), *e
 		if under == only(found) {
@@ -195,7 +203,9 @@ func (r Record) Joining(c Course, newest *Revision, now Moment, final bool) Reco
 		if e.setUnder(under); under.first.Number == 0 && was.doubt.After != 0 && was.unit != "" { // the file may have been edited since
 			e.unit = was.unit
 		}
-		e.doubt.Early = !final || !timely
+		if e.doubt.Early = !final || !timely; e.doubt.Early && !given.IsZero() {
+			e.doubt.Found = found.Digest
+		}
 	})
 }
 

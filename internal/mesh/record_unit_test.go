@@ -2,9 +2,12 @@ package mesh
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestANumberCountsOnlyInTheUnitThatItWasSetIn(t *testing.T) {
@@ -178,4 +181,30 @@ func TestAFirstRecordTakesNoUnitThatMayHaveComeAfterIt(t *testing.T) {
 			t.Errorf("%+v: it counts if given later: %v, earlier: %v, before a reboot: %v", c, joined(given, time.Second), joined(given, time.Hour), joined(rebooted, time.Second))
 		}
 	}
+}
+
+func TestAFirstRecordKeepsItsUnitOverARebootOfItsMinority(t *testing.T) {
+	f, key, _ := signedMesh(t)
+	file, first := withX(t, f, key, 0, "", "unit = 'ms'"), withX(t, f, key, 1, "", "unit = 's'")
+	undone, now := withX(t, f, key, 2, first.Lineage(nil), "unit = 'ms'"), Moment{Time: time.Now(), Uptime: time.Second}
+	join := func(r Record, found *Revision, final bool) Record {
+		due := func(*Revision) time.Time { return now.Time.Add(-time.Minute) }
+		return r.Joining(Course{Revisions: []*Revision{file, found}, Due: due}, found, now, final)
+	}
+	given := NewRecord(map[string]Value{"x": Number(25)}).Early(file)
+	rebooted := join(given, first, false).Stored(Moment{}, Process{Boot: "first", Alone: true}).Resumed(Process{Boot: "second"})
+	for _, final := range []bool{false, true} {
+		if r := join(rebooted, first, final); !counts(r, first) || counts(r, undone) {
+			t.Errorf("under the same revision, final %v, the record is %+v", final, r)
+		}
+		if r := join(rebooted, undone, final); counts(r, first) {
+			t.Errorf("its side was behind, final %v, and the record is %+v", final, r)
+		}
+	}
+	var lost error
+	next := withX(t, f, key, 2, first.Lineage(nil), "unit = 's'")
+	if r := join(rebooted, next, true); !counts(r, next) {
+		lost = fmt.Errorf("after a revision that changed no unit the record is %+v", r)
+	}
+	t.Run("and a later revision", func(t *testing.T) { testenv.KnownBug(t, 2918, lost) })
 }

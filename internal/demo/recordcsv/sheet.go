@@ -70,6 +70,10 @@ func readColumns(text string, separator rune) ([]column, error) {
 		return nil, fmt.Errorf("line %d: %.64q may be a record or the column's name; write a record like 1234.5, and if line %d is a title, remove it or put an empty line under it",
 			header.line, header.cells[0], header.line-1)
 	}
+	if mayBeTitle(text, rows[0], rows[1]) {
+		return nil, fmt.Errorf("line %d: %.64q may be a title or the column's name; remove it if it is a title, or else the empty line under it",
+			rows[0].line, rows[0].cells[0])
+	}
 	columns, err := readHeader(rows[0])
 	if err != nil {
 		return nil, err
@@ -83,6 +87,15 @@ func readColumns(text string, separator rune) ([]column, error) {
 		}
 	}
 	return slices.DeleteFunc(columns, func(c column) bool { return c.name == "" }), nil
+}
+
+// mayBeTitle reports whether an empty line parts the supposed name of a single column from text that could be the real one.
+func mayBeTitle(text string, header, next row) bool {
+	if len(header.cells) != 1 || next.filled() != 1 || looksNumeric(next.cells[0]) || isBlank(next.cells[0]) {
+		return false
+	}
+	lines := strings.SplitN(text, "\n", next.line)
+	return slices.ContainsFunc(lines[header.line:next.line-1], func(line string) bool { return strings.Trim(line, " \t\r,;|") == "" })
 }
 
 // isJSON also recognizes a file with an object on each line. A title such as "[2027] Lines" is no record.
