@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"testing"
 	"time"
 
@@ -24,8 +25,7 @@ func (m *testMesh) rebooted(n fleet.Node) {
 }
 
 // afterAPowerCut boots three routers again, with clocks that are off by what a file says, and returns the first answer that counts them.
-func afterAPowerCut(t *testing.T, clocks time.Time) (routers []*router, first *tidepool.Answer, clockFile string) {
-	m := newMesh(t)
+func (m *testMesh) afterAPowerCut(clocks time.Time) (routers []*router, first *tidepool.Answer, clockFile string) {
 	before := m.grow(3)
 	before[0].servedEveryEpoch(before[0].awaitAnswer(3, 20), 3)
 	var plans []fleet.Node
@@ -43,7 +43,7 @@ func afterAPowerCut(t *testing.T, clocks time.Time) (routers []*router, first *t
 
 func TestAFieldWithAMaxAgeIsRefusedUntilTheClocksAreSet(t *testing.T) {
 	t.Parallel()
-	routers, first, clockFile := afterAPowerCut(t, time.Unix(60, 0))
+	routers, first, clockFile := newMesh(t).afterAPowerCut(time.Unix(60, 0))
 	r := routers[0]
 	if uplink, region := first.Fields["uplink_mbps"], first.Fields["region"]; uplink.Count.Served || region.Count.Low != 3 {
 		t.Errorf("%+v routers have an uplink, and %+v a region", uplink.Count, region.Count)
@@ -56,10 +56,24 @@ func TestAFieldWithAMaxAgeIsRefusedUntilTheClocksAreSet(t *testing.T) {
 
 func TestOpenAFieldWithAMaxAgeIsRefusedWhileTheClocksAreStale(t *testing.T) {
 	t.Parallel()
-	_, first, _ := afterAPowerCut(t, time.Now().Add(-24*time.Hour))
-	var failure error
-	if count := first.Fields["uplink_mbps"].Count; count.Served && count.High < 3 {
-		failure = fmt.Errorf("of three fresh values it counts %v", count.Value)
+	_, first, _ := newMesh(t).afterAPowerCut(time.Now().Add(-24 * time.Hour))
+	testenv.KnownBug(t, 210, uncounted(first))
+}
+
+func TestOpenAFieldWithAMaxAgeOfADayIsRefusedUntilTheClocksAreSet(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	file, err := os.ReadFile(m.file)
+	must(t, err)
+	must(t, os.WriteFile(m.file, regexp.MustCompile(`(?m)^max_age *=.*$`).ReplaceAll(file, []byte(`max_age = "24h"`)), 0o600))
+	_, first, _ := m.afterAPowerCut(time.Unix(60, 0))
+	testenv.KnownBug(t, 210, uncounted(first))
+}
+
+// uncounted is an error if an answer counts fewer than the three fresh uplinks.
+func uncounted(a *tidepool.Answer) error {
+	if count := a.Fields["uplink_mbps"].Count; count.Served && count.High < 3 {
+		return fmt.Errorf("of three fresh values it counts %v", count.Value)
 	}
-	testenv.KnownBug(t, 210, failure)
+	return nil
 }

@@ -28,6 +28,9 @@ func (r regions) merged(a account, since time.Time, unsure func(time.Time) bool,
 			if l.isRedated(their) {
 				return unsure(l.since())
 			}
+			if l.spansSetback() != their.spansSetback() {
+				return l.overlaps(their) && l.spansSetback()
+			}
 			return l.overlaps(their) && (their.since().Before(l.since()) || their.since().Equal(l.since()) && a.since.Before(since))
 		})
 	})
@@ -37,6 +40,26 @@ func (r regions) merged(a account, since time.Time, unsure func(time.Time) bool,
 	r.Losses, r.Late = pruned(all, epoch), r.Late && a.late
 	return r
 }
+
+// unwatched lists the times in the open losses that a merge has brought, if they lie outside the peer's unbroken answers.
+// The peer may have those from its disk, by another clock. A date that only replaces the router's own is left out.
+func (a account) unwatched(before, after []loss) (times []time.Time) {
+	for _, l := range after {
+		had := func(own loss) bool { return l.isRedated(own) || l.Group == own.Group && l.since().Equal(own.since()) }
+		if !l.open() || slices.ContainsFunc(before, had) {
+			continue
+		}
+		for _, r := range l.readings() {
+			if !r.At.IsZero() && (r.At.Before(a.since) || r.At.After(a.at)) {
+				times = append(times, r.At)
+			}
+		}
+	}
+	return times
+}
+
+// spansSetback reports whether the clock went back between the first two readings, so that the date says nothing of who saw the loss sooner.
+func (l loss) spansSetback() bool { return l.Falls[0].To.At.Before(l.Falls[0].From.At) }
 
 // isRedated reports whether two open losses began with the same readings, at different times.
 func (l loss) isRedated(other loss) bool {

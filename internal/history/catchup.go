@@ -195,7 +195,9 @@ func (c *CatchUp) onPiece(payload []byte) (wellFormed bool) {
 		return !in.bad
 	}
 	if !r.same {
+		before := view.Losses
 		*view = view.merged(r.account, h.coverage.since, h.unsure, h.epoch)
+		h.restored = slices.Concat(h.restored, r.unwatched(before, view.Losses))
 	}
 	if r.since.Before(h.coverage.since) {
 		h.coverage.since = r.since

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // network lets the routers of some feeds ask each other.
@@ -199,4 +201,61 @@ func FuzzCatchUp(f *testing.F) {
 			t.Errorf("%d past losses", len(past))
 		}
 	})
+}
+
+// All lose power in an outage and boot with slow clocks, or run on with clocks that were slow all along. A router joins, and the clocks are set.
+func TestAJoinerMovesALossAtALeapOnlyIfItsPeerDoes(t *testing.T) {
+	for script, moves := range map[string]time.Duration{"restart, skip 3": 0, "3: 20 16 0": time.Hour} {
+		peer, joiner := played(t, whole+", fall 48, 10: 20 16 0, "+script), played(t, "skip 10, fall 48, skip 13")
+		routers := map[string]*feed{"peer": peer.play("2: 20 16 0"), "joiner": joiner.play("2: 20 16 0")}
+		want, net := peer.Losses().Current[0].Since.Add(moves), connect(1, peer, joiner)
+		net.run(time.Hour)
+		for _, f := range routers {
+			f.ahead = time.Hour
+			f.skip(time.Hour)
+			f.play("2: 20 16 0")
+		}
+		for _, when := range []string{"before", "after"} {
+			for name, f := range routers {
+				if since := f.Losses().Current[0].Since; !since.Equal(want) {
+					t.Errorf("%s: %s they ask again, the %s dates it %v late", script, when, name, since.Sub(want))
+				}
+			}
+			net.run(time.Hour)
+		}
+	}
+}
+
+// One router was off at the fall. All boot with unset clocks, so it first sees the fall in 1970.
+func TestAFallSeenAcrossAClockThatWentBackGivesWayAndDoesNotSpread(t *testing.T) {
+	for seed := range uint64(8) {
+		absent, saw := played(t, whole+", restart, fall 48"), played(t, whole+", skip 2, fall 48, 10: 20 16 0, restart")
+		want := saw.Losses().Current[0].Since
+		routers := map[string]*feed{"was off": absent, "saw it": saw}
+		for _, f := range routers {
+			f.now = time.Unix(86400, 0).UTC()
+			f.play("2: 20 16 0")
+		}
+		connect(seed, absent, saw).run(time.Hour)
+		for name, f := range routers {
+			if since := f.Losses().Current[0].Since; !since.Equal(want) {
+				t.Errorf("seed %d: the router that %s dates it %v", seed, name, since)
+			}
+		}
+	}
+}
+
+// The clocks come back stale, and have run past the date of the fall when a router joins.
+func TestOpenAJoinerKeepsADateThatStaleClocksHavePassedAgain(t *testing.T) {
+	peer, joiner := played(t, whole+", fall 48, 10: 20 16 0, restart"), played(t, "skip 10, fall 48, skip 13")
+	want := peer.Losses().Current[0].Since
+	peer.now = start.Add(5 * time.Minute)
+	connect(1, peer.play("20: 20 16 0"), joiner.play("2: 20 16 0")).run(time.Hour)
+	joiner.ahead = time.Hour
+	joiner.skip(time.Hour)
+	var failure error
+	if since := joiner.play("2: 20 16 0").Losses().Current[0].Since; !since.Equal(want) {
+		failure = fmt.Errorf("the joiner dates it %v late", since.Sub(want))
+	}
+	testenv.KnownBug(t, 2911, failure)
 }

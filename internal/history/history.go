@@ -37,7 +37,7 @@ type notes struct {
 	completeAt time.Duration
 	// startedAt is the start of this process, by the mesh time of the newest answer.
 	startedAt time.Time
-	// restored are the times that came from the disk.
+	// restored are the times that came from the disk, or may have come from a peer's.
 	restored []time.Time
 	// restoredUnsure are those of them that were so when they were saved.
 	restoredUnsure []time.Time

@@ -1,6 +1,6 @@
 # 135: clones of an image ended a minority's label
 
-Status: fixed for an image that is made by the guide, and for copies that run beside each other. One copy that keeps its token still passes for an original that is elsewhere.
+Status: fixed for an image that is made by the guide, and for copies that run beside each other, if this program has counted their disk. One copy that keeps its token still passes for an original that is elsewhere.
 
 **Found by** a model testing the operator's tools. Seven routers flashed by the guide joined 3 of 10, and they said `whole`.
 
@@ -29,3 +29,8 @@ A restarted process greets its links with its tag. A link that has that tag itse
 
 **Left.** Sides of over 400 send no greetings, a copy may have no link that knows its twin, and copies of an earlier release's disk pass until they are counted.
 If the original is beyond the cut, one copy passes for it, and no rule can mend that. The original may as well have been carried across the cut, which gives the same disk and the same packets, and must end the label. `TestACopyOfARouterBeyondTheCutMakesUpNoHalf` is expected to fail.
+
+## Images that this program has not counted
+
+Open. A model testing the fix got `10 whole` beside `7 partition of 10` on real processes, although the original ran on the side of 3. The image kept its token, and was of the founder while alone (three runs of three) or made under `b1624841` (two of two).
+`noteCopy` makes a copy new only if its disk is `Checked`, which neither image is. No further fix was tried. `TestCopiesOfAnEarlierReleasesDiskMakeUpNoHalf` in `labeltest` is expected to fail.

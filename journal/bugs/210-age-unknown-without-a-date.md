@@ -1,5 +1,5 @@
 # 210: after a reboot, a value counted past its `max_age` until the mesh had the date
-Status: fixed, and so is the count of 0 under unset clocks. Open under clocks that come back stale: the count is then still 0. No mean can be served in either case.
+Status: fixed, and so is the count of 0 under unset clocks. Open under clocks that come back stale, and for a `max_age` of a day or less: the count is then still 0. No mean can be served in either case.
 
 **Found by** the model that fixed [114](114-values-dated-1970.md), by reasoning. It needs a side on which no two routers have the time, as after a power cut of all and before NTP answers.
 
@@ -33,3 +33,9 @@ It is judged from the result alone, so no packet changes. Counting the values of
 
 **Tests.** `TestAFieldWithAMaxAgeIsRefusedUntilTheClocksAreSet` on real processes, where it counted 0 before, and `TestAFieldThatMostLackIsRefusedWhileOlderValuesMayBeFresh` in `tally`.
 `TestOpenAFieldWithAMaxAgeIsRefusedWhileTheClocksAreStale` and `TestOpenAFreshValueCountsBeforeTheClocksAreSet` are expected to fail.
+
+## A `max_age` of a day or less
+
+Open. A model testing the refusal found on real processes that such a field still has an exact count of 0 under unset clocks, in three runs of three. With 25 hours it is refused.
+The epoch's end is taken for the time that has run, but unset mesh time starts at 24 hours. By the code, longer ages lose their last day of refusal. Subtracting that start in `protocol/serve.go` has not been tried.
+`TestOpenAFieldWithAMaxAgeOfADayIsRefusedUntilTheClocksAreSet` is expected to fail.

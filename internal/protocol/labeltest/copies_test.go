@@ -132,3 +132,17 @@ func TestPoliteStopsOfDistantRoutersWithOneTagKeepTheMeshWhole(t *testing.T) {
 		w.knownBug(368, 0, whole(4))
 	})
 }
+
+func TestCopiesOfAnEarlierReleasesDiskMakeUpNoHalf(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		image := bytes.Replace(w.routers[1].disk, []byte(`,"checked":true`), nil, 1)
+		w.move(1, span(3, 9)...)
+		w.await(0, shortOf(10))
+		for _, i := range span(10, 16) {
+			w.routers[i].disk = image
+			w.start(i)
+		}
+		w.knownBug(135, 0, shortOf(10))
+	})
+}
