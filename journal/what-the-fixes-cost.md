@@ -89,3 +89,39 @@ The swarm, with 3,000 epochs of each family in meshes of up to 60. Neither build
 | `winner-dies` | 1701 | **Green by a redraw.** One election in eight still storms |
 
 **A mistake.** The first batch was stopped after 15 minutes, starved by other simulations, and later changes were put on top of it while it was red. None of them reached main before all had passed together.
+
+## The third set of fixes
+
+These are the fixes of 2642, 2301, 1701, 1453, 2033, 1540, 1541, 1543, 730, 2302, 2800, the labels' 1080, 2640 and 135, and others. Old is `a6d89e0b`, and new is `8d88fc92`; later commits changed no packet. The same scorecard, with no wrong answer:
+
+| Day | Answered, old | New | Age p99, old | New | B/s, old | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| Real day, 10,000 | 100, 100% | 100, 100% | 33.9, 30.8 s | 32.3, 33.5 s | 202, 204 | 204, 213 |
+| Real day, 200 | 100, 99.5% | 99.5, 98.0% | 36.6, 53.2 s | 44.7, 54.2 s | 782, 859 | 675, 1,059 |
+| A tenth crash | 100, 99.9% | 100, 100% | 35.0, 30.7 s | 34.2, 35.0 s | 231, 228 | 230, 251 |
+| A quarter reboot | 100, 99.9% | 100, 94.2% | 40.3, 42.5 s | 38.9, 52.7 s | 250, 257 | 251, 265 |
+| Scattered cut | 96.4, 97.0% | 95.2, 97.0% | 91.0, 73.9 s | 132.3, 72.7 s | 337, 323 | 379, 262 |
+| Region cut | 85.4, 85.5% | 89.1, 89.2% | 94.3, 93.6 s | 94.2, 93.8 s | 279, 291 | 272, 285 |
+
+One wave of reboots cost an id, and one scattered minority lost its fourth to sixth. Neither was traced, and two seeds cannot tell a cost from a redraw. On ten new seeds from 49000, a crash cost two ids in all, and no answer was wrong.
+
+The swarm, as above but on new seeds, gave no wrong answer on either build:
+
+| First seed | Scenarios | Answered, old | New | Slow or refusing, old | New |
+| --- | --- | --- | --- | --- | --- |
+| 860000 | 238 | 86.3% | 85.4% | 1 | 1 |
+| 2000000860000 | 258 | 85.0% | 84.7% | 0 | 1 |
+| 8000000860000 | 274 | 78.3% | 78.7% | 5 | 8 |
+| 9000000860000 | 101 | 95.8% | 95.9% | 0 | 0 |
+
+Seeds 2000000860213 and 8000000860194 refuse more than their faults may cost, which the old build did not. They are not traced.
+
+| Red | Cause | What was done |
+| --- | --- | --- |
+| Three tests of a judge's lost copies | The fix of 2642 refuses their 40 pauses | Those routers crash instead, which another model checked. That then showed 2723, a wrong count, which is fixed |
+| `side-returns-on-another-time` | The fix of 2338 | Fixed |
+| `alone-in-heavy-loss`, `loss-after-delay` and `starved` | The fix of 730 | Fixed |
+| An heir of bare bequests | Its seven trials no longer made such an heir | It tries up to 40, which another model checked |
+| `mixer-then-its-executors` | An older bug, [2801](bugs/2801-three-of-a-family-cost-an-id.md) | Tried, and one seed is an expected failure |
+
+Both early batches were red when the next went on top of them, with the repairs following. Nothing reached main before all had passed together.
