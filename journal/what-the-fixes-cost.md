@@ -103,7 +103,16 @@ These are the fixes of 2642, 2301, 1701, 1453, 2033, 1540, 1541, 1543, 730, 2302
 | Scattered cut | 96.4, 97.0% | 95.2, 97.0% | 91.0, 73.9 s | 132.3, 72.7 s | 337, 323 | 379, 262 |
 | Region cut | 85.4, 85.5% | 89.1, 89.2% | 94.3, 93.6 s | 94.2, 93.8 s | 279, 291 | 272, 285 |
 
-One wave of reboots cost an id, and one scattered minority lost its fourth to sixth. Neither was traced, and two seeds cannot tell a cost from a redraw. On ten new seeds from 49000, a crash cost two ids in all, and no answer was wrong.
+One wave of reboots cost an id, and one scattered minority lost its fourth to sixth. Neither was traced, and two seeds cannot tell a cost from a redraw.
+
+Promise 7 held on ten new seeds of each bad day, from 49000, and no answer was wrong. The old build was not played on them.
+
+| Day | Faults | Ids that the majority lost | Most running | Ids that ten minorities lost |
+| --- | --- | --- | --- | --- |
+| A tenth crash | 10 | 2 | 1 | |
+| A quarter reboot | 10 | 4 | 1 | |
+| Scattered cut | 20 | 1 | 1 | 3 |
+| Region cut | 20 | 9 | 2 | 0 |
 
 The swarm, as above but on new seeds, gave no wrong answer on either build:
 
