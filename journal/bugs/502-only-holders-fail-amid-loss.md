@@ -1,6 +1,6 @@
 # 502: the bound could fail if a record's only holders failed amid heavy loss
 
-Status: fixed. What is left is open: the doubt must reach the seal.
+Status: fixed where a surviving executor has heard the mixer. Open where none has and every doubt is lost, which has been seen only by construction.
 
 **Found by** a model measuring what the fixes of [19](019-two-executors-lag.md) and [20](020-only-three-executors-hold.md) left ([bound-holes](../bound-holes.md)).
 The histories of each gave a wrong seal in about 1 of 100 seeds at 20% loss.
@@ -17,7 +17,23 @@ After two rounds without a receipt it gives a doubt. The vigil ends with a fourt
 
 **Cost.** On the real day among 2,000 routers, a router sends 1.15 hand-ins an answer with it as without. Measured together with bugs 342, 661 and the last step of bug 1, 900 routers answer 99.7% for 99.2% (16 seeds of 12 epochs at 40 s), a difference of two ids.
 
-**The rest, built.** `TestOpenTheOnlyHoldersFailAndEveryDoubtIsLost` also drops each doubt of the router, and is expected to fail. Its ninth seed has a wrong seal.
-No survivor then has the record or any word of it. Had the router's hand-in never been sent, they would get the same packets of the pass. So only an earlier rule could help, such as no receipt before four hold the record, and one slow executor would then hold up every router of its ward. That was not tried.
+## Every doubt is lost
 
-**A fix is ready, and not applied:** [three-silent-leave-no-bound.patch](../patches/three-silent-leave-no-bound.patch). An executor leaves no bound if its mixer and two other executors fall silent before a pledge. It gave no wrong seal in 200 seeds, for one. It can redraw a mass crash, and has not met the simulation packages in full.
+With each doubt of the router dropped too, no survivor has the record or any word of it. They do see that a mixer which began the pass has fallen silent with two executors, and three can give a receipt.
+
+**Fix.** An executor then leaves no bound, if the mixer has given no pledge and has no heir.
+
+| That history, 200 seeds | Wrong seals |
+| --- | --- |
+| Before | 1 |
+| [No receipt before four hold the record](../patches/no-receipt-before-four-hold.patch) | 1, the same: the router can still only give a doubt |
+| No bound for any such mixer, whoever else answers | 0 |
+| No bound if two executors are silent too | 0 |
+
+The last was kept, since the third also takes a mixer that has only stayed out of a roll call. One seed is little evidence, so the case rests on the argument.
+
+**Cost.** No packet. A crash of three of a family early in a pass costs that id. Among 200 routers, with eight seeds each, `crash-in-pass`, `crash-family` and `crash-mixers` answer exactly as before. A crash of a tenth can change an attempt, and so the draw. Large meshes were not measured.
+
+**Left.** If the mixer fails before any executor has heard it, or all five fail, only the router's doubt speaks for the record. With the mixer's copies dropped as well, 5 seeds of 12 are wrong. The survivors then see a mixer that failed before the pass, as one does in most passes of a large mesh.
+
+**Tests.** `TestTheOnlyHoldersFailAndEveryDoubtIsLost` was the expected failure, and fails at seed 148 without the fix. `TestAWardMayHideRecordsOnlyIfThreeOfItsFamilyAreSilent` has the rule. `TestOpenAnUnheardMixerFailsWithTheOnlyHoldersAndEveryDoubtIsLost` is expected to fail.

@@ -8,15 +8,15 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-// No survivor has the record, or any word that there was one.
-func TestOpenTheOnlyHoldersFailAndEveryDoubtIsLost(t *testing.T) {
+// No survivor has the record, or any word that its mixer began the pass.
+func TestOpenAnUnheardMixerFailsWithTheOnlyHoldersAndEveryDoubtIsLost(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
 	var failure error
-	for seed := uint64(0); seed < 200 && failure == nil; seed++ {
+	for seed := uint64(0); seed < 40 && failure == nil; seed++ {
 		o := run(amongMany(seed,
-			twoLag, start.drop(client, executor2|executor3, only(wire.KindHandIn), long), start.drop(client, anyone, only(wire.KindDoubt, wire.KindCanvass, wire.KindFragment), long),
-			wardReceipt.kill(ward|executor0|executor1|partners),
+			start.drop(ward, executors, only(wire.KindCopy), long), start.drop(client, executor2|executor3, only(wire.KindHandIn), long),
+			start.drop(client, anyone, only(wire.KindDoubt, wire.KindCanvass, wire.KindFragment), long), afterCopy.plus(3*hop).kill(ward|executor0|executor1|partners),
 		))
 		if len(o.wrong) > 0 {
 			failure = errors.New(o.wrong[0])
