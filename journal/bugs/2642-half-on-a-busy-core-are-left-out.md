@@ -1,6 +1,6 @@
 # 2642: with half of the routers on a busy core, exact counts lack some
 
-Status: fixed where over three routers and a fifth have stalled. Fewer are [920](920-three-left-out-in-a-starved-reboot-wave.md).
+Status: fixed where over three routers and a fifth have stalled. The threshold has since become a hundredth, in [920](920-three-left-out-in-a-starved-reboot-wave.md).
 
 **Found by** a model testing the last fixes, on real processes. Twelve of 24 routers shared a core with bursts of busy loops, at a 6 s epoch. The others served exact counts of 15 to 23, in 9 ids of 36. `9c515681` did so in 8 of 27, and a run without the loops in none of 28.
 

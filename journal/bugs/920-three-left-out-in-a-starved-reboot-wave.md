@@ -1,6 +1,6 @@
 # 920: three routers are left out in a wave of reboots on saturated cores
 
-Status: mended where over three routers and a fifth have stalled ([2642](2642-half-on-a-busy-core-are-left-out.md), [2521](2521-a-squeeze-costs-three-ids.md), which replace the rule below). Open for fewer. The promises allow those as pauses, though nobody paused the routers. The first three left no record of stalls, so for them the cause is inferred.
+Status: mended where over three routers and a hundredth have stalled ([2642](2642-half-on-a-busy-core-are-left-out.md), [2521](2521-a-squeeze-costs-three-ids.md), which replace the rule below). Open for fewer. The promises allow those as pauses, though nobody paused the routers. The first three left no record of stalls, so for them the cause is inferred.
 
 **Found by** a model in [the recorded check](../recorded-check.md), at fe2799a: `outages` with seed 92020, 1,000 processes on three cores, a 28 s epoch, 1% loss, half behind a firewall.
 
@@ -63,8 +63,21 @@ Busy loops did not show the bug this time: with one a core nothing stalled at th
 ## What is left
 
 A router that stands still from before the hand-in until the seal sends what a crashed one sends: nothing. If the mesh refused for it, one sick router could withhold every answer, against promise 6. Its record is unknown, so it cannot be doubted either. So for up to three routers, or ten in 1,000, an omission can only be made rarer.
-Between those and a fifth it is a choice. A twentieth was considered and not built: machines on which that many stall would answer hardly any id ([1240](1240-doubts-outlast-the-attempts.md)).
 
 A second model accepts the argument for those few: waiting out each missing router's E/4 would break promise 6's limit on age.
 
-**A threshold of a hundredth is ready, and not applied:** [a-hundredth-is-many-stalled.patch](../patches/a-hundredth-is-many-stalled.patch). With 7 of 48 or 8 of 100 starved, it took the low ids from 20 of 34 to none. But where 2% of 1,000 stand still briefly in each half epoch, 14% are answered for 95%, which would be a new bug against promise 2. It redraws every run with pauses, and has met neither the simulation packages in full nor real processes.
+## From a fifth to a hundredth
+
+The rule of 2642 began at a fifth, to keep answers. It now begins where promise 6 ends, and the mixers collect the tags of up to 1,200 routers.
+
+| Simulated | A fifth | A hundredth |
+| --- | --- | --- |
+| 7 of 48 starved: low and refused ids of 17 | 9 and 0 | 0 and 7 |
+| 8 of 100 | 11 and 0 | 0 and 11 |
+| `pause-short` among 200, eight seeds: answered | 98.9% | 98.9% |
+| The real day among 1,000, where 2% stand still for 0.08 E in each half epoch, four seeds: answered | 95.4% | 13.7% |
+| The same: B/s | 223 | 313 |
+
+**Cost.** The last two rows. With churn the count is always short of the last, so a mesh in which over 1% keep stalling hardly answers. The checker calls no answer of those runs wrong under either rule, since a pause is a blur. Not run on real processes.
+
+**Test.** `TestAFewRoutersOnABusyCoreAreCountedOrTheIDIsRefused` in `mixing`.

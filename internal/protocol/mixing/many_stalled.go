@@ -13,7 +13,7 @@ import (
 // likely waited for a core than failed. Those that stall longest do not mix, so the mixers collect the tags of all that they hear of.
 
 // Many are over half of the routers, or over fewStalled and one in stalledShare.
-const fewStalled, stalledShare = 3, 5
+const fewStalled, stalledShare = 3, 100
 
 // Of a larger mesh, only the tags of a sample of about stallSample routers are collected. A full list is then many.
 const stallSample = stalledShare * (wire.MostStalled - 1)
