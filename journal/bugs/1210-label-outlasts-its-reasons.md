@@ -15,6 +15,7 @@ Under seeds 33000 to 33199, the shrunk history was wrong 21 times before and nev
 `TestRoutersThatCrashOneByOneAmidRefusalsAndAreReplacedMakeNoMinority` in `labeltest` failed before, for 3 and 6 routers. It costs about eight bytes in the first pass after two refused ids, on such a side.
 
 **Limit.** That failed for 9 and 12 routers, where none has enough links. Adding up the links that several routers saw end was not built: a router whose link only broke would be counted twice, and could make a minority say `whole`.
+Naming the ended links was not built either. A router that is still there would have to strike its own name out, and one such word that is lost on the way has the same effect.
 `TestTwelveThatAreReplacedOneByOneAmidRefusalsMakeNoMinority` is expected to fail.
 
 **Tests.** `TestAReplacementAmidRefusalsMakesAMinorityOnlyIfAnIDCanHaveShownOne` in `scope`, and `TestRoutersThatAreReplacedByDegreesAmidRefusalsMakeNoMinority` in `sim`.
