@@ -12,7 +12,6 @@ import (
 	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/store"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // rebooted makes a stopped router's record that of an earlier boot of the system.
@@ -54,26 +53,54 @@ func TestAFieldWithAMaxAgeIsRefusedUntilTheClocksAreSet(t *testing.T) {
 	r.awaitAnswer(3, 20)
 }
 
-func TestOpenAFieldWithAMaxAgeIsRefusedWhileTheClocksAreStale(t *testing.T) {
-	t.Parallel()
-	_, first, _ := newMesh(t).afterAPowerCut(time.Now().Add(-24 * time.Hour))
-	testenv.KnownBug(t, 210, uncounted(first))
+// withMaxAge gives the mesh file's measured fields another.
+func (m *testMesh) withMaxAge(age time.Duration) *testMesh {
+	file, err := os.ReadFile(m.file)
+	must(m.t, err)
+	must(m.t, os.WriteFile(m.file, regexp.MustCompile(`(?m)^max_age *=.*$`).ReplaceAll(file, fmt.Appendf(nil, `max_age = "%v"`, age)), 0o600))
+	return m
 }
 
-func TestOpenAFieldWithAMaxAgeOfADayIsRefusedUntilTheClocksAreSet(t *testing.T) {
+// The joiner has no value, and goes by its side's memory alone.
+func TestAFieldIsRefusedUnderUnsetOrStaleClocksForItsMaxAgeAndNoLonger(t *testing.T) {
+	t.Parallel()
+	for name, clocks := range map[string]time.Time{"unset": time.Unix(60, 0), "stale": time.Now().Add(-24 * time.Hour)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t).withMaxAge(12 * epoch)
+			routers, first, clockFile := m.afterAPowerCut(clocks)
+			plan := m.plan(0, routers[0])
+			plan.Record, plan.Env = "", []string{daemon.ClockFaultVariable + "=" + clockFile}
+			joiner := m.start(plan)
+			for _, a := range []*tidepool.Answer{first, joiner.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 4) })} {
+				if count := a.Fields["uplink_mbps"].Count; count.Served {
+					t.Errorf("of three fresh values it counts %v", count.Value)
+				}
+			}
+			joiner.awaitStats("counted no value, once all had expired", func(a *tidepool.Answer) bool {
+				return a.Fields["uplink_mbps"].Count == tidepool.Number{Served: true}
+			})
+		})
+	}
+}
+
+// The disks hold no answer from after the time at which the clocks come back.
+func TestAFieldIsRefusedUnderClocksThatAreOnlyBehindItsValues(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
-	file, err := os.ReadFile(m.file)
-	must(t, err)
-	must(t, os.WriteFile(m.file, regexp.MustCompile(`(?m)^max_age *=.*$`).ReplaceAll(file, []byte(`max_age = "24h"`)), 0o600))
-	_, first, _ := m.afterAPowerCut(time.Unix(60, 0))
-	testenv.KnownBug(t, 210, uncounted(first))
+	r := m.grow(1)[0]
+	r.awaitAnswer(1, 10)
+	plan := r.crash()
+	m.redated(plan, time.Now().Add(time.Hour))
+	if count := m.start(plan).awaitStats("answered", func(*tidepool.Answer) bool { return true }).Fields["uplink_mbps"].Count; count.Served {
+		t.Errorf("of one fresh value it counts %v", count.Value)
+	}
 }
 
-// uncounted is an error if an answer counts fewer than the three fresh uplinks.
-func uncounted(a *tidepool.Answer) error {
-	if count := a.Fields["uplink_mbps"].Count; count.Served && count.High < 3 {
-		return fmt.Errorf("of three fresh values it counts %v", count.Value)
-	}
-	return nil
+// redated makes a stopped router's uplink one that an earlier boot has set at some time.
+func (m *testMesh) redated(n fleet.Node, at time.Time) {
+	disk, err := store.OpenExisting(n.Dir)
+	must(m.t, err)
+	must(m.t, disk.Confirm(store.Record, mesh.StoredRecord(mesh.Record{}.With("uplink_mbps", mesh.Number(10), at))))
+	must(m.t, disk.Close())
 }

@@ -160,6 +160,18 @@ func (e *entry) age(now Moment) (time.Duration, ageBasis) {
 	return max(age, s.Proved), basis
 }
 
+// AwaitDate reports whether a value of r that may be fresh is missing because mesh time is behind its date.
+func (q *Questions) AwaitDate(r Record, now Moment) bool {
+	return slices.ContainsFunc(r.entries, func(e entry) bool {
+		f := q.Field(e.name)
+		if f == nil || f.MaxAge <= e.carried(now.Uptime).Proved {
+			return false
+		}
+		_, basis := e.age(now)
+		return (basis == noDateNow || basis == timeWentBack) && meshtime.Known(time.UnixMilli(e.setAt))
+	})
+}
+
 func (s savedAge) datedIn(run uint64) bool { return s.Run != 0 && meshtime.SameRun(s.Run, run) }
 
 // outweighs reports whether one or two clocks gave a date, and more show the present time.

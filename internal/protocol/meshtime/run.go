@@ -15,6 +15,9 @@ type Run wire.Run
 // SameRun reports whether two starts are those of one run.
 func SameRun(a, b uint64) bool { return max(a, b)-min(a, b) <= runSlack }
 
+// Began is Since as a date.
+func (r Run) Began() time.Time { return time.Unix(int64(r.Since), 0) }
+
 // merged joins two accounts of one run. Of those that were left for it, it keeps the latest.
 func (r Run) merged(other Run) Run {
 	if other.Before > r.Before {
