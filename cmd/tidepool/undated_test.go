@@ -12,6 +12,7 @@ import (
 	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // rebooted makes a stopped router's record that of an earlier boot of the system.
@@ -68,15 +69,12 @@ func TestAFieldIsRefusedUnderUnsetOrStaleClocksForItsMaxAgeAndNoLonger(t *testin
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := newMesh(t).withMaxAge(12 * epoch)
-			routers, first, clockFile := m.afterAPowerCut(clocks)
+			routers, _, clockFile := m.afterAPowerCut(clocks)
+			must(t, uplinksCounted(routers[0], 3))
 			plan := m.plan(0, routers[0])
 			plan.Record, plan.Env = "", []string{daemon.ClockFaultVariable + "=" + clockFile}
 			joiner := m.start(plan)
-			for _, a := range []*tidepool.Answer{first, joiner.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 4) })} {
-				if count := a.Fields["uplink_mbps"].Count; count.Served {
-					t.Errorf("of three fresh values it counts %v", count.Value)
-				}
-			}
+			must(t, uplinksCounted(joiner, 4))
 			joiner.awaitStats("counted no value, once all had expired", func(a *tidepool.Answer) bool {
 				return a.Fields["uplink_mbps"].Count == tidepool.Number{Served: true}
 			})
@@ -92,9 +90,20 @@ func TestAFieldIsRefusedUnderClocksThatAreOnlyBehindItsValues(t *testing.T) {
 	r.awaitAnswer(1, 10)
 	plan := r.crash()
 	m.redated(plan, time.Now().Add(time.Hour))
-	if count := m.start(plan).awaitStats("answered", func(*tidepool.Answer) bool { return true }).Fields["uplink_mbps"].Count; count.Served {
-		t.Errorf("of one fresh value it counts %v", count.Value)
+	r = m.start(plan)
+	must(t, uplinksCounted(r, 1))
+	joiner := m.plan(0, r)
+	joiner.Record = ""
+	failure := uplinksCounted(m.start(joiner), 2)
+	t.Run("at a router without a value", func(t *testing.T) { testenv.KnownBug(t, 210, failure) })
+}
+
+// uplinksCounted is an error if a router's first answer of so many routers gives a count of uplinks.
+func uplinksCounted(r *router, routers int) error {
+	if count := r.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, routers) }).Fields["uplink_mbps"].Count; count.Served {
+		return fmt.Errorf("it counts %v values, though others may be fresh", count.Value)
 	}
+	return nil
 }
 
 // redated makes a stopped router's uplink one that an earlier boot has set at some time.

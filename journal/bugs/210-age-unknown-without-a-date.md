@@ -1,5 +1,5 @@
 # 210: after a reboot, a value counted past its `max_age` until the mesh had the date
-Status: fixed, and so is the count of 0 under unset clocks. Open under clocks that come back stale, and for a `max_age` of a day or less: the count is then still 0. No mean can be served in either case.
+Status: fixed, and so is the count of 0 under unset or stale clocks, but for the form under *Left*. No mean can be served until the clocks are set.
 
 **Found by** the model that fixed [114](114-values-dated-1970.md), by reasoning. It needs a side on which no two routers have the time, as after a power cut of all and before NTP answers.
 
@@ -21,21 +21,24 @@ A second reader pointed out that an exact count of 0 is right in only one of tho
 
 | Condition | Why |
 | --- | --- |
-| The answer's epoch is no date, but that of the side's memory is | A mesh that never had the time has no values that await it, and serves as before |
+| The answer's epoch is no date, but that of the side's memory is; or the clocks came back before that memory's date; or the router's own value waits for the time | A mesh that never had the time has no values that await it, and serves as before |
 | Under half of the routers have a value | One router cannot force the refusal, so 324 does not return. The field comes back once most have measured again |
-| The unset time has run for less than `max_age` | By then every earlier value has expired, and the count is true |
+| That time has run for less than `max_age` | By then every earlier value has expired, and the count is true |
 
-It is judged from the result alone, so no packet changes. Counting the values of unknown age in the pass was not built: it needs another layout, which `b1624841` could not mix with.
+It is judged from the result and the [run of mesh time](../ages-of-values.md#runs-of-mesh-time), so no packet changes. Counting the values of unknown age in the pass was not built: it needs another layout, which `b1624841` could not mix with.
 
 **Cost.** In a mesh that has lost the date for good, a field that under half of the routers hold is refused for `max_age` after each power cut of all. The swarm with dates is unchanged: 176 scenarios from seed 1500008200000, none wrong and 82.2% answered, before and after.
 
-**Left.** Clocks that come back as a date before the values' own give a count of 0 as before. Nothing in a result tells how long such a side has run, so that refusal would have no end. The count is also 0 on a side whose disks hold no dated answer. From half of the routers on, the figures are those of the values that are in.
+**Left.** If the clocks come back behind the values but not behind the side's last saved answer, only the routers that hold such a value refuse, and the others count 0. They get the same packets as where nobody has a value, and telling them needs that other layout. From half of the routers on, the figures are those of the values that are in.
 
 **Tests.** `TestAFieldWithAMaxAgeIsRefusedUntilTheClocksAreSet` on real processes, where it counted 0 before, and `TestAFieldThatMostLackIsRefusedWhileOlderValuesMayBeFresh` in `tally`.
-`TestOpenAFieldWithAMaxAgeIsRefusedWhileTheClocksAreStale` and `TestOpenAFreshValueCountsBeforeTheClocksAreSet` are expected to fail.
+`TestOpenAFreshValueCountsBeforeTheClocksAreSet` and the last part of `TestAFieldIsRefusedUnderClocksThatAreOnlyBehindItsValues` are expected to fail.
 
-## A `max_age` of a day or less
+## Stale clocks, and a `max_age` of a day or less
 
-Open. A model testing the refusal found on real processes that such a field still has an exact count of 0 under unset clocks, in three runs of three. With 25 hours it is refused.
-The epoch's end is taken for the time that has run, but unset mesh time starts at 24 hours. By the code, longer ages lose their last day of refusal. Subtracting that start in `protocol/serve.go` has not been tried.
-`TestOpenAFieldWithAMaxAgeOfADayIsRefusedUntilTheClocksAreSet` is expected to fail.
+A model testing the refusal found on real processes that such a field still had an exact count of 0 under unset clocks. The epoch's end was taken for the time that had run, but unset mesh time starts at 24 hours.
+Stale clocks had been left out because a result does not tell how long they have run. The run of mesh time tells that for both.
+
+A date that is ahead of its epoch is not enough of a sign: it stays so after a leap back under running routers, whose values all count. So the side must also have booted behind its disks, which the label already notes.
+
+`TestAFieldIsRefusedUnderUnsetOrStaleClocksForItsMaxAgeAndNoLonger` and the test above count 0 on real processes without the fix.
