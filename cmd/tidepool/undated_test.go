@@ -54,26 +54,62 @@ func TestAFieldWithAMaxAgeIsRefusedUntilTheClocksAreSet(t *testing.T) {
 	r.awaitAnswer(3, 20)
 }
 
-func TestOpenAFieldWithAMaxAgeIsRefusedWhileTheClocksAreStale(t *testing.T) {
-	t.Parallel()
-	_, first, _ := newMesh(t).afterAPowerCut(time.Now().Add(-24 * time.Hour))
-	testenv.KnownBug(t, 210, uncounted(first))
+// withMaxAge gives the mesh file's measured fields another.
+func (m *testMesh) withMaxAge(age time.Duration) *testMesh {
+	file, err := os.ReadFile(m.file)
+	must(m.t, err)
+	must(m.t, os.WriteFile(m.file, regexp.MustCompile(`(?m)^max_age *=.*$`).ReplaceAll(file, fmt.Appendf(nil, `max_age = "%v"`, age)), 0o600))
+	return m
 }
 
-func TestOpenAFieldWithAMaxAgeOfADayIsRefusedUntilTheClocksAreSet(t *testing.T) {
+// The joiner has no value, and goes by its side's memory alone.
+func TestAFieldIsRefusedUnderUnsetOrStaleClocksForItsMaxAgeAndNoLonger(t *testing.T) {
+	t.Parallel()
+	for name, clocks := range map[string]time.Time{"unset": time.Unix(60, 0), "stale": time.Now().Add(-24 * time.Hour)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t).withMaxAge(12 * epoch)
+			routers, _, clockFile := m.afterAPowerCut(clocks)
+			must(t, uplinksCounted(routers[0], 3))
+			plan := m.plan(0, routers[0])
+			plan.Record, plan.Env = "", []string{daemon.ClockFaultVariable + "=" + clockFile}
+			joiner := m.start(plan)
+			must(t, uplinksCounted(joiner, 4))
+			joiner.awaitStats("counted no value, once all had expired", func(a *tidepool.Answer) bool {
+				return a.Fields["uplink_mbps"].Count == tidepool.Number{Served: true}
+			})
+		})
+	}
+}
+
+// The disks hold no answer from after the time at which the clocks come back.
+func TestAFieldIsRefusedUnderClocksThatAreOnlyBehindItsValues(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
-	file, err := os.ReadFile(m.file)
-	must(t, err)
-	must(t, os.WriteFile(m.file, regexp.MustCompile(`(?m)^max_age *=.*$`).ReplaceAll(file, []byte(`max_age = "24h"`)), 0o600))
-	_, first, _ := m.afterAPowerCut(time.Unix(60, 0))
-	testenv.KnownBug(t, 210, uncounted(first))
+	r := m.grow(1)[0]
+	r.awaitAnswer(1, 10)
+	plan := r.crash()
+	m.redated(plan, time.Now().Add(time.Hour))
+	r = m.start(plan)
+	must(t, uplinksCounted(r, 1))
+	joiner := m.plan(0, r)
+	joiner.Record = ""
+	failure := uplinksCounted(m.start(joiner), 2)
+	t.Run("at a router without a value", func(t *testing.T) { testenv.KnownBug(t, 210, failure) })
 }
 
-// uncounted is an error if an answer counts fewer than the three fresh uplinks.
-func uncounted(a *tidepool.Answer) error {
-	if count := a.Fields["uplink_mbps"].Count; count.Served && count.High < 3 {
-		return fmt.Errorf("of three fresh values it counts %v", count.Value)
+// uplinksCounted is an error if a router's first answer of so many routers gives a count of uplinks.
+func uplinksCounted(r *router, routers int) error {
+	if count := r.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, routers) }).Fields["uplink_mbps"].Count; count.Served {
+		return fmt.Errorf("it counts %v values, though others may be fresh", count.Value)
 	}
 	return nil
+}
+
+// redated makes a stopped router's uplink one that an earlier boot has set at some time.
+func (m *testMesh) redated(n fleet.Node, at time.Time) {
+	disk, err := store.OpenExisting(n.Dir)
+	must(m.t, err)
+	must(m.t, disk.Confirm(store.Record, mesh.StoredRecord(mesh.Record{}.With("uplink_mbps", mesh.Number(10), at))))
+	must(m.t, disk.Close())
 }
