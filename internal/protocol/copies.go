@@ -25,14 +25,17 @@ func (n *Node) copyAt(link NodeID) uint32 {
 	return 0
 }
 
-// noteCopy makes a new router of one that runs from a copy of another's disk. One that the mesh may already have counted as a copy only takes another tag.
+// noteCopy gives another tag to a router that runs from a copy of another's disk.
 func (n *Node) noteCopy(tag uint32) {
-	o := &n.label.origin
-	if tag == 0 || tag != o.Tag {
-		return
+	if l := &n.label; tag != 0 && tag == l.origin.Tag {
+		l.origin.Tag, l.copied = scope.TagOf(uint64(n.env.ID)), true
+		n.reviewCopy()
 	}
-	if o.Checked && !n.label.member {
-		*o = scope.Origin{Born: n.dateOf(n.coming().epoch)}
+}
+
+// reviewCopy makes a new router of a copy, unless the mesh may have counted it already.
+func (n *Node) reviewCopy() {
+	if l := &n.label; l.copied && !l.member && (l.origin.Checked || n.memory.FellWithout(l.booted)) {
+		l.origin, l.copied = scope.Origin{Tag: l.origin.Tag, Born: n.dateOf(n.coming().epoch), Checked: true}, false
 	}
-	o.Tag = scope.TagOf(uint64(n.env.ID))
 }

@@ -3,7 +3,10 @@ package labeltest
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"testing"
+
+	"tidepool.example/tidepool/internal/protocol"
 )
 
 // fillWithCopies cuts the first few off from a mesh, and makes up their number with copies of one disk.
@@ -78,7 +81,7 @@ func TestACopyOfARouterBeyondTheCutMakesUpNoHalf(t *testing.T) {
 func (w *world) upgradeCopies(routers int, copies ...int) {
 	w.launch(routers)
 	w.crash(span(0, routers-1)...)
-	w.routers[1].disk = bytes.Replace(w.routers[1].disk, []byte(`,"checked":true`), nil, 1)
+	w.routers[1].disk = ofEarlierRelease(w.routers[1].disk)
 	for _, i := range copies {
 		w.routers[i].disk = w.routers[1].disk
 	}
@@ -133,16 +136,123 @@ func TestPoliteStopsOfDistantRoutersWithOneTagKeepTheMeshWhole(t *testing.T) {
 	})
 }
 
-func TestCopiesOfAnEarlierReleasesDiskMakeUpNoHalf(t *testing.T) {
+// fillWithImage cuts three off from a mesh of ten, and starts seven more there from an image.
+func (w *world) fillWithImage(image []byte, linesLate bool) {
+	w.move(1, span(3, 9)...)
+	w.await(0, shortOf(10))
+	for _, i := range span(10, 16) {
+		w.routers[i].disk = image
+		if w.start(i); linesLate {
+			w.move(i, i)
+		}
+	}
+	if linesLate {
+		w.run(6)
+		w.move(0, span(10, 16)...)
+	}
+}
+
+// imageOfFounder is taken while router 0 is alone, and readies some others for it.
+func (w *world) imageOfFounder(copies ...int) []byte {
+	for _, i := range append(copies, 0) {
+		w.routers[i].founding = &protocol.Founding{}
+	}
+	w.launch(1)
+	return w.routers[0].disk
+}
+
+func TestCopiesOfALoneFoundersDiskMakeUpNoHalf(t *testing.T) {
+	t.Parallel()
+	for _, linesLate := range []bool{false, true} {
+		t.Run(fmt.Sprint("lines late: ", linesLate), func(t *testing.T) {
+			play(t, func(w *world) {
+				image := w.imageOfFounder(span(10, 16)...)
+				w.start(span(1, 9)...)
+				w.await(0, whole(10))
+				w.fillWithImage(image, linesLate)
+				w.await(0, shortOf(10))
+				w.move(0, span(3, 9)...)
+				w.await(0, whole(17))
+			})
+		})
+	}
+}
+
+func TestAFleetOfALoneFoundersCopiesIsNotNewAtItsNextBoot(t *testing.T) {
+	play(t, func(w *world) {
+		image := w.imageOfFounder(span(1, 9)...)
+		for _, i := range span(1, 9) {
+			w.routers[i].disk = image
+			w.move(i, i)
+		}
+		w.start(span(1, 9)...)
+		w.run(6)
+		w.move(0, span(1, 9)...)
+		w.await(0, whole(10))
+		w.crash(span(3, 9)...)
+		w.await(0, shortOf(10))
+		w.start(span(3, 9)...)
+		w.await(0, whole(10))
+	})
+}
+
+// ofEarlierRelease is a disk as b1624841 would have left it.
+func ofEarlierRelease(disk []byte) []byte {
+	return bytes.Replace(disk, []byte(`,"checked":true`), nil, 1)
+}
+
+func TestCopiesOfAnEarlierReleasesDiskMakeUpNoHalfOnceTheMeshHasChangedItsSize(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ routers, original int }{
+		"of a router that is there": {9, 1}, "of one beyond the cut": {9, 7}, "before a polite restart": {10, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(c.routers)
+				image := ofEarlierRelease(w.routers[c.original].disk)
+				if c.routers == 10 {
+					w.stop(9)
+				}
+				w.start(span(min(c.routers, 9), 9)...)
+				w.await(0, whole(10))
+				w.fillWithImage(image, false)
+				w.await(0, shortOf(10))
+				w.start(span(10, 16)...)
+				w.await(0, shortOf(10))
+			})
+		})
+	}
+}
+
+// Seven that the earlier release had counted with router 1's tag, and that come back upgraded, have these very disks.
+func TestCopiesOfAnEarlierReleasesNewestDiskMakeUpNoHalf(t *testing.T) {
 	play(t, func(w *world) {
 		w.launch(10)
-		image := bytes.Replace(w.routers[1].disk, []byte(`,"checked":true`), nil, 1)
-		w.move(1, span(3, 9)...)
-		w.await(0, shortOf(10))
-		for _, i := range span(10, 16) {
-			w.routers[i].disk = image
-			w.start(i)
-		}
+		w.fillWithImage(ofEarlierRelease(w.routers[1].disk), false)
 		w.knownBug(135, 0, shortOf(10))
 	})
+}
+
+// One router is upgraded first, and the rest go down together at any moment of that. All have router 1's tag.
+func TestAFleetOfCopiesThatIsUpgradedAfterOneOfThemIsWhole(t *testing.T) {
+	t.Parallel()
+	for after := range 12 {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(10)
+				w.phase(0.1)
+				w.stop(1)
+				w.start(1)
+				w.run(0.3 * float64(after+1))
+				w.crash(span(2, 9)...)
+				w.run(4)
+				tag := regexp.MustCompile(`"origin":\{"tag":\d+`)
+				for _, i := range span(2, 9) {
+					w.routers[i].disk = tag.ReplaceAll(ofEarlierRelease(w.routers[i].disk), tag.Find(w.routers[1].disk))
+				}
+				w.start(span(2, 9)...)
+				w.await(0, whole(10))
+			})
+		})
+	}
 }
