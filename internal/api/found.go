@@ -16,6 +16,10 @@ var ErrInMesh = errors.New("this router is already in a mesh, which it has found
 // ErrInNoMesh is why a Node refuses to accept losses.
 var ErrInNoMesh = errors.New("this router has not joined a mesh, so it misses no routers, and nothing was changed. Try one that has joined")
 
+// ErrRollUnanswered is why a Node that is in a mesh refuses that.
+var ErrRollUnanswered = errors.New("this router has no answer, and some routers did not reply when it asked who is there, so it cannot tell who is missing, and nothing was changed. " +
+	"They may run an earlier release, or have just failed. Try again once an answer shows the loss")
+
 // ParseExpected reads the number of routers that an operator expects in a new mesh.
 func ParseExpected(text string) (uint32, error) {
 	routers, err := strconv.ParseUint(text, 10, 32)

@@ -249,7 +249,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Status"}
         "409":
-          description: The router has no peer, no answer, or under half of the usual count, so it may be the one cut off. One that has joined no mesh refuses even with force.
+          description: The router has no peer, no answer, or under half of the usual count, so it may be the one cut off. One that has joined no mesh refuses even with force, and so does one without an answer if some routers do not reply when it asks who is there.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/NoToken"}

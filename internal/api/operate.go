@@ -55,7 +55,7 @@ func (s *Server) acceptLosses(r *http.Request, _ []byte) (reply, error) {
 			"Try a router on the larger side, or if the others are truly gone, force it (--force, or force=true)", doubt)
 	}
 	switch err := s.cfg.Node.AcceptLosses(); {
-	case errors.Is(err, ErrInNoMesh):
+	case errors.Is(err, ErrInNoMesh), errors.Is(err, ErrRollUnanswered):
 		return reply{}, fail(http.StatusConflict, "%v", err)
 	case err != nil:
 		return reply{}, err

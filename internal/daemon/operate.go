@@ -78,8 +78,12 @@ func (d *Daemon) AcceptLosses() error {
 	d.callRoll()
 	now := d.enter()
 	word := d.node.WordFor(now)
+	unanswered := d.node.MustWait(now, word)
 	if d.exit(now); word.Count == 0 {
 		return api.ErrInNoMesh
+	}
+	if unanswered {
+		return api.ErrRollUnanswered
 	}
 	stored := storedWord{ofMesh[protocol.Word]{d.cfg.Mesh.Identity(), word}, bootID(), sinceBoot(), d.keptWord.Stops}
 	if err := d.confirmWord(stored); err != nil {

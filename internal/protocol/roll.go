@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
@@ -24,6 +25,8 @@ type roll struct {
 	scope.Roll
 	until, dueAt Instant
 	repeats      int
+	// mute has the router's links that have not taken part.
+	mute []NodeID
 	// telling is set while its beats are being sent.
 	telling bool
 	// The router that has called it goes through its contacts from place on, next at askAt.
@@ -74,6 +77,19 @@ func (n *Node) foundAll(called scope.Roll) bool {
 	return called.Complete() && int(called.Present()) > max(n.sampler.MayAnswer(), 1)
 }
 
+// MustWait reports whether a word covers silent contacts, though some routers that seem to be there have not taken part in the call.
+// Those of release b1624841 never do, and any such contact may be running behind them.
+func (n *Node) MustWait(now Instant, word Word) bool {
+	called := n.calledRoll(now)
+	if called.Began == 0 || word.Count >= word.Knew {
+		return false
+	}
+	if n.answersByName() && called.Present() < scope.KeptTags {
+		return called.Awaited != ""
+	}
+	return len(n.label.roll.mute) > 0
+}
+
 // calledRoll is what a call that has only just ended has found, or nothing.
 func (n *Node) calledRoll(now Instant) scope.Roll {
 	if r := n.label.roll; now < r.until+n.rollLength() {
@@ -85,18 +101,20 @@ func (n *Node) calledRoll(now Instant) scope.Roll {
 func (n *Node) joinRoll(began int64, sought scope.Tags) {
 	var links []uint32
 	var reached []wire.Address
+	var mute []NodeID
 	for link := range n.presence.Alive {
 		links, reached = append(links, scope.TagOf(uint64(link.ID))), append(reached, link.Addr)
+		mute = append(mute, link.ID)
 	}
 	own := scope.Roll{Began: began, Sought: sought.Without(addressTags(reached))}
 	if n.answersByName() {
 		own.Answered, own.Awaited = scope.TagsOf(scope.TagOf(uint64(n.env.ID))), scope.AllOf(links)
 	}
-	n.label.roll = roll{Roll: own, until: n.env.Now + n.rollLength(), repeats: rollRepeats}
+	n.label.roll = roll{Roll: own, until: n.env.Now + n.rollLength(), repeats: rollRepeats, mute: mute}
 }
 
 // hearRoll takes a link's account. Of two calls at once, all go on with the later.
-func (n *Node) hearRoll(theirs scope.Roll) {
+func (n *Node) hearRoll(link NodeID, theirs scope.Roll) {
 	r := &n.label.roll
 	if longOver := n.env.Now > r.until+n.env.Schedule.Part(1); theirs.Began > r.Began || theirs.Began < r.Began && longOver || r.Began == 0 {
 		n.joinRoll(theirs.Began, theirs.Sought)
@@ -107,6 +125,7 @@ func (n *Node) hearRoll(theirs scope.Roll) {
 	if theirs.Began != r.Began {
 		return
 	}
+	r.mute = slices.DeleteFunc(r.mute, func(id NodeID) bool { return id == link })
 	if all := r.With(theirs); all != r.Roll {
 		r.Roll, r.repeats = all, rollRepeats
 	} else if all != theirs {

@@ -67,20 +67,14 @@ func TestARouterThatIsMovedToANamesakeWithoutAnIDLabelsNothingThere(t *testing.T
 	})
 }
 
-// These two have no roll call, as among routers of release b1624841.
-func TestAWordAmidRefusalsCoversNoSilentContactBehindRoutersThatTakeNoPart(t *testing.T) {
-	play(t, func(w *world) {
-		w.hideHalf(8, (*world).acceptLosses)
-		w.knownBug(2288, 0, shortOf(8))
-	})
-}
 
 func TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart(t *testing.T) {
 	play(t, func(w *world) {
+		w.routers[1].former = true
 		w.growUnseen()
 		w.start(span(0, 3)...)
 		w.run(0.5)
-		w.acceptLosses(1)
+		w.mustAccept(1)
 		w.knownBug(2284, 0, whole(4))
 	})
 }

@@ -9,13 +9,25 @@ import (
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
-// acceptAfterRoll is the whole of the command. acceptLosses is what is left of it where no peer takes part in a roll call.
+// acceptAfterRoll is the whole of the command. It gives no word if that must wait.
 func (w *world) acceptAfterRoll(i int) protocol.Word {
 	node := w.routers[i].node
 	for node.CallRoll(w.now); node.CallingRoll(w.now); {
 		w.run(0.001)
 	}
+	if node.MustWait(w.now, node.WordFor(w.now)) {
+		return protocol.Word{}
+	}
 	return w.acceptLosses(i)
+}
+
+func (w *world) mustAccept(i int) protocol.Word {
+	w.Helper()
+	word := w.acceptAfterRoll(i)
+	if word.Count == 0 {
+		w.Fatalf("router %d has refused the word", i)
+	}
+	return word
 }
 
 func allButPresence(kind wire.Kind) bool {
@@ -45,11 +57,23 @@ func TestAWordAmidRefusalsCoversNoSilentContactThatOthersHear(t *testing.T) {
 	for _, routers := range []int{8, 30} {
 		t.Run(fmt.Sprint(routers), func(t *testing.T) {
 			play(t, func(w *world) {
-				w.hideHalf(routers, (*world).acceptAfterRoll)
+				w.hideHalf(routers, (*world).mustAccept)
 				w.await(0, shortOf(routers))
 			})
 		})
 	}
+}
+
+func TestAWordAmidRefusalsCoversNoSilentContactBehindRoutersThatTakeNoPart(t *testing.T) {
+	play(t, func(w *world) {
+		for _, i := range []int{0, 2, 3} {
+			w.routers[i].former = true
+		}
+		w.hideHalf(8, (*world).acceptAfterRoll)
+		w.await(0, shortOf(8))
+		w.mustAccept(1)
+		w.await(0, whole(4))
+	})
 }
 
 // growUnseen has router 1 off while the mesh grows from 4 to 8, and then cuts the power of all.
@@ -79,7 +103,7 @@ func TestAWordWithoutAnAnswerCoversTheLostThatItsDiskNeverKnewAndNoOthers(t *tes
 					w.growUnseen()
 					w.start(c.booted...)
 					w.run(after)
-					w.acceptAfterRoll(1)
+					w.mustAccept(1)
 					w.crash(c.lostLater...)
 					w.await(0, c.want)
 				})
@@ -98,7 +122,7 @@ func TestARollCallJustAfterARebootFindsThoseThatRanOn(t *testing.T) {
 				w.routers[1].misses = func(kind wire.Kind) bool { return kind == wire.KindResult }
 				w.start(1)
 				w.run(after)
-				w.acceptAfterRoll(1)
+				w.mustAccept(1)
 				w.routers[1].misses = nil
 				w.move(1, span(0, 15)...)
 				w.await(0, shortOf(24))
@@ -107,21 +131,37 @@ func TestARollCallJustAfterARebootFindsThoseThatRanOn(t *testing.T) {
 	}
 }
 
-// Sixteen routers boot with the memory of 600, and so call the roll as a large side does. Four stay off, and four cannot reach router 1.
+// bootAsOf600 has sixteen routers boot with the memory of 600, so that they call the roll as a large side does. Four stay off, and four cannot reach router 1.
+func (w *world) bootAsOf600() {
+	w.launch(16)
+	w.crash(span(0, 15)...)
+	for i := range 16 {
+		r := &w.routers[i]
+		r.disk, r.loses = bytes.Replace(r.disk, []byte(`"count":16`), []byte(`"count":600`), 1), allButPresence
+		if i >= 8 {
+			r.shuns = []int{1}
+		}
+	}
+	w.start(span(0, 11)...)
+	w.run(4)
+}
+
 func TestOnALargeSideAWordCoversOnlyContactsThatNoRouterReaches(t *testing.T) {
 	play(t, func(w *world) {
-		w.launch(16)
-		w.crash(span(0, 15)...)
-		for i := range 16 {
-			r := &w.routers[i]
-			r.disk, r.loses = bytes.Replace(r.disk, []byte(`"count":16`), []byte(`"count":600`), 1), allButPresence
-			if i >= 8 {
-				r.shuns = []int{1}
-			}
-		}
-		w.start(span(0, 11)...)
-		w.run(4)
+		w.bootAsOf600()
 		if word := w.acceptAfterRoll(1); word.Count != 596 {
+			w.Errorf("the word leaves %d of 600, and four are missing", word.Count)
+		}
+	})
+}
+
+func TestOnALargeSideAWordWaitsIfALinkTakesNoPart(t *testing.T) {
+	play(t, func(w *world) {
+		for _, i := range append(span(2, 7), 0) {
+			w.routers[i].former = true
+		}
+		w.bootAsOf600()
+		if word := w.acceptAfterRoll(1); word.Count != 0 {
 			w.Errorf("the word leaves %d of 600, and four are missing", word.Count)
 		}
 	})
