@@ -225,3 +225,24 @@ func TestNewRoutersThatAnHeirOverlooksMakeUpNoHalf(t *testing.T) {
 		})
 	}
 }
+
+func TestRetriedPassesBesideTheFormerReleaseCountNoNewRouterAsOld(t *testing.T) {
+	play(t, func(w *world) {
+		for _, i := range []int{0, 1, 12, 13, 14, 15} {
+			w.routers[i].former = true
+		}
+		w.wipeSeven()
+		for trial := range 20 { // about one in three showed it
+			w.crashInMidPass(trial%4, 4, 3)
+			w.run(0.45)
+			if m := w.routers[0].node.Saved().Memory; m.Count-m.Newcomers > 5 {
+				w.Fatalf("five are left of twelve, and the side has %d", m.Count-m.Newcomers)
+			}
+			w.start(3, 4)
+			w.run(2)
+			w.phase(0)
+		}
+		w.start(5)
+		w.await(0, whole(13))
+	})
+}

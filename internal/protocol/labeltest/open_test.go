@@ -79,25 +79,6 @@ func TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart(t *test
 	})
 }
 
-// The label outlasts one such pass, and not two running.
-func TestAnHeirOfBareBequestsCountsAllNewRouters(t *testing.T) {
-	play(t, func(w *world) {
-		w.bareBequests = true
-		w.wipeSeven()
-		var failure error
-		for trial := 0; trial < 40 && failure == nil; trial++ { // about one in three shows it
-			w.crashInMidPass(trial%4, 4, 3)
-			w.run(0.45)
-			if m := w.routers[0].node.Saved().Memory; m.Count-m.Newcomers > 5 {
-				failure = fmt.Errorf("five are left of twelve, and the side has %d", m.Count-m.Newcomers)
-			}
-			w.start(3, 4)
-			w.run(2)
-			w.phase(0)
-		}
-		testenv.KnownBug(w, 2562, failure)
-	})
-}
 
 func TestRoutersThatReplaceCrashedOnesUnderAFallAreNotNewOnceTheLostAreBack(t *testing.T) {
 	play(t, func(w *world) {

@@ -26,6 +26,8 @@ type News struct {
 	Floor Size
 	// Timed is set if some router's time service bears out mesh time.
 	Timed bool
+	// Bare is set on a minority's side if some mixer is of release b1624841, whose heirs and bequests leave out the number of newcomers.
+	Bare bool
 }
 
 // mostWords go into one census.
@@ -33,7 +35,7 @@ const mostWords = 4
 
 // Empty reports whether there is nothing to tell.
 func (n News) Empty() bool {
-	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && n.Since == 0 && !n.Mixed && !n.Leapt && !n.Revised && n.Floor.Routers == 0 && !n.Timed
+	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && n.Since == 0 && !n.Mixed && !n.Leapt && !n.Revised && n.Floor.Routers == 0 && !n.Timed && !n.Bare
 }
 
 // With returns what two know together, whatever their order. Leaves beyond MostMoves are not taken off.
@@ -47,7 +49,7 @@ func (n News) With(other News) News {
 	if cmp.Or(cmp.Compare(other.Floor.Routers, n.Floor.Routers), cmp.Compare(n.Floor.Epoch, other.Floor.Epoch)) > 0 {
 		n.Floor = other.Floor
 	}
-	n.Since, n.Revised, n.Timed = least(n.Since, other.Since), n.Revised || other.Revised, n.Timed || other.Timed
+	n.Since, n.Revised, n.Timed, n.Bare = least(n.Since, other.Since), n.Revised || other.Revised, n.Timed || other.Timed, n.Bare || other.Bare
 	if n.Mixed, n.Leapt = n.Mixed || other.Mixed, n.Leapt || other.Leapt; len(other.Moves) > 0 {
 		moves := slices.Concat(n.Moves, other.Moves)
 		slices.SortStableFunc(moves, func(a, b Move) int {
