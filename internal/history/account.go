@@ -13,6 +13,21 @@ type account struct {
 	at, since time.Time
 	late      bool
 	losses    []loss
+	// unsure has those times of the open losses that lie from since to at, though they were read from a disk, by another clock.
+	unsure []time.Time
+}
+
+func (a account) spans(t time.Time) bool { return !t.Before(a.since) && !t.After(a.at) }
+
+// markUnsure takes the test for such times.
+func (a *account) markUnsure(unsure func(time.Time) bool) {
+	for _, l := range a.losses {
+		for _, r := range l.readings() {
+			if l.open() && a.spans(r.At) && unsure(r.At) && !slices.ContainsFunc(a.unsure, r.At.Equal) {
+				a.unsure = append(a.unsure, r.At)
+			}
+		}
+	}
 }
 
 // merged adds a peer's account to the losses of a router that has every answer from since on. Of two that overlap,
@@ -41,7 +56,7 @@ func (r regions) merged(a account, since time.Time, unsure func(time.Time) bool,
 	return r
 }
 
-// unwatched lists the times in the open losses that a merge has brought, if they lie outside the peer's unbroken answers.
+// unwatched lists the times in the open losses that a merge has brought, if they lie outside the peer's unbroken answers or it is unsure of them.
 // The peer may have those from its disk, by another clock. A date that only replaces the router's own is left out.
 func (a account) unwatched(before, after []loss) (times []time.Time) {
 	for _, l := range after {
@@ -50,7 +65,7 @@ func (a account) unwatched(before, after []loss) (times []time.Time) {
 			continue
 		}
 		for _, r := range l.readings() {
-			if !r.At.IsZero() && (r.At.Before(a.since) || r.At.After(a.at)) {
+			if !r.At.IsZero() && (!a.spans(r.At) || slices.ContainsFunc(a.unsure, r.At.Equal)) {
 				times = append(times, r.At)
 			}
 		}
@@ -81,6 +96,13 @@ func (a *account) code(c *coder) {
 	resize(c, &a.losses, 0, maxAccountBytes/16)
 	for i := range a.losses {
 		a.losses[i].code(c, a.at)
+	}
+	if c.reading && len(c.buf) == 0 || !c.reading && len(a.unsure) == 0 { // an earlier release ends here
+		return
+	}
+	resize(c, &a.unsure, 1, maxAccountBytes)
+	for i := range a.unsure {
+		c.time(&a.unsure[i], a.at)
 	}
 }
 

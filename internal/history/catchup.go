@@ -155,9 +155,10 @@ func (c *CatchUp) onAsk(now time.Duration, from netip.AddrPort, sender wire.Node
 	if in.bad || h.regions.Alone || h.coverage.since.IsZero() || mine.answer != theirs.answer || !c.affords(now) {
 		return !in.bad
 	}
-	r := reply{account{view.Last.At, h.coverage.since, view.Late, nil}, h.coverage.asksLeft > 0, mine == theirs}
+	r := reply{account{at: view.Last.At, since: h.coverage.since, late: view.Late}, h.coverage.asksLeft > 0, mine == theirs}
 	if !r.same {
 		r.losses = slices.Clone(view.Losses)
+		r.markUnsure(h.unsure)
 	}
 	pieces := slices.Collect(slices.Chunk(r.fitted(), pieceBytes))
 	for i, piece := range pieces {
@@ -174,7 +175,7 @@ func (r *reply) fitted() []byte {
 			return out.buf
 		}
 		sortLosses(r.losses, func(a, b loss) bool { return a.depth() > b.depth() })
-		r.losses, r.since, r.late = r.losses[:len(r.losses)*3/4], r.at, true
+		r.losses, r.since, r.late, r.unsure = r.losses[:len(r.losses)*3/4], r.at, true, nil
 	}
 }
 

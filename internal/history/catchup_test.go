@@ -1,7 +1,6 @@
 package history
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // network lets the routers of some feeds ask each other.
@@ -246,16 +244,18 @@ func TestAFallSeenAcrossAClockThatWentBackGivesWayAndDoesNotSpread(t *testing.T)
 }
 
 // The clocks come back stale, and have run past the date of the fall when a router joins.
-func TestOpenAJoinerKeepsADateThatStaleClocksHavePassedAgain(t *testing.T) {
-	peer, joiner := played(t, whole+", fall 48, 10: 20 16 0, restart"), played(t, "skip 10, fall 48, skip 13")
+func TestAJoinerKeepsADateThatStaleClocksHavePassedAgain(t *testing.T) {
+	peer := played(t, whole+", fall 48, 10: 20 16 0, restart")
+	joiner, next := played(t, "skip 10, fall 48, skip 13"), played(t, "skip 10, fall 48, skip 13")
 	want := peer.Losses().Current[0].Since
 	peer.now = start.Add(5 * time.Minute)
 	connect(1, peer.play("20: 20 16 0"), joiner.play("2: 20 16 0")).run(time.Hour)
-	joiner.ahead = time.Hour
-	joiner.skip(time.Hour)
-	var failure error
-	if since := joiner.play("2: 20 16 0").Losses().Current[0].Since; !since.Equal(want) {
-		failure = fmt.Errorf("the joiner dates it %v late", since.Sub(want))
+	connect(1, joiner, next.play("2: 20 16 0")).run(time.Hour)
+	for name, f := range map[string]*feed{"peer": peer, "joiner": joiner, "joiner's joiner": next} {
+		f.ahead = time.Hour
+		f.skip(time.Hour)
+		if since := f.play("2: 20 16 0").Losses().Current[0].Since; !since.Equal(want) {
+			t.Errorf("the %s dates it %v late", name, since.Sub(want))
+		}
 	}
-	testenv.KnownBug(t, 2911, failure)
 }

@@ -67,7 +67,6 @@ func TestARouterThatIsMovedToANamesakeWithoutAnIDLabelsNothingThere(t *testing.T
 	})
 }
 
-
 func TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart(t *testing.T) {
 	play(t, func(w *world) {
 		w.routers[1].former = true
@@ -78,7 +77,6 @@ func TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart(t *test
 		w.knownBug(2284, 0, whole(4))
 	})
 }
-
 
 func TestRoutersThatReplaceCrashedOnesUnderAFallAreNotNewOnceTheLostAreBack(t *testing.T) {
 	play(t, func(w *world) {
