@@ -11,7 +11,7 @@
 | Confirm at once, and widen the word as routers answer | Not built. A router that is lost in between is covered, and the disk would hold the narrow word |
 | **Ask who is there, and then confirm** | Taken. It sends nothing unless such a word is given |
 
-**How it knows that it is complete.** Each router adds itself as *answered*, and its working links as *awaited*. Once none is awaited, no link leads out of the set. Routers of `b1624841` stay awaited, so the word then goes by the silent as before, but counts at least all that the call has met.
+**How it knows that it is complete.** Each router adds itself as *answered*, and its working links as *awaited*. Once none is awaited, no link leads out of the set. Routers of `b1624841` stay awaited, and a word that would cover any contact is then [refused](bugs/2288-word-covers-a-contact-that-only-its-router-misses.md#behind-the-former-release).
 
 **What failed on the way.** Just after a boot a router's links may not yet lead to all who are up, so a call must also have found more routers than it has live contacts. With only that rule the test on real processes failed: the router had just been told the addresses of the dead, and had not tried them. It now probes its contacts during the call.
 

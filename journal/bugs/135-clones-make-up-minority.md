@@ -1,6 +1,6 @@
 # 135: clones of an image ended a minority's label
 
-Status: fixed for an image that is made by the guide, and for copies that run beside each other, if this program has counted their disk. One copy that keeps its token still passes for an original that is elsewhere.
+Status: fixed for an image that is made by the guide, and for copies that run beside each other. One copy that keeps its token still passes for an original that is elsewhere, and so do some copies of an earlier release's disk.
 
 **Found by** a model testing the operator's tools. Seven routers flashed by the guide joined 3 of 10, and they said `whole`.
 
@@ -27,10 +27,30 @@ A restarted process greets its links with its tag. A link that has that tag itse
 
 **Cost.** One write at the upgrade, and four bytes in the beats to a copy.
 
-**Left.** Sides of over 400 send no greetings, a copy may have no link that knows its twin, and copies of an earlier release's disk pass until they are counted.
+**Left.** Sides of over 400 send no greetings, and a copy may have no link that knows its twin.
 If the original is beyond the cut, one copy passes for it, and no rule can mend that. The original may as well have been carried across the cut, which gives the same disk and the same packets, and must end the label. `TestACopyOfARouterBeyondTheCutMakesUpNoHalf` is expected to fail.
 
 ## Images that this program has not counted
 
-Open. A model testing the fix got `10 whole` beside `7 partition of 10` on real processes, although the original ran on the side of 3. The image kept its token, and was of the founder while alone (three runs of three) or made under `b1624841` (two of two).
-`noteCopy` makes a copy new only if its disk is `Checked`, which neither image is. No further fix was tried. `TestCopiesOfAnEarlierReleasesDiskMakeUpNoHalf` in `labeltest` is expected to fail.
+A model testing the fix got `10 whole` beside `7 partition of 10` on real processes, although the original ran on the side of 3. The image kept its token, and was of the founder while alone, or made under `b1624841`.
+A copy became new only if an answer with several routers had counted its disk under this program.
+
+| Image | Fix |
+| --- | --- |
+| Of a lone founder | A tag that this program has drawn is `Checked` at once, since no earlier release can have counted copies of it. Copies whose lines come up late also needed [3040](3040-copies-of-a-lone-founder-stop-greeting.md) |
+| Made under `b1624841` | That release wrote each change of a count of up to 100. So a copy is new to a fall if its disk has missed a change of size from an epoch or more before |
+
+**What failed.**
+
+- Counting a change of size from after the fall. A fleet with one tag, of which one was upgraded first, then said `partition` for good. `TestAFleetOfCopiesThatIsUpgradedAfterOneOfThemIsWhole` plays that at twelve moments.
+- Making every copy new whose twin is `Checked` was not built, since it does the same at every moment.
+
+**Tests.** `TestCopiesOfALoneFoundersDiskMakeUpNoHalf` and `TestCopiesOfAnEarlierReleasesDiskMakeUpNoHalfOnceTheMeshHasChangedItsSize` failed before.
+On real processes three images gave `whole` before and `partition` after, in one run each: this program's lone founder's, and before a rolling upgrade that of `b1624841`'s and of a member.
+
+**Cost.** No bytes. A router with a shared tag whose writes had run out under `b1624841` can be taken for new at its upgrade. That errs toward `partition`.
+
+**Left.** An image of `b1624841` still passes if its mesh had over 100 routers, or shows no change of size since it was taken. On real processes that happened where all were upgraded at once just after it.
+A side keeps only its last change and its last shrinking, and both may be too late to count.
+No rule over disks and answers can mend that. Let `b1624841` have counted seven routers with an eighth's tag, and let the seven fail and come back upgraded. The disks and the answers are the same, and the label must end.
+`TestCopiesOfAnEarlierReleasesNewestDiskMakeUpNoHalf` is expected to fail.

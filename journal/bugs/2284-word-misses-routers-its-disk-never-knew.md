@@ -9,6 +9,6 @@ Status: fixed for sides of up to 255 routers, none of which runs `b1624841`. Els
 **Fix.** It first [calls the roll](../roll-before-a-word.md). If that is complete, the word covers all who did not answer.
 
 **Tests.** `TestAWordWithoutAnAnswerCoversTheLostThatItsDiskNeverKnewAndNoOthers` in `labeltest`, and `TestAForcedWordBeforeAnyAnswerCoversLostRoutersThatItsRouterNeverKnew` on real processes. Both failed before.
-`TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart` is expected to fail.
+Beside `b1624841`, a word that would cover some contact is refused, and one that would cover none is taken. `TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart` is expected to fail.
 
 **Cost.** That of [2288](2288-word-covers-a-contact-that-only-its-router-misses.md).

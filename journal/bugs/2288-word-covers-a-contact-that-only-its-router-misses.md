@@ -1,6 +1,6 @@
 # 2288: a forced word covered contacts that only its router could not reach
 
-Status: fixed on a side of any size. It is open where routers of `b1624841` alone lead to those contacts.
+Status: fixed.
 
 **Found by** the model that fixed [2286](2286-word-covers-a-silent-contact-that-has-booted.md), which built it.
 Four of eight cannot reach one router, and the side has no answer. That router gets a forced `accept-losses`, and the four are lost before the next answer. The rest said `whole`.
@@ -9,8 +9,7 @@ Four of eight cannot reach one router, and the side has no answer. That router g
 
 **Fix.** Such a router first [calls the roll](../roll-before-a-word.md), which also has what failed.
 
-**Test.** `TestAWordAmidRefusalsCoversNoSilentContactThatOthersHear` in `labeltest`, for 8 and 30 routers. `TestAWordAmidRefusalsCoversNoSilentContactBehindRoutersThatTakeNoPart` is expected to fail.
-On real processes it was shown only after a power cut, with three of eight at `b1624841`: the word had covered three routers that were up, and now covers none.
+**Test.** `TestAWordAmidRefusalsCoversNoSilentContactThatOthersHear` in `labeltest`, for 8 and 30 routers.
 
 **Cost.** The command takes up to 3 s, and took 0.08 s among eight on loopback.
 
@@ -22,6 +21,19 @@ With 300 and 520 simulated routers, the word had covered 44 to 45 and 27 to 34 t
 
 **Cost.** Such a word sends each router's links three or more beats, with two bytes for each silent contact. Among millions, any address shares its tag with some link, so the word covers no contact; they would be too few to change the label.
 
-**Behind the former release.** Its routers pass no call on, and name only a few of their links, by chance. So a contact that only they reach, and one that is gone, can give the caller the same packets: the word must cover both or neither. It covers both, as that release's does.
+## Behind the former release
 
-Covering neither would err toward `partition`, and is left to try.
+Its routers pass no call on, and name only a few of their links, by chance. So a contact that only they reach, and one that is gone, can give the caller the same packets.
+
+| Option | Outcome |
+| --- | --- |
+| Cover both, as that release does | The side says `whole` if the first is then lost |
+| Cover neither | Not built. The command would be confirmed and do nothing |
+| **Refuse a word that covers any contact, if a router that seems to be there has not taken part** | Taken. The command gets 409, and works once there is an answer |
+
+**Tests.** `TestAWordAmidRefusalsCoversNoSilentContactBehindRoutersThatTakeNoPart` and `TestOnALargeSideAWordWaitsIfALinkTakesNoPart` fail without it.
+On real processes, with seven of eight at `b1624841` just after a power cut, two runs of two said `4 whole` before. Both now refuse, say `partition`, and take the next word. Eight of this program take the first.
+
+**Cost.** The command may also have to be repeated if a link has only just failed. Refusing even a word that covers nobody was tried: it refused one just after its own router's reboot, since peers still awaited the former process.
+
+**Limit.** On a side of over 255 the caller knows only of its own links. If none of those is of `b1624841`, it can still cover a contact that it cannot reach and that has no other links: see [2320](2320-upgrades-split-a-mesh-or-skip-guards.md).

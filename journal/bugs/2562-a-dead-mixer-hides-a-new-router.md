@@ -1,6 +1,6 @@
 # 2562: a mixer that died in mid-pass let new routers make up a half
 
-Status: fixed, but beside `b1624841`: there it still takes two such passes running, or one whose candidate is that release's.
+Status: fixed. A candidate of `b1624841` can still have that release's error: see [2320](2320-upgrades-split-a-mesh-or-skip-guards.md).
 
 **Found by** a model running the swarm, in `swarm:5600165`. Seven of 12 were wiped. Amid loss a mixer's estate was inherited, the pass found 5 new routers among 11 where there were 6, and the side said `whole` for good.
 
@@ -20,5 +20,10 @@ Status: fixed, but beside `b1624841`: there it still takes two such passes runni
 Its bequests lack that share, and its heirs ignore it. Only a pass that is tried again takes its number from an heir, so one such pass now ends no minority: the answer before must have shown the half too.
 That can delay `whole` by one id. `TestNewRoutersThatAnHeirOverlooksMakeUpNoHalf` strips the bequests, and 5 of its 10 runs failed before.
 
-Ending no minority in any such pass would close the rest. It was not taken, since a mesh whose passes are all tried again would keep the label, with no old router in it.
-`TestAnHeirOfBareBequestsCountsAllNewRouters` is the expected failure.
+That left two such passes running. Ending no minority in any of them would keep the label in a mesh whose passes are all tried again, with no old router in it.
+So a minority's mixers now tell each other if a partner sends no roster, which only that release omits. A later attempt then counts no more old routers than the answer before, unless the side has no new ones.
+They also set the flag by which that release's own candidate ends no minority in one pass. So an error now takes two such passes running, of which the first has that release's candidate.
+
+`TestRetriedPassesBesideTheFormerReleaseCountNoNewRouterAsOld` failed before. It strips the packets of six routers, which otherwise run this program. It was not shown on real processes.
+
+**Cost.** Beside that release, a minority with new routers needs a pass that is not tried again to end. Its exchanges carry up to three more bytes.

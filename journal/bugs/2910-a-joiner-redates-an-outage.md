@@ -1,6 +1,6 @@
 # 2910: after a power cut of all, one joiner dated an open outage in 2084 on every router
 
-Status: fixed, but for [2911](2911-stale-clocks-pass-an-outages-date.md).
+Status: fixed. [2911](2911-stale-clocks-pass-an-outages-date.md) was a further form.
 
 **Found by** a model testing the fix of [2745](2745-wrong-date-of-a-loss-spreads.md), on real processes. A region was lost, all rebooted with unset clocks, a router joined, and the clocks were set. With stale clocks the date was two hours late.
 

@@ -1,11 +1,13 @@
 # 2911: a joiner redates an outage if stale clocks have passed its date again
 
-Status: open.
+Status: fixed.
 
 **Found by** the model that fixed [2910](2910-a-joiner-redates-an-outage.md), by reasoning. It has not been run on real processes.
 
 **Cause.** All boot with stale clocks, which run past the saved date of an open outage before a router joins. That date then lies within the peer's unbroken answers, so the joiner is sure of it and moves it when the clocks are set. Its peers can take that date.
 
-**Left to try.** An account could say which of its times are unsure. That changes a packet.
+**Fix.** An account lists those of its times that lie within its unbroken answers and are unsure all the same. The joiner spares them at a leap, as its peer does, and tells the next joiner.
 
-**Test.** `TestOpenAJoinerKeepsADateThatStaleClocksHavePassedAgain` in `internal/history` is expected to fail.
+**Test.** `TestAJoinerKeepsADateThatStaleClocksHavePassedAgain` in `internal/history` fails without it.
+
+**Cost.** About five bytes for each such time, at the end of the reply, where `b1624841` ignores them. Other replies are unchanged.

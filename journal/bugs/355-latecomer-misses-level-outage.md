@@ -18,7 +18,8 @@ A model testing the fixes showed the reverse at any router: three that move to a
 
 The list now [states only counts](../losses-without-causes.md). Each region is judged by itself, so the latecomer lists the fall. So is a move of three, as the fall that it is. The tests above gave way to the case of this number in `TestLosses`.
 `TestRoutersThatOnlyChangeTheirRegionAreNoLoss` is expected to fail. The same answers come when three fail in one region as three return from a cut to another.
-A pass could count the routers that have changed their region, which was not built.
 
 **No rule over the answers can mend it.** Let three of one region be cut off, for long enough that the label has ended. In one history three of a second region then move to the first. In the other, three of the second fail as the cut heals. Every answer has the same counts and the same label in both, and the second must be listed.
-So it takes a new figure in each pass, which would cost every mesh bytes for a line that no promise forbids.
+
+**Nor can a count of the routers that have changed their region.** In one history three move from A to B. In the other, three of A fail, a cut of three from C heals, and three move from C to B. The counts, the label and the number of movers are the same, and the second must list A.
+So it takes such a count for each region. That is a second set of numbers in the tally, and `b1624841` mixes with no router whose tally has another shape. The list names no cause, and [its manual](../../docs/api.md#history) gives a change of region as one.
