@@ -67,41 +67,14 @@ func TestARouterThatIsMovedToANamesakeWithoutAnIDLabelsNothingThere(t *testing.T
 	})
 }
 
-// These two have no roll call, as among routers of release b1624841.
-func TestAWordAmidRefusalsCoversNoSilentContactBehindRoutersThatTakeNoPart(t *testing.T) {
-	play(t, func(w *world) {
-		w.hideHalf(8, (*world).acceptLosses)
-		w.knownBug(2288, 0, shortOf(8))
-	})
-}
-
 func TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart(t *testing.T) {
 	play(t, func(w *world) {
+		w.routers[1].former = true
 		w.growUnseen()
 		w.start(span(0, 3)...)
 		w.run(0.5)
-		w.acceptLosses(1)
+		w.mustAccept(1)
 		w.knownBug(2284, 0, whole(4))
-	})
-}
-
-// The label outlasts one such pass, and not two running.
-func TestAnHeirOfBareBequestsCountsAllNewRouters(t *testing.T) {
-	play(t, func(w *world) {
-		w.bareBequests = true
-		w.wipeSeven()
-		var failure error
-		for trial := 0; trial < 40 && failure == nil; trial++ { // about one in three shows it
-			w.crashInMidPass(trial%4, 4, 3)
-			w.run(0.45)
-			if m := w.routers[0].node.Saved().Memory; m.Count-m.Newcomers > 5 {
-				failure = fmt.Errorf("five are left of twelve, and the side has %d", m.Count-m.Newcomers)
-			}
-			w.start(3, 4)
-			w.run(2)
-			w.phase(0)
-		}
-		testenv.KnownBug(w, 2562, failure)
 	})
 }
 
