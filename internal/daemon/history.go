@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"net/netip"
-	"time"
 
 	"tidepool.example/tidepool/internal/history"
 	"tidepool.example/tidepool/internal/protocol/meshtime"
@@ -52,7 +51,7 @@ func (d *Daemon) keepHistory(stopping bool) {
 	meshTime := saving.TrustedTime(d.node, now)
 	moment, onDisk := d.node.Moment(now), d.historySaver.OnDisk
 	if onDisk.Run != 0 && meshtime.SameRun(onDisk.Run, moment.Run.Since) && onDisk.Boot != bootID() {
-		d.history.ResumeRun(time.Unix(int64(onDisk.Run), 0), moment.Time, now)
+		d.history.ResumeRun(moment.Time, now)
 	}
 	d.catchUp.Step(now, func() []netip.AddrPort { return d.node.Status(now).Links })
 	d.exit(now)

@@ -153,10 +153,9 @@ func TestSettingTheClocksMovesATimeFromBeforeARebootIfPeersHaveKeptThatTime(t *t
 	f.run(day, 20, 16, 12)
 	f.fall(48)
 	f.run(10*time.Minute, 20, 16, 0)
-	began := f.now // by a leap, which has moved the outage's date
 	want := f.scope.Since.Add(time.Hour)
 	f.restart(f.saved())
-	f.ResumeRun(began, f.now.Add(time.Minute), time.Second)
+	f.ResumeRun(f.now.Add(time.Minute), time.Second)
 	f.SetClock(f.now.Add(time.Hour+2*time.Minute), time.Second+time.Minute)
 	if since := f.cuts.all[0].Since; !since.Equal(want) {
 		t.Errorf("the cut is dated %v early", want.Sub(since))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 )
 
 // maxCuts is two a day for a month. The oldest make room.
@@ -20,6 +21,18 @@ type cuts struct {
 	leapt bool
 	// away is set if the node has restarted or been paused since last. An id without an answer may then have had one on its peers.
 	away bool
+	// resumed is set if the newest goes on with the one before, by a clock that has gone back since a restart.
+	resumed bool
+	// timed is set if a time service has borne out the start of the newest, or of the one that it has resumed.
+	timed bool
+}
+
+// going is the cut of the last answer, which is open or was when it was saved, or nil.
+func (c *cuts) going() *tidepool.Cut {
+	if !c.last.partition() {
+		return nil
+	}
+	return &c.all[len(c.all)-1]
 }
 
 func (c *cuts) note(now census, epoch time.Duration) {
@@ -27,11 +40,15 @@ func (c *cuts) note(now census, epoch time.Duration) {
 		return
 	}
 	at, dated := c.changedAt(now, epoch)
-	if now.At.Before(c.last.At) {
+	wentBack, goesOn := now.At.Before(c.last.At), false
+	if cut := c.going(); cut != nil && c.away && (wentBack || c.resumed && !dated) {
+		goesOn = cut.Alone == now.Scope.Alone && cut.Minority == now.Minority && cut.UsualCount == now.Scope.UsualCount &&
+			(c.resumed || meshtime.Known(cut.Since))
+	}
+	if wentBack {
 		c.open, c.last, dated = false, census{}, false
 	}
-	if c.last.partition() { // the newest cut is open, or was when it was saved
-		cut := &c.all[len(c.all)-1]
+	if cut := c.going(); cut != nil {
 		sameSide := cut.Alone == now.Scope.Alone && cut.Minority == now.Minority
 		c.open = now.partition() && sameSide && (dated || c.keepsLabel(now, epoch))
 		if cut.EndUnseen = !c.open && !dated; !cut.EndUnseen {
@@ -41,10 +58,45 @@ func (c *cuts) note(now census, epoch time.Duration) {
 			cut.Fewest = now.Total.number()
 		}
 	}
-	if now.partition() && !c.open {
+	switch {
+	case !now.partition():
+		c.resumed = false
+	case c.open:
+	case goesOn:
+		c.resume(now)
+	default:
 		c.begin(now, at, dated)
+		c.timed = false
 	}
 	c.last, c.leapt, c.away = now, false, false
+}
+
+// resume goes on with the newest cut by another clock. Until that is set, the label dates an entry of its own.
+func (c *cuts) resume(now census) {
+	if c.resumed {
+		c.foldNewest()
+	}
+	c.begin(now, now.Scope.Since, true)
+	c.resumed = true
+	c.rejoin()
+}
+
+// rejoin makes one entry of a resumed cut, if the clock has now been set past the time from which it went back.
+func (c *cuts) rejoin() {
+	if n := len(c.all); c.resumed && !c.all[n-1].Until.Before(c.all[n-2].Until) {
+		c.all[n-2].Until, c.all[n-2].EndUnseen = c.all[n-1].Until, c.all[n-1].EndUnseen
+		c.all[n-2].Undated = c.all[n-2].Undated || !c.timed
+		c.foldNewest()
+	}
+}
+
+// foldNewest leaves the newest cut's lowest count to the one that it has resumed.
+func (c *cuts) foldNewest() {
+	n := len(c.all)
+	if fewest := c.all[n-1].Fewest; fewest.Value < c.all[n-2].Fewest.Value {
+		c.all[n-2].Fewest = fewest
+	}
+	c.all, c.resumed = c.all[:n-1], false
 }
 
 // keepsLabel reports whether the label of the last answer has lasted until this one. Both are partial.
@@ -74,12 +126,12 @@ func (c *cuts) begin(now census, since time.Time, dated bool) {
 	if !dated && !now.Minority {
 		since, dated = now.Scope.Since, true
 	}
-	if len(c.all) > 0 {
-		if until := c.all[len(c.all)-1].Until; since.Before(until) && !until.After(now.At) {
-			since = until
+	for _, cut := range c.all {
+		if since.Before(cut.Until) && !cut.Until.After(now.At) {
+			since = cut.Until
 		}
 	}
-	c.open, c.all = true, append(c.all[max(0, len(c.all)+1-maxCuts):], tidepool.Cut{
+	c.open, c.resumed, c.all = true, false, append(c.all[max(0, len(c.all)+1-maxCuts):], tidepool.Cut{
 		Since: since, Until: now.At, Undated: !dated, Minority: now.Minority, Alone: now.Scope.Alone,
 		Fewest: now.Total.number(), UsualCount: now.Scope.UsualCount,
 	})
@@ -103,6 +155,7 @@ func restoreCuts(s Saved, epoch time.Duration) cuts {
 	// A file without the mark may have been written in a cut that seems to end with the write.
 	newest.EndUnseen = newest.EndUnseen || s.At.Sub(newest.Until).Abs() <= epoch
 	if !s.LabeledSince.IsZero() {
+		c.resumed, c.timed = s.Resumed && len(c.all) > 1, s.Timed
 		c.last = census{At: newest.Until, Scope: tidepool.Scope{Kind: tidepool.ScopePartition, Since: s.LabeledSince}}
 	}
 	return c

@@ -39,8 +39,11 @@ type notes struct {
 	startedAt time.Time
 	// restored are the times that came from the disk, or may have come from a peer's.
 	restored []time.Time
-	// restoredUnsure are those of them that were so when they were saved.
-	restoredUnsure []time.Time
+	// ofLastRun are those of them that were by the clock of the process that saved them, and savedAt is its last answer's.
+	ofLastRun []time.Time
+	savedAt   time.Time
+	// confirmed is set while a time service bears out mesh time.
+	confirmed bool
 }
 
 // New returns an empty history for a mesh whose epochs have the given length.
@@ -68,7 +71,11 @@ func (h *History) Add(answer *tidepool.Answer, q *mesh.Questions) {
 	now := censusOf(answer, q)
 	h.noteRegions(now)
 	h.cuts.note(now, h.epoch)
+	if cut := h.cuts.going(); cut != nil && h.confirmed && !h.cuts.resumed && !h.unsure(cut.Since) {
+		h.cuts.timed = true
+	}
 	p := pointOf(answer, q, h.asked)
+	p.firm = h.confirmed
 	h.hour.add(p)
 	h.hour.widen(p.End)
 	h.day.add(p)

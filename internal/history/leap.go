@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 )
 
 // SetClock comes before each Add. If mesh time has leapt since the last one, all that is still going on is dated by the new time,
@@ -13,12 +15,81 @@ func (h *History) SetClock(meshTime time.Time, uptime time.Duration) {
 	defer h.mu.Unlock()
 	startedAt := meshTime.Add(-uptime)
 	if by := leap(startedAt.Sub(h.startedAt).Round(h.epoch / 2)); by != 0 && !h.startedAt.IsZero() {
-		by := redating{by, h.restored, startedAt}
-		h.cuts.redate(by)
-		h.regions.Mesh.redate(by)
-		h.regions.Side.redate(by)
+		h.follow(by, startedAt)
 	}
 	h.startedAt = startedAt
+	h.dateUnset()
+}
+
+// follow takes a leap. It spares the restored times, which another clock has given, unless it shows that clock to be the one that was set:
+// they lay before this process's start, and would now lie after it.
+func (h *History) follow(by leap, startedAt time.Time) {
+	moves := func(t time.Time) bool { return !h.unsure(t) || t.After(startedAt) && !t.After(h.startedAt) }
+	h.eachOpenTime(func(t *time.Time) {
+		if moves(*t) {
+			by.move(t)
+		}
+	})
+	h.cuts.leapt = true
+	h.cuts.rejoin()
+	if time.Duration(by) > blurEpochs*h.epoch { // the router was off for that long, or those times are that early
+		h.markUndated(h.unsure)
+	}
+}
+
+// dateUnset gives restored times that no clock had set the latest dates that they can have, once mesh time is a date.
+func (h *History) dateUnset() {
+	unset := func(t time.Time) bool { return !t.IsZero() && !meshtime.Known(t) && h.unsure(t) }
+	var newest time.Time
+	if !meshtime.Known(h.startedAt) || !slices.ContainsFunc(h.restored, unset) {
+		return
+	}
+	h.eachOpenTime(func(t *time.Time) {
+		if unset(*t) && t.After(newest) {
+			newest = *t
+		}
+	})
+	h.markUndated(unset)
+	var dated []time.Time
+	by := leap(h.startedAt.Sub(newest).Truncate(h.epoch / 2))
+	h.eachOpenTime(func(t *time.Time) {
+		if unset(*t) {
+			by.move(t)
+			dated = append(dated, *t)
+		}
+	})
+	h.restored = append(slices.DeleteFunc(slices.Clone(h.restored), unset), dated...)
+}
+
+// markUndated marks what is going on, if its start is among some times.
+func (h *History) markUndated(among func(time.Time) bool) {
+	if cut := h.cuts.going(); cut != nil && among(cut.Since) && !h.cuts.timed {
+		cut.Undated = true
+	}
+	for _, r := range []*regions{&h.regions.Mesh, &h.regions.Side} {
+		r.Losses = slices.Clone(r.Losses)
+		for i, l := range r.Losses {
+			r.Losses[i].Unseen = l.Unseen || l.open() && among(l.since())
+		}
+	}
+}
+
+// eachOpenTime visits the times of all that is still going on.
+func (h *History) eachOpenTime(visit func(*time.Time)) {
+	visit(&h.cuts.last.At)
+	if cut := h.cuts.going(); cut != nil {
+		visit(&cut.Since)
+		visit(&cut.Until)
+	}
+	h.regions.Mesh.eachOpenTime(visit)
+	h.regions.Side.eachOpenTime(visit)
+}
+
+// Confirm says whether a time service bears out the mesh time of the answers that follow.
+func (h *History) Confirm(confirmed bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.confirmed = confirmed
 }
 
 // BootedAt is the system's boot by the mesh time of the newest answer, if this process began so long after it.
@@ -32,12 +103,22 @@ func (h *History) BootedAt(began time.Duration) time.Time {
 func (h *History) ResumeClock(bootedAt time.Time, began time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.startedAt, h.restored = bootedAt.Add(began), h.restoredUnsure
+	h.resume(bootedAt.Add(began))
 }
 
-// ResumeRun is ResumeClock after a reboot, once peers show that they have kept the time of the saved history unbroken from some start until now.
-func (h *History) ResumeRun(since, meshTime time.Time, uptime time.Duration) {
-	h.ResumeClock(since, meshTime.Sub(since)-uptime)
+func (h *History) resume(startedAt time.Time) {
+	h.restored = slices.DeleteFunc(slices.Clone(h.restored), func(t time.Time) bool { return slices.ContainsFunc(h.ofLastRun, t.Equal) })
+	h.startedAt, h.ofLastRun = startedAt, nil
+}
+
+// ResumeRun is ResumeClock after a reboot, once peers show that they have kept the time of the saved history unbroken until now.
+// Clocks that start from one time at each boot only seem to have: that history then ends after this process began.
+func (h *History) ResumeRun(meshTime time.Time, uptime time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if startedAt := meshTime.Add(-uptime); len(h.ofLastRun) > 0 && !h.savedAt.After(startedAt) {
+		h.resume(startedAt)
+	}
 }
 
 // Revoked reports whether the node had answers at about a time that is still to come, because mesh time has gone back since.
@@ -61,21 +142,6 @@ func (by leap) move(times ...*time.Time) {
 	}
 }
 
-// redating is a leap that spares the restored times. An earlier process read those, from a clock that may have been right if they are before this one's start.
-type redating struct {
-	leap
-	restored  []time.Time
-	startedAt time.Time
-}
-
-func (by redating) move(times ...*time.Time) {
-	for _, t := range times {
-		if t.After(by.startedAt) || !slices.ContainsFunc(by.restored, t.Equal) {
-			by.leap.move(t)
-		}
-	}
-}
-
 // unsure reports whether a time may be by a clock that has been set since.
 func (h *History) unsure(t time.Time) bool { return slices.ContainsFunc(h.restored, t.Equal) }
 
@@ -90,10 +156,13 @@ func (s Saved) times() (times []time.Time) {
 	return append(times, s.goingOn()...)
 }
 
-// goingOn lists, once each, the times that a leap would move.
+// goingOn lists, once each, the times of what has not ended.
 func (s Saved) goingOn() (times []time.Time) {
 	if !s.LabeledSince.IsZero() && len(s.Cuts) > 0 {
 		times = append(times, s.Cuts[len(s.Cuts)-1].Since)
+	}
+	if s.Resumed && len(s.Cuts) > 1 {
+		times = append(times, s.Cuts[len(s.Cuts)-2].Since)
 	}
 	for _, r := range []regions{s.Regions.Mesh, s.Regions.Side} {
 		r.eachOpenTime(func(t *time.Time) { times = append(times, *t) })
@@ -101,16 +170,6 @@ func (s Saved) goingOn() (times []time.Time) {
 	slices.SortFunc(times, time.Time.Compare)
 	return slices.CompactFunc(times, time.Time.Equal)
 }
-
-func (c *cuts) redate(by redating) {
-	by.move(&c.last.At)
-	if c.leapt = true; c.last.partition() { // the newest is open, or was when it was saved
-		cut := &c.all[len(c.all)-1]
-		by.move(&cut.Since, &cut.Until)
-	}
-}
-
-func (r *regions) redate(by redating) { r.eachOpenTime(func(t *time.Time) { by.move(t) }) }
 
 // eachOpenTime visits the times of all but the losses that have ended, which it first makes r's own.
 func (r *regions) eachOpenTime(visit func(*time.Time)) {

@@ -14,7 +14,11 @@ type Saved struct {
 	Cuts     []tidepool.Cut `json:"cuts,omitempty"`
 	// LabeledSince is the label's time, if the last of the cuts was open.
 	LabeledSince time.Time `json:"labeled_since,omitzero"`
-	Month        []point   `json:"month"`
+	// Timed is set if a time service has borne out its start.
+	Timed bool `json:"timed,omitempty"`
+	// Resumed is set if it goes on with the one before, by a clock that has gone back.
+	Resumed bool    `json:"resumed,omitempty"`
+	Month   []point `json:"month"`
 	// Former has what the month's points hold beyond Columns and Measures.
 	Former  []former `json:"former,omitempty"`
 	Regions vantage  `json:"regions,omitzero"`
@@ -41,10 +45,12 @@ func (h *History) Restore(s Saved) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.notes = New(h.epoch).notes
-	h.restored, h.restoredUnsure = s.times(), s.Unsure
+	h.restored, h.savedAt = s.times(), s.Regions.view().Last.At
+	h.ofLastRun = slices.DeleteFunc(s.times(), func(t time.Time) bool { return slices.ContainsFunc(s.Unsure, t.Equal) })
 	asked, month := s.points()
 	h.asked, h.regions, h.inherited, h.cuts = asked, s.Regions, s.Past, restoreCuts(s, h.epoch)
 	for _, p := range month {
+		p.firm = true
 		h.month.add(p)
 	}
 }
@@ -57,7 +63,7 @@ func (h *History) Saved() (s Saved, ok bool) {
 	month, earlier := flatten(h.month.points, h.asked)
 	s = Saved{
 		Month: month, Columns: h.asked.Columns, Measures: h.asked.Measures, Former: earlier,
-		Cuts: cuts, LabeledSince: labeledSince, Regions: h.regions, Past: h.inherited,
+		Cuts: cuts, LabeledSince: labeledSince, Resumed: h.cuts.resumed, Timed: h.cuts.timed, Regions: h.regions, Past: h.inherited,
 	}
 	s.Unsure = slices.DeleteFunc(s.goingOn(), func(t time.Time) bool { return !h.unsure(t) })
 	return s, len(h.hour.points) > 0
@@ -80,6 +86,9 @@ func (s Saved) outline() (marks []int64) {
 				marks = append(marks, l.since().UnixMilli(), l.Falls[len(l.Falls)-1].To.At.UnixMilli(), l.End.To.At.UnixMilli())
 			}
 		}
+	}
+	if s.Timed {
+		marks = append(marks, 1)
 	}
 	return append(marks, s.LabeledSince.UnixMilli())
 }

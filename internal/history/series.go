@@ -19,8 +19,6 @@ type series struct {
 	// keepFewest makes a step keep its answer with the fewest routers, instead of its newest.
 	keepFewest bool
 	points     []point
-	// begun is the step that was last given its first point.
-	begun int64
 }
 
 func (s *series) stepOf(p point) int64 { return p.End.UnixMicro() / s.step.Microseconds() }
@@ -35,15 +33,21 @@ func (s *series) add(p point) {
 			if !p.End.Before(s.points[i].End) {
 				s.points[i] = p
 			}
-		case step == s.begun || i == len(s.points)-1: // a clock that has gone back must not rewrite a step that is over
+		case p.firm || !s.over(i):
 			s.points[i] = merge(s.points[i], p)
+			s.points[i].firm = p.firm
 		}
 		return
 	}
-	if s.points, s.begun = slices.Insert(s.points, i, p), step; len(s.points) > maxPoints+sparePoints {
+	if s.points = slices.Insert(s.points, i, p); len(s.points) > maxPoints+sparePoints {
 		leaving := s.leastMissed(i)
 		s.points = slices.Delete(s.points, leaving, leaving+1)
 	}
+}
+
+// over reports whether a clock that may well have been right has run through a point's step into the next. One that may be stale must not rewrite it.
+func (s *series) over(i int) bool {
+	return s.points[i].firm && i+1 < len(s.points) && s.stepOf(s.points[i+1]) == s.stepOf(s.points[i])+1
 }
 
 // leastMissed finds the point that makes room for the one just added. It is the oldest of its own

@@ -17,6 +17,9 @@ That test, run without the fix, dates the cut an hour early in both orders.
 **Fix, after a reboot.** The file also names the run of mesh time that it was written in. If the router joins peers on that same run, its saved times are by their clocks, and a leap moves them.
 On real processes one of five rebooted in an outage. Before, it dated the outage an hour early, and so did a peer that had asked it. Now both are right. `TestSettingTheClocksMovesATimeFromBeforeARebootIfPeersHaveKeptThatTime` fails without it.
 
-**Left.** All lose power, which the argument above covers. Or the clocks are set while the router is off: a run names its predecessor only after a leap back, and naming it after each was not built. Its list of losses then [takes a peer's date](2745-wrong-date-of-a-loss-spreads.md), and the cut in its own history stays early.
+**Fix, after a power cut of all.** A loss whose date a leap ahead has spared is marked `undated`: either the router lacks that many answers, or the date is early. So is a cut, unless a time service had borne out its start. A date of 1970 is surely wrong, so it moves to the latest time that it can have, and is `undated` too.
+`TestAnOutageThatAWrongClockHasDatedIsExactOrSaysSo` plays 500 random histories. It and `TestAnOutageIsUndatedIfClocksThatWentOnFromTheirOldTimeAreSet` fail without these.
+
+**Left.** A stale date itself stays early, and a cut that has ended does not say so, if all lose power, which the argument above covers. Or the clocks are set while the router is off: a run names its predecessor only after a leap back, and naming it after each was not built. Its list of losses then [takes a peer's date](2745-wrong-date-of-a-loss-spreads.md), and the cut in its own history stays early.
 
 **Test.** `TestSettingTheClocksMovesATimeThatWasSavedByThemBeforeAReboot` in `internal/history` is expected to fail.
