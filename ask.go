@@ -28,7 +28,7 @@ type Ask struct {
 	ID       string `json:"id"`
 	Question string `json:"question"`
 	State    string `json:"state"`
-	// Cause is set if a revision has ended the question, or it has ended with a field that awaits the date, and says so.
+	// Cause is set if a revision has ended the question, or it names a field that awaits the date, and says so.
 	Cause string `json:"cause,omitempty"`
 	// ForSeconds is 0 for a question that ends after one answer.
 	ForSeconds float64 `json:"for_seconds"`

@@ -261,3 +261,28 @@ func TestTwoCommandsWithOneTextShareAQuestionOnlyIfItIsOneSignedText(t *testing.
 		t.Errorf("they followed %s and %s, and the one that stayed ended with %v", id, same, err)
 	}
 }
+
+func TestASignedQuestionIsReadOnlyInTheUnitThatItWasSignedIn(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	r := m.grow(3)[0]
+	r.awaitAnswer(3, 20)
+	sign := func(text, unit string) string {
+		fields := strings.ReplaceAll(r.query("revision", "show"), "Mbit/s", unit)
+		return m.write("signed.txt", m.ok("ask", "--sign", "--fields", m.write("fields.toml", fields), text))
+	}
+	r.refuses("gives uplink_mbps in kbit/s", "ask", "--signed", sign("count where uplink_mbps < 20000", "kbit/s"))
+	contains(t, r.change("ask", "--signed", sign("count where uplink_mbps < 20000", "Mbit/s")), "3 ± 0")
+	contains(t, r.change("ask", "--signed", sign("mean(uplink_mbps)", "kbit/s")), "Mbit/s")
+}
+
+func TestAFollowedQuestionThatAwaitsTheDateSaysSoAndIsStopped(t *testing.T) {
+	t.Parallel()
+	routers, _, _ := newMesh(t).afterAPowerCut(time.Unix(60, 0))
+	r, began := routers[0], time.Now()
+	lasting := 20 * r.m.epoch
+	if r.refuses("is stopped", "ask", "mean(uplink_mbps)", "--for", lasting.String()); time.Since(began) > lasting/2 {
+		t.Errorf("the command took %v", time.Since(began))
+	}
+	r.refuses("lost the date", "ask", "mean(uplink_mbps)", "--for", lasting.String())
+}

@@ -45,7 +45,7 @@ func AskOf(run protocol.Run, length time.Duration) tidepool.Ask {
 		return ask
 	}
 	result := run.Answer.Result
-	q, err := query.Parse(run.Text, result.Revision.Questions)
+	q, err := query.ParseSigned(run.Ask, result.Revision.Questions)
 	if err != nil {
 		return ask
 	}
@@ -53,7 +53,7 @@ func AskOf(run protocol.Run, length time.Duration) tidepool.Ask {
 	if i := slices.IndexFunc(awaiting, q.Names); i < 0 {
 		standing := AnswerOf(result, length)
 		ask.Answer = q.Answer(run.Answer.Finding(), standing.Heading, standing.Count)
-	} else if run.Ended {
+	} else {
 		ask.Cause = cmp.Or(ask.Cause, fmt.Sprintf("the mesh has lost the date, so the ages of most values of %s are unknown; ask again once the clocks are set", awaiting[i].Name))
 	}
 	return ask

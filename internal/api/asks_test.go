@@ -40,7 +40,7 @@ func (n *fakeNode) Asks() (asks []protocol.Run) {
 func (n *fakeNode) answer(text string, records []mesh.Record, missed int) {
 	var a agenda.Agenda[*protocol.Result]
 	e, v := env.New(1, testEpoch, nil, 0), new(rider.Layouts).NewVector()
-	must(a.Start(&e, must(n.file.SignAsk(n.signer, text, 0, n.now))))
+	must(a.Start(&e, must(n.file.SignAsk(n.signer, text, nil, 0, n.now))))
 	for _, record := range records {
 		entries, _ := a.Entries(&e, 1, n.newest.Questions, record)
 		v.AddEntry(entries)
@@ -75,7 +75,7 @@ func TestAskingThroughTheClient(t *testing.T) {
 	if list := top.Rows[0].Figures["top 2 loss"]; *list.Exact || list.Values[0].Name != markup || top.Missed.Value != 2 || top.Count.Value != 8 {
 		t.Errorf("got %+v", top)
 	}
-	document := must(node.file.SignAsk(node.signer, "count", time.Minute, node.now)).Document
+	document := must(node.file.SignAsk(node.signer, "count", nil, time.Minute, node.now)).Document
 	asked := must(c.Ask(t.Context(), document))
 	if asked.State != tidepool.AskRunning || asked.ForSeconds != 60 || must(c.StopAsk(t.Context(), asked.ID)).State != tidepool.AskEnded {
 		t.Errorf("got %+v, or it did not stop", asked)

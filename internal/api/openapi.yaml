@@ -575,7 +575,7 @@ components:
         id: {type: string}
         question: {type: string}
         state: {type: string, enum: [running, queued, ended]}
-        cause: {type: string, description: Given if a revision has ended the question by leaving it without meaning.}
+        cause: {type: string, description: Given if a revision has ended the question by leaving it without meaning or a field that it names awaits the date.}
         for_seconds: {type: number, description: 0 for a question that ends after one answer.}
         first_epoch: {$ref: "#/components/schemas/Epoch"}
         last_epoch: {$ref: "#/components/schemas/Epoch"}

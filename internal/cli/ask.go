@@ -103,7 +103,7 @@ func (a *ask) signFor(file *mesh.File, fields *mesh.Questions, text string, expi
 	if file.Revision == nil { // no file was read, so the node is the judge of the signer
 		file.Signers = []ed25519.PublicKey{key.Signer()}
 	}
-	return file.SignAsk(key, q.Text, a.runFor, expires)
+	return file.SignAsk(key, q.Text, q.Units(), a.runFor, expires)
 }
 
 func (a *ask) signHere(ctx context.Context, text string) error {

@@ -86,7 +86,7 @@ func (f *follower) poll(ctx context.Context, id string) (ended bool, err error) 
 	}
 	switch {
 	case asked.Cause != "":
-		return true, errors.New(asText(asked.Cause))
+		return ended, errors.New(asText(asked.Cause))
 	case ended && f.shown == nil:
 		return true, f.unanswered(ctx, asked)
 	case ended && f.shown.Status == tidepool.StatusTooLarge, !f.fitted && f.tooLarge >= mostTooLarge:

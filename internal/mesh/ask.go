@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -23,9 +24,14 @@ const (
 // askContext follows signingContext. It is no TOML, so a signature fits a question or a revision, never both.
 const askContext = "one-off question\n"
 
+// askUnitsPrefix begins a comment, as idPrefix does.
+const askUnitsPrefix = "# units "
+
 // Ask is a signed one-off question. It is immutable.
 type Ask struct {
 	Text string
+	// Units are those in which its filter's numbers were signed, by field. An earlier release signed none.
+	Units map[string]Unit
 	// For is how long it runs, or 0 for one answer.
 	For time.Duration
 	// Expires is the last moment, by mesh time, at which a router starts it.
@@ -34,8 +40,15 @@ type Ask struct {
 }
 
 // SignAsk makes a one-off question for this mesh. It refuses what VerifyAsk would.
-func (f *File) SignAsk(key SigningKey, text string, runFor time.Duration, expires time.Time) (*Ask, error) {
+func (f *File) SignAsk(key SigningKey, text string, units map[string]Unit, runFor time.Duration, expires time.Time) (*Ask, error) {
 	body := fmt.Sprintf("%sask = %s\nfor_ms = %d\nexpires = %d\n", f.addressee(), quote(text), runFor.Milliseconds(), expires.Unix())
+	if len(units) > 0 {
+		line, err := json.Marshal(units)
+		if err != nil {
+			return nil, err
+		}
+		body += askUnitsPrefix + string(line) + "\n"
+	}
 	if rest := expires.Nanosecond(); rest != 0 { // one document is one question, and two may be signed within a second
 		body += fmt.Sprintf("# %d\n", rest)
 	}
@@ -71,6 +84,12 @@ func (f *File) VerifyAsk(document []byte) (*Ask, error) {
 	}
 	if err := f.checkID(body); err != nil {
 		return nil, fmt.Errorf("the question is for another mesh: %w", err)
+	}
+	if _, rest, named := strings.Cut(body, "\n"+askUnitsPrefix); named {
+		line, _, _ := strings.Cut(rest, "\n")
+		if err := json.Unmarshal([]byte(line), &a.Units); err != nil {
+			return nil, fmt.Errorf("the question's units: %w", err)
+		}
 	}
 	a.Document = []byte(clean.String())
 	return a, nil

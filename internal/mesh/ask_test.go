@@ -9,7 +9,7 @@ import (
 func TestASignedQuestionSurvivesEditorsAndNothingElse(t *testing.T) {
 	key, f := NewSigningKey(), &File{Name: "test"}
 	f.Signers = append(f.Signers, key.Signer())
-	ask, err := f.SignAsk(key, `count where model = "é \"x\""`, time.Minute, time.Unix(99, 0))
+	ask, err := f.SignAsk(key, `count where model = "é \"x\""`, nil, time.Minute, time.Unix(99, 0))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +31,7 @@ func TestASignedQuestionSurvivesEditorsAndNothingElse(t *testing.T) {
 			t.Errorf("got %v, want %q", err, cause)
 		}
 	}
-	if _, err := f.SignAsk(key, "count", MaxAskFor+time.Second, time.Time{}); err == nil {
+	if _, err := f.SignAsk(key, "count", nil, MaxAskFor+time.Second, time.Time{}); err == nil {
 		t.Error("a question may outlast the limit")
 	}
 }

@@ -38,7 +38,7 @@ func TestASignedTextIsRefusedByANamesakeOfItsMesh(t *testing.T) {
 		from, to := *f, *f
 		from.ID, to.ID = c.signedFor, c.givenTo
 		revision, revisionErr := from.Sign(key, 1, 1, f.Revision.Questions)
-		ask, askErr := from.SignAsk(key, "count", 0, time.Unix(99, 0))
+		ask, askErr := from.SignAsk(key, "count", nil, 0, time.Unix(99, 0))
 		if revisionErr != nil || askErr != nil {
 			t.Fatal(revisionErr, askErr)
 		}

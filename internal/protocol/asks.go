@@ -28,7 +28,7 @@ func (n *Node) Ask(now Instant, ask *mesh.Ask) (id uint32, err error) {
 	if !n.sampler.Joined() {
 		return 0, errors.New("this router has not joined the mesh, so it has nobody to ask")
 	}
-	if _, err := query.Parse(ask.Text, n.revisions.For(n.coming().epoch).Questions); err != nil {
+	if _, err := query.ParseSigned(ask, n.revisions.For(n.coming().epoch).Questions); err != nil {
 		return 0, err
 	}
 	if id, err = n.agenda.Start(&n.env, ask); err == nil {

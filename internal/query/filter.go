@@ -161,10 +161,38 @@ func (p *parser) category(f *mesh.Field, t token) func(mesh.Value) int {
 	}
 }
 
-// MeansAsUnder fails if the filter's numbers had other units under some earlier questions. A field's first unit is no change.
-func (q *Query) MeansAsUnder(earlier *mesh.Questions) error {
+// Units are those of the filter's numbers, by field, if they have any.
+func (q *Query) Units() map[string]mesh.Unit {
+	units := map[string]mesh.Unit{}
 	for _, f := range q.compared {
-		if was := earlier.Field(f.Name).In(); was != "" && was != f.In() {
+		if f.In() != "" {
+			units[f.Name] = f.In()
+		}
+	}
+	return units
+}
+
+// ParseSigned also fails if the filter's numbers were signed in other units.
+func ParseSigned(ask *mesh.Ask, fields *mesh.Questions) (*Query, error) {
+	q, err := Parse(ask.Text, fields)
+	if err != nil {
+		return nil, err
+	}
+	if err := q.meansAs(func(field string) mesh.Unit { return ask.Units[field] }); err != nil {
+		return nil, fmt.Errorf("%w; sign it again with the present fields", err)
+	}
+	return q, nil
+}
+
+// MeansAsUnder fails if the filter's numbers had other units under some earlier questions.
+func (q *Query) MeansAsUnder(earlier *mesh.Questions) error {
+	return q.meansAs(func(field string) mesh.Unit { return earlier.Field(field).In() })
+}
+
+// meansAs takes a field's first unit for no change.
+func (q *Query) meansAs(unitOf func(field string) mesh.Unit) error {
+	for _, f := range q.compared {
+		if was := unitOf(f.Name); was != "" && was != f.In() {
 			return fmt.Errorf("its filter gives %s in %s, which is no longer that field's unit", f.Name, was)
 		}
 	}

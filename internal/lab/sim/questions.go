@@ -132,7 +132,7 @@ func (w *world) inquire(now time.Duration) {
 func (m *member) Ask(now time.Duration, text string) {
 	s, w := &m.shipped.signer, m.shard.world
 	var id uint32
-	ask, err := s.file.SignAsk(s.key, text, 0, m.node.MeshTime(now).Add(time.Hour).Truncate(time.Second))
+	ask, err := s.file.SignAsk(s.key, text, nil, 0, m.node.MeshTime(now).Add(time.Hour).Truncate(time.Second))
 	if err == nil {
 		id, err = m.node.Ask(now, ask)
 	}

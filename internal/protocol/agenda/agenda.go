@@ -184,7 +184,7 @@ func (a *Agenda[R]) describe(e *env.Env, r *Run[R]) Run[R] {
 
 // Misfit says how a revision leaves the question without the meaning that it has had here, if it does.
 func (r *Run[R]) Misfit(revision *mesh.Revision) error {
-	q, err := query.Parse(r.Text, revision.Questions)
+	q, err := query.ParseSigned(r.Ask, revision.Questions)
 	if err != nil || !r.proven {
 		return err
 	}
@@ -217,7 +217,7 @@ func (a *Agenda[R]) EndVoid(e *env.Env, id meshtime.EpochID, revision *mesh.Revi
 func (a *Agenda[R]) Entries(e *env.Env, id meshtime.EpochID, fields *mesh.Questions, record mesh.Record) (joined string, heard []uint32) {
 	var entries strings.Builder
 	for _, r := range a.in(id) {
-		if q, err := query.Parse(r.Text, fields); err == nil {
+		if q, err := query.ParseSigned(r.Ask, fields); err == nil {
 			entries.WriteString(q.Entry(r.ID, record, id.End(time.Duration(e.Schedule)), e.Rand.Uint32()))
 			heard = append(heard, r.ID)
 		}

@@ -79,7 +79,7 @@ func (c *chain) run(d time.Duration) int {
 
 func (c *chain) sign(t *testing.T, text string, runFor time.Duration) *mesh.Ask {
 	t.Helper()
-	ask, err := c.file.SignAsk(c.key, text, runFor, time.Unix(3600, 0))
+	ask, err := c.file.SignAsk(c.key, text, nil, runFor, time.Unix(3600, 0))
 	if err != nil {
 		t.Fatal(err)
 	}

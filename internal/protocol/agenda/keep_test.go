@@ -167,3 +167,25 @@ func TestARevisionEndsAQuestionWhoseFilterItGivesAnotherUnit(t *testing.T) {
 		}
 	}
 }
+
+// The router that took it was behind.
+func TestARouterMissesAQuestionThatWasSignedInAnotherUnit(t *testing.T) {
+	c := newChain(3)
+	ask, err := c.file.SignAsk(c.key, "count where x < 20", map[string]mesh.Unit{"x": "Mbit/s"}, time.Hour, time.Unix(3600, 0))
+	if err == nil {
+		_, err = c.routers[0].Start(&c.routers[0].env, ask)
+	}
+	if c.run(epoch); err != nil {
+		t.Fatal(err)
+	}
+	for unit, want := range map[string]int{"Mbit/s": 1, "kbit/s": 0} {
+		fields, err := mesh.ParseQuestions([]byte("[fields.x]\ntype = 'number'\nunit = '" + unit + "'"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := c.routers[2]
+		if _, heard := r.Entries(&r.env, coming(&r.env), fields, mesh.Record{}); len(heard) != want {
+			t.Errorf("under %s it replies to %d", unit, len(heard))
+		}
+	}
+}
