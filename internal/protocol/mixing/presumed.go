@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"tidepool.example/tidepool/internal/protocol/presence"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
@@ -45,10 +46,12 @@ func (m *Mixer) recopyPresumed() {
 	}
 }
 
-// hearDoubt files such a copy under its ward, and takes any other doubt as the mixer's own.
+// hearDoubt files such a copy under its ward, sets that of a stalled router aside, and takes any other doubt as the mixer's own.
 func (m *Mixer) hearDoubt(from wire.Peer, d *wire.Doubt) {
 	w := m.ward(from.ID)
 	switch {
+	case d.Silent && presence.Slept(&d.History):
+		m.noteAbsent(d)
 	case !d.Silent || !d.Copy || w == nil:
 		m.onDoubt(d)
 	case slices.ContainsFunc(w.presumed, func(k presumption) bool { return k.Name == d.Record.Name && k.judged == d.Judged }):

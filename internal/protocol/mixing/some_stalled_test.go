@@ -28,3 +28,44 @@ func TestAFewRoutersOnABusyCoreAreCountedOrTheIDIsRefused(t *testing.T) {
 		})
 	}
 }
+
+// stallSome holds the last five routers up for a moment, well before a pass.
+func (w *world) stallSome(id meshtime.EpochID) {
+	for _, r := range w.routers[w.Routers-5:] {
+		w.after(end+time.Duration(id-trialEpoch)*epoch/2-epoch/3-w.now, func() { r.pause(epoch / 40) })
+	}
+}
+
+// Each count is short of the last, but none lacks a stalled router.
+func TestAMeshWithChurnAnswersWhileSomeRoutersKeepStalling(t *testing.T) {
+	t.Parallel()
+	const routers, ids = 100, 4
+	w := newWorld(setting{Routers: routers, Turn: 4, Latency: 10 * time.Millisecond})
+	for i := range ids {
+		w.stallSome(trialEpoch + meshtime.EpochID(i))
+		w.after(end+time.Duration(i)*epoch/2-epoch/3, w.routers[10+i].kill)
+	}
+	for i := range ids {
+		if count := w.countAt(trialEpoch + meshtime.EpochID(i)); int(count) != routers-i-1 {
+			t.Errorf("after %d crashes the count is %v", i+1, count)
+		}
+	}
+}
+
+// Until it wakes, such a router is like one in a blackout. After a crash, no count shows that it is missing.
+func TestARouterThatFirstStallsThroughTheHandInIsDoubtedIfManyHaveStalled(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			const routers = 100
+			w := newWorld(setting{Seed: seed, Routers: routers, Turn: 4, Latency: 10 * time.Millisecond})
+			w.stallSome(trialEpoch)
+			w.stallSome(trialEpoch + 1)
+			w.after(end-epoch/3, w.routers[10].kill)
+			w.after(passStart+epoch/2-epoch/10+time.Duration(seed)*epoch/35, func() { w.routers[20].pause(epoch / 5) })
+			if count := w.countAt(trialEpoch + 1); count < routers-1 {
+				t.Errorf("the count is at most %v", count)
+			}
+		})
+	}
+}

@@ -88,7 +88,7 @@ func (c *Client) warnAgain(round int) {
 func (c *Client) OnNoted(m *wire.Noted) {
 	w := &c.doubt.last
 	if c.own.Basis == 0 || c.own.Basis == m.Basis {
-		w.notes = min(w.notes+1, enoughNotes)
+		w.notes, c.absent.notes = min(w.notes+1, enoughNotes), min(c.absent.notes+1, enoughNotes)
 	}
 }
 
