@@ -33,3 +33,11 @@ func (e *Env) StalledWithin(d time.Duration) bool {
 func (e *Env) StalledIn(epoch meshtime.EpochID) bool {
 	return e.StalledSince(epoch) && e.Clock.At(e.stalledFrom) < e.Schedule.End(epoch).Add(e.Schedule.Part(40))
 }
+
+// TimeStalls has a process that has lately stood still called in every half slot. A pause is timed from the last call,
+// so after an idle slot one of E/6 would pass for one of E/4, which puts a router out.
+func (e *Env) TimeStalls() {
+	if e.StalledWithin(e.Schedule.Part(1)) {
+		e.Due(e.Now + e.Schedule.SlotLength()/2)
+	}
+}
