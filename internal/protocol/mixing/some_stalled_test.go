@@ -74,11 +74,9 @@ func TestAPauseAtTheEndOfAnIdleSlotDoesNotPassForALongOne(t *testing.T) {
 	t.Parallel()
 	const routers = 100
 	w := newWorld(setting{Routers: routers, Turn: 4, Latency: 10 * time.Millisecond})
-	w.stallSome(trialEpoch)
-	w.stallSome(trialEpoch + 1)
-	w.after(end-epoch/200, w.routers[10].kill)
-	w.after(end+epoch/4-epoch/200, func() { w.routers[routers-1].pause(epoch / 5) })
-	if count := w.countAt(trialEpoch + 1); count < routers-1 {
+	w.stallSome(trialEpoch - 1)
+	w.after(end-epoch/4-epoch/200, func() { w.routers[routers-1].pause(epoch / 5) })
+	if count := w.countAt(trialEpoch); count < routers {
 		t.Errorf("the count is at most %v", count)
 	}
 }
