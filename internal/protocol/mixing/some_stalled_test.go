@@ -71,12 +71,17 @@ func TestARouterThatFirstStallsThroughTheHandInIsDoubtedIfManyHaveStalled(t *tes
 }
 
 func TestAPauseAtTheEndOfAnIdleSlotDoesNotPassForALongOne(t *testing.T) {
-	t.Parallel()
-	const routers = 100
-	w := newWorld(setting{Routers: routers, Turn: 4, Latency: 10 * time.Millisecond})
-	w.stallSome(trialEpoch - 1)
-	w.after(end-epoch/4-epoch/200, func() { w.routers[routers-1].pause(epoch / 5) })
-	if count := w.countAt(trialEpoch); count < routers {
-		t.Errorf("the count is at most %v", count)
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			const routers = 60
+			w := newWorld(setting{Seed: seed, Routers: routers, Turn: 4, Latency: 10 * time.Millisecond})
+			w.stallSome(trialEpoch)
+			w.stallSome(trialEpoch + 1)
+			w.after(end+epoch/3-epoch/500, func() { w.routers[routers-1].pause(epoch/5 + epoch/200) })
+			if count := w.countAt(trialEpoch + 1); count < routers {
+				t.Errorf("the count is at most %v", count)
+			}
+		})
 	}
 }
