@@ -17,7 +17,7 @@ import (
 const fewStalled, manyShare, massShare = 3, 100, 5
 
 // A doubt that comes within graceHops of a candidate is still in its seal.
-const graceHops = 8
+const graceHops = 10
 
 type stalls struct {
 	// tags are the lowest, in order.
@@ -91,7 +91,7 @@ func (m *Mixer) awaitsStalled() bool {
 		return true
 	}
 	full := math.Abs(missing) <= 0.5 && last.Count+last.Joining >= last.Most.Routers
-	return m.manyStalled() && !full && m.env.Mesh() < max(s.Closing(m.epoch), s.End(m.epoch).Add(s.Part(4)-graceHops*m.hop()))
+	return m.manyStalled() && !full && m.env.Mesh() < max(s.Closing(m.epoch), m.start().Add(s.Part(4)-graceHops*m.hop()))
 }
 
 // reportStalled leaves no bound if a router that took part in this pass may be missing amid widespread stalls, which hold up doubts too.
