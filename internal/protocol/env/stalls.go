@@ -9,6 +9,8 @@ import (
 // stalls is the latest run of pauses of the process. They lie under an epoch apart, so an epoch that touches the run touches one of them.
 type stalls struct {
 	stalledFrom, stalledUntil time.Duration
+	// longUntil is the end of the last that has put the router out.
+	longUntil time.Duration
 }
 
 // NoteStall says that the process has stood still for at least d, up to an instant.
@@ -34,10 +36,11 @@ func (e *Env) StalledIn(epoch meshtime.EpochID) bool {
 	return e.StalledSince(epoch) && e.Clock.At(e.stalledFrom) < e.Schedule.End(epoch).Add(e.Schedule.Part(40))
 }
 
-// TimeStalls has a process that has lately stood still called in every half slot. A pause is timed from the last call,
-// so after an idle slot one of E/6 would pass for one of E/4, which puts a router out.
-func (e *Env) TimeStalls() {
-	if e.StalledWithin(e.Schedule.Part(1)) {
-		e.Due(e.Now + e.Schedule.SlotLength()/2)
-	}
+// NoteLongStall says that the pause up to an instant has surely lasted over E/4.
+func (e *Env) NoteLongStall(until time.Duration) { e.longUntil = until }
+
+// MayHaveRun reports whether the process is older than an epoch, and no pause since is known to have lasted over E/4.
+// One is timed from the last call, so after an idle slot a pause of E/6 keeps the router from being counted.
+func (e *Env) MayHaveRun(epoch meshtime.EpochID) bool {
+	return e.Clock.At(max(e.Born, e.longUntil)) <= e.Schedule.End(epoch-2)
 }

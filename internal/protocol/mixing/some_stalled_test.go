@@ -70,7 +70,7 @@ func TestARouterThatFirstStallsThroughTheHandInIsDoubtedIfManyHaveStalled(t *tes
 	}
 }
 
-func TestAPauseAtTheEndOfAnIdleSlotDoesNotPassForALongOne(t *testing.T) {
+func TestARouterIsDoubtedIfItsPauseAfterAnIdleSlotMayHaveBeenShort(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
