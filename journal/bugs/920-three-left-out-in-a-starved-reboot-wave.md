@@ -62,7 +62,7 @@ Busy loops did not show the bug this time: with one a core nothing stalled at th
 
 ## What is left
 
-A router that stands still from before the hand-in until the seal sends what a crashed one sends: nothing. If the mesh refused for it, one sick router could withhold every answer, against promise 6. Its record is unknown, so it cannot be doubted either. So for up to three routers, or ten in 1,000, an omission can only be made rarer.
+A router that stands still from before the hand-in until the seal sends what a crashed one sends: nothing. If the mesh refused for it, one sick router could withhold every answer, against promise 6. Its record is unknown until it wakes, so only a pass that waits can doubt it. So for up to three routers, or ten in 1,000, an omission can only be made rarer.
 
 A second model accepts the argument for those few: waiting out each missing router's E/4 would break promise 6's limit on age.
 
@@ -78,6 +78,6 @@ The rule of 2642 began at a fifth, to keep answers. It now begins where promise 
 | The real day among 1,000, where 2% stand still for 0.08 E in each half epoch, four seeds: answered | 95.4% | 13.7% |
 | The same: B/s | 223 | 313 |
 
-**Cost.** The last two rows. With churn the count is always short of the last, so a mesh in which over 1% keep stalling hardly answers. The checker calls no answer of those runs wrong under either rule, since a pause is a blur. Not run on real processes.
+**Cost.** The last two rows, which were [3020](3020-a-few-stalls-silence-a-mesh-with-churn.md). The checker calls no answer of those runs wrong under either rule, since a pause is a blur.
 
 **Test.** `TestAFewRoutersOnABusyCoreAreCountedOrTheIDIsRefused` in `mixing`.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // Over three routers and a hundredth are starved, but far fewer than a fifth.
@@ -84,4 +85,19 @@ func TestARouterIsDoubtedIfItsPauseAfterAnIdleSlotMayHaveBeenShort(t *testing.T)
 			}
 		})
 	}
+}
+
+// No slot shows that such a sleep hid no long cut, so each of them is a doubt.
+func TestOpenRoutersThatKeepSleepingThroughSlotsDoNotSilenceTheRest(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, 3021, threeRunning(t, func(seed uint64) string {
+		const ids = 3
+		w := newWorld(setting{Seed: seed, Routers: 100, Turn: 4, Latency: 10 * time.Millisecond})
+		for i := range ids {
+			for _, r := range w.routers[95:] {
+				w.after(end+time.Duration(i)*epoch/2+epoch/14, func() { r.pause(epoch / 5) })
+			}
+		}
+		return w.refusals(1, ids)
+	}))
 }
