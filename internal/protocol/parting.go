@@ -27,6 +27,7 @@ func (n *Node) noteParting(p *pass, m *wire.Canvass) {
 	if !m.Circle.Mixes() || m.Size == 0 || n.presence.Queued() || !n.presence.Call(p.epoch, p.client.Basis(), 0).Agrees(&m.Head) {
 		return
 	}
+	n.presence.Canvassed.Note(p.epoch, m.Count)
 	c := &p.circles
 	if c.first = cmp.Or(c.first, m); c.first.Circle == m.Circle {
 		return

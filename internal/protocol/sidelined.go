@@ -14,6 +14,7 @@ const sidelinedPasses = 4
 
 // stepOutlets takes the first look while the mixers meet. The outlet may fail E/30 after the end, and those behind it must be counted all the same.
 func (n *Node) stepOutlets(p *pass) {
+	n.stepGateways(p)
 	if p.begun {
 		p.outlets.Begin()
 		defer n.callOutlets(p)
@@ -47,17 +48,22 @@ func (n *Node) useOutlet(p *pass, outlet wire.Peer) {
 }
 
 func (n *Node) callOutlets(p *pass) {
-	for _, outlet := range slices.Repeat(p.circles.outlets, relayCopies) {
-		n.env.GrantMore(1)
-		n.env.Send(outlet, n.presence.Call(p.epoch, 0, wire.Sidelined).On(wire.ToRouter))
-	}
+	n.callThrough(p, p.circles.outlets, wire.Sidelined)
 	p.circles.outlets = nil
 }
 
-// speakForSidelined goes by way of the links, since the outlet's own mixer may be one of the sidelined.
-func (n *Node) speakForSidelined(p *pass, m *wire.Canvass) {
-	if p.circles.spoken < relayCopies {
-		p.circles.spoken++
+// callThrough has some peers tell their links.
+func (n *Node) callThrough(p *pass, peers []wire.Address, who wire.Circle) {
+	for _, peer := range slices.Repeat(peers, relayCopies) {
+		n.env.GrantMore(1)
+		n.env.Send(peer, n.presence.Call(p.epoch, 0, who).On(wire.ToRouter))
+	}
+}
+
+// passOnCall goes by way of the links, since the router's own mixer may be in the site.
+func (n *Node) passOnCall(spoken *uint8, m *wire.Canvass) {
+	if *spoken < relayCopies {
+		*spoken++
 		n.presence.Canvass(m)
 	}
 }

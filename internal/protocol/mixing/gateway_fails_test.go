@@ -11,12 +11,22 @@ import (
 )
 
 // wideGateway is a site of the last routers. The first of them keeps paths to many of the rest.
-type wideGateway struct{ rest, site, reached int }
+type wideGateway struct {
+	rest, site, reached int
+	// allMix is as in a small mesh whose file has no turn.
+	allMix bool
+	// later holds up the failure of the other paths.
+	later time.Duration
+}
 
-// part fails the other paths 3E/8 before the next epoch's end.
+// part fails the other paths 3E/8 before the next epoch's end, which mostly costs the pass that is under way.
 func (g wideGateway) part(seed uint64) *world {
-	w := newWorld(setting{Seed: seed, Routers: g.rest + g.site, Turn: 2, Latency: 150 * time.Millisecond})
-	w.runUntil(end + epoch/8)
+	s := setting{Seed: seed, Routers: g.rest + g.site, Turn: 2, Latency: 150 * time.Millisecond}
+	if g.allMix {
+		s.Turn = 1
+	}
+	w := newWorld(s)
+	w.runUntil(end + epoch/8 + g.later)
 	w.meddle = func(k packet) []time.Duration {
 		inner, outer := min(k.from.index, k.to.index), max(k.from.index, k.to.index)
 		if inner < g.rest && (outer > g.rest || outer == g.rest && inner < g.rest-g.reached) {
@@ -71,8 +81,63 @@ func TestALargeSiteWhoseGatewayFailsInALaterPassIsNotLeftOut(t *testing.T) {
 	}
 }
 
-// Its routers still reach so many that they look for no gateway, and no canvass has shown two circles yet.
-func TestOpenALargeSiteWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
+// Its routers still reach so many that they look for no outlet, and no canvass has shown two circles.
+func TestALargeSiteWhoseGatewayFailsIsNotLeftOut(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, 732, largeSite.omission(t, 40, 1))
+	afterAnAnswer := largeSite
+	afterAnAnswer.later = epoch / 24
+	for name, c := range map[string]struct {
+		wideGateway
+		seeds uint64
+		ids   meshtime.EpochID
+	}{
+		"in its first pass":            {largeSite, 12, 1},
+		"in the first after an answer": {afterAnAnswer, 12, 1},
+		"in its second":                {largeSite, 6, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if err := c.omission(t, c.seeds, c.ids); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// The groups are one circle in each pass, and the routers have given up their search. Without the last pass's count about one seed in 16 is wrong.
+func TestALargeSiteWhoseGatewayHasLongMixedWithBothIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	g := largeSite
+	g.allMix = true
+	for seed := uint64(100); seed < 116; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := g.crashesAfter(seed, 6); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// The rest see the same in the pass, but none of their links reaches the lost.
+func TestTheCrashOfAsManyCostsNoID(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for seed := range uint64(6) {
+		w := newWorld(setting{Seed: seed, Routers: largeSite.rest + largeSite.site, Turn: 2, Latency: 40 * time.Millisecond})
+		w.runUntil(end + epoch/8)
+		for _, r := range w.routers[largeSite.rest:] {
+			r.kill()
+		}
+		if marks := w.refusals(1, 3); marks != "+++" {
+			t.Errorf("seed %d: the ids went %s", seed, marks)
+		}
+	}
+}
+
+// Nobody looks for a gateway in a mesh of over 640.
+func TestOpenASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, 732, wideGateway{rest: 460, site: 200, reached: 230}.omission(t, 20, 1))
 }

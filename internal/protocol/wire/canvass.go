@@ -14,6 +14,9 @@ const Countless Circle = 4
 // Sidelined stands for routers that have lately lost most of their paths, but not all. They may have missed the measure, so it holds for any basis.
 const Sidelined Circle = 6
 
+// Beyond stands for routers that a gateway reaches, though a link of its has lost them. It holds for any basis too.
+const Beyond = Sidelined | recalledMark
+
 // GroupOf stands for routers that depend on a bridge. Their number is rounded down to a power of two. It holds for any basis too.
 func GroupOf(routers int) Circle { return Sidelined + 2*Circle(bits.Len(uint(routers))) }
 
@@ -44,7 +47,7 @@ func (c Circle) Routers() int {
 func (c Circle) Mixes() bool { return c&1 != 0 }
 
 // AnyBasis reports whether it holds whatever the basis of the mixer that hears it.
-func (c Circle) AnyBasis() bool { return c == Sidelined || c.Routers() > 0 }
+func (c Circle) AnyBasis() bool { return c == Sidelined || c == Beyond || c.Routers() > 0 }
 
 // CircleOf is that of the mixers whose lowest rank is lead.
 func CircleOf(lead uint64) Circle { return Circle(lead) | 1 }
@@ -73,9 +76,11 @@ type Canvass struct {
 	Size Circle `wire:"bits=7"`
 	// Appeal asks a router that the sender has found out to give its plea to other mixers too. It goes no further.
 	Appeal bool
+	// Count is the routers that it seems to have, with the joiners. It is left out in a mesh that no table holds.
+	Count uint16 `wire:"opt"`
 }
 
 // On is the canvass for another leg.
 func (m *Canvass) On(leg Leg) *Canvass {
-	return &Canvass{Head: m.Head, Circle: m.Circle, Leg: leg, Sparing: m.Sparing, Mixed: m.Mixed, Size: m.Size}
+	return &Canvass{Head: m.Head, Circle: m.Circle, Leg: leg, Sparing: m.Sparing, Mixed: m.Mixed, Size: m.Size, Count: m.Count}
 }
