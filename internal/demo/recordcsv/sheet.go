@@ -35,6 +35,8 @@ func (c column) errorAt(at cell, format string, args ...any) error {
 type row struct {
 	line  int
 	cells []string
+	// ruler is the line of a ruler between this row and the next, or 0.
+	ruler int
 }
 
 func (r row) filled() int {
@@ -53,7 +55,7 @@ func (r row) isRuler() bool {
 		line := strings.Trim(text, ":") // Markdown aligns a column so
 		return text != "" && (line == "" || !only(line, "-–—="))
 	}
-	return !slices.ContainsFunc(r.cells, undrawn) && slices.ContainsFunc(r.cells, func(text string) bool { return !isBlank(text) })
+	return !slices.ContainsFunc(r.cells, undrawn) && slices.ContainsFunc(r.cells, func(text string) bool { return !isBlank(text) && text != "--" })
 }
 
 // readColumns finds the header and returns the columns under it, all of one length.
@@ -81,6 +83,9 @@ func readColumns(text string, separator rune) ([]column, error) {
 	for _, r := range rows[1:] {
 		if err := checkShape(r, rows[0]); err != nil {
 			return nil, err
+		}
+		if r.ruler > 0 {
+			return nil, fmt.Errorf("line %d: this row may be a line across the table or a router whose values are unknown; remove it, or write a single - for each value", r.ruler)
 		}
 		for i := range columns {
 			columns[i].cells = append(columns[i].cells, cell{r.line, r.cells[i]})
@@ -153,8 +158,12 @@ func readRows(text string, separator rune, limit int) ([]row, error) {
 			cells[i] = norm.NFC.String(strings.Join(strings.Fields(cells[i]), " "))
 		}
 		line, _ := reader.FieldPos(0)
-		if r := (row{line, cells}); r.filled() > 0 && !r.isRuler() {
+		switch r := (row{line: line, cells: cells}); {
+		case r.filled() == 0:
+		case !r.isRuler():
 			rows = append(rows, r)
+		case len(rows) > 0:
+			rows[len(rows)-1].ruler = line
 		}
 		if len(rows) > limit+1 {
 			return rows, fmt.Errorf("line %d: the file has more than the limit of %d records", line, limit)

@@ -21,3 +21,26 @@ func TestAPossibleTitleOverOneColumnIsNotTakenForItsName(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRowIsAddedOrDroppedInSilence(t *testing.T) {
+	for text, want := range map[string]string{
+		"region\nnorth\nsouth\nnorth\neast\n(4 rows)\n":  `line 6: region: "(4 rows)" looks like a note`,
+		" region\n-------\n north\n south\n(2 rows)\n\n": `line 5: region: "(2 rows)" looks like a note`,
+		"uplink,loss\n10,0.1\n--,--\n20,0.2\n":           `line 3: uplink: "--" is not a plain number`,
+		"uplink,loss\n--,--\n10,0.1\n20,0.2\n":           "line 2: this row of dashes may belong to the header",
+		"uplink,loss\n10,0.1\n---,---\n20,0.2\n":         "line 3: this row may be a line across the table or a router",
+		"region\nnorth\nsouth\n---\n":                    "line 4: this row may be a line across the table or a router",
+	} {
+		if _, _, err := read(text); err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+func TestANumberedRowWithoutValuesIsARouterInAnyPlace(t *testing.T) {
+	for _, rows := range []string{"0,,\n1,10,north\n2,25,south\n", "0,10,north\n1,,\n2,25,south\n", "0,10,north\n1,25,south\n2,,\n"} {
+		if _, records, err := read(",uplink,region\n" + rows); err != nil || len(records) != 3 {
+			t.Errorf("%q: got %d records, %v", rows, len(records), err)
+		}
+	}
+}

@@ -43,7 +43,7 @@ func checkAllAreRouters(columns []column) error {
 			return c.errorAt(c.cells[row], advice, c.cells[row].text)
 		}
 	}
-	if at := columns[0].cells[0]; len(columns) > 1 && !slices.ContainsFunc(columns, func(c column) bool { return !only(c.cells[0].text, "-–—") }) {
+	if at := columns[0].cells[0]; len(columns) > 1 && beginWithDashes(columns) {
 		return fmt.Errorf("line %d: this row of dashes may belong to the header"+wayOut, at.line)
 	}
 	foot := b.last // the first of the nameless rows at the bottom
@@ -55,12 +55,20 @@ func checkAllAreRouters(columns []column) error {
 			return b.numbers[0].errorAt(b.numbers[0].cells[row], advice, b.numbers[0].cells[row].text)
 		}
 	}
-	for row := b.last + 1; row < b.rows && len(columns) > 1; row++ {
+	for row := b.last + 1; row < b.rows; row++ {
 		if at := columns[0].cells[row]; isNote(at.text) && !anyFilled(columns[1:], row) && !columns[0].repeats(row, span{0, b.last + 1}) {
 			return columns[0].errorAt(at, "%.64q looks like a note"+wayOut, at.text)
 		}
 	}
 	return nil
+}
+
+func beginWithDashes(columns []column) bool {
+	var first strings.Builder
+	for _, c := range columns {
+		first.WriteString(c.cells[0].text)
+	}
+	return first.Len() > 0 && only(first.String(), "-–—")
 }
 
 func isNote(text string) bool {
