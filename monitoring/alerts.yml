@@ -6,10 +6,11 @@ groups:
     rules:
       # The regions as the largest side of a cut sees them. A node that is alone knows nothing of them. A minority
       # speaks only if no node that was scraped in the last two minutes last answered for a majority, as after an outage of over half.
+      # If sides tie for the largest, a region has what the side with the least of it counts.
       # Change "region" if your mesh file calls the field something else.
       - record: tidepool:region_nodes:served
         expr: |
-          max by (mesh, category, bound) (
+          min by (mesh, category, bound) (
             tidepool_category_nodes{field="region"}
             unless on (job, instance) tidepool_alone == 1
             unless on (job, instance) tidepool_nodes{bound="high"} < on (mesh) group_left max by (mesh) (tidepool_nodes{bound="low"})

@@ -264,3 +264,28 @@ tests:
       - expr: count by (category) (ALERTS{alertname="TidepoolRegionDrop"})
         eval_time: 7m
         exp_samples: [{labels: '{category="north"}', value: 1}]
+
+  - name: each half of an even cut between two regions has lost the other
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_converged{instance="a",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_answer_minority{instance="a",mesh="m"}', values: 0x10}
+      - {series: 'tidepool_nodes{instance="a",mesh="m",bound="low"}', values: 12x4 6x5}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="north",bound="low"}', values: 6x4 6x5}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="south",bound="low"}', values: 6x4 0x5}
+      - {series: 'tidepool_nodes{instance="a",mesh="m",bound="high"}', values: 12x4 6x5}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="north",bound="high"}', values: 6x4 6x5}
+      - {series: 'tidepool_category_nodes{instance="a",mesh="m",field="region",category="south",bound="high"}', values: 6x4 0x5}
+      - {series: 'tidepool_converged{instance="b",mesh="m"}', values: 1x10}
+      - {series: 'tidepool_answer_minority{instance="b",mesh="m"}', values: 0x10}
+      - {series: 'tidepool_nodes{instance="b",mesh="m",bound="low"}', values: 12x4 6x5}
+      - {series: 'tidepool_category_nodes{instance="b",mesh="m",field="region",category="north",bound="low"}', values: 6x4 0x5}
+      - {series: 'tidepool_category_nodes{instance="b",mesh="m",field="region",category="south",bound="low"}', values: 6x4 6x5}
+      - {series: 'tidepool_nodes{instance="b",mesh="m",bound="high"}', values: 12x4 6x5}
+      - {series: 'tidepool_category_nodes{instance="b",mesh="m",field="region",category="north",bound="high"}', values: 6x4 0x5}
+      - {series: 'tidepool_category_nodes{instance="b",mesh="m",field="region",category="south",bound="high"}', values: 6x4 6x5}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="TidepoolRegionDrop"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (category) (ALERTS{alertname="TidepoolRegionDrop"})
+        eval_time: 5m
+        exp_samples: [{labels: '{category="north"}', value: 1}, {labels: '{category="south"}', value: 1}]
