@@ -336,6 +336,22 @@ func TestPagePutsTheUnitBeforeOrMore(t *testing.T) {
 	node.openPage(t).Holds(`[...document.querySelectorAll("#tiles .big")].some(figure => figure.textContent === "500 ms or more")`)
 }
 
+func TestPageWordsTheOpenEndsOfBins(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.file = must(mesh.Parse(append(node.file.Text(), "\n[fields.tilt]\ntype = 'number'\nhistogram = [2, 7]\npercentiles = [10, 90]\n"...)))
+	var records []mesh.Record
+	for _, tilt := range []float64{1, 5, 9} {
+		records = append(records, mesh.NewRecord(map[string]mesh.Value{"tilt": mesh.Number(tilt)}))
+	}
+	node.serve(node.result(firstEpoch, records, nil))
+	page := node.openPage(t)
+	for _, span := range []string{"2 or less", "7 or more"} {
+		page.Holds(`[...document.querySelectorAll("td")].some(cell => cell.textContent === "` + span + `")`)
+	}
+	page.Holds(`!document.body.textContent.includes("1E100")`)
+}
+
 func TestPageWordsAFallThatCostAnIDAsOne(t *testing.T) {
 	t.Parallel()
 	node := newFakeNode(t)

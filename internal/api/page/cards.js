@@ -13,7 +13,7 @@ const MAX_ROWS = 16;
 const captionOf = (data, name) => (unitOf(data, name) === "%" ? `${name} in %` : unitOf(data, name) ?? name);
 
 export function tiles(data) {
-  const tile = (label, text, unit, detail) => html("div.card.tile.answered", html("h3", label), text.endsWith(" or more") ? big(words.withUnit(text, unit), "") : big(text, unit), note(detail));
+  const tile = (label, text, unit, detail) => html("div.card.tile.answered", html("h3", label), / or (more|less)$/.test(text) ? big(words.withUnit(text, unit), "") : big(text, unit), note(detail));
   const { count, scope } = data.answer;
   const all = [tile(scope.kind === "whole" ? "Routers" : "Routers in reach", words.about(count), "", words.countBound(count))];
   for (const [name, field] of fieldsWith(data, "mean").sort(([, a], [, b]) => !a.median - !b.median)) {

@@ -15,7 +15,7 @@ export function format(x, digits = 4, roundingMode = "halfExpand") {
 
 export const short = (x) => (Math.abs(x) >= 1e4 && Math.abs(x) < 1e12 ? x.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 4 }) : format(x));
 
-export const withUnit = (text, unit) => (unit && text !== REFUSED ? text.replace(/( or more)?$/, (end) => `${unit === "%" ? "" : " "}${unit}${end}`) : text);
+export const withUnit = (text, unit) => (unit && text !== REFUSED ? text.replace(/( or more| or less)?$/, (end) => `${unit === "%" ? "" : " "}${unit}${end}`) : text);
 
 export const value = (n) => (served(n) ? format(n.value) : REFUSED);
 
@@ -26,9 +26,14 @@ export const percent = (n) => (served(n) ? `${n.value >= 0.01 ? (n.value * 100).
 
 export const routers = (n) => `${format(n)} ${n === 1 ? "router" : "routers"}`;
 
+// OPEN is where the API ends a span of bins if its field has no limit there.
+const OPEN = 1e100;
+
 export function range(n, digits = 4) {
   if (!served(n)) return REFUSED;
   const [low, high] = [format(n.low, digits, "floor"), format(n.high, digits, "ceil")];
+  if (n.low <= -OPEN) return n.high >= OPEN ? REFUSED : `${high} or less`;
+  if (n.high >= OPEN) return `${low} or more`;
   return low === high ? low : `${low}${n.low < 0 || low.length + high.length > 18 ? " to " : "–"}${high}`;
 }
 
