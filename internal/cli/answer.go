@@ -3,10 +3,13 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 )
 
 func describeHeading(h tidepool.Heading) string {
@@ -46,11 +49,25 @@ func notesOn(s tidepool.Status) []string {
 	return []string{"this router has no receipt to prove that it is counted"}
 }
 
+// notesOnDate names the refused fields whose values a mesh without the date cannot age.
+func (r report) notesOnDate() []string {
+	var names []string
+	for _, f := range r.questions.Fields {
+		if f.MaxAge > 0 && !r.answer.Fields[f.Name].Count.Served {
+			names = append(names, f.Name)
+		}
+	}
+	if len(names) == 0 || meshtime.Known(r.answer.Epoch.End) {
+		return nil
+	}
+	return []string{"the mesh does not have the date, so values from before a reboot have no known age; these fields can be refused until the clocks are set: " + strings.Join(names, ", ")}
+}
+
 func (r report) print(w io.Writer) error {
 	t := newTable(w)
 	fmt.Fprintf(t, "%sAge\t%.0f s\nRouters\t%s\n", describeHeading(r.answer.Heading), r.answer.Age.Seconds(), formatNumber(r.answer.Count))
 	printMissing(t, r.answer, r.losses)
-	for _, note := range r.notes {
+	for _, note := range slices.Concat(r.notes, r.notesOnDate()) {
 		fmt.Fprintf(t, "Note\t%s\n", note)
 	}
 	for _, name := range sortedKeys(r.answer.Fields) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 // lateNode listens from a moment on, and then refuses to answer.
@@ -36,4 +37,20 @@ func TestWaitingSaysWhenTheNodeHasComeUp(t *testing.T) {
 			t.Errorf("got %v after %q", err, lines)
 		}
 	})
+}
+
+func TestStatsNamesTheFieldsThatAreRefusedForLackOfTheDate(t *testing.T) {
+	questions, err := mesh.ParseQuestions([]byte("fields.loss = {type = 'number', max_age = '72h'}\nfields.ping = {type = 'number', max_age = '72h'}\nfields.tilt = {type = 'number'}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	answer := new(tidepool.Answer)
+	answer.Fields = map[string]tidepool.FieldFigures{"loss": {}, "ping": {Count: tidepool.Number{Served: true}}, "tilt": {}}
+	for year, noted := range map[int]bool{1970: true, 2027: false} {
+		var said strings.Builder
+		answer.Epoch.End = time.Date(year, 1, 2, 0, 0, 0, 0, time.UTC)
+		if err := (report{answer: answer, questions: questions}).print(&said); err != nil || strings.Contains(said.String(), "until the clocks are set: loss\n") != noted {
+			t.Errorf("in %d: %v\n%s", year, err, &said)
+		}
+	}
 }
