@@ -30,6 +30,7 @@ func TestNoRowIsAddedOrDroppedInSilence(t *testing.T) {
 		"uplink,loss\n--,--\n10,0.1\n20,0.2\n":           "line 2: this row of dashes may belong to the header",
 		"uplink,loss\n10,0.1\n---,---\n20,0.2\n":         "line 3: this row may be a line across the table or a router",
 		"region\nnorth\nsouth\n---\n":                    "line 4: this row may be a line across the table or a router",
+		"uplink\n-\n10\n25\n":                            "line 2: this row of dashes may belong to the header",
 	} {
 		if _, _, err := read(text); err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)

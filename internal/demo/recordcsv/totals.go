@@ -43,7 +43,7 @@ func checkAllAreRouters(columns []column) error {
 			return c.errorAt(c.cells[row], advice, c.cells[row].text)
 		}
 	}
-	if at := columns[0].cells[0]; len(columns) > 1 && beginWithDashes(columns) {
+	if at := columns[0].cells[0]; beginWithDashes(columns) {
 		return fmt.Errorf("line %d: this row of dashes may belong to the header"+wayOut, at.line)
 	}
 	foot := b.last // the first of the nameless rows at the bottom
