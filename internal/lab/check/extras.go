@@ -49,6 +49,8 @@ func sampleOf(records []scenario.Record) *sample {
 	return s
 }
 
+var percentiles = []int{scenario.LowPercentile, 50, scenario.HighPercentile}
+
 var extras = slices.Concat(sketchedExtras(0), sketchedExtras(1), fitExtras())
 
 func sketchedExtras(field int) []extra {
@@ -62,7 +64,7 @@ func sketchedExtras(field int) []extra {
 			return about(stat.Mean(values[out:len(values)-out], nil), 0)
 		},
 	}}
-	for _, p := range []int{scenario.LowPercentile, 50, scenario.HighPercentile} {
+	for _, p := range percentiles {
 		key := strconv.Itoa(p)
 		all = append(all, extra{
 			"percentile " + key + " of " + name, true,

@@ -23,3 +23,20 @@ func TestExtrasAreHeldToTheRecords(t *testing.T) {
 		t.Errorf("these are misjudged: %v", right)
 	}
 }
+
+func TestAnAnswerThatRefusesAPercentileIsNotFull(t *testing.T) {
+	for refused, want := range map[string]completeness{"": full, "95": complete} {
+		f := newFixture(20)
+		f.plan.File.Figures = true
+		a := answerOf(3, Whole, f.records)
+		for _, name := range fieldNames {
+			a.changeField(name, func(field *Field) {
+				field.Percentiles = map[string]Number{"10": exact(1), "50": exact(1), "95": exact(1)}
+				delete(field.Percentiles, refused)
+			})
+		}
+		if got := NewGrader(f.History).notesOn(a).completeness; got != want {
+			t.Errorf("without percentile %q: got %v, want %v", refused, got, want)
+		}
+	}
+}

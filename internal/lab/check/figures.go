@@ -3,6 +3,8 @@ package check
 import (
 	"fmt"
 	"math"
+	"slices"
+	"strconv"
 )
 
 // figure is one number of an answer, with what it measures.
@@ -129,8 +131,16 @@ type completeness uint8
 const (
 	incomplete completeness = iota
 	complete                // the count, every mean and every fraction
-	full                    // variances and model counts too
+	full                    // variances, model counts and any percentiles too
 )
+
+// lacksPercentile reports whether a field that some node has is without one of those that "figures" adds.
+func (a *Answer) lacksPercentile() bool {
+	return slices.ContainsFunc(fieldNames[:], func(name string) bool {
+		f := a.Fields[name]
+		return f.Count.High > 0 && slices.ContainsFunc(percentiles, func(p int) bool { return !f.Percentiles[strconv.Itoa(p)].Served })
+	})
+}
 
 func completenessOf(figures []figure) completeness {
 	result := full

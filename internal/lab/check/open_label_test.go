@@ -26,3 +26,22 @@ func TestAMergedSideMayGoByTheSizeOfOneThatWasWhole(t *testing.T) {
 	}
 	testenv.KnownBug(t, 2343, failure)
 }
+
+// Nothing befalls eight routers whose clocks are an hour ahead.
+func TestUnderWrongClocksANeedlessPartitionIsConvicted(t *testing.T) {
+	convicted := func(usual float64) bool {
+		g := NewGrader(historyOf(cases.Case{Nodes: 8, Faults: []cases.Fault{{Do: cases.WrongClock, Nodes: sequence(0, 8)}}}))
+		before, needless := saidBy(sequence(0, 8), 62.5, wholeWith(0)), saidBy(sequence(0, 8), 63, shortOf(usual, 63))
+		before.Served, needless.Served = 2.6, 3.1
+		observe(t, g, before, needless)
+		return g.Report().Wrong > 0
+	}
+	if !convicted(12) {
+		t.Error("a usual count of more routers than there ever were passes")
+	}
+	var failure error
+	if !convicted(8) {
+		failure = errors.New("a complete mesh may say partition")
+	}
+	testenv.KnownBug(t, 2329, failure)
+}

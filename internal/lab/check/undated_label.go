@@ -14,7 +14,11 @@ func (h *History) follows(node int) bool {
 
 // undatedLabel holds an answer whose id dates nothing to the one that each of its routers served before, by the true time between them.
 func (j *judge) undatedLabel(grp *group, v *view) verdict {
-	if grp.answer.Scope.Kind != Whole || slices.ContainsFunc(j.words, func(word deed) bool { return word.at <= grp.got }) {
+	scope := grp.answer.Scope
+	if most := max(float64(len(j.nodes)), j.peakSince(always.From)); scope.UsualCount > (1+usualTolerance)*math.Ceil(most) {
+		return verdict{kind: KindScope, detail: fmt.Sprintf("its usual count is %v, but no side has ever had over %v routers", scope.UsualCount, most), view: v}
+	}
+	if scope.Kind != Whole || slices.ContainsFunc(j.words, func(word deed) bool { return word.at <= grp.got }) {
 		return verdict{}
 	}
 	least, count := math.Inf(1), math.Floor(grp.answer.Count.High+1e-6)
