@@ -23,5 +23,7 @@ All were on earlier protocols. Played again on 200 seeds from 5500000 each, the 
 
 **Tests.** `TestAJudgeWithOpenLinksKnowsThatFewCanBeDialed` in `mixing`. Any run that overlooks a router [now fails](2325-overlooked-routers-fail-no-run.md).
 
+What is open has no expected failure: no smaller history is known to show it, and a day of 100,000 is too large for a test.
+
 **Played again** with no overlooked router: 20 seeds of `full-machines`, 188 scenarios of homes from 8000000500000, 200 seeds of the real day at 100 routers, and 150 of `swarm:8000000022143`.
 One of 100 seeds of `swarm:3401794` overlooked a joiner, which is [2721](2721-a-joiner-drops-the-mixers-it-met.md).

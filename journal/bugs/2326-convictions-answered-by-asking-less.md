@@ -9,4 +9,4 @@ Status: open, not tried.
 
 Independent readings accepted most of these. But the change for 1380 [would also excuse](../fourth-reading.md#tests-and-the-checker) a protocol that told routers behind NAT too few addresses.
 
-**Test.** None.
+**Test.** None. This is a doubt about rulings, and no run breaks the promises as they now stand. The limits among them have expected failures of their own.

@@ -6,4 +6,4 @@ Status: open, not tried.
 
 The simulator runs the shipped protocol, but only a model of the packet envelope, so it could not show [366](366-clock-a-minute-slow-never-joins.md) or [65](065-recordings-at-a-stale-boot.md). Its model of busy machines [has mispredicted each run on real ones](../rig.md).
 
-**Test.** None.
+**Test.** None. The gap is code that the simulator does not run, so no run of it can fail. The real envelope has its own tests, with the expected failure of 65.

@@ -7,4 +7,4 @@ Status: open, not tried.
 - [The full audit](../../docs/audit.md#the-latest-run) last ran at `c53ead6`, and failed two scenarios by missing answers.
 - The swarm's target of 300,000 epochs without a wrong answer has never been met by this engine.
 
-**Test.** None.
+**Test.** None. It is the lack of two long runs, which only those runs can end.

@@ -1,6 +1,6 @@
 # 2333: what the faulty disk cannot play
 
-Status: fixed for the disk. The audit's limit on flash writes still cannot be reached in its short runs.
+Status: fixed for the disk. The audit's limit on flash writes still cannot be reached in its short runs, so no test there can show that; the tests below reach it instead.
 
 **Found by** a model that listed what the project's own records admit.
 
