@@ -36,8 +36,17 @@ Real meshes of eight routers, three of them three epochs old, had their clocks s
 Two meshes in each row but the second had two such routers. At the leap, a heal, a standing partition and 24 clocks that were set one by one were each right once.
 So an ordinary correction of the clocks would risk a wrong answer, to stop someone who has recorded the line. The patch also restarts the uptime by which values age, which it would have to hand over.
 
+**Tried and left out: each sender's highest counter** ([patch](../patches/highest-counters.patch)). In a period whose marks are forgotten, a datagram must be past that counter. The table holds 1,024 senders. It was played in the envelope's tests, and not on real processes.
+
+| | Without | With |
+| --- | --- | --- |
+| Recordings of 1,000 senders that are delivered again | 1,000 | 0 |
+| Of 4,000 senders | 4,000 | 3,848 |
+| Of two new datagrams that overtake each other | 2 | 1 |
+
+A router of a large mesh meets new senders without end, so the bug stays there. Every mesh would lose each overtaken datagram for as long as the leap. By the code, a sender that was last heard half a circle of its counter ago, a day and a half, would be cut off one way. That risks answers after an ordinary correction of the clocks. Nothing else is left to try beside `b1624841`.
+
 | Also worked through | Why not |
 | --- | --- |
-| Remember each sender's highest counter | A router of a large mesh meets new senders without end, and the short counter comes round in three days. A forgotten sender must be believed or cut off |
 | Ask a sender for its present counter | The reply of `b1624841` echoes nothing, so it can be a recording too |
 | Seal for the run of mesh time | `b1624841` could not read it, and a router that took both forms would take recordings in the older |
