@@ -1,6 +1,6 @@
 # 2324: red tests that turned green by a redraw
 
-Status: open, not tried.
+Status: open for the wrong count in homes, and for any that are not named here.
 
 **Found by** a model that listed what the project's own records admit.
 
@@ -8,4 +8,12 @@ Some failures ended when another change redrew their seeds, with no mend. Among 
 
 A lead should be closed by a trace, or by a rate over new seeds of its scenario.
 
-**Test.** None.
+Played with `tidepool-lab sim --seed 31200000`:
+
+| Lead | Before | Now |
+| --- | --- | --- |
+| 1300 | 12 of 300 other seeds wrong | None of 300 |
+| 74 | Answered 0.777 at worst | 0.821 in each of 32 seeds |
+| `swarm:8000000000019` | None of these 200 seeds wrong at `e1884a2` | None of 200, which therefore shows nothing |
+
+**Test.** None. No history is known that still shows one.
