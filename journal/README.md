@@ -80,6 +80,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [sick-machines](sick-machines.md) | Why did a few full or stalling machines withhold the answer of all? |
 | [stalled-strays](stalled-strays.md) | When does a router that slept through its search for a mixer owe a doubt? |
 | [collapse](collapse.md) | Why did a swamped mesh stay swamped, and serve counts of one? |
+| [where-the-time-goes](where-the-time-goes.md) | How far is a pass from its limit, and what do routers wait for? |
 | [age-and-traffic](age-and-traffic.md) | Where do the seconds and the bytes go? |
 | [ask-one-mixer](ask-one-mixer.md), [flows-and-accounts-search](flows-and-accounts-search.md) | Why did the cheaper engine, whose code is lost, lose to the flood? |
 | [bounds](bounds.md) | How does one residual become an interval for each figure? |
