@@ -35,7 +35,7 @@ func (n *Node) noteCopy(tag uint32) {
 
 // reviewCopy makes a new router of a copy, unless the mesh may have counted it already.
 func (n *Node) reviewCopy() {
-	if l := &n.label; l.copied && !l.member && (l.origin.Checked || n.memory.FellWithout(l.booted)) {
+	if l := &n.label; l.copied && !l.member && (l.origin.Checked || n.memory.RanWithout(l.booted)) {
 		l.origin, l.copied = scope.Origin{Tag: l.origin.Tag, Born: n.dateOf(n.coming().epoch), Checked: true}, false
 	}
 }

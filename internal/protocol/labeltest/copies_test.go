@@ -224,6 +224,41 @@ func TestCopiesOfAnEarlierReleasesDiskMakeUpNoHalfOnceTheMeshHasChangedItsSize(t
 	}
 }
 
+// growPastImage takes an earlier release's image of router 1 among nine, and readies seven copies of it once the mesh has grown to ten.
+func (w *world) growPastImage() {
+	w.launch(9)
+	image := ofEarlierRelease(w.routers[1].disk)
+	w.start(9)
+	w.await(0, whole(10))
+	for _, i := range span(10, 16) {
+		w.routers[i].disk = image
+	}
+}
+
+func TestCopiesOfAnEarlierReleasesDiskThatComeBeforeTheLabelMakeUpNoHalf(t *testing.T) {
+	t.Parallel()
+	playAtPhases(t, "at the cut", func(w *world, phase float64) {
+		w.growPastImage()
+		w.phase(phase)
+		w.move(1, span(3, 9)...)
+		w.start(span(10, 16)...)
+		w.await(0, shortOf(10))
+		w.move(0, span(3, 9)...)
+		w.await(0, whole(17))
+	})
+}
+
+// No disk is written after the growth. So seven with router 1's tag, whose power failed before they could write that, have these very disks.
+func TestCopiesOfAnEarlierReleasesDiskThatComeWithAPowerCutMakeUpNoHalf(t *testing.T) {
+	play(t, func(w *world) {
+		w.growPastImage()
+		w.crash(span(0, 9)...)
+		w.run(3)
+		w.start(append(span(10, 16), 0, 1, 2)...)
+		w.knownBug(135, 0, shortOf(10))
+	})
+}
+
 // Seven that the earlier release had counted with router 1's tag, and that come back upgraded, have these very disks.
 func TestCopiesOfAnEarlierReleasesNewestDiskMakeUpNoHalf(t *testing.T) {
 	play(t, func(w *world) {
