@@ -232,7 +232,7 @@ func TestRetriedPassesBesideTheFormerReleaseCountNoNewRouterAsOld(t *testing.T) 
 			w.routers[i].former = true
 		}
 		w.wipeSeven()
-		for trial := range 20 { // about one in three showed it
+		for trial := range 40 { // about one in three showed it
 			w.crashInMidPass(trial%4, 4, 3)
 			w.run(0.45)
 			if m := w.routers[0].node.Saved().Memory; m.Count-m.Newcomers > 5 {
