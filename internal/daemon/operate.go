@@ -77,13 +77,12 @@ func (d *Daemon) AcceptLosses() error {
 	defer d.changing.Unlock()
 	d.callRoll()
 	now := d.enter()
-	word := d.node.WordFor(now)
-	unanswered := d.node.MustWait(now, word)
-	if d.exit(now); word.Count == 0 {
-		return api.ErrInNoMesh
-	}
-	if unanswered {
+	word, answered := d.node.WordAfterRoll(now)
+	if d.exit(now); !answered {
 		return api.ErrRollUnanswered
+	}
+	if word.Count == 0 {
+		return api.ErrInNoMesh
 	}
 	stored := storedWord{ofMesh[protocol.Word]{d.cfg.Mesh.Identity(), word}, bootID(), sinceBoot(), d.keptWord.Stops}
 	if err := d.confirmWord(stored); err != nil {

@@ -57,7 +57,7 @@ func (n *Node) silentToAll(called scope.Roll) int {
 	return silent.Count() - silent.Without(called.Sought).Count()
 }
 
-// CallRoll begins a call, if a word would need one. WordFor is due once CallingRoll has ended.
+// CallRoll begins a call, if a word would need one. WordAfterRoll is due once CallingRoll has ended.
 func (n *Node) CallRoll(now Instant) {
 	n.advance(now)
 	if n.memory.Epoch != 0 && n.newest(now) == nil && n.presence.Count() > 0 {
@@ -77,9 +77,17 @@ func (n *Node) foundAll(called scope.Roll) bool {
 	return called.Complete() && int(called.Present()) > max(n.sampler.MayAnswer(), 1)
 }
 
-// MustWait reports whether a word covers silent contacts, though some routers that seem to be there have not taken part in the call.
+// WordAfterRoll is WordFor once a call has ended. It gives none, and false, if the operator must wait for an answer.
+func (n *Node) WordAfterRoll(now Instant) (Word, bool) {
+	if word := n.WordFor(now); !n.mustWait(now, word) {
+		return word, true
+	}
+	return Word{}, false
+}
+
+// mustWait reports whether a word covers silent contacts, though some routers that seem to be there have not taken part in the call.
 // Those of release b1624841 never do, and any such contact may be running behind them.
-func (n *Node) MustWait(now Instant, word Word) bool {
+func (n *Node) mustWait(now Instant, word Word) bool {
 	called := n.calledRoll(now)
 	if called.Began == 0 || word.Count >= word.Knew {
 		return false

@@ -15,10 +15,11 @@ func (w *world) acceptAfterRoll(i int) protocol.Word {
 	for node.CallRoll(w.now); node.CallingRoll(w.now); {
 		w.run(0.001)
 	}
-	if node.MustWait(w.now, node.WordFor(w.now)) {
-		return protocol.Word{}
+	word, answered := node.WordAfterRoll(w.now)
+	if answered {
+		node.AcceptLosses(w.now, word)
 	}
-	return w.acceptLosses(i)
+	return word
 }
 
 func (w *world) mustAccept(i int) protocol.Word {
