@@ -12,7 +12,6 @@ import (
 	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/store"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // rebooted makes a stopped router's record that of an earlier boot of the system.
@@ -62,7 +61,7 @@ func (m *testMesh) withMaxAge(age time.Duration) *testMesh {
 	return m
 }
 
-// The joiner has no value, and goes by its side's memory alone.
+// The joiner has no value, and goes by the others' news alone.
 func TestAFieldIsRefusedUnderUnsetOrStaleClocksForItsMaxAgeAndNoLonger(t *testing.T) {
 	t.Parallel()
 	for name, clocks := range map[string]time.Time{"unset": time.Unix(60, 0), "stale": time.Now().Add(-24 * time.Hour)} {
@@ -94,8 +93,7 @@ func TestAFieldIsRefusedUnderClocksThatAreOnlyBehindItsValues(t *testing.T) {
 	must(t, uplinksCounted(r, 1))
 	joiner := m.plan(0, r)
 	joiner.Record = ""
-	failure := uplinksCounted(m.start(joiner), 2)
-	t.Run("at a router without a value", func(t *testing.T) { testenv.KnownBug(t, 210, failure) })
+	must(t, uplinksCounted(m.start(joiner), 2))
 }
 
 // uplinksCounted is an error if a router's first answer of so many routers gives a count of uplinks.

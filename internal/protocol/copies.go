@@ -33,9 +33,17 @@ func (n *Node) noteCopy(tag uint32) {
 	}
 }
 
+// noteOutrun goes by any result that comes, since one from before a cut is not served, and may be the last before the copy is counted.
+func (n *Node) noteOutrun(side Memory) {
+	if l := &n.label; side.RanWithout(l.booted) {
+		l.outrun = side.Date()
+		n.reviewCopy()
+	}
+}
+
 // reviewCopy makes a new router of a copy, unless the mesh may have counted it already.
 func (n *Node) reviewCopy() {
-	if l := &n.label; l.copied && !l.member && (l.origin.Checked || n.memory.RanWithout(l.booted)) {
-		l.origin, l.copied = scope.Origin{Tag: l.origin.Tag, Born: n.dateOf(n.coming().epoch), Checked: true}, false
+	if l := &n.label; l.copied && !l.member && (l.origin.Checked || l.outrun != 0) {
+		l.origin, l.copied = scope.Origin{Tag: l.origin.Tag, Born: max(n.dateOf(n.coming().epoch), l.outrun+1), Checked: true}, false
 	}
 }

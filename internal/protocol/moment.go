@@ -15,11 +15,16 @@ func (n *Node) Moment(now Instant) mesh.Moment {
 	return m
 }
 
-// undated is that of tally.Totals. The side's memory shows that its time is unset or stale, unless it was saved too long ago; then the router's own values may.
+// awaitsDate reports whether an epoch's answer lacks a value of the router's that may be fresh, because mesh time is behind its date.
+func (n *Node) awaitsDate(e EpochID) bool {
+	return n.revisions.For(e).Questions.AwaitDate(n.record, n.Moment(n.env.Now))
+}
+
+// undated is that of tally.Totals. The pass may have lost the router's own news, as mixers of release b1624841 do.
 func (n *Node) undated(r *Result, side Memory) time.Duration {
 	length, now := time.Duration(n.env.Schedule), n.Moment(n.env.Now)
 	unset := !r.Epoch.Known(length) && EpochID(side.Date()).Known(length)
-	if !unset && !side.BehindTheDisks() && !r.Revision.Questions.AwaitDate(n.record, now) {
+	if !unset && !side.Undated && !n.awaitsDate(r.Epoch) {
 		return 0
 	}
 	return max(r.Epoch.End(length).Sub(now.Run.Began()), 1)

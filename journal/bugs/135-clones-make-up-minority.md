@@ -38,7 +38,7 @@ A copy became new only if an answer with several routers had counted its disk un
 | Image | Fix |
 | --- | --- |
 | Of a lone founder | A tag that this program has drawn is `Checked` at once, since no earlier release can have counted copies of it. Copies whose lines come up late also needed [3040](3040-copies-of-a-lone-founder-stop-greeting.md) |
-| Made under `b1624841` | That release wrote each change of a count of up to 100. So a copy is new to a fall if its disk has missed a change of size from an epoch or more before |
+| Made under `b1624841` | That release wrote each change of a count of up to 100. So a copy is new if its disk has missed a change of size from an epoch or more before the side's fall, or before a result |
 
 **What failed.**
 
@@ -54,3 +54,23 @@ On real processes three images gave `whole` before and `partition` after, in one
 A side keeps only its last change and its last shrinking, and both may be too late to count.
 No rule over disks and answers can mend that. Let `b1624841` have counted seven routers with an eighth's tag, and let the seven fail and come back upgraded. The disks and the answers are the same, and the label must end.
 `TestCopiesOfAnEarlierReleasesNewestDiskMakeUpNoHalf` is expected to fail.
+
+## Copies that come before the label
+
+A model testing the label's changes got `whole` from such an image although the mesh had grown since: the copies came just after the cut, or with a power cut of all.
+The rule waited for a fall, and the first answer after the refusals already counted the copies.
+
+**Fix.** The rule needs no fall, and a copy goes by any result that reaches it. Going only by those that it serves or remembers was not enough, since it does neither with one from before the cut.
+
+**Test.** `TestCopiesOfAnEarlierReleasesDiskThatComeBeforeTheLabelMakeUpNoHalf` failed before. On real processes two runs of two said `whole` before, and four of four say `partition`.
+
+**Cost.** No bytes.
+
+**Left.** A copy passes if no result reaches it before one has counted it. In simulation that was so in 2 of 48 runs with copies that came up to 0.7 epochs after a cut.
+
+| Case | Why it stays |
+| --- | --- |
+| The last result has expired, amid refusals | Links could tell the date of the last change with the copy's tag. That was not built: another copy may tell first, and the new tag then ends the telling |
+| A power cut of all | No disk is written after the change of size. So seven that `b1624841` had counted, and whose power failed before they could write it, have the same disks and must be `whole` |
+
+`TestCopiesOfAnEarlierReleasesDiskThatComeAmidLongRefusalsMakeUpNoHalf` and `TestCopiesOfAnEarlierReleasesDiskThatComeWithAPowerCutMakeUpNoHalf` are expected to fail.

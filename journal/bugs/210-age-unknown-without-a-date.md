@@ -1,5 +1,5 @@
 # 210: after a reboot, a value counted past its `max_age` until the mesh had the date
-Status: fixed, and so is the count of 0 under unset or stale clocks, but for the form under *Left*. No mean can be served until the clocks are set.
+Status: fixed, and so is the count of 0 under unset or stale clocks, unless a mixer is of `b1624841`. No mean can be served until the clocks are set.
 
 **Found by** the model that fixed [114](114-values-dated-1970.md), by reasoning. It needs a side on which no two routers have the time, as after a power cut of all and before NTP answers.
 
@@ -21,24 +21,39 @@ A second reader pointed out that an exact count of 0 is right in only one of tho
 
 | Condition | Why |
 | --- | --- |
-| The answer's epoch is no date, but that of the side's memory is; or the clocks came back before that memory's date; or the router's own value waits for the time | A mesh that never had the time has no values that await it, and serves as before |
-| Under half of the routers have a value | One router cannot force the refusal, so 324 does not return. The field comes back once most have measured again |
+| The answer's epoch is no date, but that of the side's memory is; or some router's value waits for the time | A mesh that never had the time has no values that await it, and serves as before |
+| Under half of the routers have a value | One router cannot withhold a field that most have, as in 324. The field comes back once most have measured again |
 | That time has run for less than `max_age` | By then every earlier value has expired, and the count is true |
 
-It is judged from the result and the [run of mesh time](../ages-of-values.md#runs-of-mesh-time), so no packet changes. Counting the values of unknown age in the pass was not built: it needs another layout, which `b1624841` could not mix with.
+It is judged from the result and the [run of mesh time](../ages-of-values.md#runs-of-mesh-time). Counting the values of unknown age in the pass was not built: it needs another layout, which `b1624841` could not mix with.
 
 **Cost.** In a mesh that has lost the date for good, a field that under half of the routers hold is refused for `max_age` after each power cut of all. The swarm with dates is unchanged: 176 scenarios from seed 1500008200000, none wrong and 82.2% answered, before and after.
 
-**Left.** If the clocks come back behind the values but not behind the side's last saved answer, only the routers that hold such a value refuse, and the others count 0. They get the same packets as where nobody has a value, and telling them needs that other layout. From half of the routers on, the figures are those of the values that are in.
+**Left.** From half of the routers on, the figures are those of the values that are in.
 
 **Tests.** `TestAFieldWithAMaxAgeIsRefusedUntilTheClocksAreSet` on real processes, where it counted 0 before, and `TestAFieldThatMostLackIsRefusedWhileOlderValuesMayBeFresh` in `tally`.
-`TestOpenAFreshValueCountsBeforeTheClocksAreSet` and the last part of `TestAFieldIsRefusedUnderClocksThatAreOnlyBehindItsValues` are expected to fail.
+`TestOpenAFreshValueCountsBeforeTheClocksAreSet` is expected to fail.
 
 ## Stale clocks, and a `max_age` of a day or less
 
 A model testing the refusal found on real processes that such a field still had an exact count of 0 under unset clocks. The epoch's end was taken for the time that had run, but unset mesh time starts at 24 hours.
 Stale clocks had been left out because a result does not tell how long they have run. The run of mesh time tells that for both.
 
-A date that is ahead of its epoch is not enough of a sign: it stays so after a leap back under running routers, whose values all count. So the side must also have booted behind its disks, which the label already notes.
+`TestAFieldIsRefusedUnderUnsetOrStaleClocksForItsMaxAgeAndNoLonger` counts 0 on real processes without that.
 
-`TestAFieldIsRefusedUnderUnsetOrStaleClocksForItsMaxAgeAndNoLonger` and the test above count 0 on real processes without the fix.
+## The routers say that a value waits
+
+Stale clocks were first told from the side's memory: it had booted behind its disks, and its date was ahead of its epoch. A model testing the label's changes broke that twice on real processes.
+
+| History | Outcome | Cause |
+| --- | --- | --- |
+| The clocks were once fast. Later they came back stale, and were set | The field stayed refused | The date stays ahead for good after a leap back |
+| Six of seven came back stale, and one ran on | That one served a count of 1 | Its memory prevailed, and was from no disk |
+
+**Fix.** That rule is gone. A router whose value waits for the time says so in the pass, and the result tells all. So the refusal also reaches routers without a value when the clocks are only a little stale.
+
+**Tests.** `TestAFieldThatMostLackIsBackOnceTheClocksAreSetThoughTheyWereOnceFast`, `TestARouterThatRanOnRefusesAFieldWhoseValuesWaitAtTheOthers` and `TestAFieldIsRefusedUnderClocksThatAreOnlyBehindItsValues` failed before, on real processes.
+
+**Cost.** Some bytes in hand-ins and exchanges while a value waits, and none otherwise. One value that a fast clock has dated now has all routers refuse a field that under half have, where only its own did. That ends when it is set again, or the run of mesh time is `max_age` old.
+
+**Left.** Routers of `b1624841` neither give the news nor pass it on. Then a router without such a value can count 0 under stale clocks, as that release does.

@@ -237,14 +237,33 @@ func (w *world) growPastImage() {
 
 func TestCopiesOfAnEarlierReleasesDiskThatComeBeforeTheLabelMakeUpNoHalf(t *testing.T) {
 	t.Parallel()
-	playAtPhases(t, "at the cut", func(w *world, phase float64) {
+	for _, after := range []float64{0, 0.4} {
+		playAtPhases(t, fmt.Sprint(after, " after a cut"), func(w *world, phase float64) {
+			w.growPastImage()
+			w.phase(phase)
+			w.move(1, span(3, 9)...)
+			w.run(after)
+			w.start(span(10, 16)...)
+			w.await(0, shortOf(10))
+		})
+	}
+}
+
+// No record gets through, so the first result that a copy sees has counted it.
+func TestCopiesOfAnEarlierReleasesDiskThatComeAmidLongRefusalsMakeUpNoHalf(t *testing.T) {
+	play(t, func(w *world) {
 		w.growPastImage()
-		w.phase(phase)
-		w.move(1, span(3, 9)...)
+		w.crash(span(3, 9)...)
+		for i := range 17 {
+			w.routers[i].loses = allButPresence
+		}
+		w.run(3)
 		w.start(span(10, 16)...)
-		w.await(0, shortOf(10))
-		w.move(0, span(3, 9)...)
-		w.await(0, whole(17))
+		w.run(3)
+		for i := range 17 {
+			w.routers[i].loses = nil
+		}
+		w.knownBug(135, 0, shortOf(10))
 	})
 }
 
