@@ -62,7 +62,7 @@ The rule waited for a fall, and the first answer after the refusals already coun
 
 **Fix.** The rule needs no fall, and a copy goes by any result that reaches it. Going only by those that it serves or remembers was not enough, since it does neither with one from before the cut.
 
-**Test.** `TestCopiesOfAnEarlierReleasesDiskThatComeBeforeTheLabelMakeUpNoHalf` failed before. On real processes two runs of two said `whole` before, and four of four say `partition`.
+**Test.** `TestCopiesOfAnEarlierReleasesDiskThatComeBeforeTheLabelMakeUpNoHalf` failed before. On real processes two runs of two said `whole` before, and two of eight still do.
 
 **Cost.** No bytes.
 
