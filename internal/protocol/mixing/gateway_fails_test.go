@@ -45,6 +45,11 @@ func (g wideGateway) crashesAfter(seed uint64, ids meshtime.EpochID) error {
 func (g wideGateway) crash(w *world, ids meshtime.EpochID) error {
 	w.runUntil(end + time.Duration(ids)*epoch/2 + epoch/28)
 	w.routers[g.rest].kill()
+	return w.omits(ids)
+}
+
+// omits runs until an id has had its time, and looks for too low a count.
+func (w *world) omits(ids meshtime.EpochID) error {
 	w.runUntil(end + time.Duration(ids+1)*epoch/2)
 	if r, _, _ := w.routers[0].node.ResultFor(w.now, trialEpoch+ids); r != nil {
 		if count := tally.LayoutOf(r.Revision.Questions).Count(r.Totals); count.High < float64(w.Routers) {
