@@ -31,8 +31,6 @@ type folder struct {
 	revisions   shelved
 	join        keptJoin
 	word        storedWord
-	// revised is when the revisions were last written, by the router's clock.
-	revised time.Time
 }
 
 // ofMesh is the content of a file that means nothing once the router has been moved to another mesh.
@@ -49,7 +47,6 @@ func (d *Daemon) readFolder() (f folder, complete bool) {
 	f.record, f.recordFound = store.Load[mesh.StoredRecord](d.store, store.Record)
 	f.privacy, privacy = readPrivacy(d.store)
 	f.revisions, revisions = store.Load[shelved](d.store, store.Revisions)
-	f.revised = d.store.Written(store.Revisions)
 	f.join, join = store.Load[keptJoin](d.store, store.Join)
 	f.word, word = store.Load[storedWord](d.store, store.Word)
 	if f.join.Mesh == d.cfg.Mesh.Identity() && d.store.Troubled(store.State) {
@@ -88,7 +85,7 @@ func (d *Daemon) begin(f folder) error {
 	for i, contact := range join {
 		contacts[len(file.Contacts)+i].private = !slices.Contains(file.Contacts, contact)
 	}
-	revisions := d.verified(slices.Concat(state.Revisions, f.revisions.Documents), f.revisions.Late)
+	revisions := d.verified(slices.Concat(state.Revisions, f.revisions.Documents), f.revisions.Submitted)
 	state.Begun = slices.Concat(state.Begun, f.revisions.Begun)
 	lost := d.verified(f.revisions.Conflicts, nil)[1:]
 	state.Answered = f.revisions.Answered
@@ -137,7 +134,7 @@ func (d *Daemon) begin(f folder) error {
 		d.resumeWord(now, f.word)
 	}
 	if state.Memory.Count > 0 {
-		d.resumeUnits(now, f.revised)
+		d.resumeUnits(now)
 	}
 	d.life = life{state.Lived, state.Lived, d.historySaver.OnDisk.At}
 	d.noteLife(now)

@@ -13,8 +13,10 @@ import (
 // units is what a process has seen of the revisions that give its numbers their units.
 type units struct {
 	// member is set if the router had been in its mesh before this process.
-	member  bool
-	unsaved bool
+	member bool
+	// fromDisk are the revisions with which such a process began.
+	fromDisk []*mesh.Revision
+	unsaved  bool
 	// fetching is what the node last said. It alone is guarded by mu.
 	fetching bool
 	// Most of the mesh was under abreastOf in the router's newest answer of such a side. That speaks for the present until the uptime abreastUntil.
@@ -37,18 +39,22 @@ type sight struct {
 
 func (s sight) newest() *mesh.Revision { return s.held[len(s.held)-1] }
 
-// course is for some revisions that the router had by a given time.
-func (s sight) course(revisions []*mesh.Revision, held time.Time) mesh.Course {
+func (s sight) course(revisions []*mesh.Revision) mesh.Course {
 	due := func(r *mesh.Revision) time.Time { return protocol.EpochID(r.FromEpoch).End(s.epoch) }
-	return mesh.Course{Revisions: revisions, Due: due, Held: held}
+	return mesh.Course{Revisions: revisions, Due: due}
 }
 
 // settle returns r with all that is now known of its numbers' units.
 func (u *units) settle(r mesh.Record, s sight) mesh.Record {
 	inForce := slices.DeleteFunc(slices.Clone(s.answered), func(r *mesh.Revision) bool { return r.Supersedes(s.active) })
-	r = r.Joining(s.course(inForce, time.Time{}), s.newest(), s.now, s.ofMost != nil)
-	r = r.PlacedBy(s.course(s.held, s.now.Time)).Under(inForce[len(inForce)-1]) // a spare can bring numbers of an earlier release
-	if s.ofMost != nil {                                                        // the keeper may look a period after the answer has expired
+	for i, revision := range inForce {
+		if slices.ContainsFunc(u.fromDisk, func(r *mesh.Revision) bool { return r.Number > 0 && r.Digest == revision.Digest }) {
+			inForce[i] = revision.SubmittedBy(s.now.Time.Add(-s.now.Uptime).UnixMilli())
+		}
+	}
+	r = r.Joining(s.course(inForce), s.newest(), s.now, s.ofMost != nil)
+	r = r.PlacedBy(s.course(s.held)).Under(inForce[len(inForce)-1]) // a spare can bring numbers of an earlier release
+	if s.ofMost != nil {                                            // the keeper may look a period after the answer has expired
 		u.abreastOf, u.abreastUntil = s.ofMost, s.now.Uptime+s.ofMostIn.End(s.epoch).Sub(s.now.Time)+s.epoch+saving.Period(s.epoch)
 	}
 	// Peers keep the revision that was last answered under until the next has begun, so a router in step with them has missed none.
@@ -78,14 +84,15 @@ func ofMost(answer *protocol.Result) bool {
 func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
 	now := d.enter()
 	defer d.exit(now)
+	d.node.DateRevisions()
 	return d.units.settle(r, d.sight(now))
 }
 
 // resumeUnits holds a member's record to the questions that it stopped under, before a peer can bring others. The caller holds mu.
-func (d *Daemon) resumeUnits(now protocol.Instant, revised time.Time) {
+func (d *Daemon) resumeUnits(now protocol.Instant) {
 	s := d.sight(now)
-	d.units.member = true
-	course := s.course(s.held, revised)
+	d.units.member, d.units.fromDisk = true, s.held
+	course := s.course(s.held)
 	course.Shown = func(field string, in mesh.Unit, by time.Time) bool {
 		return d.history.HadMean(field, in, by.Add(-2*s.epoch)) // an answer can come until it expires
 	}

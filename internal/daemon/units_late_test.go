@@ -75,7 +75,6 @@ func countsUnder(r *mesh.Revision, record mesh.Record) bool {
 	return r.Questions.Current(record, time.Time{}).Has("x")
 }
 
-// The write may have been for the waiting revision or the joining, and may have been for a late revision 1.
 func TestAnUpgradeWithholdsANumberThatMayBeFromBeforeALateRevisionUntilItsSignerVouches(t *testing.T) {
 	m := newLateMesh(t, "Mbit/s")
 	plain := m.sign(2, m.first.Lineage(nil), m.first.Questions)
@@ -116,26 +115,35 @@ func TestAnUpgradeGoesByAnAnswerThatTheRouterHadInTheNewUnit(t *testing.T) {
 	}
 }
 
-// In each form the number was set in Mbit/s.
-func TestOpenANumberTakesNoUnitOfWhoseComingNothingTells(t *testing.T) {
+// b1624841 has passed the revision on, and tells nothing of when it came.
+func TestAFirstRecordTakesAUnitOnlyIfThatIsKnownToHaveComeBeforeIt(t *testing.T) {
 	m := newLateMesh(t, "Mbit/s")
-	twenty, held := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}), []*mesh.Revision{m.file.Revision, m.first}
-	joining := sight{now: mesh.Moment{Time: m.written, Uptime: time.Second}, epoch: m.file.Epoch, held: held, answered: held, active: m.first, ofMost: m.first}
-
-	// One side of a cut answers under a first unit of Mbit/s. The router is off, and comes back to the other side's revision.
-	cut := newLateMesh(t, "")
-	bare := twenty.SetIn(time.UnixMilli(0), cut.file.Revision, cut.file.Revision)
-	rival := cut.sign(1, "", m.file.Revision.Questions)
-
-	for form, counted := range map[string]bool{
-		"b1624841 has passed a late revision on to a new router": countsUnder(m.first, new(units).settle(twenty.Early(m.file.Revision), joining)),
-		"a release before 612102d got a late revision":           countsAfterAnEarlyRelease(t, m.file, m.first, m.written)[m.first],
-		"its side of a cut had another first unit":               countsUnder(rival, bare) && countsUnder(cut.first, bare.Under(cut.first)),
-	} {
-		var failure error
-		if counted {
-			failure = errors.New("20 Mbit/s counts as 20 kbit/s, where " + form)
-		}
-		t.Run(form, func(t *testing.T) { testenv.KnownBug(t, 2780, failure) })
+	passedOn, err := m.file.Verify(m.first.Document)
+	if err != nil {
+		t.Fatal(err)
 	}
+	joined := func(r *mesh.Revision) mesh.Record {
+		held := []*mesh.Revision{m.file.Revision, r}
+		s := sight{now: mesh.Moment{Time: m.written, Uptime: time.Second}, epoch: m.file.Epoch, held: held, answered: held, active: r, ofMost: r}
+		return new(units).settle(mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(m.file.Revision), s)
+	}
+	answeredBefore, answeredAfter := passedOn.SubmittedBy(m.written.Add(-2*time.Second).UnixMilli()), passedOn.SubmittedBy(m.written.UnixMilli())
+	if countsUnder(m.first, joined(passedOn)) || countsUnder(m.first, joined(answeredAfter)) || !countsUnder(m.first, joined(answeredBefore)) {
+		t.Errorf("the records are %+v, %+v and %+v", joined(passedOn), joined(answeredAfter), joined(answeredBefore))
+	}
+	vouching := m.sign(2, mesh.WithOnTime(m.first.Lineage(nil), 2), m.first.Questions)
+	if record := joined(passedOn).Under(vouching); !countsUnder(vouching, record) {
+		t.Errorf("once vouched for, the record is %+v", record)
+	}
+}
+
+// One side of a cut answers under a first unit of Mbit/s. The router never hears of that, and gets the other side's revision.
+func TestOpenANumberTakesNoFirstUnitThatHadARival(t *testing.T) {
+	m, cut := newLateMesh(t, "Mbit/s"), newLateMesh(t, "")
+	bare := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).SetIn(time.UnixMilli(0), cut.file.Revision, cut.file.Revision)
+	var failure error
+	if countsUnder(cut.sign(1, "", m.file.Revision.Questions), bare) && countsUnder(cut.first, bare.Under(cut.first)) {
+		failure = errors.New("20 Mbit/s counts as 20 kbit/s")
+	}
+	testenv.KnownBug(t, 2780, failure)
 }

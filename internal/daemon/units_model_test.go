@@ -35,15 +35,21 @@ type unitsModel struct {
 	shelf         revision.Shelf
 	// drafted was the newest revision when a draft was last saved.
 	drafted *mesh.Revision
-	// answered lists the revision of each answer so far.
-	answered []*mesh.Revision
+	// signed lists every revision so far, and answered that of each answer.
+	signed, answered []*mesh.Revision
 	// Each history has its own odds against a revision, against one that tells nothing of those before, and against the router going or coming.
 	oddsOfRevision, oddsOfUntold, oddsOfMove int
 	router                                   modelRouter
 	number                                   modelNumber
-	// told is set while each revision has told of the one before, and named has every unit that one has had.
-	told  bool
-	named map[mesh.Unit]bool
+	// told is set while each revision has told of the one before, since the vouch toldFrom if any. named has every unit that one has had.
+	told     bool
+	toldFrom uint32
+	named    map[mesh.Unit]bool
+	// shown lists each revision that has been in force on the router or in the mesh, and late is set once one has reached either after its first epoch.
+	shown []*mesh.Revision
+	late  bool
+	// oldPeers run b1624841, which tells nothing of when a revision was submitted.
+	oldPeers bool
 	// restore puts an earlier record back, if one has been kept.
 	restore func()
 }
@@ -57,8 +63,6 @@ type modelRouter struct {
 	started                  protocol.EpochID
 	answer                   *mesh.Revision
 	answerID                 protocol.EpochID
-	// revised is when its shelf last changed.
-	revised time.Time
 }
 
 // modelNumber is the truth about the number, and what its router has to prove that.
@@ -122,16 +126,53 @@ func (m *unitsModel) revise() (r *mesh.Revision, told bool) {
 		m.drafted = parent
 	}
 	from := m.id + oneOf[protocol.EpochID](m, -9, 0, 0, 1, 1, 2, 3, 6, 30)
-	r, err := m.file.SignAfter(parent.Lineage(nil), m.key, number, int64(from), q)
+	lineage, vouch := parent.Lineage(nil), ""
+	if parent == newest && number == newest.Number+1 && m.chance(3) {
+		lineage, vouch = m.vouched(lineage, number)
+	}
+	r, err := m.file.SignAfter(lineage, m.key, number, int64(from), q)
 	if err != nil {
 		m.t.Fatal(err)
 	}
-	m.note("revision %d after %d from %d has %q", number, parent.Number, from%1000, unitOf(r))
+	m.note("revision %d after %d from %d has %q%s", number, parent.Number, from%1000, unitOf(r), vouch)
 	if from <= m.id {
-		r, m.refusesTo = r.LateAt(m.now().Time.UnixMilli()), m.id+protocol.EpochID(m.rand.IntN(4))
+		m.late, m.refusesTo = true, m.id+protocol.EpochID(m.rand.IntN(4))
+	}
+	if !m.oldPeers {
+		r = r.SubmittedBy(m.now().Time.UnixMilli())
 	}
 	m.shelf, _ = m.shelf.With(r, false)
+	m.signed = append(m.signed, r)
 	return r, parent.Number+1 == number
+}
+
+// vouched adds to a lineage what its signer can truly state.
+func (m *unitsModel) vouched(lineage string, number uint32) (_, vouch string) {
+	if !m.late {
+		lineage, vouch = mesh.WithOnTime(lineage, number), ", on time"
+	}
+	if !m.unitsWereTheSame() {
+		return lineage, vouch
+	}
+	lineage, err := mesh.WithSameUnits(lineage, number)
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	if !m.told && m.keptItsUnit(m.signed) {
+		m.told, m.toldFrom = true, number
+	}
+	return lineage, vouch + ", same units"
+}
+
+// unitsWereTheSame leaves out the revisions that were overtaken before they came into force.
+func (m *unitsModel) unitsWereTheSame() bool {
+	return m.keptItsUnit(slices.Concat(m.shown, m.shelf.Revisions(), m.router.shelf.Revisions()))
+}
+
+func (m *unitsModel) keptItsUnit(revisions []*mesh.Revision) bool {
+	return !slices.ContainsFunc(revisions, func(r *mesh.Revision) bool {
+		return unitOf(r) != "" && slices.ContainsFunc(revisions, func(later *mesh.Revision) bool { return later.Number >= r.Number && unitOf(later) != unitOf(r) })
+	})
 }
 
 // fetch gives the router its peers' revisions in any order, and its keeper may look in between.
@@ -146,9 +187,9 @@ func (m *unitsModel) fetch() {
 }
 
 func (m *unitsModel) shelve(r *mesh.Revision, begun bool) {
-	if shelf, changed := m.router.shelf.With(r, begun); changed {
-		m.router.shelf, m.router.revised = shelf, m.now().Time.Add(time.Millisecond)
-	}
+	known := slices.ContainsFunc(m.router.shelf.Revisions(), func(held *mesh.Revision) bool { return held.Digest == r.Digest })
+	m.late = m.late || m.router.joined && !known && protocol.EpochID(r.FromEpoch) <= m.id
+	m.router.shelf, _ = m.router.shelf.With(r, begun)
 }
 
 func answeredOn(shelf revision.Shelf, r *mesh.Revision) bool {
@@ -221,7 +262,7 @@ func (m *unitsModel) sight(inStep bool) sight {
 
 func (m *unitsModel) resume() {
 	if r, s := &m.router, m.sight(false); r.joined {
-		r.record = r.record.PlacedBy(s.course(s.held, r.revised))
+		r.record, r.units.fromDisk = r.record.PlacedBy(s.course(s.held)), s.held
 	} else {
 		r.record = r.record.Early(m.file.Revision)
 	}
@@ -231,6 +272,9 @@ func (m *unitsModel) keep(inStep bool) {
 	r := &m.router
 	if inStep {
 		r.joined, r.process.Alone = true, false
+	}
+	if r.answer != nil {
+		r.shelf = r.shelf.SubmittedBy(r.answer, r.answerID.End(modelEpoch))
 	}
 	if !r.oldRelease {
 		r.record = r.units.settle(r.record, m.sight(inStep))
@@ -244,8 +288,9 @@ func newUnitsModel(t *testing.T, file mesh.File, key mesh.SigningKey, seed uint6
 	m.oddsOfRevision, m.oddsOfUntold, m.oddsOfMove = oneOf(m, 2, 3, 6), oneOf(m, 1, 1, 8), oneOf(m, 2, 5, 20)
 	m.shelf, m.drafted = revision.NewShelf([]*mesh.Revision{m.file.Revision}, nil), m.file.Revision
 	m.answered, m.told, m.named = m.shelf.Revisions(), true, map[mesh.Unit]bool{unitOf(m.file.Revision): true, "": true}
+	m.signed = m.shelf.Revisions()
 	m.router = modelRouter{shelf: m.shelf, started: m.id, process: mesh.Process{Boot: "first"}}
-	m.router.joined = !m.chance(3)
+	m.router.joined, m.oldPeers = !m.chance(3), m.chance(2)
 	m.router.oldRelease, m.router.away, m.router.process.Alone = m.router.joined && m.chance(2), !m.router.joined, !m.router.joined
 	m.note("the file has %q, and the router is %+v", unitOf(m.file.Revision), []bool{m.router.joined, m.router.oldRelease})
 	return m
@@ -300,6 +345,7 @@ func (m *unitsModel) play() (wrong, needless string) {
 			m.keep(true)
 		}
 		under := m.shelf.For(m.id)
+		m.shown = append(m.shown, under, r.shelf.For(m.id))
 		if before := m.shelf.For(m.id - 1); before != under && !answeredOn(m.shelf, before) {
 			n.watched = false // others may have answered under that
 		}
@@ -322,6 +368,7 @@ func (m *unitsModel) play() (wrong, needless string) {
 			}
 		}
 		m.befall()
+		m.shown = append(m.shown, r.shelf.For(m.id))
 	}
 	return wrong, needless
 }
@@ -335,7 +382,7 @@ func (m *unitsModel) judge(under *mesh.Revision) (wrong, needless string) {
 	layout := tally.LayoutOf(under.Questions)
 	counts := !slices.Equal(layout.Entry(r.record, time.Time{}), layout.Entry(mesh.Record{}, time.Time{}))
 	right := f.In() == n.unit || n.bare && f.In() == ""
-	proved := n.named || n.watched || m.told && (f.In() != "" || n.unit == "")
+	proved := n.named || n.watched || m.told && under.Number >= m.toldFrom && (f.In() != "" || n.unit == "")
 	switch story := fmt.Sprintf("%+v, in %q under revision %d:\n%s", r.record, n.unit, under.Number, strings.Join(m.log, "\n")); {
 	case counts && !right:
 		return story, ""

@@ -30,7 +30,7 @@ func changingUnit(t *testing.T, from, to string) (mesh.File, *mesh.Revision) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return file, revision
+	return file, revision.SubmittedBy(1)
 }
 
 func counts(d *Daemon, q *mesh.Questions) bool { return q.Current(d.Record(), d.MeshTime()).Has("x") }

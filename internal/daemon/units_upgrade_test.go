@@ -63,14 +63,14 @@ func countsAfterAnEarlyRelease(t *testing.T, file mesh.File, revision *mesh.Revi
 func TestANumberOfAnEarlyReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
 	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
 	began := beginning(file, revision)
-	for setAt, in := range map[time.Time]*mesh.Revision{began.Add(-time.Second): file.Revision, began.Add(time.Second): revision} {
-		if under := countsAfterAnEarlyRelease(t, file, revision, setAt); under[revision] != (in == revision) || !under[in] {
+	for _, setAt := range []time.Time{began.Add(-time.Second), began.Add(time.Second)} { // the revision may have come late
+		if under := countsAfterAnEarlyRelease(t, file, revision, setAt); under[revision] || setAt.Before(began) && !under[file.Revision] {
 			t.Errorf("set at %v, it counts under the file: %v, under the revision: %v", setAt, under[file.Revision], under[revision])
 		}
 	}
 }
 
-// countsAfterUpgrade reports whether a number counts that release b1624841 took some time after a revision was due, having answered under that some time after.
+// countsAfterUpgrade reports whether a number counts that release b1624841 took some time after a revision was due, having stored that some time after by its own clock.
 func countsAfterUpgrade(t *testing.T, file mesh.File, revision *mesh.Revision, after, answered time.Duration) (counted bool) {
 	t.Helper()
 	dir := t.TempDir()
@@ -109,17 +109,19 @@ func inKilobits(t *testing.T, fileUnit string, number uint32, before string) (me
 
 func TestANumberOfTheLastReleaseTakesNoUnitThatCameAfterItWasSet(t *testing.T) {
 	for _, c := range []struct {
-		fileUnit    string
-		number      uint32
-		before      string
-		olderCounts bool
+		fileUnit string
+		number   uint32
+		before   string
+		counts   bool
 	}{
 		{"Mbit/s", 1, "", false}, {"Mbit/s", 3, "", false}, {"", 1, "", true}, {"", 2, "", false},
 		{"kbit/s", 2, "Mbit/s", false}, {"kbit/s", 2, "", false}, {"kbit/s", 2, "kbit/s", true}, {"kbit/s", 1, "", true},
 	} {
 		file, revision := inKilobits(t, c.fileUnit, c.number, c.before)
-		if older, newer := countsAfterUpgrade(t, file, revision, -time.Second, 0), countsAfterUpgrade(t, file, revision, time.Second, 0); older != c.olderCounts || !newer {
-			t.Errorf("%+v: it counts if set before the revision: %v, after it: %v", c, older, newer)
+		for _, after := range []time.Duration{-time.Second, time.Second} {
+			if countsAfterUpgrade(t, file, revision, after, 0) != c.counts {
+				t.Errorf("%+v: set %v after the revision was due, it counts: %v", c, after, !c.counts)
+			}
 		}
 	}
 }
@@ -141,10 +143,8 @@ func TestTheStatusNamesNoUnitThatAnUpgradeOnlySupposes(t *testing.T) {
 }
 
 // The revision came a minute late, and the router's own clock was a minute behind the mesh's, which dated the number.
-func TestOpenANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind(t *testing.T) {
-	var failure error
+func TestANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind(t *testing.T) {
 	if file, revision := inKilobits(t, "Mbit/s", 1, ""); countsAfterUpgrade(t, file, revision, time.Second, 0) {
-		failure = errors.New("20 Mbit/s counts as 20 kbit/s")
+		t.Error("20 Mbit/s counts as 20 kbit/s")
 	}
-	testenv.KnownBug(t, 2780, failure)
 }

@@ -22,7 +22,7 @@ type unitDoubt struct {
 	Early bool `json:"early,omitempty"`
 	// Found is the digest of the revision that was in force when an Early number was last placed by its exact age.
 	Found uint64 `json:"found,omitempty"`
-	// Due is the revision that its date points to, if the router cannot show that it had that by then. DueUnit is its field's unit there.
+	// Due is the revision that its date points to, if nothing shows that that had come by then. DueUnit is its field's unit there.
 	Due     uint32 `json:"due,omitempty"`
 	DueUnit Unit   `json:"due_unit,omitempty"`
 }
@@ -55,7 +55,7 @@ func (f *Field) whyOtherUnit(e *entry) string {
 		why += ", or if no revision has changed a unit, sign the present questions with --same-units"
 	}
 	if onTime := *e; e.doubt.Due != 0 {
-		why += fmt.Sprintf(". An earlier release stored it, and this router may not have had revision %d yet", e.doubt.Due)
+		why += fmt.Sprintf(". It may have been set before revision %d came", e.doubt.Due)
 		if onTime.takeDueUnit(); f.otherUnit(&onTime) == "" {
 			why += "; if no router got a revision late, sign the present questions with --on-time"
 		}
@@ -125,20 +125,18 @@ type Course struct {
 	Revisions []*Revision
 	// Due is the end of one's first epoch.
 	Due func(*Revision) time.Time
-	// Held is a time before which any of them may have been due and yet unknown.
-	Held time.Time
 	// Shown, if set, reports whether the router had an answer with a field in a unit by some time.
 	Shown func(field string, in Unit, by time.Time) bool
 }
 
-// at finds the revisions that can have been in force at a date, which may be unknown.
-func (c Course) at(date time.Time) span {
+// at finds the revisions that can have been in force at a date, which may be unknown. had reports whether one that was due had come by then.
+func (c Course) at(date time.Time, had func(*Revision) bool) span {
 	last := len(c.Revisions) - 1
 	for last > 0 && !date.IsZero() && date.Before(c.Due(c.Revisions[last])) {
 		last--
 	}
 	r, later := c.Revisions[last], c.Revisions[last+1:]
-	came := r.Number == 0 || !date.IsZero() && !date.Before(c.Held) && date.UnixMilli() >= r.Late
+	came := r.Number == 0 || !date.IsZero() && had(r)
 	if came && (len(later) == 0 || later[0].Number <= r.Number+1) {
 		return only(r)
 	}
@@ -148,21 +146,27 @@ func (c Course) at(date time.Time) span {
 	return span{first: c.Revisions[0], last: r.Number}
 }
 
-// PlacedBy goes by their dates for the numbers that an earlier release has stored.
+// noteDue follows setUnder. It keeps the unit that the number has if no revision came late, unless that is settled.
+func (e *entry) noteDue(c Course, date time.Time, under span) {
+	due := c.at(date, func(*Revision) bool { return true })
+	if f := due.first.Questions.Field(e.name); due.certain && !under.certain && f != nil {
+		e.doubt.Due, e.doubt.DueUnit = due.first.Number, f.In()
+	}
+}
+
+// PlacedBy goes by their dates for the numbers that an earlier release has stored. That noted nowhere in mesh time when a revision came.
 func (r Record) PlacedBy(c Course) Record {
 	return r.edited(func(e *entry) {
 		if !e.unplaced() {
 			return
 		}
 		date := r.SetAt(e.name)
-		under, due := c.at(date), Course{Revisions: c.Revisions, Due: c.Due}.at(date)
+		under := c.at(date, func(*Revision) bool { return false })
 		e.setUnder(under)
-		if f := due.first.Questions.Field(e.name); due != under && f != nil {
-			e.doubt.Due, e.doubt.DueUnit = due.first.Number, f.In()
-			// After the first revision, an answer in the unit may also be from before another that changed it.
-			if e.doubt.Due == 1 && f.In() != "" && c.Shown != nil && c.Shown(e.name, f.In(), date) {
-				e.takeDueUnit()
-			}
+		e.noteDue(c, date, under)
+		// After the first revision, an answer in the unit may also be from before another that changed it.
+		if e.doubt.Due == 1 && e.doubt.DueUnit != "" && c.Shown != nil && c.Shown(e.name, e.doubt.DueUnit, date) {
+			e.takeDueUnit()
 		}
 	})
 }
@@ -196,14 +200,16 @@ func (r Record) Joining(c Course, newest *Revision, now Moment, final bool) Reco
 			}
 			return
 		}
-		under, was := c.at(given), *e
+		under, was := c.at(given, func(r *Revision) bool { return r.Submitted != 0 && r.Submitted <= given.UnixMilli() }), *e
 		if under == only(found) {
 			under = only(e.meantFor(found, newest))
 		}
 		if e.setUnder(under); under.first.Number == 0 && was.doubt.After != 0 && was.unit != "" { // the file may have been edited since
 			e.unit = was.unit
 		}
-		if e.doubt.Early = !final || !timely; e.doubt.Early && !given.IsZero() {
+		if e.doubt.Early = !final || !timely; !e.doubt.Early {
+			e.noteDue(c, given, under)
+		} else if !given.IsZero() {
 			e.doubt.Found = found.Digest
 		}
 	})

@@ -170,7 +170,7 @@ func TestAFirstRecordTakesNoUnitThatMayHaveComeAfterIt(t *testing.T) {
 		if c.told {
 			lineage = withX(t, f, key, 1, "", c.first).Lineage(nil)
 		}
-		found, now := withX(t, f, key, c.found, lineage, whole), time.Now()
+		found, now := withX(t, f, key, c.found, lineage, whole).SubmittedBy(1), time.Now()
 		given := NewRecord(map[string]Value{"x": Number(25)}).Early(file)
 		course := Course{Revisions: []*Revision{file, found}, Due: func(*Revision) time.Time { return now.Add(-time.Minute) }}
 		joined := func(r Record, uptime time.Duration) bool {
@@ -185,7 +185,7 @@ func TestAFirstRecordTakesNoUnitThatMayHaveComeAfterIt(t *testing.T) {
 
 func TestAFirstRecordKeepsItsUnitOverARebootOfItsMinority(t *testing.T) {
 	f, key, _ := signedMesh(t)
-	file, first := withX(t, f, key, 0, "", "unit = 'ms'"), withX(t, f, key, 1, "", "unit = 's'")
+	file, first := withX(t, f, key, 0, "", "unit = 'ms'"), withX(t, f, key, 1, "", "unit = 's'").SubmittedBy(1)
 	undone, now := withX(t, f, key, 2, first.Lineage(nil), "unit = 'ms'"), Moment{Time: time.Now(), Uptime: time.Second}
 	join := func(r Record, found *Revision, final bool) Record {
 		due := func(*Revision) time.Time { return now.Time.Add(-time.Minute) }

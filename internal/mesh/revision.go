@@ -28,18 +28,18 @@ type Revision struct {
 	Document []byte
 	// Signer is the public key that signed the document, as bytes.
 	Signer string
-	// Late is when it was submitted, in Unix milliseconds, if that is known to have been after its first epoch. No signature covers it.
-	Late int64
-	past unitsPast
+	// Submitted is a mesh time by which it had been, in Unix milliseconds, or 0 if none is known. That may be after its first epoch. No signature covers it.
+	Submitted int64
+	past      unitsPast
 }
 
-// LateAt returns r with a given Late.
-func (r *Revision) LateAt(late int64) *Revision {
-	if late == r.Late {
+// SubmittedBy returns r with a given Submitted, unless it has an earlier one.
+func (r *Revision) SubmittedBy(at int64) *Revision {
+	if at == 0 || r.Submitted != 0 && r.Submitted <= at {
 		return r
 	}
 	dated := *r
-	dated.Late = late
+	dated.Submitted = at
 	return &dated
 }
 

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"time"
 )
 
 // Condition is what a start must know of a folder before it reads or mends any file.
@@ -58,13 +56,4 @@ func (s *Store) survey() (Condition, error) {
 		s.keepFirst(OfferedRecord, nil)
 	}
 	return Image, nil
-}
-
-// Written is when a file last was, by the clock of that time, or zero if that cannot be told.
-func (s *Store) Written(f File) time.Time {
-	info, err := os.Stat(s.path(f))
-	if err != nil {
-		return time.Time{}
-	}
-	return info.ModTime()
 }

@@ -101,7 +101,7 @@ func (c *Courier) OnCatalog(e *env.Env, shelf Shelf, from wire.Peer, m *wire.Cat
 	for _, id := range m.Want {
 		if h := shelf.find(id); h != nil {
 			served++
-			e.SendRevisions(from.Addr, &wire.Revision{Begun: h.Begun, Answered: h.Answered, Document: h.Document, Late: h.Late})
+			e.SendRevisions(from.Addr, &wire.Revision{Begun: h.Begun, Answered: h.Answered, Document: h.Document, Submitted: h.Submitted})
 		}
 	}
 	if m.Ask && served < max(len(m.Want), 1) {
@@ -157,7 +157,7 @@ func (c *Courier) OnRevision(e *env.Env, shelf Shelf, m *wire.Revision) *mesh.Re
 		c.refused = append(c.refused[max(len(c.refused)+1-wire.MaxTitles, 0):], id)
 		return nil
 	}
-	return r.LateAt(m.Late)
+	return r.SubmittedBy(m.Submitted)
 }
 
 // Wake ends the rest of the peers that had nothing to offer, since this node now has something for them.

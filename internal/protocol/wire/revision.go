@@ -24,6 +24,6 @@ type Catalog struct {
 type Revision struct {
 	Begun, Answered bool
 	Document        []byte
-	// Late is that of mesh.Revision.
-	Late int64 `wire:"added"`
+	// Submitted is that of mesh.Revision.
+	Submitted int64 `wire:"added"`
 }
