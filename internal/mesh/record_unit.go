@@ -20,11 +20,29 @@ type unitDoubt struct {
 	Clear uint32 `json:"clear,omitempty"`
 	// Early marks a number of the first record until its router has an answer of most of its mesh.
 	Early bool `json:"early,omitempty"`
-	// Found is the digest of the revision that was in force when an Early number was last placed by its exact age.
-	Found uint64 `json:"found,omitempty"`
+	placement
 	// Due is the revision that its date points to, if nothing shows that that had come by then. DueUnit is its field's unit there.
 	Due     uint32 `json:"due,omitempty"`
 	DueUnit Unit   `json:"due_unit,omitempty"`
+}
+
+// placement is what an Early number keeps of the last time that its exact age placed it, since a reboot loses that age.
+type placement struct {
+	// Found is the digest of the revision that was in force.
+	Found uint64 `json:"found,omitempty"`
+	// Named is the number of the earliest that it can have been set under, if that settled its unit.
+	Named uint32 `json:"named,omitempty"`
+	// Steady is set if mesh time had not leapt since the number was given. The placement then holds even if that time was wrong.
+	Steady bool `json:"steady,omitempty"`
+}
+
+// staysPlaced is for a number that has lost its exact age. Any revision up to the one found may have been in force elsewhere when it was given.
+func (e *entry) staysPlaced(found *Revision, basis ageBasis) bool {
+	p, past := e.doubt.placement, found.past.of(e.name)
+	if p.Found == 0 || basis == timeWentBack && !p.Steady {
+		return false
+	}
+	return p.Found == found.Digest || max(past.unknown, past.other) < p.Named && found.Questions.Field(e.name).In() == e.unit
 }
 
 func (d unitDoubt) standsUnder(p unitPast) bool {
@@ -193,10 +211,9 @@ func (r Record) Joining(c Course, newest *Revision, now Moment, final bool) Reco
 		var given time.Time
 		if age, basis := e.age(now); basis == exactAge && timely {
 			given = now.Time.Add(-age)
-		} else if e.doubt.Found != 0 && e.doubt.Found == found.Digest && basis != timeWentBack {
-			// It has lost its age, but has learnt of no other revision, nor that the time which placed it was ahead.
+		} else if e.staysPlaced(found, basis) {
 			if final && timely {
-				e.doubt.Early, e.doubt.Found = false, 0
+				e.doubt.Early, e.doubt.placement = false, placement{}
 			}
 			return
 		}
@@ -210,7 +227,10 @@ func (r Record) Joining(c Course, newest *Revision, now Moment, final bool) Reco
 		if e.doubt.Early = !final || !timely; !e.doubt.Early {
 			e.noteDue(c, given, under)
 		} else if !given.IsZero() {
-			e.doubt.Found = found.Digest
+			e.doubt.placement = placement{Found: found.Digest, Steady: now.Run.Since != 0 && !given.Before(now.Run.Began())}
+			if e.doubt.After == 0 {
+				e.doubt.Named = min(under.first.Number, found.Number)
+			}
 		}
 	})
 }

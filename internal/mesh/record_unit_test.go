@@ -2,11 +2,12 @@ package mesh
 
 import (
 	"encoding/json"
-	"fmt"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -201,10 +202,45 @@ func TestAFirstRecordKeepsItsUnitOverARebootOfItsMinority(t *testing.T) {
 			t.Errorf("its side was behind, final %v, and the record is %+v", final, r)
 		}
 	}
-	var lost error
 	next := withX(t, f, key, 2, first.Lineage(nil), "unit = 's'")
-	if r := join(rebooted, next, true); !counts(r, next) {
-		lost = fmt.Errorf("after a revision that changed no unit the record is %+v", r)
+	for name, c := range map[string]struct {
+		*Revision
+		counts bool
+	}{
+		"that changed no unit":         {next, true},
+		"after that":                   {withX(t, f, key, 3, next.Lineage(nil), "unit = 's'"), true},
+		"that undid a change":          {withX(t, f, key, 3, undone.Lineage(nil), "unit = 's'"), false},
+		"that tells nothing":           {withX(t, f, key, 2, "", "unit = 's'"), false},
+		"after a rival of the first":   {withX(t, f, key, 2, withX(t, f, key, 1, "", "unit = 'us'").Lineage(nil), "unit = 's'"), false},
+		"after one that named no unit": {withX(t, f, key, 3, withX(t, f, key, 2, first.Lineage(nil), "").Lineage(nil), "unit = 's'"), false},
+	} {
+		if r := join(join(rebooted, c.Revision, false), c.Revision, true).Under(c.Revision); counts(r, c.Revision) != c.counts {
+			t.Errorf("under a revision %s the record is %+v", name, r)
+		}
 	}
-	t.Run("and a later revision", func(t *testing.T) { testenv.KnownBug(t, 2918, lost) })
+}
+
+// If mesh time has leapt since the number was given, it may have leapt ahead, and the revision may have been waiting then.
+func TestAFirstRecordOfAMinorityKeepsItsUnitUnderStaleClocksUnlessTheyHadLeapt(t *testing.T) {
+	f, key, _ := signedMesh(t)
+	file, first := withX(t, f, key, 0, "", "unit = 'ms'"), withX(t, f, key, 1, "", "unit = 's'").SubmittedBy(1)
+	course := Course{Revisions: []*Revision{file, first}, Due: func(*Revision) time.Time { return monthEarlier }}
+	countsAfter := func(runBegan time.Time) bool {
+		now := Moment{Time: noon, Uptime: time.Hour, Run: meshtime.Run{Since: uint64(runBegan.Unix())}}
+		placed := NewRecord(map[string]Value{"x": Number(25)}).Early(file).Joining(course, first, now, false)
+		text, err := json.Marshal(placed.Stored(now, Process{Boot: "first"}))
+		var stored StoredRecord
+		if err != nil || json.Unmarshal(text, &stored) != nil {
+			t.Fatal(err, string(text))
+		}
+		return counts(stored.Resumed(Process{Boot: "second"}).Joining(course, first, Moment{Time: past(noon, -120)}, true), first)
+	}
+	if !countsAfter(past(noon, -90)) {
+		t.Error("the number is missing, though its side's time had not leapt")
+	}
+	var lost error
+	if !countsAfter(past(noon, -30)) {
+		lost = errors.New("the number is missing")
+	}
+	t.Run("after a leap", func(t *testing.T) { testenv.KnownBug(t, 2918, lost) })
 }
