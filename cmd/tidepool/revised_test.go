@@ -215,6 +215,38 @@ func TestASignerCanVouchForRevisionsThatARouterHasMissed(t *testing.T) {
 	awaitNumbers(t, first, 7)
 }
 
+// The second revision applies no later than the first. If it comes late, the mesh has answered in ms, and the vouch is false.
+func TestAVouchCoversAnOvertakenFirstUnitUnlessThatWasInForce(t *testing.T) {
+	t.Parallel()
+	for name, late := range map[string]bool{"in time": false, "late": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, routers := meshWithANumber(t)
+			first, absent := routers[0], routers[2].crash()
+			submit := func(unit string, flags ...string) {
+				first.change("revision", "submit", m.write("signed", signUnit(m, first, unit, flags...)))
+			}
+			if late {
+				submit("ms", "--in", epoch.String())
+				first.awaitStats("answered in ms", func(a *tidepool.Answer) bool { return a.Revision == 2 })
+				submit("s", "--from-epoch", "1")
+			} else {
+				submit("ms", "--in", "1h")
+				submit("s", "--in", epoch.String())
+			}
+			first.awaitStats("answered in s", func(a *tidepool.Answer) bool { return a.Revision == 3 })
+			submit("s", "--in", epoch.String(), "--same-units")
+			back := m.start(absent)
+			if !late {
+				awaitNumbers(t, back, 4)
+				return
+			}
+			back.awaitStats("answered under the vouch", func(a *tidepool.Answer) bool { return a.Revision == 4 })
+			contains(t, back.query("status"), "its unit is not known")
+		})
+	}
+}
+
 // signUnit signs the newest questions with a unit for the field of meshWithANumber.
 func signUnit(m *testMesh, r *router, unit string, flags ...string) string {
 	field := regexp.MustCompile(`\[fields\.down\]\n(?:[^\[\n].*\n)*`)

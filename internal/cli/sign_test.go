@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -134,14 +135,29 @@ func TestADraftFromAnOlderNodeDoesNotPassAReturningUnitForTheFirst(t *testing.T)
 	}
 }
 
-// Both revisions have one first epoch, so the mesh never answers in ms.
-func TestOpenAVouchCoversAFirstUnitThatWasOvertaken(t *testing.T) {
-	s := newOfflineSigner(t, latencyIn(""))
-	first, _ := s.sign(latencyIn("ms"), "1")
-	second, _ := s.sign(mesh.LineageLine(first.Lineage(nil))+latencyIn("s"), "2")
-	var failure error
-	if third, _ := s.sign(mesh.LineageLine(second.Lineage(nil))+latencyIn("s"), "3", "--same-units"); !s.oldNumberCounts(third) {
-		failure = errors.New("the number is missing")
+// The mesh answers in ms only if the second revision applies after the first.
+func TestAVouchCoversAFirstUnitOnlyIfThatWasOvertaken(t *testing.T) {
+	for name, c := range map[string]struct {
+		file      string
+		revisions [][2]string // each one's unit and first epoch
+		counts    bool
+	}{
+		"from one epoch":               {"", [][2]string{{"ms", "100"}, {"s", "100"}}, true},
+		"two at once":                  {"", [][2]string{{"us", "100"}, {"ms", "120"}, {"s", "90"}}, true},
+		"from a later epoch":           {"", [][2]string{{"ms", "100"}, {"s", "101"}}, false},
+		"only its repeat is overtaken": {"", [][2]string{{"ms", "100"}, {"ms", "200"}, {"s", "150"}}, false},
+		"the mesh file has it too":     {"ms", [][2]string{{"ms", "100"}, {"s", "100"}}, false},
+	} {
+		s, lineage := newOfflineSigner(t, latencyIn(c.file)), ""
+		for i, r := range c.revisions {
+			signed, said := s.sign(lineage+latencyIn(r[0]), fmt.Sprint(i+1), "--from-epoch", r[1])
+			if signed == nil || i > 0 && r[0] == "s" && s.oldNumberCounts(signed) {
+				t.Fatalf("%s: revision %d needs no vouch: %s", name, i+1, said)
+			}
+			lineage = mesh.LineageLine(signed.Lineage(nil))
+		}
+		if vouching, _ := s.sign(lineage+latencyIn("s"), fmt.Sprint(len(c.revisions)+1), "--from-epoch", "300", "--same-units"); s.oldNumberCounts(vouching) != c.counts {
+			t.Errorf("%s: the number counts: %v", name, !c.counts)
+		}
 	}
-	testenv.KnownBug(t, 2892, failure)
 }

@@ -69,7 +69,7 @@ func (f *Field) otherUnit(e *entry) Unit {
 
 func (f *Field) whyOtherUnit(e *entry) string {
 	why := fmt.Sprintf("its unit is %s, and the field's is %s; set it again", f.otherUnit(e), cmp.Or(f.In(), "not named"))
-	if vouched := (Field{Kind: f.Kind, Unit: string(f.In()), past: unitPast{other: f.past.other}}); vouched.otherUnit(e) == "" {
+	if vouched := (Field{Kind: f.Kind, Unit: string(f.In()), past: unitPast{other: f.past.due}}); vouched.otherUnit(e) == "" {
 		why += ", or if no revision has changed a unit, sign the present questions with --same-units"
 	}
 	if onTime := *e; e.doubt.Due != 0 {

@@ -10,14 +10,14 @@ import (
 
 // Routers forget a revision once a later one has begun. So one word of each lineage says which units the earlier ones had:
 //
-//	units@PARENT=UNKNOWN,FIELD:UNIT:OTHER,...
+//	units@PARENT=UNKNOWN,FIELD:UNIT:OTHER:DUE:FIRST,...
 //
 // PARENT is the number of the revision that it describes, FIELD and UNIT are checksums, and the rest is a unitPast.
 // A revision that lacks the word, or is not the next after PARENT, tells nothing of those before it.
 const (
 	unitsPrefix = "units@"
 	unitsFormat = unitsPrefix + "%d=%d"
-	fieldFormat = "%x:%x:%d"
+	fieldFormat = "%x:%x:%d:%d:%d"
 )
 
 // unitPast is what a revision tells of a field's units before it. Each is the highest number of such a revision, or 0.
@@ -26,17 +26,66 @@ type unitPast struct {
 	unknown uint32
 	// other named one that the field did not keep. It is at least 1 if the field has none, and had one in the mesh file.
 	other uint32
+	// due is other without those that were overtaken, and so in force only if their successor came late.
+	due uint32
 }
 
-// unitsPast is a unitPast for every field, by the checksum of its name.
+// fieldPast is one field's part of the word.
+type fieldPast struct {
+	// unit is a checksum, or 0.
+	unit, other, due uint32
+	// first is the earliest epoch in which the field can have had a unit. A revision that applies by then overtakes all of them.
+	first int64
+}
+
+// hadOther notes a revision with another unit that may have been in force at any time.
+func (p fieldPast) hadOther(number uint32) fieldPast {
+	return fieldPast{unit: p.unit, other: max(p.other, number), due: max(p.due, number)}
+}
+
+// unitsPast has the fields that have or had a unit, by the checksums of their names.
 type unitsPast struct {
 	unknown uint32
-	other   map[uint32]uint32
+	fields  map[uint32]fieldPast
+}
+
+// word describes the revision with a number.
+func (p unitsPast) word(number uint32) string {
+	parts := []string{fmt.Sprintf(unitsFormat, number, p.unknown)}
+	for _, field := range slices.Sorted(maps.Keys(p.fields)) {
+		f := p.fields[field]
+		parts = append(parts, fmt.Sprintf(fieldFormat, field, f.unit, f.other, f.due, f.first))
+	}
+	return strings.Join(parts, ",")
+}
+
+// parseUnitsWord is the reverse of word.
+func parseUnitsWord(word string) (p unitsPast, number uint32, ok bool) {
+	parts := strings.Split(word, ",")
+	if _, err := fmt.Sscanf(parts[0], unitsFormat, &number, &p.unknown); err != nil {
+		return p, 0, false
+	}
+	p.fields = map[uint32]fieldPast{}
+	for _, part := range parts[1:] {
+		var field uint32
+		var f fieldPast
+		switch read, err := fmt.Sscanf(part, fieldFormat, &field, &f.unit, &f.other, &f.due, &f.first); {
+		case read == 3: // it tells of none that was overtaken
+			f.due = f.other
+		case err != nil:
+			return p, 0, false
+		}
+		p.fields[field] = f
+	}
+	return p, number, true
 }
 
 func checksum[T ~string](text T) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
 
-func (p unitsPast) of(field string) unitPast { return unitPast{p.unknown, p.other[checksum(field)]} }
+func (p unitsPast) of(field string) unitPast {
+	f := p.fields[checksum(field)]
+	return unitPast{p.unknown, f.other, f.due}
+}
 
 // namedUnits has the checksums of the fields that name a unit, and of their units.
 func (q *Questions) namedUnits() map[uint32]uint32 {
@@ -51,34 +100,42 @@ func (q *Questions) namedUnits() map[uint32]uint32 {
 
 // unitsWord is for the lineage of a revision that follows r. A loser may have been in force on its side of a cut.
 func (r *Revision) unitsWord(losers []*Revision) string {
-	units, other := r.Questions.namedUnits(), map[uint32]uint32{}
-	for field := range units {
-		other[field] = 0
-	}
-	maps.Copy(other, r.past.other)
+	past := unitsPast{r.past.unknown, map[uint32]fieldPast{}}
+	maps.Copy(past.fields, r.past.fields)
 	for _, lost := range losers {
 		for field, unit := range lost.Questions.namedUnits() {
-			if unit != units[field] {
-				other[field] = max(other[field], lost.Number)
+			f := past.fields[field]
+			if f.first = 0; unit != f.unit {
+				f = f.hadOther(lost.Number)
 			}
+			past.fields[field] = f
 		}
 	}
-	parts := []string{fmt.Sprintf(unitsFormat, r.Number, r.past.unknown)}
-	for _, field := range slices.Sorted(maps.Keys(other)) {
-		parts = append(parts, fmt.Sprintf(fieldFormat, field, units[field], other[field]))
+	return past.word(r.Number)
+}
+
+// Belated returns r as one that came after its first epoch, so that what it overtakes may have been in force.
+func (r *Revision) Belated() *Revision {
+	late := *r
+	late.past.fields = maps.Clone(r.past.fields)
+	for field, f := range late.past.fields {
+		if f.first == r.FromEpoch {
+			f.due = f.other
+			late.past.fields[field] = f
+		}
 	}
-	return strings.Join(parts, ",")
+	return &late
 }
 
 func isUnitsWord(word string) bool { return strings.HasPrefix(word, unitsPrefix) }
 
-// cutUnitsWord returns the word of a lineage that tells of units, split at its commas, and the other words.
-func cutUnitsWord(lineage string) (parts, rest []string) {
-	words, word := strings.Fields(lineage), ""
+// cutUnitsWord returns the word of a lineage that tells of units, and the other words.
+func cutUnitsWord(lineage string) (word string, rest []string) {
+	words := strings.Fields(lineage)
 	if i := slices.IndexFunc(words, isUnitsWord); i >= 0 {
 		word = words[i]
 	}
-	return strings.Split(word, ","), slices.DeleteFunc(words, isUnitsWord)
+	return word, slices.DeleteFunc(words, isUnitsWord)
 }
 
 // LineageAfter stands in for a router of an earlier release, which gives no lineage for the successor of its newest revision.
@@ -90,30 +147,46 @@ func LineageAfter(newest *Revision, others []*Revision) string {
 
 // WithLostUnits adds to a lineage what LineageAfter cannot know: the fields that have a unit in the mesh file, and none in the parent.
 func (f *File) WithLostUnits(lineage string) string {
-	parts, rest := cutUnitsWord(lineage)
-	for _, field := range slices.Sorted(maps.Keys(f.Revision.Questions.namedUnits())) {
-		listed := func(part string) bool { return strings.HasPrefix(part, fmt.Sprintf("%x:", field)) }
-		if parts[0] != "" && !slices.ContainsFunc(parts, listed) {
-			parts = append(parts, fmt.Sprintf(fieldFormat, field, 0, 1))
-		}
+	word, rest := cutUnitsWord(lineage)
+	past, parent, ok := parseUnitsWord(word)
+	if !ok {
+		return lineage
 	}
-	return joinUnitsWord(parts, rest)
+	past.hadUnitsOf(f.Revision)
+	return joinUnitsWord(past.word(parent), rest)
 }
 
-func joinUnitsWord(parts, rest []string) string {
-	return strings.Join(slices.Insert(rest, 0, strings.Join(parts, ",")), " ")
+// hadUnitsOf takes in the mesh file's questions.
+func (p unitsPast) hadUnitsOf(file *Revision) {
+	for field := range file.Questions.namedUnits() {
+		f := p.fields[field]
+		if f.first = 0; f.unit == 0 {
+			f = f.hadOther(1)
+		}
+		p.fields[field] = f
+	}
 }
 
-// WithSameUnits adds to the lineage of the revision with a number that the earlier ones of which it tells nothing changed no unit.
+func joinUnitsWord(word string, rest []string) string {
+	return strings.Join(slices.Insert(rest, 0, word), " ")
+}
+
+// WithSameUnits adds to the lineage of the revision with a number that the earlier ones of which it tells nothing changed no unit,
+// and that those which were overtaken never came into force.
 // That must have the units of the last of those, so that a change which this revision makes is seen.
 func WithSameUnits(lineage string, number uint32) (string, error) {
-	parts, rest := cutUnitsWord(lineage)
-	if number > 1 && !strings.HasPrefix(parts[0], fmt.Sprintf("%s%d=", unitsPrefix, number-1)) {
+	word, rest := cutUnitsWord(lineage)
+	past, parent, _ := parseUnitsWord(word)
+	if parent != number-1 {
 		return "", fmt.Errorf("nothing here shows the units of revision %d, so --same-units could hide a change; "+
 			"sign the next number, beside a node or from a draft that this release's `tidepool revision show` has printed", number-1)
 	}
-	parts[0] = fmt.Sprintf(unitsFormat, number-1, 0)
-	return joinUnitsWord(parts, rest), nil
+	for field, f := range past.fields {
+		f.other = f.due
+		past.fields[field] = f
+	}
+	past.unknown = 0
+	return joinUnitsWord(past.word(parent), rest), nil
 }
 
 // onTimeFormat is the word by which a signer states that no router got a revision late, up to some number.
@@ -121,8 +194,8 @@ const onTimeFormat = "on-time@%d"
 
 // WithOnTime adds that word to the lineage of the revision with a number. It goes near the front, since a long lineage loses its end.
 func WithOnTime(lineage string, number uint32) string {
-	parts, rest := cutUnitsWord(lineage)
-	return joinUnitsWord(parts, slices.Insert(rest, 0, fmt.Sprintf(onTimeFormat, number-1)))
+	word, rest := cutUnitsWord(lineage)
+	return joinUnitsWord(word, slices.Insert(rest, 0, fmt.Sprintf(onTimeFormat, number-1)))
 }
 
 // onTime is the highest number that such a word of r has.
@@ -138,17 +211,14 @@ func (r *Revision) onTime() (upTo uint32) {
 
 // readPast takes the past of r's units from its document, and from the mesh file's questions.
 func (r *Revision) readPast(file *Revision) {
-	var complete bool
-	if r.past, complete = r.toldPast(); !complete {
-		r.past = unitsPast{r.Number - 1, map[uint32]uint32{}}
+	word, _ := cutUnitsWord(LineageIn(r.Document))
+	before, parent, ok := parseUnitsWord(word)
+	if !ok || parent != r.Number-1 {
+		before = unitsPast{r.Number - 1, map[uint32]fieldPast{}}
 	}
+	r.past = before.followedBy(r)
 	if file != nil { // or only the mesh's name is known
-		units := r.Questions.namedUnits()
-		for field := range file.Questions.namedUnits() {
-			if units[field] == 0 {
-				r.past.other[field] = max(r.past.other[field], 1)
-			}
-		}
+		r.past.hadUnitsOf(file)
 	}
 	for _, f := range r.Questions.Fields {
 		if f.past = r.past.of(f.Name); f.past != (unitPast{}) {
@@ -176,25 +246,27 @@ type Reading struct{ digest, past uint64 }
 // Reading returns that of the questions.
 func (q *Questions) Reading() Reading { return Reading{q.digest, q.past} }
 
-func (r *Revision) toldPast() (past unitsPast, complete bool) {
-	parts, _ := cutUnitsWord(LineageIn(r.Document))
-	var parent uint32
-	if _, err := fmt.Sscanf(parts[0], unitsFormat, &parent, &past.unknown); err != nil || parent != r.Number-1 {
-		return past, false
-	}
+// followedBy is the past of a revision whose parent p describes. It changes p's fields.
+func (p unitsPast) followedBy(r *Revision) unitsPast {
 	units := r.Questions.namedUnits()
-	past.other = map[uint32]uint32{}
-	for _, part := range parts[1:] {
-		var field, unit, other uint32
-		if _, err := fmt.Sscanf(part, fieldFormat, &field, &unit, &other); err != nil {
-			return past, false
-		}
-		if unit != 0 && unit != units[field] {
-			other = parent
-		}
-		if other != 0 {
-			past.other[field] = other
+	for field, unit := range units {
+		if _, had := p.fields[field]; !had {
+			f := fieldPast{unit: unit}
+			if p.unknown == 0 {
+				f.first = r.FromEpoch
+			}
+			p.fields[field] = f
 		}
 	}
-	return past, true
+	for field, f := range p.fields {
+		if f.unit != 0 && f.unit != units[field] {
+			f.other, f.due = r.Number-1, r.Number-1
+		}
+		if f.first != 0 && r.FromEpoch <= f.first {
+			f.due, f.first = 0, r.FromEpoch
+		}
+		f.unit = units[field]
+		p.fields[field] = f
+	}
+	return p
 }
