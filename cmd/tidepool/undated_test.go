@@ -106,6 +106,31 @@ func uplinksCounted(r *router, routers int) error {
 	return nil
 }
 
+func TestAValueThatIsSetInABootWithoutPeersCountsAfterTheNext(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	routers := m.grow(4)
+	plan := routers[3].crash()
+	m.rebooted(plan)
+	offline := plan
+	offline.Env = []string{daemon.ClockFaultVariable + "=" + m.write("clock", time.Until(time.Unix(60, 0)).String())}
+	var others []fleet.Node
+	for _, r := range routers[:3] {
+		others = append(others, r.crash())
+	}
+	alone := m.start(offline)
+	alone.change("record", "set", "uplink_mbps=140")
+	alone.crash()
+	m.rebooted(plan)
+	for _, n := range others {
+		m.start(n)
+	}
+	uplink := m.start(plan).awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 4) }).Fields["uplink_mbps"]
+	if uplink.Count.Value != 4 || uplink.Mean.Low > 50 || uplink.Mean.High < 50 {
+		t.Errorf("the uplinks are %+v", uplink)
+	}
+}
+
 // redated makes a stopped router's uplink one that an earlier boot has set at some time.
 func (m *testMesh) redated(n fleet.Node, at time.Time) {
 	disk, err := store.OpenExisting(n.Dir)

@@ -86,7 +86,7 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	if err != nil {
 		return mesh.Record{}, api.Invalid(err)
 	}
-	patched = patched.SetIn(now.Time, active, newest).Written(now)
+	patched = patched.SetIn(now.Time, active, newest).Written(now).After(d.record, now)
 	return patched, d.confirmRecord(patched, now)
 }
 

@@ -164,6 +164,9 @@ func (f *Field) whyExpired(e *entry) string {
 	case acrossLeap:
 		return fmt.Sprintf("mesh time has leapt and the router has been off, so it may have been set as early as %s, "+
 			"which is more than its max_age of %s from now; set it again", date, limit)
+	case sinceEarlierValue:
+		return fmt.Sprintf("the router went off before its mesh had given the value a date, so it may have been set as early as %s, "+
+			"which is more than its max_age of %s from now; set it again", date, limit)
 	case boundedAge:
 		return fmt.Sprintf("set at %s as far as its dates show, which is more than its max_age of %s from now", date, limit)
 	default:

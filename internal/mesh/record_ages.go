@@ -44,7 +44,7 @@ type savedAge struct {
 	Proved    time.Duration `json:"proved"`
 	Boot      string        `json:"boot,omitempty"`
 	SinceBoot time.Duration `json:"since_boot,omitzero"`
-	// Slept is set if the boot of the write ended before the value had a date. It then never gets one.
+	// Slept is set if the boot of the write ended before the value had a date. It then never gets one of its own.
 	Slept bool `json:"slept,omitempty"`
 	// The date is open during the boot of the write: it follows from the age, and moves when mesh time leaps.
 	// After that it is evidence, and never changes.
@@ -57,6 +57,35 @@ type savedAge struct {
 	// Unbacked is set if no three clocks had shown that time, and FirstUnbacked says the same of FirstDate.
 	Unbacked      bool `json:"unbacked,omitempty"`
 	FirstUnbacked bool `json:"first_unbacked,omitempty"`
+	// Earliest stands in for the date while there is none. It comes from the values that the router had before.
+	Earliest dating `json:"earliest,omitzero"`
+}
+
+// dating is a date in milliseconds, with what savedAge says of it.
+type dating struct {
+	At            int64  `json:"at"`
+	First         int64  `json:"first,omitempty"`
+	Run           uint64 `json:"run,omitempty"`
+	Unbacked      bool   `json:"unbacked,omitempty"`
+	FirstUnbacked bool   `json:"first_unbacked,omitempty"`
+}
+
+// later is the earliest that it can be after some uptime.
+func (d dating) later(uptime time.Duration) dating {
+	passed := (uptime - uptime/driftShare).Milliseconds()
+	if d.At += passed; d.First != 0 {
+		d.First += passed
+	}
+	return d
+}
+
+// dating is the value's own, or else the earliest that it can have. It is zero if there is neither.
+func (e *entry) dating() dating {
+	s := e.carried(e.since)
+	if s.Slept || e.setAt == 0 {
+		return s.Earliest
+	}
+	return dating{e.setAt, s.FirstDate[0], s.Run, s.Unbacked, s.FirstUnbacked}
 }
 
 // ageBasis says how well a value's age is known.
@@ -66,6 +95,8 @@ const (
 	exactAge ageBasis = iota
 	// acrossLeap is a bound that allows for a leap of mesh time, and so may be far too high.
 	acrossLeap
+	// sinceEarlierValue goes by savedAge.Earliest, and may be so too.
+	sinceEarlierValue
 	boundedAge
 	// From here on nothing bounds it.
 	neverDated
@@ -108,6 +139,23 @@ func (r Record) Written(now Moment) Record {
 	})
 }
 
+// After follows Written. The new values are no older than the record before them, which counts if no mesh dates them before a reboot.
+func (r Record) After(before Record, now Moment) Record {
+	var latest dating
+	for _, e := range before.entries {
+		if d := e.dating(); meshtime.Known(time.UnixMilli(d.At)) {
+			if d = d.later(e.carried(now.Uptime).Proved); d.At > latest.At {
+				latest = d
+			}
+		}
+	}
+	return r.edited(func(e *entry) {
+		if e.saved == nil && e.setAt == 0 && e.since == now.Uptime {
+			e.saved = &savedAge{Earliest: latest}
+		}
+	})
+}
+
 // Dated returns r with each value at the earliest date that it can have, on mesh time as it runs now.
 func (r Record) Dated(now Moment) Record {
 	return r.edited(func(e *entry) {
@@ -135,29 +183,43 @@ func (e *entry) inBootOfWrite() bool {
 
 // age is the most that the value's can be.
 func (e *entry) age(now Moment) (time.Duration, ageBasis) {
-	s, age := e.carried(now.Uptime), now.Time.Sub(time.UnixMilli(e.setAt))
+	s := e.carried(now.Uptime)
 	switch {
 	case e.inBootOfWrite():
 		return s.Proved, exactAge
-	case s.Slept:
+	case !s.Slept:
+		return e.dating().age(s.Proved, now)
+	case s.Earliest.At == 0:
 		return 0, neverDated
+	}
+	age, basis := s.Earliest.age(s.Proved, now)
+	if basis <= boundedAge {
+		basis = sinceEarlierValue
+	}
+	return age, basis
+}
+
+// age is the most that can have passed since d, of which the uptime has proved a part.
+func (d dating) age(proved time.Duration, now Moment) (time.Duration, ageBasis) {
+	age := now.Time.Sub(time.UnixMilli(d.At))
+	switch {
 	case !meshtime.Known(now.Time):
 		return 0, noDateNow
-	case age < s.Proved-s.Proved/driftShare-jitter:
+	case age < proved-proved/driftShare-jitter:
 		return 0, timeWentBack
-	case s.datedIn(now.Run.Since):
-		return max(age, s.Proved), exactAge
-	case now.outweighs(s.Unbacked):
+	case d.in(now.Run.Since):
+		return max(age, proved), exactAge
+	case now.outweighs(d.Unbacked):
 		return 0, datedByFew
 	}
 	basis := boundedAge
-	if s.datedIn(now.Run.Before) {
+	if d.in(now.Run.Before) {
 		age, basis = age+time.Duration(now.Run.Lead)*time.Second, acrossLeap
 	}
-	if first := s.FirstDate[0]; first != 0 && !now.outweighs(s.FirstUnbacked) {
-		age, basis = max(age, now.Time.Sub(time.UnixMilli(first))), acrossLeap
+	if d.First != 0 && !now.outweighs(d.FirstUnbacked) {
+		age, basis = max(age, now.Time.Sub(time.UnixMilli(d.First))), acrossLeap
 	}
-	return max(age, s.Proved), basis
+	return max(age, proved), basis
 }
 
 // AwaitDate reports whether a value of r that may be fresh is missing because mesh time is behind its date.
@@ -168,11 +230,11 @@ func (q *Questions) AwaitDate(r Record, now Moment) bool {
 			return false
 		}
 		_, basis := e.age(now)
-		return (basis == noDateNow || basis == timeWentBack) && meshtime.Known(time.UnixMilli(e.setAt))
+		return (basis == noDateNow || basis == timeWentBack) && meshtime.Known(time.UnixMilli(e.dating().At))
 	})
 }
 
-func (s savedAge) datedIn(run uint64) bool { return s.Run != 0 && meshtime.SameRun(s.Run, run) }
+func (d dating) in(run uint64) bool { return d.Run != 0 && meshtime.SameRun(d.Run, run) }
 
 // outweighs reports whether one or two clocks gave a date, and more show the present time.
 func (m Moment) outweighs(unbacked bool) bool { return unbacked && !m.Unbacked }
@@ -191,6 +253,7 @@ func (r Record) Stored(now Moment, p Process) StoredRecord {
 				s.FirstDate[0], s.FirstUnbacked = e.setAt, s.Unbacked
 			}
 			e.setAt, s.DateOpen, s.Run, s.Unbacked = at, true, now.Run.Since, now.Unbacked && !e.backedAs(at, s.Proved)
+			s.Earliest = dating{}
 		}
 		e.saved, e.since = &s, now.Uptime
 	}))

@@ -156,6 +156,16 @@ func TestAValueWhoseAgeIsUnknownIsMissingAndTheStatusSaysWhy(t *testing.T) {
 	}
 }
 
+// The router's line is down for the whole boot in which it measures again.
+func TestAValueThatNoMeshHasDatedIsNoOlderThanTheOneBeforeIt(t *testing.T) {
+	a := setAt(t, noon).reboot(in1970).run(20)
+	a.disk = a.record.With("x", Number(2), a.now.Time).Written(a.now).After(a.record, a.now).Stored(a.now, a.process)
+	a.reboot(past(noon, 75))
+	if fresh, stale := a.lapse(), a.run(10).lapse(); fresh != "" || !strings.Contains(stale, "may have been set as early as") {
+		t.Errorf("its lapse is %q when it is at most 55 minutes old, and %q at 65", fresh, stale)
+	}
+}
+
 func TestADatedValueCostsOneWriteWhenItExpires(t *testing.T) {
 	a := setAt(t, noon)
 	before := a.run(59).writes

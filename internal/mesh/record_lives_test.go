@@ -39,6 +39,8 @@ type valueTruth struct {
 	rebooted bool
 	// datedOn are the times that its mesh kept during the boot of the write.
 	datedOn []timeline
+	// earlier are those of the last value before it that had any.
+	earlier []timeline
 }
 
 func (l *life) note(what string, args ...any) {
@@ -67,8 +69,12 @@ func (l *life) moment() Moment {
 func (l *life) write() {
 	l.note("write")
 	now := l.moment()
-	l.disk = l.record.With("x", Number(1), now.Time).Written(now).Stored(now, l.process)
-	l.record, l.value = Record(l.disk), valueTruth{written: l.now}
+	l.disk = l.record.With("x", Number(1), now.Time).Written(now).After(l.record, now).Stored(now, l.process)
+	earlier := l.value.datedOn
+	if earlier == nil {
+		earlier = l.value.earlier
+	}
+	l.record, l.value = Record(l.disk), valueTruth{written: l.now, earlier: earlier}
 }
 
 func (l *life) keep() {
@@ -148,12 +154,15 @@ func (l *life) fault() string {
 	drift := truth/driftShare + time.Second // a leap this small is not saved
 	right := timeline{noon}
 	rightNow := timeline{now.Time.Add(-l.now)} == right && v.datedOn != nil
+	byEarlier := timeline{now.Time.Add(-l.now)} == right && v.rebooted && v.datedOn == nil && v.earlier != nil
 	l.note("is %v old, and taken for %v (known: %v)", truth, age, known)
 	switch {
 	case !v.rebooted && (!known || age != truth):
 		return "not exact within the boot of the write"
-	case v.rebooted && v.datedOn == nil && known:
+	case v.rebooted && v.datedOn == nil && v.earlier == nil && known:
 		return "given an age, though nothing has measured its time off"
+	case byEarlier && !slices.ContainsFunc(v.earlier, timeline.wrong) && (!known || age < truth):
+		return "not bounded by the right date of an earlier value"
 	case rightNow && !slices.ContainsFunc(v.datedOn, timeline.wrong) && (!known || age != truth):
 		return "not exact between right dates"
 	case rightNow && known && age < truth-drift && (v.datedOn[0] == right || v.datedOn[len(v.datedOn)-1] == right):
