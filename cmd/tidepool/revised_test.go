@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -302,6 +303,37 @@ func TestAFirstRecordTakesNoUnitThatWasSubmittedAfterItThoughDueBefore(t *testin
 	uplink := waiting.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 4) }).Fields["uplink_mbps"]
 	if uplink.Count.Value != 1 {
 		t.Errorf("the uplinks are %+v", uplink)
+	}
+}
+
+func TestAMinoritysJoinerKeepsItsFirstRecordOverAPowerCutAndARevision(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	routers := m.grow(4)
+	revise := func(r *router, number uint32, old, replacement string) {
+		draft := m.write("new.toml", strings.Replace(r.query("revision", "show"), old, replacement, 1))
+		r.change("revision", "submit", m.write("signed", r.query("revision", "sign", draft, "--in", epoch.String())))
+		r.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == number })
+	}
+	revise(routers[0], 1, "Mbit/s", "kbit/s")
+	var plans []fleet.Node
+	for _, r := range routers[1:] {
+		plans = append(plans, r.crash())
+	}
+	routers[0].awaitStats("was left alone", func(a *tidepool.Answer) bool { return exactly(a, 1) })
+	joiner := m.start(m.plan(30000, routers[0]))
+	joiner.awaitStats("counted its number", func(a *tidepool.Answer) bool { return exactly(a, 2) && a.Fields["uplink_mbps"].Count.Value == 1 })
+	joined := joiner.crash()
+	m.rebooted(joined)
+	var back *router
+	for _, n := range append(plans, routers[0].crash()) {
+		back = m.start(n)
+	}
+	revise(back, 2, "[fields.loss]", "[fields.down]\ntype = 'number'\n[fields.loss]")
+	joiner = m.start(joined)
+	joiner.awaitStats("counted all", func(a *tidepool.Answer) bool { return a.Revision == 2 && exactly(a, 5) })
+	if status := joiner.query("status"); strings.Contains(status, "its unit is") {
+		t.Errorf("the joiner says:\n%s", status)
 	}
 }
 
