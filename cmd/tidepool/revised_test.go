@@ -352,7 +352,7 @@ func TestANewRoutersNumbersAreInTheUnitInForceWhenTheyAreSet(t *testing.T) {
 	late.Listen, late.HTTP, late.Record = early.Join[0], early.Join[0], ""
 	m.start(late).change("record", "set", "uplink_mbps=40000") // as an installer would, at once
 	waiting.awaitProblem("value_missing")
-	contains(t, waiting.query("status"), "its unit is Mbit/s, and the field's is kbit/s")
+	contains(t, waiting.query("status"), "and the field's is kbit/s")
 	since := first.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 4) })
 	if uplink := since.Fields["uplink_mbps"]; uplink.Count.Value != 1 || uplink.Mean.Value != 40000 {
 		t.Errorf("the uplinks are %+v", uplink)

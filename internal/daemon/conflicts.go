@@ -56,11 +56,7 @@ func (d *Daemon) Conflicts() []*mesh.Revision {
 
 func (d *Daemon) revisionsOf(health protocol.Status) tidepool.Revisions {
 	r := tidepool.Revisions{Active: health.Active.Number, Newest: health.Newest.Number, NewestFrom: health.Newest.FromEpoch, State: tidepool.RevisionPending}
-	parent := health.Newest
-	if parent.Submitted > protocol.EpochID(parent.FromEpoch).End(d.cfg.Mesh.Epoch).UnixMilli() {
-		parent = parent.Belated()
-	}
-	r.Lineage = parent.Lineage(d.noteConflicts())
+	r.Lineage = health.Newest.Following(health.Active).Lineage(d.noteConflicts())
 	if d.node.AnsweredUnder(health.Newest) {
 		r.State = tidepool.RevisionInForce
 	}

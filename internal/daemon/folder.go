@@ -85,9 +85,9 @@ func (d *Daemon) begin(f folder) error {
 	for i, contact := range join {
 		contacts[len(file.Contacts)+i].private = !slices.Contains(file.Contacts, contact)
 	}
-	revisions := d.verified(slices.Concat(state.Revisions, f.revisions.Documents), f.revisions.Submitted)
+	revisions := d.verified(slices.Concat(state.Revisions, f.revisions.Documents))
 	state.Begun = slices.Concat(state.Begun, f.revisions.Begun)
-	lost := d.verified(f.revisions.Conflicts, nil)[1:]
+	lost := d.verified(f.revisions.Conflicts)[1:]
 	state.Answered = f.revisions.Answered
 	record, err := d.firstRecord(f, revisions, len(contacts) > 0)
 	if err != nil {
@@ -133,6 +133,7 @@ func (d *Daemon) begin(f folder) error {
 	if f.word.Mesh == file.Identity() {
 		d.resumeWord(now, f.word)
 	}
+	d.resumeReign(now)
 	if state.Memory.Count > 0 {
 		d.resumeUnits(now)
 	}

@@ -119,7 +119,11 @@ func (d *Daemon) recordMoment() mesh.Moment {
 func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	record, now := d.withUnits(d.record), d.recordMoment()
+	now := d.recordMoment()
+	if reckoned := d.record.Reckoned(now); !reckoned.Equal(d.record) {
+		d.useRecord(reckoned)
+	}
+	record := d.withUnits(d.record)
 	learned := d.units.unsaved || !record.Equal(d.record)
 	if learned {
 		d.ages.Saved, d.units.unsaved = record.Stored(now, d.ages.Process), false

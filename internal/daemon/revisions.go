@@ -19,8 +19,6 @@ type shelved struct {
 	// Begun and Answered are those of protocol.Saved.
 	Begun    []uint64 `json:"begun,omitempty"`
 	Answered []uint64 `json:"answered,omitempty"`
-	// Submitted has that of mesh.Revision by digest, where it is set.
-	Submitted map[uint64]int64 `json:"submitted,omitempty"`
 	// Conflicts has the documents that lost to another of their number.
 	Conflicts []string `json:"conflicts,omitempty"`
 }
@@ -43,7 +41,7 @@ func (d *Daemon) ownRevisions(f folder) shelved {
 }
 
 // verified returns the mesh file's questions, then the saved revisions that it trusts, each once.
-func (d *Daemon) verified(documents []string, submitted map[uint64]int64) []*mesh.Revision {
+func (d *Daemon) verified(documents []string) []*mesh.Revision {
 	revisions := []*mesh.Revision{d.cfg.Mesh.Revision}
 	for i, document := range documents {
 		if slices.Contains(documents[i+1:], document) {
@@ -54,7 +52,7 @@ func (d *Daemon) verified(documents []string, submitted map[uint64]int64) []*mes
 			d.cfg.Log.Warn("ignoring a saved revision", "cause", err)
 			continue
 		}
-		revisions = append(revisions, revision.SubmittedBy(submitted[revision.Digest]))
+		revisions = append(revisions, revision)
 	}
 	return revisions
 }
@@ -85,8 +83,6 @@ func (d *Daemon) SubmitRevision(document []byte) error {
 	}
 	next := d.shelved()
 	next.Documents = append(next.Documents, string(revision.Document))
-	revision = revision.SubmittedBy(d.MeshTime().UnixMilli())
-	next.Submitted[revision.Digest] = revision.Submitted
 	if err := d.confirmRevisions(next); err != nil {
 		return err
 	}
@@ -132,23 +128,17 @@ func (d *Daemon) checkRevision(revision *mesh.Revision) error {
 
 func (d *Daemon) shelved() shelved {
 	defer d.exit(d.enter())
-	saved, submitted := d.node.Saved(), map[uint64]int64{}
-	for _, r := range d.node.Revisions() {
-		if r.Submitted != 0 {
-			submitted[r.Digest] = r.Submitted
-		}
-	}
-	return shelved{d.cfg.Mesh.Identity(), saving.Documents(d.node), saved.Begun, saved.Answered, submitted, d.noteConflicts().documents()}
+	saved := d.node.Saved()
+	return shelved{d.cfg.Mesh.Identity(), saving.Documents(d.node), saved.Begun, saved.Answered, d.noteConflicts().documents()}
 }
 
-// saveRevisions writes the node's revisions if one is new, has got its date or has come into force. Only a signer can cause that, or a leap across its epoch, so it needs no budget.
+// saveRevisions writes the node's revisions if one is new, or has come into force. Only a signer can cause that, or a leap across its epoch, so it needs no budget.
 func (d *Daemon) saveRevisions() {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	held, kept := d.shelved(), d.keptRevisions
 	answers := len(held.Documents) > 0 && !slices.Equal(held.Answered, kept.Answered) // a slip in the signers must not empty the file
-	dated := len(held.Submitted) > len(kept.Submitted)
-	if anyNew(held.Documents, kept.Documents) || anyNew(held.Conflicts, kept.Conflicts) || anyNew(held.Begun, kept.Begun) || answers || dated {
+	if anyNew(held.Documents, kept.Documents) || anyNew(held.Conflicts, kept.Conflicts) || anyNew(held.Begun, kept.Begun) || answers {
 		d.keepRevisions(held)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/revision"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/tally"
 )
@@ -13,10 +14,8 @@ import (
 // units is what a process has seen of the revisions that give its numbers their units.
 type units struct {
 	// member is set if the router had been in its mesh before this process.
-	member bool
-	// fromDisk are the revisions with which such a process began.
-	fromDisk []*mesh.Revision
-	unsaved  bool
+	member  bool
+	unsaved bool
 	// fetching is what the node last said. It alone is guarded by mu.
 	fetching bool
 	// Most of the mesh was under abreastOf in the router's newest answer of such a side. That speaks for the present until the uptime abreastUntil.
@@ -32,6 +31,7 @@ type sight struct {
 	held, answered []*mesh.Revision
 	active         *mesh.Revision
 	inStep         bool
+	reign          revision.Reign
 	// ofMost is the revision of its answer, if it has one of a side of over half, and ofMostIn that answer's epoch.
 	ofMost   *mesh.Revision
 	ofMostIn protocol.EpochID
@@ -39,22 +39,22 @@ type sight struct {
 
 func (s sight) newest() *mesh.Revision { return s.held[len(s.held)-1] }
 
-func (s sight) course(revisions []*mesh.Revision) mesh.Course {
+func (s sight) course() mesh.Course {
 	due := func(r *mesh.Revision) time.Time { return protocol.EpochID(r.FromEpoch).End(s.epoch) }
-	return mesh.Course{Revisions: revisions, Due: due}
+	return mesh.Course{Revisions: s.held, Due: due}
 }
 
 // settle returns r with all that is now known of its numbers' units.
 func (u *units) settle(r mesh.Record, s sight) mesh.Record {
 	inForce := slices.DeleteFunc(slices.Clone(s.answered), func(r *mesh.Revision) bool { return r.Supersedes(s.active) })
-	for i, revision := range inForce {
-		if slices.ContainsFunc(u.fromDisk, func(r *mesh.Revision) bool { return r.Number > 0 && r.Digest == revision.Digest }) {
-			inForce[i] = revision.SubmittedBy(s.now.Time.Add(-s.now.Uptime).UnixMilli())
-		}
+	found := mesh.Found{Revision: inForce[len(inForce)-1], File: s.held[0], Newest: s.newest()}
+	found.Final = s.ofMost != nil && s.ofMost.Digest == found.Digest && s.active.Digest == found.Digest && s.inStep
+	if s.reign.Of(found.Revision) {
+		found.For = s.now.Uptime - s.reign.Since
 	}
-	r = r.Joining(s.course(inForce), s.newest(), s.now, s.ofMost != nil)
-	r = r.PlacedBy(s.course(s.held)).Under(inForce[len(inForce)-1]) // a spare can bring numbers of an earlier release
-	if s.ofMost != nil {                                            // the keeper may look a period after the answer has expired
+	r = r.Joining(found, s.now.Uptime)
+	r = r.PlacedBy(s.course()).Under(found.Revision) // a spare can bring numbers of an earlier release
+	if s.ofMost != nil {                             // the keeper may look a period after the answer has expired
 		u.abreastOf, u.abreastUntil = s.ofMost, s.now.Uptime+s.ofMostIn.End(s.epoch).Sub(s.now.Time)+s.epoch+saving.Period(s.epoch)
 	}
 	// Peers keep the revision that was last answered under until the next has begun, so a router in step with them has missed none.
@@ -72,7 +72,8 @@ func (d *Daemon) sight(now protocol.Instant) sight {
 	if answer, _ := d.node.Latest(now); answer != nil && ofMost(answer) {
 		s.ofMost, s.ofMostIn = answer.Revision, answer.Epoch
 	}
-	s.inStep = !d.node.Fetching()
+	s.inStep, s.reign = !d.node.Fetching(), *d.node.Reign()
+	s.reign.Since += s.now.Uptime - now
 	return s
 }
 
@@ -80,19 +81,42 @@ func ofMost(answer *protocol.Result) bool {
 	return 2*tally.LayoutOf(answer.Revision.Questions).Count(answer.Totals).Value > float64(answer.UsualCount)
 }
 
+// noteReign takes in the answers since the keeper last looked. It is called between enter and exit.
+func (d *Daemon) noteReign(now protocol.Instant) {
+	latest, _ := d.node.Latest(now)
+	if latest == nil {
+		return
+	}
+	before, _, _ := d.node.ResultFor(now, latest.Epoch-1)
+	for _, answer := range []*protocol.Result{before, latest} {
+		if answer != nil && ofMost(answer) {
+			d.node.Reign().Seen(answer.Revision, now-d.node.MeshTime(now).Sub(answer.Epoch.End(d.cfg.Mesh.Epoch)))
+		}
+	}
+}
+
+// resumeReign takes in the revision that had begun before the node did. The caller holds mu.
+func (d *Daemon) resumeReign(born protocol.Instant) {
+	for _, r := range d.node.Revisions() {
+		if slices.Contains(d.node.Saved().Begun, r.Digest) {
+			d.node.Reign().Seen(r, born)
+		}
+	}
+}
+
 // withUnits is settle for the present. The caller holds changing.
 func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
 	now := d.enter()
 	defer d.exit(now)
-	d.node.DateRevisions()
+	d.noteReign(now)
 	return d.units.settle(r, d.sight(now))
 }
 
 // resumeUnits holds a member's record to the questions that it stopped under, before a peer can bring others. The caller holds mu.
 func (d *Daemon) resumeUnits(now protocol.Instant) {
 	s := d.sight(now)
-	d.units.member, d.units.fromDisk = true, s.held
-	course := s.course(s.held)
+	d.units.member = true
+	course := s.course()
 	course.Shown = func(field string, in mesh.Unit, by time.Time) bool {
 		return d.history.HadMean(field, in, by.Add(-2*s.epoch)) // an answer can come until it expires
 	}

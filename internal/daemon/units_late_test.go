@@ -3,6 +3,7 @@ package daemon
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"tidepool.example/tidepool/internal/history"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/revision"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
@@ -115,25 +117,43 @@ func TestAnUpgradeGoesByAnAnswerThatTheRouterHadInTheNewUnit(t *testing.T) {
 	}
 }
 
-// b1624841 has passed the revision on, and tells nothing of when it came.
-func TestAFirstRecordTakesAUnitOnlyIfThatIsKnownToHaveComeBeforeIt(t *testing.T) {
+// The revision was due long before, but may have come late, or waited for a heal or for the clocks.
+func TestAFirstRecordTakesAUnitOnlyIfTheMeshHadAnsweredInItBefore(t *testing.T) {
 	m := newLateMesh(t, "Mbit/s")
-	passedOn, err := m.file.Verify(m.first.Document)
-	if err != nil {
-		t.Fatal(err)
+	for name, c := range map[string]struct {
+		reign  revision.Reign
+		counts bool
+	}{
+		"nothing tells since when": {revision.Reign{}, false},
+		"since after the start":    {revision.Reign{Revision: m.first, Since: time.Millisecond}, false},
+		"since before it":          {revision.Reign{Revision: m.first, Since: -time.Millisecond}, true},
+	} {
+		s := underReignOf(m.file, []*mesh.Revision{m.file.Revision, m.first}, m.written)
+		s.reign, s.ofMost = c.reign, m.first
+		if record := new(units).settle(mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(m.file.Revision), s); countsUnder(m.first, record) != c.counts {
+			t.Errorf("%s: the record is %+v", name, record)
+		}
 	}
-	joined := func(r *mesh.Revision) mesh.Record {
-		held := []*mesh.Revision{m.file.Revision, r}
-		s := sight{now: mesh.Moment{Time: m.written, Uptime: time.Second}, epoch: m.file.Epoch, held: held, answered: held, active: r, ofMost: r}
-		return new(units).settle(mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(m.file.Revision), s)
-	}
-	answeredBefore, answeredAfter := passedOn.SubmittedBy(m.written.Add(-2*time.Second).UnixMilli()), passedOn.SubmittedBy(m.written.UnixMilli())
-	if countsUnder(m.first, joined(passedOn)) || countsUnder(m.first, joined(answeredAfter)) || !countsUnder(m.first, joined(answeredBefore)) {
-		t.Errorf("the records are %+v, %+v and %+v", joined(passedOn), joined(answeredAfter), joined(answeredBefore))
-	}
-	vouching := m.sign(2, mesh.WithOnTime(m.first.Lineage(nil), 2), m.first.Questions)
-	if record := joined(passedOn).Under(vouching); !countsUnder(vouching, record) {
-		t.Errorf("once vouched for, the record is %+v", record)
+}
+
+// The earlier release has worked out each date after a leap, which may have applied the revision.
+func TestAnUpgradeGoesByNoDateThatALeapHasMoved(t *testing.T) {
+	m := newLateMesh(t, "Mbit/s")
+	vouching, held := m.sign(2, mesh.WithOnTime(m.first.Lineage(nil), 2), m.first.Questions), []*mesh.Revision{m.file.Revision, m.first}
+	course := sight{epoch: m.file.Epoch, held: held}.course()
+	course.Shown = func(string, mesh.Unit, time.Time) bool { return true }
+	for saved, counts := range map[string]bool{
+		fmt.Sprintf(`{"run": %d}`, m.written.Unix()-60): true,
+		fmt.Sprintf(`{"run": %d}`, m.written.Unix()+60): false,
+		`{"former_dates": [1700000000000]}`:             false,
+	} {
+		var stored mesh.StoredRecord
+		if err := json.Unmarshal(fmt.Appendf(nil, `{"x": {"value": 20, "set_at": %q, "saved": %s}}`, m.written.Format(time.RFC3339), saved), &stored); err != nil {
+			t.Fatal(err)
+		}
+		if record := mesh.Record(stored).PlacedBy(course).Under(vouching); countsUnder(vouching, record) != counts {
+			t.Errorf("with %s the record is %+v", saved, record)
+		}
 	}
 }
 

@@ -30,9 +30,9 @@ type unitsModel struct {
 	log  []string
 	file mesh.File
 	key  mesh.SigningKey
-	// id is the last to have ended. The mesh refuses those up to refusesTo.
-	id, refusesTo protocol.EpochID
-	shelf         revision.Shelf
+	// id is the last to have ended. The mesh refuses those up to refusesTo, and has answered under one revision since reignFrom.
+	id, refusesTo, reignFrom protocol.EpochID
+	shelf                    revision.Shelf
 	// drafted was the newest revision when a draft was last saved.
 	drafted *mesh.Revision
 	// signed lists every revision so far, and answered that of each answer.
@@ -48,7 +48,7 @@ type unitsModel struct {
 	// shown lists each revision that has been in force on the router or in the mesh, and late is set once one has reached either after its first epoch.
 	shown []*mesh.Revision
 	late  bool
-	// oldPeers run b1624841, which tells nothing of when a revision was submitted.
+	// oldPeers run b1624841, which tells nothing of a reign.
 	oldPeers bool
 	// restore puts an earlier record back, if one has been kept.
 	restore func()
@@ -63,6 +63,7 @@ type modelRouter struct {
 	started                  protocol.EpochID
 	answer                   *mesh.Revision
 	answerID                 protocol.EpochID
+	reign                    revision.Reign
 }
 
 // modelNumber is the truth about the number, and what its router has to prove that.
@@ -138,9 +139,6 @@ func (m *unitsModel) revise() (r *mesh.Revision, told bool) {
 	if from <= m.id {
 		m.late, m.refusesTo = true, m.id+protocol.EpochID(m.rand.IntN(4))
 	}
-	if !m.oldPeers {
-		r = r.SubmittedBy(m.now().Time.UnixMilli())
-	}
 	m.shelf, _ = m.shelf.With(r, false)
 	m.signed = append(m.signed, r)
 	return r, parent.Number+1 == number
@@ -190,6 +188,9 @@ func (m *unitsModel) shelve(r *mesh.Revision, begun bool) {
 	known := slices.ContainsFunc(m.router.shelf.Revisions(), func(held *mesh.Revision) bool { return held.Digest == r.Digest })
 	m.late = m.late || m.router.joined && !known && protocol.EpochID(r.FromEpoch) <= m.id
 	m.router.shelf, _ = m.router.shelf.With(r, begun)
+	if !known && !m.oldPeers && r == m.answered[len(m.answered)-1] {
+		m.router.reign.Told(r, m.uptimeAt(m.reignFrom))
+	}
 }
 
 func answeredOn(shelf revision.Shelf, r *mesh.Revision) bool {
@@ -248,7 +249,7 @@ func (m *unitsModel) setIn(r mesh.Record, active, newest *mesh.Revision) mesh.Re
 
 func (m *unitsModel) sight(inStep bool) sight {
 	r := &m.router
-	s := sight{now: m.now(), epoch: modelEpoch, held: r.shelf.Revisions(), active: r.shelf.For(m.id), inStep: inStep}
+	s := sight{now: m.now(), epoch: modelEpoch, held: r.shelf.Revisions(), active: r.shelf.For(m.id), inStep: inStep, reign: r.reign}
 	for _, held := range s.held {
 		if answeredOn(r.shelf, held) {
 			s.answered = append(s.answered, held)
@@ -260,9 +261,20 @@ func (m *unitsModel) sight(inStep bool) sight {
 	return s
 }
 
+// uptimeAt is the router's at the end of an epoch.
+func (m *unitsModel) uptimeAt(e protocol.EpochID) time.Duration {
+	return e.End(modelEpoch).Sub(m.router.started.End(modelEpoch))
+}
+
 func (m *unitsModel) resume() {
+	m.router.reign = revision.Reign{}
+	for _, held := range m.router.shelf.Revisions()[1:] {
+		if answeredOn(m.router.shelf, held) {
+			m.router.reign.Seen(held, 0)
+		}
+	}
 	if r, s := &m.router, m.sight(false); r.joined {
-		r.record, r.units.fromDisk = r.record.PlacedBy(s.course(s.held)), s.held
+		r.record = r.record.PlacedBy(s.course())
 	} else {
 		r.record = r.record.Early(m.file.Revision)
 	}
@@ -274,7 +286,7 @@ func (m *unitsModel) keep(inStep bool) {
 		r.joined, r.process.Alone = true, false
 	}
 	if r.answer != nil {
-		r.shelf = r.shelf.SubmittedBy(r.answer, r.answerID.End(modelEpoch))
+		r.reign.Seen(r.answer, m.uptimeAt(r.answerID))
 	}
 	if !r.oldRelease {
 		r.record = r.units.settle(r.record, m.sight(inStep))
@@ -352,6 +364,9 @@ func (m *unitsModel) play() (wrong, needless string) {
 		if m.id > m.refusesTo && !m.chance(8) {
 			m.shelf, _ = m.shelf.With(under, true)
 			m.note("answered under %d, away %v", under.Number, r.away)
+			if m.answered[len(m.answered)-1] != under {
+				m.reignFrom = m.id
+			}
 			m.answered = append(m.answered, under)
 			for _, since := range m.answered {
 				if n.under != nil && !n.late && (since.Number >= n.under.Number || since == under) {

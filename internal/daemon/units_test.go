@@ -9,6 +9,7 @@ import (
 
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/revision"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 )
@@ -30,7 +31,7 @@ func changingUnit(t *testing.T, from, to string) (mesh.File, *mesh.Revision) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return file, revision.SubmittedBy(1)
+	return file, revision
 }
 
 func counts(d *Daemon, q *mesh.Questions) bool { return q.Current(d.Record(), d.MeshTime()).Has("x") }
@@ -190,13 +191,24 @@ func TestARouterThatIsStillFetchingVouchesForNoRevision(t *testing.T) {
 	}
 }
 
+// underReignOf is what a router sees that has just joined a mesh which has long answered under its last revision.
+func underReignOf(file mesh.File, held []*mesh.Revision, at time.Time) sight {
+	last := held[len(held)-1]
+	return sight{
+		now: mesh.Moment{Time: at, Uptime: time.Second}, epoch: file.Epoch, held: held, answered: held, active: last, inStep: true,
+		reign: revision.Reign{Revision: last, Since: -time.Hour},
+	}
+}
+
 // Most of the mesh answers under the revision, at a time before its first epoch.
 func TestAFirstRecordIsNotDatedByEarlyClocks(t *testing.T) {
 	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
 	var u units
 	record, held := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(file.Revision), []*mesh.Revision{file.Revision, revision}
 	for _, at := range []time.Time{beginning(file, revision).Add(-time.Second), time.Now()} {
-		record = u.settle(record, sight{now: mesh.Moment{Time: at}, epoch: file.Epoch, held: held, answered: held, active: revision, ofMost: revision})
+		s := underReignOf(file, held, at)
+		s.ofMost = revision
+		record = u.settle(record, s)
 	}
 	if !revision.Questions.Current(record, time.Time{}).Has("x") || file.Revision.Questions.Current(record, time.Time{}).Has("x") {
 		t.Errorf("the record is %+v", record)
@@ -209,7 +221,7 @@ func TestAFirstRecordDoesNotGoByAPeerThatIsBehind(t *testing.T) {
 	var u units
 	record, held := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(file.Revision), []*mesh.Revision{file.Revision, revision}
 	for _, known := range [][]*mesh.Revision{held[:1], held} {
-		record = u.settle(record, sight{now: mesh.Moment{Time: time.Now()}, epoch: file.Epoch, held: known, answered: known, active: known[len(known)-1], inStep: true})
+		record = u.settle(record, underReignOf(file, known, time.Now()))
 	}
 	if !revision.Questions.Current(record, time.Time{}).Has("x") || file.Revision.Questions.Current(record, time.Time{}).Has("x") {
 		t.Errorf("the record is %+v", record)

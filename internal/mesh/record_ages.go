@@ -46,7 +46,7 @@ type savedAge struct {
 	SinceBoot time.Duration `json:"since_boot,omitzero"`
 	// Slept is set if the boot of the write ended before the value had a date. It then never gets one of its own.
 	Slept bool `json:"slept,omitempty"`
-	// The date is open during the boot of the write: it follows from the age, and moves when mesh time leaps.
+	// The date is open during the boot of the write, and any other that has learnt the exact age: it follows from the age, and moves when mesh time leaps.
 	// After that it is evidence, and never changes.
 	DateOpen bool `json:"date_open,omitempty"`
 	// FirstDate is the one that the first leap replaced, in milliseconds, since a leap may as well be to a wrong time as from one.
@@ -57,6 +57,9 @@ type savedAge struct {
 	// Unbacked is set if no three clocks had shown that time, and FirstUnbacked says the same of FirstDate.
 	Unbacked      bool `json:"unbacked,omitempty"`
 	FirstUnbacked bool `json:"first_unbacked,omitempty"`
+	// Confirmed is set if a time service did, and FirstConfirmed says the same of FirstDate.
+	Confirmed      bool `json:"confirmed,omitempty"`
+	FirstConfirmed bool `json:"first_confirmed,omitempty"`
 	// Earliest stands in for the date while there is none. It comes from the values that the router had before.
 	Earliest dating `json:"earliest,omitzero"`
 }
@@ -175,8 +178,8 @@ func (e *entry) carried(uptime time.Duration) (s savedAge) {
 	return s
 }
 
-// inBootOfWrite reports whether the uptime has measured the whole age.
-func (e *entry) inBootOfWrite() bool {
+// uptimeHasAge reports whether the uptime carries the whole age.
+func (e *entry) uptimeHasAge() bool {
 	s := e.carried(0)
 	return !s.Slept && (s.DateOpen || e.setAt == 0)
 }
@@ -185,7 +188,7 @@ func (e *entry) inBootOfWrite() bool {
 func (e *entry) age(now Moment) (time.Duration, ageBasis) {
 	s := e.carried(now.Uptime)
 	switch {
-	case e.inBootOfWrite():
+	case e.uptimeHasAge():
 		return s.Proved, exactAge
 	case !s.Slept:
 		return e.dating().age(s.Proved, now)
@@ -239,19 +242,45 @@ func (d dating) in(run uint64) bool { return d.Run != 0 && meshtime.SameRun(d.Ru
 // outweighs reports whether one or two clocks gave a date, and more show the present time.
 func (m Moment) outweighs(unbacked bool) bool { return unbacked && !m.Unbacked }
 
+// Reckoned returns r with what the present time proves of its ages, so that no later leap takes that away. None of it needs a write.
+func (r Record) Reckoned(now Moment) Record {
+	return r.edited(func(e *entry) {
+		s, d := e.carried(now.Uptime), e.dating()
+		age := now.Time.Sub(time.UnixMilli(e.setAt))
+		switch {
+		case s.Slept || e.setAt == 0:
+			return
+		case e.uptimeHasAge():
+			if s.Confirmed || !now.Confirmed || leapt(e.setAt, now.Time.Add(-s.Proved).UnixMilli(), s.Proved, jitter) {
+				return
+			}
+			s.Confirmed = true
+		case d.in(now.Run.Since) && age >= s.Proved: // the peers have measured the time off, and the uptime goes on from there
+			s.Proved, s.DateOpen = age, true
+		case s.FirstConfirmed && now.Confirmed: // the time that replaced that date was the wrong one
+			e.setAt, s.Run, s.Unbacked, s.Confirmed = d.First, 0, s.FirstUnbacked, true
+			s.FirstDate[0], s.FirstUnbacked, s.FirstConfirmed = 0, false, false
+		default:
+			return
+		}
+		e.saved, e.since = &s, now.Uptime
+	})
+}
+
 // Stored is what the next process needs of r. As a Record, it lets this process go on from the same knowledge.
 func (r Record) Stored(now Moment, p Process) StoredRecord {
 	dates := meshtime.Known(now.Time) && !p.Alone
 	return StoredRecord(r.edited(func(e *entry) {
 		s := e.carried(now.Uptime)
 		s.Boot, s.SinceBoot = p.Boot, p.Began+now.Uptime
-		if dates && e.inBootOfWrite() {
+		if dates && e.uptimeHasAge() {
 			at := now.Time.Add(-s.Proved).UnixMilli()
 			if now.Confirmed {
-				s.FirstDate[0], s.FirstUnbacked = 0, false
+				s.FirstDate[0], s.FirstUnbacked, s.FirstConfirmed = 0, false, false
 			} else if s.FirstDate[0] == 0 && e.setAt != 0 && leapt(e.setAt, at, s.Proved, jitter) {
-				s.FirstDate[0], s.FirstUnbacked = e.setAt, s.Unbacked
+				s.FirstDate[0], s.FirstUnbacked, s.FirstConfirmed = e.setAt, s.Unbacked, s.Confirmed
 			}
+			s.Confirmed = now.Confirmed || s.Confirmed && !leapt(e.setAt, at, s.Proved, jitter)
 			e.setAt, s.DateOpen, s.Run, s.Unbacked = at, true, now.Run.Since, now.Unbacked && !e.backedAs(at, s.Proved)
 			s.Earliest = dating{}
 		}

@@ -33,6 +33,7 @@ func setBy(t *testing.T, p Process, at Moment) *aged {
 func (a *aged) run(minutes int) *aged {
 	for range minutes {
 		a.now.Time, a.now.Uptime = a.now.Time.Add(time.Minute), a.now.Uptime+time.Minute
+		a.record = a.record.Reckoned(a.now)
 		if stored := a.record.Stored(a.now, a.process); stored.Redates(a.disk, time.Second) || stored.ExpiredSince(a.disk, a.q) {
 			a.disk, a.record, a.writes = stored, Record(stored), a.writes+1
 		}
@@ -116,6 +117,8 @@ func TestAValueWhoseAgeIsKnownExpiresOnTime(t *testing.T) {
 		"set on a time that was put back":                setAt(t, monthLater).run(30).leap(noon).run(1).reboot(past(noon, 25)),
 		"set on a stale time that was put right":         setAt(t, monthEarlier).leap(noon).run(1).reboot(past(noon, 55)).keptSince(noon),
 		"put right by a time service, then all were off": setAt(t, monthEarlier).leap(noon).run(1).confirmed().run(1).reboot(past(noon, 55)),
+		"put right after a reboot":                       setAt(t, monthEarlier).reboot(past(monthEarlier, 20)).keptSince(monthEarlier).run(1).leap(past(noon, 21)).run(34),
+		"confirmed, outvoted, then all were off":         setAt(t, noon).confirmed().run(1).leap(monthEarlier).run(1).reboot(past(noon, 54)).confirmed().run(1),
 		"first dated by a stale founder":                 byFew(monthEarlier).leap(noon).run(1).backed(true).run(1).reboot(past(noon, 55)),
 		"the time comes back after a boot":               setAt(t, noon).reboot(in1970).run(20).leap(past(noon, 55)),
 		"a stale boot is put right":                      setAt(t, noon).reboot(monthEarlier).run(20).leap(past(noon, 55)),

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 )
 
 // A number counts only in the unit that it was set in, and is missing while that is in doubt. One that was set before its field had
@@ -21,28 +23,22 @@ type unitDoubt struct {
 	// Early marks a number of the first record until its router has an answer of most of its mesh.
 	Early bool `json:"early,omitempty"`
 	placement
-	// Due is the revision that its date points to, if nothing shows that that had come by then. DueUnit is its field's unit there.
+	// Due is the revision that its date points to, if the router cannot show that it had that by then. DueUnit is its field's unit there.
 	Due     uint32 `json:"due,omitempty"`
 	DueUnit Unit   `json:"due_unit,omitempty"`
 }
 
-// placement is what an Early number keeps of the last time that its exact age placed it, since a reboot loses that age.
+// placement is the revision that an Early number is known to have been given under on the router's side, which may be behind.
 type placement struct {
-	// Found is the digest of the revision that was in force.
 	Found uint64 `json:"found,omitempty"`
-	// Named is the number of the earliest that it can have been set under, if that settled its unit.
-	Named uint32 `json:"named,omitempty"`
-	// Steady is set if mesh time had not leapt since the number was given. The placement then holds even if that time was wrong.
-	Steady bool `json:"steady,omitempty"`
+	// Number is that revision's, if it named the number's unit.
+	Number uint32 `json:"found_number,omitempty"`
 }
 
-// staysPlaced is for a number that has lost its exact age. Any revision up to the one found may have been in force elsewhere when it was given.
-func (e *entry) staysPlaced(found *Revision, basis ageBasis) bool {
+// staysPlaced reports whether that settles the unit, though any revision up to the one found may have been in force elsewhere.
+func (e *entry) staysPlaced(found *Revision) bool {
 	p, past := e.doubt.placement, found.past.of(e.name)
-	if p.Found == 0 || basis == timeWentBack && !p.Steady {
-		return false
-	}
-	return p.Found == found.Digest || max(past.unknown, past.other) < p.Named && found.Questions.Field(e.name).In() == e.unit
+	return p.Found != 0 && p.Found == found.Digest || max(past.unknown, past.other) < p.Number && found.Questions.Field(e.name).In() == e.unit
 }
 
 func (d unitDoubt) standsUnder(p unitPast) bool {
@@ -73,7 +69,7 @@ func (f *Field) whyOtherUnit(e *entry) string {
 		why += ", or if no revision has changed a unit, sign the present questions with --same-units"
 	}
 	if onTime := *e; e.doubt.Due != 0 {
-		why += fmt.Sprintf(". It may have been set before revision %d came", e.doubt.Due)
+		why += fmt.Sprintf(". An earlier release stored it, and this router may not have had revision %d yet", e.doubt.Due)
 		if onTime.takeDueUnit(); f.otherUnit(&onTime) == "" {
 			why += "; if no router got a revision late, sign the present questions with --on-time"
 		}
@@ -122,17 +118,23 @@ func (e *entry) meantFor(inForce, newest *Revision) *Revision {
 	return inForce
 }
 
-// SetIn gives the numbers that have just been set, at a given time, the units in force, or those of the newest revision if only that allows them.
-// One that makes sense only in its field's coming unit shows that the whole write is in the newest units.
-func (r Record) SetIn(at time.Time, inForce, newest *Revision) Record {
+// writtenFor is meantFor for the numbers of one write. One that makes sense only in its field's coming unit shows that all are in the newest units.
+func (r Record) writtenFor(inForce, newest *Revision, written func(*entry) bool) *Revision {
 	if slices.ContainsFunc(r.entries, func(e entry) bool {
 		shown := inForce.Questions.Field(e.name)
-		return e.unplaced() && e.justSet(at) && shown != nil && shown.In() != e.meantFor(inForce, newest).Questions.Field(e.name).In()
+		return written(&e) && shown != nil && shown.In() != e.meantFor(inForce, newest).Questions.Field(e.name).In()
 	}) {
-		inForce = newest
+		return newest
 	}
+	return inForce
+}
+
+// SetIn gives the numbers that have just been set, at a given time, the units in force, or those of the newest revision if only that allows them.
+func (r Record) SetIn(at time.Time, inForce, newest *Revision) Record {
+	written := func(e *entry) bool { return e.unplaced() && e.justSet(at) }
+	inForce = r.writtenFor(inForce, newest, written)
 	return r.edited(func(e *entry) {
-		if e.unplaced() && e.justSet(at) {
+		if written(e) {
 			e.setUnder(only(e.meantFor(inForce, newest)))
 		}
 	})
@@ -147,14 +149,14 @@ type Course struct {
 	Shown func(field string, in Unit, by time.Time) bool
 }
 
-// at finds the revisions that can have been in force at a date, which may be unknown. had reports whether one that was due had come by then.
-func (c Course) at(date time.Time, had func(*Revision) bool) span {
+// at finds the revisions that can have been in force at a date, which may be unknown. One that was due then may not have come, unless it was onTime.
+func (c Course) at(date time.Time, onTime bool) span {
 	last := len(c.Revisions) - 1
 	for last > 0 && !date.IsZero() && date.Before(c.Due(c.Revisions[last])) {
 		last--
 	}
 	r, later := c.Revisions[last], c.Revisions[last+1:]
-	came := r.Number == 0 || !date.IsZero() && had(r)
+	came := r.Number == 0 || !date.IsZero() && onTime
 	if came && (len(later) == 0 || later[0].Number <= r.Number+1) {
 		return only(r)
 	}
@@ -164,12 +166,13 @@ func (c Course) at(date time.Time, had func(*Revision) bool) span {
 	return span{first: c.Revisions[0], last: r.Number}
 }
 
-// noteDue follows setUnder. It keeps the unit that the number has if no revision came late, unless that is settled.
-func (e *entry) noteDue(c Course, date time.Time, under span) {
-	due := c.at(date, func(*Revision) bool { return true })
-	if f := due.first.Questions.Field(e.name); due.certain && !under.certain && f != nil {
-		e.doubt.Due, e.doubt.DueUnit = due.first.Number, f.In()
+// steadyDate is what mesh time showed at the write, or zero if the date has been worked out after a leap.
+func (e *entry) steadyDate() time.Time {
+	d := e.dating()
+	if d.At == 0 || d.First != 0 || time.UnixMilli(d.At).Before(meshtime.Run{Since: d.Run}.Began()) {
+		return time.Time{}
 	}
+	return time.UnixMilli(d.At)
 }
 
 // PlacedBy goes by their dates for the numbers that an earlier release has stored. That noted nowhere in mesh time when a revision came.
@@ -178,13 +181,15 @@ func (r Record) PlacedBy(c Course) Record {
 		if !e.unplaced() {
 			return
 		}
-		date := r.SetAt(e.name)
-		under := c.at(date, func(*Revision) bool { return false })
+		date := e.steadyDate()
+		under, due := c.at(date, false), c.at(date, true)
 		e.setUnder(under)
-		e.noteDue(c, date, under)
-		// After the first revision, an answer in the unit may also be from before another that changed it.
-		if e.doubt.Due == 1 && e.doubt.DueUnit != "" && c.Shown != nil && c.Shown(e.name, e.doubt.DueUnit, date) {
-			e.takeDueUnit()
+		if f := due.first.Questions.Field(e.name); due != under && f != nil {
+			e.doubt.Due, e.doubt.DueUnit = due.first.Number, f.In()
+			// After the first revision, an answer in the unit may also be from before another that changed it.
+			if e.doubt.Due == 1 && f.In() != "" && c.Shown != nil && c.Shown(e.name, f.In(), date) {
+				e.takeDueUnit()
+			}
 		}
 	})
 }
@@ -199,40 +204,51 @@ func (r Record) Early(file *Revision) Record {
 	})
 }
 
-// Joining gives the Early numbers the units that the mesh had when they were given. c ends with the revision that the router finds in force.
-// Its peers may be behind, so that is final only once most of the mesh has answered under it.
-func (r Record) Joining(c Course, newest *Revision, now Moment, final bool) Record {
-	found := c.Revisions[len(c.Revisions)-1]
-	timely := found.Number == 0 || !now.Time.Before(c.Due(found)) // or mesh time is unset, or has gone back
+// Found is the revision that a router finds in force.
+type Found struct {
+	*Revision
+	// For is how long most of the mesh is known to have answered under it.
+	For time.Duration
+	// Final is set if it still does. Until then the router's peers may be behind.
+	Final bool
+	// File and Newest are the first and the last that the router holds.
+	File, Newest *Revision
+}
+
+// Joining gives the Early numbers the units found in force, if those were when the numbers were given. No date shows that, since a
+// revision may apply long after it was due, and clocks leap. So it compares two spans of uptime.
+func (r Record) Joining(found Found, uptime time.Duration) Record {
+	early := func(e *entry) bool { return e.doubt.Early }
+	meant := r.writtenFor(found.Revision, found.Newest, early)
 	return r.edited(func(e *entry) {
-		if !e.doubt.Early || found.Number == 0 && !final {
+		was := *e
+		switch {
+		case !early(e) || found.Number == 0 && !found.Final:
 			return
-		}
-		var given time.Time
-		if age, basis := e.age(now); basis == exactAge && timely {
-			given = now.Time.Add(-age)
-		} else if e.staysPlaced(found, basis) {
-			if final && timely {
-				e.doubt.Early, e.doubt.placement = false, placement{}
+		case found.Number == 0 || found.For > 0 && e.uptimeHasAge() && e.carried(uptime).Proved <= found.For:
+			under := e.meantFor(meant, found.Newest)
+			e.setUnder(only(under))
+			if e.doubt.Found = found.Digest; e.unit != "" {
+				e.doubt.Number = found.Number
 			}
-			return
-		}
-		under, was := c.at(given, func(r *Revision) bool { return r.Submitted != 0 && r.Submitted <= given.UnixMilli() }), *e
-		if under == only(found) {
-			under = only(e.meantFor(found, newest))
-		}
-		if e.setUnder(under); under.first.Number == 0 && was.doubt.After != 0 && was.unit != "" { // the file may have been edited since
-			e.unit = was.unit
-		}
-		if e.doubt.Early = !final || !timely; !e.doubt.Early {
-			e.noteDue(c, given, under)
-		} else if !given.IsZero() {
-			e.doubt.placement = placement{Found: found.Digest, Steady: now.Run.Since != 0 && !given.Before(now.Run.Began())}
-			if e.doubt.After == 0 {
-				e.doubt.Named = min(under.first.Number, found.Number)
+			if under.Number == 0 {
+				e.keepFileUnit(was)
 			}
+		case !e.staysPlaced(found.Revision):
+			e.setUnder(span{first: found.File, last: found.Number})
+			e.keepFileUnit(was)
+		}
+		if e.doubt.Early = !found.Final; found.Final {
+			e.doubt.placement = placement{}
 		}
 	})
+}
+
+// keepFileUnit puts back the unit that the mesh file had when an Early number was given, since it may have been edited.
+func (e *entry) keepFileUnit(was entry) {
+	if was.doubt.After != 0 && was.unit != "" {
+		e.unit = was.unit
+	}
 }
 
 // Under settles the units that a revision leaves in no doubt, once an answer has named it. They then outlast whatever follows.

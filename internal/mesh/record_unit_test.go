@@ -2,13 +2,9 @@ package mesh
 
 import (
 	"encoding/json"
-	"errors"
 	"slices"
 	"testing"
 	"time"
-
-	"tidepool.example/tidepool/internal/protocol/meshtime"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestANumberCountsOnlyInTheUnitThatItWasSetIn(t *testing.T) {
@@ -171,11 +167,10 @@ func TestAFirstRecordTakesNoUnitThatMayHaveComeAfterIt(t *testing.T) {
 		if c.told {
 			lineage = withX(t, f, key, 1, "", c.first).Lineage(nil)
 		}
-		found, now := withX(t, f, key, c.found, lineage, whole).SubmittedBy(1), time.Now()
+		found := withX(t, f, key, c.found, lineage, whole)
 		given := NewRecord(map[string]Value{"x": Number(25)}).Early(file)
-		course := Course{Revisions: []*Revision{file, found}, Due: func(*Revision) time.Time { return now.Add(-time.Minute) }}
 		joined := func(r Record, uptime time.Duration) bool {
-			return counts(r.Joining(course, found, Moment{Time: now, Uptime: uptime}, true), found)
+			return counts(r.Joining(Found{found, time.Minute, true, file, found}, uptime), found)
 		}
 		rebooted := given.Stored(Moment{}, Process{Boot: "first", Alone: true}).Resumed(Process{Boot: "second"})
 		if !joined(given, time.Second) || joined(given, time.Hour) != c.counts || joined(rebooted, time.Second) != c.counts || counts(given, found) != c.counts {
@@ -186,11 +181,10 @@ func TestAFirstRecordTakesNoUnitThatMayHaveComeAfterIt(t *testing.T) {
 
 func TestAFirstRecordKeepsItsUnitOverARebootOfItsMinority(t *testing.T) {
 	f, key, _ := signedMesh(t)
-	file, first := withX(t, f, key, 0, "", "unit = 'ms'"), withX(t, f, key, 1, "", "unit = 's'").SubmittedBy(1)
-	undone, now := withX(t, f, key, 2, first.Lineage(nil), "unit = 'ms'"), Moment{Time: time.Now(), Uptime: time.Second}
+	file, first := withX(t, f, key, 0, "", "unit = 'ms'"), withX(t, f, key, 1, "", "unit = 's'")
+	undone := withX(t, f, key, 2, first.Lineage(nil), "unit = 'ms'")
 	join := func(r Record, found *Revision, final bool) Record {
-		due := func(*Revision) time.Time { return now.Time.Add(-time.Minute) }
-		return r.Joining(Course{Revisions: []*Revision{file, found}, Due: due}, found, now, final)
+		return r.Joining(Found{found, time.Minute, final, file, found}, time.Second)
 	}
 	given := NewRecord(map[string]Value{"x": Number(25)}).Early(file)
 	rebooted := join(given, first, false).Stored(Moment{}, Process{Boot: "first", Alone: true}).Resumed(Process{Boot: "second"})
@@ -220,27 +214,14 @@ func TestAFirstRecordKeepsItsUnitOverARebootOfItsMinority(t *testing.T) {
 	}
 }
 
-// If mesh time has leapt since the number was given, it may have leapt ahead, and the revision may have been waiting then.
-func TestAFirstRecordOfAMinorityKeepsItsUnitUnderStaleClocksUnlessTheyHadLeapt(t *testing.T) {
+func TestAFirstRecordIsInTheComingUnitsIfOneOfItsNumbersMustBe(t *testing.T) {
 	f, key, _ := signedMesh(t)
-	file, first := withX(t, f, key, 0, "", "unit = 'ms'"), withX(t, f, key, 1, "", "unit = 's'").SubmittedBy(1)
-	course := Course{Revisions: []*Revision{file, first}, Due: func(*Revision) time.Time { return monthEarlier }}
-	countsAfter := func(runBegan time.Time) bool {
-		now := Moment{Time: noon, Uptime: time.Hour, Run: meshtime.Run{Since: uint64(runBegan.Unix())}}
-		placed := NewRecord(map[string]Value{"x": Number(25)}).Early(file).Joining(course, first, now, false)
-		text, err := json.Marshal(placed.Stored(now, Process{Boot: "first"}))
-		var stored StoredRecord
-		if err != nil || json.Unmarshal(text, &stored) != nil {
-			t.Fatal(err, string(text))
+	file := withX(t, f, key, 0, "", "unit = 'Mbit/s'\n[fields.loss]\ntype = 'number'\nmin = 0\nmax = 1")
+	waiting := withX(t, f, key, 1, "", "unit = 'kbit/s'\n[fields.loss]\ntype = 'number'\nunit = '%'")
+	for loss, coming := range map[float64]bool{2: true, 0.02: false} {
+		r := NewRecord(map[string]Value{"x": Number(20), "loss": Number(loss)}).Early(file).Joining(Found{file, 0, true, file, waiting}, 0)
+		if counts(r, waiting) != coming || counts(r, file) == coming {
+			t.Errorf("the record is %+v", r)
 		}
-		return counts(stored.Resumed(Process{Boot: "second"}).Joining(course, first, Moment{Time: past(noon, -120)}, true), first)
 	}
-	if !countsAfter(past(noon, -90)) {
-		t.Error("the number is missing, though its side's time had not leapt")
-	}
-	var lost error
-	if !countsAfter(past(noon, -30)) {
-		lost = errors.New("the number is missing")
-	}
-	t.Run("after a leap", func(t *testing.T) { testenv.KnownBug(t, 2918, lost) })
 }

@@ -28,19 +28,7 @@ type Revision struct {
 	Document []byte
 	// Signer is the public key that signed the document, as bytes.
 	Signer string
-	// Submitted is a mesh time by which it had been, in Unix milliseconds, or 0 if none is known. That may be after its first epoch. No signature covers it.
-	Submitted int64
-	past      unitsPast
-}
-
-// SubmittedBy returns r with a given Submitted, unless it has an earlier one.
-func (r *Revision) SubmittedBy(at int64) *Revision {
-	if at == 0 || r.Submitted != 0 && r.Submitted <= at {
-		return r
-	}
-	dated := *r
-	dated.Submitted = at
-	return &dated
+	past   unitsPast
 }
 
 // Supersedes reports whether r replaces other. Of two with one number the greater digest wins, on every node alike.

@@ -114,17 +114,17 @@ func (r *Revision) unitsWord(losers []*Revision) string {
 	return past.word(r.Number)
 }
 
-// Belated returns r as one that came after its first epoch, so that what it overtakes may have been in force.
-func (r *Revision) Belated() *Revision {
-	late := *r
-	late.past.fields = maps.Clone(r.past.fields)
-	for field, f := range late.past.fields {
-		if f.first == r.FromEpoch {
-			f.due = f.other
-			late.past.fields[field] = f
+// Following returns r as it is while some revision is in force. No later one can overtake the units of that.
+func (r *Revision) Following(inForce *Revision) *Revision {
+	next := *r
+	next.past.fields = maps.Clone(r.past.fields)
+	for field := range inForce.Questions.namedUnits() {
+		if f, listed := next.past.fields[field]; listed {
+			f.first = 0
+			next.past.fields[field] = f
 		}
 	}
-	return &late
+	return &next
 }
 
 func isUnitsWord(word string) bool { return strings.HasPrefix(word, unitsPrefix) }

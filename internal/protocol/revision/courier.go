@@ -24,6 +24,8 @@ const (
 type Courier struct {
 	// Verify checks a document's signature.
 	Verify func(document []byte) (*mesh.Revision, error)
+	// Reign travels with its revision.
+	Reign Reign
 	// sources are asked in turn.
 	sources []source
 	askAt   time.Duration
@@ -101,7 +103,7 @@ func (c *Courier) OnCatalog(e *env.Env, shelf Shelf, from wire.Peer, m *wire.Cat
 	for _, id := range m.Want {
 		if h := shelf.find(id); h != nil {
 			served++
-			e.SendRevisions(from.Addr, &wire.Revision{Begun: h.Begun, Answered: h.Answered, Document: h.Document, Submitted: h.Submitted})
+			e.SendRevisions(from.Addr, &wire.Revision{Begun: h.Begun, Answered: h.Answered, Document: h.Document, Began: c.Reign.began(h.Revision, e.Now)})
 		}
 	}
 	if m.Ask && served < max(len(m.Want), 1) {
@@ -157,7 +159,10 @@ func (c *Courier) OnRevision(e *env.Env, shelf Shelf, m *wire.Revision) *mesh.Re
 		c.refused = append(c.refused[max(len(c.refused)+1-wire.MaxTitles, 0):], id)
 		return nil
 	}
-	return r.SubmittedBy(m.Submitted)
+	if m.Began < 0 {
+		c.Reign.Told(r, e.Now+time.Duration(m.Began)*time.Millisecond)
+	}
+	return r
 }
 
 // Wake ends the rest of the peers that had nothing to offer, since this node now has something for them.

@@ -150,9 +150,6 @@ func (s Shelf) with(added held) (shelf Shelf, changed bool) {
 		return s, false
 	}
 	added.ID = idOf(r.Document)
-	if i := slices.IndexFunc(s, same); i >= 0 {
-		added.Revision = r.SubmittedBy(s[i].Submitted)
-	}
 	kept := slices.DeleteFunc(slices.Clone(s), func(h held) bool { return h.Number > 0 && (same(h) || added.replaces(h)) })
 	i := slices.IndexFunc(kept, func(h held) bool { return h.Supersedes(r) })
 	if i < 0 {
@@ -163,17 +160,6 @@ func (s Shelf) with(added held) (shelf Shelf, changed bool) {
 	}
 	spare := kept.spare()
 	return slices.Delete(kept, spare, spare+1), spare != i
-}
-
-// SubmittedBy notes a time by which a revision had been, unless one is known.
-func (s Shelf) SubmittedBy(r *mesh.Revision, at time.Time) Shelf {
-	s = slices.Clone(s)
-	for i, h := range s {
-		if h.Number > 0 && h.Digest == r.Digest && h.Submitted == 0 {
-			s[i].Revision = h.SubmittedBy(at.UnixMilli())
-		}
-	}
-	return s
 }
 
 // spare is what a full shelf gives up: the lowest revision of the signer who has the most, but not one that has begun while that signer has others.

@@ -24,6 +24,6 @@ type Catalog struct {
 type Revision struct {
 	Begun, Answered bool
 	Document        []byte
-	// Submitted is that of mesh.Revision.
-	Submitted int64 `wire:"added"`
+	// Began is when most of the mesh began to answer under it, in milliseconds from now and so negative, or 0 if the sender does not know that it does.
+	Began int64 `wire:"added"`
 }
