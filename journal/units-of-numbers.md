@@ -10,7 +10,7 @@ For those, seven rules had been added one find at a time ([2140](bugs/2140-units
 
 **A number is served only in the unit in which it was set. Where that is in doubt it is withheld, and the user is told.** A number that is set before its field has had any is in the first under which the mesh answers.
 
-`TestANumberCountsOnlyInItsUnitAndWheneverThatIsProved` plays random histories against that, with real signed revisions and shelves. Revisions are signed from the newest draft, from an old one, with a skipped number or with no lineage; they wait, overtake and come late. The router is away, restarts, reboots, is upgraded, joins late, gets an old record back, or answers under a rival revision in a cut.
+`TestANumberCountsOnlyInItsUnitAndWheneverThatIsProved` plays random histories against that, with real signed revisions and shelves. Revisions are signed from the newest draft, from an old one, with a skipped number or with no lineage; they wait, overtake, come late and carry true vouches. The router is away, restarts, reboots, is upgraded, joins late, gets an old record back, or answers under a rival revision in a cut.
 A loss is needless if the router had the unit named, or saw each revision come, or all revisions told of each other and named one unit.
 
 | Design | Histories with a wrong number | With a needless loss |
@@ -21,7 +21,7 @@ A loss is needless if the router had the unit named, or saw each revision come, 
 
 ## The design
 
-1. Such a number is stored as being in doubt, with the unit that it has if none ever changed. Only a date or an uptime that shows which revision the router or its mesh then had settles it at once.
+1. Such a number is stored as being in doubt, with the unit that it has if none ever changed. Only [an answer in the unit from before it was set](bugs/3060-first-record-and-set-clocks.md) settles it at once.
 2. Each lineage has one word with the units of the revision that it follows, and for each field the last revision that named another. `revision show` prints it, so signing needs no node. The reader compares, so the signer needs no rule. A revision without that word, or that is not the next by number, tells nothing of those before it.
 3. The number counts if that shows that its field has never had another unit. This is decided from the number and the field alone, so it no longer matters when the keeper runs.
 4. A router that has a present answer of most of its mesh, and is in step with its peers, knows that only the revisions which it holds can come next. It stores that with the number.
@@ -37,7 +37,6 @@ All on paper.
 | Routers pass on the units that they have seen | It would also help a router that was away across a skipped number. But it needs new messages, and routers of `b1624841` have seen nothing |
 | Routers keep every revision | Up to 24 KiB each, and those of `b1624841` are gone already |
 | An upgrade goes by the units in its history | That has eight fields for a month, one point to a step, so it proves nothing about a unit that was soon undone |
-| An upgrade ignores the numbers' dates | It would end what is left of [2780](bugs/2780-late-revision-looks-older.md) for upgrades, but any mesh with two revisions would lose every number, and a changed unit all that were set since |
 
 ## On the way
 
@@ -51,8 +50,8 @@ The tests of 2447, 2460, 2480 and 2482 had never been run without their fixes. W
 
 ## The cost
 
-[2781](bugs/2781-upgrade-withholds-older-numbers.md): in a mesh with two or more revisions of `b1624841`, numbers from before the last are missing after the upgrade. The doubt is stored, and not its outcome, so one revision with `--same-units` brings them all back.
+[2781](bugs/2781-upgrade-withholds-older-numbers.md): in a mesh with two or more revisions of `b1624841`, all numbers are missing after the upgrade. The doubt is stored, and not its outcome, so one revision with `--same-units` brings them all back.
 
-Numbers from before a router last stored a revision are in doubt too, until one is signed with `--on-time` ([2780](bugs/2780-late-revision-looks-older.md)).
+A unit that revision 1 changed can be in doubt too, until one is signed with `--on-time` ([2780](bugs/2780-late-revision-looks-older.md)).
 
-A skipped number, or a revision of an earlier release, also leaves a later first unit in doubt, with the same way out. A revision grows by about 20 bytes for each field with a unit.
+A skipped number, or a revision of an earlier release, also leaves a later first unit in doubt, with the same way out. A revision grows by about 30 bytes for each field with a unit.

@@ -1,5 +1,5 @@
 # 263: a value set before its router met the mesh does not age while the router is off
-Status: open, as a limit: a value whose age nothing proves is in no answer until it is set again. The one fix that was left to try gave a wrong answer.
+Status: open, as a limit: a value whose age nothing proves is in no answer until it is set again. A router that has had a date before is now covered, and nothing is left to try for the rest.
 
 **Found by** a model testing the fix of [184](184-stale-clock-dates-record.md). 3d43e06 has it too. A value was set with a right clock and no link. The router lay off for over `max_age`, then joined, and the value counted. It does so for at most one `max_age` more.
 
@@ -16,7 +16,8 @@ That costs a lone router one write, and a small mesh its figures for that field 
 **Fix.** A lone router's clock dates nothing, so after a reboot the value is [missing, and the status says why](../ages-of-values.md#the-rule). A value that is set on a bench must be set again. The test is `TestAValueWhoseAgeIsUnknownIsMissingAndTheStatusSaysWhy`.
 
 **What the node cannot tell.** A lone router's clock reads T at the write, and after a reboot its mesh says T plus five minutes. Either the clock was right, or it was a month ahead and the router lay off for a month. The disk, the clocks and the packets are the same, and promise 3 forbids counting the second value.
-One narrower gain was worked through and not built. A router that had met its mesh in an earlier boot could bound the age by its last trusted date. That helps only if a whole boot passes without any peer, and not on a bench.
+A router that has met its mesh before does know more: a new value is no older than the record's last date, plus the uptime since. It now counts by that bound after a boot without any peer or date, and the status says so once the bound expires it. That costs about 60 bytes in the record, and no write. It does not help on a bench, and the simulator does not model it.
+`TestAValueThatIsSetInABootWithoutPeersCountsAfterTheNext` counted three values of four on real processes before, and the random lives play the bound.
 `TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt` in `mesh` is expected to fail, for this bug and for 911.
 
 **Tried and left out: the kernel's flag** that a time service keeps the clock ([patch](../patches/a-synchronised-clock-dates-alone.patch)). A lone router with that flag dates its value as three clocks would.

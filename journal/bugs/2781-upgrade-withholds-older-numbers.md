@@ -4,9 +4,9 @@ Status: a limit. It is the cost of the fix of [2660](2660-upgrade-takes-a-later-
 
 **Found by** the model that made that fix, and in a narrower form by a model testing the operator's tools, on real processes.
 
-**How it shows.** The mesh's revision is the second or later, and `b1624841` or an earlier release signed it. Numbers that were set before the router had it count as missing after the upgrade, though no unit ever changed. So does the `--record` of a router that reboots before it joins. A first unit that is named later finds its field's numbers in doubt too, as it does after a skipped number. They stay on disk, and the status says why.
+**How it shows.** The mesh's revision is the second or later, and `b1624841` or an earlier release signed it. Its numbers count as missing after the upgrade, though no unit ever changed. So does the `--record` of a router that reboots before it joins. A first unit that is named later finds its field's numbers in doubt too, as it does after a skipped number. They stay on disk, and the status says why.
 
-**Why no router can do better.** Let the mesh file and revision 2 have s. In one history revision 1 has s too, and in the other ms. A number was set under it. Once revision 2 has begun no router holds revision 1, so all disks and packets are alike. One history needs the number served, and the other withheld.
+**Why no router can do better.** Let the mesh file and revision 2 have s. In one history revision 1 has s too, and in the other ms. A number was set under it. Once revision 2 has begun no router holds revision 1, so all disks and packets are alike. One history needs the number served, and the other withheld. A number that is dated after revision 2 was due fares no better, since that [may have come late](2780-late-revision-looks-older.md).
 
 **The way out.** The signer knows. One revision with `--same-units` says so, and all such numbers count again. It may be signed before the routers are upgraded, and then none is ever missing.
 
@@ -16,4 +16,4 @@ The option once hid a change that its own revision made ([2890](2890-a-vouch-hid
 
 `TestOpenANumberFromBeforeTwoRevisionsOfTheLastReleaseCounts` is the expected failure.
 
-A second model has read the argument, and accepts it.
+A second model has read the argument for numbers from before revision 2, and accepts it.
