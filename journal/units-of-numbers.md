@@ -19,6 +19,8 @@ A loss is needless if the router had the unit named, or saw each revision come, 
 | **Proof of none** | 0 of 60,000 | 0 |
 | The same, without the router's own witness | 0 of 3,000 | 25 |
 
+With vouches and reigns, 30,000 histories pass. Of 6,000, a false `--same-units` makes 29 wrong, a false `--on-time` 4, trusting an earlier release's date 25, and ignoring the reign 129. The histories play no leap of the clocks.
+
 ## The design
 
 1. Such a number is stored as being in doubt, with the unit that it has if none ever changed. Only [an answer in the unit from before it was set](bugs/3060-first-record-and-set-clocks.md) settles it at once.
