@@ -136,6 +136,18 @@ func TestAFirstRecordTakesAUnitOnlyIfTheMeshHadAnsweredInItBefore(t *testing.T) 
 	}
 }
 
+// The mesh has long been in kbit/s, but the router's only peer runs b1624841 or has just restarted.
+func TestOpenAFirstRecordCountsThoughItsPeerCannotTellSinceWhenItsUnitApplies(t *testing.T) {
+	m := newLateMesh(t, "Mbit/s")
+	s := underReignOf(m.file, []*mesh.Revision{m.file.Revision, m.first}, m.written)
+	s.reign.Since, s.ofMost = s.now.Uptime/2, m.first
+	var failure error
+	if !countsUnder(m.first, new(units).settle(mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(m.file.Revision), s)) {
+		failure = errors.New("the number is missing")
+	}
+	testenv.KnownBug(t, 3068, failure)
+}
+
 // The earlier release has worked out each date after a leap, which may have applied the revision.
 func TestAnUpgradeGoesByNoDateThatALeapHasMoved(t *testing.T) {
 	m := newLateMesh(t, "Mbit/s")

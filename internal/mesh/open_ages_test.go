@@ -8,11 +8,12 @@ import (
 )
 
 // Each router has the same disk and reads the same clocks as one whose value has expired: the first as one whose clock was
-// a month ahead and that lay off for a month, the second as one whose first time was right.
+// a month ahead and that lay off for a month, the others as one whose first time was right.
 func TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt(t *testing.T) {
 	for bug, a := range map[int]*aged{
-		263: setBy(t, Process{Alone: true}, Moment{Time: noon}).reboot(past(noon, 5)),
-		911: setAt(t, noon).leap(monthLater).run(1).reboot(past(monthLater, 5)),
+		263:  setBy(t, Process{Alone: true}, Moment{Time: noon}).reboot(past(noon, 5)),
+		3066: afterARunAlike(t, noon), // here only this router was off
+		911:  setAt(t, noon).leap(monthLater).run(1).reboot(past(monthLater, 5)),
 	} {
 		a.process.Alone = false
 		var failure error

@@ -243,7 +243,8 @@ func (d dating) in(run uint64) bool { return d.Run != 0 && meshtime.SameRun(d.Ru
 func (m Moment) outweighs(unbacked bool) bool { return unbacked && !m.Unbacked }
 
 // Reckoned returns r with what the present time proves of its ages, so that no later leap takes that away. None of it needs a write.
-func (r Record) Reckoned(now Moment) Record {
+// onOwnClock says that the router's clock shows that time too. Clocks that boot from one fixed date begin runs that look alike.
+func (r Record) Reckoned(now Moment, onOwnClock bool) Record {
 	return r.edited(func(e *entry) {
 		s, d := e.carried(now.Uptime), e.dating()
 		age := now.Time.Sub(time.UnixMilli(e.setAt))
@@ -255,7 +256,7 @@ func (r Record) Reckoned(now Moment) Record {
 				return
 			}
 			s.Confirmed = true
-		case d.in(now.Run.Since) && age >= s.Proved: // the peers have measured the time off, and the uptime goes on from there
+		case onOwnClock && d.in(now.Run.Since) && age >= s.Proved: // it and the peers have measured the time off, and the uptime goes on from there
 			s.Proved, s.DateOpen = age, true
 		case s.FirstConfirmed && now.Confirmed: // the time that replaced that date was the wrong one
 			e.setAt, s.Run, s.Unbacked, s.Confirmed = d.First, 0, s.FirstUnbacked, true

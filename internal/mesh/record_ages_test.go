@@ -18,6 +18,8 @@ type aged struct {
 	disk    StoredRecord
 	writes  int
 	process Process
+	// clockRestarts is set if the router's clock begins at one date in each boot.
+	clockRestarts bool
 }
 
 func setAt(t *testing.T, at time.Time) *aged { return setBy(t, Process{}, Moment{Time: at}) }
@@ -33,7 +35,7 @@ func setBy(t *testing.T, p Process, at Moment) *aged {
 func (a *aged) run(minutes int) *aged {
 	for range minutes {
 		a.now.Time, a.now.Uptime = a.now.Time.Add(time.Minute), a.now.Uptime+time.Minute
-		a.record = a.record.Reckoned(a.now)
+		a.record = a.record.Reckoned(a.now, !a.clockRestarts)
 		if stored := a.record.Stored(a.now, a.process); stored.Redates(a.disk, time.Second) || stored.ExpiredSince(a.disk, a.q) {
 			a.disk, a.record, a.writes = stored, Record(stored), a.writes+1
 		}
@@ -166,6 +168,20 @@ func TestAValueThatNoMeshHasDatedIsNoOlderThanTheOneBeforeIt(t *testing.T) {
 	a.reboot(past(noon, 75))
 	if fresh, stale := a.lapse(), a.run(10).lapse(); fresh != "" || !strings.Contains(stale, "may have been set as early as") {
 		t.Errorf("its lapse is %q when it is at most 55 minutes old, and %q at 65", fresh, stale)
+	}
+}
+
+// afterARunAlike is a value on a router that boots 20 minutes into a run like that of the write. Then the clocks are set.
+func afterARunAlike(t *testing.T, setTo time.Time) *aged {
+	a := setAt(t, monthEarlier)
+	a.clockRestarts = true
+	return a.reboot(past(monthEarlier, 20)).keptSince(monthEarlier).run(1).leap(setTo).run(1)
+}
+
+// All routers have been off for a month, and their clocks begin where they began before.
+func TestARunThatOnlyLooksLikeTheLastKeepsNoValueFresh(t *testing.T) {
+	if afterARunAlike(t, noon).lapse() == "" {
+		t.Error("it counts once the clocks are set")
 	}
 }
 

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** `TestAFirstRecordTakesAUnitOnlyIfTheMeshHadAnsweredInItBefore` in `daemon`. The random histories play it too. The finder's script passes.
 
-**Cost.** Eight bytes when the revision in force is fetched. A `--record` in a changed unit is missing if it was given before the first answer in that unit, or if its router joins late through a peer that has restarted since or runs `b1624841`.
+**Cost.** Eight bytes when the revision in force is fetched. Some numbers that are in the right unit are now missing, which is [3068](3068-first-record-without-a-reign.md).

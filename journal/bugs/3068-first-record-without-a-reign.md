@@ -1,0 +1,14 @@
+# 3068: a `--record` in a changed unit is missing if no peer can tell since when that applies
+
+Status: open. It is the cost of the fix of [3060](3060-first-record-and-set-clocks.md). The number is missing until it is set again, and the status says so.
+
+**Found by** the model that made that fix, on real processes.
+
+**How it shows.** A revision has changed the field's unit, or tells nothing of the units before it. A new router is given a number in the present unit, and joins only after a later epoch has been answered. Its peer runs `b1624841`, or has restarted since, as after a power cut of all. A number that is given between a change's first epoch and its first answer is missing too.
+A router that joins at once has the proof in its own first answer: six of six counted beside `b1624841`.
+
+**Cause.** The reign is a span of uptime, which `b1624841` does not send and a restart shortens. The joiner then gets the same packets as where the revision applied after it was set up.
+
+**Tried.** A saved date of submission outlasts a restart, and was built. Dates were the cause of 3060 to 3063, so it was taken out.
+
+**Test.** `TestOpenAFirstRecordCountsThoughItsPeerCannotTellSinceWhenItsUnitApplies` in `daemon` is the expected failure.
