@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -215,6 +216,38 @@ func TestASignerCanVouchForRevisionsThatARouterHasMissed(t *testing.T) {
 	awaitNumbers(t, first, 7)
 }
 
+// The second revision applies no later than the first. If it comes late, the mesh has answered in ms, and the vouch is false.
+func TestAVouchCoversAnOvertakenFirstUnitUnlessThatWasInForce(t *testing.T) {
+	t.Parallel()
+	for name, late := range map[string]bool{"in time": false, "late": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, routers := meshWithANumber(t)
+			first, absent := routers[0], routers[2].crash()
+			submit := func(unit string, flags ...string) {
+				first.change("revision", "submit", m.write("signed", signUnit(m, first, unit, flags...)))
+			}
+			if late {
+				submit("ms", "--in", epoch.String())
+				first.awaitStats("answered in ms", func(a *tidepool.Answer) bool { return a.Revision == 2 })
+				submit("s", "--from-epoch", "1")
+			} else {
+				submit("ms", "--in", "1h")
+				submit("s", "--in", epoch.String())
+			}
+			first.awaitStats("answered in s", func(a *tidepool.Answer) bool { return a.Revision == 3 })
+			submit("s", "--in", epoch.String(), "--same-units")
+			back := m.start(absent)
+			if !late {
+				awaitNumbers(t, back, 4)
+				return
+			}
+			back.awaitStats("answered under the vouch", func(a *tidepool.Answer) bool { return a.Revision == 4 })
+			contains(t, back.query("status"), "its unit is not known")
+		})
+	}
+}
+
 // signUnit signs the newest questions with a unit for the field of meshWithANumber.
 func signUnit(m *testMesh, r *router, unit string, flags ...string) string {
 	field := regexp.MustCompile(`\[fields\.down\]\n(?:[^\[\n].*\n)*`)
@@ -273,6 +306,37 @@ func TestAFirstRecordTakesNoUnitThatWasSubmittedAfterItThoughDueBefore(t *testin
 	}
 }
 
+func TestAMinoritysJoinerKeepsItsFirstRecordOverAPowerCutAndARevision(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	routers := m.grow(4)
+	revise := func(r *router, number uint32, old, replacement string) {
+		draft := m.write("new.toml", strings.Replace(r.query("revision", "show"), old, replacement, 1))
+		r.change("revision", "submit", m.write("signed", r.query("revision", "sign", draft, "--in", epoch.String())))
+		r.awaitStats("answered under the revision", func(a *tidepool.Answer) bool { return a.Revision == number })
+	}
+	revise(routers[0], 1, "Mbit/s", "kbit/s")
+	var plans []fleet.Node
+	for _, r := range routers[1:] {
+		plans = append(plans, r.crash())
+	}
+	routers[0].awaitStats("was left alone", func(a *tidepool.Answer) bool { return exactly(a, 1) })
+	joiner := m.start(m.plan(30000, routers[0]))
+	joiner.awaitStats("counted its number", func(a *tidepool.Answer) bool { return exactly(a, 2) && a.Fields["uplink_mbps"].Count.Value == 1 })
+	joined := joiner.crash()
+	m.rebooted(joined)
+	var back *router
+	for _, n := range append(plans, routers[0].crash()) {
+		back = m.start(n)
+	}
+	revise(back, 2, "[fields.loss]", "[fields.down]\ntype = 'number'\n[fields.loss]")
+	joiner = m.start(joined)
+	joiner.awaitStats("counted all", func(a *tidepool.Answer) bool { return a.Revision == 2 && exactly(a, 5) })
+	if status := joiner.query("status"); strings.Contains(status, "its unit is") {
+		t.Errorf("the joiner says:\n%s", status)
+	}
+}
+
 func TestANewRoutersNumbersAreInTheUnitInForceWhenTheyAreSet(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
@@ -288,7 +352,7 @@ func TestANewRoutersNumbersAreInTheUnitInForceWhenTheyAreSet(t *testing.T) {
 	late.Listen, late.HTTP, late.Record = early.Join[0], early.Join[0], ""
 	m.start(late).change("record", "set", "uplink_mbps=40000") // as an installer would, at once
 	waiting.awaitProblem("value_missing")
-	contains(t, waiting.query("status"), "its unit is Mbit/s, and the field's is kbit/s")
+	contains(t, waiting.query("status"), "and the field's is kbit/s")
 	since := first.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 4) })
 	if uplink := since.Fields["uplink_mbps"]; uplink.Count.Value != 1 || uplink.Mean.Value != 40000 {
 		t.Errorf("the uplinks are %+v", uplink)

@@ -86,7 +86,7 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	if err != nil {
 		return mesh.Record{}, api.Invalid(err)
 	}
-	patched = patched.SetIn(now.Time, active, newest).Written(now)
+	patched = patched.SetIn(now.Time, active, newest).Written(now).After(d.record, now)
 	return patched, d.confirmRecord(patched, now)
 }
 
@@ -119,7 +119,11 @@ func (d *Daemon) recordMoment() mesh.Moment {
 func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	record, now := d.withUnits(d.record), d.recordMoment()
+	now := d.recordMoment()
+	if reckoned := d.record.Reckoned(now, d.clockShows(now.Time)); !reckoned.Equal(d.record) {
+		d.useRecord(reckoned)
+	}
+	record := d.withUnits(d.record)
 	learned := d.units.unsaved || !record.Equal(d.record)
 	if learned {
 		d.ages.Saved, d.units.unsaved = record.Stored(now, d.ages.Process), false

@@ -3,6 +3,7 @@ package daemon
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"tidepool.example/tidepool/internal/history"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/revision"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 	"tidepool.example/tidepool/internal/testenv"
@@ -75,7 +77,6 @@ func countsUnder(r *mesh.Revision, record mesh.Record) bool {
 	return r.Questions.Current(record, time.Time{}).Has("x")
 }
 
-// The write may have been for the waiting revision or the joining, and may have been for a late revision 1.
 func TestAnUpgradeWithholdsANumberThatMayBeFromBeforeALateRevisionUntilItsSignerVouches(t *testing.T) {
 	m := newLateMesh(t, "Mbit/s")
 	plain := m.sign(2, m.first.Lineage(nil), m.first.Questions)
@@ -116,26 +117,65 @@ func TestAnUpgradeGoesByAnAnswerThatTheRouterHadInTheNewUnit(t *testing.T) {
 	}
 }
 
-// In each form the number was set in Mbit/s.
-func TestOpenANumberTakesNoUnitOfWhoseComingNothingTells(t *testing.T) {
+// The revision was due long before, but may have come late, or waited for a heal or for the clocks.
+func TestAFirstRecordTakesAUnitOnlyIfTheMeshHadAnsweredInItBefore(t *testing.T) {
 	m := newLateMesh(t, "Mbit/s")
-	twenty, held := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}), []*mesh.Revision{m.file.Revision, m.first}
-	joining := sight{now: mesh.Moment{Time: m.written, Uptime: time.Second}, epoch: m.file.Epoch, held: held, answered: held, active: m.first, ofMost: m.first}
-
-	// One side of a cut answers under a first unit of Mbit/s. The router is off, and comes back to the other side's revision.
-	cut := newLateMesh(t, "")
-	bare := twenty.SetIn(time.UnixMilli(0), cut.file.Revision, cut.file.Revision)
-	rival := cut.sign(1, "", m.file.Revision.Questions)
-
-	for form, counted := range map[string]bool{
-		"b1624841 has passed a late revision on to a new router": countsUnder(m.first, new(units).settle(twenty.Early(m.file.Revision), joining)),
-		"a release before 612102d got a late revision":           countsAfterAnEarlyRelease(t, m.file, m.first, m.written)[m.first],
-		"its side of a cut had another first unit":               countsUnder(rival, bare) && countsUnder(cut.first, bare.Under(cut.first)),
+	for name, c := range map[string]struct {
+		reign  revision.Reign
+		counts bool
+	}{
+		"nothing tells since when": {revision.Reign{}, false},
+		"since after the start":    {revision.Reign{Revision: m.first, Since: time.Millisecond}, false},
+		"since before it":          {revision.Reign{Revision: m.first, Since: -time.Millisecond}, true},
 	} {
-		var failure error
-		if counted {
-			failure = errors.New("20 Mbit/s counts as 20 kbit/s, where " + form)
+		s := underReignOf(m.file, []*mesh.Revision{m.file.Revision, m.first}, m.written)
+		s.reign, s.ofMost = c.reign, m.first
+		if record := new(units).settle(mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(m.file.Revision), s); countsUnder(m.first, record) != c.counts {
+			t.Errorf("%s: the record is %+v", name, record)
 		}
-		t.Run(form, func(t *testing.T) { testenv.KnownBug(t, 2780, failure) })
 	}
+}
+
+// The mesh has long been in kbit/s, but the router's only peer runs b1624841 or has just restarted.
+func TestOpenAFirstRecordCountsThoughItsPeerCannotTellSinceWhenItsUnitApplies(t *testing.T) {
+	m := newLateMesh(t, "Mbit/s")
+	s := underReignOf(m.file, []*mesh.Revision{m.file.Revision, m.first}, m.written)
+	s.reign.Since, s.ofMost = s.now.Uptime/2, m.first
+	var failure error
+	if !countsUnder(m.first, new(units).settle(mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(m.file.Revision), s)) {
+		failure = errors.New("the number is missing")
+	}
+	testenv.KnownBug(t, 3068, failure)
+}
+
+// The earlier release has worked out each date after a leap, which may have applied the revision.
+func TestAnUpgradeGoesByNoDateThatALeapHasMoved(t *testing.T) {
+	m := newLateMesh(t, "Mbit/s")
+	vouching, held := m.sign(2, mesh.WithOnTime(m.first.Lineage(nil), 2), m.first.Questions), []*mesh.Revision{m.file.Revision, m.first}
+	course := sight{epoch: m.file.Epoch, held: held}.course()
+	course.Shown = func(string, mesh.Unit, time.Time) bool { return true }
+	for saved, counts := range map[string]bool{
+		fmt.Sprintf(`{"run": %d}`, m.written.Unix()-60): true,
+		fmt.Sprintf(`{"run": %d}`, m.written.Unix()+60): false,
+		`{"former_dates": [1700000000000]}`:             false,
+	} {
+		var stored mesh.StoredRecord
+		if err := json.Unmarshal(fmt.Appendf(nil, `{"x": {"value": 20, "set_at": %q, "saved": %s}}`, m.written.Format(time.RFC3339), saved), &stored); err != nil {
+			t.Fatal(err)
+		}
+		if record := mesh.Record(stored).PlacedBy(course).Under(vouching); countsUnder(vouching, record) != counts {
+			t.Errorf("with %s the record is %+v", saved, record)
+		}
+	}
+}
+
+// One side of a cut answers under a first unit of Mbit/s. The router never hears of that, and gets the other side's revision.
+func TestOpenANumberTakesNoFirstUnitThatHadARival(t *testing.T) {
+	m, cut := newLateMesh(t, "Mbit/s"), newLateMesh(t, "")
+	bare := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).SetIn(time.UnixMilli(0), cut.file.Revision, cut.file.Revision)
+	var failure error
+	if countsUnder(cut.sign(1, "", m.file.Revision.Questions), bare) && countsUnder(cut.first, bare.Under(cut.first)) {
+		failure = errors.New("20 Mbit/s counts as 20 kbit/s")
+	}
+	testenv.KnownBug(t, 2780, failure)
 }

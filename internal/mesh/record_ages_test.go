@@ -18,6 +18,8 @@ type aged struct {
 	disk    StoredRecord
 	writes  int
 	process Process
+	// clockRestarts is set if the router's clock begins at one date in each boot.
+	clockRestarts bool
 }
 
 func setAt(t *testing.T, at time.Time) *aged { return setBy(t, Process{}, Moment{Time: at}) }
@@ -33,6 +35,7 @@ func setBy(t *testing.T, p Process, at Moment) *aged {
 func (a *aged) run(minutes int) *aged {
 	for range minutes {
 		a.now.Time, a.now.Uptime = a.now.Time.Add(time.Minute), a.now.Uptime+time.Minute
+		a.record = a.record.Reckoned(a.now, !a.clockRestarts)
 		if stored := a.record.Stored(a.now, a.process); stored.Redates(a.disk, time.Second) || stored.ExpiredSince(a.disk, a.q) {
 			a.disk, a.record, a.writes = stored, Record(stored), a.writes+1
 		}
@@ -116,6 +119,8 @@ func TestAValueWhoseAgeIsKnownExpiresOnTime(t *testing.T) {
 		"set on a time that was put back":                setAt(t, monthLater).run(30).leap(noon).run(1).reboot(past(noon, 25)),
 		"set on a stale time that was put right":         setAt(t, monthEarlier).leap(noon).run(1).reboot(past(noon, 55)).keptSince(noon),
 		"put right by a time service, then all were off": setAt(t, monthEarlier).leap(noon).run(1).confirmed().run(1).reboot(past(noon, 55)),
+		"put right after a reboot":                       setAt(t, monthEarlier).reboot(past(monthEarlier, 20)).keptSince(monthEarlier).run(1).leap(past(noon, 21)).run(34),
+		"confirmed, outvoted, then all were off":         setAt(t, noon).confirmed().run(1).leap(monthEarlier).run(1).reboot(past(noon, 54)).confirmed().run(1),
 		"first dated by a stale founder":                 byFew(monthEarlier).leap(noon).run(1).backed(true).run(1).reboot(past(noon, 55)),
 		"the time comes back after a boot":               setAt(t, noon).reboot(in1970).run(20).leap(past(noon, 55)),
 		"a stale boot is put right":                      setAt(t, noon).reboot(monthEarlier).run(20).leap(past(noon, 55)),
@@ -153,6 +158,30 @@ func TestAValueWhoseAgeIsUnknownIsMissingAndTheStatusSaysWhy(t *testing.T) {
 			}
 			c.run(20)
 		}
+	}
+}
+
+// The router's line is down for the whole boot in which it measures again.
+func TestAValueThatNoMeshHasDatedIsNoOlderThanTheOneBeforeIt(t *testing.T) {
+	a := setAt(t, noon).reboot(in1970).run(20)
+	a.disk = a.record.With("x", Number(2), a.now.Time).Written(a.now).After(a.record, a.now).Stored(a.now, a.process)
+	a.reboot(past(noon, 75))
+	if fresh, stale := a.lapse(), a.run(10).lapse(); fresh != "" || !strings.Contains(stale, "may have been set as early as") {
+		t.Errorf("its lapse is %q when it is at most 55 minutes old, and %q at 65", fresh, stale)
+	}
+}
+
+// afterARunAlike is a value on a router that boots 20 minutes into a run like that of the write. Then the clocks are set.
+func afterARunAlike(t *testing.T, setTo time.Time) *aged {
+	a := setAt(t, monthEarlier)
+	a.clockRestarts = true
+	return a.reboot(past(monthEarlier, 20)).keptSince(monthEarlier).run(1).leap(setTo).run(1)
+}
+
+// All routers have been off for a month, and their clocks begin where they began before.
+func TestARunThatOnlyLooksLikeTheLastKeepsNoValueFresh(t *testing.T) {
+	if afterARunAlike(t, noon).lapse() == "" {
+		t.Error("it counts once the clocks are set")
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 )
 
 // A number counts only in the unit that it was set in, and is missing while that is in doubt. One that was set before its field had
@@ -20,11 +22,23 @@ type unitDoubt struct {
 	Clear uint32 `json:"clear,omitempty"`
 	// Early marks a number of the first record until its router has an answer of most of its mesh.
 	Early bool `json:"early,omitempty"`
-	// Found is the digest of the revision that was in force when an Early number was last placed by its exact age.
-	Found uint64 `json:"found,omitempty"`
+	placement
 	// Due is the revision that its date points to, if the router cannot show that it had that by then. DueUnit is its field's unit there.
 	Due     uint32 `json:"due,omitempty"`
 	DueUnit Unit   `json:"due_unit,omitempty"`
+}
+
+// placement is the revision that an Early number is known to have been given under on the router's side, which may be behind.
+type placement struct {
+	Found uint64 `json:"found,omitempty"`
+	// Number is that revision's, if it named the number's unit.
+	Number uint32 `json:"found_number,omitempty"`
+}
+
+// staysPlaced reports whether that settles the unit, though any revision up to the one found may have been in force elsewhere.
+func (e *entry) staysPlaced(found *Revision) bool {
+	p, past := e.doubt.placement, found.past.of(e.name)
+	return p.Found != 0 && p.Found == found.Digest || max(past.unknown, past.other) < p.Number && found.Questions.Field(e.name).In() == e.unit
 }
 
 func (d unitDoubt) standsUnder(p unitPast) bool {
@@ -51,7 +65,7 @@ func (f *Field) otherUnit(e *entry) Unit {
 
 func (f *Field) whyOtherUnit(e *entry) string {
 	why := fmt.Sprintf("its unit is %s, and the field's is %s; set it again", f.otherUnit(e), cmp.Or(f.In(), "not named"))
-	if vouched := (Field{Kind: f.Kind, Unit: string(f.In()), past: unitPast{other: f.past.other}}); vouched.otherUnit(e) == "" {
+	if vouched := (Field{Kind: f.Kind, Unit: string(f.In()), past: unitPast{other: f.past.due}}); vouched.otherUnit(e) == "" {
 		why += ", or if no revision has changed a unit, sign the present questions with --same-units"
 	}
 	if onTime := *e; e.doubt.Due != 0 {
@@ -104,17 +118,23 @@ func (e *entry) meantFor(inForce, newest *Revision) *Revision {
 	return inForce
 }
 
-// SetIn gives the numbers that have just been set, at a given time, the units in force, or those of the newest revision if only that allows them.
-// One that makes sense only in its field's coming unit shows that the whole write is in the newest units.
-func (r Record) SetIn(at time.Time, inForce, newest *Revision) Record {
+// writtenFor is meantFor for the numbers of one write. One that makes sense only in its field's coming unit shows that all are in the newest units.
+func (r Record) writtenFor(inForce, newest *Revision, written func(*entry) bool) *Revision {
 	if slices.ContainsFunc(r.entries, func(e entry) bool {
 		shown := inForce.Questions.Field(e.name)
-		return e.unplaced() && e.justSet(at) && shown != nil && shown.In() != e.meantFor(inForce, newest).Questions.Field(e.name).In()
+		return written(&e) && shown != nil && shown.In() != e.meantFor(inForce, newest).Questions.Field(e.name).In()
 	}) {
-		inForce = newest
+		return newest
 	}
+	return inForce
+}
+
+// SetIn gives the numbers that have just been set, at a given time, the units in force, or those of the newest revision if only that allows them.
+func (r Record) SetIn(at time.Time, inForce, newest *Revision) Record {
+	written := func(e *entry) bool { return e.unplaced() && e.justSet(at) }
+	inForce = r.writtenFor(inForce, newest, written)
 	return r.edited(func(e *entry) {
-		if e.unplaced() && e.justSet(at) {
+		if written(e) {
 			e.setUnder(only(e.meantFor(inForce, newest)))
 		}
 	})
@@ -125,20 +145,18 @@ type Course struct {
 	Revisions []*Revision
 	// Due is the end of one's first epoch.
 	Due func(*Revision) time.Time
-	// Held is a time before which any of them may have been due and yet unknown.
-	Held time.Time
 	// Shown, if set, reports whether the router had an answer with a field in a unit by some time.
 	Shown func(field string, in Unit, by time.Time) bool
 }
 
-// at finds the revisions that can have been in force at a date, which may be unknown.
-func (c Course) at(date time.Time) span {
+// at finds the revisions that can have been in force at a date, which may be unknown. One that was due then may not have come, unless it was onTime.
+func (c Course) at(date time.Time, onTime bool) span {
 	last := len(c.Revisions) - 1
 	for last > 0 && !date.IsZero() && date.Before(c.Due(c.Revisions[last])) {
 		last--
 	}
 	r, later := c.Revisions[last], c.Revisions[last+1:]
-	came := r.Number == 0 || !date.IsZero() && !date.Before(c.Held) && date.UnixMilli() >= r.Late
+	came := r.Number == 0 || !date.IsZero() && onTime
 	if came && (len(later) == 0 || later[0].Number <= r.Number+1) {
 		return only(r)
 	}
@@ -148,14 +166,23 @@ func (c Course) at(date time.Time) span {
 	return span{first: c.Revisions[0], last: r.Number}
 }
 
-// PlacedBy goes by their dates for the numbers that an earlier release has stored.
+// steadyDate is what mesh time showed at the write, or zero if the date has been worked out after a leap.
+func (e *entry) steadyDate() time.Time {
+	d := e.dating()
+	if d.At == 0 || d.First != 0 || time.UnixMilli(d.At).Before(meshtime.Run{Since: d.Run}.Began()) {
+		return time.Time{}
+	}
+	return time.UnixMilli(d.At)
+}
+
+// PlacedBy goes by their dates for the numbers that an earlier release has stored. That noted nowhere in mesh time when a revision came.
 func (r Record) PlacedBy(c Course) Record {
 	return r.edited(func(e *entry) {
 		if !e.unplaced() {
 			return
 		}
-		date := r.SetAt(e.name)
-		under, due := c.at(date), Course{Revisions: c.Revisions, Due: c.Due}.at(date)
+		date := e.steadyDate()
+		under, due := c.at(date, false), c.at(date, true)
 		e.setUnder(under)
 		if f := due.first.Questions.Field(e.name); due != under && f != nil {
 			e.doubt.Due, e.doubt.DueUnit = due.first.Number, f.In()
@@ -177,36 +204,51 @@ func (r Record) Early(file *Revision) Record {
 	})
 }
 
-// Joining gives the Early numbers the units that the mesh had when they were given. c ends with the revision that the router finds in force.
-// Its peers may be behind, so that is final only once most of the mesh has answered under it.
-func (r Record) Joining(c Course, newest *Revision, now Moment, final bool) Record {
-	found := c.Revisions[len(c.Revisions)-1]
-	timely := found.Number == 0 || !now.Time.Before(c.Due(found)) // or mesh time is unset, or has gone back
+// Found is the revision that a router finds in force.
+type Found struct {
+	*Revision
+	// For is how long most of the mesh is known to have answered under it.
+	For time.Duration
+	// Final is set if it still does. Until then the router's peers may be behind.
+	Final bool
+	// File and Newest are the first and the last that the router holds.
+	File, Newest *Revision
+}
+
+// Joining gives the Early numbers the units found in force, if those were when the numbers were given. No date shows that, since a
+// revision may apply long after it was due, and clocks leap. So it compares two spans of uptime.
+func (r Record) Joining(found Found, uptime time.Duration) Record {
+	early := func(e *entry) bool { return e.doubt.Early }
+	meant := r.writtenFor(found.Revision, found.Newest, early)
 	return r.edited(func(e *entry) {
-		if !e.doubt.Early || found.Number == 0 && !final {
+		was := *e
+		switch {
+		case !early(e) || found.Number == 0 && !found.Final:
 			return
-		}
-		var given time.Time
-		if age, basis := e.age(now); basis == exactAge && timely {
-			given = now.Time.Add(-age)
-		} else if e.doubt.Found != 0 && e.doubt.Found == found.Digest && basis != timeWentBack {
-			// It has lost its age, but has learnt of no other revision, nor that the time which placed it was ahead.
-			if final && timely {
-				e.doubt.Early, e.doubt.Found = false, 0
+		case found.Number == 0 || found.For > 0 && e.uptimeHasAge() && e.carried(uptime).Proved <= found.For:
+			under := e.meantFor(meant, found.Newest)
+			e.setUnder(only(under))
+			if e.doubt.Found = found.Digest; e.unit != "" {
+				e.doubt.Number = found.Number
 			}
-			return
+			if under.Number == 0 {
+				e.keepFileUnit(was)
+			}
+		case !e.staysPlaced(found.Revision):
+			e.setUnder(span{first: found.File, last: found.Number})
+			e.keepFileUnit(was)
 		}
-		under, was := c.at(given), *e
-		if under == only(found) {
-			under = only(e.meantFor(found, newest))
-		}
-		if e.setUnder(under); under.first.Number == 0 && was.doubt.After != 0 && was.unit != "" { // the file may have been edited since
-			e.unit = was.unit
-		}
-		if e.doubt.Early = !final || !timely; e.doubt.Early && !given.IsZero() {
-			e.doubt.Found = found.Digest
+		if e.doubt.Early = !found.Final; found.Final {
+			e.doubt.placement = placement{}
 		}
 	})
+}
+
+// keepFileUnit puts back the unit that the mesh file had when an Early number was given, since it may have been edited.
+func (e *entry) keepFileUnit(was entry) {
+	if was.doubt.After != 0 && was.unit != "" {
+		e.unit = was.unit
+	}
 }
 
 // Under settles the units that a revision leaves in no doubt, once an answer has named it. They then outlast whatever follows.

@@ -2,12 +2,9 @@ package mesh
 
 import (
 	"encoding/json"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestANumberCountsOnlyInTheUnitThatItWasSetIn(t *testing.T) {
@@ -170,11 +167,10 @@ func TestAFirstRecordTakesNoUnitThatMayHaveComeAfterIt(t *testing.T) {
 		if c.told {
 			lineage = withX(t, f, key, 1, "", c.first).Lineage(nil)
 		}
-		found, now := withX(t, f, key, c.found, lineage, whole), time.Now()
+		found := withX(t, f, key, c.found, lineage, whole)
 		given := NewRecord(map[string]Value{"x": Number(25)}).Early(file)
-		course := Course{Revisions: []*Revision{file, found}, Due: func(*Revision) time.Time { return now.Add(-time.Minute) }}
 		joined := func(r Record, uptime time.Duration) bool {
-			return counts(r.Joining(course, found, Moment{Time: now, Uptime: uptime}, true), found)
+			return counts(r.Joining(Found{found, time.Minute, true, file, found}, uptime), found)
 		}
 		rebooted := given.Stored(Moment{}, Process{Boot: "first", Alone: true}).Resumed(Process{Boot: "second"})
 		if !joined(given, time.Second) || joined(given, time.Hour) != c.counts || joined(rebooted, time.Second) != c.counts || counts(given, found) != c.counts {
@@ -186,10 +182,9 @@ func TestAFirstRecordTakesNoUnitThatMayHaveComeAfterIt(t *testing.T) {
 func TestAFirstRecordKeepsItsUnitOverARebootOfItsMinority(t *testing.T) {
 	f, key, _ := signedMesh(t)
 	file, first := withX(t, f, key, 0, "", "unit = 'ms'"), withX(t, f, key, 1, "", "unit = 's'")
-	undone, now := withX(t, f, key, 2, first.Lineage(nil), "unit = 'ms'"), Moment{Time: time.Now(), Uptime: time.Second}
+	undone := withX(t, f, key, 2, first.Lineage(nil), "unit = 'ms'")
 	join := func(r Record, found *Revision, final bool) Record {
-		due := func(*Revision) time.Time { return now.Time.Add(-time.Minute) }
-		return r.Joining(Course{Revisions: []*Revision{file, found}, Due: due}, found, now, final)
+		return r.Joining(Found{found, time.Minute, final, file, found}, time.Second)
 	}
 	given := NewRecord(map[string]Value{"x": Number(25)}).Early(file)
 	rebooted := join(given, first, false).Stored(Moment{}, Process{Boot: "first", Alone: true}).Resumed(Process{Boot: "second"})
@@ -201,10 +196,32 @@ func TestAFirstRecordKeepsItsUnitOverARebootOfItsMinority(t *testing.T) {
 			t.Errorf("its side was behind, final %v, and the record is %+v", final, r)
 		}
 	}
-	var lost error
 	next := withX(t, f, key, 2, first.Lineage(nil), "unit = 's'")
-	if r := join(rebooted, next, true); !counts(r, next) {
-		lost = fmt.Errorf("after a revision that changed no unit the record is %+v", r)
+	for name, c := range map[string]struct {
+		*Revision
+		counts bool
+	}{
+		"that changed no unit":         {next, true},
+		"after that":                   {withX(t, f, key, 3, next.Lineage(nil), "unit = 's'"), true},
+		"that undid a change":          {withX(t, f, key, 3, undone.Lineage(nil), "unit = 's'"), false},
+		"that tells nothing":           {withX(t, f, key, 2, "", "unit = 's'"), false},
+		"after a rival of the first":   {withX(t, f, key, 2, withX(t, f, key, 1, "", "unit = 'us'").Lineage(nil), "unit = 's'"), false},
+		"after one that named no unit": {withX(t, f, key, 3, withX(t, f, key, 2, first.Lineage(nil), "").Lineage(nil), "unit = 's'"), false},
+	} {
+		if r := join(join(rebooted, c.Revision, false), c.Revision, true).Under(c.Revision); counts(r, c.Revision) != c.counts {
+			t.Errorf("under a revision %s the record is %+v", name, r)
+		}
 	}
-	t.Run("and a later revision", func(t *testing.T) { testenv.KnownBug(t, 2918, lost) })
+}
+
+func TestAFirstRecordIsInTheComingUnitsIfOneOfItsNumbersMustBe(t *testing.T) {
+	f, key, _ := signedMesh(t)
+	file := withX(t, f, key, 0, "", "unit = 'Mbit/s'\n[fields.loss]\ntype = 'number'\nmin = 0\nmax = 1")
+	waiting := withX(t, f, key, 1, "", "unit = 'kbit/s'\n[fields.loss]\ntype = 'number'\nunit = '%'")
+	for loss, coming := range map[float64]bool{2: true, 0.02: false} {
+		r := NewRecord(map[string]Value{"x": Number(20), "loss": Number(loss)}).Early(file).Joining(Found{file, 0, true, file, waiting}, 0)
+		if counts(r, waiting) != coming || counts(r, file) == coming {
+			t.Errorf("the record is %+v", r)
+		}
+	}
 }
