@@ -29,3 +29,6 @@ Its testimony adds such a mark, except where the router is itself the measure. B
 It was not played on real processes.
 
 **Tests.** `TestALastSlotAloneIsMarkedIfLinksDenyHavingHeardTheRouter` in `presence`, and `one-way-cut-ends-with-the-epoch` in `sim`.
+
+**A third search** played 900 random scenarios of 10 to 30 routers, most with some behind NAT. Over half of the routers were paused twice, or paused, starved or delayed up to four times, in a third of the scenarios around a one-way cut. None was wrong, or overlooked a router.
+So the first and third sightings have no test of their own. Amid many stalls, a paused router that is missing is now [doubted](3020-a-few-stalls-silence-a-mesh-with-churn.md).

@@ -21,3 +21,5 @@ The sender's count takes another round trip to come. Until then it is taken for 
 **Tests.** `TestRoutersWhoseRepliesTakeEpochsDoNotAnswerForThemselves` in `mixing` replaces the expected failure, whose network dropped what no envelope opened. All four of its cases fail without the fix. `late_test.go` in `envelope` has the opening.
 
 **On real processes,** one of eight routers had each packet held for up to ten epochs of 6 s. It served a count of 1 in 3 ids of 47 before the fix, and in none with it. No answer of either run's 586 was served past its expiry. The first report's run kept no record of its clocks, so that one cannot be traced further.
+
+**Tried again.** 200 random scenarios of 6 to 14 routers held packets for up to 15 epochs, amid restarts and pauses. None served an expired answer, but they showed [3022](3022-a-prompt-few-amid-slow-lines.md). `TestOpenARouterWhoseRepliesComeAfterTheLatestDoesNotAnswerForItself` in `mixing` is expected to fail.

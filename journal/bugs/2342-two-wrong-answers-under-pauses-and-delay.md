@@ -33,3 +33,5 @@ Any late reply under another winner would have been simpler evidence, but one sl
 Over half cannot be told from the mesh at large: its slow downlink is the others' slow uplink, and then they are the ones that refuse. Two exact halves were not played. The larger sites were played only in the simulator.
 
 **Test.** `TestASiteBehindASlowDownlinkDoesNotAnswerForItself` and `TestAnOldCountFromASlowSiteDoesNotSilenceTheRest` in `mixing`. `TestALargeSiteBehindASlowDownlinkDoesNotAnswerForItself` was the expected failure, and now has sites of 11 to 14.
+
+**The first, again.** 300 random scenarios with two mass pauses left out no router that was not paused ([2301](2301-three-wrong-answers-under-overload.md)). A slow site of over half is [3022](3022-a-prompt-few-amid-slow-lines.md).
