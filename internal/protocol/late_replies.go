@@ -60,6 +60,16 @@ func (n *Node) presumedCount(trip time.Duration) uint32 {
 	return 2
 }
 
+// wentOnWithout reports whether a sender's last answer shows a side that goes on without this one: it is for one of the
+// three ids up to the last that had ended, and later than this side's last whole one.
+func (n *Node) wentOnWithout(theirs, ended EpochID) bool {
+	whole := n.memory.Epoch
+	if n.memory.Usual != 0 {
+		whole = n.memory.Since - n.memory.Ahead - 1
+	}
+	return theirs >= ended-2 && theirs > EpochID(whole)
+}
+
 // noteLateReply takes a reply that was over a slot on its way.
 func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome, trip time.Duration) {
 	l, s, now, slot := &n.overlay.late, n.env.Schedule, n.env.Mesh(), n.presence.Slot()
@@ -69,7 +79,7 @@ func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome, trip time.Durat
 		return
 	}
 	switch {
-	case !m.Able: // the sender may be a slow router of this side, with an old count
+	case !m.Able && trip <= epoch && !n.wentOnWithout(EpochID(m.Memory.Epoch), s.Ended(sent)): // it may be a slow router of this side, with an old count
 	case m.Memory.Count > 0 && EpochID(m.Memory.Epoch) >= s.Ended(min(now, sent.Add(epoch)))-staleIDs:
 		l.note(m.Memory.Count, now, epoch)
 	case m.Memory.Count == 0 && trip > epoch && !justWoken:
