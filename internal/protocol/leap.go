@@ -173,7 +173,7 @@ func (n *Node) leap(to meshtime.Rival) {
 	e := &n.env
 	returns := to.Kept && n.newest(e.Now) != nil && !isMajority(n.memory)
 	e.Clock.Leap(to, e.Now)
-	n.dispute.rounds, n.dispute.deserted, n.overlay.late = 0, false, lateReplies{}
+	n.dispute.rounds, n.dispute.deserted = 0, false
 	n.steerClock()
 	n.presence.Drifted()
 	n.restart()
