@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
@@ -38,6 +39,15 @@ func (n *Node) ReceiveLate(now Instant, from netip.AddrPort, payload []byte) {
 		}
 	}
 	n.step()
+}
+
+// greetingFor is the reply to a probe that its envelope cannot bind. Behind a slow uplink all probes are such, so it has the count if that is wanted.
+func (n *Node) greetingFor(m *wire.Probe) wire.Welcome {
+	w := n.sampler.Greeting()
+	if m.Late && EpochID(n.memory.Epoch) >= n.env.Schedule.Ended(n.env.Mesh())-staleIDs {
+		w.Count = uint16(min(n.memory.Count, math.MaxUint16))
+	}
+	return w
 }
 
 // note takes a count that a reply has brought.
@@ -82,6 +92,8 @@ func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome, trip time.Durat
 	case !m.Able && trip <= epoch && !n.wentOnWithout(EpochID(m.Memory.Epoch), s.Ended(sent)): // it may be a slow router of this side, with an old count
 	case m.Memory.Count > 0 && EpochID(m.Memory.Epoch) >= s.Ended(min(now, sent.Add(epoch)))-staleIDs:
 		l.note(m.Memory.Count, now, epoch)
+	case m.Count > 0:
+		l.note(uint32(m.Count), now, epoch)
 	case m.Memory.Count == 0 && trip > epoch && !justWoken:
 		l.note(n.presumedCount(trip), now, epoch)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidepool.example/tidepool/internal/envelope"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/meshtime"
@@ -111,15 +112,21 @@ func TestRoutersBehindASlowUplinkDoNotAnswerForThemselves(t *testing.T) {
 	}
 }
 
-func TestASlowSiteDoesNotAnswerForItselfAfterMeshTimeLeapsBack(t *testing.T) {
-	t.Parallel()
-	const routers, rest, leap, ids = 7, 5, -120, 40
+// withSteppableClocks starts a mesh whose wall clocks are all ahead by what the test sets.
+func withSteppableClocks(routers int) (*world, *time.Duration) {
 	w, by := unstarted(setting{Routers: routers, Latency: 10 * time.Millisecond}), new(time.Duration)
 	for _, r := range w.routers {
 		cfg := protocol.Config{ID: r.id(), Epoch: epoch, Revisions: []*mesh.Revision{questions()}, Seeds: []netip.AddrPort{w.routers[0].addr()}, Founding: r.founding()}
 		r.node, r.dead = protocol.New(cfg, steppable{r, by}, 0), false
 		r.call(func() {})
 	}
+	return w, by
+}
+
+func TestASlowSiteDoesNotAnswerForItselfAfterMeshTimeLeapsBack(t *testing.T) {
+	t.Parallel()
+	const routers, rest, leap, ids = 7, 5, -120, 40
+	w, by := withSteppableClocks(routers)
 	w.runUntil(end)
 	w.slowUplink(rest, epoch*3/4, false)
 	w.runUntil(end + 4*epoch)
@@ -140,5 +147,30 @@ func TestASlowSiteDoesNotAnswerForItselfAfterMeshTimeLeapsBack(t *testing.T) {
 	}
 	if !leapt {
 		t.Error("the rest have no answer on the new time")
+	}
+}
+
+// A recorded probe draws a greeting, so that must stay short whatever the clock says.
+func TestAGreetingWithACountIsNoLongerThan64Bytes(t *testing.T) {
+	t.Parallel()
+	w, by := withSteppableClocks(3)
+	w.runUntil(end)
+	*by = 200 * 365 * 24 * time.Hour
+	greetings, greeter, prober := 0, w.routers[0], w.routers[1]
+	w.meddle = func(p packet) []time.Duration {
+		if m, ok := wire.Decode(p.payload).(*wire.Welcome); ok && m.Nonce == 77 {
+			greetings++
+			if size := envelope.LongBytes + len(p.payload); m.Count != 3 || size > 64 {
+				t.Errorf("a greeting of %d bytes has the count %d", size, m.Count)
+			}
+		}
+		return nil
+	}
+	wire.Encode(&wire.Probe{Nonce: 77, Late: true}, func(payload []byte) {
+		payload = bytes.Clone(payload)
+		greeter.call(func() { greeter.node.ReceiveUnbound(w.now, prober.addr(), prober.id(), payload) })
+	})
+	if greetings != 1 {
+		t.Errorf("the probe drew %d greetings", greetings)
 	}
 }

@@ -42,6 +42,8 @@ func examples() []Message {
 	return []Message{
 		&Probe{Nonce: 77, Questions: Questions{0xd1d2, true}, Kin: 3, Want: 40, Dialable: true, NoMemory: true, Poll: PollDispute, Tag: 0xabcde},
 		&Probe{Nonce: 77, Questions: Questions{0xd1d2, true}, Want: 2, Group: GroupOf(16), Few: true, Circle: CircleOf(0xc1c2c3c4)},
+		&Probe{Nonce: 77, NoMemory: true, Late: true},
+		&Welcome{Nonce: 77, Count: 1000},
 		&Welcome{
 			Nonce: 77, Questions: Questions{Digest: 0xd1d2}, Mesh: 1_800_000_000_000, WallAhead: -250, Synced: true, HasWall: true, Outvoted: true, Joined: true, Able: true,
 			Backing: Backing{9, 7, 100, Run{1_799_990_000, 1_799_900_000, 3600}}, Kin: 3, Winner: 6, Hint: Hint{2, v4}, Contacts: []Contact{{v6, 4}}, Memory: memory,
