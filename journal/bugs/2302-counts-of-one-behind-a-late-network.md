@@ -11,6 +11,7 @@ On real processes, each of two routers with a downlink of 2 E did so in all of 1
 
 **Fix** (`envelope/late.go`, `late_replies.go`). A reply that its envelope cannot bind is still read, and counts only as a late one: the router then refuses a count far under the sender's. A first argument that such a reply looks like a foreign packet was wrong, as another model pointed out: it is under the router's own key, and names its own nonce.
 The sender's count takes another round trip to come. Until then it is taken for the usual one, and without it for two.
+That left three holes: [3160](3160-a-site-behind-a-slow-uplink.md), [3161](3161-late-replies-of-routers-that-cannot-mix.md) and [3162](3162-late-replies-after-a-leap-back.md).
 
 **On the way.** The first draft answered such a reply with a probe for that count. A recording must draw no packet, so the probes that go out anyway now ask.
 

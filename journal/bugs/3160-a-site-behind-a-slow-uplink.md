@@ -1,0 +1,17 @@
+# 3160: routers behind one slow uplink answer for themselves
+
+Status: fixed.
+
+**Found by** a model that checked its record of clients' requests, on real processes.
+
+**How it showed.** Two of seven routers shared an uplink that held each packet for 2 E. After two round trips they served a count of 2, labeled `partition`, for every id, though replies kept coming.
+
+**Cause.** A probe that is too late for its envelope draws only a greeting, which had no count. The fix of [2302](2302-counts-of-one-behind-a-late-network.md) took such a sender for a side of two once a count could have come, and that stops only a lone router.
+
+**Fix** (`late_replies.go`). A router whose replies take over an epoch says so in its probes, and the greeting then has the sender's count, if that is from the last eight ids.
+It takes the place of the wall clock, since a recorded probe may draw only 64 bytes. Taking the sender for all that the side lacks would have needed no field, but after a great fall one slow router would then silence the rest for good.
+
+**Cost.** One added field each in `Probe` and `Welcome`, a few bytes, sent only in that state. An earlier release sends no count, so a site that hears only from such routers still answers for itself.
+
+**Tests.** `TestRoutersBehindASlowUplinkDoNotAnswerForThemselves` in `mixing`: its four sites with a hold of 2 E or more fail without the fix. `TestAGreetingWithACountIsNoLongerThan64Bytes` guards the size.
+On real processes the pair now refuses every id while the five answer, also if only one router is outside NAT.
