@@ -1,11 +1,13 @@
 package protocol
 
 import (
+	"maps"
 	"math"
 	"net/netip"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/sampling"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
@@ -28,6 +30,35 @@ type lateReplies struct {
 	count   uint32
 	countAt meshtime.Time
 	askedIn meshtime.Slot
+	// senders has the latest run of each router, with or without a count.
+	senders map[wire.Address]lateRun
+}
+
+// A lateRun is of one router's replies, which lie under two epochs apart.
+type lateRun struct{ from, until meshtime.Time }
+
+// noteSender keeps no more than a router has contacts.
+func (l *lateReplies) noteSender(from wire.Address, now meshtime.Time, epoch time.Duration) {
+	maps.DeleteFunc(l.senders, func(_ wire.Address, r lateRun) bool { return r.until.Add(2*epoch) < now || r.until > now })
+	run, known := l.senders[from]
+	switch {
+	case l.senders == nil:
+		l.senders = map[wire.Address]lateRun{from: {now, now}}
+	case known:
+		l.senders[from] = lateRun{run.from, now}
+	case len(l.senders) < sampling.MostContacts:
+		l.senders[from] = lateRun{now, now}
+	}
+}
+
+// slowRouters counts those that kept replying late into an epoch. One that wakes from a pause sends all of its replies at once.
+func (l *lateReplies) slowRouters(s meshtime.Schedule, e EpochID) (routers float64) {
+	for _, r := range l.senders {
+		if r.until > r.from.Add(s.SlotLength()) && r.until > s.End(e-2) && r.from < s.End(e) {
+			routers++
+		}
+	}
+	return routers
 }
 
 // ReceiveLate handles an authentic payload whose envelope is too old to bind it. Only a reply to a probe of this process's counts, and only as late.
@@ -88,6 +119,9 @@ func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome, trip time.Durat
 	if trip > LatestReply*epoch || justWoken && sent.Add(2*epoch) < now {
 		return
 	}
+	if !justWoken {
+		l.noteSender(from, now, epoch)
+	}
 	switch {
 	case !m.Able && trip <= epoch && !n.wentOnWithout(EpochID(m.Memory.Epoch), s.Ended(sent)): // it may be a slow router of this side, with an old count
 	case m.Memory.Count > 0 && EpochID(m.Memory.Epoch) >= s.Ended(min(now, sent.Add(epoch)))-staleIDs:
@@ -109,8 +143,10 @@ func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome, trip time.Durat
 
 // ReachedByMore reports whether replies came during an epoch from a side of over twice a count, or from any larger one if that is at most half of the mesh.
 // One side's slow downlink is the other's slow uplink, so only their sizes can say which is the mesh at large.
+// Slow routers may have no count of their own, so it is enough that they outnumber such a side.
 func (n parts) ReachedByMore(e EpochID, count float64) bool {
 	l, s := &n.overlay.late, n.env.Schedule
-	more := float64(l.count) > 2*count || float64(l.count) > count+0.5 && 2*count < float64(max(n.memory.Usual, n.memory.Count))+0.5
-	return more && l.until > s.End(e-2) && l.from < s.End(e)
+	minority := 2*count < float64(max(n.memory.Usual, n.memory.Count))+0.5
+	more := float64(l.count) > 2*count || float64(l.count) > count+0.5 && minority
+	return more && l.until > s.End(e-2) && l.from < s.End(e) || minority && l.slowRouters(s, e) > count+0.5
 }

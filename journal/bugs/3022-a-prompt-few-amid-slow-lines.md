@@ -1,6 +1,6 @@
 # 3022: where most lines are slow, the prompt few answer for themselves
 
-Status: open. [A patch](../patches/slow-routers-outnumber-a-side.patch) mends most of it.
+Status: fixed where the slow routers clearly outnumber the rest, in a small mesh. Open otherwise.
 
 **Found by** a model that tried to repeat [2302](2302-counts-of-one-behind-a-late-network.md), in the simulator: about one in nine of 200 random scenarios with long delays was wrong. Not run on real processes.
 
@@ -8,7 +8,7 @@ Status: open. [A patch](../patches/slow-routers-outnumber-a-side.patch) mends mo
 
 **Cause.** The rule of [2342](2342-two-wrong-answers-under-pauses-and-delay.md) stops a side only if a late reply brings a larger count from an able router. Routers on slow lines are not able, and have no recent count.
 
-**The mend** (`late_replies.go`). A side of at most half refuses if more routers than it counts have kept replying late. One slow router cannot silence a true minority so, nor can the burst of replies after a pause. It sends nothing more.
+**Fix** (`late_replies.go`). A side of at most half refuses if more routers than it counts have kept replying late. One slow router cannot silence a true minority so, nor can the burst of replies after a pause. It sends nothing more.
 
 | Wrong runs of 12 | Without it | With it |
 | --- | --- | --- |
@@ -18,4 +18,4 @@ Status: open. [A patch](../patches/slow-routers-outnumber-a-side.patch) mends mo
 
 **What it leaves.** Some slow routers can pass for a side with the prompt ones, which is then over half. A router knows only 256 others, so a larger side is never outnumbered. And until late replies have come, the delay looks like a cut.
 
-**Test.** `TestOpenNoPromptFewAnswerForThemselvesAmidSlowLines` in `sim` is expected to fail.
+**Tests.** `TestNoPromptFewAnswerForThemselvesAmidSlowLines` in `sim`. `TestOpenNobodyIsLeftOutWhereJustOverHalfAreSlow` is expected to fail.
