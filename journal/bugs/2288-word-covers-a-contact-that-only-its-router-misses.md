@@ -31,7 +31,7 @@ Its routers pass no call on, and name only a few of their links, by chance. So a
 | Cover neither | Not built. The command would be confirmed and do nothing |
 | **Refuse a word that covers any contact, if a router that seems to be there has not taken part** | Taken. The command gets 409, and works once there is an answer |
 
-**Tests.** `TestAWordAmidRefusalsCoversNoSilentContactBehindRoutersThatTakeNoPart` and `TestOnALargeSideAWordWaitsIfALinkTakesNoPart` fail without it.
+**Tests.** `TestAWordAmidRefusalsCoversNoSilentContactBehindRoutersThatTakeNoPart` and `TestOnALargeSideAWordWaitsIfALinkTakesNoPart` fail without it. So does `TestAForcedWordWithoutAnAnswerIsRefusedWhileALinkDoesNotReply`, which gets the 409 from a real process.
 On real processes, with seven of eight at `b1624841` just after a power cut, two runs of two said `4 whole` before. Both now refuse, say `partition`, and take the next word. Eight of this program take the first.
 
 **Cost.** The command may also have to be repeated if a link has only just failed. Refusing even a word that covers nobody was tried: it refused one just after its own router's reboot, since peers still awaited the former process.
