@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidepool.example/tidepool/internal/protocol/scope"
+	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 // Two processes that run at once with one tag have copies of one disk. Links see that in their greetings, and tell the later one.
@@ -23,6 +24,13 @@ func (n *Node) copyAt(link NodeID) uint32 {
 		return r.back.Tag
 	}
 	return 0
+}
+
+// showCopy sends a copy the last result, however old. Amid refusals it would see none before one has counted it.
+func (n *Node) showCopy(to wire.Address) {
+	if m := n.answers.taken; m != nil {
+		n.env.Send(to, n.presence.Stamped(m))
+	}
 }
 
 // noteCopy gives another tag to a router that runs from a copy of another's disk.

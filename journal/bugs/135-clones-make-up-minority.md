@@ -60,17 +60,14 @@ No rule over disks and answers can mend that. Let `b1624841` have counted seven 
 A model testing the label's changes got `whole` from such an image although the mesh had grown since: the copies came just after the cut, or with a power cut of all.
 The rule waited for a fall, and the first answer after the refusals already counted the copies.
 
-**Fix.** The rule needs no fall, and a copy goes by any result that reaches it. Going only by those that it serves or remembers was not enough, since it does neither with one from before the cut.
+**Fix.** The rule needs no fall. A copy goes by any result that reaches it, and a link that tells it of its twin also sends its last one, however old.
 
-**Test.** `TestCopiesOfAnEarlierReleasesDiskThatComeBeforeTheLabelMakeUpNoHalf` failed before. On real processes two runs of two said `whole` before, and two of eight still do.
+**What failed.** Going only by the results that a copy serves or remembers: it does neither with one from before the cut. Going by those that it fetches left `whole` in two of eight real runs, since an expired result is not offered.
 
-**Cost.** No bytes.
+**Tests.** `TestCopiesOfAnEarlierReleasesDiskThatComeBeforeTheLabelMakeUpNoHalf` and `TestCopiesOfAnEarlierReleasesDiskThatComeAmidLongRefusalsMakeUpNoHalf` failed before. On real processes two runs of two said `whole` before, and six of six say `partition`.
 
-**Left.** A copy passes if no result reaches it before one has counted it. In simulation that was so in 2 of 48 runs with copies that came up to 0.7 epochs after a cut.
+**Cost.** One result with each beat that tells a copy.
 
-| Case | Why it stays |
-| --- | --- |
-| The last result has expired, amid refusals | Links could tell the date of the last change with the copy's tag. That was not built: another copy may tell first, and the new tag then ends the telling |
-| A power cut of all | No disk is written after the change of size. So seven that `b1624841` had counted, and whose power failed before they could write it, have the same disks and must be `whole` |
-
-`TestCopiesOfAnEarlierReleasesDiskThatComeAmidLongRefusalsMakeUpNoHalf` and `TestCopiesOfAnEarlierReleasesDiskThatComeWithAPowerCutMakeUpNoHalf` are expected to fail.
+**Left.** A copy passes if no result reaches it before one has counted it, as after a power cut of all. No disk is written after the change of size there. So seven that `b1624841` had counted, and whose power failed before they could write it, have the same disks and must be `whole`.
+`TestCopiesOfAnEarlierReleasesDiskThatComeWithAPowerCutMakeUpNoHalf` is expected to fail.
+It also passes if only another copy tells it of its twin, since that has no result to send. With a copy that was told late, that gave `whole` in one of 12 simulated runs in which they came 0.7 epochs after a cut.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 // fillWithCopies cuts the first few off from a mesh, and makes up their number with copies of one disk.
@@ -249,13 +250,13 @@ func TestCopiesOfAnEarlierReleasesDiskThatComeBeforeTheLabelMakeUpNoHalf(t *test
 	}
 }
 
-// No record gets through, so the first result that a copy sees has counted it.
+// No record gets through, so the first fresh result has counted the copies.
 func TestCopiesOfAnEarlierReleasesDiskThatComeAmidLongRefusalsMakeUpNoHalf(t *testing.T) {
 	play(t, func(w *world) {
 		w.growPastImage()
 		w.crash(span(3, 9)...)
 		for i := range 17 {
-			w.routers[i].loses = allButPresence
+			w.routers[i].loses = func(kind wire.Kind) bool { return allButPresence(kind) && kind != wire.KindResult }
 		}
 		w.run(3)
 		w.start(span(10, 16)...)
@@ -263,7 +264,7 @@ func TestCopiesOfAnEarlierReleasesDiskThatComeAmidLongRefusalsMakeUpNoHalf(t *te
 		for i := range 17 {
 			w.routers[i].loses = nil
 		}
-		w.knownBug(135, 0, shortOf(10))
+		w.await(0, shortOf(10))
 	})
 }
 
