@@ -96,7 +96,7 @@ func TestALargeSiteWhoseGatewayFailsIsNotLeftOut(t *testing.T) {
 		seeds uint64
 		ids   meshtime.EpochID
 	}{
-		"in its first pass":            {largeSite, 12, 1},
+		"in its first pass":            {largeSite, 40, 1},
 		"in the first after an answer": {afterAnAnswer, 12, 1},
 		"in its second":                {largeSite, 6, 2},
 	} {
