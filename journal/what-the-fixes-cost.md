@@ -123,7 +123,7 @@ The swarm, as above but on new seeds, gave no wrong answer on either build:
 | 8000000860000 | 274 | 78.3% | 78.7% | 5 | 8 |
 | 9000000860000 | 101 | 95.8% | 95.9% | 0 | 0 |
 
-Seeds 2000000860213 and 8000000860194 refuse more than their faults may cost, which the old build did not. They are not traced.
+Seeds 2000000860213 and 8000000860194 refuse more than their faults may cost, which the old build did not. The first is [138](bugs/138-one-bridge.md), and the second [3000](bugs/3000-many-homes-refuse-calm-ids.md).
 
 | Red | Cause | What was done |
 | --- | --- | --- |

@@ -56,3 +56,5 @@ On 500 new seeds each, from 25000, slow recoveries went from 121 to 79 of 2,000,
 
 **How often `founder-with-a-wrong-clock` fails.** 3 of 1,000 seeds from 32000 are slow, so its 20 seeds fail after about one redraw in 17. They answer 98.3%, far over the floor. Two were read, and the clock plays no part.
 In 32023 one of the three lines keeps blacking out, and its router is in doubt in two ids running. In 32571 one line queues and another blacks out: one pass has no working mixer, and the next is strained. Neither is mended.
+
+**Swarm seed 27410788** has four routers, of which one has a queue of 600 ms and another a lossy line. The only one that was to mix blacked out as the mixers met, and that pass had none. In the next the router with the queue mixed, and blacked out as the records were handed in.

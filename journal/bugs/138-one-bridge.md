@@ -29,3 +29,5 @@ Those two are [bug 240](240-bridge-without-a-link.md).
 A result is 4 bytes longer. A calm pass sends nothing more. The real day is in [the canvass](../canvass.md#cost).
 
 **Expected failure** for the refusals: `TestOpenGroupsThatMeetThroughOneRouterAreAnswered/138` in `mixing`. [1641](1641-site-of-ten-silences-a-thousand.md) has an attempt.
+
+Swarm seed 2000000860213 is this: two groups of 18 and 19 meet through one router. With its other three faults taken out, it refuses six of the seven ids for which they do.

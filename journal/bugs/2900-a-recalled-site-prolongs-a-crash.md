@@ -21,7 +21,10 @@ An answer does not, since the groups are one circle whenever the gateway mixes. 
 | 40 beside 60 rejoin and part again. The gateway's canvasses are lost in one pass, and it crashes in the next: wrong of 16 | 1 | **5** |
 
 The last row is why it is not applied: it trades refusals for wrong counts. Its first pass shows the mixers what a crash would, so any rule that forgets after one such pass should fail there too. The patch has that history as a test.
-The two runs that are wrong without it were not traced: seed 290003 of that row, and 290028 in the 11th pass. They may be [732](732-one-way-site-amid-loss.md), if no router had heard of two circles.
+Of the two runs that are wrong without it, 290028 in the 11th pass was [3001](3001-a-gateway-relays-only-its-own-circle.md). Seed 290003 of that row was not traced.
+
+**Tried next.** In a mesh of up to 640, a router that has heard of two circles [only goes on looking for a gateway](../patches/recall-prolongs-the-search.patch), as in [732](732-one-way-site-amid-loss.md), and names no group. Both expected failures then pass.
+But with 40 beside 60 at 10% loss and the gateway's crash in the seventh pass, 1 run of 16 from seed 303000 was wrong, for none. That is little evidence, but a search amid loss can fail where a recalled group cannot, so it is not applied.
 
 **Not tried.** Forgetting after two such passes, which only asks for one more lost canvass. Telling the missing routers from the site's by name, which a canvass does not carry.
 

@@ -82,4 +82,6 @@ In `load/starved` full queues parted the mixers, and the calls of 500 routers ke
 
 **Cost.** A byte in each canvass. While two circles keep forming, a crash of about the smaller one's size is refused.
 
+The one wrong run in 30 was [3001](3001-a-gateway-relays-only-its-own-circle.md). A pass that follows one with a single circle is in [732](732-one-way-site-amid-loss.md).
+
 **Test.** `TestALargeSiteWhoseGatewayFailsInALaterPassIsNotLeftOut`.

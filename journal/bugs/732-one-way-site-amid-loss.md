@@ -1,6 +1,6 @@
 # 732: amid loss, a site whose direct paths fail one way is left out
 
-Status: mended for paths that fail in an epoch's last three slots, at a site of 6 to 300 routers that is 2% of its side, and for earlier ones at a site of up to 32 in a mesh of up to 640. Open for the first pass in which any other site mixes apart, if its gateway fails before the canvass, and for any site if all canvasses are lost.
+Status: mended for paths that fail in an epoch's last three slots, at a site of 6 to 300 routers that is 2% of its side, and for earlier ones in a mesh of up to 640. Open in a larger mesh if the gateway fails before the canvass, and for any site if all canvasses are lost.
 
 **Found by** the model that mended [731](731-one-way-site-left-out.md), of which it is the rest: 4 of 60 runs at 10% loss, and 2 of 160 at 1%.
 
@@ -65,4 +65,35 @@ Its first look now begins as the mixers meet, and only the second waits for the 
 | 40 beside 60 | 3 of 10 | 4 of 10, and 2 with [a trial of each link](../patches/links-beyond-a-gateway.patch) |
 
 The 40 still reach so many that most never look for a gateway. Refusing every fall since the last pass would cover them. It was not built, since each outage would then cost the one id that promise 7 allows before any other trouble.
-`TestASmallSiteWhoseGatewayFailsInItsFirstPassIsNotLeftOut` has the first row, and `TestOpenALargeSiteWhoseGatewayFailsInItsFirstPassIsNotLeftOut` is expected to fail.
+`TestASmallSiteWhoseGatewayFailsInItsFirstPassIsNotLeftOut` has the first row.
+
+**Seventh attempt: links are asked about lost links.** The second pass proved as bad as the first. If the gateway has mixed with both groups in the pass before, no canvass has shown two circles, and nothing is recalled.
+
+| Attempt | 40 beside 60: wrong in the first pass, and in the second | Cost among 200 on the bad days |
+| --- | --- | --- |
+| Refuse the first id after an answer that lacks over 32, and a later one that lacks more than the pass before | 3 of 12, and 1 of 36. The failure of the paths often costs the pass before, which then excuses the fall | Not measured. Each such outage costs an id |
+| Also probe the links that each link names | 0 of 36, and 0 of 36 | A crash of a tenth loses 23 ids in six runs, for 10. Probably those links are behind NAT |
+| **Ask each link to probe a link that the router has lost,** and refuse no first id | See below | None seen |
+
+A lost link once answered this router, and after a crash or a cut it answers nobody. So the last tells a gateway from both, before the epoch ends. It runs for four passes after an answer, since paths that have failed by themselves could otherwise withhold every answer after a crash.
+From then on a pass must lack no more than the one before. Without that, a gateway that always mixes and crashes in the sixth pass was wrong in 1 run of 16.
+
+| Runs with a wrong id at any router, from seed 303000, which guided nothing | Before | With this and [3001](3001-a-gateway-relays-only-its-own-circle.md) |
+| --- | --- | --- |
+| The gateway crashes in the first pass | 18 of 30 | 0 of 30 |
+| In the second | 11 of 30 | 0 of 30 |
+| In the second, at 10% loss | Not played | 0 of 20 |
+| In the sixth, and in the seventh at 10% loss | Not played | 0 of 12, and 0 of 16 |
+
+| 200 routers at 48 s, eight seeds from 302100: answered, B/s | Before | After |
+| --- | --- | --- |
+| The real day | 96.6%, 785 | 97.7%, 780 |
+| A crash | 87.6%, 880 | 88.7%, 866 |
+| A random cut | 88.9%, 955 | 90.9%, 949 |
+| A region's cut | 80.4%, 1,109 | 82.5%, 1,150 |
+
+The gains in that table are the redraw's. None of this was run on real processes.
+
+**Left.** A gateway probes only its own contacts, and one of release `b1624841` none. In a mesh of over 640 nobody asks: the table is a sample there, and one false gateway among so many would cost an id that promise 7 cannot spare. That was not tried. With 200 of 660 routers the first seed is wrong.
+
+**Tests.** `TestALargeSiteWhoseGatewayFailsIsNotLeftOut`, `TestALargeSiteWhoseGatewayHasLongMixedWithBothIsNotLeftOut` and `TestTheCrashOfAsManyCostsNoID`. `TestOpenASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNotLeftOut` is expected to fail.

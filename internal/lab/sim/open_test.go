@@ -49,6 +49,7 @@ var missingAnswers = []openBug{
 	{number: 59, file: open + "crowd-joins-at-once", seeds: 8, shows: answersUnder(0.5)},
 	{number: 60, file: scenarios + "/real-day", nodes: 3000, epochs: 2, epoch: 40 * time.Second, seeds: 3, shows: missesTargets(30, 200)},
 	{number: 822, file: open + "few-homes", seeds: 10, shows: answersUnder(0.97)},
+	{number: 3000, file: open + "many-homes", seeds: 8, shows: answersUnder(0.97)},
 	{number: 681, file: open + "majority-on-uneven-lines", epoch: 16 * time.Second, seeds: 60, shows: aSideRefusesFrom(2.5)},
 }
 
