@@ -5,6 +5,7 @@ Status: open. It is the cost of the fix of [3060](3060-first-record-and-set-cloc
 **Found by** the model that made that fix, on real processes.
 
 **How it shows.** A revision has changed the field's unit, or tells nothing of the units before it. A new router is given a number in the present unit, and joins only after a later epoch has been answered. Its peer runs `b1624841`, or has restarted since, as after a power cut of all. A number that is given between a change's first epoch and its first answer is missing too.
+So is one whose router reboots, or misses a further revision, before it joins. That is older, as the cost of [2480](2480-first-record-takes-a-later-unit.md). Of eight random histories on real processes, five ended with such a number missing, and four of those did before the fix too. None had a wrong one.
 A router that joins at once has the proof in its own first answer: six of six counted beside `b1624841`.
 
 **Cause.** The reign is a span of uptime, which `b1624841` does not send and a restart shortens. The joiner then gets the same packets as where the revision applied after it was set up.
