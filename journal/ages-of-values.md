@@ -15,7 +15,7 @@ The earlier rule, below, kept a least and a most age, and tried never to drop a 
 | The boot of the write lasts | The uptime, exactly |
 | That boot ended before a mesh dated the value | By the last date of the record before it, if that had one |
 | Mesh time is unset, or earlier than the date plus the uptime since | Unknown, until the time comes |
-| The date's run of mesh time lasts | By the date, exactly, and [by the uptime from there on](bugs/3066-value-lost-when-clocks-are-set.md) |
+| The date's run of mesh time lasts | By the date, exactly |
 | The run has ended; one or two clocks gave the date, and there are now more | Unknown |
 | The run has ended otherwise | By the earlier of its first and last dates (the last, if [a time service confirmed it](bugs/911-status-misstates-an-age.md)), plus any leap back that the peers remember of that run |
 

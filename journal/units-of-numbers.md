@@ -38,7 +38,7 @@ All on paper.
 | --- | --- |
 | Routers pass on the units that they have seen | It would also help a router that was away across a skipped number. But it needs new messages, and routers of `b1624841` have seen nothing |
 | Routers keep every revision | Up to 24 KiB each, and those of `b1624841` are gone already |
-| An upgrade goes by the units in its history | That has eight fields for a month, one point to a step, so it proves nothing about a unit that was soon undone |
+| An upgrade goes by the units in its history | That has eight fields for a month, one point to a step, so it proves nothing about a unit that was soon undone. Its dates [may be stale too](bugs/3172-upgrade-after-a-stale-boot.md) |
 
 ## On the way
 

@@ -28,7 +28,7 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 	flags.Uint64Var(&plan.number, "number", 0, "the revision's number `N` (default one more than the node's newest or, with no node, than the one that the file follows)")
 	flags.Int64Var(&plan.fromEpoch, "from-epoch", 0, "the `ID` of the first epoch that it applies to")
 	flags.BoolVar(&plan.sameUnits, "same-units", false, "state that no earlier revision has changed a unit, so that routers count the numbers whose unit they cannot tell")
-	flags.BoolVar(&plan.onTime, "on-time", false, "state that no router got an earlier revision late, so that the numbers of an earlier release go by their dates")
+	flags.BoolVar(&plan.onTime, "on-time", false, "state that no router got an earlier revision late or under stale clocks, so that the numbers of an earlier release go by their dates")
 	flags.Func("in", "or the `TIME` until it applies (default ten epochs); under half an epoch may cost an answer", func(text string) error {
 		notice, err := time.ParseDuration(text)
 		plan.notice = &notice

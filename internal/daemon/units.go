@@ -116,11 +116,7 @@ func (d *Daemon) withUnits(r mesh.Record) mesh.Record {
 func (d *Daemon) resumeUnits(now protocol.Instant) {
 	s := d.sight(now)
 	d.units.member = true
-	course := s.course()
-	course.Shown = func(field string, in mesh.Unit, by time.Time) bool {
-		return d.history.HadMean(field, in, by.Add(-2*s.epoch)) // an answer can come until it expires
-	}
-	if record := d.record.PlacedBy(course); !record.Equal(d.record) {
+	if record := d.record.PlacedBy(s.course()); !record.Equal(d.record) {
 		d.record, d.units.unsaved = record, true
 		d.node.SetRecord(now, d.privacy.Shared(record))
 	}

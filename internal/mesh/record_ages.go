@@ -46,7 +46,7 @@ type savedAge struct {
 	SinceBoot time.Duration `json:"since_boot,omitzero"`
 	// Slept is set if the boot of the write ended before the value had a date. It then never gets one of its own.
 	Slept bool `json:"slept,omitempty"`
-	// The date is open during the boot of the write, and any other that has learnt the exact age: it follows from the age, and moves when mesh time leaps.
+	// The date is open during the boot of the write: it follows from the age, and moves when mesh time leaps.
 	// After that it is evidence, and never changes.
 	DateOpen bool `json:"date_open,omitempty"`
 	// FirstDate is the one that the first leap replaced, in milliseconds, since a leap may as well be to a wrong time as from one.
@@ -242,12 +242,10 @@ func (d dating) in(run uint64) bool { return d.Run != 0 && meshtime.SameRun(d.Ru
 // outweighs reports whether one or two clocks gave a date, and more show the present time.
 func (m Moment) outweighs(unbacked bool) bool { return unbacked && !m.Unbacked }
 
-// Reckoned returns r with what the present time proves of its ages, so that no later leap takes that away. None of it needs a write.
-// onOwnClock says that the router's clock shows that time too. Clocks that boot from one fixed date begin runs that look alike.
-func (r Record) Reckoned(now Moment, onOwnClock bool) Record {
+// Reckoned returns r with the dates that a time service confirms. None of it needs a write.
+func (r Record) Reckoned(now Moment) Record {
 	return r.edited(func(e *entry) {
 		s, d := e.carried(now.Uptime), e.dating()
-		age := now.Time.Sub(time.UnixMilli(e.setAt))
 		switch {
 		case s.Slept || e.setAt == 0:
 			return
@@ -256,8 +254,6 @@ func (r Record) Reckoned(now Moment, onOwnClock bool) Record {
 				return
 			}
 			s.Confirmed = true
-		case onOwnClock && d.in(now.Run.Since) && age >= s.Proved: // it and the peers have measured the time off, and the uptime goes on from there
-			s.Proved, s.DateOpen = age, true
 		case s.FirstConfirmed && now.Confirmed: // the time that replaced that date was the wrong one
 			e.setAt, s.Run, s.Unbacked, s.Confirmed = d.First, 0, s.FirstUnbacked, true
 			s.FirstDate[0], s.FirstUnbacked, s.FirstConfirmed = 0, false, false

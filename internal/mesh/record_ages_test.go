@@ -18,8 +18,6 @@ type aged struct {
 	disk    StoredRecord
 	writes  int
 	process Process
-	// clockRestarts is set if the router's clock begins at one date in each boot.
-	clockRestarts bool
 }
 
 func setAt(t *testing.T, at time.Time) *aged { return setBy(t, Process{}, Moment{Time: at}) }
@@ -35,7 +33,7 @@ func setBy(t *testing.T, p Process, at Moment) *aged {
 func (a *aged) run(minutes int) *aged {
 	for range minutes {
 		a.now.Time, a.now.Uptime = a.now.Time.Add(time.Minute), a.now.Uptime+time.Minute
-		a.record = a.record.Reckoned(a.now, !a.clockRestarts)
+		a.record = a.record.Reckoned(a.now)
 		if stored := a.record.Stored(a.now, a.process); stored.Redates(a.disk, time.Second) || stored.ExpiredSince(a.disk, a.q) {
 			a.disk, a.record, a.writes = stored, Record(stored), a.writes+1
 		}
@@ -106,6 +104,9 @@ var monthLater, monthEarlier = noon.AddDate(0, 1, 0), noon.AddDate(0, -1, 0)
 
 func TestAValueWhoseAgeIsKnownExpiresOnTime(t *testing.T) {
 	byFew := func(at time.Time) *aged { return setBy(t, Process{}, Moment{Time: at, Unbacked: true}) }
+	outvotedLater := func(by time.Time) *aged {
+		return setAt(t, noon).reboot(past(noon, 20)).keptSince(noon).run(1).leap(by).run(1).reboot(past(noon, 55))
+	}
 	// Each is 55 minutes old.
 	for name, a := range map[string]*aged{
 		"a right clock":                                  setAt(t, noon).run(55),
@@ -119,7 +120,8 @@ func TestAValueWhoseAgeIsKnownExpiresOnTime(t *testing.T) {
 		"set on a time that was put back":                setAt(t, monthLater).run(30).leap(noon).run(1).reboot(past(noon, 25)),
 		"set on a stale time that was put right":         setAt(t, monthEarlier).leap(noon).run(1).reboot(past(noon, 55)).keptSince(noon),
 		"put right by a time service, then all were off": setAt(t, monthEarlier).leap(noon).run(1).confirmed().run(1).reboot(past(noon, 55)),
-		"put right after a reboot":                       setAt(t, monthEarlier).reboot(past(monthEarlier, 20)).keptSince(monthEarlier).run(1).leap(past(noon, 21)).run(34),
+		"outvoted in a later boot, then all were off":    outvotedLater(monthEarlier),
+		"the same by clocks that were ahead":             outvotedLater(monthLater),
 		"confirmed, outvoted, then all were off":         setAt(t, noon).confirmed().run(1).leap(monthEarlier).run(1).reboot(past(noon, 54)).confirmed().run(1),
 		"first dated by a stale founder":                 byFew(monthEarlier).leap(noon).run(1).backed(true).run(1).reboot(past(noon, 55)),
 		"the time comes back after a boot":               setAt(t, noon).reboot(in1970).run(20).leap(past(noon, 55)),
@@ -173,9 +175,7 @@ func TestAValueThatNoMeshHasDatedIsNoOlderThanTheOneBeforeIt(t *testing.T) {
 
 // afterARunAlike is a value on a router that boots 20 minutes into a run like that of the write. Then the clocks are set.
 func afterARunAlike(t *testing.T, setTo time.Time) *aged {
-	a := setAt(t, monthEarlier)
-	a.clockRestarts = true
-	return a.reboot(past(monthEarlier, 20)).keptSince(monthEarlier).run(1).leap(setTo).run(1)
+	return setAt(t, monthEarlier).reboot(past(monthEarlier, 20)).keptSince(monthEarlier).run(1).leap(setTo).run(1)
 }
 
 // All routers have been off for a month, and their clocks begin where they began before.

@@ -71,7 +71,7 @@ func (f *Field) whyOtherUnit(e *entry) string {
 	if onTime := *e; e.doubt.Due != 0 {
 		why += fmt.Sprintf(". An earlier release stored it, and this router may not have had revision %d yet", e.doubt.Due)
 		if onTime.takeDueUnit(); f.otherUnit(&onTime) == "" {
-			why += "; if no router got a revision late, sign the present questions with --on-time"
+			why += "; if no router got a revision late or under stale clocks, sign the present questions with --on-time"
 		}
 	}
 	return why
@@ -145,8 +145,6 @@ type Course struct {
 	Revisions []*Revision
 	// Due is the end of one's first epoch.
 	Due func(*Revision) time.Time
-	// Shown, if set, reports whether the router had an answer with a field in a unit by some time.
-	Shown func(field string, in Unit, by time.Time) bool
 }
 
 // at finds the revisions that can have been in force at a date, which may be unknown. One that was due then may not have come, unless it was onTime.
@@ -186,10 +184,6 @@ func (r Record) PlacedBy(c Course) Record {
 		e.setUnder(under)
 		if f := due.first.Questions.Field(e.name); due != under && f != nil {
 			e.doubt.Due, e.doubt.DueUnit = due.first.Number, f.In()
-			// After the first revision, an answer in the unit may also be from before another that changed it.
-			if e.doubt.Due == 1 && f.In() != "" && c.Shown != nil && c.Shown(e.name, f.In(), date) {
-				e.takeDueUnit()
-			}
 		}
 	})
 }

@@ -14,15 +14,16 @@ Status: fixed, but for two first units in a cut, which is a limit.
 | Every revision carries the time of its submission | Built. It mends the relay, but by its design neither 3063 nor a leap |
 | Go by the dates in `state`, or that of `record` | On paper: the first stand still while a router trusts no clock, and the second is rewritten for its ages |
 | **A first record goes by [the reign](3060-first-record-and-set-clocks.md)** | Taken |
-| **An upgrade withholds the number, unless the month has an earlier answer in its unit** | Taken. That proof holds only for revision 1, since a revision in between may have had another unit |
-| **Store the unit that the date points to, and let the signer vouch** | Taken. `--on-time` states that no router got a revision late. It comes after the upgrade, because `b1624841` forgets the revision in question |
+| An upgrade trusts an earlier answer of the month in the number's unit | Taken at first. Stale clocks can date a later answer earlier ([3172](3172-upgrade-after-a-stale-boot.md)) |
+| **An upgrade withholds the number** | Taken |
+| **Store the unit that the date points to, and let the signer vouch** | Taken. `--on-time` states that no router got a revision late or under stale clocks. It comes after the upgrade, because `b1624841` forgets the revision in question |
 
 **Tests.** In `daemon`: `TestANumberOfTheLastReleaseTakesNoLaterUnitThoughItsClockWasBehind`, `TestANumberOfAnEarlyReleaseTakesNoUnitThatCameAfterItWasSet`, `TestAFirstRecordTakesAUnitOnlyIfTheMeshHadAnsweredInItBefore` and the random histories.
 On real processes beside `b1624841`, 20 Mbit/s counted as kbit/s after an upgrade whose file was dated 9 s early, and by way of a relay. Both are now withheld, and six of six prompt joiners still count.
 
 **Changed tests.** Two wanted a number from after the revision's first epoch to count at the upgrade, on the same disk that the expected failure wanted withheld. They now want it withheld.
 
-**Cost.** Under revision 1, a field whose unit it changed is missing after the upgrade, unless the month shows the unit. Under a later revision of `b1624841` every number is, where those from after the last revision counted ([2781](2781-upgrade-withholds-older-numbers.md)). The changelog's step brings them back, as real processes showed.
+**Cost.** Under revision 1, a field whose unit it changed is missing after the upgrade. Under a later revision of `b1624841` every number is, where those from after the last revision counted ([2781](2781-upgrade-withholds-older-numbers.md)). The changelog's step brings them back, as real processes showed.
 
 **The limit.** Two sides of a cut are given different first units for a field, by a signer who never sees one of them. A router that never hears of the loser has the disk and packets of a history with only the winner, where its number must count. That goes for a router with a present answer of most of its mesh too. So withholding would have to cover every number at every first unit, which would end that feature.
 `TestOpenANumberTakesNoFirstUnitThatHadARival` in `daemon` is the expected failure.

@@ -1,15 +1,16 @@
 # 3066: a fresh value was lost when stale clocks were set, if its router had rebooted
 
-Status: fixed if the router's own clock has run on over the reboot. Otherwise a limit.
+Status: open. Its fix gave a wrong answer, and was undone. The value is missing until it is set again, and the status says so.
 
 **Found by** a model testing the operator's tools, on real processes. Its peers had kept the time, so it counted with an exact age until the leap. Then it was days old for good.
 
-**Cause.** After a reboot a date never changed, even where the age was exact.
+**Cause.** After a reboot a date never changes, even where the age seems exact.
 
-**Fix.** Once the router's clock and the peers' run of mesh time have both measured the time off, the uptime carries the age again, as in the boot of the write.
+| Tried | Outcome |
+| --- | --- |
+| Once the peers' run of mesh time has measured the time off, the uptime carries the age again | Clocks that boot from one fixed date begin runs that look alike, so an expired value counted |
+| The same, only if the router's own clock shows that time too | It does if all boot together and one service starts late ([3170](3170-expired-value-revived.md)). And a wrong time in the later boot replaced a right date ([3171](3171-reboot-reopened-a-right-date.md)) |
 
-**The limit.** The first form trusted the run alone. A model checking it saw that clocks which boot from one fixed date begin runs that look alike. A router that boots 20 minutes after its peers then cannot tell its own reboot from a month without power for all, so it must not keep the value. `TestARunThatOnlyLooksLikeTheLastKeepsNoValueFresh` shows that, and a row of `TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt` is the expected failure.
+**What a fix needs.** A router that starts 20 minutes after its peers cannot tell its own reboot from a month without power for all. Runs would need names that no clock gives.
 
-**Test.** A row of `TestAValueWhoseAgeIsKnownExpiresOnTime` in `mesh`. The finder's script passes.
-
-**Cost.** One write of the record at such a leap. The simulator does not model it.
+**Test.** A row of `TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt` in `mesh` is the expected failure. `TestARunThatOnlyLooksLikeTheLastKeepsNoValueFresh` plays the same readings, where the value must not count.
