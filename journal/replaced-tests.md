@@ -609,3 +609,5 @@ A model that wrote none of them read each change to an existing test or judge. I
 The open bugs 1083 and 1200 have no expected failure.
 
 The tests of `submit` that changed with the firm proof went back with it. Nobody else has read `TestOpenARouterWhoseLinePassesOnlyBeatsIsNotLeftOut`, which is new.
+
+Nobody else has read these either. The row "put right after a reboot" went with the fix of [3066](bugs/3066-value-lost-when-clocks-are-set.md), whose expected failure plays that history. `TestAnUpgradeGoesByAnAnswerThatTheRouterHadInTheNewUnit` wanted a number to count on the disk where [3172](bugs/3172-upgrade-after-a-stale-boot.md) shows it wrong, so that row is an expected failure now.

@@ -189,7 +189,7 @@ func WithSameUnits(lineage string, number uint32) (string, error) {
 	return joinUnitsWord(past.word(parent), rest), nil
 }
 
-// onTimeFormat is the word by which a signer states that no router got a revision late, up to some number.
+// onTimeFormat is the word by which a signer states that no router got a revision late or under stale clocks, up to some number.
 const onTimeFormat = "on-time@%d"
 
 // WithOnTime adds that word to the lineage of the revision with a number. It goes near the front, since a long lineage loses its end.
