@@ -10,6 +10,7 @@ import (
 // Two processes that run at once with one tag have copies of one disk. Links see that in their greetings, and tell the later one.
 
 // copyAt is a link's tag if this router, or another link that has been heard since, has had it for longer.
+// No two run at one address, so another greeting from the link's own is a late one of the process before.
 func (n *Node) copyAt(link NodeID) uint32 {
 	i := slices.IndexFunc(n.label.restarts, func(r restart) bool { return r.link == link })
 	if i < 0 {
@@ -18,12 +19,20 @@ func (n *Node) copyAt(link NodeID) uint32 {
 	r := n.label.restarts[i]
 	before := func(from int64, id NodeID) bool { return from < r.back.From || from == r.back.From && id < link }
 	original := func(other restart) bool {
-		return other.back.Tag == r.back.Tag && before(other.back.From, other.link) && other.last > r.first+n.env.Schedule.SlotLength()/2
+		beside := other.addr != r.addr && other.last > r.first+n.env.Schedule.SlotLength()/2
+		return other.back.Tag == r.back.Tag && before(other.back.From, other.link) && beside
 	}
 	if r.back.Tag == n.origin().Tag && before(n.started(), n.env.ID) || slices.ContainsFunc(n.label.restarts, original) {
 		return r.back.Tag
 	}
 	return 0
+}
+
+// locateRestart keeps the address of a link that has greeted.
+func (n *Node) locateRestart(link wire.Peer) {
+	if i := slices.IndexFunc(n.label.restarts, func(r restart) bool { return r.link == link.ID }); i >= 0 {
+		n.label.restarts[i].addr = link.Addr
+	}
 }
 
 // showCopy sends a copy the last result, however old. Amid refusals it would see none before one has counted it.

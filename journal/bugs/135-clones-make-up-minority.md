@@ -71,3 +71,5 @@ The rule waited for a fall, and the first answer after the refusals already coun
 **Left.** A copy passes if no result reaches it before one has counted it, as after a power cut of all. No disk is written after the change of size there. So seven that `b1624841` had counted, and whose power failed before they could write it, have the same disks and must be `whole`.
 `TestCopiesOfAnEarlierReleasesDiskThatComeWithAPowerCutMakeUpNoHalf` is expected to fail.
 It also passes if only another copy tells it of its twin, since that has no result to send. With a copy that was told late, that gave `whole` in one of 12 simulated runs in which they came 0.7 epochs after a cut.
+`TestCopiesOfAnEarlierReleasesDiskThatTellEachOtherMakeUpNoHalf` plays that delay, with two of the side's three late to reach the copies, and is expected to fail.
+The rule for copies also took a restarted router for one: [3200](3200-restart-taken-for-a-copy.md).

@@ -1,6 +1,6 @@
 # 3160: routers behind one slow uplink answer for themselves
 
-Status: fixed.
+Status: fixed, but where the greetings have no count.
 
 **Found by** a model that checked its record of clients' requests, on real processes.
 
@@ -15,3 +15,7 @@ It takes the place of the wall clock, since a recorded probe may draw only 64 by
 
 **Tests.** `TestRoutersBehindASlowUplinkDoNotAnswerForThemselves` in `mixing`: its four sites with a hold of 2 E or more fail without the fix. `TestAGreetingWithACountIsNoLongerThan64Bytes` guards the size.
 On real processes the pair now refuses every id while the five answer, also if only one router is outside NAT.
+
+**Left.** A site of two or more that hears from no more routers than it has still answers for itself if their greetings have no count: once the rest have had no answer for eight ids, or if they run an earlier release.
+An older count cannot be sent, or a slow router that never learns of a great fall would silence the rest for good. No other rule was tried.
+`TestOpenASlowSiteDoesNotAnswerForItselfWhileTheRestRefuse` and `TestOpenASlowSiteDoesNotAnswerForItselfBesideAnEarlierRelease` in `mixing` are expected to fail. Both were only simulated.

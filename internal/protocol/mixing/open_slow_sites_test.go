@@ -1,0 +1,94 @@
+package mixing_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// siteAnswersOnce puts two of seven routers behind a slow uplink, where only the hub's replies reach them.
+// Once they refuse, it loses the packets that passes rejects, which may also change them, and reports an answer of the site.
+func siteAnswersOnce(t *testing.T, passes func(p *packet, fromRest bool) bool) error {
+	t.Helper()
+	const routers, rest, settled, ids = 7, 5, trialEpoch + 16, 20
+	w := newWorld(setting{Routers: routers, Latency: 10 * time.Millisecond})
+	w.runUntil(end)
+	w.slowUplink(rest, 2*epoch, false)
+	slow, begun := w.meddle, false
+	w.meddle = func(p packet) []time.Duration {
+		fromRest := p.from.index < rest
+		if fromRest && p.from.index != 0 && p.to.index >= rest || begun && !passes(&p, fromRest) {
+			return nil
+		}
+		return slow(p)
+	}
+	if err := w.onlyTheRestAnswers(rest, settled-4, settled); err != nil {
+		t.Fatal(err)
+	}
+	begun = true
+	for id := settled + 1; id <= settled+ids; id++ {
+		w.countAt(id)
+		if r, _, _ := w.routers[rest].node.ResultFor(w.now, id); r != nil {
+			return fmt.Errorf("the site counts %v, %d ids later", tally.LayoutOf(r.Revision.Questions).Count(r.Totals).High, id-settled)
+		}
+	}
+	return nil
+}
+
+func TestOpenASlowSiteDoesNotAnswerForItselfWhileTheRestRefuse(t *testing.T) {
+	t.Parallel()
+	if err := siteAnswersOnce(t, func(*packet, bool) bool { return true }); err != nil {
+		t.Fatalf("while the rest answer: %v", err)
+	}
+	testenv.KnownBug(t, 3160, siteAnswersOnce(t, func(p *packet, fromRest bool) bool {
+		return !fromRest || p.kind() != wire.KindOffer && p.kind() != wire.KindHandIn
+	}))
+}
+
+// Release b1624841 greets without a count.
+func TestOpenASlowSiteDoesNotAnswerForItselfBesideAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, 3160, siteAnswersOnce(t, func(p *packet, _ bool) bool {
+		if m, ok := wire.Decode(p.payload).(*wire.Welcome); ok {
+			m.Count = 0
+			wire.Encode(m, func(payload []byte) { p.payload = bytes.Clone(payload) })
+		}
+		return true
+	}))
+}
+
+// refusedAfterAFall crashes two of five routers, and counts the ids that two others refuse. The fifth is behind a slow uplink, or crashes too.
+func refusedAfterAFall(slowOneRuns bool) (refused int) {
+	const routers, rest, left, fall, ids = 5, 4, 2, trialEpoch + 4, 16
+	w := newWorld(setting{Routers: routers, Latency: 10 * time.Millisecond})
+	w.runUntil(end)
+	w.slowUplink(rest, 2*epoch, false)
+	if !slowOneRuns {
+		w.routers[rest].kill()
+	}
+	w.countAt(fall)
+	for _, r := range w.routers[left:rest] {
+		r.kill()
+	}
+	for id := range meshtime.EpochID(ids) {
+		if w.countAt(fall+1+id) == 0 {
+			refused++
+		}
+	}
+	return refused
+}
+
+func TestOpenASlowRouterCostsTheRestNoIDsAfterAFall(t *testing.T) {
+	t.Parallel()
+	var failure error
+	if with, without := refusedAfterAFall(true), refusedAfterAFall(false); with > without+1 {
+		failure = fmt.Errorf("they refuse %d ids, and %d without it", with, without)
+	}
+	testenv.KnownBug(t, 3161, failure)
+}
