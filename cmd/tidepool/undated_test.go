@@ -136,3 +136,19 @@ func (m *testMesh) redated(n fleet.Node, at time.Time) {
 	must(m.t, disk.Confirm(store.Record, mesh.StoredRecord(mesh.Record{}.With("uplink_mbps", mesh.Number(10), at))))
 	must(m.t, disk.Close())
 }
+
+func TestOneRouterWhoseValueWaitsWithholdsNoFieldThatAnotherHas(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	routers := m.grow(2)
+	routers[1].awaitAnswer(2, 15)
+	plan := routers[1].crash()
+	m.redated(plan, time.Now().Add(time.Hour))
+	m.start(plan)
+	lacking := m.plan(0, routers[0])
+	lacking.Record = ""
+	m.start(lacking).awaitStats("counted the one uplink", func(a *tidepool.Answer) bool {
+		uplinks := a.Fields["uplink_mbps"].Count
+		return exactly(a, 3) && uplinks.Served && uplinks.High == 1
+	})
+}

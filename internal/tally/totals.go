@@ -2,7 +2,6 @@ package tally
 
 import (
 	"math"
-	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
 )
@@ -14,8 +13,7 @@ type Totals struct {
 	Bound     Gap
 	// Doubted are records that the truth may have besides. Bound covers how they Shift it, but not their counts.
 	Doubted []Entry
-	// Undated is how long the side has run on a time that is unset or stale, if it has had the date before. Older values have expired whatever their age.
-	Undated time.Duration
+	Undated Undated
 }
 
 // claim is Totals, unpacked.

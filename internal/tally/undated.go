@@ -2,19 +2,33 @@ package tally
 
 import (
 	"slices"
+	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
 )
 
 // A side that has lost the date cannot age the values from before its routers' boots, and they are missing from its sums.
 // While that can be why most routers lack a field, the field is refused: a count of 0 would pass for the truth.
+// Those that wait must outnumber those that have it, so that a few cannot withhold what the others have measured.
+
+// Undated describes the values that wait for the time.
+type Undated struct {
+	// Fields has their mesh.FieldBit, and Routers is how many have one or more.
+	Fields  uint64
+	Routers uint32
+	// For is how long the side has run on its present time. Older values have expired whatever their age.
+	For time.Duration
+}
 
 // AwaitingDate lists the fields that are refused for that reason.
 func (l *Layout) AwaitingDate(t Totals) []*mesh.Field { return l.claim(t).awaiting }
 
 func (c claim) awaitingDate(t Totals) (fields []*mesh.Field) {
-	for _, f := range c.layout.questions.Fields {
-		if 0 < t.Undated && t.Undated < f.MaxAge && 2*c.holders(f) < c.weight {
+	for i, f := range c.layout.questions.Fields {
+		if t.Undated.Fields&mesh.FieldBit(i) == 0 || t.Undated.For >= f.MaxAge {
+			continue
+		}
+		if holders := c.holders(f); 2*holders < c.weight && holders+0.5 < float64(t.Undated.Routers) {
 			fields = append(fields, f)
 		}
 	}

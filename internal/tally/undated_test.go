@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,13 +16,16 @@ fields.load = {type = "number", max_age = "1h", correlate = ["x"], percentiles =
 fields.mode = {type = "category", values = ["on"], max_age = "1h"}
 fields.x = {type = "number", by = ["mode"]}
 models.line = {type = "linear", target = "load", features = ["x"]}`)
+	const all = math.MaxUint64
 	for name, c := range map[string]struct {
 		holders int
-		undated time.Duration
+		undated Undated
 		served  bool
 	}{
-		"with the date": {0, 0, true}, "none has it": {0, time.Minute, false}, "a few have it": {4, time.Minute, false},
-		"half have it": {5, time.Minute, true}, "all older ones have expired": {4, time.Hour, true},
+		"with the date": {0, Undated{}, true}, "none has it": {0, Undated{all, 1, time.Minute}, false}, "a few have it": {4, Undated{all, 5, time.Minute}, false},
+		"half have it": {5, Undated{all, 10, time.Minute}, true}, "all older ones have expired": {4, Undated{all, 6, time.Hour}, true},
+		"no more wait than have it": {4, Undated{all, 4, time.Minute}, true},
+		"another field waits":       {4, Undated{mesh.FieldBit(slices.Index(l.questions.Fields, l.questions.Field("x"))), 6, time.Minute}, true},
 	} {
 		var records []mesh.Record
 		for i := range 10 {

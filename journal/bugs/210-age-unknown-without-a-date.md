@@ -21,7 +21,7 @@ A second reader pointed out that an exact count of 0 is right in only one of tho
 
 | Condition | Why |
 | --- | --- |
-| The answer's epoch is no date, but that of the side's memory is; or some router's value waits for the time | A mesh that never had the time has no values that await it, and serves as before |
+| The answer's epoch is no date, but that of the side's memory is; or a value of the field waits for the time, and more routers wait than have one | A mesh that never had the time has no values that await it, and serves as before |
 | Under half of the routers have a value | One router cannot withhold a field that most have, as in 324. The field comes back once most have measured again |
 | That time has run for less than `max_age` | By then every earlier value has expired, and the count is true |
 
@@ -54,6 +54,6 @@ Stale clocks were first told from the side's memory: it had booted behind its di
 
 **Tests.** `TestAFieldThatMostLackIsBackOnceTheClocksAreSetThoughTheyWereOnceFast`, `TestARouterThatRanOnRefusesAFieldWhoseValuesWaitAtTheOthers` and `TestAFieldIsRefusedUnderClocksThatAreOnlyBehindItsValues` failed before, on real processes.
 
-**Cost.** Some bytes in hand-ins and exchanges while a value waits, and none otherwise. One value that a fast clock has dated now has all routers refuse a field that under half have, where only its own did. That ends when it is set again, or the run of mesh time is `max_age` old.
+**Cost.** Some bytes in hand-ins and exchanges while a value waits, and none otherwise. One waiting value had all routers refuse every field that under half have, until [3180](3180-one-waiting-router-withholds-a-field.md).
 
 **Left.** Routers of `b1624841` neither give the news nor pass it on. Then a router without such a value can count 0 under stale clocks, as that release does.

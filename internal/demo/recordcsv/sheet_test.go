@@ -24,13 +24,14 @@ func TestAPossibleTitleOverOneColumnIsNotTakenForItsName(t *testing.T) {
 
 func TestNoRowIsAddedOrDroppedInSilence(t *testing.T) {
 	for text, want := range map[string]string{
-		"region\nnorth\nsouth\nnorth\neast\n(4 rows)\n":  `line 6: region: "(4 rows)" looks like a note`,
-		" region\n-------\n north\n south\n(2 rows)\n\n": `line 5: region: "(2 rows)" looks like a note`,
-		"uplink,loss\n10,0.1\n--,--\n20,0.2\n":           `line 3: uplink: "--" is not a plain number`,
-		"uplink,loss\n--,--\n10,0.1\n20,0.2\n":           "line 2: this row of dashes may belong to the header",
-		"uplink,loss\n10,0.1\n---,---\n20,0.2\n":         "line 3: this row may be a line across the table or a router",
-		"region\nnorth\nsouth\n---\n":                    "line 4: this row may be a line across the table or a router",
-		"uplink\n-\n10\n25\n":                            "line 2: this row of dashes may belong to the header",
+		"region\nnorth\nsouth\nnorth\neast\n(4 rows)\n":    `line 6: region: "(4 rows)" looks like a note`,
+		" region\n-------\n north\n south\n(2 rows)\n\n":   `line 5: region: "(2 rows)" looks like a note`,
+		"uplink,loss\n10,0.1\n--,--\n20,0.2\n":             `line 3: uplink: "--" is not a plain number`,
+		"uplink,loss\n--,--\n10,0.1\n20,0.2\n":             "line 2: this row of dashes may belong to the header",
+		"uplink,loss\n10,0.1\n---,---\n20,0.2\n":           "line 3: this row may be a line across the table or a router",
+		"region\nnorth\nsouth\n---\n":                      "line 4: this row may be a line across the table or a router",
+		"region\nnorth\nsouth\nMeasured in January 2027\n": `line 4: region: "Measured in January 2027" looks like a note`,
+		"uplink|loss\n-|-\n10|1\n25|2\n":                   "line 2: this row of dashes may belong to the header",
 	} {
 		if _, _, err := read(text); err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)
@@ -42,6 +43,17 @@ func TestANumberedRowWithoutValuesIsARouterInAnyPlace(t *testing.T) {
 	for _, rows := range []string{"0,,\n1,10,north\n2,25,south\n", "0,10,north\n1,,\n2,25,south\n", "0,10,north\n1,25,south\n2,,\n"} {
 		if _, records, err := read(",uplink,region\n" + rows); err != nil || len(records) != 3 {
 			t.Errorf("%q: got %d records, %v", rows, len(records), err)
+		}
+	}
+}
+
+func TestAMissingFirstNumberAndALongLastNameAreRouters(t *testing.T) {
+	for _, text := range []string{
+		"up\n-\n10\n25\n", "up,loss\n-,\n10,1\n25,3\n", "up,region\n-,\n10,north\n25,south\n",
+		"model\nwr841\nC7\nTP-Link Archer C7 v2\n", "model\nwr841\nC7\nMikroTik hAP ac lite\n",
+	} {
+		if _, records, err := read(text); err != nil || len(records) != 3 {
+			t.Errorf("%q: got %d records, %v", text, len(records), err)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"tidepool.example/tidepool/internal/mesh"
 )
@@ -56,25 +58,35 @@ func checkAllAreRouters(columns []column) error {
 		}
 	}
 	for row := b.last + 1; row < b.rows; row++ {
-		if at := columns[0].cells[row]; isNote(at.text) && !anyFilled(columns[1:], row) && !columns[0].repeats(row, span{0, b.last + 1}) {
+		if at := columns[0].cells[row]; isNote(at.text, len(columns) == 1) && !anyFilled(columns[1:], row) && !columns[0].repeats(row, span{0, b.last + 1}) {
 			return columns[0].errorAt(at, "%.64q looks like a note"+wayOut, at.text)
 		}
 	}
 	return nil
 }
 
+// beginWithDashes takes a lone dash for a missing value. Several may underline the header.
 func beginWithDashes(columns []column) bool {
 	var first strings.Builder
 	for _, c := range columns {
 		first.WriteString(c.cells[0].text)
 	}
-	return first.Len() > 0 && only(first.String(), "-–—")
+	return !isBlank(first.String()) && only(first.String(), "-–—")
 }
 
-func isNote(text string) bool {
+// isNote wants more of a single column, where no empty cells set the row apart.
+func isNote(text string, alone bool) bool {
 	// A name such as "New South Wales" has capitals throughout.
 	words := strings.Fields(text)
 	prose := len(words) > 3 || len(words) == 3 && words[1] == strings.ToLower(words[1])
+	if alone && prose {
+		// "TP-Link Archer C7 v2" has no plain word, and "MikroTik hAP ac lite" begins as no sentence does.
+		plain := func(word string) bool {
+			return !strings.ContainsFunc(word, func(r rune) bool { return !unicode.IsLower(r) })
+		}
+		_, initial := utf8.DecodeRuneInString(words[0])
+		prose = plain(words[0][initial:]) && slices.ContainsFunc(words[1:], plain)
+	}
 	return strings.Contains(text, ": ") || strings.IndexAny(text, "*#©(") == 0 || prose
 }
 

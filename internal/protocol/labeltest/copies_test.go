@@ -311,3 +311,26 @@ func TestAFleetOfCopiesThatIsUpgradedAfterOneOfThemIsWhole(t *testing.T) {
 		})
 	}
 }
+
+// No result comes after the leap, so any that a copy is sent is from the time before.
+func TestACopyIsShownNoResultFromBeforeALeapBack(t *testing.T) {
+	play(t, func(w *world) {
+		w.growPastImage()
+		results := 0
+		for i := range 17 {
+			w.routers[i].loses = func(kind wire.Kind) bool {
+				if kind == wire.KindResult {
+					results++
+				}
+				return allButPresence(kind)
+			}
+		}
+		w.ahead = -10 * epoch
+		w.run(4)
+		results = 0
+		w.start(span(10, 16)...)
+		if w.run(2); results > 0 {
+			t.Errorf("%d results were sent", results)
+		}
+	})
+}

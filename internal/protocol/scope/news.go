@@ -28,8 +28,8 @@ type News struct {
 	Timed bool
 	// Bare is set on a minority's side if some mixer is of release b1624841, whose heirs and bequests leave out the number of newcomers.
 	Bare bool
-	// Undated is set if some router has a value that may be fresh, and is missing because mesh time is behind its date.
-	Undated bool
+	// Waiting is for the answer's figures, and has no bearing on the label.
+	Waiting Waiting `wire:"opt"`
 }
 
 // mostWords go into one census.
@@ -37,7 +37,7 @@ const mostWords = 4
 
 // Empty reports whether there is nothing to tell.
 func (n News) Empty() bool {
-	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && n.Since == 0 && !n.Mixed && !n.Leapt && !n.Revised && n.Floor.Routers == 0 && !n.Timed && !n.Bare && !n.Undated
+	return n.Word == Word{} && len(n.Moves) == 0 && n.Recalled.Epoch == 0 && n.Since == 0 && !n.Mixed && !n.Leapt && !n.Revised && n.Floor.Routers == 0 && !n.Timed && !n.Bare && n.Waiting.Fields == 0
 }
 
 // With returns what two know together, whatever their order. Leaves beyond MostMoves are not taken off.
@@ -52,7 +52,7 @@ func (n News) With(other News) News {
 		n.Floor = other.Floor
 	}
 	n.Since, n.Revised, n.Timed, n.Bare = least(n.Since, other.Since), n.Revised || other.Revised, n.Timed || other.Timed, n.Bare || other.Bare
-	n.Undated = n.Undated || other.Undated
+	n.Waiting = n.Waiting.with(other.Waiting)
 	if n.Mixed, n.Leapt = n.Mixed || other.Mixed, n.Leapt || other.Leapt; len(other.Moves) > 0 {
 		moves := slices.Concat(n.Moves, other.Moves)
 		slices.SortStableFunc(moves, func(a, b Move) int {
