@@ -10,6 +10,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 
 | Entry | Question |
 | --- | --- |
+| [the-state-of-each-bug](the-state-of-each-bug.md) | Which bugs are fixed, were tried in vain, are beyond fixing, or were not reached? |
 | [choosing-among-mends](choosing-among-mends.md) | Why were the mends of wrong counts shelved, and what did landing them cost? |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What do all of these fixes cost together? |
 | [twins-and-facts](twins-and-facts.md) | Which copy of a file can be trusted, and what must be written down instead of guessed? |

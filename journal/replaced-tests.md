@@ -610,4 +610,18 @@ The open bugs 1083 and 1200 have no expected failure.
 
 The tests of `submit` that changed with the firm proof went back with it. Nobody else has read `TestOpenARouterWhoseLinePassesOnlyBeatsIsNotLeftOut`, which is new.
 
-Nobody else has read these either. The row "put right after a reboot" went with the fix of [3066](bugs/3066-value-lost-when-clocks-are-set.md), whose expected failure plays that history. `TestAnUpgradeGoesByAnAnswerThatTheRouterHadInTheNewUnit` wanted a number to count on the disk where [3172](bugs/3172-upgrade-after-a-stale-boot.md) shows it wrong, so that row is an expected failure now.
+## A reading of the changes after `916c244a`
+
+A model that wrote none of them read each change to an existing test or judge, and each new expected failure. No seed or limit of a fault test was changed, and no test that a redraw had turned red was marked.
+
+| Change | Ruling |
+| --- | --- |
+| The expected failures of 502, 732, 2288, 2562, 2892, 2911, 2918, and forms of 135, 210 and 2780, became ordinary tests | As strict. Those of 732 and 2562 at first had 12 seeds and 20 trials, and have their 40 again. That of 2562 now also takes the rosters out of the earlier release's packets, as the fix needs |
+| Three tests wanted a number of an earlier release to count by its date | **They now want it withheld.** The same disks gave wrong units in [2780](bugs/2780-late-revision-looks-older.md) and [3172](bugs/3172-upgrade-after-a-stale-boot.md). The loss is [2781](bugs/2781-upgrade-withholds-older-numbers.md), with an expected failure |
+| A joiner's status need no longer name the unit that it supposes | Looser in that wording only. The number must still be missing |
+| The row "put right after a reboot" went with the fix of [3066](bugs/3066-value-lost-when-clocks-are-set.md) | Its expected failure plays that history |
+| A refused CSV row `-,-,` became `-,-,-` | Not accepted, since it let 2261 back. The row is restored |
+| The checker grades percentiles, and usual counts under wrong clocks | Stricter |
+| New expected failures of 135, 502, 732, 2302, 2329, 2781, 3000, 3021, 3022, 3066, 3068, 3160, 3161 and 3200 | Each is a new test, and loosens none. Those of 3021, 3068, 3161 and 2781 are costs of fixes of wrong answers. Nothing was tried for what is left of 3000, 3021, 3160 or 3161 |
+
+`TestAnsweredShare/stalling-mixers-600` fell to 45% with the fix of 920. With that of 3020 it answered 77.5%, for its unchanged floor of 75%, which is a margin of one id.

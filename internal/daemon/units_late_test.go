@@ -188,3 +188,30 @@ func TestOpenANumberTakesNoFirstUnitThatHadARival(t *testing.T) {
 	}
 	testenv.KnownBug(t, 2780, failure)
 }
+
+// The number was set in kbit/s, under clocks so stale that its date lies before that revision. The next goes back to Mbit/s.
+func TestOpenANumberThatStaleClocksDatedBeforeItsUnitTakesNoOther(t *testing.T) {
+	m := newLateMesh(t, "Mbit/s")
+	first, err := m.file.Sign(m.key, 1, int64(protocol.EndedBy(m.written, m.file.Epoch)), m.first.Questions)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.first, m.written = first, m.written.Add(-time.Hour)
+	undone := m.sign(2, m.first.Lineage(nil), m.file.Revision.Questions)
+	var failure error
+	if countsUnder(undone, m.upgraded(1, history.Saved{}).Under(undone)) {
+		failure = errors.New("20 kbit/s counts as 20 Mbit/s")
+	}
+	testenv.KnownBug(t, 3173, failure)
+}
+
+// The number was set in Mbit/s. The revision came later and in time, but under stale clocks.
+func TestOpenAVouchRelabelsNoNumberFromBeforeAStaleBoot(t *testing.T) {
+	m := newLateMesh(t, "Mbit/s")
+	vouching := m.sign(2, mesh.WithOnTime(m.first.Lineage(nil), 2), m.first.Questions)
+	var failure error
+	if countsUnder(vouching, m.upgraded(1, history.Saved{}).Under(vouching)) {
+		failure = errors.New("20 Mbit/s counts as 20 kbit/s")
+	}
+	testenv.KnownBug(t, 3173, failure)
+}

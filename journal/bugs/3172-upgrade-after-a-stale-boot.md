@@ -1,6 +1,6 @@
 # 3172: an upgrade gave old numbers the unit of a revision that applied under stale clocks
 
-Status: fixed.
+Status: fixed. Two rarer forms are [3173](3173-dates-of-an-earlier-release-under-stale-clocks.md).
 
 **Found by** a model testing the changes to ages and units, on real processes. Under `b1624841`, numbers were set in Mbit/s on right clocks. After a power cut the clocks were a day stale, and revision 1 brought kbit/s. After the upgrade all counted as kbit/s.
 
