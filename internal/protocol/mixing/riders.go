@@ -240,16 +240,19 @@ func (m *Mixer) noteLateness(n *line) {
 	}
 }
 
-// accept repeats the same bytes for a line with large riders, so that the fragments of its copies add up.
-func (m *Mixer) accept(n *line) *wire.Accept {
-	if n.accept != nil {
-		return n.accept
+// sendAccept repeats the same bytes for a line with large riders, so that the fragments of its copies add up.
+// In a pass that has had to slow down it leaves the last copy its time. That may be in the queue still, where each further one would bring more queries.
+func (m *Mixer) sendAccept(to wire.Peer, n *line) {
+	e, accept := m.env, n.accept
+	if accept == nil {
+		accept = &wire.Accept{Swap: m.swap(n)}
+	} else if m.hop() > e.CalmHop() && e.Now-n.repliedAt < ladenTrips*m.hop() {
+		return
 	}
-	accept := &wire.Accept{Swap: m.swap(n)}
 	if extraDatagrams(n.gave) > 0 {
-		n.accept = accept
+		n.accept, n.repliedAt = accept, e.Now
 	}
-	return accept
+	e.SendTo(to, accept)
 }
 
 // compareRiders goes on from compare, with the partner's amount in scratch.
