@@ -121,6 +121,37 @@ func TestQuestionsCostNoIDOnVerySlowUplinks(t *testing.T) {
 	}
 }
 
+// Queries for a long accept come a hop apart. A copy for each would keep the line full until the roll call.
+// By the end of the epoch the slower pace has gone round.
+func TestLongAcceptsAreSeldomRepeatedInHasteOnVerySlowUplinks(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	accepts, hasty := 0, 0
+	for seed := range uint64(4) {
+		w, ask := askedMesh(t, setting{Seed: seed, Routers: 40, Latency: 2 * time.Millisecond})
+		w.withUplinks(100)
+		enqueue, sentAt := w.meddle, map[string]time.Duration{}
+		w.meddle = func(p packet) []time.Duration {
+			if m, ok := wire.Decode(p.payload).(*wire.Fragment); ok && m.Index == 0 && wire.Kind(m.Piece[0]) == wire.KindAccept {
+				if at, again := sentAt[string(p.payload)]; again && w.now-at < epoch/150 && w.now > end+epoch/2 {
+					hasty++
+				}
+				sentAt[string(p.payload)] = w.now
+			}
+			return enqueue(p)
+		}
+		w.runUntil(end + epoch/8)
+		for _, text := range usualQuestions {
+			ask(text)
+		}
+		w.runUntil(end + 3*epoch/4)
+		accepts += len(sentAt)
+	}
+	if accepts == 0 || 50*hasty > accepts {
+		t.Errorf("%d long accepts were repeated in haste %d times", accepts, hasty)
+	}
+}
+
 // The standing answer takes two thirds of such a line while the mixers swap.
 func TestOpenQuestionsAreAnsweredOnVerySlowUplinks(t *testing.T) {
 	testenv.Long(t)
