@@ -32,6 +32,8 @@ type lateReplies struct {
 	askedIn meshtime.Slot
 	// senders has the latest run of each router, with or without a count.
 	senders map[wire.Address]lateRun
+	// All probes from askingFrom to askingUntil ask for a count.
+	askingFrom, askingUntil meshtime.Time
 }
 
 // A lateRun is of one router's replies, which lie under two epochs apart.
@@ -92,13 +94,30 @@ func (l *lateReplies) note(count uint32, now meshtime.Time, epoch time.Duration)
 }
 
 // presumedCount stands for that of a sender whose replies take over an epoch. It is the usual one until the router
-// has had the time to ask since its count fell, and then the least of any side that has both.
+// has asked in vain, or had the time to ask since its count fell, and then the least of any side that has both.
 func (n *Node) presumedCount(trip time.Duration) uint32 {
 	s, m := n.env.Schedule, &n.memory
-	if m.Usual == 0 || n.env.Mesh() < s.End(EpochID(m.Since-m.Ahead)+2).Add(2*trip) {
+	l, now := &n.overlay.late, n.env.Mesh()
+	asked := now < l.askingUntil && l.askingFrom.Add(trip+s.SlotLength()) < now
+	if !asked && (m.Usual == 0 || now < s.End(EpochID(m.Since-m.Ahead)+2).Add(2*trip)) {
 		return max(m.Usual, m.Count)
 	}
 	return 2
+}
+
+// keepAsking has all probes ask for a count once the router has missed two ids with no fall on record.
+// Only an answer records one, so a presumed count would otherwise stand for good.
+func (n *Node) keepAsking() {
+	l, s, now, m := &n.overlay.late, n.env.Schedule, n.env.Mesh(), &n.memory
+	if now >= l.askingUntil {
+		if m.Count == 0 || m.Usual != 0 || EpochID(m.Epoch) >= s.Ended(now)-2 {
+			return
+		}
+		l.askingFrom = now
+	}
+	d := staleIDs * s.Part(1)
+	l.askingUntil = now.Add(d)
+	n.sampler.WantMemories(d)
 }
 
 // wentOnWithout reports whether a sender's last answer shows a side that goes on without this one: it is for one of the
@@ -129,6 +148,7 @@ func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome, trip time.Durat
 	case m.Count > 0:
 		l.note(uint32(m.Count), now, epoch)
 	case m.Memory.Count == 0 && trip > epoch && !justWoken:
+		n.keepAsking()
 		l.note(n.presumedCount(trip), now, epoch)
 	}
 	apart := m.Winner != 0 && m.Winner != n.presence.Settled(slot-1) || int(m.Memory.Count) > 2*n.size()

@@ -58,3 +58,5 @@ On 500 new seeds each, from 25000, slow recoveries went from 121 to 79 of 2,000,
 In 32023 one of the three lines keeps blacking out, and its router is in doubt in two ids running. In 32571 one line queues and another blacks out: one pass has no working mixer, and the next is strained. Neither is mended.
 
 **Swarm seed 27410788** has four routers, of which one has a queue of 600 ms and another a lossy line. The only one that was to mix blacked out as the mixers met, and that pass had none. In the next the router with the queue mixed, and blacked out as the records were handed in.
+
+[362](362-very-poor-lines-stop-a-small-mesh.md) has a lead on uplinks with epochs of jitter.

@@ -25,3 +25,5 @@ A second look traced the last id of the 36 stranded runs in 300 seeds. In 27 a r
 I see no safe way out of the 27. A blackout of over E/4 forbids a count of 2. The sound router sees the same packets as if its own line were the poor one, and a poor line that got a reply in the epoch may not count 1.
 
 **Test.** The checker now counts whom it excuses, as `stranded`. `TestOpenStrictLimit/75-` in `internal/lab/sim`, expected to fail. The looser test still runs.
+
+[362](362-very-poor-lines-stop-a-small-mesh.md) has a lead on uplinks with epochs of jitter.

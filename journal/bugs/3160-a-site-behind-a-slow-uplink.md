@@ -17,5 +17,6 @@ It takes the place of the wall clock, since a recorded probe may draw only 64 by
 On real processes the pair now refuses every id while the five answer, also if only one router is outside NAT.
 
 **Left.** A site of two or more that hears from no more routers than it has still answers for itself if their greetings have no count: once the rest have had no answer for eight ids, or if they run an earlier release.
+Since [3210](3210-a-slow-router-silences-a-side.md) that also holds for a site that has never had an answer of its own.
 An older count cannot be sent, or a slow router that never learns of a great fall would silence the rest for good. No other rule was tried.
 `TestOpenASlowSiteDoesNotAnswerForItselfWhileTheRestRefuse` and `TestOpenASlowSiteDoesNotAnswerForItselfBesideAnEarlierRelease` in `mixing` are expected to fail. Both were only simulated.

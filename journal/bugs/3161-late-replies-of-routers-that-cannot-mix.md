@@ -12,5 +12,6 @@ Status: fixed. Its cost in answers is open.
 
 **Cost.** After a fall of half or more, a router whose replies take over an epoch can cost the rest the eight ids for which its count stands, or two round trips, even if it cannot mix. In simulation two that were left of five refused eight ids, and three without the slow router. `TestOpenASlowRouterCostsTheRestNoIDsAfterAFall` in `mixing` is expected to fail.
 With [3160](3160-a-site-behind-a-slow-uplink.md) and [3162](3162-late-replies-after-a-leap-back.md), the first 117 swarm scenarios of up to 150 routers had the same totals, except for an answered share of 0.88016 in place of 0.88017.
+It also let one slow router silence a side for good, which is fixed: [3210](3210-a-slow-router-silences-a-side.md).
 
 **Test.** `TestRoutersBehindASlowUplinkDoNotAnswerForThemselves` in `mixing`: both lone routers and the pair at 0.75 E fail without the fix. On real processes the slow router of either mesh now refuses every id.

@@ -27,3 +27,5 @@ A slot of probes in vain now does too, unless a queue has shown or half of the l
 It costs up to 240 probes a slot on such a line. `TestALineIsSuspectedOnceASlotsProbesWereInVain` is in `presence`.
 
 What is left is mostly a mixer on such a line, and loss that ends as the epoch begins, where a trial proves no blur.
+
+**A lead, not traced.** A model that tested counting gave two of seven uplinks a jitter of 0 to 4 epochs. The other five refused nearly every id, at `916c244a` too. It has no test of its own.
