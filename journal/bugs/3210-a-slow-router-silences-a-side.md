@@ -15,3 +15,4 @@ A reply to such a probe that still has none stands for a side of two. So the pre
 In the test's six meshes the side still refuses 8 to 12 ids, the last of them the 16th after the fall, with a hold of 3 E.
 
 **Test.** `TestAFewSlowRoutersDoNotSilenceASideForGood` in `mixing`. Without the fix its first mesh refuses every id, and with it the first eleven.
+On real processes the three now refuse the first nine ids, and answer the rest.
