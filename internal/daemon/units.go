@@ -41,7 +41,11 @@ func (s sight) newest() *mesh.Revision { return s.held[len(s.held)-1] }
 
 func (s sight) course() mesh.Course {
 	due := func(r *mesh.Revision) time.Time { return protocol.EpochID(r.FromEpoch).End(s.epoch) }
-	return mesh.Course{Revisions: s.held, Due: due}
+	course := mesh.Course{Revisions: s.held, Due: due}
+	for _, r := range s.answered {
+		course.Begun = max(course.Begun, r.Number)
+	}
+	return course
 }
 
 // settle returns r with all that is now known of its numbers' units.

@@ -189,20 +189,40 @@ func TestOpenANumberTakesNoFirstUnitThatHadARival(t *testing.T) {
 	testenv.KnownBug(t, 2780, failure)
 }
 
-// The number was set in kbit/s, under clocks so stale that its date lies before that revision. The next goes back to Mbit/s.
-func TestOpenANumberThatStaleClocksDatedBeforeItsUnitTakesNoOther(t *testing.T) {
+// The number was set in kbit/s, under clocks so stale that its date lies before that revision. The next has the mesh file's unit.
+func TestANumberThatStaleClocksDatedBeforeItsUnitTakesNoOther(t *testing.T) {
+	for fileUnit, counts := range map[string]bool{"Mbit/s": false, "kbit/s": true} {
+		m := newLateMesh(t, fileUnit)
+		first, err := m.file.Sign(m.key, 1, int64(protocol.EndedBy(m.written, m.file.Epoch)), m.first.Questions)
+		if err != nil {
+			t.Fatal(err)
+		}
+		m.first, m.written = first, m.written.Add(-time.Hour)
+		record := m.upgraded(1, history.Saved{})
+		for _, lineage := range []string{"", first.Lineage(nil), mesh.WithOnTime(first.Lineage(nil), 2)} {
+			if next := m.sign(2, lineage, m.file.Revision.Questions); countsUnder(next, record.Under(next)) != counts {
+				t.Errorf("20 kbit/s counts in %s after the lineage %q: %v", fileUnit, lineage, !counts)
+			}
+		}
+	}
+}
+
+// Two signers' revisions are held, so the date falls between them. The number was set under the second.
+func TestAVouchGivesNoEarlierUnitToANumberThatStaleClocksDated(t *testing.T) {
 	m := newLateMesh(t, "Mbit/s")
-	first, err := m.file.Sign(m.key, 1, int64(protocol.EndedBy(m.written, m.file.Epoch)), m.first.Questions)
+	second := m.sign(2, m.first.Lineage(nil), m.file.Revision.Questions)
+	vouching := m.sign(3, mesh.WithOnTime(second.Lineage(nil), 3), m.first.Questions)
+	record, err := second.Questions.ParseRecord([]byte(`{"x": 20}`), m.written)
 	if err != nil {
 		t.Fatal(err)
 	}
-	m.first, m.written = first, m.written.Add(-time.Hour)
-	undone := m.sign(2, m.first.Lineage(nil), m.file.Revision.Questions)
-	var failure error
-	if countsUnder(undone, m.upgraded(1, history.Saved{}).Under(undone)) {
-		failure = errors.New("20 kbit/s counts as 20 Mbit/s")
+	held := []*mesh.Revision{m.file.Revision, m.first, second}
+	for answered, counts := range map[int]bool{2: true, 3: false} {
+		course := sight{epoch: m.file.Epoch, held: held, answered: held[:answered]}.course()
+		if placed := record.PlacedBy(course).Under(vouching); countsUnder(vouching, placed) != counts {
+			t.Errorf("once revision %d has begun the record is %+v", answered-1, placed)
+		}
 	}
-	testenv.KnownBug(t, 3173, failure)
 }
 
 // The number was set in Mbit/s. The revision came later and in time, but under stale clocks.

@@ -145,16 +145,26 @@ type Course struct {
 	Revisions []*Revision
 	// Due is the end of one's first epoch.
 	Due func(*Revision) time.Time
+	// Begun is the highest number that an answer has named. Such a revision stays in force when clocks go back.
+	Begun uint32
 }
 
-// at finds the revisions that can have been in force at a date, which may be unknown. One that was due then may not have come, unless it was onTime.
-func (c Course) at(date time.Time, onTime bool) span {
+// begunChange reports whether the revision at an index has begun, and it or a forgotten one before it may have changed a field's unit.
+func (c Course) begunChange(i int, field string) bool {
+	before, r := c.Revisions[i-1], c.Revisions[i]
+	f := r.Questions.Field(field)
+	return r.Number <= c.Begun && (r.Number > before.Number+1 || f != nil && f.In() != before.Questions.Field(field).In())
+}
+
+// at finds the revisions that can have given a field its unit at a date, which may be unknown or stale.
+// One that was due then may not have come, unless it was onTime.
+func (c Course) at(field string, date time.Time, onTime bool) span {
 	last := len(c.Revisions) - 1
-	for last > 0 && !date.IsZero() && date.Before(c.Due(c.Revisions[last])) {
+	for last > 0 && !date.IsZero() && date.Before(c.Due(c.Revisions[last])) && !c.begunChange(last, field) {
 		last--
 	}
 	r, later := c.Revisions[last], c.Revisions[last+1:]
-	came := r.Number == 0 || !date.IsZero() && onTime
+	came := r.Number == 0 || !date.IsZero() && onTime && !date.Before(c.Due(r))
 	if came && (len(later) == 0 || later[0].Number <= r.Number+1) {
 		return only(r)
 	}
@@ -180,7 +190,7 @@ func (r Record) PlacedBy(c Course) Record {
 			return
 		}
 		date := e.steadyDate()
-		under, due := c.at(date, false), c.at(date, true)
+		under, due := c.at(e.name, date, false), c.at(e.name, date, true)
 		e.setUnder(under)
 		if f := due.first.Questions.Field(e.name); due != under && f != nil {
 			e.doubt.Due, e.doubt.DueUnit = due.first.Number, f.In()
