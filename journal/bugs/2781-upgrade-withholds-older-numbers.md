@@ -6,7 +6,7 @@ Status: a limit. It is the cost of the fix of [2660](2660-upgrade-takes-a-later-
 
 **How it shows.** The mesh's revision is the second or later, and `b1624841` or an earlier release signed it. Its numbers count as missing after the upgrade, though no unit ever changed. So does the `--record` of a router that reboots before it joins. A first unit that is named later finds its field's numbers in doubt too, as it does after a skipped number. They stay on disk, and the status says why.
 
-Under revision 1 the same goes for a field whose unit that changed ([3172](3172-upgrade-after-a-stale-boot.md)). There the way out is `--on-time`.
+Under revision 1 the same goes for a field whose unit that changed ([3172](3172-upgrade-after-a-stale-boot.md)). There the way out is `--on-time`. A number that is dated before that revision has to be set again, even if a later one goes back to its unit ([3173](3173-dates-of-an-earlier-release-under-stale-clocks.md)).
 
 **Why no router can do better.** Let the mesh file and revision 2 have s. In one history revision 1 has s too, and in the other ms. A number was set under it. Once revision 2 has begun no router holds revision 1, so all disks and packets are alike. One history needs the number served, and the other withheld. A number that is dated after revision 2 was due fares no better, since that [may have come late](2780-late-revision-looks-older.md).
 
