@@ -120,7 +120,7 @@ func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	now := d.recordMoment()
-	if reckoned := d.record.Reckoned(now); !reckoned.Equal(d.record) {
+	if reckoned := d.record.Reckoned(now).WithTimeOff(now, q); !reckoned.Equal(d.record) {
 		d.useRecord(reckoned)
 	}
 	record := d.withUnits(d.record)

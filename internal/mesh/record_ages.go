@@ -44,6 +44,9 @@ type savedAge struct {
 	Proved    time.Duration `json:"proved"`
 	Boot      string        `json:"boot,omitempty"`
 	SinceBoot time.Duration `json:"since_boot,omitzero"`
+	// Off is the rest of the age, as the date's run of mesh time showed it in a later boot.
+	// Runs can look alike, so it may be too little: it only ever raises an age.
+	Off time.Duration `json:"off,omitzero"`
 	// Slept is set if the boot of the write ended before the value had a date. It then never gets one of its own.
 	Slept bool `json:"slept,omitempty"`
 	// The date is open during the boot of the write: it follows from the age, and moves when mesh time leaps.
@@ -63,6 +66,9 @@ type savedAge struct {
 	// Earliest stands in for the date while there is none. It comes from the values that the router had before.
 	Earliest dating `json:"earliest,omitzero"`
 }
+
+// reached is the age that no change of the time takes back.
+func (s savedAge) reached() time.Duration { return s.Proved + s.Off }
 
 // dating is a date in milliseconds, with what savedAge says of it.
 type dating struct {
@@ -190,16 +196,17 @@ func (e *entry) age(now Moment) (time.Duration, ageBasis) {
 	switch {
 	case e.uptimeHasAge():
 		return s.Proved, exactAge
-	case !s.Slept:
-		return e.dating().age(s.Proved, now)
-	case s.Earliest.At == 0:
+	case s.Slept && s.Earliest.At == 0:
 		return 0, neverDated
 	}
-	age, basis := s.Earliest.age(s.Proved, now)
-	if basis <= boundedAge {
+	age, basis := e.dating().age(s.Proved, now)
+	if basis > boundedAge {
+		return 0, basis
+	}
+	if s.Slept {
 		basis = sinceEarlierValue
 	}
-	return age, basis
+	return max(age, s.reached()), basis
 }
 
 // age is the most that can have passed since d, of which the uptime has proved a part.
@@ -264,6 +271,20 @@ func (r Record) Reckoned(now Moment) Record {
 	})
 }
 
+// WithTimeOff returns r with the time that its fresh values have spent switched off, while the runs that dated them last.
+func (r Record) WithTimeOff(now Moment, q *Questions) Record {
+	return r.edited(func(e *entry) {
+		f, s, d := q.Field(e.name), e.carried(now.Uptime), e.dating()
+		if f == nil || f.MaxAge == 0 || s.reached() > f.MaxAge || e.uptimeHasAge() || !d.in(now.Run.Since) {
+			return
+		}
+		if off := now.Time.Sub(time.UnixMilli(d.At)) - s.Proved; off > s.Off+jitter {
+			s.Off = off
+			e.saved, e.since = &s, now.Uptime
+		}
+	})
+}
+
 // Stored is what the next process needs of r. As a Record, it lets this process go on from the same knowledge.
 func (r Record) Stored(now Moment, p Process) StoredRecord {
 	dates := meshtime.Known(now.Time) && !p.Alone
@@ -303,12 +324,15 @@ func (s StoredRecord) Resumed(p Process) Record {
 	})
 }
 
-// Redates reports whether s has better dates than saved, which holds the same values. Those within slack agree.
+// Redates reports whether s has better dates or times off than saved, which holds the same values. Those within slack agree.
 func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 	for i, e := range s.entries {
 		before := saved.entries[i]
 		is, was := e.carried(e.since), before.carried(before.since)
 		if is.Unbacked != was.Unbacked || is.FirstDate[0] == 0 && was.FirstDate[0] != 0 || !meshtime.SameRun(is.Run, was.Run) || leapt(before.setAt, e.setAt, is.Proved, slack) {
+			return true
+		}
+		if leapt(was.Off.Milliseconds(), is.Off.Milliseconds(), is.Proved, slack) {
 			return true
 		}
 	}
@@ -319,7 +343,7 @@ func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 func (s StoredRecord) ExpiredSince(saved StoredRecord, q *Questions) bool {
 	for i, e := range s.entries {
 		f, before := q.Field(e.name), saved.entries[i]
-		if f != nil && f.MaxAge != 0 && e.carried(e.since).Proved > f.MaxAge && before.carried(before.since).Proved <= f.MaxAge {
+		if f != nil && f.MaxAge != 0 && e.carried(e.since).reached() > f.MaxAge && before.carried(before.since).reached() <= f.MaxAge {
 			return true
 		}
 	}

@@ -33,7 +33,7 @@ func setBy(t *testing.T, p Process, at Moment) *aged {
 func (a *aged) run(minutes int) *aged {
 	for range minutes {
 		a.now.Time, a.now.Uptime = a.now.Time.Add(time.Minute), a.now.Uptime+time.Minute
-		a.record = a.record.Reckoned(a.now)
+		a.record = a.record.Reckoned(a.now).WithTimeOff(a.now, a.q)
 		if stored := a.record.Stored(a.now, a.process); stored.Redates(a.disk, time.Second) || stored.ExpiredSince(a.disk, a.q) {
 			a.disk, a.record, a.writes = stored, Record(stored), a.writes+1
 		}
@@ -107,6 +107,11 @@ func TestAValueWhoseAgeIsKnownExpiresOnTime(t *testing.T) {
 	outvotedLater := func(by time.Time) *aged {
 		return setAt(t, noon).reboot(past(noon, 20)).keptSince(noon).run(1).leap(by).run(1).reboot(past(noon, 55))
 	}
+	setBackAfterAReboot := func() *aged {
+		a := setBy(t, Process{Boot: "a"}, Moment{Time: noon})
+		a.process = Process{Boot: "b"}
+		return a.reboot(past(noon, 50)).keptSince(noon).run(3).leap(past(noon, 33)).run(1)
+	}
 	// Each is 55 minutes old.
 	for name, a := range map[string]*aged{
 		"a right clock":                                  setAt(t, noon).run(55),
@@ -129,6 +134,8 @@ func TestAValueWhoseAgeIsKnownExpiresOnTime(t *testing.T) {
 		"a fast boot is put right":                       setAt(t, noon).reboot(monthLater).run(20).leap(past(noon, 55)),
 		"off during a small leap back":                   setAt(t, noon).reboot(past(noon, 25)).leaptBack(noon, 30*time.Minute),
 		"a leap back from another run":                   setAt(t, noon).reboot(past(noon, 55)).leaptBack(monthLater, 720*time.Hour),
+		"a reboot, then two leaps back":                  setBackAfterAReboot().leap(past(noon, 15)).run(1),
+		"a reboot, a leap back and a restart of all":     setBackAfterAReboot().restart(1, past(noon, 36)),
 		"a crash without a reboot or a date":             setBy(t, Process{Boot: "a"}, Moment{Time: in1970}).run(10).restart(45, noon),
 	} {
 		if fresh, stale := a.lapse(), a.run(10).lapse(); fresh != "" || !strings.Contains(stale, "more than its max_age") {
@@ -193,6 +200,16 @@ func TestADatedValueCostsOneWriteWhenItExpires(t *testing.T) {
 	}
 	if a.reboot(past(noon, 5)).lapse() == "" {
 		t.Error("a stale boot brought it back")
+	}
+}
+
+func TestTheTimeOffCostsOneWriteInEachBootUntilTheValueExpires(t *testing.T) {
+	a := setAt(t, noon)
+	if a.reboot(past(noon, 20)).keptSince(noon).run(30); a.writes != 1 {
+		t.Errorf("%d writes while it was fresh", a.writes)
+	}
+	if a.run(20).reboot(past(noon, 90)).keptSince(noon).run(600); a.writes != 2 {
+		t.Errorf("%d writes in all", a.writes)
 	}
 }
 
