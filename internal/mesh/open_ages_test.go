@@ -3,6 +3,7 @@ package mesh
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool/internal/testenv"
 )
@@ -22,4 +23,14 @@ func TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt(t *testing.T) {
 		}
 		testenv.KnownBug(t, bug, failure)
 	}
+}
+
+// The clocks go back by 20 minutes twice while the router is off, and its peers remember only the second time.
+func TestOpenAValueExpiresOnTimeAfterTwoLeapsBackThatItsRouterMissed(t *testing.T) {
+	a := setAt(t, noon).reboot(past(noon, 25)).leaptBack(past(noon, 10), 20*time.Minute)
+	var failure error
+	if a.lapse() == "" {
+		failure = errors.New("it counts when it is 65 minutes old")
+	}
+	testenv.KnownBug(t, 3231, failure)
 }
