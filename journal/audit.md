@@ -147,3 +147,16 @@ The judge of `real-day` was still at work after 25 minutes and was stopped, so t
 Only `cedb2af` had a wrong answer. The causes of missing ones were matched by their symptoms, not traced. `large-cuts` was also played at `d0d032c`, and has no verdict ([68](bugs/068-audit-judge-does-not-end.md)).
 
 In `large-crashes` a count went from 792 to 783 with no fault of the scenario's, and three ids said `partition`. The promises allow that, but blackouts alone can now raise the label in a mesh of that size.
+
+## The unfinished run at `7371e567`
+
+Seed 824344954, on 17 cores, upgrading from `b1624841`. The host took 12 to 59% of the processor when that was sampled. After 15 minutes nine of the 41 scenarios had ended, and the run was stopped.
+None of 5,748 answers in 397,036 replies was wrong. `random-small` and `labels-9` passed, and **seven failed:**
+
+| Scenarios | How |
+| --- | --- |
+| `labels-4`, `labels-6`, `grow`, `slow-links`, `uneven-changes` | Calm ids were refused, in the first four with "this router is overloaded" |
+| `real-day`, `uneven-all-mix`, `uneven-changes` | Routers stopped serving an answer too early. In the first two the test network dropped packets, and `real-day` had no calm epoch. Not traced |
+
+The first four were played again on quiet cores, with that seed, beside the program of `916c244a`. `grow`, `labels-4` and `labels-6` passed on both.
+`slow-links` failed on both alike: six routers refused a calm id. That is [3240](bugs/3240-slow-links-refuses-a-calm-id.md). The other three were not played again.

@@ -23,11 +23,11 @@ The file gives two histories that look alike from inside and need different repl
 
 The arguments for 3, 13, 69, 70 and 920 take promise 6 as given, and that for 166 is a trade-off. Some can be made rarer. That for 3173 is its fixer's, and has had no second reader.
 
-## Not reached: 48
+## Not reached: 49
 
 What is left has had no real attempt, and has no proof. That includes bugs that were searched for and never traced, fixes that were only worked through on paper, and choices such as 2010, 2300 and 2317. A few of their files say "tried" of an earlier part.
 
-11, 39, 60, 73, 76, 122, 125, 143, 268, 311, 368, 626, 806, 830, 850, 872, 1368, 1423, 2010, 2300, 2301, 2303, 2308, 2309, 2310, 2316, 2317, 2318, 2321, 2323, 2324, 2326, 2327, 2329, 2330, 2331, 2333, 2335, 2336, 2337, 2342, 2343, 2901, 2902, 3000, 3021, 3161, 3231.
+11, 39, 60, 73, 76, 122, 125, 143, 268, 311, 368, 626, 806, 830, 850, 872, 1368, 1423, 2010, 2300, 2301, 2303, 2308, 2309, 2310, 2316, 2317, 2318, 2321, 2323, 2324, 2326, 2327, 2329, 2330, 2331, 2333, 2335, 2336, 2337, 2342, 2343, 2901, 2902, 3000, 3021, 3161, 3231, 3240.
 
 ## Open, with no expected failure
 
@@ -35,6 +35,7 @@ What is left has had no real attempt, and has no proof. That includes bugs that 
 | --- | --- |
 | The test of another bug stands for it | 80 (355), 153 (280), 330 (601), 975 (620), 2315 (44), 2327 (41 and 362) |
 | No history is known that shows it | 1560, 2301, 2303, 2324, 2335, 2342 |
+| Only the full audit shows it | 3240 |
 | It is in an earlier release's program | 2320 |
 | It is a run that was not made, or a gap in the tests themselves | 763, 872, 2316, 2321, 2323, 2326, 2328, 2330, 2331, 2333 |
 

@@ -134,3 +134,27 @@ Seeds 2000000860213 and 8000000860194 refuse more than their faults may cost, wh
 | `mixer-then-its-executors` | An older bug, [2801](bugs/2801-three-of-a-family-cost-an-id.md) | Tried, and one seed is an expected failure |
 
 Both early batches were red when the next went on top of them, with the repairs following. Nothing reached main before all had passed together.
+
+## The fourth set of fixes
+
+These are the fixes of 502, 920 with 3020, 732, 3001, 3022, 3160 to 3162, 3190, 3210, and the labels' 135, 2288 and 2562. Old is `8d88fc92` in the table above, and new is `7371e567`; later commits changed no packet. The same scorecard, with no wrong answer:
+
+| Day | Answered | Age p99 | B/s |
+| --- | --- | --- | --- |
+| Real day, 10,000 | 100, 100% | 32.3, 33.5 s | 204, 213 |
+| Real day, 200 | 98.5, 99.0% | 58.8, 53.0 s | 702, 777 |
+| A tenth crash | 100, 100% | 30.7, 35.0 s | 227, 251 |
+| A quarter reboot | 100, 94.2% | 38.9, 52.7 s | 251, 265 |
+| Scattered cut | 96.4, 97.0% | 90.6, 72.7 s | 341, 259 |
+| Region cut | 89.1, 89.2% | 94.3, 93.8 s | 271, 285 |
+
+So these days show no cost that two seeds can tell from a redraw. The costs lie elsewhere: in meshes that stall (3020, 3021), beside a very slow router (3161), and in numbers that are withheld at an upgrade (2781, 3068). The ten seeds of each bad day were not played again.
+
+The same four slices of the swarm gave no wrong answer in 871 scenarios. They answered 85.5, 84.6, 79.1 and 95.9%, and 1, 1, 7 and 0 scenarios were slow or refusing.
+
+| Red | Cause | What was done |
+| --- | --- | --- |
+| `stalling-mixers-600`, 45% for a floor of 75% | The fix of 920 | Fixed as 3020. It answers 77.5%, which is one id above the floor |
+| `TestQuestionsCostNoIDOnVerySlowUplinks` | An older bug, redrawn | Fixed as 3190 |
+
+The first batch had not finished when the next went on top of it. Nothing reached main before all had passed together.
