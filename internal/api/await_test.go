@@ -16,7 +16,6 @@ import (
 )
 
 func TestThoseWhoWaitKeepNobodyOutAndGetTheNextAnswer(t *testing.T) {
-	t.Parallel()
 	const id = 1000
 	node := newFakeNode(t)
 	server, records := node.server(), node.randomLines(20)
@@ -41,7 +40,6 @@ func TestThoseWhoWaitKeepNobodyOutAndGetTheNextAnswer(t *testing.T) {
 }
 
 func TestAWaitEndsWhenTheAnswerExpires(t *testing.T) {
-	t.Parallel()
 	node := newFakeNode(t)
 	server := node.server()
 	node.serve(node.result(1000, node.randomLines(20), nil))
@@ -56,7 +54,6 @@ func TestAWaitEndsWhenTheAnswerExpires(t *testing.T) {
 }
 
 func TestAClientThatHasClosedItsSendingHalfWaitsLikeAnyOther(t *testing.T) {
-	t.Parallel()
 	node := newFakeNode(t)
 	server := node.server()
 	node.serve(node.result(1000, fourLines, nil))
@@ -71,7 +68,6 @@ func TestAClientThatHasClosedItsSendingHalfWaitsLikeAnyOther(t *testing.T) {
 }
 
 func TestAFollowerGoesOnWhenMeshTimeGoesBackAndOneWhoNamesAComingEpochWaits(t *testing.T) {
-	t.Parallel()
 	node, client := servingFourLines(t)
 	node.leap(-2 * time.Hour)
 	const earlier = firstEpoch - 238
@@ -92,7 +88,6 @@ func TestAFollowerGoesOnWhenMeshTimeGoesBackAndOneWhoNamesAComingEpochWaits(t *t
 }
 
 func TestMoreFollowersThanConnectionsAllGetTheNextAnswer(t *testing.T) {
-	t.Parallel()
 	node := newFakeNode(t)
 	server := node.server()
 	node.serve(node.result(1000, fourLines, nil))
@@ -121,7 +116,6 @@ func TestTheAnswersAgeDoesNotLeapWithTheClocks(t *testing.T) {
 
 // The router comes back from a power cut without its history. No other test is served these ids.
 func TestAFollowerGoesOnWhenItsRouterRestartsAtAnEarlierTime(t *testing.T) {
-	t.Parallel()
 	const last = firstEpoch + 5000
 	routerAt := func(id protocol.EpochID) tidepool.Client {
 		node := newFakeNode(t)

@@ -13,7 +13,6 @@ import (
 
 func TestWhatTheGateDropsEndsOnEveryRoute(t *testing.T) {
 	testenv.Long(t)
-	t.Parallel()
 	for name, ending := range map[string]string{
 		"no body":       "\r\n",
 		"a body":        "Content-Length: 2\r\n\r\n{}",
@@ -22,7 +21,6 @@ func TestWhatTheGateDropsEndsOnEveryRoute(t *testing.T) {
 		"more requests": "\r\n" + strings.Repeat("GET /v1/stats?after=9 HTTP/1.1\r\nHost: router\r\n\r\n", 3),
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			server := newFakeNode(t).server()
 			server.cfg.Node = hungNode{server.cfg.Node, t.Context().Done()}
 			var inside atomic.Int32

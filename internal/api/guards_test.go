@@ -16,7 +16,6 @@ import (
 )
 
 func TestTrickledBodiesMakeRoom(t *testing.T) {
-	t.Parallel()
 	addr := listen(t, newFakeNode(t).server().Handler())
 	// Left alone, these would take their turns for longer than the last client's patience.
 	var slow []net.Conn
@@ -47,7 +46,6 @@ func (n hungNode) SubmitRevision([]byte) error {
 }
 
 func TestWritesToAHungDiskKeepNoReaderOut(t *testing.T) {
-	t.Parallel()
 	server := newFakeNode(t).server()
 	server.cfg.Node = hungNode{server.cfg.Node, t.Context().Done()}
 	addr := listen(t, server.Handler())
@@ -60,7 +58,6 @@ func TestWritesToAHungDiskKeepNoReaderOut(t *testing.T) {
 }
 
 func TestHeadersHaveOneLimitOnEveryConnection(t *testing.T) {
-	t.Parallel()
 	addr := listen(t, newFakeNode(t).server().Handler())
 	for _, sizes := range [][]int{{12000, 12000}, {12400}, {40000}, {1, 12400}, {1, 15000}, {1, 40000}} {
 		conn := dial(t, addr, "")

@@ -8,7 +8,6 @@ import (
 )
 
 func TestOnlyAddressesAndKnownNamesAreAnswered(t *testing.T) {
-	t.Parallel()
 	addr := listen(t, newFakeNode(t).server().ReadOnlyHandler())
 	own, _, _ := strings.Cut(must(os.Hostname()), ".")
 	for host, answered := range map[string]bool{

@@ -1,12 +1,15 @@
 package api
 
 import (
+	"context"
 	"crypto/rand"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
+
+	"tidepool.example/tidepool/internal/sleep"
 )
 
 // ticketHold is how long later writes wait for one that has been given a ticket. It is under silenceGrace, so none is dropped for that.
@@ -16,12 +19,16 @@ const ticketHold, longestHold = 200 * time.Millisecond, 4 * time.Second
 // A stamp is a moment in the life of a lane, taken after a write's client began to send it.
 type stamp = time.Duration
 
+// A pause gives a relay the time to pass something on. It returns as sleep.For does.
+type pause func(context.Context, time.Duration) bool
+
 // lane runs writes one at a time, in the order of their stamps, and never one after a write with a later stamp to the same subject.
 // So a write cannot undo another that was sent after its own stamp, whatever has become of its connection.
 type lane struct {
 	// name tells this lane's tickets from those of an earlier process.
 	name  string
 	began time.Time
+	pause pause
 
 	mu      sync.Mutex
 	waiting []*slot // by stamp
@@ -40,7 +47,7 @@ type slot struct {
 }
 
 func newLane() *lane {
-	return &lane{name: rand.Text() + ".", began: time.Now(), last: map[string]stamp{}}
+	return &lane{name: rand.Text() + ".", began: time.Now(), pause: sleep.For, last: map[string]stamp{}}
 }
 
 // join gives a place to a write that has been on this machine for at least so long.

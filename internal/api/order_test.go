@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -48,7 +49,6 @@ func (n *fakeNode) wantUplink(t *testing.T, want int) {
 }
 
 func TestAClientsWriteThatAProxyDeliversLateUndoesNoLaterOne(t *testing.T) {
-	t.Parallel()
 	for _, c := range []struct {
 		passed           int
 		plain, restarted bool
@@ -80,32 +80,50 @@ func TestAClientsWriteThatAProxyDeliversLateUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+// The relay takes one step in each of the node's pauses, so that the scheduler cannot make it slow. A slow one is bug 2220.
 func TestAPlainWriteThatARelayDeliversLateWithItsCloseIsRefused(t *testing.T) {
-	t.Parallel()
 	node := newFakeNode(t)
-	addr, relay := listen(t, node.server().Handler()), must(net.Listen("tcp", "127.0.0.1:0"))
+	server, relay := node.server(), must(net.Listen("tcp", "127.0.0.1:0"))
 	defer relay.Close()
+	var steps atomic.Pointer[func()]
+	server.disk.pause = func(ctx context.Context, d time.Duration) bool {
+		if step := steps.Load(); step != nil && d >= leastGathering {
+			(*step)()
+		}
+		return sleep.For(ctx, d)
+	}
+	addr := listen(t, server.Handler())
 	dial(t, relay.Addr().String(), plainPatch(1)).Close()
 	if code := statusOf(dial(t, addr, plainPatch(7))); code != http.StatusOK {
 		t.Fatalf("the later write gave %d", code)
 	}
-	near := must(relay.Accept())
+	near, far := must(relay.Accept()), dial(t, addr, "").(*net.TCPConn)
 	defer near.Close()
-	far := dial(t, addr, string(must(io.ReadAll(near)))).(*net.TCPConn)
-	must(0, far.CloseWrite())
-	for piece := make([]byte, 1024); ; {
+	ended, end := context.WithTimeout(t.Context(), patience)
+	defer end()
+	passBack := func() {
+		piece := make([]byte, 1024)
 		n, err := far.Read(piece)
 		if _, failed := near.Write(piece[:n]); err != nil || failed != nil {
-			break
+			steps.Store(nil)
+			far.Close()
+			end()
 		}
 	}
-	far.Close()
+	passClose := func() {
+		must(0, far.CloseWrite())
+		steps.Store(&passBack)
+	}
+	steps.Store(&passClose)
+	must(far.Write(must(io.ReadAll(near))))
+	if <-ended.Done(); steps.Swap(nil) != nil {
+		t.Error("the node did not ask for long enough for the relay to learn that its client had gone")
+	}
 	must(tidepool.Client{Addr: addr, Token: testToken}.PatchRecord(t.Context(), []byte(`{"loss": 0}`))) // which is behind it
 	node.wantUplink(t, 7)
 }
 
 func TestOpenAPlainWriteThatAProxyDeliversLateOnAnOpenConnectionUndoesNoLaterOne(t *testing.T) {
-	t.Parallel()
 	node := newFakeNode(t)
 	addr := listen(t, node.server().Handler())
 	proxied := dial(t, addr, "")
@@ -121,7 +139,6 @@ func TestOpenAPlainWriteThatAProxyDeliversLateOnAnOpenConnectionUndoesNoLaterOne
 }
 
 func TestAClientThatHasClosedItsSendingHalfCanWrite(t *testing.T) {
-	t.Parallel()
 	node := newFakeNode(t)
 	conn := dial(t, listen(t, node.server().Handler()), plainPatch(7))
 	must(0, conn.(*net.TCPConn).CloseWrite())
@@ -132,7 +149,6 @@ func TestAClientThatHasClosedItsSendingHalfCanWrite(t *testing.T) {
 }
 
 func TestWritersAtOnceAreAllConfirmed(t *testing.T) {
-	t.Parallel()
 	client := tidepool.Client{Addr: listen(t, newFakeNode(t).server().Handler()), Token: testToken}
 	var writers sync.WaitGroup
 	for range maxConnections / 2 {
@@ -148,7 +164,6 @@ func TestWritersAtOnceAreAllConfirmed(t *testing.T) {
 }
 
 func TestADistantClientGetsItsTurnBesideAFrequentWriter(t *testing.T) {
-	t.Parallel()
 	near := tidepool.Client{Addr: listen(t, newFakeNode(t).server().Handler()), Token: testToken}
 	go func() {
 		for sleep.For(t.Context(), ticketHold/20) {
@@ -187,7 +202,6 @@ func (faultyNode) Record() mesh.Record                   { panic("a broken asser
 func (faultyNode) PutRecord([]byte) (mesh.Record, error) { panic("a broken assertion") }
 
 func TestAPanicInARequestIsAnsweredAndEndsNothingElse(t *testing.T) {
-	t.Parallel()
 	var broken atomic.Int32
 	server := newFakeNode(t).server()
 	server.cfg.Node, server.cfg.Broken = faultyNode{server.cfg.Node}, func(any) { broken.Add(1) }

@@ -23,6 +23,7 @@ import (
 const patience = 30 * time.Second
 
 // listen runs Serve until the test ends, and checks that it then stops cleanly.
+// The server gives a client fractions of a second, so a test of that is not parallel: floods and browsers would starve its client.
 func listen(t *testing.T, handler http.Handler) string {
 	t.Helper()
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -48,7 +49,6 @@ func dial(t *testing.T, addr, opening string) net.Conn {
 }
 
 func TestIdleConnectionsMakeRoom(t *testing.T) {
-	t.Parallel()
 	addr := listen(t, newFakeNode(t).server().Handler())
 	for range 3 * maxConnections {
 		dial(t, addr, "GET /v1/record HTTP/1.1\r\nHost: router\r\n\r\n")
@@ -62,7 +62,6 @@ func TestIdleConnectionsMakeRoom(t *testing.T) {
 }
 
 func TestBusyClientsTakeTurnsWithinTheLimit(t *testing.T) {
-	t.Parallel()
 	var inside atomic.Int32
 	full := make(chan struct{})
 	fill := sync.OnceFunc(func() { close(full) })
@@ -102,7 +101,6 @@ func TestBusyClientsTakeTurnsWithinTheLimit(t *testing.T) {
 }
 
 func TestUnfinishedAndOversizedRequestsAreCutOff(t *testing.T) {
-	t.Parallel()
 	addr := listen(t, newFakeNode(t).server().Handler())
 	replies := map[net.Conn]string{
 		dial(t, addr, "GET /v1/stats HTTP/1.1\r\nHost: rou"):                                              "",
@@ -118,7 +116,6 @@ func TestUnfinishedAndOversizedRequestsAreCutOff(t *testing.T) {
 }
 
 func TestClientsThatStallMakeRoom(t *testing.T) {
-	t.Parallel()
 	large := make([]byte, 8<<20)
 	for name, opening := range map[string]string{
 		"never reads":        "GET /large HTTP/1.1\r\nHost: router\r\n\r\n",
@@ -126,7 +123,6 @@ func TestClientsThatStallMakeRoom(t *testing.T) {
 		"owes an unused one": "GET /v1/record HTTP/1.1\r\nHost: router\r\nContent-Length: 9\r\n\r\n{",
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			mux := http.NewServeMux()
 			mux.Handle("/", newFakeNode(t).server().Handler())
 			mux.HandleFunc("/large", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(large) })
@@ -145,7 +141,6 @@ func TestClientsThatStallMakeRoom(t *testing.T) {
 
 func TestUnfinishedRequestsAreBoundedByWhatTheyTakeParsed(t *testing.T) {
 	testenv.Long(t)
-	t.Parallel()
 	const head, tail = "POST / HTTP/1.1\r\nHost: router\r\n", "Content-Length: 1\r\n\r\n"
 	many := func(format string, count int) string {
 		var text strings.Builder
@@ -164,7 +159,6 @@ func TestUnfinishedRequestsAreBoundedByWhatTheyTakeParsed(t *testing.T) {
 		"after another": {"GET / HTTP/1.1\r\nHost: router\r\n\r\n" + head + many("%x:\n", 700) + tail, 1, 12},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			waiting := make(chan struct{}, maxConnections)
 			addr := listen(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if r.Method == http.MethodPost {
@@ -193,7 +187,6 @@ func TestUnfinishedRequestsAreBoundedByWhatTheyTakeParsed(t *testing.T) {
 
 func TestUnreadRepliesAreBoundedAndSharedOnesCountOnce(t *testing.T) {
 	testenv.Long(t)
-	t.Parallel()
 	const size, clients = 4 * maxUnreadBytes, 8
 	shared := make([]byte, size)
 	for name, c := range map[string]struct {

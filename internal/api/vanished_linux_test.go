@@ -21,7 +21,6 @@ func deafen(conn *net.TCPConn) {
 
 func TestClientsThatHaveVanishedHoldUpAWriteTogetherAndNotInTurn(t *testing.T) {
 	testenv.Long(t)
-	t.Parallel()
 	addr := listen(t, newFakeNode(t).server().Handler())
 	for range 2 * turnTimeout / proofTimeout {
 		conn := dial(t, addr, "").(*net.TCPConn)

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"tidepool.example/tidepool/internal/sleep"
 )
 
 const (
@@ -68,10 +66,10 @@ func (p *peer) arrival() (at time.Time, known bool) {
 }
 
 // provesPresence reports whether the peer can get a reply at this moment. Its close may still be on the way, except over loopback.
-func (p *peer) provesPresence() bool { return (p.loopback || p.knock()) && !p.hasLeft() }
+func (p *peer) provesPresence(wait pause) bool { return (p.loopback || p.knock()) && !p.hasLeft(wait) }
 
 // hasLeft reports whether the peer has closed more than its sending half. It is for two calls a request.
-func (p *peer) hasLeft() bool {
+func (p *peer) hasLeft(wait pause) bool {
 	if p == nil || p.holds(wideOpen) {
 		return false
 	}
@@ -79,7 +77,7 @@ func (p *peer) hasLeft() bool {
 		if p.ahead >= relayKnocks {
 			return false
 		}
-		sleep.For(p.open, knockSpacing)
+		wait(p.open, knockSpacing)
 	}
 	return true
 }

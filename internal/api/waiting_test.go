@@ -4,10 +4,11 @@ import (
 	"io"
 	"net"
 	"testing"
+
+	"tidepool.example/tidepool/internal/sleep"
 )
 
 func TestOnlyAPeerThatIsStillConnectedIsTakenToRead(t *testing.T) {
-	t.Parallel()
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
 	for _, c := range []struct{ halfClosed, closed bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
@@ -18,7 +19,7 @@ func TestOnlyAPeerThatIsStillConnectedIsTakenToRead(t *testing.T) {
 		if c.closed {
 			client.Close()
 		}
-		if got := server.peer().provesPresence(); got == c.closed {
+		if got := server.peer().provesPresence(sleep.For); got == c.closed {
 			t.Errorf("%+v: it reads: %v", c, got)
 		}
 		const status = "HTTP/1.1 200 OK\r\n"

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
-	"tidepool.example/tidepool/internal/sleep"
 )
 
 const (
@@ -87,7 +86,7 @@ func (l *lane) admit(r *http.Request) error {
 	}
 	subject, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/"), "/")
 	switch {
-	case r.Context().Err() != nil || client.hasLeft():
+	case r.Context().Err() != nil || client.hasLeft(l.pause):
 		l.finish()
 		return errGone
 	case !l.begin(s, subject):
@@ -103,8 +102,8 @@ func (l *lane) vet(r *http.Request, s *slot, client *peer) bool {
 		defer yield(r.Context())()
 	}
 	// One with less slack has waited for longer, so that no more are refused for being read late.
-	sleep.For(r.Context(), min(max(client.silence(), leastGathering), mostGathering)+arrivalSlack-s.slack)
-	return client.provesPresence()
+	l.pause(r.Context(), min(max(client.silence(), leastGathering), mostGathering)+arrivalSlack-s.slack)
+	return client.provesPresence(l.pause)
 }
 
 // await waits for a slot's turn. While it is far back, the gate may give its connection's place to another.
