@@ -138,6 +138,21 @@ func TestOpenAPlainWriteThatAProxyDeliversLateOnAnOpenConnectionUndoesNoLaterOne
 	testenv.KnownBug(t, 2220, failure)
 }
 
+func TestOpenAPlainWriteThatARelayDeliversLateAndThenStallsUndoesNoLaterOne(t *testing.T) {
+	node := newFakeNode(t)
+	addr := listen(t, node.server().Handler())
+	if code := statusOf(dial(t, addr, plainPatch(7))); code != http.StatusOK {
+		t.Fatalf("the later write gave %d", code)
+	}
+	relayed := dial(t, addr, plainPatch(1))
+	must(0, relayed.(*net.TCPConn).CloseWrite())
+	var failure error
+	if statusOf(relayed) == http.StatusOK { // and only now would it find its client gone
+		failure = errors.New("the write that was given up is applied last")
+	}
+	testenv.KnownBug(t, 2220, failure)
+}
+
 func TestAClientThatHasClosedItsSendingHalfCanWrite(t *testing.T) {
 	node := newFakeNode(t)
 	conn := dial(t, listen(t, node.server().Handler()), plainPatch(7))

@@ -5,6 +5,7 @@ Status: fixed for writes that arrive in order. What is left is a limit: one that
 **Found by** the model that fixed 2004, by reasoning.
 
 **What happens.** `curl` sends a write through a proxy and gives up. The proxy holds it back, passes on a later write first, and then delivers the first on a connection that it keeps open. Both are applied, the older last.
+A relay that passes on the close does the same if it stalls: for 30 ms before the close, or for about 0.1 s after it. [3400](3400-a-test-needed-a-punctual-relay.md) showed that.
 Off Linux, it also holds for writes that wait through a pause.
 
 **Why no fix is possible.** The node gets the same bytes at the same times as if a client had sent the two writes in that order, and then it must apply both. Only the client can say otherwise.
@@ -12,7 +13,7 @@ A redirect that carries a ticket would say it, but `curl` follows none unless to
 
 **Way out.** The commands and the Go client take a ticket, and are not affected. Any other client can: see docs/api.md.
 
-**Test.** `TestOpenAPlainWriteThatAProxyDeliversLateOnAnOpenConnectionUndoesNoLaterOne` in `api` is an expected failure.
+**Test.** `TestOpenAPlainWriteThatAProxyDeliversLateOnAnOpenConnectionUndoesNoLaterOne` and `TestOpenAPlainWriteThatARelayDeliversLateAndThenStallsUndoesNoLaterOne` in `api` are expected failures.
 
 **The other ways out, each worked through.** The two histories are: a client sends X, gives up and has Y confirmed, while a proxy holds X; and a client has Y confirmed and then sends X.
 
