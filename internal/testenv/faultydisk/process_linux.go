@@ -108,6 +108,8 @@ type (
 // supervise answers the kernel until the process has ended.
 func (d *Disk) supervise(listener int, process *os.Process) {
 	defer unix.Close(listener)
+	// From Linux 6.6 on, this keeps a question and its answer on one core. A start asks hundreds, and a virtual machine is slow to wake another.
+	_, _, _ = unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	for {
 		ready := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
 		if _, err := unix.Poll(ready, -1); err != nil {
@@ -121,6 +123,9 @@ func (d *Disk) supervise(listener int, process *os.Process) {
 			continue // a signal took the question back
 		}
 		v := verdict{id: q.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+		if q.number == unix.SYS_FSYNC {
+			v.flags = 0 // it succeeds without the machine's disk, since what lasts is the Disk's to say
+		}
 		if file, err := filepath.Rel(d.Dir, q.path()); err == nil && filepath.IsLocal(file) {
 			switch d.fateOf(Call{watched[q.number].name, file}) {
 			case Works:
