@@ -26,8 +26,14 @@ func (d *Daemon) closePorts() {
 }
 
 func awaitFree(kind int, addr netip.AddrPort) {
-	for began := time.Now(); taken(kind, addr) && time.Since(began) < portPatience; {
-		time.Sleep(time.Millisecond)
+	awaitEnd(func() bool { return taken(kind, addr) })
+}
+
+// awaitEnd counts only its own waits against portPatience, since a stall of the machine holds up the child too.
+func awaitEnd(lasts func() bool) {
+	const step = time.Millisecond
+	for waited := time.Duration(0); waited < portPatience && lasts(); waited += step {
+		time.Sleep(step)
 	}
 }
 
