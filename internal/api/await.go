@@ -84,8 +84,12 @@ func linger(ctx context.Context) (resume func()) {
 	back := yield(ctx)
 	return func() {
 		back()
-		if p, connected := ctx.Value(placeKey{}).(place); connected {
-			_ = p.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // it fails only if the connection is closed already
-		}
+		renewReplyTime(ctx)
+	}
+}
+
+func renewReplyTime(ctx context.Context) {
+	if p, connected := ctx.Value(placeKey{}).(place); connected {
+		_ = p.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // it fails only if the connection is closed already
 	}
 }

@@ -32,6 +32,7 @@ var (
 // however long that is on the way. Any other write is dated by when it reached this machine.
 func (s *Server) inTurn(l *lane, serve endpoint) endpoint {
 	return func(r *http.Request, body []byte) (reply, error) {
+		defer renewReplyTime(r.Context()) // a pause may have used it up
 		late := time.After(diskTimeout)
 		switch err := l.admit(r); {
 		case errors.Is(err, errOvertaken) && r.Header.Get(tidepool.TurnHeader) != "":

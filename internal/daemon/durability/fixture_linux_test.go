@@ -38,13 +38,19 @@ func must(t testing.TB, err error) {
 
 func errOf[T any](_ T, err error) error { return err }
 
-var portsUsed atomic.Int32
+var portsUsed, lonelyPortsUsed atomic.Int32
 
-// address is a new one on a loopback host that is this process's own. These tests use too many ports to share a host with others.
-func address() string {
+// onOwnHost is on a loopback host that is this process's own. These tests use too many ports to share a host with others.
+func onOwnHost(port int32) string {
 	pid := os.Getpid()
-	return fmt.Sprintf("127.%d.%d.%d:%d", 128+pid>>16, pid>>8&255, pid&255, 10000+portsUsed.Add(1)%6000)
+	return fmt.Sprintf("127.%d.%d.%d:%d", 128+pid>>16, pid>>8&255, pid&255, port)
 }
+
+// address is a free one. It comes round again within a test, which may start over 6,000 routers.
+func address() string { return onOwnHost(10000 + portsUsed.Add(1)%6000) }
+
+// lonelyAddress is one that no later router gets, so it stays a contact that does not answer.
+func lonelyAddress() string { return onOwnHost(9000 + lonelyPortsUsed.Add(1)%1000) }
 
 // testMesh is a mesh file, which starts with keyA, and its signer.
 type testMesh struct {
@@ -115,7 +121,11 @@ type router struct {
 // plan returns a router that has yet to start, on an address of its own.
 func (m testMesh) plan(t *testing.T, disk *faultydisk.Disk, options ...string) *router {
 	t.Helper()
-	addr := address()
+	return m.planAt(t, address(), disk, options...)
+}
+
+func (m testMesh) planAt(t *testing.T, addr string, disk *faultydisk.Disk, options ...string) *router {
+	t.Helper()
 	args := append([]string{"node", "--mesh", m.path, "--data", disk.Dir, "--listen", addr, "--http", addr}, options...)
 	client := tidepool.Client{Addr: addr, HTTP: &http.Client{Transport: &http.Transport{}, Timeout: 3 * store.Patience}}
 	cmd := exec.Command(testenv.Tidepool(t), args...)

@@ -22,7 +22,7 @@ func (r *router) joined() bool {
 func TestAFoundingOutlastsAPowerCutButNotTheLossOfTheState(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
-	r := m.start(t, emptyDisk(t), "--join", address())
+	r := m.start(t, emptyDisk(t), "--join", lonelyAddress())
 	must(t, r.Found(t.Context(), 9))
 	r.kill()
 
@@ -47,7 +47,7 @@ func TestAFoundingOutlastsAPowerCutButNotTheLossOfTheState(t *testing.T) {
 
 func TestFoundWaitsForANodeThatIsStarting(t *testing.T) {
 	t.Parallel()
-	r, said := newMesh(t).plan(t, emptyDisk(t), "--join", address()), make(chan string, 1)
+	r, said := newMesh(t).plan(t, emptyDisk(t), "--join", lonelyAddress()), make(chan string, 1)
 	go func() {
 		_, text := r.command("found")
 		said <- text
@@ -62,7 +62,7 @@ func TestFoundWaitsForANodeThatIsStarting(t *testing.T) {
 func TestTwoRoutersOfALargerMeshBlameNoFirewall(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
-	hub := m.start(t, emptyDisk(t), "--join", address())
+	hub := m.start(t, emptyDisk(t), "--join", lonelyAddress())
 	pair := []*router{hub, m.start(t, emptyDisk(t), "--join", hub.Addr)}
 	watch := func(when string, period time.Duration) {
 		for end := time.Now().Add(period); time.Now().Before(end); time.Sleep(epoch / 10) {

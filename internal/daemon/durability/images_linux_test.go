@@ -15,7 +15,7 @@ import (
 // founder has a name, withholds a field and has just founded its mesh. It has no record.
 func (m testMesh) founder(t *testing.T) (disk *faultydisk.Disk, holdings string) {
 	t.Helper()
-	r := m.start(t, spentDisk(t), "--join", address())
+	r := m.start(t, spentDisk(t), "--join", lonelyAddress())
 	defer r.kill()
 	must(t, cmp.Or(r.withhold(), r.Found(t.Context(), 0)))
 	return r.disk, r.holdings()
@@ -84,7 +84,7 @@ func TestARouterWithNoRecordIsNoImageForLosingItsToken(t *testing.T) {
 }
 
 func TestNeitherAnImageNorAnUnfinishedWriteBringsBackAnotherMeshsJoin(t *testing.T) {
-	m, disk, bench := newMesh(t), emptyDisk(t), address()
+	m, disk, bench := newMesh(t), emptyDisk(t), lonelyAddress()
 	m.start(t, disk).awaitSaved(1)
 	disk = disk.AfterCrash(t)
 	folder, err := store.Open(disk.Dir)

@@ -263,7 +263,7 @@ func (r *router) withholdsAll() {
 
 // starting requires that the next start comes to the same as an undisturbed first one.
 func (m testMesh) starting(t *testing.T, base *faultydisk.Disk) operation {
-	options := []string{"--record", `{"loss": 0.125}`, "--join", address()}
+	options := []string{"--record", `{"loss": 0.125}`, "--join", lonelyAddress()}
 	want := m.startOn(t, base.AfterCrash(t), options...)
 	return operation{
 		base: base,

@@ -193,7 +193,7 @@ func TestAnUpgradeThatCannotTellWhichKeyRanLastUsesNeitherUntilAStepSays(t *test
 	for step, want := range map[tidepool.KeyStep][]mesh.Key{tidepool.KeyUse: {keyC, keyB}, tidepool.KeyRetire: {keyB}} {
 		disk := folderOfTheFirstRelease(t, []mesh.Key{keyB, keyC}, keyA.String())
 		m.start(t, disk).kill()
-		r := m.start(t, disk, "--join", address())
+		r := m.start(t, disk, "--join", lonelyAddress())
 		r.hasKeys(keyB, keyC)
 		sent := func() bool {
 			status, err := r.Status(t.Context())

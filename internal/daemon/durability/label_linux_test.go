@@ -61,7 +61,7 @@ func TestAWordLeavesTheDiskOnlyOnceItHasDoneItsWork(t *testing.T) {
 func TestARouterThatHasLostLinesOfItsStateWaitsForAMember(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
-	hub := m.start(t, emptyDisk(t), "--join", address())
+	hub := m.start(t, emptyDisk(t), "--join", lonelyAddress())
 	must(t, hub.Found(t.Context(), 0))
 	hub.awaitSaved(1)
 	others := []*router{m.start(t, emptyDisk(t), "--join", hub.Addr), m.start(t, emptyDisk(t), "--join", hub.Addr)}

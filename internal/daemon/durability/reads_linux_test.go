@@ -25,8 +25,8 @@ func (m testMesh) usedDisk(t *testing.T) (disk *faultydisk.Disk, holdings string
 	r := m.start(t, disk, "--record", `{"uplink_mbps": 7, "loss": 0.5}`) // with no contact it is in a mesh, which a word needs
 	must(t, r.ForceAcceptLosses(t.Context()))
 	r.kill()
-	r = m.plan(t, disk)
-	r.cmd.Args = append(r.cmd.Args, "--join", r.Addr)
+	own := lonelyAddress()
+	r = m.planAt(t, own, disk, "--join", own)
 	r.start().replaceKey(keyA, keyB)
 	must(t, cmp.Or(errOf(r.SubmitRevision(t.Context(), m.revision(t, 1, 10))), r.withhold()))
 	holdings = r.holdings()

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -67,7 +69,9 @@ func TestARouterIsCountedWithItsOwnRecordOnceItCanReadIt(t *testing.T) {
 	m, disk := newMesh(t), emptyDisk(t)
 	m.start(t, disk, "--record", `{"uplink_mbps": 8}`).kill()
 	hub := m.start(t, emptyDisk(t))
-	disk.Decide(func(c faultydisk.Call) faultydisk.Fate { return when(c.File == "record", faultydisk.Fails) })
+	disk.Decide(func(c faultydisk.Call) faultydisk.Fate { // the spare would stand in after 10 s, which the hub's answer may take
+		return when(c.File == string(store.Record) || c.File == string(store.SpareRecord), faultydisk.Fails)
+	})
 	r := m.start(t, disk, "--join", hub.Addr)
 	hub.awaitAnswer(1, tidepool.ScopeWhole)
 	r.takesNoPart()
@@ -155,6 +159,30 @@ func TestAHungDiskIsReportedAndHoldsUpNeitherARefusalNorAStop(t *testing.T) {
 	r.stop(syscall.SIGTERM)
 }
 
+func TestARouterThatIsPausedBeyondAWritesTimeStillSaysThatItsOutcomeIsOpen(t *testing.T) {
+	t.Parallel()
+	r := newMesh(t).start(t, emptyDisk(t))
+	var hangs atomic.Bool
+	r.disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
+		if c.Name != "sync" || !strings.HasPrefix(c.File, ".record") {
+			return faultydisk.Works
+		}
+		hangs.Store(true)
+		return faultydisk.Hangs
+	})
+	client, outcome := r.Client, make(chan error, 1)
+	client.HTTP = &http.Client{Transport: &http.Transport{}, Timeout: patience}
+	go func() { outcome <- errOf(client.PutRecord(t.Context(), []byte(`{}`))) }()
+	r.await("began the write", hangs.Load)
+	must(t, r.cmd.Process.Signal(syscall.SIGSTOP))
+	time.Sleep(16 * time.Second) // a reply is due within 15
+	must(t, r.cmd.Process.Signal(syscall.SIGCONT))
+	err := <-outcome
+	if failure, _ := errors.AsType[*tidepool.Error](err); failure == nil || failure.Status != tidepool.StatusUnknown {
+		t.Errorf("the write gave %v", err)
+	}
+}
+
 func TestAStalledLogHoldsUpNothing(t *testing.T) {
 	t.Parallel()
 	reader, writer, err := os.Pipe()
@@ -210,7 +238,7 @@ func TestAPointSinceTheDailyWriteOutlastsAPowerCut(t *testing.T) {
 
 // As after an upgrade from 3d43e06, whose state stays the log's snapshot.
 func TestDamageToTheStateRevivesNoFormerJoin(t *testing.T) {
-	m, disk, former, last := newMesh(t), emptyDisk(t), address(), address()
+	m, disk, former, last := newMesh(t), emptyDisk(t), lonelyAddress(), lonelyAddress()
 	m.start(t, disk, "--join", last).kill()
 	folder, err := store.Open(disk.Dir)
 	must(t, err)

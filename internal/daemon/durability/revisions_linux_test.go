@@ -45,7 +45,7 @@ func TestTheLoserOfTwoRevisionsOfOneNumberIsKeptAndShown(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
 	hub := m.start(t, emptyDisk(t))
-	r := m.start(t, emptyDisk(t), "--join", address()) // so they have yet to meet
+	r := m.start(t, emptyDisk(t), "--join", lonelyAddress()) // so they have yet to meet
 	confirmed := []string{string(m.revision(t, 1, 10)), string(m.revision(t, 1, 20))}
 	must(t, cmp.Or(errOf(hub.SubmitRevision(t.Context(), []byte(confirmed[0]))), errOf(r.SubmitRevision(t.Context(), []byte(confirmed[1])))))
 	r.kill()

@@ -32,7 +32,7 @@ func TestACrashLoopEarnsNoWrites(t *testing.T) {
 	hub, syncs := m.start(t, emptyDisk(t)), stateSyncs(disk)
 	for range 4 * most {
 		before := syncs.Load()
-		r := m.start(t, disk, "--join", hub.Addr+","+address())
+		r := m.start(t, disk, "--join", hub.Addr+","+lonelyAddress())
 		r.await("wrote its state or put that off", func() bool {
 			status, err := r.Status(t.Context())
 			must(t, err)

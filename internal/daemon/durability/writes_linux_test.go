@@ -64,7 +64,7 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 	emptyRecord(t, openedByARelease(t, offering))
 	m.start(t, offering).kill()
 	joining := spentDisk(t)
-	m.start(t, joining, "--join", address()).kill()
+	m.start(t, joining, "--join", lonelyAddress()).kill()
 	put := func(r *router) error { return errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0}`))) }
 	run, wait := fewAtATime(t)
 	defer wait()
