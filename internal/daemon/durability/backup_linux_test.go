@@ -25,6 +25,8 @@ func restoreFrom(t *testing.T, dir, backup string) error {
 	return exec.Command(testenv.Tidepool(t), "restore", backup, "--data", dir).Run()
 }
 
+var failureOrKill = map[string]faultydisk.Fate{"a failure": faultydisk.Fails, "a kill": faultydisk.Kills}
+
 // struck runs a command on a disk that gives one call a fate. It reports whether the command came so far, and whether it succeeded.
 func struck(t *testing.T, disk *faultydisk.Disk, at int, fate faultydisk.Fate, words ...string) (reached, succeeded bool) {
 	calls, cmd := 0, exec.Command(testenv.Tidepool(t), words...)
@@ -67,18 +69,19 @@ func textsIn(dir string) map[string]string {
 func TestABackupIsWholeOrAbsentAndCanBeRepeated(t *testing.T) {
 	testenv.Long(t)
 	dir, newer := folderOf(t, "old"), folderOf(t, "new")
-	for _, fate := range []faultydisk.Fate{faultydisk.Fails, faultydisk.Kills} {
-		for at, reached := 0, true; reached; at++ {
-			var succeeded bool
+	for how, fate := range failureOrKill {
+		atEachCall(t, how, func(t *testing.T, at int) bool {
 			disk := emptyDisk(t)
 			backup := filepath.Join(disk.Dir, "copy")
-			if reached, succeeded = struck(t, disk, at, fate, "backup", backup, "--data", dir); !succeeded && len(textsIn(backup)) == 0 {
+			reached, succeeded := struck(t, disk, at, fate, "backup", backup, "--data", dir)
+			if !succeeded && len(textsIn(backup)) == 0 {
 				must(t, backUp(t, dir, backup))
 			}
 			if backUp(t, newer, backup) == nil || !maps.Equal(textsIn(backup), textsIn(dir)) {
 				t.Fatalf("after a mishap at call %d, a second backup of the same name was not refused, or there is %v", at, textsIn(backup))
 			}
-		}
+			return reached
+		})
 	}
 	if backUp(t, filepath.Join(dir, "mistyped"), filepath.Join(dir, "copy")) == nil {
 		t.Error("a folder that does not exist was backed up")
@@ -99,11 +102,10 @@ func TestAnInterruptedRestoreLeavesEveryFileWholeAndCanBeRepeated(t *testing.T) 
 	backup, newer := folderOf(t, "old"), folderOf(t, "new")
 	must(t, os.Remove(filepath.Join(newer, "lost+found")))
 	want, before := textsIn(backup), textsIn(newer)
-	for _, fate := range []faultydisk.Fate{faultydisk.Fails, faultydisk.Kills} {
-		for at, reached := 0, true; reached; at++ {
-			var succeeded bool
+	for how, fate := range failureOrKill {
+		atEachCall(t, how, func(t *testing.T, at int) bool {
 			disk := faultydisk.New(t, newer)
-			reached, succeeded = struck(t, disk, at, fate, "restore", backup, "--data", disk.Dir)
+			reached, succeeded := struck(t, disk, at, fate, "restore", backup, "--data", disk.Dir)
 			left := textsIn(disk.Dir)
 			for name := range want {
 				if text, there := left[name]; !there || text != want[name] && (succeeded || text != before[name]) {
@@ -113,7 +115,8 @@ func TestAnInterruptedRestoreLeavesEveryFileWholeAndCanBeRepeated(t *testing.T) 
 			if must(t, restoreFrom(t, disk.Dir, backup)); !maps.Equal(textsIn(disk.Dir), want) {
 				t.Fatalf("the repeat gave %v", textsIn(disk.Dir))
 			}
-		}
+			return reached
+		})
 	}
 }
 

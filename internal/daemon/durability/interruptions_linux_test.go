@@ -56,8 +56,6 @@ func TestEveryOperationAgainstEveryInterruptionAtEachSystemCall(t *testing.T) {
 	installed := m.start(t, used.AfterCrash(t))
 	must(t, installed.key(tidepool.KeyInstall, keyC))
 	installed.kill()
-	run, wait := fewAtATime(t)
-	defer wait()
 	for name, op := range map[string]operation{
 		"backup":                  backingUp(t, used),
 		"restore to a new disk":   m.restoring(t, used, emptyDisk(t), holdings),
@@ -71,7 +69,7 @@ func TestEveryOperationAgainstEveryInterruptionAtEachSystemCall(t *testing.T) {
 		"first start of an image": m.starting(t, imageOf(t, original)),
 		"first start of a backup": m.starting(t, remove(t, used.AfterCrash(t), store.PrivacyChosen, store.SpareRecord, store.SpareKeys)),
 	} {
-		run(name, op.interruptEverywhere)
+		t.Run(name, op.interruptEverywhere)
 	}
 }
 
@@ -80,30 +78,36 @@ func (r *router) withholdUplink() error {
 }
 
 func (op operation) interruptEverywhere(t *testing.T) {
+	var mu sync.Mutex
 	judged, replies := map[string]bool{}, map[reply]bool{}
+	isNew := func(told reply, left faultydisk.Remains) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		key := fmt.Sprint(told, essence(left))
+		seen := judged[key]
+		judged[key], replies[told] = true, true
+		return !seen
+	}
 	for name, strike := range interruptions {
-		for at, reached := 0, true; reached && !t.Failed(); at++ {
-			reached = false
-			t.Run(fmt.Sprint(name, " at call ", at), func(t *testing.T) {
-				disk, since := op.base.AfterCrash(t), -at-1
-				told := op.run(t, disk, func() {
-					disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
-						since++
-						return when(since >= 0, strike(since, c))
-					})
+		atEachCall(t, name, func(t *testing.T, at int) bool {
+			disk, since := op.base.AfterCrash(t), -at-1
+			told := op.run(t, disk, func() {
+				disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
+					since++
+					return when(since >= 0, strike(since, c))
 				})
-				disk.Decide(nil)
-				reached, replies[told] = since >= 0, true
-				for _, left := range disk.Outcomes() {
-					if key := fmt.Sprint(told, essence(left)); !judged[key] {
-						judged[key] = true
-						if op.judge(t, left, told); t.Failed() {
-							t.Fatalf("the operator was told %q, and the disk has %q", told, left)
-						}
-					}
-				}
 			})
-		}
+			disk.Decide(nil)
+			for _, left := range disk.Outcomes() {
+				if !isNew(told, left) {
+					continue
+				}
+				if op.judge(t, left, told); t.Failed() {
+					t.Fatalf("the operator was told %q, and the disk has %q", told, left)
+				}
+			}
+			return since >= 0
+		})
 	}
 	if !replies[confirmed] || !replies[unknown] {
 		t.Errorf("the replies were only %v", replies)
@@ -289,9 +293,11 @@ func TestNoOneSpoiledFileLosesWhatHasACopyOrSharesAValueOrRevivesAKey(t *testing
 	base, holdings := m.usedDisk(t)
 	entries, err := os.ReadDir(base.Dir)
 	must(t, err)
+	run, wait := fewAtATime(t)
+	defer wait()
 	for _, file := range entries {
 		for how, spoil := range spoilers {
-			t.Run(file.Name()+" "+how, func(t *testing.T) {
+			run(file.Name()+" "+how, func(t *testing.T) {
 				disk := base.AfterCrash(t)
 				spoil(t, filepath.Join(disk.Dir, file.Name()))
 				m.start(t, disk).kill()

@@ -41,9 +41,11 @@ func (m testMesh) usedDisk(t *testing.T) (disk *faultydisk.Disk, holdings string
 func TestAFileThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
 	m := newMesh(t)
 	base, confirmed := m.usedDisk(t)
+	run, wait := fewAtATime(t)
+	defer wait()
 	for _, file := range []store.File{store.Token, store.Record, store.State, store.Keys, store.Revisions, store.Join, store.Word, store.History, store.Privacy} {
 		for _, call := range []string{"open", "read"} {
-			t.Run(call+" "+string(file), func(t *testing.T) {
+			run(call+" "+string(file), func(t *testing.T) {
 				disk := base.AfterCrash(t)
 				path := filepath.Join(disk.Dir, string(file))
 				content, err := os.ReadFile(path)
@@ -104,7 +106,7 @@ func (r *router) takesNoPart() {
 func TestAFailureAtAnyCallOfAStartLosesNothing(t *testing.T) {
 	m := newMesh(t)
 	base, confirmed := m.usedDisk(t)
-	for at, struck := 0, true; struck; at++ {
+	atEachCall(t, "a failure", func(t *testing.T, at int) bool {
 		disk, calls := base.AfterCrash(t), 0
 		var failed faultydisk.Call
 		disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
@@ -116,14 +118,15 @@ func TestAFailureAtAnyCallOfAStartLosesNothing(t *testing.T) {
 		})
 		r := m.start(t, disk)
 		disk.Decide(nil)
-		struck = calls > at
+		struck := calls > at
 		r.await("took a write", func() bool { return errOf(r.PatchRecord(t.Context(), []byte(`{}`))) == nil })
 		got := r.holdings()
 		r.stop(syscall.SIGTERM)
 		if lasting := m.holdingsOf(t, disk.AfterPowerCut(t)); got != confirmed || lasting != confirmed {
 			t.Errorf("after a failed %v: %s, and then %s; want %s", failed, got, lasting, confirmed)
 		}
-	}
+		return struck
+	})
 }
 
 func TestDamageIsReportedThoughTheNodeMendsIt(t *testing.T) {

@@ -45,18 +45,22 @@ func TestASpoiledBackupIsRestoredWholeOrChangesNothing(t *testing.T) {
 	must(t, backUp(t, saved, backup))
 	entries, err := os.ReadDir(backup)
 	must(t, err)
+	run, wait := fewAtATime(t)
+	defer wait()
 	for _, file := range entries {
 		for how, spoil := range spoilers {
-			dir, spoiled := folderOf(t, "new"), copyOf(t, backup, "backup")
-			spoil(t, filepath.Join(spoiled, file.Name()))
-			want := textsIn(dir)
-			code, text := command(t, "restore", spoiled, "--data", dir)
-			if code == 0 {
-				want = textsIn(saved)
-			}
-			if !maps.Equal(textsIn(dir), want) || code != 0 && !strings.Contains(strings.ReplaceAll(text, spoiled, ""), file.Name()) {
-				t.Errorf("with %s %s the restore gave %d: %s and left %v", file.Name(), how, code, text, textsIn(dir))
-			}
+			run(file.Name()+" "+how, func(t *testing.T) {
+				dir, spoiled := folderOf(t, "new"), copyOf(t, backup, "backup")
+				spoil(t, filepath.Join(spoiled, file.Name()))
+				want := textsIn(dir)
+				code, text := command(t, "restore", spoiled, "--data", dir)
+				if code == 0 {
+					want = textsIn(saved)
+				}
+				if !maps.Equal(textsIn(dir), want) || code != 0 && !strings.Contains(strings.ReplaceAll(text, spoiled, ""), file.Name()) {
+					t.Errorf("with %s %s the restore gave %d: %s and left %v", file.Name(), how, code, text, textsIn(dir))
+				}
+			})
 		}
 	}
 }
@@ -76,9 +80,9 @@ func TestADamagedFolderIsNotBackedUpAsIfItWereSound(t *testing.T) {
 func TestWhatAKilledBackupLeavesIsRefusedUnlessItIsWhole(t *testing.T) {
 	testenv.Long(t)
 	saved := folderOf(t, "old")
-	for at, reached := 0, true; reached; at++ {
+	atEachCall(t, "a kill", func(t *testing.T, at int) bool {
 		disk := emptyDisk(t)
-		reached, _ = struck(t, disk, at, faultydisk.Kills, "backup", filepath.Join(disk.Dir, "copy"), "--data", saved)
+		reached, _ := struck(t, disk, at, faultydisk.Kills, "backup", filepath.Join(disk.Dir, "copy"), "--data", saved)
 		drafts, _ := filepath.Glob(filepath.Join(disk.Dir, "copy.*"))
 		for _, draft := range drafts {
 			dir := folderOf(t, "new")
@@ -90,7 +94,8 @@ func TestWhatAKilledBackupLeavesIsRefusedUnlessItIsWhole(t *testing.T) {
 				t.Fatalf("what a kill at call %d left was restored as %v", at, textsIn(dir))
 			}
 		}
-	}
+		return reached
+	})
 }
 
 // A backup of b1624841 has no manifest, and its first file is the token.

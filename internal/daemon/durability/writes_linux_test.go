@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 
@@ -66,8 +64,6 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 	joining := spentDisk(t)
 	m.start(t, joining, "--join", lonelyAddress()).kill()
 	put := func(r *router) error { return errOf(r.PutRecord(t.Context(), []byte(`{"loss": 0}`))) }
-	run, wait := fewAtATime(t)
-	defer wait()
 	for name, tr := range map[string]trial{
 		"first record":   {base: spentDisk(t), write: put},
 		"put":            {base: used, write: put},
@@ -84,27 +80,16 @@ func TestEveryWriteAgainstAMishapAtEachSystemCall(t *testing.T) {
 		"accept-losses":  {base: used, write: func(r *router) error { return r.ForceAcceptLosses(t.Context()) }},
 	} {
 		tr.mesh = m
-		run(name, tr.runEveryMishap)
+		t.Run(name, tr.runEveryMishap)
 	}
 }
 
-// fewAtATime runs subtests on a sixth of the cores. Starting processes keeps a core busy for each, and other packages' real meshes need the rest.
-func fewAtATime(t *testing.T) (run func(name string, test func(*testing.T)), wait func()) {
-	cores := make(chan struct{}, (runtime.GOMAXPROCS(0)+5)/6)
-	var tests sync.WaitGroup
-	return func(name string, test func(*testing.T)) {
-		cores <- struct{}{}
-		tests.Go(func() {
-			t.Run(name, test)
-			<-cores
-		})
-	}, tests.Wait
-}
-
 func (tr *trial) runEveryMishap(t *testing.T) {
+	run, wait := fewAtATime(t)
+	defer wait()
 	for at, call := range tr.rehearse(t) {
 		for name, mishap := range mishaps {
-			t.Run(fmt.Sprint(name, " at call ", at, " ", call.Name), func(t *testing.T) { tr.run(t, at, mishap) })
+			run(fmt.Sprint(name, " at call ", at, " ", call.Name), func(t *testing.T) { tr.run(t, at, mishap) })
 		}
 	}
 }
