@@ -68,6 +68,7 @@ func (s *show) report(ctx context.Context, p *poll) error {
 	}
 	if wrong {
 		s.noticeMeddling(ctx)
+		s.noticePauses(ctx)
 	}
 	title := fmt.Sprintf("Epoch %d, ended %s", p.epoch, p.end.Local().Format(time.TimeOnly))
 	if p.replaced > 0 {

@@ -199,3 +199,14 @@ func (s *show) noticeMeddling(ctx context.Context) {
 		}
 	}
 }
+
+// noticePauses finds nodes that have stood still briefly in the last epoch length, and so may be counted or not.
+func (s *show) noticePauses(ctx context.Context) {
+	survey(ctx, s.running, "/v1/status", time.Now().Add(s.Epoch/8), func(_ member, body []byte) bool {
+		var status tidepool.Status
+		if json.Unmarshal(body, &status) == nil && slices.ContainsFunc(status.Problems, func(p tidepool.Problem) bool { return p.Kind == "overloaded" }) {
+			s.blur(0, "some nodes were paused, or the machine is too busy for this many")
+		}
+		return true
+	})
+}
