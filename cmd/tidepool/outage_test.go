@@ -55,7 +55,11 @@ func TestAnOutageHasOneTimeOnARouterThatRestartsOrJoinsToo(t *testing.T) {
 		t.Errorf("from its disk it has\n%swant\n%s", falls(restarted), want)
 	}
 	for _, r := range []*router{restarted, joiner} {
-		r.awaitStats("listed the witness's losses", func(*tidepool.Answer) bool { return falls(r) == want })
+		r.awaitStats("answered", func(*tidepool.Answer) bool { return true })
+		r.await("listed the witness's losses", func() (any, bool) {
+			got := falls(r)
+			return fmt.Sprintf("\n%swhere it had\n%sand now has\n%s", got, want, falls(witness)), got == want
+		})
 	}
 }
 
