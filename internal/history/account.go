@@ -46,6 +46,9 @@ func (r regions) merged(a account, since time.Time, unsure func(time.Time) bool,
 			if l.spansSetback() != their.spansSetback() {
 				return l.overlaps(their) && l.spansSetback()
 			}
+			if l.isDatedWorse(their) != their.isDatedWorse(l) {
+				return l.overlaps(their) && l.isDatedWorse(their)
+			}
 			return l.overlaps(their) && (their.since().Before(l.since()) || their.since().Equal(l.since()) && a.since.Before(since))
 		})
 	})
@@ -75,6 +78,12 @@ func (a account) unwatched(before, after []loss) (times []time.Time) {
 
 // spansSetback reports whether the clock went back between the first two readings, so that the date says nothing of who saw the loss sooner.
 func (l loss) spansSetback() bool { return l.Falls[0].To.At.Before(l.Falls[0].From.At) }
+
+// isDatedWorse reports whether another loss began with the same fall, seen in the same answer, but has a later reading from before it.
+func (l loss) isDatedWorse(other loss) bool {
+	a, b := l.Falls[0], other.Falls[0]
+	return a.To.At.Equal(b.To.At) && a.From.Count == b.From.Count && a.From.At.Before(b.From.At)
+}
 
 // isRedated reports whether two open losses began with the same readings, at different times.
 func (l loss) isRedated(other loss) bool {

@@ -259,3 +259,16 @@ func TestAJoinerKeepsADateThatStaleClocksHavePassedAgain(t *testing.T) {
 		}
 	}
 }
+
+// The restarted router's first answer is the first without the region. Then both miss some, and neither has had every answer for longer.
+func TestOfTwoFallsThatEndTogetherTheShorterStands(t *testing.T) {
+	const later = ", fall 48, 1: 20 16 0, skip 3, 1: 20 16 0"
+	for seed := range uint64(8) {
+		f, peer := played(t, whole+", restart, skip 5"+later), played(t, whole+", 5: 20 16 12"+later)
+		want := peer.Losses().Current[0].After
+		connect(seed, f, peer).run(4 * f.epoch)
+		if got := f.Losses().Current[0].After; !got.Equal(want) || !f.agreesWith(peer) {
+			t.Errorf("seed %d: it fell after %v, and they list %+v and %+v", seed, want, f.Losses(), peer.Losses())
+		}
+	}
+}
