@@ -26,6 +26,8 @@ type unitDoubt struct {
 	// Due is the revision that its date points to, if the router cannot show that it had that by then. DueUnit is its field's unit there.
 	Due     uint32 `json:"due,omitempty"`
 	DueUnit Unit   `json:"due_unit,omitempty"`
+	// Astray is set if it may be in the unit of a revision that has lost or was withdrawn. No later one need tell of that.
+	Astray bool `json:"astray,omitempty"`
 }
 
 // placement is the revision that an Early number is known to have been given under on the router's side, which may be behind.
@@ -42,7 +44,7 @@ func (e *entry) staysPlaced(found *Revision) bool {
 }
 
 func (d unitDoubt) standsUnder(p unitPast) bool {
-	return d.After != 0 && max(p.unknown, p.other) >= max(d.Clear, 1)
+	return d.Astray || d.After != 0 && max(p.unknown, p.other) >= max(d.Clear, 1)
 }
 
 // unknownUnit is shown for a number whose unit is in doubt.
@@ -147,6 +149,8 @@ type Course struct {
 	Due func(*Revision) time.Time
 	// Begun is the highest number that an answer has named. Such a revision stays in force when clocks go back.
 	Begun uint32
+	// Losers and Withdrawn may have been in force too. The first lost to a rival, and the signer of the others is no longer trusted.
+	Losers, Withdrawn []*Revision
 }
 
 // begunChange reports whether the revision at an index has begun, and it or a forgotten one before it may have changed a field's unit.
@@ -184,17 +188,19 @@ func (e *entry) steadyDate() time.Time {
 }
 
 // PlacedBy goes by their dates for the numbers that an earlier release has stored. That noted nowhere in mesh time when a revision came.
+// It also holds each number whose unit is not settled against the revisions that have left the course.
 func (r Record) PlacedBy(c Course) Record {
 	return r.edited(func(e *entry) {
-		if !e.unplaced() {
-			return
+		unplaced := e.unplaced()
+		if unplaced {
+			date := e.steadyDate()
+			under, due := c.at(e.name, date, false), c.at(e.name, date, true)
+			e.setUnder(under)
+			if f := due.first.Questions.Field(e.name); due != under && f != nil {
+				e.doubt.Due, e.doubt.DueUnit = due.first.Number, f.In()
+			}
 		}
-		date := e.steadyDate()
-		under, due := c.at(e.name, date, false), c.at(e.name, date, true)
-		e.setUnder(under)
-		if f := due.first.Questions.Field(e.name); due != under && f != nil {
-			e.doubt.Due, e.doubt.DueUnit = due.first.Number, f.In()
-		}
+		e.mindStrays(c, unplaced)
 	})
 }
 
