@@ -95,19 +95,19 @@ func lineageOfOlderNode(ctx context.Context, client *tidepool.Client, active uin
 	if err != nil || reply.Document == "" {
 		return "", err
 	}
-	others := []*mesh.Revision{{Number: active, Questions: inForce}}
+	var losers []*mesh.Revision
 	for _, conflict := range reply.Conflicts {
 		lost, err := mesh.ReadUnverified([]byte(conflict.Document))
 		if err != nil {
 			return "", err
 		}
-		others = append(others, lost)
+		losers = append(losers, lost)
 	}
 	newest, err := mesh.ReadUnverified([]byte(reply.Document))
 	if err != nil {
 		return "", err
 	}
-	return mesh.LineageAfter(newest, others), nil
+	return mesh.LineageAfter(newest, &mesh.Revision{Number: active, Questions: inForce}, losers), nil
 }
 
 // shownRevision is what `revision show --json` prints.

@@ -52,6 +52,12 @@ func (r *Revision) Lineage(losers []*Revision) string {
 	return r.unitsWord(losers) + " " + strings.Join(words, " ")
 }
 
+// LineageAfter stands in for a router of an earlier release, which gives no lineage for the successor of its newest revision.
+func LineageAfter(newest, inForce *Revision, losers []*Revision) string {
+	_, words := cutUnitsWord(newest.Lineage(losers))
+	return joinUnitsWord(newest.unitsWord(append([]*Revision{inForce}, losers...)), words)
+}
+
 // Overlooks reports whether r was made from a rival of another revision, by a signer who had not been shown that one.
 func (r *Revision) Overlooks(other *Revision) bool {
 	words, word := strings.Fields(LineageIn(r.Document)), other.word()

@@ -32,3 +32,24 @@ func TestARevisionOverlooksOnlyARivalOfItsLineageThatItsSignerWasNotShown(t *tes
 		t.Error("a lineage that has no room is not cut short")
 	}
 }
+
+func TestADraftFromANodeOfAnEarlierReleaseNamesItsParentAndTheLosers(t *testing.T) {
+	f, key, _ := signedMesh(t)
+	after := func(lineage string, number uint32, from int64) (signed, shown *Revision) {
+		signed, err := f.SignAfter(lineage, key, number, from, f.Revision.Questions)
+		if err == nil {
+			shown, err = ReadUnverified(signed.Document)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return signed, shown
+	}
+	parent, parentShown := after("", 1, 1)
+	loser, loserShown := after("", 1, 2)
+	unseen, _ := after("", 1, 3)
+	next, _ := after(LineageAfter(parentShown, parentShown, []*Revision{loserShown}), 2, 4)
+	if !next.Overlooks(unseen) || next.Overlooks(loser) || next.Overlooks(parent) {
+		t.Errorf("its lineage is %q", LineageIn(next.Document))
+	}
+}

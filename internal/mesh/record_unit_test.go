@@ -101,7 +101,7 @@ func TestAUnitIsTheFirstOnlyIfNoRevisionBeforeItCanHaveNamedAnother(t *testing.T
 		"one between names the same":      {one, 3, same.Lineage(nil), true},
 		"one between names another":       {one, 3, other.Lineage(nil), false},
 		"whatever its signer vouches":     {one, 3, vouched(other.Lineage(nil), 3), false},
-		"an older node shows the change":  {one, 3, vouched(LineageAfter(sign(2, "", kilo), nil), 3), false},
+		"an older node shows the change":  {one, 3, vouched(LineageAfter(sign(2, "", kilo), sign(2, "", kilo), nil), 3), false},
 		"another was undone":              {one, 4, undone.Lineage(nil), false},
 		"the lineage ends before a gap":   {file, 3, untold.Lineage(nil), false},
 		"the gap lies before the number":  {untold, 3, untold.Lineage(nil), false},

@@ -187,11 +187,12 @@ func (f *File) checkSignature(header, body string) (ed25519.PublicKey, error) {
 
 var revisionKeys = []string{"mesh", "revision", "from_epoch", localityKey, minGroupKey, "fields", "models"}
 
-// ReadUnverified reads a revision's number, epoch and questions, for a client that leaves the signature to a node.
+// ReadUnverified reads a revision for a client that leaves the signature to a node. Its digest is right if a node gave the document.
 func ReadUnverified(document []byte) (*Revision, error) {
 	r, err := parse(document, readRevisionBody)
 	if err == nil {
-		r.Document = document
+		_, body, _ := strings.Cut(string(document), "\n")
+		r.Digest, r.Document = digestOf(body), document
 		r.readPast(nil)
 	}
 	return r, err

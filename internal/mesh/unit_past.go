@@ -138,13 +138,6 @@ func cutUnitsWord(lineage string) (word string, rest []string) {
 	return word, slices.DeleteFunc(words, isUnitsWord)
 }
 
-// LineageAfter stands in for a router of an earlier release, which gives no lineage for the successor of its newest revision.
-// The others are those that it holds beside that: the one in force, and the losers.
-func LineageAfter(newest *Revision, others []*Revision) string {
-	_, earlier := cutUnitsWord(LineageIn(newest.Document))
-	return strings.Join(slices.Insert(earlier, 0, newest.unitsWord(others)), " ")
-}
-
 // WithLostUnits adds to a lineage what LineageAfter cannot know: the fields that have a unit in the mesh file, and none in the parent.
 func (f *File) WithLostUnits(lineage string) string {
 	word, rest := cutUnitsWord(lineage)
