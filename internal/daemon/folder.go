@@ -112,6 +112,7 @@ func (d *Daemon) begin(f folder) error {
 	d.watchdog.lastRan = now
 	d.keys, d.seeds, d.record, d.privacy = keys, contacts, record, f.privacy
 	d.conflicts, d.lastHeld = lost, revisions
+	d.units.withdrawn = file.Withdrawn(slices.Concat(state.Revisions, f.revisions.Documents, f.revisions.Conflicts))
 	d.wire.box.SetKeys(keys.Keys)
 	d.wire.muted = f.keys.undecided
 	d.node = protocol.New(protocol.Config{

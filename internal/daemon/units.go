@@ -16,6 +16,8 @@ type units struct {
 	// member is set if the router had been in its mesh before this process.
 	member  bool
 	unsaved bool
+	// withdrawn are the revisions that the disk held at the start, and that the mesh file no longer trusts.
+	withdrawn []*mesh.Revision
 	// fetching is what the node last said. It alone is guarded by mu.
 	fetching bool
 	// Most of the mesh was under abreastOf in the router's newest answer of such a side. That speaks for the present until the uptime abreastUntil.
@@ -32,6 +34,8 @@ type sight struct {
 	active         *mesh.Revision
 	inStep         bool
 	reign          revision.Reign
+	// losers and withdrawn are as in a mesh.Course.
+	losers, withdrawn []*mesh.Revision
 	// ofMost is the revision of its answer, if it has one of a side of over half, and ofMostIn that answer's epoch.
 	ofMost   *mesh.Revision
 	ofMostIn protocol.EpochID
@@ -41,7 +45,7 @@ func (s sight) newest() *mesh.Revision { return s.held[len(s.held)-1] }
 
 func (s sight) course() mesh.Course {
 	due := func(r *mesh.Revision) time.Time { return protocol.EpochID(r.FromEpoch).End(s.epoch) }
-	course := mesh.Course{Revisions: s.held, Due: due}
+	course := mesh.Course{Revisions: s.held, Due: due, Losers: s.losers, Withdrawn: s.withdrawn}
 	for _, r := range s.answered {
 		course.Begun = max(course.Begun, r.Number)
 	}
@@ -77,6 +81,7 @@ func (d *Daemon) sight(now protocol.Instant) sight {
 		s.ofMost, s.ofMostIn = answer.Revision, answer.Epoch
 	}
 	s.inStep, s.reign = !d.node.Fetching(), *d.node.Reign()
+	s.losers, s.withdrawn = d.noteConflicts(), d.units.withdrawn
 	s.reign.Since += s.now.Uptime - now
 	return s
 }
