@@ -77,10 +77,26 @@ func (n *Node) ReceiveLate(now Instant, from netip.AddrPort, payload []byte) {
 // greetingFor is the reply to a probe that its envelope cannot bind. Behind a slow uplink all probes are such, so it has the count if that is wanted.
 func (n *Node) greetingFor(m *wire.Probe) wire.Welcome {
 	w := n.sampler.Greeting()
-	if m.Late && EpochID(n.memory.Epoch) >= n.env.Schedule.Ended(n.env.Mesh())-staleIDs {
+	switch {
+	case !m.Late:
+	case EpochID(n.memory.Epoch) >= n.env.Schedule.Ended(n.env.Mesh())-staleIDs:
 		w.Count = uint16(min(n.memory.Count, math.MaxUint16))
+	default:
+		w.Count = n.linkedSide()
 	}
 	return w
+}
+
+// linkedSide stands in for a stale count. It is the router and its working links, which no fall can outdate, or 0 for the two that are presumed anyway.
+func (n *Node) linkedSide() uint16 {
+	side := uint16(1)
+	for range n.presence.Alive {
+		side++
+	}
+	if side <= 2 {
+		return 0
+	}
+	return side
 }
 
 // note takes a count that a reply has brought.

@@ -1,6 +1,6 @@
 # 3160: routers behind one slow uplink answer for themselves
 
-Status: fixed, but where the greetings have no count.
+Status: fixed, but beside an earlier release, and for a site that outnumbers the links of its peers while those have no answer.
 
 **Found by** a model that checked its record of clients' requests, on real processes.
 
@@ -16,7 +16,19 @@ It takes the place of the wall clock, since a recorded probe may draw only 64 by
 **Tests.** `TestRoutersBehindASlowUplinkDoNotAnswerForThemselves` in `mixing`: its four sites with a hold of 2 E or more fail without the fix. `TestAGreetingWithACountIsNoLongerThan64Bytes` guards the size.
 On real processes the pair now refuses every id while the five answer, also if only one router is outside NAT.
 
-**Left.** A site of two or more that hears from no more routers than it has still answers for itself if their greetings have no count: once the rest have had no answer for eight ids, or if they run an earlier release.
+**Second fix: links stand in for a stale count.** Once the rest had had no answer for eight ids, their replies had no count that stood, and the site answered again. Behind a slow downlink it did the same.
+An older count cannot be sent, or a slow router that never learns of a great fall would silence the rest for good. So such a reply now counts its sender and that one's working links, if they are three or more. No fall can outdate that.
+
+| Only the hub's replies reach the site, and the rest stop answering. Runs in which the site answers, from seed 500 | Before | After |
+| --- | --- | --- |
+| 2 or 3 of 7, and 3 of 12, behind an uplink of 1.2 to 4 E | The test's seed; no rate | 0 of 40 |
+| The same behind a downlink | 40 of 40 | 0 of 16 |
+| 10 of 30 behind an uplink | No rate | 10 of 10 |
+
+It costs two bytes in a reply to a probe that says its replies take over an epoch, and changes no other run. The ids that [3161](3161-late-replies-of-routers-that-cannot-mix.md) costs are the same.
+`TestASlowSiteDoesNotAnswerForItselfWhileTheRestRefuse` has both directions. It was only simulated.
+
+**Left.** A site of two or more that hears from no more routers than it has still answers for itself if those run an earlier release, or have no fresh count and too few links.
 Since [3210](3210-a-slow-router-silences-a-side.md) that also holds for a site that has never had an answer of its own.
-An older count cannot be sent, or a slow router that never learns of a great fall would silence the rest for good. No other rule was tried.
-`TestOpenASlowSiteDoesNotAnswerForItselfWhileTheRestRefuse` and `TestOpenASlowSiteDoesNotAnswerForItselfBesideAnEarlierRelease` in `mixing` are expected to fail. Both were only simulated.
+Taking any sender with company for the larger side would stop both sides for good once neither has a count, so that was not built.
+`TestOpenALargeSlowSiteDoesNotAnswerForItselfWhileTheRestRefuse` and `TestOpenASlowSiteDoesNotAnswerForItselfBesideAnEarlierRelease` in `mixing` are expected to fail. Both were only simulated.

@@ -23,15 +23,7 @@ func TestRoutersWhoseRepliesTakeEpochsDoNotAnswerForThemselves(t *testing.T) {
 			t.Parallel()
 			w, rest := newWorld(setting{Seed: uint64(c.epochs), Routers: routers, Latency: 10 * time.Millisecond}), routers-c.site
 			w.runUntil(end)
-			w.meddle = func(p packet) []time.Duration {
-				if p.from.index >= rest || p.to.index < rest {
-					return []time.Duration{0}
-				}
-				if p.kind() == wire.KindWelcome {
-					w.after(time.Duration(c.epochs)*epoch, func() { p.to.call(func() { p.to.node.ReceiveLate(w.now, p.sentFrom, p.payload) }) })
-				}
-				return nil
-			}
+			w.slowDownlink(rest, time.Duration(c.epochs)*epoch)
 			for id := trialEpoch + meshtime.EpochID(2*c.epochs+1); id <= trialEpoch+ids; id++ {
 				if count := w.countAt(id); count < float64(rest) {
 					t.Errorf("the rest count %v at id %d", count, id-trialEpoch)
@@ -43,6 +35,19 @@ func TestRoutersWhoseRepliesTakeEpochsDoNotAnswerForThemselves(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// slowDownlink holds what the rest send to the last routers, for so long that only a reply counts, and only as late.
+func (w *world) slowDownlink(rest int, hold time.Duration) {
+	w.meddle = func(p packet) []time.Duration {
+		if p.from.index >= rest || p.to.index < rest {
+			return []time.Duration{0}
+		}
+		if p.kind() == wire.KindWelcome {
+			w.after(hold, func() { p.to.call(func() { p.to.node.ReceiveLate(w.now, p.sentFrom, p.payload) }) })
+		}
+		return nil
 	}
 }
 

@@ -12,14 +12,21 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-// siteAnswersOnce puts two of seven routers behind a slow uplink, where only the hub's replies reach them.
-// Once they refuse, it loses the packets that passes rejects, which may also change them, and reports an answer of the site.
-func siteAnswersOnce(t *testing.T, passes func(p *packet, fromRest bool) bool) error {
+// slowSite is the last routers of a mesh, behind a line that holds packets for two epochs one way. Only the hub's replies reach them.
+type slowSite struct {
+	routers, site int
+	downlink      bool
+}
+
+// answersOnce waits until the site refuses. Then it loses the packets that passes rejects, which may also change them, and reports an answer of the site.
+func (s slowSite) answersOnce(t *testing.T, passes func(p *packet, fromRest bool) bool) error {
 	t.Helper()
-	const routers, rest, settled, ids = 7, 5, trialEpoch + 16, 20
-	w := newWorld(setting{Routers: routers, Latency: 10 * time.Millisecond})
+	const settled, ids = trialEpoch + 16, 20
+	w, rest := newWorld(setting{Routers: s.routers, Latency: 10 * time.Millisecond}), s.routers-s.site
 	w.runUntil(end)
-	w.slowUplink(rest, 2*epoch, false)
+	if w.slowUplink(rest, 2*epoch, false); s.downlink {
+		w.slowDownlink(rest, 2*epoch)
+	}
 	slow, begun := w.meddle, false
 	w.meddle = func(p packet) []time.Duration {
 		fromRest := p.from.index < rest
@@ -41,20 +48,29 @@ func siteAnswersOnce(t *testing.T, passes func(p *packet, fromRest bool) bool) e
 	return nil
 }
 
-func TestOpenASlowSiteDoesNotAnswerForItselfWhileTheRestRefuse(t *testing.T) {
+func unlessTheRestMix(p *packet, fromRest bool) bool {
+	return !fromRest || p.kind() != wire.KindOffer && p.kind() != wire.KindHandIn
+}
+
+func TestASlowSiteDoesNotAnswerForItselfWhileTheRestRefuse(t *testing.T) {
 	t.Parallel()
-	if err := siteAnswersOnce(t, func(*packet, bool) bool { return true }); err != nil {
-		t.Fatalf("while the rest answer: %v", err)
+	for _, s := range []slowSite{{7, 2, false}, {7, 2, true}} {
+		if err := s.answersOnce(t, unlessTheRestMix); err != nil {
+			t.Errorf("%+v: %v", s, err)
+		}
 	}
-	testenv.KnownBug(t, 3160, siteAnswersOnce(t, func(p *packet, fromRest bool) bool {
-		return !fromRest || p.kind() != wire.KindOffer && p.kind() != wire.KindHandIn
-	}))
+}
+
+// The hub has fewer links than the site has routers.
+func TestOpenALargeSlowSiteDoesNotAnswerForItselfWhileTheRestRefuse(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, 3160, slowSite{routers: 30, site: 12}.answersOnce(t, unlessTheRestMix))
 }
 
 // Release b1624841 greets without a count.
 func TestOpenASlowSiteDoesNotAnswerForItselfBesideAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, 3160, siteAnswersOnce(t, func(p *packet, _ bool) bool {
+	testenv.KnownBug(t, 3160, slowSite{routers: 7, site: 2}.answersOnce(t, func(p *packet, _ bool) bool {
 		if m, ok := wire.Decode(p.payload).(*wire.Welcome); ok {
 			m.Count = 0
 			wire.Encode(m, func(payload []byte) { p.payload = bytes.Clone(payload) })
