@@ -23,13 +23,14 @@ func (n *Node) stepGateways(p *pass) {
 }
 
 // seekGateways takes two lost links while the mesh answers, since any day's churn takes one.
+// So it always does in a large mesh, where a crash takes one from so many. The routers of the smaller group lose most of theirs.
 func (n *Node) seekGateways(p *pass) {
 	answered, least := EpochID(n.memory.Epoch), 1
-	if p.epoch > answered+sampling.GatewayPasses || n.size() <= 2*fewParted {
+	if p.epoch > answered+sampling.GatewayPasses(n.size()) || n.size() <= 2*fewParted {
 		n.overlay.lost = nil
 		return
 	}
-	if answered == p.epoch-1 {
+	if answered == p.epoch-1 || n.sampler.SamplesMesh() {
 		least = 2
 	}
 	p.circles.gateways.Begin(n.presence.Alive, n.overlay.lost.Since(n.env.Clock.Instant(n.env.Schedule.End(answered))), least)

@@ -55,6 +55,14 @@ func (all *errands) addCanvass(m *wire.Canvass) {
 	}
 }
 
+// comesAfterAHeal reports whether a canvass is another side's, and the router's own has already answered.
+// No mixer of this side would reply to it, so every router would send it on, which a large mesh cannot afford.
+func (n *Node) comesAfterAHeal(p *pass, m *wire.Canvass) bool {
+	basis := p.client.Basis()
+	answered := n.sampler.SamplesMesh() && basis != 0 && EpochID(n.memory.Epoch) >= p.epoch
+	return answered && !m.Circle.AnyBasis() && !n.presence.Call(p.epoch, basis, 0).Agrees(&m.Head)
+}
+
 // deadEnd reports whether what the router is given may reach no mixer that would speak for it.
 func (p *pass) deadEnd() bool {
 	if p.mixer != nil {

@@ -141,8 +141,10 @@ func TestTheCrashOfAsManyCostsNoID(t *testing.T) {
 	}
 }
 
-// Nobody looks for a gateway in a mesh of over 640.
-func TestOpenASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
+// No table holds such a mesh, so the gateway may not know the routers that its links have lost.
+func TestASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, 732, wideGateway{rest: 460, site: 200, reached: 230}.omission(t, 20, 1))
+	if err := (wideGateway{rest: 460, site: 200, reached: 230}).omission(t, 2, 1); err != nil {
+		t.Error(err)
+	}
 }

@@ -14,9 +14,15 @@ import (
 // The estimates of mixers that have converged differ by less than settledGap.
 const settledGap = 0.05
 
-// countToTell is the estimate for a canvass. A large mesh gets none, since promise 7 leaves it no id to spare.
+// searched reports whether the routers look for a gateway in a pass, if no answer comes before it.
+func (m *Mixer) searched(e meshtime.EpochID) bool {
+	last := m.council.Memory
+	return e-meshtime.EpochID(last.Epoch) <= sampling.GatewayPasses(int(last.Count))
+}
+
+// countToTell is the estimate for a canvass. A large mesh gets one only if the next pass will have no search.
 func (m *Mixer) countToTell(token float64) uint16 {
-	if m.council.Memory.Count > sampling.MostContacts {
+	if m.council.Memory.Count > sampling.MostContacts && m.searched(m.epoch+1) {
 		return 0
 	}
 	return uint16(min((m.balance.Weight()+m.balance.Joining())/token+0.5, math.MaxUint16))
@@ -30,6 +36,5 @@ func (m *Mixer) lacksSite(present float64) bool {
 
 // sudden reports whether a site's worth of routers is missing, and the pass before had some of them.
 func (m *Mixer) sudden(present float64) bool {
-	searched := m.epoch-meshtime.EpochID(m.council.Memory.Epoch) <= sampling.GatewayPasses
-	return !searched && m.lacksSite(present) && present < (1-settledGap)*float64(m.presence.Canvassed.In(m.epoch-1))
+	return !m.searched(m.epoch) && m.lacksSite(present) && present < (1-settledGap)*float64(m.presence.Canvassed.In(m.epoch-1))
 }

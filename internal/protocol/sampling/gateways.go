@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
@@ -12,14 +13,25 @@ import (
 // So a router asks each of its links to probe one that it has lost. A gateway keeps getting replies, while the router gets none.
 
 // GatewayPasses after an answer have a search. There are no more, so that paths which have failed by themselves cannot withhold the next.
-const GatewayPasses = 4
+// A large mesh gets two, since it is likelier to have such a path, and promise 7 allows it no more ids running.
+func GatewayPasses(count int) meshtime.EpochID {
+	if count > MostContacts {
+		return 2
+	}
+	return 4
+}
 
 const (
-	// mostLost links are remembered.
-	mostLost = 4
+	// mostLost links are remembered, and mostSought of those that links have lost.
+	mostLost, mostSought = 4, 32
 	// A gateway says in leastReached of gatewayRounds that the lost link has answered.
 	gatewayRounds, leastReached = 9, 5
+	// Among thousands, loss alone would do that somewhere. So a lost link that is said to answer gets surerProbes more in each round.
+	surerProbes = 2
 )
+
+// SamplesMesh reports whether the mesh is known to be too large for the table.
+func (s *Sampler) SamplesMesh() bool { return s.side.Usual > s.capacity() }
 
 // lostLink fell silent at some time.
 type lostLink struct {
@@ -27,12 +39,12 @@ type lostLink struct {
 	at   time.Duration
 }
 
-// LostLinks are the latest that fell silent, and that strangers could reach.
+// LostLinks are the latest that fell silent. A table that holds the mesh shows which of them strangers could not reach, and those are left out.
 type LostLinks []lostLink
 
 // Note takes one that has just been given up.
 func (l *LostLinks) Note(s *Sampler, addr wire.Address) {
-	if s.small() && s.contacts.find(addr) >= 0 {
+	if s.SamplesMesh() || s.small() && s.contacts.find(addr) >= 0 {
 		*l = append((*l)[max(len(*l)+1-mostLost, 0):], lostLink{addr, s.env.Now})
 	}
 }
@@ -98,6 +110,9 @@ func (g *Gateways) Step(s *Sampler) (found []wire.Address) {
 		if !slices.ContainsFunc(g.suspects[:i], func(o suspect) bool { return o.lost == k.lost }) {
 			s.sendAside(k.lost, -1, wire.Probe{})
 		}
+		for n := 0; n < surerProbes && k.reached > 0 && s.SamplesMesh(); n++ {
+			s.sendAside(k.lost, -1, wire.Probe{})
+		}
 	}
 	return found
 }
@@ -116,13 +131,43 @@ func (g *Gateways) OnWelcome(from wire.Peer, m *wire.Welcome) {
 	}
 }
 
-// Reaches reports whether a contact that a link has lost answered its last probe, and sends it another.
+// Reaches reports whether a router that a link has lost answered its last probe, and sends it another.
 func (s *Sampler) Reaches(lost wire.Address) bool {
+	if s.env.Congested() {
+		return false
+	}
+	if s.SamplesMesh() {
+		answered := s.sought.renew(lost)
+		s.sendAside(lost, -1, wire.Probe{})
+		return answered
+	}
 	i := s.contacts.find(lost)
-	if i < 0 || s.env.Congested() {
+	if i < 0 {
 		return false
 	}
 	answered := s.contacts.all[i].silences() == 0
 	s.probeAside(lost, 0)
 	return answered
+}
+
+// sought are the addresses that links have lately lost, where the table is only a sample and may lack them.
+type sought []soughtAddress
+
+type soughtAddress struct {
+	addr     wire.Address
+	answered bool
+}
+
+// renew awaits a reply, and reports whether the one before came.
+func (l *sought) renew(lost wire.Address) bool {
+	answered := slices.Contains(*l, soughtAddress{lost, true})
+	*l = slices.DeleteFunc(*l, func(k soughtAddress) bool { return k.addr == lost })
+	*l = append((*l)[max(len(*l)+1-mostSought, 0):], soughtAddress{addr: lost})
+	return answered
+}
+
+func (l *sought) noteReply(from wire.Address) {
+	if i := slices.Index(*l, soughtAddress{addr: from}); i >= 0 {
+		(*l)[i].answered = true
+	}
 }
