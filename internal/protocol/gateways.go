@@ -48,3 +48,14 @@ func (n *Node) reachesForLink(from wire.Peer, m *wire.Probe) bool {
 	}
 	return n.sampler.Reaches(m.Lost)
 }
+
+// passOnAsGateway also tells the lost routers that have answered it. In a large mesh it may just have given up its only link to their group.
+func (n *Node) passOnAsGateway(p *pass, m *wire.Canvass) {
+	if p.circles.spokenBeyond < relayCopies {
+		for lost := range n.sampler.Reached {
+			n.env.GrantMore(1)
+			n.env.Send(lost, m.On(wire.ToLink))
+		}
+	}
+	n.passOnCall(&p.circles.spokenBeyond, m)
+}

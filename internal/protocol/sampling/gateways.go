@@ -171,3 +171,12 @@ func (l *sought) noteReply(from wire.Address) {
 		(*l)[i].answered = true
 	}
 }
+
+// Reached lists those of the sought that answered their last probe.
+func (s *Sampler) Reached(yield func(wire.Address) bool) {
+	for _, k := range s.sought {
+		if k.answered && !yield(k.addr) {
+			return
+		}
+	}
+}
