@@ -1,6 +1,6 @@
 # 732: amid loss, a site whose direct paths fail one way is left out
 
-Status: mended for paths that fail in an epoch's last three slots, at a site of 6 to 300 routers that is 2% of its side, and for earlier ones in a mesh of up to 640. Open in a larger mesh if the gateway fails before the canvass, and for any site if all canvasses are lost.
+Status: mended for paths that fail in an epoch's last three slots, at a site of 6 to 300 routers that is 2% of its side, and for earlier ones by a search for the gateway. Open in a mesh that has never been counted if the gateway fails before the canvass, and for any site if all canvasses are lost.
 
 **Found by** the model that mended [731](731-one-way-site-left-out.md), of which it is the rest: 4 of 60 runs at 10% loss, and 2 of 160 at 1%.
 
@@ -94,6 +94,27 @@ From then on a pass must lack no more than the one before. Without that, a gatew
 
 The gains in that table are the redraw's. None of this was run on real processes.
 
-**Left.** A gateway probes only its own contacts, and one of release `b1624841` none. In a mesh of over 640 nobody asks: the table is a sample there, and one false gateway among so many would cost an id that promise 7 cannot spare. That was not tried. With 200 of 660 routers the first seed is wrong.
+**Tests.** `TestALargeSiteWhoseGatewayFailsIsNotLeftOut`, `TestALargeSiteWhoseGatewayHasLongMixedWithBothIsNotLeftOut` and `TestTheCrashOfAsManyCostsNoID`.
 
-**Tests.** `TestALargeSiteWhoseGatewayFailsIsNotLeftOut`, `TestALargeSiteWhoseGatewayHasLongMixedWithBothIsNotLeftOut` and `TestTheCrashOfAsManyCostsNoID`. `TestOpenASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNotLeftOut` is expected to fail.
+**Eighth attempt: a mesh of over 640 searches too.** Its tables are samples, so a link keeps the last 32 addresses that it was asked about apart from its contacts.
+A false gateway is likelier among so many, and promise 7 has no id to spare. So there a router asks only if it has lost two links, and only in two passes after an answer. It probes a lost link three times a round once that is said to answer.
+
+- Asking only at a router whose search found few contacts was wrong in 6 runs of 15, for 8 without any search. Most routers of a large site soon find enough.
+- In one run of 12 the gateway was found and its word went nowhere, probably because it had just given up its only link to the rest. It now also tells the lost routers that have answered it, which mends that run.
+
+| Wrong runs of 660 routers, twelve seeds from 336000, before that last rule | Before | After |
+| --- | --- | --- |
+| A site of 200, whose gateway crashes in the first pass | 11 | 1 |
+| A site of 60 | 6 | 0 |
+
+| 1,000 routers at 40 s, five seeds from 336000: answered, B/s, ids that the majority lost | Before | With the search |
+| --- | --- | --- |
+| A crash of a tenth | 89.0%, 348, 5 | 89.2%, 351, 6 |
+| A region's cut | 85.6%, 436, 3 | 87.5%, 442, 2 |
+
+No gateway was named in those five crashes, nor in `TestBadDay` or `TestTroubleDoesNotMultiply`, so the differences in answers are the redraw's. That redraw also showed [3360](3360-a-heal-floods-a-late-canvass.md).
+No mesh of over 4,000 was played, and none of this was run on real processes. The simulated days have no paths that fail by themselves. On a real network one of those can pass for a gateway, and cost a crash of 2% or more two ids.
+
+**Left.** A gateway of release `b1624841` probes nobody. In a mesh that has never been counted nobody searches, and no mixer could miss the site. A word of a gateway would there have to stop any count, with no last answer to limit for how long. That was not built.
+
+**Tests.** `TestASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNotLeftOut`, whose first seed is wrong without the search. `TestOpenASiteOfAMeshThatWasNeverCountedIsNotLeftOutWhenItsGatewayFails` is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
 	"tidepool.example/tidepool/internal/testenv"
 )
@@ -13,8 +14,10 @@ import (
 // wideGateway is a site of the last routers. The first of them keeps paths to many of the rest.
 type wideGateway struct {
 	rest, site, reached int
-	// allMix is as in a small mesh whose file has no turn.
-	allMix bool
+	// allMix is as in a small mesh whose file has no turn, and fewMix as in a large one.
+	allMix, fewMix bool
+	// uncounted loses each roll call of the passes before, so that the mesh has never had an answer.
+	uncounted bool
 	// later holds up the failure of the other paths.
 	later time.Duration
 }
@@ -24,16 +27,19 @@ func (g wideGateway) part(seed uint64) *world {
 	s := setting{Seed: seed, Routers: g.rest + g.site, Turn: 2, Latency: 150 * time.Millisecond}
 	if g.allMix {
 		s.Turn = 1
+	} else if g.fewMix {
+		s.Turn = 0
 	}
-	w := newWorld(s)
-	w.runUntil(end + epoch/8 + g.later)
+	w, failAt := newWorld(s), end+epoch/8+g.later
 	w.meddle = func(k packet) []time.Duration {
 		inner, outer := min(k.from.index, k.to.index), max(k.from.index, k.to.index)
-		if inner < g.rest && (outer > g.rest || outer == g.rest && inner < g.rest-g.reached) {
+		failed := inner < g.rest && (outer > g.rest || outer == g.rest && inner < g.rest-g.reached)
+		if failed && w.now > failAt || g.uncounted && w.now < end+epoch/2 && k.kind() == wire.KindCall {
 			return nil
 		}
 		return []time.Duration{0}
 	}
+	w.runUntil(failAt)
 	return w
 }
 
@@ -144,7 +150,15 @@ func TestTheCrashOfAsManyCostsNoID(t *testing.T) {
 // No table holds such a mesh, so the gateway may not know the routers that its links have lost.
 func TestASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
 	t.Parallel()
-	if err := (wideGateway{rest: 460, site: 200, reached: 230}).omission(t, 2, 1); err != nil {
+	if err := (wideGateway{rest: 460, site: 200, reached: 230, fewMix: true}).omission(t, 3, 1); err != nil {
 		t.Error(err)
 	}
+}
+
+// Without a count nobody is missed, and nobody looks for a gateway.
+func TestOpenASiteOfAMeshThatWasNeverCountedIsNotLeftOutWhenItsGatewayFails(t *testing.T) {
+	t.Parallel()
+	g := largeSite
+	g.uncounted = true
+	testenv.KnownBug(t, 732, g.omission(t, 20, 1))
 }
