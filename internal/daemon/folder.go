@@ -115,6 +115,7 @@ func (d *Daemon) begin(f folder) error {
 	d.units.withdrawn = file.Withdrawn(slices.Concat(state.Revisions, f.revisions.Documents, f.revisions.Conflicts))
 	d.wire.box.SetKeys(keys.Keys)
 	d.wire.muted = f.keys.undecided
+	d.resumeStopwatch()
 	d.node = protocol.New(protocol.Config{
 		ID:           d.wire.box.ID(),
 		Epoch:        file.Epoch,
@@ -129,6 +130,7 @@ func (d *Daemon) begin(f folder) error {
 		Saved:        state.Saved,
 		Folder:       d.folderID(),
 		KeepResults:  keepResults,
+		Stopwatch:    d.timing.watch,
 	}, host{d}, now)
 	d.node.SetPort(d.PeerAddr().Port())
 	if f.word.Mesh == file.Identity() {

@@ -53,11 +53,12 @@ func (d *Daemon) keepHistory(stopping bool) {
 	if onDisk.Run != 0 && meshtime.SameRun(onDisk.Run, moment.Run.Since) && onDisk.Boot != bootID() {
 		d.history.ResumeRun(moment.Time, now)
 	}
+	watch := d.timing.watch.Saved(now, d.clock.started)
 	d.catchUp.Step(now, func() []netip.AddrPort { return d.node.Status(now).Links })
 	d.exit(now)
 	// Another mesh's month is kept until a step of this one's has ended, in case the mesh file was a mistake.
 	if saved, ok := d.history.Saved(); ok && (d.owns(d.historySaver.OnDisk) || len(saved.Month) > 1) {
-		current := saving.History{Saved: saved, Mesh: d.cfg.Mesh.Identity(), Boot: bootID(), BootedAt: d.history.BootedAt(d.clock.started), Run: moment.Run.Since}
+		current := saving.History{Saved: saved, Mesh: d.cfg.Mesh.Identity(), Boot: bootID(), BootedAt: d.history.BootedAt(d.clock.started), Run: moment.Run.Since, Stopwatch: watch}
 		d.historySaver.Consider(current, stopping, now, meshTime)
 	}
 	if stopping && d.historySaver.Delayed() {

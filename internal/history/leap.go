@@ -8,6 +8,9 @@ import (
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 )
 
+// The uptime and mesh time drift apart by less than one part in driftShare.
+const driftShare = 100
+
 // SetClock comes before each Add. If mesh time has leapt since the last one, all that is still going on is dated by the new time,
 // so that the leap neither ends an outage nor counts toward its length. What is over keeps its times, as the points do.
 func (h *History) SetClock(meshTime time.Time, uptime time.Duration) {
@@ -118,6 +121,17 @@ func (h *History) ResumeRun(meshTime time.Time, uptime time.Duration) {
 	defer h.mu.Unlock()
 	if startedAt := meshTime.Add(-uptime); len(h.ofLastRun) > 0 && !h.savedAt.After(startedAt) {
 		h.resume(startedAt)
+	}
+}
+
+// ResumeAfterLeap is ResumeClock after a reboot, if peers have measured that this process began so long after the earlier boot.
+// It does nothing once an answer has been set beside the saved times, or if drift can explain what mesh time now shows.
+func (h *History) ResumeAfterLeap(bootedAt time.Time, began time.Duration, startedAt time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	byOldClock := bootedAt.Add(began)
+	if h.startedAt.IsZero() && startedAt.Sub(byOldClock).Abs() > h.epoch+byOldClock.Sub(h.savedAt)/driftShare {
+		h.resume(byOldClock)
 	}
 }
 

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/stopwatch"
 )
 
 // A value counts while something proves it no older than its max_age: the uptime within the boot of its write,
-// and after that two sound dates. Without a proof it is missing. See journal/ages-of-values.md.
+// and after that the mesh's stopwatch or two sound dates. Without a proof it is missing. See journal/ages-of-values.md.
 
 const (
 	// The uptime and mesh time drift apart by less than one part in driftShare.
@@ -26,7 +27,8 @@ type Moment struct {
 	// Confirmed is set if the router's own clock shows the time too, and a time service keeps that.
 	Confirmed bool
 	// Run is zero among routers that have yet to meet their mesh.
-	Run meshtime.Run
+	Run       meshtime.Run
+	Stopwatch stopwatch.Reading
 }
 
 // Process is what lets the next one carry on an age.
@@ -44,13 +46,16 @@ type savedAge struct {
 	Proved    time.Duration `json:"proved"`
 	Boot      string        `json:"boot,omitempty"`
 	SinceBoot time.Duration `json:"since_boot,omitzero"`
-	// Off is the rest of the age, as the date's run of mesh time showed it in a later boot.
-	// Runs can look alike, so it may be too little: it only ever raises an age.
-	Off time.Duration `json:"off,omitzero"`
-	// Slept is set if the boot of the write ended before the value had a date. It then never gets one of its own.
+	// Off is the rest of the age, as the stopwatch or the date's run of mesh time showed it in a later boot.
+	// Runs can look alike, so it may be too little, unless Timed says that the stopwatch has measured it in this boot.
+	Off   time.Duration `json:"off,omitzero"`
+	Timed bool          `json:"timed,omitempty"`
+	// Mark is the latest moment at which both the age and the stopwatch were known.
+	Mark mark `json:"stopwatch,omitzero"`
+	// Slept is set if the boot of the write ended before the value had a date.
 	Slept bool `json:"slept,omitempty"`
 	// The date is open during the boot of the write: it follows from the age, and moves when mesh time leaps.
-	// After that it is evidence, and never changes.
+	// After that it is evidence, and gives way only to one that a time service confirms.
 	DateOpen bool `json:"date_open,omitempty"`
 	// FirstDate is the one that the first leap replaced, in milliseconds, since a leap may as well be to a wrong time as from one.
 	// A Confirmed time ends that doubt. 612102d listed later ones too.
@@ -69,6 +74,23 @@ type savedAge struct {
 
 // reached is the age that no change of the time takes back.
 func (s savedAge) reached() time.Duration { return s.Proved + s.Off }
+
+// mark is a value's age at a lap of the stopwatch.
+type mark struct {
+	stopwatch.Lap
+	Age time.Duration `json:"age"`
+}
+
+// measured is the whole age in a later boot, if the stopwatch shows it or has done so.
+func (s savedAge) measured(now Moment) (age time.Duration, ok bool) {
+	if passed, ok := now.Stopwatch.Since(s.Mark.Lap); ok && !belied(s.Mark.Age+passed, s.Proved) {
+		return max(s.Mark.Age+passed, s.reached()), true
+	}
+	return s.reached(), s.Timed
+}
+
+// belied reports whether an age is less than the uptime has proved.
+func belied(age, proved time.Duration) bool { return age < proved-proved/driftShare-jitter }
 
 // dating is a date in milliseconds, with what savedAge says of it.
 type dating struct {
@@ -193,9 +215,11 @@ func (e *entry) uptimeHasAge() bool {
 // age is the most that the value's can be.
 func (e *entry) age(now Moment) (time.Duration, ageBasis) {
 	s := e.carried(now.Uptime)
-	switch {
+	switch age, measured := s.measured(now); {
 	case e.uptimeHasAge():
 		return s.Proved, exactAge
+	case measured:
+		return age, exactAge
 	case s.Slept && s.Earliest.At == 0:
 		return 0, neverDated
 	}
@@ -215,7 +239,7 @@ func (d dating) age(proved time.Duration, now Moment) (time.Duration, ageBasis) 
 	switch {
 	case !meshtime.Known(now.Time):
 		return 0, noDateNow
-	case age < proved-proved/driftShare-jitter:
+	case belied(age, proved):
 		return 0, timeWentBack
 	case d.in(now.Run.Since):
 		return max(age, proved), exactAge
@@ -254,6 +278,9 @@ func (r Record) Reckoned(now Moment) Record {
 	return r.edited(func(e *entry) {
 		s, d := e.carried(now.Uptime), e.dating()
 		switch {
+		case s.Timed && now.Confirmed && !now.Unbacked && !s.Confirmed && !s.FirstConfirmed:
+			e.setAt, s.Run, s.Unbacked, s.Confirmed = now.Time.Add(-s.reached()).UnixMilli(), now.Run.Since, false, true
+			s.FirstDate[0], s.FirstUnbacked, s.Slept, s.Earliest = 0, false, false, dating{}
 		case s.Slept || e.setAt == 0:
 			return
 		case e.uptimeHasAge():
@@ -271,18 +298,27 @@ func (r Record) Reckoned(now Moment) Record {
 	})
 }
 
-// WithTimeOff returns r with the time that its fresh values have spent switched off, while the runs that dated them last.
+// WithTimeOff returns r with the time that its fresh values have spent switched off, by the stopwatch, or else while the runs that dated them last.
 func (r Record) WithTimeOff(now Moment, q *Questions) Record {
 	return r.edited(func(e *entry) {
 		f, s, d := q.Field(e.name), e.carried(now.Uptime), e.dating()
-		if f == nil || f.MaxAge == 0 || s.reached() > f.MaxAge || e.uptimeHasAge() || !d.in(now.Run.Since) {
+		if !s.mayExpire(f) || e.uptimeHasAge() {
 			return
 		}
-		if off := now.Time.Sub(time.UnixMilli(d.At)) - s.Proved; off > s.Off+jitter {
-			s.Off = off
+		age, timed := s.measured(now)
+		if !timed && d.in(now.Run.Since) {
+			age = now.Time.Sub(time.UnixMilli(d.At))
+		}
+		if timed != s.Timed || age > s.reached()+jitter {
+			s.Off, s.Timed = age-s.Proved, timed
 			e.saved, e.since = &s, now.Uptime
 		}
 	})
+}
+
+// mayExpire reports whether a field has a max_age that the value is not yet known to have passed.
+func (s savedAge) mayExpire(f *Field) bool {
+	return f != nil && f.MaxAge != 0 && s.reached() <= f.MaxAge
 }
 
 // Stored is what the next process needs of r. As a Record, it lets this process go on from the same knowledge.
@@ -291,6 +327,9 @@ func (r Record) Stored(now Moment, p Process) StoredRecord {
 	return StoredRecord(r.edited(func(e *entry) {
 		s := e.carried(now.Uptime)
 		s.Boot, s.SinceBoot = p.Boot, p.Began+now.Uptime
+		if now.Stopwatch.Witnessed > 0 && (e.uptimeHasAge() || s.Timed) {
+			s.Mark = mark{now.Stopwatch.Lap, s.reached()}
+		}
 		if dates && e.uptimeHasAge() {
 			at := now.Time.Add(-s.Proved).UnixMilli()
 			if now.Confirmed {
@@ -319,7 +358,7 @@ func (s StoredRecord) Resumed(p Process) Record {
 			e.since = saved.SinceBoot - p.Began
 			return
 		}
-		saved.Boot, saved.SinceBoot, saved.DateOpen, saved.Slept = "", 0, false, saved.Slept || e.setAt == 0
+		saved.Boot, saved.SinceBoot, saved.DateOpen, saved.Timed, saved.Slept = "", 0, false, false, saved.Slept || e.setAt == 0
 		e.saved, e.since = &saved, 0
 	})
 }
@@ -339,11 +378,25 @@ func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 	return false
 }
 
+// Remarks reports whether the stopwatch could age a fresh value after a reboot by s, which has been stored just now, and not by saved.
+func (s StoredRecord) Remarks(saved StoredRecord, q *Questions, now Moment, slack time.Duration) bool {
+	for i, e := range s.entries {
+		is, was := e.carried(e.since), saved.entries[i].carried(0).Mark
+		if !is.mayExpire(q.Field(e.name)) || is.Mark == was || is.Mark.Lap != now.Stopwatch.Lap {
+			continue
+		}
+		if passed, ok := now.Stopwatch.Since(was.Lap); !ok || leapt((was.Age+passed).Milliseconds(), is.Mark.Age.Milliseconds(), passed, slack) {
+			return true
+		}
+	}
+	return false
+}
+
 // ExpiredSince reports whether the uptime has taken a value past its max_age since saved. Once that is on disk, no clock brings it back.
 func (s StoredRecord) ExpiredSince(saved StoredRecord, q *Questions) bool {
 	for i, e := range s.entries {
 		f, before := q.Field(e.name), saved.entries[i]
-		if f != nil && f.MaxAge != 0 && e.carried(e.since).reached() > f.MaxAge && before.carried(before.since).reached() <= f.MaxAge {
+		if before.carried(before.since).mayExpire(f) && !e.carried(e.since).mayExpire(f) {
 			return true
 		}
 	}

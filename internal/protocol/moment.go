@@ -10,7 +10,7 @@ import (
 
 // Moment is the present as a record's ages are measured by it.
 func (n *Node) Moment(now Instant) mesh.Moment {
-	m := mesh.Moment{Time: n.MeshTime(now), Uptime: now - n.env.Born, Unbacked: n.env.Clock.Unbacked()}
+	m := mesh.Moment{Time: n.MeshTime(now), Uptime: now - n.env.Born, Unbacked: n.env.Clock.Unbacked(), Stopwatch: n.stopwatch.Read(now)}
 	if n.sampler.Joined() {
 		m.Run = n.env.Clock.Run()
 	}

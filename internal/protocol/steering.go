@@ -79,6 +79,9 @@ func (n *Node) takeVote(from wire.Peer, m *wire.Welcome, trip time.Duration) {
 	offset := meshtime.Time(m.Mesh * int64(time.Millisecond)).Add(trip/2 - e.Now)
 	was := e.Mesh()
 	n.noteRun(offset, m.Backing.Run)
+	if m.Backing.Routers > 0 { // a greeting says nothing of it
+		n.stopwatch.Hear(from, m.Backing.Stopwatch, e.Now, trip)
+	}
 	e.Clock.Add(meshtime.Sample{
 		Peer: from, Nonce: m.Nonce, At: e.Now, Mesh: offset, Wall: offset.Add(time.Duration(m.WallAhead) * time.Millisecond),
 		Error: max(trip-e.Schedule.Part(300), 0) / 2, Synced: m.Synced, HasWall: m.HasWall, Outvoted: m.Outvoted, Backing: m.Backing,

@@ -10,14 +10,17 @@ import (
 // After promptAgeWrites since the record was set, a clock that keeps leaping costs the flash one write in slowAgeWrite.
 const promptAgeWrites, slowAgeWrite = 16, 12 * time.Hour
 
+// A change of the stopwatch has a ration of its own, so that it cannot delay a date or an expiry.
+const promptMarkWrites = 4
+
 // Ages is what the disk knows of how old the record's values are.
 type Ages struct {
 	// Confirms, if set, reports whether a time service agrees with mesh time.
-	Confirms  func(meshTime time.Time) bool
-	Process   mesh.Process
-	Saved     mesh.StoredRecord
-	writes    int
-	writtenAt protocol.Instant
+	Confirms      func(meshTime time.Time) bool
+	Process       mesh.Process
+	Saved         mesh.StoredRecord
+	writes, marks int
+	writtenAt     protocol.Instant
 }
 
 // Moment is the present, for a write of the record by a process that has or has not had a link yet.
@@ -29,14 +32,20 @@ func (a *Ages) Moment(node *protocol.Node, now protocol.Instant, linked bool) me
 }
 
 // Confirmed notes that a changed record is on disk.
-func (a *Ages) Confirmed(stored mesh.StoredRecord) { a.Saved, a.writes = stored, 0 }
+func (a *Ages) Confirmed(stored mesh.StoredRecord) { a.Saved, a.writes, a.marks = stored, 0, 0 }
 
-// Renew replaces Saved, and reports that it is to be written, if the time has become known or has leapt, or a value has expired.
+// Renew replaces Saved, and reports that it is to be written, if the time has become known or has leapt, a value has expired, or the stopwatch is new.
 func (a *Ages) Renew(r mesh.Record, q *mesh.Questions, now mesh.Moment, epoch time.Duration, stopping bool) bool {
 	stored := r.Stored(now, a.Process)
 	due := stored.Redates(a.Saved, epoch/30) || stored.ExpiredSince(a.Saved, q)
-	if due = due && (stopping || a.writes < promptAgeWrites || now.Uptime-a.writtenAt >= slowAgeWrite); due {
-		a.Saved, a.writes, a.writtenAt = stored, a.writes+1, now.Uptime
+	switch rested := stopping || now.Uptime-a.writtenAt >= slowAgeWrite; {
+	case due && (rested || a.writes < promptAgeWrites):
+		a.writes++
+	case (rested || a.marks < promptMarkWrites) && stored.Remarks(a.Saved, q, now, epoch/12):
+		a.marks++
+	default:
+		return false
 	}
-	return due
+	a.Saved, a.writtenAt = stored, now.Uptime
+	return true
 }

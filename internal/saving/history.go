@@ -5,6 +5,7 @@ import (
 
 	"tidepool.example/tidepool/internal/history"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/protocol/stopwatch"
 	"tidepool.example/tidepool/internal/store"
 )
 
@@ -19,6 +20,8 @@ type History struct {
 	BootedAt time.Time `json:"booted_at,omitzero"`
 	// Run is the start of the run of mesh time in which it was written, or 0.
 	Run uint64 `json:"run,omitempty"`
+	// Stopwatch is no reason for a write, and goes along with each.
+	Stopwatch stopwatch.Saved `json:"stopwatch,omitzero"`
 }
 
 // HistorySaver holds the rule for one process.

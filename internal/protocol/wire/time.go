@@ -9,6 +9,19 @@ type Backing struct {
 	Life uint8
 	// Run is how long the time has been kept.
 	Run Run
+	// Stopwatch is the sender's, if it has one.
+	Stopwatch *Stopwatch `wire:"added,opt"`
+}
+
+// StopwatchNames masks the bits of a Stopwatch's name.
+const StopwatchNames = 1<<48 - 1
+
+// Stopwatch is a time that routers keep by their uptimes alone.
+type Stopwatch struct {
+	Name uint64 `wire:"bits=48"`
+	// At is what it shows, and Held what it showed when the sender began to keep it, in milliseconds.
+	At   int64 `wire:"varint"`
+	Held int64 `wire:"varint"`
 }
 
 // Poll says why a Probe asks for nothing but the time. Such a probe may go to a caller, and so is no proof that strangers can reach it.

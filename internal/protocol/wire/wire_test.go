@@ -46,7 +46,7 @@ func examples() []Message {
 		&Welcome{Nonce: 77, Count: 1000},
 		&Welcome{
 			Nonce: 77, Questions: Questions{Digest: 0xd1d2}, Mesh: 1_800_000_000_000, WallAhead: -250, Synced: true, HasWall: true, Outvoted: true, Joined: true, Able: true,
-			Backing: Backing{9, 7, 100, Run{1_799_990_000, 1_799_900_000, 3600}}, Kin: 3, Winner: 6, Hint: Hint{2, v4}, Contacts: []Contact{{v6, 4}}, Memory: memory,
+			Backing: Backing{9, 7, 100, Run{1_799_990_000, 1_799_900_000, 3600}, nil}, Kin: 3, Winner: 6, Hint: Hint{2, v4}, Contacts: []Contact{{v6, 4}}, Memory: memory,
 		},
 		&Check{v4},
 		&Beat{Slot: 513, Phase: 8, Winner: 1<<40 | 6, Back: 1, History: history, Questions: 9, Result: 4, Loss: 15, Faulty: true, Grade: 3, Hint: Hint{Hops: 1}, HeardYou: true},
@@ -111,6 +111,7 @@ func examples() []Message {
 		&Candidate{Head: head, Sudden: true},
 		&Probe{Nonce: 77, Lost: v4},
 		&Welcome{Nonce: 77, Reaches: true},
+		&Welcome{Nonce: 77, Backing: Backing{Routers: 1, Stopwatch: &Stopwatch{StopwatchNames, 86_400_000, 3_600_000}}},
 		&Pledge{Sealing: sealing, HandIns: Term{wholeTerm, 7}},
 		&Seal{Sealing: sealing, Sketch: Sketch{0: sketch[1]}},
 		&Call{Sealing: sealing, Held: Term{Classes: 140, ClassBeaten: Unbounded}},
