@@ -23,6 +23,8 @@ type units struct {
 	// Most of the mesh was under abreastOf in the router's newest answer of such a side. That speaks for the present until the uptime abreastUntil.
 	abreastOf    *mesh.Revision
 	abreastUntil protocol.Instant
+	// earlier is the reign that the disk held at the start, until an answer has borne it out or ended it.
+	earlier keptReign
 }
 
 // sight is what the node knows of the revisions at one moment.
@@ -88,29 +90,6 @@ func (d *Daemon) sight(now protocol.Instant) sight {
 
 func ofMost(answer *protocol.Result) bool {
 	return 2*tally.LayoutOf(answer.Revision.Questions).Count(answer.Totals).Value > float64(answer.UsualCount)
-}
-
-// noteReign takes in the answers since the keeper last looked. It is called between enter and exit.
-func (d *Daemon) noteReign(now protocol.Instant) {
-	latest, _ := d.node.Latest(now)
-	if latest == nil {
-		return
-	}
-	before, _, _ := d.node.ResultFor(now, latest.Epoch-1)
-	for _, answer := range []*protocol.Result{before, latest} {
-		if answer != nil && ofMost(answer) {
-			d.node.Reign().Seen(answer.Revision, now-d.node.MeshTime(now).Sub(answer.Epoch.End(d.cfg.Mesh.Epoch)))
-		}
-	}
-}
-
-// resumeReign takes in the revision that had begun before the node did. The caller holds mu.
-func (d *Daemon) resumeReign(born protocol.Instant) {
-	for _, r := range d.node.Revisions() {
-		if slices.Contains(d.node.Saved().Begun, r.Digest) {
-			d.node.Reign().Seen(r, born)
-		}
-	}
 }
 
 // withUnits is settle for the present. The caller holds changing.
