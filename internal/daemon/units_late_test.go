@@ -146,7 +146,58 @@ func TestAFirstRecordTakesAUnitOnlyIfTheMeshHadAnsweredInItBefore(t *testing.T) 
 	}
 }
 
-// The mesh has long been in kbit/s, but the router's only peer runs b1624841 or has just restarted.
+func TestAReignOutlastsARestartUnlessAnotherRevisionMayHaveComeSince(t *testing.T) {
+	m, dir := newLateMesh(t, "Mbit/s"), t.TempDir()
+	started(t, m.file, dir, func(d *Daemon) {
+		if err := d.store.Save(store.Revisions, shelved{Documents: []string{string(m.first.Document)}, Begun: []uint64{m.first.Digest}}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	started(t, m.file, dir, func(d *Daemon) {
+		d.node.Reign().Seen(m.first, -24*time.Hour)
+		d.saveRevisions()
+	})
+	withdrawn, second := m.file, m.sign(2, "", m.file.Revision.Questions)
+	withdrawn.Signers = m.file.Signers[:len(m.file.Signers)-1]
+	for name, c := range map[string]struct {
+		file    mesh.File
+		answers []*mesh.Revision
+		lasts   bool
+	}{
+		"the mesh still answers under it": {m.file, []*mesh.Revision{m.first}, true},
+		"another came in between":         {m.file, []*mesh.Revision{second, m.first}, false},
+		"a signer has been withdrawn":     {withdrawn, []*mesh.Revision{m.first}, false},
+	} {
+		started(t, c.file, dir, func(d *Daemon) {
+			since := d.node.Reign().Since
+			if since < 0 {
+				t.Errorf("%s: before any answer it has reigned since %v", name, since)
+			}
+			for _, r := range c.answers {
+				since = d.units.reignSince(r, time.Minute, &c.file)
+			}
+			if c.lasts && since > -24*time.Hour || !c.lasts && since != time.Minute {
+				t.Errorf("%s: it has reigned since %v", name, since)
+			}
+		})
+	}
+}
+
+func TestAYearsReignTakesUnderTwentyWrites(t *testing.T) {
+	m, writes := newLateMesh(t, "Mbit/s"), 0
+	m.file.Epoch = 48 * time.Second
+	var kept keptReign
+	for now := time.Duration(0); now < 365*24*time.Hour; now += time.Minute + now/100 {
+		if renewed := kept.renewed(revision.Reign{Revision: m.first}, now, &m.file); renewed != kept {
+			kept, writes = renewed, writes+1
+		}
+		if now > time.Hour && (kept.For < now/2 || kept.For > now) || writes >= 20 {
+			t.Fatalf("after %v and %d writes the disk has %v", now, writes, kept.For)
+		}
+	}
+}
+
+// The mesh has long been in kbit/s, but the router's only peer runs b1624841.
 func TestOpenAFirstRecordCountsThoughItsPeerCannotTellSinceWhenItsUnitApplies(t *testing.T) {
 	m := newLateMesh(t, "Mbit/s")
 	s := underReignOf(m.file, []*mesh.Revision{m.file.Revision, m.first}, m.written)

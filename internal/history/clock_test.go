@@ -162,6 +162,33 @@ func TestSettingTheClocksMovesATimeFromBeforeARebootIfPeersHaveKeptThatTime(t *t
 	}
 }
 
+func TestSettingTheClocksMovesASavedTimeIfPeersHaveMeasuredTheTimeOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		setBy, want time.Duration
+		answered    bool
+	}{
+		"ahead":             {time.Hour, time.Hour, false},
+		"back":              {-time.Hour, -time.Hour, false},
+		"only drift":        {5 * time.Minute, 0, false},
+		"measured too late": {time.Hour, 0, true},
+	} {
+		f := threeRegions(t)
+		f.run(day, 20, 16, 12)
+		f.fall(48)
+		f.run(10*time.Minute, 20, 16, 0)
+		since, startedAt := f.scope.Since, f.now.Add(10*time.Hour+c.setBy)
+		f.restart(f.saved())
+		if c.answered {
+			f.SetClock(startedAt, 0)
+		}
+		f.ResumeAfterLeap(f.now.Add(-day), day+10*time.Hour, startedAt)
+		f.SetClock(startedAt.Add(time.Second), time.Second)
+		if moved := f.cuts.all[0].Since.Sub(since); moved != c.want {
+			t.Errorf("%s: the cut has moved by %v", name, moved)
+		}
+	}
+}
+
 func TestATimeFromBeforeAPowerCutStaysPutThroughARestart(t *testing.T) {
 	f := threeRegions(t)
 	f.run(day, 20, 16, 12)

@@ -13,7 +13,7 @@ import (
 func TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt(t *testing.T) {
 	for bug, a := range map[int]*aged{
 		263:  setBy(t, Process{Alone: true}, Moment{Time: noon}).reboot(past(noon, 5)),
-		3066: afterARunAlike(t, noon), // here only this router was off
+		3066: afterARunAlike(t, noon), // here only this router was off, but it has no three peers to keep a stopwatch
 		911:  setAt(t, noon).leap(monthLater).run(1).reboot(past(monthLater, 5)),
 	} {
 		a.process.Alone = false
@@ -25,7 +25,7 @@ func TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt(t *testing.T) {
 	}
 }
 
-// The clocks go back by 20 minutes twice while the router is off, and its peers remember only the second time.
+// The clocks go back by 20 minutes twice while the router is off, and its peers remember only the second time. Too few keep a stopwatch.
 func TestOpenAValueExpiresOnTimeAfterTwoLeapsBackThatItsRouterMissed(t *testing.T) {
 	a := setAt(t, noon).reboot(past(noon, 25)).leaptBack(past(noon, 10), 20*time.Minute)
 	var failure error

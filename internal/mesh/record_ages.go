@@ -218,6 +218,8 @@ func (e *entry) age(now Moment) (time.Duration, ageBasis) {
 	switch age, measured := s.measured(now); {
 	case e.uptimeHasAge():
 		return s.Proved, exactAge
+	case measured && s.Confirmed: // even three uptimes can have stood still
+		return max(age, now.Time.Sub(time.UnixMilli(e.setAt))), exactAge
 	case measured:
 		return age, exactAge
 	case s.Slept && s.Earliest.At == 0:

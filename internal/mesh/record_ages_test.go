@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/protocol/stopwatch"
 )
 
 var in1970 = time.Unix(86400, 0)
@@ -33,8 +35,12 @@ func setBy(t *testing.T, p Process, at Moment) *aged {
 func (a *aged) run(minutes int) *aged {
 	for range minutes {
 		a.now.Time, a.now.Uptime = a.now.Time.Add(time.Minute), a.now.Uptime+time.Minute
+		if watch := &a.now.Stopwatch; watch.Name != 0 {
+			watch.At, watch.Witnessed = watch.At+time.Minute, watch.Witnessed+time.Minute
+		}
 		a.record = a.record.Reckoned(a.now).WithTimeOff(a.now, a.q)
-		if stored := a.record.Stored(a.now, a.process); stored.Redates(a.disk, time.Second) || stored.ExpiredSince(a.disk, a.q) {
+		if stored := a.record.Stored(a.now, a.process); stored.Redates(a.disk, time.Second) || stored.ExpiredSince(a.disk, a.q) ||
+			stored.Remarks(a.disk, a.q, a.now, time.Second) {
 			a.disk, a.record, a.writes = stored, Record(stored), a.writes+1
 		}
 	}
@@ -71,6 +77,13 @@ func (a *aged) keptSince(at time.Time) *aged {
 // leaptBack has the peers tell of a leap back from the run that began at a time.
 func (a *aged) leaptBack(from time.Time, by time.Duration) *aged {
 	a.now.Run.Before, a.now.Run.Lead = uint64(from.Unix()), uint64(by.Seconds())
+	return a
+}
+
+// watched has peers tell of a stopwatch that they have kept for so many minutes.
+func (a *aged) watched(name uint64, minutes int) *aged {
+	at := time.Duration(minutes) * time.Minute
+	a.now.Stopwatch = stopwatch.Reading{Lap: stopwatch.Lap{Name: name, At: at}, Witnessed: at}
 	return a
 }
 
@@ -189,6 +202,40 @@ func afterARunAlike(t *testing.T, setTo time.Time) *aged {
 func TestARunThatOnlyLooksLikeTheLastKeepsNoValueFresh(t *testing.T) {
 	if afterARunAlike(t, noon).lapse() == "" {
 		t.Error("it counts once the clocks are set")
+	}
+}
+
+func TestTheStopwatchAgesAValueWhateverTheClocksDo(t *testing.T) {
+	marked := func(at time.Time) *aged { return setAt(t, at).watched(1, 100).run(1) }
+	rebooted := func(at time.Time) *aged { return marked(at).reboot(past(at, 20)).keptSince(at).watched(1, 120).run(1) }
+	// Each is 55 minutes old.
+	for name, a := range map[string]*aged{
+		"stale clocks are set after the reboot":            rebooted(monthEarlier).leap(noon).run(34),
+		"they are set while it is off":                     marked(monthEarlier).reboot(noon).watched(1, 155),
+		"the mesh never has the date":                      marked(in1970).reboot(in1970).watched(1, 155),
+		"two leaps back while it is off":                   marked(noon).reboot(past(noon, 15)).leaptBack(past(noon, 10), 20*time.Minute).watched(1, 155),
+		"another stopwatch prevails, and it reboots again": rebooted(monthEarlier).watched(2, 9).run(1).reboot(noon).watched(2, 43),
+		"a time service sets them, then all are off":       rebooted(monthEarlier).leap(noon).confirmed().run(1).reboot(past(noon, 34)),
+		"the same from no date":                            rebooted(in1970).leap(noon).confirmed().run(1).reboot(past(noon, 34)),
+		"outvoted in the later boot, then all are off":     rebooted(noon).leap(monthEarlier).run(1).reboot(past(noon, 55)),
+		"the same by clocks that are ahead":                rebooted(noon).leap(monthLater).run(1).reboot(past(noon, 55)),
+		"one time service is wrong, then all are off":      rebooted(noon).leap(monthLater).backed(false).confirmed().run(1).reboot(past(noon, 55)),
+		"a power cut of all brings a new stopwatch":        rebooted(noon).reboot(past(noon, 55)).watched(2, 125),
+		"all uptimes stood still after a confirmed date":   marked(noon).confirmed().run(1).watched(2, 100).run(1).reboot(past(noon, 55)).watched(2, 110),
+	} {
+		if fresh, stale := a.lapse(), a.run(10).lapse(); fresh != "" || !strings.Contains(stale, "more than its max_age") {
+			t.Errorf("%s: its lapse is %q at 55 minutes, and %q at 65", name, fresh, stale)
+		}
+	}
+}
+
+func TestAStopwatchCostsOneWriteAndEachRebootAnother(t *testing.T) {
+	a := setAt(t, noon).watched(1, 100).run(10)
+	if a.reboot(past(noon, 20)).keptSince(noon).watched(1, 120).run(30); a.writes != 2 {
+		t.Errorf("%d writes while it was fresh", a.writes)
+	}
+	if a.run(20).watched(2, 5).run(600); a.writes != 3 {
+		t.Errorf("%d writes in all", a.writes)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/protocol/stopwatch"
 )
 
 const lifeMaxAge, lifeTick = 64 * time.Hour, 30 * time.Minute
@@ -31,6 +33,8 @@ type life struct {
 	story                []string
 	// usual is a time to which the mesh keeps coming back, if it has one.
 	usual timeline
+	// watch names its stopwatch, if it keeps one.
+	watch uint64
 }
 
 // valueTruth is what an onlooker knows of the value.
@@ -41,6 +45,9 @@ type valueTruth struct {
 	datedOn []timeline
 	// earlier are those of the last value before it that had any.
 	earlier []timeline
+	// timedBy is the last stopwatch that it has met at a known age, and timed is set if it has in this boot.
+	timedBy uint64
+	timed   bool
 }
 
 func (l *life) note(what string, args ...any) {
@@ -63,7 +70,11 @@ func (l *life) moment() Moment {
 	if l.process.Alone {
 		return Moment{Time: l.own.origin.Add(l.now), Uptime: l.now - l.started}
 	}
-	return Moment{Time: l.mesh.origin.Add(l.now), Uptime: l.now - l.started}
+	now := Moment{Time: l.mesh.origin.Add(l.now), Uptime: l.now - l.started}
+	if at := l.now + time.Hour; l.watch != 0 {
+		now.Stopwatch = stopwatch.Reading{Lap: stopwatch.Lap{Name: l.watch, At: at}, Witnessed: at}
+	}
+	return now
 }
 
 func (l *life) write() {
@@ -78,7 +89,12 @@ func (l *life) write() {
 }
 
 func (l *life) keep() {
-	if stored := l.record.Stored(l.moment(), l.process); stored.Redates(l.disk, time.Second) || stored.ExpiredSince(l.disk, l.q) {
+	now := l.moment()
+	if v := &l.value; now.Stopwatch.Name != 0 && (!v.rebooted || v.timed || v.timedBy == l.watch) {
+		v.timedBy, v.timed = l.watch, true
+	}
+	l.record = l.record.WithTimeOff(now, l.q)
+	if stored := l.record.Stored(now, l.process); stored.Redates(l.disk, time.Second) || stored.ExpiredSince(l.disk, l.q) || stored.Remarks(l.disk, l.q, now, time.Second) {
 		l.disk, l.record = stored, Record(stored)
 	}
 	if v := &l.value; !l.process.Alone && !v.rebooted && l.mesh.dated() {
@@ -91,6 +107,10 @@ func (l *life) restart(reboot bool) {
 	if l.now += l.span(); reboot {
 		l.booted, l.own, l.process.Boot = l.now, l.clock(), fmt.Sprint(l.Uint64())
 		l.value.rebooted = true
+	}
+	if l.value.timed = false; l.watch != 0 && l.IntN(3) == 0 {
+		l.watch++
+		l.note("a new stopwatch")
 	}
 	l.started, l.process.Began, l.process.Alone = l.now, l.now-l.booted, true
 	text, err := json.Marshal(l.disk)
@@ -159,6 +179,9 @@ func (l *life) fault() string {
 	switch {
 	case !v.rebooted && (!known || age != truth):
 		return "not exact within the boot of the write"
+	case v.timed && truth <= lifeMaxAge && (!known || age != truth):
+		return "not exact by the stopwatch"
+	case v.timedBy != 0 && known && age == truth:
 	case v.rebooted && v.datedOn == nil && v.earlier == nil && known:
 		return "given an age, though nothing has measured its time off"
 	case byEarlier && !slices.ContainsFunc(v.earlier, timeline.wrong) && (!known || age < truth):
@@ -174,11 +197,14 @@ func (l *life) fault() string {
 func TestAgesHoldThroughRandomLives(t *testing.T) {
 	q := mustQuestions(t, `fields.x = {type = "number", max_age = "64h"}`)
 	faults := map[string]int{}
-	for seed := range uint64(6000) {
+	for seed := range uint64(8000) {
 		l := &life{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, q: q, process: Process{Boot: "first", Alone: true}}
 		l.own, l.mesh = l.clock(), l.clock()
-		if seed >= 3000 {
+		if seed >= 3000 && seed < 7000 {
 			l.usual = l.mesh
+		}
+		if seed >= 6000 {
+			l.watch = 1
 		}
 		l.write()
 		for range 60 {

@@ -7,6 +7,7 @@ package stopwatch
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,7 +20,9 @@ const (
 	witnesses = 3
 	// The last replies of so many peers steer, for votingEpochs.
 	voters, votingEpochs = 8, 4
-	never                = time.Duration(math.MaxInt64)
+	// youngEpochs are enough for one name to reach millions, at two replies an epoch.
+	youngEpochs = 24
+	never       = time.Duration(math.MaxInt64)
 )
 
 // Lap is what a stopwatch showed at one moment. The zero Lap is of none.
@@ -56,7 +59,9 @@ type Watch struct {
 	account
 	// witnessedFrom is the earliest reading from which on enough peers are known to have held it.
 	witnessedFrom time.Duration
-	votes         []vote
+	// sharedAt is when it last took a stopwatch, or found that shared.
+	sharedAt time.Duration
+	votes    []vote
 }
 
 // account is a stopwatch as one router has it.
@@ -78,7 +83,7 @@ func (v vote) nearest(zero time.Duration) time.Duration {
 	return min(max(zero, v.zero-v.trip-time.Millisecond), v.zero)
 }
 
-// New has no stopwatch until it hears of one, or starts one that is named after the process.
+// New has no stopwatch until it hears of one, or starts one. The process's id seeds the names.
 func New(id wire.NodeID, epoch time.Duration) *Watch {
 	return &Watch{id: id, schedule: meshtime.Schedule(epoch), witnessedFrom: never}
 }
@@ -101,7 +106,7 @@ func (w *Watch) Tell(now time.Duration) *wire.Stopwatch {
 	return &wire.Stopwatch{Name: r.Name, At: r.At.Milliseconds(), Held: w.held.Milliseconds()}
 }
 
-// Hear takes a full reply to a probe. Of two stopwatches the lesser name prevails, so a router starts none while its peers have one.
+// Hear takes a full reply to a probe. A router starts a stopwatch if its peers have none, or have long had none that it may take.
 func (w *Watch) Hear(from wire.Peer, told *wire.Stopwatch, now, trip time.Duration) {
 	if w == nil || trip > w.schedule.SlotLength() {
 		return
@@ -114,19 +119,66 @@ func (w *Watch) Hear(from wire.Peer, told *wire.Stopwatch, now, trip time.Durati
 		return old.peer.ID == from.ID || old.peer.Addr == from.Addr || now-old.at > votingEpochs*w.schedule.Part(1)
 	})
 	w.votes = append(slices.Delete(w.votes, 0, max(len(w.votes)+1-voters, 0)), v)
+	if w.shared() {
+		w.sharedAt = now
+	}
 	switch zero := v.zero - trip/2; {
-	case v.name != 0 && (w.name == 0 || v.name < w.name):
-		w.account, w.witnessedFrom = account{v.name, zero, now - zero}, never
-	case w.name == 0 && len(w.votes) >= witnesses:
-		w.account = account{name: cmp.Or(uint64(w.id)&wire.StopwatchNames, 1), zero: now}
+	case w.yieldsTo(v, now):
+		w.take(account{v.name, zero, now - zero}, now)
+	case len(w.votes) >= witnesses && (w.stranded(now) || w.name == 0 && len(w.bearers(account{})) == len(w.votes)):
+		name := rand.NewPCG(uint64(w.id), uint64(now)).Uint64()
+		w.take(account{name: cmp.Or(name&wire.StopwatchNames, 1), zero: now}, now)
 	}
 	if w.name != 0 {
 		w.steer(now)
-		w.countWitnesses()
+	}
+	if held := w.bearers(w.account); w.name != 0 && len(held) >= witnesses {
+		w.witnessedFrom = min(w.witnessedFrom, held[witnesses-1])
 	}
 }
 
-// steer follows the median of the peers and the router itself.
+func (w *Watch) take(a account, now time.Duration) {
+	w.account, w.witnessedFrom, w.sharedAt = a, never, now
+}
+
+// yieldsTo lets the lesser name prevail. Only a young stopwatch is taken from fewer than three, so none lives on through an uptime that stood still.
+func (w *Watch) yieldsTo(v vote, now time.Duration) bool {
+	switch {
+	case v.name == 0 || v.name == w.name:
+		return false
+	case w.young(w.account, now):
+		return v.name < w.name && (w.young(v.account, now) || len(w.bearers(v.account)) >= witnesses)
+	case len(w.bearers(v.account)) >= witnesses:
+		return v.name < w.name || !w.shared()
+	}
+	return w.young(v.account, now) && (w.name == 0 || w.stranded(now))
+}
+
+func (w *Watch) young(a account, now time.Duration) bool {
+	return a.name != 0 && now-a.zero < youngEpochs*w.schedule.Part(1)
+}
+
+// shared reports whether the router and its peers are enough to pass its stopwatch on.
+func (w *Watch) shared() bool { return w.name != 0 && len(w.bearers(w.account))+1 >= witnesses }
+
+func (w *Watch) stranded(now time.Duration) bool {
+	return !w.young(w.account, now) && now-w.sharedAt > votingEpochs*w.schedule.Part(1)
+}
+
+// bearers lists since when each peer that agrees with an account has held it, in order.
+func (w *Watch) bearers(a account) (held []time.Duration) {
+	for _, v := range w.votes {
+		if v.name == a.name && w.agree(v.nearest(a.zero), a.zero) {
+			held = append(held, v.held)
+		}
+	}
+	slices.Sort(held)
+	return held
+}
+
+func (w *Watch) agree(a, b time.Duration) bool { return (a - b).Abs() <= w.schedule.SlotLength() }
+
+// steer follows the median of the peers and the router itself. If that is far off, some uptime has gone wrong, and it gives its copy up.
 func (w *Watch) steer(now time.Duration) {
 	zeros := []time.Duration{w.zero}
 	for _, v := range w.votes {
@@ -135,24 +187,10 @@ func (w *Watch) steer(now time.Duration) {
 		}
 	}
 	slices.Sort(zeros)
-	zero := min(max(w.zero, zeros[(len(zeros)-1)/2]), zeros[len(zeros)/2])
-	if !w.agree(zero, w.zero) { // some uptime has gone wrong, so the router vouches for no reading that either has shown
-		w.held, w.witnessedFrom = max(w.held, now-min(zero, w.zero)), never
-	}
-	w.zero = zero
-}
-
-func (w *Watch) agree(a, b time.Duration) bool { return (a - b).Abs() <= w.schedule.SlotLength() }
-
-func (w *Watch) countWitnesses() {
-	var held []time.Duration
-	for _, v := range w.votes {
-		if v.name == w.name && w.agree(v.nearest(w.zero), w.zero) {
-			held = append(held, v.held)
-		}
-	}
-	if slices.Sort(held); len(held) >= witnesses {
-		w.witnessedFrom = min(w.witnessedFrom, held[witnesses-1])
+	if zero := min(max(w.zero, zeros[(len(zeros)-1)/2]), zeros[len(zeros)/2]); w.agree(zero, w.zero) {
+		w.zero = zero
+	} else {
+		w.take(account{}, now)
 	}
 }
 
