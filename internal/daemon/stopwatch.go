@@ -27,10 +27,17 @@ func (d *Daemon) resumeStopwatch() {
 	}
 }
 
-// followMissedLeap comes before each answer. It lets the history learn that the clocks were set while the router was off.
-func (d *Daemon) followMissedLeap(meshTime time.Time, now protocol.Instant) {
+// followMissedLeap lets the history learn that the clocks were set while the router was off.
+// A first answer can come before the witnesses to that. For up to an epoch the history is then not ready to take one.
+func (d *Daemon) followMissedLeap(reading stopwatch.Reading, meshTime time.Time, now protocol.Instant) (ready bool) {
 	t := &d.timing
-	if passed, ok := t.watch.Read(now).Since(t.earlier.Lap); ok {
-		d.history.ResumeAfterLeap(t.bootedAt, t.earlier.SinceBoot+passed-now, meshTime.Add(-now))
+	passed, witnessed := reading.Since(t.earlier.Lap)
+	began := t.earlier.SinceBoot + passed - now
+	if reading.Name == 0 || reading.Name != t.earlier.Name || !d.history.MissedLeap(t.bootedAt, began, meshTime.Add(-now)) {
+		return true
 	}
+	if witnessed {
+		d.history.ResumeClock(t.bootedAt, began)
+	}
+	return witnessed || now > d.cfg.Mesh.Epoch
 }

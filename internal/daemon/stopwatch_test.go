@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/history"
 	"tidepool.example/tidepool/internal/protocol/stopwatch"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
@@ -25,4 +27,35 @@ func TestTheStopwatchOutlastsARestartButNoReboot(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The router was off for a minute of a cut, and the clocks were set by an hour meanwhile.
+func TestACutFollowsALeapThatItsRouterMissedOnceThatIsWitnessed(t *testing.T) {
+	file, _ := folderOf612102d(t)
+	dir, savedAt := t.TempDir(), time.Date(2027, 1, 9, 12, 0, 0, 0, time.UTC)
+	since, lap := savedAt.Add(-time.Minute), stopwatch.Lap{Name: 7, At: time.Hour}
+	saved := saving.History{
+		Saved: history.Saved{Cuts: []tidepool.Cut{{Since: since, Until: savedAt}}, LabeledSince: since},
+		Boot:  "another", BootedAt: savedAt.Add(-time.Hour),
+		Stopwatch: stopwatch.Saved{Reading: stopwatch.Reading{Lap: lap, Witnessed: time.Hour}, SinceBoot: time.Hour},
+	}
+	saved.Regions.Mesh.Last.At = savedAt
+	started(t, file, dir, func(d *Daemon) {
+		if err := d.store.Save(store.History, saved); err != nil {
+			t.Fatal(err)
+		}
+	})
+	started(t, file, dir, func(d *Daemon) {
+		meshTime, reading := savedAt.Add(time.Hour+time.Minute), stopwatch.Reading{Lap: stopwatch.Lap{Name: 7, At: lap.At + time.Minute}}
+		if d.followMissedLeap(reading, meshTime, 0) || !d.followMissedLeap(reading, meshTime, 2*file.Epoch) {
+			t.Error("it does not wait for the witnesses, or not only for an epoch")
+		}
+		if reading.Witnessed = time.Hour; !d.followMissedLeap(reading, meshTime, 0) {
+			t.Error("it still waits")
+		}
+		d.history.SetClock(meshTime, 0)
+		if got, _ := d.history.Saved(); got.Cuts[0].Since.Sub(since) != time.Hour {
+			t.Errorf("the cut has moved by %v", got.Cuts[0].Since.Sub(since))
+		}
+	})
 }

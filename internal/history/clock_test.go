@@ -181,7 +181,9 @@ func TestSettingTheClocksMovesASavedTimeIfPeersHaveMeasuredTheTimeOff(t *testing
 		if c.answered {
 			f.SetClock(startedAt, 0)
 		}
-		f.ResumeAfterLeap(f.now.Add(-day), day+10*time.Hour, startedAt)
+		if bootedAt, began := f.now.Add(-day), day+10*time.Hour; f.MissedLeap(bootedAt, began, startedAt) {
+			f.ResumeClock(bootedAt, began)
+		}
 		f.SetClock(startedAt.Add(time.Second), time.Second)
 		if moved := f.cuts.all[0].Since.Sub(since); moved != c.want {
 			t.Errorf("%s: the cut has moved by %v", name, moved)

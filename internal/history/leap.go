@@ -102,7 +102,7 @@ func (h *History) BootedAt(began time.Duration) time.Time {
 	return h.startedAt.Add(-began).Round(time.Second)
 }
 
-// ResumeClock follows Restore if the system has not booted since. Its uptime then shows any leap since the times were saved, so only those stay unsure that were so then.
+// ResumeClock follows Restore if the uptime or the stopwatch tells how long after that boot this process began. That shows any leap since the times were saved, so only those stay unsure that were so then.
 func (h *History) ResumeClock(bootedAt time.Time, began time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -124,15 +124,13 @@ func (h *History) ResumeRun(meshTime time.Time, uptime time.Duration) {
 	}
 }
 
-// ResumeAfterLeap is ResumeClock after a reboot, if peers have measured that this process began so long after the earlier boot.
-// It does nothing once an answer has been set beside the saved times, or if drift can explain what mesh time now shows.
-func (h *History) ResumeAfterLeap(bootedAt time.Time, began time.Duration, startedAt time.Time) {
+// MissedLeap reports whether ResumeClock would show a leap that no drift explains, for a process that began at startedAt by mesh time.
+// It is too late for that once an answer has been set beside the saved times.
+func (h *History) MissedLeap(bootedAt time.Time, began time.Duration, startedAt time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	byOldClock := bootedAt.Add(began)
-	if h.startedAt.IsZero() && startedAt.Sub(byOldClock).Abs() > h.epoch+byOldClock.Sub(h.savedAt)/driftShare {
-		h.resume(byOldClock)
-	}
+	return h.startedAt.IsZero() && startedAt.Sub(byOldClock).Abs() > h.epoch+byOldClock.Sub(h.savedAt)/driftShare
 }
 
 // Revoked reports whether the node had answers at about a time that is still to come, because mesh time has gone back since.
