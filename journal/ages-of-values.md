@@ -13,6 +13,7 @@ The earlier rule, below, kept a least and a most age, and tried never to drop a 
 | Evidence | The most that the age can be |
 | --- | --- |
 | The boot of the write lasts | The uptime, exactly |
+| Three peers have kept [the stopwatch](#the-stopwatch) since the age was last known | By that and then the uptime, exactly. It is no less than a date shows that a time service confirmed |
 | That boot ended before a mesh dated the value | By the last date of the record before it, if that had one |
 | Mesh time is unset, or earlier than the date plus the uptime since | Unknown, until the time comes |
 | The date's run of mesh time lasts | By the date, exactly |
@@ -41,6 +42,25 @@ I expected more answers, since no field is refused for a doubt any more. The rat
 **The cost** is fresh values that go missing until they are set again: one that was set on a bench, or on a stale time that was put right after its router rebooted. After a power cut of all, fields with a `max_age` are [refused](bugs/210-age-unknown-without-a-date.md#the-field-is-refused) until the time comes. And since the age is no longer saved at each quarter, a stale time shows only if it is earlier than the record's last write.
 
 **Assumed** is that most clocks of a side are not wrong alike across a power cut of all. Such clocks look exactly like another date.
+
+## The stopwatch
+
+No date can tell a router's own reboot from a long power cut of all, and runs of mesh time can look alike ([3066](bugs/3066-value-lost-when-clocks-are-set.md), [3231](bugs/3231-set-backs-while-a-router-is-off.md), [2287](bugs/2287-outage-dated-early-across-a-reboot.md)). So a mesh also keeps a stopwatch with a random name, which only uptimes drive.
+
+| Rule | Why |
+| --- | --- |
+| Each full reply to a probe has its name, its reading, and the reading since which the sender has kept it | No packet is added, and no pass depends on it |
+| A router starts one only if its peers have none, and the lesser name prevails | A reboot brings no new name |
+| Each follows the median of its peers, and gives its copy up if that is a slot away | One bad uptime moves nothing |
+| The record and the history are saved with a reading. A span counts once three peers have each kept the stopwatch through all of it | The uptime of a saved virtual machine stands still |
+| After its first 24 epochs a stopwatch is taken only from three peers | Else such a machine passes on a reading that is behind, under the right name. Without this rule 218 of 189,118 spans in random histories were wrong |
+| The history's file carries it to the next process of the same boot | Upgrades restart all routers |
+
+Where it proves nothing, the dates decide as before. `TestEverySpanThatIsMeasuredIsTrue` plays reboots, restarts, power cuts, cuts, slow replies and two uptimes that stand still. On 6,000 seeds, none of 3.8 million spans was off by a slot.
+
+**Assumed** is that no three uptimes stand still together, nor one in a stopwatch's first 24 epochs while all other routers then lose power. A value that no time service has dated could count for that much too long.
+
+**Cost.** About 17 bytes in a full reply, and about 80 in the record for each value. A new stopwatch takes one write of a record that has a fresh value with a `max_age`, at most four in a row. The simulator gives its nodes none, so its figures lack those bytes.
 
 ## The rule of 612102d
 

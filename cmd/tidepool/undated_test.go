@@ -11,15 +11,21 @@ import (
 	"tidepool.example/tidepool/internal/daemon"
 	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol/stopwatch"
+	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
 )
 
-// rebooted makes a stopped router's record that of an earlier boot of the system.
+// rebooted makes a stopped router's record and stopwatch those of an earlier boot of the system.
 func (m *testMesh) rebooted(n fleet.Node) {
 	disk, err := store.OpenExisting(n.Dir)
 	must(m.t, err)
 	record, _ := store.Load[mesh.StoredRecord](disk, store.Record)
 	must(m.t, disk.Confirm(store.Record, mesh.StoredRecord(record.Resumed(mesh.Process{}))))
+	if history, found := store.Load[saving.History](disk, store.History); found == store.Intact {
+		history.Stopwatch = stopwatch.Saved{}
+		must(m.t, disk.Save(store.History, history))
+	}
 	must(m.t, disk.Close())
 }
 

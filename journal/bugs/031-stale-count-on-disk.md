@@ -23,5 +23,8 @@ A reserve for growth would have to come out of the writes for labels, which woul
 
 **Why the rest stays.** The changes of a day have no bound, and a flash takes only so many writes. Whatever the ration, the change after its end must wait, and no count is confirmed data. A larger one worsens [2318](2318-a-bad-day-wears-the-flash.md). `TestOpenACountIsSavedAtOnceHoweverOftenItHasChanged` in `internal/saving` is expected to fail.
 
+**The two histories.** Take any rule that writes at most W times a day, and a day of more than W changes. Some change has no write between it and the next. Cut the power of all routers just before that next one.
+The disk is then the same as in a day without that change, so the router boots with the same count in both, and one is stale. More disks do not end it: a side can be one router. The same holds for a cut in the history.
+
 **Tried and left out: no ration.** Both expected failures, this one's and [63](063-half-the-month.md)'s, then stop showing. A day on which every answer changes the count and brings a cut takes 7,200 writes for 940, or 211 MiB on ext4. A crash loop writes at every start, 7,200 times in 20 hours for at most 704, and three tests of the ration's limit fail.
 A flash that wears out loses the record and the keys, which nobody else has. A count or a point of the history is never confirmed, and comes back from any peer that has it. A graver label never waits.

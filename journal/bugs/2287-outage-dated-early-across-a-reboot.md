@@ -1,6 +1,6 @@
 # 2287: an outage stays dated by a slow clock if the router has rebooted since
 
-Status: fixed where only the process has restarted, or peers have kept the wrong time until the router is back. Open after other reboots.
+Status: fixed where only the process has restarted, peers have kept the wrong time until the router is back, or three have run on. Open after other reboots.
 
 **Known from** [771](771-clock-step-in-outage.md). An outage begins while the clocks are an hour slow. The router reboots, and the clocks are set. `/v1/losses` dates the outage an hour early.
 
@@ -20,6 +20,11 @@ On real processes one of five rebooted in an outage. Before, it dated the outage
 **Fix, after a power cut of all.** A loss whose date a leap ahead has spared is marked `undated`: either the router lacks that many answers, or the date is early. So is a cut, unless a time service had borne out its start. A date of 1970 is surely wrong, so it moves to the latest time that it can have, and is `undated` too.
 `TestAnOutageThatAWrongClockHasDatedIsExactOrSaysSo` plays 500 random histories. It and `TestAnOutageIsUndatedIfClocksThatWentOnFromTheirOldTimeAreSet` fail without these.
 
-**Left.** A stale date itself stays early, and a cut that has ended does not say so, if all lose power, which the argument above covers. Or the clocks are set while the router is off: a run names its predecessor only after a leap back, and naming it after each was not built. Its list of losses then [takes a peer's date](2745-wrong-date-of-a-loss-spreads.md), and the cut in its own history stays early.
+**Fix, if the clocks are set while the router is off.** The file also has a reading of the [stopwatch](../ages-of-values.md#the-stopwatch), which then shows the leap as the uptime does within a boot. A difference that drift can explain moves nothing.
+On real processes that router listed the outage twice, once an hour early. It now lists it once, right to 2 s, in 12 runs of 12.
+The first form failed in two runs of eight, when an answer came before three peers' replies. The history now leaves out such an answer, for up to an epoch, if a leap is waiting for its witnesses.
+`TestACutFollowsALeapThatItsRouterMissedOnceThatIsWitnessed` in `daemon` and `TestSettingTheClocksMovesASavedTimeIfPeersHaveMeasuredTheTimeOff` in `internal/history` show it.
+
+**Left.** A stale date itself stays early, and a cut that has ended does not say so, if all lose power, which the argument above covers. Or the clocks are set while the router is off, and fewer than three peers run on. Its list of losses then [takes a peer's date](2745-wrong-date-of-a-loss-spreads.md), and the cut in its own history stays early.
 
 **Test.** `TestSettingTheClocksMovesATimeThatWasSavedByThemBeforeAReboot` in `internal/history` is expected to fail.

@@ -1,16 +1,24 @@
 # 3066: a fresh value was lost when stale clocks were set, if its router had rebooted
 
-Status: open. Its fix gave a wrong answer, and was undone. The value is missing until it is set again, and the status says so.
+Status: fixed where three peers have run on since the write. Otherwise the value is missing until it is set again, and the status says so.
 
 **Found by** a model testing the operator's tools, on real processes. Its peers had kept the time, so it counted with an exact age until the leap. Then it was days old for good.
 
-**Cause.** After a reboot a date never changes, even where the age seems exact.
+**Cause.** After a reboot the age rested on a date that never changes. The router could not tell its own reboot from a month without power for all.
 
 | Tried | Outcome |
 | --- | --- |
 | Once the peers' run of mesh time has measured the time off, the uptime carries the age again | Clocks that boot from one fixed date begin runs that look alike, so an expired value counted |
 | The same, only if the router's own clock shows that time too | It does if all boot together and one service starts late ([3170](3170-expired-value-revived.md)). And a wrong time in the later boot replaced a right date ([3171](3171-reboot-reopened-a-right-date.md)) |
 
-**What a fix needs.** A router that starts 20 minutes after its peers cannot tell its own reboot from a month without power for all. Runs would need names that no clock gives.
+**Fix.** The mesh's [stopwatch](../ages-of-values.md#the-stopwatch) measures the time off. Its name is random, so none looks like another. The date stays, unless a time service and three clocks give a new one to a value that had none confirmed.
 
-**Test.** A row of `TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt` in `mesh` is the expected failure. `TestARunThatOnlyLooksLikeTheLastKeepsNoValueFresh` plays the same readings, where the value must not count.
+On real processes the finder's script passes, as do those of 3170 and 3171. The value also counts if the clocks are set by hand, from 1970, or while its router is off. In five random histories of reboots, leaps, cuts and power cuts, no measured age was off by over 0.2 s.
+
+**Tests.** `TestTheStopwatchAgesAValueWhateverTheClocksDo` and the random lives in `mesh` fail without it. The package `stopwatch` has its own, and `TestRepliesToProbesTellARebootedRouterItsTimeOff` plays five nodes.
+
+**Cost.** See the stopwatch.
+
+**Left.** A mesh of three or fewer, peers of `b1624841`, and peers that have all rebooted since the write, even one by one. With no peer that ran on, the disk and the packets are those of a month without power.
+One or two are not believed, by choice: a virtual machine that was saved through that month tells the same as one that ran on.
+A row of `TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt` is the expected failure. `TestARunThatOnlyLooksLikeTheLastKeepsNoValueFresh` plays the same readings, where the value must not count.

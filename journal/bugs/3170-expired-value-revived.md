@@ -6,8 +6,8 @@ Status: fixed, by undoing the fix of [3066](3066-value-lost-when-clocks-are-set.
 
 **Cause.** `Reckoned` took the new run of mesh time for that of the write, since the router's own clock agreed. It let the date move with the next leap.
 
-**Fix.** That rule is gone. No later boot opens a date again.
+**Fix.** That rule is gone. No run of mesh time opens a date again.
 
 **Test.** `TestARunThatOnlyLooksLikeTheLastKeepsNoValueFresh` in `mesh`, which had assumed that the router's clock would disagree. The finder's script passes.
 
-**Cost.** 3066 is open again.
+**Cost.** 3066 needed another fix.

@@ -1,11 +1,21 @@
 # 3231: a value outlasts its `max_age` if the clocks are set back twice while its router is off
 
-Status: open, and not attempted. It needs most clocks to have been ahead, which the assumptions exclude.
+Status: fixed where three peers have run on since the write. The rest needs most clocks to have been ahead, which the assumptions exclude.
 
 **Found by** the model that fixed [3230](3230-value-outlasts-max-age-after-a-set-back.md), on real processes. One router of five set a value with a `max_age` of 100 s and was off for 60 s. Meanwhile the clocks went back by 20 s twice. The value counted until it was about 140 s old. With one step of 40 s it expired on time.
 
-**Cause.** The router never sees the run that dated its value again, so it cannot learn its time off. Its peers remember one former run, and only in memory. By reading, one set-back does the same if all of them restart before it is back.
+**Cause.** The router never sees the run that dated its value again, so it cannot learn its time off. Its peers remember one former run, and only in memory, so one set-back does the same if all of them restart before it is back.
 
-**What a fix needs.** Peers would have to save several former runs and send them, which changes the protocol. Believing a date only while its run lasts would lose every such value at each power cut of all ([300](300-time-ahead-hides-time-off.md)).
+**Fix.** The [stopwatch](../ages-of-values.md#the-stopwatch) measures the time off through any number of leaps, and outlasts a restart without a reboot.
 
-**Test.** `TestOpenAValueExpiresOnTimeAfterTwoLeapsBackThatItsRouterMissed` in `mesh` is the expected failure.
+| Five real routers, `max_age` 45 s | Last served at the age of, before | With the fix |
+| --- | --- | --- |
+| Two set-backs of 12 s | 70 s | 47 s |
+| One of 24 s, and a restart of all the others | 70 s | 48 s |
+
+An answer is served for up to 3 s there.
+
+**Tests.** A row of `TestTheStopwatchAgesAValueWhateverTheClocksDo` in `mesh`, and `TestTheStopwatchOutlastsARestartButNoReboot` in `daemon`.
+
+**Left.** Fewer than three such peers, as in [3066](3066-value-lost-when-clocks-are-set.md). A peer that crashes before its history has been written with the stopwatch counts as rebooted. If all reboot, this is [300](300-time-ahead-hides-time-off.md).
+`TestOpenAValueExpiresOnTimeAfterTwoLeapsBackThatItsRouterMissed` in `mesh` is the expected failure.

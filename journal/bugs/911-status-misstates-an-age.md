@@ -1,6 +1,6 @@
 # 911: the status gave a fresh value a false date, and the wrong advice
 
-Status: fixed. The value itself counts too, if a time service put the clock right before its router rebooted ([3066](3066-value-lost-when-clocks-are-set.md)). Without one it stays missing, as part of [263](263-right-date-thrown-away.md).
+Status: fixed. The value itself counts too, if a time service put the clock right before its router rebooted, or three peers ran on through that ([3066](3066-value-lost-when-clocks-are-set.md)). Without one it stays missing, as part of [263](263-right-date-thrown-away.md).
 
 **Found by** a model testing the operator's tools. Six routers booted 104 days behind, two got a value, the clocks were put right, and all lost power. Both values, a minute old, were then "set at" the stale date, with no word of the leap or of a remedy. In a mesh of one a single reboot does it.
 A value that only waited for the clocks to be set was told "set it again", which for an old measurement would make it look fresh.
