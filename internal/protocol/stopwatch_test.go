@@ -46,8 +46,8 @@ func TestRepliesToProbesTellARebootedRouterItsTimeOff(t *testing.T) {
 		}
 		w.node, routers[i] = New(cfg, w, 0), w
 	}
-	run := func(epochs time.Duration, on []*wired) {
-		for end := now + epochs*epoch; now < end; now += step {
+	run := func(length time.Duration, on []*wired) {
+		for end := now + length; now < end; now += step {
 			for _, from := range on {
 				if from.node.NextTick() <= now-from.booted {
 					from.node.Tick(now - from.booted)
@@ -67,11 +67,11 @@ func TestRepliesToProbesTellARebootedRouterItsTimeOff(t *testing.T) {
 	for i := range routers {
 		boot(i, NodeID(i+1))
 	}
-	run(6, routers)
+	run(6*epoch, routers)
 	before, offAt := routers[4].node.Moment(now).Stopwatch.Lap, now
-	run(3, routers[:4])
+	run(3*epoch, routers[:4])
 	boot(4, 99)
-	run(1, routers)
+	run(epoch, routers)
 	if passed, ok := routers[4].node.Moment(now - routers[4].booted).Stopwatch.Since(before); !ok || (passed-(now-offAt)).Abs() > time.Second {
 		t.Errorf("%v have passed, and it reads %v (%v)", now-offAt, passed, ok)
 	}
