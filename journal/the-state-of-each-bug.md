@@ -9,11 +9,11 @@ A bug whose fix left another symptom is sorted by that symptom. The README's [kn
 
 Many were caused by another fix of that time, and were in no release. 1300 and 2313 no longer show on new seeds or runs, but were never traced.
 
-## Tried and failed: 68
+## Tried and failed: 69
 
 A fix was built and played, and the bug or a part of it remains. Most are narrower than they were, and many files name a further fix that was not built.
 
-31, 41, 44, 46, 48, 50, 54, 55, 56, 59, 63, 65, 71, 75, 77, 79, 135, 138, 240, 291, 352, 362, 369, 500, 502, 604, 625, 642, 681, 730, 731, 732, 763, 822, 880, 881, 891, 1210, 1220, 1222, 1240, 1412, 1420, 1581, 1582, 1641, 1722, 2260, 2284, 2285, 2287, 2302, 2311, 2314, 2315, 2319, 2328, 2521, 2522, 2581, 2741, 2801, 2900, 3022, 3066, 3068, 3160, 3200.
+31, 41, 44, 46, 48, 50, 54, 55, 56, 59, 63, 65, 71, 75, 77, 79, 135, 138, 240, 291, 352, 362, 369, 500, 502, 604, 625, 642, 681, 730, 731, 732, 763, 822, 880, 881, 891, 1210, 1220, 1222, 1240, 1412, 1420, 1581, 1582, 1641, 1722, 2260, 2284, 2285, 2287, 2302, 2311, 2314, 2315, 2319, 2328, 2521, 2522, 2581, 2741, 2801, 2900, 3022, 3066, 3068, 3160, 3200, 3231.
 
 ## Shown to be beyond fixing: 50
 
@@ -23,11 +23,11 @@ The file gives two histories that look alike from inside and need different repl
 
 The arguments for 3, 13, 69, 70 and 920 take promise 6 as given, and that for 166 is a trade-off. Some can be made rarer. That for 3173 is its fixer's, and has had no second reader.
 
-## Not reached: 49
+## Not reached: 48
 
 What is left has had no real attempt, and has no proof. That includes bugs that were searched for and never traced, fixes that were only worked through on paper, and choices such as 2010, 2300 and 2317. A few of their files say "tried" of an earlier part.
 
-11, 39, 60, 73, 76, 122, 125, 143, 268, 311, 368, 626, 806, 830, 850, 872, 1368, 1423, 2010, 2300, 2301, 2303, 2308, 2309, 2310, 2316, 2317, 2318, 2321, 2323, 2324, 2326, 2327, 2329, 2330, 2331, 2333, 2335, 2336, 2337, 2342, 2343, 2901, 2902, 3000, 3021, 3161, 3231, 3240.
+11, 39, 60, 73, 76, 122, 125, 143, 268, 311, 368, 626, 806, 830, 850, 872, 1368, 1423, 2010, 2300, 2301, 2303, 2308, 2309, 2310, 2316, 2317, 2318, 2321, 2323, 2324, 2326, 2327, 2329, 2330, 2331, 2333, 2335, 2336, 2337, 2342, 2343, 2901, 2902, 3000, 3021, 3161, 3240.
 
 ## Open, with no expected failure
 
