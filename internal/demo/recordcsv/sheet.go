@@ -80,9 +80,13 @@ func readColumns(text string, separator rune) ([]column, error) {
 	if err != nil {
 		return nil, err
 	}
+	shortest := slices.MinFunc(rows[1:], func(a, b row) int { return len(a.cells) - len(b.cells) })
 	for _, r := range rows[1:] {
 		if err := checkShape(r, rows[0]); err != nil {
 			return nil, err
+		}
+		if len(r.cells) > max(len(shortest.cells), len(columns)) {
+			return nil, fmt.Errorf("line %d: this row has more cells than line %d; remove the separator at its end, or put quotes around a value that holds one", r.line, shortest.line)
 		}
 		if r.ruler > 0 {
 			return nil, fmt.Errorf("line %d: this row may be a line across the table or a router whose values are unknown; remove it, or write a single - for each value", r.ruler)
@@ -138,7 +142,7 @@ func findSeparator(text string) (rune, string) {
 }
 
 // readRows returns the rows up to the first error, without those that are empty or rulers.
-// It tidies spaces, and composes accents, which some systems store apart from their letters.
+// It tidies spaces and the byte-order marks of joined files, and composes accents, which some systems store apart from their letters.
 func readRows(text string, separator rune, limit int) ([]row, error) {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
@@ -155,7 +159,7 @@ func readRows(text string, separator rune, limit int) ([]row, error) {
 			return rows, err
 		}
 		for i := range cells {
-			cells[i] = norm.NFC.String(strings.Join(strings.Fields(cells[i]), " "))
+			cells[i] = norm.NFC.String(strings.Join(strings.Fields(strings.TrimPrefix(cells[i], "\ufeff")), " "))
 		}
 		line, _ := reader.FieldPos(0)
 		switch r := (row{line: line, cells: cells}); {

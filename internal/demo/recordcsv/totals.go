@@ -58,8 +58,10 @@ func checkAllAreRouters(columns []column) error {
 		}
 	}
 	for row := b.last + 1; row < b.rows; row++ {
-		if at := columns[0].cells[row]; isNote(at.text, len(columns) == 1) && !anyFilled(columns[1:], row) && !columns[0].repeats(row, span{0, b.last + 1}) {
-			return columns[0].errorAt(at, "%.64q looks like a note"+wayOut, at.text)
+		for i, c := range columns {
+			if at := c.cells[row]; isNote(at.text, len(columns) == 1) && !anyFilled(columns[:i], row) && !anyFilled(columns[i+1:], row) && !c.repeats(row, span{0, b.last + 1}) {
+				return c.errorAt(at, "%.64q looks like a note"+wayOut, at.text)
+			}
 		}
 	}
 	return nil
@@ -118,7 +120,6 @@ func newBody(columns []column) body {
 
 // isBareSummary goes by the numbers, for a row whose label is missing or in another language.
 func (b body) isBareSummary(row int) bool {
-	const lastBits = 1e-9
 	others := span{0, row}
 	if row == b.first {
 		others = span{row + 1, b.rows}
@@ -126,10 +127,12 @@ func (b body) isBareSummary(row int) bool {
 	if b.first < 0 || len(b.texts) > 0 && !b.nameless(row) && b.texts[0].repeats(row, others) {
 		return false
 	}
+	sums := false // a router may well be near the mean
 	return b.summarizes(row, others, func(x float64, t tally) bool {
-		roughly := near(x, t.sum, rounding) || near(x, t.mean(), rounding)
-		return t.nonzero >= 3 && (near(x, t.sum, lastBits) || b.nameless(row) && roughly)
-	})
+		sum := near(x, t.sum)
+		sums = sums || sum
+		return t.nonzero >= 3 && (sum || near(x, t.mean()))
+	}) && (sums || b.nameless(row))
 }
 
 // firstSubtotal finds a label in any language of which each row sums up those since the last, or returns -1. One such row may be chance, but hardly all of several.
@@ -158,7 +161,7 @@ func (b body) areSubtotals(rows []int) bool {
 		tells := false // which a row does not that only repeats the others
 		if !b.summarizes(row, span{from, row}, func(x float64, t tally) bool {
 			tells = tells || t.nonzero > 1 && x != t.last
-			return near(x, t.sum, rounding) || near(x, t.mean(), rounding)
+			return near(x, t.sum) || near(x, t.mean())
 		}) {
 			return false
 		}
@@ -182,7 +185,7 @@ type tally struct {
 
 func (t tally) mean() float64 { return t.sum / float64(t.filled) }
 
-func near(x, y, share float64) bool { return math.Abs(x-y) <= share*math.Abs(y) }
+func near(x, y float64) bool { return math.Abs(x-y) <= rounding*math.Abs(y) }
 
 // summarizes reports whether a row has numbers other than 0, and each matches the rows of a span.
 func (b body) summarizes(row int, over span, matches func(float64, tally) bool) (some bool) {
