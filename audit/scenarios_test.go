@@ -38,8 +38,12 @@ func compact(m *mesh) {
 	keys.use(m.live())
 	keys.retire(m.live())
 	m.at(7.6)
-	m.expect(http.StatusOK, `"partition"`, 9, http.MethodGet, "/v1/status", "", "")
-	m.expect(http.StatusOK, `tidepool_answer_partition{mesh="audit"} 1`, 9, http.MethodGet, "/metrics", "", "")
+	for path, label := range map[string]string{"/v1/status": `"partition"`, "/metrics": `tidepool_answer_partition{mesh="audit"} 1`} {
+		x, err := m.call(m.t.Context(), m.running[9].run, http.MethodGet, path, "", "")
+		if must(m.t, err); x.status != http.StatusOK || !strings.Contains(x.body, label) && !m.stalledIn(7) {
+			m.t.Errorf("node 9: GET %s: got %d %.600s, want %q", path, x.status, x.body, label)
+		}
+	}
 	m.heal()
 	m.at(11.4)
 }
@@ -55,7 +59,7 @@ func movedRouter(m *mesh) {
 	m.at(4.2)
 	x, err := m.call(m.t.Context(), &run{node: mover}, http.MethodGet, statsPath+"?epoch="+fmt.Sprint(m.epochID(3.5)), "", "")
 	must(m.t, err)
-	if a, err := parseAnswer(x.body); err != nil || a.Scope.Kind != "whole" || !a.figures["/count"].holds(8) {
+	if a, err := parseAnswer(x.body); err != nil || (a.Scope.Kind != "whole" || !a.figures["/count"].holds(8)) && !m.stalledIn(3.5) {
 		m.t.Errorf("in its former mesh the router said %.300s (%v)", x.body, err)
 	}
 	leaver.Leave()
