@@ -8,6 +8,9 @@ import (
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 )
 
+// The uptime and mesh time drift apart by less than one part in driftShare.
+const driftShare = 100
+
 // SetClock comes before each Add. If mesh time has leapt since the last one, all that is still going on is dated by the new time,
 // so that the leap neither ends an outage nor counts toward its length. What is over keeps its times, as the points do.
 func (h *History) SetClock(meshTime time.Time, uptime time.Duration) {
@@ -99,7 +102,7 @@ func (h *History) BootedAt(began time.Duration) time.Time {
 	return h.startedAt.Add(-began).Round(time.Second)
 }
 
-// ResumeClock follows Restore if the system has not booted since. Its uptime then shows any leap since the times were saved, so only those stay unsure that were so then.
+// ResumeClock follows Restore if the uptime or the stopwatch tells how long after that boot this process began. That shows any leap since the times were saved, so only those stay unsure that were so then.
 func (h *History) ResumeClock(bootedAt time.Time, began time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -119,6 +122,15 @@ func (h *History) ResumeRun(meshTime time.Time, uptime time.Duration) {
 	if startedAt := meshTime.Add(-uptime); len(h.ofLastRun) > 0 && !h.savedAt.After(startedAt) {
 		h.resume(startedAt)
 	}
+}
+
+// MissedLeap reports whether ResumeClock would show a leap that no drift explains, for a process that began at startedAt by mesh time.
+// It is too late for that once an answer has been set beside the saved times.
+func (h *History) MissedLeap(bootedAt time.Time, began time.Duration, startedAt time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	byOldClock := bootedAt.Add(began)
+	return h.startedAt.IsZero() && startedAt.Sub(byOldClock).Abs() > h.epoch+byOldClock.Sub(h.savedAt)/driftShare
 }
 
 // Revoked reports whether the node had answers at about a time that is still to come, because mesh time has gone back since.
