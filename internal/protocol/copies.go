@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 
 	"tidepool.example/tidepool/internal/protocol/scope"
@@ -9,8 +10,8 @@ import (
 
 // Two processes that run at once with one tag have copies of one disk. Links see that in their greetings, and tell the later one.
 
-// copyAt is a link's tag if this router, or another link that has been heard since, has had it for longer.
-// No two run at one address, so another greeting from the link's own is a late one of the process before.
+// copyAt is a link's tag if this router, or another link that has greeted since it was first heard, has had it for longer.
+// No two run at one address, so another greeting from the link's own is of the process before, whatever its clock said.
 func (n *Node) copyAt(link NodeID) uint32 {
 	i := slices.IndexFunc(n.label.restarts, func(r restart) bool { return r.link == link })
 	if i < 0 {
@@ -36,9 +37,21 @@ func (n *Node) locateRestart(link wire.Peer) {
 }
 
 // showCopy sends a copy the last result, however old. Amid refusals it would see none before one has counted it.
+// Another copy has none of its own side, and passes on the one that made it new.
 func (n *Node) showCopy(to wire.Address) {
-	if m := n.answers.taken; m != nil {
+	m := n.answers.taken
+	if !n.label.accompanied {
+		m = cmp.Or(n.label.outran, m)
+	}
+	if m != nil {
 		n.env.Send(to, n.presence.Stamped(m))
+	}
+}
+
+// answerCopy serves, once in a slot, a link that knows that it is a copy but not whether it is new. Whoever told it may have had no result.
+func (n *Node) answerCopy(from wire.Peer, b *wire.Beat) {
+	if b.Restart != nil && b.Restart.Unsure && !b.Again && n.presence.Linked(from.ID) {
+		n.showCopy(from.Addr)
 	}
 }
 
@@ -51,9 +64,11 @@ func (n *Node) noteCopy(tag uint32) {
 }
 
 // noteOutrun goes by any result that comes, since one from before a cut is not served, and may be the last before the copy is counted.
-func (n *Node) noteOutrun(side Memory) {
-	if l := &n.label; side.RanWithout(l.booted) {
-		l.outrun = side.Date()
+func (n *Node) noteOutrun(m *wire.Result) {
+	if l := &n.label; m.Memory.RanWithout(l.booted) {
+		if l.outrun = m.Memory.Date(); l.booted.Epoch != 0 && !l.accompanied {
+			l.outran = m
+		}
 		n.reviewCopy()
 	}
 }

@@ -177,6 +177,7 @@ func (n *Node) leap(to meshtime.Rival) {
 	n.steerClock()
 	n.presence.Drifted()
 	n.restart()
+	n.label.outran = nil
 	// A minority that was answering on a time of its own was cut off until it met this one. It is out of the epochs that had begun by then, and not in doubt.
 	if returns && e.Schedule.Ended(e.Clock.At(n.metOtherTime())) == e.Schedule.Ended(e.Mesh()) {
 		n.presence.Woke()

@@ -44,7 +44,7 @@ func TestARestartedRouterIsNoCopyOfItsEarlierProcess(t *testing.T) {
 func TestARouterThatRestartsAtAnotherAddressIsNoCopyOfItsEarlierProcess(t *testing.T) {
 	play(t, func(w *world) {
 		w.restartAheadOfGreetings(address(0).Port() + 1)
-		w.knownBug(3200, 0, whole(7))
+		w.await(0, whole(7))
 	})
 }
 
@@ -60,6 +60,6 @@ func TestCopiesOfAnEarlierReleasesDiskThatTellEachOtherMakeUpNoHalf(t *testing.T
 		w.start(copies...)
 		w.run(0.3)
 		w.routers[1].shuns, w.routers[2].shuns = nil, nil
-		w.knownBug(135, 0, shortOf(10))
+		w.await(0, shortOf(10))
 	})
 }
