@@ -120,3 +120,25 @@ func TestOnlyTheLastOfThreeProcessesWithinOneIDDecidesTheLabel(t *testing.T) {
 		})
 	}
 }
+
+// Its first pass after the heal does not count it, though it mixes there.
+func TestALeaverThatComesBackFromBehindACutLabelsNoWholeSide(t *testing.T) {
+	t.Parallel()
+	for _, phase := range []float64{0.04, 0.3} {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.launch(7)
+				w.stop(6)
+				w.run(0.05)
+				w.move(1, 6)
+				w.start(6)
+				w.run(2.5)
+				w.phase(phase)
+				w.move(0, 6)
+				w.throughout(0, []string{whole(6), whole(7)}, func() { w.run(2.5) })
+				w.crash(3)
+				w.await(0, shortOf(7))
+			})
+		})
+	}
+}

@@ -6,7 +6,11 @@ func (m *Mixer) Recall(counted bool) {
 	if m.basis == 0 {
 		return
 	}
-	if m.council.News = m.council.News.With(m.node.News(m.epoch)); counted {
+	news := m.node.News(m.epoch)
+	if m.begun && !m.hasEntry(m.env.ID) { // its return goes only with its record, or it would be back and not counted
+		news = news.WithoutOwnReturn()
+	}
+	if m.council.News = m.council.News.With(news); counted {
 		m.witness(m.node.Memory(), false)
 	}
 }

@@ -64,6 +64,12 @@ func (n News) With(other News) News {
 	return n
 }
 
+// WithoutOwnReturn is one router's news, less its word that it is back.
+func (n News) WithoutOwnReturn() News {
+	n.Moves = slices.DeleteFunc(slices.Clone(n.Moves), func(l Move) bool { return l.Back && !l.Unsure })
+	return n
+}
+
 // least is the lesser of two numbers of which 0 is none.
 func least[T uint32 | int64](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
