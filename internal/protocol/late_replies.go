@@ -34,6 +34,8 @@ type lateReplies struct {
 	senders map[wire.Address]lateRun
 	// All probes from askingFrom to askingUntil ask for a count.
 	askingFrom, askingUntil meshtime.Time
+	// prompt are not late if they come again.
+	prompt promptReplies
 }
 
 // A lateRun is of one router's replies, which lie under two epochs apart.
@@ -151,7 +153,7 @@ func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome, trip time.Durat
 	l, s, now, slot := &n.overlay.late, n.env.Schedule, n.env.Mesh(), n.presence.Slot()
 	sent, epoch := meshtime.Time(m.Mesh*int64(time.Millisecond)), s.Part(1)
 	justWoken := n.env.StalledWithin(s.SlotLength()) // so the reply may have waited in the socket
-	if trip > LatestReply*epoch || justWoken && sent.Add(2*epoch) < now {
+	if trip > LatestReply*epoch || justWoken && sent.Add(2*epoch) < now || l.prompt.has(from, m) {
 		return
 	}
 	if !justWoken {

@@ -40,10 +40,14 @@ func (n *Node) rollLength() time.Duration { return min(n.env.Schedule.Part(rollP
 // answersByName is false on a side so large that the tags of those who answer would tell nothing.
 func (n *Node) answersByName() bool { return n.memory.Count < 2*scope.KeptTags }
 
+func hashOfAddress(a wire.Address) uint64 {
+	return wire.Hash(binary.BigEndian.Uint64(a.IP[:]), binary.BigEndian.Uint64(a.IP[8:]), uint64(a.Port))
+}
+
 func addressTags(addresses []wire.Address) scope.Tags {
 	tags := make([]uint32, len(addresses))
 	for i, a := range addresses {
-		tags[i] = scope.TagOf(wire.Hash(binary.BigEndian.Uint64(a.IP[:]), binary.BigEndian.Uint64(a.IP[8:]), uint64(a.Port)))
+		tags[i] = scope.TagOf(hashOfAddress(a))
 	}
 	return scope.AllOf(tags)
 }

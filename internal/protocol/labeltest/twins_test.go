@@ -23,3 +23,28 @@ func TestTheReturnOfLaterLossesMakesUpNoHalfWhileTheFirstAreAway(t *testing.T) {
 		}
 	})
 }
+
+// As in bug 2285's history, but router 3 crashes just as one that was written off is counted again. The size that router 4 is missed from never had it.
+func TestAPoliteStopAfterACrashThatNoCountShowedHidesNoLaterLoss(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.move(1, 9)
+		w.await(0, shortOf(10))
+		w.phase(0.3)
+		w.acceptLosses(0)
+		w.await(0, whole(9))
+		w.phase(0.3)
+		w.move(0, 9)
+		w.throughout(0, []string{whole(9)}, func() {
+			w.run(1)
+			w.crash(3)
+			w.run(3)
+		})
+		w.crash(4)
+		w.await(0, shortOf(9))
+		w.start(3)
+		w.await(0, whole(9))
+		w.stop(3)
+		w.await(0, shortOf(9))
+	})
+}
