@@ -153,7 +153,11 @@ func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome, trip time.Durat
 	l, s, now, slot := &n.overlay.late, n.env.Schedule, n.env.Mesh(), n.presence.Slot()
 	sent, epoch := meshtime.Time(m.Mesh*int64(time.Millisecond)), s.Part(1)
 	justWoken := n.env.StalledWithin(s.SlotLength()) // so the reply may have waited in the socket
-	if trip > LatestReply*epoch || justWoken && sent.Add(2*epoch) < now || l.prompt.has(from, m) {
+	if trip > LatestReply*epoch || justWoken && sent.Add(2*epoch) < now {
+		return
+	}
+	// A router that is alone may be on a very poor line, and heeds whatever reaches it.
+	if n.presence.Shared(slot-1) != 0 && l.prompt.has(from, m) {
 		return
 	}
 	if !justWoken {
