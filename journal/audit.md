@@ -159,4 +159,4 @@ None of 5,748 answers in 397,036 replies was wrong. `random-small` and `labels-9
 | `real-day`, `uneven-all-mix`, `uneven-changes` | Routers stopped serving an answer too early. In the first two the test network dropped packets, and `real-day` had no calm epoch. Not traced |
 
 The first four were played again on quiet cores, with that seed, beside the program of `916c244a`. `grow`, `labels-4` and `labels-6` passed on both.
-`slow-links` failed on both alike: six routers refused a calm id. That is [3240](bugs/3240-slow-links-refuses-a-calm-id.md). The other three were not played again.
+`slow-links` failed on both alike: six routers refused a calm id. That was [3240](bugs/3240-slow-links-refuses-a-calm-id.md), and it passes with that fix. The other three were not played again.

@@ -18,6 +18,17 @@ Under seeds 33000 to 33199, the shrunk history was wrong 21 times before and nev
 Naming the ended links was not built either. A router that is still there would have to strike its own name out, and one such word that is lost on the way has the same effect.
 `TestTwelveThatAreReplacedOneByOneAmidRefusalsMakeNoMinority` is expected to fail.
 
+**Tried: a union of names** ([patch](../patches/crowd-floor.patch)). Each process sets one of 64 bits, so a union counts none twice. A router hands in the bits of the links that lasted through each part of the refused ids.
+The union must be of one side, or routers that cross a cut would vouch for a minority. So only routers that had the same winner in all of those ids are united, and they must be most of the old ones.
+
+| Parts | Bytes in each hand-in and swap, about | Right of 10 seeds with 9, 12 and 15 routers |
+| --- | --- | --- |
+| 4 | 50 | 0, 0, 0 |
+| 16 | 150 | 1, 0, 0 |
+| 40, one for each id | 340 | 2, 1, 0 |
+
+Only a third of the routers have seen every id, and links are renewed: with four parts, the four of twelve could prove four or five. None of 10 seeds said `whole` where twelve were replaced at once. It was not taken.
+
 **Tests.** `TestAReplacementAmidRefusalsMakesAMinorityOnlyIfAnIDCanHaveShownOne` in `scope`, and `TestRoutersThatAreReplacedByDegreesAmidRefusalsMakeNoMinority` in `sim`.
 
 **Other seeds.** `swarm:9000002900003` had another cause: [1360](1360-leaver-refuses-the-answer-that-awaits-it.md).

@@ -70,6 +70,16 @@ The rule waited for a fall, and the first answer after the refusals already coun
 
 **Left.** A copy passes if no result reaches it before one has counted it, as after a power cut of all. No disk is written after the change of size there. So seven that `b1624841` had counted, and whose power failed before they could write it, have the same disks and must be `whole`.
 `TestCopiesOfAnEarlierReleasesDiskThatComeWithAPowerCutMakeUpNoHalf` is expected to fail.
-It also passes if only another copy tells it of its twin, since that has no result to send. With a copy that was told late, that gave `whole` in one of 12 simulated runs in which they came 0.7 epochs after a cut.
-`TestCopiesOfAnEarlierReleasesDiskThatTellEachOtherMakeUpNoHalf` plays that delay, with two of the side's three late to reach the copies, and is expected to fail.
+
+## Copies that tell each other
+
+A copy that only another copy told of its twin was sent no result, since that one had none. Seven such made up a half.
+
+**Fix.** A copy that cannot yet tell whether it is new says so in its greetings, and each link sends it a result once in a slot. A copy passes on the result that made it new.
+
+**Test.** `TestCopiesOfAnEarlierReleasesDiskThatTellEachOtherMakeUpNoHalf` was an expected failure. Of 60 new seeds of that history, with the cut, the start and the delay drawn, two said `whole` before and none after.
+With no delay, and the copies up to 1.5 epochs after the cut, it was one of 60 and none. Those are few, so the test that forces the order is the evidence. It was not run on real processes.
+
+**Cost.** A bit that greetings already had, and a result a slot from each link, to a copy of an earlier release's disk until an answer has counted it with others.
+
 The rule for copies also took a restarted router for one: [3200](3200-restart-taken-for-a-copy.md).

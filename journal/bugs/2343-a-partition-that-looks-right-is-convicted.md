@@ -1,6 +1,6 @@
 # 2343: the checker convicts some labels of `partition` in dense histories
 
-Status: open, in the checker. Five of the seven are traced, and two no longer show by their seeds. No label said `whole` falsely.
+Status: open, in the checker. Seven of the eight are traced, and one no longer shows by its seed. No label said `whole` falsely.
 
 **Found by** the models that mended the label, with [dense histories](../recorder/dense_labels.py): about one in 400.
 
@@ -12,10 +12,11 @@ Status: open, in the checker. Five of the seven are traced, and two no longer sh
 | 2560008 | Two routers of a side of 8, whole by a word, formed a side with four that remembered 13. They went by the 8. The checker lets a side borrow a usual count only from a labeled or larger one | The checker |
 | 2560431 | A router that had answered alone booted, and the side recalled its disk, with that label's `since`. The checker did not have that disk among the sides that had merged; why was not found | The checker, by the promise on merged sides |
 | 2560824 | One old router and four new ones are a minority of 4. The seed has been redrawn | By the promise, the checker |
-| 2562540 | Six said `partition`. The seed has been redrawn | Not traced |
+| 2562540 | A router that had left politely came back from behind a cut, and said so in a pass that did not count it | The product: [3380](3380-a-leaver-back-from-a-cut-labels-the-side.md), fixed |
+| 2741056 | A pass counted 1 with 7 joining, and no router served it. The one then crashed, so 7 are short of the 8 that had run together | The checker, as in 2280447 |
 
 Each of the checker's faults would be mended by letting it allow more, which needs an independent reading of the promise first.
 
-Of 700 further histories one was convicted, 2741056, as it is without these mends: a usual count of 8 where 7 routers had run. It was not traced.
+The last of those was the only conviction in 700 further histories.
 
 **Test.** `TestAMergedSideMayGoByTheSizeOfOneThatWasWhole` in `internal/lab/check` builds 2560008, and is expected to fail.

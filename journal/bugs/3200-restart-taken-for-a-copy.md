@@ -1,6 +1,6 @@
 # 3200: a restarted router was taken for a copy of its earlier process
 
-Status: fixed, unless the router comes back at another address. It errs toward `partition`, and the numbers were right.
+Status: fixed. It erred toward `partition`, and the numbers were right.
 
 **Found by** a model testing stalls, in the simulator. Seven routers restarted in three waves, while packets were held for uneven times of around an epoch. The complete mesh then said `partition` for good.
 
@@ -14,6 +14,14 @@ Of its 100 seeds from 10151, 64 were wrong before and none after, with an answer
 
 **Cost.** No bytes. Nothing changes unless a link would have named a twin at the same address.
 
-**Left.** A router that restarts twice and comes back at another address or port, as it may behind NAT, is still taken for a copy if its greetings are overtaken so. If over half of a mesh are, that says `partition` until `accept-losses`.
-Going by the times at which the two were sent was not built: a real copy whose clock is ahead would then pass for a successor, which errs toward `whole`.
-`TestARouterThatRestartsAtAnotherAddressIsNoCopyOfItsEarlierProcess` is expected to fail.
+## At another address
+
+A router that restarted twice and came back at another address or port, as it may behind NAT, was still taken for a copy.
+
+**Fix** (`leave.go`). The earlier process counts only if it *sent* a greeting, by the slot and phase in that beat, half a slot after the later one was first heard.
+Comparing the two senders' times was not built, since a real copy whose clock is ahead would pass for a successor. Here the copy's clock plays no part. A twin's slow line or slow clock puts off the telling by that much, and a twin that is two slots late is not counted either.
+
+**Test.** `TestARouterThatRestartsAtAnotherAddressIsNoCopyOfItsEarlierProcess` was an expected failure. Of 40 new seeds all were wrong before, and none after.
+Seven real copies of a router beyond a cut, which only greetings can tell apart, made up no half in 60 seeds, before or after. It was not run on real processes.
+
+**Cost.** No bytes.
