@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"slices"
 
 	"tidepool.example/tidepool/internal/protocol/scope"
@@ -39,11 +38,9 @@ func (n *Node) locateRestart(link wire.Peer) {
 // showCopy sends a copy the last result, however old. Amid refusals it would see none before one has counted it.
 // Another copy has none of its own side, and passes on the one that made it new.
 func (n *Node) showCopy(to wire.Address) {
-	m := n.answers.taken
-	if !n.label.accompanied {
-		m = cmp.Or(n.label.outran, m)
-	}
-	if m != nil {
+	if l := &n.label; l.outran != nil && !l.accompanied {
+		n.env.Send(to, l.outran) // unstamped, since that may not be this router's side
+	} else if m := n.answers.taken; m != nil {
 		n.env.Send(to, n.presence.Stamped(m))
 	}
 }
@@ -66,7 +63,7 @@ func (n *Node) noteCopy(tag uint32) {
 // noteOutrun goes by any result that comes, since one from before a cut is not served, and may be the last before the copy is counted.
 func (n *Node) noteOutrun(m *wire.Result) {
 	if l := &n.label; m.Memory.RanWithout(l.booted) {
-		if l.outrun = m.Memory.Date(); l.booted.Epoch != 0 && !l.accompanied {
+		if l.outrun = m.Memory.Date(); l.booted.Epoch != 0 && l.outrun < n.started() {
 			l.outran = m
 		}
 		n.reviewCopy()

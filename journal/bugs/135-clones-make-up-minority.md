@@ -75,7 +75,7 @@ The rule waited for a fall, and the first answer after the refusals already coun
 
 A copy that only another copy told of its twin was sent no result, since that one had none. Seven such made up a half.
 
-**Fix.** A copy that cannot yet tell whether it is new says so in its greetings, and each link sends it a result once in a slot. A copy passes on the result that made it new.
+**Fix.** A copy that cannot yet tell whether it is new says so in its greetings, and each link sends it a result once in a slot. A copy passes on the result that made it new, if that is from before it began.
 
 **Test.** `TestCopiesOfAnEarlierReleasesDiskThatTellEachOtherMakeUpNoHalf` was an expected failure. Of 60 new seeds of that history, with the cut, the start and the delay drawn, two said `whole` before and none after.
 With no delay, and the copies up to 1.5 epochs after the cut, it was one of 60 and none. Those are few, so the test that forces the order is the evidence. It was not run on real processes.

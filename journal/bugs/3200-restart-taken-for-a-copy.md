@@ -19,7 +19,7 @@ Of its 100 seeds from 10151, 64 were wrong before and none after, with an answer
 A router that restarted twice and came back at another address or port, as it may behind NAT, was still taken for a copy.
 
 **Fix** (`leave.go`). The earlier process counts only if it *sent* a greeting, by the slot and phase in that beat, half a slot after the later one was first heard.
-Comparing the two senders' times was not built, since a real copy whose clock is ahead would pass for a successor. Here the copy's clock plays no part. A twin's slow line or slow clock puts off the telling by that much, and a twin that is two slots late is not counted either.
+Comparing the two senders' times was not built, since a real copy whose clock is ahead would pass for a successor. Here the copy's clock plays no part. A twin's slow line or slow clock puts off the telling by that much.
 
 **Test.** `TestARouterThatRestartsAtAnotherAddressIsNoCopyOfItsEarlierProcess` was an expected failure. Of 40 new seeds all were wrong before, and none after.
 Seven real copies of a router beyond a cut, which only greetings can tell apart, made up no half in 60 seeds, before or after. It was not run on real processes.
