@@ -34,6 +34,8 @@ type lateReplies struct {
 	senders map[wire.Address]lateRun
 	// All probes from askingFrom to askingUntil ask for a count.
 	askingFrom, askingUntil meshtime.Time
+	// prompt are not late if they come again.
+	prompt promptReplies
 }
 
 // A lateRun is of one router's replies, which lie under two epochs apart.
@@ -152,6 +154,10 @@ func (n *Node) noteLateReply(from wire.Address, m *wire.Welcome, trip time.Durat
 	sent, epoch := meshtime.Time(m.Mesh*int64(time.Millisecond)), s.Part(1)
 	justWoken := n.env.StalledWithin(s.SlotLength()) // so the reply may have waited in the socket
 	if trip > LatestReply*epoch || justWoken && sent.Add(2*epoch) < now {
+		return
+	}
+	// A router that is alone may be on a very poor line, and heeds whatever reaches it.
+	if n.presence.Shared(slot-1) != 0 && l.prompt.has(from, m) {
 		return
 	}
 	if !justWoken {
