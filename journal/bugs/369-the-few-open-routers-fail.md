@@ -75,7 +75,7 @@ The second kept the sounding's weight: in one of 12, a measured fall of 23% did 
 **Left, by reading.** A spell that the testimony does show keeps its weight, which takes the failed to be drawn by chance. A small fall that takes nearly all that one router can dial may not void it. Nor may any fall, if the pass's own asks in vain outweigh it. No run has shown either.
 [Giving every sounding the weight of one probe](../patches/any-fall-voids-a-sounding.patch) was tried. The 20 drops of a building then cost 11 ids for 9. It was not kept, since no test shows what it gains, and it mends neither a fall of under 5% nor the pass's own asks.
 
-**Built since.** One router or a pair can dial only 10 of 240, 10 of 299 or 18 of 400, which crash, and one or two of its contacts could answer ([the histories](../patches/small-crash-histories.patch)). In none of 34 runs was it left out: 20 allowed for it, and 14 refused. So no failing case is known by which to judge a further fix. The likely reason is that the search asks the whole table.
+**Built since.** One router or a pair can dial only 10 of 240, 10 of 299 or 18 of 400, which crash, and one or two of its contacts could answer ([the histories](../patches/small-crash-histories.patch)). In none of 34 runs was it left out: 20 allowed for it, and 14 refused. Nor was it in 30 more from seed 336000, with 10 of 240 that crash E/12 to E before the end: 16 allowed for it, and 14 refused. So no failing case is known by which to judge a further fix. The likely reason is that the search asks the whole table.
 
 **Test.** `TestARouterThatTakesACrashOfOthersForACutIsDoubted`. Without the fix, each of its three runs counts 59 of 60.
 

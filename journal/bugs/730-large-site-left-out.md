@@ -85,3 +85,15 @@ In `load/starved` full queues parted the mixers, and the calls of 500 routers ke
 The one wrong run in 30 was [3001](3001-a-gateway-relays-only-its-own-circle.md). A pass that follows one with a single circle is in [732](732-one-way-site-amid-loss.md).
 
 **Test.** `TestALargeSiteWhoseGatewayFailsInALaterPassIsNotLeftOut`.
+
+## A word that need not cross
+
+The search for a gateway of [732](732-one-way-site-amid-loss.md) now runs in a mesh of any size, but its word crosses in a canvass too. So [a router that finds one also told its own mixer and links](../patches/a-finder-tells-its-own-mixer.patch).
+
+| Wrong runs with every canvass from the site dropped, from seed 336000 | Without | With it |
+| --- | --- | --- |
+| 11 of 60, whose gateway reaches six, in the first pass | 2 of 200 | 1 of 200 |
+| 100 of 660, whose gateway reaches 110, in any of six passes | 5 of 5 | 5 of 5 |
+
+That shows no gain, and it was not kept. The runs were not traced. By reading, it helps only if a link of the gateway's among the rest has lost links itself, and only while the search lasts, which is two passes in a large mesh.
+A search without end would let one path that has failed by itself withhold every answer after a crash.

@@ -102,10 +102,13 @@ A false gateway is likelier among so many, and promise 7 has no id to spare. So 
 - Asking only at a router whose search found few contacts was wrong in 6 runs of 15, for 8 without any search. Most routers of a large site soon find enough.
 - In one run of 12 the gateway was found and its word went nowhere, probably because it had just given up its only link to the rest. It now also tells the lost routers that have answered it, which mends that run.
 
-| Wrong runs of 660 routers, twelve seeds from 336000, before that last rule | Before | After |
+| Wrong runs of 660 routers, from seed 336100, which guided nothing | Before | After |
 | --- | --- | --- |
-| A site of 200, whose gateway crashes in the first pass | 11 | 1 |
-| A site of 60 | 6 | 0 |
+| A site of 200, whose gateway crashes in the first pass | 11 of 16 | 0 of 16 |
+| The same at 10% loss | 6 of 8 | 0 of 8 |
+| In the second pass | 2 of 8 | 0 of 8 |
+| In the fourth | 0 of 8 | 0 of 8 |
+| A site of 60 in the first, from seed 336000 and without that last rule | 6 of 12 | 0 of 12 |
 
 | 1,000 routers at 40 s, five seeds from 336000: answered, B/s, ids that the majority lost | Before | With the search |
 | --- | --- | --- |
