@@ -144,9 +144,17 @@ func freeAddresses(t *testing.T, count int) []string {
 	return addresses
 }
 
+// In each slot a lone router sets mesh time by its clock, which it may read milliseconds late. So this one's slots are long, and it has no loop.
 func TestTheDiskHoldsEachConfirmedRecordWithItsDates(t *testing.T) {
-	d := run(t, Config{})
-	await(t, d, "knew the time", func(s tidepool.Status) bool { return s.Joined })
+	file, err := mesh.Parse(append(mesh.Reference(2, time.Hour, mesh.Key{1}), "[fields.fresh]\ntype = 'number'\nmax_age = '90m'\n"...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	d, err := Open(Config{Mesh: file, Dir: t.TempDir(), Listen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.close()
 	for _, object := range []string{
 		`{}`, // or a restart would bring in --record
 		`{"loss": 0.5}`,

@@ -88,10 +88,26 @@ func TestAcceptedLossesOutlastAPowerCut(t *testing.T) {
 	r, lost := m.start(t, disk, "--join", hub.Addr), m.start(t, emptyDisk(t), "--join", hub.Addr)
 	r.awaitSaved(3)
 	lost.kill()
-	r.awaitAnswer(2, tidepool.ScopePartition)
-	must(t, r.AcceptLosses(t.Context()))
+	r.acceptsLossesAt(2)
 	r.kill()
 	m.start(t, disk.AfterPowerCut(t)).awaitAnswer(2, tidepool.ScopeWhole)
+}
+
+// acceptsLossesAt gives the word while the router serves that count as a partition. A stall may end that answer, and then the word must be refused.
+func (r *router) acceptsLossesAt(count int) {
+	r.t.Helper()
+	r.await("took the word", func() bool {
+		served := r.awaitAnswer(count, tidepool.ScopePartition)
+		refusal := r.AcceptLosses(r.t.Context())
+		if refusal == nil {
+			return true
+		}
+		now, err := r.Stats(r.t.Context())
+		if failure, _ := errors.AsType[*tidepool.Error](refusal); failure == nil || failure.Code != http.StatusConflict || err == nil && now.Epoch.ID == served.Epoch.ID {
+			r.t.Fatal(refusal)
+		}
+		return false
+	})
 }
 
 func (r *router) savedCopy() (backup string) {
