@@ -76,6 +76,7 @@ func (g *gate) remember(ctx context.Context, conn net.Conn) context.Context {
 // from its accept loop, so waiting here leaves later ones in the kernel's queue.
 func (g *gate) track(accepted net.Conn, state http.ConnState) {
 	conn := accepted.(*meteredConn)
+	conn.betweenRequests.Store(state == http.StateNew || state == http.StateIdle)
 	switch state {
 	case http.StateNew:
 		for !g.admit(conn) {
@@ -104,17 +105,19 @@ func (g *gate) admit(conn *meteredConn) bool {
 	default:
 	}
 	if len(g.guests) >= g.limit {
-		g.dropQuietest(func(each *guest) bool { return time.Since(each.silentSince) > silenceGrace })
+		g.dropQuietest(func(conn *meteredConn, each *guest) bool {
+			return time.Since(each.silentSince) > silenceGrace && !conn.hasUnreadRequest()
+		})
 		return false
 	}
 	g.guests[conn] = &guest{silentSince: time.Now()}
 	return true
 }
 
-func (g *gate) dropQuietest(among func(*guest) bool) bool {
+func (g *gate) dropQuietest(among func(*meteredConn, *guest) bool) bool {
 	var quietest *meteredConn
 	for conn, each := range g.guests {
-		if !each.silentSince.IsZero() && among(each) && (quietest == nil || each.quieterThan(g.guests[quietest])) {
+		if !each.silentSince.IsZero() && (quietest == nil || each.quieterThan(g.guests[quietest])) && among(conn, each) {
 			quietest = conn
 		}
 	}
@@ -154,7 +157,7 @@ func (g *gate) shed() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for g.unreadBytes() > maxUnreadBytes {
-		g.dropQuietest(func(each *guest) bool { return len(each.unread) > 0 })
+		g.dropQuietest(func(_ *meteredConn, each *guest) bool { return len(each.unread) > 0 })
 	}
 }
 
@@ -193,6 +196,7 @@ func (g *gate) watch(next http.Handler) http.Handler {
 		place := r.Context().Value(placeKey{}).(place)
 		g.work(place.conn)
 		defer g.waitFor(place.conn, nil)
+		defer place.conn.betweenRequests.Store(true)
 		// On one core a few eager connections can keep the scheduler to themselves for
 		// over 100 ms. Yielding puts each request behind whatever else is ready to run.
 		runtime.Gosched()

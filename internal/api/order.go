@@ -22,6 +22,11 @@ type stamp = time.Duration
 // A pause gives a relay the time to pass something on. It returns as sleep.For does.
 type pause func(context.Context, time.Duration) bool
 
+// inHalves is a pause that no one stall of the process can use up.
+func inHalves(ctx context.Context, d time.Duration) bool {
+	return sleep.For(ctx, d/2) && sleep.For(ctx, d-d/2)
+}
+
 // lane runs writes one at a time, in the order of their stamps, and never one after a write with a later stamp to the same subject.
 // So a write cannot undo another that was sent after its own stamp, whatever has become of its connection.
 type lane struct {
@@ -47,7 +52,7 @@ type slot struct {
 }
 
 func newLane() *lane {
-	return &lane{name: rand.Text() + ".", began: time.Now(), pause: sleep.For, last: map[string]stamp{}}
+	return &lane{name: rand.Text() + ".", began: time.Now(), pause: inHalves, last: map[string]stamp{}}
 }
 
 // join gives a place to a write that has been on this machine for at least so long.

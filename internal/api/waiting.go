@@ -104,6 +104,13 @@ func connected(fd int) bool {
 	return err == nil
 }
 
+func readableAndWritable(fd int) bool {
+	const both = unix.POLLIN | unix.POLLOUT
+	polled := []unix.PollFd{{Fd: int32(fd), Events: both}}
+	_, err := unix.Poll(polled, 0)
+	return err == nil && polled[0].Revents&both == both
+}
+
 func (p *peer) holds(test func(fd int) bool) (yes bool) {
 	_ = p.socket.Control(func(fd uintptr) { yes = test(int(fd)) }) // it fails only if the socket is closed
 	return yes
