@@ -37,6 +37,24 @@ func TestACrowdedGateDropsNoClientWhoseRequestLiesUnread(t *testing.T) {
 	}
 }
 
+// The kernel's coarse clock for connections can lag by several ticks on a virtual machine. Here it contradicts the dates by a second.
+func TestArrivalsKeepTheOrderOfTheKernelsDates(t *testing.T) {
+	l := &meteredListener{must(net.Listen("tcp", "127.0.0.1:0")), newGate(1)}
+	defer l.Close()
+	defer must(net.Dial("tcp", l.Addr().String())).Close()
+	conn := must(l.Accept()).(*meteredConn)
+	defer conn.Close()
+	arrival := func(dated time.Time) time.Time {
+		conn.dated.Store(dated.UnixNano())
+		at, _ := conn.peer().arrival()
+		return at
+	}
+	dated := time.Now().Add(time.Second)
+	if later, earlier := arrival(dated.Add(time.Microsecond)), arrival(dated); later.Sub(earlier) != time.Microsecond && clocksKeptStep() {
+		t.Errorf("dates a microsecond apart are %v apart", later.Sub(earlier))
+	}
+}
+
 // stalling holds up the first wait on it, whose timer meanwhile runs out.
 type stalling struct {
 	context.Context

@@ -53,16 +53,33 @@ func (p *peer) silence() (least time.Duration) {
 	return least
 }
 
-// arrival is when the kernel got the bytes that were read last, if it has dated them. That is by the wall clock, which
-// may have been set since, so it only places them within what silence allows.
+// arrival is when the kernel got the bytes that were read last, if it has dated them. That is by the wall clock,
+// so once that has been set, it only places them within what silence allows.
 func (p *peer) arrival() (at time.Time, known bool) {
 	if p == nil || p.dated.Load() == 0 {
 		return at, false
 	}
+	dated := time.Unix(0, p.dated.Load())
+	if clocksKeptStep() {
+		return started.Add(dated.Sub(started)), true
+	}
 	least := p.silence()
 	now := time.Now()
-	age := max(least, now.Sub(time.Unix(0, p.dated.Load())))
+	age := max(least, now.Sub(dated))
 	return now.Add(-min(age, p.silence()+arrivalSlack)), true
+}
+
+// started puts all dates on the monotonic clock by one reading, which keeps their order to the microsecond.
+var started = time.Now()
+
+// clocksKeptStep reports whether the wall clock has gone on as the monotonic one has since started.
+func clocksKeptStep() bool {
+	for range 2 { // a stall may come between the two clocks of one reading
+		if now := time.Now(); (now.Round(0).Sub(started) - now.Sub(started)).Abs() < timestampSlack/2 {
+			return true
+		}
+	}
+	return false
 }
 
 // provesPresence reports whether the peer can get a reply at this moment. Its close may still be on the way, except over loopback.

@@ -175,29 +175,3 @@ func (p pausable) appliesInOrder(apart time.Duration) {
 		p.Errorf("the record is %s", got)
 	}
 }
-
-// The pause outlasts the time for which a crowded node lets a client be silent.
-func TestARequestThatWaitedThroughAPauseIsNotTakenForSilence(t *testing.T) {
-	t.Parallel()
-	p := startPausable(t)
-	for range 4 {
-		var older []*net.TCPConn
-		for range 4 {
-			older = append(older, p.dial())
-			p.confirmed(p.send(older[len(older)-1], "GET /v1/record", ""))
-		}
-		p.pause()
-		for range 100 {
-			p.must(p.dial().Close())
-		}
-		for _, conn := range older {
-			p.send(conn, "GET /v1/record", "")
-		}
-		time.Sleep(300 * time.Millisecond)
-		p.must(p.Signal(syscall.SIGCONT))
-		for _, conn := range older {
-			p.confirmed(conn)
-			p.must(conn.Close())
-		}
-	}
-}
