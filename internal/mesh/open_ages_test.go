@@ -34,3 +34,12 @@ func TestOpenAValueExpiresOnTimeAfterTwoLeapsBackThatItsRouterMissed(t *testing.
 	}
 	testenv.KnownBug(t, 3231, failure)
 }
+
+// The router reads the same clocks as one that was off for half an hour, and booted amid clocks that were ahead.
+func TestOpenAValueThatExpiredInAPowerCutOfAllStaysSoAfterASetBack(t *testing.T) {
+	var failure error
+	if setAt(t, noon).reboot(past(noon, 70)).run(1).leap(past(noon, 31)).run(1).lapse() == "" {
+		failure = errors.New("it counts when it is 72 minutes old")
+	}
+	testenv.KnownBug(t, 3350, failure)
+}

@@ -50,6 +50,10 @@ type savedAge struct {
 	// Runs can look alike, so it may be too little, unless Timed says that the stopwatch has measured it in this boot.
 	Off   time.Duration `json:"off,omitzero"`
 	Timed bool          `json:"timed,omitempty"`
+	// Presumed stands in for Off where only the dates of two runs showed the time off, as after a power cut of all. Judged is set once they have in this boot.
+	// The later time may have been ahead, so a measurement replaces it.
+	Presumed time.Duration `json:"presumed,omitzero"`
+	Judged   bool          `json:"judged,omitempty"`
 	// Mark is the latest moment at which both the age and the stopwatch were known.
 	Mark mark `json:"stopwatch,omitzero"`
 	// Slept is set if the boot of the write ended before the value had a date.
@@ -74,6 +78,9 @@ type savedAge struct {
 
 // reached is the age that no change of the time takes back.
 func (s savedAge) reached() time.Duration { return s.Proved + s.Off }
+
+// presumed is the age that only a measurement takes back.
+func (s savedAge) presumed() time.Duration { return s.Proved + max(s.Off, s.Presumed) }
 
 // mark is a value's age at a lap of the stopwatch.
 type mark struct {
@@ -232,6 +239,9 @@ func (e *entry) age(now Moment) (time.Duration, ageBasis) {
 	if s.Slept {
 		basis = sinceEarlierValue
 	}
+	if s.presumed() > max(age+jitter, s.reached()) && basis != exactAge {
+		return s.presumed(), acrossLeap
+	}
 	return max(age, s.reached()), basis
 }
 
@@ -292,7 +302,7 @@ func (r Record) Reckoned(now Moment) Record {
 			s.Confirmed = true
 		case s.FirstConfirmed && now.Confirmed: // the time that replaced that date was the wrong one
 			e.setAt, s.Run, s.Unbacked, s.Confirmed = d.First, 0, s.FirstUnbacked, true
-			s.FirstDate[0], s.FirstUnbacked, s.FirstConfirmed = 0, false, false
+			s.FirstDate[0], s.FirstUnbacked, s.FirstConfirmed, s.Presumed = 0, false, false, 0
 		default:
 			return
 		}
@@ -300,22 +310,43 @@ func (r Record) Reckoned(now Moment) Record {
 	})
 }
 
-// WithTimeOff returns r with the time that its fresh values have spent switched off, by the stopwatch, or else while the runs that dated them last.
+// WithTimeOff returns r with the time that its fresh values have spent switched off, by the stopwatch or else by their dates.
 func (r Record) WithTimeOff(now Moment, q *Questions) Record {
 	return r.edited(func(e *entry) {
 		f, s, d := q.Field(e.name), e.carried(now.Uptime), e.dating()
 		if !s.mayExpire(f) || e.uptimeHasAge() {
 			return
 		}
-		age, timed := s.measured(now)
-		if !timed && d.in(now.Run.Since) {
-			age = now.Time.Sub(time.UnixMilli(d.At))
+		was := s
+		if age, timed := s.measured(now); timed {
+			s.measure(age, true)
+		} else if d.in(now.Run.Since) {
+			s.measure(now.Time.Sub(time.UnixMilli(d.At)), false)
+		} else if age, basis := e.age(now); basis <= boundedAge && !now.Unbacked {
+			s.presume(age, f, now)
 		}
-		if timed != s.Timed || age > s.reached()+jitter {
-			s.Off, s.Timed = age-s.Proved, timed
+		if s != was {
 			e.saved, e.since = &s, now.Uptime
 		}
 	})
+}
+
+func (s *savedAge) measure(age time.Duration, timed bool) {
+	if timed != s.Timed || age > s.reached()+jitter {
+		s.Off = age - s.Proved
+	}
+	s.Timed, s.Presumed, s.Judged = timed, 0, true
+}
+
+// presume goes by the first time of a boot by which the value is fresh, and by any that a time service confirms.
+// So clocks that are far ahead for a while, or that leap ahead later, cost no value.
+func (s *savedAge) presume(age time.Duration, f *Field, now Moment) {
+	if !now.Confirmed && (s.Judged || age > f.MaxAge) {
+		return
+	}
+	if s.Judged = true; age > s.presumed()+jitter && s.presumed() <= f.MaxAge {
+		s.Presumed = age - s.Proved
+	}
 }
 
 // mayExpire reports whether a field has a max_age that the value is not yet known to have passed.
@@ -360,7 +391,8 @@ func (s StoredRecord) Resumed(p Process) Record {
 			e.since = saved.SinceBoot - p.Began
 			return
 		}
-		saved.Boot, saved.SinceBoot, saved.DateOpen, saved.Timed, saved.Slept = "", 0, false, false, saved.Slept || e.setAt == 0
+		saved.Boot, saved.SinceBoot, saved.DateOpen, saved.Slept = "", 0, false, saved.Slept || e.setAt == 0
+		saved.Timed, saved.Judged = false, false
 		e.saved, e.since = &saved, 0
 	})
 }
@@ -373,7 +405,7 @@ func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 		if is.Unbacked != was.Unbacked || is.FirstDate[0] == 0 && was.FirstDate[0] != 0 || !meshtime.SameRun(is.Run, was.Run) || leapt(before.setAt, e.setAt, is.Proved, slack) {
 			return true
 		}
-		if leapt(was.Off.Milliseconds(), is.Off.Milliseconds(), is.Proved, slack) {
+		if leapt(was.Off.Milliseconds(), is.Off.Milliseconds(), is.Proved, slack) || leapt(was.Presumed.Milliseconds(), is.Presumed.Milliseconds(), is.Proved, slack) {
 			return true
 		}
 	}
@@ -398,7 +430,7 @@ func (s StoredRecord) Remarks(saved StoredRecord, q *Questions, now Moment, slac
 func (s StoredRecord) ExpiredSince(saved StoredRecord, q *Questions) bool {
 	for i, e := range s.entries {
 		f, before := q.Field(e.name), saved.entries[i]
-		if before.carried(before.since).mayExpire(f) && !e.carried(e.since).mayExpire(f) {
+		if f != nil && f.MaxAge != 0 && e.carried(e.since).presumed() > f.MaxAge && before.carried(before.since).presumed() <= f.MaxAge {
 			return true
 		}
 	}

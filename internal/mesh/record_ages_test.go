@@ -229,6 +229,37 @@ func TestTheStopwatchAgesAValueWhateverTheClocksDo(t *testing.T) {
 	}
 }
 
+func TestNoSetBackMakesAValueYoungerAfterAPowerCutOfAll(t *testing.T) {
+	back := func() *aged {
+		a := setBy(t, Process{Boot: "a"}, Moment{Time: noon})
+		a.process = Process{Boot: "b"}
+		return a.reboot(past(noon, 40)).run(5)
+	}
+	// Each is 55 minutes old.
+	for name, a := range map[string]*aged{
+		"one":                                  back().leap(past(noon, 15)).run(10),
+		"one, and a restart":                   back().leap(past(noon, 15)).run(5).restart(5, past(noon, 25)),
+		"a time service had set stale clocks":  setAt(t, noon).reboot(past(noon, 5)).run(1).leap(past(noon, 40)).confirmed().run(5).leap(past(noon, 15)).run(10),
+		"a leap ahead and back is forgotten":   back().leap(past(noon, 55)).run(1).leap(past(noon, 46)).run(9),
+		"so is a lone clock that is ahead":     setAt(t, noon).reboot(past(noon, 55)).backed(false).run(1).leap(past(noon, 41)).backed(true).run(14),
+		"and a time that the stopwatch belies": setAt(t, noon).watched(1, 100).run(1).reboot(past(noon, 55)).run(1).watched(1, 141).run(14),
+	} {
+		if fresh, stale := a.lapse(), a.run(10).lapse(); fresh != "" || !strings.Contains(stale, "more than its max_age") {
+			t.Errorf("%s: its lapse is %q at 55 minutes, and %q at 65", name, fresh, stale)
+		}
+	}
+	expired := back().run(20).leap(past(noon, 30)).run(1)
+	expired.process = Process{Boot: "c"}
+	for name, a := range map[string]*aged{
+		"it has expired since the boot, and reboots": expired.reboot(past(noon, 32)),
+		"a time service has shown it expired":        setAt(t, noon).reboot(past(noon, 70)).confirmed().run(1).leap(past(noon, 30)).run(1),
+	} {
+		if a.lapse() == "" || a.run(600).writes > 3 {
+			t.Errorf("%s: its lapse is %q, after %d writes", name, a.lapse(), a.writes)
+		}
+	}
+}
+
 func TestAStopwatchCostsOneWriteAndEachRebootAnother(t *testing.T) {
 	a := setAt(t, noon).watched(1, 100).run(10)
 	if a.reboot(past(noon, 20)).keptSince(noon).watched(1, 120).run(30); a.writes != 2 {

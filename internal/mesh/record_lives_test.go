@@ -48,6 +48,8 @@ type valueTruth struct {
 	// timedBy is the last stopwatch that it has met at a known age, and timed is set if it has in this boot.
 	timedBy uint64
 	timed   bool
+	// lead is the most that a later boot's mesh time was ahead while it showed the value as fresh. That looks like a right time which is then set back.
+	lead time.Duration
 }
 
 func (l *life) note(what string, args ...any) {
@@ -68,7 +70,7 @@ func (l *life) clock() timeline {
 
 func (l *life) moment() Moment {
 	if l.process.Alone {
-		return Moment{Time: l.own.origin.Add(l.now), Uptime: l.now - l.started}
+		return Moment{Time: l.own.origin.Add(l.now), Uptime: l.now - l.started, Unbacked: true}
 	}
 	now := Moment{Time: l.mesh.origin.Add(l.now), Uptime: l.now - l.started}
 	if at := l.now + time.Hour; l.watch != 0 {
@@ -92,6 +94,9 @@ func (l *life) keep() {
 	now := l.moment()
 	if v := &l.value; now.Stopwatch.Name != 0 && (!v.rebooted || v.timed || v.timedBy == l.watch) {
 		v.timedBy, v.timed = l.watch, true
+	}
+	if v, lead := &l.value, l.mesh.origin.Sub(noon); v.rebooted && !l.process.Alone && l.now-v.written+lead <= lifeMaxAge {
+		v.lead = max(v.lead, lead)
 	}
 	l.record = l.record.WithTimeOff(now, l.q)
 	if stored := l.record.Stored(now, l.process); stored.Redates(l.disk, time.Second) || stored.ExpiredSince(l.disk, l.q) || stored.Remarks(l.disk, l.q, now, time.Second) {
@@ -186,7 +191,7 @@ func (l *life) fault() string {
 		return "given an age, though nothing has measured its time off"
 	case byEarlier && !slices.ContainsFunc(v.earlier, timeline.wrong) && (!known || age < truth):
 		return "not bounded by the right date of an earlier value"
-	case rightNow && !slices.ContainsFunc(v.datedOn, timeline.wrong) && (!known || age != truth):
+	case rightNow && !slices.ContainsFunc(v.datedOn, timeline.wrong) && (!known || age < truth || age > truth+v.lead):
 		return "not exact between right dates"
 	case rightNow && known && age < truth-drift && (v.datedOn[0] == right || v.datedOn[len(v.datedOn)-1] == right):
 		return "too young, though its first or its last date was right"
