@@ -20,7 +20,7 @@ The earlier rule, below, kept a least and a most age, and tried never to drop a 
 | The run has ended; one or two clocks gave the date, and there are now more | Unknown |
 | The run has ended otherwise | By the earlier of its first and last dates (the last, if [a time service confirmed it](bugs/911-status-misstates-an-age.md)), plus any leap back that the peers remember of that run |
 
-In a later boot the age is also no less than the uptime plus [the time off](bugs/3230-value-outlasts-max-age-after-a-set-back.md), if the date's run has shown that. Saving it takes one write.
+In a later boot the age is also no less than the uptime plus [the time off](bugs/3230-value-outlasts-max-age-after-a-set-back.md), if the date's run has shown that. After a power cut of all it is [presumed from the dates](bugs/3350-set-back-after-a-power-cut-of-all.md). Saving it takes one write.
 
 The rule removed the twins in `tally`, the least age, the lone router's date, the look at the side's calendar, and all writes of the age but the one at expiry. Replies now name a leap back where they named one ahead, since only that makes a value look young.
 

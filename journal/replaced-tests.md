@@ -622,6 +622,7 @@ A model that wrote none of them read each change to an existing test or judge, a
 | The row "put right after a reboot" went with the fix of [3066](bugs/3066-value-lost-when-clocks-are-set.md) | Its expected failure plays that history |
 | A refused CSV row `-,-,` became `-,-,-` | Not accepted, since it let 2261 back. The row is restored |
 | The checker grades percentiles, and usual counts under wrong clocks | Stricter |
+| `TestAgesHoldThroughRandomLives` plays the time off and the stopwatch. It allows an age to be too high by the lead of a later boot's mesh time, if that showed the value as fresh | Looser in that history, which is the cost of [3350](bugs/3350-set-back-after-a-power-cut-of-all.md). No age may be too low |
 | New expected failures of 135, 502, 732, 2302, 2329, 2781, 3000, 3021, 3022, 3066, 3068, 3160, 3161 and 3200 | Each is a new test, and loosens none. Those of 3021, 3068, 3161 and 2781 are costs of fixes of wrong answers. Nothing was tried for what is left of 3000, 3021, 3160 or 3161 |
 
 `TestAnsweredShare/stalling-mixers-600` fell to 45% with the fix of 920. With that of 3020 it answered 77.5%, for its unchanged floor of 75%, which is a margin of one id.

@@ -15,11 +15,11 @@ A fix was built and played, and the bug or a part of it remains. Most are narrow
 
 31, 41, 44, 46, 48, 50, 54, 55, 56, 59, 63, 65, 71, 75, 77, 79, 135, 138, 240, 291, 352, 362, 369, 500, 502, 604, 625, 642, 681, 730, 731, 732, 763, 822, 880, 881, 891, 1210, 1220, 1222, 1240, 1412, 1420, 1581, 1582, 1641, 1722, 2260, 2284, 2285, 2287, 2302, 2311, 2314, 2315, 2319, 2328, 2521, 2522, 2581, 2741, 2801, 2900, 3022, 3066, 3068, 3160, 3200, 3231.
 
-## Shown to be beyond fixing: 50
+## Shown to be beyond fixing: 51
 
 The file gives two histories that look alike from inside and need different replies, or the fault is in an earlier release's program.
 
-1, 3, 12, 13, 24, 25, 37, 38, 61, 62, 66, 69, 70, 80, 110, 119, 153, 166, 210, 263, 280, 286, 300, 330, 355, 420, 601, 620, 808, 911, 920, 975, 1380, 1560, 2003, 2102, 2110, 2128, 2147, 2220, 2306, 2307, 2320, 2344, 2400, 2580, 2744, 2780, 2781, 3173.
+1, 3, 12, 13, 24, 25, 37, 38, 61, 62, 66, 69, 70, 80, 110, 119, 153, 166, 210, 263, 280, 286, 300, 330, 355, 420, 601, 620, 808, 911, 920, 975, 1380, 1560, 2003, 2102, 2110, 2128, 2147, 2220, 2306, 2307, 2320, 2344, 2400, 2580, 2744, 2780, 2781, 3173, 3350.
 
 The arguments for 3, 13, 69, 70 and 920 take promise 6 as given, and that for 166 is a trade-off. Some can be made rarer. That for 3173 is its fixer's, and has had no second reader.
 
