@@ -53,7 +53,9 @@ func (d *Daemon) withStops() (next storedWord, news []protocol.Stop) {
 	defer d.exit(d.enter())
 	next = d.keptWord
 	next.Mesh, next.Stops = d.cfg.Mesh.Identity(), d.node.Stops()
-	return next, slices.DeleteFunc(slices.Clone(next.Stops), func(s protocol.Stop) bool { return slices.Contains(d.keptWord.Stops, s) })
+	return next, slices.DeleteFunc(slices.Clone(next.Stops), func(s protocol.Stop) bool {
+		return slices.ContainsFunc(d.keptWord.Stops, func(kept protocol.Stop) bool { return kept.ID == s.ID })
+	})
 }
 
 // saveStops writes the stops that peers have told of, so that none depends on one router's disk.

@@ -26,6 +26,8 @@ const (
 	maxLive = 2 * rider.MaxRunning
 	// A question begins at most aheadIDs after the coming epoch, by the clock of a router that is a little behind.
 	aheadIDs = 2
+	// A text that is stopped and given again before the same pass takes the next id, of at most maxStarts.
+	maxStarts = 256
 )
 
 // Run is a question, and the epochs in which it is asked. R is the node's result of a pass.
@@ -127,11 +129,15 @@ func (a *Agenda[R]) Start(e *env.Env, ask *mesh.Ask) (id uint32, err error) {
 		}
 	}
 	r := newRun[R](e, ask, firstAfter(e, e.Schedule.SlotLength()))
+	starts := 0
+	for ; a.find(r.ID) != nil || a.findStop(r.ID) != nil; starts++ {
+		r.ID++
+	}
 	switch now := time.Unix(0, int64(e.Mesh())).UTC(); {
 	case now.After(ask.Expires):
 		return 0, fmt.Errorf("the question's signature expired at %s UTC, and mesh time is %s; sign it again", ask.Expires.Format(time.DateTime), now.Format(time.DateTime))
-	case a.find(r.ID) != nil, a.findStop(r.ID) != nil:
-		return 0, errors.New("this question has just been stopped; sign it again")
+	case starts >= maxStarts:
+		return 0, fmt.Errorf("this question has been stopped %d times since the last pass; give it again after the next", maxStarts)
 	case a.lasting(r.First) >= rider.MaxRunning:
 		return 0, fmt.Errorf("%d questions are running, which is the limit; `tidepool ask --list` shows them, and `--stop` ends one", rider.MaxRunning)
 	case a.keptBytes() >= maxKeptBytes:

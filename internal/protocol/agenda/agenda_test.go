@@ -165,3 +165,19 @@ func TestFourRunAtOnceAndAllRoutersChooseTheSameOfMore(t *testing.T) {
 		t.Errorf("got %q", chosen)
 	}
 }
+
+func TestASignedTextRunsAgainAtOnceAfterEachStop(t *testing.T) {
+	c := newChain(3)
+	ask, ids := c.sign(t, "count", time.Hour), map[uint32]bool{}
+	for i, r := range c.routers {
+		id, err := r.Start(&r.env, ask)
+		if c.run(epoch / 30); err != nil || ids[id] || c.running() != 3 {
+			t.Fatalf("start %d runs on %d routers, with a used id %v: %v", i+1, c.running(), ids[id], err)
+		}
+		ids[id] = true
+		r.Stop(&r.env, id)
+		if c.run(epoch / 30); c.running() != 0 {
+			t.Fatalf("%d routers go on after stop %d", c.running(), i+1)
+		}
+	}
+}

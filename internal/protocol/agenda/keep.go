@@ -14,7 +14,7 @@ const (
 	keptFor = 15 * time.Minute
 	// maxKeptBytes holds the largest findings of every pass in that time, at the default epoch. Beyond it no question is started,
 	// and beyond twice that none is taken from a peer. A run and a stop are reckoned at runBytes and stopBytes.
-	maxKeptBytes, runBytes, stopBytes = 1 << 20, 512, 32
+	maxKeptBytes, runBytes, stopBytes = 1 << 20, 512, 48
 )
 
 // Stop is what must outlast a restart of a run that was cut short, for as long as a router that has missed its end could go on with it.
@@ -23,6 +23,8 @@ type Stop struct {
 	// Until is the last epoch as it was signed. Once is set if only one answer was wanted, so that it would soon have ended anyway.
 	Until meshtime.EpochID `json:"until"`
 	Once  bool             `json:"once,omitempty"`
+	// Left is how long that could last when the stop was listed. Unlike a date, it holds however the clocks are set.
+	Left time.Duration `json:"left,omitempty"`
 }
 
 // stop is what remains of a forgotten run.
@@ -33,9 +35,19 @@ type stop struct {
 	restored bool
 }
 
-// needed gives the router's clock time to be set, before a stop from the disk is judged by it.
+// needed keeps a stop from the disk for all the time that it had left, since the clock may be another than the one that dated it.
 func (s stop) needed(e *env.Env) bool {
-	return s.Until+1 >= coming(e) || s.restored && e.Now < e.Born+keptFor
+	return s.Until+1 >= coming(e) || s.restored && e.Now < e.Born+max(s.Left, keptFor)
+}
+
+// listed has the time that is left now.
+func (s stop) listed(e *env.Env) Stop {
+	if s.restored {
+		s.Left = max(0, e.Born+s.Left-e.Now)
+	} else {
+		s.Left = time.Duration(s.Until+2-coming(e)) * e.Schedule.Part(2)
+	}
+	return s.Stop
 }
 
 func (s stop) lastEpoch(e *env.Env) meshtime.EpochID {
@@ -45,7 +57,9 @@ func (s stop) lastEpoch(e *env.Env) meshtime.EpochID {
 	return s.last
 }
 
-func (r *Run[R]) stop() stop { return stop{Stop: Stop{r.ID, r.until, r.For == 0}, last: r.Last} }
+func (r *Run[R]) stop() stop {
+	return stop{Stop: Stop{ID: r.ID, Until: r.until, Once: r.For == 0}, last: r.Last}
+}
 
 func (a *Agenda[R]) findStop(id uint32) *stop {
 	for i := range a.stops {
@@ -60,12 +74,12 @@ func (a *Agenda[R]) findStop(id uint32) *stop {
 func (a *Agenda[R]) Stops(e *env.Env) (stops []Stop) {
 	for _, s := range a.stops {
 		if s.needed(e) {
-			stops = append(stops, s.Stop)
+			stops = append(stops, s.listed(e))
 		}
 	}
 	for _, r := range a.runs {
 		if r.Last < r.until && r.mayRunElsewhere(e) && !r.settled {
-			stops = append(stops, r.stop().Stop)
+			stops = append(stops, r.stop().listed(e))
 		}
 	}
 	return stops

@@ -189,3 +189,31 @@ func TestARouterMissesAQuestionThatWasSignedInAnotherUnit(t *testing.T) {
 		}
 	}
 }
+
+// The deaf router's question moves with its time, so no date says how long the others must remember the stop.
+func TestAStopFromTheDiskLastsAsLongAsItsQuestionThoughTheClocksAreSet(t *testing.T) {
+	const lead = 48 * time.Hour
+	c := newChain(2)
+	id, err := c.routers[0].Start(&c.routers[0].env, c.sign(t, "count", 2*time.Hour))
+	if c.run(epoch); err != nil || c.running() != 2 {
+		t.Fatalf("%d of 2 routers have it: %v", c.running(), err)
+	}
+	c.deaf = c.routers[1]
+	c.routers[0].Stop(&c.routers[0].env, id)
+	for range 2 {
+		saved := c.routers[0].Stops(&c.routers[0].env)
+		c.boot(0)
+		c.routers[0].Restore(saved)
+		c.routers[0].leap(lead)
+		c.run(55 * time.Minute)
+	}
+	first := c.routers[0]
+	c.deaf.leap(lead)
+	c.deaf = nil
+	if c.run(2 * epoch); c.running() != 0 {
+		t.Errorf("%d routers go on with it", c.running())
+	}
+	if c.run(10 * epoch); len(first.Stops(&first.env)) != 0 {
+		t.Error("the stop outlasts its question")
+	}
+}

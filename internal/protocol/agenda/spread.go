@@ -138,9 +138,10 @@ func (a *Agenda[R]) admit(e *env.Env, m *wire.Asking, verify func([]byte) (*mesh
 	r := newRun[R](e, ask, meshtime.EpochID(m.First))
 	expired := (r.First - aheadIDs).End(time.Duration(e.Schedule)).After(ask.Expires)
 	r.move(meshtime.EpochID(m.Moved))
-	if r.ID != m.ID || expired || r.First > coming(e)+aheadIDs || !r.live(e) || a.lasting(coming(e)) >= maxLive || a.keptBytes() >= 2*maxKeptBytes {
+	if m.ID-r.ID >= maxStarts || expired || r.First > coming(e)+aheadIDs || !r.live(e) || a.lasting(coming(e)) >= maxLive || a.keptBytes() >= 2*maxKeptBytes {
 		return nil
 	}
+	r.ID = m.ID
 	a.add(e, r)
 	return r
 }
