@@ -62,3 +62,26 @@ func TestAFollowedQuestionThatCannotBeAnsweredEndsAndSaysWhy(t *testing.T) {
 		})
 	}
 }
+
+func TestAQuestionWhoseReplyIsLostIsFollowedOrElseSaidToBeRunning(t *testing.T) {
+	for lost, want := range map[int64]struct {
+		code int
+		says string
+	}{1: {ExitOK, `"id":"5f3a9c01"`}, 2: {ExitUnknown, "ask --list"}} {
+		var posts atomic.Int64
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost && posts.Add(1) <= lost {
+				panic(http.ErrAbortHandler)
+			}
+			_ = json.NewEncoder(w).Encode(tidepool.Ask{ID: "5f3a9c01", State: tidepool.AskEnded, Answer: &tidepool.AskAnswer{}})
+		}))
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, "token"), []byte(strings.Repeat("0", 64)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		out, code := runCommand(t, "ask", "--signed", "-", "--json", "--http", node.URL, "--data", dir)
+		if node.Close(); code != want.code || !strings.Contains(out, want.says) {
+			t.Errorf("with %d replies lost, exit %d:\n%s", lost, code, out)
+		}
+	}
+}

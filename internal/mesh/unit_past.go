@@ -223,10 +223,13 @@ func (r *Revision) readPast(file *Revision) {
 // TellsOfUnits reports whether r tells of those of the revision before it, if there is one.
 func (r *Revision) TellsOfUnits() bool { return r.Number == 1 || r.past.unknown < r.Number-1 }
 
+// MayHaveHadAnotherUnit reports whether the field has a unit that is not known to be its first.
+func (f *Field) MayHaveHadAnotherUnit() bool { return f.In() != "" && f.past != (unitPast{}) }
+
 // DoubtfulFirstUnits lists the fields to which r gives a unit that they lack in some questions, though it may not be their first.
 func (r *Revision) DoubtfulFirstUnits(before *Questions) (names []string) {
 	for _, f := range r.Questions.Fields {
-		if was := before.Field(f.Name); was != nil && was.In() == "" && f.In() != "" && f.past != (unitPast{}) {
+		if was := before.Field(f.Name); was != nil && was.In() == "" && f.MayHaveHadAnotherUnit() {
 			names = append(names, f.Name)
 		}
 	}

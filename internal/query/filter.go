@@ -161,13 +161,11 @@ func (p *parser) category(f *mesh.Field, t token) func(mesh.Value) int {
 	}
 }
 
-// Units are those of the filter's numbers, by field, if they have any.
+// Units are those of the filter's numbers, by field.
 func (q *Query) Units() map[string]mesh.Unit {
 	units := map[string]mesh.Unit{}
 	for _, f := range q.compared {
-		if f.In() != "" {
-			units[f.Name] = f.In()
-		}
+		units[f.Name] = f.In()
 	}
 	return units
 }
@@ -180,6 +178,11 @@ func ParseSigned(ask *mesh.Ask, fields *mesh.Questions) (*Query, error) {
 	}
 	if err := q.meansAs(func(field string) mesh.Unit { return ask.Units[field] }); err != nil {
 		return nil, fmt.Errorf("%w; sign it again with the present fields", err)
+	}
+	for _, f := range q.compared {
+		if unit, named := ask.Units[f.Name]; named && unit == "" && f.MayHaveHadAnotherUnit() {
+			return nil, fmt.Errorf("its filter gives %s without a unit, and that field may have had another before %s; sign it again with the present fields", f.Name, f.In())
+		}
 	}
 	return q, nil
 }

@@ -119,3 +119,33 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAFilterThatWasSignedWithoutAUnitIsReadOnlyInItsFieldsFirst(t *testing.T) {
+	key := mesh.NewSigningKey()
+	file := &mesh.File{Name: "test", Revision: &mesh.Revision{Questions: fields}}
+	file.Signers = append(file.Signers, key.Signer())
+	q, err := Parse("count where signal < 25", fields)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ask, err := file.SignAsk(key, q.Text, q.Units(), 0, time.Unix(3600, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	revision := file.Revision
+	for _, step := range []struct {
+		unit string
+		read bool
+	}{{"mW", true}, {"mW", true}, {"W", false}, {"W", false}} {
+		next, err := mesh.ParseQuestions([]byte("[fields.signal]\ntype = 'number'\nunit = '" + step.unit + "'"))
+		if err == nil {
+			revision, err = file.SignAfter(revision.Lineage(nil), key, revision.Number+1, 100*int64(revision.Number+1), next)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := ParseSigned(ask, revision.Questions); (err == nil) != step.read {
+			t.Errorf("under revision %d, in %s: %v", revision.Number, step.unit, err)
+		}
+	}
+}
