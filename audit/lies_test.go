@@ -10,6 +10,11 @@ import (
 
 // checkTheJudge shows that the checks can fail, by judging the real replies against false histories.
 func checkTheJudge(t *testing.T, truthful history) {
+	// Stalls can cost the answers that would show a lie. A judge that misses many is at fault regardless.
+	excuses := 0
+	if slices.ContainsFunc(truthful.attendedEnds(), func(end float64) bool { return slices.ContainsFunc(truthful.hitches, bearingOn(end).touches) }) {
+		excuses = 5
+	}
 	editRuns := func(edit func(*run)) func(*history) {
 		return func(h *history) {
 			for _, r := range h.runs {
@@ -65,7 +70,8 @@ func checkTheJudge(t *testing.T, truthful history) {
 		for _, check := range lie.checks {
 			switch {
 			case len(found[check]) > 0:
-			case len(truthful.hitches) > 0:
+			case excuses > 0:
+				excuses--
 				t.Logf("if %s, the check %q would pass, but stalls may have cost the answers that show it", lie.what, check)
 			default:
 				t.Errorf("if %s, the check %q should fail", lie.what, check)

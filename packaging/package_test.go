@@ -36,7 +36,8 @@ func expectDemo(t *testing.T, program string) {
 			check(t, demo.Process.Signal(os.Interrupt))
 		}
 	}
-	if err := demo.Wait(); err != nil || answeredIn == 0 || answeredIn > 2 && len(host.Stalls(began, time.Now())) == 0 {
+	needsAStall := answeredIn > 2 || strings.Contains(out.String(), "some nodes were paused")
+	if err := demo.Wait(); err != nil || answeredIn == 0 || needsAStall && len(host.Stalls(began, time.Now())) == 0 {
 		t.Errorf("the demo ended with %v:\n%s", err, &out)
 	}
 }

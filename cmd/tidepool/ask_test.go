@@ -66,11 +66,20 @@ func (r *router) ask(args ...string) (string, error) {
 	return regexp.MustCompile(" +").ReplaceAllString(table, " "), err
 }
 
-// answers wants some texts in a question's table.
-func (r *router) answers(question string, wanted ...string) {
+// complete reports whether a table covers a whole mesh of so many routers. No stall explains a false figure in one that does.
+func complete(table string, routers int) bool {
+	return missing(table, "the whole mesh", fmt.Sprintf("Routers %d ± 0", routers)) == nil && !regexp.MustCompile(`Missed|refused|not converged`).MatchString(table)
+}
+
+// answers wants some texts in a question's table, in a mesh of so many routers.
+func (r *router) answers(routers int, question string, wanted ...string) {
 	r.m.t.Helper()
 	r.m.onceCalm(func() error {
 		table, err := r.ask(question)
+		if err == nil && complete(table, routers) {
+			contains(r.m.t, table, wanted...)
+			return nil
+		}
 		return cmp.Or(err, missing(table, wanted...))
 	})
 }
@@ -82,8 +91,8 @@ func TestThreeQuestionsLeadFromASlowMeshToTheRoutersAtFault(t *testing.T) {
 	before := r.awaitStats("answered", func(*tidepool.Answer) bool { return true })
 	contains(t, r.query("stats"), "tidepool ask 'count by firmware'")
 
-	r.answers("count by firmware", "the whole mesh", "23.05.5 38 ± 0 24.10.1 22 ± 0")
-	r.answers(`count, mean(loss), p95(uplink_mbps) where firmware = "24.10.1" and uplink_mbps < 20 by model, region`,
+	r.answers(60, "count by firmware", "the whole mesh", "23.05.5 38 ± 0 24.10.1 22 ± 0")
+	r.answers(60, `count, mean(loss), p95(uplink_mbps) where firmware = "24.10.1" and uplink_mbps < 20 by model, region`,
 		"wr841 north 4 ± 0 5.", "wr841 south 4 ± 0 6.", "archer south 1 ± 0 (too few) (too few)")
 	var asked tidepool.Ask
 	m.onceCalm(func() error {
@@ -100,7 +109,10 @@ func TestThreeQuestionsLeadFromASlowMeshToTheRoutersAtFault(t *testing.T) {
 		if len(epochs) > 3 || len(epochs) < 3 && !m.excused(wrong, began.Add(-m.epoch), time.Now()) {
 			t.Error(wrong)
 		}
-		if top.Exact == nil || !*top.Exact || fmt.Sprint(top.Values) != want {
+		if exact := top.Exact != nil && *top.Exact; !exact || fmt.Sprint(top.Values) != want {
+			if exact && asked.Answer.Count.Low == 60 && asked.Answer.Missed.High == 0 {
+				t.Fatal(wrong)
+			}
 			return wrong
 		}
 		return nil
@@ -112,7 +124,9 @@ func TestThreeQuestionsLeadFromASlowMeshToTheRoutersAtFault(t *testing.T) {
 		signed := m.write("signed.txt", m.ok("ask", "--sign", "--fields", fields, "mean(loss), trimmed_mean(loss), max(loss) by firmware"))
 		table, err := r.ask("--signed", signed, "--signing-key", "absent")
 		if err == nil && !regexp.MustCompile(`23.05.5 3.0\d+ ± \S+ % 0.(39|40)\d* ± \S+ % 100%`).MatchString(table) {
-			return fmt.Errorf("the false record must move the mean, and not the trimmed mean:\n%s", table)
+			if err = fmt.Errorf("the false record must move the mean, and not the trimmed mean:\n%s", table); complete(table, 60) {
+				t.Fatal(err)
+			}
 		}
 		return err
 	})
@@ -152,7 +166,7 @@ func TestQuestionsThatCannotRunAreRefusedAndOthersOutliveTheirRouter(t *testing.
 		return asked, err == nil && asked.Answer != nil && asked.Answer.Count.Value == 4 && asked.Answer.Rows[0].Figures["max(uplink_mbps)"].Number().High == 40
 	})
 	r.change("ask", "--stop", running[0].ID)
-	r.answers("sum(uplink_mbps) where uplink_mbps > 20", "Matching 2 ± 0", "(too few)")
+	r.answers(4, "sum(uplink_mbps) where uplink_mbps > 20", "Matching 2 ± 0", "(too few)")
 }
 
 // The third router sleeps through the stop, and wakes among routers that have all restarted.

@@ -19,7 +19,12 @@ func TestMemberCommands(t *testing.T) {
 	began := time.Now()
 	routers := m.grow(4)
 	r := routers[1]
-	r.shows([]string{"stats", "--all"}, "the whole mesh", "Routers 4 ± 0", "mean 25", "north 4 ± 0", "slower than", "20 to under 25 1 ± 0")
+	var stats string
+	m.onceCalm(func() error {
+		stats = r.query("stats", "--all")
+		return missing(stats, "the whole mesh", "Routers 4 ± 0")
+	})
+	contains(t, stats, "mean 25", "north 4 ± 0", "slower than", "20 to under 25 1 ± 0")
 	r.shows([]string{"status"}, "Problems none", ": ok")
 	// Links are found by chance, and an answer does not need all of them.
 	deadline := time.Now().Add(m.epoch)

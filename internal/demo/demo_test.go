@@ -66,6 +66,9 @@ func runUntil(t *testing.T, o Options, epochs int, pattern string) string {
 	if err := Run(ctx, o, out); err != nil {
 		t.Fatalf("%v\n%s", err, out.text)
 	}
+	if bytes.Contains(out.text, []byte("some nodes were paused")) && len(host.Stalls(began, time.Now())) == 0 {
+		t.Errorf("an answer missed the truth, and the machine did not stall:\n%s", out.text)
+	}
 	shown := wanted.FindIndex(out.text)
 	if shown == nil || len(epochTitle.FindAll(out.text[:shown[1]], -1)) > epochs && len(host.Stalls(began, time.Now())) == 0 {
 		t.Fatalf("no match for %q in the first %d epochs of\n%s", pattern, epochs, out.text)
