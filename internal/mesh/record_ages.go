@@ -54,6 +54,8 @@ type savedAge struct {
 	// The later time may have been ahead, so a measurement replaces it.
 	Presumed time.Duration `json:"presumed,omitzero"`
 	Judged   bool          `json:"judged,omitempty"`
+	// Relayed is the date by the last other run that a later boot has seen, worked out from the age. It too only ever raises one.
+	Relayed dating `json:"relayed,omitzero"`
 	// Mark is the latest moment at which both the age and the stopwatch were known.
 	Mark mark `json:"stopwatch,omitzero"`
 	// Slept is set if the boot of the write ended before the value had a date.
@@ -239,8 +241,8 @@ func (e *entry) age(now Moment) (time.Duration, ageBasis) {
 	if s.Slept {
 		basis = sinceEarlierValue
 	}
-	if s.presumed() > max(age+jitter, s.reached()) && basis != exactAge {
-		return s.presumed(), acrossLeap
+	if least := max(s.presumed(), s.Relayed.ageInItsRun(now)); least > max(age+jitter, s.reached()) && basis != exactAge {
+		return least, acrossLeap
 	}
 	return max(age, s.reached()), basis
 }
@@ -268,11 +270,22 @@ func (d dating) age(proved time.Duration, now Moment) (time.Duration, ageBasis) 
 	return max(age, proved), basis
 }
 
+// ageInItsRun is the time since d if its run lasts, or was the last to be left by a leap back. Otherwise it is 0.
+func (d dating) ageInItsRun(now Moment) time.Duration {
+	switch age := now.Time.Sub(time.UnixMilli(d.At)); {
+	case d.in(now.Run.Since):
+		return age
+	case d.in(now.Run.Before):
+		return age + time.Duration(now.Run.Lead)*time.Second
+	}
+	return 0
+}
+
 // AwaitDate reports whether a value of r that may be fresh is missing because mesh time is behind its date.
 func (q *Questions) AwaitDate(r Record, now Moment) bool {
 	return slices.ContainsFunc(r.entries, func(e entry) bool {
 		f := q.Field(e.name)
-		if f == nil || f.MaxAge <= e.carried(now.Uptime).Proved {
+		if f == nil || f.MaxAge <= e.carried(now.Uptime).presumed() {
 			return false
 		}
 		_, basis := e.age(now)
@@ -302,7 +315,8 @@ func (r Record) Reckoned(now Moment) Record {
 			s.Confirmed = true
 		case s.FirstConfirmed && now.Confirmed: // the time that replaced that date was the wrong one
 			e.setAt, s.Run, s.Unbacked, s.Confirmed = d.First, 0, s.FirstUnbacked, true
-			s.FirstDate[0], s.FirstUnbacked, s.FirstConfirmed, s.Presumed = 0, false, false, 0
+			s.FirstDate[0], s.FirstUnbacked, s.FirstConfirmed = 0, false, false
+			s.unpresume()
 		default:
 			return
 		}
@@ -325,6 +339,9 @@ func (r Record) WithTimeOff(now Moment, q *Questions) Record {
 		} else if age, basis := e.age(now); basis <= boundedAge && !now.Unbacked {
 			s.presume(age, f, now)
 		}
+		if run := now.Run.Since; s.Judged && s.presumed() <= f.MaxAge && run != 0 && meshtime.Known(now.Time) && !now.Unbacked && !d.in(run) && !s.Relayed.in(run) {
+			s.Relayed = dating{At: now.Time.Add(-s.presumed()).UnixMilli(), Run: run}
+		}
 		if s != was {
 			e.saved, e.since = &s, now.Uptime
 		}
@@ -335,13 +352,20 @@ func (s *savedAge) measure(age time.Duration, timed bool) {
 	if timed != s.Timed || age > s.reached()+jitter {
 		s.Off = age - s.Proved
 	}
-	s.Timed, s.Presumed, s.Judged = timed, 0, true
+	s.Timed, s.Judged = timed, true
+	s.unpresume()
 }
 
-// presume goes by the first time of a boot by which the value is fresh, and by any that a time service confirms.
+func (s *savedAge) unpresume() {
+	if s.Presumed != 0 {
+		s.Presumed, s.Relayed = 0, dating{}
+	}
+}
+
+// presume goes by the first time of a boot by which the value is fresh, and by any that a time service confirms or that it was relayed to.
 // So clocks that are far ahead for a while, or that leap ahead later, cost no value.
 func (s *savedAge) presume(age time.Duration, f *Field, now Moment) {
-	if !now.Confirmed && (s.Judged || age > f.MaxAge) {
+	if !now.Confirmed && !s.Relayed.in(now.Run.Since) && (s.Judged || age > f.MaxAge) {
 		return
 	}
 	if s.Judged = true; age > s.presumed()+jitter && s.presumed() <= f.MaxAge {
@@ -405,7 +429,7 @@ func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 		if is.Unbacked != was.Unbacked || is.FirstDate[0] == 0 && was.FirstDate[0] != 0 || !meshtime.SameRun(is.Run, was.Run) || leapt(before.setAt, e.setAt, is.Proved, slack) {
 			return true
 		}
-		if leapt(was.Off.Milliseconds(), is.Off.Milliseconds(), is.Proved, slack) || leapt(was.Presumed.Milliseconds(), is.Presumed.Milliseconds(), is.Proved, slack) {
+		if is.Relayed.Run != was.Relayed.Run || leapt(was.Off.Milliseconds(), is.Off.Milliseconds(), is.Proved, slack) || leapt(was.Presumed.Milliseconds(), is.Presumed.Milliseconds(), is.Proved, slack) {
 			return true
 		}
 	}

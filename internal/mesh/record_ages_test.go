@@ -260,6 +260,30 @@ func TestNoSetBackMakesAValueYoungerAfterAPowerCutOfAll(t *testing.T) {
 	}
 }
 
+// Its peers keep no stopwatch, and remember only the last leap.
+func TestLeapsBackThatARouterSawBetweenTwoRebootsMakeNoValueYounger(t *testing.T) {
+	twice := func() *aged {
+		return setAt(t, noon).reboot(past(noon, 20)).keptSince(noon).run(5).leap(past(noon, 20)).run(10).leap(past(noon, 25)).run(5)
+	}
+	// Each is 55 minutes old.
+	for name, a := range map[string]*aged{
+		"two":                         twice().reboot(past(noon, 45)).keptSince(past(noon, 25)).leaptBack(past(noon, 20), 5*time.Minute),
+		"and a third while it is off": twice().reboot(past(noon, 35)).leaptBack(past(noon, 25), 10*time.Minute),
+	} {
+		if fresh, stale := a.lapse(), a.run(10).lapse(); fresh != "" || !strings.Contains(stale, "more than its max_age") {
+			t.Errorf("%s: its lapse is %q at 55 minutes, and %q at 65", name, fresh, stale)
+		}
+	}
+}
+
+func TestAValueWhoseTimeOffHasExpiredItAwaitsNoDate(t *testing.T) {
+	a := setAt(t, noon).reboot(past(noon, 40)).keptSince(noon).run(1).reboot(in1970)
+	awaits := func(a *aged) bool { return a.q.AwaitDate(a.record, a.now) }
+	if fresh, expired := awaits(a), awaits(a.run(25)); !fresh || expired {
+		t.Errorf("it waits at 41 minutes: %v, and at 66: %v", fresh, expired)
+	}
+}
+
 func TestAStopwatchCostsOneWriteAndEachRebootAnother(t *testing.T) {
 	a := setAt(t, noon).watched(1, 100).run(10)
 	if a.reboot(past(noon, 20)).keptSince(noon).watched(1, 120).run(30); a.writes != 2 {
