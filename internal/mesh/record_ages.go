@@ -362,10 +362,14 @@ func (s *savedAge) unpresume() {
 	}
 }
 
-// presume goes by the first time of a boot by which the value is fresh, and by any that a time service confirms or that it was relayed to.
+// presume goes by the first time of a boot by which the value is fresh, and by any that a time service confirms. Else only a relayed date counts.
 // So clocks that are far ahead for a while, or that leap ahead later, cost no value.
 func (s *savedAge) presume(age time.Duration, f *Field, now Moment) {
-	if !now.Confirmed && !s.Relayed.in(now.Run.Since) && (s.Judged || age > f.MaxAge) {
+	switch {
+	case now.Confirmed || !s.Judged && age <= f.MaxAge:
+	case s.Relayed.in(now.Run.Since):
+		age = s.Relayed.ageInItsRun(now)
+	default:
 		return
 	}
 	if s.Judged = true; age > s.presumed()+jitter && s.presumed() <= f.MaxAge {

@@ -118,7 +118,7 @@ var monthLater, monthEarlier = noon.AddDate(0, 1, 0), noon.AddDate(0, -1, 0)
 func TestAValueWhoseAgeIsKnownExpiresOnTime(t *testing.T) {
 	byFew := func(at time.Time) *aged { return setBy(t, Process{}, Moment{Time: at, Unbacked: true}) }
 	outvotedLater := func(by time.Time) *aged {
-		return setAt(t, noon).reboot(past(noon, 20)).keptSince(noon).run(1).leap(by).run(1).reboot(past(noon, 55))
+		return setAt(t, noon).reboot(past(noon, 20)).keptSince(noon).run(1).leap(by).run(3).reboot(past(noon, 55))
 	}
 	setBackAfterAReboot := func() *aged {
 		a := setBy(t, Process{Boot: "a"}, Moment{Time: noon})

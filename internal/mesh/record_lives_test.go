@@ -35,6 +35,10 @@ type life struct {
 	usual timeline
 	// watch names its stopwatch, if it keeps one.
 	watch uint64
+	// runs is set if it names its runs of mesh time. The present one, on the time last, began at leaptAt.
+	runs    bool
+	last    timeline
+	leaptAt time.Duration
 }
 
 // valueTruth is what an onlooker knows of the value.
@@ -69,10 +73,16 @@ func (l *life) clock() timeline {
 }
 
 func (l *life) moment() Moment {
+	if l.mesh != l.last {
+		l.last, l.leaptAt = l.mesh, l.now
+	}
 	if l.process.Alone {
 		return Moment{Time: l.own.origin.Add(l.now), Uptime: l.now - l.started, Unbacked: true}
 	}
 	now := Moment{Time: l.mesh.origin.Add(l.now), Uptime: l.now - l.started}
+	if l.runs {
+		now.Run.Since = uint64(l.mesh.origin.Add(l.leaptAt).Unix())
+	}
 	if at := l.now + time.Hour; l.watch != 0 {
 		now.Stopwatch = stopwatch.Reading{Lap: stopwatch.Lap{Name: l.watch, At: at}, Witnessed: at}
 	}
@@ -202,13 +212,13 @@ func (l *life) fault() string {
 func TestAgesHoldThroughRandomLives(t *testing.T) {
 	q := mustQuestions(t, `fields.x = {type = "number", max_age = "64h"}`)
 	faults := map[string]int{}
-	for seed := range uint64(8000) {
+	for seed := range uint64(9000) {
 		l := &life{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, q: q, process: Process{Boot: "first", Alone: true}}
 		l.own, l.mesh = l.clock(), l.clock()
 		if seed >= 3000 && seed < 7000 {
 			l.usual = l.mesh
 		}
-		if seed >= 6000 {
+		if l.runs = seed >= 8000; seed >= 6000 && !l.runs {
 			l.watch = 1
 		}
 		l.write()

@@ -8,7 +8,7 @@ Status: fixed, in a mesh of three or more. In a smaller one it is part of [3350]
 
 **Fix.** A later boot saves a second date, by the run that it is on. That only ever raises an age, so a run that looks alike does no harm, and the first date stays. It needs no [stopwatch](../ages-of-values.md#the-stopwatch).
 
-The finder's script passes with six routers, and with three, which the stopwatch alone did not mend.
+The finder's script passes with six routers, and with three, which the stopwatch alone did not mend. Its first form let a leap ahead expire a value for good, which the script of [3171](3171-reboot-reopened-a-right-date.md) showed. The random lives now name their runs too, and catch that.
 
 **On the way.** A value that its saved time off had expired still said that it waited for the date, which can have a field refused. That was another tester's lead, and was not seen on real processes.
 
