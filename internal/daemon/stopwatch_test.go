@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/history"
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol/stopwatch"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
@@ -56,6 +58,35 @@ func TestACutFollowsALeapThatItsRouterMissedOnceThatIsWitnessed(t *testing.T) {
 		d.history.SetClock(meshTime, 0)
 		if got, _ := d.history.Saved(); got.Cuts[0].Since.Sub(since) != time.Hour {
 			t.Errorf("the cut has moved by %v", got.Cuts[0].Since.Sub(since))
+		}
+	})
+}
+
+// The value was set an hour before the stopwatch's saved reading, in an earlier boot and without a date.
+func TestTheKeeperSavesTheTimeOffThatTheStopwatchShows(t *testing.T) {
+	if bootID() == "" {
+		t.Skip("this system names no boots")
+	}
+	file, _ := folderOf612102d(t)
+	dir, lap := t.TempDir(), stopwatch.Lap{Name: 7, At: time.Hour}
+	q, err := mesh.ParseQuestions([]byte(`fields.x = {type = "number", max_age = "3d"}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	written := mesh.Moment{Stopwatch: stopwatch.Reading{Lap: lap, Witnessed: time.Hour}}
+	record := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(1)}).Stored(written, mesh.Process{Boot: "another"})
+	watch := stopwatch.Saved{Reading: stopwatch.Reading{Lap: stopwatch.Lap{Name: 7, At: 2 * time.Hour}, Witnessed: 2 * time.Hour}, SinceBoot: sinceBoot()}
+	started(t, file, dir, func(d *Daemon) {
+		if err := errors.Join(d.store.Save(store.Record, record), d.store.Save(store.History, saving.History{Boot: bootID(), Stopwatch: watch})); err != nil {
+			t.Fatal(err)
+		}
+	})
+	started(t, file, dir, func(d *Daemon) {
+		d.saveAges(q, false)
+		type age struct{ Proved, Off time.Duration }
+		onDisk, _ := store.Load[map[string]struct{ Saved age }](d.store, store.Record)
+		if s := onDisk["x"].Saved; s.Proved+s.Off < time.Hour || s.Off > time.Hour+sinceBoot()-watch.SinceBoot {
+			t.Errorf("the disk has %+v", s)
 		}
 	})
 }

@@ -43,3 +43,12 @@ func TestOpenAValueThatExpiredInAPowerCutOfAllStaysSoAfterASetBack(t *testing.T)
 	}
 	testenv.KnownBug(t, 3350, failure)
 }
+
+// The value is 41 minutes old. The router reads the same clocks as one that was off for 55, and whose clocks are then set back.
+func TestOpenAFreshValueCountsOnceClocksThatBootedAheadAreRight(t *testing.T) {
+	var failure error
+	if lapse := setAt(t, noon).reboot(past(noon, 55)).run(1).leap(past(noon, 31)).run(10).lapse(); lapse != "" {
+		failure = errors.New(lapse)
+	}
+	testenv.KnownBug(t, 286, failure)
+}
