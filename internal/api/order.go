@@ -38,13 +38,14 @@ type lane struct {
 	mu      sync.Mutex
 	waiting []*slot // by stamp
 	busy    bool
-	// last has the latest stamp of the writes to each subject that have begun.
-	last map[string]stamp
+	// last has the write with the latest stamp, of those to each subject that have begun.
+	last map[string]*slot
 }
 
 // slot is one write's place in a lane.
 type slot struct {
 	at stamp
+	origin
 	// slack is how much later than at another's stamp must be, to show that it truly came later.
 	slack time.Duration
 	// moved wakes the write. It is nil while the place is only held for a ticket.
@@ -52,7 +53,7 @@ type slot struct {
 }
 
 func newLane() *lane {
-	return &lane{name: rand.Text() + ".", began: time.Now(), pause: inHalves, last: map[string]stamp{}}
+	return &lane{name: rand.Text() + ".", began: time.Now(), pause: inHalves, last: map[string]*slot{}}
 }
 
 // join gives a place to a write that has been on this machine for at least so long.
@@ -135,11 +136,11 @@ func (l *lane) begin(s *slot, subject string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	last, known := l.last[subject]
-	if known && s.at+s.slack <= last {
+	if known && (s.at+s.slack <= last.at || s.mayPrecede(last)) {
 		return false
 	}
-	if !known || s.at > last {
-		l.last[subject] = s.at
+	if !known || s.at > last.at {
+		l.last[subject] = s
 	}
 	return true
 }

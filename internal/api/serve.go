@@ -27,7 +27,7 @@ const (
 func Serve(ctx context.Context, l net.Listener, handler http.Handler, names HostNames, log *slog.Logger) error {
 	gate := newGate(maxConnections)
 	server := &http.Server{
-		Handler:        gate.watch(limitHeaders(names.guard(handler))),
+		Handler:        gate.watch(framed(limitHeaders(names.guard(handler)))),
 		ConnContext:    gate.remember,
 		ConnState:      gate.track,
 		MaxHeaderBytes: maxHeaderBytes,

@@ -30,6 +30,12 @@ func sinceData(fd int) time.Duration {
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
+// hadOneSegment reports whether all of the peer's bytes came at once.
+func hadOneSegment(fd int) bool {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.Data_segs_in == 1
+}
+
 // dateArrivals has the kernel date what comes on a listener's connections. Without that, sinceData serves.
 func dateArrivals(l net.Listener) {
 	if tcp, ok := l.(*net.TCPListener); ok {
@@ -42,7 +48,7 @@ func dateArrivals(l net.Listener) {
 // peekDate waits as a read would, and notes the date of the bytes that one would give. That read then has any error.
 func (c *meteredConn) peekDate(room []byte) {
 	tcp, ok := c.Conn.(*net.TCPConn)
-	if !ok || len(room) == 0 {
+	if !ok {
 		return
 	}
 	socket, _ := tcp.SyscallConn() // it fails only for a nil connection

@@ -36,6 +36,9 @@ func acknowledged(fd int) bool {
 // sinceData is unknown here, so a write is dated by when the node reads it.
 func sinceData(int) time.Duration { return 0 }
 
+// hadOneSegment holds in effect, since no date here depends on segments.
+func hadOneSegment(int) bool { return true }
+
 func dateArrivals(net.Listener) {}
 
 func (*meteredConn) peekDate([]byte) {}

@@ -25,7 +25,7 @@ const (
 var (
 	errQueued    = fail(http.StatusInternalServerError, "earlier writes are still waiting for the disk; nothing was changed")
 	errGone      = fail(http.StatusRequestTimeout, "the client did not show that it is still connected; nothing was changed")
-	errOvertaken = fail(http.StatusRequestTimeout, "a later write was applied while this one lay unread; nothing was changed, so send it again if it still holds")
+	errOvertaken = fail(http.StatusRequestTimeout, "a write that may be later was applied while this one lay unread; nothing was changed, so send it again if it still holds")
 )
 
 // inTurn makes an endpoint's writes keep to a lane. A client that can asks for a ticket first, which dates its write
@@ -79,8 +79,10 @@ func (l *lane) admit(r *http.Request) error {
 		return errOvertaken
 	}
 	defer l.leave(s)
-	if ticket == "" && client != nil && !l.vet(r, s, client) {
-		return errGone
+	if ticket == "" && client != nil {
+		if s.origin = l.originOf(r, s, client, client.silence); !l.vet(r, s, client) {
+			return errGone
+		}
 	}
 	if err := l.await(r, s, tooLong); err != nil {
 		return err

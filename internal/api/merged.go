@@ -1,0 +1,82 @@
+package api
+
+import (
+	"net/http"
+	"time"
+)
+
+// The kernel merges what lies unread on a connection, and gives it the date of the last of it.
+// So a write that was followed by more, or by a half close, may be older than its date.
+
+// framing follows a connection's requests far enough to tell whether more than one has been read.
+type framing struct {
+	// tail has the last eight bytes.
+	tail   uint64
+	inBody bool
+	// beyond counts the bytes after the headers, and blanks the empty lines among them.
+	beyond, blanks int64
+	// pipelines is set once that has happened, since it is then unknown where the next request begins.
+	pipelines bool
+}
+
+func (f *framing) endsWith(text string) bool {
+	for i := range len(text) {
+		if byte(f.tail>>(8*i)) != text[len(text)-1-i] {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *framing) note(read []byte) {
+	for _, b := range read {
+		if f.tail = f.tail<<8 | uint64(b); !f.inBody {
+			f.inBody = f.endsWith("\n\r\n") || f.endsWith("\n\n")
+		} else if f.beyond++; f.endsWith("\r\n\r\n") {
+			f.blanks++
+		}
+	}
+}
+
+// followed reports whether more may have been read than a request with its body.
+func (f *framing) followed(r *http.Request) bool {
+	if r.ContentLength < 0 {
+		return f.pipelines || f.blanks > 1 || !f.endsWith("\n0\r\n\r\n")
+	}
+	return f.pipelines || f.beyond > r.ContentLength
+}
+
+// framed tells each connection's framing where a request ends.
+func framed(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		f := &peerOf(r).framing
+		next.ServeHTTP(w, r)
+		*f = framing{pipelines: f.followed(r)}
+	})
+}
+
+// origin is what is known of a write's arrival, apart from its stamp.
+type origin struct {
+	conn *meteredConn
+	// followed is set if the stamp may be that of later bytes. If it may be that of a half close, earlier is the most by which it is late.
+	followed bool
+	earlier  time.Duration
+	// unreadUntil is until when other writes may have lain unread, to judge by how long this one did.
+	unreadUntil stamp
+}
+
+// originOf is for a write without a ticket that has just been read. A half close counts only if the node was late, or each would cast doubt on a tick.
+func (l *lane) originOf(r *http.Request, s *slot, client *peer, age func() time.Duration) origin {
+	now, silence := time.Since(l.began), age() // in this order, so that a pause in between makes no write look younger
+	o := origin{conn: client.meteredConn, unreadUntil: now + min(now-s.at, mostGathering)}
+	o.followed = client.framing.followed(r) && !client.holds(hadOneSegment)
+	if silence > 0 && !client.holds(wideOpen) {
+		o.earlier = s.at - (now - silence - arrivalSlack)
+	}
+	return o
+}
+
+// mayPrecede reports whether a write may have arrived before another, though its stamp does not show that.
+func (s *slot) mayPrecede(other *slot) bool {
+	return s.conn != other.conn && (s.followed && s.at <= other.unreadUntil || s.earlier > 0 && s.at-s.earlier < other.at)
+}
