@@ -105,7 +105,7 @@ func (d *Daemon) useRecord(r mesh.Record) {
 	now := d.enter()
 	defer d.exit(now)
 	d.record = r
-	d.node.SetRecord(now, d.privacy.Shared(r))
+	d.shareRecord(now)
 }
 
 // recordMoment is the present, for a write of the record.

@@ -12,7 +12,7 @@ import (
 // A number counts only in the unit that it was set in, and is missing while that is in doubt. One that was set before its field had
 // any is in the first, and counts under none too, so that such a revision can be undone.
 // Whether it counts follows from the number and the field alone. The functions here only write down what the router has
-// learnt, so one that runs late can withhold a number and cannot mislabel it. See journal/units-of-numbers.md.
+// learnt, so one that runs late can withhold a number and cannot mislabel it. Only Minding must run at once. See journal/units-of-numbers.md.
 
 // unitDoubt is zero once a number's unit is settled. Until then the number counts only if its field can have had no other.
 type unitDoubt struct {
@@ -28,6 +28,8 @@ type unitDoubt struct {
 	DueUnit Unit   `json:"due_unit,omitempty"`
 	// Astray is set if it may be in the unit of a revision that has lost or was withdrawn. No later one need tell of that.
 	Astray bool `json:"astray,omitempty"`
+	// Untold is the digest of a withdrawn revision that it may have been set under, and that tells nothing of those before it.
+	Untold uint64 `json:"untold,omitempty"`
 }
 
 // placement is the revision that an Early number is known to have been given under on the router's side, which may be behind.
@@ -44,7 +46,7 @@ func (e *entry) staysPlaced(found *Revision) bool {
 }
 
 func (d unitDoubt) standsUnder(p unitPast) bool {
-	return d.Astray || d.After != 0 && max(p.unknown, p.other) >= max(d.Clear, 1)
+	return d.strayed() || d.After != 0 && max(p.unknown, p.other) >= max(d.Clear, 1)
 }
 
 // unknownUnit is shown for a number whose unit is in doubt.
@@ -235,6 +237,7 @@ func (r Record) Joining(found Found, uptime time.Duration) Record {
 		switch {
 		case !early(e) || found.Number == 0 && !found.Final:
 			return
+		case found.Number == 0 && e.doubt.After != 1: // it was placed under a revision that has been withdrawn
 		case found.Number == 0 || found.For > 0 && e.uptimeHasAge() && e.carried(uptime).Proved <= found.For:
 			under := e.meantFor(meant, found.Newest)
 			e.setUnder(only(under))
@@ -244,7 +247,7 @@ func (r Record) Joining(found Found, uptime time.Duration) Record {
 			if under.Number == 0 {
 				e.keepFileUnit(was)
 			}
-		case !e.staysPlaced(found.Revision):
+		case !e.doubt.strayed() && !e.staysPlaced(found.Revision):
 			e.setUnder(span{first: found.File, last: found.Number})
 			e.keepFileUnit(was)
 		}

@@ -191,11 +191,16 @@ var revisionKeys = []string{"mesh", "revision", "from_epoch", localityKey, minGr
 func ReadUnverified(document []byte) (*Revision, error) {
 	r, err := parse(document, readRevisionBody)
 	if err == nil {
-		_, body, _ := strings.Cut(string(document), "\n")
-		r.Digest, r.Document = digestOf(body), document
+		r.Digest, r.Document = digestOfDocument(string(document)), document
 		r.readPast(nil)
 	}
 	return r, err
+}
+
+// digestOfDocument is for one that Verify has tidied.
+func digestOfDocument(document string) uint64 {
+	_, body, _ := strings.Cut(document, "\n")
+	return digestOf(body)
 }
 
 func (f *File) readRevision(t table) (*Revision, error) {
