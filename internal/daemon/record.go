@@ -105,7 +105,7 @@ func (d *Daemon) useRecord(r mesh.Record) {
 	now := d.enter()
 	defer d.exit(now)
 	d.record = r
-	d.shareRecord(now)
+	d.node.SetRecord(now, d.sharedRecord())
 }
 
 // recordMoment is the present, for a write of the record.

@@ -106,13 +106,13 @@ func (d *Daemon) resumeUnits(now protocol.Instant) {
 	d.units.member = true
 	if record := d.record.PlacedBy(s.course()); !record.Equal(d.record) {
 		d.record, d.units.unsaved = record, true
-		d.shareRecord(now)
+		d.node.SetRecord(now, d.sharedRecord())
 	}
 }
 
-// shareRecord gives the node what it may count of the record. The caller holds mu.
-func (d *Daemon) shareRecord(now protocol.Instant) {
-	d.node.SetRecord(now, d.privacy.Shared(d.record.Minding(mesh.Course{Revisions: d.node.Revisions(), Losers: d.noteConflicts()})))
+// sharedRecord is what the node may count of the record. The caller holds mu.
+func (d *Daemon) sharedRecord() mesh.Record {
+	return d.privacy.Shared(d.record.Minding(mesh.Course{Revisions: d.node.Revisions(), Losers: d.noteConflicts()}))
 }
 
 // noteFetched has the keeper look at new revisions at once. It is called between enter and exit.
@@ -121,7 +121,7 @@ func (d *Daemon) noteFetched(now protocol.Instant) {
 	if d.units.fetching = d.node.Fetching(); was && !d.units.fetching {
 		d.keeping.in(0)
 		if len(d.noteConflicts()) > 0 {
-			d.shareRecord(now) // the keeper may be waiting for the disk
+			d.node.SetRecord(now, d.sharedRecord()) // the keeper may be waiting for the disk
 		}
 	}
 }

@@ -101,3 +101,19 @@ func TestANumberThatWasSetWithoutTheFilesUnitDoesNotTakeItAtAWithdrawal(t *testi
 		}
 	}
 }
+
+func TestALoserWithholdsANumberBeforeTheKeeperHasRun(t *testing.T) {
+	file, winner := changingUnit(t, "Mbit/s", "Mbit/s")
+	_, loser := changingUnit(t, "Mbit/s", "kbit/s")
+	started(t, file, t.TempDir(), func(d *Daemon) {
+		found := mesh.Found{Revision: loser, Final: true, File: file.Revision, Newest: loser}
+		d.useRecord(mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(file.Revision).Joining(found, time.Second))
+		defer d.exit(d.enter())
+		if !countsUnder(winner, d.sharedRecord()) {
+			t.Error("with no loser it does not count")
+		}
+		if d.conflicts = (conflicts{loser}); countsUnder(winner, d.sharedRecord()) {
+			t.Error("20 kbit/s counts as Mbit/s")
+		}
+	})
+}

@@ -12,6 +12,8 @@ Status: fixed. Each gave a wrong figure in the demo.
 | A footnote in the second column | Only the first was looked at | All are |
 | The second header of two joined exports | Its byte-order mark made it differ | The mark is dropped |
 
-**Test.** `TestRowsThatMayBeNoRoutersAreRefusedWithTheirLines` in `recordcsv`. All five failed before.
+A second tester then found four more, which are refused too: sums beside a column with under three numbers, a sum beside a mean of two digits, a row of sums above one of means, and a footnote with a comma.
+
+**Test.** `TestRowsThatMayBeNoRoutersAreRefusedWithTheirLines` in `recordcsv`. Each was taken before.
 
 **Cost.** A stray separator at the end of only some rows is now an error with its line. A first or last router within 0.5% of the others' sum needs `--every-row`.

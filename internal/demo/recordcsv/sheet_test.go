@@ -61,14 +61,18 @@ func TestAMissingFirstNumberAndALongLastNameAreRouters(t *testing.T) {
 func TestRowsThatMayBeNoRoutersAreRefusedWithTheirLines(t *testing.T) {
 	const three = "region,uplink,loss\nnorth,5,0.1\nsouth,7,0.2\nnorth,9,0.6\n"
 	for text, want := range map[string]string{
-		"region,uplink,clients\nnorth,950,4\nnorth,1,200,\nsouth,800,7\n":     "line 3",
-		"uplink,loss\n5.12,0.1\n7.33,0.2\n9.41,0.4\n21.87,0.7\n":              "line 5",
-		three + "Insgesamt,21,0.3\n":                                          "line 5",
-		"uplink,region\n5,north\n7,south\n9,north\n,Source: survey of 2026\n": "line 5",
-		"region,model\nnorth,a\nsouth,b\n\ufeffregion,model\nnorth,a\n":       "line 4",
-		three + "east,7,0.3\n":                                                "",
-		"region,uplink\nnorth,5,\nsouth,7,\n":                                 "",
-		"uplink,region\n5,north\n7,south\n,east\n":                            "",
+		"region,uplink,clients\nnorth,950,4\nnorth,1,200,\nsouth,800,7\n":          "line 3",
+		"uplink,loss\n5.12,0.1\n7.33,0.2\n9.41,0.4\n21.87,0.7\n":                   "line 5",
+		three + "Insgesamt,21,0.3\n":                                               "line 5",
+		"uplink,region\n5,north\n7,south\n9,north\n,Source: survey of 2026\n":      "line 5",
+		"region,model\nnorth,a\nsouth,b\n\ufeffregion,model\nnorth,a\n":            "line 4",
+		"region,uplink,loss\nnorth,5,0\nsouth,7,0\nnorth,9,0.6\nYht,21,0.6\n":      "line 5",
+		"region,uplink,loss\nnorth,5,0.1\nsouth,7,0.2\nnorth,9,0.4\nYht,21,0.23\n": "line 5",
+		three + "Yht,21,0.9\nKa,7,0.3\n":                                           "line 5",
+		three + "Source: survey,2026,\n":                                           "line 5",
+		three + "east,7,0.3\n":                                                     "",
+		"region,uplink\nnorth,5,\nsouth,7,\n":                                      "",
+		"uplink,region\n5,north\n7,south\n,east\n":                                 "",
 	} {
 		if _, err := (Types{}).parse(text); (err == nil) != (want == "") || err != nil && !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", text, err, want)

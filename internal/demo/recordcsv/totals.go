@@ -52,9 +52,15 @@ func checkAllAreRouters(columns []column) error {
 	for foot > b.first && b.nameless(foot) && foot > 0 && b.nameless(foot-1) {
 		foot--
 	}
-	for _, row := range []int{b.first, foot, b.last} {
+	for _, row := range []int{b.first, foot, max(b.last-1, b.first), b.last} {
 		if b.isBareSummary(row) {
 			return b.numbers[0].errorAt(b.numbers[0].cells[row], advice, b.numbers[0].cells[row].text)
+		}
+	}
+	for _, c := range b.texts { // a note with a comma runs on into the columns of numbers
+		remarks := func(at cell) bool { return strings.Contains(at.text, ": ") }
+		if b.first >= 0 && b.last > 0 && slices.IndexFunc(c.cells, remarks) == b.last {
+			return c.errorAt(c.cells[b.last], "%.64q looks like a note"+wayOut, c.cells[b.last].text)
 		}
 	}
 	for row := b.last + 1; row < b.rows; row++ {
@@ -127,12 +133,15 @@ func (b body) isBareSummary(row int) bool {
 	if b.first < 0 || len(b.texts) > 0 && !b.nameless(row) && b.texts[0].repeats(row, others) {
 		return false
 	}
-	sums := false // a router may well be near the mean
-	return b.summarizes(row, others, func(x float64, t tally) bool {
-		sum := near(x, t.sum)
-		sums = sums || sum
-		return t.nonzero >= 3 && (sum || near(x, t.mean()))
-	}) && (sums || b.nameless(row))
+	// A router may well be near the mean, but hardly the sum of several others. Beside that, a mean may have only two digits.
+	sums := false
+	if b.summarizes(row, others, func(x float64, t tally) bool {
+		sums = sums || t.nonzero >= 3 && near(x, t.sum)
+		return near(x, t.sum) || math.Abs(x-t.mean()) <= 10*rounding*math.Abs(x)
+	}) && sums {
+		return true
+	}
+	return b.nameless(row) && b.summarizes(row, others, func(x float64, t tally) bool { return t.nonzero >= 3 && near(x, t.mean()) })
 }
 
 // firstSubtotal finds a label in any language of which each row sums up those since the last, or returns -1. One such row may be chance, but hardly all of several.
