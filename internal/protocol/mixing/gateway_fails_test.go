@@ -155,6 +155,12 @@ func TestASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing
 	}
 }
 
+// The same with a turn of 2, where the search for a gateway does not always suffice.
+func TestOpenASiteInALargeMeshOfManyMixersWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, 732, wideGateway{rest: 460, site: 200, reached: 230}.omission(t, 20, 1))
+}
+
 // Without a count nobody is missed, and nobody looks for a gateway.
 func TestOpenASiteOfAMeshThatWasNeverCountedIsNotLeftOutWhenItsGatewayFails(t *testing.T) {
 	t.Parallel()

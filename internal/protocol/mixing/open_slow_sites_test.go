@@ -48,14 +48,21 @@ func (s slowSite) answersOnce(t *testing.T, passes func(p *packet, fromRest bool
 	return nil
 }
 
-func unlessTheRestMix(p *packet, fromRest bool) bool {
-	return !fromRest || p.kind() != wire.KindOffer && p.kind() != wire.KindHandIn
+// answersWhileTheRestRefuse first shows that the site refuses for as long as the rest answer.
+func (s slowSite) answersWhileTheRestRefuse(t *testing.T) error {
+	t.Helper()
+	if err := s.answersOnce(t, func(*packet, bool) bool { return true }); err != nil {
+		t.Fatalf("%+v, while the rest answer: %v", s, err)
+	}
+	return s.answersOnce(t, func(p *packet, fromRest bool) bool {
+		return !fromRest || p.kind() != wire.KindOffer && p.kind() != wire.KindHandIn
+	})
 }
 
 func TestASlowSiteDoesNotAnswerForItselfWhileTheRestRefuse(t *testing.T) {
 	t.Parallel()
 	for _, s := range []slowSite{{7, 2, false}, {7, 2, true}} {
-		if err := s.answersOnce(t, unlessTheRestMix); err != nil {
+		if err := s.answersWhileTheRestRefuse(t); err != nil {
 			t.Errorf("%+v: %v", s, err)
 		}
 	}
@@ -64,7 +71,7 @@ func TestASlowSiteDoesNotAnswerForItselfWhileTheRestRefuse(t *testing.T) {
 // The hub has fewer links than the site has routers.
 func TestOpenALargeSlowSiteDoesNotAnswerForItselfWhileTheRestRefuse(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, 3160, slowSite{routers: 30, site: 12}.answersOnce(t, unlessTheRestMix))
+	testenv.KnownBug(t, 3160, slowSite{routers: 30, site: 12}.answersWhileTheRestRefuse(t))
 }
 
 // Release b1624841 greets without a count.
