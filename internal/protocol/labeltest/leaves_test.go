@@ -196,6 +196,43 @@ func TestAPoliteStopJustAfterTheClocksWereSetBackKeepsTheMeshWhole(t *testing.T)
 	}
 }
 
+// restartAfterAStep sets all clocks back, and restarts router 2 of five politely. Its times are in epochs.
+func (w *world) restartAfterAStep(after, off float64) {
+	w.ahead = 15 * epoch
+	w.launch(5)
+	w.ahead = 0
+	w.run(after)
+	w.stop(2)
+	w.run(off)
+	w.start(2)
+}
+
+func TestAPoliteRestartJustAfterTheClocksWereSetBackKeepsTheMeshWhole(t *testing.T) {
+	t.Parallel()
+	for _, after := range []float64{0.4, 0.7, 1.2, 1.6} {
+		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.restartAfterAStep(after, 0.2)
+				w.throughout(0, []string{whole(4), whole(5)}, func() { w.run(3) })
+			})
+		})
+	}
+}
+
+func TestAPoliteRestartJustAfterTheClocksWereSetBackHidesNoCrash(t *testing.T) {
+	t.Parallel()
+	for _, after := range []float64{0.1, 0.4, 0.7, 1, 1.3} {
+		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.restartAfterAStep(after, 0.2)
+				w.crash(3)
+				w.run(1)
+				w.throughout(0, []string{shortOf(4), shortOf(5)}, func() { w.run(3) })
+			})
+		})
+	}
+}
+
 func TestAPoliteStopAfterAllHaveBootedTogetherKeepsTheMeshWhole(t *testing.T) {
 	play(t, func(w *world) {
 		w.launch(6)

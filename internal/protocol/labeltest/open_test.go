@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -43,6 +44,40 @@ func TestAPoliteStopAfterACrashKeepsTheMeshWhole(t *testing.T) {
 		w.await(0, whole(10))
 		w.stop(3)
 		w.knownBug(2285, 0, whole(9))
+	})
+}
+
+func TestAPoliteStopWhileIdsRepeatKeepsTheMeshWhole(t *testing.T) {
+	play(t, func(w *world) {
+		w.ahead = 2*epoch + epoch/5
+		w.launch(5)
+		w.ahead = 0
+		w.run(1.5)
+		w.stop(2)
+		w.knownBug(3431, 0, whole(4))
+	})
+}
+
+// Each step repeats some ids with one router fewer. Most of those have the leading mixer that they had.
+func TestAnIdThatRepeatsHasAnotherSideOrTheSameAnswer(t *testing.T) {
+	play(t, func(w *world) {
+		var failure error
+		counts := map[[2]uint64]uint32{}
+		w.routers[0].serving = func(r *protocol.Result) {
+			name, count := [2]uint64{uint64(r.Epoch), r.Side}, r.UsualCount
+			if was, ok := counts[name]; ok && was != count {
+				failure = fmt.Errorf("id %d of side %x had a usual count of %d, and then %d", r.Epoch, r.Side, was, count)
+			}
+			counts[name] = count
+		}
+		w.launch(7)
+		for i := 1; i <= 3; i++ {
+			w.stop(i)
+			w.run(1)
+			w.ahead -= 4 * epoch
+			w.run(8)
+		}
+		testenv.KnownBug(w, 3432, failure)
 	})
 }
 
