@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // The disks were last written 30 hours ago, and the clocks come back a little before that.
 func TestAFallOnStaleClocksOutlastsABootWithRightOnes(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const steady = 30 * time.Hour
 	for _, before := range []time.Duration{time.Minute, time.Hour} {
@@ -36,6 +39,7 @@ func TestAFallOnStaleClocksOutlastsABootWithRightOnes(t *testing.T) {
 }
 
 func TestADayWithoutPowerEndsAFallOnClocksThatWereSeenToBeSet(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for name, past := range map[string]func(*world){
 		"they were fast": func(w *world) { w.ahead = 15 * epoch; w.launch(8) },
@@ -72,6 +76,7 @@ func TestADayWithoutPowerEndsAFallOnClocksThatWereSeenToBeSet(t *testing.T) {
 }
 
 func TestARollingRestartOntoLaterClocksEndsNoFall(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, apart := range []float64{0.01, 0.05, 0.1, 0.25, 0.5, 1} {
 		t.Run(fmt.Sprint(apart, " epochs apart"), func(t *testing.T) {

@@ -3,6 +3,8 @@ package labeltest
 import (
 	"fmt"
 	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // startAt starts routers with another for their seed.
@@ -30,6 +32,7 @@ func (w *world) install(beside int, routers []int) {
 }
 
 func TestRoutersFromABenchEndNoMinoritysLabel(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	cut := func(w *world) {
 		w.move(1, 10, 11)
@@ -117,6 +120,7 @@ func (w *world) oldMinority() {
 }
 
 func TestAMinorityKeepsItsLabelWhenItBootsWithASmallerFounding(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, last := range []int{14, 16, 21} {
 		t.Run(fmt.Sprint(last-11), func(t *testing.T) {

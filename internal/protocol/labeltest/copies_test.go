@@ -8,6 +8,7 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // fillWithCopies cuts the first few off from a mesh, and makes up their number with copies of one disk.
@@ -22,6 +23,7 @@ func (w *world) fillWithCopies(mesh, side, original int) {
 }
 
 func TestCopiesOfAWholeDiskMakeUpNoMinoritysHalf(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, c := range []struct{ mesh, side, original int }{{10, 3, 1}, {10, 4, 1}, {10, 3, 7}, {16, 7, 1}, {16, 3, 12}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
@@ -90,6 +92,7 @@ func (w *world) upgradeCopies(routers int, copies ...int) {
 }
 
 func TestAFleetThatWasCopiedUnderAnEarlierReleaseBootsWhole(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, routers := range []int{10, 30} {
 		t.Run(fmt.Sprint(routers), func(t *testing.T) {
@@ -163,6 +166,7 @@ func (w *world) imageOfFounder(copies ...int) []byte {
 }
 
 func TestCopiesOfALoneFoundersDiskMakeUpNoHalf(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, linesLate := range []bool{false, true} {
 		t.Run(fmt.Sprint("lines late: ", linesLate), func(t *testing.T) {
@@ -203,6 +207,7 @@ func ofEarlierRelease(disk []byte) []byte {
 }
 
 func TestCopiesOfAnEarlierReleasesDiskMakeUpNoHalfOnceTheMeshHasChangedItsSize(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ routers, original int }{
 		"of a router that is there": {9, 1}, "of one beyond the cut": {9, 7}, "before a polite restart": {10, 1},
@@ -237,6 +242,7 @@ func (w *world) growPastImage() {
 }
 
 func TestCopiesOfAnEarlierReleasesDiskThatComeBeforeTheLabelMakeUpNoHalf(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, after := range []float64{0, 0.4} {
 		playAtPhases(t, fmt.Sprint(after, " after a cut"), func(w *world, phase float64) {
@@ -290,6 +296,7 @@ func TestCopiesOfAnEarlierReleasesNewestDiskMakeUpNoHalf(t *testing.T) {
 
 // One router is upgraded first, and the rest go down together at any moment of that. All have router 1's tag.
 func TestAFleetOfCopiesThatIsUpgradedAfterOneOfThemIsWhole(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for after := range 12 {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {

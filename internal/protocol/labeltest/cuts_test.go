@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestALeaveAroundAShortCutIsTakenOffOnce(t *testing.T) {
+	testenv.Long(t)
 	for _, leaver := range []int{5, 8} {
 		for step := range 5 {
 			t.Run(fmt.Sprint("router ", leaver, " at step ", step), func(t *testing.T) {

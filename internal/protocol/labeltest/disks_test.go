@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // replace takes routers out and new ones in so that the count never moves.
@@ -49,6 +51,7 @@ func TestReplacementsAreNotNewWhoeverBootsFirst(t *testing.T) {
 }
 
 func TestNewRoutersMakeUpNoHalfThroughAnyRestart(t *testing.T) {
+	testenv.Long(t)
 	play(t, func(w *world) {
 		side := slices.Concat(span(0, 2), span(10, 16))
 		w.launch(10)
@@ -70,6 +73,7 @@ func TestNewRoutersMakeUpNoHalfThroughAnyRestart(t *testing.T) {
 }
 
 func TestTheFirstRouterUpOverridesNoLaterDisk(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for name, apart := range map[string]float64{"the rest together": 0, "the rest one by one": 3} {
 		t.Run(name, func(t *testing.T) {
@@ -211,6 +215,7 @@ func (w *world) replaceUnderAFall(end func(...int)) {
 }
 
 func TestRoutersReplacedUnderAFallAreNotNewToALaterMinority(t *testing.T) {
+	testenv.Long(t)
 	play(t, func(w *world) {
 		w.replaceUnderAFall(w.stop)
 		w.await(0, whole(10))

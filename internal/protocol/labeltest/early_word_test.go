@@ -7,6 +7,7 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // fastWord is one that a lone router has dated so many ids ahead.
@@ -87,6 +88,7 @@ func TestAWordWithoutAnAnswerActsThoughOtherDisksAreLater(t *testing.T) {
 }
 
 func TestALoneRoutersWordActsThoughItsDiskIsTheOldest(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		// off is for how many epochs nobody runs, and alone for how many the first router does.
@@ -159,6 +161,7 @@ func TestAWordWithoutAnAnswerCoversNoRouterThatItsDiskNeverKnew(t *testing.T) {
 }
 
 func TestAWordBeforeTheLineIsUpCoversNoLaterCutOfASideThatRanOn(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, cutAfter := range []float64{0.15, 0.3, 0.6} {
 		t.Run(fmt.Sprint("a cut after ", cutAfter), func(t *testing.T) {

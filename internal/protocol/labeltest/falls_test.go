@@ -3,9 +3,12 @@ package labeltest
 import (
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestTheFirstOfFiveFallsEndsAfterItsOwnDay(t *testing.T) {
+	testenv.Long(t)
 	play(t, func(w *world) {
 		w.launch(30)
 		// All are without power between the falls. The first two are the nearest, and are joined.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // firstWord is given at the first router up after a power cut. Its disk is the oldest, and from when the mesh had knew routers.
@@ -35,6 +37,7 @@ func (c firstWord) play(w *world) {
 }
 
 func TestTheFirstRoutersWordActsWhateverItsClockSays(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const fast = lag(-5 * time.Hour)
 	for _, clock := range []lag{unset, stale, fast} {

@@ -3,6 +3,8 @@ package labeltest
 import (
 	"fmt"
 	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // rekey restarts routers with a new key in their mesh files, and with some router for their seed.
@@ -51,6 +53,7 @@ func TestARouterThatIsMovedBeforeItsHubIsUpLabelsNothingThere(t *testing.T) {
 }
 
 func TestANewKeyEndsNoLabel(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for name, hub := range map[string]func(*world) int{
 		"the same hub":   func(*world) int { return 0 },

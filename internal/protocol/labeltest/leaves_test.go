@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestPoliteRestartsEndNoLabel(t *testing.T) {
@@ -23,6 +25,7 @@ func TestPoliteRestartsEndNoLabel(t *testing.T) {
 }
 
 func TestAVisitorsLeaveEndsNoLabel(t *testing.T) {
+	testenv.Long(t)
 	play(t, func(w *world) {
 		w.launch(10)
 		w.move(1, 9)
@@ -53,6 +56,7 @@ func TestALeaveIsTakenOffOnlyUntilThatRouterIsBack(t *testing.T) {
 }
 
 func TestAPoliteLeaveAtAnyMomentKeepsTheMeshWhole(t *testing.T) {
+	testenv.Long(t)
 	play(t, func(w *world) {
 		w.launch(10)
 		w.throughout(0, []string{whole(9), whole(10)}, func() {
@@ -132,6 +136,7 @@ func TestALateBootersLeaveComesOffNoSizeThatLackedIt(t *testing.T) {
 }
 
 func TestAReplacedRoutersVisitAfterAPowerCutEndsNoLabel(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	madeUp := func(w *world) {
 		w.await(0, shortOf(9))
@@ -179,6 +184,7 @@ func TestAReplacedRoutersVisitAfterAPowerCutEndsNoLabel(t *testing.T) {
 }
 
 func TestAPoliteStopJustAfterTheClocksWereSetBackKeepsTheMeshWhole(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, back := range []time.Duration{15 * epoch, 2*epoch + epoch/5} {
 		for tenths := 2; tenths <= 24; tenths += 2 {

@@ -3,10 +3,13 @@ package labeltest
 import (
 	"fmt"
 	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // Nine routers are cut into three and six. Six more had been switched on before that, and no answer has had them.
 func TestRoutersThatWaitedForTheirLinesMakeUpNoMinority(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	waiting := span(10, 15)
 	cutOff := func(w *world) {
@@ -75,6 +78,7 @@ func TestRoutersThatWaitedForTheirLinesMakeUpNoMinority(t *testing.T) {
 
 // The joiners are in one answer's size, though they never get that answer. So they are among the lost.
 func TestJoinersThatAreCutOffAtOnceMakeTheMeshWholeAgain(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	joiners := span(3, 9)
 	for _, restart := range []bool{false, true} {
@@ -115,6 +119,7 @@ func TestAFounderThatDiesBeforeItsJoinersAreCountedIsOneRouterLost(t *testing.T)
 
 // The mixer that dies holds a share of the new routers' number, which its heir must make good.
 func TestAMixerThatDiesInMidPassHidesNoNewRouter(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for moment := range 10 {
 		t.Run(fmt.Sprint(moment), func(t *testing.T) {
@@ -135,6 +140,7 @@ func TestAMixerThatDiesInMidPassHidesNoNewRouter(t *testing.T) {
 
 // Ten fall to five, and take in two. They then dip to four, and one is back. Only three of the ten are left when new routers make up the number.
 func TestRoutersThatJoinedUnderAFallMakeUpNoLaterHalf(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for name, meanwhile := range map[string]func(*world){
 		"plainly":               func(*world) {},
@@ -209,6 +215,7 @@ func (w *world) crashInMidPass(exchanges int, routers ...int) {
 }
 
 func TestNewRoutersThatAnHeirOverlooksMakeUpNoHalf(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for moment := range 5 {
 		t.Run(fmt.Sprint(moment), func(t *testing.T) {
@@ -227,6 +234,7 @@ func TestNewRoutersThatAnHeirOverlooksMakeUpNoHalf(t *testing.T) {
 }
 
 func TestRetriedPassesBesideTheFormerReleaseCountNoNewRouterAsOld(t *testing.T) {
+	testenv.Long(t)
 	play(t, func(w *world) {
 		for _, i := range []int{0, 1, 12, 13, 14, 15} {
 			w.routers[i].former = true

@@ -114,6 +114,7 @@ func TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart(t *test
 }
 
 func TestRoutersThatReplaceCrashedOnesUnderAFallAreNotNewOnceTheLostAreBack(t *testing.T) {
+	testenv.Long(t)
 	play(t, func(w *world) {
 		w.replaceUnderAFall(w.crash)
 		w.knownBug(2741, 0, whole(10))
@@ -122,6 +123,7 @@ func TestRoutersThatReplaceCrashedOnesUnderAFallAreNotNewOnceTheLostAreBack(t *t
 
 // No router has links to half of them.
 func TestTwelveThatAreReplacedOneByOneAmidRefusalsMakeNoMinority(t *testing.T) {
+	testenv.Long(t)
 	play(t, func(w *world) {
 		w.replaceAmidRefusals(12, 2, 0)
 		w.knownBug(1210, 0, whole(12))

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // phases lie all over the half of an epoch between two ids, and close to either end.
@@ -18,6 +19,7 @@ func playAtPhases(t *testing.T, name string, history func(w *world, phase float6
 }
 
 func TestARouterThatCrashesJustAfterAPoliteRestartIsMissed(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, off := range []float64{0, 2} {
 		for _, ran := range []float64{0.02, 0.2} {
@@ -38,6 +40,7 @@ func TestARouterThatCrashesJustAfterAPoliteRestartIsMissed(t *testing.T) {
 
 // No record gets through, so the side refuses every id that could have shown the new process.
 func TestARefusalHidesNoReturnFromAPoliteLeave(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	playAtPhases(t, "restarted", func(w *world, phase float64) {
 		w.launch(8)
@@ -62,6 +65,7 @@ func TestARefusalHidesNoReturnFromAPoliteLeave(t *testing.T) {
 }
 
 func TestASecondPoliteStopKeepsTheMeshWhole(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, c := range []struct{ off, late, ran float64 }{{0.01, 0, 0.05}, {0.01, 0, 0.55}, {2, 0, 0.05}, {2, 1.2, 0.55}, {0.01, 0.3, 2}, {2, 0.3, 2}} {
 		playAtPhases(t, fmt.Sprint("off for ", c.off, ", line late by ", c.late, " and up for ", c.ran), func(w *world, phase float64) {

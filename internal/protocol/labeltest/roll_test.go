@@ -7,6 +7,7 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // acceptAfterRoll is the whole of the command. It gives no word if that must wait.
@@ -54,6 +55,7 @@ func (w *world) hideHalf(routers int, word func(*world, int) protocol.Word) {
 }
 
 func TestAWordAmidRefusalsCoversNoSilentContactThatOthersHear(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, routers := range []int{8, 30} {
 		t.Run(fmt.Sprint(routers), func(t *testing.T) {
@@ -88,6 +90,7 @@ func (w *world) growUnseen() {
 }
 
 func TestAWordWithoutAnAnswerCoversTheLostThatItsDiskNeverKnewAndNoOthers(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		booted, lostLater []int
@@ -114,6 +117,7 @@ func TestAWordWithoutAnAnswerCoversTheLostThatItsDiskNeverKnewAndNoOthers(t *tes
 }
 
 func TestARollCallJustAfterARebootFindsThoseThatRanOn(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, after := range []float64{0.002, 0.01, 0.1} {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {

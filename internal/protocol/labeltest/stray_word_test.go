@@ -3,6 +3,8 @@ package labeltest
 import (
 	"fmt"
 	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // strand has one of 12 routers dead, and router 1 answering alone behind a line that is down.
@@ -23,6 +25,7 @@ func (w *world) staysShort() {
 }
 
 func TestALoneAnswersWordCoversNoCutThatComesBeforeItsLineIsBack(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, last := range []int{1, 3, 7} {
 		for _, phase := range []float64{0.1, 0.3} {
@@ -42,6 +45,7 @@ func TestALoneAnswersWordCoversNoCutThatComesBeforeItsLineIsBack(t *testing.T) {
 }
 
 func TestALoneAnswersWordCoversNoCutThatComesWhileItsRouterIsOff(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, off := range []float64{0, 5} {
 		t.Run(fmt.Sprint("for ", off), func(t *testing.T) {

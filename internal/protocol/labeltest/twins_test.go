@@ -1,10 +1,15 @@
 package labeltest
 
-import "testing"
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
+)
 
 // As in replaceUnderAFall, but the six are cut off, and three of those come back in place of the three that were lost first.
 // Each census is that of bug 2741's history, so a rule over counts that ends the label there ends it here.
 func TestTheReturnOfLaterLossesMakesUpNoHalfWhileTheFirstAreAway(t *testing.T) {
+	testenv.Long(t)
 	play(t, func(w *world) {
 		w.launch(10)
 		w.move(1, 7, 8, 9)

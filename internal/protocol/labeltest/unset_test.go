@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // lag is how far behind the clocks come back from a power cut.
@@ -43,6 +45,7 @@ func (w *world) growUnder(clocks lag) {
 }
 
 func TestADiskThatComesWithTheTimeErasesNoPastOfWrongClocks(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for name, history := range map[string]func(*world, lag) (late int, want string){
 		"it is from when the mesh was small": func(w *world, clocks lag) (int, string) {
@@ -101,6 +104,7 @@ func TestDisksFromStaleClocksPrevailOverAnEarlierOne(t *testing.T) {
 }
 
 func TestTheFirstRouterUpOverridesNoLaterDiskThoughItsClockIsBehind(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for kind, clocks := range lags {
 		for _, timed := range []bool{false, true} {

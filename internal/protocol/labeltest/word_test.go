@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestAWordCoversNoLaterCut(t *testing.T) {
@@ -47,6 +49,7 @@ func TestAWordEndsTheLabelOfAWipedMesh(t *testing.T) {
 }
 
 func TestOneReturningRouterLabelsNoWholeSide(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for name, alone := range map[string]float64{"after answering alone": 3, "straight from the larger side": 0} {
 		t.Run(name, func(t *testing.T) {
@@ -109,6 +112,7 @@ func TestAWordActsThoughItsSideHasDoubledSince(t *testing.T) {
 }
 
 func TestARouterThatMissedAWordDoesNotUndoIt(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	off, cut := func(w *world) { w.crash(6) }, func(w *world) { w.move(1, 6) }
 	for name, c := range map[string]struct {
@@ -164,6 +168,7 @@ func TestOneDiskFromAForgivenSideEndsNoRunningSidesLabel(t *testing.T) {
 }
 
 func TestRoutersThatRanOnWithoutAWordYieldThoughTheRestReturnOneByOne(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, stayers := range [][]int{{7, 8}, {5, 6, 7, 8}} {
 		t.Run(fmt.Sprint(stayers), func(t *testing.T) {
@@ -228,6 +233,7 @@ func TestAWordBeforeTheFirstAnswerCoversTheSilentAndNoOthers(t *testing.T) {
 }
 
 func TestAnOldWordLetsNoLaterRoutersMakeUpAHalf(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, missing := range [][]int{nil, {7, 8, 9}} {
 		for _, late := range []float64{0, 4} {

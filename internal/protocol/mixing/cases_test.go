@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 var seedsPerCase = flag.Uint64("seeds", 2, "how many meshes TestHardCases plays each case on")
@@ -175,6 +176,7 @@ func mustBeRight(t *testing.T, h history) outcome {
 }
 
 func TestHardCases(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, c := range hardCases {
 		t.Run(c.name, func(t *testing.T) {
@@ -259,6 +261,7 @@ func TestAMixerThatMetNobodyFails(t *testing.T) {
 
 // A mixer that loses touch keeps silent. That must not silence just those who have something to report.
 func TestTheWholeMeshBlacksOutDuringTheRollCall(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range 8 * *seedsPerCase {
 		blackout := at(anyone, wire.KindPledge).plus(time.Duration(seed%16)*hop).drop(anyone, anyone, everything, 6*hop)
@@ -280,6 +283,7 @@ func TestTheOnlyValueAboveZeroIsMixedAndThenLost(t *testing.T) {
 
 // A mixer that has just got much of the lowest token takes the mesh for a few routers.
 func TestTheLowestTokenSetsOutLate(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range 6 * *seedsPerCase {
 		late := time.Duration(14+seed%6) * hop
@@ -304,6 +308,7 @@ func TestHeavyLossEverywhere(t *testing.T) {
 
 // The mesh is large enough that those who drop out are few among each mixer's peers.
 func TestABlackoutSilencesAllWhoHaveSomethingToReport(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range 3 * *seedsPerCase {
 		blackout := at(anyone, wire.KindPledge).plus(time.Duration(4+seed%2)*hop).drop(anyone, anyone, everything, 12*hop)
@@ -326,6 +331,7 @@ func TestRoutersThatStartTogetherAreOneSide(t *testing.T) {
 
 // Claims that cross leave each executor with a vote or two. Votes that stayed where they are would cost every attempt.
 func TestExecutorsSplitTheirVotes(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range 10 * *seedsPerCase {
 		d := dice{Rand: rand.New(rand.NewPCG(seed, 6)), hop: hop}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // answersBesideAChain counts the ids, of six, in which the first router has a count without a doubt.
@@ -32,6 +33,7 @@ func answersBesideAChain(seed uint64, direct bool) (answers int) {
 }
 
 func TestARouterBehindTwoGoBetweensWithholdsNoAnswer(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const seeds = 8
 	chained, direct := 0, 0

@@ -7,6 +7,7 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // isOwnAnswerOf reports whether a router of a side that was cut off serves that side's figures, labeled. The mean tells it from other sets of its size.
@@ -24,6 +25,7 @@ func isOwnAnswerOf(side []*router, s serving) bool {
 // A revision crosses a cut as that heals, just before the mixers meet. It reaches one router of the larger side
 // only once that has joined the pass of the earlier questions. A joiner is there to serve what the others seal.
 func TestNobodyServesACountThatARevisionHasSplitAsACutHealed(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const lacking, routers = 8, 15
 	for seed := range uint64(30) {

@@ -121,6 +121,7 @@ func TestTheOnlyHoldersFailAfterARoutersOwnCopiesWereLost(t *testing.T) {
 
 // The audit must not cost the answer while two of the five are left.
 func TestMostOfAFamilyFailsAndThePassAnswers(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for name, faults := range map[string][]fault{
 		"the mixer, before it has partners":  {afterCopy.kill(ward)},
@@ -152,6 +153,7 @@ func TestThreeExecutorsOfALiveMixerFail(t *testing.T) {
 
 // Two of the five are left, and neither has the record. Only the partners know that.
 func TestAMixerFailsWithTheExecutorsThatDoNotLag(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range *seedsPerCase {
 		o := mustBeRight(t, amongMany(seed, twoLag, wardReceipt.kill(ward|executor0|executor1)))

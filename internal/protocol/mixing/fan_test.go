@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // answersBesideAFan counts the ids, of six, in which the first router has the mean. A go-between reaches one of 24 routers.
@@ -34,6 +35,7 @@ func answersBesideAFan(seed uint64, linked bool) (answers int) {
 }
 
 func TestLinkedLeavesWhoseOtherPathsFailWithholdNoMean(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const seeds = 8
 	linked, apart := 0, 0

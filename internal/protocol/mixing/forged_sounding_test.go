@@ -8,6 +8,7 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol/presence"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // A sounding needs many that have answered before, which takes some ids.
@@ -27,6 +28,7 @@ func (r *router) seemsCutOff() bool {
 
 // Nearly all that a router can dial crash, and the winner with them. It takes that for a cut, and later finds no mixer.
 func TestARouterThatTakesACrashOfOthersForACutIsDoubted(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const routers, crashed, friends, crashAt = 90, 30, 4, laterEnd - epoch + epoch/30
 	const wanted, mostSeeds, searchAt = 3, 40, laterEnd - epoch/11

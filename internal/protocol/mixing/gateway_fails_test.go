@@ -78,6 +78,7 @@ func (g wideGateway) omission(t *testing.T, seeds uint64, ids meshtime.EpochID) 
 var smallSite, largeSite = wideGateway{rest: 49, site: 11, reached: 25}, wideGateway{rest: 60, site: 40, reached: 30}
 
 func TestASmallSiteWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	if err := smallSite.omission(t, 12, 1); err != nil {
 		t.Error(err)
@@ -86,6 +87,7 @@ func TestASmallSiteWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
 
 // All passes since the paths failed have been refused, and in some the gateway has mixed with both groups.
 func TestALargeSiteWhoseGatewayFailsInALaterPassIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	if err := largeSite.omission(t, 2, 11); err != nil {
 		t.Error(err)
@@ -94,6 +96,7 @@ func TestALargeSiteWhoseGatewayFailsInALaterPassIsNotLeftOut(t *testing.T) {
 
 // Its routers still reach so many that they look for no outlet, and no canvass has shown two circles.
 func TestALargeSiteWhoseGatewayFailsIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	afterAnAnswer := largeSite
 	afterAnAnswer.later = epoch / 24
@@ -149,6 +152,7 @@ func TestTheCrashOfAsManyCostsNoID(t *testing.T) {
 
 // No table holds such a mesh, so the gateway may not know the routers that its links have lost.
 func TestASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	if err := (wideGateway{rest: 460, site: 200, reached: 230, fewMix: true}).omission(t, 3, 1); err != nil {
 		t.Error(err)

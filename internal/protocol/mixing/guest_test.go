@@ -85,6 +85,7 @@ func (p twoWinners) leftOut(t *testing.T) error {
 }
 
 func TestARouterThatHandsInToAnotherSideIsNotLeftOutOfItsOwn(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	if err := (twoWinners{rest: 42, few: 10}).leftOut(t); err != nil {
 		t.Error(err)
@@ -92,6 +93,7 @@ func TestARouterThatHandsInToAnotherSideIsNotLeftOutOfItsOwn(t *testing.T) {
 }
 
 func TestARouterWhoseMixerOnAnotherSideFallsSilentIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	if err := (twoWinners{rest: 42, few: 10, silent: true}).leftOut(t); err != nil {
 		t.Error(err)

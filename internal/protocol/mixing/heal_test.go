@@ -6,10 +6,12 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // A cut heals early in an epoch. Until then every eighth router gets its beats only as repeats, and takes the mesh for lossy.
 func TestAJudgeThatSawLossDoesNotDoubtTheRoutersBackFromACut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const routers, majority, cutAt, healAt = 64, 40, end + epoch/5, end + 2*epoch + epoch/5
 	for seed := range uint64(5) {

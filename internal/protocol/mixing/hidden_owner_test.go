@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // The owner of the lowest token answers only those to whom it has just offered. Its token still spreads, and every round trip to it works.
 func TestATokenWhoseOwnerIsHardToDialGivesOneCircleOneName(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	answered, passes := uint64(0), 10**seedsPerCase
 	for seed := range passes {

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // Most routers are behind NAT, and one of them reaches nobody for two slots after many of the open ones have crashed.
 // Its judge happens to be linked only with open routers, which does not tell it how little 120 probes in vain show.
 func TestAJudgeWithOpenLinksKnowsThatFewCanBeDialed(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	judged := false
 	for seed := range uint64(6) {

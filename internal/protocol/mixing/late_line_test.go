@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestAJoinerWhoseLineComesUpLateCostsNoAnswer(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	t.Run("all mix", func(t *testing.T) { joinLate(t, 1) })
 	t.Run("few mix", func(t *testing.T) { joinLate(t, 0) })

@@ -13,10 +13,12 @@ import (
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // No envelope binds a packet so late. The site may answer for itself only until the first replies come.
 func TestRoutersWhoseRepliesTakeEpochsDoNotAnswerForThemselves(t *testing.T) {
+	testenv.Long(t)
 	const routers, ids = 12, 30
 	for _, c := range []struct{ site, epochs int }{{1, 2}, {1, 7}, {3, 2}, {3, 4}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
@@ -95,6 +97,7 @@ func (w *world) onlyTheRestAnswers(rest int, from, to meshtime.EpochID) error {
 }
 
 func TestRoutersBehindASlowUplinkDoNotAnswerForThemselves(t *testing.T) {
+	testenv.Long(t)
 	for seed, c := range []struct {
 		routers, site int
 		hold          time.Duration

@@ -6,6 +6,7 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestAnIDThatIsLostToALateRevisionIsBlamedOnIt(t *testing.T) {
@@ -37,6 +38,7 @@ func TestAnIDThatIsLostToALateRevisionIsBlamedOnIt(t *testing.T) {
 
 // The revision comes early enough for all the others. Those that lag get every packet but its text.
 func TestARouterThatIsStillFetchingARevisionIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, mesh := range []setting{{Routers: 12}, {Routers: 12, Turn: 3}, {Routers: 40, Turn: 4}} {
 		for _, lagging := range []int{0, 1, 2, 5} {

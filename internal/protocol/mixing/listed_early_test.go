@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestListedDoubtsDoNotStakeTheAnswerOnTheLastAttempt(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	h := neverHandsIn(0, 1)
 	third := step{By: anyone, Sends: wire.KindCandidate, Attempt: 3}

@@ -18,6 +18,7 @@ func neverHandsIn(seed uint64, excess float64) history {
 }
 
 func TestOneDoubtCostsNoAnswer(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range *seedsPerCase {
 		h := neverHandsIn(seed, 1)
@@ -28,6 +29,7 @@ func TestOneDoubtCostsNoAnswer(t *testing.T) {
 }
 
 func TestADoubtedOutlierStillCostsTheMean(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	if o := mustBeRight(t, neverHandsIn(0, 5000)); o.complete > 0 {
 		t.Errorf("%d routers serve a mean that one record would move by 15%%", o.complete)
@@ -53,6 +55,7 @@ func totalsWithAStray(t *testing.T) tally.Totals {
 }
 
 func TestOpenOneStrayCostsNoAnswer(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	var failure error
 	if bound := totalsWithAStray(t).Bound; bound.Core() > 1 {
@@ -62,6 +65,7 @@ func TestOpenOneStrayCostsNoAnswer(t *testing.T) {
 }
 
 func TestTheDoubtOfARouterWithoutAMixerIsNotListed(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	if totals := totalsWithAStray(t); len(totals.Doubted) > 0 || totals.Bound.Core() <= 1 {
 		t.Errorf("%d doubts are listed, and the bound is %v", len(totals.Doubted), totals.Bound)
@@ -80,6 +84,7 @@ func TestOpenOneDoubtInASmallRegionCostsNoAnswer(t *testing.T) {
 }
 
 func TestAMeanNearZeroDoesNotMakeADoubtCostTheFractions(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	h := neverHandsIn(0, 0)
 	h.Outlier = stranger

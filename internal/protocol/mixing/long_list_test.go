@@ -26,6 +26,7 @@ func mustServeAmidDoubts(t *testing.T, routers, doubts int, loss float64) {
 }
 
 func TestMoreDoubtsThanADatagramHoldsCostNoAnswer(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	mustServeAmidDoubts(t, 1500, wire.MaxListed+1, 0.02)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // movedHome is a pass in which two homes mix apart, so that only the canvass can stop it. A router of the second hands in to a mixer
@@ -64,6 +65,7 @@ func (h movedHome) play(seed uint64) (w *world, happened bool) {
 }
 
 func TestAMixerThatGetsANewAddressInAPassHearsOfTheOtherCircle(t *testing.T) {
+	testenv.Long(t)
 	for name, h := range map[string]movedHome{
 		"after its receipt":       {size: 6, after: wire.KindReceipt},
 		"after its first canvass": {size: 6, after: wire.KindCanvass},

@@ -7,9 +7,11 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestARouterWhoseLongPacketsAreLostIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const seeds, beatWithHint, shortReply, all = 3, wire.BeatBytes + 7, 48, wire.MaxPayload
 	const reserving = end - epoch/5

@@ -22,6 +22,7 @@ func TestOpenAMixerFailsWithTwoExecutorsAndThePassAnswers(t *testing.T) {
 
 // The same two must not inherit, since the other three may be up and in the seal.
 func TestTwoExecutorsThatLoseTheRestOfTheirFamilyInheritNothing(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const two, three = executor0 | executor1, ward | executor2 | executor3
 	for seed := range *seedsPerCase {

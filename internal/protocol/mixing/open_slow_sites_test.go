@@ -70,6 +70,7 @@ func TestASlowSiteDoesNotAnswerForItselfWhileTheRestRefuse(t *testing.T) {
 
 // The hub has fewer links than the site has routers.
 func TestOpenALargeSlowSiteDoesNotAnswerForItselfWhileTheRestRefuse(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	testenv.KnownBug(t, 3160, slowSite{routers: 30, site: 12}.answersWhileTheRestRefuse(t))
 }

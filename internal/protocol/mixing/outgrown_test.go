@@ -3,10 +3,13 @@ package mixing_test
 import (
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // By the count of two, each joiner is linked to the whole mesh, so that all can dial it.
 func TestJoinersBehindNATDoNotMixByACountFromBeforeThem(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const seeds, hubs, routers = 60, 2, 26
 	r := revised(t, firstEpoch, 1, 900)

@@ -120,6 +120,7 @@ func TestNoRouterOnTheOutskirtsIsLeftOut(t *testing.T) {
 }
 
 func TestLinkedLeavesBehindAGoBetweenWithholdNoMean(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		o := outskirts{setting: setting{Seed: seed, Routers: 28, Latency: 40 * time.Millisecond}, core: 24, paths: fan}

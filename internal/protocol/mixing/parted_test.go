@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // The outlier's mixer swaps with nobody, so the candidate is wrong, every other balance matches it, and no call carries the term.
 // A cut then takes its family and a crowd away, at some moment of the roll call.
 func TestThoseWhoMatchAWrongCandidateAreParted(t *testing.T) {
+	testenv.Long(t)
 	swaps := only(wire.KindOffer, wire.KindAccept)
 	for _, hops := range []int{0, 3, 6, 9, 13} {
 		t.Run(fmt.Sprint(hops, " hops after the first pledge"), func(t *testing.T) {

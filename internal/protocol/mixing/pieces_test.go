@@ -10,6 +10,7 @@ import (
 	"tidepool.example/tidepool/internal/protocol/env"
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // brokenSide is a side in which two routers have no link but to each other.
@@ -82,6 +83,7 @@ func countWithALatePair(routers, size, slots int, starved bool) (answered bool, 
 }
 
 func TestAMinorityDoubtsAPairThatFindsItLate(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, c := range []struct{ routers, size int }{{660, 66}, {100, 35}} {
 		if _, err := countWithALatePair(c.routers, c.size, 9, false); err != nil {
@@ -99,6 +101,7 @@ func TestAMinorityCountsAPairThatFindsItSoon(t *testing.T) {
 
 // A pair that has searched to the end, and in vain, sees just what it would if it were cut off. So do the rest.
 func TestAMajorityDoubtsAPairWhoseSearchWasHeldUp(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for slots := 6; slots <= 9; slots++ {
 		if _, err := countWithALatePair(100, 70, slots, true); err != nil {

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // So many routers crash that they explain another's silence. Its mixer tells it that it is out, and crashes before any candidate shows that.
 func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	if err := judgeCrashes(t, 0, false); err != nil {
 		t.Error(err)
@@ -18,6 +20,7 @@ func TestASilenceThatAFallExplainsIsDoubtedThoughItsJudgeCrashes(t *testing.T) {
 }
 
 func TestASilenceIsDoubtedThoughItsJudgesFirstCopiesAreLostToo(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	if err := judgeCrashes(t, hop, false); err != nil {
 		t.Error(err)
@@ -25,6 +28,7 @@ func TestASilenceIsDoubtedThoughItsJudgesFirstCopiesAreLostToo(t *testing.T) {
 }
 
 func TestASilenceIsDoubtedThoughAllOfItsJudgesCopiesAreLost(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	if err := judgeCrashes(t, epoch, false); err != nil {
 		t.Error(err)
@@ -32,6 +36,7 @@ func TestASilenceIsDoubtedThoughAllOfItsJudgesCopiesAreLost(t *testing.T) {
 }
 
 func TestASilenceIsDoubtedThoughItsJudgeCrashesBeforeItsCanvass(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	if err := judgeCrashes(t, epoch, true); err != nil {
 		t.Error(err)

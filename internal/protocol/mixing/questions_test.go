@@ -13,6 +13,7 @@ import (
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // unstarted is a world whose routers each wait for boot.
@@ -111,6 +112,7 @@ func TestJoinersGetTheRevisionForTheirFirstEpoch(t *testing.T) {
 }
 
 func TestARevisionThatComesAsThePassStartsSplitsNoAnswer(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const routers = 16
 	submit := func(seed uint64, ahead time.Duration) int {
@@ -133,6 +135,7 @@ func TestARevisionThatComesAsThePassStartsSplitsNoAnswer(t *testing.T) {
 }
 
 func TestRoutersWithOtherQuestionsHideNoRouterFromTheRest(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const seeds, routers = 40, 24
 	for _, odd := range []int{1, 9} {
@@ -163,6 +166,7 @@ func (w *world) filling(r *mesh.Revision) func(*protocol.Config) {
 }
 
 func TestAMixerCopiesManyWideRecords(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const seeds, routers = 3, 80
 	answered, r := 0, revised(t, firstEpoch, 1150, 300)
@@ -182,6 +186,7 @@ func TestAMixerCopiesManyWideRecords(t *testing.T) {
 }
 
 func TestAWideRecordGetsOverALossyLine(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const ids, routers, clean = 10, 10, 7
 	answered, r := 0, revised(t, firstEpoch, 1150, 300)

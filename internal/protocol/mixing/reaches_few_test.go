@@ -12,6 +12,7 @@ import (
 )
 
 func TestARouterWhoseFewPeersFailUnnoticedIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range uint64(8) {
 		if err := crashFewPeers(t, seed, 3); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol/env"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 var (
@@ -104,6 +105,7 @@ func shrink(h history) history {
 
 // TestSearch plays random histories. For a long search, give it -histories and -first.
 func TestSearch(t *testing.T) {
+	testenv.Long(t)
 	search(t, *histories, 2, func(seed uint64) history { return draw(seed, *harsh) })
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol/mixing"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func causesOf(h history) (causes []mixing.Cause, o outcome) {
@@ -21,6 +22,7 @@ func causesOf(h history) (causes []mixing.Cause, o outcome) {
 }
 
 func TestSomeMixerNamesWhyAPassWasLost(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	lost := 0
 	for seed := range uint64(4) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 var (
@@ -34,6 +35,7 @@ func meetingOnly(few int) func(*router, packet) bool {
 }
 
 func TestAFamilyWithUnderFourExecutorsFails(t *testing.T) {
+	testenv.Long(t)
 	// A crash at late is no blur any more.
 	soon, late := start.plus(6*hop), start.plus(25*hop)
 	unheard := []fault{soon.kill(executors), wardUnheard}

@@ -55,6 +55,7 @@ func omitsIn(t *testing.T, s setting, failAt time.Duration, failed func(from, to
 }
 
 func TestASiteThatLosesItsDirectPathsIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const seeds = 24
 	for seed := range uint64(seeds) {
@@ -65,6 +66,7 @@ func TestASiteThatLosesItsDirectPathsIsNotLeftOut(t *testing.T) {
 }
 
 func TestASiteWhosePathsFailJustBeforeAPassIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range uint64(60) {
 		if err := omitsASite(t, setting{Seed: seed, Routers: 48, Turn: 8, Latency: 40 * time.Millisecond}, 4, passStart+epoch/2-epoch/25); err != nil {
@@ -74,6 +76,7 @@ func TestASiteWhosePathsFailJustBeforeAPassIsNotLeftOut(t *testing.T) {
 }
 
 func TestTheSearchForALastPathDoesNotPassForACut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const seeds = 16
 	for _, site := range []int{1, 2, 8} {
@@ -93,6 +96,7 @@ func failsOneWay(from, to int) bool {
 }
 
 func TestASiteThatStillHearsTheRestIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const seeds = 24
 	for seed := range uint64(seeds) {
@@ -104,6 +108,7 @@ func TestASiteThatStillHearsTheRestIsNotLeftOut(t *testing.T) {
 }
 
 func TestASiteWithOneMixerIsNotLeftOutAmidLoss(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range uint64(30) {
 		s := setting{Seed: seed, Routers: 48, Turn: 8, Latency: 40 * time.Millisecond, Loss: 0.1}
@@ -119,6 +124,7 @@ func omitsOneWayAmidLoss(t *testing.T, seed uint64) error {
 }
 
 func TestASiteThatStillHearsTheRestAmidLossIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range uint64(30) {
 		if err := omitsOneWayAmidLoss(t, seed); err != nil {
@@ -148,6 +154,7 @@ func omitsUncanvassed(s setting, gateway int, failAt time.Duration, failed func(
 }
 
 func TestASiteWhoseLastPathLosesItsCanvassIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		if err := omitsUncanvassed(setting{Seed: seed, Routers: 48, Turn: 2, Latency: 40 * time.Millisecond}, 32, end, behind(32), 6, 6); err != nil {
@@ -158,6 +165,7 @@ func TestASiteWhoseLastPathLosesItsCanvassIsNotLeftOut(t *testing.T) {
 
 // The paths fail as the mixers meet, too late for a bridge to be known in that pass.
 func TestASiteThatLosesItsFirstCanvassIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range uint64(40) {
 		if err := omitsUncanvassed(setting{Seed: seed, Routers: 28, Turn: 2, Latency: 40 * time.Millisecond}, 17, end+epoch/2-epoch/7, failsOneWay, 1, 1); err != nil {
@@ -198,6 +206,7 @@ func TestOpenASiteWhosePathsFailEarlierAndThatLosesItsCanvassIsNotLeftOut(t *tes
 
 // The gateway reaches over 100 of the rest, so the site is no side of its own.
 func TestOpenASiteInALargeMeshThatLosesItsCanvassIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const gateway, reached = 560, 110
 	failed := func(from, to int) bool {

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // Half of the routers crash as a few more turn slow. Their old count stands for eight ids, and then they have none.
 // The ids that they cost at first are the open part of bug 3161.
 func TestAFewSlowRoutersDoNotSilenceASideForGood(t *testing.T) {
+	testenv.Long(t)
 	const grace, ids = 20, 40
 	for seed, c := range []struct {
 		routers, slow int

@@ -12,6 +12,7 @@ import (
 
 // Over three routers and a hundredth are starved, but far fewer than a fifth.
 func TestAFewRoutersOnABusyCoreAreCountedOrTheIDIsRefused(t *testing.T) {
+	testenv.Long(t)
 	const ids = 12
 	for _, c := range []struct{ routers, starved, turn int }{{48, 7, 0}, {100, 8, 4}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
@@ -55,6 +56,7 @@ func TestAMeshWithChurnAnswersWhileSomeRoutersKeepStalling(t *testing.T) {
 
 // Until it wakes, such a router is like one in a blackout. After a crash, no count shows that it is missing.
 func TestARouterThatFirstStallsThroughTheHandInIsDoubtedIfManyHaveStalled(t *testing.T) {
+	testenv.Long(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 	"tidepool.example/tidepool/internal/protocol/meshtime"
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestOneStalledRouterCostsNoAnswer(t *testing.T) {
@@ -72,6 +73,7 @@ func (w *world) countAt(id meshtime.EpochID) float64 {
 }
 
 func TestAMeshThatStallsAsAWholeLeavesNobodyOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, held := range []int{0, 1, 8} {
 		for seed := range uint64(4) {
@@ -163,6 +165,7 @@ func (w *world) starve(routers int, until time.Duration) {
 
 // The starved routers hardly mix, so the mixers must hear of them in other ways.
 func TestRoutersOnABusyCoreAreCountedOrTheIDIsRefused(t *testing.T) {
+	testenv.Long(t)
 	const ids = 12
 	for _, c := range []struct{ routers, starved, turn int }{{24, 12, 0}, {24, 8, 0}, {48, 20, 4}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 // A line that is in no blur loses the same packets by chance, but too seldom for a quick test.
 func TestARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	unlucky := hardCase{faults: []fault{
 		start.drop(client, anyone, only(wire.KindHandIn), long),
@@ -24,6 +26,7 @@ func TestARouterWhoseRoundTripsAllFailByChanceIsNotLeftOut(t *testing.T) {
 
 // No reply to a probe is as short as a beat. A line that lost the longer beats too would complete no round trip, which is a cut.
 func TestARouterWhoseLinePassesOnlyBeatsIsNotLeftOut(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const beatWithHint = wire.BeatBytes + 7
 	for seed := range uint64(25) {
