@@ -230,6 +230,6 @@ func (s scenario) audit(t *testing.T) {
 		}
 	}
 	if s.name == "compact" {
-		checkTheJudge(t, m.history)
+		checkTheJudge(t, m.history, v)
 	}
 }

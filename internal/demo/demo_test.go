@@ -54,6 +54,14 @@ func (s *screen) Write(more []byte) (int, error) {
 	return len(more), nil
 }
 
+// checkPauses takes the nodes' word for a pause only if the machine was seen to stall.
+func checkPauses(t *testing.T, shown string, stalls int) {
+	t.Helper()
+	if strings.Contains(shown, "some nodes were paused") && stalls == 0 {
+		t.Errorf("an answer missed the truth, and the machine did not stall:\n%s", shown)
+	}
+}
+
 // runUntil runs a demo for so many epochs, which must show a pattern. If the machine has stalled, later ones may.
 func runUntil(t *testing.T, o Options, epochs int, pattern string) string {
 	t.Helper()
@@ -66,9 +74,7 @@ func runUntil(t *testing.T, o Options, epochs int, pattern string) string {
 	if err := Run(ctx, o, out); err != nil {
 		t.Fatalf("%v\n%s", err, out.text)
 	}
-	if bytes.Contains(out.text, []byte("some nodes were paused")) && len(host.Stalls(began, time.Now())) == 0 {
-		t.Errorf("an answer missed the truth, and the machine did not stall:\n%s", out.text)
-	}
+	checkPauses(t, string(out.text), len(host.Stalls(began, time.Now())))
 	shown := wanted.FindIndex(out.text)
 	if shown == nil || len(epochTitle.FindAll(out.text[:shown[1]], -1)) > epochs && len(host.Stalls(began, time.Now())) == 0 {
 		t.Fatalf("no match for %q in the first %d epochs of\n%s", pattern, epochs, out.text)

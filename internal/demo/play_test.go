@@ -39,7 +39,7 @@ func play(t *testing.T) *player {
 	p := &player{t: t, keyboard: keyboard, screen: make(chan string, 10_000)}
 	options := Options{Program: testenv.Tidepool(t), Records: csv, Commands: commands}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	ended := make(chan error, 1)
+	host, began, ended := testenv.WatchMachine(), time.Now(), make(chan error, 1)
 	go func() { ended <- Run(ctx, options, out); out.Close() }()
 	go func() {
 		defer close(p.screen)
@@ -53,6 +53,10 @@ func play(t *testing.T) *player {
 		if err := <-ended; err != nil {
 			t.Errorf("%v\n%s", err, &p.seen)
 		}
+		for line := range p.screen {
+			fmt.Fprintln(&p.seen, line)
+		}
+		checkPauses(t, p.seen.String(), len(host.Stalls(began, time.Now())))
 	})
 	return p
 }

@@ -22,6 +22,8 @@ type side struct {
 	lines                  []line
 	scope                  string
 	nodes, answered, wrong int
+	// overcounted is set if an answer has more routers than ran, which no pause explains.
+	overcounted bool
 	// counts holds each different count that was served.
 	counts map[string]bool
 }
@@ -42,6 +44,7 @@ func judge(q *mesh.Questions, p *poll, away bool) (side, error) {
 		}
 		lines := compare(facts, answer.Figures)
 		s.answered += nodes
+		s.overcounted = s.overcounted || answer.Count.Served && answer.Count.Low > float64(len(s.covered))
 		s.counts[fmt.Sprintf("%.0f", answer.Count.Value)] = true
 		if slices.ContainsFunc(lines, line.wrong) {
 			s.lines, s.scope, s.wrong = lines, answer.Scope.Kind, s.wrong+nodes
@@ -79,6 +82,8 @@ func (s *show) report(ctx context.Context, p *poll) error {
 		s.printUnchecked(title, sides, "the demo does not know the record of a node that it did not start")
 	case wrong && s.blurred.After(p.start):
 		s.printUnchecked(title, sides, s.whyBlurred)
+	case wrong && s.paused.After(p.start) && !slices.ContainsFunc(sides, func(s side) bool { return s.overcounted }):
+		s.printUnchecked(title, sides, "some nodes were paused, or the machine is too busy for this many")
 	default:
 		if wrong && s.missed == nil {
 			s.missed = fmt.Errorf("some answers missed the truth, first in epoch %d", p.epoch)

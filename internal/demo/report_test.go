@@ -25,28 +25,32 @@ func TestOnlyAnAnsweredPassOfKnownRoutersIsCharted(t *testing.T) {
 	}
 }
 
-// The node that was left out says that it has just been kept waiting, or nothing of the kind.
+// The node that was left out says that it has just been kept waiting, or nothing of the kind. No pause explains a count of three.
 func TestAPausedNodeThatIsLeftOutIsNoMiss(t *testing.T) {
 	q, err := mesh.ParseQuestions([]byte(`fields.speed.type = "number"`))
 	if err != nil {
 		t.Fatal(err)
 	}
-	one, err := json.Marshal(tidepool.Answer{Figures: tidepool.Figures{Count: tidepool.Number{Served: true, Value: 1, Low: 1, High: 1}}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for problem, miss := range map[string]bool{"overloaded": false, "clock_wrong": true} {
+	for _, c := range []struct {
+		problem string
+		count   float64
+		miss    bool
+	}{{"overloaded", 1, false}, {"clock_wrong", 1, true}, {"overloaded", 3, true}} {
+		answer, err := json.Marshal(tidepool.Answer{Figures: tidepool.Figures{Count: tidepool.Number{Served: true, Value: c.count, Low: c.count, High: c.count}}})
+		if err != nil {
+			t.Fatal(err)
+		}
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			fmt.Fprint(w, map[string]string{"/v1/record": `{}`, "/v1/status": `{"problems": [{"kind": "` + problem + `"}]}`}[r.URL.Path])
+			fmt.Fprint(w, map[string]string{"/v1/record": `{}`, "/v1/status": `{"problems": [{"kind": "` + c.problem + `"}]}`}[r.URL.Path])
 		}))
 		defer node.Close()
 		process := &fleet.Process{Node: fleet.Node{HTTP: node.Listener.Addr().String()}}
 		members := []member{{Process: process, number: 1}, {Process: process, number: 2}}
 		var out strings.Builder
 		s := &show{Options: Options{Epoch: time.Hour}, localMesh: &localMesh{source: source{questions: q}, running: members, relay: &relay{}}, out: &out}
-		p := &poll{start: time.Now().Add(-time.Hour), members: members, asked: map[bool]int{false: 2}, replies: map[bool]map[string]int{false: {string(one): 1}}}
-		if err := s.report(t.Context(), p); err != nil || (s.missed != nil) != miss || strings.Contains(out.String(), "Not checked") == miss {
-			t.Errorf("with the problem %s: %v, %v, after\n%s", problem, err, s.missed, &out)
+		p := &poll{start: time.Now().Add(-time.Hour), members: members, asked: map[bool]int{false: 2}, replies: map[bool]map[string]int{false: {string(answer): 1}}}
+		if err := s.report(t.Context(), p); err != nil || (s.missed != nil) != c.miss || strings.Contains(out.String(), "Not checked") == c.miss {
+			t.Errorf("%+v: %v, %v, after\n%s", c, err, s.missed, &out)
 		}
 	}
 }

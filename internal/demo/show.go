@@ -36,6 +36,8 @@ type show struct {
 	// or healed, a node was changed from outside, or the machine was too busy for a change to be on time.
 	blurred    time.Time
 	whyBlurred string
+	// paused is when a node last said that it had been kept waiting.
+	paused time.Time
 	// lastTable sums up the last table printed, so that an epoch like it takes one line.
 	lastTable      string
 	reported       int // checked epochs
@@ -205,7 +207,7 @@ func (s *show) noticePauses(ctx context.Context) {
 	survey(ctx, s.running, "/v1/status", time.Now().Add(s.Epoch/8), func(_ member, body []byte) bool {
 		var status tidepool.Status
 		if json.Unmarshal(body, &status) == nil && slices.ContainsFunc(status.Problems, func(p tidepool.Problem) bool { return p.Kind == "overloaded" }) {
-			s.blur(0, "some nodes were paused, or the machine is too busy for this many")
+			s.paused = time.Now()
 		}
 		return true
 	})

@@ -15,7 +15,7 @@ Traces of refused passes had such delays at the start, and then no candidate. Th
 
 The tests also wanted every id answered and no `overloaded` while the machine kept their routers waiting, which is not promised. A model stopped all processes of a package now and then, on five shared cores of a virtual machine whose host took up to 44% of its time.
 
-**Fix.** `testenv.WatchMachine` keeps a thread on each core, and notes each sleep of 10 ms that takes over 40. That is no word of the routers'. Where it saw no stall, each test asks what it did before, but for the three changes below the table and two more: the packaged demo is stopped at its first table, and the tests that type into a demo take its "Not checked" on trust.
+**Fix.** `testenv.WatchMachine` keeps a thread on each core, and notes each sleep of 10 ms that takes over 40. That is no word of the routers'. Where it saw no stall, each test asks what it did before, but for the three changes below the table and one more: the packaged demo is stopped at its first table. The demo's word that nodes were paused needs a stall too, and never excuses a count above the truth.
 
 | Tests | What a stall excuses | What is still asked |
 | --- | --- | --- |
@@ -24,7 +24,7 @@ The tests also wanted every id answered and no `overloaded` while the machine ke
 | The log in `TestMemberCommands` | Lines on four kinds of problem, at any time | No other line |
 | The rig's and `tidepool-lab run`'s verdicts | What the rig's own rules excuse for a pause in its fault log | The same floors on the other ids, and every other check |
 | The demo's first table, also in `packaging` | That it comes late | The same table. `TestDemoEndsAfterItsAnswers` now tests `--answers` |
-| The audit's two quick scenarios | A refusal in an id that it touches, and the three direct looks at such an id. A run with no calm id but some answers. Up to 5 of the 16 checks of the judge by false histories | Every answer is judged as before |
+| The audit's two quick scenarios | A refusal in an id that it touches, and the three direct looks at such an id. A run with no calm id but some answers. Up to 5 of the 16 checks of the judge by false histories, if an id that it touches lacks an answer, and none of the 7 that any answer would show | Every answer is judged as before |
 
 Three changes need no witness. The MIPS node is compared in an id that all three have answered. Tests of a first unit across a gap wait until each router has an answer, since [the manual](../../docs/operations.md#units) promises nothing to one that does not see the revision come. A stand-in waits for a datagram for a minute, not 4 s.
 
