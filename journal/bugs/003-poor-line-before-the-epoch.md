@@ -31,6 +31,6 @@ Together with acknowledged doubts, but before bug 441, the real day at 40 s answ
 
 **Since then** a poor spell that reaches into an epoch is timed in full, so such a router is in a blur. The test of echoes is deleted.
 
-The same goes for a line that recovers just before an epoch, if its router next asks only after E/30 of that. One of five routers lost 97% for 4.6 epochs, until E/20 before one. The checker convicted 15 of 150 seeds, and in the one that was traced the router was left out of that epoch.
+A line that recovers just before an epoch is in no blur, and this limit does not cover it. That is [3440](3440-a-line-recovers-just-before-an-epoch.md).
 
 **Expected failure.** `TestOpenRunningRoutersAreCounted/3` in `mixing`. The two histories: a line loses 98% from before the epoch until E/14 into it, and by chance lets nothing through; or it is down for that time. Every router gets the same packets. Doubting both would doubt each blackout, and one flapping line would withhold a small mesh's answer, against promise 6.

@@ -1,6 +1,6 @@
 # 732: amid loss, a site whose direct paths fail one way is left out
 
-Status: mended for paths that fail in an epoch's last three slots, at a site of 6 to 300 routers that is 2% of its side, and for earlier ones by a search for the gateway. Open in a mesh that has never been counted if the gateway fails before the canvass, now and then in a mesh of over 640 with `turn = 2`, and for any site if all canvasses are lost.
+Status: mended for paths that fail in an epoch's last three slots, at a site of 6 to 300 routers that is 2% of its side, and for earlier ones by a search for the gateway. Open in a mesh that has never been counted if the gateway fails before the canvass, now and then in a mesh of over 640, and for any site if all canvasses are lost.
 
 **Found by** the model that mended [731](731-one-way-site-left-out.md), of which it is the rest: 4 of 60 runs at 10% loss, and 2 of 160 at 1%.
 
@@ -118,7 +118,7 @@ A false gateway is likelier among so many, and promise 7 has no id to spare. So 
 No gateway was named in those five crashes, nor in `TestBadDay` or `TestTroubleDoesNotMultiply`, so the differences in answers are the redraw's. That redraw also showed [3360](3360-a-heal-floods-a-late-canvass.md).
 No mesh of over 4,000 was played, and none of this was run on real processes. The simulated days have no paths that fail by themselves. On a real network one of those can pass for a gateway, and cost a crash of 2% or more two ids.
 
-**Left.** With `turn = 2` the site of 200 is still left out of the first pass in 1 of seeds 0 to 8, which is not traced. A model that read the changes found that, by playing the former expected failure, which had been replaced by a test with the default `turn`.
+**Left.** The site of 200 is still left out of the first pass in 1 of seeds 0 to 19, and in 2 with `turn = 2`. None is traced. A model that read the changes found them, after the expected failure had been replaced by a test of three seeds.
 A gateway of release `b1624841` probes nobody. In a mesh that has never been counted nobody searches, and no mixer could miss the site. A word of a gateway would there have to stop any count, with no last answer to limit for how long. That was not built.
 
-**Tests.** `TestASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNotLeftOut`, whose first seed is wrong without the search. `TestOpenASiteInALargeMeshOfManyMixersWhoseGatewayFailsInItsFirstPassIsNotLeftOut` and `TestOpenASiteOfAMeshThatWasNeverCountedIsNotLeftOutWhenItsGatewayFails` are expected to fail.
+**Tests.** `TestASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNotLeftOut`, whose first seed is wrong without the search, and which plays only three. `TestOpenASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNeverLeftOut`, `TestOpenASiteInALargeMeshOfManyMixersWhoseGatewayFailsInItsFirstPassIsNotLeftOut` and `TestOpenASiteOfAMeshThatWasNeverCountedIsNotLeftOutWhenItsGatewayFails` are expected to fail.

@@ -159,7 +159,14 @@ func TestASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing
 	}
 }
 
-// The same with a turn of 2, where the search for a gateway does not always suffice.
+// The search for a gateway does not always suffice. Of the first 20 seeds this one is wrong.
+func TestOpenASiteInALargeMeshWhoseGatewayFailsInItsFirstPassIsNeverLeftOut(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	testenv.KnownBug(t, 732, wideGateway{rest: 460, site: 200, reached: 230, fewMix: true}.crashesAfter(9, 1))
+}
+
+// The same with a turn of 2.
 func TestOpenASiteInALargeMeshOfManyMixersWhoseGatewayFailsInItsFirstPassIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	testenv.KnownBug(t, 732, wideGateway{rest: 460, site: 200, reached: 230}.omission(t, 20, 1))

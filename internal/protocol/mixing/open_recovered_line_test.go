@@ -1,0 +1,32 @@
+package mixing_test
+
+import (
+	"testing"
+	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// recoversBeforeAnEpoch has the last of five lines lose 97% for so long that its router has no links, until E/25 before an epoch.
+func recoversBeforeAnEpoch(seed uint64) error {
+	const routers, start, ids = 5, end + 2*epoch, 6
+	w := newWorld(setting{Seed: seed, Routers: routers, Latency: 20 * time.Millisecond})
+	w.later, w.meddle = ids, func(p packet) []time.Duration {
+		if max(p.from.index, p.to.index) == routers-1 && w.now > end && w.now < start-epoch/25 && w.rand.Float64() < 0.97 {
+			return nil
+		}
+		return []time.Duration{0}
+	}
+	w.runUntil(start)
+	return w.omits(ids)
+}
+
+// No blur covers that router, whose line works throughout the epoch.
+func TestOpenARouterWhoseLineRecoversJustBeforeAnEpochIsCounted(t *testing.T) {
+	t.Parallel()
+	var failure error
+	for seed := uint64(0); seed < 100 && failure == nil; seed++ {
+		failure = recoversBeforeAnEpoch(seed)
+	}
+	testenv.KnownBug(t, 3440, failure)
+}
