@@ -22,11 +22,12 @@ func recoversBeforeAnEpoch(seed uint64) error {
 }
 
 // No blur covers that router, whose line works throughout the epoch.
-func TestOpenARouterWhoseLineRecoversJustBeforeAnEpochIsCounted(t *testing.T) {
+func TestARouterWhoseLineRecoversJustBeforeAnEpochIsCounted(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
-	var failure error
-	for seed := uint64(0); seed < 100 && failure == nil; seed++ {
-		failure = recoversBeforeAnEpoch(seed)
+	for seed := range uint64(100) {
+		if err := recoversBeforeAnEpoch(seed); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
-	testenv.KnownBug(t, 3440, failure)
 }
