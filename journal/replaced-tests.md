@@ -626,3 +626,56 @@ A model that wrote none of them read each change to an existing test or judge, a
 | New expected failures of 135, 502, 732, 2302, 2329, 2781, 3000, 3021, 3022, 3066, 3068, 3160, 3161 and 3200 | Each is a new test, and loosens none. Those of 3021, 3068, 3161 and 2781 are costs of fixes of wrong answers. Nothing was tried for what is left of 3000, 3021, 3160 or 3161 |
 
 `TestAnsweredShare/stalling-mixers-600` fell to 45% with the fix of 920. With that of 3020 it answered 77.5%, for its unchanged floor of 75%, which is a margin of one id.
+
+## A reading of the changes after `6d5c357c`
+
+A model that wrote none of them read each change to a test, judge or promise, and tried mutants where the table says so. It reported what was looser to the authors, and read their repairs without running them.
+
+### Stalls of the machine
+
+[763](bugs/763-test-meshes-starve-each-other.md) lists what a stall now excuses. With no stall the tests ask what they did, but for the rows marked so below.
+
+**A stall is common.** One wake-up that is 30 ms late, on any core, excuses every id whose epoch or pass it touches: three at an epoch of 4 s. On two shared cores of a machine with a load of about 160, that was 393 of 540 ids in 20 minutes, and from none to all of a minute's. A quiet machine was not measured, and more cores give more stalls.
+The witness cannot tell whose load delayed it, so the routers' own may excuse them. On a busy machine, then, only the simulations show that no id is lost.
+
+| Change | Ruling |
+| --- | --- |
+| `servedEveryEpoch`, and the ids around a revision | **Looser**, within the promises. It excuses any error and any low count of such an id, though one core's stall need not have paused the missing routers. A count that is too high, or a wrong revision, still fails |
+| `ask`'s tables and `stats --all` were read again after any wrong text | Not accepted, since a false figure in a complete answer passed. Such an answer now fails at once |
+| The audit's look at a minority's `/metrics` | Not accepted, since it excused a false `whole`. That now fails, as does too high a count in `moved-router` |
+| Any stall switched off all checks of the audit's judge | Not accepted. **Up to 5 of the 16 are still excused** |
+| The audit's refusals | Looser, within the promises. Each answer is judged as before |
+| The rig and `tidepool-lab run` | Looser, within the promises. A stall counts as a short pause of every router, so each may be in or out of that id |
+| The demo leaves an epoch unchecked if a node says `overloaded` | **Looser, on the node's own word.** Its tests now also want a stall that they saw themselves |
+| The packaged demo stops at its first table | Looser with no stall: one epoch is judged, not two |
+| A stand-in waits 60 s for a datagram, not 4 s | A changed limit, with no stall. No caller expects silence, and none tests a time |
+| Tests of a first unit wait until each router has an answer | A changed set-up, with no stall. The manual promises no more |
+| The MIPS node is compared in an id that all have answered | As strict in the figures. It no longer notices that one refused an id |
+
+### Expected failures
+
+| Change | Ruling |
+| --- | --- |
+| 732 in a large mesh became ordinary, with the default `turn` for 2, and 3 seeds for 20 | **Not accepted: the bug is still there.** Of those 20 seeds, 1 and 18 are wrong with a `turn` of 2, and 9 with the default. The expected failure is back, and so is the known issue |
+| 3160 at a small site became ordinary | As strict, once its control was back. It fails on the earlier code, in both directions |
+| 3200 and a form of 135 became ordinary | As strict. They look after four epochs, not eight. Both fail on the earlier code, and the bugs no longer show after eight either |
+| 3066, 3068 and 3231 | Only their comments changed, and they still fail |
+| A form of 3173 became ordinary | Stricter: three lineages, and a number that must count. It fails if no revision is known to have begun |
+| A line that recovers just before an epoch was put under [3](bugs/003-poor-line-before-the-epoch.md) | **Not accepted.** No blur covers it, and one ask in the epoch's first E/30 would tell it from a blackout. It is an open bug, 3440 |
+| What is left of [3173](bugs/3173-dates-of-an-earlier-release-under-stale-clocks.md) is a limit | Accepted. The disks can be alike in both histories, and the wrong one needs a signer's untrue statement. A signer may not know that it is untrue |
+
+### The rest
+
+| Change | Ruling |
+| --- | --- |
+| The relay of [3400](bugs/3400-a-test-needed-a-punctual-relay.md) steps in the node's pauses | As strict. It fails with two knocks, with no time between them, and without the wait for a close |
+| The manual now excludes a relay that stalls for over 30 ms | **A weaker promise**, for behaviour that has not changed. It has an expected failure under 2220 |
+| Tests of `internal/api` run in turn | As strict in limits and loads. They no longer load each other by chance |
+| The faulty disk answers a sync itself | As strict. It still decides each sync's fate, and what lasts. With the folder's sync taken out, the test of a founding waited in vain after its power cut |
+| The durability tests share out their cases | As strict. Every call up to the first that is not reached is still struck |
+| The record's spare is unreadable too in one test | A changed fault. `TestAFileThatCannotBeReadIsNotTakenForAnEmptyOne` keeps the former one |
+| The two tests of [3305](bugs/3305-two-tests-assumed-no-stall.md) | As strict, by reading. The dates are now compared without the node's loop |
+| The random lives allow an age that is too high by a later boot's lead | **Looser.** 37 of 8,000 fail the former rule. It is the cost of [3350](bugs/3350-set-back-after-a-power-cut-of-all.md), and now has an expected failure. A lone router's time is unbacked there, as in the daemon |
+| `outvotedLater` runs for three minutes after its leap, not one | As strict. It passes with one too |
+| The tests of ages save the time off in their own helper | As strict, but the daemon's quick tests passed without its own call. `TestTheKeeperSavesTheTimeOffThatTheStopwatchShows` was added for that |
+| 115 more simulations are long tests, and CI gives a package 40 minutes for 20 | As strict in CI. Plain `go test` runs fewer |
