@@ -661,7 +661,7 @@ The witness cannot tell whose load delayed it, so the routers' own may excuse th
 | 3200 and a form of 135 became ordinary | As strict. They look after four epochs, not eight. Both fail on the earlier code, and the bugs no longer show after eight either |
 | 3066, 3068 and 3231 | Only their comments changed, and they still fail |
 | A form of 3173 became ordinary | Stricter: three lineages, and a number that must count. It fails if no revision is known to have begun |
-| A line that recovers just before an epoch was put under [3](bugs/003-poor-line-before-the-epoch.md) | **Not accepted.** No blur covers it, and one ask in the epoch's first E/30 would tell it from a blackout. It is an open bug, 3440 |
+| A line that recovers just before an epoch was put under [3](bugs/003-poor-line-before-the-epoch.md) | **Not accepted.** No blur covers it, and one ask in the epoch's first E/30 would tell it from a blackout. It became bug 3440 |
 | What is left of [3173](bugs/3173-dates-of-an-earlier-release-under-stale-clocks.md) is a limit | Accepted. The disks can be alike in both histories, and the wrong one needs a signer's untrue statement. A signer may not know that it is untrue |
 
 ### The rest
