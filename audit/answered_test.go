@@ -21,7 +21,7 @@ func (g *geography) untroubled(r *run, s span) bool {
 // calm reports whether an epoch and its pass met under 2% loss, and nothing began or ended for more than 1% of the
 // routers. What a line does to its own router all day is no event: no router may withhold the others' answer.
 func (g *geography) calm(end float64, uneven bool) bool {
-	window, hit := bearingOn(end), map[int]int{}
+	window, hit := span{end - 1 - edgeBlur, end + 0.5}, map[int]int{}
 	for _, r := range g.runs {
 		events := append([]span{r.began, r.ended}, g.lines[r.node].moves...)
 		for _, p := range r.pauses {
@@ -89,9 +89,6 @@ func (v *verdict) attend(end float64, uneven bool) (a attendance) {
 			}
 		}
 		a.up, a.answered = a.up+1, a.answered+answered
-		if answered == 0 && slices.ContainsFunc(v.hitches, bearingOn(end).touches) {
-			continue
-		}
 		if !calm || v.mayRefuse(r, end) || v.regrouping(r, end) {
 			continue
 		}

@@ -204,16 +204,13 @@ func (s scenario) audit(t *testing.T) {
 	}
 	fmt.Fprint(name, s.name)
 	s.length = *epoch
-	testenv.WatchMachine()
 	m := newMesh(t, s, program, *seed^name.Sum64())
 	ctx, stopWatching := context.WithCancel(t.Context())
 	stalls := make(chan []span, 1)
 	go func() { stalls <- m.watchMachine(ctx) }()
 	s.play(m)
 	stopWatching()
-	if m.stalls = <-stalls; s.quick {
-		m.hitches = m.hitchesSoFar()
-	}
+	m.stalls = <-stalls
 	m.stopAll()
 
 	if largest := m.wire.largestPayload(); largest > maxPayload || largest == 0 {
@@ -230,6 +227,6 @@ func (s scenario) audit(t *testing.T) {
 		}
 	}
 	if s.name == "compact" {
-		checkTheJudge(t, m.history, v)
+		checkTheJudge(t, m.history)
 	}
 }

@@ -153,8 +153,6 @@ type history struct {
 	leaves    []*run  // each process that ended politely
 	heavyLoss []spell // 2% or more, in the whole mesh
 	stalls    []span  // the whole machine stood still, so every node was paused
-	// hitches are the times at which any one core stood still for a few hops. They excuse only refusals, and only in a quick scenario.
-	hitches []span
 	// reached lists the peers that a node got a packet to, from an epoch's end until a moment soon after.
 	reached func(node int, s span) []int
 	// replied reports whether any reply reached a node in a span.

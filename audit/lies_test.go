@@ -8,23 +8,8 @@ import (
 	"testing"
 )
 
-// neverExcused are the checks whose lies show in any answer, or need none.
-var neverExcused = []string{"record", "expiry", "on-time", "age", "newest", "by-id", "form"}
-
-// lostToAHitch reports whether a hitch touches an id, and some process that ran at its end has served no complete answer for it.
-func (v *verdict) lostToAHitch(end float64) bool {
-	answers := func(s sighting) bool { return s.complete && s.Epoch.ID == v.epochID(end) }
-	return slices.ContainsFunc(v.hitches, bearingOn(end).touches) &&
-		slices.ContainsFunc(v.runningAt(end), func(r *run) bool { return !slices.ContainsFunc(v.heard[r], answers) })
-}
-
 // checkTheJudge shows that the checks can fail, by judging the real replies against false histories.
-func checkTheJudge(t *testing.T, truthful history, v *verdict) {
-	// Stalls can cost the answers that would show a lie. A judge that misses many is at fault regardless.
-	excuses := 0
-	if slices.ContainsFunc(v.attendedEnds(), v.lostToAHitch) {
-		excuses = 5
-	}
+func checkTheJudge(t *testing.T, truthful history) {
 	editRuns := func(edit func(*run)) func(*history) {
 		return func(h *history) {
 			for _, r := range h.runs {
@@ -78,12 +63,7 @@ func checkTheJudge(t *testing.T, truthful history, v *verdict) {
 		lie.tell(h)
 		found := judge(h).findings
 		for _, check := range lie.checks {
-			switch {
-			case len(found[check]) > 0:
-			case excuses > 0 && !slices.Contains(neverExcused, check):
-				excuses--
-				t.Logf("if %s, the check %q would pass, but stalls may have cost the answers that show it", lie.what, check)
-			default:
+			if len(found[check]) == 0 {
 				t.Errorf("if %s, the check %q should fail", lie.what, check)
 			}
 		}

@@ -52,7 +52,7 @@ func (v *verdict) report(t *testing.T, uneven bool) {
 	if len(v.stalls) > 0 {
 		t.Logf("the machine stood still during %.3f", v.stalls[:min(len(v.stalls), 20)])
 	}
-	if all.calm == 0 && (len(v.hitches) == 0 || len(v.answers) == 0) {
+	if all.calm == 0 {
 		t.Error("no epoch was calm, so refusing everything would have passed")
 	}
 	if uneven && float64(all.calmAnswered) >= leastUnevenShare*float64(all.calm) {

@@ -38,14 +38,8 @@ func compact(m *mesh) {
 	keys.use(m.live())
 	keys.retire(m.live())
 	m.at(7.6)
-	for path, label := range map[string]string{"/v1/status": `"partition"`, "/metrics": `tidepool_answer_partition{mesh="audit"} 1`} {
-		x, err := m.call(m.t.Context(), m.running[9].run, http.MethodGet, path, "", "")
-		must(m.t, err)
-		saysWhole := strings.Contains(x.body, `tidepool_answer_partition{mesh="audit"} 0`)
-		if x.status != http.StatusOK || saysWhole || !strings.Contains(x.body, label) && !m.stalledIn(7) {
-			m.t.Errorf("node 9: GET %s: got %d %.600s, want %q", path, x.status, x.body, label)
-		}
-	}
+	m.expect(http.StatusOK, `"partition"`, 9, http.MethodGet, "/v1/status", "", "")
+	m.expect(http.StatusOK, `tidepool_answer_partition{mesh="audit"} 1`, 9, http.MethodGet, "/metrics", "", "")
 	m.heal()
 	m.at(11.4)
 }
@@ -61,7 +55,7 @@ func movedRouter(m *mesh) {
 	m.at(4.2)
 	x, err := m.call(m.t.Context(), &run{node: mover}, http.MethodGet, statsPath+"?epoch="+fmt.Sprint(m.epochID(3.5)), "", "")
 	must(m.t, err)
-	if a, err := parseAnswer(x.body); err != nil || a.figures["/count"].low > 8 || (a.Scope.Kind != "whole" || !a.figures["/count"].holds(8)) && !m.stalledIn(3.5) {
+	if a, err := parseAnswer(x.body); err != nil || a.Scope.Kind != "whole" || !a.figures["/count"].holds(8) {
 		m.t.Errorf("in its former mesh the router said %.300s (%v)", x.body, err)
 	}
 	leaver.Leave()

@@ -4,12 +4,9 @@ package audit
 
 import (
 	"fmt"
-	"slices"
 	"testing"
-	"time"
 
 	"tidepool.example/tidepool/internal/lab/cases"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // leaningOnStalls objects to a run that passes only because the machine stalled. A stall pauses every router,
@@ -35,26 +32,6 @@ func (v *verdict) leaningOnStalls(uneven bool) (objections []string) {
 		objections = append(objections, fmt.Sprintf("stalls have left %d of %d calm ids; run again on a quieter machine", left, calm))
 	}
 	return objections
-}
-
-// hitchesSoFar asks the witness that has watched since before the nodes started.
-func (h *history) hitchesSoFar() (hitches []span) {
-	for _, s := range testenv.WatchMachine().Stalls(time.Time{}, time.Now()) {
-		hitches = append(hitches, span{h.moment(s.From), h.moment(s.Until)})
-	}
-	return hitches
-}
-
-// bearingOn is the time in which a disturbance may cost an id its answer: the epoch and its pass.
-func bearingOn(end float64) span { return span{end - 1 - edgeBlur, end + 0.5} }
-
-// stalledIn reports whether the machine has kept the nodes waiting in the epoch that ends then, or in its pass.
-func (m *mesh) stalledIn(end float64) bool {
-	stalled := slices.ContainsFunc(m.hitchesSoFar(), bearingOn(end).touches)
-	if stalled {
-		m.t.Logf("the machine stalled, so the epoch ending at %v need have no answer", end)
-	}
-	return stalled
 }
 
 func TestARunMayNotPassByItsStallsAlone(t *testing.T) {

@@ -633,7 +633,7 @@ A model that wrote none of them read each change to a test, judge or promise, an
 
 ### Stalls of the machine
 
-[763](bugs/763-test-meshes-starve-each-other.md) lists what a stall now excuses. With no stall the tests ask what they did, but for the rows marked so below.
+**After this reading all these changes to tests were taken out again:** see [763](bugs/763-test-meshes-starve-each-other.md). Only the demo's own "Not checked" stays, and its tests fail if they see that. The rest of this section describes the patch.
 
 **A stall is common.** One wake-up that is 30 ms late, on any core, excuses every id whose epoch or pass it touches: three at an epoch of 4 s. On two shared cores of a machine with a load of about 160, that was 393 of 540 ids in 20 minutes, and from none to all of a minute's. A quiet machine was not measured, and more cores give more stalls.
 The witness cannot tell whose load delayed it, so the routers' own may excuse them. On a busy machine, then, only the simulations show that no id is lost.

@@ -95,27 +95,23 @@ func TestBigEndianNodeServesTheSameAnswer(t *testing.T) {
 	mips := startNode(t, emulated, `{"uplink_mbps": 940.3, "loss": 0.03, "region": "south"}`, first.Listen)
 
 	var got *tidepool.Answer
-	served := map[string]*tidepool.Answer{}
 	eventually(t, func() (err error) {
-		if got, err = mips.client.Stats(t.Context()); err != nil {
-			return err
-		}
-		if got.Count.Value != 3 {
+		if got, err = mips.client.Stats(t.Context()); err == nil && got.Count.Value != 3 {
 			return fmt.Errorf("the MIPS node counts %v", got.Count)
 		}
-		for _, native := range []node{first, second} { // any may have refused this id
-			if served[native.Listen], err = native.client.StatsFor(t.Context(), got.Epoch.ID); err != nil {
-				return err
-			}
-		}
-		return nil
+		return err
 	})
 	if mean, truth := got.Fields["uplink_mbps"].Mean, (0.1+18.7+940.3)/3; mean.Low > truth || mean.High < truth {
 		t.Errorf("the mean is %+v, and the truth %v", mean, truth)
 	}
-	for native, want := range served {
+	for _, native := range []node{first, second} {
+		var want *tidepool.Answer
+		eventually(t, func() (err error) {
+			want, err = native.client.StatsFor(t.Context(), got.Epoch.ID)
+			return err
+		})
 		if want.Age = got.Age; !reflect.DeepEqual(got, want) {
-			t.Errorf("the MIPS node serves\n%+v\nand %s serves\n%+v", got, native, want)
+			t.Errorf("the MIPS node serves\n%+v\nand %s serves\n%+v", got, native.Listen, want)
 		}
 	}
 }

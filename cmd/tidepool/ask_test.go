@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -55,33 +54,14 @@ firmware    = {type = "category", values = ["23.05.5"], open = true}
 }
 
 // ask returns the table with single spaces, which must come within two epochs.
-func (r *router) ask(args ...string) (string, error) {
+func (r *router) ask(args ...string) string {
 	r.m.t.Helper()
 	start := time.Now()
-	table, err := r.m.answer(append([]string{"ask", "--http", r.Addr, "--data", r.Node.Dir}, args...)...)
-	slow := fmt.Errorf("%q took %v, which is over two epochs", args, time.Since(start))
-	if time.Since(start) > 2*r.m.epoch && !r.m.excused(slow, start, time.Now()) {
-		r.m.t.Error(slow)
+	table := r.change(append([]string{"ask"}, args...)...)
+	if r.m.t.Logf("%q took %v:\n%s", args, time.Since(start), table); time.Since(start) > 2*r.m.epoch {
+		r.m.t.Error("that is over two epochs")
 	}
-	return regexp.MustCompile(" +").ReplaceAllString(table, " "), err
-}
-
-// complete reports whether a table covers a whole mesh of so many routers. No stall explains a false figure in one that does.
-func complete(table string, routers int) bool {
-	return missing(table, "the whole mesh", fmt.Sprintf("Routers %d ± 0", routers)) == nil && !regexp.MustCompile(`Missed|refused|not converged`).MatchString(table)
-}
-
-// answers wants some texts in a question's table, in a mesh of so many routers.
-func (r *router) answers(routers int, question string, wanted ...string) {
-	r.m.t.Helper()
-	r.m.onceCalm(func() error {
-		table, err := r.ask(question)
-		if err == nil && complete(table, routers) {
-			contains(r.m.t, table, wanted...)
-			return nil
-		}
-		return cmp.Or(err, missing(table, wanted...))
-	})
+	return regexp.MustCompile(" +").ReplaceAllString(table, " ")
 }
 
 func TestThreeQuestionsLeadFromASlowMeshToTheRoutersAtFault(t *testing.T) {
@@ -91,45 +71,27 @@ func TestThreeQuestionsLeadFromASlowMeshToTheRoutersAtFault(t *testing.T) {
 	before := r.awaitStats("answered", func(*tidepool.Answer) bool { return true })
 	contains(t, r.query("stats"), "tidepool ask 'count by firmware'")
 
-	r.answers(60, "count by firmware", "the whole mesh", "23.05.5 38 ± 0 24.10.1 22 ± 0")
-	r.answers(60, `count, mean(loss), p95(uplink_mbps) where firmware = "24.10.1" and uplink_mbps < 20 by model, region`,
+	contains(t, r.ask("count by firmware"), "the whole mesh", "23.05.5 38 ± 0 24.10.1 22 ± 0")
+	contains(t, r.ask(`count, mean(loss), p95(uplink_mbps) where firmware = "24.10.1" and uplink_mbps < 20 by model, region`),
 		"wr841 north 4 ± 0 5.", "wr841 south 4 ± 0 6.", "archer south 1 ± 0 (too few) (too few)")
+	lines := r.change("ask", `top 10 loss where model = "wr841"`, "--for", (3 * m.epoch / 2).String(), "--json")
 	var asked tidepool.Ask
-	m.onceCalm(func() error {
-		began := time.Now()
-		lines := r.change("ask", `top 10 loss where model = "wr841"`, "--for", (3 * m.epoch / 2).String(), "--json")
-		epochs := map[int64]bool{}
-		for line := range strings.Lines(lines) {
-			asked = tidepool.Ask{}
-			must(t, json.Unmarshal([]byte(line), &asked))
-			epochs[asked.Answer.Epoch.ID] = true
-		}
-		top, wrong := asked.Answer.Rows[0].Figures["top 10 loss"], fmt.Errorf("got %s", lines)
-		const want = "[{0.071 Mill Lane <roof>} {0.068 } {0.065 } {0.062 } {0.059 } {0.056 } {0.053 } {0.05 } {0.004 } {0.004 }]"
-		if len(epochs) > 3 || len(epochs) < 3 && !m.excused(wrong, began.Add(-m.epoch), time.Now()) {
-			t.Error(wrong)
-		}
-		if exact := top.Exact != nil && *top.Exact; !exact || fmt.Sprint(top.Values) != want {
-			if exact && asked.Answer.Count.Low == 60 && asked.Answer.Missed.High == 0 {
-				t.Fatal(wrong)
-			}
-			return wrong
-		}
-		return nil
-	})
+	epochs := map[int64]bool{}
+	for line := range strings.Lines(lines) {
+		must(t, json.Unmarshal([]byte(line), &asked))
+		epochs[asked.Answer.Epoch.ID] = true
+	}
+	top := asked.Answer.Rows[0].Figures["top 10 loss"]
+	const want = "[{0.071 Mill Lane <roof>} {0.068 } {0.065 } {0.062 } {0.059 } {0.056 } {0.053 } {0.05 } {0.004 } {0.004 }]"
+	if len(epochs) != 3 || !*top.Exact || fmt.Sprint(top.Values) != want {
+		t.Errorf("got %s", lines)
+	}
 	contains(t, routers[7].query("ask", "--show", asked.ID), "7.1%", "Mill Lane <roof>", "(no name)")
 
-	fields := m.write("fields.toml", r.query("revision", "show"))
-	m.onceCalm(func() error {
-		signed := m.write("signed.txt", m.ok("ask", "--sign", "--fields", fields, "mean(loss), trimmed_mean(loss), max(loss) by firmware"))
-		table, err := r.ask("--signed", signed, "--signing-key", "absent")
-		if err == nil && !regexp.MustCompile(`23.05.5 3.0\d+ ± \S+ % 0.(39|40)\d* ± \S+ % 100%`).MatchString(table) {
-			if err = fmt.Errorf("the false record must move the mean, and not the trimmed mean:\n%s", table); complete(table, 60) {
-				t.Fatal(err)
-			}
-		}
-		return err
-	})
+	signed := m.write("signed.txt", m.ok("ask", "--sign", "--fields", m.write("fields.toml", r.query("revision", "show")), "mean(loss), trimmed_mean(loss), max(loss) by firmware"))
+	if table := r.ask("--signed", signed, "--signing-key", "absent"); !regexp.MustCompile(`23.05.5 3.0\d+ ± \S+ % 0.(39|40)\d* ± \S+ % 100%`).MatchString(table) {
+		t.Error("the false record must move the mean, and not the trimmed mean")
+	}
 	r.servedEveryEpoch(before, 60)
 }
 
@@ -166,7 +128,7 @@ func TestQuestionsThatCannotRunAreRefusedAndOthersOutliveTheirRouter(t *testing.
 		return asked, err == nil && asked.Answer != nil && asked.Answer.Count.Value == 4 && asked.Answer.Rows[0].Figures["max(uplink_mbps)"].Number().High == 40
 	})
 	r.change("ask", "--stop", running[0].ID)
-	r.answers(4, "sum(uplink_mbps) where uplink_mbps > 20", "Matching 2 ± 0", "(too few)")
+	contains(t, r.ask("sum(uplink_mbps) where uplink_mbps > 20"), "Matching 2 ± 0", "(too few)")
 }
 
 // The third router sleeps through the stop, and wakes among routers that have all restarted.

@@ -68,7 +68,7 @@ func (s standIn) write(to netip.AddrPort, datagram []byte) {
 
 func (s standIn) read() (opened envelope.Opened, err error) {
 	buffer := make([]byte, 2048)
-	must(s.t, s.conn.SetReadDeadline(time.Now().Add(patience)))
+	must(s.t, s.conn.SetReadDeadline(time.Now().Add(epoch)))
 	size, from, err := s.conn.ReadFromUDPAddrPort(buffer)
 	if err != nil {
 		return opened, err

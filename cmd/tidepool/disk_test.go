@@ -36,7 +36,7 @@ func TestDamagedDiskStillStarts(t *testing.T) {
 	contains(t, r.Log(), "record.damaged")
 	r.change("record", "set", "uplink_mbps=90")
 	r.awaitAnswer(3, 40)
-	r.shows([]string{"status"}, "Problems none")
+	contains(t, r.query("status"), "Problems none")
 }
 
 // copyDisk copies a running router's folder, in which a draft may be renamed at any moment.

@@ -2,9 +2,7 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -16,20 +14,14 @@ import (
 func TestMemberCommands(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
-	began := time.Now()
 	routers := m.grow(4)
 	r := routers[1]
-	var stats string
-	m.onceCalm(func() error {
-		stats = r.query("stats", "--all")
-		return missing(stats, "the whole mesh", "Routers 4 ± 0")
-	})
-	contains(t, stats, "mean 25", "north 4 ± 0", "slower than", "20 to under 25 1 ± 0")
-	r.shows([]string{"status"}, "Problems none", ": ok")
+	contains(t, r.query("stats", "--all"), "the whole mesh", "Routers 4 ± 0", "mean 25", "north 4 ± 0", "slower than", "20 to under 25 1 ± 0")
+	contains(t, r.query("status"), "Problems none", ": ok")
 	// Links are found by chance, and an answer does not need all of them.
 	deadline := time.Now().Add(m.epoch)
 	r.awaitStatus("linked to all", func(s tidepool.Status) bool { return len(s.Links) == 3 || time.Now().After(deadline) })
-	r.shows([]string{"status"}, "3 linked", "Problems none", ": ok", routers[0].Node.Listen, routers[2].Node.Listen, routers[3].Node.Listen)
+	contains(t, r.query("status"), "3 linked", "Problems none", ": ok", routers[0].Node.Listen, routers[2].Node.Listen, routers[3].Node.Listen)
 	contains(t, r.query("classify", "uplink_mbps=30"), "Class north", "Missing loss")
 	contains(t, r.query("classify"), "Class north")
 
@@ -42,25 +34,19 @@ func TestMemberCommands(t *testing.T) {
 	contains(t, r.query("record", "--json"), `{"uplink_mbps":60}`)
 	routers[3].awaitAnswer(4, 35)
 
-	var lines []string
+	lines := strings.Split(strings.TrimSpace(r.query("stats", "--watch", "--json", "--timeout", epoch.String())), "\n")
 	var first, last tidepool.Answer
-	m.onceCalm(func() error {
-		lines = strings.Split(strings.TrimSpace(r.query("stats", "--watch", "--json", "--timeout", epoch.String())), "\n")
-		err := errors.Join(json.Unmarshal([]byte(lines[0]), &first), json.Unmarshal([]byte(lines[len(lines)-1]), &last))
-		if err != nil || len(lines) < 2 || int(last.Epoch.ID-first.Epoch.ID) != len(lines)-1 || first.Status == tidepool.StatusNotConverged {
-			return errors.Join(err, fmt.Errorf("--watch printed %d lines for epochs %d to %d", len(lines), first.Epoch.ID, last.Epoch.ID))
-		}
-		return nil
-	})
+	must(t, json.Unmarshal([]byte(lines[0]), &first))
+	must(t, json.Unmarshal([]byte(lines[len(lines)-1]), &last))
+	if len(lines) < 2 || int(last.Epoch.ID-first.Epoch.ID) != len(lines)-1 {
+		t.Errorf("--watch printed %d lines for epochs %d to %d", len(lines), first.Epoch.ID, last.Epoch.ID)
+	}
 	contains(t, r.query("stats", "--json", "--epoch", fmt.Sprint(first.Epoch.ID)), lines[0])
 
 	r.Leave()
 	must(t, r.Wait())
-	ofStalls := regexp.MustCompile(`kind=(overloaded|not_converged|epoch_too_short|partition)\b`)
-	for _, line := range strings.Split(strings.TrimSpace(r.Log()), "\n")[1:] {
-		if err := fmt.Errorf("a healthy node logged more than its start: %s", line); !ofStalls.MatchString(line) || !m.excused(err, began, time.Now()) {
-			t.Error(err)
-		}
+	if log := strings.TrimSpace(r.Log()); strings.Contains(log, "\n") {
+		t.Errorf("a healthy node logged more than its start:\n%s", log)
 	}
 	routers[0].awaitAnswer(3, 80.0/3)
 }

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
-	"tidepool.example/tidepool/internal/cli"
 	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/testenv"
 )
@@ -57,7 +56,6 @@ func must(t testing.TB, err error) {
 func newMesh(t testing.TB) *testMesh {
 	t.Helper()
 	testenv.Long(t)
-	testenv.WatchMachine()
 	dir := t.TempDir()
 	m := &testMesh{t: t, dir: dir, file: filepath.Join(dir, "mesh.toml"), epoch: ownEpoch(), fleet: fleet.New(testenv.Tidepool(t))}
 	t.Cleanup(m.fleet.Close)
@@ -76,26 +74,12 @@ func (m *testMesh) run(args ...string) (stdout, stderr string, code int) {
 	return out.String(), errs.String(), cmd.ProcessState.ExitCode()
 }
 
-// answer runs a command that may fail only for want of an answer.
-func (m *testMesh) answer(args ...string) (string, error) {
+func (m *testMesh) ok(args ...string) string {
 	m.t.Helper()
 	stdout, stderr, code := m.run(args...)
-	if code == 0 {
-		return stdout, nil
+	if code != 0 {
+		m.t.Fatalf("tidepool %v: exit %d: %s", args, code, stderr)
 	}
-	err := fmt.Errorf("tidepool %v: exit %d: %s", args, code, stderr)
-	if code != cli.ExitNotConverged {
-		m.t.Fatal(err)
-	}
-	return stdout, err
-}
-
-func (m *testMesh) ok(args ...string) (stdout string) {
-	m.t.Helper()
-	m.onceCalm(func() (err error) {
-		stdout, err = m.answer(args...)
-		return err
-	})
 	return stdout
 }
 
@@ -216,27 +200,15 @@ func exactly(a *tidepool.Answer, count int) bool {
 }
 
 // servedEveryEpoch waits for three more epochs, then checks that none since the given answer lacks the count.
-// For each id that a stall of the machine has cost, it waits for a further one.
 func (r *router) servedEveryEpoch(since *tidepool.Answer, count int) {
 	r.m.t.Helper()
 	now := r.awaitStats("answered", func(*tidepool.Answer) bool { return true })
-	deadline := time.Now().Add(2 * patience)
-	for id, newest, owed := since.Epoch.ID, now.Epoch.ID, 3; owed > 0 || id <= newest; id++ {
-		if id > newest {
-			newest = r.awaitStats("moved on", func(a *tidepool.Answer) bool { return a.Epoch.ID >= id }).Epoch.ID
-		}
-		switch a, err := r.StatsFor(r.m.t.Context(), id); {
-		case err != nil:
-			r.lacks(id, err)
-		case a.Count.Low > float64(count):
-			r.m.t.Fatalf("%s, epoch %d: count %+v, want %d", r.Addr, id, a.Count, count)
-		case !exactly(a, count):
-			r.lacks(id, fmt.Sprintf("count %+v, want %d", a.Count, count))
-		case id > now.Epoch.ID:
-			owed--
-		}
-		if time.Now().After(deadline) {
-			r.m.t.Fatalf("%s has not served a count of %d three times since epoch %d", r.Addr, count, now.Epoch.ID)
+	last := r.awaitStats("moved on", func(a *tidepool.Answer) bool { return a.Epoch.ID >= now.Epoch.ID+3 })
+	for id := since.Epoch.ID; id <= last.Epoch.ID; id++ {
+		if a, err := r.StatsFor(r.m.t.Context(), id); err != nil {
+			r.m.t.Errorf("%s, epoch %d: %v", r.Addr, id, err)
+		} else if !exactly(a, count) {
+			r.m.t.Errorf("%s, epoch %d: count %+v, want %d", r.Addr, id, a.Count, count)
 		}
 	}
 }
@@ -271,16 +243,9 @@ func (r *router) crash() fleet.Node {
 
 func contains(t testing.TB, text string, wanted ...string) {
 	t.Helper()
-	if err := missing(text, wanted...); err != nil {
-		t.Error(err)
-	}
-}
-
-func missing(text string, wanted ...string) error {
 	for _, want := range wanted {
 		if !strings.Contains(strings.Join(strings.Fields(text), " "), want) {
-			return fmt.Errorf("%q is not in:\n%s", want, text)
+			t.Errorf("%q is not in:\n%s", want, text)
 		}
 	}
-	return nil
 }

@@ -31,10 +31,8 @@ func TestRevisionSpreadsSurvivesAndReachesARouterThatWasOff(t *testing.T) {
 	for _, r := range routers[:3] {
 		r.awaitStats("answered under revision 1", func(a *tidepool.Answer) bool { return a.Revision == 1 })
 		for id, want := range map[int64]uint32{-1: 0, 0: 1} {
-			if a, err := r.StatsFor(t.Context(), reply.NewestFrom+id); err != nil {
-				r.lacks(reply.NewestFrom+id, err)
-			} else if a.Revision != want {
-				t.Errorf("%d epochs from the change: %+v", id, a)
+			if a, err := r.StatsFor(t.Context(), reply.NewestFrom+id); err != nil || a.Revision != want {
+				t.Errorf("%d epochs from the change: %+v, %v", id, a, err)
 			}
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/fleet"
@@ -128,7 +127,6 @@ func TestAFirstUnitUnderASkippedNumberLeavesTheNumbersCounting(t *testing.T) {
 	for _, r := range routers {
 		r.change("record", "set", "down=20")
 	}
-	awaitAbreast(routers)
 	since := revise(5, "[fields.down]", "[fields.down]\nunit = 'MB/s'").Epoch.ID
 	later := first.awaitStats("moved on", func(a *tidepool.Answer) bool { return a.Epoch.ID >= since+3 && exactly(a, 3) })
 	if count := later.Fields["down"].Count; count.Value != 3 {
@@ -148,17 +146,7 @@ func meshWithANumber(t *testing.T) (m *testMesh, routers []*router) {
 	for _, r := range routers {
 		r.change("record", "set", "down=20")
 	}
-	awaitAbreast(routers)
 	return m, routers
-}
-
-// awaitAbreast waits until each router has a recent answer under revision 1. One without cannot tell that it sees the next revision come.
-func awaitAbreast(routers []*router) {
-	for _, r := range routers {
-		r.awaitStats("had a recent answer", func(a *tidepool.Answer) bool {
-			return a.Revision == 1 && exactly(a, len(routers)) && time.Since(a.Epoch.End) < r.m.epoch/2
-		})
-	}
 }
 
 // awaitNumbers wants all three numbers counted, some time after a revision has come into force.

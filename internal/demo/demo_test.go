@@ -38,48 +38,9 @@ func checkRow(t *testing.T, groups []string, truth float64) {
 	}
 }
 
-var epochTitle = regexp.MustCompile(`(?m)^Epoch \d+`)
-
-// screen keeps what a demo prints, and ends the demo once that is enough.
-type screen struct {
-	text   []byte
-	enough func(text []byte) bool
-	stop   func()
-}
-
-func (s *screen) Write(more []byte) (int, error) {
-	if s.text = append(s.text, more...); s.enough(s.text) {
-		s.stop()
-	}
-	return len(more), nil
-}
-
-// checkPauses takes the nodes' word for a pause only if the machine was seen to stall.
-func checkPauses(t *testing.T, shown string, stalls int) {
-	t.Helper()
-	if strings.Contains(shown, "some nodes were paused") && stalls == 0 {
-		t.Errorf("an answer missed the truth, and the machine did not stall:\n%s", shown)
-	}
-}
-
-// runUntil runs a demo for so many epochs, which must show a pattern. If the machine has stalled, later ones may.
-func runUntil(t *testing.T, o Options, epochs int, pattern string) string {
-	t.Helper()
-	host, began, wanted := testenv.WatchMachine(), time.Now(), regexp.MustCompile(pattern)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	out := &screen{stop: cancel, enough: func(text []byte) bool {
-		return len(epochTitle.FindAll(text, -1)) >= epochs && wanted.Match(text)
-	}}
-	if err := Run(ctx, o, out); err != nil {
-		t.Fatalf("%v\n%s", err, out.text)
-	}
-	checkPauses(t, string(out.text), len(host.Stalls(began, time.Now())))
-	shown := wanted.FindIndex(out.text)
-	if shown == nil || len(epochTitle.FindAll(out.text[:shown[1]], -1)) > epochs && len(host.Stalls(began, time.Now())) == 0 {
-		t.Fatalf("no match for %q in the first %d epochs of\n%s", pattern, epochs, out.text)
-	}
-	return string(out.text)
+// excusedAMiss reports whether the demo took its nodes' word for a pause, which no test of a calm mesh does.
+func excusedAMiss(screen fmt.Stringer) bool {
+	return strings.Contains(screen.String(), "some nodes were paused")
 }
 
 func TestDemoShowsTheTruthAndLeavesNothingBehind(t *testing.T) {
@@ -89,11 +50,19 @@ func TestDemoShowsTheTruthAndLeavesNothingBehind(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Setenv("TMPDIR", scratch)
-	out := runUntil(t, Options{Program: program, Records: csv}, 2, `(?s)routers +4 ± 0 +4\n.*?4 of 4 nodes answered; the bounds of 4`)
-	for name, truth := range map[string]float64{"speed mean": 30, "town = Elm": 0.5} {
-		checkRow(t, regexp.MustCompile(row(name, truth)).FindStringSubmatch(out), truth)
+	var out bytes.Buffer
+	if err := Run(t.Context(), Options{Program: program, Records: csv, Answers: 2}, &out); err != nil || excusedAMiss(&out) {
+		t.Fatalf("%v\n%s", err, &out)
 	}
-	if conn, err := net.Dial("tcp", regexp.MustCompile(`--http (\S+)`).FindStringSubmatch(out)[1]); err == nil {
+	for _, want := range []string{`routers +4 ± 0 +4\n`, `4 of 4 nodes answered; the bounds of 4`} {
+		if !regexp.MustCompile(want).Match(out.Bytes()) {
+			t.Errorf("no match for %q in\n%s", want, &out)
+		}
+	}
+	for name, truth := range map[string]float64{"speed mean": 30, "town = Elm": 0.5} {
+		checkRow(t, regexp.MustCompile(row(name, truth)).FindStringSubmatch(out.String()), truth)
+	}
+	if conn, err := net.Dial("tcp", regexp.MustCompile(`--http (\S+)`).FindStringSubmatch(out.String())[1]); err == nil {
 		t.Error("a node still listens", conn.Close())
 	}
 	if left, err := os.ReadDir(scratch); err != nil || len(left) > 0 {
@@ -104,15 +73,9 @@ func TestDemoShowsTheTruthAndLeavesNothingBehind(t *testing.T) {
 func TestChurnedNodesLeaveTheAnswer(t *testing.T) {
 	testenv.Long(t)
 	t.Parallel()
-	runUntil(t, Options{Program: testenv.Tidepool(t), Nodes: 20, Churn: 0.1}, 3, `routers +1[89] ± 0 +1[89]\n`)
-}
-
-func TestDemoEndsAfterItsAnswers(t *testing.T) {
-	testenv.Long(t)
-	t.Parallel()
 	var out bytes.Buffer
-	err := Run(t.Context(), Options{Program: testenv.Tidepool(t), Nodes: 2, Answers: 2}, &out)
-	if err != nil || len(epochTitle.FindAll(out.Bytes(), -1)) != 2 {
+	err := Run(t.Context(), Options{Program: testenv.Tidepool(t), Nodes: 20, Churn: 0.1, Answers: 3}, &out)
+	if err != nil || excusedAMiss(&out) || !regexp.MustCompile(`routers +1[89] ± 0 +1[89]\n`).Match(out.Bytes()) {
 		t.Errorf("%v\n%s", err, &out)
 	}
 }

@@ -39,7 +39,7 @@ func play(t *testing.T) *player {
 	p := &player{t: t, keyboard: keyboard, screen: make(chan string, 10_000)}
 	options := Options{Program: testenv.Tidepool(t), Records: csv, Commands: commands}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	host, began, ended := testenv.WatchMachine(), time.Now(), make(chan error, 1)
+	ended := make(chan error, 1)
 	go func() { ended <- Run(ctx, options, out); out.Close() }()
 	go func() {
 		defer close(p.screen)
@@ -50,13 +50,9 @@ func play(t *testing.T) *player {
 	t.Cleanup(func() {
 		cancel()
 		keyboard.Close()
-		if err := <-ended; err != nil {
+		if err := <-ended; err != nil || excusedAMiss(&p.seen) {
 			t.Errorf("%v\n%s", err, &p.seen)
 		}
-		for line := range p.screen {
-			fmt.Fprintln(&p.seen, line)
-		}
-		checkPauses(t, p.seen.String(), len(host.Stalls(began, time.Now())))
 	})
 	return p
 }

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** After a mismatch it reads each node's status. If one says `overloaded`, as it does for an epoch after such a pause, the epoch is printed as "Not checked".
 
-**Cost.** That is the node's own word, so on a starved machine the demo does not convict a wrong answer either. It still prints the count.
+**Cost.** That is the node's own word, so on a starved machine the demo does not convict a wrong answer either. It still prints the count. The tests of the demo accept no such epoch.
 
 **Test.** `TestAPausedNodeThatIsLeftOutIsNoMiss`.

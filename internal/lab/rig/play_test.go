@@ -66,11 +66,9 @@ func machines(t *testing.T, count int, events string) []rig.Config {
 }
 
 // playWithPowerCut plays every machine. The last loses its processes at 1.25, and starts again after meanwhile.
-// The second grade is told of the stalls of the machine that all of them are played on, too.
-func playWithPowerCut(t *testing.T, configs []rig.Config, meanwhile func(dir string) error) (plain, withStalls *rig.Summary) {
+func playWithPowerCut(t *testing.T, configs []rig.Config, meanwhile func(dir string) error) *rig.Summary {
 	t.Helper()
 	testenv.Long(t)
-	host := testenv.WatchMachine()
 	last, done := configs[len(configs)-1], make(chan error)
 	for _, cfg := range configs[:len(configs)-1] {
 		go func() { _, err := rig.Play(t.Context(), cfg); done <- err }()
@@ -94,31 +92,19 @@ func playWithPowerCut(t *testing.T, configs []rig.Config, meanwhile func(dir str
 	if err := errors.Join(err, errDisk); err != nil {
 		t.Fatal(err)
 	}
-	plain, errPlain := rig.Grade(histories, faults, 50*time.Millisecond)
-	all := [][]int{nil}
-	for _, cfg := range configs {
-		all[0] = append(all[0], cfg.Index)
-	}
-	for _, s := range host.Stalls(last.Start, time.Now()) {
-		t.Logf("the machine stalled for %v", s)
-		faults = append(faults, rig.Fault{From: s.From, Until: s.Until, Kind: rig.Pause, Groups: all}, rig.Fault{From: s.Until, Until: s.Until, Kind: rig.Resume, Groups: all})
-	}
-	slices.SortStableFunc(faults, func(a, b rig.Fault) int { return a.From.Compare(b.From) })
-	withStalls, err = rig.Grade(histories, faults, 50*time.Millisecond)
-	if err := errors.Join(errPlain, err); err != nil {
+	summary, err := rig.Grade(histories, faults, 50*time.Millisecond)
+	if err != nil {
 		t.Fatal(err)
 	}
-	return plain, withStalls
+	return summary
 }
 
 const doubleUplinks = `{"at": 0.2, "do": "set_record", "nodes": "0-17", "value": {"uplink_times": 2}}`
 
 func TestMachineResumesWithItsAcknowledgedRecords(t *testing.T) {
 	t.Parallel()
-	s, withStalls := playWithPowerCut(t, machines(t, 3, doubleUplinks), func(string) error { return nil })
-	if err := s.Verdict(); err != nil && withStalls.Verdict() == nil {
-		t.Logf("stalls of the machine explain this: %v", err)
-	} else if err != nil {
+	s := playWithPowerCut(t, machines(t, 3, doubleUplinks), func(string) error { return nil })
+	if err := s.Verdict(); err != nil {
 		t.Errorf("%v\nepochs: %+v\nremarks: %v\nvitals: %+v", err, s.Epochs, s.Remarks, s.Vitals)
 	}
 	if s.RecordsChecked != 6 || s.Processes != 24 || s.CalmEpochs == 0 || s.SentMean == 0 || s.PrivateMiBMean == 0 {
@@ -134,7 +120,7 @@ func TestMachineResumesWithItsAcknowledgedRecords(t *testing.T) {
 
 func TestLostRecordFailsTheRun(t *testing.T) {
 	t.Parallel()
-	s, _ := playWithPowerCut(t, machines(t, 3, doubleUplinks), func(dir string) error {
+	s := playWithPowerCut(t, machines(t, 3, doubleUplinks), func(dir string) error {
 		records, err := filepath.Glob(filepath.Join(dir, "*", "node-5", "record"))
 		if len(records) != 1 {
 			return errors.Join(fmt.Errorf("found the records %q", records), err)

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package testenv
-
-func corePins() []func() { return []func(){func() {}} }
