@@ -50,7 +50,7 @@ No date can tell a router's own reboot from a long power cut of all, and runs of
 | Rule | Why |
 | --- | --- |
 | Each full reply to a probe has its name, its reading, and the reading since which the sender has kept it | No packet is added, and no pass depends on it |
-| A router starts one only if its peers have none, and the lesser name prevails | A reboot brings no new name |
+| A router starts one only if its peers have none, and the older prevails. Among those of under 24 epochs the lesser name does | A reboot brings no new name, and a site that boots behind a cut displaces none |
 | Each follows the median of its peers, and gives its copy up if that is a slot away | One bad uptime moves nothing |
 | The record and the history are saved with a reading. A span counts once three peers have each kept the stopwatch through all of it | The uptime of a saved virtual machine stands still |
 | After its first 24 epochs a stopwatch is taken only from three peers | Else such a machine passes on a reading that is behind, under the right name. Without this rule 218 of 189,118 spans in random histories were wrong |
@@ -58,9 +58,11 @@ No date can tell a router's own reboot from a long power cut of all, and runs of
 
 Where it proves nothing, the dates decide as before. `TestEverySpanThatIsMeasuredIsTrue` plays reboots, restarts, power cuts, cuts, slow replies and two uptimes that stand still. On 6,000 seeds, none of 3.8 million spans was off by a slot.
 
+A model that tested it on real processes wrote scripts for three faults of its first form, which are mended: a site that booted behind a cut displaced the mesh's stopwatch, a crash lost it, and a wrong time service's date stayed for good. A site can still displace one of under 24 epochs.
+
 **Assumed** is that no three uptimes stand still together, nor one in a stopwatch's first 24 epochs while all other routers then lose power. A value that no time service has dated could count for that much too long.
 
-**Cost.** About 17 bytes in a full reply, and about 80 in the record for each value. A new stopwatch takes one write of a record that has a fresh value with a `max_age`, at most four in a row. The simulator gives its nodes none, so its figures lack those bytes.
+**Cost.** About 17 bytes in a full reply, and about 80 in the record for each value. A new stopwatch takes one write of a record that has a fresh value with a `max_age`, at most four in a row. It takes one of the history too, as does each boot. The simulator gives its nodes none, so its figures lack those bytes.
 
 ## The rule of 612102d
 

@@ -30,6 +30,9 @@ func (k keptReign) of(r *mesh.Revision, file *mesh.File) bool {
 
 // renewed is what the disk is to hold in place of k.
 func (k keptReign) renewed(reign revision.Reign, now protocol.Instant, file *mesh.File) keptReign {
+	if k.Signers != signersOf(file) { // the former signers may come back
+		k = keptReign{}
+	}
 	r, lasted := reign.Revision, now-reign.Since
 	if r == nil || r.Number == 0 || lasted < leastKeptReign*file.Epoch || k.of(r, file) && lasted < 2*k.For {
 		return k

@@ -147,27 +147,38 @@ func TestAFirstRecordTakesAUnitOnlyIfTheMeshHadAnsweredInItBefore(t *testing.T) 
 }
 
 func TestAReignOutlastsARestartUnlessAnotherRevisionMayHaveComeSince(t *testing.T) {
-	m, dir := newLateMesh(t, "Mbit/s"), t.TempDir()
-	started(t, m.file, dir, func(d *Daemon) {
-		if err := d.store.Save(store.Revisions, shelved{Documents: []string{string(m.first.Document)}, Begun: []uint64{m.first.Digest}}); err != nil {
-			t.Fatal(err)
-		}
-	})
-	started(t, m.file, dir, func(d *Daemon) {
-		d.node.Reign().Seen(m.first, -24*time.Hour)
-		d.saveRevisions()
-	})
+	m := newLateMesh(t, "Mbit/s")
 	withdrawn, second := m.file, m.sign(2, "", m.file.Revision.Questions)
 	withdrawn.Signers = m.file.Signers[:len(m.file.Signers)-1]
+	only, nothing := []*mesh.Revision{m.first}, func(string) {}
 	for name, c := range map[string]struct {
-		file    mesh.File
-		answers []*mesh.Revision
-		lasts   bool
+		meanwhile func(dir string)
+		file      mesh.File
+		answers   []*mesh.Revision
+		lasts     bool
 	}{
-		"the mesh still answers under it": {m.file, []*mesh.Revision{m.first}, true},
-		"another came in between":         {m.file, []*mesh.Revision{second, m.first}, false},
-		"a signer has been withdrawn":     {withdrawn, []*mesh.Revision{m.first}, false},
+		"the mesh still answers under it": {nothing, m.file, only, true},
+		"another came in between":         {nothing, m.file, []*mesh.Revision{second, m.first}, false},
+		"a signer has been withdrawn":     {nothing, withdrawn, only, false},
+		"and put back":                    {func(dir string) { started(t, withdrawn, dir, func(*Daemon) {}) }, m.file, only, false},
+		"the folder has been restored": {func(dir string) {
+			backup := filepath.Join(t.TempDir(), "backup")
+			if err := errors.Join(store.Backup(dir, backup), Restore(dir, backup)); err != nil {
+				t.Fatal(err)
+			}
+		}, m.file, only, false},
 	} {
+		dir := t.TempDir()
+		started(t, m.file, dir, func(d *Daemon) {
+			if err := d.store.Save(store.Revisions, shelved{Documents: []string{string(m.first.Document)}, Begun: []uint64{m.first.Digest}}); err != nil {
+				t.Fatal(err)
+			}
+		})
+		started(t, m.file, dir, func(d *Daemon) {
+			d.node.Reign().Seen(m.first, -24*time.Hour)
+			d.saveRevisions()
+		})
+		c.meanwhile(dir)
 		started(t, c.file, dir, func(d *Daemon) {
 			since := d.node.Reign().Since
 			if since < 0 {
@@ -176,7 +187,7 @@ func TestAReignOutlastsARestartUnlessAnotherRevisionMayHaveComeSince(t *testing.
 			for _, r := range c.answers {
 				since = d.units.reignSince(r, time.Minute, &c.file)
 			}
-			if c.lasts && since > -24*time.Hour || !c.lasts && since != time.Minute {
+			if c.lasts && since > -24*time.Hour || !c.lasts && since < -time.Hour {
 				t.Errorf("%s: it has reigned since %v", name, since)
 			}
 		})

@@ -74,6 +74,8 @@ type savedAge struct {
 	// Confirmed is set if a time service did, and FirstConfirmed says the same of FirstDate.
 	Confirmed      bool `json:"confirmed,omitempty"`
 	FirstConfirmed bool `json:"first_confirmed,omitempty"`
+	// Redated is set if that was in a later boot. Such a date is only worked out from the measured age, and so follows the time service.
+	Redated bool `json:"redated,omitempty"`
 	// Earliest stands in for the date while there is none. It comes from the values that the router had before.
 	Earliest dating `json:"earliest,omitzero"`
 }
@@ -227,7 +229,7 @@ func (e *entry) age(now Moment) (time.Duration, ageBasis) {
 	switch age, measured := s.measured(now); {
 	case e.uptimeHasAge():
 		return s.Proved, exactAge
-	case measured && s.Confirmed: // even three uptimes can have stood still
+	case measured && s.Confirmed && !s.Redated: // even three uptimes can have stood still
 		return max(age, now.Time.Sub(time.UnixMilli(e.setAt))), exactAge
 	case measured:
 		return age, exactAge
@@ -303,8 +305,12 @@ func (r Record) Reckoned(now Moment) Record {
 	return r.edited(func(e *entry) {
 		s, d := e.carried(now.Uptime), e.dating()
 		switch {
-		case s.Timed && now.Confirmed && !now.Unbacked && !s.Confirmed && !s.FirstConfirmed:
-			e.setAt, s.Run, s.Unbacked, s.Confirmed = now.Time.Add(-s.reached()).UnixMilli(), now.Run.Since, false, true
+		case s.Timed && now.Confirmed && !now.Unbacked && !s.FirstConfirmed && (!s.Confirmed || s.Redated):
+			at := now.Time.Add(-s.reached()).UnixMilli()
+			if s.Redated && !leapt(e.setAt, at, s.reached(), jitter) {
+				return
+			}
+			e.setAt, s.Run, s.Unbacked, s.Confirmed, s.Redated = at, now.Run.Since, false, true, true
 			s.FirstDate[0], s.FirstUnbacked, s.Slept, s.Earliest = 0, false, false, dating{}
 		case s.Slept || e.setAt == 0:
 			return

@@ -220,6 +220,8 @@ func TestTheStopwatchAgesAValueWhateverTheClocksDo(t *testing.T) {
 		"outvoted in the later boot, then all are off":     rebooted(noon).leap(monthEarlier).run(1).reboot(past(noon, 55)),
 		"the same by clocks that are ahead":                rebooted(noon).leap(monthLater).run(1).reboot(past(noon, 55)),
 		"one time service is wrong, then all are off":      rebooted(noon).leap(monthLater).backed(false).confirmed().run(1).reboot(past(noon, 55)),
+		"a time service is behind, then right":             rebooted(noon).leap(monthEarlier).confirmed().run(1).leap(past(noon, 22)).run(33),
+		"one is ahead, then right, then all are off":       rebooted(noon).leap(monthLater).confirmed().run(1).leap(past(noon, 22)).confirmed().run(1).reboot(past(noon, 55)),
 		"a power cut of all brings a new stopwatch":        rebooted(noon).reboot(past(noon, 55)).watched(2, 125),
 		"all uptimes stood still after a confirmed date":   marked(noon).confirmed().run(1).watched(2, 100).run(1).reboot(past(noon, 55)).watched(2, 110),
 	} {

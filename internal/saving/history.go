@@ -20,7 +20,7 @@ type History struct {
 	BootedAt time.Time `json:"booted_at,omitzero"`
 	// Run is the start of the run of mesh time in which it was written, or 0.
 	Run uint64 `json:"run,omitempty"`
-	// Stopwatch is no reason for a write, and goes along with each.
+	// Stopwatch goes along with each write.
 	Stopwatch stopwatch.Saved `json:"stopwatch,omitzero"`
 }
 
@@ -29,14 +29,25 @@ type HistorySaver struct {
 	writer
 	OnDisk History
 	Write  func(History) error
+	// marks counts the writes that only a stopwatch has caused.
+	marks int
+}
+
+// bringsStopwatch reports whether the next process of this boot would lack h's, by what old holds.
+func (h History) bringsStopwatch(old History) bool {
+	return h.Stopwatch.Witnessed > 0 && (old.Stopwatch.Witnessed == 0 || old.Stopwatch.Name != h.Stopwatch.Name || old.Boot != h.Boot)
 }
 
 // Consider writes current if the budget allows, and it differs enough from the disk or the process is stopping.
 func (s *HistorySaver) Consider(current History, stopping bool, now protocol.Instant, meshTime time.Time) {
 	due := stopping || current.Outdates(s.OnDisk.Saved)
 	budget, allowed := s.OnDisk.Budget.At(now-s.spentAt, meshTime)
-	if s.delayed.Store(due && !allowed); !due || !allowed || now < s.retryAt && !stopping {
+	marks := !due && s.marks < promptMarkWrites && current.bringsStopwatch(s.OnDisk)
+	if s.delayed.Store(due && !allowed); !due && !marks || !allowed || now < s.retryAt && !stopping {
 		return
+	}
+	if marks {
+		s.marks++
 	}
 	current.Budget = budget
 	current.Budget = budget.Charged(store.Wear(s.OnDisk, current), historyRation)

@@ -6,6 +6,7 @@ import (
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/history"
+	"tidepool.example/tidepool/internal/protocol/stopwatch"
 	"tidepool.example/tidepool/internal/store"
 )
 
@@ -23,6 +24,21 @@ func TestTheHistoryIsWrittenForNewsAndAtAStop(t *testing.T) {
 	}{{0, false, 1}, {0, false, 1}, {time.Minute, false, 2}, {time.Minute, true, 3}} {
 		if s.Consider(withCutAt(step.cut), step.stopping, 0, someDay); writes != step.writes {
 			t.Errorf("%d writes after step %d", writes, i)
+		}
+	}
+}
+
+func TestANewStopwatchIsWorthAWriteOfTheHistoryOnlyAFewTimes(t *testing.T) {
+	writes := 0
+	s := HistorySaver{OnDisk: withCutAt(0), Write: func(History) error { writes++; return nil }}
+	for name := range 10 {
+		current := withCutAt(0)
+		current.Stopwatch.Reading = stopwatch.Reading{Lap: stopwatch.Lap{Name: uint64(name + 1)}, Witnessed: time.Second}
+		for range 3 {
+			s.Consider(current, false, 0, someDay)
+		}
+		if writes != min(name+1, promptMarkWrites) {
+			t.Fatalf("%d writes for %d stopwatches", writes, name+1)
 		}
 	}
 }

@@ -14,6 +14,7 @@ A router that joins at once has the proof in its own first answer: six of six co
 
 **Fix, for a restart.** The revisions' file keeps the span, and is written each time that it doubles. Time without power only adds to it, and no date is used.
 A process passes it on only once most of the mesh has answered under that revision again, and only under the same signers, since withdrawing one can bring an earlier revision back.
+A start under other signers erases it, and so does a restore. Without those, a number that was given while a signer was out, or under a revision that a restore of all undid, took the wrong unit. A peer that is off or cut off through all of such a spell still overstates the reign.
 On real processes a router was set up behind a cut, and joined after a power cut of the four others. Its number was missing before and now counts. One that was given before the change stays missing.
 `TestAReignOutlastsARestartUnlessAnotherRevisionMayHaveComeSince` in `daemon` fails without it.
 

@@ -141,15 +141,21 @@ func (w *Watch) take(a account, now time.Duration) {
 	w.account, w.witnessedFrom, w.sharedAt = a, never, now
 }
 
-// yieldsTo lets the lesser name prevail. Only a young stopwatch is taken from fewer than three, so none lives on through an uptime that stood still.
+// yieldsTo lets the older prevail, or the lesser name among the young, whose order must be the same on all routers.
+// Only a young stopwatch is taken from fewer than three, so none lives on through an uptime that stood still.
 func (w *Watch) yieldsTo(v vote, now time.Duration) bool {
 	switch {
 	case v.name == 0 || v.name == w.name:
 		return false
-	case w.young(w.account, now):
-		return v.name < w.name && (w.young(v.account, now) || len(w.bearers(v.account)) >= witnesses)
-	case len(w.bearers(v.account)) >= witnesses:
-		return v.name < w.name || !w.shared()
+	case w.young(w.account, now) && w.young(v.account, now):
+		return v.name < w.name
+	case len(w.bearers(v.account)) < witnesses:
+	case !w.shared():
+		return true
+	case w.agree(v.zero, w.zero):
+		return v.name < w.name
+	default:
+		return v.zero < w.zero
 	}
 	return w.young(v.account, now) && (w.name == 0 || w.stranded(now))
 }

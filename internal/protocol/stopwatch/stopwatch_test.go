@@ -198,3 +198,24 @@ func TestAMeshSettlesOnOneStopwatchAndKeepsItThroughReboots(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteThatBootsBehindACutTakesTheMeshsStopwatch(t *testing.T) {
+	for seed := range uint64(20) {
+		m := newMesh(seed, 12).run(youngEpochs)
+		name, site := m.routers[0].read().Name, m.routers[8:]
+		for _, side := range []int{1, 0} {
+			for _, r := range site {
+				r.side = side
+			}
+			if side == 1 {
+				m.boot(site...)
+			}
+			m.run(20 + int(seed))
+		}
+		for _, r := range m.routers {
+			if r.read().Name != name {
+				t.Fatalf("seed %d: the site's has prevailed", seed)
+			}
+		}
+	}
+}
