@@ -11,6 +11,7 @@ import (
 	"tidepool.example/tidepool/internal/protocol/stopwatch"
 	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestTheStopwatchOutlastsARestartButNoReboot(t *testing.T) {
@@ -64,9 +65,7 @@ func TestACutFollowsALeapThatItsRouterMissedOnceThatIsWitnessed(t *testing.T) {
 
 // The value was set an hour before the stopwatch's saved reading, in an earlier boot and without a date.
 func TestTheKeeperSavesTheTimeOffThatTheStopwatchShows(t *testing.T) {
-	if bootID() == "" {
-		t.Skip("this system names no boots")
-	}
+	testenv.Need(t, bootID() != "", "a system that names its boots")
 	file, _ := folderOf612102d(t)
 	dir, lap := t.TempDir(), stopwatch.Lap{Name: 7, At: time.Hour}
 	q, err := mesh.ParseQuestions([]byte(`fields.x = {type = "number", max_age = "3d"}`))

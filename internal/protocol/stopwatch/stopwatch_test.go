@@ -202,7 +202,11 @@ func TestAMeshSettlesOnOneStopwatchAndKeepsItThroughReboots(t *testing.T) {
 func TestASiteThatBootsBehindACutTakesTheMeshsStopwatch(t *testing.T) {
 	for seed := range uint64(20) {
 		m := newMesh(seed, 12).run(youngEpochs)
-		name, site := m.routers[0].read().Name, m.routers[8:]
+		const name = wire.StopwatchNames // any other is lesser
+		for _, r := range m.routers {
+			r.name, r.votes = name, nil
+		}
+		site := m.run(votingEpochs).routers[8:]
 		for _, side := range []int{1, 0} {
 			for _, r := range site {
 				r.side = side
