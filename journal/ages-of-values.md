@@ -58,7 +58,7 @@ No date can tell a router's own reboot from a long power cut of all, and runs of
 
 Where it proves nothing, the dates decide as before. `TestEverySpanThatIsMeasuredIsTrue` plays reboots, restarts, power cuts, cuts, slow replies and two uptimes that stand still. On 6,000 seeds, none of 3.8 million spans was off by a slot.
 
-A model that tested its first form on real processes found that a wrong time service's date stayed for good. Such a date now follows the service. A site that boots behind a cut can still displace a stopwatch of under 24 epochs, which leaves the values to their dates.
+A site that boots behind a cut can still displace a stopwatch of under 24 epochs, which leaves the values to their dates.
 
 **Assumed** is that no three uptimes stand still together, nor one in a stopwatch's first 24 epochs while all other routers then lose power. A value that no time service has dated could count for that much too long.
 

@@ -9,10 +9,10 @@ import (
 	"tidepool.example/tidepool/internal/store"
 )
 
-// Restore gives a stopped node the data of a backup. It brings back no founding or reign, no key that the folder has retired, and no value that the folder withholds.
+// Restore gives a stopped node the data of a backup. It brings back no founding, no key that the folder has retired, and no value that the folder withholds.
 func Restore(dir, backup string) error {
 	return store.Restore(dir, backup, func(restored, own store.Contents) error {
-		return cmp.Or(dropFounding(restored), dropReign(restored), keepRetired(restored, own), keepWithheld(restored, own))
+		return cmp.Or(dropFounding(restored), keepRetired(restored, own), keepWithheld(restored, own))
 	})
 }
 
@@ -23,16 +23,6 @@ func dropFounding(restored store.Contents) error {
 	}
 	join.Founding = nil
 	return restored.Put(store.Join, join)
-}
-
-// dropReign is for a mesh that has answered under a later revision since the backup, and is restored whole.
-func dropReign(restored store.Contents) error {
-	held, _ := store.Get[shelved](restored, store.Revisions)
-	if held.Reign == (keptReign{}) {
-		return nil
-	}
-	held.Reign = keptReign{}
-	return restored.Put(store.Revisions, held)
 }
 
 // keepRetired leaves the folder its own ring, if that shows the backup's to be from before a replacement.

@@ -20,8 +20,7 @@ type shelved struct {
 	Begun    []uint64 `json:"begun,omitempty"`
 	Answered []uint64 `json:"answered,omitempty"`
 	// Conflicts has the documents that lost to another of their number.
-	Conflicts []string  `json:"conflicts,omitempty"`
-	Reign     keptReign `json:"reign,omitzero"`
+	Conflicts []string `json:"conflicts,omitempty"`
 }
 
 // ownRevisions is what the router may use of its revisions file. Another mesh's stays on disk until this one has a revision, in case the mesh file was a mistake.
@@ -130,7 +129,7 @@ func (d *Daemon) checkRevision(revision *mesh.Revision) error {
 func (d *Daemon) shelved() shelved {
 	defer d.exit(d.enter())
 	saved := d.node.Saved()
-	return shelved{d.cfg.Mesh.Identity(), saving.Documents(d.node), saved.Begun, saved.Answered, d.noteConflicts().documents(), d.keptRevisions.Reign}
+	return shelved{d.cfg.Mesh.Identity(), saving.Documents(d.node), saved.Begun, saved.Answered, d.noteConflicts().documents()}
 }
 
 // saveRevisions writes the node's revisions if one is new, or has come into force. Only a signer can cause that, or a leap across its epoch, so it needs no budget.
@@ -142,7 +141,6 @@ func (d *Daemon) saveRevisions() {
 	if anyNew(held.Documents, kept.Documents) || anyNew(held.Conflicts, kept.Conflicts) || anyNew(held.Begun, kept.Begun) || answers {
 		d.keepRevisions(held)
 	}
-	d.saveReign()
 }
 
 func anyNew[T comparable](held, kept []T) bool {

@@ -53,6 +53,13 @@ func TestACutFollowsALeapThatItsRouterMissedOnceThatIsWitnessed(t *testing.T) {
 		if d.followMissedLeap(reading, meshTime, 0) || !d.followMissedLeap(reading, meshTime, 2*file.Epoch) {
 			t.Error("it does not wait for the witnesses, or not only for an epoch")
 		}
+		t.Run("open: before it has taken the stopwatch", func(t *testing.T) {
+			var failure error
+			if d.followMissedLeap(stopwatch.Reading{}, meshTime, 0) {
+				failure = errors.New("the history takes an answer, and so misses the leap")
+			}
+			testenv.KnownBug(t, 2287, failure)
+		})
 		if reading.Witnessed = time.Hour; !d.followMissedLeap(reading, meshTime, 0) {
 			t.Error("it still waits")
 		}

@@ -23,8 +23,6 @@ type units struct {
 	// Most of the mesh was under abreastOf in the router's newest answer of such a side. That speaks for the present until the uptime abreastUntil.
 	abreastOf    *mesh.Revision
 	abreastUntil protocol.Instant
-	// earlier is the reign that the disk held at the start, until an answer has borne it out or ended it.
-	earlier keptReign
 }
 
 // sight is what the node knows of the revisions at one moment.

@@ -146,69 +146,7 @@ func TestAFirstRecordTakesAUnitOnlyIfTheMeshHadAnsweredInItBefore(t *testing.T) 
 	}
 }
 
-func TestAReignOutlastsARestartUnlessAnotherRevisionMayHaveComeSince(t *testing.T) {
-	m := newLateMesh(t, "Mbit/s")
-	withdrawn, second := m.file, m.sign(2, "", m.file.Revision.Questions)
-	withdrawn.Signers = m.file.Signers[:len(m.file.Signers)-1]
-	only, nothing := []*mesh.Revision{m.first}, func(string) {}
-	for name, c := range map[string]struct {
-		meanwhile func(dir string)
-		file      mesh.File
-		answers   []*mesh.Revision
-		lasts     bool
-	}{
-		"the mesh still answers under it": {nothing, m.file, only, true},
-		"another came in between":         {nothing, m.file, []*mesh.Revision{second, m.first}, false},
-		"a signer has been withdrawn":     {nothing, withdrawn, only, false},
-		"and put back":                    {func(dir string) { started(t, withdrawn, dir, func(*Daemon) {}) }, m.file, only, false},
-		"the folder has been restored": {func(dir string) {
-			backup := filepath.Join(t.TempDir(), "backup")
-			if err := errors.Join(store.Backup(dir, backup), Restore(dir, backup)); err != nil {
-				t.Fatal(err)
-			}
-		}, m.file, only, false},
-	} {
-		dir := t.TempDir()
-		started(t, m.file, dir, func(d *Daemon) {
-			if err := d.store.Save(store.Revisions, shelved{Documents: []string{string(m.first.Document)}, Begun: []uint64{m.first.Digest}}); err != nil {
-				t.Fatal(err)
-			}
-		})
-		started(t, m.file, dir, func(d *Daemon) {
-			d.node.Reign().Seen(m.first, -24*time.Hour)
-			d.saveRevisions()
-		})
-		c.meanwhile(dir)
-		started(t, c.file, dir, func(d *Daemon) {
-			since := d.node.Reign().Since
-			if since < 0 {
-				t.Errorf("%s: before any answer it has reigned since %v", name, since)
-			}
-			for _, r := range c.answers {
-				since = d.units.reignSince(r, time.Minute, &c.file)
-			}
-			if c.lasts && since > -24*time.Hour || !c.lasts && since < -time.Hour {
-				t.Errorf("%s: it has reigned since %v", name, since)
-			}
-		})
-	}
-}
-
-func TestAYearsReignTakesUnderTwentyWrites(t *testing.T) {
-	m, writes := newLateMesh(t, "Mbit/s"), 0
-	m.file.Epoch = 48 * time.Second
-	var kept keptReign
-	for now := time.Duration(0); now < 365*24*time.Hour; now += time.Minute + now/100 {
-		if renewed := kept.renewed(revision.Reign{Revision: m.first}, now, &m.file); renewed != kept {
-			kept, writes = renewed, writes+1
-		}
-		if now > time.Hour && (kept.For < now/2 || kept.For > now) || writes >= 20 {
-			t.Fatalf("after %v and %d writes the disk has %v", now, writes, kept.For)
-		}
-	}
-}
-
-// The mesh has long been in kbit/s, but the router's only peer runs b1624841.
+// The mesh has long been in kbit/s, but the router's only peer runs b1624841 or has just restarted.
 func TestOpenAFirstRecordCountsThoughItsPeerCannotTellSinceWhenItsUnitApplies(t *testing.T) {
 	m := newLateMesh(t, "Mbit/s")
 	s := underReignOf(m.file, []*mesh.Revision{m.file.Revision, m.first}, m.written)

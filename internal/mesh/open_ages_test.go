@@ -25,6 +25,16 @@ func TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt(t *testing.T) {
 	}
 }
 
+// The stopwatch had the age when a time service set the clocks. It reads like one that was wrong, after a right date.
+func TestOpenAValueThatTheStopwatchHasKeptOutlastsAPowerCutOfAll(t *testing.T) {
+	a := setAt(t, monthEarlier).watched(1, 100).run(1).reboot(past(monthEarlier, 20)).watched(1, 120).run(1)
+	var failure error
+	if why := a.leap(noon).confirmed().run(1).reboot(past(noon, 5)).lapse(); why != "" {
+		failure = errors.New(why)
+	}
+	testenv.KnownBug(t, 3066, failure)
+}
+
 // The clocks go back by 20 minutes twice while the router is off, and its peers remember only the second time. Too few keep a stopwatch.
 func TestOpenAValueExpiresOnTimeAfterTwoLeapsBackThatItsRouterMissed(t *testing.T) {
 	a := setAt(t, noon).reboot(past(noon, 25)).leaptBack(past(noon, 10), 20*time.Minute)

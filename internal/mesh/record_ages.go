@@ -58,10 +58,10 @@ type savedAge struct {
 	Relayed dating `json:"relayed,omitzero"`
 	// Mark is the latest moment at which both the age and the stopwatch were known.
 	Mark mark `json:"stopwatch,omitzero"`
-	// Slept is set if the boot of the write ended before the value had a date.
+	// Slept is set if the boot of the write ended before the value had a date. It then never gets one of its own.
 	Slept bool `json:"slept,omitempty"`
 	// The date is open during the boot of the write: it follows from the age, and moves when mesh time leaps.
-	// After that it is evidence, and gives way only to one that a time service confirms.
+	// After that it is evidence, and never changes.
 	DateOpen bool `json:"date_open,omitempty"`
 	// FirstDate is the one that the first leap replaced, in milliseconds, since a leap may as well be to a wrong time as from one.
 	// A Confirmed time ends that doubt. 612102d listed later ones too.
@@ -74,8 +74,6 @@ type savedAge struct {
 	// Confirmed is set if a time service did, and FirstConfirmed says the same of FirstDate.
 	Confirmed      bool `json:"confirmed,omitempty"`
 	FirstConfirmed bool `json:"first_confirmed,omitempty"`
-	// Redated is set if that was in a later boot. Such a date is only worked out from the measured age, and so follows the time service.
-	Redated bool `json:"redated,omitempty"`
 	// Earliest stands in for the date while there is none. It comes from the values that the router had before.
 	Earliest dating `json:"earliest,omitzero"`
 }
@@ -229,7 +227,7 @@ func (e *entry) age(now Moment) (time.Duration, ageBasis) {
 	switch age, measured := s.measured(now); {
 	case e.uptimeHasAge():
 		return s.Proved, exactAge
-	case measured && s.Confirmed && !s.Redated: // even three uptimes can have stood still
+	case measured && s.Confirmed: // even three uptimes can have stood still
 		return max(age, now.Time.Sub(time.UnixMilli(e.setAt))), exactAge
 	case measured:
 		return age, exactAge
@@ -305,13 +303,6 @@ func (r Record) Reckoned(now Moment) Record {
 	return r.edited(func(e *entry) {
 		s, d := e.carried(now.Uptime), e.dating()
 		switch {
-		case s.Timed && now.Confirmed && !now.Unbacked && !s.FirstConfirmed && (!s.Confirmed || s.Redated):
-			at := now.Time.Add(-s.reached()).UnixMilli()
-			if s.Redated && !leapt(e.setAt, at, s.reached(), jitter) {
-				return
-			}
-			e.setAt, s.Run, s.Unbacked, s.Confirmed, s.Redated = at, now.Run.Since, false, true, true
-			s.FirstDate[0], s.FirstUnbacked, s.Slept, s.Earliest = 0, false, false, dating{}
 		case s.Slept || e.setAt == 0:
 			return
 		case e.uptimeHasAge():

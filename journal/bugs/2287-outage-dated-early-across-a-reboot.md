@@ -1,6 +1,6 @@
 # 2287: an outage stays dated by a slow clock if the router has rebooted since
 
-Status: fixed where only the process has restarted, peers have kept the wrong time until the router is back, or three have run on. Open after other reboots.
+Status: fixed where only the process has restarted, or peers have kept the wrong time until the router is back, and mostly where three have run on. Open after other reboots.
 
 **Known from** [771](771-clock-step-in-outage.md). An outage begins while the clocks are an hour slow. The router reboots, and the clocks are set. `/v1/losses` dates the outage an hour early.
 
@@ -24,6 +24,7 @@ On real processes one of five rebooted in an outage. Before, it dated the outage
 On real processes that router listed the outage twice, once an hour early. It now lists it once, right to 2 s, in 12 runs of 12.
 The first form failed in two runs of eight, when an answer came before three peers' replies. The history now leaves out such an answer, for up to an epoch, if a leap is waiting for its witnesses.
 `TestACutFollowsALeapThatItsRouterMissedOnceThatIsWitnessed` in `daemon` and `TestSettingTheClocksMovesASavedTimeIfPeersHaveMeasuredTheTimeOff` in `internal/history` show it.
+A model testing it still saw the early date in one reboot of four, and in four of eight beside `b1624841`. A stopwatch of over 24 epochs takes three replies to adopt, and the history does not wait for that. The daemon's test has that as an expected failure.
 
 **Left.** A stale date itself stays early, and a cut that has ended does not say so, if all lose power, which the argument above covers. Or the clocks are set while the router is off, and fewer than three peers run on. Its list of losses then [takes a peer's date](2745-wrong-date-of-a-loss-spreads.md), and the cut in its own history stays early.
 

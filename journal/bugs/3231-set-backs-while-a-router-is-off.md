@@ -17,5 +17,5 @@ An answer is served for up to 3 s there.
 
 **Tests.** A row of `TestTheStopwatchAgesAValueWhateverTheClocksDo` in `mesh`, and `TestTheStopwatchOutlastsARestartButNoReboot` in `daemon`.
 
-**Left.** Fewer than three such peers, as in [3066](3066-value-lost-when-clocks-are-set.md). If all reboot, this is [300](300-time-ahead-hides-time-off.md).
+**Left.** Fewer than three such peers, as in [3066](3066-value-lost-when-clocks-are-set.md). A site that boots behind a cut can also displace a stopwatch of under 24 epochs, as a model testing it found (`TestOpenAYoungStopwatchOutlastsOneThatASiteStartsLater`). If all reboot, this is [300](300-time-ahead-hides-time-off.md).
 `TestOpenAValueExpiresOnTimeAfterTwoLeapsBackThatItsRouterMissed` in `mesh` is the expected failure.

@@ -1,11 +1,13 @@
 package stopwatch
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 const epoch = time.Minute
@@ -222,4 +224,16 @@ func TestASiteThatBootsBehindACutTakesTheMeshsStopwatch(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOpenAYoungStopwatchOutlastsOneThatASiteStartsLater(t *testing.T) {
+	m := newMesh(1, 7).run(youngEpochs / 2)
+	r := m.routers[0]
+	lap := r.read().Lap
+	r.Hear(wire.Peer{ID: 1}, &wire.Stopwatch{Name: 1}, r.uptime, time.Millisecond)
+	var failure error
+	if r.read().Name != lap.Name {
+		failure = errors.New("the readings that routers have saved measure nothing now")
+	}
+	testenv.KnownBug(t, 3231, failure)
 }
