@@ -55,21 +55,32 @@ func framed(next http.Handler) http.Handler {
 	})
 }
 
+// backlog is what has come on a connection since the server last found nothing to read.
+type backlog struct {
+	since time.Time
+	// before counts the segments until then.
+	before uint32
+	// remains is set if the last read left some of it.
+	remains bool
+}
+
+func (b backlog) merged(fd int) bool { return segments(fd)-b.before > 1 }
+
 // origin is what is known of a write's arrival, apart from its stamp.
 type origin struct {
 	conn *meteredConn
 	// followed is set if the stamp may be that of later bytes. If it may be that of a half close, earlier is the most by which it is late.
 	followed bool
 	earlier  time.Duration
-	// unreadUntil is until when other writes may have lain unread, to judge by how long this one did.
-	unreadUntil stamp
+	// notBefore is when its connection last had nothing unread.
+	notBefore stamp
 }
 
 // originOf is for a write without a ticket that has just been read. A half close counts only if the node was late, or each would cast doubt on a tick.
 func (l *lane) originOf(r *http.Request, s *slot, client *peer, age func() time.Duration) origin {
 	now, silence := time.Since(l.began), age() // in this order, so that a pause in between makes no write look younger
-	o := origin{conn: client.meteredConn, unreadUntil: now + min(now-s.at, mostGathering)}
-	o.followed = client.framing.followed(r) && !client.holds(hadOneSegment)
+	o := origin{conn: client.meteredConn, notBefore: client.backlog.since.Sub(l.began)}
+	o.followed = (client.framing.followed(r) || client.backlog.remains) && client.holds(client.backlog.merged)
 	if silence > 0 && !client.holds(wideOpen) {
 		o.earlier = s.at - (now - silence - arrivalSlack)
 	}
@@ -78,5 +89,5 @@ func (l *lane) originOf(r *http.Request, s *slot, client *peer, age func() time.
 
 // mayPrecede reports whether a write may have arrived before another, though its stamp does not show that.
 func (s *slot) mayPrecede(other *slot) bool {
-	return s.conn != other.conn && (s.followed && s.at <= other.unreadUntil || s.earlier > 0 && s.at-s.earlier < other.at)
+	return s.conn != other.conn && (s.followed && s.notBefore <= other.at || s.earlier > 0 && s.at-s.earlier < other.at)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,11 +32,9 @@ func runsAfterAnother(t *testing.T, first string, more func(*net.TCPConn), pause
 	}
 	date := time.Since(l.began)
 	slots := []*slot{{at: date}, {at: date - 2*timestampSlack}} // the first has the date of what came last
-	for i, conn := range conns {
-		r := must(http.ReadRequest(bufio.NewReader(conn)))
-		must(io.ReadAll(r.Body))
-		slots[i].origin = l.originOf(r, slots[i], conn.peer(), func() time.Duration { return paused })
-	}
+	r := must(http.ReadRequest(bufio.NewReader(conns[0])))
+	must(io.ReadAll(r.Body))
+	slots[0].origin = l.originOf(r, slots[0], conns[0].peer(), func() time.Duration { return paused }) // the other has none, as with a ticket
 	return l.begin(slots[1], "record") && l.begin(slots[0], "record")
 }
 
@@ -48,19 +47,23 @@ func TestAWriteThatLaterBytesMayHaveRedatedUndoesNoLaterOne(t *testing.T) {
 	}
 	plain := plainPatch(1)
 	chunked := "PATCH /v1/record HTTP/1.1\r\nHost: router\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n"
+	const head = "PATCH /v1/record HTTP/1.1\r\nHost: router\r\nContent-Length: 4000\r\nX: "
+	fillsARead := head + strings.Repeat("x", 92-len(head)) + "\r\n\r\n" + strings.Repeat(" ", 4000)
 	for name, c := range map[string]struct {
 		first string
 		more  func(*net.TCPConn)
 		runs  bool
 	}{
-		"a read":                  {plain, send(get), false},
-		"a part of a read":        {plain, send(get[:2]), false},
-		"the same write":          {plain, send(plain), false},
-		"the same chunks":         {chunked, send(chunked), false},
-		"a half close":            {plain, halfClose, false},
-		"the end of its body":     {plain[:len(plain)-3], send(plain[len(plain)-3:]), true},
-		"the end of its chunks":   {chunked[:len(chunked)-3], send(chunked[len(chunked)-3:]), true},
-		"all of it and a newline": {"", send(plain + "\n"), true},
+		"a read":                    {plain, send(get), false},
+		"a part of a read":          {plain, send(get[:2]), false},
+		"a read, after 4,096 bytes": {fillsARead, send(get), false},
+		"the last of 4,096 bytes":   {fillsARead[:4000], send(fillsARead[4000:]), true},
+		"the same write":            {plain, send(plain), false},
+		"the same chunks":           {chunked, send(chunked), false},
+		"a half close":              {plain, halfClose, false},
+		"the end of its body":       {plain[:len(plain)-3], send(plain[len(plain)-3:]), true},
+		"the end of its chunks":     {chunked[:len(chunked)-3], send(chunked[len(chunked)-3:]), true},
+		"all of it and a newline":   {"", send(plain + "\n"), true},
 	} {
 		if runsAfterAnother(t, c.first, c.more, time.Hour) != c.runs {
 			t.Errorf("followed by %s, it is to run: %v", name, c.runs)

@@ -30,10 +30,23 @@ func sinceData(fd int) time.Duration {
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
-// hadOneSegment reports whether all of the peer's bytes came at once.
-func hadOneSegment(fd int) bool {
+// segments counts those that have brought the peer's bytes.
+func segments(fd int) uint32 {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.Data_segs_in == 1
+	if err != nil {
+		return 0
+	}
+	return info.Data_segs_in
+}
+
+// dateOpening begins the backlog of a new connection, which may have waited in the kernel's queue. Its time since the last send is its age.
+func (c *meteredConn) dateOpening() {
+	now := time.Now()
+	_ = c.peer().socket.Control(func(fd uintptr) { // it fails only if the socket is closed
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			c.backlog.since = now.Add(-time.Duration(info.Last_data_sent)*time.Millisecond - clockTick)
+		}
+	})
 }
 
 // dateArrivals has the kernel date what comes on a listener's connections. Without that, sinceData serves.
@@ -57,10 +70,16 @@ func (c *meteredConn) peekDate(room []byte) {
 			unix.Cmsghdr
 			date unix.Timeval
 		}
+		empty := backlog{since: time.Now(), before: segments(int(fd))}
 		n, _, _, _, err := unix.Recvmsg(int(fd), room, unsafe.Slice((*byte)(unsafe.Pointer(&control)), unsafe.Sizeof(control)), unix.MSG_PEEK)
 		if err == nil && n > 0 {
-			c.dated.Store(control.date.Nano()) // 0 if there is none
+			c.dated.Store(control.date.Nano())                      // 0 if there is none
+			unread, _ := unix.IoctlGetUint32(int(fd), unix.SIOCINQ) // it fails only for a listener
+			c.backlog.remains = n == len(room) && int(unread) > n
 		}
-		return !errors.Is(err, unix.EAGAIN)
+		if done = !errors.Is(err, unix.EAGAIN); !done {
+			c.backlog = empty
+		}
+		return done
 	})
 }

@@ -36,8 +36,10 @@ func acknowledged(fd int) bool {
 // sinceData is unknown here, so a write is dated by when the node reads it.
 func sinceData(int) time.Duration { return 0 }
 
-// hadOneSegment holds in effect, since no date here depends on segments.
-func hadOneSegment(int) bool { return true }
+// segments need no counting, since no date here depends on them.
+func segments(int) uint32 { return 0 }
+
+func (*meteredConn) dateOpening() {}
 
 func dateArrivals(net.Listener) {}
 

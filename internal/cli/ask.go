@@ -165,7 +165,12 @@ func (a *ask) submit(ctx context.Context, document []byte) error {
 		return err
 	}
 	signal.Ignore(syscall.SIGPIPE) // or Go ends the process at its first line after the reader has gone
-	asked, err := a.start(ctx, document)
+
+	asked, err := a.client.Ask(context.WithoutCancel(ctx), document) // only the id in the reply can stop it
+	if errors.Is(err, tidepool.ErrOutcomeUnknown) {
+		// To give it again could undo another's stop.
+		return fmt.Errorf("the question may be running; `tidepool ask --list` on any router shows it, and `--stop` ends it: %w", err)
+	}
 	if err != nil {
 		return err
 	}
@@ -177,18 +182,6 @@ func (a *ask) submit(ctx context.Context, document []byte) error {
 		return errors.Join(err, fmt.Errorf("the question may still be running, and `tidepool ask --stop %s` on any router ends it: %w", asked.ID, failure))
 	}
 	return err
-}
-
-// start asks again if the reply is lost or interrupted, since only the id can stop the question. One that is running is not started twice.
-func (a *ask) start(ctx context.Context, document []byte) (tidepool.Ask, error) {
-	asked, err := a.client.Ask(ctx, document)
-	if !errors.Is(err, tidepool.ErrOutcomeUnknown) {
-		return asked, err
-	}
-	if asked, again := a.client.Ask(context.WithoutCancel(ctx), document); again == nil {
-		return asked, nil
-	}
-	return asked, fmt.Errorf("the question may be running; `tidepool ask --list` on any router shows it, and `--stop` ends it: %w", err)
 }
 
 // stoppedByAnother fails if a question that has ended had fewer epochs than it was given.

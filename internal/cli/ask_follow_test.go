@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestAFollowedQuestionThatCannotBeAnsweredEndsAndSaysWhy(t *testing.T) {
@@ -63,25 +65,37 @@ func TestAFollowedQuestionThatCannotBeAnsweredEndsAndSaysWhy(t *testing.T) {
 	}
 }
 
-func TestAQuestionWhoseReplyIsLostIsFollowedOrElseSaidToBeRunning(t *testing.T) {
-	for lost, want := range map[int64]struct {
-		code int
-		says string
-	}{1: {ExitOK, `"id":"5f3a9c01"`}, 2: {ExitUnknown, "ask --list"}} {
-		var posts atomic.Int64
-		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Method == http.MethodPost && posts.Add(1) <= lost {
-				panic(http.ErrAbortHandler)
-			}
-			_ = json.NewEncoder(w).Encode(tidepool.Ask{ID: "5f3a9c01", State: tidepool.AskEnded, Answer: &tidepool.AskAnswer{}})
-		}))
-		dir := t.TempDir()
-		if err := os.WriteFile(filepath.Join(dir, "token"), []byte(strings.Repeat("0", 64)), 0o600); err != nil {
-			t.Fatal(err)
+// askUnanswered gives a question to a node whose replies to that are lost, and counts the requests by their method.
+func askUnanswered(t *testing.T) (out string, code int, posts, others int64) {
+	t.Helper()
+	var given, rest atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			given.Add(1)
+			panic(http.ErrAbortHandler)
 		}
-		out, code := runCommand(t, "ask", "--signed", "-", "--json", "--http", node.URL, "--data", dir)
-		if node.Close(); code != want.code || !strings.Contains(out, want.says) {
-			t.Errorf("with %d replies lost, exit %d:\n%s", lost, code, out)
-		}
+		rest.Add(1)
+		http.NotFound(w, r)
+	}))
+	defer node.Close()
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, "token"), []byte(strings.Repeat("0", 64)), 0o600); err != nil {
+		t.Fatal(err)
 	}
+	out, code = runCommand(t, "ask", "--signed", "-", "--http", node.URL, "--data", dir)
+	return out, code, given.Load(), rest.Load()
+}
+
+func TestAQuestionWhoseReplyIsLostIsSaidToBeRunningAndNotGivenAgain(t *testing.T) {
+	if out, code, posts, _ := askUnanswered(t); posts != 1 || code != ExitUnknown || !strings.Contains(out, "ask --list") {
+		t.Errorf("given %d times, exit %d:\n%s", posts, code, out)
+	}
+}
+
+func TestOpenAQuestionWhoseReplyIsLostIsFollowedOrStopped(t *testing.T) {
+	var failure error
+	if _, _, _, others := askUnanswered(t); others == 0 {
+		failure = errors.New("the command ends without another request")
+	}
+	testenv.KnownBug(t, 3413, failure)
 }

@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** A run's id came from its text and first epoch, so the new run had the id of the stopped one.
 
-**Fix.** It takes the next free id, and peers accept 256 of them. Starting an epoch later instead would have delayed the answer, and failed again after a second stop.
+**Fix.** It begins a pass later. If that id is taken too, it takes the next free one, and peers accept 256 of them.
 
-**Test.** `TestASignedTextRunsAgainAtOnceAfterEachStop` in `agenda`. The tester's case no longer shows on real processes.
+**Test.** `TestASignedTextRunsAgainAfterEachStop` in `agenda`. The tester's case no longer shows on real processes.
 
-**Cost.** A router of `b1624841` does not take such a run, so the answer lacks it as it lacks any router that has not heard the question.
+**Cost.** The answer comes E/2 later. See also 3452 and 3453.

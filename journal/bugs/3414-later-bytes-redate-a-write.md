@@ -15,4 +15,4 @@ After a half close, the kernel's coarse time of the last data bounds the doubt.
 
 **What is left.** That coarse time has steps of up to 10 ms. A write that has lain for under two of them looks like one whose client half-closed at once, as `nc` does, and refusing all those would refuse concurrent writers on a healthy node. `TestOpenAWriteThatAHalfCloseRedatesWithinATickUndoesNoLaterOne` is the expected failure. A ticket avoids it.
 
-By reasoning only: a pipelined write can still be redated if it waits alone, while the node reads other connections promptly. That takes a listener with all 64 places taken.
+3451 closed two gaps in this fix.

@@ -26,7 +26,7 @@ const (
 	maxLive = 2 * rider.MaxRunning
 	// A question begins at most aheadIDs after the coming epoch, by the clock of a router that is a little behind.
 	aheadIDs = 2
-	// A text that is stopped and given again before the same pass takes the next id, of at most maxStarts.
+	// A text that is stopped and given again before the same pass begins a pass later. If that id is taken too, it has the next, of at most maxStarts.
 	maxStarts = 256
 )
 
@@ -89,6 +89,11 @@ func newRun[R any](e *env.Env, ask *mesh.Ask, first meshtime.EpochID) *Run[R] {
 	return &Run[R]{Ask: ask, ID: id, First: first, Last: last, origin: first, until: last, retellAt: e.Now + retellAfter}
 }
 
+// beginsExpired reports whether the run began too late for its signature.
+func (r *Run[R]) beginsExpired(e *env.Env) bool {
+	return (r.origin - aheadIDs).End(time.Duration(e.Schedule)).After(r.Expires)
+}
+
 // live reports whether a pass of the run's is under way or still to come.
 func (r *Run[R]) live(e *env.Env) bool { return r.Last+1 >= coming(e) }
 
@@ -103,6 +108,8 @@ func (a *Agenda[R]) find(id uint32) *Run[R] {
 	}
 	return nil
 }
+
+func (a *Agenda[R]) taken(id uint32) bool { return a.find(id) != nil || a.findStop(id) != nil }
 
 // lasting counts the runs that last until an epoch.
 func (a *Agenda[R]) lasting(until meshtime.EpochID) (count int) {
@@ -124,13 +131,16 @@ func (a *Agenda[R]) add(e *env.Env, r *Run[R]) {
 func (a *Agenda[R]) Start(e *env.Env, ask *mesh.Ask) (id uint32, err error) {
 	a.forget(e)
 	for _, r := range a.Runs(e) {
-		if !r.Ended && string(r.Document) == string(ask.Document) {
+		if !r.Ended && r.Last >= r.until && string(r.Document) == string(ask.Document) {
 			return r.ID, nil
 		}
 	}
 	r := newRun[R](e, ask, firstAfter(e, e.Schedule.SlotLength()))
+	if later := newRun[R](e, ask, r.First+1); a.taken(r.ID) && !a.taken(later.ID) && !later.beginsExpired(e) {
+		r = later
+	}
 	starts := 0
-	for ; a.find(r.ID) != nil || a.findStop(r.ID) != nil; starts++ {
+	for ; a.taken(r.ID); starts++ {
 		r.ID++
 	}
 	switch now := time.Unix(0, int64(e.Mesh())).UTC(); {

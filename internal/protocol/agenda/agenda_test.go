@@ -2,6 +2,7 @@ package agenda
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol/env"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 const epoch = time.Minute
@@ -166,18 +168,68 @@ func TestFourRunAtOnceAndAllRoutersChooseTheSameOfMore(t *testing.T) {
 	}
 }
 
-func TestASignedTextRunsAgainAtOnceAfterEachStop(t *testing.T) {
-	c := newChain(3)
-	ask, ids := c.sign(t, "count", time.Hour), map[uint32]bool{}
-	for i, r := range c.routers {
-		id, err := r.Start(&r.env, ask)
-		if c.run(epoch / 30); err != nil || ids[id] || c.running() != 3 {
-			t.Fatalf("start %d runs on %d routers, with a used id %v: %v", i+1, c.running(), ids[id], err)
+func TestASignedTextRunsAgainAfterEachStop(t *testing.T) {
+	for phase := time.Duration(0); phase < epoch/2; phase += epoch / 24 {
+		c := newChain(3)
+		c.run(phase)
+		ask, ids := c.sign(t, "count", time.Hour), map[uint32]bool{}
+		lasting := func() (runs int) {
+			for _, r := range c.routers {
+				runs += r.lasting(coming(&r.env) + aheadIDs)
+			}
+			return runs
 		}
-		ids[id] = true
-		r.Stop(&r.env, id)
-		if c.run(epoch / 30); c.running() != 0 {
-			t.Fatalf("%d routers go on after stop %d", c.running(), i+1)
+		for i, r := range c.routers {
+			id, err := r.Start(&r.env, ask)
+			if c.run(epoch / 30); err != nil || ids[id] || lasting() != 3 {
+				t.Fatalf("at %v, start %d runs on %d routers, with a used id %v: %v", phase, i+1, lasting(), ids[id], err)
+			}
+			ids[id] = true
+			r.Stop(&r.env, id)
+			if c.run(epoch / 30); lasting() != 0 || c.running() != 0 {
+				t.Fatalf("at %v, routers go on after stop %d", phase, i+1)
+			}
 		}
 	}
+}
+
+func TestASignedTextDoesNotJoinItsStoppedRunWhileThatIsMixed(t *testing.T) {
+	c := newChain(1)
+	r, ask := c.routers[0], c.sign(t, "count", time.Hour)
+	stopped, _ := r.Start(&r.env, ask)
+	c.run(epoch + epoch/8)
+	r.Stop(&r.env, stopped)
+	if id, err := r.Start(&r.env, ask); err != nil || id == stopped || c.running() != 1 {
+		t.Errorf("%d are running: %v", c.running(), err)
+	}
+}
+
+// unheardByB1624841 gives a text again after so many stops. That release takes only the id that a text and its first epoch give.
+func unheardByB1624841(t *testing.T, stops int) error {
+	t.Helper()
+	c := newChain(1)
+	r, ask := c.routers[0], c.sign(t, "count", 0)
+	for ; ; stops-- {
+		id, err := r.Start(&r.env, ask)
+		switch {
+		case err != nil:
+			t.Fatal(err)
+		case stops > 0:
+			r.Stop(&r.env, id)
+		case id != newRun[struct{}](&r.env, ask, r.find(id).origin).ID:
+			return errors.New("its id is one that b1624841 refuses")
+		default:
+			return nil
+		}
+	}
+}
+
+func TestTheLastReleaseHearsATextThatIsGivenAgainAfterAStop(t *testing.T) {
+	if err := unheardByB1624841(t, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOpenTheLastReleaseHearsATextThatIsGivenAgainAfterTwoStops(t *testing.T) {
+	testenv.KnownBug(t, 3453, unheardByB1624841(t, 2))
 }

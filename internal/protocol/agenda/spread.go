@@ -136,9 +136,8 @@ func (a *Agenda[R]) admit(e *env.Env, m *wire.Asking, verify func([]byte) (*mesh
 		return nil
 	}
 	r := newRun[R](e, ask, meshtime.EpochID(m.First))
-	expired := (r.First - aheadIDs).End(time.Duration(e.Schedule)).After(ask.Expires)
 	r.move(meshtime.EpochID(m.Moved))
-	if m.ID-r.ID >= maxStarts || expired || r.First > coming(e)+aheadIDs || !r.live(e) || a.lasting(coming(e)) >= maxLive || a.keptBytes() >= 2*maxKeptBytes {
+	if m.ID-r.ID >= maxStarts || r.beginsExpired(e) || r.First > coming(e)+aheadIDs || !r.live(e) || a.lasting(coming(e)) >= maxLive || a.keptBytes() >= 2*maxKeptBytes {
 		return nil
 	}
 	r.ID = m.ID
