@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"strconv"
 	"time"
 )
 
@@ -13,8 +14,9 @@ type framing struct {
 	// tail has the last eight bytes.
 	tail   uint64
 	inBody bool
-	// beyond counts the bytes after the headers, and blanks the empty lines among them.
-	beyond, blanks int64
+	// beyond counts the bytes after the headers.
+	beyond int64
+	chunks chunks
 	// pipelines is set once that has happened, since it is then unknown where the next request begins.
 	pipelines bool
 }
@@ -28,12 +30,15 @@ func (f *framing) endsWith(text string) bool {
 	return true
 }
 
+func (f *framing) atBlankLine() bool { return f.endsWith("\n\r\n") || f.endsWith("\n\n") }
+
 func (f *framing) note(read []byte) {
 	for _, b := range read {
 		if f.tail = f.tail<<8 | uint64(b); !f.inBody {
-			f.inBody = f.endsWith("\n\r\n") || f.endsWith("\n\n")
-		} else if f.beyond++; f.endsWith("\r\n\r\n") {
-			f.blanks++
+			f.inBody = f.atBlankLine()
+		} else {
+			f.beyond++
+			f.chunks.note(b, f.atBlankLine())
 		}
 	}
 }
@@ -41,9 +46,52 @@ func (f *framing) note(read []byte) {
 // followed reports whether more may have been read than a request with its body.
 func (f *framing) followed(r *http.Request) bool {
 	if r.ContentLength < 0 {
-		return f.pipelines || f.blanks > 1 || !f.endsWith("\n0\r\n\r\n")
+		return f.pipelines || f.chunks.part != atEnd
 	}
 	return f.pipelines || f.beyond > r.ContentLength
+}
+
+// chunks follows a body as if it came in chunks. The server refuses one whose chunks are malformed.
+type chunks struct {
+	part chunkPart
+	// size is the chunk's, and then what is left of it with its line end.
+	size uint64
+}
+
+type chunkPart int
+
+const (
+	inSize chunkPart = iota
+	afterSize
+	inData
+	inTrailers
+	atEnd
+	pastEnd
+)
+
+func (c *chunks) note(b byte, endsBlankLine bool) {
+	switch {
+	case c.part >= atEnd:
+		c.part = pastEnd
+	case c.part == inTrailers:
+		if endsBlankLine {
+			c.part = atEnd
+		}
+	case c.part == inData:
+		if c.size--; c.size == 0 {
+			c.part = inSize
+		}
+	case b == '\n' && c.size == 0:
+		c.part = inTrailers
+	case b == '\n':
+		c.part, c.size = inData, c.size+uint64(len("\r\n"))
+	case c.part == inSize:
+		if digit, err := strconv.ParseUint(string(rune(b)), 16, 4); err == nil {
+			c.size = c.size<<4 | digit
+		} else {
+			c.part = afterSize
+		}
+	}
 }
 
 // framed tells each connection's framing where a request ends.

@@ -47,6 +47,7 @@ func TestAWriteThatLaterBytesMayHaveRedatedUndoesNoLaterOne(t *testing.T) {
 	}
 	plain := plainPatch(1)
 	chunked := "PATCH /v1/record HTTP/1.1\r\nHost: router\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n"
+	blank := strings.Replace(chunked, "2\r\n{}\r\n0\r\n", "1A;b=1\r\n{\r\n\r\n0\r\n\r\n"+strings.Repeat(" ", 15)+"}\r\n0\r\nX: y\r\n", 1)
 	const head = "PATCH /v1/record HTTP/1.1\r\nHost: router\r\nContent-Length: 4000\r\nX: "
 	fillsARead := head + strings.Repeat("x", 92-len(head)) + "\r\n\r\n" + strings.Repeat(" ", 4000)
 	for name, c := range map[string]struct {
@@ -54,16 +55,18 @@ func TestAWriteThatLaterBytesMayHaveRedatedUndoesNoLaterOne(t *testing.T) {
 		more  func(*net.TCPConn)
 		runs  bool
 	}{
-		"a read":                    {plain, send(get), false},
-		"a part of a read":          {plain, send(get[:2]), false},
-		"a read, after 4,096 bytes": {fillsARead, send(get), false},
-		"the last of 4,096 bytes":   {fillsARead[:4000], send(fillsARead[4000:]), true},
-		"the same write":            {plain, send(plain), false},
-		"the same chunks":           {chunked, send(chunked), false},
-		"a half close":              {plain, halfClose, false},
-		"the end of its body":       {plain[:len(plain)-3], send(plain[len(plain)-3:]), true},
-		"the end of its chunks":     {chunked[:len(chunked)-3], send(chunked[len(chunked)-3:]), true},
-		"all of it and a newline":   {"", send(plain + "\n"), true},
+		"a read":                             {plain, send(get), false},
+		"a part of a read":                   {plain, send(get[:2]), false},
+		"a read, after 4,096 bytes":          {fillsARead, send(get), false},
+		"the last of 4,096 bytes":            {fillsARead[:4000], send(fillsARead[4000:]), true},
+		"the same write":                     {plain, send(plain), false},
+		"the same chunks":                    {chunked, send(chunked), false},
+		"the end of chunks with blank lines": {blank[:len(blank)-3], send(blank[len(blank)-3:]), true},
+		"a read, after such chunks":          {blank, send(get), false},
+		"a half close":                       {plain, halfClose, false},
+		"the end of its body":                {plain[:len(plain)-3], send(plain[len(plain)-3:]), true},
+		"the end of its chunks":              {chunked[:len(chunked)-3], send(chunked[len(chunked)-3:]), true},
+		"all of it and a newline":            {"", send(plain + "\n"), true},
 	} {
 		if runsAfterAnother(t, c.first, c.more, time.Hour) != c.runs {
 			t.Errorf("followed by %s, it is to run: %v", name, c.runs)
