@@ -40,6 +40,9 @@ func (r regions) merged(a account, since time.Time, unsure func(time.Time) bool,
 		knowsMore := !first.From.At.Before(a.since) || !a.late && a.since.Before(first.To.At)
 		watched := knowsMore && first.From.At.Before(since) && first.To.At.Sub(first.From.At) > epoch/2
 		return watched || slices.ContainsFunc(theirs, func(their loss) bool {
+			if l.isMovedCopyOf(their, epoch) {
+				return true
+			}
 			if l.isRedated(their) {
 				return unsure(l.since())
 			}
@@ -90,6 +93,14 @@ func (l loss) isRedated(other loss) bool {
 	a, b := l.Falls[0], other.Falls[0]
 	alike := a.From.Count == b.From.Count && a.To.Count == b.To.Count && a.To.At.Sub(a.From.At) == b.To.At.Sub(b.From.At)
 	return alike && l.Group == other.Group && l.open() && other.open() && !a.To.At.Equal(b.To.At)
+}
+
+// mayBeMovedInVain reports whether a loss was over at the first answer after a leap, and so perhaps before that leap.
+func (l loss) mayBeMovedInVain() bool { return !l.open() && !l.MovedFrom.IsZero() }
+
+// isMovedCopyOf reports whether another loss is the same, and was over before the leap. Two losses of a region begin at least two ids apart.
+func (l loss) isMovedCopyOf(other loss, epoch time.Duration) bool {
+	return l.mayBeMovedInVain() && l.Group == other.Group && !other.open() && other.since().Sub(l.MovedFrom).Abs() <= epoch/2
 }
 
 func (l loss) overlaps(other loss) bool {

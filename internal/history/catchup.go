@@ -157,7 +157,8 @@ func (c *CatchUp) onAsk(now time.Duration, from netip.AddrPort, sender wire.Node
 	}
 	r := reply{account{at: view.Last.At, since: h.coverage.since, late: view.Late}, h.coverage.asksLeft > 0, mine == theirs}
 	if !r.same {
-		r.losses = slices.Clone(view.Losses)
+		// A peer could not tell a copy that was moved in vain from a second outage.
+		r.losses = slices.DeleteFunc(slices.Clone(view.Losses), func(l loss) bool { return r.asking && l.mayBeMovedInVain() })
 		r.markUnsure(h.unsure)
 	}
 	pieces := slices.Collect(slices.Chunk(r.fitted(), pieceBytes))

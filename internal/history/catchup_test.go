@@ -272,3 +272,40 @@ func TestOfTwoFallsThatEndTogetherTheShorterStands(t *testing.T) {
 		}
 	}
 }
+
+// missedALeap has one router get no answer while the mesh plays a script, and the clocks are then set.
+func missedALeap(t *testing.T, by time.Duration, script, then string) (absent, ran *feed) {
+	const outage = whole + ", fall 48, 10: 20 16 0"
+	absent, ran = played(t, outage), played(t, outage+", "+script)
+	absent.now, absent.scope = ran.now, ran.scope
+	for _, f := range []*feed{absent, ran} {
+		f.leap(by)
+		f.play(then)
+	}
+	return absent, ran
+}
+
+func TestAnOutageThatEndedBeforeAMissedLeapIsListedOnce(t *testing.T) {
+	for _, by := range []time.Duration{time.Hour, -time.Hour} {
+		for seed := range uint64(8) {
+			absent, ran := missedALeap(t, by, "heal, 10: 20 16 12", "3: 20 16 12")
+			connect(seed, absent.play("restart, 1: 20 16 12"), ran.play("1: 20 16 12")).run(time.Hour)
+			absent.expect("r2 12>0: 12 in 10-11, until 21")
+			ran.expect("r2 12>0: 12 in 10-11, until 21")
+		}
+	}
+}
+
+// The peer saw only an earlier outage, with the same counts.
+func TestAnOutageThatEndedAroundAMissedLeapIsNotTakenForAnother(t *testing.T) {
+	const outage = whole + ", fall 48, 10: 20 16 0"
+	for seed := range uint64(8) {
+		absent, peer := played(t, "skip 20, "+outage+", heal, skip 10"), played(t, outage+", heal, 5: 20 16 12, skip 25")
+		for _, f := range []*feed{absent, peer} {
+			f.leap(time.Hour)
+			f.play("3: 20 16 12")
+		}
+		connect(seed, absent, peer).run(time.Hour)
+		absent.expect("r2 12>0: 12 in 90-91, until 111 or from 100; r2 12>0: 12 in 10-11, until 21")
+	}
+}

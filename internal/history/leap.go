@@ -28,6 +28,14 @@ func (h *History) SetClock(meshTime time.Time, uptime time.Duration) {
 // they lay before this process's start, and would now lie after it.
 func (h *History) follow(by leap, startedAt time.Time) {
 	moves := func(t time.Time) bool { return !h.unsure(t) || t.After(startedAt) && !t.After(h.startedAt) }
+	for _, r := range []*regions{&h.regions.Mesh, &h.regions.Side} {
+		r.Losses = slices.Clone(r.Losses)
+		for i, l := range r.Losses {
+			if l.open() && l.MovedFrom.IsZero() && moves(l.since()) {
+				r.Losses[i].MovedFrom = l.since()
+			}
+		}
+	}
 	h.eachOpenTime(func(t *time.Time) {
 		if moves(*t) {
 			by.move(t)

@@ -34,6 +34,8 @@ type loss struct {
 	Partial bool `json:"partial,omitempty"`
 	// Unseen is set once two of its readings have been far apart, so that the region may have been back between them.
 	Unseen bool `json:"unseen,omitempty"`
+	// MovedFrom is its date before a leap, until an answer shows that it has outlasted that leap. If it has not, peers list it under this date.
+	MovedFrom time.Time `json:"moved_from,omitzero"`
 }
 
 func (l loss) open() bool       { return l.End.To.At.IsZero() }
@@ -64,7 +66,7 @@ func (l loss) recovered(now reading) bool {
 
 // follow takes a further step of the region.
 func (l *loss) follow(s step, epoch time.Duration) {
-	l.Unseen = l.Unseen || !s.dated(epoch)
+	l.Unseen, l.MovedFrom = l.Unseen || !s.dated(epoch), time.Time{}
 	if l.Most.above(s.To).Low > l.depth() {
 		l.Lowest = s.To
 	}

@@ -33,3 +33,14 @@ func TestRoutersThatOnlyChangeTheirRegionAreNoLoss(t *testing.T) {
 	}
 	testenv.KnownBug(t, 355, failure)
 }
+
+func TestOpenTwoOutagesAroundAMissedLeapKeepTheirDates(t *testing.T) {
+	absent, ran := missedALeap(t, time.Hour, "heal, 10: 20 16 12, fall 48, 5: 20 16 0", "3: 20 16 0")
+	want := ran.Losses().Current[0].Since
+	connect(1, absent, ran).run(time.Hour)
+	var failure error
+	if since := absent.Losses().Current[0].Since; !since.Equal(want) {
+		failure = fmt.Errorf("the second is dated %v early", want.Sub(since))
+	}
+	testenv.KnownBug(t, 3471, failure)
+}
