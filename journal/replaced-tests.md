@@ -679,3 +679,16 @@ The witness cannot tell whose load delayed it, so the routers' own may excuse th
 | `outvotedLater` runs for three minutes after its leap, not one | As strict. It passes with one too |
 | The tests of ages save the time off in their own helper | As strict, but the daemon's quick tests passed without its own call. `TestTheKeeperSavesTheTimeOffThatTheStopwatchShows` was added for that |
 | 115 more simulations are long tests, and CI gives a package 40 minutes for 20 | As strict in CI. Plain `go test` runs fewer |
+
+## The newest expected failures, read by a model that wrote none of them
+
+Each ran and showed its bug. Those of 3414, 3350 and 2220 also passed 30 times with `-race`, beside a busy loop on the same core.
+
+| Bug | Ruling |
+| --- | --- |
+| 3431 | Accepted. Its time is simulated, the step and the stop are placed by hand, and both seeds show it |
+| 3432 | Accepted. Its time is simulated, and both seeds show two usual counts under one id and side. It needs the leading mixer to stay in one of three steps, which a redraw could undo |
+| 3414 | Accepted. The stamps and the length of the pause are given, so no clock decides. It shows the lane's rule, not a whole server |
+| 3350 | Accepted. Every reading of a clock is given |
+| 2220, the stalled relay | **Mended.** By reading, the node rightly refuses the late write if it comes within 20 ms of the other and the node stalls for a tick. 115 runs did not show that. The test now waits 40 ms first, and tries up to ten times |
+| 732 | Accepted, but not by construction. All four are simulated, so a run repeats. Three search their seeds, and stop at 0, 1 and 52. The one with the default `turn` has only seed 9, so a redraw will probably turn it red with the bug still there |

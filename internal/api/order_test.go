@@ -144,11 +144,14 @@ func TestOpenAPlainWriteThatARelayDeliversLateAndThenStallsUndoesNoLaterOne(t *t
 	if code := statusOf(dial(t, addr, plainPatch(7))); code != http.StatusOK {
 		t.Fatalf("the later write gave %d", code)
 	}
-	relayed := dial(t, addr, plainPatch(1))
-	must(0, relayed.(*net.TCPConn).CloseWrite())
 	var failure error
-	if statusOf(relayed) == http.StatusOK { // and only now would it find its client gone
-		failure = errors.New("the write that was given up is applied last")
+	for try := 0; try < 10 && failure == nil; try++ {
+		time.Sleep(2 * arrivalSlack) // a node that stalls refuses a write that may be the older of the two
+		relayed := dial(t, addr, plainPatch(1))
+		must(0, relayed.(*net.TCPConn).CloseWrite())
+		if statusOf(relayed) == http.StatusOK { // and only now would it find its client gone
+			failure = errors.New("the write that was given up is applied last")
+		}
 	}
 	testenv.KnownBug(t, 2220, failure)
 }

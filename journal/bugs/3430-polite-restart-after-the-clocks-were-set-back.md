@@ -12,5 +12,6 @@ The side then took the joiner for a router from another side, and did not take t
 If the last answer had joiners, the process may have been one of them, so its start keeps its date.
 
 **Tests.** `TestAPoliteRestartJustAfterTheClocksWereSetBackKeepsTheMeshWhole` and `TestAPoliteRestartJustAfterTheClocksWereSetBackHidesNoCrash` in `labeltest` failed before. The finder's script gives 0 of 30.
+`TestAPoliteRestartJustAfterAJoinAndASetBackKeepsTheMeshWhole` shows what remains, and is expected to fail. With four epochs more between the join and the leap, none of its 48 histories is wrong.
 
 **Cost.** None. No packet changes, and nothing changes while dates equal ids.

@@ -2,6 +2,7 @@ package labeltest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"tidepool.example/tidepool/internal/protocol"
@@ -55,6 +56,30 @@ func TestAPoliteStopWhileIdsRepeatKeepsTheMeshWhole(t *testing.T) {
 		w.run(1.5)
 		w.stop(2)
 		w.knownBug(3431, 0, whole(4))
+	})
+}
+
+// The last answer before the leap has a joiner. Each fresh mesh restarts router 2 at another phase of that leap.
+func TestAPoliteRestartJustAfterAJoinAndASetBackKeepsTheMeshWhole(t *testing.T) {
+	play(t, func(fresh *world) {
+		var failure error
+		for phase := 0; phase < 24 && failure == nil; phase++ {
+			w := newWorld(fresh.T, fresh.rng, fresh.file)
+			w.ahead = 15 * epoch
+			w.launch(5)
+			w.start(5)
+			w.run(1.05 + 0.05*float64(phase%6))
+			w.ahead = 0
+			w.run(0.6 + 0.15*float64(phase/6))
+			w.stop(2)
+			w.run(0.2)
+			w.start(2)
+			w.routers[0].said = nil
+			if w.run(4); slices.Contains(w.routers[0].said, shortOf(6)) {
+				failure = fmt.Errorf("in phase %d router 0 said %q", phase, w.routers[0].said)
+			}
+		}
+		testenv.KnownBug(fresh, 3430, failure)
 	})
 }
 
