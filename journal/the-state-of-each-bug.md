@@ -3,9 +3,9 @@
 This has every bug whose file in [bugs](bugs) was written or changed after `b1624841`, and every one that is still open. A model that wrote none of the fixes sorted those up to 3210 by those files, and a fixer the rest.
 A bug whose fix left another symptom is sorted by that symptom. The README's [known issues](../README.md#known-issues) describe the last three groups.
 
-## Fixed: 295
+## Fixed: 297
 
-7, 9, 35, 42, 43, 104, 145, 250, 283, 304, 314, 349, 350, 356, 501, 609, 700, 770, 774, 790, 792, 794, 811, 820, 890, 893, 941, 1080, 1084, 1340, 1341, 1360, 1367, 1430, 1451 to 1453, 1480, 1540, 1541, 1543, 1580, 1583, 1584, 1620, 1622, 1623, 1640, 1680, 1681, 1700, 1701, 1720, 1721, 1723 to 1726, 2001, 2002, 2004 to 2009, 2011 to 2014, 2020 to 2026, 2030 to 2039, 2050 to 2054, 2060 to 2070, 2100, 2101, 2103 to 2109, 2111 to 2127, 2140 to 2145, 2148, 2160 to 2163, 2200, 2201, 2221 to 2224, 2240, 2261 to 2264, 2280 to 2283, 2286, 2288, 2304, 2305, 2312, 2313, 2322, 2325, 2332, 2334, 2338, 2340, 2341, 2345, 2380, 2381, 2401, 2402, 2420 to 2425, 2440 to 2447, 2480 to 2482, 2500, 2520, 2561, 2562, 2620, 2640 to 2642, 2660 to 2664, 2720 to 2723, 2740, 2742, 2743, 2745 to 2747, 2782 to 2789, 2800, 2810 to 2816, 2830, 2890 to 2892, 2910, 2911, 2915 to 2918, 3001, 3020, 3040, 3060 to 3065, 3067, 3100 to 3104, 3120 to 3124, 3162, 3170 to 3172, 3180 to 3182, 3190, 3200, 3210, 3230, 3240, 3300 to 3303, 3305, 3320, 3321, 3351, 3360, 3380, 3400 to 3405, 3410 to 3412, 3440, 3450 to 3452, 3470.
+7, 9, 35, 42, 43, 104, 145, 250, 283, 304, 314, 349, 350, 356, 501, 609, 700, 770, 774, 790, 792, 794, 811, 820, 890, 893, 941, 1080, 1084, 1340, 1341, 1360, 1367, 1430, 1451 to 1453, 1480, 1540, 1541, 1543, 1580, 1583, 1584, 1620, 1622, 1623, 1640, 1680, 1681, 1700, 1701, 1720, 1721, 1723 to 1726, 2001, 2002, 2004 to 2009, 2011 to 2014, 2020 to 2026, 2030 to 2039, 2050 to 2054, 2060 to 2070, 2100, 2101, 2103 to 2109, 2111 to 2127, 2140 to 2145, 2148, 2160 to 2163, 2200, 2201, 2221 to 2224, 2240, 2261 to 2264, 2280 to 2283, 2286, 2288, 2304, 2305, 2312, 2313, 2322, 2325, 2332, 2334, 2338, 2340, 2341, 2345, 2380, 2381, 2401, 2402, 2420 to 2425, 2440 to 2447, 2480 to 2482, 2500, 2520, 2561, 2562, 2620, 2640 to 2642, 2660 to 2664, 2720 to 2723, 2740, 2742, 2743, 2745 to 2747, 2782 to 2789, 2800, 2810 to 2816, 2830, 2890 to 2892, 2910, 2911, 2915 to 2918, 3001, 3020, 3040, 3060 to 3065, 3067, 3100 to 3104, 3120 to 3124, 3162, 3170 to 3172, 3180 to 3182, 3190, 3200, 3210, 3230, 3240, 3300 to 3303, 3305, 3320, 3321, 3351, 3360, 3380, 3400 to 3407, 3410 to 3412, 3440, 3450 to 3452, 3470.
 
 Many were caused by another fix of that time, and were in no release. 1300 and 2313 no longer show on new seeds or runs, but were never traced.
 

@@ -158,3 +158,19 @@ The same four slices of the swarm gave no wrong answer in 871 scenarios. They an
 | `TestQuestionsCostNoIDOnVerySlowUplinks` | An older bug, redrawn | Fixed as 3190 |
 
 The first batch had not finished when the next went on top of it. Nothing reached main before all had passed together.
+
+## The fixes after `6d5c357c`
+
+The same scorecard and seeds, at `0f408589`. No answer was wrong. The simulator does not play the stopwatch, so its 17 bytes in a reply to a probe are not in these figures. On 25 real processes they were within the noise: 1,112 B/s for 1,122.
+
+| Day | Answered | Age p99 | B/s |
+| --- | --- | --- | --- |
+| Real day, 10,000 | 100, 100% | 32.7, 32.6 s | 207, 215 |
+| Real day, 200 | 99.5, 99.0% | 43.8, 53.8 s | 688, 771 |
+| A tenth crash | 100, 100% | 35.0, 38.5 s | 234, 257 |
+| A quarter reboot | 100, 94.2% | 39.5, 55.0 s | 248, 268 |
+| Scattered cut | 97.0, 97.0% | 73.4, 74.3 s | 255, 329 |
+| Region cut | 89.1, 89.2% | 94.2, 93.7 s | 271, 282 |
+
+After a crash both seeds are about 4 s older and send 3% more. That may be the search for a gateway, which now runs in large meshes (732); two seeds cannot show it.
+The four slices of the swarm, at `1839e06a`, gave no wrong answer in 871 scenarios, and answered 85.2, 84.6, 79.0 and 95.9%. 1, 1, 8 and 0 scenarios were slow or refusing.

@@ -19,6 +19,8 @@ type framing struct {
 	chunks chunks
 	// pipelines is set once that has happened, since it is then unknown where the next request begins.
 	pipelines bool
+	// answered is a request whose handler has returned, while the rest of its body is still to come.
+	answered *http.Request
 }
 
 func (f *framing) endsWith(text string) bool {
@@ -40,6 +42,18 @@ func (f *framing) note(read []byte) {
 			f.beyond++
 			f.chunks.note(b, f.atBlankLine())
 		}
+		if f.answered != nil {
+			f.end(f.answered)
+		}
+	}
+}
+
+// end begins the next request, once all of one has been read.
+func (f *framing) end(r *http.Request) {
+	if f.pipelines || f.beyond >= r.ContentLength && (r.ContentLength >= 0 || f.chunks.part >= atEnd) {
+		*f = framing{pipelines: f.followed(r)}
+	} else {
+		f.answered = r
 	}
 }
 
@@ -99,7 +113,7 @@ func framed(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		f := &peerOf(r).framing
 		next.ServeHTTP(w, r)
-		*f = framing{pipelines: f.followed(r)}
+		f.end(r)
 	})
 }
 

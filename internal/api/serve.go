@@ -35,6 +35,8 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, names Host
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+
+		DisableGeneralOptionsHandler: true, // which the framing would not see
 	}
 	dateArrivals(l)
 	served := make(chan error, 1)

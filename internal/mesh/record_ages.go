@@ -53,7 +53,9 @@ type savedAge struct {
 	// Presumed stands in for Off where only the dates of two runs showed the time off, as after a power cut of all. Judged is set once they have in this boot.
 	// The later time may have been ahead, so a measurement replaces it.
 	Presumed time.Duration `json:"presumed,omitzero"`
-	Judged   bool          `json:"judged,omitempty"`
+	// Overdue stands in for it too, if the last time that a time service confirmed showed the value as expired.
+	Overdue time.Duration `json:"overdue,omitzero"`
+	Judged  bool          `json:"judged,omitempty"`
 	// Relayed is the date by the last other run that a later boot has seen, worked out from the age. It too only ever raises one.
 	Relayed dating `json:"relayed,omitzero"`
 	// Mark is the latest moment at which both the age and the stopwatch were known.
@@ -81,8 +83,8 @@ type savedAge struct {
 // reached is the age that no change of the time takes back.
 func (s savedAge) reached() time.Duration { return s.Proved + s.Off }
 
-// presumed is the age that only a measurement takes back.
-func (s savedAge) presumed() time.Duration { return s.Proved + max(s.Off, s.Presumed) }
+// presumed is the age that no setting of the clocks by hand takes back.
+func (s savedAge) presumed() time.Duration { return s.Proved + max(s.Off, s.Presumed, s.Overdue) }
 
 // mark is a value's age at a lap of the stopwatch.
 type mark struct {
@@ -333,7 +335,7 @@ func (r Record) WithTimeOff(now Moment, q *Questions) Record {
 			s.measure(age, true)
 		} else if d.in(now.Run.Since) {
 			s.measure(now.Time.Sub(time.UnixMilli(d.At)), false)
-		} else if age, basis := e.age(now); basis <= boundedAge && !now.Unbacked {
+		} else if age, basis := e.notOverdue().age(now); basis <= boundedAge && !now.Unbacked {
 			s.presume(age, f, now)
 		}
 		if run := now.Run.Since; s.Judged && s.presumed() <= f.MaxAge && run != 0 && meshtime.Known(now.Time) && !now.Unbacked && !d.in(run) && !s.Relayed.in(run) {
@@ -354,16 +356,31 @@ func (s *savedAge) measure(age time.Duration, timed bool) {
 }
 
 func (s *savedAge) unpresume() {
-	if s.Presumed != 0 {
+	if s.Overdue = 0; s.Presumed != 0 {
 		s.Presumed, s.Relayed = 0, dating{}
 	}
 }
 
-// presume goes by the first time of a boot by which the value is fresh, and by any that a time service confirms. Else only a relayed date counts.
+// notOverdue lets a time service be asked again.
+func (e *entry) notOverdue() *entry {
+	if e.saved == nil {
+		return e
+	}
+	again, saved := *e, *e.saved
+	saved.Overdue, again.saved = 0, &saved
+	return &again
+}
+
+// presume goes by the first time of a boot by which the value is fresh, and by any such that a time service confirms. Else only a relayed date counts.
 // So clocks that are far ahead for a while, or that leap ahead later, cost no value.
 func (s *savedAge) presume(age time.Duration, f *Field, now Moment) {
+	if now.Confirmed && age <= f.MaxAge {
+		s.Overdue = 0
+	} else if now.Confirmed && s.presumed() <= f.MaxAge {
+		s.Overdue = age - s.Proved
+	}
 	switch {
-	case now.Confirmed || !s.Judged && age <= f.MaxAge:
+	case (now.Confirmed || !s.Judged) && age <= f.MaxAge:
 	case s.Relayed.in(now.Run.Since):
 		age = s.Relayed.ageInItsRun(now)
 	default:
@@ -430,7 +447,7 @@ func (s StoredRecord) Redates(saved StoredRecord, slack time.Duration) bool {
 		if is.Unbacked != was.Unbacked || is.FirstDate[0] == 0 && was.FirstDate[0] != 0 || !meshtime.SameRun(is.Run, was.Run) || leapt(before.setAt, e.setAt, is.Proved, slack) {
 			return true
 		}
-		if is.Relayed.Run != was.Relayed.Run || leapt(was.Off.Milliseconds(), is.Off.Milliseconds(), is.Proved, slack) || leapt(was.Presumed.Milliseconds(), is.Presumed.Milliseconds(), is.Proved, slack) {
+		if is.Relayed.Run != was.Relayed.Run || is.Overdue != was.Overdue || leapt(was.Off.Milliseconds(), is.Off.Milliseconds(), is.Proved, slack) || leapt(was.Presumed.Milliseconds(), is.Presumed.Milliseconds(), is.Proved, slack) {
 			return true
 		}
 	}

@@ -238,12 +238,13 @@ func TestNoSetBackMakesAValueYoungerAfterAPowerCutOfAll(t *testing.T) {
 	}
 	// Each is 55 minutes old.
 	for name, a := range map[string]*aged{
-		"one":                                  back().leap(past(noon, 15)).run(10),
-		"one, and a restart":                   back().leap(past(noon, 15)).run(5).restart(5, past(noon, 25)),
-		"a time service had set stale clocks":  setAt(t, noon).reboot(past(noon, 5)).run(1).leap(past(noon, 40)).confirmed().run(5).leap(past(noon, 15)).run(10),
-		"a leap ahead and back is forgotten":   back().leap(past(noon, 55)).run(1).leap(past(noon, 46)).run(9),
-		"so is a lone clock that is ahead":     setAt(t, noon).reboot(past(noon, 55)).backed(false).run(1).leap(past(noon, 41)).backed(true).run(14),
-		"and a time that the stopwatch belies": setAt(t, noon).watched(1, 100).run(1).reboot(past(noon, 55)).run(1).watched(1, 141).run(14),
+		"one":                                    back().leap(past(noon, 15)).run(10),
+		"one, and a restart":                     back().leap(past(noon, 15)).run(5).restart(5, past(noon, 25)),
+		"a time service had set stale clocks":    setAt(t, noon).reboot(past(noon, 5)).run(1).leap(past(noon, 40)).confirmed().run(5).leap(past(noon, 15)).run(10),
+		"a leap ahead and back is forgotten":     back().leap(past(noon, 55)).run(1).leap(past(noon, 46)).run(9),
+		"so is a time service that is put right": back().leap(past(noon, 1500)).confirmed().run(1).leap(past(noon, 46)).confirmed().run(9),
+		"so is a lone clock that is ahead":       setAt(t, noon).reboot(past(noon, 55)).backed(false).run(1).leap(past(noon, 41)).backed(true).run(14),
+		"and a time that the stopwatch belies":   setAt(t, noon).watched(1, 100).run(1).reboot(past(noon, 55)).run(1).watched(1, 141).run(14),
 	} {
 		if fresh, stale := a.lapse(), a.run(10).lapse(); fresh != "" || !strings.Contains(stale, "more than its max_age") {
 			t.Errorf("%s: its lapse is %q at 55 minutes, and %q at 65", name, fresh, stale)

@@ -13,3 +13,5 @@ Status: open. The label errs toward `partition`, for no longer than the crash al
 
 **Test.** `TestAPoliteStopAfterACrashKeepsTheMeshWhole` in `labeltest` is expected to fail.
 Both histories give the same counts and the same disk, so only names can tell them apart. Links could vouch that the earlier process ran until the crash, if the disk named it and they kept their former links. That was not built. The like costs of 311, 368, 625 and 1368 have expected failures of their own, and [2743](2743-polite-stop-after-all-booted-together.md) was the form after a power cut. [2283](2283-second-polite-stop-after-a-late-line.md) was another, and is fixed.
+
+**After a cut too.** A model testing the last fixes saw the same on real processes, and on `b1624841`, where the router had been cut off for five epochs instead. No fix was tried for that form. `TestAPoliteStopAfterACutKeepsTheMeshWhole` is its expected failure.

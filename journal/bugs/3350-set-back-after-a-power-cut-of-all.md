@@ -10,7 +10,7 @@ Status: fixed if the value was fresh at the boot, or a time service had confirme
 
 **Tests.** `TestNoSetBackMakesAValueYoungerAfterAPowerCutOfAll` in `mesh` fails without it. The finder's script passes.
 
-**Cost.** One write of the record after a power cut of all. And if most clocks boot ahead, by less than a value has left, it expires early by that much even once they are right. So it does by any lead that a wrong time service confirms in a later boot, unless the stopwatch has the age. The status then names the leap.
+**Cost.** One write of the record after a power cut of all. And if most clocks boot ahead, by less than a value has left, it expires early by that much even once they are right. So it does by such a lead that a wrong time service confirms in a later boot, unless the stopwatch has the age. The status then names the leap.
 That history reads like the finder's, so one of the two must be wrong, and a missing value misleads less. `TestAgesHoldThroughRandomLives` now also plays the time off, and allows that much in that history alone. `TestOpenAFreshValueCountsOnceClocksThatBootedAheadAreRight` is its expected failure, under 286.
 
 **Left.** A value that is already past its `max_age` at the boot returns with a set-back, unless a time service had confirmed the time. It reads like a fresh one under clocks that booted far ahead, which must count once they are put right.

@@ -13,3 +13,5 @@ Status: open for a lost reply, fixed for Ctrl-C.
 **Test.** `TestOpenAQuestionWhoseReplyIsLostIsFollowedOrStopped` in `cli` is the expected failure.
 
 **Cost.** With a node that hangs, Ctrl-C takes up to 20 s.
+
+**Cost of the fix for Ctrl-C.** If its router does not answer, `ask` sits out the first signal for up to 20 s, in silence. A second signal ends it.

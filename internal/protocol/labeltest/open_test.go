@@ -175,3 +175,17 @@ func TestALateBootersPoliteStopKeepsTheMeshWholeThoughItsDiskIsOld(t *testing.T)
 		w.knownBug(625, 0, whole(9))
 	})
 }
+
+func TestAPoliteStopAfterACutKeepsTheMeshWhole(t *testing.T) {
+	play(t, func(w *world) {
+		w.launch(10)
+		w.move(1, 3)
+		w.await(0, shortOf(10))
+		w.run(4)
+		w.move(0, 3)
+		w.await(0, whole(10))
+		w.run(3)
+		w.stop(3)
+		w.knownBug(2285, 0, whole(9))
+	})
+}
