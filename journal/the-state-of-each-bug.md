@@ -9,11 +9,11 @@ A bug whose fix left another symptom is sorted by that symptom. The README's [kn
 
 Many were caused by another fix of that time, and were in no release. 1300 and 2313 no longer show on new seeds or runs, but were never traced.
 
-## Tried and failed: 74
+## Tried and failed: 75
 
 A fix was built and played, and the bug or a part of it remains. Most are narrower than they were, and many files name a further fix that was not built.
 
-31, 41, 44, 46, 48, 50, 54, 55, 56, 59, 63, 65, 71, 75, 77, 79, 135, 138, 240, 291, 352, 362, 369, 500, 502, 604, 625, 642, 681, 730, 731, 732, 763, 822, 880, 881, 891, 1210, 1220, 1222, 1240, 1412, 1420, 1581, 1582, 1641, 1722, 2260, 2284, 2285, 2287, 2302, 2311, 2314, 2315, 2319, 2328, 2521, 2522, 2581, 2741, 2801, 2900, 3022, 3066, 3068, 3160, 3231, 3304, 3413, 3414, 3430, 3431, 3453.
+31, 41, 44, 46, 48, 50, 54, 55, 56, 59, 63, 65, 71, 75, 77, 79, 135, 138, 240, 291, 352, 362, 369, 500, 502, 604, 625, 642, 681, 730, 731, 732, 763, 822, 880, 881, 891, 1210, 1220, 1222, 1240, 1412, 1420, 1581, 1582, 1641, 1722, 2260, 2284, 2285, 2287, 2302, 2311, 2314, 2315, 2319, 2328, 2521, 2522, 2581, 2741, 2801, 2900, 3022, 3066, 3068, 3160, 3231, 3304, 3413, 3414, 3430, 3431, 3453, 3472.
 
 ## Shown to be beyond fixing: 51
 

@@ -44,3 +44,19 @@ func TestOpenTwoOutagesAroundAMissedLeapKeepTheirDates(t *testing.T) {
 	}
 	testenv.KnownBug(t, 3471, failure)
 }
+
+func TestOpenAnOutageThatEndedAtALeapReachesARouterThatWasOff(t *testing.T) {
+	absent, ran := played(t, "skip 20"), played(t, whole+", fall 48, 10: 20 16 0, heal")
+	for _, f := range []*feed{absent, ran} {
+		f.leap(time.Hour)
+		f.play("3: 20 16 12")
+	}
+	connect(1, absent, ran).run(2 * ran.epoch)
+	var failure error
+	if len(ran.Losses().Past) != 1 {
+		t.Fatalf("the witness lists %+v", ran.Losses())
+	} else if len(absent.Losses().Past) == 0 {
+		failure = fmt.Errorf("after two epochs it lists %+v", absent.Losses())
+	}
+	testenv.KnownBug(t, 3472, failure)
+}
