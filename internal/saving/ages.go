@@ -24,7 +24,7 @@ type Ages struct {
 }
 
 // Moment is the present, for a write of the record by a process that has or has not had a link yet.
-func (a *Ages) Moment(node *protocol.Node, now protocol.Instant, linked bool) mesh.Moment {
+func (a *Ages) Moment(node protocol.Engine, now protocol.Instant, linked bool) mesh.Moment {
 	a.Process.Alone = !linked && Isolated(node.Status(now))
 	m := node.Moment(now)
 	m.Confirmed = a.Confirms != nil && a.Confirms(m.Time)

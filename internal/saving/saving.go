@@ -19,7 +19,7 @@ const fewContacts = 8
 const enoughContacts = 16
 
 // StateOf is what a node would have saved now.
-func StateOf(node *protocol.Node, join []string, now protocol.Instant) State {
+func StateOf(node protocol.Engine, join []string, now protocol.Instant) State {
 	current := State{Saved: node.Saved(), Join: join, Revisions: Documents(node)}
 	current.links = node.Status(now).Links
 	if count := len(current.Contacts); count > 0 && count < fewContacts {
@@ -33,7 +33,7 @@ func StateOf(node *protocol.Node, join []string, now protocol.Instant) State {
 }
 
 // Documents lists the signed revisions that a node holds, oldest first.
-func Documents(node *protocol.Node) (documents []string) {
+func Documents(node protocol.Engine) (documents []string) {
 	for _, revision := range node.Revisions() {
 		if revision.Document != nil {
 			documents = append(documents, string(revision.Document))
@@ -47,7 +47,7 @@ func Documents(node *protocol.Node) (documents []string) {
 func Period(epoch time.Duration) time.Duration { return epoch / 4 }
 
 // TrustedTime is mesh time, or zero while the node has only its own clock, which may be wrong by years, or no clock backs it.
-func TrustedTime(node *protocol.Node, now protocol.Instant) time.Time {
+func TrustedTime(node protocol.Engine, now protocol.Instant) time.Time {
 	if Isolated(node.Status(now)) || !meshtime.Known(node.MeshTime(now)) {
 		return time.Time{}
 	}
