@@ -25,6 +25,18 @@ func TestMachinesSlowDownEvenly(t *testing.T) {
 	}
 }
 
+func TestLoadRaisesTheBaseAndTheCostsOfEveryReplayedMachine(t *testing.T) {
+	f := File{Nodes: 500 * measuredNodesEach, Machines: Machines{NodesEach: measuredNodesEach, Replay: true}}
+	usual := f.RealMachines()
+	f.Machines.Load = 2
+	for i, heavy := range f.RealMachines() {
+		u := usual[i]
+		if heavy.Base != 2*u.Base || heavy.Speed != u.Speed/2 || heavy.stolen != u.stolen || len(u.stolen) != 240 {
+			t.Errorf("machine %d is %+v, and at twice the load %+v", i, u, heavy)
+		}
+	}
+}
+
 func TestAnEventHitsWholeMachines(t *testing.T) {
 	for nodes, want := range map[string][4]int{"machine:3": {3: 25}, "machine:1-2": {1: 25, 2: 25}} {
 		plan, err := Expand(parse(t, onMachines(fourMachines, nodes)), time.Minute)
@@ -46,6 +58,8 @@ func TestMistakesAboutMachinesAreNamed(t *testing.T) {
 		onMachines(``, "machine:0"):                       "the file has no machines",
 		onMachines(fourMachines, "machine:2-4"):           "the machine is 4; it must be from 0 to 3",
 		onMachines(fourMachines, "machine:x"):             `nodes is "machine:x"`,
+		onMachines(fourMachines+`, "replay": true`, "0"):  "machines.replay needs machines.scheduler",
+		onMachines(fourMachines+`, "load": 1.5`, "0"):     "machines.load needs machines.replay",
 		onMachines(`"nodes_each": 5`, "0"):                "machines.packets_per_s is 0",
 		onMachines(`"packets_per_s": 5`, "machine:0"):     "machines.nodes_each is 0",
 		onMachines(fourMachines+`, "spread": 1`, "0"):     "machines.spread is 1",

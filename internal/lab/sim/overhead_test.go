@@ -67,6 +67,6 @@ func BenchmarkOverhead(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
-	nodeSeconds := float64(f.Nodes) * (plan.Length() + plan.Time(warmUp)).Seconds()
+	nodeSeconds := float64(f.Nodes) * (plan.Length() + plan.WarmUp()).Seconds()
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/nodeSeconds, "ns/node-second")
 }

@@ -62,12 +62,12 @@ func needFloor(t *testing.T, f scenario.File) {
 	}
 }
 
-// TestScenario has a subtest for each file in and below scenarios/, but for those of TestBadDay.
+// TestScenario has a subtest for each file in and below scenarios/, but for those of TestBadDay and the replayed machines.
 func TestScenario(t *testing.T) {
 	t.Parallel()
 	var names []string
 	err := fs.WalkDir(os.DirFS(scenarios), ".", func(path string, entry fs.DirEntry, err error) error {
-		if path == badDays {
+		if path == badDays || path == replays {
 			return fs.SkipDir
 		}
 		if err == nil && !entry.IsDir() {
