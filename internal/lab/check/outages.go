@@ -13,23 +13,24 @@ import (
 const (
 	// outageMeshSize is the least mesh for which that is promised.
 	outageMeshSize = 1000
-	// mostLostRunning is how many ids in a row a side of over half may lose.
+	// mostLostRunning is for how many half epochs in a row a side of over half may lose its ids.
 	mostLostRunning = 2
-	// minorityDue is the first id after a cut that a minority is held to.
-	minorityDue = 4
+	// minorityDue is in epoch lengths after a cut. The last id that ends within it is a minority's "fourth", the first that it is held to.
+	minorityDue = 2
 )
 
 // Outages counts the ids that each side lost to crashes, restarts, cuts and heals: those that under 99% of it served. It adds up over runs.
+// Losses are in half epochs, so with a step of an eighth of the epoch an id counts as a quarter.
 type Outages struct {
 	// Faults counts the crashes, waves of restarts, cuts and heals.
 	Faults int `json:"faults"`
 	// MajorityLost counts the ids that a side of over half lost from the first fault on, and MostRunning is the most of them in a row.
-	MajorityLost int `json:"majority_lost"`
-	MostRunning  int `json:"majority_lost_running"`
+	MajorityLost float64 `json:"majority_lost"`
+	MostRunning  float64 `json:"majority_lost_running"`
 	// Minorities counts the regions, and the sides of 5% or more, that were cut off until their fourth id at least.
 	Minorities int `json:"minorities"`
 	// MinorityLost counts the ids that those lost from the fourth until the heal.
-	MinorityLost int `json:"minority_lost"`
+	MinorityLost float64 `json:"minority_lost"`
 }
 
 // Add takes in another run.
@@ -43,20 +44,20 @@ func (o *Outages) Add(run Outages) {
 // Verdict is nil if no outage silenced the rest. The promise is one of means, so judge the sum of several seeds.
 func (o Outages) Verdict() error {
 	var errs []error
-	if o.MajorityLost > o.Faults {
-		errs = append(errs, fmt.Errorf("the majority lost %d ids to %d faults", o.MajorityLost, o.Faults))
+	if o.MajorityLost > float64(o.Faults)+rounding {
+		errs = append(errs, fmt.Errorf("the majority lost %.4g ids to %d faults", o.MajorityLost, o.Faults))
 	}
 	if o.MostRunning > mostLostRunning {
-		errs = append(errs, fmt.Errorf("the majority lost %d ids running", o.MostRunning))
+		errs = append(errs, fmt.Errorf("the majority lost %.4g ids running", o.MostRunning))
 	}
-	if o.MinorityLost > o.Minorities {
-		errs = append(errs, fmt.Errorf("%d minorities lost %d ids from their fourth", o.Minorities, o.MinorityLost))
+	if o.MinorityLost > float64(o.Minorities)+rounding {
+		errs = append(errs, fmt.Errorf("%d minorities lost %.4g ids from their fourth", o.Minorities, o.MinorityLost))
 	}
 	return errors.Join(errs...)
 }
 
 func (o Outages) String() string {
-	return fmt.Sprintf("%d by the majority to %d faults, at most %d running; %d by %d minorities, from their fourth",
+	return fmt.Sprintf("%.4g by the majority to %d faults, at most %.4g running; %.4g by %d minorities, from their fourth",
 		o.MajorityLost, o.Faults, o.MostRunning, o.MinorityLost, o.Minorities)
 }
 
@@ -100,7 +101,8 @@ func (g *Grader) gradeOutages() (o Outages) {
 			o.Faults, first = o.Faults+max(e.Repeat, 1), min(first, h.plan.Time(e.At))
 		}
 	}
-	minorities, running := map[minority]bool{}, 0
+	minorities := map[minority]bool{}
+	var majorityLost, running, mostRunning, minorityLost int
 	for i, grade := range g.report.Epochs {
 		end := h.window(grade.ID).To
 		if end+h.Epoch/2 < first {
@@ -108,17 +110,19 @@ func (g *Grader) gradeOutages() (o Outages) {
 		}
 		if slices.ContainsFunc(grade.Sides, func(s SideGrade) bool { return 2*s.Eligible > grade.Eligible && s.Lost() }) {
 			running++
-			o.MajorityLost, o.MostRunning = o.MajorityLost+1, max(o.MostRunning, running)
+			majorityLost, mostRunning = majorityLost+1, max(mostRunning, running)
 		} else {
 			running = 0
 		}
 		for m, side := range h.minoritiesDue(grade, g.cuts[i], end) {
 			if minorities[m] = true; side.Lost() {
-				o.MinorityLost++
+				minorityLost++
 			}
 		}
 	}
-	o.Minorities = len(minorities)
+	ids := h.idsPerEpoch()
+	o.MajorityLost, o.MostRunning = inHalves(majorityLost, ids), inHalves(mostRunning, ids)
+	o.Minorities, o.MinorityLost = len(minorities), inHalves(minorityLost, ids)
 	return o
 }
 
@@ -126,7 +130,7 @@ func (g *Grader) gradeOutages() (o Outages) {
 func (h *History) minoritiesDue(grade EpochGrade, cuts []cut, end time.Duration) map[minority]SideGrade {
 	sides, due := map[minority]SideGrade{}, map[minority]SideGrade{}
 	for _, c := range cuts {
-		if !c.certain || end <= c.From+(minorityDue-1)*h.Epoch/2 || c.To <= h.AfterEnd(end).To {
+		if !c.certain || end+h.step() <= c.From+minorityDue*h.Epoch || c.To <= h.AfterEnd(end).To {
 			continue
 		}
 		for _, s := range grade.Sides {

@@ -9,7 +9,7 @@ import (
 
 // The two reasons for the label. Between each pair of thresholds either label is right.
 const (
-	// A fall, from one answer to another at most two ids later, or to the next however late.
+	// A fall, from one answer to another at most an epoch later, or to the next however late.
 	fallShare, allowedFallShare = 0.02, 0.01
 	fallNodes                   = 3
 	// It is over when the count is back within backShare or backNodes, and on a side of half or more after fallLasts.
@@ -55,6 +55,14 @@ func (s showing) most(v *view) interval {
 
 // showings holds a side's answers, oldest first, without those that can no longer matter.
 type showings []showing
+
+// firstEnd is that of the oldest, or never.
+func (all showings) firstEnd() time.Duration {
+	if len(all) == 0 {
+		return always.To
+	}
+	return all[0].end
+}
 
 // split parts those that are at least an epoch older than an end from the rest.
 func (all showings) split(h *History, end time.Duration) (old, young showings) {

@@ -43,7 +43,11 @@ func (j *judge) sizeKnownTo(node int, grp *group, count float64) float64 {
 		if count <= size { // or those that it was short of may have come
 			size = max(size, s.answer.Scope.UsualCount-1) // which was rounded up
 		}
-		if s.answer.Scope.Kind == Whole && s.answer.Epoch.ID == grp.answer.Epoch.ID-1 && !isFall(size, count) {
+		older := inHalves(int(grp.answer.Epoch.ID-s.answer.Epoch.ID), j.idsPerEpoch())
+		if s.answer.Scope.Kind == Whole && 0 < older && older < 2 && !isFall(size, count) {
+			if older < 1 && math.IsInf(least, 1) && j.nodes[node].runAt(s.at) == j.nodes[node].runAt(at) {
+				continue // the fall may be from an answer of half an epoch ago
+			}
 			return 0 // it is too young for a recent most
 		}
 		left := j.leavesBefore(at) - j.leavesBefore(s.at-j.Epoch)

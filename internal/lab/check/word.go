@@ -49,7 +49,10 @@ func (d duty) forgiven(v *view) duty {
 			d.past = showings{d.past[n-1].carriedTo(given-v.Epoch/4, v.History)}
 		}
 		// The past lacks the answers that a later one outweighs.
-		for len(d.past) > 0 && d.past[0].end <= given-v.Epoch/2 {
+		outdated := func(end, next time.Duration) bool {
+			return end <= given-v.Epoch/2 || end <= given-v.step() && next <= given
+		}
+		for len(d.past) > 0 && outdated(d.past[0].end, d.past[1:].firstEnd()) {
 			d.past = d.past[1:]
 		}
 		if len(d.past) > 0 && d.past[0].end <= given {
@@ -58,7 +61,7 @@ func (d duty) forgiven(v *view) duty {
 			last.count.low = min(last.count.low, there)
 			last.joining = min(last.joining, there-last.count.low)
 		}
-		d.falls = slices.DeleteFunc(slices.Clone(d.falls), func(f fall) bool { return f.before <= given-v.Epoch/2 })
+		d.falls = slices.DeleteFunc(slices.Clone(d.falls), func(f fall) bool { return outdated(f.before, f.seen) })
 		if d.shortSince <= given+v.Epoch {
 			d.short = 0
 		}

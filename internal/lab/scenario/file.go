@@ -40,7 +40,7 @@ type File struct {
 	// CalmAfter, if set, is when churn stops and every fault is over.
 	// Each node must hold a complete answer two epochs later.
 	CalmAfter float64 `json:"calm_after,omitempty"`
-	// MaxRefused, if set, is the most epoch ids that may be refused.
+	// MaxRefused, if set, is the most epoch ids that may be refused. Each stands for half an epoch of them, whatever the step.
 	MaxRefused *int `json:"max_refused,omitempty"`
 }
 
