@@ -117,19 +117,24 @@ func (p claimedPair) residual(x, y *moments) float64 {
 }
 
 // correlations returns those of a field's correlations that may exist, or nil.
-func (c claim) correlations(f *mesh.Field) (numbers map[string]Number) {
+func (c report) correlations(f *mesh.Field) (numbers map[string]Number) {
 	for _, name := range f.Correlate {
-		t := c.layout.table(mesh.PairSum(f, c.layout.questions.Field(name)))
-		p := c.pair(t)
-		if !p.varies() && !math.IsInf(c.boundOf(t, 0)[t.grade.spread], 1) {
+		r, mayExist := c.correlation(mesh.PairSum(f, c.layout.questions.Field(name)))
+		if !mayExist {
 			continue
 		}
 		if numbers == nil {
 			numbers = make(map[string]Number, len(f.Correlate))
 		}
-		numbers[name] = p.correlation(c.boundOf(t, 0), t)
+		numbers[name] = r
 	}
 	return numbers
+}
+
+func (c claim) correlation(s mesh.Sum) (r Number, mayExist bool) {
+	t := c.layout.table(s)
+	p, bound := c.pair(t), c.boundOf(t, 0)
+	return p.correlation(bound, t), p.varies() || math.IsInf(bound[t.grade.spread], 1)
 }
 
 func (p claimedPair) correlation(bound Gap, t *table) Number {

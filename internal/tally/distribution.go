@@ -82,25 +82,31 @@ func (i interval) roundest() float64 {
 	return i.middle()
 }
 
+func (c claim) sketched(s mesh.Sum, row int) (percentiles []interval, trimmedMean interval) {
+	t := c.layout.table(s)
+	d := c.sketches[t.start+row].prove(c.boundOf(t, row)[sketched.count], c.doubted.sketches[t.start+row], s.Field.Range)
+	for _, p := range s.Field.SketchedPercentiles() {
+		percentiles = append(percentiles, d.percentile(p))
+	}
+	return percentiles, d.trimmedMean(s.Field.Trim)
+}
+
 // addSketched adds the figures that a field has from its sketch, if it has one.
-func (c claim) addSketched(figures *FieldFigures, f, by *mesh.Field, row int) {
+func (c report) addSketched(figures *FieldFigures, f, by *mesh.Field, row int) {
 	percentiles := f.SketchedPercentiles()
 	if len(percentiles) == 0 && f.Trim == 0 {
 		return
 	}
-	t := c.layout.table(mesh.Sum{Kind: mesh.SumSketch, Field: f, By: by})
-	d := c.sketches[t.start+row].prove(c.boundOf(t, row)[sketched.count], c.doubted.sketches[t.start+row], f.Range)
+	ranges, mean := c.sketched(mesh.Sum{Kind: mesh.SumSketch, Field: f, By: by}, row)
 	if f.Trim > 0 {
-		mean := d.trimmedMean(f.Trim)
 		figures.TrimmedMean = new(sketchTolerance.serve(mean, mean.middle()))
 	}
 	if len(percentiles) == 0 {
 		return
 	}
 	figures.Percentiles = make(map[string]Span, len(percentiles))
-	for _, p := range percentiles {
-		bounds := d.percentile(p)
-		n := sketchTolerance.serve(bounds, bounds.roundest())
+	for i, p := range percentiles {
+		n := sketchTolerance.serve(ranges[i], ranges[i].roundest())
 		figures.Percentiles[mesh.Number(p).String()] = Span{Low: n.Low, High: n.High, Served: n.Served, HasValue: n.Served, Value: n.Value}
 	}
 	figures.Median = new(figures.Percentiles["50"])

@@ -7,9 +7,9 @@ import (
 
 // Figures returns every figure, with its bounds. One that misses its tolerance is refused.
 func (l *Layout) Figures(t Totals) Figures {
-	c := l.claim(t)
+	c := l.report(t)
 	figures := Figures{
-		Count:  headline.bounds(c.weight, c.bound[classCount]).orMore(float64(len(t.Doubted))).serve(countTolerance),
+		Count:  c.count().serve(countTolerance),
 		Fields: make(map[string]FieldFigures, len(l.questions.Fields)),
 		Models: make(map[string]ModelFigures, len(l.questions.Models)),
 	}
@@ -29,7 +29,7 @@ func (l *Layout) Figures(t Totals) Figures {
 }
 
 // field describes a field in the whole mesh and, if any node may have it, in each group of its breakdowns.
-func (c claim) field(f *mesh.Field) FieldFigures {
+func (c report) field(f *mesh.Field) FieldFigures {
 	describe := c.number
 	if f.Kind == mesh.KindCategory {
 		describe = c.category
@@ -54,10 +54,13 @@ func (c claim) field(f *mesh.Field) FieldFigures {
 }
 
 // category describes a category field among the nodes in one row of by, or among all nodes if by is nil.
-func (c claim) category(f, by *mesh.Field, row int) FieldFigures {
+func (c report) category(f, by *mesh.Field, row int) FieldFigures {
 	counts := c.counts(mesh.Sum{Kind: mesh.SumBins, Field: f, By: by}, row)
 	all := Total(counts)
 	figures := FieldFigures{Count: all.serve(countTolerance), Omitted: c.omitted(f, by, row)}
+	if by == nil {
+		figures.Count = c.holders(f, all).serve(countTolerance)
+	}
 	if all.most() == 0 {
 		return figures
 	}
@@ -73,8 +76,8 @@ func (c claim) category(f, by *mesh.Field, row int) FieldFigures {
 }
 
 // number describes a number field among the nodes in one row of by, or among all nodes if by is nil.
-func (c claim) number(f, by *mesh.Field, row int) FieldFigures {
-	claimed, values := c.values(mesh.Sum{Kind: mesh.SumMoments, Field: f, By: by}, row)
+func (c report) number(f, by *mesh.Field, row int) FieldFigures {
+	values := c.summary(mesh.Sum{Kind: mesh.SumMoments, Field: f, By: by}, row)
 	figures := FieldFigures{Count: values.count.serve(countTolerance), Omitted: c.omitted(f, by, row)}
 	switch least := uint64(c.layout.questions.MinGroup()); {
 	case values.count.most() == 0:
@@ -82,20 +85,20 @@ func (c claim) number(f, by *mesh.Field, row int) FieldFigures {
 	case by != nil && values.count.most() < least:
 		return FieldFigures{Count: figures.Count, Omitted: tidepool.OmittedMinGroup}
 	case by != nil && max(values.count.Sure, 1) < least: // it may be too small, so the rest is refused
-		c.bound, values.mean, values.variance = unbounded(), anything, anything
+		c.proof, values.mean, values.variance = c.withholding(), anything, anything
 	}
-	figures.Mean = new(meanTolerance.serve(values.mean, claimed.mean))
-	figures.Variance = new(varianceTolerance.serve(values.variance, claimed.variance))
-	figures.Sum = new(sumTolerance.serve(values.sum(), claimed.n*claimed.mean))
+	figures.Mean = new(meanTolerance.serve(values.mean, values.likelyMean))
+	figures.Variance = new(varianceTolerance.serve(values.variance, values.likelyVariance))
+	figures.Sum = new(sumTolerance.serve(values.sum(), values.likelyCount*values.likelyMean))
 	if len(f.Histogram) > 0 {
-		addHistogram(&figures, f, c.counts(mesh.Sum{Kind: mesh.SumBins, Field: f, By: by, Edges: f.Histogram}, row))
+		c.addHistogram(&figures, mesh.Sum{Kind: mesh.SumBins, Field: f, By: by, Edges: f.Histogram}, row)
 	}
 	c.addSketched(&figures, f, by, row)
 	if f.Plausible != nil {
 		implausible := c.counts(mesh.Sum{Kind: mesh.SumImplausible, Field: f, By: by}, row)[0]
 		figures.Implausible = new(implausible.serve(binTolerance))
-		if claimed, values := c.values(mesh.Sum{Kind: mesh.SumPlausible, Field: f, By: by}, row); values.count.most() > 0 {
-			figures.PlausibleMean = new(meanTolerance.serve(values.mean, claimed.mean))
+		if values := c.summary(mesh.Sum{Kind: mesh.SumPlausible, Field: f, By: by}, row); values.count.most() > 0 {
+			figures.PlausibleMean = new(meanTolerance.serve(values.mean, values.likelyMean))
 		}
 	}
 	return figures
@@ -109,10 +112,10 @@ type ModelCounts struct {
 
 // ModelCounts returns the counts of one of the questions' models.
 func (l *Layout) ModelCounts(m *mesh.Model, t Totals) ModelCounts {
-	return l.claim(t).modelCounts(m)
+	return l.report(t).modelCounts(m)
 }
 
-func (c claim) modelCounts(m *mesh.Model) ModelCounts {
+func (c report) modelCounts(m *mesh.Model) ModelCounts {
 	counts := ModelCounts{Classes: c.counts(mesh.Sum{Kind: mesh.SumBins, Field: c.layout.questions.Field(m.Class)}, 0)}
 	for _, feature := range m.Features {
 		sum, rows := c.layout.questions.FeatureSum(m, feature), make([][]Count, len(counts.Classes))
@@ -124,7 +127,7 @@ func (c claim) modelCounts(m *mesh.Model) ModelCounts {
 	return counts
 }
 
-func (c claim) model(m *mesh.Model) ModelFigures {
+func (c report) model(m *mesh.Model) ModelFigures {
 	classes, counts := c.layout.questions.Field(m.Class).Values, c.modelCounts(m)
 	figures := ModelFigures{
 		ClassCounts:   make(map[string]Number, len(classes)),

@@ -17,26 +17,28 @@ type fit struct {
 	cross, shape float64
 }
 
-// fitGap is the bound of a regression's sums.
-func (c claim) fitGap(i int) float64 {
-	var fields []*mesh.Field
-	for _, variable := range c.layout.regressions[i].variables {
-		fields = append(fields, c.layout.questions.Fields[variable])
+func (l *Layout) fieldsOf(r regression) (fields []*mesh.Field) {
+	for _, variable := range r.variables {
+		fields = append(fields, l.questions.Fields[variable])
 	}
-	return c.boundOver(fields...)[classDetail]
+	return fields
+}
+
+func (c claim) fitted(i int) (claimed *claimedRegression, count Count, gap float64) {
+	claimed, gap = &c.regressions[i], c.boundOver(c.layout.fieldsOf(c.layout.regressions[i])...)[classDetail]
+	return claimed, detail.bounds(claimed.n, gap).orMore(c.doubted.regressions[i][0]), gap
 }
 
 // fit reports whether the bound proves that the regression has one solution.
-func (c claim) fit(i int) (f fit, count Count, ok bool) {
-	claimed, gap := &c.regressions[i], c.fitGap(i)
-	count = detail.bounds(claimed.n, gap).orMore(c.doubted.regressions[i][0])
+func (c report) fit(i int) (f fit, ok bool) {
+	claimed, count, gap := c.fitted(i)
 	if claimed.white == nil || count.Sure < uint64(c.layout.questions.MinGroup()) {
-		return f, count, false
+		return f, false
 	}
 	gains := gainsOf(claimed.white)
 	others, gap := norm(gains[:len(gains)-1]), gap*max(claimed.n, 1)/float64(count.Sure)
 	f = fit{claimed, gap*crossUnit + 4*slack*others*gains[len(gains)-1], gap*shapeUnit + 4*slack*dot(gains, gains)}
-	return f, count, f.shape < 0.5
+	return f, f.shape < 0.5
 }
 
 // at bounds the fitted function at u, which is a record's (1, features), or a unit vector for one coefficient.
@@ -80,9 +82,10 @@ func (f fit) coefficients(factor triangle) []Number {
 	return numbers
 }
 
-func (c claim) regression(i int) tidepool.Regression {
+func (c report) regression(i int) tidepool.Regression {
 	r := c.layout.regressions[i]
-	f, count, ok := c.fit(i)
+	_, count, gap := c.fitted(i)
+	f, ok := c.fit(i)
 	out := tidepool.Regression{Target: r.Target, Count: count.serve(countTolerance), Coefficients: map[string]Number{}}
 	numbers := make([]Number, 1+len(r.Features))
 	if ok {
@@ -99,7 +102,7 @@ func (c claim) regression(i int) tidepool.Regression {
 	switch {
 	case count.most() < uint64(c.layout.questions.MinGroup()):
 		out.Omitted = tidepool.OmittedMinGroup
-	case !out.Intercept.Served && c.fitGap(i) <= 1:
+	case !out.Intercept.Served && gap <= 1:
 		out.Omitted = tidepool.OmittedIllConditioned
 	}
 	return out
@@ -107,7 +110,7 @@ func (c claim) regression(i int) tidepool.Regression {
 
 // Fitted bounds what one of the questions' regressions gives for the values of its features. It is refused if the coefficients are.
 func (l *Layout) Fitted(r *mesh.Regression, t Totals, features []float64) Number {
-	f, _, ok := l.claim(t).fit(slices.IndexFunc(l.regressions, func(each regression) bool { return each.Name == r.Name }))
+	f, ok := l.report(t).fit(slices.IndexFunc(l.regressions, func(each regression) bool { return each.Name == r.Name }))
 	if !ok || f.coefficients(f.white.inverse()) == nil {
 		return Number{}
 	}

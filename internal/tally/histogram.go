@@ -14,13 +14,14 @@ func serveBins(counts []Count) []Number {
 	return numbers
 }
 
-func addHistogram(figures *FieldFigures, f *mesh.Field, bins []Count) {
-	figures.Histogram = &Histogram{Edges: f.Histogram, Counts: serveBins(bins)}
+func (c report) addHistogram(figures *FieldFigures, s mesh.Sum, row int) {
+	f := s.Field
+	figures.Histogram = &Histogram{Edges: f.Histogram, Counts: serveBins(c.counts(s, row))}
 	figures.Percentiles = make(map[string]Span, len(f.Percentiles))
 	for _, p := range f.Percentiles {
-		figures.Percentiles[mesh.Number(p).String()] = percentile(f, f.Histogram, bins, p)
+		figures.Percentiles[mesh.Number(p).String()] = c.binnedPercentile(s, row, p)
 	}
-	figures.Median = new(percentile(f, f.Histogram, bins, 50))
+	figures.Median = new(c.binnedPercentile(s, row, 50))
 }
 
 // hundredths returns a percentage, which has at most two decimals, in parts of 10,000.
@@ -32,9 +33,20 @@ func rankOf(p float64, n uint64) uint64 { return (hundredths(p)*n + 9_999) / 10_
 // percentile bounds the least value that at least p% of the values do not exceed.
 // That is one bin, unless doubt can move it; more than two are refused.
 func percentile(f *mesh.Field, edges mesh.Edges, bins []Count, p float64) Span {
+	if first, last, ok := percentileBins(bins, p); ok {
+		return spanOfBins(f, edges, first, last)
+	}
+	return Span{}
+}
+
+func spanOfBins(f *mesh.Field, edges mesh.Edges, first, last int) Span {
+	return Span{Low: edges.Span(first, f.Range).Min, High: edges.Span(last, f.Range).Max, Served: true}
+}
+
+func percentileBins(bins []Count, p float64) (first, last int, ok bool) {
 	all := Total(bins)
 	if all.Sure == 0 {
-		return Span{}
+		return 0, 0, false
 	}
 	reaches := func(part, whole uint64) bool { return part >= rankOf(p, whole) }
 	lowest, upTo := -1, Count{}
@@ -44,11 +56,8 @@ func percentile(f *mesh.Field, edges mesh.Edges, bins []Count, p float64) Span {
 			lowest = bin
 		}
 		if reaches(upTo.Sure, all.most()-upTo.Doubt) {
-			if bin-lowest > 1 {
-				break
-			}
-			return Span{Low: edges.Span(lowest, f.Range).Min, High: edges.Span(bin, f.Range).Max, Served: true}
+			return lowest, bin, bin-lowest <= 1
 		}
 	}
-	return Span{}
+	return 0, 0, false
 }

@@ -32,6 +32,7 @@ type Layout struct {
 	sparse                 []*table
 	sparseRows, sparseRoom int
 	regressions            []regression
+	totalKeys              totalKeys
 }
 
 // table is a sum's place: its rows lie one after another from the cell at start.
@@ -43,6 +44,8 @@ type table struct {
 	grade           grade
 	// after is how many sparse rows are shed before any of this table's.
 	after int
+	// ranges is the key of its first range among rounded totals.
+	ranges int
 }
 
 // MaxWeight is the most nodes that a mesh may hold.
@@ -93,6 +96,7 @@ func NewLayout(q *mesh.Questions) *Layout {
 		}
 	}
 	l.orderSparse()
+	l.placeTotals()
 	l.halfBytes = l.halfBudget()
 	return l
 }

@@ -18,7 +18,7 @@ func (l *Layout) RanksInReach(totals Totals, r mesh.Record, at time.Time) []Rank
 }
 
 func (l *Layout) ranks(totals Totals, r mesh.Record, at time.Time, partial bool) []Rank {
-	c, readings := l.claim(totals), l.readings(r, at, nil)
+	c, readings := l.report(totals), l.readings(r, at, nil)
 	var ranks []Rank
 	for _, t := range l.tables {
 		index, ok := t.cellOf(readings)

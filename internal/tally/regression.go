@@ -92,9 +92,8 @@ func gainsOf(white triangle) []float64 {
 	return gains
 }
 
-// claimOfRegression writes the count and, unless the sums are ill-conditioned, W and the mean square of the last z.
-func (w *bitWriter) claimOfRegression(sums triangle, scale float64) {
-	w.float(wholeCount(sums[0]*scale), headline.precision)
+// whiten returns the claim of some sums, but for its count, and the bits of mantissa that its W needs.
+func whiten(sums triangle) (claimed claimedRegression, precision uint) {
 	factor, last := sums.factor(1/sums[0], leastPivot), sums.rows()-1
 	if sums.row(last)[last] == 0 {
 		factor.row(last)[last] = zeroPivot
@@ -106,16 +105,24 @@ func (w *bitWriter) claimOfRegression(sums triangle, scale float64) {
 		white.row(last)[j] /= excess
 	}
 	gain, errors := slices.Max(gainsOf(white)), sums.between(white.row(last), white.row(last))/sums[0]
-	sound := gain <= mostGain && norm(white) <= mostWhite/2 && math.Abs(errors) < 2
-	if w.flag(sound); !sound {
+	if sound := gain <= mostGain && norm(white) <= mostWhite/2 && math.Abs(errors) < 2; !sound {
+		return claimedRegression{}, 0
+	}
+	return claimedRegression{white: white, errors: min(max(errors, 0), 1)}, whitePrecision + uint(max(math.Ilogb(gain), 0))
+}
+
+// claimOfRegression writes the count and, unless the sums are ill-conditioned, W and the mean square of the last z.
+func (w *bitWriter) claimOfRegression(sums triangle, scale float64) {
+	w.float(wholeCount(sums[0]*scale), headline.precision)
+	claimed, precision := whiten(sums)
+	if w.flag(claimed.white != nil); claimed.white == nil {
 		return
 	}
-	cancelled := uint(max(math.Ilogb(gain), 0))
-	w.put(uint64(cancelled), gainBits)
-	for _, x := range white[1:] {
-		w.float(x, whitePrecision+cancelled)
+	w.put(uint64(precision-whitePrecision), gainBits)
+	for _, x := range claimed.white[1:] {
+		w.float(x, precision)
 	}
-	w.float(min(max(errors, 0), 1), variancePrecision)
+	w.float(claimed.errors, variancePrecision)
 }
 
 // claimedRegression has only a count if the sums seemed ill-conditioned.

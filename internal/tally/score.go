@@ -22,10 +22,10 @@ var scoreTolerance = tolerance{absolute: 0.03}
 func (l *Layout) Scored(e Entry, earlier Totals, counted Entry) Entry {
 	readings, sound := l.readEntry(e, nil)
 	own, ownSound := l.readEntry(counted, nil)
-	c, err := l.ParseCandidate(earlier.Candidate)
-	if !sound || !ownSound || err != nil {
+	if !sound || !ownSound {
 		return e
 	}
+	c := l.report(earlier)
 	for i, m := range l.scored {
 		classes := l.table(mesh.Sum{Kind: mesh.SumBins, Field: l.questions.Field(m.Class)})
 		if truth, guess := readings[classes.field], c.classify(m, classes, readings, own); truth.present && guess >= 0 {
@@ -43,8 +43,13 @@ func (l *Layout) Scored(e Entry, earlier Totals, counted Entry) Entry {
 func (l *Layout) HasScores() bool { return len(l.scored) > 0 }
 
 // without returns a table's claimed counts, less one record.
-func (c *Candidate) without(t *table, own []reading) []float64 {
-	counts := slices.Clone(c.layout.slots(c.counts, t))
+func (c report) without(t *table, own []reading) []float64 {
+	counts := make([]float64, 0, t.size)
+	for row := range t.Rows() {
+		for _, n := range c.counts(t.Sum, row) {
+			counts = append(counts, float64(n.Likely))
+		}
+	}
 	if cell, ok := t.cellOf(own); ok {
 		counts[cell-t.start] = max(counts[cell-t.start]-1, 0)
 	}
@@ -52,7 +57,7 @@ func (c *Candidate) without(t *table, own []reading) []float64 {
 }
 
 // classify returns the first of the likeliest classes by the counts without own, or -1 if they are all 0.
-func (c *Candidate) classify(m *mesh.Model, classes *table, readings, own []reading) int {
+func (c report) classify(m *mesh.Model, classes *table, readings, own []reading) int {
 	scores := c.without(classes, own)
 	for class, n := range scores {
 		scores[class] = math.Log(n)
@@ -84,7 +89,7 @@ func (c Count) shareAmong(part, whole Count) interval {
 }
 
 // score is nil for a model that is not scored. Both of its shares are of the routers tested.
-func (c claim) score(m *mesh.Model, classes []Count) *tidepool.Score {
+func (c report) score(m *mesh.Model, classes []Count) *tidepool.Score {
 	if !m.Scored {
 		return nil
 	}

@@ -91,7 +91,7 @@ func (r *bitReader) upTo(limit int, order uint) int {
 	return 0
 }
 
-func nonzero(counts []float64) (filled int) {
+func nonzero[N uint32 | float64](counts []N) (filled int) {
 	for _, n := range counts {
 		if n != 0 {
 			filled++
@@ -101,16 +101,19 @@ func nonzero(counts []float64) (filled int) {
 }
 
 // toShed returns how many rows the vector's half or candidate leaves out.
-func (v *Vector) toShed() int {
-	room := v.layout.sparseRoom
-	for _, t := range v.layout.sparse {
-		for row := range t.keptRows(v.shed) {
-			if room -= v.filled(t, row); room < 0 {
+func (v *Vector) toShed() int { return v.layout.toShed(v.shed, v.filled) }
+
+// toShed returns how many rows do not fit, if so many are shed already.
+func (l *Layout) toShed(shed int, filled func(t *table, row int) int) int {
+	room := l.sparseRoom
+	for _, t := range l.sparse {
+		for row := range t.keptRows(shed) {
+			if room -= filled(t, row); room < 0 {
 				return t.after + t.Rows() - row
 			}
 		}
 	}
-	return v.shed
+	return shed
 }
 
 // filled returns what one row counts against the limit.
@@ -127,9 +130,9 @@ func (v *Vector) filled(t *table, row int) int {
 }
 
 // omitted returns tidepool.OmittedLimit if any of a field's sums for one row of by is shed, or else "".
-func (c *Candidate) omitted(f, by *mesh.Field, row int) string {
+func (c report) omitted(f, by *mesh.Field, row int) string {
 	for _, t := range c.layout.sparse {
-		if t.Field == f && t.By == by && row >= t.keptRows(c.shed) {
+		if t.Field == f && t.By == by && row >= t.keptRows(c.shedRows()) {
 			return tidepool.OmittedLimit
 		}
 	}

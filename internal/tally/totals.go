@@ -14,6 +14,8 @@ type Totals struct {
 	// Doubted are records that the truth may have besides. Bound covers how they Shift it, but not their counts.
 	Doubted []Entry
 	Undated Undated
+	// rounded is set instead of the candidate, the bound and the doubted by Round. Its bytes never change.
+	rounded packed
 }
 
 // claim is Totals, unpacked.
@@ -21,6 +23,7 @@ type claim struct {
 	*Candidate
 	bound    Gap
 	doubted  *Vector
+	doubts   int
 	awaiting []*mesh.Field
 }
 
@@ -37,8 +40,8 @@ func (l *Layout) claim(t Totals) claim {
 	for i := range c.moments {
 		c.moments[i].doubted = doubted.moments[i].n.value()
 	}
-	claimed := claim{Candidate: c, bound: t.bound(), doubted: doubted}
-	claimed.awaiting = claimed.awaitingDate(t)
+	claimed := claim{Candidate: c, bound: t.bound(), doubted: doubted, doubts: len(t.Doubted)}
+	claimed.awaiting = l.awaitingDate(t.Undated, c.weight, claimed.likelyHolders)
 	return claimed
 }
 
@@ -57,12 +60,38 @@ func (t Totals) bound() Gap {
 
 // Count returns the count, as Figures does. It reads only the start of the candidate.
 func (l *Layout) Count(t Totals) Number {
+	if len(t.rounded) > 0 {
+		sure, doubted, _ := t.Routers()
+		return Count{Sure: uint64(sure), Doubt: uint64(doubted), Likely: uint64(sure)}.serve(countTolerance)
+	}
 	r := bitReader{buf: t.Candidate}
 	weight := r.wholeCount(r.float(weightPrecision, mostCount))
 	if r.bad || r.at > 8*uint(len(r.buf)) {
 		return Number{}
 	}
 	return headline.bounds(weight, t.bound()[classCount]).orMore(float64(len(t.Doubted))).serve(countTolerance)
+}
+
+func (c claim) count() Count {
+	return headline.bounds(c.weight, c.bound[classCount]).orMore(float64(c.doubts))
+}
+
+func (c claim) shedRows() int { return c.shed }
+
+func (c claim) withholding() proof {
+	c.bound = unbounded()
+	return c
+}
+
+func (claim) holders(_ *mesh.Field, counted Count) Count { return counted }
+
+func (c claim) binnedPercentile(s mesh.Sum, row int, percent float64) Span {
+	return percentile(s.Field, s.Edges, c.counts(s, row), percent)
+}
+
+func (c claim) summary(s mesh.Sum, row int) summary {
+	claimed, values := c.values(s, row)
+	return summary{values, claimed.n, claimed.mean, claimed.variance}
 }
 
 // boundOf returns the bound of one row of a table. A row that is shed has none.

@@ -21,22 +21,27 @@ type Undated struct {
 }
 
 // AwaitingDate lists the fields that are refused for that reason.
-func (l *Layout) AwaitingDate(t Totals) []*mesh.Field { return l.claim(t).awaiting }
+func (l *Layout) AwaitingDate(t Totals) []*mesh.Field {
+	if len(t.rounded) > 0 {
+		return l.unpack(t).withheld
+	}
+	return l.claim(t).awaiting
+}
 
-func (c claim) awaitingDate(t Totals) (fields []*mesh.Field) {
-	for i, f := range c.layout.questions.Fields {
-		if t.Undated.Fields&mesh.FieldBit(i) == 0 || t.Undated.For >= f.MaxAge {
+func (l *Layout) awaitingDate(u Undated, routers float64, holdersOf func(*mesh.Field) float64) (fields []*mesh.Field) {
+	for i, f := range l.questions.Fields {
+		if u.Fields&mesh.FieldBit(i) == 0 || u.For >= f.MaxAge {
 			continue
 		}
-		if holders := c.holders(f); 2*holders < c.weight && holders+0.5 < float64(t.Undated.Routers) {
+		if holders := holdersOf(f); 2*holders < routers && holders+0.5 < float64(u.Routers) {
 			fields = append(fields, f)
 		}
 	}
 	return fields
 }
 
-// holders estimates how many routers have a value for a field.
-func (c claim) holders(f *mesh.Field) float64 {
+// likelyHolders estimates how many routers have a value for a field.
+func (c claim) likelyHolders(f *mesh.Field) float64 {
 	if f.Kind == mesh.KindCategory {
 		return float64(Total(c.counts(mesh.Sum{Kind: mesh.SumBins, Field: f}, 0)).Likely)
 	}
@@ -44,9 +49,13 @@ func (c claim) holders(f *mesh.Field) float64 {
 	return claimed.n
 }
 
+func overlap(some []*mesh.Field, others ...*mesh.Field) bool {
+	return slices.ContainsFunc(some, func(f *mesh.Field) bool { return slices.Contains(others, f) })
+}
+
 // boundOver returns the bound of the sums that some fields go into.
 func (c claim) boundOver(fields ...*mesh.Field) Gap {
-	if slices.ContainsFunc(c.awaiting, func(f *mesh.Field) bool { return slices.Contains(fields, f) }) {
+	if overlap(c.awaiting, fields...) {
 		return unbounded()
 	}
 	return c.bound

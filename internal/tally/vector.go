@@ -164,10 +164,16 @@ type Estimate struct {
 
 // Estimates returns an estimate for each number field, in the order of their names.
 func (v *Vector) Estimates() []Estimate {
-	var estimates []Estimate
-	for _, t := range v.layout.tables {
+	return v.layout.estimates(func(cell int) (value, weight float64) {
+		return v.moments[cell].sum.value(), v.moments[cell].n.value()
+	})
+}
+
+func (l *Layout) estimates(of func(cell int) (value, weight float64)) (estimates []Estimate) {
+	for _, t := range l.tables {
 		if t.Kind == mesh.SumMoments && t.By == nil {
-			estimates = append(estimates, Estimate{t.Field.Name, v.moments[t.start].sum.value(), v.moments[t.start].n.value()})
+			value, weight := of(t.start)
+			estimates = append(estimates, Estimate{t.Field.Name, value, weight})
 		}
 	}
 	return estimates
