@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tidepool.example/tidepool"
@@ -82,6 +83,38 @@ func TestDailyReadsTheDeviceSoonAfterABoot(t *testing.T) {
 	f := newOpenWrtFeeder(t)
 	f.replace("sleep", fmt.Sprintf(`[ "$1" -le 300 ] && mkdir %q`, filepath.Join(f.root, "slept once")))
 	if record := f.feed(1, "--daily", "--device"); record["firmware"] != "24.10.0" {
+		t.Errorf("the record is %v", record)
+	}
+}
+
+// rebootSoon runs the daily feeder on a router that goes off before any wait of a minute has ended.
+func (f feeder) rebootSoon() tidepool.Values {
+	f.replace("sleep", `[ "$1" -lt 60 ]`)
+	return f.feed(1, "--daily", "--device")
+}
+
+func TestARouterInARebootLoopCountsUnderItsNewFirmwareAndWritesItOnce(t *testing.T) {
+	f := newOpenWrtFeeder(t)
+	run(t, testenv.Tidepool(t), "record", "set", "--data", f.node.Dir, "--http", f.node.HTTP, "firmware=23.05.5")
+	// The node does not yet listen at the first three calls.
+	calls := filepath.Join(f.root, "calls")
+	check(t, os.Remove(filepath.Join(f.bin, "tidepool")))
+	f.replace("tidepool", fmt.Sprintf(`echo "$2" >>%q; [ $(wc -l <%[1]q) -gt 3 ] && exec %q "$@"`, calls, testenv.Tidepool(t)))
+	for boot := range 3 {
+		if record := f.rebootSoon(); record["firmware"] != "24.10.0" || record["model"] != "TP-Link Archer C7 v5" || record["clients"] != nil {
+			t.Errorf("in boot %d the record is %v", boot, record)
+		}
+	}
+	if writes := strings.Count(run(t, "cat", calls), "set"); writes != 2 {
+		t.Errorf("two fields took %d writes", writes)
+	}
+}
+
+func TestFirmwareOnGluonIsTheCommunitysRelease(t *testing.T) {
+	f := newOpenWrtFeeder(t)
+	check(t, os.MkdirAll(filepath.Join(f.root, "lib/gluon"), 0o700))
+	check(t, os.WriteFile(filepath.Join(f.root, "lib/gluon/release"), []byte("3.1.0+exp20270105\n"), 0o600))
+	if record := f.feed(0, "--device"); record["firmware"] != "3.1.0+exp20270105" {
 		t.Errorf("the record is %v", record)
 	}
 }

@@ -22,6 +22,7 @@ func (s *Server) getHistory(r *http.Request, _ []byte) (reply, error) {
 	if query.Group == "" {
 		trend.Omitted = history.Omitted(active.Questions, query.By)
 	}
+	trend.OmittedFigures = history.OmittedFigures(active.Questions, query)
 	return jsonReply(http.StatusOK, trend)
 }
 

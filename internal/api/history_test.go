@@ -1,6 +1,8 @@
 package api
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,6 +50,51 @@ func TestHistoryNamesTheRegionsThatItHasNoRoomFor(t *testing.T) {
 	node := newFakeNode(t)
 	node.file = must(mesh.Parse(mesh.Reference(66, testEpoch, mesh.NewKey())))
 	send(t, connect(t, node.server().Handler()), "GET", "/v1/history?by=region", "").want(t, 200, `"omitted":["r64","r65"]`)
+}
+
+// withNumbers has the fields n0, n1 and so on, each by the regions r0, r1 and so on.
+func (n *fakeNode) withNumbers(fields, regions int, settings string) {
+	text, _, _ := strings.Cut(string(n.file.Text()), "\n[")
+	var names []string
+	for i := range regions {
+		names = append(names, fmt.Sprint("r", i))
+	}
+	text += "\n[fields.region]\ntype = 'category'\nvalues = ['" + strings.Join(names, "', '") + "']\n"
+	values := map[string]mesh.Value{"region": mesh.Category("r0")}
+	for i := range fields {
+		text += fmt.Sprintf("[fields.n%d]\ntype = 'number'\nby = ['region']\n%s\n", i, settings)
+		values[fmt.Sprint("n", i)] = mesh.Number(float64(i + 1))
+	}
+	n.file, n.record = must(mesh.Parse([]byte(text))), mesh.NewRecord(values)
+	n.serve(n.result(firstEpoch, slices.Repeat([]mesh.Record{n.record}, 5), nil))
+}
+
+func TestHistoryHasOrNamesEveryFigure(t *testing.T) {
+	for _, size := range [][2]int{{3, 5}, {3, 30}, {10, 2}, {2, 70}, {4, 16}} {
+		node := newFakeNode(t)
+		node.withNumbers(size[0], size[1], "")
+		client := connect(t, node.server().Handler())
+		for _, group := range []string{"", "r0"} {
+			trend := must(client.History(t.Context(), tidepool.HistoryQuery{By: "region", Group: group}))
+			means := map[string][]tidepool.Mean{"": trend.Points[0].Means, "r0": trend.Points[0].GroupMeans}[group]
+			for i := range size[0] {
+				field := fmt.Sprint("n", i)
+				at := slices.IndexFunc(means, func(m tidepool.Mean) bool { return m.Field == field })
+				for figure, kept := range map[string]bool{"mean": at >= 0, "sum": at >= 0 && means[at].Sum != nil} {
+					if named := slices.Contains(trend.OmittedFigures, tidepool.OmittedFigure{Field: field, Figure: figure, Group: group}); named == kept {
+						t.Errorf("%d fields by %d regions, group %q: the %s of %s is kept: %v, named: %v", size[0], size[1], group, figure, field, kept, named)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestPageNamesWhatTheHistoryHasNoRoomFor(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.withNumbers(10, 2, "")
+	node.openPage(t).Shows("The history has no room for n8 and n9.")
 }
 
 func TestPageComparesARouterWithItsRegionFirst(t *testing.T) {

@@ -804,6 +804,16 @@ components:
       properties:
         step_seconds: {type: number, description: Points twice this far apart have refusals or a restart between them.}
         omitted: {type: array, items: {type: string}, description: The values of by whose counts the history has no room for.}
+        omitted_figures:
+          description: The figures that it has no room for, over all routers and in the group asked for.
+          type: array
+          items:
+            type: object
+            required: [field, figure]
+            properties:
+              field: {type: string}
+              figure: {type: string, description: "mean, sum, trimmed_mean or a percentile such as p90."}
+              group: {type: string}
         cuts: {type: array, items: {$ref: "#/components/schemas/Cut"}}
         points:
           type: array

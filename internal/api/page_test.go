@@ -161,6 +161,26 @@ func TestPageHidesFiguresOnARefusalAndHoldsStill(t *testing.T) {
 	page.Shows(node.refusal().Reason.String())
 }
 
+func TestPageDrawsNoHistogramOfAGroupUnderMinGroup(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		routers    int
+		histograms int
+	}{"too few": {2, 0}, "just enough": {3, 2}} {
+		t.Run(name, func(t *testing.T) {
+			node := newFakeNode(t)
+			node.file, node.record = must(mesh.Parse(mesh.Reference(2, testEpoch, mesh.NewKey()))), line(18.5, 0.002, "r0")
+			lines := slices.Concat(slices.Repeat([]mesh.Record{node.record}, 10), slices.Repeat([]mesh.Record{line(700, 0.2, "r1")}, c.routers))
+			node.serve(node.result(firstEpoch, lines, nil))
+			page := node.openPage(t)
+			page.Count(".histogram", 2)
+			page.Click("#row-region-r1")
+			page.Shows("Routers in r1 at")
+			page.Holds(fmt.Sprint(`[...document.querySelectorAll("[id^=bins-] .chip[aria-pressed=true]")].filter(chip => chip.innerText === "r1").length === `, c.histograms))
+		})
+	}
+}
+
 func TestPageTellsANewRouterWhatIsGoingOn(t *testing.T) {
 	t.Parallel()
 	node := newFakeNode(t)

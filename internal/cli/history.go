@@ -35,9 +35,7 @@ func historyCommand(env Env, flags *flag.FlagSet) action {
 			return err
 		}
 		trend, err := client.History(ctx, tidepool.HistoryQuery{Period: tidepool.Period(*period), By: cmp.Or(*by, losses.By), Group: *group})
-		if len(trend.Omitted) > 0 {
-			fmt.Fprintf(env.Stderr, "The history has no room for %d more of the values, from %q on; Prometheus can keep them all.\n", len(trend.Omitted), trend.Omitted[0])
-		}
+		printOmitted(env.Stderr, trend)
 		switch {
 		case err != nil:
 			return err
@@ -53,6 +51,23 @@ func historyCommand(env Env, flags *flag.FlagSet) action {
 			return printHistoryCSV(env.Stdout, trend, columns)
 		}
 		return printHistory(env.Stdout, trend, columns, losses)
+	}
+}
+
+func printOmitted(w io.Writer, trend tidepool.Trend) {
+	if len(trend.Omitted) > 0 {
+		fmt.Fprintf(w, "The history has no room for %d more of the values, from %q on; Prometheus can keep them all.\n", len(trend.Omitted), trend.Omitted[0])
+	}
+	var names []string
+	for _, f := range trend.OmittedFigures {
+		name := strings.ReplaceAll(f.Figure, "_", " ") + " " + f.Field
+		if f.Group != "" {
+			name += " in " + f.Group
+		}
+		names = append(names, name)
+	}
+	if len(names) > 0 {
+		fmt.Fprintf(w, "The history has no room for: %s. Prometheus can keep them all.\n", strings.Join(names, ", "))
 	}
 }
 

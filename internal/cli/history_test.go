@@ -162,10 +162,10 @@ func TestHistoryShowsARegionsDipWithinAStep(t *testing.T) {
 func TestHistorySaysWhichColumnsItLacks(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		fmt.Fprint(w, `{"omitted": ["r64", "r65"]}`)
+		fmt.Fprint(w, `{"omitted": ["r64", "r65"], "omitted_figures": [{"field": "loss", "figure": "sum"}, {"field": "uplink", "figure": "mean", "group": "r1"}]}`)
 	}))
 	defer node.Close()
-	if out, _ := runCommand(t, "history", "--csv", "--http", node.URL); !strings.Contains(out, `2 more of the values, from "r64" on`) {
+	if out, _ := runCommand(t, "history", "--csv", "--http", node.URL); !strings.Contains(out, `2 more of the values, from "r64" on`) || !strings.Contains(out, "no room for: sum loss, mean uplink in r1.") {
 		t.Errorf("got %s", out)
 	}
 }

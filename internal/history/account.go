@@ -56,6 +56,9 @@ func (r regions) merged(a account, since time.Time, unsure func(time.Time) bool,
 		})
 	})
 	theirs = slices.DeleteFunc(theirs, func(their loss) bool { return slices.ContainsFunc(mine, their.overlaps) })
+	for i, their := range theirs {
+		theirs[i].Witnessed = slices.ContainsFunc(r.Losses, func(own loss) bool { return own.Witnessed && own.beganWith(their) })
+	}
 	all := append(mine, theirs...) //nolint:gocritic // mine is a copy
 	sortLosses(all, func(x, y loss) bool { return x.End.To.At.After(y.End.To.At) })
 	r.Losses, r.Late = pruned(all, epoch), r.Late && a.late
@@ -66,7 +69,7 @@ func (r regions) merged(a account, since time.Time, unsure func(time.Time) bool,
 // The peer may have those from its disk, by another clock. A date that only replaces the router's own is left out.
 func (a account) unwatched(before, after []loss) (times []time.Time) {
 	for _, l := range after {
-		had := func(own loss) bool { return l.isRedated(own) || l.Group == own.Group && l.since().Equal(own.since()) }
+		had := func(own loss) bool { return l.isRedated(own) || l.beganWith(own) }
 		if !l.open() || slices.ContainsFunc(before, had) {
 			continue
 		}
@@ -77,6 +80,10 @@ func (a account) unwatched(before, after []loss) (times []time.Time) {
 		}
 	}
 	return times
+}
+
+func (l loss) beganWith(other loss) bool {
+	return l.Group == other.Group && l.since().Equal(other.since())
 }
 
 // spansSetback reports whether the clock went back between the first two readings, so that the date says nothing of who saw the loss sooner.

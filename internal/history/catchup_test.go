@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -121,6 +122,30 @@ func TestAPeerTellsNoRouterOfItsOwnCut(t *testing.T) {
 	connect(1, f, peer).run(time.Hour)
 	if got := f.Losses(); len(got.Past) != 0 || len(got.CutOff) != 1 || len(peer.Losses().Past) != 1 {
 		t.Errorf("it has %+v, and its peer %+v", got, peer.Losses())
+	}
+}
+
+// In each script r0 falls, the rest drop under half one id later, and r0's return lifts them again.
+func TestAnOutageThatNearlyCoincidesWithARoutersOwnCutStaysListed(t *testing.T) {
+	const (
+		small = whole + ", fall 48, 5: 20 3 7, 1: 15 3 7, 10: 15 3 0, 3: 20 6 0"
+		large = whole + ", fall 48, 1: 2 16 12, 10: 2 16 0, 3: 20 16 0"
+	)
+	for name, c := range map[string]struct{ own, peers string }{
+		"smaller than the side":     {small, small},
+		"larger than the side":      {large, large},
+		"known only through a peer": {strings.Replace(small, "1: 15 3 7", "skip 1", 1), small},
+	} {
+		f, peer, joiner := played(t, c.own), played(t, c.peers), played(t, "skip 10, fall 48")
+		joiner.skip(f.now.Sub(joiner.now) - time.Minute)
+		joiner.play("1:" + c.own[strings.LastIndex(c.own, ":")+1:])
+		connect(1, f, peer, joiner).run(time.Hour)
+		for _, router := range []*feed{f, peer, joiner} {
+			router.play("restart")
+			if past := router.Losses().Past; len(past) != 1 || past[0].Group != "r0" {
+				t.Errorf("%s: a router lists %+v", name, past)
+			}
+		}
 	}
 }
 

@@ -182,12 +182,29 @@ func (c *cuts) own() []tidepool.Cut {
 	return own[:min(len(own), maxPast)]
 }
 
-// explain reports whether a past loss began and ended with one of those times. It is then this router's own cut, as a peer saw it.
-func (c *cuts) explain(l tidepool.Loss, epoch time.Duration) bool {
-	return slices.ContainsFunc(c.own(), func(cut tidepool.Cut) bool {
-		lead := cut.Since.Sub(l.Since) // a minority first answers within two epochs
-		return -epoch <= lead && lead <= 2*epoch && l.Until.After(cut.Since) && cut.Until.Sub(l.Until).Abs() <= epoch
-	})
+// withoutOwn drops the losses that are only one of those times, as a peer saw it from the larger side.
+// Times alone do not show that: an outage can take a side under half, and its end lift the side again.
+func (c *cuts) withoutOwn(losses []loss, epoch time.Duration) []loss {
+	losses = slices.Clone(losses)
+	for _, cut := range c.own() {
+		mirrors := func(l loss) bool { return !l.Witnessed && l.coincidesWith(cut, epoch) }
+		missing := 0.0
+		for _, l := range losses {
+			if mirrors(l) {
+				missing += l.Most.above(l.Lowest).High
+			}
+		}
+		if missing >= cut.Fewest.Low { // a larger side would have lacked all of this one
+			losses = slices.DeleteFunc(losses, mirrors)
+		}
+	}
+	return losses
+}
+
+// coincidesWith reports whether a loss began and ended with a cut.
+func (l loss) coincidesWith(cut tidepool.Cut, epoch time.Duration) bool {
+	lead, until := cut.Since.Sub(l.since()), l.End.To.At // a minority first answers within two epochs
+	return -epoch <= lead && lead <= 2*epoch && until.After(cut.Since) && cut.Until.Sub(until).Abs() <= epoch
 }
 
 // lateFor reports whether an answer has come after that of a later epoch, and not after a clock that went back.

@@ -5,7 +5,6 @@ package history
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -113,7 +112,7 @@ func (h *History) Losses() tidepool.Losses {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	losses := h.regions.public(h.epoch)
-	losses.Past = slices.DeleteFunc(losses.Past, func(l tidepool.Loss) bool { return h.cuts.explain(l, h.epoch) })
+	losses.Past = regions{Losses: h.cuts.withoutOwn(h.regions.Mesh.Losses, h.epoch)}.list(false, h.epoch)
 	losses.Past = append(losses.Past, h.inherited[:min(len(h.inherited), maxPast-len(losses.Past))]...)
 	losses.CutOff = h.cuts.own()
 	return losses

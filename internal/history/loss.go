@@ -34,6 +34,8 @@ type loss struct {
 	Partial bool `json:"partial,omitempty"`
 	// Unseen is set once two of its readings have been far apart, so that the region may have been back between them.
 	Unseen bool `json:"unseen,omitempty"`
+	// Witnessed is set if its first fall showed in an answer of this router's own. No peer is told.
+	Witnessed bool `json:"witnessed,omitempty"`
 	// MovedFrom is its date before a leap, until an answer shows that it has outlasted that leap. If it has not, peers list it under this date.
 	MovedFrom time.Time `json:"moved_from,omitzero"`
 }

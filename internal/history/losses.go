@@ -52,7 +52,7 @@ func (r regions) after(now census, epoch time.Duration) regions {
 	window := append(slices.Clone(r.earlier), last)
 	for _, group := range slices.Sorted(maps.Keys(now.Groups)) {
 		if l, fell := lossOf(group, window, now, epoch); fell && !r.lacks(group) {
-			l.Partial, l.Group = r.Late, group
+			l.Partial, l.Group, l.Witnessed = r.Late, group, true
 			r.Losses = append(r.Losses, l)
 		}
 	}

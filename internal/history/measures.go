@@ -35,18 +35,27 @@ func sketchedMeasures(fields []*mesh.Field) (measures []measure) {
 			measures = append(measures, measure{Field: f.Name, Trimmed: true})
 		}
 	}
-	return measures[:min(len(measures), maxSketched)]
+	return measures
+}
+
+func numbersOf(q *mesh.Questions) []*mesh.Field {
+	return slices.DeleteFunc(slices.Clone(q.Fields), func(f *mesh.Field) bool { return f.Kind != mesh.KindNumber })
+}
+
+// keptNumbers are the number fields that the history has room for.
+func keptNumbers(q *mesh.Questions) []*mesh.Field {
+	fields := numbersOf(q)
+	return fields[:min(len(fields), maxMeans)]
 }
 
 // measuresOf lists what is kept: the sums, percentiles and trimmed means, then each breakdown that fits whole, means before sums and regions first.
 func measuresOf(q *mesh.Questions) (measures []measure) {
-	var fields []*mesh.Field
-	for _, f := range q.Fields {
-		if f.Kind == mesh.KindNumber && len(fields) < maxMeans {
-			fields, measures = append(fields, f), append(measures, measure{Field: f.Name, Sum: true})
-		}
+	fields := keptNumbers(q)
+	for _, f := range fields {
+		measures = append(measures, measure{Field: f.Name, Sum: true})
 	}
-	measures = append(measures, sketchedMeasures(fields)...)
+	sketched := sketchedMeasures(fields)
+	measures = append(measures, sketched[:min(len(sketched), maxSketched)]...)
 	for _, sum := range []bool{false, true} {
 		for _, by := range categoriesOf(q) {
 			for _, f := range fields {

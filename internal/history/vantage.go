@@ -37,10 +37,11 @@ func (v *vantage) note(now census, epoch time.Duration) {
 	}
 }
 
+// public leaves Past to the caller, who knows the cuts.
 func (v *vantage) public(epoch time.Duration) (out tidepool.Losses) {
 	if !v.Alone {
 		out = v.view().current(epoch)
 	}
-	out.Past, out.OutOfReach = v.Mesh.list(false, epoch), regions{Losses: v.OutOfReach}.list(false, epoch)
+	out.OutOfReach = regions{Losses: v.OutOfReach}.list(false, epoch)
 	return out
 }

@@ -34,6 +34,9 @@ const partsOf = ({ by: breakdowns = {}, ...whole }) => [
   ...Object.entries(breakdowns).flatMap(([by, groups]) => Object.entries(groups).map(([group, figures]) => ({ ...figures, by, group }))),
 ];
 
+// A model keeps the counts of every class, however small, so the page must hold them to min_group itself.
+const mayBeTooFew = (data, counts) => counts.reduce((sum, n) => sum + (n.low ?? 0), 0) < data.privacy.min_group;
+
 // binsOf lists the histograms of one field: those declared, else the counts that a model keeps for each class.
 function binsOf(data, name, field) {
   const found = partsOf(field).filter((part) => part.histogram).map((part) => ({ ...part, ...part.histogram }));
@@ -41,7 +44,8 @@ function binsOf(data, name, field) {
     const edges = own(bins, name);
     const byClass = edges && own(own(data.answer.models, model)?.feature_counts, name);
     for (const [group, counts] of Object.entries(byClass ?? {})) {
-      if (counts.length === edges.length + 1) found.push({ by, group, edges, counts }); // unless a revision has just changed them
+      const fitsEdges = counts.length === edges.length + 1; // unless a revision has just changed them
+      if (fitsEdges && !mayBeTooFew(data, counts)) found.push({ by, group, edges, counts });
     }
   }
   return found;

@@ -39,6 +39,12 @@ function earlierUnits(data, name) {
   return [...units];
 }
 
+// lacking names the fields that the reader cannot choose.
+function lacking(data) {
+  const fields = (data.history?.omitted_figures ?? []).filter((f) => f.figure === "mean" && f.group === undefined);
+  return fields.length > 0 && note(`The history has no room for ${words.list(fields.map((f) => titleOf(data, f.field).toLowerCase()))}.`);
+}
+
 function earlier(data) {
   const [{ past = [], cut_off = [], out_of_reach = [] }, at] = [data.losses, outages.timesOf(data)];
   const lines = [
@@ -80,5 +86,6 @@ export function history(data, view) {
       : html("p.note.empty", `This router has no record of that for the last ${period}.`),
     figure.caveat && note(figure.caveat),
     period !== "hour" && drawn && note(`Each point is the moment with the fewest routers in ${words.span(step_seconds)}${showsOutages ? ", so that no outage is hidden" : ""}.`),
+    lacking(data),
     earlier(data));
 }

@@ -1,0 +1,22 @@
+# 4011: routers listed different outages, for good
+
+Status: fixed.
+
+**Found by** a model that used the system as an operator would, on real processes.
+
+**Cause.** The fix of [921](921-a-minority-lists-itself-as-a-past-loss.md) hid every loss that began and ended with one of the router's own times on a minority. An outage that helps to take a side under half, and whose end lifts it again, has just those times.
+Of 21 routers, seven failed, then three of north, and an id later three of west. When north's came back, only they listed north's fall: 4 runs of 4.
+
+**Fix.** A loss is taken for the router's own cut only if the router did not itself serve the answer that showed the fall, and if the coinciding losses together are as large as its side.
+
+| Option | Outcome |
+| --- | --- |
+| Hide nothing | The least code, and one list everywhere, but it brings 921 back |
+| Only the mark of a witness | Fails for a router that missed the one id and has the fall from a peer |
+| Only the sizes | Fails for an outage that is larger than the side that it leaves |
+
+**Cost.** A side that has routers without a region, or in regions too little hit to be listed, is larger than its losses. It then lists them in `past` beside its `cut_off`, which is true and says one thing twice.
+
+**Left.** An outage is still hidden if it is larger than the side and the router also missed every answer that showed it.
+
+**Test.** `TestAnOutageThatNearlyCoincidesWithARoutersOwnCutStaysListed`. Each of its last two cases needs one of the two conditions.
