@@ -21,6 +21,15 @@ type Epoch struct {
 	End   time.Time `json:"end"`
 }
 
+// Step is the time from this epoch's end to that of the next. An id is the end divided by it.
+func (e Epoch) Step() time.Duration {
+	half := e.End.Sub(e.Start) / 2
+	if e.ID <= 0 {
+		return half
+	}
+	return min(half, time.Duration(e.End.UnixNano()/e.ID))
+}
+
 // Scope says whether an answer covers the whole mesh or one side of a cut.
 type Scope struct {
 	Kind string `json:"kind"`

@@ -34,6 +34,6 @@ func (s *idSet) has(id int64) bool {
 
 // follows reports whether an answer comes after an epoch: by its id, or because that epoch has been served and yet ends over half an epoch from now.
 func (a *Answer) follows(epoch int64) bool {
-	half := a.Epoch.End.Sub(a.Epoch.Start).Seconds() / 2
-	return a.Epoch.ID > epoch || float64(epoch-a.Epoch.ID-1)*half > a.Age.Seconds() && servedIDs.has(epoch)
+	endsIn := float64(epoch-a.Epoch.ID)*a.Epoch.Step().Seconds() - a.Age.Seconds()
+	return a.Epoch.ID > epoch || endsIn > a.Epoch.End.Sub(a.Epoch.Start).Seconds()/2 && servedIDs.has(epoch)
 }

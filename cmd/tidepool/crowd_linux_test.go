@@ -54,7 +54,7 @@ func (c crowded) standIn(host int, skew time.Duration) standIn {
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 1, byte(host/250), byte(1+host%250))})
 	must(c.t, err)
 	c.t.Cleanup(func() { conn.Close() })
-	return standIn{envelope.NewBox(c.file.Name, c.file.Epoch, c.file.Keys()), c.t, conn, skew}
+	return standIn{envelope.NewBox(c.file, c.file.Keys()), c.t, conn, skew}
 }
 
 func (s standIn) at() envelope.Moment {

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/protocol"
@@ -27,11 +26,11 @@ type Asker interface {
 
 func askName(id uint32) string { return fmt.Sprintf("%08x", id) }
 
-// AskOf works out what a node serves for a one-off question, in a mesh whose epochs have the given length.
-func AskOf(run protocol.Run, length time.Duration) tidepool.Ask {
+// AskOf works out what a node serves for a one-off question.
+func AskOf(run protocol.Run, schedule protocol.Schedule) tidepool.Ask {
 	ask := tidepool.Ask{
 		ID: askName(run.ID), Question: run.Text, State: tidepool.AskRunning, ForSeconds: run.For.Seconds(),
-		First: EpochOf(run.First, length), Last: EpochOf(run.Last, length),
+		First: EpochOf(run.First, schedule), Last: EpochOf(run.Last, schedule),
 	}
 	if run.Ended {
 		ask.State = tidepool.AskEnded
@@ -51,7 +50,7 @@ func AskOf(run protocol.Run, length time.Duration) tidepool.Ask {
 	}
 	awaiting := tally.LayoutOf(result.Revision.Questions).AwaitingDate(result.Totals)
 	if i := slices.IndexFunc(awaiting, q.Names); i < 0 {
-		standing := AnswerOf(result, length)
+		standing := AnswerOf(result, schedule)
 		ask.Answer = q.Answer(run.Answer.Finding(), standing.Heading, standing.Count)
 	} else {
 		ask.Cause = cmp.Or(ask.Cause, fmt.Sprintf("the mesh has lost the date, so the ages of most values of %s are unknown; ask again once the clocks are set", awaiting[i].Name))
@@ -77,7 +76,7 @@ func (s *Server) getAsks(r *http.Request, _ []byte) (reply, error) {
 
 // askOf gives the answer the scope of its standing one.
 func (s *Server) askOf(run protocol.Run) tidepool.Ask {
-	ask := AskOf(run, s.cfg.Epoch)
+	ask := AskOf(run, s.cfg.Schedule)
 	if ask.Answer != nil {
 		s.answers.mu.Lock()
 		defer s.answers.mu.Unlock()

@@ -46,9 +46,9 @@ func (s *Server) await(r *http.Request) (wentBack bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	patience := s.cfg.Epoch / 2
+	patience := s.cfg.Schedule.Epoch / 2
 	if served, err := s.render(s.cfg.Node.Latest()); err == nil {
-		patience = s.cfg.Epoch - s.age(served.answer)
+		patience = s.cfg.Schedule.Epoch - s.age(served.answer)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
@@ -56,7 +56,7 @@ func (s *Server) await(r *http.Request) (wentBack bool, _ error) {
 	for ctx.Err() == nil {
 		next := s.herald.coming()
 		if served, err := s.render(s.cfg.Node.Latest()); err == nil {
-			wentBack = s.cfg.History.Revoked(protocol.EpochID(id).End(s.cfg.Epoch), s.cfg.Node.MeshTime())
+			wentBack = s.cfg.History.Revoked(s.cfg.Schedule.End(protocol.EpochID(id)), s.cfg.Node.MeshTime())
 			if wentBack || served.answer.Epoch.ID > id {
 				break
 			}

@@ -116,7 +116,7 @@ func (n *fakeNode) serve(r *protocol.Result) {
 	n.change(func() {
 		n.started = cmp.Or(n.started, now.Add(-firstUptime))
 		n.history.SetClock(now, now.Sub(n.started))
-		n.history.Add(AnswerOf(r, testEpoch), r.Revision.Questions)
+		n.history.Add(AnswerOf(r, testSchedule), r.Revision.Questions)
 		n.latest, n.results[r.Epoch], n.now = r, r, now
 	})
 }
@@ -246,7 +246,7 @@ func tokenOf(text string) func() (string, error) {
 }
 
 func (n *fakeNode) server() *Server {
-	return NewServer(Config{Node: n, Epoch: testEpoch, Token: tokenOf(testToken + "\n"), History: n.history, Log: quiet})
+	return NewServer(Config{Node: n, Schedule: testSchedule, Token: tokenOf(testToken + "\n"), History: n.history, Log: quiet})
 }
 
 // connect serves handler and returns a client that fails the test on any reply that openapi.yaml does not allow.
@@ -298,3 +298,5 @@ func (r response) lacks(t *testing.T, parts ...string) {
 		}
 	}
 }
+
+var testSchedule = mesh.Halved(testEpoch)

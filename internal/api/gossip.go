@@ -3,7 +3,6 @@ package api
 import (
 	"net/http"
 	"slices"
-	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/protocol"
@@ -20,10 +19,10 @@ func (s *Server) getGossip(*http.Request, []byte) (reply, error) {
 	return reply{}, fail(http.StatusNotFound, "this router has had no turn at mixing yet")
 }
 
-// GossipOf copies what a turn at mixing has done so far, in a mesh whose epochs have the given length.
-func GossipOf(turn *protocol.Turn, length time.Duration) tidepool.Gossip {
+// GossipOf copies what a turn at mixing has done so far.
+func GossipOf(turn *protocol.Turn, schedule protocol.Schedule) tidepool.Gossip {
 	g := tidepool.Gossip{
-		Epoch: EpochOf(turn.Epoch, length), Exchanges: turn.Exchanges, Partners: turn.Partners, Fields: map[string]tidepool.Mass{},
+		Epoch: EpochOf(turn.Epoch, schedule), Exchanges: turn.Exchanges, Partners: turn.Partners, Fields: map[string]tidepool.Mass{},
 	}
 	for i, e := range turn.Estimates {
 		if g.Fields[e.Name] = (tidepool.Mass{}); e.Weight > 0 {

@@ -16,7 +16,7 @@ func TestGossipGivesTheLatestTurnOrWhyThereIsNone(t *testing.T) {
 	send(t, client, "GET", "/v1/gossip", "").want(t, 404, "its line loses too much")
 
 	turn := tidepool.Gossip{
-		Epoch: EpochOf(firstEpoch, testEpoch), Exchanges: 3, Partners: 2,
+		Epoch: EpochOf(firstEpoch, testSchedule), Exchanges: 3, Partners: 2,
 		Fields: map[string]tidepool.Mass{"uplink_mbps": {Value: 12.5, Weight: 0.5, Estimate: 25, Rounds: []float64{15, 27.5, 25}}},
 	}
 	node.change(func() { node.turn = &turn })
@@ -30,7 +30,7 @@ func TestGossipHasAFieldOfWhichTheNodeHoldsNothing(t *testing.T) {
 	node, client := servingFourLines(t)
 	turn := GossipOf(&protocol.Turn{
 		Epoch: firstEpoch, Estimates: []tally.Estimate{{Name: "loss"}, {Name: "uplink_mbps", Value: 10, Weight: 0.5}}, Rounds: [][]float64{nil, {20}},
-	}, testEpoch)
+	}, testSchedule)
 	node.change(func() { node.turn = &turn })
 	send(t, client, "GET", "/v1/gossip", "").want(t, 200, `"loss":{"value":0,"weight":0,"estimate":null}`, `"estimate":20`)
 }

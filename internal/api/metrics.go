@@ -22,8 +22,11 @@ func (s *Server) getMetrics(*http.Request, []byte) (reply, error) {
 	status := s.status()
 	e := &exposition{mesh: status.Mesh}
 	e.gauge("converged", "1 if the node is serving an answer, 0 if it refuses.").flag(served != nil)
-	e.gauge("answer_age_seconds", "Time since the end of the newest epoch answered in full, or since the start if there is none.").
-		sample(s.cfg.History.Age(duration(status.UptimeSeconds)).Seconds())
+	age := s.cfg.History.Age(duration(status.UptimeSeconds))
+	if served != nil && served.answer.Complete() { // the history is given only two answers an epoch
+		age = min(age, max(s.age(served.answer), 0))
+	}
+	e.gauge("answer_age_seconds", "Time since the end of the newest epoch answered in full, or since the start if there is none.").sample(age.Seconds())
 	e.health(status)
 	return reply{code: http.StatusOK, contentType: expositionType, body: s.samples.of(served, status.Mesh), tail: e.text}, nil
 }

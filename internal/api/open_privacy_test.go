@@ -11,7 +11,7 @@ import (
 
 func TestOpenAHiddenGroupsValueCannotBeHadBySubtraction(t *testing.T) {
 	n := newFakeNode(t)
-	uplink := AnswerOf(n.result(firstEpoch, fourLines, nil), testEpoch).Fields["uplink_mbps"]
+	uplink := AnswerOf(n.result(firstEpoch, fourLines, nil), testSchedule).Fields["uplink_mbps"]
 	north, south := uplink.By["region"]["north"], uplink.By["region"]["south"]
 	if south.Mean != nil {
 		t.Fatalf("a group of one shows %+v", south)

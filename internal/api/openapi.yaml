@@ -952,6 +952,7 @@ components:
             required: [number, document]
             properties:
               number: {type: integer}
+              from_epoch: {type: integer, format: int64, description: The first epoch that it was to apply to.}
               document: {type: string}
 
     Status:
@@ -967,6 +968,8 @@ components:
         listen: {type: string}
         uptime_seconds: {type: number}
         epoch_seconds: {type: number}
+        step_seconds: {type: number, description: How often an epoch ends. An id is the end divided by this.}
+        engine: {type: string, description: "The one that the mesh file names, if any."}
         mesh_time: {type: string, format: date-time}
         clock_offset_seconds: {type: number, description: Mesh time minus the router's own clock.}
         joined: {type: boolean}

@@ -69,13 +69,17 @@ func (s *Server) getRevision(*http.Request, []byte) (reply, error) {
 	}
 	active, newest := s.cfg.Node.Revisions()
 	out := tidepool.RevisionReply{
-		Revisions: tidepool.Revisions{Active: active.Number, Newest: newest.Number, NewestFrom: newest.FromEpoch, State: s.cfg.Node.Status().Revision.State},
+		Revisions: tidepool.Revisions{Active: active.Number, Newest: newest.Number, NewestFrom: s.firstEpochOf(newest), State: s.cfg.Node.Status().Revision.State},
 		Document:  string(newest.Document),
 	}
 	for _, lost := range s.cfg.Node.Conflicts() {
-		out.Conflicts = append(out.Conflicts, tidepool.Conflict{Number: lost.Number, Document: string(lost.Document)})
+		out.Conflicts = append(out.Conflicts, tidepool.Conflict{Number: lost.Number, FromEpoch: s.firstEpochOf(lost), Document: string(lost.Document)})
 	}
 	return jsonReply(http.StatusOK, out)
+}
+
+func (s *Server) firstEpochOf(r *mesh.Revision) int64 {
+	return int64(s.cfg.Schedule.FirstFrom(r.FromEpoch))
 }
 
 func (s *Server) submitRevision(r *http.Request, body []byte) (reply, error) {

@@ -280,13 +280,13 @@ func TestChartsShadeAnOutageFromWhenItBegan(t *testing.T) {
 	node.adjust = quickPolls
 	const month, began, ended = 30 * 24 * 120, -100, -80 // in half minutes
 	lines := node.randomLines(20)
-	whole, cut := AnswerOf(node.result(0, lines, nil), testEpoch), AnswerOf(node.side(0, lines[:15], 20, firstEpoch+began), testEpoch)
+	whole, cut := AnswerOf(node.result(0, lines, nil), testSchedule), AnswerOf(node.side(0, lines[:15], 20, firstEpoch+began), testSchedule)
 	for e := protocol.EpochID(-month); e < 0; e++ {
 		answer := whole
 		if e >= began && e < ended {
 			answer = cut
 		}
-		answer.Epoch = EpochOf(firstEpoch+e, testEpoch)
+		answer.Epoch = EpochOf(firstEpoch+e, testSchedule)
 		node.history.Add(answer, node.file.Revision.Questions)
 	}
 	node.serve(node.result(firstEpoch, lines, nil))

@@ -32,7 +32,7 @@ func (s *Server) predict(r *http.Request, body []byte) (reply, error) {
 	result := served.result
 	questions := result.Revision.Questions
 	if active, _ := s.cfg.Node.Revisions(); !r.URL.Query().Has("epoch") && outdates(active.Questions, questions, r.PathValue("name")) {
-		refusal := s.refusal(protocol.Refusal{Epoch: result.Epoch + 1, RetryIn: s.cfg.Epoch / 2})
+		refusal := s.refusal(protocol.Refusal{Epoch: result.Epoch + 1, RetryIn: s.cfg.Schedule.Step})
 		refusal.Reason = "a revision has added this model or changed a unit, and has had no answer yet"
 		return reply{}, refusal
 	}

@@ -10,7 +10,7 @@ import (
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/sleep"
 )
 
@@ -24,7 +24,7 @@ func (s *Server) getPrivacy(*http.Request, []byte) (reply, error) {
 	shared := q.Current(settings.Shared(record), node.MeshTime())
 	out := tidepool.Privacy{
 		Shared: tidepool.Values{}, Withheld: []string{}, Name: settings.Name, Lost: settings.Lost,
-		MinGroup: q.MinGroup(), Account: accountOf(q, shared),
+		MinGroup: q.MinGroup(), Account: accountOf(q, shared, s.cfg.Schedule),
 	}
 	for name, v := range shared.All() {
 		out.Shared[name] = v
@@ -56,7 +56,7 @@ func (s *Server) changePrivacy(r *http.Request, body []byte) (reply, error) {
 		return reply{}, err
 	}
 	out, err := s.getPrivacy(r, nil)
-	if left := fixedFor(s.cfg.Node.MeshTime(), s.cfg.Node.ClockLead(), s.cfg.Epoch); left > 0 && (len(change.Withhold) > 0 || change.Name != nil) {
+	if left := fixedFor(s.cfg.Node.MeshTime(), s.cfg.Node.ClockLead(), s.cfg.Schedule); left > 0 && (len(change.Withhold) > 0 || change.Name != nil) {
 		out.due = time.Now().Add(left)
 	}
 	return out, err
@@ -64,11 +64,9 @@ func (s *Server) changePrivacy(r *http.Request, body []byte) (reply, error) {
 
 // fixedFor is how long an epoch goes on whose record may have left the router already, with a margin for clocks on either side.
 // It is negative once that epoch is over, even for routers that are behind this one by lead.
-func fixedFor(now time.Time, lead, epoch time.Duration) time.Duration {
-	s, t := meshtime.Schedule(epoch), meshtime.Time(now.UnixNano())
-	margin := s.Part(120)
-	fixed := s.Ended(t.Add(margin) - s.PassStart(0))
-	return time.Duration(s.End(fixed)-t) + lead + margin
+func fixedFor(now time.Time, lead time.Duration, s mesh.Schedule) time.Duration {
+	fixing, margin := s.Epoch/protocol.FixingPart, s.Epoch/120
+	return s.End(s.EndedBy(now.Add(fixing+margin))).Sub(now) + lead + margin
 }
 
 func holdUntil(ctx context.Context, due time.Time) error {
@@ -80,13 +78,17 @@ func holdUntil(ctx context.Context, due time.Time) error {
 }
 
 // accountOf says who can see a shared record. docs/security.md says the same.
-func accountOf(q *mesh.Questions, shared mesh.Record) []string {
+func accountOf(q *mesh.Questions, shared mesh.Record, schedule mesh.Schedule) []string {
+	often := "Twice"
+	if schedule.Steps() > 2 {
+		often = fmt.Sprint(schedule.Steps(), " times")
+	}
 	groups := fmt.Sprintf("Every member sees the mesh's figures. A group or filter of under %d routers shows its count, but no figures of a number.", q.MinGroup())
 	if q.MinGroup() == 1 {
 		groups = "Every member sees the mesh's figures, even those of a group in which this router is alone."
 	}
 	account := []string{
-		"Twice an epoch, the shared values go encrypted to another member's router, which adds them up, and to its backups. " +
+		often + " an epoch, the shared values go encrypted to another member's router, which adds them up, and to its backups. " +
 			"Those routers keep changing, and their owners can read the values and tell which address they came from.",
 		groups,
 		"That does not stop subtraction: two figures that differ only by this router give away its value. Counts under ever narrower filters do too.",

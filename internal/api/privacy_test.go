@@ -41,7 +41,7 @@ func (n *fakeNode) ChangePrivacy(change tidepool.PrivacyChange) error {
 
 func TestAPrivacyChangeIsMadeOrRefusedWhole(t *testing.T) {
 	node := newFakeNode(t)
-	handler := NewServer(Config{Node: node, Epoch: testEpoch, Token: func() (string, error) { return testToken, nil }, Log: quiet}).Handler()
+	handler := NewServer(Config{Node: node, Schedule: testSchedule, Token: func() (string, error) { return testToken, nil }, Log: quiet}).Handler()
 	for _, c := range [][2]string{
 		{`{"withhold": [" LOSS "], "name": " <b>Mill</b> "}`, `"shared":{"region":"north","uplink_mbps":18.5},"withheld":["loss"]`},
 		{`{"share": ["loss"], "withhold": ["regoin"]}`, `did you mean`},
@@ -84,7 +84,7 @@ func TestWithholdingIsNotConfirmedBeforeTheEndOfAnEpochWhoseRecordHasLeft(t *tes
 		synctest.Test(t, func(t *testing.T) {
 			node := newFakeNode(t)
 			node.now = end.Add(-c.before)
-			handler := NewServer(Config{Node: node, Epoch: epoch, Token: tokenOf(testToken), Log: quiet}).Handler()
+			handler := NewServer(Config{Node: node, Schedule: mesh.Halved(epoch), Token: tokenOf(testToken), Log: quiet}).Handler()
 			patch := func(ctx context.Context, path, body string) (code int, took time.Duration) {
 				request, got, began := httptest.NewRequestWithContext(ctx, http.MethodPatch, path, strings.NewReader(body)), httptest.NewRecorder(), time.Now()
 				request.Header.Set("Authorization", "Bearer "+testToken)
@@ -115,7 +115,7 @@ func TestARouterWhoseTimeIsAheadHoldsItsReplyUntilTheMeshsEpochHasEnded(t *testi
 			node.now = meshtime.EpochID(1_000_000).End(testEpoch).Add(-before)
 			request, got, began := httptest.NewRequest(http.MethodPatch, "/v1/privacy", strings.NewReader(`{"withhold": ["loss"]}`)), httptest.NewRecorder(), time.Now()
 			request.Header.Set("Authorization", "Bearer "+testToken)
-			NewServer(Config{Node: node, Epoch: testEpoch, Token: tokenOf(testToken), Log: quiet}).Handler().ServeHTTP(got, request)
+			NewServer(Config{Node: node, Schedule: testSchedule, Token: tokenOf(testToken), Log: quiet}).Handler().ServeHTTP(got, request)
 			if got.Code != http.StatusOK || time.Since(began) < before {
 				t.Errorf("%v before the end it gave %d after %v", before, got.Code, time.Since(began))
 			}

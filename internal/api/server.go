@@ -4,18 +4,18 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
-	"time"
 
 	"tidepool.example/tidepool/internal/history"
+	"tidepool.example/tidepool/internal/protocol"
 )
 
 // Config is what a Server is made from.
 type Config struct {
-	Node  Node
-	Epoch time.Duration
+	Node     Node
+	Schedule protocol.Schedule
 	// Token must accompany every write. If it is empty or not known yet, no write is accepted.
 	Token func() (string, error)
-	// History is fed by the node with each result that it begins to serve.
+	// History is fed by the node with a result for every half epoch.
 	History *history.History
 	Log     *slog.Logger
 	// Broken is given a write's panic, on its stack. The node's memory and its disk may then disagree.
@@ -37,7 +37,7 @@ type Server struct {
 
 // NewServer returns a server that is not yet listening; see Serve.
 func NewServer(cfg Config) *Server {
-	return &Server{cfg: cfg, disk: newLane(), asks: newLane(), answers: answerCache{epoch: cfg.Epoch, node: cfg.Node}, computing: make(chan struct{}, 1)}
+	return &Server{cfg: cfg, disk: newLane(), asks: newLane(), answers: answerCache{schedule: cfg.Schedule, node: cfg.Node}, computing: make(chan struct{}, 1)}
 }
 
 // Handler serves the whole API and the page.

@@ -31,7 +31,7 @@ func TestAnswer(t *testing.T) {
 			`"scope":{"kind":"whole","side":"00000000000000ab","joining":0},"revision":0,"count":{"value":4,"low":4,"high":4},`,
 		`"mean":{"value":25,`, `"variance":{"value":125,`, `"north":{"value":0.75,`, `"class_counts":{`, `"feature_counts":{`)
 
-	want := AnswerOf(node.latest, testEpoch)
+	want := AnswerOf(node.latest, testSchedule)
 	want.Age = 6 * time.Second
 	if got := must(client.Stats(t.Context())); !reflect.DeepEqual(got, want) {
 		t.Errorf("the client read\n%+v\nwant\n%+v", got, want)
@@ -304,7 +304,7 @@ func BenchmarkGet(b *testing.B) {
 	b.Run("uncached", func(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
-			must((&answerCache{epoch: testEpoch}).get(node.latest))
+			must((&answerCache{schedule: testSchedule}).get(node.latest))
 		}
 	})
 }

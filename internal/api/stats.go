@@ -76,7 +76,7 @@ func (s *Server) render(result *protocol.Result, refusal protocol.Refusal) (*ren
 	}
 	served, err := s.answers.get(result)
 	if err == nil && !served.answer.Count.Served {
-		return nil, s.refusal(protocol.Refusal{Epoch: result.Epoch, Reason: protocol.ReasonDoubt, RetryIn: s.cfg.Epoch / 2})
+		return nil, s.refusal(protocol.Refusal{Epoch: result.Epoch, Reason: protocol.ReasonDoubt, RetryIn: s.cfg.Schedule.Step})
 	}
 	return served, err
 }
@@ -84,7 +84,7 @@ func (s *Server) render(result *protocol.Result, refusal protocol.Refusal) (*ren
 func (s *Server) refusal(r protocol.Refusal) *tidepool.Refusal {
 	return &tidepool.Refusal{
 		Status:         tidepool.StatusNotConverged,
-		Epoch:          EpochOf(r.Epoch, s.cfg.Epoch),
+		Epoch:          EpochOf(r.Epoch, s.cfg.Schedule),
 		Reason:         r.Reason.String(),
 		RetryInSeconds: r.RetryIn.Round(time.Millisecond).Seconds(),
 	}
@@ -100,17 +100,18 @@ type rendered struct {
 // answerCache keeps the two results asked for most recently: the newest, and
 // one more so that a client reading older epochs does not push it out.
 type answerCache struct {
-	epoch time.Duration
-	node  Node
+	schedule protocol.Schedule
+	node     Node
 
 	mu     sync.Mutex
 	recent [2]*rendered // most recent first
-	// linkage is oldest first. It has the epochs of the one-off answers that the node keeps, and the last keptLinkage that were asked for.
+	// linkage is oldest first. It has the epochs of the one-off answers that the node keeps, and the last that were asked for.
 	linkage []linkage
 }
 
-// keptLinkage outlasts the 32 epochs that a node keeps, so that an answer reads the same each time.
-const keptLinkage = 64
+// KeptResults is how many recent epochs GET /v1/stats?epoch= covers: those that ended in the last 16 lengths of one.
+// Each takes under 1 KB for the reference mesh.
+func KeptResults(schedule protocol.Schedule) int { return 16 * schedule.Steps() }
 
 type linkage struct {
 	epoch    protocol.EpochID
@@ -123,6 +124,7 @@ func (c *answerCache) wasUnlinked(epoch protocol.EpochID) bool {
 	if i := slices.IndexFunc(c.linkage, func(l linkage) bool { return l.epoch == epoch }); i >= 0 {
 		return c.linkage[i].unlinked
 	}
+	keptLinkage := 2 * KeptResults(c.schedule) // it outlasts the results, so that an answer reads the same each time
 	now, runs, old := linkage{epoch, len(c.node.Status().Links) == 0}, c.node.Asks(), max(len(c.linkage)+1-keptLinkage, 0)
 	answered := slices.DeleteFunc(slices.Clone(c.linkage[:old]), func(l linkage) bool {
 		return !slices.ContainsFunc(runs, func(r protocol.Run) bool { return r.Answer != nil && r.Answer.Result.Epoch == l.epoch })
@@ -147,7 +149,7 @@ func (c *answerCache) get(result *protocol.Result) (*rendered, error) {
 			return entry, nil
 		}
 	}
-	answer := AnswerOf(result, c.epoch)
+	answer := AnswerOf(result, c.schedule)
 	c.markAlone(&answer.Heading, answer.Count)
 	out, err := jsonReply(http.StatusOK, answer)
 	if err != nil {

@@ -121,8 +121,8 @@ func (f *follower) progress(ctx context.Context, asked tidepool.Ask) error {
 	}
 	f.epoch = asked.First.End.Sub(asked.First.Start)
 	f.overAt = time.Now().Add(asked.Last.End.Sub(status.MeshTime) + f.epoch)
-	half, until := f.epoch/2, asked.First.End.Sub(status.MeshTime)
-	mixing := asked.First.ID - int64(until/max(half, time.Millisecond))
+	step, until := asked.First.Step(), asked.First.End.Sub(status.MeshTime)
+	mixing := asked.First.ID - int64(until/max(step, time.Millisecond))
 	var stage, detail string
 	switch {
 	case asked.State == tidepool.AskQueued:

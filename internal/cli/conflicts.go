@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -22,7 +23,7 @@ func printConflicts(w io.Writer, reply tidepool.RevisionReply) error {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(w, "# Conflict: this revision %d, from epoch %d, lost to another of that number.\n", lost.Number, lost.FromEpoch)
+		fmt.Fprintf(w, "# Conflict: this revision %d, from epoch %d, lost to another of that number.\n", lost.Number, cmp.Or(conflict.FromEpoch, lost.FromEpoch))
 		if newest, err := mesh.ReadUnverified([]byte(reply.Document)); err == nil { // there is none once its signer is withdrawn
 			for _, change := range mesh.Diff(newest.Questions, lost.Questions) {
 				fmt.Fprintf(w, "# Beside the newest: %s\n", change)

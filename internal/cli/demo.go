@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"tidepool.example/tidepool/internal/demo"
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 func demoCommand(env Env, flags *flag.FlagSet) action {
@@ -22,6 +23,11 @@ func demoCommand(env Env, flags *flag.FlagSet) action {
 	flags.IntVar(&o.Nodes, "nodes", 0, fmt.Sprintf("the number `N` of nodes (default %d, or the file's rows); fewer draw their rows at random", demo.DefaultNodes))
 	flags.Float64Var(&o.Churn, "churn", 0, "the `SHARE` of nodes that crash and are replaced in each epoch, such as 0.05")
 	flags.DurationVar(&o.Epoch, "epoch", 0, "the `LENGTH` of an epoch (default one that suits the size)")
+	flags.Func("engine", "`seats` runs the preview of the next engine, which has known wrong answers", func(name string) (err error) {
+		o.Engine, err = mesh.ParseEngine(name)
+		return err
+	})
+	flags.DurationVar(&o.Step, "step", 0, "with that, the `TIME` between two epochs' ends (default as in a mesh file)")
 	flags.IntVar(&o.Answers, "answers", 0, "stop after `N` answers (default run until interrupted)")
 	return func(ctx context.Context, _ []string) (err error) {
 		if !hasDemo {

@@ -72,7 +72,7 @@ func modelExportCommand(env Env, flags *flag.FlagSet) action {
 		epoch := m.answer.Epoch
 		return &tidepool.Refusal{
 			Status: tidepool.StatusNotConverged, Epoch: epoch, Reason: "some of the model's figures miss their bounds",
-			RetryInSeconds: epoch.End.Sub(epoch.Start).Seconds() / 2,
+			RetryInSeconds: epoch.Step().Seconds(),
 		}
 	}
 }

@@ -153,7 +153,7 @@ func sendingBetween(before, after tidepool.Status) sending {
 		span:      seconds(span),
 		bytes:     float64(after.Traffic.SentBytes - before.Traffic.SentBytes),
 		exchanges: float64(after.Traffic.Exchanges - before.Traffic.Exchanges),
-		answers:   span / (after.EpochSeconds / 2),
+		answers:   span / after.Step().Seconds(),
 	}
 }
 

@@ -41,7 +41,7 @@ func readDraft(env Env, operands []string) (draft, error) {
 		return draft{}, fmt.Errorf("%s: %w", path, err)
 	}
 	if d.whole != nil {
-		fmt.Fprintln(env.Stderr, "This is a mesh file, of which a revision takes only the questions: not its key, epoch, turn, contacts or signers.")
+		fmt.Fprintln(env.Stderr, "This is a mesh file, of which a revision takes only the questions: not its key, epoch, step, engine, turn, contacts or signers.")
 	}
 	for line := range strings.Lines(string(text)) {
 		rest, found := strings.CutPrefix(strings.TrimSpace(line), followsPrefix)

@@ -52,7 +52,7 @@ func TestSigningWithoutANodeGoesByTheDraftAndTheClock(t *testing.T) {
 			t.Fatal(err)
 		}
 		plan.follows = d.follows
-		err = plan.completeFromDraft(epoch)
+		err = plan.completeFromDraft(mesh.Halved(epoch))
 		return plan, err
 	}
 	for want, given := range map[time.Duration]*time.Duration{time.Hour: new(time.Hour), 0: new(time.Duration), 10 * epoch: nil} {

@@ -63,7 +63,7 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 				printChanges(env.Stderr, newest, draft.questions)
 				before, err = newest.Questions, mesh.CheckRemovals(newest, draft.questions, removes.has)
 			case awayFromNodes(flags, err):
-				if err = plan.completeFromDraft(file.Epoch); err == nil {
+				if err = plan.completeFromDraft(file.Schedule()); err == nil {
 					fmt.Fprintln(env.Stderr, "No node runs here, so this goes by this machine's clock. Removals are checked when it is submitted.")
 				}
 			}
@@ -75,13 +75,14 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
-		revision, err := file.SignAfter(lineage, key, uint32(plan.number), plan.fromEpoch, draft.questions, *removes...)
+		revision, err := file.SignAfter(lineage, key, uint32(plan.number), plan.date(file.Schedule()), draft.questions, *removes...)
 		if err != nil {
 			return err
 		}
 		printUnitNotes(env.Stderr, revision, before, plan)
+		first := file.Schedule().FirstFrom(revision.FromEpoch)
 		fmt.Fprintf(env.Stderr, "Revision %d applies from epoch %d, which ends at %s UTC. Submit it well before then.\n",
-			revision.Number, revision.FromEpoch, protocol.EpochID(revision.FromEpoch).End(file.Epoch).Format(time.DateTime))
+			revision.Number, first, file.Schedule().End(first).Format(time.DateTime))
 		_, err = env.Stdout.Write(revision.Document)
 		return err
 	}
@@ -124,6 +125,14 @@ type schedule struct {
 	sameUnits, onTime bool
 }
 
+// date is the earliest under which the revision applies to no epoch before its first.
+func (s *schedule) date(epochs mesh.Schedule) mesh.Date {
+	if s.fromEpoch < 0 {
+		return s.fromEpoch // which the signing refuses
+	}
+	return epochs.Date(protocol.EpochID(s.fromEpoch-1)) + 1
+}
+
 // vouchedLineage is the lineage with what the signer vouches for.
 func (s *schedule) vouchedLineage(file *mesh.File) (string, error) {
 	lineage := file.WithLostUnits(s.lineage)
@@ -147,10 +156,10 @@ func (s *schedule) validate() error {
 }
 
 // complete fills in what was not given, for a revision that is signed now.
-func (s *schedule) complete(now time.Time, epoch time.Duration) {
+func (s *schedule) complete(now time.Time, epochs mesh.Schedule) {
 	s.number = cmp.Or(s.number, uint64(*cmp.Or(s.follows, new(uint32)))+1)
 	if s.fromEpoch == 0 {
-		s.fromEpoch = int64(protocol.EndedBy(now.Add(*cmp.Or(s.notice, new(defaultNoticeEpochs*epoch))), epoch)) + 1
+		s.fromEpoch = int64(epochs.EndedBy(now.Add(*cmp.Or(s.notice, new(defaultNoticeEpochs*epochs.Epoch))))) + 1
 	}
 }
 
@@ -166,16 +175,16 @@ func (s *schedule) completeFromNode(ctx context.Context, client *tidepool.Client
 		return nil, fmt.Errorf("the node is in another mesh named %q: its id is %s, and the mesh file's is %q; stop it, or name a node of this mesh with --http", file.Name, status.MeshID, file.ID)
 	}
 	s.lineage, s.follows = status.Revision.Lineage, &newest.Number
-	s.complete(status.MeshTime, file.Epoch)
+	s.complete(status.MeshTime, file.Schedule())
 	return newest, nil
 }
 
 // completeFromDraft goes by this machine's clock and the revision that the draft says it follows.
-func (s *schedule) completeFromDraft(epoch time.Duration) error {
+func (s *schedule) completeFromDraft(epochs mesh.Schedule) error {
 	if s.number == 0 && s.follows == nil {
 		return errors.New("no node runs here, and the file does not say which revision it follows; " +
 			"edit the output of `tidepool revision show`, or give --number, or name a node with --http")
 	}
-	s.complete(time.Now(), epoch)
+	s.complete(time.Now(), epochs)
 	return nil
 }

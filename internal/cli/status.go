@@ -20,7 +20,7 @@ func statusCommand(env Env, flags *flag.FlagSet) action {
 func printStatus(w io.Writer, s tidepool.Status) error {
 	t := newTable(w)
 	fmt.Fprintf(t, "Node\t%s on %s, up %v, version %s\n", s.NodeID, s.Listen, seconds(s.UptimeSeconds).Round(time.Second), s.Version)
-	fmt.Fprintf(t, "Mesh\t%s, epochs of %v, %s\n", s.Mesh, seconds(s.EpochSeconds), describeRevisions(s.Revision))
+	fmt.Fprintf(t, "Mesh\t%s, %s, %s\n", s.Mesh, describeEpochs(s), describeRevisions(s.Revision))
 	fmt.Fprintf(t, "Keys\t%s\n", describeKeys(s.Keys))
 	if s.Alone {
 		fmt.Fprint(t, "Alone\tthis router reaches no other, so any figures are only its own\n")
@@ -67,6 +67,14 @@ func describeCounted(s tidepool.Status) string {
 	default:
 		return "unconfirmed: no receipt proves that a current answer covers this router"
 	}
+}
+
+func describeEpochs(s tidepool.Status) string {
+	text := fmt.Sprint("epochs of ", seconds(s.EpochSeconds))
+	if s.Engine != "" {
+		text += fmt.Sprintf(" that end every %v, the %s engine (a preview)", s.Step(), s.Engine)
+	}
+	return text
 }
 
 // justStarted reports whether the router may not yet have run for all of the epoch that it serves.

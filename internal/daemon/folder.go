@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
@@ -63,7 +64,7 @@ func (d *Daemon) standBy() {
 	now := d.clock.now()
 	d.watchdog.lastRan = now
 	d.node = protocol.New(protocol.Config{
-		ID: d.wire.box.ID(), Epoch: d.cfg.Mesh.Epoch, Revisions: []*mesh.Revision{d.cfg.Mesh.Revision},
+		ID: d.wire.box.ID(), Epoch: d.cfg.Mesh.Epoch, Step: d.cfg.Mesh.Schedule().Step, Revisions: []*mesh.Revision{d.cfg.Mesh.Revision},
 		Seeds: []netip.AddrPort{neverAnswers},
 	}, host{d}, now)
 }
@@ -119,6 +120,7 @@ func (d *Daemon) begin(f folder) error {
 	d.node = protocol.New(protocol.Config{
 		ID:           d.wire.box.ID(),
 		Epoch:        file.Epoch,
+		Step:         file.Schedule().Step,
 		Turn:         file.Turn,
 		Revisions:    revisions,
 		Verify:       file.Verify,
@@ -129,7 +131,7 @@ func (d *Daemon) begin(f folder) error {
 		Founding:     d.keptJoin.Founding,
 		Saved:        state.Saved,
 		Folder:       d.folderID(),
-		KeepResults:  keepResults,
+		KeepResults:  api.KeptResults(file.Schedule()),
 		Stopwatch:    d.timing.watch,
 	}, host{d}, now)
 	d.node.SetPort(d.PeerAddr().Port())

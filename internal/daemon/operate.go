@@ -30,7 +30,7 @@ func (d *Daemon) Gossip() (tidepool.Gossip, bool) {
 	if turn == nil {
 		return tidepool.Gossip{}, false
 	}
-	return api.GossipOf(turn, d.cfg.Mesh.Epoch), true
+	return api.GossipOf(turn, d.cfg.Mesh.Schedule()), true
 }
 
 // MeshTime reads the mesh's clock.

@@ -15,7 +15,7 @@ func (d *Daemon) noteReign(now protocol.Instant) {
 	before, _, _ := d.node.ResultFor(now, latest.Epoch-1)
 	for _, answer := range []*protocol.Result{before, latest} {
 		if answer != nil && ofMost(answer) {
-			d.node.Reign().Seen(answer.Revision, now-d.node.MeshTime(now).Sub(answer.Epoch.End(d.cfg.Mesh.Epoch)))
+			d.node.Reign().Seen(answer.Revision, now-d.node.MeshTime(now).Sub(d.cfg.Mesh.Schedule().End(answer.Epoch)))
 		}
 	}
 }

@@ -36,7 +36,7 @@ type sight struct {
 	reign          revision.Reign
 	// losers and withdrawn are as in a mesh.Course.
 	losers, withdrawn []*mesh.Revision
-	// ofMost is the revision of its answer, if it has one of a side of over half, and ofMostIn that answer's epoch.
+	// ofMost is the revision of its answer, if it has one of a side of over half, and ofMostIn that answer's date.
 	ofMost   *mesh.Revision
 	ofMostIn protocol.EpochID
 }
@@ -78,7 +78,7 @@ func (d *Daemon) sight(now protocol.Instant) sight {
 	s := sight{now: d.node.Moment(now), epoch: d.cfg.Mesh.Epoch, held: d.node.Revisions(), active: d.node.Status(now).Active}
 	s.answered = slices.DeleteFunc(slices.Clone(s.held), func(r *mesh.Revision) bool { return !d.node.AnsweredUnder(r) })
 	if answer, _ := d.node.Latest(now); answer != nil && ofMost(answer) {
-		s.ofMost, s.ofMostIn = answer.Revision, answer.Epoch
+		s.ofMost, s.ofMostIn = answer.Revision, protocol.EpochID(d.cfg.Mesh.Schedule().Date(answer.Epoch))
 	}
 	s.inStep, s.reign = !d.node.Fetching(), *d.node.Reign()
 	s.losers, s.withdrawn = d.noteConflicts(), d.units.withdrawn

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/envelope"
@@ -38,6 +39,7 @@ type wire struct {
 	// unreadable is the latest datagram sealed under a key that this node lacks; unreadablePeer the latest from a peer.
 	unreadable, unreadablePeer sighting
 	foreign                    foreign
+	otherStep                  otherStep
 }
 
 type outgoing struct {
@@ -52,6 +54,13 @@ type sighting struct {
 }
 
 func (s sighting) after(t protocol.Instant) bool { return s.from.IsValid() && s.at > t }
+
+// otherStep is the latest datagram from a member whose mesh file has another step, and how many have come.
+type otherStep struct {
+	sighting
+	step  time.Duration
+	count uint64
+}
 
 // foreign follows datagrams that claim another packet format. The claim cannot be authenticated and
 // one random datagram in 18 makes it, so it is believed only when repeated by a source that sends no junk.
@@ -125,12 +134,15 @@ func (w *wire) open(at envelope.Moment, a envelope.Arrival) envelope.Opened {
 	}
 	opened, err := w.box.Open(at, a)
 	seen := sighting{a.From, at.Uptime}
+	other, isOfOtherStep := errors.AsType[envelope.OtherStepError](err)
 	switch {
 	case err == nil:
 		w.traffic.ReceivedPackets++
 		w.traffic.ReceivedBytes += wireBytes(a.From, a.Datagram)
 		w.sources.note(seen, a.To.Addr())
 		return opened
+	case isOfOtherStep:
+		w.otherStep = otherStep{seen, other.Step, w.otherStep.count + 1}
 	case errors.Is(err, envelope.ErrReplayed):
 		w.replayed++
 	case errors.Is(err, envelope.ErrWrongKey):
@@ -141,7 +153,7 @@ func (w *wire) open(at envelope.Moment, a envelope.Arrival) envelope.Opened {
 		}
 	case errors.Is(err, envelope.ErrOtherFormat):
 		w.otherFormat++
-		w.foreign.note(seen, envelope.FormatOf(a.Datagram))
+		w.foreign.note(seen, w.box.FormatOf(a.Datagram))
 	case errors.Is(err, envelope.ErrMisdirected):
 		w.misdirected++
 		w.foreign.doubt(a.From)

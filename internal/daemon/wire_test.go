@@ -46,7 +46,7 @@ func TestStatusNamesAnotherFormatWhileItLasts(t *testing.T) {
 	t.Parallel()
 	d := run(t, Config{})
 	formatOne := bytes.Repeat([]byte{0xd1}, 60)
-	member := envelope.NewBox(d.cfg.Mesh.Name, d.cfg.Mesh.Epoch, d.cfg.Mesh.Keys())
+	member := envelope.NewBox(d.cfg.Mesh, d.cfg.Mesh.Keys())
 	introduce(t, d, member)
 	sendTo(t, d, formatOne, formatOne, member.Seal(nil, envelope.Moment{Mesh: d.MeshTime()}, d.wire.socket.local, []byte("\xe0a message cut short")))
 	await(t, d, "named the envelope's format", hasProblem("other_format"))
@@ -58,7 +58,7 @@ func TestStatusNamesAnotherFormatWhileItLasts(t *testing.T) {
 }
 
 func TestRandomJunkIsRarelyTakenForAnotherFormat(t *testing.T) {
-	w := wire{box: envelope.NewBox("m", time.Minute, []mesh.Key{{1}})}
+	w := wire{box: envelope.NewBox(&mesh.File{Name: "m", Epoch: time.Minute}, []mesh.Key{{1}})}
 	rng, datagram, believed := rand.NewChaCha8([32]byte{}), make([]byte, 60), 0
 	for range 100_000 {
 		_, _ = rng.Read(datagram)

@@ -44,6 +44,9 @@ type Options struct {
 	Churn float64
 	// Epoch defaults to a length that suits the number of nodes and of cores.
 	Epoch time.Duration
+	// Engine and Step are as in a mesh file. Whatever the step, the demo shows two answers an epoch.
+	Engine mesh.Engine
+	Step   time.Duration
 	// Answers is how many epochs to show before stopping; 0 means until ctx ends.
 	Answers int
 	// Commands is where the user types. It may be nil.
@@ -92,6 +95,11 @@ func Run(ctx context.Context, o Options, out io.Writer) error {
 		cores := runtime.GOMAXPROCS(0)
 		if o.Epoch = epochFor(o.Nodes, cores); o.Epoch > shortEpoch {
 			fmt.Fprintf(out, "With %d nodes on %d cores, the demo uses a longer epoch: %v instead of %v.\n", o.Nodes, cores, o.Epoch, shortEpoch)
+		}
+	}
+	if o.Step != 0 {
+		if err := o.Engine.CheckStep(o.Epoch, o.Step); err != nil {
+			return fmt.Errorf("the step %w", err)
 		}
 	}
 	dir, err := os.MkdirTemp("", "tidepool-demo-")

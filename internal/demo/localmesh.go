@@ -47,16 +47,20 @@ type localMesh struct {
 	started  int
 	spare    []fleet.Node // crashed by churn, oldest first
 	meshPath string
+	schedule mesh.Schedule
 	crowded  bool
 }
 
 func newLocalMesh(o Options, dir string, records source) (*localMesh, error) {
-	file := mesh.File{Name: "demo", Key: mesh.NewKey(), Epoch: o.Epoch, Revision: &mesh.Revision{Questions: records.questions}}
+	file := mesh.File{Name: "demo", Key: mesh.NewKey(), Epoch: o.Epoch, Engine: o.Engine, Step: o.Step, Revision: &mesh.Revision{Questions: records.questions}}
 	path := filepath.Join(dir, "mesh.toml")
 	if err := os.WriteFile(path, file.Text(), 0o600); err != nil {
 		return nil, err
 	}
-	return &localMesh{source: records, fleet: fleet.New(o.Program), relay: newRelay(), dir: dir, meshPath: path, crowded: o.Nodes > DefaultNodes}, nil
+	return &localMesh{
+		source: records, fleet: fleet.New(o.Program), relay: newRelay(), dir: dir, meshPath: path,
+		schedule: file.Schedule(), crowded: o.Nodes > DefaultNodes,
+	}, nil
 }
 
 func (l *localMesh) close() {

@@ -51,7 +51,7 @@ func (p *poll) take(ctx context.Context, done chan<- *poll) {
 	if p.wantTurns {
 		survey(ctx, p.members[:min(len(p.members), maxTurns)], "/v1/gossip", time.Now().Add(length/16), func(_ member, body []byte) bool {
 			var turn tidepool.Gossip
-			if json.Unmarshal(body, &turn) == nil && turn.Epoch.ID == int64(p.epoch) {
+			if json.Unmarshal(body, &turn) == nil && turn.Epoch.ID >= int64(p.epoch) && turn.Epoch.End.Before(p.end.Add(length/2)) {
 				p.turns = append(p.turns, turn)
 			}
 			return true

@@ -46,7 +46,7 @@ type show struct {
 	missed error
 }
 
-// run changes the mesh only midway between two epochs' ends, so that it is never in doubt whom an epoch covers.
+// run changes the mesh only midway between the ends of two epochs that it shows, so that it is never in doubt whom those cover.
 func (s *show) run(ctx context.Context) error {
 	if err := s.startAll(ctx); err != nil {
 		return err
@@ -55,22 +55,23 @@ func (s *show) run(ctx context.Context) error {
 	var polls sync.WaitGroup
 	defer polls.Wait()
 	defer cancel()
-	next := protocol.EndedBy(time.Now().Add(s.Epoch+s.Epoch/30), s.Epoch) + 1
-	s.explain(time.Until(next.End(s.Epoch)) + s.Epoch/8)
+	date := s.schedule.DateAt(time.Now().Add(s.Epoch+s.Epoch/30)) + 1
+	s.explain(time.Until(s.schedule.TimeOf(date)) + s.Epoch/8)
 	commands, polled := linesOf(ctx, s.Commands), make(chan *poll)
 	for shown := 0; s.Answers == 0 || shown < s.Answers; {
+		next := s.schedule.FirstFrom(date)
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case line := <-commands:
 			s.obey(line)
-		case <-time.After(time.Until(next.End(s.Epoch).Add(-s.Epoch / 4))):
+		case <-time.After(time.Until(s.schedule.End(next).Add(-s.Epoch / 4))):
 			p, err := s.prepare(next)
 			if err != nil {
 				return err
 			}
 			polls.Go(func() { p.take(ctx, polled) })
-			next++
+			date++
 		case p := <-polled:
 			if err := s.report(ctx, p); err != nil {
 				return err
@@ -83,6 +84,9 @@ func (s *show) run(ctx context.Context) error {
 
 func (s *show) startAll(ctx context.Context) error {
 	fmt.Fprintf(s.out, "Starting %d nodes, each a process of its own, with an epoch of %v.\n", s.Nodes, s.Epoch)
+	if s.Engine == mesh.Seats {
+		fmt.Fprintf(s.out, "They run the seats engine, a preview with known wrong answers. An epoch ends every %v.\n", s.schedule.Step)
+	}
 	for joined := 0; joined < s.Nodes; {
 		for range min(launchBatch, s.Nodes-joined) {
 			if err := s.start(len(s.running)); err != nil {
@@ -138,7 +142,7 @@ func (s *show) prepare(epoch protocol.EpochID) (*poll, error) {
 	if err := s.noticeEnded(); err != nil {
 		return nil, err
 	}
-	p := &poll{epoch: epoch, start: epoch.Start(s.Epoch), end: epoch.End(s.Epoch), wantTurns: !s.estimatesShown}
+	p := &poll{epoch: epoch, start: s.schedule.Start(epoch), end: s.schedule.End(epoch), wantTurns: !s.estimatesShown}
 	// One change at a time: a node that started in the same instant as a cut or a kill could lose all of its contacts.
 	var err error
 	switch {

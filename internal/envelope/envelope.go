@@ -32,8 +32,11 @@ import (
 	"tidepool.example/tidepool/internal/protocol"
 )
 
-// Format is the number of the packet format that this program speaks.
-const Format = 6
+// The packet formats that this program speaks, by the mesh's engine. The second also binds each datagram to the step.
+const (
+	Format      = 6
+	SeatsFormat = 7
+)
 
 // What each form adds to a payload.
 const (
@@ -43,7 +46,7 @@ const (
 
 const (
 	// formatMark is the high half of the first byte of a probe in every format, so that any two versions can name each other.
-	formatMark, longMark = 0xd0, formatMark | Format
+	formatMark = 0xd0
 	// No text begins with shortMark's two bits.
 	shortMark, shortMask    = 0x80, 0xc0
 	shortHeader, longHeader = 11, 17
@@ -89,10 +92,10 @@ type workingKey struct {
 }
 
 // derive binds the mesh's name and epoch length into the key, so meshes that share a key by accident cannot hear each other.
-func derive(key mesh.Key, meshName string, epoch time.Duration) workingKey {
+func derive(key mesh.Key, format int, meshName string, epoch time.Duration) workingKey {
 	subkey := func(use string) []byte {
 		mac := hmac.New(sha256.New, key[:])
-		mac.Write(append(binary.BigEndian.AppendUint64([]byte("tidepool "+strconv.Itoa(Format)+" "+use+"\x00"), uint64(epoch)), meshName...))
+		mac.Write(append(binary.BigEndian.AppendUint64([]byte("tidepool "+strconv.Itoa(format)+" "+use+"\x00"), uint64(epoch)), meshName...))
 		return mac.Sum(nil)
 	}
 	aead, err := chacha20poly1305.NewX(subkey("cipher"))
@@ -104,8 +107,11 @@ func derive(key mesh.Key, meshName string, epoch time.Duration) workingKey {
 
 // sealer makes and reads the two forms for one process.
 type sealer struct {
-	id   protocol.NodeID
-	keys []workingKey // the first seals; any opens
+	id     protocol.NodeID
+	format int
+	// steps is the associated data of every datagram: under SeatsFormat one byte, the steps in an epoch.
+	steps []byte
+	keys  []workingKey // the first seals; any opens
 	// A counter on the wire is its start plus the datagrams sealed so far in that form.
 	shortStart, longStart, shorts, longs uint32
 	// newest is the latest period of any short datagram. spent is what that was when their counter last came full circle.
@@ -115,8 +121,11 @@ type sealer struct {
 	digest [64]byte
 }
 
-func newSealer() sealer {
-	s := sealer{shortStart: uint32(random()), longStart: uint32(random()), newest: math.MinInt64, spent: math.MinInt64}
+func newSealer(file *mesh.File) sealer {
+	s := sealer{format: Format, shortStart: uint32(random()), longStart: uint32(random()), newest: math.MinInt64, spent: math.MinInt64}
+	if file.Engine == mesh.Seats {
+		s.format, s.steps = SeatsFormat, []byte{byte(file.Schedule().Steps())}
+	}
 	for s.id == 0 {
 		s.id = protocol.NodeID(random())
 	}
@@ -141,7 +150,7 @@ func (s *sealer) sealFor(dst []byte, now tick, to protocol.NodeID, payload []byt
 		s.spent = s.newest
 	}
 	dst = binary.BigEndian.AppendUint64(append(dst, byte(head>>16), byte(head>>8), byte(head)), uint64(s.id))
-	return s.keys[0].Seal(dst, s.shortNonce(dst[len(dst)-shortHeader:], to, period), payload, nil)
+	return s.keys[0].Seal(dst, s.shortNonce(dst[len(dst)-shortHeader:], to, period), payload, s.steps)
 }
 
 func (s *sealer) shortNonce(header []byte, to protocol.NodeID, period period) []byte {
@@ -155,10 +164,10 @@ func (s *sealer) sealLong(dst []byte, now tick, to name, payload []byte) []byte 
 		return dst
 	}
 	s.longs++
-	dst = binary.BigEndian.AppendUint64(append(dst, longMark), uint64(s.id))
+	dst = binary.BigEndian.AppendUint64(append(dst, s.longMark()), uint64(s.id))
 	dst = append(binary.BigEndian.AppendUint32(dst, s.longStart+s.longs), byte(now))
 	dst = append(dst, s.check(s.keys[0], dst[len(dst)-checkAt:], now, to)...)
-	return s.keys[0].Seal(dst, s.longNonce(dst[len(dst)-longHeader:]), payload, nil)
+	return s.keys[0].Seal(dst, s.longNonce(dst[len(dst)-longHeader:]), payload, s.steps)
 }
 
 func (s *sealer) longNonce(header []byte) []byte {
@@ -187,13 +196,18 @@ type letter struct {
 
 func markOf(datagram []byte) uint64 { return binary.BigEndian.Uint64(datagram[len(datagram)-8:]) }
 
+// Format is the packet format that is spoken here.
+func (s *sealer) Format() int { return s.format }
+
+func (s *sealer) longMark() byte { return formatMark | byte(s.format) }
+
 // FormatOf returns the packet format that a datagram claims, or 0 if it does not look like Tidepool's.
-func FormatOf(datagram []byte) int {
+func (s *sealer) FormatOf(datagram []byte) int {
 	switch {
 	case len(datagram) <= chacha20poly1305.Overhead || len(datagram) > protocol.MaxDatagram:
 		return 0
 	case datagram[0]&shortMask == shortMark:
-		return Format
+		return s.format
 	case datagram[0]&0xf0 == formatMark:
 		return int(datagram[0] - formatMark)
 	}
@@ -203,13 +217,13 @@ func FormatOf(datagram []byte) int {
 // open appends a datagram's payload to dst, which must not overlap it.
 func (s *sealer) open(dst []byte, now tick, datagram []byte) (l letter, err error) {
 	var nonce, sealed []byte
-	switch format := FormatOf(datagram); {
-	case format != 0 && format != Format:
+	switch format := s.FormatOf(datagram); {
+	case format != 0 && format != s.format:
 		return l, ErrOtherFormat
-	case format != 0 && datagram[0] == longMark && len(datagram) > LongBytes:
+	case format != 0 && datagram[0] == s.longMark() && len(datagram) > LongBytes:
 		l = letter{sender: protocol.NodeID(binary.BigEndian.Uint64(datagram[1:])), long: true, header: [longHeader]byte(datagram)}
 		nonce, sealed, err = s.longNonce(datagram[:longHeader]), datagram[longHeader:], ErrWrongKey
-	case format != 0 && datagram[0] != longMark && len(datagram) > ShortBytes:
+	case format != 0 && datagram[0] != s.longMark() && len(datagram) > ShortBytes:
 		l.sender = protocol.NodeID(binary.BigEndian.Uint64(datagram[3:]))
 		copy(l.header[:], datagram[:shortHeader])
 		nonce, sealed, err = s.shortNonce(datagram[:shortHeader], s.id, l.period(now)), datagram[shortHeader:], ErrMisdirected
@@ -218,7 +232,7 @@ func (s *sealer) open(dst []byte, now tick, datagram []byte) (l letter, err erro
 	}
 	l.mark = markOf(datagram)
 	for _, key := range s.keys {
-		if payload, failed := key.Open(dst, nonce, sealed, nil); failed == nil {
+		if payload, failed := key.Open(dst, nonce, sealed, s.steps); failed == nil {
 			l.key, l.payload = key, payload
 			return l, nil
 		}

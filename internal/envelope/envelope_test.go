@@ -29,7 +29,7 @@ var (
 
 const someTick tick = 3_800_000_000
 
-func box(keys ...mesh.Key) *Box { return NewBox("lantern", epoch, keys) }
+func box(keys ...mesh.Key) *Box { return NewBox(&mesh.File{Name: "lantern", Epoch: epoch}, keys) }
 
 // bothForms seals a payload in the short form and in the long.
 func bothForms(from, to *Box, payload []byte) [2][]byte {
@@ -93,8 +93,8 @@ func TestWireFormatIsFixed(t *testing.T) {
 func TestOtherMeshesCannotRead(t *testing.T) {
 	for name, other := range map[string]*Box{
 		"key":   box(keyB),
-		"name":  NewBox("lanterns", epoch, []mesh.Key{keyA}),
-		"epoch": NewBox("lantern", time.Second, []mesh.Key{keyA}),
+		"name":  NewBox(&mesh.File{Name: "lanterns", Epoch: epoch}, []mesh.Key{keyA}),
+		"epoch": NewBox(&mesh.File{Name: "lantern", Epoch: time.Second}, []mesh.Key{keyA}),
 	} {
 		for i, datagram := range bothForms(box(keyA, keyB), other, []byte("hi")) {
 			if _, err := other.open(nil, someTick, datagram); !errors.Is(err, []error{ErrMisdirected, ErrWrongKey}[i]) {
@@ -160,7 +160,7 @@ func FuzzOpen(f *testing.F) {
 	genuine := bothForms(sender, receiver, []byte("hi"))
 	f.Add(genuine[0])
 	f.Add(genuine[1])
-	f.Add([]byte{longMark})
+	f.Add([]byte{(formatMark | Format)})
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		_, err := receiver.open(nil, someTick, datagram)
 		if (err == nil) != (bytes.Equal(datagram, genuine[0]) || bytes.Equal(datagram, genuine[1])) {

@@ -15,7 +15,7 @@ func TestAWelcomeIsReadLongAfterItsWindow(t *testing.T) {
 			a.send(b, beat)
 		}
 		reply, other, sealedAt := b.seal(a, welcome), b.seal(a, beat), a.now
-		if long := reply[0] == longMark; long != (form == "long") {
+		if long := reply[0] == formatMark|Format; long != (form == "long") {
 			t.Fatalf("the reply is not %s", form)
 		}
 		for late := 2 * epoch; late <= protocol.LatestReply*epoch; late += epoch / 3 {

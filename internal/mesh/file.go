@@ -36,6 +36,9 @@ type File struct {
 	Key        Key
 	AcceptKeys []Key
 	Epoch      time.Duration
+	// Step is as the file gives it, or 0. See Schedule.
+	Step   time.Duration
+	Engine Engine
 	// Turn says that one able router in this many mixes in each epoch. 0 leaves it to the mesh's size.
 	Turn int
 	// Contacts are HOST:PORT addresses of members; the host may be a name.
@@ -78,7 +81,7 @@ func parse[T any](data []byte, read func(table) (T, error)) (result T, err error
 	return readTOML(text, read)
 }
 
-var fileKeys = []string{"name", "id", "key", "accept_keys", "epoch", "turn", "contacts", "signers", localityKey, minGroupKey, "fields", "models"}
+var fileKeys = []string{"name", "id", "key", "accept_keys", "epoch", "step", "engine", "turn", "contacts", "signers", localityKey, minGroupKey, "fields", "models"}
 
 func readFile(t table) (*File, error) {
 	t = t.only(fileKeys...)
@@ -89,6 +92,8 @@ func readFile(t table) (*File, error) {
 		Key:        get(t, "key", fromText(ParseKey)),
 		AcceptKeys: get(t, "accept_keys", listOf(fromText(ParseKey))),
 		Epoch:      DefaultEpoch,
+		Step:       get(t, "step", asDuration),
+		Engine:     get(t, "engine", fromText(ParseEngine)),
 		Turn:       get(t, "turn", asTurn),
 		Contacts:   get(t, "contacts", listOf(fromText(asContact))),
 		Signers:    get(t, "signers", listOf(fromText(ParseSigner))),
@@ -102,6 +107,9 @@ func readFile(t table) (*File, error) {
 	}
 	t.fail(CheckText(f.Name), "name")
 	t.fail(CheckEpoch(f.Epoch), "epoch")
+	if t.has("step") {
+		t.fail(f.Engine.CheckStep(f.Epoch, f.Step), "step")
+	}
 	q, err := readQuestions(t)
 	if err != nil {
 		return nil, err

@@ -21,7 +21,7 @@ const MaxDocumentBytes = 24 << 10
 type Revision struct {
 	// Number is 0 for a mesh file's own questions, which are unsigned and have no Document.
 	Number    uint32
-	FromEpoch int64
+	FromEpoch Date
 	Questions *Questions
 	// Digest covers all of the above and the mesh's name and id, but not who signed.
 	Digest   uint64

@@ -114,6 +114,12 @@ func (f *File) Text() []byte {
 	if f.ID != "" {
 		fmt.Fprintf(&b, "id = %s\n", quote(f.ID))
 	}
+	if f.Engine != Mixers {
+		fmt.Fprintf(&b, "engine = %s\n", quote(string(f.Engine)))
+	}
+	if f.Step != 0 {
+		fmt.Fprintf(&b, "step = %s\n", quote(formatDuration(f.Step)))
+	}
 	if f.Turn > 0 {
 		fmt.Fprintf(&b, "turn = %d\n", f.Turn)
 	}
