@@ -1,0 +1,191 @@
+package label
+
+import (
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/codec"
+)
+
+// Part is a router's part in a pass.
+type Part uint8
+
+// A router is Out of a pass that lacks its entry.
+const (
+	Out Part = iota
+	Joining
+	Counted
+)
+
+// Router is one router's copy of its side's memory, and what only it knows. Each now is a reading of its monotonic clock.
+type Router struct {
+	schedule Schedule
+	memory   *memory
+	// part is the router's in the memory's answer, and heardAt is when that came.
+	part    Part
+	heardAt time.Duration
+	// recalled is an earlier memory of the router's, for as long as it knows better than its side.
+	recalled *memory
+	origin   origin
+	// word is the operator's while it is needed, and given is its form on the disk.
+	word  word
+	given Word
+}
+
+// origin is what a router's disk holds about the router itself.
+type origin struct {
+	// Tag outlasts the process, so that a router which left politely is known when it is back. Two that share one can only make a label last longer.
+	Tag uint32 `json:"tag"`
+	// Born is the date of the first answer that had the router, or 0.
+	Born int64 `json:"born,omitempty"`
+	// Among is the count of the last answer that had it on a side that held half and had no fall to which it was new. Founding is that side's.
+	Among    uint32 `json:"among,omitempty"`
+	Founding uint16 `json:"founding,omitempty"`
+	// Had has the From of the memory's sizes that had it.
+	Had []int64 `json:"had,omitempty"`
+}
+
+// newTo reports whether a router cannot be among the lost of a fall. Its birth alone does not show that, since Base may be long before the fall.
+func (o origin) newTo(f fall, founding uint16) bool {
+	stranger := o.Among != 0 && o.Founding != founding
+	return stranger || o.Born == 0 || o.Born > f.Base && underHalf(o.Among, f.Routers)
+}
+
+// Found notes how many routers the founder of a mesh expects.
+func (r *Router) Found(expected uint32) {
+	if r.memory.Count == 0 {
+		r.memory = r.memory.clone()
+		r.memory.Expected = max(r.memory.Expected, expected)
+	}
+}
+
+// Report goes with the router's entry for an epoch. It is empty while all is calm.
+func (r *Router) Report(now time.Duration, epoch int64, part Part) []byte {
+	var n News
+	m := r.memory
+	// Its keepers may be new, and have no memory. A large side always has some that do.
+	unheard := m.heedsLeaves() && now-r.heardAt > 2*r.schedule.Step
+	if unheard || m.FromDisk || m.Count == 0 && max(m.Expected, m.Met) != 0 {
+		r.Offer(now, epoch, &n)
+	}
+	if r.recalled != nil {
+		n.Merge(r.offering(r.recalled))
+	}
+	if r.word.Count != 0 {
+		n.told.Words = []word{r.word}
+	}
+	if part == Counted && m.awaits(r.origin.Tag) {
+		n.told.Back = []uint32{r.origin.Tag}
+	}
+	if part == Counted && m.Minority.Routers != 0 && !r.origin.newTo(m.Minority, m.Founding) {
+		n.told.Veterans = []veterans{{m.Minority.Base, 1}}
+	}
+	n.told.Unlisted = r.part != Out && m.heedsLeaves() && !slices.Contains(r.origin.Had, m.Sizes[len(m.Sizes)-1].From)
+	return n.Append(nil)
+}
+
+// Offer adds a keeper's own memory to the news of the pass for an epoch. Doing so twice does no harm.
+func (r *Router) Offer(now time.Duration, epoch int64, news *News) {
+	m, s := r.memory, r.schedule
+	if m.running() && m.Epoch >= epoch && m.Epoch-epoch < s.steps() {
+		return // a later pass has overtaken this one
+	}
+	offered := r.offering(m)
+	offered.told.Leapt = m.running() && epoch-m.Epoch > int64((now-r.heardAt)/s.Step)+s.steps()
+	news.Merge(offered)
+}
+
+func (r *Router) offering(m *memory) *News {
+	return &News{told{Memories: []offer{{r.schedule.steps(), *m}}}}
+}
+
+// Goodbye is what a router that leaves politely tells its keepers, or nothing. until is the first epoch for which it has sent no entry.
+// They add it to the news of each pass for the next epoch's length. No pass takes off a router that it may count.
+func (r *Router) Goodbye(until int64) []byte {
+	m := r.memory
+	if !m.heedsLeaves() {
+		return nil
+	}
+	l := leave{Tag: r.origin.Tag, Until: until + m.Ahead, After: until + m.Ahead, Had: r.origin.Had}
+	if r.stayedUntil(l.Until) {
+		l.After = m.date()
+	}
+	return (&News{told{Leaves: []leave{l}}}).Append(nil)
+}
+
+// stayedUntil reports whether the router can take it that all answers from its last to a date have had it.
+func (r *Router) stayedUntil(date int64) bool {
+	return r.part != Out && date-r.memory.date() <= r.schedule.steps()/2+1
+}
+
+// Decide gives a keeper's verdict on a pass whose count is served, or has no sure router. Its bytes seldom change from pass to pass.
+// The keeper's own memory goes in again, since the pass before may have ended only after this one began.
+func (r *Router) Decide(now time.Duration, news *News, c Census) (verdict []byte) {
+	all := *news
+	if r.Offer(now, c.Epoch, &all); len(all.told.Memories) == 0 {
+		all.Merge(r.offering(r.memory))
+	}
+	next := decide(&all, c, r.schedule)
+	if c.Sure != 0 { // routers have these from the census
+		next.Epoch, next.Count, next.Joining = 0, 0, 0
+	}
+	return codec.Append(nil, next)
+}
+
+// Hear takes a verdict, with the census that it was given on and the router's part in that. A router may miss any number of them.
+func (r *Router) Hear(now time.Duration, c Census, verdict []byte, part Part) (Label, error) {
+	m, was := new(memory), r.memory
+	ok := codec.Parse(verdict, m)
+	if c.Sure != 0 {
+		m.Epoch, m.Count, m.Joining = c.Epoch, c.Sure, c.Joining
+	}
+	if !ok || !m.Valid() {
+		return Label{}, ErrMalformed
+	}
+	overtaken := was.running() && m.date() < was.date() && was.Epoch-m.Epoch > 0 && was.Epoch-m.Epoch <= r.schedule.steps()
+	if overtaken || c.Sure == 0 && newer(offer{Memory: *m}, offer{Memory: *was}) <= 0 {
+		return m.label(), nil
+	}
+	if c.Sure == 0 {
+		part = Out
+	}
+	r.recall(m, part)
+	r.noteOrigin(m, part)
+	r.retireWord(m, part)
+	r.memory, r.part, r.heardAt = m, part, now
+	return m.label(), nil
+}
+
+// recall keeps a memory that the next would have to yield to, until a whole side has counted the router.
+func (r *Router) recall(next *memory, part Part) {
+	if r.recalled == nil && next.yieldsTo(r.memory) {
+		r.recalled = r.memory.clone()
+		r.recalled.FromDisk = true // it must not pass for the side's own
+	}
+	if r.recalled != nil && (!next.yieldsTo(r.recalled) || part == Counted && next.whole()) {
+		r.recalled = nil
+	}
+}
+
+func (r *Router) noteOrigin(next *memory, part Part) {
+	o, was := &r.origin, r.memory
+	var had []int64
+	for _, k := range next.Sizes {
+		// The two sides of a cut begin sizes at one date.
+		known := slices.ContainsFunc(was.Sizes, func(own size) bool { return own.From == k.From && own.total() == k.total() })
+		since := k.From == next.date() || k.From > was.date() && r.stayedUntil(next.date())
+		if next.heedsLeaves() && (known && slices.Contains(o.Had, k.From) || part != Out && since) {
+			had = append(had, k.From)
+		}
+	}
+	if o.Had = had; part == Out {
+		return
+	}
+	if o.Born == 0 || o.Among != 0 && o.Founding != next.Founding {
+		o.Born, o.Among = next.date(), 0
+	}
+	o.Born = min(o.Born, next.date())
+	if f := next.lostIn(); next.Minority.Routers == 0 && (f.Routers == 0 || !o.newTo(f, next.Founding)) {
+		o.Among, o.Founding = next.Count, next.Founding
+	}
+}
