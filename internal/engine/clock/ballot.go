@@ -1,0 +1,181 @@
+package clock
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// vote is one router's clocks.
+type vote struct {
+	addr netip.AddrPort
+	// id is 0 if a stamp is all that is known.
+	id                        wire.NodeID
+	at                        time.Duration
+	mesh, wall                span
+	synced, hasWall, outvoted bool
+	claim                     standing
+}
+
+// standing is the support for a time.
+type standing struct {
+	// Clocks is how many wall clocks showed it in one poll, if they were most of those that are set.
+	// Failing such a majority it is 1 for a time that lies among the clocks.
+	Clocks uint8
+	// Kept is how many routers kept it in one poll.
+	Kept uint8
+	// Routers is the count of the side.
+	Routers uint32 `wire:"varint"`
+}
+
+// backed needs two clocks, since one alone may show anything.
+func (s standing) backed() bool { return s.Clocks >= 2 }
+
+// with takes the best of two accounts. Sums would count routers twice.
+func (s standing) with(other standing) standing {
+	return standing{max(s.Clocks, other.Clocks), max(s.Kept, other.Kept), max(s.Routers, other.Routers)}
+}
+
+// size believes no count of a router that is alone on its time, as one whose clock has stood still is.
+func (s standing) size() uint64 {
+	if s.Kept < 2 {
+		return 1
+	}
+	return uint64(max(s.Routers, uint32(s.Kept)))
+}
+
+// dwarfs allows for two counts of one side that differ, since they are of different epochs.
+func (s standing) dwarfs(other standing) bool { return s.size() > 2*other.size() }
+
+// compare is the order that all routers share: the backed time, the much larger side, more clocks, more routers.
+func (s standing) compare(other standing) int {
+	order := func(wins, loses bool) int {
+		switch {
+		case wins == loses:
+			return 0
+		case wins:
+			return 1
+		}
+		return -1
+	}
+	return cmp.Or(
+		order(s.backed(), other.backed()),
+		order(s.dwarfs(other), other.dwarfs(s)),
+		cmp.Compare(s.Clocks, other.Clocks),
+		cmp.Compare(s.Kept, other.Kept),
+	)
+}
+
+// candidate is a time that the router could take.
+type candidate struct {
+	offset span
+	// seen is what the poll itself shows, and standing has the voters' claims too.
+	seen, standing standing
+}
+
+// ballot counts one poll's votes. The first is the router's own.
+type ballot struct {
+	votes []vote
+	// walls are the clocks that count, in order.
+	walls  []span
+	margin time.Duration
+}
+
+// credibleWalls are needed before an outvoted clock counts. Otherwise a pair that is cut off would go back to its wrong clocks.
+const credibleWalls = 3
+
+func newBallot(votes []vote, margin time.Duration) ballot {
+	b := ballot{votes: votes, margin: margin}
+	set := 0
+	for i := range votes {
+		if votes[i].hasWall {
+			set++
+		}
+	}
+	for i := range votes {
+		if v := &votes[i]; v.hasWall && (!v.outvoted || set >= credibleWalls) {
+			b.walls = append(b.walls, v.wall)
+		}
+	}
+	slices.SortFunc(b.walls, func(x, y span) int { return cmp.Compare(x.middle(), y.middle()) })
+	return b
+}
+
+func (b *ballot) agree(x, y span) bool { return x.overlap(y).width() >= -b.margin }
+
+// fellow reports whether a voter may be on the router's own time.
+func (b *ballot) fellow(v *vote) bool { return v.synced && b.agree(v.mesh, b.votes[0].mesh) }
+
+func (b *ballot) dissents(v *vote) bool { return v.synced && !b.fellow(v) }
+
+// shownBy counts the wall clocks that show a time.
+func (b *ballot) shownBy(offset span) (clocks int) {
+	for _, wall := range b.walls {
+		if b.agree(wall, offset) {
+			clocks++
+		}
+	}
+	return clocks
+}
+
+// clocksFor is standing.Clocks.
+func (b *ballot) clocksFor(offset span) uint8 {
+	count := len(b.walls)
+	if shown := b.shownBy(offset); shown >= 2 && 2*shown > count {
+		return uint8(shown)
+	}
+	// A few clocks among routers that have none do not rule them.
+	if 2*count < len(b.votes) {
+		return 0
+	}
+	// The eighth at each end may be wrong. A tighter range would have routers with different samples disagree.
+	if among := (span{b.walls[count/8].low, b.walls[count-1-count/8].high}); b.agree(among, offset) {
+		return 1
+	}
+	return 0
+}
+
+// weigh finds the standing of the time that some voters keep.
+func (b *ballot) weigh(offset span, keeps func(*vote) bool) candidate {
+	c := candidate{offset: offset, seen: standing{Clocks: b.clocksFor(offset)}}
+	for i := range b.votes {
+		if v := &b.votes[i]; keeps(v) {
+			c.seen.Kept++
+			c.standing = c.standing.with(v.claim)
+		}
+	}
+	c.standing = c.standing.with(c.seen)
+	return c
+}
+
+func (b *ballot) own() candidate { return b.weigh(b.votes[0].mesh, b.fellow) }
+
+// rival is the time that stands best, unless that is the router's own. Of two that stand alike, the later prevails.
+func (b *ballot) rival(own candidate) (best candidate, found bool) {
+	best = own
+	for i := range b.votes {
+		v := &b.votes[i]
+		if !b.dissents(v) {
+			continue
+		}
+		c := b.weigh(v.mesh, func(other *vote) bool { return b.dissents(other) && b.agree(other.mesh, v.mesh) })
+		order := c.standing.compare(best.standing)
+		if found && b.agree(c.offset, best.offset) {
+			order = cmp.Or(order, cmp.Compare(best.offset.width(), c.offset.width()))
+		}
+		if cmp.Or(order, cmp.Compare(c.offset.middle(), best.offset.middle())) > 0 {
+			best, found = c, true
+		}
+	}
+	if found || len(b.walls) == 0 {
+		return best, found
+	}
+	// A time that most clocks show is their median. Whoever is the first to take it speaks for the side that it has polled.
+	median := b.walls[len(b.walls)/2]
+	first := candidate{offset: median, seen: standing{Clocks: b.clocksFor(median)}, standing: own.standing}
+	first.standing.Clocks = first.seen.Clocks
+	return first, !b.agree(median, own.offset) && first.standing.Clocks > own.standing.Clocks
+}

@@ -1,0 +1,212 @@
+// Package clock keeps a router on mesh time, and says how far off it may be.
+//
+// Mesh time is the monotonic clock plus an offset. Two mechanisms set that:
+//
+//   - Steering (steer.go). A round trip shows a span that holds the peer's offset. The router keeps the intersection
+//     of those spans, and stays inside it, as near to its own wall clock as it can. That span is its error.
+//   - Polls (poll.go, ballot.go). A peer or a wall clock that is far outside the span makes the router ask ever more
+//     peers for their clocks. It then keeps or takes the time that stands best, by an order that all routers share.
+//
+// See journal/mesh-time-among-seats.md.
+package clock
+
+import (
+	"net/netip"
+	"time"
+
+	"tidepool.example/tidepool/internal/protocol/meshtime"
+	"tidepool.example/tidepool/internal/protocol/stopwatch"
+	"tidepool.example/tidepool/internal/protocol/wire"
+)
+
+const (
+	// unset is where mesh time starts on a router with no wall clock, clear of negative epochs.
+	unset = 24 * time.Hour
+	// A count of the side stands for countEpochs.
+	countEpochs = 2
+	// A newcomer's first probes come a pause apart, to find the three witnesses that a date and the stopwatch need.
+	firstProbes = 4
+)
+
+// Host is what a Clock needs from outside. Its methods must not call the Clock.
+type Host interface {
+	// Wall reads the router's own clock; ok is false if it was never set.
+	Wall() (t time.Time, ok bool)
+	Send(to netip.AddrPort, receiver wire.NodeID, payload []byte)
+	// Peers draws up to so many different routers that a packet is likely to reach. They must include those that have
+	// lately called, such as a keeper's routers, or no clock behind a NAT would have a vote.
+	Peers(most int) []netip.AddrPort
+}
+
+// Config is what a Clock starts from.
+type Config struct {
+	ID    wire.NodeID
+	Epoch time.Duration
+	// Stopwatch is kept in step with the peers', unless it is nil.
+	Stopwatch *stopwatch.Watch
+}
+
+// scale is the length of an epoch, from which all tolerances follow.
+type scale time.Duration
+
+func (s scale) epochs(n int) time.Duration { return time.Duration(s) * time.Duration(n) }
+
+// tick is the unit of stamps and nonces. 2¹⁶ of them span the four epochs beyond which no envelope opens.
+func (s scale) tick() time.Duration { return time.Duration(s) >> 14 }
+
+// play is how far a peer that gives a stamp is taken to be from the side's time.
+func (s scale) play() time.Duration { return time.Duration(s) / 1200 }
+
+// aim is how closely routers are meant to agree: a tenth of the blur of E/30.
+func (s scale) aim() time.Duration { return time.Duration(s) / 300 }
+
+// margin is how far two clocks may differ and still show one time.
+func (s scale) margin() time.Duration { return time.Duration(s) / 120 }
+
+// pause separates a router's polls.
+func (s scale) pause() time.Duration { return time.Duration(s) / 12 }
+
+// Clock is one router's mesh time. Every now is a reading of its monotonic clock.
+// Mesh time can go back a little, within Error, without a leap.
+type Clock struct {
+	host Host
+	id   wire.NodeID
+	scale
+	// offset is mesh time less the monotonic clock. All other times are kept as offsets too.
+	offset time.Duration
+	synced bool
+	leaps  int
+
+	steering
+	polling
+	past
+	stopwatch *stopwatch.Watch
+
+	// probeAt is when the next routine probe is due, and probed how many have been sent, up to firstProbes.
+	probeAt time.Duration
+	probed  uint8
+	// routers is the side's count at countedAt.
+	routers   uint32
+	countedAt time.Duration
+}
+
+// New starts on the router's own wall clock, and is not yet synced.
+func New(cfg Config, host Host, now time.Duration) *Clock {
+	c := &Clock{host: host, id: cfg.ID, scale: scale(cfg.Epoch), offset: unset - now, stopwatch: cfg.Stopwatch}
+	c.drift = leastDrift
+	c.Tick(now)
+	return c
+}
+
+// At converts a reading of the monotonic clock.
+func (c *Clock) At(now time.Duration) meshtime.Time { return meshtime.Time(c.offset + now) }
+
+// Instant is the reverse of At.
+func (c *Clock) Instant(t meshtime.Time) time.Duration { return time.Duration(t) - c.offset }
+
+// Time is At as a date.
+func (c *Clock) Time(now time.Duration) time.Time { return time.Unix(0, int64(c.At(now))).UTC() }
+
+// Synced reports whether the time has come from a member, or the router has founded it. Until then no peer takes it.
+func (c *Clock) Synced() bool { return c.synced }
+
+// Leaps rises whenever mesh time jumps by more than Error had allowed for. What the router knew of its epochs is then void.
+func (c *Clock) Leaps() int { return c.leaps }
+
+// Found makes the router's own clock mesh time, unless it is synced already.
+func (c *Clock) Found(now time.Duration) {
+	if !c.synced {
+		c.Tick(now)
+		c.sync(now, span{c.offset, c.offset})
+		c.openPoll(now)
+	}
+}
+
+// Counted takes the count of each answer. Of two sides that meet on different times, the much larger prevails.
+func (c *Clock) Counted(now time.Duration, routers uint32) { c.routers, c.countedAt = routers, now }
+
+// count is the size of the side, or 0 if that is unknown.
+func (c *Clock) count(now time.Duration) uint32 {
+	if now-c.countedAt > c.epochs(countEpochs) {
+		return 0
+	}
+	return c.routers
+}
+
+// Tick returns the instant at which it is next due. It must also be called once a step, to notice that the wall clock was set.
+func (c *Clock) Tick(now time.Duration) (next time.Duration) {
+	wall, set := c.wall(now)
+	if !c.synced {
+		if set {
+			c.offset = wall
+		}
+		return now + c.epochs(1)
+	}
+	if set {
+		c.watchWall(now, wall)
+	}
+	if now >= c.probeAt {
+		c.probeAtRandom(now)
+		c.probeAt = now + c.probeInterval(now)
+	}
+	if c.poll != nil && now >= c.poll.due {
+		c.nextRound(now)
+	}
+	if c.poll != nil {
+		return min(c.probeAt, c.poll.due)
+	}
+	return c.probeAt
+}
+
+// probeInterval is an epoch on average, which gives the stopwatch its witnesses for about 3 B/s.
+func (c *Clock) probeInterval(now time.Duration) time.Duration {
+	mean := c.epochs(1)
+	if c.probed < firstProbes {
+		c.probed++
+		mean = c.pause()
+	}
+	return mean*3/4 + time.Duration(wire.Hash(uint64(c.id), uint64(now))%uint64(mean/2))
+}
+
+// wall is the router's own clock as an offset.
+func (c *Clock) wall(now time.Duration) (offset time.Duration, set bool) {
+	t, ok := c.host.Wall()
+	if !ok {
+		return 0, false
+	}
+	return max(time.Duration(t.UnixNano()), unset) - now, true
+}
+
+// Offset is mesh time less the router's own clock, or 0 if that is unset.
+func (c *Clock) Offset(now time.Duration) time.Duration {
+	if wall, set := c.wall(now); set {
+		return c.offset - wall
+	}
+	return 0
+}
+
+// sync takes the first time. A wall clock that the span allows is the best guess, since a line may be slow one way only.
+func (c *Clock) sync(now time.Duration, s span) {
+	c.synced, c.probeAt = true, now+c.probeInterval(now)
+	c.jump(now, s)
+	c.beginRun(now)
+}
+
+// jump moves to a time that steering would not reach.
+func (c *Clock) jump(now time.Duration, s span) {
+	was := c.offset
+	c.bounds, c.heardAt, c.moved, c.movedFrom = s, now, 0, now
+	if wall, set := c.wall(now); set && s.gap(wall) == 0 {
+		c.offset = wall
+	} else {
+		c.offset = s.middle()
+	}
+	if (c.offset - was).Abs() > 2*c.margin() {
+		c.leap(now, c.offset-was)
+	}
+}
+
+func (c *Clock) leap(now, lead time.Duration) {
+	c.leaps++
+	c.leaveRun(now, lead)
+}
