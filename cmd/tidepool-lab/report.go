@@ -22,6 +22,9 @@ func printReport(out io.Writer, r *sim.Report, asJSON bool) error {
 	printGrade(w, &r.Report)
 	fmt.Fprintf(w, "bytes sent a second\t%.0f mean, %.0f busiest node\n", r.SentBytesPerSecondMean, r.SentBytesPerSecondMax)
 	fmt.Fprintf(w, "mixers\t%.3g%% of the nodes in a pass, with %.1f exchanges each\n", 100*r.MixerShare, r.ExchangesPerMixer)
+	if r.MissedAims > 0 {
+		fmt.Fprintf(w, "aimed faults that hit nobody\t%d\n", r.MissedAims)
+	}
 	if r.Asks != (sim.Asks{}) {
 		fmt.Fprintf(w, "one-off questions\t%v\n", &r.Asks)
 	}

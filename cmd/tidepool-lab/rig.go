@@ -24,7 +24,7 @@ func runRig(args []string, stdout, stderr io.Writer) error {
 	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for the nodes' disks")
 	flags.StringVar(&cfg.HistoryPath, "history", "history.json.gz", "the history `file`; a run resumes from it")
 	timesOnly := flags.Bool("times", false, "print the Unix times at which grading begins and the run ends, and run nothing")
-	_, plan, err := source.parse(args)
+	plan, err := source.parseForRig(args)
 	if err != nil {
 		return err
 	}

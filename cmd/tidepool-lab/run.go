@@ -30,7 +30,7 @@ func runReal(args []string, stdout, stderr io.Writer) error {
 	cfg := addMachineFlags(flags, stderr)
 	flags.StringVar(&cfg.HistoryPath, "history", "", "keep the history in this new `file`, for check")
 	form := addSummaryFlags(flags)
-	_, plan, err := source.parse(args)
+	plan, err := source.parseForRig(args)
 	if err != nil {
 		return err
 	}

@@ -1,22 +1,23 @@
 package main
 
 import (
+	"errors"
 	"flag"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/lab/swarm"
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 // scenarioFlags are the options that every command which plays a scenario takes.
 type scenarioFlags struct {
 	flags         *flag.FlagSet
 	nodes, epochs int
-	turn          uint
+	settings      scenario.Settings
 	asks          []string
 	figures       bool
 	seed          uint64
@@ -29,10 +30,39 @@ func addScenarioFlags(flags *flag.FlagSet, epoch time.Duration) *scenarioFlags {
 	flags.IntVar(&s.epochs, "epochs", 0, "graded length in epoch lengths, instead of the file's")
 	flags.Uint64Var(&s.seed, "seed", 0, "seed of every draw, instead of the file's")
 	flags.DurationVar(&s.epoch, "epoch", epoch, "length of an epoch")
-	flags.UintVar(&s.turn, "turn", 0, "one able router in this many mixes in each pass (default: as in a mesh file without turn)")
+	addSettingsFlags(flags, &s.settings)
 	addAsksFlag(flags, &s.asks)
 	addFiguresFlag(flags, &s.figures)
 	return s
+}
+
+func addSettingsFlags(flags *flag.FlagSet, s *scenario.Settings) {
+	flags.Func("engine", "the mesh file's `engine`: seats, for the preview (default: as in a mesh file without one)", func(name string) (err error) {
+		s.Engine, err = mesh.ParseEngine(name)
+		return err
+	})
+	flags.DurationVar(&s.Step, "step", 0, "how often an epoch ends (default: as in a mesh file without step)")
+	flags.Func("turn", "one able router in this `many` mixes in each pass (default: as in a mesh file without turn)", func(text string) error {
+		turn, err := strconv.ParseUint(text, 10, 31)
+		if err != nil {
+			return errors.New("it must be a whole number, and not negative")
+		}
+		s.Turn = int(turn)
+		return nil
+	})
+}
+
+func settingsOptions(s scenario.Settings) (options string) {
+	if s.Engine != mesh.Mixers {
+		options += " --engine " + string(s.Engine)
+	}
+	if s.Step != 0 {
+		options += " --step " + s.Step.String()
+	}
+	if s.Turn != 0 {
+		options += " --turn " + strconv.Itoa(s.Turn)
+	}
+	return options
 }
 
 func addAsksFlag(flags *flag.FlagSet, asks *[]string) {
@@ -70,6 +100,15 @@ func (s *scenarioFlags) parse(args []string) (name string, plan *scenario.Plan, 
 	return operands[0], plan, err
 }
 
+// parseForRig is parse for real processes, which the rig grades only at the default engine's step.
+func (s *scenarioFlags) parseForRig(args []string) (*scenario.Plan, error) {
+	_, plan, err := s.parse(args)
+	if err == nil && (plan.Engine != mesh.Mixers || plan.Step != 0) {
+		return nil, errors.New("only the simulator takes --engine and --step")
+	}
+	return plan, err
+}
+
 // plan expands a scenario file, or swarm:SEED, with the options applied.
 func (s *scenarioFlags) plan(name string) (*scenario.Plan, error) {
 	f, err := loadScenario(name)
@@ -94,9 +133,7 @@ func (s *scenarioFlags) plan(name string) (*scenario.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.turn != 0 {
-		plan.Turn = int(min(s.turn, math.MaxInt32))
-	}
+	plan.Apply(s.settings)
 	return plan, nil
 }
 

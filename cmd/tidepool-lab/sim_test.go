@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -90,6 +91,22 @@ func TestADumpedSwarmScenarioPlaysLikeItsSeed(t *testing.T) {
 	}
 }
 
+func TestTheSwarmListsItsFailedSeedsInOrder(t *testing.T) {
+	testenv.Long(t)
+	code, stdout, _ := runLab("swarm", "--epochs", "150", "--max-nodes", "30", "--turn", "1", "--sabotage", "ledger", "--list")
+	rate, list, _ := strings.Cut(strings.TrimSpace(stdout), "\n")
+	if code != 1 || list == "" || !strings.Contains(rate, "% answered") {
+		t.Fatalf("exit code %d: %s", code, stdout)
+	}
+	var seeds []string
+	for _, line := range slices.Backward(strings.Split(list, "\n")) {
+		seeds = append(seeds, strings.Fields(line)[0])
+	}
+	if _, again, _ := runLab("swarm", "--only", strings.Join(seeds, ","), "--turn", "1", "--sabotage", "ledger", "--list"); !strings.HasSuffix(again, list+"\n") {
+		t.Errorf("by themselves they gave\n%s\nafter\n%s", again, stdout)
+	}
+}
+
 func TestMistakesOnTheCommandLineAreNamed(t *testing.T) {
 	for args, want := range map[string]string{
 		"":                                  "Usage",
@@ -102,6 +119,10 @@ func TestMistakesOnTheCommandLineAreNamed(t *testing.T) {
 		"sim swarm:1 --sabotage physics":    "ledger copy roll-call sketch",
 		"sim swarm:1 --seeds -1":            "--seeds must be",
 		"sim swarm:1 --seeds 2 --trace all": "one seed only",
+		"sim swarm:1 --engine chairs":       `must be "seats"`,
+		"sim swarm:1 --step 3s":             "must be half of the epoch",
+		"swarm --only 3,x":                  `"x" is not a seed`,
+		"swarm --turn -1":                   "not negative",
 		"swarm --epochs 0":                  "at least 1",
 	} {
 		if code, _, stderr := runLab(strings.Fields(args)...); code == 0 || !strings.Contains(stderr, want) {

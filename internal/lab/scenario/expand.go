@@ -103,7 +103,7 @@ type change struct {
 func newPlanner(f File, epoch time.Duration) *planner {
 	source := newRecordSource(f.Records, rand.New(rand.NewPCG(f.Seed, streamRecords)))
 	return &planner{
-		Plan:      &Plan{File: f, Epoch: epoch, Turn: f.Turn, Records: source.drawStarting(f.Nodes)},
+		Plan:      &Plan{File: f, Epoch: epoch, Settings: Settings{Turn: f.Turn}, Records: source.drawStarting(f.Nodes)},
 		rng:       rand.New(rand.NewPCG(f.Seed, streamFaults)),
 		source:    source,
 		nodes:     make([]plannedNode, f.Nodes),

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -16,12 +17,34 @@ const (
 	RegressionName = "uplink_by_loss"
 )
 
-// MeshFile is the mesh file of a run: the reference mesh, with the plan's regions, epoch and turn.
-func (p *Plan) MeshFile(key mesh.Key) []byte {
-	var turn []byte
-	if p.Turn > 0 {
-		turn = fmt.Appendf(nil, "turn = %d\n", p.Turn)
+// Settings are the mesh file's keys that a run may set. Zero values leave them out.
+type Settings struct {
+	Engine mesh.Engine
+	Step   time.Duration
+	// Turn has one able router in this many mix in each pass.
+	Turn int
+}
+
+// Apply replaces the settings with those that are set in some others.
+func (s *Settings) Apply(over Settings) {
+	*s = Settings{cmp.Or(over.Engine, s.Engine), cmp.Or(over.Step, s.Step), cmp.Or(over.Turn, s.Turn)}
+}
+
+func (s *Settings) text() (text []byte) {
+	if s.Engine != mesh.Mixers {
+		text = fmt.Appendf(text, "engine = %q\n", s.Engine)
 	}
+	if s.Step != 0 {
+		text = fmt.Appendf(text, "step = %q\n", s.Step)
+	}
+	if s.Turn > 0 {
+		text = fmt.Appendf(text, "turn = %d\n", s.Turn)
+	}
+	return text
+}
+
+// MeshFile is the mesh file of a run: the reference mesh, with the plan's regions, epoch and settings.
+func (p *Plan) MeshFile(key mesh.Key) []byte {
 	text := mesh.Reference(p.Regions(), p.Epoch, key)
 	number := []byte(`type = "number"`)
 	if p.File.MaxAge > 0 {
@@ -31,7 +54,7 @@ func (p *Plan) MeshFile(key mesh.Key) []byte {
 		text = bytes.ReplaceAll(text, number, fmt.Appendf(nil, "%s\npercentiles = [%d, %d]\ntrim = %d", number, LowPercentile, HighPercentile, Trim))
 		text = fmt.Appendf(text, "\n[models.%s]\ntype = 'linear'\ntarget = 'uplink_mbps'\nfeatures = ['loss']\n", RegressionName)
 	}
-	return append(turn, text...)
+	return append(p.text(), text...)
 }
 
 // OtherRevision makes what an OddOtherRevision router starts with: the run's mesh file with a signer

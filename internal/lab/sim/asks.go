@@ -5,15 +5,11 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/lab/check"
-	"tidepool.example/tidepool/internal/protocol/wire"
 )
-
-// isAsk reports whether any router that gets a packet of this kind replies at once.
-func isAsk(kind wire.Kind) bool { return kind == wire.KindProbe }
 
 // noteAsk follows a packet that the router sends, if only loss or a failed line can keep the reply away. The checker excuses an unlucky router by these.
 func (h *Host) noteAsk(p *packet) {
-	if !isAsk(wire.Kind(p.payload[0])) || p.to == h.index {
+	if !h.shard.dialect.isAsk(p.payload) || p.to == h.index {
 		return
 	}
 	s, from, to := h.shard, int(h.index), int(p.to)

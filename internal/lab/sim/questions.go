@@ -185,7 +185,7 @@ func (w *world) gradeAnswer(run protocol.Run) {
 			held = append(held, r.router(run.ID))
 		}
 	}
-	answer := api.AskOf(run, mesh.Halved(w.plan.Epoch)).Answer
+	answer := api.AskOf(run, mesh.Schedule{Epoch: w.plan.Epoch, Step: w.step}).Answer
 	if answer == nil { // it is refused
 		return
 	}

@@ -118,7 +118,7 @@ func TestJoinersDoNotAllMixBecauseTheLastCountIsSmall(t *testing.T) {
 
 func TestBreakingARuleGivesWrongAnswers(t *testing.T) {
 	t.Parallel()
-	for _, rule := range Sabotages() {
+	for _, rule := range mixers.sabotages {
 		t.Run(string(rule), func(t *testing.T) {
 			t.Parallel()
 			f := load(t, "crash-in-pass")

@@ -223,6 +223,9 @@ func (w *world) setClock(h *Host, step scenario.Step) {
 // strike aims an event at the nodes that have its role now, and merges the steps into those to come.
 func (w *world) strike(aimed scenario.Step) {
 	nodes := w.aim(w.plan.File.Events[aimed.Index].Nodes.Aim())
+	if len(nodes) == 0 {
+		w.missedAims++
+	}
 	w.steps = slices.Concat(w.plan.Strike(aimed, nodes), w.steps)
 	slices.SortStableFunc(w.steps, func(a, b scenario.Step) int { return cmp.Compare(a.At, b.At) })
 }

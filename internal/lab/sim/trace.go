@@ -24,8 +24,13 @@ func (w *world) traceLine(now time.Duration, format string, args ...any) {
 	}
 }
 
+func (h *Host) traced() bool {
+	t := h.shard.trace
+	return t != nil && (t.Nodes == nil || slices.Contains(t.Nodes, int(h.index)))
+}
+
 func (h *Host) tracef(format string, args ...any) {
-	if t := h.shard.trace; t != nil && (t.Nodes == nil || slices.Contains(t.Nodes, int(h.index))) {
+	if h.traced() {
 		h.shard.traceLine(h.shard.now, "node %d %s", h.index, fmt.Sprintf(format, args...))
 	}
 }

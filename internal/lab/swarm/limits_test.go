@@ -57,12 +57,12 @@ func TestEachFaultMayCostAMajorityOneID(t *testing.T) {
 		"heavy loss":           {scenario.Event{At: 2.2, Do: scenario.DoSetLoss, For: 1}, []float64{2, 2.5, 3, 3.5, 4, 4.5}, []float64{4.5}},
 	} {
 		f := scenario.File{Nodes: 1000, Events: []scenario.Event{c.event}}
-		if _, got := unexplainedRefusals(f, graded(0, c.refused...)); !slices.Equal(got, c.unexplained) {
+		if _, got := unexplainedRefusals(f, graded(0, c.refused...), 2); !slices.Equal(got, c.unexplained) {
 			t.Errorf("%s: %v are unexplained, want %v", name, got, c.unexplained)
 		}
 	}
 	for r, want := range map[Refusals]bool{{13, 1, 13}: false, {13, 3, 13}: true, {100_000, 110, 100_000}: false, {100_000, 160, 100_000}: true} {
-		if r.tooMany() != want {
+		if r.tooMany(2) != want {
 			t.Errorf("%+v is too many: %v", r, !want)
 		}
 	}
@@ -70,8 +70,33 @@ func TestEachFaultMayCostAMajorityOneID(t *testing.T) {
 
 func TestAMinorityMustAnswerByItsFourthID(t *testing.T) {
 	f := scenario.File{Nodes: 1000, Events: []scenario.Event{longCut}}
-	if inTime, late := slowMinority(f, graded(1, 2.5, 3, 3.5)), slowMinority(f, graded(1, 2.5, 3, 3.5, 4)); inTime != "" || late == "" {
+	if inTime, late := slowMinority(f, graded(1, 2.5, 3, 3.5), 2), slowMinority(f, graded(1, 2.5, 3, 3.5, 4), 2); inTime != "" || late == "" {
 		t.Errorf("at the fourth id: %q; at the fifth: %q", inTime, late)
+	}
+}
+
+// refusedBetween is graded, with 16 ids an epoch.
+func refusedBetween(refuser int, first, last float64) (epochs []check.EpochGrade) {
+	for end := 1.0; end <= 8; end += 1.0 / 16 {
+		e := graded(refuser)[0]
+		if e.End = end; first <= end && end <= last {
+			e.Sides[refuser].Answered = 0
+		}
+		epochs = append(epochs, e)
+	}
+	return epochs
+}
+
+func TestAllowancesKeepTheirTimeUnderAShorterStep(t *testing.T) {
+	f := scenario.File{Nodes: 1000, Events: []scenario.Event{longCut}}
+	if _, got := unexplainedRefusals(f, refusedBetween(0, 2.25, 2.75), 16); !slices.Equal(got, []float64{2.75}) {
+		t.Errorf("of nine ids refused after a cut, %v are unexplained", got)
+	}
+	if inTime, late := slowMinority(f, refusedBetween(1, 2.25, 4.125), 16), slowMinority(f, refusedBetween(1, 2.25, 4.1875), 16); inTime != "" || late == "" {
+		t.Errorf("at the last id within two epochs: %q; at the next: %q", inTime, late)
+	}
+	if once, thrice := (Refusals{104, 8, 104}), (Refusals{104, 24, 104}); once.tooMany(16) || !thrice.tooMany(16) {
+		t.Error("eight ids do not stand for one")
 	}
 }
 
@@ -81,7 +106,7 @@ func TestWhatOddRoutersMayCost(t *testing.T) {
 		{Refused: 30, Answered: -9, AgeP50Ms: 90, AgeP99Ms: 90, BytesPerAnswer: 90}: false,
 		{Refused: 150}: true, {Answered: -11}: true, {AgeP50Ms: 110}: true, {AgeP99Ms: 110}: true, {BytesPerAnswer: 110}: true,
 	} {
-		if got := (OddCost{manyPairs, plain.plus(more), plain}).excess(); (got != "") != fails {
+		if got := (OddCost{manyPairs, plain.plus(more), plain}).excess(2); (got != "") != fails {
 			t.Errorf("%+v more: %q", more, got)
 		}
 	}

@@ -69,13 +69,13 @@ func (c OddCost) String() string {
 
 // excess is empty if the odd routers cost no more than they may. A whole id is refused by chance now and then, in either
 // run of a pair, so the difference in those must exceed four standard deviations, and excuses a short run's age.
-func (c OddCost) excess() string {
+func (c OddCost) excess(p pace) string {
 	with, without := c.With, c.Without
 	lost := ratio(without.Answered, without.Eligible) - ratio(with.Answered, with.Eligible)
 	if with.Eligible == 0 {
 		lost = 0
 	}
-	refused := float64(with.Refused-without.Refused) - 4*math.Sqrt(float64(with.Refused+without.Refused))
+	refused := float64(with.Refused-without.Refused) - 4*math.Sqrt(p.idsPerHalf()*float64(with.Refused+without.Refused))
 	rose := func(a, b int) bool { return ratio(a, b) >= 1+oddRise }
 	if max(lost, 0)+max(refused, 0)/float64(max(with.IDs, 1)) >= oddShareCost || rose(with.BytesPerAnswer, without.BytesPerAnswer) ||
 		(c.Pairs >= manyPairs || with.Refused <= without.Refused) && rose(with.AgeP50Ms, without.AgeP50Ms) ||

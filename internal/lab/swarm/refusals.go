@@ -21,6 +21,11 @@ const (
 // falseAlarm is the chance that an engine which just meets the targets is failed by one comparison.
 const falseAlarm = 1e-5
 
+// pace is how many epochs end in the length of one. An allowance of one id stands for half an epoch of them, whatever the step.
+type pace int
+
+func (p pace) idsPerHalf() float64 { return float64(max(p, 2)) / 2 }
+
 // Refusals counts the ids of a majority that no spell of bad network touched, and those refused beyond what the faults may cost.
 type Refusals struct {
 	IDs         int `json:"ids"`
@@ -36,8 +41,8 @@ func (r *Refusals) add(more Refusals) {
 func (r Refusals) allowed() float64 { return float64(r.AllowedPerMille) / 1000 }
 
 // tooMany reports whether chance cannot explain the refusals, by the Poisson distribution's tail.
-func (r Refusals) tooMany() bool {
-	mean, n := r.allowed(), float64(r.Unexplained)
+func (r Refusals) tooMany(p pace) bool {
+	mean, n := r.allowed()/p.idsPerHalf(), float64(r.Unexplained)/p.idsPerHalf()
 	if n <= mean {
 		return false
 	}
@@ -76,11 +81,11 @@ func costs(e scenario.Event, f scenario.File) (blows, spells []reach) {
 }
 
 // unexplainedRefusals also lists the ends of those epochs.
-func unexplainedRefusals(f scenario.File, epochs []check.EpochGrade) (r Refusals, ends []float64) {
+func unexplainedRefusals(f scenario.File, epochs []check.EpochGrade, p pace) (r Refusals, ends []float64) {
 	var blows, spells []reach
 	for _, e := range f.Events {
 		b, s := costs(e, f)
-		blows, spells = append(blows, b...), append(spells, s...)
+		blows, spells = append(blows, slices.Repeat(b, int(p.idsPerHalf()))...), append(spells, s...)
 	}
 	slices.SortFunc(blows, func(a, b reach) int { return cmp.Compare(a.last, b.last) })
 	for _, e := range epochs {
@@ -107,17 +112,19 @@ func unexplainedRefusals(f scenario.File, epochs []check.EpochGrade) (r Refusals
 	return Refusals{r.IDs, len(ends), r.IDs * rate}, ends
 }
 
-// slowMinority looks at each cut that no other fault disturbs: a side that is a region or 5% must have answered by its fourth id.
-func slowMinority(f scenario.File, epochs []check.EpochGrade) string {
+// slowMinority looks at each cut that no other fault disturbs: a side that is a region or 5% must have answered by its fourth id,
+// which is the last that ends within two epochs.
+func slowMinority(f scenario.File, epochs []check.EpochGrade, p pace) string {
+	ids := 2 * p.idsPerHalf()
 	for i, cut := range f.Events {
-		fourth := math.Floor(2*cut.At)/2 + 2
-		at := slices.IndexFunc(epochs, func(e check.EpochGrade) bool { return e.End == fourth })
-		if !isCut(cut) || cut.Repeat > 1 || cut.At+cut.For < fourth+0.5 || at < 2 || disturbed(f, i, fourth) {
+		fourth := math.Floor(ids*cut.At)/ids + 2
+		at := slices.IndexFunc(epochs, func(e check.EpochGrade) bool { return math.Abs(e.End-fourth) < 0.5/ids })
+		if !isCut(cut) || cut.Repeat > 1 || cut.At+cut.For < fourth+0.5 || at < int(ids) || disturbed(f, i, fourth) {
 			continue
 		}
 		for _, side := range epochs[at].Sides {
 			answered := func(s check.SideGrade) bool { return s.Place == side.Place && !s.Refused() }
-			earlier := slices.ContainsFunc(slices.Concat(epochs[at-2].Sides, epochs[at-1].Sides), answered)
+			earlier := slices.ContainsFunc(epochs[at-int(ids):at], func(e check.EpochGrade) bool { return slices.ContainsFunc(e.Sides, answered) })
 			if bound := 20*side.Eligible >= f.Nodes || cut.Nodes.IsRegion(); bound && side.Refused() && !earlier {
 				return fmt.Sprintf("%d of a side of %d answered the epoch that ends at %v, the fourth since the cut at %v", side.Answered, side.Eligible, fourth, cut.At)
 			}

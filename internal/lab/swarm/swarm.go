@@ -31,28 +31,33 @@ type Options struct {
 	Epochs    int
 	// MaxNodes, if set, skips the seeds of larger meshes.
 	MaxNodes int
-	Epoch    time.Duration
-	Turn     int
-	Cores    int
+	// Only, if set, lists the seeds to play in place of those.
+	Only  []uint64
+	Epoch time.Duration
+	// Settings are those of the mesh file. A turn of 0 leaves each scenario its own.
+	scenario.Settings
+	Cores int
 	// Asks and Figures are those of every scenario.
 	Asks    []string
 	Figures bool
-	// Patience, if set, is the real time after which one scenario is given up as a failure.
+	// Patience, if set, is the real time after which one large scenario is given up as a failure. Smaller ones get less, down to a tenth.
 	Patience time.Duration
 	Protocol func(*scenario.Plan) (sim.Protocol, error)
-	// Progress, if set, is called after each scenario, from one goroutine at a time.
-	Progress func(*Summary)
+	// Progress, if set, is called after each scenario with the share of them that is done, from one goroutine at a time.
+	Progress func(s *Summary, done float64)
 }
 
 // Summary is the grade of a swarm.
 type Summary struct {
 	Scenarios       int `json:"scenarios"`
 	FailedScenarios int `json:"failed_scenarios"`
-	EpochsChecked   int `json:"epochs_checked"`
-	AnswersChecked  int `json:"answers_checked"`
-	Wrong           int `json:"wrong"`
-	WeaklyChecked   int `json:"weakly_checked"`
-	Unlucky         int `json:"excused_as_unlucky"`
+	// WrongScenarios are those of them with a wrong answer or a panic.
+	WrongScenarios int `json:"wrong_scenarios"`
+	EpochsChecked  int `json:"epochs_checked"`
+	AnswersChecked int `json:"answers_checked"`
+	Wrong          int `json:"wrong"`
+	WeaklyChecked  int `json:"weakly_checked"`
+	Unlucky        int `json:"excused_as_unlucky"`
 	// NodeEpochs sums nodes times graded epochs. LargeNodeEpochs is the part in meshes of 1,000 or more, all on uneven lines.
 	NodeEpochs      int `json:"node_epochs"`
 	LargeNodeEpochs int `json:"large_node_epochs"`
@@ -70,6 +75,7 @@ type Summary struct {
 	Overlooked Failures `json:"overlooked"`
 
 	eligible, answered int
+	pace               pace
 }
 
 // Failures holds the scenarios whose first failure was of one kind.
@@ -81,10 +87,11 @@ type Failures struct {
 
 // Failure is one failed scenario.
 type Failure struct {
-	Seed   uint64 `json:"seed"`
-	Nodes  int    `json:"nodes"`
-	Events int    `json:"events"`
-	Detail string `json:"detail"`
+	Seed   uint64     `json:"seed"`
+	Kind   check.Kind `json:"kind"`
+	Nodes  int        `json:"nodes"`
+	Events int        `json:"events"`
+	Detail string     `json:"detail"`
 }
 
 // outcome is one scenario's report and, if it failed, how.
@@ -103,6 +110,7 @@ func Run(ctx context.Context, options Options) (*Summary, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	summary := &Summary{Failures: map[check.Kind]*Failures{}}
+	seeds := options.seeds()
 	files := make(chan scenario.File)
 	var mu sync.Mutex
 	var workers sync.WaitGroup
@@ -116,21 +124,32 @@ func Run(ctx context.Context, options Options) (*Summary, error) {
 				}
 				mu.Lock()
 				if summary.add(f, result); options.Progress != nil {
-					options.Progress(summary)
+					options.Progress(summary, float64(summary.Scenarios)/float64(len(seeds)))
 				}
 				mu.Unlock()
 			}
 		})
 	}
-	for seed, epochs := options.FirstSeed, 0; epochs < options.Epochs && ctx.Err() == nil; seed++ {
-		if f := Scenario(seed); options.MaxNodes == 0 || f.Nodes <= options.MaxNodes {
-			epochs += 2*f.Epochs - 1
-			files <- f
-		}
+	for i := 0; i < len(seeds) && ctx.Err() == nil; i++ {
+		files <- Scenario(seeds[i])
 	}
 	close(files)
 	workers.Wait()
 	return summary, context.Cause(ctx)
+}
+
+// seeds counts an epoch for each half length, so that every engine and step plays the same ones.
+func (o Options) seeds() (seeds []uint64) {
+	if len(o.Only) > 0 {
+		return o.Only
+	}
+	for seed, epochs := o.FirstSeed, 0; epochs < o.Epochs; seed++ {
+		if f := Scenario(seed); o.MaxNodes == 0 || f.Nodes <= o.MaxNodes {
+			epochs += 2*f.Epochs - 1
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
 }
 
 func (o Options) simulate(ctx context.Context, f scenario.File) (sim.Report, error) {
@@ -139,9 +158,7 @@ func (o Options) simulate(ctx context.Context, f scenario.File) (sim.Report, err
 	if err != nil {
 		return sim.Report{}, err
 	}
-	if o.Turn != 0 {
-		plan.Turn = o.Turn
-	}
+	plan.Apply(o.Settings)
 	protocol, err := o.Protocol(plan)
 	if err != nil {
 		return sim.Report{}, err
@@ -149,25 +166,41 @@ func (o Options) simulate(ctx context.Context, f scenario.File) (sim.Report, err
 	return sim.Run(ctx, plan, protocol, sim.Options{Cores: 1})
 }
 
+// patienceFor is at least 30 ms for a node and an epoch under a Patience of ten minutes. They take about 4.
+func (o Options) patienceFor(f scenario.File) time.Duration {
+	const largeNodeEpochs, leastShare = 20_000, 0.1
+	share := min(max(float64(f.Nodes*f.Epochs)/largeNodeEpochs, leastShare), 1)
+	return time.Duration(share * float64(o.Patience))
+}
+
 // playInTime leaves behind a scenario that does not end: a loop in a process or in the checker looks at no context.
+// A panic outside the processes, as in the checker, fails only its own scenario too.
 func (o Options) playInTime(ctx context.Context, f scenario.File) (outcome, error) {
-	if o.Patience == 0 {
-		return o.play(ctx, f)
-	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var result outcome
 	ended := make(chan error, 1)
 	go func() {
 		var err error
+		defer func() {
+			if cause := recover(); cause != nil {
+				result = outcome{kind: KindPanic, detail: fmt.Sprint("in the lab: ", cause)}
+			}
+			ended <- err
+		}()
 		result, err = o.play(ctx, f)
-		ended <- err
 	}()
+	var late <-chan time.Time
+	if o.Patience > 0 {
+		late = time.After(o.patienceFor(f))
+	}
 	select {
 	case err := <-ended:
 		return result, err
-	case <-time.After(o.Patience):
-		return outcome{kind: KindEndless, detail: fmt.Sprintf("it had not ended after %v", o.Patience)}, nil
+	case <-ctx.Done():
+		return outcome{}, context.Cause(ctx)
+	case <-late:
+		return outcome{kind: KindEndless, detail: fmt.Sprintf("it had not ended after %v", o.patienceFor(f))}, nil
 	}
 }
 
@@ -211,11 +244,12 @@ func (o *outcome) grade(f scenario.File, epoch time.Duration) {
 		fail(finding.Kind, finding.String())
 	}
 	var ends []float64
-	if o.refusals, ends = unexplainedRefusals(f, o.Epochs); o.refusals.tooMany() {
+	p := pace(o.IDsPerEpoch)
+	if o.refusals, ends = unexplainedRefusals(f, o.Epochs, p); o.refusals.tooMany(p) {
 		lack(KindRefused, fmt.Sprintf("the majority refused the epochs that end at %v, beyond what the faults may cost", ends))
 	}
-	lack(KindSlowMinority, slowMinority(f, o.Epochs))
-	fail(KindWithheld, o.odd.excess())
+	lack(KindSlowMinority, slowMinority(f, o.Epochs, p))
+	fail(KindWithheld, o.odd.excess(p))
 }
 
 // Verdict is nil if the swarm passes. Some limits are too fine for one scenario, and apply to all together.
@@ -225,18 +259,38 @@ func (s *Summary) Verdict() error {
 		errs = append(errs, fmt.Errorf("%d of %d scenarios failed", s.FailedScenarios, s.Scenarios))
 	}
 	for _, r := range []Refusals{s.Even, s.Uneven} {
-		if r.tooMany() {
+		if r.tooMany(s.pace) {
 			errs = append(errs, fmt.Errorf("%d of %d ids were refused for no fault, where the targets allow %.1f", r.Unexplained, r.IDs, r.allowed()))
 		}
 	}
-	if excess := s.Odd.excess(); excess != "" {
+	if excess := s.Odd.excess(s.pace); excess != "" {
 		errs = append(errs, errors.New(excess))
 	}
 	return errors.Join(errs...)
 }
 
+// Rate is the one line by which engines are compared.
+func (s *Summary) Rate() string {
+	endless := 0
+	if group := s.Failures[KindEndless]; group != nil {
+		endless = group.Scenarios
+	}
+	return fmt.Sprintf("%d scenarios: %d wrong (%.2f%%), %d endless, %d failed otherwise; %.2f%% answered",
+		s.Scenarios, s.WrongScenarios, 100*ratio(s.WrongScenarios, s.Scenarios), endless, s.FailedScenarios-s.WrongScenarios-endless, 100*s.AnsweredShare)
+}
+
+// BySeed lists every failed scenario.
+func (s *Summary) BySeed() (all []Failure) {
+	for _, group := range s.Failures {
+		all = append(all, group.Examples...)
+	}
+	slices.SortFunc(all, func(a, b Failure) int { return cmp.Compare(a.Seed, b.Seed) })
+	return all
+}
+
 func (s *Summary) add(f scenario.File, result outcome) {
 	s.Scenarios++
+	s.pace = max(s.pace, pace(result.IDsPerEpoch))
 	s.EpochsChecked += result.EpochsChecked
 	s.AnswersChecked += result.AnswersChecked
 	s.Wrong += result.Wrong
@@ -260,21 +314,24 @@ func (s *Summary) add(f scenario.File, result outcome) {
 	}
 	s.AnsweredShare = float64(s.answered) / float64(max(s.eligible, 1))
 	if len(result.Overlooked) > 0 {
-		s.Overlooked.add(f, result.Overlooked[0].String())
+		s.Overlooked.add(f, check.KindOverlooked, result.Overlooked[0].String())
 	}
 	if result.kind == "" {
 		return
 	}
 	s.FailedScenarios++
+	if result.Wrong > 0 || result.kind == KindPanic {
+		s.WrongScenarios++
+	}
 	if s.Failures[result.kind] == nil {
 		s.Failures[result.kind] = &Failures{}
 	}
-	s.Failures[result.kind].add(f, result.detail)
+	s.Failures[result.kind].add(f, result.kind, result.detail)
 }
 
-func (group *Failures) add(f scenario.File, detail string) {
+func (group *Failures) add(f scenario.File, kind check.Kind, detail string) {
 	group.Scenarios++
-	group.Examples = append(group.Examples, Failure{f.Seed, f.Nodes, len(f.Events), detail})
+	group.Examples = append(group.Examples, Failure{f.Seed, kind, f.Nodes, len(f.Events), detail})
 	slices.SortFunc(group.Examples, func(a, b Failure) int {
 		return cmp.Or(cmp.Compare(a.Events, b.Events), cmp.Compare(a.Nodes, b.Nodes), cmp.Compare(a.Seed, b.Seed))
 	})
@@ -282,14 +339,14 @@ func (group *Failures) add(f scenario.File, detail string) {
 
 // Shrink drops events and churn from a failing scenario for as long as it fails in the same way.
 func Shrink(ctx context.Context, f scenario.File, options Options) (scenario.File, error) {
-	original, err := options.play(ctx, f)
+	original, err := options.playInTime(ctx, f)
 	if err != nil || original.kind == "" {
 		return f, cmp.Or(err, errors.New("the scenario does not fail, so there is nothing to shrink"))
 	}
 	for shrunk := true; shrunk; {
 		shrunk = false
 		for _, candidate := range simplifications(f) {
-			result, err := options.play(ctx, candidate)
+			result, err := options.playInTime(ctx, candidate)
 			if err != nil {
 				return f, err
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"reflect"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,6 +78,23 @@ func TestAScenarioThatNeverEndsFailsWithItsSeed(t *testing.T) {
 	summary, err := Run(t.Context(), o)
 	if found := summary.Failures[KindEndless]; err != nil || found == nil || found.Examples[0].Seed != 7 || summary.Verdict() == nil {
 		t.Errorf("the summary is %+v, with the error %v", summary, err)
+	}
+}
+
+func TestAPanicInTheLabFailsOnlyItsOwnScenario(t *testing.T) {
+	o := options(1, 2, sim.NoSabotage)
+	o.Only = []uint64{9, 5, 7}
+	sound := o.Protocol
+	o.Protocol = func(plan *scenario.Plan) (sim.Protocol, error) {
+		if plan.File.Seed != 5 {
+			panic("broken")
+		}
+		return sound(plan)
+	}
+	summary, err := Run(t.Context(), o)
+	failed := summary.BySeed()
+	if err != nil || len(failed) != 2 || failed[0].Seed != 7 || failed[1].Kind != KindPanic || !strings.HasPrefix(summary.Rate(), "3 scenarios: 2 wrong (66.67%), 0 endless, 0 failed otherwise") {
+		t.Errorf("%s: %+v, with the error %v", summary.Rate(), failed, err)
 	}
 }
 
