@@ -126,3 +126,14 @@ func TestSigningDoesNotGoByANodeOfANamesake(t *testing.T) {
 		}
 	}
 }
+
+func TestARevisionBeginsAtTheFirstHalfEpochThatSparesEarlierIDs(t *testing.T) {
+	for _, c := range []struct{ steps, given, date, first int64 }{
+		{2, 1001, 1001, 1001}, {16, 1600, 200, 1600}, {16, 1601, 201, 1608}, {16, 1608, 201, 1608}, {5, 501, 201, 503}, {5, 504, 202, 505},
+	} {
+		epochs, plan := mesh.Schedule{Epoch: time.Minute, Step: time.Minute / time.Duration(c.steps)}, schedule{fromEpoch: c.given}
+		if date := plan.date(epochs); date != c.date || int64(epochs.FirstFrom(date)) != c.first {
+			t.Errorf("%+v: got the date %d, and epoch %d", c, date, epochs.FirstFrom(date))
+		}
+	}
+}
