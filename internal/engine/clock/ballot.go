@@ -23,8 +23,9 @@ type vote struct {
 // standing is the support for a time.
 type standing struct {
 	// Clocks is how many wall clocks showed it in one poll, if they were most of those that are set.
-	// Failing such a majority it is 1 for a time that lies among the clocks.
 	Clocks uint8
+	// Depth is how many wall clocks lay on the side of it that had fewer, or showed it. It is greatest at their median.
+	Depth uint8
 	// Kept is how many routers kept it in one poll.
 	Kept uint8
 	// Routers is the count of the side.
@@ -36,7 +37,7 @@ func (s standing) backed() bool { return s.Clocks >= 2 }
 
 // with takes the best of two accounts. Sums would count routers twice.
 func (s standing) with(other standing) standing {
-	return standing{max(s.Clocks, other.Clocks), max(s.Kept, other.Kept), max(s.Routers, other.Routers)}
+	return standing{max(s.Clocks, other.Clocks), max(s.Depth, other.Depth), max(s.Kept, other.Kept), max(s.Routers, other.Routers)}
 }
 
 // size believes no count of a router that is alone on its time, as one whose clock has stood still is.
@@ -50,7 +51,8 @@ func (s standing) size() uint64 {
 // dwarfs allows for two counts of one side that differ, since they are of different epochs.
 func (s standing) dwarfs(other standing) bool { return s.size() > 2*other.size() }
 
-// compare is the order that all routers share: the backed time, the much larger side, more clocks, more routers.
+// compare is the order that all routers share: the backed time, the much larger side, more clocks,
+// the one much nearer to the median of the clocks, more routers.
 func (s standing) compare(other standing) int {
 	order := func(wins, loses bool) int {
 		switch {
@@ -65,6 +67,7 @@ func (s standing) compare(other standing) int {
 		order(s.backed(), other.backed()),
 		order(s.dwarfs(other), other.dwarfs(s)),
 		cmp.Compare(s.Clocks, other.Clocks),
+		order(s.Depth > 2*other.Depth, other.Depth > 2*s.Depth),
 		cmp.Compare(s.Kept, other.Kept),
 	)
 }
@@ -121,26 +124,32 @@ func (b *ballot) shownBy(offset span) (clocks int) {
 	return clocks
 }
 
-// clocksFor is standing.Clocks.
-func (b *ballot) clocksFor(offset span) uint8 {
+// byClocks is the standing that the wall clocks give to a time.
+func (b *ballot) byClocks(offset span) (s standing) {
+	var earlier, later int
+	for _, wall := range b.walls {
+		switch {
+		case b.agree(wall, offset):
+		case wall.low < offset.low:
+			earlier++
+		default:
+			later++
+		}
+	}
 	count := len(b.walls)
-	if shown := b.shownBy(offset); shown >= 2 && 2*shown > count {
-		return uint8(shown)
+	if shown := count - earlier - later; shown >= 2 && 2*shown > count {
+		s.Clocks = uint8(shown)
 	}
-	// A few clocks among routers that have none do not rule them.
-	if 2*count < len(b.votes) {
-		return 0
+	// A few clocks that disagree do not rule routers that have none.
+	if 2*count >= len(b.votes) {
+		s.Depth = uint8(count - max(earlier, later))
 	}
-	// The eighth at each end may be wrong. A tighter range would have routers with different samples disagree.
-	if among := (span{b.walls[count/8].low, b.walls[count-1-count/8].high}); b.agree(among, offset) {
-		return 1
-	}
-	return 0
+	return s
 }
 
 // weigh finds the standing of the time that some voters keep.
 func (b *ballot) weigh(offset span, keeps func(*vote) bool) candidate {
-	c := candidate{offset: offset, seen: standing{Clocks: b.clocksFor(offset)}}
+	c := candidate{offset: offset, seen: b.byClocks(offset)}
 	for i := range b.votes {
 		if v := &b.votes[i]; keeps(v) {
 			c.seen.Kept++
@@ -175,7 +184,9 @@ func (b *ballot) rival(own candidate) (best candidate, found bool) {
 	}
 	// A time that most clocks show is their median. Whoever is the first to take it speaks for the side that it has polled.
 	median := b.walls[len(b.walls)/2]
-	first := candidate{offset: median, seen: standing{Clocks: b.clocksFor(median)}, standing: own.standing}
-	first.standing.Clocks = first.seen.Clocks
-	return first, !b.agree(median, own.offset) && first.standing.Clocks > own.standing.Clocks
+	first := candidate{offset: median, seen: b.byClocks(median)}
+	first.standing = first.seen.with(standing{Kept: min(own.standing.Kept, 2), Routers: own.standing.Routers})
+	// Clocks that merely differ leave the time alone unless it is at their very edge in every poll, or each would have its own median.
+	outlying := !own.standing.backed() && first.seen.Depth > 4*own.standing.Depth
+	return first, !b.agree(median, own.offset) && (first.seen.Clocks > own.standing.Clocks || outlying)
 }

@@ -159,12 +159,18 @@ func (c *Clock) Tick(now time.Duration) (next time.Duration) {
 }
 
 // probeInterval is an epoch on average, which gives the stopwatch its witnesses for about 3 B/s.
+// A clock that drifts needs the time sooner.
 func (c *Clock) probeInterval(now time.Duration) time.Duration {
-	mean := c.epochs(1)
+	mean := min(c.epochs(1), time.Duration(float64(2*c.margin())/c.drift))
 	if c.probed < firstProbes {
 		c.probed++
-		mean = c.pause()
+		mean = min(mean, c.pause())
 	}
+	return c.about(now, mean)
+}
+
+// about draws a wait within a quarter of a mean, so that routers fall out of step.
+func (c *Clock) about(now, mean time.Duration) time.Duration {
 	return mean*3/4 + time.Duration(wire.Hash(uint64(c.id), uint64(now))%uint64(mean/2))
 }
 
@@ -195,7 +201,7 @@ func (c *Clock) sync(now time.Duration, s span) {
 // jump moves to a time that steering would not reach.
 func (c *Clock) jump(now time.Duration, s span) {
 	was := c.offset
-	c.bounds, c.heardAt, c.moved, c.movedFrom = s, now, 0, now
+	c.bounds, c.heardAt, c.objector = s, now, 0
 	if wall, set := c.wall(now); set && s.gap(wall) == 0 {
 		c.offset = wall
 	} else {

@@ -22,18 +22,14 @@ type past struct {
 	confirmed time.Duration
 }
 
-// witness is a peer, by a hash of its address that is never 0, and whether its wall clock showed mesh time.
+// witness is a peer, and whether its wall clock showed mesh time.
 type witness struct {
-	peer  uint16
+	peer  peerHash
 	shows bool
 }
 
 func (c *Clock) witness(now time.Duration, v *vote) {
-	hash := uint64(v.addr.Port())
-	for _, b := range v.addr.Addr().As16() {
-		hash = wire.Hash(hash, uint64(b))
-	}
-	w := witness{uint16(hash) | 1, v.hasWall && v.wall.gap(c.offset).Abs() <= c.pause()}
+	w := witness{hashOf(v.addr), v.hasWall && v.wall.gap(c.offset).Abs() <= c.pause()}
 	last := slices.IndexFunc(c.witnesses[:], func(old witness) bool { return old.peer == w.peer })
 	if last < 0 {
 		last = len(c.witnesses) - 1

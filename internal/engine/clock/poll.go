@@ -22,6 +22,8 @@ const (
 	fewVoters = 4
 	// electorate is the most that are asked. If 30% of all clocks share an error, they lead by sureLead in one poll of 100,000.
 	electorate, sureLead = 32, 12
+	// nearLead stands for it between times under a pause apart. Clocks that are merely spread over seconds give such leads by chance.
+	nearLead = 18
 	// quorum is how many clocks it takes to outvote a router's own.
 	quorum = 4
 	// A router whose wall clock differs polls again after an epoch, and that wait doubles up to slowestAppeal times.
@@ -146,7 +148,7 @@ func (c *Clock) watchWall(now, wall time.Duration) {
 		c.appealed, c.appeals, c.appealAt = wall, 0, now
 	}
 	if now >= c.appealAt {
-		c.appealAt, c.appeals = now+c.epochs(1<<c.appeals), min(c.appeals+1, slowestAppeal)
+		c.appealAt, c.appeals = now+c.about(now, c.epochs(1<<c.appeals)), min(c.appeals+1, slowestAppeal)
 		c.openPoll(now)
 	}
 }
@@ -203,7 +205,8 @@ func (c *Clock) nextRound(now time.Duration) {
 	dissenters := slices.ContainsFunc(b.votes, func(v vote) bool { return b.dissents(&v) })
 	// Another side must be shown a full poll. A stray will find out for itself.
 	opposed := slices.ContainsFunc(b.votes, func(v vote) bool { return b.dissents(&v) && v.claim.Kept > 1 })
-	settled := !found && (p.round >= fullRound || own.seen.backed() && !p.full && !opposed)
+	judged := !found && c.judgeWall(now, &b, own)
+	settled := !found && (p.round >= fullRound || own.seen.backed() && judged && !p.full && !opposed)
 	switch {
 	case p.round == 0:
 		c.pollAt = now + c.pause()
@@ -211,7 +214,6 @@ func (c *Clock) nextRound(now time.Duration) {
 	case found && c.convinced(now, &b, own, rival):
 		c.follow(now, &b, rival)
 	case settled || p.round == lastRound:
-		c.judgeWall(now, &b, own)
 		if c.poll = nil; dissenters && !found {
 			c.tell(now, &b, b.dissents)
 		}
@@ -232,7 +234,12 @@ func (c *Clock) convinced(now time.Duration, b *ballot, own, rival candidate) bo
 		return false
 	}
 	shown := b.shownBy(own.offset)
-	return heard < electorate || side <= heard || shown == 0 || int(rival.seen.Clocks)-shown >= sureLead
+	askedAll := len(c.poll.asked) < electorate || side > 0 && side <= heard
+	needed := sureLead
+	if rival.offset.gap(c.offset).Abs() < c.pause() {
+		needed = nearLead
+	}
+	return askedAll || !rival.seen.backed() || shown == 0 || int(rival.seen.Clocks)-shown >= needed
 }
 
 // ask sends a round. Those who have voted are asked again only for what they have found since.
@@ -266,7 +273,7 @@ func (c *Clock) ask(now time.Duration, b *ballot, round int, losing bool) {
 // follow takes a rival's time, and tells those whom that leaves behind.
 func (c *Clock) follow(now time.Duration, b *ballot, rival candidate) {
 	// A clock that gains over the margin between two stamps shows its drift only here.
-	if lead := rival.offset.middle() - c.offset; strayed(b.own(), rival) && lead.Abs() < (now-c.heardAt)/4 {
+	if lead := rival.offset.middle() - c.offset; strayed(b.own(), rival) && lead.Abs() < (now-c.heardAt)/2 {
 		c.measureDrift(now, lead)
 	}
 	c.jump(now, rival.offset)
@@ -282,9 +289,15 @@ func (c *Clock) tell(now time.Duration, b *ballot, dissents func(*vote) bool) {
 	}
 }
 
-// judgeWall notes that a wall clock is wrong, so that the router does not go back to it when it loses its line.
-func (c *Clock) judgeWall(now time.Duration, b *ballot, own candidate) {
-	if self := &b.votes[0]; self.hasWall && !b.agree(self.wall, own.offset) && own.standing.Clocks >= quorum {
+// judgeWall notes that the wall clock is wrong, so that the router does not go back to it when it loses its line.
+// It reports false if that takes more votes.
+func (c *Clock) judgeWall(now time.Duration, b *ballot, own candidate) bool {
+	self := &b.votes[0]
+	if !self.hasWall || b.agree(self.wall, own.offset) {
+		return true
+	}
+	if own.standing.Clocks >= quorum {
 		c.wrongWall, c.judgedAt = self.wall.low, now
 	}
+	return own.standing.Clocks >= quorum
 }

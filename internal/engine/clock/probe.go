@@ -126,8 +126,7 @@ func (c *Clock) onProbe(now time.Duration, from netip.AddrPort, m *probe, bound 
 		r.HasWall, r.WallAhead, r.Outvoted = true, (wall - c.offset).Milliseconds(), c.outvoted(now, wall)
 	}
 	if c.synced {
-		// A rival's lead is left out: the peer must learn which time the router keeps meanwhile.
-		r.Unsure = uint64((c.unsureBy(now) - c.rivalLead().Abs()) / c.tick())
+		r.Unsure = uint64(c.unsureBy(now) / c.tick())
 		r.Run, r.Stopwatch = wire.Run(c.run), c.stopwatch.Tell(now)
 	}
 	if m.Purpose == search {
@@ -157,7 +156,7 @@ func (c *Clock) onReply(now time.Duration, from netip.AddrPort, sender wire.Node
 	}
 	c.trip += (trip - c.trip) / 4
 	if m.Synced {
-		event.Outcome = c.hearMember(now, v.mesh)
+		event.Outcome = c.hearMember(now, from, v.mesh)
 	}
 	if m.Synced && m.Full {
 		c.stopwatch.Hear(wire.Peer{Addr: wire.AddressOf(from), ID: sender}, m.Stopwatch, now, trip)
@@ -175,11 +174,11 @@ func (c *Clock) onReply(now time.Duration, from netip.AddrPort, sender wire.Node
 	return event
 }
 
-func (c *Clock) hearMember(now time.Duration, offset span) Outcome {
+func (c *Clock) hearMember(now time.Duration, from netip.AddrPort, offset span) Outcome {
 	switch {
 	case !c.synced:
 		c.sync(now, offset)
-	case !c.steer(now, offset):
+	case !c.steer(now, from, offset):
 		c.openPoll(now)
 		return Dissenter
 	}

@@ -1,8 +1,12 @@
 package clock
 
 import (
+	"encoding/binary"
+	"math"
 	"net/netip"
 	"time"
+
+	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 const (
@@ -22,6 +26,8 @@ func (s span) middle() time.Duration         { return s.low + s.width()/2 }
 func (s span) widened(by time.Duration) span { return span{s.low - by, s.high + by} }
 func (s span) with(t time.Duration) span     { return span{min(s.low, t), max(s.high, t)} }
 
+func (s span) inner(by time.Duration) span { return s.widened(-min(by, s.width()/2)) }
+
 func (s span) nearest(t time.Duration) time.Duration { return min(max(t, s.low), s.high) }
 
 // gap is how far the span lies ahead of an offset. It is 0 if it holds that.
@@ -32,13 +38,24 @@ func (s span) overlap(other span) span { return span{max(s.low, other.low), min(
 
 // steering is what the round trips have shown.
 type steering struct {
-	// bounds held the side's offset at heardAt. They hold the router's own, unless the last peer that it heard disagreed.
+	// bounds held the side's offset at heardAt. They hold the router's own.
 	bounds  span
 	heardAt time.Duration
-	// moved is how far they have forced the offset since movedFrom.
-	moved, movedFrom time.Duration
+	// objection is the last span that left the router's offset out, until another peer seconds or contradicts it.
+	objection span
+	objector  peerHash
 	// drift is the most that the monotonic clock is thought to gain or lose in a unit of time.
 	drift float64
+	// moved is how far peers last made the offset move, at movedAt.
+	moved, movedAt time.Duration
+}
+
+// peerHash tells a few addresses apart. It is 0 for none.
+type peerHash uint16
+
+func hashOf(addr netip.AddrPort) peerHash {
+	ip := addr.Addr().As16()
+	return max(peerHash(wire.Hash(binary.BigEndian.Uint64(ip[:]), binary.BigEndian.Uint64(ip[8:]), uint64(addr.Port()))), 1)
 }
 
 // A Stamp is mesh time in two bytes, for a reply. NoStamp is from a router that is unsure of the time.
@@ -49,7 +66,7 @@ const NoStamp Stamp = 0
 
 // Stamp is to be read when the reply is sent.
 func (c *Clock) Stamp(now time.Duration) Stamp {
-	if !c.synced || c.unsureBy(now) > c.aim() {
+	if !c.synced || c.unsureBy(now) > c.aim() || c.rivalLead() != 0 {
 		return NoStamp
 	}
 	return Stamp(time.Duration(c.At(now)) / c.tick())
@@ -61,10 +78,11 @@ func (c *Clock) Observe(now time.Duration, from netip.AddrPort, stamp Stamp, sen
 	if !c.synced || stamp == NoStamp {
 		return
 	}
-	own := time.Duration(c.At(now)) / c.tick()
-	stamped := (own + time.Duration(int16(stamp-Stamp(own)))) * c.tick()
+	ticks := int64(c.At(now)) / int64(c.tick())
+	ticks += int64(int16(stamp - Stamp(ticks)))
+	stamped := time.Duration(ticks) * c.tick()
 	shown := c.spanOf(stamped, min(sentAt+held, now), now)
-	if !c.steer(now, shown) || c.poll != nil {
+	if !c.steer(now, from, shown) || c.poll != nil {
 		c.openPoll(now).add(vote{addr: from, at: now, synced: true, mesh: shown})
 		c.weigh(now)
 	}
@@ -81,56 +99,72 @@ func (c *Clock) drifted(in time.Duration) time.Duration {
 }
 
 // steer takes a peer's offset, and reports whether that is on the router's own time.
-func (c *Clock) steer(now time.Duration, peer span) bool {
-	own := c.bounds.widened(c.drifted(now - c.heardAt))
-	if own.with(c.offset).overlap(peer).width() < -c.margin() {
+func (c *Clock) steer(now time.Duration, from netip.AddrPort, peer span) bool {
+	drifted := c.drifted(now - c.heardAt)
+	own := c.bounds.widened(drifted)
+	both, gap := own.overlap(peer), peer.gap(c.offset)
+	if both.width() < -c.margin() {
 		return false
 	}
-	both, gap := own.overlap(peer), peer.gap(c.offset)
-	seconded := gap != 0 && (gap > 0) == (own.gap(c.offset) > 0) && own.gap(c.offset) != 0
-	contradicts := both.width() < 0
-	if contradicts {
-		both = peer
-	}
-	c.bounds, c.heardAt = both, now
-	if contradicts && gap != 0 && !seconded {
-		// One peer's word against all earlier ones moves nothing, but Error covers it until the next.
-		if gap.Abs() > c.aim() {
-			c.probeAtRandom(now)
+	// One peer moves a router only if it is much surer of the time. So a clock that runs fast carries nobody off.
+	surer := both.width() >= 0 && (gap.Abs() <= drifted || 2*peer.width() < own.width())
+	if gap != 0 && !surer && !c.seconded(from, gap) {
+		if c.objector == 0 && gap.Abs() > c.play() {
+			c.askAnother(now, from)
 		}
+		c.objection, c.objector = peer, hashOf(from)
 		return true
 	}
+	if both.width() < 0 {
+		both = peer
+	}
+	c.drift = max(c.drift*math.Exp2(-float64(now-c.heardAt)/float64(c.pause())), leastDrift)
+	c.bounds, c.heardAt, c.objector = both, now, 0
 	c.settle(now)
 	return true
 }
 
-// measureDrift doubles the rate at which the offset has had to move. The estimate rises at once, and halves in each pause.
-func (c *Clock) measureDrift(now, forced time.Duration) {
-	c.moved += forced
-	since := now - c.movedFrom
-	shown := 2 * float64(c.moved.Abs()) / float64(max(since, c.pause()*3/4))
-	if since >= c.pause() {
-		c.drift, c.moved, c.movedFrom = c.drift/2, 0, now
+// seconded reports whether a second peer objects the same way. A router's only peer may second itself.
+func (c *Clock) seconded(from netip.AddrPort, gap time.Duration) bool {
+	alike := c.objector != 0 && (gap > 0) == (c.objection.gap(c.offset) > 0)
+	return alike && (c.objector != hashOf(from) || len(c.host.Peers(2)) < 2)
+}
+
+func (c *Clock) askAnother(now time.Duration, than netip.AddrPort) {
+	for _, peer := range c.host.Peers(2) {
+		if peer != than {
+			c.probe(now, peer, routine)
+			return
+		}
 	}
-	c.drift = min(max(c.drift, shown, leastDrift), mostDrift)
+}
+
+// measureDrift doubles the rate that two moves the same way show. One alone may be a step. The estimate halves in each pause.
+func (c *Clock) measureDrift(now, move time.Duration) {
+	if c.moved != 0 && (move > 0) == (c.moved > 0) {
+		shown := float64(move.Abs()) / float64(max(now-c.movedAt, c.pause()/4))
+		c.drift = min(max(c.drift, 2*shown), mostDrift)
+		c.probeAt = min(c.probeAt, now+c.probeInterval(now))
+	}
+	c.moved, c.movedAt = move, now
 }
 
 // settle puts the offset inside the bounds. As each router leans toward its wall clock, the mesh follows most of them.
 func (c *Clock) settle(now time.Duration) {
 	was, forced := c.offset, c.bounds.gap(c.offset) != 0
 	if forced {
-		c.offset = c.bounds.widened(-min(c.play(), c.bounds.width()/2)).nearest(c.offset)
+		c.offset = c.bounds.inner(c.play()).nearest(c.offset)
 	}
 	if wall, set := c.wall(now); set && (wall-c.offset).Abs() <= c.margin() {
-		c.offset = c.bounds.nearest(wall)
+		if c.offset = wall; c.bounds.gap(wall) != 0 {
+			c.offset = c.bounds.inner(c.play() / 2).nearest(wall)
+		}
 	}
 	switch move := c.offset - was; {
 	case move.Abs() > c.pause():
 		c.leap(now, move)
 	case forced:
 		c.measureDrift(now, move)
-	default:
-		c.measureDrift(now, 0)
 	}
 }
 
@@ -140,7 +174,11 @@ func (c *Clock) alone(now time.Duration) bool { return now-c.heardAt > c.epochs(
 func (c *Clock) possible(now time.Duration) span {
 	s := span{c.offset, c.offset}
 	if c.synced && !c.alone(now) {
-		s = c.bounds.widened(c.drifted(now - c.heardAt)).with(c.offset - c.play()).with(c.offset + c.play())
+		s = c.bounds.with(c.offset - c.play()).with(c.offset + c.play())
+		if c.objector != 0 {
+			s = s.with(c.objection.low).with(c.objection.high)
+		}
+		s = s.widened(c.drifted(now - c.heardAt))
 	}
 	return s.with(c.offset + c.rivalLead())
 }
@@ -156,8 +194,11 @@ func (c *Clock) Lag(now time.Duration) time.Duration { return c.possible(now).hi
 
 // unsureBy is the part of the error that a peer cannot see. The rest comes from the router's line, which a round trip to it takes too.
 func (c *Clock) unsureBy(now time.Duration) time.Duration {
-	if c.alone(now) {
-		return c.rivalLead().Abs()
+	switch {
+	case c.alone(now):
+		return 0
+	case c.objector != 0:
+		return c.drifted(now-c.heardAt) + c.objection.gap(c.offset).Abs()
 	}
-	return c.drifted(now-c.heardAt) + c.bounds.gap(c.offset).Abs() + c.rivalLead().Abs()
+	return c.drifted(now - c.heardAt)
 }
