@@ -208,11 +208,15 @@ func (a *audit) extras(f Figures, records []mesh.Record) {
 	if !listed {
 		a.Fatal("a correlation is left out")
 	}
+	a.number("correlation", r, rat(correlationFrom(x, y, products)), 0, 0.05)
+}
+
+func correlationFrom(x, y exact, products *big.Rat) float64 {
 	long := func(x *big.Rat) *big.Float { return new(big.Float).SetPrec(200).SetRat(x) }
-	covariance := long(products.Sub(products.Quo(products, whole(len(xs))), new(big.Rat).Mul(x.mean(), y.mean())))
+	covariance := long(products.Sub(products.Quo(products, big.NewRat(x.n, 1)), new(big.Rat).Mul(x.mean(), y.mean())))
 	variances := long(new(big.Rat).Mul(x.variance(), y.variance()))
 	truth, _ := covariance.Quo(covariance, variances.Sqrt(variances)).Float64()
-	a.number("correlation", r, rat(truth), 0, 0.05)
+	return truth
 }
 
 func numberIn(v mesh.Value) float64 { x, _ := v.Number(); return x }

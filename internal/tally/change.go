@@ -66,7 +66,7 @@ func (l *Layout) ApplyChange(from Totals, change []byte) (Totals, error) {
 		return totalsOf(from.rounded), nil
 	}
 	r := wordReader{bitReader: bitReader{buf: change}, keys: uint64(l.totalKeys.end)}
-	words := r.addTo(from.rounded)
+	words, _ := r.addTo(from.rounded, r.keys)
 	if count := words.head()[totalCount]; !r.whole() || len(words) > 0 && (count < 1 || count > MaxWeight+1) {
 		return Totals{}, errTotals
 	}

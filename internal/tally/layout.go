@@ -46,6 +46,8 @@ type table struct {
 	after int
 	// ranges is the key of its first range among rounded totals.
 	ranges int
+	// groups indexes the table that counts the values of By.
+	groups int
 }
 
 // MaxWeight is the most nodes that a mesh may hold.
@@ -96,6 +98,7 @@ func NewLayout(q *mesh.Questions) *Layout {
 		}
 	}
 	l.orderSparse()
+	l.findGroups()
 	l.placeTotals()
 	l.halfBytes = l.halfBudget()
 	return l

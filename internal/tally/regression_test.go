@@ -30,15 +30,21 @@ func linearQuestions(features int) string {
 
 func featureName(i int) string { return strings.Repeat("x", i+1) }
 
-// linearPool takes rows of the target and then the features.
-func linearPool(t *testing.T, rng *rand.Rand, rows [][]float64) *pool {
-	return newPool(layoutFor(t, linearQuestions(len(rows[0])-1)), rng, 1+rng.IntN(12), len(rows), func(i int) mesh.Record {
-		values := map[string]mesh.Value{"y": mesh.Number(rows[i][0])}
-		for j, x := range rows[i][1:] {
+// linearRecords takes rows of the target and then the features.
+func linearRecords(rows [][]float64) (records []mesh.Record) {
+	for _, row := range rows {
+		values := map[string]mesh.Value{"y": mesh.Number(row[0])}
+		for j, x := range row[1:] {
 			values[featureName(j)] = mesh.Number(x)
 		}
-		return mesh.NewRecord(values)
-	})
+		records = append(records, mesh.NewRecord(values))
+	}
+	return records
+}
+
+func linearPool(t *testing.T, rng *rand.Rand, rows [][]float64) *pool {
+	records := linearRecords(rows)
+	return newPool(layoutFor(t, linearQuestions(len(rows[0])-1)), rng, 1+rng.IntN(12), len(rows), func(i int) mesh.Record { return records[i] })
 }
 
 // checkFit holds whatever is served to gonum's solution by QR.

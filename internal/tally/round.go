@@ -165,7 +165,7 @@ func (l *Layout) Round(sure, doubted *Sum) Totals {
 	for i := range l.regressions {
 		r.regression(i)
 	}
-	p := packer{packed: make(packed, 0, 4*min(len(r.slots), mesh.MaxNumbers))}
+	p := packer{packed: make(packed, 0, usualWordBytes*min(len(r.slots), mesh.MaxNumbers))}
 	for key, value := range r.slots {
 		p.word(uint64(key), value)
 	}
@@ -284,6 +284,7 @@ func (r *rounder) regression(i int) {
 	}
 	words[fitPrecision], words[fitErrors] = int64(precision), floorCode(claimed.errors, whitePrecision)
 	claimed.n, claimed.errors = sure[0], floatOf(words[fitErrors], whitePrecision)
+	claimed.white[0] = 1 // not the float below it
 	for j, x := range claimed.white {
 		words[fitHead+j] = floorCode(x, precision)
 		claimed.white[j] = floatOf(words[fitHead+j], precision)

@@ -8,12 +8,10 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 )
 
-// The first words of a sum. The counts follow, then the spreads, the regressions and the sketches.
+// The first words of a sum. The spreads, the regressions and the sketches follow, and in a difference the counts.
 const (
-	sumCount = iota
+	sumRoundings = iota
 	sumJoining
-	sumRoundings
-	sumShed
 	sumUndatedFields
 	sumUndatedRouters
 	sumHead
@@ -38,16 +36,17 @@ const bucketKeys = 2*lastBucket + 1
 var errSum = errors.New("the sum is cut short, or describes no set of records")
 
 // sumKeys says where each part of a sum's words starts.
-type sumKeys struct{ spreads, regressions, sketches, end uint64 }
+type sumKeys struct{ regressions, sketches, count, shed, counts, end uint64 }
 
 func (l *Layout) sumKeys() (k sumKeys) {
-	k.spreads = uint64(sumHead + l.cells - l.moments)
-	k.regressions = k.spreads + uint64(l.moments)*spreadWords
+	k.regressions = sumHead + uint64(l.moments)*spreadWords
 	k.sketches = k.regressions
 	for _, r := range l.regressions {
 		k.sketches += uint64(r.Products())
 	}
-	k.end = k.sketches + uint64(l.sketchRows)*bucketKeys
+	k.count = k.sketches + uint64(l.sketchRows)*bucketKeys
+	k.shed, k.counts = k.count+1, k.count+2
+	k.end = k.counts + uint64(l.cells-l.moments)
 	return k
 }
 
@@ -65,25 +64,19 @@ func joinFloat(head, tail int64) float64 {
 	return math.Copysign(x, float64(head))
 }
 
-// words gives the sum's words in order, and some that are 0.
-func (s *Sum) words(word func(key uint64, value int64)) {
-	l, keys, shed := s.layout, s.layout.sumKeys(), s.toShed()
-	for key, value := range [sumHead]int64{
-		int64(s.count), int64(s.joining), int64(s.roundings), int64(shed), int64(s.undated.Fields), int64(s.undated.Routers),
-	} {
+// words gives the words before the counts in order, and some that are 0.
+func (s *Sum) words(shed int, word func(key uint64, value int64)) {
+	l, keys := s.layout, s.layout.sumKeys()
+	for key, value := range [sumHead]int64{int64(s.roundings), int64(s.joining), int64(s.undated.Fields), int64(s.undated.Routers)} {
 		word(uint64(key), value)
-	}
-	for i := range l.countTables() {
-		t := &l.countTables()[i]
-		for cell := t.start - l.moments; cell < t.keptEnd(shed)-l.moments; cell++ {
-			word(uint64(sumHead+cell), int64(s.counts[cell]))
-		}
 	}
 	for i := range l.momentTables {
 		t := &l.tables[i]
 		for cell := t.start; cell < t.keptEnd(shed); cell++ {
-			for j, value := range s.rounded(t, cell).words() {
-				word(keys.spreads+uint64(cell*spreadWords+j), value)
+			words := s.rounded(t, cell).words()
+			words[spreadCount] = s.countWord(t, words[spreadCount])
+			for j, value := range words {
+				word(uint64(sumHead+cell*spreadWords+j), value)
 			}
 		}
 	}
@@ -119,38 +112,47 @@ func spreadFrom(w [spreadWords]int64) spread {
 	}
 }
 
-func (s *Sum) pack() packed {
-	var p packer
-	s.words(p.word)
+// countWord turns the number of a spread's values into its word, and back. Without groups, that is how many routers have none.
+func (s *Sum) countWord(t *table, n int64) int64 {
+	if t.By == nil {
+		return int64(s.count) - n
+	}
+	return n
+}
+
+func (s *Sum) pack(shed int) packed {
+	p := packer{packed: make(packed, 0, usualWordBytes*min(sumHead+s.layout.moments*spreadWords, mesh.MaxNumbers))}
+	s.words(shed, p.word)
 	return p.packed
 }
 
-// unpackSum is the reverse of pack. Words that are too long for their place are cut to it.
-func (l *Layout) unpackSum(words packed) *Sum {
-	s, keys, u := l.NewSum(), l.sumKeys(), unpacker{rest: words}
+// setWords is the reverse of words, for a new sum that has its count. Words that are too long for their place are cut to it.
+func (s *Sum) setWords(next func() word) {
+	l, keys := s.layout, s.layout.sumKeys()
 	head, spreads := [sumHead]int64{}, make([][spreadWords]int64, l.moments)
-	for w := u.word(); w != noWord; w = u.word() {
+	for w := next(); w != noWord; w = next() {
 		switch {
-		case w.key < sumHead:
-			head[w.key] = w.value
-		case w.key < keys.spreads:
-			s.counts[w.key-sumHead] = uint32(w.value)
-		case w.key < keys.regressions:
-			spreads[(w.key-keys.spreads)/spreadWords][(w.key-keys.spreads)%spreadWords] = w.value
-		case w.key < keys.sketches:
-			s.setProduct(int(w.key-keys.regressions), floatOf(w.value, mantissaBits))
-		default:
+		case w.key >= keys.sketches:
 			row := &s.sketches[(w.key-keys.sketches)/bucketKeys]
 			row.buckets = append(row.buckets, bucket(int((w.key-keys.sketches)%bucketKeys)-lastBucket))
 			row.counts = append(row.counts, float64(w.value))
+		case w.key >= keys.regressions:
+			s.setProduct(int(w.key-keys.regressions), floatOf(w.value, mantissaBits))
+		case w.key >= sumHead:
+			spreads[(w.key-sumHead)/spreadWords][(w.key-sumHead)%spreadWords] = w.value
+		default:
+			head[w.key] = w.value
 		}
 	}
-	for i, w := range spreads {
-		s.spreads[i] = spreadFrom(w)
+	for i := range l.momentTables {
+		t := &l.tables[i]
+		for cell := t.start; cell < t.end(); cell++ {
+			spreads[cell][spreadCount] = s.countWord(t, spreads[cell][spreadCount])
+			s.spreads[cell] = spreadFrom(spreads[cell])
+		}
 	}
-	s.count, s.joining, s.roundings, s.shed = uint32(head[sumCount]), uint32(head[sumJoining]), uint32(head[sumRoundings]), int(head[sumShed])
+	s.joining, s.roundings = uint32(head[sumJoining]), uint32(head[sumRoundings])
 	s.undated = Undated{Fields: uint64(head[sumUndatedFields]), Routers: uint32(head[sumUndatedRouters])}
-	return s
 }
 
 func (s *Sum) setProduct(index int, sum float64) {
@@ -167,9 +169,16 @@ func (s *Sum) setProduct(index int, sum float64) {
 func (s *Sum) checked() (*Sum, error) {
 	// The squares of the widest range, for the most routers.
 	const mostProducts = 8 * mesh.MaxMagnitude * mesh.MaxMagnitude * MaxWeight
-	sound := s.roundings <= mostRoundings && 0 <= s.shed && s.shed <= s.layout.sparseRows && s.toShed() == s.shed
-	for _, n := range s.counts {
-		sound = sound && n <= s.count
+	if s.roundings > mostRoundings || s.toShed() != s.shed {
+		return nil, errSum
+	}
+	sound := true
+	for row := range s.countRows(s.shed) {
+		var routers uint64
+		for _, n := range row.counts {
+			routers += uint64(n)
+		}
+		sound = sound && routers <= uint64(row.among)
 	}
 	for _, m := range s.spreads {
 		sound = sound && m.n <= s.count && m.squares >= 0 && m.lost >= 0 && (m.n > 0 || m == spread{})
@@ -192,31 +201,4 @@ func (s *Sum) checked() (*Sum, error) {
 	}
 	s.parsed = true
 	return s, nil
-}
-
-// Append appends the sum's bytes, which do not mark their own end. An empty sum has none.
-func (s *Sum) Append(dst []byte) []byte {
-	w := wordWriter{bitWriter: newBitWriter(dst)}
-	s.words(w.word)
-	return w.bytes()
-}
-
-// ParseSum reads what Append wrote. It is safe on any bytes.
-func (l *Layout) ParseSum(b []byte) (*Sum, error) { return l.ParseSince(l.NewSum(), b) }
-
-// AppendSince is Append for a reader that has base.
-func (s *Sum) AppendSince(dst []byte, base *Sum) []byte {
-	w := wordWriter{bitWriter: newBitWriter(dst)}
-	w.difference(base.pack(), s.pack())
-	return w.bytes()
-}
-
-// ParseSince reads what AppendSince wrote. It is safe on any bytes, but cannot tell whether base is the writer's.
-func (l *Layout) ParseSince(base *Sum, b []byte) (*Sum, error) {
-	r := wordReader{bitReader: bitReader{buf: b}, keys: l.sumKeys().end}
-	words := r.addTo(base.pack())
-	if !r.whole() {
-		return nil, errSum
-	}
-	return l.unpackSum(words).checked()
 }

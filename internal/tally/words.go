@@ -100,6 +100,9 @@ func (r *wordReader) word() word {
 // packed is a vector as it is kept in memory: for each word, two varints, of the keys that it skips and of its value.
 type packed []byte
 
+// usualWordBytes is room for most words.
+const usualWordBytes = 4
+
 // packer builds one from words in ascending order.
 type packer struct {
 	packed
@@ -146,8 +149,9 @@ func (w *wordWriter) difference(from, to packed) {
 	}
 }
 
-// addTo returns the sum of a vector and all the words that are left. Stretches without a change are copied as they are.
-func (r *wordReader) addTo(from packed) packed {
+// addTo adds the words that come before a key to a vector that ends there, and also returns the next word.
+// Stretches without a change are copied as they are.
+func (r *wordReader) addTo(from packed, end uint64) (packed, word) {
 	const usualGrowth = 16
 	before, sum := unpacker{rest: from}, packer{packed: make(packed, 0, len(from)+usualGrowth)}
 	old := before.word()
@@ -158,8 +162,8 @@ func (r *wordReader) addTo(from packed) packed {
 			sum.next = before.next
 			old = before.word()
 		}
-		if change == noWord {
-			return sum.packed
+		if change.key >= end {
+			return sum.packed, change
 		}
 		if old.key == change.key {
 			change.value, old = change.value+old.value, before.word()
