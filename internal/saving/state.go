@@ -47,7 +47,7 @@ func (s State) Cloned() State {
 // Uncounted is a state whose counts are not to be believed, so that the router must be answered by a member before it answers.
 func (s State) Uncounted() State {
 	s.Outsider, s.Heard = true, scope.Hearsay{}
-	s.Memory, s.Origin, s.Standing, s.Counts, s.Ledger = scope.Memory{}, scope.Origin{}, nil, nil, ""
+	s.Memory, s.Origin, s.Label, s.Standing, s.Counts, s.Ledger = scope.Memory{}, scope.Origin{}, nil, nil, nil, ""
 	return s
 }
 

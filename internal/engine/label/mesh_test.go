@@ -3,6 +3,7 @@ package label_test
 import (
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,8 +25,10 @@ type router struct {
 	disk    []byte
 	word    label.Word
 	side    int
-	// since is the first pass of its unbroken run on that side.
-	since int64
+	// born is the first answer that had it, and heard the last pass whose result it got.
+	born, heard int64
+	// started is the process's first pass, and since the first of its unbroken run on that side.
+	started, since int64
 }
 
 type goodbye struct {
@@ -88,7 +91,7 @@ func (m *mesh) start(from, to int) {
 		if r.disk != nil {
 			m.must(json.Unmarshal(r.disk, &disk))
 		}
-		r.process, r.since = label.New(schedule, disk, m.rng.Uint64()), m.now+1
+		r.process, r.started, r.since = label.New(schedule, disk, m.rng.Uint64()), m.now+1, m.now+1
 		r.process.AcceptLosses(r.word)
 	}
 }
@@ -142,10 +145,13 @@ func (m *mesh) must(err error) {
 }
 
 func (m *mesh) part(r *router) label.Part {
-	if r.since <= m.now-epoch {
+	switch {
+	case r.since <= m.now-epoch:
 		return label.Counted
+	case r.started > m.now-epoch:
+		return label.Joining
 	}
-	return label.Joining
+	return label.Out
 }
 
 func (m *mesh) run(steps int) {
@@ -169,10 +175,13 @@ func (m *mesh) pass(side int, routers []*router) {
 	a, now := answer{Census: label.Census{Epoch: m.id()}}, m.monotonic()
 	var seats [keepers]label.News
 	for _, r := range routers {
-		if m.part(r) == label.Counted {
+		switch m.part(r) {
+		case label.Counted:
 			a.Sure++
-		} else {
+		case label.Joining:
 			a.Joining++
+		case label.Out:
+			continue
 		}
 		report := r.process.Report(now, a.Epoch, m.part(r))
 		a.reported += len(report)
@@ -180,8 +189,12 @@ func (m *mesh) pass(side int, routers []*router) {
 	}
 	var all label.News
 	var keeper *router
+	able := slices.DeleteFunc(slices.Clone(routers), func(r *router) bool { return r.heard < r.since })
+	if len(able) == 0 {
+		able = routers
+	}
 	for i := range seats {
-		keeper = routers[m.rng.IntN(len(routers))]
+		keeper = able[m.rng.IntN(len(able))]
 		keeper.process.Offer(now, a.Epoch, &seats[i])
 		m.must(all.Add(seats[i].Append(nil)))
 	}
@@ -196,6 +209,7 @@ func (m *mesh) pass(side int, routers []*router) {
 			var err error
 			a.Label, err = r.process.Hear(now, a.Census, a.verdict, m.part(r))
 			m.must(err)
+			r.heard = m.now
 		}
 	}
 	if a.Sure != 0 {

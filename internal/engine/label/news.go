@@ -17,7 +17,7 @@ var ErrMalformed = errors.New("malformed label")
 // provided that each router's report goes in once. The zero News tells nothing, and a copy may be changed apart from its original.
 type News struct{ told told }
 
-// What News has room for. Losing any of these can only make a label last longer, but for a return, and all of those fit.
+// What News has room for. Losing any of these can only make a label last longer, and a return that is crowded out is told again.
 const mostWords, mostLeaves, mostMinorities = 4, 16, 4
 
 type told struct {

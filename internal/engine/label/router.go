@@ -74,7 +74,8 @@ func (r *Router) Report(now time.Duration, epoch int64, part Part) []byte {
 	if r.word.Count != 0 {
 		n.told.Words = []word{r.word}
 	}
-	if part == Counted && m.awaits(r.origin.Tag) {
+	// Amid refusals a router that has come back cannot learn that it is awaited.
+	if arrived := r.part != Counted && m.heedsLeaves(); part == Counted && (arrived || m.awaits(r.origin.Tag)) {
 		n.told.Back = []uint32{r.origin.Tag}
 	}
 	if part == Counted && m.Minority.Routers != 0 && !r.origin.newTo(m.Minority, m.Founding) {

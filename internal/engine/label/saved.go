@@ -89,7 +89,7 @@ func (e *Exact) in(step time.Duration) *Exact {
 		dates = append(dates, &c.Origin.Had[i])
 	}
 	for _, date := range dates {
-		*date = int64(math.Ceil(float64(*date) * (float64(e.Step) / float64(step))))
+		*date = int64(math.Round(float64(*date) * (float64(e.Step) / float64(step))))
 	}
 	return c
 }
