@@ -91,15 +91,11 @@ type fit struct {
 }
 
 func (v *view) fit(a *Answer, figures []figure) fit {
-	f, known := v.fits[a]
-	if !known {
-		f = v.findFit(figures, v.witnessOf(a))
-		if f.errors.note(figures, f.truth); v.fits == nil {
-			v.fits = map[*Answer]fit{}
-		}
-		v.fits[a] = f
-	}
-	return f
+	return v.fits.of(a, func() fit {
+		f := v.findFit(figures, v.witnessOf(a))
+		f.errors.note(figures, f.truth)
+		return f
+	})
 }
 
 func (v *view) findFit(figures []figure, held *nodeSet) fit {

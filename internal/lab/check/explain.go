@@ -101,7 +101,7 @@ func (v *view) name(suspects []suspect, figures []figure) string {
 
 // guessSuspects searches for a set that would explain the answer if the nodes that its counts point to were blurred.
 func (v *view) guessSuspects(figures []figure) (suspects []suspect, verdict string) {
-	widened := &expectation{sure: newCensus(len(v.Regions))}
+	widened := newExpectation(len(v.Regions))
 	// With many blurred nodes few counts are full, so those that miss the truth narrow the search most.
 	missed := slices.ContainsFunc(figures, func(f figure) bool { return f.inModel() && (v.proves(f, in) || v.proves(f, out)) })
 	for node := range v.nodes {

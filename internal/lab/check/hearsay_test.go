@@ -39,8 +39,8 @@ func TestWordOfOneAnswerAllowsNoneThatAllHadForgotten(t *testing.T) {
 		}
 		j.earlier = append(j.earlier, grp)
 	}
-	e := newEpoch(j.History, j.window(j.epochEndingAt(at(11))))
-	if heard := j.heardOf(e.viewOf(e.sideOf[0])); len(heard) != 1 || heard[0].end != at(5) {
+	e := j.newEpoch(j.window(j.epochEndingAt(at(11))))
+	if heard := j.heardOf(e.viewOf(e.sideOf(0))); len(heard) != 1 || heard[0].end != at(5) {
 		t.Errorf("they may go by %d answers, where all that they can have met held the last", len(heard))
 	}
 }

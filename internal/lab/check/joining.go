@@ -15,12 +15,15 @@ type starter struct {
 	*run
 }
 
-// findStarters also counts the routers that had ever started by the end of the pass.
+// findStarters also counts the routers that had ever started by the end of the pass, and lists those that had stopped.
 func (e *epoch) findStarters() {
 	for node := range e.nodes {
 		l := &e.nodes[node]
 		if len(l.runs) > 0 && l.runs[0].From <= e.To+e.Epoch/2 {
 			e.started++
+		}
+		if len(l.runs) > 0 && !l.ranIn(e.atEnd()) {
+			e.stopped = append(e.stopped, int32(node))
 		}
 		for i := range l.runs {
 			// To the mesh, a router starts when it gets through.
@@ -64,7 +67,7 @@ func (v *view) backIn(during span) bool {
 
 // falseJoining says what is wrong with an answer's number of joiners, if anything.
 func (v *view) falseJoining(now showing) string {
-	joiners, slack := v.joiners(), joiningTolerance*now.count.high
+	joiners, slack := v.joining.of(v.joiners), joiningTolerance*now.count.high
 	if now.joining < joiners.low-slack || now.joining > joiners.high+slack {
 		return fmt.Sprintf("it says that %v are joining, but they are %v", now.joining, joiners)
 	}
@@ -124,15 +127,17 @@ func (e *epoch) hasOldRouter(s cutSide) bool {
 }
 
 // bornAfter bounds the routers in the view's answer that are new since a moment.
-func (v *view) bornAfter(moment time.Duration) (count interval) {
+func (v *view) bornAfter(moment time.Duration) interval {
 	v.truth()
-	for _, b := range v.expected.births {
-		if b.at <= moment {
-			continue
+	return v.born.of(moment, func() (count interval) {
+		for _, b := range v.expected.births {
+			if b.at <= moment {
+				continue
+			}
+			if count.high++; b.sure {
+				count.low++
+			}
 		}
-		if count.high++; b.sure {
-			count.low++
-		}
-	}
-	return count
+		return count
+	})
 }

@@ -34,6 +34,20 @@ func (s *nodeSet) has(node int) bool {
 	return node/64 < len(s.words) && s.words[node/64]>>(node%64)&1 == 1 || slices.Contains(s.list, int32(node))
 }
 
+// equals reports whether two sets were made alike.
+func (s *nodeSet) equals(other *nodeSet) bool {
+	return s == other || slices.Equal(s.list, other.list) && slices.Equal(s.words, other.words)
+}
+
+func (s *nodeSet) any(matches func(node int) bool) bool {
+	for node := range s.all {
+		if matches(node) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *nodeSet) all(yield func(node int) bool) {
 	for _, node := range s.list {
 		if !yield(int(node)) {

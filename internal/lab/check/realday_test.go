@@ -93,7 +93,7 @@ func realDay(tb testing.TB, nodes int) (*History, []Sighting) {
 	}
 	var sightings []Sighting
 	for id := range int64(2*f.Epochs + 2) {
-		e := newEpoch(h, h.window(id))
+		e := newJudge(h, nil, nil).newEpoch(h.window(id))
 		v := e.viewOf(e.sides[0])
 		a := roughAnswer(id, exactly(v.truth().all), h.Regions)
 		a.Scope.Joining = v.joiners().low

@@ -1,9 +1,9 @@
 package check
 
 import (
-	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -46,11 +46,21 @@ type showing struct {
 
 // most is the range of what it adds to the recent most of a later answer. Its age is known to within an epoch.
 func (s showing) most(v *view) interval {
-	faded := func(count float64, age time.Duration) float64 {
-		return (count + s.joining) * math.Pow(keptPerHour, age.Hours())
-	}
-	left := float64(v.leftSince(s.end))
-	return interval{math.Ceil(faded(s.count.low, v.To-s.end+v.Epoch) - left), math.Ceil(faded(s.count.high, v.To-s.end-v.Epoch))}
+	f := v.fadingSince(s.end)
+	return interval{math.Ceil(float64((s.count.low+s.joining)*f.kept.low) - f.left), math.Ceil((s.count.high + s.joining) * f.kept.high)}
+}
+
+// fading is what has become of the size of an earlier answer: the share that is kept, and the routers that may be taken off.
+type fading struct {
+	kept interval
+	left float64
+}
+
+func (v *view) fadingSince(end time.Duration) fading {
+	return v.fadings.of(end, func() fading {
+		kept := func(age time.Duration) float64 { return math.Pow(keptPerHour, age.Hours()) }
+		return fading{interval{kept(v.To - end + v.Epoch), kept(v.To - end - v.Epoch)}, float64(v.leftSince(end))}
+	})
 }
 
 // showings holds a side's answers, oldest first, without those that can no longer matter.
@@ -64,6 +74,18 @@ func (all showings) firstEnd() time.Duration {
 	return all[0].end
 }
 
+// insert puts a showing after the others of its end, unless one of those makes it needless.
+func (all *showings) insert(s showing, covers func(showing) bool) {
+	list := *all
+	i := sort.Search(len(list), func(i int) bool { return list[i].end >= s.end })
+	for ; i < len(list) && list[i].end == s.end; i++ {
+		if covers(list[i]) {
+			return
+		}
+	}
+	*all = slices.Insert(list, i, s)
+}
+
 // split parts those that are at least an epoch older than an end from the rest.
 func (all showings) split(h *History, end time.Duration) (old, young showings) {
 	first := slices.IndexFunc(all, func(s showing) bool { return s.end > end-h.Epoch })
@@ -75,13 +97,18 @@ func (all showings) split(h *History, end time.Duration) (old, young showings) {
 
 func (all showings) with(h *History, now showing) showings {
 	old, young := all.split(h, now.end)
-	if len(old) > 0 {
-		newest := old[len(old)-1]
-		old = slices.DeleteFunc(slices.Clone(old), func(s showing) bool {
-			return s.end < newest.end && s.count.low+s.joining <= newest.count.low+newest.joining && s.count.high+s.joining <= newest.count.high+newest.joining
-		})
+	next := make(showings, 0, len(all)+1)
+	for _, s := range old {
+		if !old[len(old)-1].outweighs(s) {
+			next = append(next, s)
+		}
 	}
-	return slices.Concat(old, young, showings{now})
+	return append(append(next, young...), now)
+}
+
+// outweighs reports whether a showing is later than another, and no smaller.
+func (s showing) outweighs(other showing) bool {
+	return other.end < s.end && other.count.low+other.joining <= s.count.low+s.joining && other.count.high+other.joining <= s.count.high+s.joining
 }
 
 // duty is what surely binds a side to say partition, by the strictest reading that every interval allows.
@@ -105,6 +132,12 @@ type fall struct {
 	newFrom time.Duration
 	// stayed holds the routers that the first answer to show it surely had.
 	stayed *nodeSet
+}
+
+func (f fall) equals(other fall) bool {
+	stayed := other.stayed
+	other.stayed = f.stayed
+	return f == other && f.stayed.equals(stayed)
 }
 
 // lacksHalf reports whether new routers are needed for a count to be half, and do more than take the places of some that stayed.
@@ -133,10 +166,11 @@ func (d duty) after(v *view, now showing, fast func(last showing) bool) duty {
 	most := 0.0
 	old, _ := d.past.split(v.History, now.end)
 	for _, s := range old {
-		if m := s.most(v).low; m >= most {
+		m := s.most(v).low
+		if m >= most {
 			from, most = s, m
 		}
-		if m := s.most(v).low; !below(count, m, shortShare) && below(count, m+float64(v.leftSince(s.end)), shortShare) {
+		if !below(count, m, shortShare) && below(count, m+v.fadingSince(s.end).left, shortShare) {
 			next.thinned = math.Ceil(now.count.low / (1 - allowedShortShare))
 		}
 	}
@@ -203,14 +237,13 @@ type labelLeeway struct {
 	most float64
 }
 
-func (l *labelLeeway) or(other *labelLeeway) *labelLeeway {
-	if l == nil {
-		return other
+// allow widens the label, which no other leeway may share.
+func (l *leeway) allow(more labelLeeway) {
+	if was := l.label; was != nil {
+		*was = labelLeeway{min(was.since, more.since), max(was.until, more.until), min(was.usual, more.usual), max(was.most, more.most)}
+		return
 	}
-	if other == nil {
-		return l
-	}
-	return &labelLeeway{min(l.since, other.since), max(l.until, other.until), min(l.usual, other.usual), max(l.most, other.most)}
+	l.label = new(more)
 }
 
 // after adds a count of a view.
@@ -220,7 +253,7 @@ func (l leeway) after(v *view, now showing) leeway {
 		next.label = &labelLeeway{l.label.since, min(l.label.until, now.end+2*v.Epoch), l.label.usual, l.label.most}
 	}
 	allow := func(from showing, usual float64, until time.Duration) {
-		next.label = next.label.or(&labelLeeway{since: from.end - v.Epoch, until: until, usual: usual})
+		next.allow(labelLeeway{since: from.end - v.Epoch, until: until, usual: usual})
 	}
 	old, _ := l.past.split(v.History, now.end)
 	recentMost := 0.0
@@ -262,37 +295,40 @@ func (l leeway) after(v *view, now showing) leeway {
 
 func (v *view) surelyIn() *nodeSet {
 	v.truth()
-	in := v.expected.in
-	return &in
+	return v.expected.in
 }
 
 // goneSince counts those of some routers that ran at a moment, and have stopped before the view's epoch ended.
 // New routers that take their places do not stand in for any that were lost in a fall.
-func (v *view) goneSince(moment time.Duration, routers *nodeSet) (gone float64) {
-	for node := range routers.all {
-		if l := &v.nodes[node]; l.ranIn(instant(moment)) && !l.ranIn(v.atEnd()) {
-			gone++
+func (v *view) goneSince(moment time.Duration, routers *nodeSet) float64 {
+	return v.gone.of(goneKey{moment, routers}, func() (gone float64) {
+		for _, node := range v.stopped {
+			if routers.has(int(node)) && v.nodes[node].ranIn(instant(moment)) {
+				gone++
+			}
 		}
-	}
-	return gone
+		return gone
+	})
+}
+
+type goneKey struct {
+	moment  time.Duration
+	routers *nodeSet
 }
 
 func (l *leeway) addDip(from showing) {
-	if !slices.ContainsFunc(l.dips, func(d showing) bool { return d.end == from.end && d.count.high >= from.count.high }) {
-		l.dips = append(l.dips, from)
-	}
+	l.dips.insert(from, func(d showing) bool { return d.count.high >= from.count.high })
 }
 
 // merge adds what another side may know.
 func (l *leeway) merge(other leeway) {
 	for _, s := range other.past {
-		if !slices.Contains(l.past, s) {
-			l.past = append(l.past, s)
-		}
+		l.past.insert(s, func(known showing) bool { return known == s })
 	}
-	slices.SortStableFunc(l.past, func(a, b showing) int { return cmp.Compare(a.end, b.end) })
 	for _, d := range other.dips {
 		l.addDip(d)
 	}
-	l.label = l.label.or(other.label)
+	if other.label != nil {
+		l.allow(*other.label)
+	}
 }

@@ -60,7 +60,7 @@ func (e *epoch) behind(u scenario.Uplink) (routers int) {
 // cutOffWith counts the routers on a group's side of a cut. It leaves out those that other cuts kept from the group for as long as both ran,
 // and those that the answer must have counted: for them the cut was a blur, and they were wholly in.
 func (v *view) cutOffWith(grp *group, c cut) int {
-	own, out, blurred := v.sideOf[grp.node], 0, 0
+	own, out, blurred := v.sideOf(grp.node), 0, 0
 	for _, s := range v.sides {
 		if c.SideOf(s.member()) != c.SideOf(grp.node) || v.neverMet(own, s, overlap(c.Span, v.bearing(v.window))) {
 			continue
@@ -82,13 +82,15 @@ func (v *view) cutOffWith(grp *group, c cut) int {
 }
 
 // neverJoined counts the routers of a side that ran through the epoch from an empty disk, and that no reply had reached by its end. Each is a side of its own.
-func (e *epoch) neverJoined(s *side) (routers int) {
-	for _, node := range s.nodes {
-		if r := e.runThrough(int(node)); r != nil && !r.ownDisk && !r.copiedDisk && anyHolds(e.nodes[node].trouble().silences, span{From: r.From, To: e.To}) {
-			routers++
+func (e *epoch) neverJoined(s *side) int {
+	return e.unjoined.of(s, func() (routers int) {
+		for _, node := range s.nodes {
+			if r := e.runThrough(int(node)); r != nil && !r.ownDisk && !r.copiedDisk && anyHolds(e.nodes[node].trouble().silences, span{From: r.From, To: e.To}) {
+				routers++
+			}
 		}
-	}
-	return routers
+		return routers
+	})
 }
 
 // neverMet reports whether cuts kept two sides apart for all of a time, from when each had a process that ran through the epoch.

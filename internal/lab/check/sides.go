@@ -49,28 +49,54 @@ type side struct {
 
 func (s *side) member() int { return int(s.nodes[0]) }
 
-// findSides sorts the nodes into sides, largest first.
-func (e *epoch) findSides() {
-	e.sideOf = make([]*side, len(e.nodes))
-	known := map[string]*side{}
+// division is how some cuts part the nodes. The epochs that the same cuts bear on share one.
+type division struct {
+	cuts   []cut
+	parts  [][]int32
+	partOf []int32
+}
+
+func (j *judge) divisionFor(w window) *division {
+	cuts := j.cutsAround(w)
+	if j.division == nil || !slices.EqualFunc(j.division.cuts, cuts, func(a, b cut) bool { return a.Cut == b.Cut }) {
+		j.division = j.divide(cuts)
+	}
+	return j.division
+}
+
+func (h *History) divide(cuts []cut) *division {
+	d, known := &division{cuts: cuts, partOf: make([]int32, len(h.nodes))}, map[string]int32{}
 	var key []byte
-	for node := range e.nodes {
+	for node := range h.nodes {
 		key = key[:0]
-		for _, c := range e.cuts {
+		for _, c := range cuts {
 			key = binary.AppendVarint(key, int64(c.SideOf(node)))
 		}
-		s := known[string(key)]
-		if s == nil {
-			s = &side{firstStart: e.From}
-			known[string(key)], e.sides = s, append(e.sides, s)
+		part, found := known[string(key)]
+		if !found {
+			part = int32(len(d.parts))
+			known[string(key)], d.parts = part, append(d.parts, nil)
 		}
-		e.sideOf[node], s.nodes = s, append(s.nodes, int32(node))
-		if r := e.runThrough(node); r != nil {
-			s.firstStart = min(s.firstStart, r.From)
-			s.size++
-			e.size++
-		}
+		d.partOf[node], d.parts[part] = part, append(d.parts[part], int32(node))
 	}
+	return d
+}
+
+func (e *epoch) sideOf(node int) *side { return e.byPart[e.partOf[node]] }
+
+// findSides makes a side of each part, largest first.
+func (e *epoch) findSides(d *division) {
+	for _, nodes := range d.parts {
+		s := &side{nodes: nodes, firstStart: e.From}
+		for _, node := range nodes {
+			if r := e.runThrough(int(node)); r != nil {
+				s.firstStart = min(s.firstStart, r.From)
+				s.size++
+			}
+		}
+		e.byPart, e.size = append(e.byPart, s), e.size+s.size
+	}
+	e.partOf, e.sides = d.partOf, slices.Clone(e.byPart)
 	for i, c := range e.cuts {
 		e.cuts[i].sizes = map[int32]int{}
 		for _, s := range e.sides {

@@ -82,7 +82,7 @@ func (e *epoch) sidePlaces(far place, near *side) []place {
 	places := []place{far, {node: near.member()}}
 	for _, s := range e.sides {
 		others := s.size
-		if s == e.sideOf[far.node] {
+		if s == e.sideOf(far.node) {
 			others--
 		}
 		if s != near && others > 0 {

@@ -45,7 +45,7 @@ func TestWordFollowedBackwardArrivesAsItDoesForward(t *testing.T) {
 			}
 			f.Cuts = append(f.Cuts, cut)
 		}
-		e := newEpoch(f.History, f.window(6))
+		e := newJudge(f.History, nil, nil).newEpoch(f.window(6))
 		moments := e.changesIn(e.span, places)
 		direct := e.firstWords(places[:2], moments)
 		for i, got := range e.firstWords(places, moments) {

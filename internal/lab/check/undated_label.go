@@ -81,7 +81,7 @@ func (j *judge) findMisdated(byEpoch map[int64][]*group) {
 // misdatedLeeway is what a view is allowed by the misdated answers that its routers have served since a standing, if any.
 func (j *judge) misdatedLeeway(parent *standing, now showing, v *view) (l leeway) {
 	for _, grp := range j.misdated {
-		if grp.got > v.To+v.Epoch/2 || parent != nil && grp.got < parent.end || !slices.ContainsFunc(slices.Collect(v.inTouch), grp.members.has) {
+		if grp.got > v.To+v.Epoch/2 || parent != nil && grp.got < parent.end || !grp.members.any(v.inTouchWith) {
 			continue
 		}
 		after := leeway{past: showings{showingOf(grp.answer, min(grp.got, v.To-v.Epoch))}}.after(v, now)

@@ -19,14 +19,20 @@ type view struct {
 	// excusesBadLuck is set if unlucky nodes are blurred.
 	excusesBadLuck bool
 
-	apart    map[*side]apartness
+	apart    memo[*side, apartness]
 	failures int   // counted when first needed; see failedWithPeers
 	lenient  *view // see excusingBadLuck
 	expected *expectation
 	envelope *truth
-	fits     map[*Answer]fit
+	fits     memo[*Answer, fit]
 	heritage *heritage
-	rulings  map[*Answer]ruling
+	rulings  memo[*Answer, ruling]
+	fadings  memo[time.Duration, fading]
+	gone     memo[goneKey, float64]
+	vote     lazy[bool]
+	joining  lazy[interval]
+	heard    lazy[[]*standing]
+	born     memo[time.Duration, interval]
 }
 
 // reach is how far packets got from a view.
@@ -69,7 +75,7 @@ func (e *epoch) dialsOutOnly(node int, during span) bool {
 
 // viewsFor lists the views whose answer a node may serve at a moment. The first is its own.
 func (e *epoch) viewsFor(node int, at time.Duration) []*view {
-	own := e.sideOf[node]
+	own := e.sideOf(node)
 	var views []*view
 	for _, s := range slices.Concat([]*side{own}, e.sides) {
 		if v := e.viewOf(s); !slices.Contains(views, v) && v.lends(node, at) {
@@ -126,7 +132,7 @@ func (v *view) lends(node int, at time.Duration) bool {
 		return false
 	}
 	r := v.nodes[node].runAt(at)
-	return v.side.size >= v.sideOf[node].size || r == nil || r.From > v.From-v.blur || anyTouches(v.nodes[node].trouble().pauses, v.span)
+	return v.side.size >= v.sideOf(node).size || r == nil || r.From > v.From-v.blur || anyTouches(v.nodes[node].trouble().pauses, v.span)
 }
 
 // bars reports whether a process that runs at a moment knew itself cut off from the view:
@@ -153,18 +159,11 @@ func (v *view) bars(node int, at time.Duration) bool {
 }
 
 func (v *view) apartFrom(node int) apartness {
-	s := v.sideOf[node]
+	s := v.sideOf(node)
 	if s == v.side {
 		return apartness{}
 	}
-	apart, known := v.apart[s]
-	if !known {
-		if apart = v.apartness(v.side, s); v.apart == nil {
-			v.apart = map[*side]apartness{}
-		}
-		v.apart[s] = apart
-	}
-	return apart
+	return v.apart.of(s, func() apartness { return v.apartness(v.side, s) })
 }
 
 // lineSpells lists the stretches around the epoch in which a node's line or uplink kept it from the view.
@@ -203,7 +202,9 @@ func yieldAll(lists [][]int32, yield func(node int) bool) {
 
 // outvoted reports whether half of the clocks that the view could ask may have been wrong.
 // Mesh time follows them, so its epochs are not the ones that the history knows.
-func (v *view) outvoted() bool {
+func (v *view) outvoted() bool { return v.vote.of(v.countClocks) }
+
+func (v *view) countClocks() (outvoted bool) {
 	wrong, right := 0, 0
 	for node := range v.candidates {
 		l := &v.nodes[node]

@@ -13,11 +13,15 @@ func (h *History) gaveWord(node int) bool {
 }
 
 func (v *view) mayHaveHeard(word deed) bool {
-	return word.at <= v.To+v.Epoch/2 && slices.Contains(slices.Collect(v.inTouch), word.node)
+	return word.at <= v.To+v.Epoch/2 && v.inTouchWith(word.node)
 }
 
 // thereFor counts the routers that a word surely does not cover: they had been within its router's reach for long enough to be known.
-func (h *History) thereFor(word deed) (routers float64) {
+func (h *History) thereFor(word deed) float64 {
+	return h.there.of(word, func() float64 { return h.countThere(word) })
+}
+
+func (h *History) countThere(word deed) (routers float64) {
 	lately := span{From: word.at - h.shortAbsence(), To: word.at + h.edgeBlur()}
 	var cuts []cut
 	for i, c := range h.Cuts {
@@ -95,8 +99,8 @@ func (j *judge) leastUsual(l *labelLeeway, v *view) float64 {
 func (j *judge) leewayOf(parent *standing, v *view) leeway {
 	l := parent.leeway
 	for _, word := range j.words {
-		answer := j.answerAt(word)
-		if answer == nil || parent.end > word.at+j.Epoch || parent != answer && !parent.supersedes(answer) || !v.surelyHeard(word) {
+		answer := j.answerEndedBy(word, parent, v)
+		if answer == nil {
 			continue
 		}
 		before := func(s showing) bool { return s.end < answer.end }
@@ -109,6 +113,15 @@ func (j *judge) leewayOf(parent *standing, v *view) leeway {
 		}
 	}
 	return l
+}
+
+// answerEndedBy is the answer at which a word ends a standing's past, if it has surely reached a view.
+func (j *judge) answerEndedBy(word deed, parent *standing, v *view) *standing {
+	answer := j.answerAt(word)
+	if answer == nil || parent.end > word.at+j.Epoch || parent != answer && !parent.supersedes(answer) || !v.surelyHeard(word) {
+		return nil
+	}
+	return answer
 }
 
 // begunByWord is the size from which a word amid refusals starts the recent most. That is older than the first answer to show it, as in duty.forgiven.
