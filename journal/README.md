@@ -6,6 +6,12 @@ One entry for each design decision: the problem, the options tried with their nu
 
 The README's [known issues](../README.md#known-issues) list the open ones.
 
+## Seats
+
+| Entry | Question |
+| --- | --- |
+| [invariants-on-the-prototype](invariants-on-the-prototype.md) | Which invariants of the seats end wrong answers, and what does each cost? |
+
 ## Correctness after `b1624841`
 
 | Entry | Question |
