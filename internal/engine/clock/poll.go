@@ -37,10 +37,10 @@ type poll struct {
 	// round has been asked, and is counted when it is due. Before the first it is 0.
 	round int
 	due   time.Duration
-	// full is set if a peer has asked for help, so that the whole electorate is asked at once.
-	full  bool
-	asked []netip.AddrPort
-	votes []vote
+	// wanted is how many voters the next round is to have at least, and sought how many the last was to have.
+	wanted, sought int
+	asked          []netip.AddrPort
+	votes          []vote
 	// rivalLead is how far ahead a time is that peers keep, and that stands better than the router's own. Otherwise it is 0.
 	rivalLead time.Duration
 }
@@ -117,8 +117,8 @@ func (c *Clock) onCanvass(now time.Duration, from netip.AddrPort, why purpose) {
 	case why == dissent:
 		c.openPoll(now).invite(from)
 	case why == help && c.polled.within(now, c.pause()) == standing{}:
-		if p := c.openPoll(now); !p.full && p.round < fullRound {
-			p.full, p.due = true, now
+		if p := c.openPoll(now); p.wanted < electorate && p.sought < electorate {
+			p.wanted, p.due = electorate, now
 		}
 	}
 }
@@ -180,7 +180,7 @@ func (c *Clock) weigh(now time.Duration) {
 	b := c.ballot(now)
 	own := b.own()
 	rival, found := b.rival(own)
-	if c.poll.round >= fullRound && 2*len(c.poll.votes) > len(c.poll.asked) {
+	if c.poll.sought == electorate && 2*len(c.poll.votes) > len(c.poll.asked) {
 		c.polled = claim{own.seen, now}
 	}
 	if c.poll.rivalLead = 0; !found || rival.seen.Kept == 0 {
@@ -206,7 +206,7 @@ func (c *Clock) nextRound(now time.Duration) {
 	// Another side must be shown a full poll. A stray will find out for itself.
 	opposed := slices.ContainsFunc(b.votes, func(v vote) bool { return b.dissents(&v) && v.claim.Kept > 1 })
 	judged := !found && c.judgeWall(now, &b, own)
-	settled := !found && (p.round >= fullRound || own.seen.backed() && judged && !p.full && !opposed)
+	settled := !found && (p.sought == electorate || own.seen.backed() && judged && !opposed && p.wanted == 0)
 	switch {
 	case p.round == 0:
 		c.pollAt = now + c.pause()
@@ -229,26 +229,27 @@ func (c *Clock) convinced(now time.Duration, b *ballot, own, rival candidate) bo
 		plain := rival.standing.dwarfs(own.standing) || 2*int(rival.seen.Kept) > heard
 		return round >= heardRound || round >= wideRound && plain || strayed(own, rival)
 	}
+	// No peer keeps that time yet, so the router would be the first.
 	side := int(c.count(now))
-	if round < heardRound || 2*heard <= min(side, electorate) {
+	switch {
+	case round < heardRound || 2*heard <= min(side, electorate):
 		return false
+	case len(c.poll.asked) < electorate:
+		// If it can ask only a few of its side, a fellow with callers behind NAT knows better.
+		return 2*heard > side || !own.standing.backed()
 	}
-	shown := b.shownBy(own.offset)
-	askedAll := len(c.poll.asked) < electorate || side > 0 && side <= heard
-	needed := sureLead
+	shown, needed := b.shownBy(own.offset), sureLead
 	if rival.offset.gap(c.offset).Abs() < c.pause() {
 		needed = nearLead
 	}
-	return askedAll || !rival.seen.backed() || shown == 0 || int(rival.seen.Clocks)-shown >= needed
+	return !rival.seen.backed() || shown == 0 || int(rival.seen.Clocks)-shown >= needed
 }
 
 // ask sends a round. Those who have voted are asked again only for what they have found since.
 func (c *Clock) ask(now time.Duration, b *ballot, round int, losing bool) {
 	p := c.poll
-	if p.full {
-		round = max(round, fullRound)
-	}
-	for _, peer := range c.host.Peers([...]int{fewVoters, electorate / 2, electorate}[min(round, fullRound)-fewRound]) {
+	p.sought = max(p.wanted, [...]int{fewVoters, electorate / 2, electorate}[min(round, fullRound)-fewRound])
+	for _, peer := range c.host.Peers(p.sought) {
 		if len(p.asked) < electorate {
 			p.invite(peer)
 		}
