@@ -35,7 +35,7 @@ func ParseEngine(name string) (Engine, error) {
 // DefaultStep is the step of a mesh file that names none. Routers with different steps do not talk, so a change here splits such meshes.
 func (e Engine) DefaultStep(epoch time.Duration) time.Duration {
 	// A pass takes about shortest on real lines, and at the default epoch that many steps fit the budget of traffic.
-	const mostSteps, shortest = 16, 3 * time.Second
+	const mostSteps, shortest = 12, 3 * time.Second
 	for steps := min(mostSteps, epoch/shortest); e == Seats && steps > 2; steps-- {
 		if epoch%steps == 0 {
 			return epoch / steps

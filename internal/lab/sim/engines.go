@@ -1,11 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"tidepool.example/tidepool/internal/engine"
+	seatswire "tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/wire"
@@ -38,7 +39,13 @@ var mixers = driver{
 	sabotages: []Sabotage{SabotageLedger, SabotageCopy, SabotageRollCall, SabotageSketch},
 }
 
-var seats = driver{labelsApart: true}
+var seats = driver{
+	start: func(cfg protocol.Config, host protocol.Host, now time.Duration) protocol.Engine {
+		return engine.New(cfg, host, now)
+	},
+	dialect:     dialect{kinds: seatswire.KindNames(), isAsk: seatswire.IsAsk},
+	labelsApart: true,
+}
 
 func mixersKinds() (names []string) {
 	for kind := range wire.KindCount {
@@ -47,13 +54,10 @@ func mixersKinds() (names []string) {
 	return names
 }
 
-func driverOf(engine mesh.Engine, sabotage Sabotage) (*driver, error) {
+func driverOf(name mesh.Engine, sabotage Sabotage) (*driver, error) {
 	d := &mixers
-	if engine == mesh.Seats {
+	if name == mesh.Seats {
 		d = &seats
-	}
-	if d.start == nil {
-		return nil, errors.New("this build has no such engine")
 	}
 	if sabotage != NoSabotage && !slices.Contains(d.sabotages, sabotage) {
 		return nil, fmt.Errorf("this engine has no %s to sabotage, only %v", sabotage, d.sabotages)

@@ -1,0 +1,113 @@
+package engine
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/clock"
+	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/wire"
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
+)
+
+// entered has what the router has given to its last passes, oldest first.
+type entered []entry
+
+type entry struct {
+	pass     wire.Pass
+	standing wire.Standing
+	// held is set once the router's present seat has said so.
+	held bool
+}
+
+func (all entered) find(p wire.Pass) *entry {
+	if i := slices.IndexFunc(all, func(e entry) bool { return e.pass == p }); i >= 0 {
+		return &all[i]
+	}
+	return nil
+}
+
+func (all entered) forgetHeld() {
+	for i := range all {
+		all[i].held = false
+	}
+}
+
+// SetRecord implements protocol.Revising.
+func (n *Node) SetRecord(now protocol.Instant, r mesh.Record) {
+	n.advance(now)
+	n.setRecord(r)
+}
+
+func (n *Node) setRecord(r mesh.Record) {
+	n.record, n.net.Kin = r, n.questions.layout.Kin(r)
+}
+
+func (n rooms) Home() *wire.Home            { return &n.seat.Home }
+func (n rooms) Lead() (overlay.Route, bool) { return n.seat.Lead() }
+func (n rooms) Worry()                      { n.seat.Worry() }
+
+func (n rooms) Draft(p wire.Pass) wire.Submit {
+	e := &n.env
+	// A line that has brought nothing for two windows has failed, or the rest of the mesh has.
+	if n.net.Quiet() > 2*e.Period+e.Blur()/2 && !n.net.Alone() {
+		n.log.Blurred(e.Mesh)
+	}
+	standing, _ := n.log.Standing(e.Schedule, p)
+	n.entered = append(slices.DeleteFunc(n.entered, func(old entry) bool { return old.pass < p-e.Passes(e.Part(2)) }), entry{pass: p, standing: standing})
+	m := wire.Submit{Questions: n.Questions(), Kin: n.net.Kin}
+	if epoch, answers := e.EpochOf(p); answers {
+		if m.Entry.Report = n.report(epoch, standing); standing == wire.In || standing == wire.InDoubt {
+			m.Entry.Record, m.Entry.Undated = n.questions.entry(n.record, n.Moment(e.Now))
+		}
+	}
+	if n.net.Open() && n.clock.Error(e.Now) < e.Blur()/4 {
+		m.Score = 1
+	}
+	// It asks to be dialled in its first passes, and then ever more seldom.
+	age := uint64(e.Since(n.born) / e.Period)
+	m.Knock = !n.net.Open() && (age < 4 || bits.OnesCount64(age) == 1 || age%1024 == 0)
+	return m
+}
+
+func (n rooms) Refresh(p wire.Pass, m *wire.Submit) {
+	s := n.env.Schedule
+	standing, blurred := n.log.Standing(s, p)
+	if m.Entry.Blurred = blurred; m.Entry.Standing == wire.In || m.Entry.Record == nil {
+		m.Entry.Standing = max(standing, n.entered.find(p).standing)
+	}
+	m.Evidence, m.Home, m.Base = n.log.Evidence(s, p), homeTag(&n.seat.Home), n.chain.Base()
+}
+
+// homeTag is wire.Submit.Home.
+func homeTag(h *wire.Home) uint8 { return uint8(h.Newest().Tag()) + uint8(len(h.Newest().Path)) }
+
+func (n *Node) onAck(from overlay.Route, p wire.Pass, m *wire.Ack) {
+	e := &n.env
+	sentAt, known := n.client.SentAt(p, m.Try)
+	if !known {
+		if p < e.Current()-1 {
+			n.net.NoteTrip(e.Blur())
+		}
+		return
+	}
+	first := n.client.Acknowledged(from, p, m)
+	if first && from.ID != e.ID && !from.Carried() {
+		n.clock.Observe(e.Now, from.Addr.AddrPort(), clock.Stamp(m.Stamp), sentAt, e.Part(wire.WaitedPart)*time.Duration(m.Waited))
+	}
+	if m.Status == wire.Held {
+		n.seat.Acknowledged(from.Peer, m.Home)
+	}
+	if !n.hearOutcome(m.Outcome, p, m.Status == wire.Held) {
+		return
+	}
+	if own := n.entered.find(p); own != nil && m.Status == wire.Held {
+		own.held = true
+		n.log.Held(p)
+	}
+	if n.serve(p); first && from.ID != e.ID {
+		n.net.Refresh(from, n.chain.Ring().Size)
+	}
+}

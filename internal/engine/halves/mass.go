@@ -1,0 +1,80 @@
+// Package halves turns the entries of all seats into one total at every keeper.
+//
+// For each bit of its seat's path, from the last to the first, a keeper swaps halves with a random keeper from the other side of that bit.
+// The two hold disjoint sets of routers, so nothing can count twice. Many keepers hold each half, so a lost packet loses no mass.
+package halves
+
+import (
+	"errors"
+
+	"tidepool.example/tidepool/internal/engine/coverage"
+	"tidepool.example/tidepool/internal/engine/label"
+	"tidepool.example/tidepool/internal/engine/ring"
+	"tidepool.example/tidepool/internal/engine/wire"
+	"tidepool.example/tidepool/internal/tally"
+)
+
+// Mass is wire.Mass, unpacked.
+type Mass struct {
+	Routers, Deaf, Shape uint32
+	Flawed               bool
+	Ring                 wire.Ring
+	Sure, Doubted        *tally.Sum
+	News                 label.News
+}
+
+// SeatMass sums the rows of a seat, and returns the ids of the routers that are counted.
+// A router of another seat is a doubt, since that may hold it too. So is one that may not hear the mesh.
+func SeatMass(l *tally.Layout, seat *wire.Config, rows []wire.Row) (m *Mass, counted []wire.ID) {
+	m = &Mass{Routers: uint32(len(rows)), Shape: seat.Line, Sure: l.NewSum(), Doubted: l.NewSum()}
+	for _, row := range rows {
+		entry, standing, sure := row.Entry, row.Entry.Standing, !row.Deaf && seat.Covers(row.ID)
+		if !sure {
+			standing = coverage.Worse(standing, wire.InDoubt, entry.Blurred)
+		} else if m.News.Add(entry.Report) != nil {
+			m.Flawed = true
+		}
+		if row.Deaf && !entry.Blurred {
+			m.Deaf++
+		}
+		switch {
+		case standing == wire.In:
+			m.Sure.Add(entry.Record)
+			if counted = append(counted, row.ID); entry.Undated != 0 {
+				m.Sure.AddUndated(entry.Undated)
+			}
+		case standing == wire.InDoubt:
+			m.Doubted.Add(entry.Record)
+		case standing == wire.Joining && sure:
+			m.Sure.Add(tally.JoiningEntry())
+		case standing == wire.Joining && !entry.Blurred:
+			m.Doubted.Add(tally.JoiningEntry())
+		}
+	}
+	return m, counted
+}
+
+// merge adds the mass of the other half. The result is the same from either side.
+func (m *Mass) merge(other *Mass) {
+	m.Routers, m.Deaf, m.Shape = m.Routers+other.Routers, m.Deaf+other.Deaf, m.Shape+other.Shape
+	m.Flawed = m.Flawed || other.Flawed || m.Ring.Shape != other.Ring.Shape
+	m.Ring = ring.Later(m.Ring, other.Ring)
+	m.Sure.Merge(other.Sure)
+	m.Doubted.Merge(other.Doubted)
+	m.News.Merge(&other.News)
+}
+
+func (m *Mass) pack() *wire.Mass {
+	return &wire.Mass{
+		Routers: m.Routers, Deaf: m.Deaf, Shape: m.Shape, Flawed: m.Flawed, Ring: m.Ring,
+		Sure: m.Sure.Append(nil), Doubted: m.Doubted.Append(nil), News: m.News.Append(nil),
+	}
+}
+
+func unpack(l *tally.Layout, packed *wire.Mass) (*Mass, error) {
+	m := &Mass{Routers: packed.Routers, Deaf: packed.Deaf, Shape: packed.Shape, Flawed: packed.Flawed, Ring: packed.Ring}
+	var sureErr, doubtedErr error
+	m.Sure, sureErr = l.ParseSum(packed.Sure)
+	m.Doubted, doubtedErr = l.ParseSum(packed.Doubted)
+	return m, errors.Join(sureErr, doubtedErr, m.News.Add(packed.News))
+}

@@ -1,0 +1,298 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/coverage"
+	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/halves"
+	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/ring"
+	"tidepool.example/tidepool/internal/engine/seat"
+	"tidepool.example/tidepool/internal/engine/submit"
+	"tidepool.example/tidepool/internal/engine/wire"
+	"tidepool.example/tidepool/internal/protocol"
+)
+
+// keeping is a keeper's work.
+type keeping struct {
+	// shifts are the passes that it keeps, oldest first.
+	shifts []*shift
+	// last is the roll of the last pass that it has summed.
+	last roll
+	// turn is its last that has ended. turns and exchanges count them all.
+	turn             *protocol.Turn
+	turns, exchanges uint32
+}
+
+// roll is how many routers a seat had.
+type roll struct {
+	path    wire.Path
+	routers int
+}
+
+// shift is a keeper's part in one pass: first at the desk, and then swapping halves.
+type shift struct {
+	desk *submit.Desk
+	pass *halves.Pass
+	// summed is set once the desk's roster has gone into the pass, and ended once that has its total.
+	summed, ended bool
+	// claimed is set if the seat has taken routers without consent since the pass opened.
+	claimed bool
+}
+
+// shift finds the keeper's part in a pass, and begins it if the pass has not closed. One that opens next is begun too, for clocks that are ahead.
+func (n *Node) shift(p wire.Pass) *shift {
+	e, k := &n.env, &n.keeping
+	at, found := slices.BinarySearchFunc(k.shifts, p, func(s *shift, p wire.Pass) int { return int(s.desk.Pass - p) })
+	if found {
+		return k.shifts[at]
+	}
+	config := n.seat.Home.At(p)
+	if !config.Has(e.ID) || p < config.From || e.Mesh >= e.Closes(p) || e.Mesh < e.Opens(p).Add(-e.Blur()) {
+		return nil
+	}
+	s := &shift{desk: submit.NewDesk(e, n.net, rooms{n}, p, *config)}
+	n.beginHalves(s)
+	k.shifts = slices.Insert(k.shifts, at, s)
+	return s
+}
+
+func (n *Node) beginHalves(s *shift) {
+	s.pass = halves.NewPass(&n.env, n.net, rooms{n}, n.questions.layout, s.desk.Pass, s.desk.Config.Path)
+	if auditor, epoch, ok := n.auditor(s.desk.Pass); ok {
+		s.pass.Witness = func(whole, own, other uint64) { auditor.Merged(epoch, whole, own, other) }
+	}
+}
+
+func (n *Node) auditor(p wire.Pass) (auditor Auditor, epoch protocol.EpochID, ok bool) {
+	auditor, ok = n.host.(Auditor)
+	epoch, answers := n.env.EpochOf(p)
+	return auditor, epoch, ok && answers
+}
+
+// keep does what is due in every shift, and has the seat look for those that the oldest is waiting for.
+func (n *Node) keep() {
+	e, k := &n.env, &n.keeping
+	if n.seat.Role() != seat.Keeper && len(k.shifts) == 0 {
+		k.shifts = nil
+		return
+	}
+	n.shift(e.Current())
+	done := n.chain.Ring().Pass
+	k.shifts = slices.DeleteFunc(k.shifts, func(s *shift) bool { return !n.stillKeeps(s, done) })
+	var stuck seat.Stuck
+	for _, s := range k.shifts {
+		if p := s.desk.Pass; s.ended || p <= done && s.summed {
+			continue
+		}
+		n.work(s)
+		if !s.ended && stuck.Pass == 0 && s.desk.Pass > done && e.Due(e.Instant(e.Closes(s.desk.Pass))+n.overdue(s)) {
+			stuck = seat.Stuck{Pass: s.desk.Pass, Quorum: !s.summed, Bits: s.pass.Missing()}
+		}
+	}
+	n.seat.Repair(stuck)
+}
+
+// overdue is how long after its close a pass has usually ended.
+func (n *Node) overdue(s *shift) time.Duration {
+	return max(3*n.net.Timeout()+n.net.RoundTrip()*time.Duration(len(s.desk.Config.Path))/2, n.env.Blur()/4)
+}
+
+// stillKeeps brings a shift under the seat's present Config, and reports whether it is still needed: by its own pass, or by a partner that is behind.
+func (n *Node) stillKeeps(s *shift, done wire.Pass) bool {
+	e, p := &n.env, s.desk.Pass
+	if p < min(done, e.Current()-1) || p < e.Current()-e.Passes(e.Part(4)) {
+		return false
+	}
+	config := n.seat.Home.At(p)
+	if s.summed || p < config.From || config.Tag() == s.desk.Tag() {
+		return true
+	}
+	if !config.Has(e.ID) {
+		return false
+	}
+	moved := config.Path != s.desk.Config.Path
+	s.desk.Rebind(*config)
+	if s.claimed = true; moved {
+		n.beginHalves(s)
+	}
+	return true
+}
+
+func (n *Node) work(s *shift) {
+	if n.seat.Serves(s.desk.Pass) {
+		s.desk.Step()
+	}
+	if !s.summed && s.desk.Phase == submit.Read {
+		n.sum(s)
+	}
+	s.pass.Step()
+	if total := s.pass.Total(); total != nil {
+		s.ended = true
+		n.conclude(s, total)
+	}
+}
+
+// sum turns the seat's roster into its mass, and has the seat review its keepers.
+func (n *Node) sum(s *shift) {
+	d, roster := s.desk, s.desk.Roster()
+	mass, counted := halves.SeatMass(n.questions.layout, &d.Config, roster.Rows)
+	review := seat.Review{Pass: d.Pass, Config: d.Tag(), Keepers: d.Config.Keepers, Attendance: roster.Keepers}
+	for _, row := range roster.Rows {
+		if d.Config.Covers(row.ID) {
+			review.Routers = append(review.Routers, row.ID)
+		}
+	}
+	for _, c := range d.Callers() {
+		if c.Submit.Score > 0 && !c.Carried() && d.Config.Covers(c.ID) {
+			review.Candidates = append(review.Candidates, seat.Candidate{Peer: c.Peer, Score: c.Submit.Score})
+		}
+	}
+	before, now := n.keeping.last, roll{d.Config.Path, len(review.Routers)}
+	if before.path != now.path || d.Pass == d.Config.From {
+		before.routers = int(d.Config.Routers)
+	}
+	mass.Ring, mass.Flawed = n.chain.Ring(), mass.Flawed || s.claimed || !roster.Listened || n.seat.Rivalled() || ring.Thinned(before.routers, now.routers)
+	if mass.Flawed {
+		n.env.Tracef("pass %d is flawed: claimed %v, listened %v, rivalled %v, %d routers after %d", d.Pass, s.claimed, roster.Listened, n.seat.Rivalled(), now.routers, before.routers)
+	}
+	n.offerLabel(d.Pass, &mass.News)
+	s.pass.Begin(mass)
+	if auditor, epoch, ok := n.auditor(d.Pass); ok {
+		auditor.Summed(epoch, s.pass.Digest, counted)
+	}
+	s.summed, n.keeping.last = true, now
+	n.seat.Review(review)
+}
+
+func (n *Node) onSubmit(from overlay.Route, p wire.Pass, m *wire.Submit) {
+	e, s := &n.env, n.shift(p)
+	if m.Questions != n.Questions() || s == nil || !n.seat.Serves(p) || !m.Stray && !s.desk.Config.Covers(from.ID) {
+		n.seat.Direct(from)
+		return
+	}
+	entry := &m.Entry
+	if _, answers := e.EpochOf(p); answers && (entry.Standing == wire.In || entry.Standing == wire.InDoubt) && n.questions.layout.CheckEntry(entry.Record) != nil {
+		n.net.Malformed++
+		return
+	}
+	if !n.net.Alone() {
+		entry.Standing = coverage.Worse(entry.Standing, coverage.Judge(e.Schedule, m.Evidence, p, n.chain.Ring(), e.Mesh), entry.Blurred)
+	}
+	if !s.desk.Knows(from.ID) && from.ID != e.ID && !from.Carried() {
+		n.welcome(s.desk, from.Peer, m)
+	}
+	s.desk.Take(from, m)
+}
+
+// welcome learns of a router as a contact, and has another dial it if it asks for that.
+func (n *Node) welcome(d *submit.Desk, caller wire.Peer, m *wire.Submit) {
+	e := &n.env
+	if n.net.Few() || m.Score > 0 && e.Rand.IntN(1+len(n.net.List())/16) == 0 {
+		n.net.Learn(wire.Contact{Addr: caller.Addr, Kin: m.Kin})
+	}
+	if !m.Knock {
+		return
+	}
+	if addr, ok := n.net.Next(); ok && addr != caller.Addr {
+		n.net.Tell(overlay.Direct(wire.Peer{Addr: addr}), &wire.Knock{Door: caller})
+	}
+	for _, other := range env.Sample(e, d.Callers(), 1) {
+		n.net.Tell(other.Route, &wire.Knock{Door: caller})
+	}
+}
+
+func (n *Node) onSync(from overlay.Route, p wire.Pass, m *wire.Sync) {
+	n.seat.Synced(from, p, m.Config)
+	s := n.shift(p)
+	if s == nil || s.desk.Tag() != m.Config {
+		if n.seat.Home.At(p).Tag() != m.Config || !n.seat.Home.Has(n.env.ID) {
+			n.seat.Direct(from)
+		}
+	} else if n.seat.Serves(p) {
+		s.desk.OnSync(from.Peer, m)
+	}
+	// A fellow that has missed the pass before can still serve it, and must judge its routers by it.
+	if done := n.chain.Ring().Pass; m.Closed && m.Behind > 1 && done > p-wire.Pass(m.Behind) && n.seat.Home.At(p).Tag() == m.Config {
+		n.sendOutcome(from, p, m.Base)
+	}
+}
+
+func (n *Node) sendOutcome(to overlay.Route, p wire.Pass, base uint16) {
+	if o := n.chain.Encode(n.questions.layout, base, p); o != nil {
+		n.net.Send(to, p, &wire.CatchUp{Outcome: *o})
+	}
+}
+
+func (n *Node) onCatchUp(from overlay.Route, p wire.Pass, m *wire.CatchUp) {
+	if n.seat.Home.Has(from.ID) && n.seat.Role() == seat.Keeper && n.hearOutcome(&m.Outcome, p, true) {
+		n.serve(p)
+	}
+}
+
+func (n *Node) onOffer(from overlay.Route, p wire.Pass, m *wire.Offer) {
+	r, s := n.chain.Ring(), n.shift(p)
+	kin := m.Name == r.Name || m.Name == r.Parent && p <= r.Pass+1 && r.Pass-r.Run <= 2 || m.Name == r.Shape
+	switch {
+	case s != nil && kin && s.pass.OnOffer(from, m):
+		n.seat.Note(from.Peer)
+		n.net.Learn(m.Contact)
+	case s != nil || n.seat.Role() != seat.Keeper || m.Want != wire.WhenReady:
+		n.seat.Direct(from)
+	}
+}
+
+func (n *Node) onHalf(from overlay.Route, p wire.Pass, m *wire.Half) {
+	if s := n.shift(p); s != nil && s.pass.OnHalf(from.ID, m) {
+		n.seat.Answered(from)
+		n.seat.Note(m.Neighbor)
+	}
+}
+
+func (n rooms) Complete(p wire.Pass, c *submit.Caller, m *wire.Ack) {
+	m.Stamp = uint16(n.clock.Stamp(n.env.Now))
+	if c.ID == n.env.ID {
+		return
+	}
+	if home := n.seat.HomeOf(c.ID); m.Status == wire.Held && c.Submit.Home != homeTag(&home) {
+		m.Home = &home
+	}
+	r := n.chain.Ring()
+	if ahead := p-wire.Pass(c.Submit.Evidence.Proved) > r.Pass && c.Submit.Evidence.Name == uint16(r.Name) && c.Submit.Base != 0; !ahead {
+		m.Outcome = n.chain.Encode(n.questions.layout, c.Submit.Base, p)
+		c.Sent = n.chain.Newest().Tag()
+	}
+}
+
+func (n rooms) Base() (uint16, wire.Pass) { return n.chain.Base(), n.chain.Ring().Pass }
+func (n rooms) Name() uint32              { return n.chain.Ring().Name }
+
+func (n rooms) Partner(path wire.Path, level int) (wire.Peer, bool) {
+	return n.seat.Partner(path, level)
+}
+func (n rooms) Neighbor(path wire.Path, level int) wire.Peer { return n.seat.Neighbor(path, level) }
+
+func (n rooms) Introduction() wire.Contact {
+	if shifts := n.keeping.shifts; len(shifts) > 0 {
+		for _, c := range env.Sample(&n.env, shifts[len(shifts)-1].desk.Callers(), 3) {
+			if c.ID != n.env.ID && !c.Carried() && (c.Submit.Score > 0 || n.net.Few()) {
+				return wire.Contact{Addr: c.Addr, Kin: c.Submit.Kin}
+			}
+		}
+	}
+	return wire.Contact{}
+}
+
+func (n rooms) Dropped(bit byte) {
+	for _, s := range n.keeping.shifts {
+		if !s.ended {
+			s.desk.Config.Path, s.claimed = s.desk.Config.Path.Without(bit), true
+			s.pass.Drop(bit)
+		}
+	}
+	n.env.Due(n.env.Now + 1)
+}
+
+func (n rooms) Resigned() { n.keeping.shifts = nil }

@@ -1,0 +1,258 @@
+package engine
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/clock"
+	"tidepool.example/tidepool/internal/engine/coverage"
+	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/label"
+	"tidepool.example/tidepool/internal/engine/outcome"
+	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/seat"
+	"tidepool.example/tidepool/internal/engine/submit"
+	"tidepool.example/tidepool/internal/engine/wire"
+	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
+	shared "tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// Auditor is a Host that wants to know which records each result holds, as the simulator's checker does. A digest names a set of them.
+type Auditor interface {
+	// Summed gives those of a seat. The ids are only valid during the call.
+	Summed(e protocol.EpochID, digest uint64, ids []protocol.NodeID)
+	// Merged says that one set is the union of two.
+	Merged(e protocol.EpochID, digest, low, high uint64)
+	// Concluded says that the results with some Candidate hold a set.
+	Concluded(e protocol.EpochID, candidate, digest uint64)
+}
+
+// Tracer is a Host that may want to be told of decisions.
+type Tracer interface {
+	Tracing() bool
+	Tracef(format string, args ...any)
+}
+
+// Node is one member of a mesh. It is not safe for concurrent use.
+type Node struct {
+	host protocol.Host
+	env  env.Env
+	born time.Duration
+
+	clock  *clock.Clock
+	net    *overlay.Net
+	seat   *seat.Seat
+	client *submit.Client
+	log    coverage.Log
+	chain  outcome.Chain
+	label  *label.Router
+
+	record    mesh.Record
+	questions questions
+	entered   entered
+	keeping   keeping
+	answers   answers
+	// timeline is the clock's state when all that is dated in passes was begun.
+	timeline timeline
+}
+
+type timeline struct {
+	synced bool
+	leaps  int
+}
+
+// rooms is the Node as its rooms see it. Their calls are kept out of its own methods.
+type rooms struct{ *Node }
+
+var _ protocol.Engine = (*Node)(nil)
+
+// New starts a node. It may send at once.
+func New(cfg protocol.Config, host protocol.Host, now protocol.Instant) *Node {
+	n := &Node{host: host, env: env.New(cfg.ID, env.NewSchedule(cfg.Schedule())), born: now, questions: newQuestions(&cfg)}
+	if tracer, ok := host.(Tracer); ok && tracer.Tracing() {
+		n.env.Trace = tracer.Tracef
+	}
+	n.clock = clock.New(clock.Config{ID: cfg.ID, Epoch: cfg.Epoch, Stopwatch: cfg.Stopwatch}, rooms{n}, now)
+	n.env.Now, n.env.Mesh = now, n.clock.At(now)
+	n.net = overlay.New(&n.env, host)
+	n.seat = seat.New(&n.env, n.net, rooms{n})
+	n.answers.keep = max(cfg.KeepResults, 2)
+	n.label = newLabel(&cfg)
+	n.setRecord(cfg.Record)
+	n.setSeeds(cfg.Seeds)
+	for _, c := range cfg.Saved.Contacts {
+		n.net.Learn(wire.Contact{Addr: shared.AddressOf(c.Addr), Kin: c.Kin})
+	}
+	n.beginTimeline()
+	known := len(cfg.Saved.Contacts) > 0
+	n.seat.Turn, n.seat.Member = cfg.Turn, !cfg.Saved.Outsider && (known || cfg.Saved.Memory.Epoch != 0)
+	if cfg.Founding != nil || len(cfg.Seeds) == 0 && !known {
+		n.label.Found(cmp.Or(cfg.Founding, &protocol.Founding{}).Expected)
+		n.seat.Found()
+	}
+	n.step()
+	return n
+}
+
+// advance begins every call that may change anything.
+func (n *Node) advance(now protocol.Instant) {
+	n.env.Now, n.env.Mesh = now, n.clock.At(now)
+	if (timeline{n.clock.Synced(), n.clock.Leaps()}) != n.timeline {
+		n.beginTimeline()
+	}
+}
+
+// beginTimeline forgets all passes, since their numbers mean nothing on the clock's new time.
+func (n *Node) beginTimeline() {
+	e := &n.env
+	n.timeline = timeline{n.clock.Synced(), n.clock.Leaps()}
+	n.log = coverage.NewLog(e.Schedule, n.clock.At(n.born))
+	n.client = submit.NewClient(e, n.net, rooms{n})
+	n.chain, n.entered, n.keeping.shifts, n.answers.results = outcome.Chain{}, nil, nil, nil
+	n.seat.Forget()
+}
+
+// step ends every such call: each room does what is due, until none has a message for another.
+func (n *Node) step() {
+	e := &n.env
+	for {
+		e.Wake = n.clock.Tick(e.Now)
+		n.advance(e.Now)
+		n.seat.Step()
+		if n.clock.Synced() {
+			n.client.Step()
+			n.keep()
+		}
+		d, more := n.net.Own()
+		if !more {
+			return
+		}
+		for ; more; d, more = n.net.Own() {
+			n.dispatch(d)
+		}
+	}
+}
+
+// NextTick implements protocol.Running.
+func (n *Node) NextTick() protocol.Instant { return n.env.Wake }
+
+// Tick implements protocol.Running.
+func (n *Node) Tick(now protocol.Instant) {
+	n.advance(now)
+	n.step()
+}
+
+// Receive implements protocol.Running.
+func (n *Node) Receive(now protocol.Instant, from netip.AddrPort, sender protocol.NodeID, payload []byte) {
+	n.advance(now)
+	defer n.step()
+	if sender == n.env.ID {
+		n.hearSelf(shared.AddressOf(from))
+		return
+	}
+	n.net.Hear(shared.AddressOf(from))
+	if len(payload) > 0 && clock.Owns(payload[0]) {
+		n.receiveTime(from, sender, payload, true)
+	} else if d, ok := n.net.Receive(from, sender, payload); ok && n.clock.Synced() {
+		n.dispatch(d)
+	}
+}
+
+// hearSelf strikes out an address that has turned out to be the router's own.
+func (n *Node) hearSelf(addr wire.Address) {
+	n.net.Forget(addr)
+	n.seat.Unfounded = !n.seat.Joined
+}
+
+func (n *Node) dispatch(d overlay.Delivery) {
+	switch m := d.Message.(type) {
+	case *wire.Submit:
+		n.onSubmit(d.From, d.Pass, m)
+	case *wire.Ack:
+		n.onAck(d.From, d.Pass, m)
+	case *wire.Sync:
+		n.onSync(d.From, d.Pass, m)
+	case *wire.Offer:
+		n.onOffer(d.From, d.Pass, m)
+	case *wire.Half:
+		n.onHalf(d.From, d.Pass, m)
+	case *wire.CatchUp:
+		n.onCatchUp(d.From, d.Pass, m)
+	case *wire.Renewal:
+		n.seat.OnRenewal(d.From, d.Pass, m)
+	case *wire.Find:
+		n.seat.OnFind(d.From, m)
+	case *wire.Directions:
+		n.seat.OnDirections(d.From, m)
+	}
+}
+
+// Stalled implements protocol.Running.
+func (n *Node) Stalled(now protocol.Instant, d time.Duration) {
+	n.advance(now)
+	n.net.Paused(d)
+	n.log.Paused(n.env.Schedule, n.env.Mesh, d)
+	for _, s := range n.keeping.shifts {
+		s.desk.Stalled(d)
+	}
+	n.answers.stalledAt = now
+	n.step()
+}
+
+// Found implements protocol.Running.
+func (n *Node) Found(now protocol.Instant, f protocol.Founding) bool {
+	n.advance(now)
+	defer n.step()
+	if n.seat.Joined {
+		return false
+	}
+	n.born = now // those that have waited with it join only as they next ask
+	n.label.Found(f.Expected)
+	n.seat.Found()
+	return true
+}
+
+// SetSeeds implements protocol.Running.
+func (n *Node) SetSeeds(now protocol.Instant, seeds, _ []netip.AddrPort) {
+	n.advance(now)
+	n.setSeeds(seeds)
+	n.step()
+}
+
+func (n *Node) setSeeds(seeds []netip.AddrPort) {
+	n.seat.Seeds = make([]wire.Address, len(seeds))
+	for i, seed := range seeds {
+		n.seat.Seeds[i] = shared.AddressOf(seed)
+	}
+}
+
+// SetPort implements protocol.Running. No message names the router's own port.
+func (*Node) SetPort(uint16) {}
+
+// Saved implements protocol.Running.
+func (n *Node) Saved() protocol.Saved {
+	saved := n.savedLabel()
+	saved.Outsider = !n.seat.Member || len(n.net.List()) == 0 && max(saved.Memory.Count, saved.Memory.Usual) <= 1
+	for _, c := range n.net.List() {
+		saved.Contacts = append(saved.Contacts, protocol.Contact{Addr: c.Addr.AddrPort(), Kin: c.Kin})
+	}
+	return saved
+}
+
+// CountedContacts implements protocol.Running.
+func (n *Node) CountedContacts() int {
+	if !n.answers.everCounted {
+		return 0
+	}
+	return len(n.net.List())
+}
+
+func (n rooms) Ring() wire.Ring { return n.chain.Ring() }
+
+func (n rooms) Moved() {
+	n.log.Moved()
+	n.entered.forgetHeld()
+	n.client.Hasten()
+}

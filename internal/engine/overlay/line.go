@@ -1,0 +1,97 @@
+package overlay
+
+import (
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/env"
+)
+
+// The budget is in packets. It pays for all that trouble causes: retries and searches.
+const (
+	// fullBudget is enough for two windows without a reply, and a call to every contact.
+	fullBudget = 2*40 + maxContacts
+	// promptReward lets a search go on while one call in so many is answered.
+	promptReward = 8
+	// It refills by so many packets an epoch, or by few while replies come late. The calm traffic is about 12.
+	refill, refillBehindQueue = 96, 12
+)
+
+// Line is what round trips have shown, and the budget that depends on it.
+// Loss is paid back by the reply that gets through. A queue is not, so an overload ends the retries that would keep it up.
+type Line struct {
+	env *env.Env
+	// trip is the smoothed round trip, or 0 before the first.
+	trip time.Duration
+	// heardAt is when anything last came, promptAt a prompt reply, and lateAt a late one.
+	heardAt, promptAt, lateAt time.Duration
+	budget                    float64
+	budgetAt                  time.Duration
+}
+
+func newLine(e *env.Env) Line {
+	return Line{env: e, heardAt: e.Now, promptAt: env.LongAgo, lateAt: env.LongAgo, budget: fullBudget, budgetAt: e.Now}
+}
+
+// NoteTrip takes the time that a reply has taken, and reports whether that is prompt: soon enough to be of use within a window.
+func (l *Line) NoteTrip(trip time.Duration) (prompt bool) {
+	if trip >= l.env.Blur() {
+		l.lateAt = l.env.Now
+		return false
+	}
+	l.promptAt = l.env.Now
+	l.Refund(promptReward)
+	if l.trip == 0 {
+		l.trip = max(trip, 1)
+	}
+	// One slow peer must not make the router slow for all.
+	l.trip += (min(trip, 2*l.trip+l.env.Part(2400)) - l.trip) / 4
+	return true
+}
+
+// RoundTrip is the typical time of a reply, or 0 before the first.
+func (l *Line) RoundTrip() time.Duration { return l.trip }
+
+// Timeout is how long to wait for a reply before asking another. Its floor is for a process that has to wait for its core.
+func (l *Line) Timeout() time.Duration {
+	if l.trip == 0 {
+		return l.env.Blur() / 5
+	}
+	return min(l.trip*3/2+l.env.Part(800), l.env.Blur()/2)
+}
+
+// Works reports whether a prompt reply has come within some time. Only then does another router's silence mean anything.
+func (l *Line) Works(within time.Duration) bool { return l.env.Since(l.promptAt) <= within }
+
+// Queued reports whether the last reply came late.
+func (l *Line) Queued() bool { return l.lateAt > l.promptAt }
+
+// Quiet is how long nothing at all has come.
+func (l *Line) Quiet() time.Duration { return l.env.Since(l.heardAt) }
+
+// Alone reports whether the router has proof that nobody is in reach. An overload can look the same for a while.
+func (l *Line) Alone() bool {
+	return l.Quiet() > 4*l.env.Epoch || l.Quiet() > l.env.Epoch && !l.Queued()
+}
+
+// Paused says that the process has not run for a while. That time shows nothing of the line.
+func (l *Line) Paused(d time.Duration) { l.heardAt = min(l.heardAt+d, l.env.Now) }
+
+// Spend takes one packet from the budget, if that leaves so many.
+func (l *Line) Spend(reserve int) bool {
+	rate := float64(refill)
+	if l.Queued() {
+		rate = refillBehindQueue
+	}
+	l.budget, l.budgetAt = min(l.budget+rate*float64(l.env.Since(l.budgetAt))/float64(l.env.Epoch), fullBudget), l.env.Now
+	if l.budget < float64(1+reserve) {
+		return false
+	}
+	l.budget--
+	return true
+}
+
+// Refund gives packets back.
+func (l *Line) Refund(packets int) { l.budget = min(l.budget+float64(packets), fullBudget) }
+
+// Spent reports whether the budget has run out.
+func (l *Line) Spent() bool { return l.budget < 1 }

@@ -1,0 +1,152 @@
+// Package overlay gets messages to other routers, and knows how well that is going: contacts, reach, round trips and the budget for retries.
+package overlay
+
+import (
+	"bytes"
+	"net/netip"
+
+	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/wire"
+	shared "tidepool.example/tidepool/internal/protocol/wire"
+)
+
+// Sender transmits one datagram, and does not keep the payload. A receiver of 0 is whoever is at the address.
+type Sender interface {
+	Send(to netip.AddrPort, receiver wire.ID, payload []byte)
+}
+
+// Route is a router, and the third one that carries messages to it and back, if any.
+type Route struct {
+	wire.Peer
+	Via wire.Peer
+}
+
+// Direct is the route to a peer without a carrier.
+func Direct(p wire.Peer) Route { return Route{Peer: p} }
+
+// Carried reports whether the route has a carrier.
+func (r Route) Carried() bool { return r.Via.Addr.Valid() }
+
+// Delivery is a message that has come, with the way back.
+type Delivery struct {
+	From    Route
+	Pass    wire.Pass
+	Message wire.Message
+}
+
+// Net is one router's end of the network.
+type Net struct {
+	Line
+	Reach
+	Contacts
+	// Malformed counts the payloads that were dropped as that.
+	Malformed uint64
+
+	env       *env.Env
+	out       Sender
+	own       []Delivery // what the router has sent to itself
+	assembler assembler
+}
+
+// New is the Net of a process that starts now.
+func New(e *env.Env, out Sender) *Net {
+	return &Net{Line: newLine(e), Reach: Reach{env: e}, Contacts: Contacts{env: e}, env: e, out: out}
+}
+
+// Send transmits a message of any size about a pass. One to the router itself is kept for Own, and must not be changed.
+func (n *Net) Send(to Route, p wire.Pass, m wire.Message) {
+	if to.ID == n.env.ID {
+		n.own = append(n.own, Delivery{to, p, m})
+		return
+	}
+	if !to.Addr.Valid() {
+		return
+	}
+	withPayload(p, m, func(payload []byte) {
+		if len(payload) <= maxCargo {
+			n.transmit(to, p, payload)
+			return
+		}
+		for _, f := range fragments(payload) {
+			withPayload(p, &f, func(part []byte) { n.transmit(to, p, part) })
+		}
+	})
+}
+
+// Tell is Send for a message that is about no pass.
+func (n *Net) Tell(to Route, m wire.Message) { n.Send(to, n.env.Current(), m) }
+
+func (n *Net) transmit(to Route, p wire.Pass, payload []byte) {
+	if !to.Carried() {
+		n.Transmit(to.Peer, payload)
+		return
+	}
+	withPayload(p, &wire.Carry{Other: to.Peer, Cargo: payload}, func(outer []byte) { n.Transmit(to.Via, outer) })
+}
+
+// Transmit sends one datagram as it is.
+func (n *Net) Transmit(to wire.Peer, payload []byte) {
+	n.noteDialled(to.Addr)
+	n.out.Send(to.Addr.AddrPort(), to.ID, payload)
+}
+
+// Own returns the next message that the router has sent to itself.
+func (n *Net) Own() (d Delivery, ok bool) {
+	if len(n.own) == 0 {
+		n.own = nil
+		return d, false
+	}
+	d, n.own = n.own[0], n.own[1:]
+	return d, true
+}
+
+// Hear notes that an authentic datagram has come.
+func (n *Net) Hear(from wire.Address) {
+	n.heardAt = n.env.Now
+	n.noteCaller(from)
+}
+
+// Receive reads a payload. It returns false if that is all that there is to do with it.
+func (n *Net) Receive(from netip.AddrPort, sender wire.ID, payload []byte) (Delivery, bool) {
+	return n.open(Direct(wire.Peer{Addr: shared.AddressOf(from), ID: sender}), bytes.Clone(payload))
+}
+
+func (n *Net) open(from Route, payload []byte) (Delivery, bool) {
+	message, p := wire.Decode(payload, n.env.Current())
+	switch m := message.(type) {
+	case nil:
+		n.Malformed++
+	case *wire.Fragment:
+		if whole := n.assembler.add(from.ID, m); whole != nil {
+			return n.open(from, whole)
+		}
+	case *wire.Carry:
+		return n.carry(from, p, m)
+	case *wire.Knock:
+		if m.Door.Addr.Valid() {
+			n.Tell(Direct(m.Door), &wire.Knock{})
+		}
+	case *wire.WantContacts:
+		n.Tell(from, &wire.Contacts{List: n.offer(m.Kin)})
+	case *wire.Contacts:
+		n.Learn(m.List...)
+	default:
+		return Delivery{from, p, message}, true
+	}
+	return Delivery{}, false
+}
+
+// carry takes a payload one leg. There is never a second carrier, so nothing can loop.
+func (n *Net) carry(from Route, p wire.Pass, m *wire.Carry) (Delivery, bool) {
+	switch {
+	case from.Carried() || len(m.Cargo) == 0 || len(m.Cargo) > maxCargo:
+		n.Malformed++
+	case m.Delivered && m.Other.ID != n.env.ID:
+		return n.open(Route{m.Other, from.Peer}, m.Cargo)
+	case !m.Delivered && m.Other.ID == n.env.ID:
+		return n.open(from, m.Cargo)
+	case !m.Delivered && m.Other.Addr.Valid():
+		withPayload(p, &wire.Carry{Other: from.Peer, Delivered: true, Cargo: m.Cargo}, func(outer []byte) { n.Transmit(m.Other, outer) })
+	}
+	return Delivery{}, false
+}

@@ -1,0 +1,55 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/wire"
+)
+
+// natMemory is longer than a NAT lets replies in: Linux keeps a UDP stream for 120 s.
+const natMemory = 130 * time.Second
+
+// Reach finds out whether strangers can dial the router: one has, if a packet comes from an address that the router has not sent to.
+type Reach struct {
+	env *env.Env
+	// open is set once one has. A caller from a private network only counts while the router knows no other.
+	open, public bool
+	// dialled has a bit for each address that has been sent to, since rotatedAt and in the natMemory before. A shared bit only delays the proof.
+	dialled   [2][8]uint64
+	rotatedAt time.Duration
+}
+
+// Open reports whether strangers can dial the router.
+func (r *Reach) Open() bool { return r.open }
+
+func (r *Reach) bitOf(a wire.Address) (word int, bit uint64) {
+	if r.env.Since(r.rotatedAt) > natMemory {
+		r.dialled, r.rotatedAt = [2][8]uint64{1: r.dialled[0]}, r.env.Now
+	}
+	h := wire.Hash(binary.BigEndian.Uint64(a.IP[:8]), binary.BigEndian.Uint64(a.IP[8:]), uint64(a.Port), uint64(r.env.ID))
+	return int(h >> 61), 1 << (h & 63)
+}
+
+func (r *Reach) noteDialled(to wire.Address) {
+	if !r.open || !r.public {
+		word, bit := r.bitOf(to)
+		r.dialled[0][word] |= bit
+	}
+}
+
+func (r *Reach) noteCaller(from wire.Address) {
+	if r.open && r.public {
+		return
+	}
+	ip := from.AddrPort().Addr()
+	private := ip.IsPrivate() || ip.IsLoopback() || ip.IsLinkLocalUnicast()
+	if !private && !r.public {
+		r.open, r.public = false, true
+	}
+	word, bit := r.bitOf(from)
+	if stranger := (r.dialled[0][word]|r.dialled[1][word])&bit == 0; stranger && private != r.public {
+		r.open = true
+	}
+}

@@ -1,0 +1,132 @@
+package seat
+
+import (
+	"cmp"
+	"slices"
+
+	"tidepool.example/tidepool/internal/engine/submit"
+	"tidepool.example/tidepool/internal/engine/wire"
+)
+
+const (
+	// fewKeepers survive the loss of one. A seat has more only with a turn of 1.
+	fewKeepers = 3
+	// With no turn in the mesh file, one able router in size/routersPerTurn keeps a seat, up to one in longestTurn.
+	// Larger seats would save few bytes, and would give their keepers over 5 kB/s.
+	routersPerTurn, longestTurn = 128, 48
+	// spareScore is the least with which a router becomes a keeper that the seat could do without.
+	spareScore = 3
+	// lateFor so many passes running, a keeper gives way.
+	lateFor = 2
+)
+
+// Candidate is a router that strangers can dial. A higher Score is a better line.
+type Candidate struct {
+	wire.Peer
+	Score uint8
+}
+
+// Review is what a keeper has seen of its seat in one pass.
+type Review struct {
+	Pass wire.Pass
+	// Config is the Tag that the pass had.
+	Config uint32
+	// Keepers is by rank, and has the addresses from which they were heard.
+	Keepers    []wire.Keeper
+	Attendance []submit.Attendance
+	Routers    []wire.ID
+	Candidates []Candidate
+}
+
+// turn is how many able routers there are to a keeper.
+func (s *Seat) turn() int {
+	return cmp.Or(s.Turn, min(max(int(s.router.Ring().Size)/routersPerTurn, 1), longestTurn))
+}
+
+// Review has the first keeper that is still prompt propose other keepers, or a split, if the seat needs that.
+func (s *Seat) Review(v Review) {
+	if s.office == nil || s.Home.Next.Exists() || s.Home.Current.Tag() != v.Config {
+		return
+	}
+	e, r, config := s.env, &s.office.renewal, &s.Home.Current
+	var good, spare []wire.Keeper
+	for rank, k := range v.Keepers {
+		if r.late[rank]++; v.Attendance[rank] == submit.Prompt {
+			r.late[rank] = 0
+		}
+		switch {
+		case v.Attendance[rank] == submit.Silent:
+		case r.late[rank] < lateFor:
+			good = append(good, k)
+		default:
+			spare, r.late[rank] = append(spare, k), lateFor
+		}
+	}
+	if r.stage != serving || len(good) < config.Majority() || good[0].ID != e.ID {
+		return
+	}
+	slices.SortStableFunc(v.Candidates, func(a, b Candidate) int { return cmp.Compare(b.Score, a.Score) })
+	var fallback []wire.Keeper
+	for _, c := range v.Candidates {
+		switch k := (wire.Keeper{ID: c.ID, Addr: c.Addr}); {
+		case config.Has(c.ID):
+		case c.Score >= spareScore || s.router.Ring().Run == 0 || len(v.Routers) > 4*fewKeepers*s.turn():
+			good = append(good, k)
+		default:
+			fallback = append(fallback, k)
+		}
+	}
+	whole := wire.Config{Path: config.Path, From: e.Opened(e.Mesh.Add(e.Period+e.Blur()/8)) + 1, Claimed: config.Claimed, Line: config.Line, Parent: v.Config}
+	heirs := s.divide(whole, good, v.Routers, wire.MaxHeirs)
+	if only := &heirs[0]; len(heirs) == 1 {
+		only.Keepers = slices.Concat(only.Keepers, spare, fallback)[:max(len(only.Keepers), min(fewKeepers, len(good)+len(spare)+len(fallback)))]
+		if slices.Equal(only.Keepers, config.Keepers) && slices.Equal(v.Keepers, config.Keepers) {
+			return
+		}
+	}
+	s.propose(heirs)
+}
+
+// divide gives a seat its keepers, the best first, or splits it into at most so many that each have enough.
+func (s *Seat) divide(seat wire.Config, able []wire.Keeper, routers []wire.ID, most int) []wire.Config {
+	turn := s.turn()
+	bit, splits := splitBit(seat.Path, able, routers)
+	if !splits || most < 2 || turn > 1 && len(routers) <= 2*fewKeepers*turn {
+		keepers := fewKeepers
+		if turn == 1 {
+			keepers = wire.MaxKeepers
+		}
+		seat.Keepers, seat.Routers = slices.Clone(able[:min(len(able), keepers)]), uint32(len(routers))
+		return []wire.Config{seat}
+	}
+	var heirs []wire.Config
+	line := s.env.Rand.Uint32()
+	for side, line := range [...]uint32{line, seat.Line - line} {
+		other := func(id wire.ID) bool { return (id&wire.Bit(bit) != 0) != (side == 1) }
+		part := seat
+		part.Path, part.Line = seat.Path.With(bit), line
+		heirs = append(heirs, s.divide(part,
+			slices.DeleteFunc(slices.Clone(able), func(k wire.Keeper) bool { return other(k.ID) }), slices.DeleteFunc(slices.Clone(routers), other), most/2)...)
+	}
+	return heirs
+}
+
+// splitBit is the first bit that leaves enough keepers, and a third of the routers, on each side.
+func splitBit(path wire.Path, able []wire.Keeper, routers []wire.ID) (bit byte, ok bool) {
+	if len(able) < 2*fewKeepers {
+		return 0, false
+	}
+	for bit := range byte(64) {
+		keepers, all := 0, 0
+		for _, k := range able {
+			keepers += int(k.ID >> (63 - bit) & 1)
+		}
+		for _, id := range routers {
+			all += int(id >> (63 - bit) & 1)
+		}
+		if path.Mask()&wire.Bit(bit) == 0 && min(keepers, len(able)-keepers) >= fewKeepers && 3*min(all, len(routers)-all) >= len(routers) {
+			return bit, true
+		}
+	}
+	return 0, false
+}

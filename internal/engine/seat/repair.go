@@ -1,0 +1,181 @@
+package seat
+
+import (
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/ring"
+	"tidepool.example/tidepool/internal/engine/wire"
+)
+
+const (
+	// A silence is believed after so many rounds. They make over 32 calls, of which a path that loses 50% answers none once in 10,000.
+	silentRounds = 10
+	// callsPerRound is the most for one silence.
+	callsPerRound = 4
+	// ownSeat stands for the seat's other keepers among the bits.
+	ownSeat = 64
+)
+
+// Stuck is what the oldest pass that has not ended is waiting for.
+type Stuck struct {
+	Pass wire.Pass
+	// Quorum is set if most keepers of the seat have not been read. Bits are those from beyond which no half has come.
+	Quorum bool
+	Bits   wire.ID
+}
+
+// repair is a keeper's search for those that a pass is waiting for.
+type repair struct {
+	silences []silence
+	roundAt  time.Duration
+	// settled is the last pass that the ring is known to have settled, on the word of witness.
+	settled wire.Pass
+	witness overlay.Route
+}
+
+// silence is that of the keepers beyond one bit, or of the seat's own.
+type silence struct {
+	bit byte
+	// rounds counts those since any has answered, in which this keeper's line was seen to work.
+	rounds int
+	since  time.Duration
+	// answered is set if one has since the last round.
+	answered bool
+}
+
+func (r *repair) find(bit byte) *silence {
+	if i := slices.IndexFunc(r.silences, func(q silence) bool { return q.bit == bit }); i >= 0 {
+		return &r.silences[i]
+	}
+	return nil
+}
+
+func (r *repair) answered(bit byte, now time.Duration) {
+	if q := r.find(bit); q != nil {
+		q.rounds, q.since, q.answered = 0, now, true
+	}
+}
+
+// silent reports whether keepers beyond a bit are being looked for.
+func (r *repair) silent(bit byte) bool {
+	q := r.find(bit)
+	return q != nil && !q.answered
+}
+
+func (r *repair) hearOf(theirs wire.Ring, from overlay.Route) {
+	if settled := ring.Settled(theirs); settled > r.settled {
+		r.settled, r.witness = settled, from
+	}
+}
+
+// Repair is called at every step of a keeper, with what a pass has been waiting for too long, if anything.
+func (s *Seat) Repair(stuck Stuck) {
+	if s.Role() != Keeper {
+		return
+	}
+	e, r, path := s.env, &s.office.repair, s.Home.Current.Path
+	r.silences = slices.DeleteFunc(r.silences, func(q silence) bool {
+		return q.bit == ownSeat && !stuck.Quorum || q.bit != ownSeat && stuck.Bits&path.Mask()&wire.Bit(q.bit) == 0
+	})
+	for _, bit := range append([]byte(path), ownSeat) {
+		if wanted := bit == ownSeat && stuck.Quorum || bit != ownSeat && stuck.Bits&wire.Bit(bit) != 0; wanted && r.find(bit) == nil {
+			r.silences = append(r.silences, silence{bit: bit, since: e.Now})
+		}
+	}
+	period := max(s.net.Timeout(), e.Blur()/silentRounds)
+	if !s.net.Works(e.Blur()) || s.net.Queued() {
+		period = e.Blur() / 2
+	}
+	if len(r.silences) == 0 || !e.Every(&r.roundAt, period) {
+		return
+	}
+	for _, q := range slices.Clone(r.silences) {
+		s.believe(q, stuck.Pass)
+		if s.Role() != Keeper {
+			return
+		}
+	}
+	s.callSilences()
+}
+
+// believe acts on a silence that has lasted.
+func (s *Seat) believe(q silence, stuck wire.Pass) {
+	r, config := &s.office.repair, &s.Home.Current
+	rounds := silentRounds
+	if q.bit == ownSeat { // the first that is left claims the seat, and the others find it
+		rounds += 2 * max(config.Rank(s.env.ID), 0)
+	}
+	switch {
+	case q.rounds < rounds && !s.net.Alone():
+	case r.settled >= stuck && q.bit == ownSeat:
+		s.resign(r.witness, "the ring has gone on without it")
+	case r.settled >= stuck: // the silence is this keeper's own
+	case q.bit == ownSeat:
+		s.env.Tracef("founds %v anew", *config)
+		routers := config.Routers
+		s.claim(config.Path)
+		s.Home.Current.Routers = routers
+		r.silences = slices.DeleteFunc(r.silences, func(q silence) bool { return q.bit == ownSeat })
+	default:
+		s.env.Tracef("takes over beyond bit %d of %v", q.bit, *config)
+		for _, c := range [...]*wire.Config{config, &s.Home.Next} {
+			if c.Exists() {
+				c.Path, c.Claimed = c.Path.Without(q.bit), s.env.Current()
+			}
+		}
+		s.router.Dropped(q.bit)
+	}
+}
+
+// callSilences calls the keepers that are known beyond each silence, and asks those that do answer for more.
+func (s *Seat) callSilences() {
+	e, r, path := s.env, &s.office.repair, s.Home.Current.Path
+	works, searching := s.net.Works(e.Blur()/2) && !s.net.Queued(), false
+	helpers := s.fellows()
+	for _, n := range s.office.table {
+		if e.Since(n.heardAt) < e.Blur() {
+			helpers = append(helpers, n.Peer)
+		}
+	}
+	for i := range r.silences {
+		q := &r.silences[i]
+		if q.answered && e.Since(q.since) < e.Blur()/2 {
+			continue
+		}
+		q.answered = false
+		if works || q.rounds < 2 {
+			q.rounds++
+		}
+		searching = searching || q.rounds > 1
+		if level := slices.Index([]byte(path), q.bit); level >= 0 {
+			s.callBeyond(level, q.rounds, helpers)
+			continue
+		}
+		for _, fellow := range s.fellows() {
+			s.find(overlay.Direct(fellow), e.ID)
+		}
+	}
+	if searching { // any router shows that the line works, and may know a keeper that this one does not
+		for range callsPerRound {
+			s.call(s.anyOwn())
+		}
+	}
+}
+
+func (s *Seat) callBeyond(level, round int, helpers []wire.Peer) {
+	path := s.Home.Current.Path
+	target := s.env.ID ^ wire.Bit(path[level])
+	for range min(round, callsPerRound) {
+		if partner, ok := s.Partner(path, level); ok {
+			s.find(overlay.Direct(partner), target)
+		}
+	}
+	if round > 1 {
+		for _, helper := range env.Sample(s.env, helpers, 1) {
+			s.find(overlay.Direct(helper), target)
+		}
+	}
+}

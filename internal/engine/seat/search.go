@@ -1,0 +1,243 @@
+package seat
+
+import (
+	"math"
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/ring"
+	"tidepool.example/tidepool/internal/engine/wire"
+)
+
+const (
+	// widestSweep is the most contacts that one round calls. Ten such rounds call all.
+	widestSweep = 24
+	// sweepReserve of the budget is left to the entry's own tries.
+	sweepReserve = 12
+	// followed is how many of the leads in one reply are asked.
+	followed = 2
+	// One call in probeEvery is a probe, which also reaches a router on another time. One in seedEvery goes to a seed.
+	probeEvery, seedEvery = 4, 8
+	// smallRing is a size at which a ring may well be a stray part of a larger one.
+	smallRing = 16
+)
+
+// search is a router's way to a seat: it calls its contacts, and follows their leads toward its own id.
+type search struct {
+	began, roundAt time.Duration
+	rounds         int
+	// lead is the nearest keeper that has answered, and has depth bits of its path in common with the router.
+	lead   overlay.Route
+	leadAt time.Duration
+	depth  int
+	// best is the best ring that it has heard of, and companyAt when any router last replied.
+	best              wire.Ring
+	bestAt, companyAt time.Duration
+}
+
+// Worry begins a search, unless one is under way. It ends when the router's seat acknowledges an entry. A keeper repairs instead.
+func (s *Seat) Worry() {
+	if s.search == nil && s.Role() != Keeper {
+		s.search = &search{began: s.env.Now, roundAt: s.env.Now, leadAt: env.LongAgo, bestAt: env.LongAgo, companyAt: env.LongAgo}
+		s.env.Due(s.env.Now + 1)
+	}
+}
+
+// Lead is a keeper of another seat that has just answered the router's search.
+func (s *Seat) Lead() (keeper overlay.Route, ok bool) {
+	if s.search == nil || s.env.Since(s.search.leadAt) > s.env.Blur() {
+		return keeper, false
+	}
+	return s.search.lead, true
+}
+
+// Searching reports whether the router is.
+func (s *Seat) Searching() bool { return s.search != nil }
+
+func (s *Seat) stepSearch() {
+	e, f := s.env, s.search
+	lead, hasLead := s.Lead()
+	// It slows down once it is clear that this will take long.
+	period := max(2*s.net.Timeout(), min(e.Since(f.began)/8, e.Blur()))
+	if !hasLead && s.Member && s.mayFound() {
+		s.Found()
+		return
+	}
+	if !e.Every(&f.roundAt, period) {
+		return
+	}
+	f.rounds++
+	if hasLead && e.Since(s.homeAt) > s.net.Timeout() && s.net.Spend(0) {
+		s.find(lead, e.ID)
+	}
+	if hasLead && e.Since(f.leadAt) < 2*period && f.rounds%4 != 0 {
+		return
+	}
+	calls := min(1<<min(f.rounds, 8), widestSweep, len(s.net.List())+len(s.Seeds))
+	if hasLead {
+		calls = 1
+	}
+	for call := range calls {
+		if call > 0 && !s.net.Spend(sweepReserve) || call == 0 && !s.net.Spend(0) {
+			break
+		}
+		s.call(e.ID)
+	}
+}
+
+// call asks the next contact for the way to an id.
+func (s *Seat) call(target wire.ID) {
+	e := s.env
+	addr, ok := s.net.Next()
+	if seeds := env.Sample(e, s.Seeds, 1); len(seeds) > 0 && (!ok || !s.Joined && e.Rand.IntN(2) == 0 || e.Rand.IntN(seedEvery) == 0) {
+		addr = seeds[0]
+	}
+	switch {
+	case !addr.Valid():
+	case !s.router.Synced() || e.Rand.IntN(probeEvery) == 0:
+		s.router.Probe(addr)
+	default:
+		s.find(overlay.Direct(wire.Peer{Addr: addr}), target)
+	}
+}
+
+// Probed takes the reply to a probe. member is set if it is from a router on this one's mesh time.
+func (s *Seat) Probed(from wire.Peer, member bool) {
+	s.Unfounded = !s.Joined
+	if s.search != nil {
+		s.search.companyAt = s.env.Now
+	}
+	if _, hasLead := s.Lead(); member && !hasLead {
+		s.follow(from, s.anyOwn())
+	}
+}
+
+// mayFound reports whether a search has gone on for long enough without a keeper, on a line that works or with proof that nobody is there.
+// Routers wait for different times, so that few of many found a ring, and the others hear of those first.
+func (s *Seat) mayFound() bool {
+	e, f := s.env, s.search
+	if len(s.net.List())+len(s.Seeds) == 0 {
+		return true
+	}
+	crowd := max(float64(s.router.Ring().Size), float64(len(s.net.List())), 2)
+	draw := (float64(wire.Hash(uint64(e.ID), 2)>>11) + 1) / (1 << 53)
+	wait := 2*e.Blur() + time.Duration(float64(2*e.Blur())*max(1+math.Log(draw)/math.Log(crowd), 0))
+	if !s.net.Open() {
+		wait += 2 * e.Blur()
+	}
+	waited := e.Due(max(f.began, f.leadAt, s.homeAt) + wait)
+	return waited && (e.Since(f.companyAt) < e.Blur() && s.net.Works(e.Blur()) || s.net.Alone())
+}
+
+// seek is OnDirections for a router that is no keeper.
+func (s *Seat) seek(from overlay.Route, m *wire.Directions) {
+	e := s.env
+	better := s.compare(m.Ring) > 0 && !related(&s.Home, &m.Home)
+	disowned := s.Home.At(e.Current()).Has(from.ID) && !(m.Keeps && m.Home.Newest().Covers(e.ID)) && !related(&s.Home, &m.Home)
+	if better || disowned {
+		s.Worry()
+	}
+	f := s.search
+	if f == nil {
+		if m.Echo != 0 && !ring.Kin(m.Ring, s.ring()) { // the smaller ring may not know of this one
+			s.Direct(from)
+		}
+		return
+	}
+	if m.Echo != 0 {
+		f.companyAt = e.Now
+	}
+	if disowned {
+		s.homeAt = env.LongAgo
+	}
+	if !s.worthFollowing(m.Ring) && m.Keeps {
+		return
+	}
+	home := m.Home.Newest()
+	if m.Keeps && m.Echo != 0 && m.Home.Has(from.ID) {
+		if home.Covers(e.ID) {
+			s.arrive(from, m, better)
+			return
+		}
+		depth := home.Path.Level(e.ID, from.ID)
+		if _, hasLead := s.Lead(); hasLead && depth <= f.depth && from.ID != f.lead.ID {
+			return
+		}
+		f.lead, f.leadAt, f.depth = from, e.Now, depth
+	}
+	s.followLeads(from, m)
+}
+
+// worthFollowing reports whether a ring is no worse than one that the router may still reach: the best that it has just heard of, or its own.
+func (s *Seat) worthFollowing(theirs wire.Ring) bool {
+	e, f := s.env, s.search
+	if e.Since(f.bestAt) < e.Blur() && ring.Compare(e.Schedule, theirs, f.best, e.Current()) < 0 && !ring.Kin(theirs, f.best) {
+		return false
+	}
+	if e.Since(s.homeAt) < e.Period+e.Blur() && s.compare(theirs) < 0 && !ring.Kin(theirs, s.ring()) {
+		return false
+	}
+	f.best, f.bestAt = theirs, e.Now
+	return true
+}
+
+// arrive takes a seat that has the router, from one of its keepers. A seat that still answers is only given up for a better ring's.
+func (s *Seat) arrive(from overlay.Route, m *wire.Directions, better bool) {
+	e, f := s.env, s.search
+	f.leadAt = env.LongAgo
+	switch {
+	case related(&s.Home, &m.Home):
+		s.homeAt = e.Now
+	case !s.mayTake(&m.Home):
+	case better || ring.Same(m.Ring, s.ring()) || e.Since(s.homeAt) > e.Blur():
+		s.move(m.Home)
+	default:
+		f.lead, f.leadAt, f.depth = from, e.Now, len(m.Home.Current.Path)
+	}
+}
+
+// followLeads asks some of the keepers that a reply names, unless the router has a nearer one.
+func (s *Seat) followLeads(from overlay.Route, m *wire.Directions) {
+	leads, home := m.Leads, m.Home.Newest()
+	_, hasLead := s.Lead()
+	switch {
+	case home.Covers(s.env.ID):
+		leads = leadsOf(m)
+	case m.Keeps && m.Echo == 0 && !hasLead:
+		leads = append(leads, from.Peer)
+	case m.Keeps:
+	case hasLead:
+		return
+	default:
+		leads = leadsOf(m)
+	}
+	for _, lead := range env.Sample(s.env, leads, followed) {
+		s.follow(lead, s.env.ID)
+	}
+}
+
+// lookOut calls contacts now and then, since one of another ring shows that a cut has healed, or that there was none.
+// A seat's first keeper always does. Others join in while the ring is short of routers, and plain routers while theirs is in trouble.
+func (s *Seat) lookOut() {
+	e, r := s.env, s.router.Ring()
+	troubled := r.Run == 0 || e.Current()-r.Pass > 2 || r.Fell > r.Pass-e.Passes(e.Part(4))
+	calls := 0
+	switch keeper := s.Role() == Keeper; {
+	case keeper && (troubled || s.net.Missing || r.Size <= 1):
+		calls = 1 + 8>>len(s.Home.Current.Path)
+	case keeper && s.Home.Current.Rank(e.ID) == 0, r.Size < smallRing && s.net.Missing, troubled && !s.net.Queued():
+		calls = 1
+	}
+	if calls == 0 {
+		s.lookoutAt, s.asked = env.Never, nil
+		return
+	}
+	period := e.Period / time.Duration(calls)
+	if s.lookoutAt-e.Now > period {
+		s.lookoutAt = e.Now + e.Within(period)
+	}
+	if e.Every(&s.lookoutAt, period) {
+		s.call(s.anyOwn())
+	}
+}

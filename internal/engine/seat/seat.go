@@ -1,0 +1,284 @@
+// Package seat decides who keeps which routers.
+//
+// A router is Lost, or Seated, or a Keeper. Keepers choose their successors by majority, and split a seat that has grown (renewal.go).
+// When that fails they claim routers without consent: one keeper founds its seat anew, or a seat takes over the silent side of a bit (repair.go).
+// Two seats that claim one router meet, and one resigns (meet.go). A router that has lost its seat searches for it (search.go).
+//
+// No count depends on any of this going well. A claim changes the ring's shape, and package ring then refuses until the shape has held.
+package seat
+
+import (
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/ring"
+	"tidepool.example/tidepool/internal/engine/wire"
+)
+
+// Router is what a Seat needs of the rest of its router.
+type Router interface {
+	// Ring is as of its newest outcome.
+	Ring() wire.Ring
+	// Questions is as in wire.Submit.
+	Questions() uint16
+	// Synced reports whether it is on mesh time. Until then only Probe reaches anybody.
+	Synced() bool
+	Probe(to wire.Address)
+	// Founding says that it is about to found a ring, and must take its own time if it has no other.
+	Founding()
+	// Moved says that it has found a seat that is not the successor of its last.
+	Moved()
+	// Dropped says that its seat has taken over all beyond a bit, and Resigned that it has ceased to be a keeper at once.
+	Dropped(bit byte)
+	Resigned()
+}
+
+// Role is a router's part in its seat.
+type Role uint8
+
+// The roles.
+const (
+	Lost Role = iota
+	Seated
+	Keeper
+)
+
+// Seat is one router's view of its seat.
+type Seat struct {
+	env    *env.Env
+	net    *overlay.Net
+	router Router
+
+	Home wire.Home
+	// Member is set if the router has been part of the mesh. Only then may it found a ring.
+	Member bool
+	// Turn is the mesh file's.
+	Turn int
+	// Seeds are tried beside the contacts.
+	Seeds []wire.Address
+	// Joined is set once a member has answered, or the router has founded a ring. Unfounded is set if others have answered before that.
+	Joined, Unfounded bool
+	// OtherQuestions counts the answers from routers that ask other questions.
+	OtherQuestions uint64
+
+	// homeAt is when a keeper of Home last acted as that.
+	homeAt time.Duration
+	// rivalAt is when a ring was last heard of that should take this one in.
+	rivalAt time.Duration
+	// founded is set from founding a ring until its first pass has ended.
+	founded bool
+	// forsworn is the line from which it last resigned.
+	forsworn  uint32
+	search    *search // nil unless it is searching
+	office    *office // nil unless it is a keeper, is about to be, or just was
+	asked     []question
+	lookoutAt time.Duration
+}
+
+// office is what only a keeper has.
+type office struct {
+	table table
+	// heirs are the successors of the Config that it last helped to end.
+	heirs   []wire.Config
+	renewal renewal
+	repair  repair
+	// until is the last pass for which it is needed.
+	until wire.Pass
+	// A new keeper asks the old ones for their tables.
+	tableAsks int
+	tableAt   time.Duration
+}
+
+// New is the Seat of a router that has none.
+func New(e *env.Env, net *overlay.Net, router Router) *Seat {
+	return &Seat{env: e, net: net, router: router, homeAt: env.LongAgo, rivalAt: env.LongAgo}
+}
+
+// Role is the router's.
+func (s *Seat) Role() Role {
+	switch {
+	case s.Home.Has(s.env.ID):
+		return Keeper
+	case s.Home.Current.Exists():
+		return Seated
+	}
+	return Lost
+}
+
+// Step does what is due.
+func (s *Seat) Step() {
+	e := s.env
+	if next := &s.Home.Next; next.Exists() && e.Mesh >= e.Closes(next.From-1) {
+		s.Home = wire.Home{Current: *next}
+	}
+	if s.Role() == Lost {
+		s.Worry()
+	}
+	if s.search != nil {
+		s.stepSearch()
+	} else {
+		s.lookOut()
+	}
+	switch o := s.office; {
+	case s.Role() == Keeper:
+		o.until = e.Current() + 2
+		s.fetchTable()
+		s.stepRenewal()
+	case o != nil && e.Current() > o.until:
+		s.office = nil
+	}
+}
+
+// settle makes a seat the router's own.
+func (s *Seat) settle(home wire.Home) {
+	if s.Home, s.Joined = home, true; s.Role() != Keeper {
+		return
+	}
+	if s.search = nil; s.office == nil {
+		s.env.Tracef("becomes a keeper of %v", *home.Newest())
+		s.office = &office{}
+	}
+	s.office.tableAsks = 0
+}
+
+// Acknowledged takes what a keeper says with the acknowledgement of an entry that its seat holds.
+func (s *Seat) Acknowledged(from wire.Peer, home *wire.Home) {
+	if home != nil {
+		home.Locate(from)
+		s.hearOfHome(from.ID, home)
+	}
+	if s.Home.Has(from.ID) {
+		s.homeAt, s.search = s.env.Now, nil
+	}
+}
+
+// hearOfHome takes a keeper's word on the router's own seat.
+func (s *Seat) hearOfHome(from wire.ID, home *wire.Home) {
+	switch {
+	case !home.Newest().Covers(s.env.ID) || !s.mayTake(home):
+	case s.Role() == Keeper:
+		s.inherit(&home.Current)
+		s.inherit(&home.Next)
+	case related(&s.Home, home):
+		if home.Newest().From >= s.Home.Newest().From {
+			s.settle(*home)
+		}
+	case s.Home.Has(from) || s.search != nil && s.search.lead.ID == from:
+		s.move(*home)
+	}
+}
+
+// inherit takes a Config if it succeeds the router's newest. Only one that has been committed is ever sent.
+func (s *Seat) inherit(c *wire.Config) {
+	if newest := s.Home.Newest(); c.Covers(s.env.ID) && c.Parent == newest.Tag() {
+		s.settle(wire.Home{Current: *newest, Next: *c})
+	}
+}
+
+// mayTake keeps a router from going back into an office that it has given up, on the word of a fellow that has yet to.
+func (s *Seat) mayTake(home *wire.Home) bool {
+	return !home.Current.Has(s.env.ID) || home.Current.Line != s.forsworn
+}
+
+func (s *Seat) move(home wire.Home) {
+	s.env.Tracef("moves to %v", *home.Newest())
+	s.homeAt = s.env.Now
+	s.settle(home)
+	s.router.Moved()
+}
+
+// related reports whether two homes are one seat, at most a renewal apart.
+func related(a, b *wire.Home) bool {
+	for _, x := range [...]*wire.Config{&a.Current, &a.Next} {
+		for _, y := range [...]*wire.Config{&b.Current, &b.Next} {
+			if xTag, yTag := x.Tag(), y.Tag(); xTag != 0 && yTag != 0 && (xTag == yTag || x.Parent == yTag || y.Parent == xTag) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// HomeOf is the seat of one of this keeper's routers, with the successor that will have it.
+func (s *Seat) HomeOf(id wire.ID) wire.Home {
+	if s.office == nil || s.Home.Newest().Covers(id) {
+		return s.Home
+	}
+	for _, heir := range s.office.heirs {
+		switch {
+		case !heir.Covers(id):
+		case heir.Parent == s.Home.Current.Tag():
+			return wire.Home{Current: s.Home.Current, Next: heir}
+		case heir.Parent == s.Home.Current.Parent && s.env.Current() <= heir.From+2:
+			return wire.Home{Current: heir}
+		}
+	}
+	return s.Home
+}
+
+// ring is what the router says of its ring. One that it has just founded has yet to show that it works.
+func (s *Seat) ring() wire.Ring {
+	if s.founded {
+		return wire.Ring{}
+	}
+	return s.router.Ring()
+}
+
+// Concluded says that the router has a new outcome.
+func (s *Seat) Concluded() { s.founded = false }
+
+// Rivalled reports whether the router has lately heard of a ring that should take its own in. Its own then cannot be sure that it is a side.
+func (s *Seat) Rivalled() bool { return s.env.Since(s.rivalAt) < s.env.Part(8) }
+
+// compare is ring.Compare of another's ring with the router's own.
+func (s *Seat) compare(theirs wire.Ring) int {
+	return ring.Compare(s.env.Schedule, theirs, s.ring(), s.env.Current())
+}
+
+// Found begins a ring of one seat, which has every router.
+func (s *Seat) Found() {
+	s.env.Tracef("founds a ring")
+	s.router.Founding()
+	s.Member, s.founded, s.office = true, true, nil
+	s.claim("")
+	s.router.Moved()
+}
+
+// claim makes the router the only keeper of a new line.
+func (s *Seat) claim(path wire.Path) {
+	e := s.env
+	s.settle(wire.Home{Current: wire.Config{
+		Keepers: []wire.Keeper{{ID: e.ID}}, Path: path, Line: e.Rand.Uint32(), From: e.Current() - e.Passes(e.Part(4)), Claimed: e.Current(),
+	}})
+	s.office.renewal, s.office.heirs = renewal{}, nil
+}
+
+// resign gives up the office at once, and tells the other keepers whom to ask.
+func (s *Seat) resign(winner overlay.Route, why string) {
+	s.env.Tracef("resigns from %v: %s", s.Home.Current, why)
+	fellows := s.fellows()
+	s.forsworn = s.Home.Current.Line
+	s.Home, s.office, s.founded = wire.Home{}, nil, false
+	s.router.Resigned()
+	s.Worry()
+	s.search.lead, s.search.leadAt = winner, s.env.Now
+	for _, fellow := range fellows {
+		s.Direct(overlay.Direct(fellow))
+	}
+}
+
+// fellows are the other keepers of the present Config.
+func (s *Seat) fellows() (peers []wire.Peer) {
+	for _, k := range s.Home.Current.Keepers {
+		if k.ID != s.env.ID {
+			peers = append(peers, k.Peer())
+		}
+	}
+	return peers
+}
+
+// Forget drops all that is dated in passes, as when mesh time has leapt.
+func (s *Seat) Forget() {
+	s.Home, s.office, s.search, s.founded = wire.Home{}, nil, nil, false
+}

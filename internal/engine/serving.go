@@ -1,0 +1,211 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/halves"
+	"tidepool.example/tidepool/internal/engine/outcome"
+	"tidepool.example/tidepool/internal/engine/ring"
+	"tidepool.example/tidepool/internal/engine/seat"
+	"tidepool.example/tidepool/internal/engine/wire"
+	"tidepool.example/tidepool/internal/protocol"
+)
+
+// answers is what the router serves.
+type answers struct {
+	// results are the last keep, oldest first.
+	results []*protocol.Result
+	keep    int
+	// pending is the newest answer that has come, until it is served or may not be.
+	pending *protocol.Result
+	// settledBefore is the last settled pass that the router knew of when that came.
+	settledBefore wire.Pass
+	// counted is set if the newest result covers the router, and everCounted once any has.
+	counted, everCounted bool
+	// withheld is why the router has not served the newest answer, and took how long after its end that came.
+	withheld  protocol.Reason
+	took      time.Duration
+	stalledAt time.Duration
+}
+
+// conclude makes an outcome of a pass's total.
+func (n *Node) conclude(s *shift, total *halves.Mass) {
+	e, p := &n.env, s.desk.Pass
+	n.noteTurn(s)
+	was := ring.Later(total.Ring, n.chain.Ring())
+	if was.Pass >= p {
+		was = total.Ring
+	}
+	if n.chain.Ring().Pass >= p || was.Pass >= p {
+		return
+	}
+	alone := n.net.Alone() || len(n.net.List()) == 0
+	is := ring.Next(e.Schedule, was, ring.Census{
+		Pass: p, Routers: total.Routers, Deaf: total.Deaf, Shape: total.Shape, Flawed: total.Flawed, Alone: alone, Current: e.Current(),
+	})
+	var answer outcome.Answer
+	if last := n.chain.Newest(); last != nil {
+		answer = last.Answer
+	}
+	if epoch, answers := e.EpochOf(p); answers && is.Run != 0 {
+		totals := n.questions.layout.Round(total.Sure, total.Doubted)
+		// Joiners are given without bounds, to within 1% of the count.
+		if total.Sure.Count() == 0 && total.Doubted.Count() == 0 || n.questions.layout.Count(totals).Served && 100*total.Doubted.Joining() <= total.Sure.Count() {
+			answer = outcome.Answer{Pass: p, Totals: totals, Verdict: n.decideLabel(epoch, totals, &total.News)}
+		}
+	}
+	e.Tracef("ends pass %d: %d sure, %d doubted, %d joining, %d deaf, flawed %v: %+v", p, total.Sure.Count(), total.Doubted.Count(), total.Sure.Joining(), total.Deaf, total.Flawed, is)
+	if auditor, epoch, ok := n.auditor(p); ok && answer.Pass == p {
+		auditor.Concluded(epoch, answer.Totals.Digest(), s.pass.Digest)
+	}
+	if alone && is.Size <= 1 {
+		n.log.Alone(is)
+	}
+	n.take(outcome.New(is, answer))
+	n.serve(p)
+}
+
+// hearOutcome takes what came with a round trip to a keeper, which is nothing if that has no newer outcome. It reports whether all is in order.
+// One from another ring is only taken from the router's own seat.
+func (n *Node) hearOutcome(m *wire.Outcome, about wire.Pass, ownSeat bool) bool {
+	if m == nil {
+		n.log.Prove(n.env.Schedule, n.chain.Ring(), n.env.Mesh)
+		return true
+	}
+	o, mine := n.chain.Decode(n.questions.layout, m, about), n.chain.Ring()
+	switch kin := o != nil && ring.Kin(o.Ring, mine); {
+	case o == nil:
+		n.chain.Distrust()
+		return false
+	case o.Ring.Pass > mine.Pass && kin, !kin && (ownSeat || mine.Pass == 0) && n.seat.Role() != seat.Keeper, mine.Pass == 0:
+		n.take(o)
+	case kin:
+		n.log.Prove(n.env.Schedule, mine, n.env.Mesh)
+	default:
+		return false
+	}
+	return true
+}
+
+// take goes on to an outcome.
+func (n *Node) take(o *outcome.Outcome) {
+	e, before := &n.env, n.chain.Newest()
+	if before == nil || o.Pass > before.Pass || !ring.Kin(o.Ring, before.Ring) {
+		n.answers.pending, n.answers.settledBefore = n.resultOf(o), ring.Settled(n.chain.Ring())
+	}
+	n.chain.Add(o, n.seat.Role() == seat.Keeper)
+	n.log.Prove(e.Schedule, o.Ring, e.Mesh)
+	n.seat.Concluded()
+	n.seat.Member = n.seat.Member || o.Ring.Size > 1
+	for _, s := range n.keeping.shifts {
+		if s.desk.Pass > o.Ring.Pass {
+			s.desk.Announce()
+		}
+	}
+}
+
+// resultOf labels an outcome's answer. It is nil if there is none to serve.
+func (n *Node) resultOf(o *outcome.Outcome) *protocol.Result {
+	epoch, _ := n.env.EpochOf(o.Pass)
+	if o.Pass <= o.Ring.Renamed { // none, or one from before the ring had its name
+		return nil
+	}
+	sure, _, joining := o.Totals.Routers()
+	r := &protocol.Result{Epoch: epoch, Revision: n.questions.revision, Side: wire.Hash(uint64(o.Ring.Name)), Candidate: o.Totals.Digest(), Joining: joining, Totals: o.Totals}
+	if !n.hearLabel(r, o) || sure == 0 {
+		return nil
+	}
+	n.clock.Counted(n.env.Now, sure)
+	return r
+}
+
+// serve shows the pending answer, if the router may. It has just had a round trip with its seat in a pass.
+func (n *Node) serve(reached wire.Pass) {
+	e, a := &n.env, &n.answers
+	r := a.pending
+	if r == nil || reached < e.PassOf(r.Epoch) { // it may have been cut off one way since
+		return
+	}
+	p := e.PassOf(r.Epoch)
+	own := n.entered.find(p)
+	held := own != nil && own.held
+	away, alone := n.log.Away(e.Schedule, p)
+	a.pending, a.withheld = nil, protocol.ReasonApart
+	switch newest := n.newest(); {
+	case newest != nil && newest.Epoch >= r.Epoch, n.expired(r.Epoch, e.Now):
+		return
+	case !held && a.settledBefore != 0 && n.chain.Ring().Fell > a.settledBefore: // it may have been on the larger side of a short cut
+		return
+	case away && (!alone || own == nil || own.standing != wire.Out && own.standing != wire.Joining):
+		return
+	}
+	r.Uncovered = away && own.standing == wire.Out
+	a.counted, a.withheld, a.took = held && own.standing == wire.In, protocol.ReasonNone, time.Duration(e.Mesh-e.Time(p))
+	a.everCounted = a.everCounted || a.counted
+	a.results = append(slices.Delete(a.results, 0, max(len(a.results)+1-a.keep, 0)), r)
+	n.host.Serving(r)
+}
+
+func (n *Node) newest() *protocol.Result {
+	if results := n.answers.results; len(results) > 0 {
+		return results[len(results)-1]
+	}
+	return nil
+}
+
+// expired allows for a clock that is behind.
+func (n *Node) expired(epoch protocol.EpochID, now protocol.Instant) bool {
+	e := &n.env
+	return max(n.clock.At(now), e.Mesh).Add(min(n.clock.Lag(now), e.Part(4))+e.Part(120)) >= e.Time(e.PassOf(epoch)).Add(e.Epoch)
+}
+
+// Latest implements protocol.Answering.
+func (n *Node) Latest(now protocol.Instant) (*protocol.Result, protocol.Refusal) {
+	if r := n.newest(); r != nil && !n.expired(r.Epoch, now) {
+		return r, protocol.Refusal{}
+	}
+	return nil, n.refusal(now, n.env.EndedBy(n.MeshTime(now)))
+}
+
+// ResultFor implements protocol.Answering.
+func (n *Node) ResultFor(now protocol.Instant, epoch protocol.EpochID) (*protocol.Result, protocol.Refusal, bool) {
+	if i := slices.IndexFunc(n.answers.results, func(r *protocol.Result) bool { return r.Epoch == epoch }); i >= 0 {
+		return n.answers.results[i], protocol.Refusal{}, true
+	}
+	e := &n.env
+	ended, started := e.EndedBy(n.MeshTime(now)), e.Time(e.PassOf(epoch)) > n.log.Started()
+	over := e.PassOf(epoch) <= n.chain.Ring().Pass || epoch < ended-protocol.EpochID(e.Steps()/4)
+	return nil, n.refusal(now, epoch), over && started && epoch > ended-protocol.EpochID(n.answers.keep)
+}
+
+func (n *Node) refusal(now protocol.Instant, epoch protocol.EpochID) protocol.Refusal {
+	next := n.env.End(n.env.EndedBy(n.MeshTime(now).Add(-n.answers.took)) + 1)
+	return protocol.Refusal{Epoch: epoch, Reason: n.reason(), RetryIn: next.Add(n.answers.took).Sub(n.MeshTime(now))}
+}
+
+// reason is why the router has no newer answer.
+func (n *Node) reason() protocol.Reason {
+	e, o := &n.env, n.chain.Newest()
+	switch {
+	case !n.seat.Joined && n.seat.OtherQuestions > 0:
+		return protocol.ReasonOutOfStep
+	case !n.seat.Joined && !n.seat.Member:
+		return protocol.ReasonNotJoined
+	case n.net.Queued():
+		return protocol.ReasonOverloaded
+	case n.newest() == nil && e.Since(n.born) < e.Epoch+e.Part(2):
+		return protocol.ReasonStarting
+	case n.seat.Searching():
+		return protocol.ReasonSearching
+	case o == nil || !ring.Working(e.Schedule, o.Ring, e.Current()):
+		return protocol.ReasonUnfinished
+	case o.Ring.Run == 0:
+		return protocol.ReasonSearching
+	case o.Ring.Pass-o.Pass >= e.Passes(e.Step):
+		return protocol.ReasonDoubt
+	case n.answers.withheld != protocol.ReasonNone:
+		return n.answers.withheld
+	}
+	return protocol.ReasonUnfinished
+}

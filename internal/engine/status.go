@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/seat"
+	"tidepool.example/tidepool/internal/engine/wire"
+	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/tally"
+)
+
+// tripsPerEpoch is the least that leave a window room for its tries: two round trips must fit in a third of it.
+const tripsPerEpoch = 120
+
+// Status implements protocol.Reporting.
+func (n *Node) Status(now protocol.Instant) protocol.Status {
+	e := &n.env
+	s := protocol.Status{
+		Joined: n.seat.Joined, Unfounded: n.seat.Unfounded && !n.seat.Joined, Contacts: len(n.net.List()),
+		ClockOffset: n.clock.Offset(now), RoundTrip: n.net.RoundTrip(), OtherQuestions: n.seat.OtherQuestions, Malformed: n.net.Malformed,
+		Overloaded: n.net.Queued() || n.answers.stalledAt != 0 && now-n.answers.stalledAt < e.Epoch,
+		Active:     n.questions.revision, Newest: n.questions.revision, LastPass: n.lastPass(),
+	}
+	if n.seat.Joined && n.net.Quiet() < e.Part(4) {
+		s.Links = n.inTouch()
+	}
+	if s.DialOutOnly = len(s.Links) > 2 && !n.net.Open() && n.seat.Role() != seat.Keeper && now-n.born > e.Epoch; s.DialOutOnly {
+		s.NotMixing = "no other router has been able to dial it"
+	}
+	if r, _ := n.Latest(now); r != nil {
+		s.Counted = n.answers.counted
+	} else if n.newest() == nil && s.Joined {
+		s.FirstAnswerIn = max(n.born+e.Epoch+e.Step+2*e.Blur()-now, 0)
+	}
+	if fit := tripsPerEpoch * s.RoundTrip; fit > e.Epoch && len(s.Links) > 0 {
+		s.SuggestedEpoch = (fit * 3 / 2).Truncate(time.Second) + time.Second
+	}
+	return s
+}
+
+// inTouch lists the seat's other keepers, or some of its routers if it has none.
+func (n *Node) inTouch() (peers []netip.AddrPort) {
+	for _, k := range n.seat.Home.Current.Keepers {
+		if k.ID != n.env.ID {
+			peers = append(peers, k.Addr.AddrPort())
+		}
+	}
+	for _, s := range n.keeping.shifts {
+		for _, c := range s.desk.Callers() {
+			if addr := c.Addr.AddrPort(); c.ID != n.env.ID && len(peers) < wire.MaxKeepers && !slices.Contains(peers, addr) {
+				peers = append(peers, addr)
+			}
+		}
+	}
+	return peers
+}
+
+func (n *Node) lastPass() protocol.PassStatus {
+	e, o := &n.env, n.chain.Newest()
+	if o == nil {
+		return protocol.PassStatus{}
+	}
+	epoch, _ := e.EpochOf(o.Ring.Pass)
+	s := protocol.PassStatus{Epoch: epoch, Reason: n.reason(), Mixer: n.keeping.turn != nil && n.keeping.turn.Epoch == epoch}
+	if r := n.newest(); r != nil && r.Epoch == epoch {
+		s.Reason, s.Entered, s.Took = protocol.ReasonNone, n.answers.counted, n.answers.took
+	}
+	return s
+}
+
+// noteTurn keeps a shift that has ended for Gossip.
+func (n *Node) noteTurn(s *shift) {
+	epoch, answers := n.env.EpochOf(s.desk.Pass)
+	if !answers {
+		return
+	}
+	k, rounds := &n.keeping, s.pass.Rounds
+	k.turns, k.exchanges = k.turns+1, k.exchanges+uint32(len(rounds)-1)
+	k.turn = &protocol.Turn{Epoch: epoch, Exchanges: len(rounds) - 1, Partners: s.pass.Partners(), Estimates: rounds[len(rounds)-1]}
+	for _, round := range rounds {
+		k.turn.Rounds = append(k.turn.Rounds, ratios(round))
+	}
+}
+
+// ratios gives each field's value over its weight, or 0 if no record so far has it.
+func ratios(estimates []tally.Estimate) []float64 {
+	all := make([]float64, len(estimates))
+	for i, estimate := range estimates {
+		if estimate.Weight > 0 {
+			all[i] = estimate.Value / estimate.Weight
+		}
+	}
+	return all
+}
+
+// Gossip implements protocol.Reporting.
+func (n *Node) Gossip() *protocol.Turn { return n.keeping.turn }
+
+// Mixed implements protocol.Reporting.
+func (n *Node) Mixed() (turns, exchanges uint32) { return n.keeping.turns, n.keeping.exchanges }
+
+// Exchanges implements protocol.Reporting.
+func (n *Node) Exchanges() uint32 { return n.keeping.exchanges }
+
+// Role implements protocol.Reporting.
+func (n *Node) Role() protocol.Role {
+	config := n.seat.Home.At(n.env.Current())
+	rank := config.Rank(n.env.ID)
+	if rank < 0 {
+		return protocol.Role{}
+	}
+	r := protocol.Role{Mixer: true, Leader: rank == 0, Winner: rank == 0 && config.Covers(wire.ID(0)), Clients: n.keeping.last.routers}
+	for _, k := range config.Keepers {
+		if k.ID != n.env.ID {
+			r.Executors = append(r.Executors, k.Addr.AddrPort())
+		}
+	}
+	return r
+}

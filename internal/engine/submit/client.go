@@ -1,0 +1,235 @@
+// Package submit has both ends of getting a router's entry to its seat: the Client that keeps trying, and the Desk at which keepers gather the entries.
+package submit
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/wire"
+)
+
+const (
+	// tries is how many fit a window. On a path that loses 60%, all are lost once in a hundred million.
+	tries = 36
+	// freeTries, one for each of three keepers, need no budget.
+	freeTries = 3
+	// worriedAt is the try from which the router also looks for other ways to its seat. One in 600 gets there at 30% loss.
+	worriedAt = 9
+	// burst is the most tries that a late timer makes up for at once.
+	burst = 3
+	// smallSeat is the most routers that all go to the first keeper, which must know them to choose among them.
+	smallSeat = 48
+	// missCost is how many passes of a streak a window without an acknowledgement undoes.
+	missCost = 12
+)
+
+// Router is what a Client needs of the rest of its router.
+type Router interface {
+	// Draft is the Submit for a pass, but for what changes from try to try. It is called once, when the first is due.
+	Draft(p wire.Pass) wire.Submit
+	// Refresh brings a draft up to date with what has been heard since.
+	Refresh(p wire.Pass, m *wire.Submit)
+	// Home is the router's seat. Lead is a keeper of another that has just answered.
+	Home() *wire.Home
+	Lead() (keeper overlay.Route, ok bool)
+	// Worry says that the seat is not answering.
+	Worry()
+}
+
+// Client submits a router's entry to every pass.
+type Client struct {
+	env    *env.Env
+	net    *overlay.Net
+	router Router
+	// attempts has the passes whose acknowledgements may still come, oldest first.
+	attempts []attempt
+	// wait is how long an acknowledgement usually takes.
+	wait time.Duration
+	// streak is the number of passes running in which the first try was enough. It is below 0 for a while after a miss.
+	streak int
+	// carrier brought the last acknowledgement, if one was needed.
+	carrier wire.Peer
+}
+
+type state uint8
+
+const (
+	waiting state = iota // for its turn in the window
+	trying
+	doubted // another seat holds it, and it goes on trying
+	held
+	over
+)
+
+type attempt struct {
+	pass   wire.Pass
+	state  state
+	draft  wire.Submit
+	sentAt []time.Duration // by try
+	// due is how many tries the schedule has called for. The budget may have allowed fewer.
+	due     int
+	skipped bool
+}
+
+// NewClient begins with the next pass to open, or with one that is open now.
+func NewClient(e *env.Env, net *overlay.Net, router Router) *Client {
+	return &Client{env: e, net: net, router: router}
+}
+
+// Step sends what is due.
+func (c *Client) Step() {
+	e := c.env
+	current := e.Current()
+	if last := len(c.attempts) - 1; last < 0 || c.attempts[last].pass < current {
+		stale := current - e.Passes(2*e.Blur()) - 1
+		c.attempts = append(slices.DeleteFunc(c.attempts, func(a attempt) bool { return a.pass < stale }), attempt{pass: current})
+	}
+	e.Due(c.begins(current + 1))
+	for i := range c.attempts {
+		if a := &c.attempts[i]; a.state < held {
+			c.try(a)
+		}
+	}
+}
+
+// begins is the router's place in a window. Places differ, since many routers may share a core or a keeper.
+func (c *Client) begins(p wire.Pass) time.Duration {
+	e := c.env
+	return e.Instant(e.Opens(p)) + e.Blur()/4*time.Duration(wire.Hash(uint64(e.ID))&0xff)/0x100
+}
+
+func (c *Client) try(a *attempt) {
+	e := c.env
+	if !e.Due(c.begins(a.pass)) {
+		return
+	}
+	if e.Reached(e.Closes(a.pass)) {
+		if a.state != waiting {
+			c.streak = max(min(c.streak, 0)-missCost, -2*missCost)
+		}
+		a.state = over
+		return
+	}
+	if a.state == waiting {
+		a.state, a.draft = trying, c.router.Draft(a.pass)
+	}
+	for sent := 0; a.due < tries && e.Due(c.dueAt(a)); sent++ {
+		if a.due++; sent < burst {
+			c.send(a)
+		}
+	}
+	if a.due >= worriedAt {
+		c.router.Worry()
+	}
+}
+
+// dueAt is when the next try is. The second waits for the first to be answered, and the rest come ever closer, so that a short hold-up costs few.
+func (c *Client) dueAt(a *attempt) time.Duration {
+	first := c.begins(a.pass)
+	if a.due == 0 {
+		return first
+	}
+	window := c.env.Instant(c.env.Closes(a.pass)) - first
+	wait := min(max(c.wait*5/4, c.net.Timeout()*2), window/3)
+	rest := window - wait - c.net.RoundTrip()/2
+	return first + wait + time.Duration(float64(rest)*math.Pow(float64(a.due-1)/tries, 0.7))
+}
+
+func (c *Client) send(a *attempt) {
+	to, stray, ok := c.route(a)
+	if !ok || len(a.sentAt) > wire.MaxTries || len(a.sentAt) >= freeTries && !c.net.Spend(0) {
+		a.skipped = true
+		return
+	}
+	m := a.draft
+	c.router.Refresh(a.pass, &m)
+	m.Try, m.Stray, m.LastCall = uint8(len(a.sentAt)), stray, c.env.Mesh >= c.env.LastCall(a.pass)
+	if m.Knock = m.Knock && m.Try == 0; m.Score > 0 {
+		m.Score = uint8(min(1+max(c.streak, 0), wire.MaxScore))
+	}
+	a.sentAt = append(a.sentAt, c.env.Now)
+	c.net.Send(to, a.pass, &m)
+}
+
+// route chooses where a try goes: to each keeper in turn, later also by way of others, and at last to any seat.
+func (c *Client) route(a *attempt) (to overlay.Route, stray, ok bool) {
+	e, try, config := c.env, len(a.sentAt), c.router.Home().At(a.pass)
+	if a.state == trying && a.due > tries/2 && a.due%3 == 0 {
+		if lead, found := c.router.Lead(); found {
+			return lead, true, true
+		}
+	}
+	if !config.Exists() {
+		return to, false, false
+	}
+	first := config.Rank(e.ID)
+	if first < 0 && config.Routers > smallSeat {
+		first = int(wire.Hash(uint64(e.ID), 1) & 0xffff)
+	}
+	to.Peer = config.Keepers[(max(first, 0)+try+try/4)%len(config.Keepers)].Peer()
+	switch {
+	case to.ID == e.ID:
+	case c.carrier.Addr.Valid() && try%2 == 1:
+		to.Via = c.carrier
+	case try >= worriedAt && try%4 == 0:
+		to.Via.Addr, _ = c.net.Next()
+	}
+	return to, false, true
+}
+
+// Hasten makes the next try due now, as when the router has found a seat.
+func (c *Client) Hasten() {
+	for i := range c.attempts {
+		if a := &c.attempts[i]; a.state == trying || a.state == doubted {
+			c.send(a)
+		}
+	}
+}
+
+// SentAt is when a try left. It returns false if the router made no such try, or too long ago.
+func (c *Client) SentAt(p wire.Pass, try uint8) (at time.Duration, ok bool) {
+	if a := c.attempt(p); a != nil && int(try) < len(a.sentAt) {
+		return a.sentAt[try], true
+	}
+	return 0, false
+}
+
+func (c *Client) attempt(p wire.Pass) *attempt {
+	if i := slices.IndexFunc(c.attempts, func(a attempt) bool { return a.pass == p }); i >= 0 {
+		return &c.attempts[i]
+	}
+	return nil
+}
+
+// Acknowledged takes the reply to a try that SentAt knows, and reports whether it is the first to say that the router's seat holds the entry.
+func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (news bool) {
+	e, a := c.env, c.attempt(p)
+	if a.state == held {
+		return false
+	}
+	took := e.Since(a.sentAt[m.Try])
+	if from.ID != e.ID && m.Waited < math.MaxUint8 && c.net.NoteTrip(max(took-e.Part(wire.WaitedPart)*time.Duration(m.Waited), 0)) {
+		c.net.Refund(len(a.sentAt))
+	}
+	switch m.Status {
+	case wire.Doubted:
+		a.state = max(a.state, doubted)
+		return false
+	case wire.Closed:
+		if e.Mesh < e.Time(p) { // the seat is full, and more tries would only add to that
+			a.state = over
+		}
+		return false
+	default:
+	}
+	a.state, c.carrier = held, from.Via
+	c.wait += (min(took, e.Blur()/2) - c.wait) / 4
+	if c.streak++; m.Try > 0 || a.due > freeTries && !a.skipped {
+		c.streak = min(c.streak/2, c.streak-1)
+	}
+	c.streak = min(c.streak, 2*wire.MaxScore)
+	return true
+}

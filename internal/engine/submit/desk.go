@@ -1,0 +1,209 @@
+package submit
+
+import (
+	"math"
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/wire"
+)
+
+const (
+	// maxClients bounds a keeper's work in one pass. It is over ten times the usual number, for a mesh that grows faster than its seats split.
+	maxClients = 1024
+	// batchBytes fit one datagram, with the rest of a Sync.
+	batchBytes = 430
+	// rowBytes is what a row takes beside its record and report.
+	rowBytes = 10
+	// deafAfter is how many acknowledgements a router must have missed at the last call. Fewer may be on their way.
+	deafAfter = 2
+)
+
+// Keeper is what a Desk needs of the rest of its router.
+type Keeper interface {
+	// Complete adds to an Ack what a client lacks, and notes in c that it has been sent.
+	Complete(p wire.Pass, c *Caller, m *wire.Ack)
+	// Base is the tag of the keeper's newest outcome, and its pass.
+	Base() (tag uint16, p wire.Pass)
+}
+
+// Caller is a router that has submitted to this keeper.
+type Caller struct {
+	overlay.Route
+	// Submit is its latest.
+	Submit wire.Submit
+	// Sent is the tag of the last outcome that it has been sent.
+	Sent    uint16
+	heardAt time.Duration
+	// batch has its row. It has been sent so many acknowledgements, the first at ackedAt.
+	batch   *batch
+	acks    int
+	ackedAt time.Duration
+	deaf    bool
+}
+
+// Phase is how far a Desk has got.
+type Phase uint8
+
+// The phases.
+const (
+	// Gathering takes entries from routers.
+	Gathering Phase = iota
+	// Reading takes what the other keepers hold.
+	Reading
+	// Read has every entry that any router was told is held.
+	Read
+)
+
+// Desk is one keeper's part in gathering its seat's entries for one pass.
+//
+// A keeper copies the entries that it takes to all the others, and acknowledges one when most keepers hold it.
+// After the close it reads most keepers, and all that answer in time. So it has every entry that was acknowledged.
+type Desk struct {
+	env    *env.Env
+	net    *overlay.Net
+	keeper Keeper
+
+	Pass   wire.Pass
+	Config wire.Config
+	Phase  Phase
+	// Full is set if it has turned a router away.
+	Full bool
+
+	tag     uint32
+	rank    int
+	callers []*Caller
+	byID    map[wire.ID]*Caller
+	// batches are all that it holds, and own those that it has made. filling is the last of those, until it is sent.
+	batches, own []*batch
+	filling      *batch
+	fellows      []fellow // by rank, this keeper included
+	// stalled is set if the process has not run for a part of the window.
+	stalled bool
+	// closesAt is the earliest close, closedAt the real one, and readAt when most keepers had been read.
+	closesAt, closedAt, readAt time.Duration
+}
+
+type batch struct {
+	wire.Batch
+	bytes int
+	// The rest is for the keeper's own.
+	callers []*Caller
+	held    bool // by most keepers
+	sends   int
+	sentAt  time.Duration
+	sendAt  time.Duration
+}
+
+// NewDesk opens a pass under a Config that lists the router.
+func NewDesk(e *env.Env, net *overlay.Net, keeper Keeper, p wire.Pass, config wire.Config) *Desk {
+	d := &Desk{env: e, net: net, keeper: keeper, Pass: p, byID: map[wire.ID]*Caller{}, closesAt: env.LongAgo}
+	d.bind(config)
+	return d
+}
+
+func (d *Desk) bind(config wire.Config) {
+	d.Config, d.tag, d.rank, d.fellows = config, config.Tag(), config.Rank(d.env.ID), make([]fellow, len(config.Keepers))
+	d.batches, d.own, d.filling, d.readAt = nil, nil, nil, env.Never
+}
+
+// Tag is that of its Config.
+func (d *Desk) Tag() uint32 { return d.tag }
+
+// Rebind goes on under another Config, with the entries that it has.
+func (d *Desk) Rebind(config wire.Config) {
+	batches := d.batches
+	d.bind(config)
+	for _, b := range batches {
+		for _, row := range b.Rows {
+			d.enter(row, d.byID[row.ID])
+		}
+	}
+}
+
+// Stalled says that the process has just not run for a while. Packets may be waiting in its socket, so the desk does not close at once.
+func (d *Desk) Stalled(length time.Duration) {
+	if d.Phase == Gathering {
+		d.stalled = d.stalled || length > d.env.Blur()/2
+		d.closesAt = d.env.Now + d.env.Blur()/16
+	}
+}
+
+// Callers are the routers that have submitted to this keeper.
+func (d *Desk) Callers() []*Caller { return d.callers }
+
+// Knows reports whether a router is one of them.
+func (d *Desk) Knows(id wire.ID) bool { return d.byID[id] != nil }
+
+// Take handles a Submit whose entry has been checked and judged.
+func (d *Desk) Take(from overlay.Route, m *wire.Submit) {
+	e, c := d.env, d.byID[from.ID]
+	if c == nil && (d.Phase != Gathering || len(d.callers) >= maxClients && from.ID != e.ID) {
+		d.Full = d.Full || d.Phase == Gathering
+		d.acknowledge(&Caller{Route: from, Submit: *m, heardAt: e.Now}, wire.Closed)
+		return
+	}
+	if c == nil {
+		c = &Caller{}
+		d.callers, d.byID[from.ID] = append(d.callers, c), c
+		d.enter(wire.Row{ID: from.ID, Entry: m.Entry}, c)
+	}
+	c.Route, c.Submit, c.heardAt = from, *m, e.Now
+	if !c.batch.held {
+		return
+	}
+	// A one-way cut looks like this, and may turn out to be a long one.
+	if m.LastCall && !c.deaf && c.acks >= deafAfter && e.Since(c.ackedAt) > e.Blur()/2 && d.Phase == Gathering {
+		c.deaf = true
+		d.enter(wire.Row{ID: from.ID, Deaf: true, Entry: m.Entry}, nil)
+	}
+	d.confirm(c)
+}
+
+// enter adds a row to the batch that is filling. It waits a little for more, since a datagram costs as much as two rows.
+func (d *Desk) enter(row wire.Row, c *Caller) {
+	size := rowBytes + len(row.Entry.Record) + len(row.Entry.Report)
+	if b := d.filling; b != nil && (b.bytes+size > batchBytes || len(b.Rows) == wire.MaxRows) {
+		b.sendAt, d.filling = d.env.Now, nil
+	}
+	if d.filling == nil {
+		d.filling = &batch{Batch: wire.Batch{Origin: uint8(d.rank), Number: uint16(len(d.own))}, sendAt: d.env.Now + d.env.Blur()/16}
+		d.own, d.batches = append(d.own, d.filling), append(d.batches, d.filling)
+	}
+	b := d.filling
+	if b.Rows, b.bytes = append(b.Rows, row), b.bytes+size; c != nil {
+		c.batch, b.callers = b, append(b.callers, c)
+	}
+}
+
+func (d *Desk) confirm(c *Caller) {
+	if c.acks++; c.acks == 1 {
+		c.ackedAt = d.env.Now
+	}
+	d.acknowledge(c, d.statusOf(c))
+}
+
+func (d *Desk) statusOf(c *Caller) wire.Status {
+	if d.Config.Covers(c.ID) {
+		return wire.Held
+	}
+	return wire.Doubted
+}
+
+func (d *Desk) acknowledge(c *Caller, status wire.Status) {
+	waited := min(d.env.Since(c.heardAt)/d.env.Part(wire.WaitedPart), math.MaxUint8)
+	m := &wire.Ack{Try: c.Submit.Try, Status: status, Waited: uint8(waited)}
+	d.keeper.Complete(d.Pass, c, m)
+	d.net.Send(c.Route, d.Pass, m)
+}
+
+// Announce sends a new outcome after the acknowledgements that have gone without it.
+func (d *Desk) Announce() {
+	tag, _ := d.keeper.Base()
+	for _, c := range d.callers {
+		if c.acks > 0 && c.Sent != tag && c.ID != d.env.ID {
+			d.acknowledge(c, d.statusOf(c))
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package submit
+
+import (
+	"cmp"
+	"slices"
+
+	"tidepool.example/tidepool/internal/engine/wire"
+)
+
+// Attendance is how a keeper took part in a pass.
+type Attendance uint8
+
+// The attendances.
+const (
+	Silent Attendance = iota
+	Late
+	Prompt
+)
+
+// Roster is what a Desk has gathered.
+type Roster struct {
+	// Rows has one for each router, in the order of their ids.
+	Rows []wire.Row
+	// Listened is set if some keeper that was read took entries for the whole window, and none was turned away.
+	Listened bool
+	// Keepers is by rank.
+	Keepers []Attendance
+}
+
+// Roster is for a desk that is Read. Keepers that hold the same batches get the same rows.
+func (d *Desk) Roster() Roster {
+	r := Roster{Keepers: make([]Attendance, len(d.fellows))}
+	own := &d.fellows[d.rank]
+	own.closed, own.heard, own.awake = true, d.heard(), !d.stalled
+	for rank, f := range d.fellows {
+		switch {
+		case d.isRead(rank) && f.heard && f.awake:
+			r.Keepers[rank], r.Listened = Prompt, !d.Full
+		case f.spoke || rank == d.rank:
+			r.Keepers[rank] = Late
+		}
+	}
+	type copyOf struct {
+		wire.Row
+		// oneWay is set if its keeper could be heard, but heard nobody. Its routers may be beyond the same cut.
+		oneWay bool
+		origin uint8
+	}
+	var copies []copyOf
+	for _, b := range d.batches {
+		for _, row := range b.Rows {
+			copies = append(copies, copyOf{row, d.fellows[b.Origin].closed && !d.fellows[b.Origin].heard, b.Origin})
+		}
+	}
+	slices.SortFunc(copies, func(a, b copyOf) int {
+		return cmp.Or(cmp.Compare(a.ID, b.ID), first(a.Deaf, b.Deaf), first(!a.oneWay, !b.oneWay), cmp.Compare(a.origin, b.origin))
+	})
+	for _, c := range slices.CompactFunc(copies, func(a, b copyOf) bool { return a.ID == b.ID }) {
+		c.Deaf = c.Deaf || c.oneWay
+		r.Rows = append(r.Rows, c.Row)
+	}
+	return r
+}
+
+// first orders true before false.
+func first(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}

@@ -1,0 +1,197 @@
+package submit
+
+import (
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/wire"
+)
+
+const (
+	// A batch is sent until most keepers hold it, and then a few times more, so that little is left to read after the close.
+	mostSends, spareSends = 24, 3
+	// maxBatches bounds what a fellow can make a keeper hold.
+	maxBatches = 4 * maxClients
+)
+
+// fellow is what a keeper knows of one of the seat's keepers.
+type fellow struct {
+	holds holdings
+	// spoke is set once any Sync has come from it, and answered once one has shown that it hears this keeper.
+	spoke, answered bool
+	// closed is set once it takes no more entries. heard and awake are then as in wire.Sync.
+	closed, heard, awake bool
+	// askAt is when it is next asked for its close, and sentAt when it was last sent what it lacks.
+	askAt, sentAt time.Duration
+	asks          int
+}
+
+// Step does what is due.
+func (d *Desk) Step() {
+	e := d.env
+	if d.Phase == Read {
+		return
+	}
+	if d.Phase == Gathering && e.Reached(e.Closes(d.Pass)) && e.Due(d.closesAt) {
+		d.Phase, d.closedAt = Reading, e.Now
+	}
+	for _, b := range d.own {
+		d.copyOut(b)
+	}
+	if d.Phase == Reading {
+		d.read()
+	}
+}
+
+// copyOut sends one of the keeper's own batches to those that lack it.
+func (d *Desk) copyOut(b *batch) {
+	if b.sends >= mostSends || b.held && (b.sends >= spareSends || d.holders(b) == len(d.fellows)) {
+		return
+	}
+	if b.sends == 0 && (d.Phase != Gathering || len(d.fellows) == 1) {
+		b.sendAt = d.env.Now
+	}
+	wait := d.net.Timeout()
+	if b.sends >= spareSends && !d.net.Queued() { // the path loses many, and the window is short
+		wait /= 2
+	}
+	if !d.env.Every(&b.sendAt, wait) {
+		return
+	}
+	if b.sends++; b.sends == 1 {
+		b.sentAt = d.env.Now
+		d.fellows[d.rank].holds.add(d.rank, int(b.Number))
+	}
+	if b == d.filling {
+		d.filling = nil
+	}
+	for rank := range d.fellows {
+		if !d.fellows[rank].holds.has(d.rank, int(b.Number)) {
+			d.send(rank, &wire.Sync{Wants: true, Batch: b.Batch})
+		}
+	}
+	d.checkHeld(b)
+}
+
+func (d *Desk) holders(b *batch) (count int) {
+	for rank := range d.fellows {
+		if d.fellows[rank].holds.has(int(b.Origin), int(b.Number)) {
+			count++
+		}
+	}
+	return count
+}
+
+func (d *Desk) checkHeld(b *batch) {
+	if b.held || b.sends == 0 || d.holders(b) < d.Config.Majority() {
+		return
+	}
+	if b.held = true; b.sends == 1 && len(d.fellows) > 1 {
+		d.net.NoteTrip(d.env.Since(b.sentAt))
+	}
+	for _, c := range b.callers {
+		d.confirm(c)
+	}
+}
+
+func (d *Desk) send(rank int, m *wire.Sync) {
+	m.Config, m.Holds = d.tag, d.fellows[d.rank].holds[:len(d.fellows)]
+	if m.Closed = d.Phase != Gathering; m.Closed {
+		base, p := d.keeper.Base()
+		m.Heard, m.Awake, m.Base, m.Behind = d.heard(), !d.stalled, base, uint8(min(max(d.Pass-p, 0), wire.Distant))
+	}
+	d.net.Send(overlay.Direct(d.Config.Keepers[rank].Peer()), d.Pass, m)
+}
+
+// heard reports whether this keeper has had a round trip with most keepers.
+func (d *Desk) heard() bool {
+	count := 1
+	for rank := range d.fellows {
+		if rank != d.rank && d.fellows[rank].answered {
+			count++
+		}
+	}
+	return count >= d.Config.Majority()
+}
+
+// OnSync handles a Sync under the desk's own Config.
+func (d *Desk) OnSync(from wire.Peer, m *wire.Sync) {
+	rank := d.Config.Rank(from.ID)
+	if rank < 0 || rank == d.rank || len(m.Holds) != len(d.fellows) || int(m.Batch.Origin) >= len(d.fellows) || m.Batch.Number >= maxBatches {
+		return
+	}
+	d.Config.Locate(from)
+	f, own := &d.fellows[rank], &d.fellows[d.rank].holds
+	f.holds.merge(m.Holds)
+	f.spoke, f.answered = true, f.answered || m.Echo
+	if m.Closed {
+		f.closed, f.heard, f.awake = true, f.heard || m.Heard, m.Awake
+	}
+	if origin, number := int(m.Batch.Origin), int(m.Batch.Number); len(m.Batch.Rows) > 0 && origin != d.rank && !own.has(origin, number) {
+		own.add(origin, number)
+		d.batches = append(d.batches, &batch{Batch: m.Batch})
+	}
+	for _, b := range d.own {
+		d.checkHeld(b)
+	}
+	if m.Wants && m.Closed && len(m.Batch.Rows) == 0 {
+		d.supply(rank)
+	}
+	if m.Wants {
+		d.send(rank, &wire.Sync{Echo: true})
+	}
+}
+
+// supply sends a keeper that is reading all the batches that it lacks.
+func (d *Desk) supply(rank int) {
+	f := &d.fellows[rank]
+	if f.sentAt != 0 && d.env.Since(f.sentAt) < d.net.Timeout()/2 {
+		return
+	}
+	f.sentAt = d.env.Now
+	for _, b := range d.batches {
+		if sent := int(b.Origin) != d.rank || b.sends > 0; sent && !f.holds.has(int(b.Origin), int(b.Number)) {
+			d.send(rank, &wire.Sync{Echo: true, Batch: b.Batch})
+		}
+	}
+}
+
+// isRead reports whether this keeper holds all that another has closed with.
+func (d *Desk) isRead(rank int) bool {
+	f := &d.fellows[rank]
+	return rank == d.rank || f.closed && f.answered && d.fellows[d.rank].holds.includes(&f.holds)
+}
+
+// read tells the others of the close, and waits for theirs: for most of them, and for one timeout more for any other that has spoken.
+func (d *Desk) read() {
+	e, read, awaited := d.env, 0, 0
+	for rank := range d.fellows {
+		f := &d.fellows[rank]
+		// The first word asks for no reply, since the others close at the same time.
+		if rank != d.rank && (f.asks == 0 || !d.isRead(rank)) && e.Every(&f.askAt, d.net.Timeout()*time.Duration(2+f.asks/8)/3) {
+			d.send(rank, &wire.Sync{Wants: f.asks > 0 || !f.answered})
+			f.asks++
+		}
+		if d.isRead(rank) {
+			read++
+		} else if f.spoke {
+			awaited++
+		}
+	}
+	if read < d.Config.Majority() {
+		d.readAt = env.Never
+		return
+	}
+	if d.readAt = min(d.readAt, e.Now); awaited == 0 || e.Due(d.readAt+d.net.Timeout()) {
+		d.Phase = Read
+	}
+}
+
+// Waiting is how long the desk has been closed without reading most keepers.
+func (d *Desk) Waiting() time.Duration {
+	if d.Phase != Reading {
+		return 0
+	}
+	return d.env.Since(d.closedAt)
+}

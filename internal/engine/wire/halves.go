@@ -1,0 +1,49 @@
+package wire
+
+// Want is when an Offer is to be answered.
+type Want uint8
+
+// The wants.
+const (
+	// WhenReady is for a partner that is chosen before the pass closes.
+	WhenReady Want = iota
+	// NowAndWhenReady also asks for a sign of life.
+	NowAndWhenReady
+	// NowOnly is for a keeper that has enough partners waiting.
+	NowOnly
+)
+
+// Offer asks a keeper for its half at the level at which their ids first differ. If it has no partner there, it makes the same offer in return.
+type Offer struct {
+	// Frame is that of the level, and Name that of the sender's ring.
+	Frame, Name uint32
+	Want        Want `wire:"bits=2"`
+	// Contact is an able router of the sender's seat.
+	Contact Contact
+}
+
+// Half answers an Offer.
+type Half struct {
+	Frame uint32
+	// Mass is nil if it is not ready yet.
+	Mass *Mass `wire:"opt"`
+	// Neighbor is another keeper of the sender's half.
+	Neighbor Peer
+}
+
+// Mass is all that a pass has gathered from the seats of one half.
+type Mass struct {
+	// Routers took part, and Deaf of them did not hear their acknowledgements.
+	Routers uint32 `wire:"varint"`
+	Deaf    uint32 `wire:"opt,varint"`
+	// Shape is the sum of the seats' lines.
+	Shape uint32
+	// Flawed is set if some seat may lack a router that it should have, or the seats remember different shapes.
+	Flawed bool
+	// Ring is the latest that any of them remembers.
+	Ring Ring
+	// Sure and Doubted are each a tally.Sum, and News is the label's.
+	Doubted []byte `wire:"opt"`
+	News    []byte `wire:"opt"`
+	Sure    []byte `wire:"opt"`
+}

@@ -1,0 +1,42 @@
+package wire
+
+// Contact is the address of a router that strangers can dial. Kin is the same for routers of one locality, and 0 if it is unknown.
+type Contact struct {
+	Addr Address
+	Kin  uint8
+}
+
+// WantContacts asks for some contacts, and for those of a kin above all.
+type WantContacts struct{ Kin uint8 }
+
+// MaxContacts fill one datagram.
+const MaxContacts = 62
+
+// Contacts answers that.
+type Contacts struct {
+	List []Contact `wire:"max=62"`
+}
+
+// Knock asks the receiver to send a Knock to a router, which thereby learns that strangers can dial it. That one has no Door.
+type Knock struct{ Door Peer }
+
+// Carry takes a payload to a router by way of a third.
+type Carry struct {
+	// Other is the router that it is for. Once the carrier has set Delivered, it is the one that it is from.
+	Other     Peer
+	Delivered bool
+	Cargo     []byte
+}
+
+// MaxFragments bounds a message at about 120 kB, which the widest mesh file needs.
+const MaxFragments = 255
+
+// Fragment is part of a payload that is too long for a datagram. Whole is the payload's checksum, so one that is sent again fills the gaps of the first.
+type Fragment struct {
+	Whole        uint32
+	Index, Count uint8
+	Part         []byte
+}
+
+// Valid implements codec.Validator.
+func (f *Fragment) Valid() bool { return f.Index < f.Count && len(f.Part) > 0 }

@@ -1,0 +1,52 @@
+package wire
+
+// Find asks any router for the way to the seat of an id.
+type Find struct {
+	Target ID
+	// Sent is the sender's clock, for the reply to echo. It is never 0.
+	Sent uint16
+	// Table asks a keeper for those that it knows at every level.
+	Table bool
+}
+
+// MaxLeads is the most keepers that Directions name.
+const MaxLeads = 126
+
+// Directions answer a Find. They also answer any message that has come to the wrong router, and then echo nothing.
+type Directions struct {
+	Echo uint16 `wire:"opt"`
+	// Target is that of the Find, if it is not the receiver's own id.
+	Target    ID `wire:"opt"`
+	Questions uint16
+	// Ring is the sender's.
+	Ring Ring
+	// Home is the target's seat if the sender keeps that, and otherwise the sender's own, unless it has lost it.
+	Home Home
+	// Keeps is set if the sender is a keeper.
+	Keeps bool
+	// Leads are keepers that are nearer to the target.
+	Leads []Peer `wire:"max=126"`
+}
+
+// Stage is a step of choosing a seat's next keepers.
+type Stage uint8
+
+// The stages. A proposer commits once most keepers have pledged.
+const (
+	Propose Stage = iota
+	Pledge
+	Commit
+	Committed
+)
+
+// MaxHeirs is the most seats that one splits into at once.
+const MaxHeirs = 16
+
+// Renewal is a message of that choice. Its pass is the first of the heirs.
+type Renewal struct {
+	Stage Stage `wire:"bits=2"`
+	// Config is the Tag of the one that is to end.
+	Config uint32
+	// Heirs come with a Commit. Each router of the seat belongs to exactly one.
+	Heirs []Config `wire:"max=16"`
+}

@@ -1,0 +1,122 @@
+package wire
+
+// Standing is how a pass is to take a router.
+type Standing uint8
+
+// The standings.
+const (
+	// In is for a router that was connected for the whole epoch, and Out for one that may be left out.
+	In Standing = iota
+	Out
+	// InDoubt is for one of which neither can be shown.
+	InDoubt
+	// Joining is for one that started after the epoch did.
+	Joining
+)
+
+// Entry is one router's part in a pass.
+type Entry struct {
+	Standing Standing `wire:"bits=2"`
+	// Blurred is set if the router's own evidence lets the epoch leave it out. It is then never in doubt.
+	Blurred bool
+	// Record is a tally.Entry. It is left out if it cannot count.
+	Record []byte `wire:"opt"`
+	// Report is for the label, and Undated has the fields whose values wait for the time.
+	Report  []byte `wire:"opt"`
+	Undated uint64 `wire:"opt,varint"`
+}
+
+// MaxTries is the most that a router makes for one pass.
+const MaxTries = 1<<6 - 1
+
+// MaxScore is that of a router whose first try has been enough for so many passes running.
+const MaxScore = 1<<4 - 1
+
+// Submit gives a router's entry to a keeper.
+type Submit struct {
+	Try uint8 `wire:"bits=6"`
+	// LastCall is set from Schedule.LastCall on.
+	LastCall bool
+	// Stray is set if the router cannot reach its own seat, and asks any other to take it as a doubt.
+	Stray bool
+	// Score is 0 unless the router could keep a seat. If it does not know, it may set Knock to find out.
+	Score uint8 `wire:"bits=4"`
+	Knock bool
+	// Home has the low bits of the Tag of the newest Config that it has, and Base is the Tag of its newest outcome.
+	Home uint8
+	Base uint16
+	// Questions has the low bits of the digest of those that the record is for.
+	Questions uint16
+	Kin       uint8
+	Evidence  Evidence
+	Entry     Entry
+}
+
+// Status is what has become of an entry.
+type Status uint8
+
+// The statuses.
+const (
+	// Held by most keepers of the router's seat.
+	Held Status = iota
+	// Doubted is Held by another seat.
+	Doubted
+	// Closed is for an entry that came too late, or that the seat has no room for.
+	Closed
+)
+
+// Ack answers a Submit. One more follows if an outcome comes later.
+type Ack struct {
+	Try    uint8  `wire:"bits=6"`
+	Status Status `wire:"bits=2"`
+	// Stamp is the keeper's clock, and Waited how long it has had the Submit, in units of WaitedPart.
+	Stamp   uint16
+	Waited  uint8
+	Outcome *Outcome `wire:"opt"`
+	Home    *Home    `wire:"opt"`
+}
+
+// WaitedPart of an epoch is the unit of Ack.Waited.
+const WaitedPart = 9600
+
+// Row is an entry as keepers hold it.
+type Row struct {
+	ID ID
+	// Deaf is set if the router has not heard its acknowledgements. Such a row replaces any other.
+	Deaf  bool
+	Entry Entry
+}
+
+// MaxRows is the most in one batch.
+const MaxRows = 62
+
+// Batch is some rows that one keeper has taken from routers. Origin is that keeper's rank, and Number counts its batches.
+type Batch struct {
+	Rows   []Row  `wire:"gate,max=62"`
+	Origin uint8  `wire:"bits=3"`
+	Number uint16 `wire:"varint"`
+}
+
+// Numbers is a set of batch numbers, one bit each.
+type Numbers struct {
+	Bits []byte `wire:"opt"`
+}
+
+// Sync is all that passes between the keepers of a seat while they gather entries.
+type Sync struct {
+	// Config is its Tag.
+	Config uint32
+	// Holds has the batches that the sender holds, by origin.
+	Holds []Numbers `wire:"max=5"`
+	// Wants is set if the sender waits for a reply, and Echo in that reply.
+	Wants, Echo bool
+	// Closed is set once it takes no more entries. Heard then says that most keepers hear it and it them, and Awake that it has not stalled.
+	Closed, Heard, Awake bool
+	// Base is the Tag of its newest outcome, and Behind how many passes before this one that was.
+	Base   uint16 `wire:"if=Closed"`
+	Behind uint8  `wire:"if=Closed"`
+	Batch  Batch
+}
+
+// CatchUp gives an outcome to a keeper that has missed it.
+type CatchUp struct{ Outcome Outcome }
