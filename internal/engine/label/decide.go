@@ -55,7 +55,7 @@ func (p *pass) advance(news *News) {
 	// A process is counted only after an epoch, so clocks that show less since the disk's answer are behind.
 	bootedBehind := p.FromDisk && gap <= p.steps()
 	wasSet := setAhead && (news.told.Leapt || p.hours(gap) > fallHours)
-	if p.Stale = bootedBehind || p.Stale && !wasSet; setAhead || gap <= 0 {
+	if p.Stale = !news.told.Timed && (bootedBehind || p.Stale && !wasSet); setAhead || gap <= 0 {
 		gap = p.steps()
 	}
 	aged := p.memory.date() + gap

@@ -177,6 +177,45 @@ func TestALoneRoutersWordCoversNoLaterLossOfAnotherSide(t *testing.T) {
 	m.expect(0, 20, 3*epoch)
 }
 
+func TestAWordBeforeTheFirstAnswerCoversThoseThatHaveNotBooted(t *testing.T) {
+	for crashes, usual := range map[int]uint32{0: whole, 2: 4} {
+		m := settled(t, 10)
+		m.crash(0, 10)
+		m.run(epoch)
+		m.start(0, 4)
+		m.run(2)
+		m.acceptLosses(3)
+		m.crash(0, crashes)
+		m.run(epoch - 2)
+		m.expect(0, usual, 2*epoch)
+	}
+}
+
+func TestALoneRoutersWordHidesNoFallOfThePassThatBringsIt(t *testing.T) {
+	m := settled(t, 12)
+	m.cut(0, 1, 1)
+	m.run(2 * epoch)
+	m.acceptLosses(0)
+	m.crash(4, 12)
+	m.cut(0, 1, 0)
+	m.expect(0, 11, 3*epoch)
+}
+
+func TestAMinorityKeepsItsLabelWhenItBootsWithASmallerMesh(t *testing.T) {
+	m, bench := settled(t, 12), newMesh(t, 3, 2)
+	m.crash(2, 12)
+	m.run(2 * epoch)
+	m.crash(0, 2)
+	m.run(epoch)
+	bench.now += 3 * epoch
+	bench.run(3 * epoch)
+	bench.crash(0, 3)
+	m.routers = append(bench.routers, m.routers...)
+	m.start(0, 5)
+	m.run(epoch)
+	m.expect(0, 12, 2*epoch)
+}
+
 func TestANewMeshIsShortOfTheExpectedUntilOverHalfHaveCome(t *testing.T) {
 	m := newMesh(t, 5, 1)
 	m.routers[0].process.Found(12)

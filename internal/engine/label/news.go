@@ -25,6 +25,8 @@ type told struct {
 	Memories []offer `wire:"opt,max=3"`
 	// Leapt is set if mesh time has leapt ahead since the answer of some memory.
 	Leapt bool
+	// Timed is set if some router's time service bears out mesh time.
+	Timed bool
 	// Unlisted is set if a router is in the answers, and does not know that the newest size has it.
 	Unlisted bool
 	Words    []word     `wire:"opt,max=4"`
@@ -37,6 +39,8 @@ type told struct {
 type offer struct {
 	Steps  int64 `wire:"varint"`
 	Memory memory
+	// Recalled is set if its router has heard the side's memory, and knows better.
+	Recalled bool
 }
 
 // veterans are counted routers that are not new to the minority which has a Base.
@@ -68,7 +72,7 @@ func (n *News) Merge(other *News) {
 		all := slices.Concat(t.Memories, o.Memories)
 		t.Memories = union(nil, []offer{slices.MaxFunc(all, newer), slices.MaxFunc(all, heavier), slices.MaxFunc(all, laterSettled)}, 3, newer)
 	}
-	t.Leapt, t.Unlisted = t.Leapt || o.Leapt, t.Unlisted || o.Unlisted
+	t.Leapt, t.Timed, t.Unlisted = t.Leapt || o.Leapt, t.Timed || o.Timed, t.Unlisted || o.Unlisted
 	t.Words = union(t.Words, o.Words, mostWords, func(a, b word) int { return cmp.Or(cmp.Compare(b.Date, a.Date), byBytes(&a, &b)) })
 	t.Leaves = union(t.Leaves, o.Leaves, mostLeaves, func(a, b leave) int { return cmp.Or(cmp.Compare(b.Until, a.Until), byBytes(&a, &b)) })
 	t.Back = union(t.Back, o.Back, mostLeavers, cmp.Compare)
@@ -151,9 +155,16 @@ func heavier(x, y offer) int {
 
 // laterSettled puts first what a side may have to yield to: see yieldsTo.
 func laterSettled(x, y offer) int {
-	a, b := &x.Memory, &y.Memory
-	recalled := func(m *memory) int { return m.standing() % 2 }
-	return cmp.Or(cmp.Compare(recalled(a), recalled(b)), cmp.Compare(a.Settled, b.Settled), newer(x, y))
+	claim := func(o offer) int {
+		switch {
+		case o.Recalled:
+			return 2
+		case o.Memory.FromDisk:
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(claim(x), claim(y)), cmp.Compare(x.Memory.Settled, y.Memory.Settled), newer(x, y))
 }
 
 // memoryFor is the memory that a pass goes on from.
@@ -167,7 +178,7 @@ func (n *News) memoryFor(c Census) *memory {
 	}
 	// A smaller side that returns never labels one that was whole without it, so as many routers must have come as that had.
 	if m.yieldsTo(&settled) && (!m.runsWhole() || doubled(m.Count)) {
-		return m.yieldingTo(&settled)
+		return m.yieldingTo(&settled, cmp.Or(n.veteransOf(m.Minority), m.Count))
 	}
 	return m
 }
@@ -188,10 +199,16 @@ func (m *memory) yieldsTo(other *memory) bool {
 	return other.meshSize() < m.Usual && other.Shrank > m.Settled && other.Count > m.Count
 }
 
-// yieldingTo is the other memory, with no fewer routers than this side has seen, and its label's date.
-func (m *memory) yieldingTo(other *memory) *memory {
+// yieldingTo is the other memory, with no fewer routers than this side has seen, and its label's date. own of those are not new.
+func (m *memory) yieldingTo(other *memory, own uint32) *memory {
 	next := other.clone()
-	next.Joining = max(other.total(), m.total()) - other.Count
+	// If this side's routers were among those written off, they are back, and make up for none of the other's.
+	if other.meshSize() < m.Usual && m.Since < other.Shrank {
+		next.Count = min(other.Count+own, m.Usual)
+	}
+	next.Joining = max(other.total(), m.total(), next.Count) - next.Count
+	last := &next.Sizes[len(next.Sizes)-1]
+	last.Count, last.Joining = next.Count, next.Joining
 	if other.whole() && !m.whole() {
 		next.Since = m.Since + max(other.date()-m.date(), 0)
 	}

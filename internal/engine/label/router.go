@@ -1,6 +1,7 @@
 package label
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,9 +25,13 @@ type Router struct {
 	// part is the router's in the memory's answer, and heardAt is when that came.
 	part    Part
 	heardAt time.Duration
+	timed   bool
 	// recalled is an earlier memory of the router's, for as long as it knows better than its side.
 	recalled *memory
 	origin   origin
+	// present is a word about the newest pass, which came at presentAt.
+	present   word
+	presentAt time.Duration
 	// word is the operator's while it is needed, and given is its form on the disk.
 	word  word
 	given Word
@@ -59,6 +64,9 @@ func (r *Router) Found(expected uint32) {
 	}
 }
 
+// ConfirmTime says that a time service bears out the present mesh time. That holds until the next answer.
+func (r *Router) ConfirmTime() { r.timed = true }
+
 // Report goes with the router's entry for an epoch. It is empty while all is calm.
 func (r *Router) Report(now time.Duration, epoch int64, part Part) []byte {
 	var n News
@@ -69,7 +77,7 @@ func (r *Router) Report(now time.Duration, epoch int64, part Part) []byte {
 		r.Offer(now, epoch, &n)
 	}
 	if r.recalled != nil {
-		n.Merge(r.offering(r.recalled))
+		n.Merge(&News{told{Memories: []offer{{Steps: r.schedule.steps(), Memory: *r.recalled, Recalled: true}}}})
 	}
 	if r.word.Count != 0 {
 		n.told.Words = []word{r.word}
@@ -82,6 +90,7 @@ func (r *Router) Report(now time.Duration, epoch int64, part Part) []byte {
 		n.told.Veterans = []veterans{{m.Minority.Base, 1}}
 	}
 	n.told.Unlisted = r.part != Out && m.heedsLeaves() && !slices.Contains(r.origin.Had, m.Sizes[len(m.Sizes)-1].From)
+	n.told.Timed = r.timed && (m.Stale || m.FromDisk)
 	return n.Append(nil)
 }
 
@@ -97,7 +106,7 @@ func (r *Router) Offer(now time.Duration, epoch int64, news *News) {
 }
 
 func (r *Router) offering(m *memory) *News {
-	return &News{told{Memories: []offer{{r.schedule.steps(), *m}}}}
+	return &News{told{Memories: []offer{{Steps: r.schedule.steps(), Memory: *m}}}}
 }
 
 // Goodbye is what a router that leaves politely tells its keepers, or nothing. until is the first epoch for which it has sent no entry.
@@ -144,6 +153,12 @@ func (r *Router) Hear(now time.Duration, c Census, verdict []byte, part Part) (L
 		return Label{}, ErrMalformed
 	}
 	overtaken := was.running() && m.date() < was.date() && was.Epoch-m.Epoch > 0 && was.Epoch-m.Epoch <= r.schedule.steps()
+	if !overtaken {
+		r.present, r.presentAt = wordAbout(m, c, r.schedule), now
+	}
+	if m.Count == 0 && was.Count == 0 && part != Out { // it will be in the mesh's first answer
+		r.origin.Born = cmp.Or(r.origin.Born, c.Epoch)
+	}
 	if overtaken || c.Sure == 0 && newer(offer{Memory: *m}, offer{Memory: *was}) <= 0 {
 		return m.label(), nil
 	}
@@ -154,6 +169,7 @@ func (r *Router) Hear(now time.Duration, c Census, verdict []byte, part Part) (L
 	r.noteOrigin(m, part)
 	r.retireWord(m, part)
 	r.memory, r.part, r.heardAt = m, part, now
+	r.timed = r.timed && c.Sure == 0
 	return m.label(), nil
 }
 
@@ -161,7 +177,7 @@ func (r *Router) Hear(now time.Duration, c Census, verdict []byte, part Part) (L
 func (r *Router) recall(next *memory, part Part) {
 	if r.recalled == nil && next.yieldsTo(r.memory) {
 		r.recalled = r.memory.clone()
-		r.recalled.FromDisk = true // it must not pass for the side's own
+		r.recalled.FromDisk = true // so that it cannot pass for the side's newest
 	}
 	if r.recalled != nil && (!next.yieldsTo(r.recalled) || part == Counted && next.whole()) {
 		r.recalled = nil

@@ -100,8 +100,9 @@ func (s Schedule) halves(date int64) int64 { return 2 * date / s.steps() }
 // Saved is cheap, and what it returns never changes.
 func (r *Router) Saved() Saved {
 	m, o, halves := r.memory, r.origin, r.schedule.halves
+	from := scope.Origin{Tag: o.Tag, Born: halves(o.Born), Unseen: o.Born == 0, Among: o.Among, Founding: scope.Founding(o.Founding), Checked: true}
 	if m.Count == 0 {
-		return Saved{Heard: scope.Exactly(max(m.Expected, m.Met))}
+		return Saved{Origin: from, Heard: scope.Exactly(max(m.Expected, m.Met))}
 	}
 	old := scope.Memory{
 		Epoch: max(halves(m.Epoch), 1), Ahead: halves(m.Ahead), Count: m.Count, Joining: m.Joining, Stale: m.Stale,
@@ -119,6 +120,5 @@ func (r *Router) Saved() Saved {
 		}
 		old.Falls = scope.FallsOf(falls...)
 	}
-	from := scope.Origin{Tag: o.Tag, Born: halves(o.Born), Unseen: o.Born == 0, Among: o.Among, Founding: scope.Founding(o.Founding), Checked: true}
 	return Saved{Memory: old, Origin: from, Exact: &Exact{r.schedule.Step, *m, o}}
 }
