@@ -57,10 +57,12 @@ func playAll(plan *scenario.Plan, only string, cores int, bar *progress) (rows [
 	if len(entrants) == 0 {
 		return nil, fmt.Errorf("no protocol's name begins with %q; try tidepool, push or flow", only)
 	}
-	tuneCollector(plan.File.Nodes)
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	tuneCollector(ctx, plan.File.Nodes, 1)
 	for i, e := range entrants {
 		show := func(done float64) { bar.show((float64(i)+done)/float64(len(entrants)), " in "+plan.File.Name) }
-		report, err := sim.Run(context.Background(), plan, e.Protocol, sim.Options{Cores: cores, Progress: show})
+		report, err := sim.Run(ctx, plan, e.Protocol, sim.Options{Cores: cores, Progress: show})
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", e.Name, err)
 		}

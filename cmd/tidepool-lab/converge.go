@@ -43,9 +43,11 @@ func runConverge(args []string, stdout, stderr io.Writer) error {
 		return err
 	}
 	f.Nodes, f.Seed, f.Network.Loss, f.Network.Duplicate, method.Rounds = *nodes, *seed, *loss, 0, *rounds
-	tuneCollector(f.Nodes)
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	tuneCollector(ctx, f.Nodes, 1)
 	bar := newProgress(stderr)
-	curve, err := method.Converge(context.Background(), f, sim.Options{Progress: func(done float64) { bar.show(done, "") }})
+	curve, err := method.Converge(ctx, f, sim.Options{Progress: func(done float64) { bar.show(done, "") }})
 	if err != nil {
 		return err
 	}

@@ -25,8 +25,11 @@ func (h *Host) noteAsk(p *packet) {
 // endAsks tells the checker of the asks that have gone unanswered before a moment: that of one which has been answered, or of the process's end.
 func (h *Host) endAsks(at time.Duration) {
 	history := h.shard.history
-	history.NoteAnswered(int(h.index), at)
+	if h.wentUnanswered {
+		history.NoteAnswered(int(h.index), at)
+	}
 	if len(h.asks) >= check.UnluckyAsks && h.asks[check.UnluckyAsks-1].At < at {
+		h.wentUnanswered = true
 		history.NoteUnanswered(int(h.index), slices.DeleteFunc(slices.Clone(h.asks), func(a check.Ask) bool { return a.At >= at }))
 	}
 	if h.asks = slices.DeleteFunc(h.asks, func(a check.Ask) bool { return a.At <= at }); len(h.asks) == 0 {

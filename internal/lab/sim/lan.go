@@ -124,7 +124,10 @@ func (h *Host) route(to netip.AddrPort) (way, bool) {
 	if h.lan != nil {
 		w.source = h.lan.translate(h, to, h.lan.KeepsPort || !h.inner())
 	}
-	if owner := &h.shard.hosts[index]; h.shard.hasLANs && owner.lan != nil {
+	if !h.shard.hasLANs {
+		return w, true // without a look at the other end, which would miss the cache
+	}
+	if owner := &h.shard.hosts[index]; owner.lan != nil {
 		if owner.inner() {
 			return way{}, false
 		}

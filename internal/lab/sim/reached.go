@@ -21,11 +21,6 @@ type arrival struct{ from, to int32 }
 // aftermaths holds those that are open, oldest first. With a short step they overlap.
 type aftermaths []aftermath
 
-// follow reports whether a packet that a node sends now is followed.
-func (open aftermaths) follow(h *Host) bool {
-	return slices.ContainsFunc(open, func(a aftermath) bool { return h.shard.now <= a.To && a.endangered[h.index] == h.id })
-}
-
 func (open aftermaths) note(h *Host, p *packet) {
 	if !p.followed || p.from == h.index {
 		return
@@ -38,15 +33,33 @@ func (open aftermaths) note(h *Host, p *packet) {
 }
 
 // followAftermath begins one at each epoch's end, before that moment's steps.
-func (w *world) followAftermath(now time.Duration) {
+func (w *world) followAftermath(now time.Duration) error {
 	if now%w.step != 0 {
-		return
+		return nil
 	}
-	if w.closeAftermaths(now); now < w.plan.Length() {
-		during := w.history.AfterEnd(now)
-		w.aftermaths = append(w.aftermaths, aftermath{during, w.endangeredIn(during), make([][]arrival, len(w.shards))})
+	if w.closeAftermaths(now); now >= w.plan.Length() {
+		return nil
 	}
+	a := aftermath{w.history.AfterEnd(now), make([]uint64, len(w.hosts)), make([][]arrival, len(w.shards))}
+	w.aftermaths = append(w.aftermaths, a)
+	all := false
+	for _, step := range w.steps {
+		if step.At > a.To {
+			break
+		}
+		all = all || step.Do == scenario.Aimed || step.Do == scenario.BeginCut || step.Do == scenario.BeginCondition
+		a.endanger(&w.hosts[step.Node])
+	}
+	return w.onEachShard(func(s *shard) {
+		for _, h := range s.members {
+			if all || w.history.LineFails(int(h.index), a.Span) {
+				a.endanger(h)
+			}
+		}
+	})
 }
+
+func (a aftermath) endanger(h *Host) { a.endangered[h.index], h.followedUntil = h.id, a.To }
 
 // closeAftermaths tells the checker of those that were over before a moment.
 func (w *world) closeAftermaths(moment time.Duration) {
@@ -62,21 +75,4 @@ func (w *world) closeAftermaths(moment time.Duration) {
 		w.history.NoteReached(w.aftermaths[0].From, peers)
 		w.aftermaths = slices.Delete(w.aftermaths, 0, 1)
 	}
-}
-
-func (w *world) endangeredIn(during scenario.Span) []uint64 {
-	endangered, all := make([]uint64, len(w.hosts)), false
-	for _, step := range w.steps {
-		if step.At > during.To {
-			break
-		}
-		all = all || step.Do == scenario.Aimed || step.Do == scenario.BeginCut || step.Do == scenario.BeginCondition
-		endangered[step.Node] = w.hosts[step.Node].id
-	}
-	for node := range endangered {
-		if all || w.history.LineFails(node, during) {
-			endangered[node] = w.hosts[node].id
-		}
-	}
-	return endangered
 }
