@@ -1,6 +1,8 @@
 // Package tally is the arithmetic of a pass. A record becomes an Entry, entries add up in a Vector, and vectors
 // swap Halves. One vector over its token is the Candidate, every vector's Residual says how far that can be
 // from the truth, and the Totals that result give figures with bounds.
+//
+// Where the sets of entries are disjoint, they add up in a Sum instead, and Layout.Round gives the Totals.
 package tally
 
 import (

@@ -23,9 +23,9 @@ const (
 
 // The words of a range.
 const (
-	rangeLow       = iota
-	rangeSteps     // from there to its high end
-	rangePrecision // of floats
+	rangeLow   = iota
+	rangeSteps // from there to its high end
+	rangeFiner // bits of mantissa
 	rangeWords
 )
 
@@ -47,7 +47,7 @@ const (
 	fewValues, finerForFew = 512, 8 // a few values seldom change, so their figures get so many more bits
 	// A mean's step is also at most 2^-deviationBits of the deviation, or that of Unix times would be weeks.
 	deviationBits = 3
-	// correlationOffset moves a correlation to between 2 and 4, where floats are evenly spaced. A range of 0 says that there is none.
+	// correlationOffset moves a correlation to between 2 and 4, where floats are evenly spaced. An unset range says that there is none.
 	correlationOffset = 3
 	// leastGap is the least that a regression's is given as. Rounding W leaves less, which would change in every step.
 	leastGap = 0x1p-4
@@ -117,20 +117,23 @@ func (s slots) rangeAt(t *table, row, index int) span {
 // span is the words of a range.
 type span []int64
 
-// set rounds outward.
-func (s span) set(i interval, precision int) {
+// set rounds outward, to floats with some bits more than is usual for the figure. One step of the usual size takes one word.
+func (s span) set(i interval, usual, finer int) {
 	if !(i.low <= i.high) {
 		i = anything
 	}
-	bits := uint(min(precision, mantissaBits))
-	s[rangeLow], s[rangePrecision] = floorCode(i.low, bits), int64(bits)
-	s[rangeSteps] = -floorCode(-i.high, bits) - s[rangeLow]
+	bits := min(usual+finer, mantissaBits)
+	s[rangeLow], s[rangeFiner] = floorCode(i.low, uint(bits)), int64(bits-usual)
+	s[rangeSteps] = -floorCode(-i.high, uint(bits)) - s[rangeLow] - 1
 }
 
-func (s span) interval() interval {
-	bits := uint(min(uint64(s[rangePrecision]), mantissaBits))
-	return interval{floatOf(s[rangeLow], bits), floatOf(s[rangeLow]+s[rangeSteps], bits)}
+func (s span) interval(usual int64) interval {
+	bits := uint(min(uint64(usual+s[rangeFiner]), mantissaBits))
+	return interval{floatOf(s[rangeLow], bits), floatOf(s[rangeLow]+s[rangeSteps]+1, bits)}
 }
+
+// unset is also true of the step that starts at 0, which only values that underflow can give.
+func (s span) unset() bool { return [rangeWords]int64(s) == [rangeWords]int64{} }
 
 // rounder fills in the slots.
 type rounder struct {
@@ -239,14 +242,14 @@ func (r *rounder) values(t *table, row int) {
 	if r.holders(t, d.sure.n); d.sure.n == 0 {
 		return
 	}
-	mean, variance, precision := d.mean(), d.variance(), mantissaBits
+	mean, variance, extra := d.mean(), d.variance(), mantissaBits
 	if variance.high > 0 {
 		size := max(-mean.low, mean.high) / math.Sqrt(variance.high)
-		precision = max(meanRangePrecision, math.Ilogb(min(max(size, 1), 1<<mantissaBits))+deviationBits) + finer(d.sure.n)
+		extra = max(math.Ilogb(min(max(size, 1), 1<<mantissaBits))+deviationBits-meanRangePrecision, 0) + finer(d.sure.n)
 	}
-	r.rangeAt(t, row, 0).set(mean, precision)
+	r.rangeAt(t, row, 0).set(mean, meanRangePrecision, extra)
 	if t.Kind == mesh.SumMoments {
-		r.rangeAt(t, row, 1).set(variance, varianceRangePrecision+finer(d.sure.n))
+		r.rangeAt(t, row, 1).set(variance, varianceRangePrecision, finer(d.sure.n))
 	}
 }
 
@@ -257,7 +260,7 @@ func (r *rounder) correlation(t *table) {
 	}
 	bounds := correlationOf(x, y)
 	moved := interval{bounds.low + correlationOffset - slack, bounds.high + correlationOffset + slack}
-	r.rangeAt(t, 0, 0).set(moved, meanRangePrecision+finer(x.sure.n))
+	r.rangeAt(t, 0, 0).set(moved, meanRangePrecision, finer(x.sure.n))
 }
 
 func (r *rounder) sketch(t *table, row int) {
@@ -267,10 +270,10 @@ func (r *rounder) sketch(t *table, row int) {
 	}
 	d, percentiles := distributionOf(r.sure.sketches[t.start+row], all, t.Field.Range), t.Field.SketchedPercentiles()
 	for i, p := range percentiles {
-		r.rangeAt(t, row, i).set(d.percentile(p), meanRangePrecision)
+		r.rangeAt(t, row, i).set(d.percentile(p), meanRangePrecision, 0)
 	}
 	if t.Field.Trim > 0 {
-		r.rangeAt(t, row, len(percentiles)).set(d.trimmedMean(t.Field.Trim), meanRangePrecision)
+		r.rangeAt(t, row, len(percentiles)).set(d.trimmedMean(t.Field.Trim), meanRangePrecision, 0)
 	}
 }
 

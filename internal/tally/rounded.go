@@ -85,7 +85,8 @@ func (p unpacked) summary(s mesh.Sum, row int) summary {
 	if values.count.Sure == 0 {
 		return summary{proven: values}
 	}
-	values.mean, values.variance = p.rangeAt(t, row, 0).interval().within(t.limits(t.start)), p.rangeAt(t, row, 1).interval()
+	values.mean = p.rangeAt(t, row, 0).interval(meanRangePrecision).within(t.limits(t.start))
+	values.variance = p.rangeAt(t, row, 1).interval(varianceRangePrecision)
 	return summary{values, float64(values.count.Likely), values.mean.likeliest(), values.variance.likeliest()}
 }
 
@@ -114,8 +115,8 @@ func (p unpacked) sketched(s mesh.Sum, row int) (percentiles []interval, trimmed
 	t := p.layout.table(s)
 	ranges := make([]interval, t.rangesPerRow())
 	for i := range ranges {
-		if ranges[i] = anything; p.bounded(t, row) && p.rangeAt(t, row, i)[rangePrecision] != 0 {
-			ranges[i] = p.rangeAt(t, row, i).interval()
+		if ranges[i] = anything; p.bounded(t, row) && !p.rangeAt(t, row, i).unset() {
+			ranges[i] = p.rangeAt(t, row, i).interval(meanRangePrecision)
 		}
 	}
 	return ranges[:len(ranges)-1], ranges[len(ranges)-1]
@@ -126,9 +127,9 @@ func (p unpacked) correlation(s mesh.Sum) (r Number, mayExist bool) {
 	if !p.bounded(t, 0) {
 		return Number{}, true
 	}
-	moved := p.rangeAt(t, 0, 0).interval()
+	moved := p.rangeAt(t, 0, 0).interval(meanRangePrecision)
 	bounds := interval{max(moved.low-correlationOffset, -1), min(moved.high-correlationOffset, 1)}
-	return correlationTolerance.serve(bounds, bounds.likeliest()), moved != interval{}
+	return correlationTolerance.serve(bounds, bounds.likeliest()), !p.rangeAt(t, 0, 0).unset()
 }
 
 func (p unpacked) fitted(i int) (claimed *claimedRegression, count Count, gap float64) {

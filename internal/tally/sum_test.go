@@ -211,3 +211,11 @@ func TestTheReferenceMeshStaysWithinItsBytesAndBearsDoubts(t *testing.T) {
 		t.Errorf("adding, merging and appending allocate %v times", n)
 	}
 }
+
+func TestAMeanIsRefusedIfItsSumHasLostWhatRemains(t *testing.T) {
+	l := layoutFor(t, "fields.x.type = 'number'")
+	s := l.sumOf(record(1e100, ""), record(1e50, ""), record(1, ""), record(-1e100, ""), record(-1e50, ""))
+	if mean := l.Figures(l.Round(overTheWire(t, s), nil)).Fields["x"].Mean; mean.Served {
+		t.Errorf("a mean of 0.2 is served as %+v", mean)
+	}
+}

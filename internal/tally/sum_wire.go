@@ -52,12 +52,21 @@ func (l *Layout) findGroups() {
 	}
 }
 
+func (l *Layout) sumWriter(dst []byte) wordWriter {
+	return wordWriter{newBitWriter(dst), wordState{spreadsEnd: l.sumKeys().regressions}}
+}
+
+func (l *Layout) sumReader(b []byte) wordReader {
+	keys := l.sumKeys()
+	return wordReader{bitReader{buf: b}, wordState{spreadsEnd: keys.regressions}, keys.end}
+}
+
 // Append appends the sum's bytes, which do not mark their own end. An empty sum has none.
 func (s *Sum) Append(dst []byte) []byte {
 	if s.Empty() {
 		return dst
 	}
-	w := wordWriter{bitWriter: newBitWriter(dst)}
+	w := s.layout.sumWriter(dst)
 	s.write(&w)
 	return w.bytes()
 }
@@ -84,7 +93,7 @@ func (l *Layout) ParseSum(b []byte) (*Sum, error) {
 	if len(b) == 0 {
 		return l.NewSum(), nil
 	}
-	return l.readSum(&wordReader{bitReader: bitReader{buf: b}})
+	return l.readSum(new(l.sumReader(b)))
 }
 
 func (l *Layout) readSum(r *wordReader) (*Sum, error) {
@@ -107,7 +116,7 @@ func (l *Layout) readSum(r *wordReader) (*Sum, error) {
 // AppendSince is Append for a reader that has base. It writes the difference, or the whole if much has changed.
 // Equal sums need no bytes.
 func (s *Sum) AppendSince(dst []byte, base *Sum) []byte {
-	w := wordWriter{bitWriter: newBitWriter(dst)}
+	w := s.layout.sumWriter(dst)
 	w.flag(false)
 	if s.writeSince(&w, base); w.next == 0 {
 		return dst
@@ -117,7 +126,7 @@ func (s *Sum) AppendSince(dst []byte, base *Sum) []byte {
 	if len(since)-len(dst) <= usualRecordBytes+nonzero(s.counts)/4 {
 		return since
 	}
-	whole := wordWriter{bitWriter: newBitWriter(since)}
+	whole := s.layout.sumWriter(since)
 	whole.flag(true)
 	s.write(&whole)
 	if both := whole.bytes(); len(both)-len(since) < len(since)-len(dst) {
@@ -151,7 +160,7 @@ func (s *Sum) writeSince(w *wordWriter, base *Sum) {
 // ParseSince reads what AppendSince wrote. It is safe on any bytes, but cannot tell whether base is the writer's.
 func (l *Layout) ParseSince(base *Sum, b []byte) (*Sum, error) {
 	keys, baseShed := l.sumKeys(), base.toShed()
-	r := wordReader{bitReader: bitReader{buf: b}, keys: keys.end}
+	r := l.sumReader(b)
 	if len(b) > 0 && r.flag() {
 		return l.readSum(&r)
 	}

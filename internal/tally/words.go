@@ -19,9 +19,24 @@ type word struct {
 // The bytes end with the last word, so no words take none.
 type wordWriter struct {
 	bitWriter
+	wordState
+}
+
+// wordState is what the writer and the reader of some words both know.
+type wordState struct {
 	next uint64 // the least key that may follow
-	// The lengths in bits of the last distance and the last value, less 1, forecast the next.
-	distanceLength, valueLength int
+	// spreadsEnd is the key that follows a sum's spreads, or 0.
+	spreadsEnd uint64
+	// The lengths in bits of the last distance and the last value forecast the next. Each word of a spread has its own.
+	distanceLength int
+	valueLengths   [spreadWords + 1]int
+}
+
+func (s *wordState) valueLength(key uint64) *int {
+	if sumHead <= key && key < s.spreadsEnd {
+		return &s.valueLengths[(key-sumHead)%spreadWords]
+	}
+	return &s.valueLengths[spreadWords]
 }
 
 // word writes nothing for a value of 0.
@@ -31,7 +46,7 @@ func (w *wordWriter) word(key uint64, value int64) {
 	}
 	w.positive(key-w.next+1, &w.distanceLength)
 	w.flag(value < 0)
-	w.positive(uint64(max(value, -value)), &w.valueLength)
+	w.positive(uint64(max(value, -value)), w.valueLength(key))
 	w.next = key + 1
 }
 
@@ -72,8 +87,8 @@ func (r *bitReader) positive(last *int) uint64 {
 // wordReader reads what a wordWriter wrote.
 type wordReader struct {
 	bitReader
-	next, keys                  uint64 // keys is the length of the vector
-	distanceLength, valueLength int
+	wordState
+	keys uint64 // the length of the vector
 }
 
 // noWord follows the last word of a vector.
@@ -86,7 +101,7 @@ func (r *wordReader) word() word {
 	}
 	skipped := r.positive(&r.distanceLength) - 1
 	negative := r.flag()
-	read := word{r.next + skipped, int64(r.positive(&r.valueLength))}
+	read := word{r.next + skipped, int64(r.positive(r.valueLength(r.next + skipped)))}
 	if !r.require(skipped < r.keys-r.next) {
 		return noWord
 	}
