@@ -58,6 +58,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 
 | Entry | Question |
 | --- | --- |
+| [exact-sums](exact-sums.md) | What do keepers swap, and what does a router get each step, in the fewest bytes? |
 | [ties](ties.md) | Should ties replace the flood? |
 | [gossip-engine](gossip-engine.md) | Why did gossip replace the tree, and who mixes? |
 | [presence](presence.md) | Who was connected, and which side may serve what? |

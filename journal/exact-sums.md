@@ -48,7 +48,7 @@ Large files, with 100,000 routers of which 5 are new:
 | **3.3%, exact below 128** | 2.2 (227) | 4.1 (204) | 5.0 (111) | Small meshes show exact counts for 0.2 bytes |
 | 6.7% | 1.7 (198) | 3.3 (164) | 4.5 (86) | A doubt that crosses an edge would refuse the count |
 
-Most of the 5 bytes at 4 million are the exact count and the regions' counts, so a coarser grid has little left to gain.
+Model counts are about 1 of the 5 bytes at 4 million, so a coarser grid has little left to gain.
 
 **Hysteresis: left out.** Ranges of the same width that overlap by half, kept while they hold the count. Bytes of the counts alone:
 
@@ -62,7 +62,7 @@ that moved between them would need whole totals. Without it, equal sums give equ
 
 **The counts of a sum.** A row travels as splits of a total that the reader knows (`splits.go`), so the last column is free, an empty
 half costs nothing, and the greatest row so far forecasts the rest. One router costs the bits of its bins, so no list of entries was built:
-three records take 24 to 29 bytes as a sum, and 11 to 18 each as entries.
+three records take 24 to 29 bytes as a sum, and 10 to 18 each as entries.
 
 **The coder of words.** Each distance and value is sent as the change in its length, then its digits.
 
