@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/api"
+	"tidepool.example/tidepool/internal/engine"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/saving"
@@ -59,14 +60,22 @@ func (d *Daemon) readFolder() (f folder, complete bool) {
 	return f, !slices.Contains([]store.Found{f.keysFound, f.stateFound, f.recordFound, privacy, revisions, join, word}, store.Unread)
 }
 
+// newEngine starts the one that the mesh file names.
+func (d *Daemon) newEngine(cfg protocol.Config, now protocol.Instant) protocol.Engine {
+	if d.cfg.Mesh.Engine == mesh.Seats {
+		return engine.New(cfg, host{d}, now)
+	}
+	return protocol.New(cfg, host{d}, now)
+}
+
 // standBy gives the daemon a node that sends nothing and refuses every epoch, until begin replaces it.
 func (d *Daemon) standBy() {
 	now := d.clock.now()
 	d.watchdog.lastRan = now
-	d.node = protocol.New(protocol.Config{
+	d.node = d.newEngine(protocol.Config{
 		ID: d.wire.box.ID(), Epoch: d.cfg.Mesh.Epoch, Step: d.cfg.Mesh.Schedule().Step, Revisions: []*mesh.Revision{d.cfg.Mesh.Revision},
 		Seeds: []netip.AddrPort{neverAnswers},
-	}, host{d}, now)
+	}, now)
 }
 
 // begin starts the node from what its disk held.
@@ -117,7 +126,7 @@ func (d *Daemon) begin(f folder) error {
 	d.wire.box.SetKeys(keys.Keys)
 	d.wire.muted = f.keys.undecided
 	d.resumeStopwatch()
-	d.node = protocol.New(protocol.Config{
+	d.node = d.newEngine(protocol.Config{
 		ID:           d.wire.box.ID(),
 		Epoch:        file.Epoch,
 		Step:         file.Schedule().Step,
@@ -133,7 +142,7 @@ func (d *Daemon) begin(f folder) error {
 		Folder:       d.folderID(),
 		KeepResults:  api.KeptResults(file.Schedule()),
 		Stopwatch:    d.timing.watch,
-	}, host{d}, now)
+	}, now)
 	d.node.SetPort(d.PeerAddr().Port())
 	if f.word.Mesh == file.Identity() {
 		d.resumeWord(now, f.word)

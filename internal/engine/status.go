@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"tidepool.example/tidepool/internal/engine/halves"
 	"tidepool.example/tidepool/internal/engine/seat"
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/protocol"
-	"tidepool.example/tidepool/internal/tally"
 )
 
 // tripsPerEpoch is the least that leave a window room for its tries: two round trips must fit in a third of it.
@@ -79,20 +79,20 @@ func (n *Node) noteTurn(s *shift) {
 	k, rounds := &n.keeping, s.pass.Rounds
 	k.turns, k.exchanges = k.turns+1, k.exchanges+uint32(len(rounds)-1)
 	k.turn = &protocol.Turn{Epoch: epoch, Exchanges: len(rounds) - 1, Partners: s.pass.Partners(), Estimates: rounds[len(rounds)-1]}
-	for _, round := range rounds {
-		k.turn.Rounds = append(k.turn.Rounds, ratios(round))
-	}
+	k.turn.Rounds = ratios(rounds)
 }
 
-// ratios gives each field's value over its weight, or 0 if no record so far has it.
-func ratios(estimates []tally.Estimate) []float64 {
-	all := make([]float64, len(estimates))
-	for i, estimate := range estimates {
-		if estimate.Weight > 0 {
-			all[i] = estimate.Value / estimate.Weight
+// ratios gives, for each field, its value over its weight after each round from the first in which it has any.
+func ratios(rounds []halves.Round) [][]float64 {
+	fields := make([][]float64, len(rounds[0]))
+	for _, round := range rounds {
+		for i, estimate := range round {
+			if estimate.Weight > 0 {
+				fields[i] = append(fields[i], estimate.Value/estimate.Weight)
+			}
 		}
 	}
-	return all
+	return fields
 }
 
 // Gossip implements protocol.Reporting.
