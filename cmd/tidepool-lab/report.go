@@ -67,6 +67,7 @@ func printGrade(w io.Writer, r *check.Report) {
 	fmt.Fprintf(w, "epoch ids refused\t%d\n", len(r.RefusedEpochs))
 	printExceptions(w, r.Unlucky, r.Outages)
 	fmt.Fprintf(w, "answer age\t%.1f s p50, %.1f s p99\n", r.AgeP50Seconds, r.AgeP99Seconds)
+	fmt.Fprintf(w, "time to show\t%v\n", r.TimeToShow)
 	fmt.Fprintf(w, "served after the end\t%.1f s p50, %.1f s p99\n", r.ServedP50Seconds, r.ServedP99Seconds)
 	fmt.Fprintf(w, "worst error\tcount %.2g, mean %.2g, fraction %.2g, variance %.2g\n", worst.Count, worst.Mean, worst.Fraction, worst.Variance)
 }

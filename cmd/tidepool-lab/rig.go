@@ -24,7 +24,7 @@ func runRig(args []string, stdout, stderr io.Writer) error {
 	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for the nodes' disks")
 	flags.StringVar(&cfg.HistoryPath, "history", "history.json.gz", "the history `file`; a run resumes from it")
 	timesOnly := flags.Bool("times", false, "print the Unix times at which grading begins and the run ends, and run nothing")
-	plan, err := source.parseForRig(args)
+	_, plan, err := source.parse(args)
 	if err != nil {
 		return err
 	}
@@ -32,7 +32,7 @@ func runRig(args []string, stdout, stderr io.Writer) error {
 		flags.Usage()
 		return errUsage
 	}
-	cfg.Scenario, cfg.Epoch, cfg.Turn = plan.File, plan.Epoch, plan.Turn
+	cfg.Follow(plan)
 	fmt.Fprintf(stdout, "graded from %d, ends at %d\n", cfg.Origin().Unix(), cfg.End().Unix())
 	if *timesOnly {
 		return nil

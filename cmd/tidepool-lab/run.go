@@ -30,7 +30,7 @@ func runReal(args []string, stdout, stderr io.Writer) error {
 	cfg := addMachineFlags(flags, stderr)
 	flags.StringVar(&cfg.HistoryPath, "history", "", "keep the history in this new `file`, for check")
 	form := addSummaryFlags(flags)
-	plan, err := source.parseForRig(args)
+	_, plan, err := source.parse(args)
 	if err != nil {
 		return err
 	}
@@ -46,10 +46,8 @@ func runReal(args []string, stdout, stderr io.Writer) error {
 		return err
 	}
 	defer os.RemoveAll(cfg.Dir)
-	cfg.Setup = rig.Setup{
-		Scenario: plan.File, Epoch: plan.Epoch, Turn: plan.Turn, Machines: 1,
-		Start: time.Now(), Ramp: launchTime * time.Duration(plan.File.Nodes),
-	}
+	cfg.Setup = rig.Setup{Machines: 1, Start: time.Now(), Ramp: launchTime * time.Duration(plan.File.Nodes)}
+	cfg.Follow(plan)
 	cfg.Hosts = []rig.Host{{Name: badnet.PeerHost, FirstPort: rig.DefaultPort}}
 	history, err := playOver(device, plan, cfg)
 	if err != nil {

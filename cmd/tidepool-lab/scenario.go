@@ -100,15 +100,6 @@ func (s *scenarioFlags) parse(args []string) (name string, plan *scenario.Plan, 
 	return operands[0], plan, err
 }
 
-// parseForRig is parse for real processes, which the rig grades only at the default engine's step.
-func (s *scenarioFlags) parseForRig(args []string) (*scenario.Plan, error) {
-	_, plan, err := s.parse(args)
-	if err == nil && (plan.Engine != mesh.Mixers || plan.Step != 0) {
-		return nil, errors.New("only the simulator takes --engine and --step")
-	}
-	return plan, err
-}
-
 // plan expands a scenario file, or swarm:SEED, with the options applied.
 func (s *scenarioFlags) plan(name string) (*scenario.Plan, error) {
 	f, err := loadScenario(name)

@@ -12,14 +12,18 @@ import (
 
 func TestTheTableOfCases(t *testing.T) { try(t, cases.All()) }
 
-func try(t *testing.T, all []cases.Case) {
+func try(t *testing.T, all []cases.Case) { tryWithStep(t, all, cases.Epoch/2) }
+
+func tryWithStep(t *testing.T, all []cases.Case, step time.Duration) {
 	promises := map[Kind]cases.Promise{
 		KindCoverage: cases.Numbers, KindInconsistent: cases.Numbers, KindOtherSide: cases.Numbers,
 		KindUnlabeled: cases.Label, KindMislabeled: cases.Label, KindScope: cases.Label, KindSameSide: cases.Label,
 	}
 	for _, c := range all {
 		t.Run(c.Name, func(t *testing.T) {
-			g := NewGrader(historyOf(c))
+			h := historyOf(c)
+			h.Step = step
+			g := NewGrader(h)
 			served := observe(t, g, c.Replies...)
 			r, last := g.Report(), c.Replies[len(c.Replies)-1]
 			if r.AnswersChecked != served || r.Wrong != min(len(c.Broken), 1) || promises[r.firstKind()] != c.Broken ||
@@ -40,6 +44,7 @@ func observe(t *testing.T, g *Grader, replies ...cases.Reply) (served int) {
 		if err != nil || json.Unmarshal(body, &a) != nil {
 			t.Fatalf("%s: %v", body, err)
 		}
+		a.Epoch.ID = g.history.epochEndingAt(at(reply.End))
 		for _, node := range reply.Servers() {
 			if served++; sightings[node] == nil {
 				servers = append(servers, node)
@@ -107,8 +112,12 @@ func historyOf(c cases.Case) *History {
 	for node := range c.Nodes {
 		h.Start(node, at(cases.Founded), recordOf(node), scenario.EmptyDisk)
 	}
+	var phase time.Duration // of the ends that the replies name
+	if len(c.Replies) > 0 {
+		phase = at(c.Replies[0].End) % (cases.Epoch / 2)
+	}
 	for _, f := range c.Faults {
-		end := at(f.At).Truncate(cases.Epoch / 2)
+		end := (at(f.At) - phase).Truncate(cases.Epoch/2) + phase
 		if h.reached[end] == nil {
 			h.NoteReached(end, map[int][]int{})
 		}

@@ -92,13 +92,13 @@ type fit struct {
 
 func (v *view) fit(a *Answer, figures []figure) fit {
 	return v.fits.of(a, func() fit {
-		f := v.findFit(figures, v.witnessOf(a))
+		f := v.findFit(a, figures)
 		f.errors.note(figures, f.truth)
 		return f
 	})
 }
 
-func (v *view) findFit(figures []figure, held *nodeSet) fit {
+func (v *view) findFit(a *Answer, figures []figure) fit {
 	if m, missed := v.truth().firstMiss(figures); missed {
 		return fit{kind: m.kind, truth: v.envelope, detail: fmt.Sprintf("%s is %v, but the truth is %v", m.name(v.Regions), m.Number, m.truth)}
 	}
@@ -113,7 +113,7 @@ func (v *view) findFit(figures []figure, held *nodeSet) fit {
 		return fit{kind: KindInconsistent, truth: t, detail: fmt.Sprintf("%s is %v, but by its counts the truth is %v", m.name(v.Regions), m.Number, m.truth)}
 	}
 	var proposed *truth
-	if held != nil {
+	if held := v.witnessOf(a); held != nil {
 		var fits bool
 		if proposed, fits = v.followWitness(held, figures); fits {
 			return fit{truth: proposed}
@@ -127,6 +127,11 @@ func (v *view) findFit(figures []figure, held *nodeSet) fit {
 		return fit{kind: KindInconsistent, truth: proposed, detail: fmt.Sprintf(
 			"%s is %v, but with the blurred nodes that it holds the truth is %v, and no other set was found to fit", m.name(v.Regions), m.Number, m.truth)}
 	case result == gaveUp:
+		if !a.Baseline {
+			if likely, fits := v.guessSet(figures); fits {
+				return fit{truth: likely}
+			}
+		}
 		return fit{truth: t, weak: true}
 	default:
 		return fit{kind: KindInconsistent, truth: t, detail: "no set of whole nodes gives all of its numbers"}

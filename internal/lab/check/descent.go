@@ -10,6 +10,7 @@ const (
 	steepestMoves = 4
 	// maxMoves take about a second.
 	movesPerChoice, maxMoves = 2000, 2_000_000
+	triesPerPair             = 4
 	// startingHeat is the cost, in routers, of a move that is at first made about one time in three.
 	startingHeat = 0.3
 )
@@ -107,7 +108,7 @@ func (d *descent) count(choice, pick, by int) {
 
 // run ends at picks that fit, or when its moves are used up. A few wrong picks are the usual case, so it tries those first.
 func (d *descent) run() {
-	for range steepestMoves {
+	for i := 0; i < steepestMoves && d.cost() > 0; i++ {
 		d.makeBestMove()
 	}
 	rng := rand.New(rand.NewPCG(1, 1))
@@ -135,6 +136,32 @@ func (d *descent) makeBestMove() {
 	}
 	if best >= 0 {
 		d.move(best, d.choices[best].after(d.picks[best]))
+	}
+}
+
+// trade exchanges a node that is in for one that is out, wherever that costs nothing. Against exact counts, every single move does.
+func (d *descent) trade() {
+	var in, out []int
+	for choice, c := range d.choices {
+		switch {
+		case d.picks[choice] == leftOut:
+			out = append(out, choice)
+		case c.optional:
+			in = append(in, choice)
+		}
+	}
+	rng := rand.New(rand.NewPCG(1, 1))
+	moves, cost := min(maxMoves, len(in)*len(out)*triesPerPair), d.cost()
+	for i := 0; i < moves && cost > 0; i++ {
+		goes, comes := &in[rng.IntN(len(in))], &out[rng.IntN(len(out))]
+		was := d.move(*goes, leftOut)
+		d.move(*comes, rng.IntN(len(d.choices[*comes].records)))
+		if traded := d.cost(); traded <= cost {
+			cost, *goes, *comes = traded, *comes, *goes
+		} else {
+			d.move(*comes, leftOut)
+			d.move(*goes, was)
+		}
 	}
 }
 

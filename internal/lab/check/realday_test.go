@@ -145,7 +145,7 @@ func gradeRealDay(h *History, sightings []Sighting) Report {
 
 func TestOnARealDayAMeanIsHeldToItsOwnCounts(t *testing.T) {
 	h, sightings := realDay(t, 20_000)
-	if r := gradeRealDay(h, sightings); r.Wrong != 0 || r.AnsweredShare < 0.999 || r.WeaklyChecked != r.AnswersChecked {
+	if r := gradeRealDay(h, sightings); r.Wrong != 0 || r.AnsweredShare < 0.999 || r.WeaklyChecked != 0 {
 		t.Fatalf("%+v", r)
 	}
 	sightings[6].Answer.changeField("uplink_mbps", func(f *Field) {

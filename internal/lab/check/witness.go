@@ -50,20 +50,26 @@ func (h *History) witnessOf(a *Answer) *nodeSet {
 	return &nodeSet{}
 }
 
+// likelyHeld is the blurred nodes that ran from the very start to the very end, and were then awake and in reach.
+func (v *view) likelyHeld() *nodeSet {
+	held, end := &nodeSet{}, instant(v.To)
+	for _, c := range v.expected.choices {
+		r := v.runThrough(c.node)
+		away := !v.nodes[c.node].upThrough(end) || anyTouches(v.apartFrom(c.node).certain, end) || anyTouches(v.lineSpells(c.node), end)
+		if r.From <= v.From && r.To >= v.To && !away {
+			held.add(c.node)
+		}
+	}
+	return held
+}
+
 // recordMoments is how many moments of the blur are tried, since a witness does not say which record a node was held with.
 const recordMoments = 25
 
 // followWitness settles the blurs as a witness proposes. If that misses a figure, it looks for a set nearby.
 // Without success, it returns the truth of the set that was proposed.
 func (v *view) followWitness(held *nodeSet, figures []figure) (t *truth, fits bool) {
-	x, blur := v.expected, v.atEnd()
-	best := newDescent(x, x.picksAt(held, blur.From), figures)
-	for i := 1; i < recordMoments && x.anyRecordOpen() && best.cost() > 0; i++ {
-		moment := blur.From + length(blur)*time.Duration(i)/(recordMoments-1)
-		if d := newDescent(x, x.picksAt(held, moment), figures); d.cost() < best.cost() {
-			best = d
-		}
-	}
+	x, best := v.expected, v.descentFrom(held, figures)
 	proposed := x.truthOf(best.picks)
 	if proposed.fits(figures) {
 		return proposed, true
@@ -73,6 +79,28 @@ func (v *view) followWitness(held *nodeSet, figures []figure) (t *truth, fits bo
 		return nearby, true
 	}
 	return proposed, false
+}
+
+// guessSet does without a witness: it looks for a set near the likeliest one.
+func (v *view) guessSet(figures []figure) (t *truth, fits bool) {
+	d := v.descentFrom(v.likelyHeld(), figures)
+	d.run()
+	d.trade()
+	t = v.expected.truthOf(d.picks)
+	return t, t.fits(figures)
+}
+
+// descentFrom starts with some blurred nodes in, and the records of the moment that fits best.
+func (v *view) descentFrom(held *nodeSet, figures []figure) *descent {
+	x, blur := v.expected, v.atEnd()
+	best := newDescent(x, x.picksAt(held, blur.From), figures)
+	for i := 1; i < recordMoments && x.anyRecordOpen() && best.cost() > 0; i++ {
+		moment := blur.From + length(blur)*time.Duration(i)/(recordMoments-1)
+		if d := newDescent(x, x.picksAt(held, moment), figures); d.cost() < best.cost() {
+			best = d
+		}
+	}
+	return best
 }
 
 // picksAt counts the nodes that must count and the blurred ones that were held, each with the record that it had at a moment.

@@ -127,3 +127,39 @@ func TestNoWitnessHidesOneWrongRouter(t *testing.T) {
 		}
 	}
 }
+
+// Real processes name no witness, and a starved machine blurs more of them than any search can settle.
+func TestALargeRunWithoutAWitnessGetsTheFullCheck(t *testing.T) {
+	const nodes, crashed = 5000, 100
+	f := newFixture(nodes)
+	for node := range nodes / 2 {
+		f.Hamper(node, span{From: at(2.5), To: at(3)})
+	}
+	for node := range crashed {
+		f.Stop(node, at(2.99+0.02*float64(node%2)))
+	}
+	var early []int
+	for node := 0; node < crashed; node += 2 {
+		early = append(early, node)
+	}
+	rounded := func(without ...int) *Answer {
+		a := answerOf(3, Whole, f.without(without...))
+		for _, name := range fieldNames {
+			a.changeField(name, func(f *Field) {
+				for _, n := range []*Number{&f.Mean, &f.Variance} {
+					n.Low, n.High = n.Value*(1-1e-4), n.Value*(1+1e-4)
+				}
+			})
+		}
+		return a
+	}
+	for name, without := range map[string][]int{"as is likely": early, "with a few otherwise": append(slices.Clone(early[3:]), 1, 3, 700, 1801)} {
+		if r := f.grade(nodes-1, rounded(without...)); r.Wrong != 0 || r.WeaklyChecked != 0 {
+			t.Errorf("%s: %d weakly checked: %v", name, r.WeaklyChecked, r.Findings)
+		}
+	}
+	// No blurred router has as much uplink as these, but their bins hide them.
+	if r := f.grade(crashed, rounded(append(early, sequence(nodes-20, nodes)...)...)); r.Wrong+r.WeaklyChecked != 1 {
+		t.Errorf("an answer that lacks sure routers passed the full check: %+v", r)
+	}
+}

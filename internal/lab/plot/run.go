@@ -143,7 +143,7 @@ func (n panel) plot(s *rig.Summary, nameFaults bool) (*plot.Plot, error) {
 		p.Y.Min = 0
 	}
 	errs = append(errs, markFaults(p, s.Costs, nameFaults))
-	if p.X.Min, p.X.Max = 0, float64(s.EpochsChecked+3)/2; len(s.Load) > 0 {
+	if p.X.Min, p.X.Max = 0, 2+float64(s.EpochsChecked-1)/float64(cmp.Or(s.IDsPerEpoch, 2)); len(s.Load) > 0 {
 		p.X.Min = s.Load[0].At
 	}
 	return p, errors.Join(errs...)

@@ -80,6 +80,7 @@ func Grade(histories []*History, faults []Fault, slack time.Duration) (*Summary,
 		Nodes: p.Scenario.Nodes, Machines: p.Machines, MachinesWatched: len(histories), Faults: len(faults), file: p.Scenario,
 	}
 	truth := check.NewHistory(p.plan, p.origin)
+	truth.Step = p.schedule().Step
 	sure, possible := p.cuts(faults)
 	truth.Cuts, truth.PossibleCuts, truth.Slack = append(truth.Cuts, sure...), append(truth.PossibleCuts, possible...), slack
 	for node := range p.plan.Records {

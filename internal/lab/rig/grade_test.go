@@ -9,6 +9,7 @@ import (
 
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 // staged is a run of 40 nodes on 4 machines whose histories are made up. Its times are in epoch lengths.
@@ -19,8 +20,11 @@ type staged struct {
 	joining map[float64]float64
 }
 
-func stage(events string) *staged {
-	p := must(newPlay(Setup{Scenario: scenarioOf(40, 8, events), Epoch: time.Minute, Machines: 4, Start: time.Unix(1_800_000_000, 0)}))
+func stage(events string) *staged { return stageWith(events, Setup{}) }
+
+func stageWith(events string, setup Setup) *staged {
+	setup.Scenario, setup.Epoch, setup.Machines, setup.Start = scenarioOf(40, 8, events), time.Minute, 4, time.Unix(1_800_000_000, 0)
+	p := must(newPlay(setup))
 	s := &staged{play: p}
 	scripts := p.scripts(func(int) bool { return true })
 	for machine := range p.Machines {
@@ -41,9 +45,10 @@ func (s *staged) serve(first, last float64, kind string, machines []int, without
 			records = append(records, r)
 		}
 	}
-	for end := first; end <= last; end += 0.5 {
+	step := s.schedule().Step
+	for end := first; end <= last; end += s.lengths(step) {
 		answer := answerOf(vectorOf(records), 0.25)
-		answer.Epoch.ID = s.origin.Add(s.plan.Time(end)).UnixNano() / int64(s.Epoch/2)
+		answer.Epoch.ID = s.origin.Add(s.plan.Time(end)).UnixNano() / int64(step)
 		answer.Scope = check.Scope{Kind: kind, Side: fmt.Sprint(machines)}
 		if kind == check.Partition {
 			answer.Scope.UsualCount, answer.Scope.Since = float64(len(s.plan.Records)), s.origin.Add(s.plan.Time(min(first, 3.5)))
@@ -91,6 +96,16 @@ func TestOneMissingNodeMakesEveryAnswerOfItsEpochWrong(t *testing.T) {
 		t.Errorf("checked %d answers with a share of %v", got.AnswersChecked, got.CalmShare)
 	}
 	s.serve(8.5, 8.5, check.Whole, all, 13)
+	s.expect(t, ``, 40)
+}
+
+func TestEveryIDOfAShortStepIsGraded(t *testing.T) {
+	s := stageWith(``, Setup{Engine: mesh.Seats, Step: time.Minute / 8})
+	s.serve(0, 8, check.Whole, all)
+	if got := s.expect(t, ``, 0); got.AnswersChecked != 65*40 || got.EpochsChecked != 57 || got.CalmShare != 1 {
+		t.Errorf("checked %d answers in %d epochs, with a share of %v", got.AnswersChecked, got.EpochsChecked, got.CalmShare)
+	}
+	s.serve(8.125, 8.125, check.Whole, all, 13)
 	s.expect(t, ``, 40)
 }
 

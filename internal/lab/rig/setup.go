@@ -7,7 +7,7 @@
 // Playing:
 //
 //	machine.go  Play starts a keeper for each node; saving.go keeps the history on disk
-//	keeper.go   plays one node's steps on its process; watch.go polls it between them
+//	keeper.go   plays one node's steps on its process; watch.go polls it between them, and query.go reads its answers
 //	oddities.go gives a node its wrong clocks and its other revision
 //	history.go  what was done and seen, with shelf.go, sightings.go, usage.go, load.go and vitals.go
 //
@@ -21,6 +21,7 @@
 package rig
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -35,11 +36,24 @@ import (
 type Setup struct {
 	Scenario scenario.File `json:"scenario"`
 	Epoch    time.Duration `json:"epoch_ns"`
+	Engine   mesh.Engine   `json:"engine,omitempty"`
+	// Step and Turn are as in the mesh file, and left out of it if 0.
+	Step     time.Duration `json:"step_ns,omitempty"`
 	Turn     int           `json:"turn,omitempty"`
 	Machines int           `json:"machines"`
 	// Start is when the first node is launched. The others follow evenly over Ramp.
 	Start time.Time     `json:"start"`
 	Ramp  time.Duration `json:"ramp_ns"`
+}
+
+// Follow takes over a plan's scenario, epoch and settings.
+func (s *Setup) Follow(plan *scenario.Plan) {
+	s.Scenario, s.Epoch = plan.File, plan.Epoch
+	s.Engine, s.Step, s.Turn = plan.Engine, plan.Step, plan.Turn
+}
+
+func (s Setup) schedule() mesh.Schedule {
+	return mesh.Schedule{Epoch: s.Epoch, Step: cmp.Or(s.Step, s.Engine.DefaultStep(s.Epoch))}
 }
 
 // settleEpochs is the least time, in epoch lengths, from the last launch to the first graded epoch.
@@ -48,9 +62,9 @@ const settleEpochs = 2
 
 // Origin is the start of the first graded epoch. Times in plans and histories count from it.
 func (s Setup) Origin() time.Time {
-	half := int64(s.Epoch / 2)
+	step := int64(s.schedule().Step)
 	settled := s.Start.Add(s.Ramp + settleEpochs*s.Epoch).UnixNano()
-	return time.Unix(0, (settled+half-1)/half*half)
+	return time.Unix(0, (settled+step-1)/step*step)
 }
 
 // End is when the machines stop.
@@ -92,6 +106,9 @@ func newPlay(s Setup) (*play, error) {
 	if err := mesh.CheckEpoch(s.Epoch); err != nil {
 		return nil, fmt.Errorf("the epoch: %w", err)
 	}
+	if err := s.Engine.CheckStep(s.Epoch, s.schedule().Step); err != nil {
+		return nil, fmt.Errorf("the step %w", err)
+	}
 	if s.Ramp < 0 {
 		return nil, errors.New("the ramp cannot be negative")
 	}
@@ -99,7 +116,7 @@ func newPlay(s Setup) (*play, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan.Turn = s.Turn
+	plan.Apply(scenario.Settings{Engine: s.Engine, Step: s.Step, Turn: s.Turn})
 	return &play{Setup: s, plan: plan, origin: s.Origin()}, nil
 }
 

@@ -3,6 +3,7 @@ package rig
 import (
 	"encoding/json"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -33,6 +34,9 @@ func (list *sightings) note(answer, asked, replied int) {
 	}
 	*list = append(*list, sighting{Answer: answer, First: replied, Last: asked})
 }
+
+// noteOlder adds an answer that was fetched by its id. The newest stays last, so that its run of polls goes on.
+func (list *sightings) noteOlder(s sighting) { *list = slices.Insert(*list, max(len(*list)-1, 0), s) }
 
 func (list sightings) MarshalJSON() ([]byte, error) {
 	rows := make([][3]int, len(list))
