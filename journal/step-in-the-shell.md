@@ -1,12 +1,12 @@
 # The step, outside the engine
 
-Under seats an epoch ends every step, 3 s by default, where one ended every 24 s. An id had always been a count of half epochs. That was built into the API, the commands, the client, the disks and signed documents, and the daemon worked out every figure of every result.
+Under seats an epoch ends every step, 4 s by default, where one ended every 24 s. An id had always been a count of half epochs. That was built into the API, the commands, the client, the disks and signed documents, and the daemon worked out every figure of every result.
 
 ## Ids and dates
 
 | Option | What it costs |
 | --- | --- |
-| Ids everywhere | A signed `from_epoch` would mean a time eight times earlier under seats. Every folder would need a migration that knows its former step, and another for going back |
+| Ids everywhere | A signed `from_epoch` would mean a time six times earlier under seats. Every folder would need a migration that knows its former step, and another for going back |
 | Keep ids in half epochs, with a fraction | An id is a whole number in the API, and `?after=` compares them |
 | **Ids in steps where users see them, half epochs (`mesh.Date`) where they are kept** | A revision can begin only every half epoch, and `--from-epoch` rounds up |
 

@@ -21,7 +21,7 @@ func TestRoutersTalkOnlyUnderOneEngineAndStep(t *testing.T) {
 		from, to *Box
 		long     error
 	}{
-		"the default, spelt out": {seatsBox(step, keyA), seatsBox(0, keyA), nil},
+		"the default, spelt out": {seatsBox(mesh.Seats.DefaultStep(epoch), keyA), seatsBox(0, keyA), nil},
 		"to seats":               {box(keyA), seatsBox(epoch/2, keyA), ErrOtherFormat},
 		"from seats":             {seatsBox(epoch/2, keyA), box(keyA), ErrOtherFormat},
 		"the longest step":       {seatsBox(epoch/2, keyA), seatsBox(step, keyA), OtherStepError{epoch / 2}},

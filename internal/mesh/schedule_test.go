@@ -13,17 +13,17 @@ func TestTheStepOfAMeshFile(t *testing.T) {
 	for settings, want := range map[string]time.Duration{
 		"":                                    24 * time.Second,
 		`step = "24s"`:                        24 * time.Second,
-		`engine = "seats"`:                    3 * time.Second,
+		`engine = "seats"`:                    4 * time.Second,
 		"engine = ' Seats'\nstep = '1.5 s'":   1500 * time.Millisecond,
 		"engine = 'seats'\nepoch = '1s'":      500 * time.Millisecond,
 		"engine = 'seats'\nepoch = '6s'":      3 * time.Second,
 		"engine = 'seats'\nepoch = '7001ms'":  3500500 * time.Microsecond,
 		"engine = 'seats'\nepoch = '10s'":     5 * time.Second,
 		"engine = 'seats'\nepoch = '20s'":     4 * time.Second,
-		"engine = 'seats'\nepoch = '45s'":     3 * time.Second,
-		"engine = 'seats'\nepoch = '60s'":     3750 * time.Millisecond,
-		"engine = 'seats'\nepoch = '1h'":      225 * time.Second,
-		"engine = 'seats'\nepoch = '48001ms'": 3000062500,
+		"engine = 'seats'\nepoch = '30s'":     3 * time.Second,
+		"engine = 'seats'\nepoch = '60s'":     5 * time.Second,
+		"engine = 'seats'\nepoch = '1h'":      5 * time.Minute,
+		"engine = 'seats'\nepoch = '48001ms'": 4800100 * time.Microsecond,
 	} {
 		f := mustParse(t, withOptions("turn = 32", settings))
 		if got := f.Schedule().Step; got != want || f.Engine.CheckStep(f.Epoch, got) != nil {
@@ -41,7 +41,7 @@ func TestMistakesInTheStep(t *testing.T) {
 		`engine = "seat"`:                             `line 1: engine: must be "seats"`,
 		`engine = 7`:                                  `line 1: engine: must be`,
 		"engine = 'seats'\nstep = 3":                  "line 2: step: must be a time with its unit",
-		"engine = 'seats'\nstep = '5s'":               "line 2: step: must go into the epoch of 48s a whole number of times, from 2 to 64, as 3s does",
+		"engine = 'seats'\nstep = '5s'":               "line 2: step: must go into the epoch of 48s a whole number of times, from 2 to 64, as 4s does",
 		"engine = 'seats'\nstep = '48s'":              "line 2: step: must go into",
 		"engine = 'seats'\nstep = '500ms'":            "line 2: step: must go into",
 		"engine = 'seats'\nstep = '0s'":               "line 2: step: must be at least 100ms",
