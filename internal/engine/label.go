@@ -6,14 +6,32 @@ import (
 
 	"tidepool.example/tidepool/internal/engine/label"
 	"tidepool.example/tidepool/internal/engine/outcome"
+	"tidepool.example/tidepool/internal/engine/overlay"
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/protocol"
+	shared "tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/tally"
+)
+
+const (
+	// goodbyes go to routers beside the keepers, who may be leaving too.
+	goodbyes = 4
+	// longestRoll is how long a command can wait.
+	longestRoll = 3 * time.Second
 )
 
 func newLabel(cfg *protocol.Config) *label.Router {
 	d := &cfg.Saved
 	saved := label.Saved{Memory: d.Memory, Origin: d.Origin, Heard: d.Heard, Ledger: d.Ledger, Exact: d.Label}
+	if saved.Origin.Tag == 0 { // earlier releases kept only a birth, or whether the router was new
+		if saved.Origin.Born = d.Born; d.Newcomer {
+			saved.Origin.Born = d.Memory.Date()
+		}
+	}
+	// A router that has run alone for lack of contacts gives up that mesh for the one that it is told to join.
+	if d.Outsider && d.Memory.Epoch != 0 && cfg.Founding == nil && len(cfg.Seeds)+len(d.Contacts) > 0 {
+		saved = label.Saved{}
+	}
 	return label.New(label.Schedule(cfg.Schedule()), saved, cmp.Or(cfg.Folder, uint64(cfg.ID)))
 }
 
@@ -40,10 +58,10 @@ func censusOf(epoch protocol.EpochID, t tally.Totals) label.Census {
 
 // report goes with the router's entry.
 func (n *Node) report(epoch protocol.EpochID, standing wire.Standing) []byte {
-	if part := partOf(standing); part != label.Out {
-		return n.label.Report(n.env.Now, int64(epoch), part)
+	if n.clock.Confirmed() {
+		n.label.ConfirmTime()
 	}
-	return nil
+	return n.label.Report(n.env.Now, int64(epoch), partOf(standing))
 }
 
 // offerLabel adds a keeper's own memory to its seat's news.
@@ -72,17 +90,45 @@ func (n *Node) hearLabel(r *protocol.Result, o *outcome.Outcome) bool {
 	return true
 }
 
-// Leave implements protocol.Running. The router is simply missed in the next pass.
-func (*Node) Leave(protocol.Instant) {}
+// Leave implements protocol.Running. The goodbye goes to the seat's keepers and a few contacts, since it gets no second try.
+func (n *Node) Leave(now protocol.Instant) {
+	n.advance(now)
+	if len(n.entered) == 0 {
+		return
+	}
+	last, _ := n.env.EpochOf(n.entered[len(n.entered)-1].pass)
+	goodbye := &wire.Goodbye{Leave: n.label.Goodbye(int64(last) + 1)}
+	if goodbye.Leave == nil {
+		return
+	}
+	for _, k := range n.seat.Home.Current.Keepers {
+		n.net.Tell(overlay.Direct(k.Peer()), goodbye)
+	}
+	for _, addr := range (rooms{n}).Peers(goodbyes) {
+		n.net.Tell(overlay.Direct(wire.Peer{Addr: shared.AddressOf(addr)}), goodbye)
+	}
+}
 
-// CallRoll implements protocol.Labeling. Every pass is a roll call.
-func (*Node) CallRoll(protocol.Instant) {}
+func (n *Node) onGoodbye(m *wire.Goodbye) {
+	if n.label.HearGoodbye(m.Leave) != nil {
+		n.net.Malformed++
+	}
+}
+
+// CallRoll implements protocol.Labeling. Every pass is a roll call, so it only begins the wait for one.
+func (n *Node) CallRoll(now protocol.Instant) { n.rollEnds = now + min(n.env.Part(4), longestRoll) }
 
 // CallingRoll implements protocol.Labeling.
-func (*Node) CallingRoll(protocol.Instant) bool { return false }
+func (n *Node) CallingRoll(now protocol.Instant) bool {
+	_, settled := n.WordAfterRoll(now)
+	return !settled && now < n.rollEnds
+}
 
 // WordAfterRoll implements protocol.Labeling.
-func (n *Node) WordAfterRoll(now protocol.Instant) (protocol.Word, bool) { return n.label.WordFor(now) }
+func (n *Node) WordAfterRoll(now protocol.Instant) (protocol.Word, bool) {
+	word, ok := n.label.WordFor(now)
+	return word, ok || !n.seat.Joined && !n.seat.Member
+}
 
 // WordFor implements protocol.Labeling.
 func (n *Node) WordFor(now protocol.Instant) protocol.Word {

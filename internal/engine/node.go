@@ -56,6 +56,8 @@ type Node struct {
 	answers   answers
 	// timeline is the clock's state when all that is dated in passes was begun.
 	timeline timeline
+	// rollEnds is when an operator's word stops waiting for a pass.
+	rollEnds time.Duration
 }
 
 type timeline struct {
@@ -186,6 +188,8 @@ func (n *Node) dispatch(d overlay.Delivery) {
 		n.seat.OnFind(d.From, m)
 	case *wire.Directions:
 		n.seat.OnDirections(d.From, m)
+	case *wire.Goodbye:
+		n.onGoodbye(m)
 	}
 }
 

@@ -21,7 +21,7 @@ func (n *Node) Status(now protocol.Instant) protocol.Status {
 		Joined: n.seat.Joined, Unfounded: n.seat.Unfounded && !n.seat.Joined, Contacts: len(n.net.List()),
 		ClockOffset: n.clock.Offset(now), RoundTrip: n.net.RoundTrip(), OtherQuestions: n.seat.OtherQuestions, Malformed: n.net.Malformed,
 		Overloaded: n.net.Queued() || n.answers.stalledAt != 0 && now-n.answers.stalledAt < e.Epoch,
-		Active:     n.questions.revision, Newest: n.questions.revision, LastPass: n.lastPass(),
+		Active:     n.questions.revision, Newest: n.questions.revision, LastPass: n.lastPass(), MergedFrom: n.label.MergedFrom(now),
 	}
 	if n.seat.Joined && n.net.Quiet() < e.Part(4) {
 		s.Links = n.inTouch()

@@ -112,7 +112,7 @@ func TestAVisitorsLeaveEndsNoLabel(t *testing.T) {
 func TestAGoodbyeHidesNoCrashInAnAnswerThatCountsTheLeaver(t *testing.T) {
 	m := settled(t, 10)
 	m.crash(0, 1)
-	m.goodbyes = append(m.goodbyes, goodbye{0, m.now + 1, m.routers[1].process.Goodbye(m.id() + 2)})
+	m.sayGoodbye(m.routers[1], m.id()+2)
 	m.expect(0, 10, 1)
 	m.crash(1, 2)
 	m.expect(0, 9, epoch)
@@ -319,12 +319,12 @@ func FuzzNoBytesPanic(f *testing.F) {
 	m.crash(1, 7)
 	m.run(2)
 	f.Add(m.last[0].verdict, m.routers[9].process.Report(1<<60, m.id()+1, label.Counted))
-	f.Add([]byte{}, m.goodbyes[0].text)
+	f.Add([]byte{}, m.routers[9].process.Goodbye(m.id()+1))
 	f.Fuzz(func(_ *testing.T, verdict, report []byte) {
 		r, c := label.New(schedule, label.Saved{}, 1), label.Census{Epoch: m.id(), Sure: 3}
 		_, _ = r.Hear(0, c, verdict, label.Counted)
 		var news label.News
-		_ = news.Add(report)
+		_, _ = news.Add(report), r.HearGoodbye(report)
 		c.Epoch++
 		_ = news.Add(r.Report(0, c.Epoch, label.Counted))
 		_, _ = r.Hear(0, c, r.Decide(0, &news, c), label.Counted)

@@ -31,12 +31,6 @@ type router struct {
 	started, since int64
 }
 
-type goodbye struct {
-	side  int
-	until int64
-	text  []byte
-}
-
 // answer is a side's for one step.
 type answer struct {
 	label.Census
@@ -54,7 +48,6 @@ type mesh struct {
 	// now is true time in steps, and clock is how far mesh time is ahead of it.
 	now, clock int64
 	routers    []*router
-	goodbyes   []goodbye
 	// missed is the chance that a router misses a result, and refusing has the passes end without one.
 	missed   float64
 	refusing bool
@@ -109,9 +102,18 @@ func (m *mesh) crash(from, to int) {
 
 func (m *mesh) leave(from, to int) {
 	for _, r := range m.routers[from:to] {
-		m.goodbyes = append(m.goodbyes, goodbye{r.side, m.now + 1, r.process.Goodbye(m.id() + 1)})
+		m.sayGoodbye(r, m.id()+1)
 	}
 	m.crash(from, to)
+}
+
+func (m *mesh) sayGoodbye(leaver *router, until int64) {
+	goodbye := leaver.process.Goodbye(until)
+	for _, r := range m.routers[:min(len(m.routers), 30)] {
+		if goodbye != nil && r.process != nil && r.side == leaver.side {
+			m.must(r.process.HearGoodbye(goodbye))
+		}
+	}
 }
 
 // cut puts routers on a side of their own, which counts them at once.
@@ -181,7 +183,6 @@ func (m *mesh) pass(side int, routers []*router) {
 		case label.Joining:
 			a.Joining++
 		case label.Out:
-			continue
 		}
 		report := r.process.Report(now, a.Epoch, m.part(r))
 		a.reported += len(report)
@@ -197,11 +198,6 @@ func (m *mesh) pass(side int, routers []*router) {
 		keeper = able[m.rng.IntN(len(able))]
 		keeper.process.Offer(now, a.Epoch, &seats[i])
 		m.must(all.Add(seats[i].Append(nil)))
-	}
-	for _, g := range m.goodbyes {
-		if g.side == side && m.now < g.until+epoch {
-			m.must(all.Add(g.text))
-		}
 	}
 	a.verdict, a.halves = keeper.process.Decide(now, &all, a.Census), len(all.Append(nil))
 	for _, r := range routers {

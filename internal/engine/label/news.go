@@ -49,7 +49,7 @@ type veterans struct {
 	Routers uint32 `wire:"varint"`
 }
 
-// Add takes in a report, a goodbye, or news as Append has encoded it. After an error n is unchanged.
+// Add takes in a report, or news as Append has encoded it. After an error n is unchanged.
 func (n *News) Add(encoded []byte) error {
 	if len(encoded) == 0 {
 		return nil
@@ -74,12 +74,14 @@ func (n *News) Merge(other *News) {
 	}
 	t.Leapt, t.Timed, t.Unlisted = t.Leapt || o.Leapt, t.Timed || o.Timed, t.Unlisted || o.Unlisted
 	t.Words = union(t.Words, o.Words, mostWords, func(a, b word) int { return cmp.Or(cmp.Compare(b.Date, a.Date), byBytes(&a, &b)) })
-	t.Leaves = union(t.Leaves, o.Leaves, mostLeaves, func(a, b leave) int { return cmp.Or(cmp.Compare(b.Until, a.Until), byBytes(&a, &b)) })
+	t.Leaves = union(t.Leaves, o.Leaves, mostLeaves, laterLeave)
 	t.Back = union(t.Back, o.Back, mostLeavers, cmp.Compare)
 	for _, v := range o.Veterans {
 		t.Veterans = withVeterans(t.Veterans, v)
 	}
 }
+
+func laterLeave(a, b leave) int { return cmp.Or(cmp.Compare(b.Until, a.Until), byBytes(&a, &b)) }
 
 // union is the first few of two sets, in order.
 func union[T any](a, b []T, most int, order func(T, T) int) []T {
@@ -173,7 +175,8 @@ func (n *News) memoryFor(c Census) *memory {
 	newest, heaviest, settled := slices.MaxFunc(all, newer).Memory, slices.MaxFunc(all, heavier).Memory, slices.MaxFunc(all, laterSettled).Memory
 	m := &newest
 	doubled := func(routers uint32) bool { return uint64(c.total()) >= 2*uint64(routers) }
-	if doubled(newest.total()) { // most of these routers were not in that answer
+	// A keeper that has come from a smaller side may have the newest, if the larger has just refused.
+	if nearer := newest.running() && 2*uint64(c.Sure) > uint64(newest.Count)+uint64(heaviest.Count); nearer || doubled(newest.total()) {
 		m = &heaviest
 	}
 	// A smaller side that returns never labels one that was whole without it, so as many routers must have come as that had.

@@ -19,12 +19,14 @@ func troubled(t testing.TB) (m *mesh, parts [][]byte) {
 	m.missed = 0.3
 	m.run(epoch)
 	m.start(14, 17)
+	m.sayGoodbye(m.routers[21], m.id()+1)
+	m.sayGoodbye(m.routers[6], m.id()+1)
 	m.acceptLosses(0)
 	m.acceptLosses(20)
 	for _, r := range m.routers {
 		var n label.News
 		r.process.Offer(m.monotonic(), m.id()+1, &n)
-		parts = append(parts, n.Append(nil), r.process.Report(m.monotonic(), m.id()+1, label.Counted), r.process.Goodbye(m.id()+1))
+		parts = append(parts, n.Append(nil), r.process.Report(m.monotonic(), m.id()+1, label.Counted))
 	}
 	return m, parts
 }

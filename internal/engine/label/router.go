@@ -29,6 +29,11 @@ type Router struct {
 	// recalled is an earlier memory of the router's, for as long as it knows better than its side.
 	recalled *memory
 	origin   origin
+	// goodbyes are those of others, until it is too late to book them.
+	goodbyes []leave
+	// mergedFrom is the size of the router's mesh when that went into one that was founded apart from it, at mergedAt.
+	mergedFrom uint32
+	mergedAt   time.Duration
 	// present is a word about the newest pass, which came at presentAt.
 	present   word
 	presentAt time.Duration
@@ -69,8 +74,13 @@ func (r *Router) ConfirmTime() { r.timed = true }
 
 // Report goes with the router's entry for an epoch. It is empty while all is calm.
 func (r *Router) Report(now time.Duration, epoch int64, part Part) []byte {
-	var n News
-	m := r.memory
+	n, m := News{told{Leaves: r.goodbyes}}, r.memory
+	if r.word.Count != 0 {
+		n.told.Words = []word{r.word}
+	}
+	if part == Out { // its memory may be another side's
+		return n.Append(nil)
+	}
 	// Its keepers may be new, and have no memory. A large side always has some that do.
 	unheard := m.heedsLeaves() && now-r.heardAt > 2*r.schedule.Step
 	if unheard || m.FromDisk || m.Count == 0 && max(m.Expected, m.Met) != 0 {
@@ -78,9 +88,6 @@ func (r *Router) Report(now time.Duration, epoch int64, part Part) []byte {
 	}
 	if r.recalled != nil {
 		n.Merge(&News{told{Memories: []offer{{Steps: r.schedule.steps(), Memory: *r.recalled, Recalled: true}}}})
-	}
-	if r.word.Count != 0 {
-		n.told.Words = []word{r.word}
 	}
 	// Amid refusals a router that has come back cannot learn that it is awaited.
 	if arrived := r.part != Counted && m.heedsLeaves(); part == Counted && (arrived || m.awaits(r.origin.Tag)) {
@@ -109,8 +116,8 @@ func (r *Router) offering(m *memory) *News {
 	return &News{told{Memories: []offer{{Steps: r.schedule.steps(), Memory: *m}}}}
 }
 
-// Goodbye is what a router that leaves politely tells its keepers, or nothing. until is the first epoch for which it has sent no entry.
-// They add it to the news of each pass for the next epoch's length. No pass takes off a router that it may count.
+// Goodbye is what a router that leaves politely tells a few others, or nil.
+// until is the first epoch for which it has sent no entry, since no pass may take off a router that it counts.
 func (r *Router) Goodbye(until int64) []byte {
 	m := r.memory
 	if !m.heedsLeaves() {
@@ -120,7 +127,25 @@ func (r *Router) Goodbye(until int64) []byte {
 	if r.stayedUntil(l.Until) {
 		l.After = m.date()
 	}
-	return (&News{told{Leaves: []leave{l}}}).Append(nil)
+	return codec.Append(nil, &l)
+}
+
+// HearGoodbye has the router report another's leave for an epoch.
+func (r *Router) HearGoodbye(goodbye []byte) error {
+	var l leave
+	if !codec.Parse(goodbye, &l) || l.Tag == 0 {
+		return ErrMalformed
+	}
+	r.goodbyes = union(r.goodbyes, []leave{l}, mostLeaves, laterLeave)
+	return nil
+}
+
+// MergedFrom is the size of the router's former mesh, for a day after that has met one that was founded apart from it. Otherwise it is 0.
+func (r *Router) MergedFrom(now time.Duration) uint32 {
+	if now-r.mergedAt > 24*time.Hour {
+		return 0
+	}
+	return r.mergedFrom
 }
 
 // stayedUntil reports whether the router can take it that all answers from its last to a date have had it.
@@ -165,6 +190,13 @@ func (r *Router) Hear(now time.Duration, c Census, verdict []byte, part Part) (L
 	if c.Sure == 0 {
 		part = Out
 	}
+	// Keepers may draw several foundings for a mesh's first answers.
+	if lasted := was.Count != 0 && was.date() > r.origin.Born+r.schedule.steps(); lasted && m.Founding != was.Founding {
+		r.mergedFrom, r.mergedAt = was.meshSize(), now
+	}
+	r.goodbyes = slices.DeleteFunc(r.goodbyes, func(l leave) bool {
+		return c.Sure != 0 && (l.Until <= m.date()-r.schedule.steps()/2 || l.Until > m.date()+r.schedule.steps())
+	})
 	r.recall(m, part)
 	r.noteOrigin(m, part)
 	r.retireWord(m, part)

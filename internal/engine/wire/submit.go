@@ -120,3 +120,6 @@ type Sync struct {
 
 // CatchUp gives an outcome to a keeper that has missed it.
 type CatchUp struct{ Outcome Outcome }
+
+// Goodbye tells of a polite leave, for the label. Whoever gets it adds it to its own next entries.
+type Goodbye struct{ Leave []byte }

@@ -48,6 +48,7 @@ const (
 	KindKnock
 	KindCarry
 	KindFragment
+	KindGoodbye
 	kindEnd
 )
 
@@ -72,6 +73,7 @@ var kinds = [kindEnd]struct {
 	KindKnock:        {"knock", func() Message { return new(Knock) }},
 	KindCarry:        {"carry", func() Message { return new(Carry) }},
 	KindFragment:     {"fragment", func() Message { return new(Fragment) }},
+	KindGoodbye:      {"goodbye", func() Message { return new(Goodbye) }},
 }
 
 func (*Submit) Kind() Kind       { return KindSubmit }
@@ -88,6 +90,7 @@ func (*Contacts) Kind() Kind     { return KindContacts }
 func (*Knock) Kind() Kind        { return KindKnock }
 func (*Carry) Kind() Kind        { return KindCarry }
 func (*Fragment) Kind() Kind     { return KindFragment }
+func (*Goodbye) Kind() Kind      { return KindGoodbye }
 
 // KindNames names the kinds by their first byte, the clock's two included.
 func KindNames() []string {
