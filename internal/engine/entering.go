@@ -88,7 +88,7 @@ func (n *Node) onAck(from overlay.Route, p wire.Pass, m *wire.Ack) {
 	e := &n.env
 	sentAt, known := n.client.SentAt(p, m.Try)
 	if !known {
-		if p < e.Current()-1 {
+		if p < e.Current()-1 && from.ID != e.ID {
 			n.net.NoteTrip(e.Blur())
 		}
 		return

@@ -11,6 +11,7 @@ import (
 	"tidepool.example/tidepool/internal/engine/label"
 	"tidepool.example/tidepool/internal/engine/outcome"
 	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/ring"
 	"tidepool.example/tidepool/internal/engine/seat"
 	"tidepool.example/tidepool/internal/engine/submit"
 	"tidepool.example/tidepool/internal/engine/wire"
@@ -255,8 +256,11 @@ func (n *Node) CountedContacts() int {
 
 func (n rooms) Ring() wire.Ring { return n.chain.Ring() }
 
-func (n rooms) Moved() {
+func (n rooms) Moved(to wire.Ring) {
 	n.log.Moved()
 	n.entered.forgetHeld()
+	if to.Pass != 0 && !ring.Kin(to, n.chain.Ring()) {
+		n.take(outcome.New(to, outcome.Answer{}))
+	}
 	n.client.Hasten()
 }

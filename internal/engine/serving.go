@@ -78,7 +78,9 @@ func (n *Node) hearOutcome(m *wire.Outcome, about wire.Pass, ownSeat bool) bool 
 	case o == nil:
 		n.chain.Distrust()
 		return false
-	case o.Ring.Pass > mine.Pass && kin, !kin && (ownSeat || mine.Pass == 0) && n.seat.Role() != seat.Keeper, mine.Pass == 0:
+	case mine.Pass == 0:
+		n.take(o)
+	case kin && (o.Ring.Pass > mine.Pass || o.Ring.Pass == mine.Pass && n.chain.Newest().Pass == 0), !kin && ownSeat:
 		n.take(o)
 	case kin:
 		n.log.Prove(n.env.Schedule, mine, n.env.Mesh)
@@ -137,14 +139,22 @@ func (n *Node) serve(reached wire.Pass) {
 		return
 	case !held && a.settledBefore != 0 && n.chain.Ring().Fell > a.settledBefore: // it may have been on the larger side of a short cut
 		return
-	case away && (!alone || own == nil || own.standing != wire.Out && own.standing != wire.Joining):
+	case away && (own == nil || own.standing != wire.Out && own.standing != wire.Joining): // the answer may hold it
+		return
+	case away && (!alone || !nearlyWhole(r)): // it may have been with a side that has an answer of its own
 		return
 	}
-	r.Uncovered = away && own.standing == wire.Out
+	r.Uncovered = away
 	a.counted, a.withheld, a.took = held && own.standing == wire.In, protocol.ReasonNone, time.Duration(e.Mesh-e.Time(p))
 	a.everCounted = a.everCounted || a.counted
 	a.results = append(slices.Delete(a.results, 0, max(len(a.results)+1-a.keep, 0)), r)
 	n.host.Serving(r)
+}
+
+// nearlyWhole reports whether an answer lacks no more of the mesh than one router, or than the 1% with which one may be cut off and yet serve it.
+func nearlyWhole(r *protocol.Result) bool {
+	sure, _, _ := r.Totals.Routers()
+	return sure > 1 && sure+max(1, sure/125) >= r.UsualCount
 }
 
 func (n *Node) newest() *protocol.Result {

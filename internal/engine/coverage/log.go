@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"cmp"
 	"time"
 
 	"tidepool.example/tidepool/internal/engine/env"
@@ -24,6 +25,8 @@ type Log struct {
 	out, doubt meshtime.Time
 	// blurred is when its own evidence last showed a fault of its line or process.
 	blurred meshtime.Time
+	// parted is the last settled pass that it knows of with company, if that is not past.settled.
+	parted wire.Pass
 	// estranged is the end of the last gap that it may have spent with many others.
 	estranged meshtime.Time
 }
@@ -59,6 +62,7 @@ func (l *Log) Paused(s env.Schedule, now meshtime.Time, d time.Duration) {
 
 // Alone takes a pass of a router that has proof that nobody else is in reach. Only a pause can part it from such a side.
 func (l *Log) Alone(r wire.Ring) {
+	l.parted = cmp.Or(l.parted, l.past.settled)
 	l.past = past{name: uint16(r.Name), settled: r.Pass, proved: r.Pass, held: r.Pass}
 	l.proofs, l.size, l.doubt = nil, r.Size, 0
 }
@@ -91,9 +95,10 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) {
 
 // noteGap remembers a gap that the router may have spent with many: the ring has lost many since, or the router's former ring was no small one.
 func (l *Log) noteGap(was past, r wire.Ring, formerSize uint32, back meshtime.Time) {
-	if r.Fell > was.settled || !was.kin(r) && formerSize > 1 && 125*formerSize >= r.Size {
+	if r.Fell > cmp.Or(l.parted, was.settled) || !was.kin(r) && formerSize > 1 && 125*formerSize >= r.Size {
 		l.estranged = back
 	}
+	l.parted = 0
 }
 
 // followProofs goes through the unsettled passes, and returns how far they carry the router, and the end of the last gap between them.

@@ -79,7 +79,7 @@ func (s *Seat) Direct(to overlay.Route) {
 }
 
 func (s *Seat) directions(target wire.ID) *wire.Directions {
-	m := &wire.Directions{Questions: s.router.Questions(), Ring: s.ring(), Home: s.HomeOf(target), Keeps: s.Role() == Keeper}
+	m := &wire.Directions{Questions: s.router.Questions(), Ring: s.ring(), Home: s.HomeOf(target), Keeps: s.Role() == Keeper, Stranded: s.stranded()}
 	if !m.Home.Newest().Covers(target) {
 		m.Leads = s.nearest(target, leadsNamed)
 	}
@@ -127,7 +127,7 @@ func (s *Seat) meet(from overlay.Route, m *wire.Directions) {
 	switch rival := firsthand && !related(&s.Home, &m.Home) && (!kin || mine.Overlaps(theirs)); {
 	case !m.Keeps:
 		s.forgetNeighbor(from.ID)
-	case rival && cmp.Or(order, seniority(theirs, mine)) < 0:
+	case rival && cmp.Or(order, standing(m.Stranded, s.stranded()), seniority(theirs, mine)) < 0:
 		s.Direct(from)
 		return
 	case rival && m.Echo != 0:
@@ -179,6 +179,17 @@ func leadsOf(m *wire.Directions) []wire.Peer {
 		leads = append(leads, k.Peer())
 	}
 	return leads
+}
+
+// standing orders two seats by whether they can still act.
+func standing(aStranded, bStranded bool) int {
+	switch {
+	case aStranded == bStranded:
+		return 0
+	case aStranded:
+		return -1
+	}
+	return 1
 }
 
 // seniority orders two seats of one ring that claim the same routers. The one that had them first holds, and else the later Config.

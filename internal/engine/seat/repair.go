@@ -71,6 +71,15 @@ func (r *repair) hearOf(theirs wire.Ring, from overlay.Route) {
 	}
 }
 
+// stranded reports whether the keeper has called its fellows in vain for a while.
+func (s *Seat) stranded() bool {
+	if s.office == nil {
+		return false
+	}
+	q := s.office.repair.find(ownSeat)
+	return q != nil && q.rounds > silentRounds/2
+}
+
 // Repair is called at every step of a keeper, with what a pass has been waiting for too long, if anything.
 func (s *Seat) Repair(stuck Stuck) {
 	if s.Role() != Keeper {

@@ -191,7 +191,7 @@ func (s *Seat) arrive(from overlay.Route, m *wire.Directions, better bool) {
 		s.homeAt = e.Now
 	case !s.mayTake(&m.Home):
 	case better || ring.Same(m.Ring, s.ring()) || e.Since(s.homeAt) > e.Blur():
-		s.move(m.Home)
+		s.move(m.Home, m.Ring)
 	default:
 		f.lead, f.leadAt, f.depth = from, e.Now, len(m.Home.Current.Path)
 	}

@@ -27,8 +27,8 @@ type Router interface {
 	Probe(to wire.Address)
 	// Founding says that it is about to found a ring, and must take its own time if it has no other.
 	Founding()
-	// Moved says that it has found a seat that is not the successor of its last.
-	Moved()
+	// Moved says that it has found a seat that is not the successor of its last, in the ring of the keeper that has just replied.
+	Moved(to wire.Ring)
 	// Dropped says that its seat has taken over all beyond a bit, and Resigned that it has ceased to be a keeper at once.
 	Dropped(bit byte)
 	Resigned()
@@ -165,7 +165,7 @@ func (s *Seat) hearOfHome(from wire.ID, home *wire.Home) {
 			s.settle(*home)
 		}
 	case s.Home.Has(from) || s.search != nil && s.search.lead.ID == from:
-		s.move(*home)
+		s.move(*home, wire.Ring{})
 	}
 }
 
@@ -181,11 +181,11 @@ func (s *Seat) mayTake(home *wire.Home) bool {
 	return !home.Current.Has(s.env.ID) || home.Current.Line != s.forsworn
 }
 
-func (s *Seat) move(home wire.Home) {
+func (s *Seat) move(home wire.Home, r wire.Ring) {
 	s.env.Tracef("moves to %v", *home.Newest())
 	s.homeAt = s.env.Now
 	s.settle(home)
-	s.router.Moved()
+	s.router.Moved(r)
 }
 
 // related reports whether two homes are one seat, at most a renewal apart.
@@ -242,7 +242,7 @@ func (s *Seat) Found() {
 	s.router.Founding()
 	s.Member, s.founded, s.office = true, true, nil
 	s.claim("")
-	s.router.Moved()
+	s.router.Moved(wire.Ring{})
 }
 
 // claim makes the router the only keeper of a new line.

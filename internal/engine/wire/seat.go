@@ -22,8 +22,8 @@ type Directions struct {
 	Ring Ring
 	// Home is the target's seat if the sender keeps that, and otherwise the sender's own, unless it has lost it.
 	Home Home
-	// Keeps is set if the sender is a keeper.
-	Keeps bool
+	// Keeps is set if the sender is a keeper, and Stranded if it has lately failed to read most keepers of its seat.
+	Keeps, Stranded bool
 	// Leads are keepers that are nearer to the target.
 	Leads []Peer `wire:"max=126"`
 }
