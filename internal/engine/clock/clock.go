@@ -82,9 +82,9 @@ type Clock struct {
 	past
 	stopwatch *stopwatch.Watch
 
-	// probeAt is when the next routine probe is due, and probed how many have been sent, up to firstProbes.
-	probeAt time.Duration
-	probed  uint8
+	// The last routine probe left at probedAt, and the next is due by probeAt. probed counts them, up to firstProbes.
+	probedAt, probeAt time.Duration
+	probed            uint8
 	// routers is the side's count at countedAt.
 	routers   uint32
 	countedAt time.Duration
@@ -145,17 +145,25 @@ func (c *Clock) Tick(now time.Duration) (next time.Duration) {
 	if set {
 		c.watchWall(now, wall)
 	}
-	if now >= c.probeAt {
+	if now >= c.probeDue(now) {
 		c.probeAtRandom(now)
-		c.probeAt = now + c.probeInterval(now)
+		c.probedAt, c.probeAt = now, now+c.probeInterval(now)
 	}
 	if c.poll != nil && now >= c.poll.due {
 		c.nextRound(now)
 	}
 	if c.poll != nil {
-		return min(c.probeAt, c.poll.due)
+		return min(c.probeDue(now), c.poll.due)
 	}
-	return c.probeAt
+	return c.probeDue(now)
+}
+
+// probeDue is sooner for a router that gets no stamps, as a keeper, so that it notices in time if its clock begins to run fast.
+func (c *Clock) probeDue(now time.Duration) time.Duration {
+	if c.alone(now) {
+		return c.probeAt
+	}
+	return min(c.probeAt, max(c.heardAt, c.probedAt)+c.pause()*5/2)
 }
 
 // probeInterval is an epoch on average, which gives the stopwatch its witnesses for about 3 B/s.

@@ -67,7 +67,7 @@ func TestRightClocksKeepWallTimeCheaply(t *testing.T) {
 }
 
 func TestACalmClockIsSmall(t *testing.T) {
-	if size := unsafe.Sizeof(Clock{}); size > 320 {
+	if size := unsafe.Sizeof(Clock{}); size > 384 {
 		t.Errorf("%d bytes", size)
 	} else {
 		t.Logf("%d bytes", size)
