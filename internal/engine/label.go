@@ -7,6 +7,7 @@ import (
 	"tidepool.example/tidepool/internal/engine/label"
 	"tidepool.example/tidepool/internal/engine/outcome"
 	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/seat"
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/protocol"
 	shared "tidepool.example/tidepool/internal/protocol/wire"
@@ -61,18 +62,18 @@ func (n *Node) report(epoch protocol.EpochID, standing wire.Standing) []byte {
 	if n.clock.Confirmed() {
 		n.label.ConfirmTime()
 	}
-	return n.label.Report(n.env.Now, int64(epoch), partOf(standing))
+	return n.label.Report(n.env.Now, int64(epoch), partOf(standing), n.seat.Role() == seat.Keeper)
 }
 
 // offerLabel adds a keeper's own memory to its seat's news.
 func (n *Node) offerLabel(p wire.Pass, news *label.News) {
 	if epoch, answers := n.env.EpochOf(p); answers {
-		n.label.Offer(n.env.Now, int64(epoch), news)
+		n.label.Offer(int64(epoch), news)
 	}
 }
 
 func (n *Node) decideLabel(epoch protocol.EpochID, t tally.Totals, news *label.News) (verdict []byte) {
-	return n.label.Decide(n.env.Now, news, censusOf(epoch, t))
+	return n.label.Decide(news, censusOf(epoch, t))
 }
 
 // hearLabel takes an outcome's verdict, and labels its result.

@@ -115,6 +115,7 @@ func (n *Node) beginTimeline() {
 	n.client = submit.NewClient(e, n.net, rooms{n})
 	n.chain, n.entered, n.keeping.shifts, n.answers.results = outcome.Chain{}, nil, nil, nil
 	n.seat.Forget()
+	n.label.Leap()
 }
 
 // step ends every such call: each room does what is due, until none has a message for another.

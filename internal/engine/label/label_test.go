@@ -1,6 +1,7 @@
 package label_test
 
 import (
+	"bytes"
 	"testing"
 
 	"tidepool.example/tidepool/internal/engine/label"
@@ -216,6 +217,24 @@ func TestAMinorityKeepsItsLabelWhenItBootsWithASmallerMesh(t *testing.T) {
 	m.expect(0, 12, 2*epoch)
 }
 
+func TestKeepersThatHaveDecidedApartComeTogether(t *testing.T) {
+	m := settled(t, 10)
+	pair, now := []*label.Router{m.routers[0].process, m.routers[1].process}, m.monotonic()
+	var news label.News
+	for i, keeper := range pair { // they fall to 7 from different counts
+		for step, sure := range []uint32{10 + 4*uint32(i), 7} {
+			c := label.Census{Epoch: m.id() + int64(step) + 1, Sure: sure}
+			_, err := keeper.Hear(now, c, keeper.Decide(new(label.News), c), label.Counted)
+			m.must(err)
+		}
+		m.must(news.Add(keeper.Report(now, m.id()+3, label.Counted, true)))
+	}
+	c := label.Census{Epoch: m.id() + 3, Sure: 7}
+	if a, b := pair[0].Decide(&news, c), pair[1].Decide(&news, c); !bytes.Equal(a, b) {
+		t.Errorf("they decide %x and %x", a, b)
+	}
+}
+
 func TestANewMeshIsShortOfTheExpectedUntilOverHalfHaveCome(t *testing.T) {
 	m := newMesh(t, 5, 1)
 	m.routers[0].process.Found(12)
@@ -254,12 +273,12 @@ func TestSettingTheClocksEndsNoLabel(t *testing.T) {
 		m.crash(0, 5)
 		m.run(epoch)
 		since := m.last[0].Since
-		m.clock = leap
+		m.leapTo(leap)
 		m.expect(0, 20, 3*epoch)
 		if got := m.last[0].Since - leap; got < since-epoch || got > since+epoch {
 			t.Errorf("after a leap of %d, since is %d steps off", leap, got-since)
 		}
-		m.clock = 0
+		m.leapTo(0)
 		m.expect(0, 20, 3*epoch)
 	}
 }
@@ -318,7 +337,7 @@ func FuzzNoBytesPanic(f *testing.F) {
 	m.leave(0, 1)
 	m.crash(1, 7)
 	m.run(2)
-	f.Add(m.last[0].verdict, m.routers[9].process.Report(1<<60, m.id()+1, label.Counted))
+	f.Add(m.last[0].verdict, m.routers[9].process.Report(1<<60, m.id()+1, label.Counted, false))
 	f.Add([]byte{}, m.routers[9].process.Goodbye(m.id()+1))
 	f.Fuzz(func(_ *testing.T, verdict, report []byte) {
 		r, c := label.New(schedule, label.Saved{}, 1), label.Census{Epoch: m.id(), Sure: 3}
@@ -326,8 +345,8 @@ func FuzzNoBytesPanic(f *testing.F) {
 		var news label.News
 		_, _ = news.Add(report), r.HearGoodbye(report)
 		c.Epoch++
-		_ = news.Add(r.Report(0, c.Epoch, label.Counted))
-		_, _ = r.Hear(0, c, r.Decide(0, &news, c), label.Counted)
+		_ = news.Add(r.Report(0, c.Epoch, label.Counted, false))
+		_, _ = r.Hear(0, c, r.Decide(&news, c), label.Counted)
 		r.Saved()
 		r.Goodbye(c.Epoch + 1)
 	})

@@ -130,6 +130,15 @@ func (m *mesh) join(from, to, side int) {
 	}
 }
 
+func (m *mesh) leapTo(clock int64) {
+	m.clock = clock
+	for _, r := range m.routers {
+		if r.process != nil {
+			r.process.Leap()
+		}
+	}
+}
+
 func (m *mesh) acceptLosses(at int) {
 	r := m.routers[at]
 	word, ok := r.process.WordFor(m.monotonic())
@@ -184,7 +193,7 @@ func (m *mesh) pass(side int, routers []*router) {
 			a.Joining++
 		case label.Out:
 		}
-		report := r.process.Report(now, a.Epoch, m.part(r))
+		report := r.process.Report(now, a.Epoch, m.part(r), false)
 		a.reported += len(report)
 		m.must(seats[m.rng.IntN(keepers)].Add(report))
 	}
@@ -196,10 +205,10 @@ func (m *mesh) pass(side int, routers []*router) {
 	}
 	for i := range seats {
 		keeper = able[m.rng.IntN(len(able))]
-		keeper.process.Offer(now, a.Epoch, &seats[i])
+		keeper.process.Offer(a.Epoch, &seats[i])
 		m.must(all.Add(seats[i].Append(nil)))
 	}
-	a.verdict, a.halves = keeper.process.Decide(now, &all, a.Census), len(all.Append(nil))
+	a.verdict, a.halves = keeper.process.Decide(&all, a.Census), len(all.Append(nil))
 	for _, r := range routers {
 		if r == keeper || m.rng.Float64() >= m.missed {
 			var err error

@@ -23,7 +23,7 @@ const mostWords, mostLeaves, mostMinorities = 4, 16, 4
 type told struct {
 	// Memories has the foremost in each of the three orders.
 	Memories []offer `wire:"opt,max=3"`
-	// Leapt is set if mesh time has leapt ahead since the answer of some memory.
+	// Leapt is set if mesh time has leapt since the answer of some memory.
 	Leapt bool
 	// Timed is set if some router's time service bears out mesh time.
 	Timed bool

@@ -25,8 +25,8 @@ func troubled(t testing.TB) (m *mesh, parts [][]byte) {
 	m.acceptLosses(20)
 	for _, r := range m.routers {
 		var n label.News
-		r.process.Offer(m.monotonic(), m.id()+1, &n)
-		parts = append(parts, n.Append(nil), r.process.Report(m.monotonic(), m.id()+1, label.Counted))
+		r.process.Offer(m.id()+1, &n)
+		parts = append(parts, n.Append(nil), r.process.Report(m.monotonic(), m.id()+1, label.Counted, false))
 	}
 	return m, parts
 }
@@ -61,8 +61,8 @@ func TestAKeeperFromASmallerSideLabelsNoWholeOne(t *testing.T) {
 
 	c := label.Census{Epoch: m.id() + 1, Sure: 99}
 	var news label.News
-	keeper.Offer(m.monotonic(), c.Epoch, &news)
-	if got, _ := stray.Hear(m.monotonic(), c, stray.Decide(m.monotonic(), &news, c), label.Out); got.Partition {
+	keeper.Offer(c.Epoch, &news)
+	if got, _ := stray.Hear(m.monotonic(), c, stray.Decide(&news, c), label.Out); got.Partition {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -79,7 +79,7 @@ func newLone() *lone { return &lone{Router: label.New(schedule, label.Saved{}, 1
 func (l *lone) count(sure, doubted uint32) (got label.Label, verdict []byte) {
 	l.steps++
 	now, c := time.Duration(l.steps)*schedule.Step, label.Census{Epoch: firstID + l.steps, Sure: sure, Doubted: doubted}
-	verdict = l.Decide(now, new(label.News), c)
+	verdict = l.Decide(new(label.News), c)
 	got, _ = l.Hear(now, c, verdict, label.Counted)
 	return got, verdict
 }

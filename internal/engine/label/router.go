@@ -25,7 +25,8 @@ type Router struct {
 	// part is the router's in the memory's answer, and heardAt is when that came.
 	part    Part
 	heardAt time.Duration
-	timed   bool
+	// leapt and timed are set if mesh time has since leapt, or been borne out by a time service.
+	leapt, timed bool
 	// recalled is an earlier memory of the router's, for as long as it knows better than its side.
 	recalled *memory
 	origin   origin
@@ -72,19 +73,25 @@ func (r *Router) Found(expected uint32) {
 // ConfirmTime says that a time service bears out the present mesh time. That holds until the next answer.
 func (r *Router) ConfirmTime() { r.timed = true }
 
-// Report goes with the router's entry for an epoch. It is empty while all is calm.
-func (r *Router) Report(now time.Duration, epoch int64, part Part) []byte {
+// Leap says that mesh time has leapt. The time since the last answer is then unknown, and ends no label.
+func (r *Router) Leap() { r.leapt = r.memory.running() }
+
+// Report goes with the router's entry for an epoch. It is empty while all is calm, but a keeper's has its memory, for its fellows.
+func (r *Router) Report(now time.Duration, epoch int64, part Part, keeps bool) []byte {
 	n, m := News{told{Leaves: r.goodbyes}}, r.memory
 	if r.word.Count != 0 {
 		n.told.Words = []word{r.word}
+	}
+	if keeps {
+		r.Offer(epoch, &n)
 	}
 	if part == Out { // its memory may be another side's
 		return n.Append(nil)
 	}
 	// Its keepers may be new, and have no memory. A large side always has some that do.
 	unheard := m.heedsLeaves() && now-r.heardAt > 2*r.schedule.Step
-	if unheard || m.FromDisk || m.Count == 0 && max(m.Expected, m.Met) != 0 {
-		r.Offer(now, epoch, &n)
+	if !keeps && (unheard || m.FromDisk || max(m.Expected, m.Met) != 0 && m.Count == 0) {
+		r.Offer(epoch, &n)
 	}
 	if r.recalled != nil {
 		n.Merge(&News{told{Memories: []offer{{Steps: r.schedule.steps(), Memory: *r.recalled, Recalled: true}}}})
@@ -101,15 +108,17 @@ func (r *Router) Report(now time.Duration, epoch int64, part Part) []byte {
 	return n.Append(nil)
 }
 
-// Offer adds a keeper's own memory to the news of the pass for an epoch. Doing so twice does no harm.
-func (r *Router) Offer(now time.Duration, epoch int64, news *News) {
-	m, s := r.memory, r.schedule
-	if m.running() && m.Epoch >= epoch && m.Epoch-epoch < s.steps() {
-		return // a later pass has overtaken this one
+// Offer adds a keeper's memory to the news of the pass for an epoch, unless that has one as new.
+// So keepers that share their news go on from one memory, even if they have decided the last pass differently.
+func (r *Router) Offer(epoch int64, news *News) {
+	m := r.memory
+	overtaken := m.running() && m.Epoch >= epoch && m.Epoch-epoch < r.schedule.steps()
+	asNew := func(o offer) bool {
+		return o.Memory.running() && o.Memory.date() >= m.date() && o.Memory.Count >= m.Count
 	}
-	offered := r.offering(m)
-	offered.told.Leapt = m.running() && epoch-m.Epoch > int64((now-r.heardAt)/s.Step)+s.steps()
-	news.Merge(offered)
+	if news.told.Leapt = news.told.Leapt || r.leapt; !overtaken && !slices.ContainsFunc(news.told.Memories, asNew) {
+		news.Merge(r.offering(m))
+	}
 }
 
 func (r *Router) offering(m *memory) *News {
@@ -155,9 +164,9 @@ func (r *Router) stayedUntil(date int64) bool {
 
 // Decide gives a keeper's verdict on a pass whose count is served, or has no sure router. Its bytes seldom change from pass to pass.
 // The keeper's own memory goes in again, since the pass before may have ended only after this one began.
-func (r *Router) Decide(now time.Duration, news *News, c Census) (verdict []byte) {
+func (r *Router) Decide(news *News, c Census) (verdict []byte) {
 	all := *news
-	if r.Offer(now, c.Epoch, &all); len(all.told.Memories) == 0 {
+	if r.Offer(c.Epoch, &all); len(all.told.Memories) == 0 {
 		all.Merge(r.offering(r.memory))
 	}
 	next := decide(&all, c, r.schedule)
@@ -200,8 +209,10 @@ func (r *Router) Hear(now time.Duration, c Census, verdict []byte, part Part) (L
 	r.recall(m, part)
 	r.noteOrigin(m, part)
 	r.retireWord(m, part)
-	r.memory, r.part, r.heardAt = m, part, now
-	r.timed = r.timed && c.Sure == 0
+	r.memory, r.part = m, part
+	if c.Sure != 0 {
+		r.heardAt, r.leapt, r.timed = now, false, false
+	}
 	return m.label(), nil
 }
 

@@ -80,7 +80,7 @@ func TestADiskKeepsItsLabelAtAnotherStep(t *testing.T) {
 
 	r := label.New(label.Schedule{Epoch: schedule.Epoch, Step: 2 * time.Second}, disk, 1)
 	c := label.Census{Epoch: 3 * (m.id() + 2*epoch), Sure: 9}
-	got, err := r.Hear(0, c, r.Decide(0, new(label.News), c), label.Counted)
+	got, err := r.Hear(0, c, r.Decide(new(label.News), c), label.Counted)
 	if want := (label.Label{Partition: true, UsualCount: 10, Since: 3 * m.last[0].Since}); err != nil || got != want {
 		t.Errorf("got %+v and %v, want %+v", got, err, want)
 	}
