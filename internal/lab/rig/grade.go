@@ -8,14 +8,17 @@ import (
 
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 // Summary is the grade of a run on real processes.
 type Summary struct {
-	Scenario     string  `json:"scenario"`
-	Seed         uint64  `json:"seed"`
-	EpochSeconds float64 `json:"epoch_s"`
-	Nodes        int     `json:"nodes"`
+	Scenario     string      `json:"scenario"`
+	Seed         uint64      `json:"seed"`
+	EpochSeconds float64     `json:"epoch_s"`
+	Engine       mesh.Engine `json:"engine,omitempty"`
+	StepSeconds  float64     `json:"step_s"`
+	Nodes        int         `json:"nodes"`
 	// Processes counts every start: the first nodes, joiners and restarts.
 	Processes int `json:"processes"`
 	Machines  int `json:"machines"`
@@ -76,7 +79,7 @@ func Grade(histories []*History, faults []Fault, slack time.Duration) (*Summary,
 		return nil, err
 	}
 	s := &Summary{
-		Scenario: p.Scenario.Name, Seed: p.Scenario.Seed, EpochSeconds: p.Epoch.Seconds(),
+		Scenario: p.Scenario.Name, Seed: p.Scenario.Seed, EpochSeconds: p.Epoch.Seconds(), Engine: p.Engine, StepSeconds: p.schedule().Step.Seconds(),
 		Nodes: p.Scenario.Nodes, Machines: p.Machines, MachinesWatched: len(histories), Faults: len(faults), file: p.Scenario,
 	}
 	truth := check.NewHistory(p.plan, p.origin)
@@ -146,7 +149,7 @@ func (p *play) observe(grader *check.Grader, h *History, known map[string]*check
 		seen = seen[:0]
 		for _, s := range log.Sightings {
 			seen = append(seen, check.Sighting{
-				Answer: answers[s.Answer], First: time.Duration(s.First) * p.tick(), Last: time.Duration(s.Last) * p.tick(),
+				Answer: answers[s.Answer], First: time.Duration(s.First) * p.tick(), Last: time.Duration(s.Last) * p.tick(), ByID: s.ByID,
 			})
 		}
 		grader.Observe(p.nodeAt(h.Machine, local), seen)

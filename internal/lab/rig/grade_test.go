@@ -58,7 +58,7 @@ func (s *staged) serve(first, last float64, kind string, machines []int, without
 			h, tick := s.histories[machine], int(end*ticksPerEpoch)
 			place := h.Answers.add(answer)
 			for local := range h.Nodes {
-				h.Nodes[local].Sightings.note(place, tick+12, tick+13)
+				h.Nodes[local].Sightings.note(sighting{Answer: place, First: tick + 13, Last: tick + 12})
 			}
 		}
 	}

@@ -71,7 +71,7 @@ func TestTwentyEpochsOf200NodesFitIn50KBAndComeBackExactly(t *testing.T) {
 		place := h.Answers.add(answer)
 		for local := range h.Nodes {
 			first := 60*i + 12 + local%4 + 4*rng.IntN(3)
-			h.Nodes[local].Sightings = append(h.Nodes[local].Sightings, sighting{place, first + 1, first + 52 + 4*rng.IntN(2)})
+			h.Nodes[local].Sightings = append(h.Nodes[local].Sightings, sighting{Answer: place, First: first + 1, Last: first + 52 + 4*rng.IntN(2), ByID: local == i})
 		}
 	}
 	for local := range h.Nodes {
@@ -113,7 +113,7 @@ func FuzzNumberCodes(f *testing.F) {
 }
 
 func FuzzParseHistory(f *testing.F) {
-	h := &History{Setup: Setup{Scenario: scenarioOf(8, 1, ``), Machines: 1}, Nodes: []nodeLog{{Sightings: sightings{{0, 1, 2}}}}}
+	h := &History{Setup: Setup{Scenario: scenarioOf(8, 1, ``), Machines: 1}, Nodes: []nodeLog{{Sightings: sightings{{First: 1, Last: 2}}}}}
 	h.Answers.add(&check.Answer{Count: check.Number{Value: 1, Low: 1, High: 1, Served: true}})
 	f.Add(must(json.Marshal(h)))
 	f.Fuzz(func(t *testing.T, text []byte) {

@@ -34,7 +34,7 @@ type Config struct {
 	Dir string
 	// HistoryPath, unless empty, is where the history is kept. If one of this run is there, the run resumes.
 	HistoryPath string
-	// PollsPerEpoch is how often each node is asked for its answer.
+	// PollsPerEpoch is how often each node is looked after, and each of the scouts asked for its answer.
 	PollsPerEpoch int
 	// Network is nil if the network is not the lab's own.
 	Network Network
@@ -68,8 +68,8 @@ type machine struct {
 
 	mu      sync.Mutex
 	history *History
-	places  map[string]placed // on the history's shelf, by the body of the reply
-	joined  map[int]bool      // nodes that run and have reached the mesh
+	places  map[string]int // on the history's shelf, by the body of the reply
+	joined  map[int]bool   // nodes that run and have reached the mesh
 }
 
 // Play runs a machine's share of the scenario to its end and returns what it saw.
@@ -110,7 +110,7 @@ func newMachine(cfg Config) (*machine, []*keeper, error) {
 		play: p, cfg: cfg, changed: make(chan struct{}, 1),
 		http:    &http.Client{Transport: &http.Transport{DisableCompression: true}},
 		buffers: sync.Pool{New: func() any { return new(bytes.Buffer) }},
-		places:  map[string]placed{}, joined: map[int]bool{},
+		places:  map[string]int{}, joined: map[int]bool{},
 	}
 	if err := errors.Join(m.validate(), p.playable(cfg.Network != nil)); err != nil {
 		return nil, nil, err

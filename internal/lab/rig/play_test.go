@@ -18,6 +18,7 @@ import (
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/rig"
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -146,5 +147,23 @@ func TestMachineRefusesWhatItCannotPlay(t *testing.T) {
 		if _, err := rig.Play(t.Context(), cfg); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+func TestEveryIDOfAShortStepIsSeen(t *testing.T) {
+	t.Parallel()
+	testenv.Long(t)
+	cfg := machines(t, 1, ``)[0]
+	cfg.Engine, cfg.Epoch, cfg.Step, cfg.Scenario.Epochs = mesh.Seats, 5*time.Second, time.Second, 2
+	history, err := rig.Play(t.Context(), cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := rig.Grade([]*rig.History{history}, nil, 50*time.Millisecond)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := s.Verdict(); err != nil || len(s.Epochs) != 6 {
+		t.Errorf("want 6 ids answered; got %+v (%v)", s.Epochs, err)
 	}
 }

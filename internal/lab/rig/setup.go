@@ -7,7 +7,7 @@
 // Playing:
 //
 //	machine.go  Play starts a keeper for each node; saving.go keeps the history on disk
-//	keeper.go   plays one node's steps on its process; watch.go polls it between them, and query.go reads its answers
+//	keeper.go   plays one node's steps on its process; watch.go polls it between them, and follow.go fetches each answer
 //	oddities.go gives a node its wrong clocks and its other revision
 //	history.go  what was done and seen, with shelf.go, sightings.go, usage.go, load.go and vitals.go
 //

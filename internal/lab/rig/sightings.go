@@ -3,7 +3,6 @@ package rig
 import (
 	"encoding/json"
 	"math"
-	"slices"
 	"time"
 )
 
@@ -15,6 +14,7 @@ const ticksPerEpoch = 120
 type sighting struct {
 	Answer      int // place on the shelf
 	First, Last int
+	ByID        bool // as in check.Sighting
 }
 
 func (p *play) tick() time.Duration { return p.Epoch / ticksPerEpoch }
@@ -27,35 +27,46 @@ func (p *play) tickBefore(t time.Duration) int {
 // from the one before, which are nearly constant and so compress well.
 type sightings []sighting
 
-func (list *sightings) note(answer, asked, replied int) {
-	if n := len(*list); n > 0 && (*list)[n-1].Answer == answer {
-		(*list)[n-1].Last = asked
-		return
+// note merges a sighting with the latest of its answer, unless the node was seen to serve another between the two.
+// Requests overlap, so replies are not noted in the order in which they were served.
+func (list *sightings) note(s sighting) {
+	for i := len(*list) - 1; i >= 0; i-- {
+		earlier := &(*list)[i]
+		if earlier.Answer == s.Answer {
+			if !s.ByID {
+				earlier.Last, earlier.ByID = max(earlier.Last, s.Last), false
+			}
+			return
+		}
+		if !earlier.ByID && !s.ByID && earlier.First <= s.Last {
+			break
+		}
 	}
-	*list = append(*list, sighting{Answer: answer, First: replied, Last: asked})
+	*list = append(*list, s)
 }
 
-// noteOlder adds an answer that was fetched by its id. The newest stays last, so that its run of polls goes on.
-func (list *sightings) noteOlder(s sighting) { *list = slices.Insert(*list, max(len(*list)-1, 0), s) }
-
+// MarshalJSON gives a row a fourth number only if it is ByID.
 func (list sightings) MarshalJSON() ([]byte, error) {
-	rows := make([][3]int, len(list))
+	rows := make([][]int, len(list))
 	var before sighting
 	for i, s := range list {
-		rows[i] = [3]int{s.Answer - before.Answer, s.First - before.Last, s.Last - s.First}
+		rows[i] = []int{s.Answer - before.Answer, s.First - before.Last, s.Last - s.First}
+		if s.ByID {
+			rows[i] = append(rows[i], 1)
+		}
 		before = s
 	}
 	return json.Marshal(rows)
 }
 
 func (list *sightings) UnmarshalJSON(text []byte) error {
-	var rows [][3]int
+	var rows [][4]int
 	if err := json.Unmarshal(text, &rows); err != nil {
 		return err
 	}
 	var s sighting
 	for _, row := range rows {
-		s = sighting{Answer: s.Answer + row[0], First: s.Last + row[1], Last: s.Last + row[1] + row[2]}
+		s = sighting{Answer: s.Answer + row[0], First: s.Last + row[1], Last: s.Last + row[1] + row[2], ByID: row[3] != 0}
 		*list = append(*list, s)
 	}
 	return nil
