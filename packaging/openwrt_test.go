@@ -57,7 +57,10 @@ func TestInitScriptTurnsSettingsIntoCommands(t *testing.T) {
 
 // hooked is a root folder with the list for sysupgrade and a stand-in for the service, and a way to run the package's hooks in it.
 func hooked(t *testing.T) (service, lists string, hook func(name, setting string)) {
-	root := t.TempDir()
+	return hookedIn(t, t.TempDir())
+}
+
+func hookedIn(t *testing.T, root string) (service, lists string, hook func(name, setting string)) {
 	service, lists = filepath.Join(root, "etc/init.d/tidepool"), filepath.Join(root, "lib/upgrade/keep.d")
 	run(t, "mkdir", "-p", filepath.Dir(service), lists)
 	run(t, "cp", "openwrt/keep", filepath.Join(lists, "tidepool"))
@@ -65,7 +68,7 @@ func hooked(t *testing.T) (service, lists string, hook func(name, setting string
 	return service, lists, func(name, setting string) {
 		text, err := os.ReadFile("openwrt/" + name)
 		check(t, err)
-		run(t, "env", setting, "sh", "-c", strings.NewReplacer("/etc/", root+"/etc/", "/lib/", root+"/lib/").Replace(string(text)))
+		run(t, "env", setting, "sh", "-c", strings.NewReplacer("/etc/", root+"/etc/", "/lib/", root+"/lib/", "/usr/", root+"/usr/").Replace(string(text)))
 	}
 }
 
@@ -176,4 +179,19 @@ func TestARemovalOnAFullFlashKeepsTheListForSysupgrade(t *testing.T) {
 	run(t, "cp", "openwrt/keep", filepath.Join(lists, "tidepool"))
 	hook("prerm", "PKG_UPGRADE=0")
 	run(t, "cmp", "openwrt/keep", filepath.Join(lists, "tidepool-removed"))
+}
+
+// On JFFS2 and UBIFS a link needs room too. On tmpfs it needs an inode.
+func TestARemovalMakesRoomForItsLink(t *testing.T) {
+	testenv.NeedRoot(t)
+	root := t.TempDir()
+	run(t, "mount", "-t", "tmpfs", "-o", "nr_inodes=32", "none", root)
+	defer run(t, "umount", root)
+	service, lists, hook := hookedIn(t, root)
+	run(t, service, "enable")
+	run(t, "mkdir", "-p", root+"/usr/bin")
+	run(t, "sh", "-c", `cd "$0"; : >usr/bin/tidepool; i=0; while true >"filler$i"; do i=$((i + 1)); done; ! ln filler0 link`, root)
+	hook("prerm", "PKG_UPGRADE=0")
+	run(t, "cmp", "openwrt/keep", filepath.Join(lists, "tidepool-removed"))
+	run(t, "grep", "-qx", "disable", service+".state")
 }
