@@ -87,7 +87,14 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 		return mesh.Record{}, api.Invalid(err)
 	}
 	patched = patched.SetIn(now.Time, active, newest).Written(now).After(d.record, now)
+	if patched.Repeats(d.record, now, active, newest) && d.recordIsOnDisk() {
+		return d.record, nil
+	}
 	return patched, d.confirmRecord(patched, now)
+}
+
+func (d *Daemon) recordIsOnDisk() bool {
+	return d.ages.HasConfirmed() && !d.units.unsaved && d.store.Stands(store.Record)
 }
 
 func (d *Daemon) confirmRecord(r mesh.Record, now mesh.Moment) error {

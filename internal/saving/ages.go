@@ -21,6 +21,7 @@ type Ages struct {
 	Saved         mesh.StoredRecord
 	writes, marks int
 	writtenAt     protocol.Instant
+	confirmed     bool
 }
 
 // Moment is the present, for a write of the record by a process that has or has not had a link yet.
@@ -32,7 +33,12 @@ func (a *Ages) Moment(node protocol.Engine, now protocol.Instant, linked bool) m
 }
 
 // Confirmed notes that a changed record is on disk.
-func (a *Ages) Confirmed(stored mesh.StoredRecord) { a.Saved, a.writes, a.marks = stored, 0, 0 }
+func (a *Ages) Confirmed(stored mesh.StoredRecord) {
+	a.Saved, a.writes, a.marks, a.confirmed = stored, 0, 0, true
+}
+
+// HasConfirmed reports whether this process has confirmed a record. An earlier one's sync may have failed.
+func (a *Ages) HasConfirmed() bool { return a.confirmed }
 
 // Renew replaces Saved, and reports that it is to be written, if the time has become known or has leapt, a value has expired, or the stopwatch is new.
 func (a *Ages) Renew(r mesh.Record, q *mesh.Questions, now mesh.Moment, epoch time.Duration, stopping bool) bool {

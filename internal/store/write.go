@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 )
 
@@ -186,4 +187,14 @@ func (s *Store) holds(v version, old []byte) bool {
 func private(path string) bool {
 	info, err := os.Stat(path)
 	return err == nil && info.Mode().Perm()&0o077 == 0
+}
+
+// Stands reports whether a file and its twin still are as this process last wrote or found them, and need no write.
+func (s *Store) Stands(f File) bool {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return !slices.ContainsFunc(withTwin(f, s.lastKnown(f)), func(v version) bool {
+		raw, err := s.read(v.file)
+		return err != nil || !s.holds(v, raw) || s.Troubled(v.file)
+	})
 }

@@ -1,6 +1,8 @@
 package durability
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -56,4 +58,41 @@ func TestACalmRouterLeavesItsStateAlone(t *testing.T) {
 		time.Sleep(2 * epoch)
 		return before > 0 && syncs.Load() == before
 	})
+}
+
+func TestSettingAValueAgainWritesOnlyWhereThatGainsSomething(t *testing.T) {
+	t.Parallel()
+	m, disk := newMesh(t), emptyDisk(t)
+	text, err := os.ReadFile(m.path)
+	must(t, err)
+	must(t, os.WriteFile(m.path, append(text, "\n[fields.steady]\ntype = 'number'\n[fields.fresh]\ntype = 'number'\nmax_age = '1d'\n"...), 0o600))
+	r := m.start(t, disk)
+	var syncs atomic.Int32
+	disk.Decide(func(c faultydisk.Call) faultydisk.Fate {
+		if c.Name == "sync" && strings.Contains(c.File, string(store.Record)) {
+			syncs.Add(1)
+		}
+		return faultydisk.Works
+	})
+	set := func(object string, wantWrite bool) {
+		t.Helper()
+		before := syncs.Load()
+		must(t, errOf(r.PatchRecord(t.Context(), []byte(object))))
+		if wrote := syncs.Load() > before; wrote != wantWrite {
+			t.Errorf("setting %s wrote: %v", object, wrote)
+		}
+	}
+	set(`{"steady": 1, "fresh": 1}`, true)
+	set(`{"steady": 1}`, false)
+	set(`{"fresh": 1}`, true)
+	set(`{"steady": 2}`, true)
+	set(`{"fresh": null}`, true)
+	set(`{"steady": 2, "fresh": null}`, false)
+
+	must(t, os.WriteFile(filepath.Join(disk.Dir, string(store.SpareRecord)), []byte("damaged"), 0o600))
+	set(`{"steady": 2}`, true)
+
+	r.kill() // its last write may not have been synced
+	r = m.start(t, disk)
+	set(`{"steady": 2}`, true)
 }
