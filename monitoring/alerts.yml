@@ -59,9 +59,20 @@ groups:
             Its figures cover only the routers that it can reach. If the missing ones
             are gone for good, run "tidepool accept-losses" on the larger side.
 
+      # A lost scrape ends all of a node's series at once, and shows nothing of the node. So each condition
+      # below holds while this does, which outlasts the 5 minutes after which TidepoolNodeDown fires.
+      - record: tidepool:scrape_lost
+        expr: up == 0 and on (job, instance) last_over_time(tidepool_converged[10m])
+
       # A node that has started while cut off has not joined, so it has no answer to say that it is alone.
+      - record: tidepool:alone:held
+        expr: |
+          tidepool_alone == 1
+          or (tidepool_links == 0 and tidepool_joined == 0 and ignoring (kind) tidepool_problem{kind="no_peers"})
+          or (tidepool:alone:held and on (job, instance) tidepool:scrape_lost)
+
       - alert: TidepoolNodeAlone
-        expr: tidepool_alone == 1 or (tidepool_links == 0 and tidepool_joined == 0 and ignoring (kind) tidepool_problem{kind="no_peers"})
+        expr: tidepool:alone:held
         labels:
           severity: warning
         annotations:
@@ -69,8 +80,13 @@ groups:
           description: Its figures are only its own. Check its link, its firewall and its contacts.
 
       # A healthy age stays under one epoch, and a joiner may need two.
+      - record: tidepool:stale_seconds:held
+        expr: |
+          tidepool_answer_age_seconds > 3 * tidepool_epoch_seconds
+          or (tidepool:stale_seconds:held and on (job, instance) tidepool:scrape_lost)
+
       - alert: TidepoolAnswerStale
-        expr: tidepool_answer_age_seconds > 3 * tidepool_epoch_seconds
+        expr: tidepool:stale_seconds:held
         labels:
           severity: warning
         annotations:
@@ -91,8 +107,13 @@ groups:
           description: The router, its node or the path from Prometheus is down, or the target's address is wrong.
 
       # The two kinds left out have rules of their own above.
+      - record: tidepool:problem:held
+        expr: |
+          tidepool_problem{kind!~"partition|not_converged"} == 1
+          or (tidepool:problem:held and on (job, instance) tidepool:scrape_lost)
+
       - alert: TidepoolNodeProblem
-        expr: tidepool_problem{kind!~"partition|not_converged"} == 1
+        expr: tidepool:problem:held
         for: 15m
         labels:
           severity: info

@@ -289,3 +289,33 @@ tests:
       - expr: count by (category) (ALERTS{alertname="TidepoolRegionDrop"})
         eval_time: 5m
         exp_samples: [{labels: '{category="north"}', value: 1}, {labels: '{category="south"}', value: 1}]
+
+  - name: lost scrapes end no alert and restart no wait, and the first good one without the cause does
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidepool",instance="a"}', values: 1x6 0 1x6 0 0 1x10}
+      - {series: 'tidepool_converged{job="tidepool",instance="a",mesh="m"}', values: 0x6 stale 0x6 stale _ 0x3 1x6}
+      - {series: 'tidepool_alone{job="tidepool",instance="a",mesh="m"}', values: 1x6 stale 1x6 stale _ 1x3 0x6}
+      - {series: 'tidepool_answer_age_seconds{job="tidepool",instance="a",mesh="m"}', values: 500x6 stale 500x6 stale _ 500x3 5x6}
+      - {series: 'tidepool_epoch_seconds{job="tidepool",instance="a",mesh="m"}', values: 45x6 stale 45x6 stale _ 45x10}
+      - {series: 'tidepool_problem{job="tidepool",instance="a",mesh="m",kind="disk_full"}', values: 1x6 stale 1x6 stale _ 1x3 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="TidepoolNodeAlone"}', value: 1}
+          - {labels: '{alertname="TidepoolAnswerStale"}', value: 1}
+          - {labels: '{alertname="TidepoolNodeProblem"}', value: 1}
+      - {expr: ALERTS, eval_time: 21m, exp_samples: []}
+
+  - name: a node that stays down keeps only the alert for that
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidepool",instance="a"}', values: 1x2 0x20}
+      - {series: 'tidepool_converged{job="tidepool",instance="a",mesh="m"}', values: 1x2 stale}
+      - {series: 'tidepool_alone{job="tidepool",instance="a",mesh="m"}', values: 1x2 stale}
+      - {series: 'tidepool_problem{job="tidepool",instance="a",mesh="m",kind="disk_full"}', values: 1x2 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 14m
+        exp_samples: [{labels: '{alertname="TidepoolNodeDown"}', value: 1}]

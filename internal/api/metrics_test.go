@@ -1,6 +1,12 @@
 package api
 
 import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"strings"
 	"testing"
@@ -90,4 +96,47 @@ func TestACategoryThatNobodyHasCountsZeros(t *testing.T) {
 	node, client := servingFourLines(t)
 	node.serve(node.result(firstEpoch+1, make([]mesh.Record, 3), nil))
 	send(t, client, "GET", "/metrics", "").want(t, 200, `tidepool_category_nodes{mesh="lanternmesh",field="region",category="north",bound="high"} 0`+"\n")
+}
+
+func TestLargeMetricsAreCompressedForAClientThatTakesThat(t *testing.T) {
+	node := newFakeNode(t)
+	node.withNumbers(3, 400, "")
+	handler := node.server().Handler()
+	scrape := func(accepted string) *httptest.ResponseRecorder {
+		request, reply := httptest.NewRequest(http.MethodGet, "/metrics", nil), httptest.NewRecorder()
+		request.Header.Set("Accept-Encoding", accepted)
+		handler.ServeHTTP(reply, request)
+		return reply
+	}
+	plain := scrape("").Body.Bytes()
+	for accepted, packed := range map[string]bool{"gzip": true, "deflate, GZIP ;q=0.5": true, "gzip;q=0": false, "gzip; q=0.0, br": false, "identity": false} {
+		reply := scrape(accepted)
+		text, size := reply.Body.Bytes(), reply.Body.Len()
+		if reply.Header().Get("Content-Encoding") == "gzip" {
+			text = must(io.ReadAll(must(gzip.NewReader(reply.Body))))
+		}
+		if !bytes.Equal(text, plain) || (size < len(plain)/10) != packed {
+			t.Errorf("%q got %d bytes for %d", accepted, size, len(plain))
+		}
+	}
+}
+
+func BenchmarkMetrics(b *testing.B) {
+	for _, regions := range []int{16, 400} {
+		node := newFakeNode(b)
+		node.withNumbers(3, regions, "")
+		handler := node.server().Handler()
+		for _, encoding := range []string{"identity", "gzip"} {
+			b.Run(fmt.Sprint(regions, "/", encoding), func(b *testing.B) {
+				request, size := httptest.NewRequest(http.MethodGet, "/metrics", nil), 0
+				request.Header.Set("Accept-Encoding", encoding)
+				for b.Loop() {
+					reply := httptest.NewRecorder()
+					handler.ServeHTTP(reply, request)
+					size = reply.Body.Len()
+				}
+				b.ReportMetric(float64(size), "bytes")
+			})
+		}
+	}
 }

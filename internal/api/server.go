@@ -97,7 +97,7 @@ func (s *Server) routes(readOnly bool) []route {
 		{http.MethodPost, "/v1/revision", bearer, s.submitRevision},
 		{http.MethodPost, "/v1/keys/{step}", bearer, s.changeKey},
 		{http.MethodGet, "/v1/openapi.yaml", anyone, file("openapi.yaml", "application/yaml")},
-		{http.MethodGet, "/metrics", anyone, s.costly(s.getMetrics)},
+		{http.MethodGet, "/metrics", anyone, s.costly(compressed(s.getMetrics))},
 	}
 }
 
