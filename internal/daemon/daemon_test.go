@@ -155,16 +155,20 @@ func TestTheDiskHoldsEachConfirmedRecordWithItsDates(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer d.close()
-	for _, object := range []string{
-		`{}`, // or a restart would bring in --record
-		`{"loss": 0.5}`,
-		`{"loss": 0.5}`, // a revision may yet give it a max_age
-		`{"loss": 0.25}`,
-		`{"fresh": 1}`,
-		`{"fresh": 1}`,
-		`{"region": null}`,
-		`{"loss": null}`,
+	for _, c := range []struct {
+		object  string
+		written bool
+	}{
+		{`{}`, true}, // or a restart would bring in --record
+		{`{"loss": 0.5}`, true},
+		{`{"loss": 0.5}`, false}, // it keeps its date
+		{`{"loss": 0.25}`, true},
+		{`{"fresh": 1}`, true},
+		{`{"fresh": 1}`, true},
+		{`{"region": null}`, false},
+		{`{"loss": null}`, true},
 	} {
+		object := c.object
 		time.Sleep(2 * time.Millisecond) // dates are in milliseconds
 		path := filepath.Join(d.cfg.Dir, string(store.Record))
 		before, _ := os.Stat(path)
@@ -172,8 +176,8 @@ func TestTheDiskHoldsEachConfirmedRecordWithItsDates(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if after, _ := os.Stat(path); after == nil || os.SameFile(before, after) {
-			t.Errorf("%s was not written", object)
+		if after, _ := os.Stat(path); after == nil || os.SameFile(before, after) == c.written {
+			t.Errorf("%s is to be written: %v", object, c.written)
 		}
 		stored, _ := store.Load[mesh.StoredRecord](d.store, store.Record)
 		onDisk, inUse := mesh.Record(stored), d.Record()

@@ -15,3 +15,4 @@ Status: fixed.
 | Trust what the process read at its start | An earlier process's sync may have failed. So the first write of each process goes to disk, as does one that finds either copy changed |
 
 **Test.** `TestSettingAValueAgainWritesOnlyWhereThatGainsSomething` on a real process, and `TestARepeatedValueKeepsItsDateForAnHourAndOnlyInItsUnit`.
+`TestTheDiskHoldsEachConfirmedRecordWithItsDates` demanded a write for a repeat, since a revision may bring a `max_age`. It now demands none for its two repeats, and still that the disk has the values and dates in use.
