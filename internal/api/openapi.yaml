@@ -835,7 +835,7 @@ components:
               group_means: {$ref: "#/components/schemas/Means"}
 
     Means:
-      description: The first eight number fields, over all routers or the group asked for.
+      description: The first eight number fields, over all routers or the group asked for. Range holds every mean of the step, if one lay beyond that of the point.
       type: array
       items:
         type: object
@@ -844,6 +844,7 @@ components:
           field: {type: string}
           mean: {$ref: "#/components/schemas/Number"}
           sum: {$ref: "#/components/schemas/Number"}
+          range: {$ref: "#/components/schemas/Span"}
           sketched:
             description: Those that were served and kept, over all routers. A field with a histogram has no percentiles here.
             type: object
@@ -874,6 +875,7 @@ components:
         current: {type: array, items: {$ref: "#/components/schemas/Loss"}, description: The greatest first.}
         past: {type: array, items: {$ref: "#/components/schemas/Loss"}, description: "The last eight that ended, the latest first."}
         unplaced: {$ref: "#/components/schemas/Span"}
+        catching_up: {type: boolean, description: "It is asking its peers about answers that it has missed, so the times of the current losses may change."}
         late: {type: boolean, description: The partition began before this node knew the regions' sizes.}
         empty: {type: array, items: {type: string}, description: Regions with no router in reach that might hold the unplaced. They may never have had any.}
         cut_off: {type: array, items: {$ref: "#/components/schemas/Cut"}, description: Those of a minority.}

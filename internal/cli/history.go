@@ -111,7 +111,7 @@ func historyColumns(points []tidepool.Point, group string, inForce *mesh.Questio
 		}
 		columns = append(columns, historyColumn{group, "routers in " + group, formatCount, func(p tidepool.Point) tidepool.Number { return p.Counts[group] }})
 	}
-	var sums, others []historyColumn
+	var sums, others, ranges []historyColumn
 	for _, field := range sortedKeys(summed) {
 		for age, unit := range units[field] {
 			find := func(p tidepool.Point) tidepool.Mean { return meanIn(meansOf(p), field, unit) }
@@ -125,12 +125,30 @@ func historyColumns(points []tidepool.Point, group string, inForce *mesh.Questio
 				title := figure + " " + name
 				others = append(others, historyColumn{title, title, format, func(p tidepool.Point) tidepool.Number { return sketchedByName(find(p).Sketched)[figure] }})
 			}
+			if slices.ContainsFunc(points, func(p tidepool.Point) bool { return find(p).Range != nil }) {
+				ranges = append(ranges, rangeColumn("range of "+mean, scaleOf(mesh.Unit(unit)), find))
+			}
 			if summed[field] {
 				sums = append(sums, historyColumn{sum, sum, format, func(p tidepool.Point) tidepool.Number { return *cmp.Or(find(p).Sum, &tidepool.Number{}) }})
 			}
 		}
 	}
-	return slices.Concat(columns, sums, dips, others)
+	return slices.Concat(columns, sums, dips, others, ranges)
+}
+
+// rangeColumn has a step's lowest and highest mean as the bounds of the point's own.
+func rangeColumn(title string, in scale, find func(tidepool.Point) tidepool.Mean) historyColumn {
+	format := func(n tidepool.Number) string { return in.span(tidepool.Span{Low: n.Low, High: n.High, Served: true}) }
+	return historyColumn{title, title, format, func(p tidepool.Point) tidepool.Number {
+		m := find(p)
+		if m.Range == nil {
+			return m.Mean
+		}
+		if !m.Mean.Served {
+			m.Mean.Value = (m.Range.Low + m.Range.High) / 2
+		}
+		return tidepool.Number{Value: m.Mean.Value, Low: m.Range.Low, High: m.Range.High, Served: true}
+	}}
 }
 
 // sketchedNames lists the sketched figures that any point has of a field.

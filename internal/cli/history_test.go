@@ -159,6 +159,19 @@ func TestHistoryShowsARegionsDipWithinAStep(t *testing.T) {
 	}
 }
 
+func TestHistoryShowsTheRangeOfAMeanWithinAStep(t *testing.T) {
+	mean := tidepool.Mean{Field: "ping", Mean: number(2, 2, 2), Range: &tidepool.Span{Low: 1, High: 30, Served: true}}
+	trend := tidepool.Trend{Points: []tidepool.Point{{End: noon, Scope: "whole", Count: number(9, 9, 9), Means: []tidepool.Mean{mean}}}}
+	losses := tidepool.Losses{By: "region", CatchingUp: true}
+	got := printed(t, func(w *strings.Builder) error { return printHistory(w, trend, columnsOf(trend, ""), losses) })
+	if !strings.Contains(got, "range of mean ping\n2027-01-05 12:00:00 whole 9 2 ± 0 1 to 30") || !strings.Contains(got, "still asking") {
+		t.Errorf("got\n%s", got)
+	}
+	if got := printed(t, func(w *strings.Builder) error { return printHistoryCSV(w, trend, columnsOf(trend, "")) }); !strings.HasSuffix(got, ",2,2,2,2,1,30") {
+		t.Errorf("got\n%s", got)
+	}
+}
+
 func TestHistorySaysWhichColumnsItLacks(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")

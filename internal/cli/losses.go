@@ -47,6 +47,9 @@ func describeCurrent(losses tidepool.Losses) (lines []string) {
 		}
 		lines = append(lines, line)
 	}
+	if losses.CatchingUp {
+		lines = append(lines, "this router has missed answers and is still asking its peers, so those times may change")
+	}
 	if len(losses.Empty) > 0 {
 		lines = append(lines, "it reaches no router in "+strings.Join(losses.Empty, ", "))
 	}

@@ -43,6 +43,9 @@ func (r regions) merged(a account, since time.Time, unsure func(time.Time) bool,
 			if l.isMovedCopyOf(their, epoch) {
 				return true
 			}
+			if l.FromSide && a.since.Before(since) && a.since.Before(l.Falls[len(l.Falls)-1].To.At) { // the peer was on that larger side
+				return l.overlaps(their)
+			}
 			if l.isRedated(their) {
 				return unsure(l.since())
 			}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
@@ -47,6 +48,9 @@ func (c *coverage) note(at time.Time, sameSide bool, epoch time.Duration) {
 	}
 	c.newest = at
 }
+
+// predates reports whether a loss began before the router's unbroken answers.
+func (c *coverage) predates(l tidepool.Loss) bool { return l.After.Before(c.since) }
 
 // reply answers an ask.
 type reply struct {

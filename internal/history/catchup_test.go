@@ -59,7 +59,7 @@ func (n *network) run(length time.Duration) {
 
 func (f *feed) agreesWith(peer *feed) bool {
 	got, want := f.Losses(), peer.Losses()
-	got.CutOff, got.OutOfReach = nil, nil
+	got.CutOff, got.OutOfReach, got.CatchingUp = nil, nil, want.CatchingUp
 	return reflect.DeepEqual(got, want)
 }
 
@@ -145,6 +145,26 @@ func TestAnOutageThatNearlyCoincidesWithARoutersOwnCutStaysListed(t *testing.T) 
 			if past := router.Losses().Past; len(past) != 1 || past[0].Group != "r0" {
 				t.Errorf("%s: a router lists %+v", name, past)
 			}
+		}
+	}
+}
+
+func TestASidesTimesReachThoseWhoLiftItAndGiveWayToALargerSides(t *testing.T) {
+	const fallen = whole + ", fall 48, "
+	side, restarted := played(t, fallen+"10: 20 0 0, 5: 20 16 0"), played(t, whole+", restart, fall 48, skip 10, 5: 20 16 0")
+	if !restarted.Losses().CatchingUp {
+		t.Error("a router that has missed the fall does not say so")
+	}
+	connect(1, side, restarted).run(time.Hour)
+	if restarted.expect("r2 12>0: 12 in 10-11"); restarted.Losses().CatchingUp {
+		t.Error("it is still catching up")
+	}
+
+	side, larger := played(t, fallen+"10: 20 0 0, 5: 20 16 0"), played(t, fallen+"10: 0 16 12, 5: 20 16 0")
+	connect(1, side, larger).run(time.Hour)
+	for _, f := range []*feed{side, larger} {
+		if got := brief(f.Losses().Current[0]); got != "r2 12>0: 12 in 20-21" {
+			t.Errorf("after a true cut one lists %s", got)
 		}
 	}
 }

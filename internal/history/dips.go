@@ -8,13 +8,16 @@ type dips struct {
 	Counts map[string]count `json:"counts"`
 }
 
-// merge returns the point that stands for two of one step, with the dips that it would hide.
+// merge returns the point that stands for two of one step, with the extents and dips that it would hide.
 func merge(old, next point) point {
 	kept, other, columns := old, next, next.of.Columns
 	if next.outweighs(old) {
 		kept, other = next, old
 	}
-	if len(columns) == 0 || other.alone() {
+	if other.alone() {
+		return kept
+	}
+	if kept.Extents = kept.extentsWith(other); len(columns) == 0 {
 		return kept
 	}
 	by := columns[0].Field // the regions come first

@@ -5,6 +5,7 @@ package history
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -115,6 +116,7 @@ func (h *History) Losses() tidepool.Losses {
 	losses.Past = regions{Losses: h.cuts.withoutOwn(h.regions.Mesh.Losses, h.epoch)}.list(false, h.epoch)
 	losses.Past = append(losses.Past, h.inherited[:min(len(h.inherited), maxPast-len(losses.Past))]...)
 	losses.CutOff = h.cuts.own()
+	losses.CatchingUp = h.coverage.asksLeft > 0 && slices.ContainsFunc(losses.Current, h.coverage.predates)
 	return losses
 }
 

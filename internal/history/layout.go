@@ -22,15 +22,20 @@ func (l *layout) orFor(q *mesh.Questions) *layout {
 	return l
 }
 
-func (l *layout) fits(counts []count, f figures) bool {
-	return len(counts) == len(l.Columns) && len(f) == figureBytes*len(l.Measures)
+func (l *layout) fits(counts []count, f figures, e extents) bool {
+	return len(counts) == len(l.Columns) && len(f) == figureBytes*len(l.Measures) && (len(e) == 0 || len(e) == len(l.means()))
 }
 
 func (p point) rearranged(to *layout) point {
 	if p.of != to {
+		p.Extents = p.Extents.rearranged(p.of, to)
 		p.Counts, p.Figures, p.of = rearrange(p.Counts, p.of.Columns, to.Columns), p.Figures.rearranged(p.of.Measures, to.Measures), to
 	}
 	return p
+}
+
+func (p point) hasNumbersOf(q point) bool {
+	return slices.Equal(p.Counts, q.Counts) && slices.Equal(p.Figures, q.Figures) && slices.Equal(p.Extents, q.Extents)
 }
 
 // former holds the saved numbers of the points of one earlier layout.
@@ -43,6 +48,7 @@ type formerPoint struct {
 	End     time.Time `json:"end"`
 	Counts  []count   `json:"counts,omitempty"`
 	Figures figures   `json:"figures,omitempty"`
+	Extents extents   `json:"extents,omitempty"`
 }
 
 // flatten gives all points one layout, which is all that earlier programs read. Those that lose a number by it are also in earlier.
@@ -50,12 +56,12 @@ func flatten(points []point, to *layout) (flat []point, earlier []former) {
 	var layouts []*layout
 	for _, p := range points {
 		moved := p.rearranged(to)
-		if back := moved.rearranged(p.of); !slices.Equal(back.Counts, p.Counts) || !slices.Equal(back.Figures, p.Figures) {
+		if !moved.rearranged(p.of).hasNumbersOf(p) {
 			if !slices.Contains(layouts, p.of) {
 				layouts, earlier = append(layouts, p.of), append(earlier, former{layout: *p.of})
 			}
 			group := &earlier[slices.Index(layouts, p.of)]
-			group.Points = append(group.Points, formerPoint{p.End, p.Counts, p.Figures})
+			group.Points = append(group.Points, formerPoint{p.End, p.Counts, p.Figures, p.Extents})
 		}
 		moved.of = nil
 		flat = append(flat, moved)
@@ -67,8 +73,8 @@ func flatten(points []point, to *layout) (flat []point, earlier []former) {
 func (p point) restored(earlier []former) point {
 	for i := range earlier {
 		for _, own := range earlier[i].Points {
-			if own.End.Equal(p.End) && earlier[i].fits(own.Counts, own.Figures) {
-				p.Counts, p.Figures, p.of = own.Counts, own.Figures, &earlier[i].layout
+			if own.End.Equal(p.End) && earlier[i].fits(own.Counts, own.Figures, own.Extents) {
+				p.Counts, p.Figures, p.Extents, p.of = own.Counts, own.Figures, own.Extents, &earlier[i].layout
 			}
 		}
 	}

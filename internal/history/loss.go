@@ -36,6 +36,8 @@ type loss struct {
 	Unseen bool `json:"unseen,omitempty"`
 	// Witnessed is set if its first fall showed in an answer of this router's own. No peer is told.
 	Witnessed bool `json:"witnessed,omitempty"`
+	// FromSide is set if it has readings of a side of under half, beside which there may have been a larger. No peer is told.
+	FromSide bool `json:"from_side,omitempty"`
 	// MovedFrom is its date before a leap, until an answer shows that it has outlasted that leap. If it has not, peers list it under this date.
 	MovedFrom time.Time `json:"moved_from,omitzero"`
 }

@@ -137,6 +137,14 @@ func TestLosses(t *testing.T) {
 			fallen + "10: 20 0 0, heal, 1: 20 16 12, restart, 1: 20 16 12",
 			"on a side of 20 since 11 until 21; from there r1 16>0: 16 in 10-11, until 21; from there " + r2 + ", until 21",
 		},
+		"a side that climbs back over half keeps its times": {
+			fallen + "5: 20 5 6, 10: 8 5 0, 5: 20 5 0",
+			"r2 12>0: 6 in 10-11, 6 in 15-16; r1 16>5: 11 in 10-11; on a side of 13 since 16 until 26; from there r0 20>8: 12 in 15-16, until 26",
+		},
+		"but not one that joins a larger": {
+			fallen + "10: 3 0 0, 5: 20 16 0",
+			"r2 12>0: 12 in 10-21, undated; on a side of 3 since 11 until 21; from there r0 20>3: 17 in 10-11, until 21; from there r1 16>0: 16 in 10-11, until 21",
+		},
 		"80: churn has its own time":                   {"10: 50 55 0, fall 105, 10: 50 20 0, 10: 48 20 0", "r1 55>20: 35 in 10-11; r0 50>48: 2 in 20-21"},
 		"257: missed falls span the gap":               {whole + ", skip 60, fall 48, 1: 20 14 0", "r2 12>0: 12 in 10-71, undated; r1 16>14: 2 in 10-71, undated"},
 		"355: a latecomer's outage and heal":           {latecome + "10: 20 16 0, 10: 20 4 12", "r1 16>4: 12 in 20-21, partial"},

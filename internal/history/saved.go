@@ -33,7 +33,7 @@ type Saved struct {
 func (s Saved) points() (of *layout, month []point) {
 	of = &layout{s.Columns, s.Measures}
 	for _, p := range s.Month {
-		if p.of = of; of.fits(p.Counts, p.Figures) {
+		if p.of = of; of.fits(p.Counts, p.Figures, p.Extents) {
 			month = append(month, p.restored(s.Former))
 		}
 	}

@@ -30,11 +30,30 @@ func (v *vantage) note(now census, epoch time.Duration) {
 	case now.Minority:
 		v.Side = v.view().after(now, epoch)
 	default:
+		next := v.Mesh.after(now, epoch)
 		if v.Side.Last.Minority {
-			v.OutOfReach = slices.DeleteFunc(v.Side.after(now, epoch).Losses, func(l loss) bool { return l.open() || !l.since().After(v.Mesh.Last.At) })
+			seen := v.Side.after(now, epoch).Losses
+			if now.Total.number().High < 2*v.Side.Last.Total.number().Low { // those who came are the fewer
+				next.Losses = datedBySide(next.Losses, seen)
+			}
+			v.OutOfReach = slices.DeleteFunc(seen, func(l loss) bool { return l.open() || !l.since().After(v.Mesh.Last.At) })
 		}
-		v.Mesh, v.Side = v.Mesh.after(now, epoch), regions{}
+		v.Mesh, v.Side = next, regions{}
 	}
+}
+
+// datedBySide gives the losses that outlast a time under half the times that the side saw. One that those who came have lessened keeps its own.
+func datedBySide(losses, seen []loss) []loss {
+	losses = slices.Clone(losses)
+	for i, l := range losses {
+		for _, own := range seen {
+			if l.open() && own.open() && own.Group == l.Group && !l.below(own.Lowest, l.Lowest) {
+				own.FromSide = true
+				losses[i] = own
+			}
+		}
+	}
+	return losses
 }
 
 // public leaves Past to the caller, who knows the cuts.

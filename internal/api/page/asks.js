@@ -28,7 +28,9 @@ function rows(answer) {
   const title = (text) => html("tr.group", html("th", { colspan: 2, scope: "colgroup" }, text));
   const cell = (row, column) => figure(column, row.figures[column.name]);
   if (answer.by.length > 0 && columns.length === 1) return table(title(columns[0].name), answer.rows.map((row) => pair(name(row), cell(row, columns[0]))));
-  return table(answer.rows.map((row) => [answer.by.length > 0 && title(name(row)), columns.map((column) => pair(column.name, cell(row, column)))]));
+  const counted = columns.some((column) => !column.field);
+  const lead = (row) => (answer.by.length > 0 ? title(name(row)) : !counted && pair("Matching", words.count(row.count)));
+  return table(answer.rows.map((row) => [lead(row), columns.map((column) => pair(column.name, cell(row, column)))]));
 }
 
 function list(column, listed) {
@@ -55,8 +57,10 @@ function answered(data, answer) {
 }
 
 export function asks(data) {
-  const one = ({ id, question, state, answer }) =>
+  const one = ({ id, question, state, cause, answer }) =>
     html("div.ask", { id: `ask-${id}` }, html("p", html("code", question)),
+      state === "ended" && note("This question has ended."),
+      cause && note(`${words.sentence(cause)}.`),
       answer ? answered(data, answer) : note(state === "ended" ? "This router got no answer." : "Waiting for the answer."));
   return data.asks?.length > 0 && html("section.card", { id: "asks" }, heading("Asked by the operator"), data.asks.map(one));
 }

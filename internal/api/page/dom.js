@@ -4,6 +4,10 @@
 // A number, a range or a time of day. Longer runs of digits are part of a name, and may wrap.
 const NUMBER = /([≈-]?\d[\d,.:]{0,14}(?:E-?\d+)?(?:–\d[\d,.]{0,14}(?:E-?\d+)?)?%?)/;
 
+// These would turn a name around, and the page's own words after it.
+const DIRECTION_CONTROL = /[\u202a-\u202e\u2066-\u2069]/g;
+const spelled = (text) => text.replace(DIRECTION_CONTROL, (control) => `\\u${control.charCodeAt(0).toString(16)}`);
+
 // unbroken keeps each number in a text on one line.
 function unbroken(text) {
   const parts = text.split(NUMBER);
@@ -17,7 +21,7 @@ function fill(element, classes, children) {
   element.classList.add(...classes);
   for (const child of children.flat(Infinity)) {
     if (typeof child === "string") {
-      element.append(unbroken(child));
+      element.append(unbroken(spelled(child)));
     } else if (child instanceof Node) {
       element.append(child);
     } else if (child) {

@@ -19,14 +19,19 @@ function fieldFigure(data, name, kind, earlierUnit) {
   const { by, group } = data.historyQuery;
   const unit = earlierUnit ?? unitOf(data, name) ?? "";
   const inOtherUnit = (m) => m.field === name && (m.unit ?? "") !== unit;
-  const find = (means) => means?.find((m) => m.field === name && !inOtherUnit(m))?.[kind];
+  const find = (means) => {
+    const found = means?.find((m) => m.field === name && !inOtherUnit(m));
+    return kind === "mean" && found?.range && words.served(found.mean) ? { ...found.mean, ...found.range, own: found.mean } : found?.[kind];
+  };
+  const inUnit = (n, digits) => words.withUnit(words.range(n, digits), unit);
   const grouped = data.history.points.some((p) => find(p.group_means));
   const what = `${kind === "sum" ? "Total" : "Mean"} ${titleOf(data, name).toLowerCase()}${earlierUnit === undefined ? "" : ` [${unit || "no unit"}]`}`;
   return {
     label: group === undefined ? what : grouped ? `${what} in ${group}` : `${what}, all routers`,
     of: (p) => find(grouped ? p.group_means : p.means),
-    describe: (n) => words.withUnit(words.range(n, 5), unit),
+    describe: (n) => (n.own ? `${inUnit(n.own, 5)}, and in its step ${inUnit(n, 3)}` : inUnit(n, 5)),
     caveat: [
+      data.history.points.some((p) => find(grouped ? p.group_means : p.means)?.own) && "The band holds every mean of each step.",
       group !== undefined && !grouped && `This figure is not kept by ${by.replaceAll("_", " ")}.`,
       data.history.points.some((p) => p.means?.some(inOtherUnit)) && "Figures in another unit are left out.",
     ].filter(Boolean).join(" "),
@@ -38,6 +43,11 @@ function earlierUnits(data, name) {
   units.delete(unitOf(data, name) ?? "");
   return [...units];
 }
+
+const UNSAVED_SECONDS = { hour: 3600, day: 86400 };
+
+const emptied = ({ status }, period) => status.uptime_seconds < UNSAVED_SECONDS[period] &&
+  note(`This router keeps only the month through a restart. It started ${words.span(status.uptime_seconds)} ago.`);
 
 // lacking names the fields that the reader cannot choose.
 function lacking(data) {
@@ -86,6 +96,7 @@ export function history(data, view) {
       : html("p.note.empty", `This router has no record of that for the last ${period}.`),
     figure.caveat && note(figure.caveat),
     period !== "hour" && drawn && note(`Each point is the moment with the fewest routers in ${words.span(step_seconds)}${showsOutages ? ", so that no outage is hidden" : ""}.`),
+    emptied(data, period),
     lacking(data),
     earlier(data));
 }

@@ -8,6 +8,7 @@ import { holdingStill, html, patch } from "./dom.js";
 import { history } from "./history.js";
 import { load, newer } from "./node.js";
 import { notices, stateOf } from "./notices.js";
+import { countsNoOther } from "./parts.js";
 import { privacy } from "./privacy.js";
 import { regressions } from "./regressions.js";
 import { guesses, standing } from "./router.js";
@@ -45,8 +46,7 @@ function setText(id, text) {
 }
 
 function cards() {
-  // One router's figures are only its record again, and there is nobody to compare it with.
-  if (!data.answer || data.answer.count.high < 2) return [standing(data), asks(data), history(data, view), privacy(data), health(data)];
+  if (!data.answer || countsNoOther(data)) return [standing(data), asks(data), history(data, view), privacy(data), health(data)];
   const stacks = { left: [...histograms(data, view), ...percentiles(data, view)], right: [...categories(data, view), ...guesses(data), ...regressions(data)] };
   return [
     standing(data),

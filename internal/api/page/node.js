@@ -58,5 +58,7 @@ export async function load(historyQuery) {
   ]);
   const { asks } = (await optional("asks")) ?? {};
   const shared = { status, record, asks, privacy, questions, losses, history, historyQuery, now: Date.parse(status.mesh_time) };
-  return inPercent(answer ? { ...shared, answer, endedAt, ...place } : { ...shared, refusal: body, lapses: status.lapses ?? [] });
+  const withheld = privacy.withheld.map((field) => ({ field, why: "it is withheld from the mesh" }));
+  const lapses = [...((answer ? place : status).lapses ?? []), ...withheld];
+  return inPercent(answer ? { ...shared, answer, endedAt, ...place, lapses } : { ...shared, refusal: body, lapses });
 }

@@ -2,7 +2,7 @@
 
 import { html } from "./dom.js";
 import * as outages from "./outages.js";
-import { alone } from "./parts.js";
+import { alone, countsNoOther } from "./parts.js";
 import * as words from "./words.js";
 
 const MAX_LOSSES = 5;
@@ -10,12 +10,15 @@ const MAX_LOSSES = 5;
 const has = (status, kind) => status.problems?.some((p) => p.kind === kind);
 const starting = ({ status }) => status.first_answer_in_seconds > 0 || (!status.joined && !has(status, "no_peers"));
 
+const joining = (data) => data.answer.scope.kind === "whole" && countsNoOther(data);
+
 // stateOf gives the header's label, and which figures must be blank: those of the "answer", or "all".
 export function stateOf(data, replying, expired) {
   if (!replying) return { kind: "bad", label: "No reply", blank: "all" };
   if (!data || expired) return { kind: "wait", label: "Checking", blank: "all" };
   if (alone(data)) return { kind: "cut", label: "Alone", blank: data.refusal && "answer" };
   if (data.refusal) return { kind: "wait", label: starting(data) ? "Just started" : data.status.joined ? "No figures" : "Not joined", blank: "answer" };
+  if (joining(data)) return { kind: "wait", label: "Still joining" };
   return data.answer.scope.kind === "whole" ? { kind: "ok", label: "Whole mesh" } : { kind: "cut", label: "Part of the mesh" };
 }
 
@@ -43,6 +46,7 @@ function missing(data) {
   const [current, at] = [losses.current ?? [], outages.timesOf(data)];
   const lines = current.slice(0, MAX_LOSSES).map((loss) => outages.loss(loss, at));
   if (current.length > MAX_LOSSES) lines.push(`And ${current.length - MAX_LOSSES} more, marked in the list below.`);
+  if (losses.catching_up) lines.push("This router has missed some figures and is still asking the others, so those times may change.");
   if (scope.kind === "whole") return lines.length > 0 && notice("missing", "cut", "Some counts have fallen", lines);
   const spansLabel = (loss) => Date.parse(loss.after ?? loss.since) <= Date.parse(scope.since) && Date.parse(scope.since) <= Date.parse(loss.since);
   const oneFall = !losses.unplaced && current.every((loss) => !loss.later && (loss.undated ? loss.since === scope.since : spansLabel(loss)));
@@ -83,5 +87,10 @@ export function notices(data, replying, expired) {
   }
   if (!data || expired) return [];
   if (alone(data)) return [isolated(data), data.refusal && starting(data) && waiting(data)];
-  return data.refusal ? [waiting(data)] : [missing(data), !data.status.counted && uncounted(data)];
+  if (data.refusal) return [waiting(data)];
+  if (joining(data)) {
+    return [notice("waiting", "wait", "The other routers are not counted yet",
+      `A router is counted once it has been up and connected for ${words.span(data.status.epoch_seconds)} or a little more. The page updates itself.`)];
+  }
+  return [missing(data), !data.status.counted && uncounted(data)];
 }

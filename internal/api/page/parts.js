@@ -10,6 +10,8 @@ export const partial = (data) => data.answer?.scope.kind === "partition";
 export const everyone = (data) => (partial(data) ? "all routers in reach" : "all routers");
 // The answer is asked for first, so it and the status can be a moment apart.
 export const alone = (data) => data.status.alone || (!data.refusal && data.answer.scope.alone);
+// In a new mesh the first answers have only its first router. That router's figures are only its record again.
+export const countsNoOther = (data) => data.answer.count.high < 2;
 export const fieldsWith = (data, key) => Object.entries(data.answer.fields).filter(([, field]) => field[key]);
 export const heading = (text, ...beside) => html("div.heading", html("h2", text), beside);
 

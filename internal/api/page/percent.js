@@ -1,7 +1,7 @@
 // Fields that run from 0 to 1, such as loss, are shown as percentages. They are scaled once, here, and no card need know.
 // What may be of another revision than the answer's goes by the unit that it names itself.
 
-const POWERS = { mean: 1, plausible_mean: 1, trimmed_mean: 1, sum: 1, variance: 2, median: 1, percentiles: 1, edges: 1 };
+const POWERS = { mean: 1, range: 1, plausible_mean: 1, trimmed_mean: 1, sum: 1, variance: 2, median: 1, percentiles: 1, edges: 1 };
 
 const mapped = (object, change) => Object.fromEntries(Object.entries(object).map(([key, value]) => [key, change(value, key)]));
 
