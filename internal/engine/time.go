@@ -37,7 +37,9 @@ func (n *Node) receiveTime(from netip.AddrPort, sender protocol.NodeID, payload 
 	case clock.Outsider, clock.Dissenter, clock.Member:
 		n.net.Hear(peer.Addr)
 		n.net.NoteTrip(event.Trip)
-		n.seat.Probed(peer, event.Outcome == clock.Member)
+		if event.Seen.IsValid() || n.seat.Searching() { // the clock's own probes are no search for a seat
+			n.seat.Probed(peer, event.Outcome == clock.Member)
+		}
 	default:
 	}
 }
@@ -63,6 +65,8 @@ func (n rooms) Founding() {
 }
 
 func (n rooms) Wall() (time.Time, bool) { return n.host.Wall() }
+
+func (n rooms) Tracef(format string, args ...any) { n.env.Tracef(format, args...) }
 
 func (n rooms) Send(to netip.AddrPort, receiver wire.ID, payload []byte) {
 	n.net.Transmit(wire.Peer{Addr: shared.AddressOf(to), ID: receiver}, payload)

@@ -36,6 +36,8 @@ type Host interface {
 	// Peers draws up to so many different routers that a packet is likely to reach. They must include those that have
 	// lately called, such as a keeper's routers, or no clock behind a NAT would have a vote.
 	Peers(most int) []netip.AddrPort
+	// Tracef tells the lab of a decision.
+	Tracef(format string, args ...any)
 }
 
 // Config is what a Clock starts from.
@@ -221,6 +223,7 @@ func (c *Clock) jump(now time.Duration, s span) {
 }
 
 func (c *Clock) leap(now, lead time.Duration) {
+	c.host.Tracef("leaps by %v", lead)
 	c.leaps++
 	c.leaveRun(now, lead)
 }

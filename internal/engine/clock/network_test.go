@@ -128,6 +128,8 @@ func (r *router) off() time.Duration { return r.Time(r.monotonic()).Sub(origin.A
 
 func (r *router) Wall() (time.Time, bool) { return origin.Add(r.elapsed() + r.wallError), !r.unset }
 
+func (*router) Tracef(string, ...any) {}
+
 func (r *router) addr() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 1}), uint16(r.index+1))
 }

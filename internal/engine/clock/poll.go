@@ -207,6 +207,9 @@ func (c *Clock) nextRound(now time.Duration) {
 	opposed := slices.ContainsFunc(b.votes, func(v vote) bool { return b.dissents(&v) && v.claim.Kept > 1 })
 	judged := !found && c.judgeWall(now, &b, own)
 	settled := !found && (p.sought == electorate || own.seen.backed() && judged && !opposed && p.wanted == 0)
+	if found {
+		c.host.Tracef("round %d of its poll has %d votes: %+v for its time, and %+v for one %v ahead", p.round, len(p.votes), own.standing, rival.standing, rival.offset.gap(c.offset))
+	}
 	switch {
 	case p.round == 0:
 		c.pollAt = now + c.pause()
