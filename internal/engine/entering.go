@@ -78,7 +78,7 @@ func (n rooms) Refresh(p wire.Pass, m *wire.Submit) {
 	if m.Entry.Blurred = blurred; m.Entry.Standing == wire.In || m.Entry.Record == nil {
 		m.Entry.Standing = max(standing, n.entered.find(p).standing)
 	}
-	m.Evidence, m.Home, m.Base = n.log.Evidence(s, p), homeTag(&n.seat.Home), n.chain.Base()
+	m.Evidence, m.Home, m.Base = n.log.Evidence(p), homeTag(&n.seat.Home), n.chain.Base()
 }
 
 // homeTag is wire.Submit.Home.

@@ -70,7 +70,7 @@ func (n *Node) conclude(s *shift, total *halves.Mass) {
 // One from another ring is only taken from the router's own seat.
 func (n *Node) hearOutcome(m *wire.Outcome, about wire.Pass, ownSeat bool) bool {
 	if m == nil {
-		n.log.Prove(n.env.Schedule, n.chain.Ring(), n.env.Mesh)
+		n.prove(n.chain.Ring())
 		return true
 	}
 	o, mine := n.chain.Decode(n.questions.layout, m, about), n.chain.Ring()
@@ -83,7 +83,7 @@ func (n *Node) hearOutcome(m *wire.Outcome, about wire.Pass, ownSeat bool) bool 
 	case kin && (o.Ring.Pass > mine.Pass || o.Ring.Pass == mine.Pass && n.chain.Newest().Pass == 0), !kin && ownSeat:
 		n.take(o)
 	case kin:
-		n.log.Prove(n.env.Schedule, mine, n.env.Mesh)
+		n.prove(mine)
 	default:
 		return false
 	}
@@ -92,18 +92,25 @@ func (n *Node) hearOutcome(m *wire.Outcome, about wire.Pass, ownSeat bool) bool 
 
 // take goes on to an outcome.
 func (n *Node) take(o *outcome.Outcome) {
-	e, before := &n.env, n.chain.Newest()
+	before := n.chain.Newest()
 	if before == nil || o.Pass > before.Pass || !ring.Kin(o.Ring, before.Ring) {
 		n.answers.pending, n.answers.settledBefore = n.resultOf(o), ring.Settled(n.chain.Ring())
 	}
 	n.chain.Add(o, n.seat.Role() == seat.Keeper)
-	n.log.Prove(e.Schedule, o.Ring, e.Mesh)
+	n.prove(o.Ring)
 	n.seat.Concluded()
 	n.seat.Member = n.seat.Member || o.Ring.Size > 1
 	for _, s := range n.keeping.shifts {
 		if s.desk.Pass > o.Ring.Pass {
 			s.desk.Announce()
 		}
+	}
+}
+
+// prove notes that the router has just been in touch with a ring.
+func (n *Node) prove(r wire.Ring) {
+	if standing := n.log.Prove(n.env.Schedule, r, n.env.Mesh); standing != wire.In && n.env.Trace != nil {
+		n.env.Tracef("was away, and has standing %d by %+v", standing, r)
 	}
 }
 

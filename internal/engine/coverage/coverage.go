@@ -15,13 +15,32 @@ import (
 
 // past is wire.Evidence in whole passes.
 type past struct {
-	name                  uint16
-	settled, proved, held wire.Pass
+	name          uint16
+	settled, held wire.Pass
+	// proofs are the last passes since settled, the latest first, with one for each shape.
+	proofs [3]proof
+}
+
+type proof struct {
+	pass  wire.Pass
+	shape uint16
+}
+
+// proved is the last pass that the router has in common with a ring that is kin. An unsettled one may have been of another side.
+func (was past) proved(r wire.Ring) wire.Pass {
+	last := was.settled
+	for _, p := range was.proofs {
+		if p.shape != 0 {
+			last = max(last, ring.Shared(r, p.pass, p.shape))
+		}
+	}
+	return last
 }
 
 // Judge says what a ring makes of the time from a router's evidence, as sent for a pass, until now.
 func Judge(s env.Schedule, e wire.Evidence, p wire.Pass, r wire.Ring, now meshtime.Time) wire.Standing {
-	was := past{e.Name, p - wire.Pass(e.Settled), p - wire.Pass(e.Proved), p - wire.Pass(e.Held)}
+	was := past{name: e.Name, settled: p - wire.Pass(e.Settled), held: p - wire.Pass(e.Held)}
+	was.proofs[0] = proof{p - wire.Pass(e.Proved), e.Shape}
 	return was.judge(s, r, now)
 }
 
@@ -34,7 +53,7 @@ func (was past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Stand
 		return wire.InDoubt
 	}
 	// A pass that has ended shows that its seats were connected when it closed. While all are settled, so does each acknowledgement.
-	since := s.Closes(was.proved)
+	since := s.Closes(was.proved(r))
 	if r.Run != 0 && r.Run <= was.settled {
 		since = max(since, s.Opens(min(was.held, r.Pass)))
 	}

@@ -29,6 +29,9 @@ func Next(s env.Schedule, was wire.Ring, c Census) wire.Ring {
 	is := was
 	is.Pass, is.Size, is.Shape = c.Pass, c.Routers, c.Shape
 	is.Ended, is.Proven, is.Run = Settled(was), Proven(was), 0
+	if was.Pass != 0 && c.Shape != was.Shape {
+		is.Trail = [...]wire.Former{{Until: was.Pass, Shape: uint16(was.Shape)}, was.Trail[0], was.Trail[1]}
+	}
 	lost := int64(was.Size) - int64(c.Routers)
 	if 125*lost >= int64(was.Size) && lost > 1 { // under the 1% with which a router may be cut off, and yet serve the mesh's answer afterwards
 		is.Fell = c.Pass
@@ -90,12 +93,27 @@ func Proven(r wire.Ring) wire.Pass {
 	return r.Proven
 }
 
+// Shared is the last pass, up to one that had some shape, that lies in a ring's past for sure. It is 0 if the ring has not lately had that shape.
+// One side of a cut may keep the shape that both had, so the ring's own last pass with it is the limit.
+func Shared(r wire.Ring, p wire.Pass, shape uint16) wire.Pass {
+	if shape == uint16(r.Shape) {
+		return p
+	}
+	for _, former := range r.Trail {
+		if former.Shape == shape {
+			return min(p, former.Until)
+		}
+	}
+	return 0
+}
+
 // Later chooses between two memories, in an order that all keepers share.
 func Later(a, b wire.Ring) wire.Ring {
-	if cmp.Or(cmp.Compare(b.Pass, a.Pass), cmp.Compare(b.Calm, a.Calm), cmp.Compare(Settled(b), Settled(a)), cmp.Compare(b.Size, a.Size),
-		cmp.Compare(b.Shape, a.Shape), cmp.Compare(b.Run, a.Run), cmp.Compare(b.Fell, a.Fell)) > 0 {
-		return b
+	if cmp.Or(cmp.Compare(b.Pass, a.Pass), cmp.Compare(Settled(b), Settled(a)), cmp.Compare(b.Size, a.Size),
+		cmp.Compare(b.Shape, a.Shape), cmp.Compare(b.Run, a.Run), cmp.Compare(b.Trail[0].Until, a.Trail[0].Until)) > 0 {
+		a, b = b, a
 	}
+	a.Calm, a.Fell = max(a.Calm, b.Calm), max(a.Fell, b.Fell)
 	return a
 }
 

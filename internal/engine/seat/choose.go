@@ -45,6 +45,9 @@ func (s *Seat) turn() int {
 
 // Review has the first keeper that is still prompt propose other keepers, or a split, if the seat needs that.
 func (s *Seat) Review(v Review) {
+	if s.office != nil {
+		s.office.repair.stranded = false
+	}
 	if s.office == nil || s.Home.Next.Exists() || s.Home.Current.Tag() != v.Config {
 		return
 	}

@@ -31,6 +31,8 @@ type Stuck struct {
 type repair struct {
 	silences []silence
 	roundAt  time.Duration
+	// stranded is set from when the seat's own silence has lasted for a while, until most keepers are read again.
+	stranded bool
 	// settled is the last pass that the ring is known to have settled, on the word of witness.
 	settled wire.Pass
 	witness overlay.Route
@@ -72,13 +74,7 @@ func (r *repair) hearOf(theirs wire.Ring, from overlay.Route) {
 }
 
 // stranded reports whether the keeper has called its fellows in vain for a while.
-func (s *Seat) stranded() bool {
-	if s.office == nil {
-		return false
-	}
-	q := s.office.repair.find(ownSeat)
-	return q != nil && q.rounds > silentRounds/2
-}
+func (s *Seat) stranded() bool { return s.office != nil && s.office.repair.stranded }
 
 // Repair is called at every step of a keeper, with what a pass has been waiting for too long, if anything.
 func (s *Seat) Repair(stuck Stuck) {
@@ -116,6 +112,7 @@ func (s *Seat) believe(q silence, stuck wire.Pass) {
 	rounds := silentRounds
 	if q.bit == ownSeat { // the first that is left claims the seat, and the others find it
 		rounds += 2 * max(config.Rank(s.env.ID), 0)
+		r.stranded = r.stranded || q.rounds > silentRounds/2
 	}
 	switch {
 	case q.rounds < rounds && !s.net.Alone():

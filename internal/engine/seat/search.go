@@ -230,7 +230,7 @@ func (s *Seat) lookOut() {
 		calls = 1
 	}
 	if calls == 0 {
-		s.lookoutAt, s.asked = env.Never, nil
+		s.lookoutAt = env.Never
 		return
 	}
 	period := e.Period / time.Duration(calls)

@@ -112,6 +112,9 @@ func (s *Seat) Step() {
 	if next := &s.Home.Next; next.Exists() && e.Mesh >= e.Closes(next.From-1) {
 		s.Home = wire.Home{Current: *next}
 	}
+	if last := len(s.asked) - 1; last >= 0 && e.Since(s.asked[last].at) > e.Blur() {
+		s.asked = nil
+	}
 	if s.Role() == Lost {
 		s.Worry()
 	}
@@ -251,7 +254,7 @@ func (s *Seat) claim(path wire.Path) {
 	s.settle(wire.Home{Current: wire.Config{
 		Keepers: []wire.Keeper{{ID: e.ID}}, Path: path, Line: e.Rand.Uint32(), From: e.Current() - e.Passes(e.Part(4)), Claimed: e.Current(),
 	}})
-	s.office.renewal, s.office.heirs = renewal{}, nil
+	s.office.renewal, s.office.heirs, s.office.repair.stranded = renewal{}, nil, false
 }
 
 // resign gives up the office at once, and tells the other keepers whom to ask.

@@ -12,6 +12,8 @@ type Ring struct {
 type History struct {
 	// Shape is the sum of the lines of its seats. The two sides of a cut cannot have the same, since only one has most keepers of any seat.
 	Shape uint32
+	// Trail has the shapes that it had before, the latest first.
+	Trail [3]Former
 	// Name is the Shape of its last settled pass, or 0.
 	Name uint32
 	// Run is the first of the settled passes that have followed each other up to this one. If this one is not settled it is 0.
@@ -27,13 +29,21 @@ type History struct {
 	Fell Pass `wire:"opt,date"`
 }
 
+// Former is a shape that a ring had up to a pass, by its low bits.
+type Former struct {
+	Until Pass `wire:"gate,date"`
+	Shape uint16
+}
+
 // Evidence is what a router can show of its connection to its ring. Each is a number of passes before the one that it submits to, up to Distant.
 type Evidence struct {
 	// Name has the low bits of its ring's. It is 0 if the router has never been in one.
 	Name uint16
-	// Settled is the last settled pass that it knows of, and Proved the last pass of any kind that it was surely with.
+	// Settled is the last settled pass that it knows of.
 	Settled uint8 `wire:"bits=7"`
-	Proved  uint8 `wire:"bits=7"`
+	// Proved is the last pass of any kind, and Shape is that pass's if it was not settled.
+	Proved uint8  `wire:"bits=7"`
+	Shape  uint16 `wire:"opt"`
 	// Held is the last pass in which its present seat has held its entry.
 	Held uint8 `wire:"bits=7"`
 }
