@@ -29,7 +29,7 @@ func newQuestions(cfg *protocol.Config) questions {
 
 // entry is a record as it goes into a pass, with the fields that wait for the date.
 func (q *questions) entry(r mesh.Record, now mesh.Moment) (tally.Entry, uint64) {
-	return q.layout.Entry(r, now.Time), q.revision.Questions.WaitingFields(r, now)
+	return q.layout.Entry(r.Dated(now), now.Time), q.revision.Questions.WaitingFields(r, now)
 }
 
 // Questions is as in wire.Submit.
