@@ -1,6 +1,6 @@
 # 4011: routers listed different outages, for good
 
-Status: fixed.
+Status: fixed, but for one case.
 
 **Found by** a model that used the system as an operator would, on real processes.
 
@@ -17,6 +17,8 @@ Of 21 routers, seven failed, then three of north, and an id later three of west.
 
 **Cost.** A side that has routers without a region, or in regions too little hit to be listed, is larger than its losses. It then lists them in `past` beside its `cut_off`, which is true and says one thing twice.
 
-**Left.** An outage is still hidden if it is larger than the side and the router also missed every answer that showed it.
+**Left.** An outage is still hidden if it is larger than the side and the router also missed every answer that showed it. The expected failure is `TestOpenALargeOutageThatARouterMissedIsNotTakenForItsOwnCut`.
+
+**On real processes,** all 11 routers then agreed in 11 runs of 11. Five of those had north's fall in an answer of the larger side, which the bug needs.
 
 **Test.** `TestAnOutageThatNearlyCoincidesWithARoutersOwnCutStaysListed`. Each of its last two cases needs one of the two conditions.
