@@ -235,6 +235,28 @@ func TestKeepersThatHaveDecidedApartComeTogether(t *testing.T) {
 	}
 }
 
+func TestAJoinerThatIsCutOffBeforeAnyResultKnowsOfAFounder(t *testing.T) {
+	m := settled(t, 5)
+	m.add(1, 1)
+	m.run(epoch)
+	m.expect(1, 2, 2*epoch)
+}
+
+func TestALabelKeepsItsDateWhenAKeeperComesFromBeforeTheCut(t *testing.T) {
+	m := settled(t, 12)
+	m.cut(0, 2, 1)
+	stale, keeper := m.routers[2].process, m.routers[0].process
+	m.crash(2, 12) // as if their side had refused
+	m.run(epoch)
+
+	c := label.Census{Epoch: m.id() + 1, Sure: 5}
+	var news label.News
+	stale.Offer(c.Epoch, &news)
+	if got, _ := keeper.Hear(m.monotonic(), c, keeper.Decide(&news, c), label.Counted); got != m.last[1].Label {
+		t.Errorf("got %+v, want %+v", got, m.last[1].Label)
+	}
+}
+
 func TestANewMeshIsShortOfTheExpectedUntilOverHalfHaveCome(t *testing.T) {
 	m := newMesh(t, 5, 1)
 	m.routers[0].process.Found(12)

@@ -59,6 +59,7 @@ type mesh struct {
 func newMesh(t testing.TB, routers int, seed uint64) *mesh {
 	m := &mesh{t: t, rng: rand.New(rand.NewPCG(seed, 1)), now: firstID, last: map[int]answer{}}
 	m.add(routers, 0)
+	m.routers[0].process.Found(0)
 	return m
 }
 

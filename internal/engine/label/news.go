@@ -177,7 +177,9 @@ func (n *News) memoryFor(c Census) *memory {
 	doubled := func(routers uint32) bool { return uint64(c.total()) >= 2*uint64(routers) }
 	// A keeper that has come from a smaller side may have the newest, if the larger has just refused.
 	if nearer := newest.running() && 2*uint64(c.Sure) > uint64(newest.Count)+uint64(heaviest.Count); nearer || doubled(newest.total()) {
-		m = &heaviest
+		if m = &heaviest; m.whole() && newest.Since > m.date() { // it may be from before the cut, and a label goes on
+			m.Since = newest.Since
+		}
 	}
 	// A smaller side that returns never labels one that was whole without it, so as many routers must have come as that had.
 	if m.yieldsTo(&settled) && (!m.runsWhole() || doubled(m.Count)) {

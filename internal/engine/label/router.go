@@ -30,6 +30,7 @@ type Router struct {
 	// recalled is an earlier memory of the router's, for as long as it knows better than its side.
 	recalled *memory
 	origin   origin
+	founder  bool
 	// goodbyes are those of others, until it is too late to book them.
 	goodbyes []leave
 	// mergedFrom is the size of the router's mesh when that went into one that was founded apart from it, at mergedAt.
@@ -62,9 +63,9 @@ func (o origin) newTo(f fall, founding uint16) bool {
 	return stranger || o.Born == 0 || o.Born > f.Base && underHalf(o.Among, f.Routers)
 }
 
-// Found notes how many routers the founder of a mesh expects.
+// Found makes the router the founder of a mesh that expects so many routers, or any number.
 func (r *Router) Found(expected uint32) {
-	if r.memory.Count == 0 {
+	if r.founder = true; r.memory.Count == 0 {
 		r.memory = r.memory.clone()
 		r.memory.Expected = max(r.memory.Expected, expected)
 	}
@@ -122,7 +123,11 @@ func (r *Router) Offer(epoch int64, news *News) {
 }
 
 func (r *Router) offering(m *memory) *News {
-	return &News{told{Memories: []offer{{Steps: r.schedule.steps(), Memory: *m}}}}
+	o := offer{Steps: r.schedule.steps(), Memory: *m}
+	if m.Count == 0 && !r.founder { // there are at least itself and the founder
+		o.Memory.Expected = max(m.Expected, 2)
+	}
+	return &News{told{Memories: []offer{o}}}
 }
 
 // Goodbye is what a router that leaves politely tells a few others, or nil.
@@ -193,7 +198,8 @@ func (r *Router) Hear(now time.Duration, c Census, verdict []byte, part Part) (L
 	if m.Count == 0 && was.Count == 0 && part != Out { // it will be in the mesh's first answer
 		r.origin.Born = cmp.Or(r.origin.Born, c.Epoch)
 	}
-	if overtaken || c.Sure == 0 && newer(offer{Memory: *m}, offer{Memory: *was}) <= 0 {
+	// A pass that is no answer shows nothing of which side the router is on.
+	if overtaken || c.Sure == 0 && (newer(offer{Memory: *m}, offer{Memory: *was}) <= 0 || was.running() && m.yieldsTo(was)) {
 		return m.label(), nil
 	}
 	if c.Sure == 0 {
