@@ -73,11 +73,22 @@ func (n rooms) Send(to netip.AddrPort, receiver wire.ID, payload []byte) {
 }
 
 // Peers are half a keeper's callers, whom a NAT lets it reach, and half contacts.
+// A poll that may end in a leap has the seat's keepers, so that they hear of it before they count without the router.
 func (n rooms) Peers(most int) (peers []netip.AddrPort) {
 	add := func(addr wire.Address) {
 		if a := addr.AddrPort(); addr.Valid() && len(peers) < most && !slices.Contains(peers, a) {
 			peers = append(peers, a)
 		}
+	}
+	addKeepers := func() {
+		for _, k := range n.seat.Home.Current.Keepers {
+			if k.ID != n.env.ID {
+				add(k.Addr)
+			}
+		}
+	}
+	if most >= clock.WidePoll {
+		addKeepers()
 	}
 	for _, s := range n.keeping.shifts {
 		for _, c := range env.Sample(&n.env, s.desk.Callers(), max(most/2-len(peers), 0)) {
@@ -87,8 +98,6 @@ func (n rooms) Peers(most int) (peers []netip.AddrPort) {
 	for _, c := range env.Sample(&n.env, n.net.List(), most) {
 		add(c.Addr)
 	}
-	for _, k := range n.seat.Home.Current.Keepers {
-		add(k.Addr)
-	}
+	addKeepers()
 	return peers
 }

@@ -19,7 +19,8 @@ const (
 )
 
 const (
-	fewVoters = 4
+	// WidePoll is the fewest peers that a router asks for before it is the first to leave a time.
+	fewVoters, WidePoll = 4, electorate / 2
 	// electorate is the most that are asked. If 30% of all clocks share an error, they lead by sureLead in one poll of 100,000.
 	electorate, sureLead = 32, 12
 	// nearLead stands for it between times under a pause apart. Clocks that are merely spread over seconds give such leads by chance.
@@ -43,6 +44,8 @@ type poll struct {
 	votes          []vote
 	// rivalLead is how far ahead a time is that peers keep, and that stands better than the router's own. Otherwise it is 0.
 	rivalLead time.Duration
+	// deserted is set if a peer has said that it keeps such a time.
+	deserted bool
 }
 
 // polling is what a router keeps between polls.
@@ -112,10 +115,14 @@ func (c *Clock) rivalLead() time.Duration {
 	return c.poll.rivalLead
 }
 
+// Disputed reports whether routers in reach may have left for a better time. A pass on this one would lack them.
+func (c *Clock) Disputed() bool { return c.poll != nil && (c.poll.deserted || c.poll.rivalLead != 0) }
+
 func (c *Clock) onCanvass(now time.Duration, from netip.AddrPort, why purpose) {
 	switch {
 	case why == dissent:
 		c.openPoll(now).invite(from)
+		c.poll.deserted = true
 	case why == help && c.polled.within(now, c.pause()) == standing{}:
 		if p := c.openPoll(now); p.wanted < electorate && p.sought < electorate {
 			p.wanted, p.due = electorate, now
@@ -251,7 +258,7 @@ func (c *Clock) convinced(now time.Duration, b *ballot, own, rival candidate) bo
 // ask sends a round. Those who have voted are asked again only for what they have found since.
 func (c *Clock) ask(now time.Duration, b *ballot, round int, losing bool) {
 	p := c.poll
-	p.sought = max(p.wanted, [...]int{fewVoters, electorate / 2, electorate}[min(round, fullRound)-fewRound])
+	p.sought = max(p.wanted, [...]int{fewVoters, WidePoll, electorate}[min(round, fullRound)-fewRound])
 	for _, peer := range c.host.Peers(p.sought) {
 		if len(p.asked) < electorate {
 			p.invite(peer)
