@@ -69,7 +69,7 @@ func (s scale) margin() time.Duration { return time.Duration(s) / 120 }
 func (s scale) pause() time.Duration { return time.Duration(s) / 12 }
 
 // Clock is one router's mesh time. Every now is a reading of its monotonic clock.
-// Mesh time can go back a little, within Error, without a leap.
+// Mesh time can also go back by less than a leap.
 type Clock struct {
 	host Host
 	id   wire.NodeID
@@ -112,7 +112,7 @@ func (c *Clock) Time(now time.Duration) time.Time { return time.Unix(0, int64(c.
 // Synced reports whether the time has come from a member, or the router has founded it. Until then no peer takes it.
 func (c *Clock) Synced() bool { return c.synced }
 
-// Leaps rises whenever mesh time jumps by more than Error had allowed for. What the router knew of its epochs is then void.
+// Leaps rises whenever mesh time jumps by over E/12, the longest time between two passes. What the router knew of its epochs is then void.
 func (c *Clock) Leaps() int { return c.leaps }
 
 // Found makes the router's own clock mesh time, unless it is synced already.
@@ -217,7 +217,7 @@ func (c *Clock) jump(now time.Duration, s span) {
 	} else {
 		c.offset = s.middle()
 	}
-	if (c.offset - was).Abs() > 2*c.margin() {
+	if (c.offset - was).Abs() > c.pause() {
 		c.leap(now, c.offset-was)
 	}
 }

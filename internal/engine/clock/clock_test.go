@@ -240,7 +240,7 @@ func TestAPauseCostsNothing(t *testing.T) {
 	})
 }
 
-func TestARouterWhoseClocksStoodStillLeapsAlone(t *testing.T) {
+func TestARouterWhoseClocksStoodStillMovesAlone(t *testing.T) {
 	play(t, []int{3, 40}, func(t *testing.T, n *network, wrong time.Duration) {
 		n.start(1)
 		n.run(epoch)
@@ -248,7 +248,7 @@ func TestARouterWhoseClocksStoodStillLeapsAlone(t *testing.T) {
 		lost := wrong.Abs()
 		r.offset, r.bounds, r.wallError = r.offset-lost, span{r.bounds.low - lost, r.bounds.high - lost}, -lost
 		n.run(epoch / 2)
-		if n.expectTime(t, 0); n.leaps() != 1 {
+		if n.expectTime(t, 0); n.leaps() != r.Leaps() {
 			t.Errorf("%d leaps", n.leaps())
 		}
 	})

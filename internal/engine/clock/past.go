@@ -88,9 +88,6 @@ func (c *Clock) beginRun(now time.Duration) {
 // leaveRun follows a leap. After one back, the dates of the run that was left make values look too young.
 // Only one former run is remembered, so none is that can have dated no other router's values.
 func (c *Clock) leaveRun(now, lead time.Duration) {
-	if lead.Abs() <= c.pause() {
-		return // no date is that fine
-	}
 	left, dated := c.run, c.runShared && c.At(now-lead).Known()
 	c.beginRun(now)
 	if dated && lead < 0 {
