@@ -22,6 +22,19 @@ func (h *Host) noteAsk(p *packet) {
 	}
 }
 
+// takeHeldReply marks a packet as the reply to the router's last ask of its sender, if the engine says that it is one.
+func (h *Host) takeHeldReply(p *packet) {
+	if isHeld := h.shard.dialect.isHeldReply; p.reply || p.from == h.index || isHeld == nil || !isHeld(p.payload) {
+		return
+	}
+	p.reply, p.askedAt = true, p.sentAt
+	for _, a := range h.asks {
+		if a.Peer == int(p.from) && a.At < p.sentAt {
+			p.askedAt = a.At
+		}
+	}
+}
+
 // endAsks tells the checker of the asks that have gone unanswered before a moment: that of one which has been answered, or of the process's end.
 func (h *Host) endAsks(at time.Duration) {
 	history := h.shard.history

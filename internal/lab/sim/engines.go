@@ -16,7 +16,8 @@ import (
 type driver struct {
 	start func(cfg protocol.Config, host protocol.Host, now time.Duration) protocol.Engine
 	dialect
-	// sabotages are those that a saboteur can do to its packets.
+	// subvert wraps a member in a saboteur, which can do the sabotages to its packets.
+	subvert   func(*member) subverted
 	sabotages []Sabotage
 	// labelsApart is set if two results of one candidate may have different labels.
 	labelsApart bool
@@ -27,6 +28,8 @@ type dialect struct {
 	kinds []string
 	// isAsk reports whether any router that gets a payload replies at once.
 	isAsk func(payload []byte) bool
+	// isHeldReply, if set, reports whether a payload is a reply even if its request was handled a while ago.
+	isHeldReply func(payload []byte) bool
 	// fragments is set if an address may lie across two wire.Fragments.
 	fragments bool
 }
@@ -36,6 +39,7 @@ var mixers = driver{
 		return protocol.New(cfg, host, now)
 	},
 	dialect:   dialect{kinds: mixersKinds(), isAsk: func(payload []byte) bool { return wire.Kind(payload[0]) == wire.KindProbe }, fragments: true},
+	subvert:   newSaboteur,
 	sabotages: []Sabotage{SabotageLedger, SabotageCopy, SabotageRollCall, SabotageSketch},
 }
 
@@ -43,8 +47,20 @@ var seats = driver{
 	start: func(cfg protocol.Config, host protocol.Host, now time.Duration) protocol.Engine {
 		return engine.New(cfg, host, now)
 	},
-	dialect:     dialect{kinds: seatswire.KindNames(), isAsk: seatswire.IsAsk},
+	dialect:     dialect{kinds: seatswire.KindNames(), isAsk: seatswire.IsAsk, isHeldReply: isAck},
+	subvert:     func(m *member) subverted { return seatSaboteur{m} },
+	sabotages:   []Sabotage{SabotageRows, SabotageHalf, SabotageDoubts},
 	labelsApart: true,
+}
+
+// isAck looks into what a third router delivers too. A keeper holds its acknowledgement until another has the entry.
+func isAck(payload []byte) bool {
+	if seatswire.Kind(payload[0]) != seatswire.KindCarry {
+		return seatswire.Kind(payload[0]) == seatswire.KindAck
+	}
+	message, _ := seatswire.Decode(payload, 0)
+	carry, ok := message.(*seatswire.Carry)
+	return ok && carry.Delivered && len(carry.Cargo) > 0 && isAck(carry.Cargo)
 }
 
 func mixersKinds() (names []string) {

@@ -1,5 +1,7 @@
 package sim
 
+import "slices"
+
 // sizeStep is the room by which one class of packet differs from the next.
 const sizeStep = 128
 
@@ -9,6 +11,8 @@ type packetPool struct {
 	// limit is the most that one class keeps. Packets are made by the sender's shard and recycled by the
 	// receiver's, so without it a shard that gets more than it sends would hoard them all through the run.
 	limit int
+	// idle is the fewest that each class has held since the last trim.
+	idle [maxPayload/sizeStep + 1]int
 }
 
 func sizeClass(size int) int { return (size - 1) / sizeStep }
@@ -18,6 +22,7 @@ func (pool *packetPool) copyOf(original *packet) *packet {
 	var p *packet
 	if free := pool.free[class]; len(free) > 0 {
 		p, pool.free[class] = free[len(free)-1], free[:len(free)-1]
+		pool.idle[class] = min(pool.idle[class], len(free)-1)
 	} else {
 		p = &packet{payload: make([]byte, 0, (class+1)*sizeStep)}
 	}
@@ -31,5 +36,13 @@ func (pool *packetPool) copyOf(original *packet) *packet {
 func (pool *packetPool) recycle(p *packet) {
 	if free := &pool.free[sizeClass(len(p.payload))]; len(*free) < pool.limit {
 		*free = append(*free, p)
+	}
+}
+
+// trim lets go of the packets that have not been needed since the last time. A launch takes many more than a settled mesh, and larger ones.
+func (pool *packetPool) trim() {
+	for class, free := range pool.free {
+		pool.free[class] = slices.Clone(free[pool.idle[class]:])
+		pool.idle[class] = len(pool.free[class])
 	}
 }
