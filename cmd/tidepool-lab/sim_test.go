@@ -121,9 +121,10 @@ func TestMistakesOnTheCommandLineAreNamed(t *testing.T) {
 		"sim swarm:1 --seeds 2 --trace all": "one seed only",
 		"sim swarm:1 --engine chairs":       `must be "seats"`,
 		"sim swarm:1 --step 3s":             "must be half of the epoch",
-		"swarm --only 3,x":                  `"x" is not a seed`,
-		"swarm --turn -1":                   "not negative",
-		"swarm --epochs 0":                  "at least 1",
+		"sim swarm:1 --engine seats --sabotage ledger": "only [rows half doubts]",
+		"swarm --only 3,x": `"x" is not a seed`,
+		"swarm --turn -1":  "not negative",
+		"swarm --epochs 0": "at least 1",
 	} {
 		if code, _, stderr := runLab(strings.Fields(args)...); code == 0 || !strings.Contains(stderr, want) {
 			t.Errorf("%q: exit code %d and %q, want %q", args, code, stderr, want)

@@ -130,6 +130,18 @@ func TestBreakingARuleOfSeatsGivesWrongAnswers(t *testing.T) {
 	}
 }
 
+// It shows only where a router that had to be in is doubted, as in about two runs of five at this loss.
+func TestDroppingTheDoubtsOfSeatsGivesWrongAnswers(t *testing.T) {
+	t.Parallel()
+	f := load(t, "loss-60")
+	for f.Nodes, f.Seed = 40, 1; f.Seed <= 30; f.Seed++ {
+		if playOut(t, seatsWorld(t, f, SabotageDoubts, 1)).Wrong > 0 && playOut(t, seatsWorld(t, f, NoSabotage, 1)).Wrong == 0 {
+			return
+		}
+	}
+	t.Error("the checker found nothing wrong that is right with the doubts")
+}
+
 func TestUnderSeatsTheResultIsTheSameOnAnyNumberOfCores(t *testing.T) {
 	t.Parallel()
 	f := load(t, "real-day")
