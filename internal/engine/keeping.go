@@ -84,7 +84,7 @@ func (n *Node) keep() {
 	k.shifts = slices.DeleteFunc(k.shifts, func(s *shift) bool { return !n.stillKeeps(s, done) })
 	var stuck seat.Stuck
 	for _, s := range k.shifts {
-		if p := s.desk.Pass; s.ended || p <= done && s.summed {
+		if p := s.desk.Pass; s.ended || p < done {
 			continue
 		}
 		n.work(s)
@@ -227,7 +227,8 @@ func (n *Node) sendOutcome(to overlay.Route, p wire.Pass, base uint16) {
 }
 
 func (n *Node) onCatchUp(from overlay.Route, p wire.Pass, m *wire.CatchUp) {
-	if n.seat.Home.Has(from.ID) && n.seat.Role() == seat.Keeper && n.hearOutcome(&m.Outcome, p, true) {
+	s, fellow := n.shift(p), n.seat.Home.Has(from.ID)
+	if s != nil && (fellow || s.pass.Asked(from.ID)) && n.hearOutcome(&m.Outcome, p, fellow) {
 		n.serve(p)
 	}
 }
@@ -238,7 +239,9 @@ func (n *Node) onOffer(from overlay.Route, p wire.Pass, m *wire.Offer) {
 	switch {
 	case s != nil && kin && s.pass.OnOffer(from, m):
 		n.seat.Note(from.Peer)
-		n.net.Learn(m.Contact)
+		if n.net.Learn(m.Contact); m.Behind && r.Pass >= p-1 {
+			n.sendOutcome(from, p, m.Base)
+		}
 	case s != nil || n.seat.Role() != seat.Keeper || m.Want != wire.WhenReady:
 		n.seat.Direct(from)
 	}
@@ -267,22 +270,22 @@ func (n rooms) Complete(p wire.Pass, c *submit.Caller, m *wire.Ack) {
 }
 
 func (n rooms) Base() (uint16, wire.Pass) { return n.chain.Base(), n.chain.Ring().Pass }
-func (n rooms) Name() uint32              { return n.chain.Ring().Name }
 
 func (n rooms) Partner(path wire.Path, level int) (wire.Peer, bool) {
 	return n.seat.Partner(path, level)
 }
 func (n rooms) Neighbor(path wire.Path, level int) wire.Peer { return n.seat.Neighbor(path, level) }
 
-func (n rooms) Introduction() wire.Contact {
-	if shifts := n.keeping.shifts; len(shifts) > 0 {
-		for _, c := range env.Sample(&n.env, shifts[len(shifts)-1].desk.Callers(), 3) {
+func (n rooms) Introduce(p wire.Pass, m *wire.Offer) {
+	r := n.chain.Ring()
+	m.Name, m.Behind, m.Base = r.Name, r.Pass < p-1, n.chain.Base()
+	if s := n.shift(p); s != nil {
+		for _, c := range env.Sample(&n.env, s.desk.Callers(), 3) {
 			if c.ID != n.env.ID && !c.Carried() && (c.Submit.Score > 0 || n.net.Few()) {
-				return wire.Contact{Addr: c.Addr, Kin: c.Submit.Kin}
+				m.Contact = wire.Contact{Addr: c.Addr, Kin: c.Submit.Kin}
 			}
 		}
 	}
-	return wire.Contact{}
 }
 
 func (n rooms) Dropped(bit byte) {

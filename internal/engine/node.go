@@ -91,6 +91,7 @@ func New(cfg protocol.Config, host protocol.Host, now protocol.Instant) *Node {
 	n.beginTimeline()
 	known := len(cfg.Saved.Contacts) > 0
 	n.seat.Turn, n.seat.Member = cfg.Turn, !cfg.Saved.Outsider && (known || cfg.Saved.Memory.Epoch != 0)
+	n.seat.WasOpen = cfg.Saved.Open
 	if cfg.Founding != nil || len(cfg.Seeds) == 0 && !known {
 		n.label.Found(cmp.Or(cfg.Founding, &protocol.Founding{}).Expected)
 		n.seat.Found()
@@ -240,6 +241,7 @@ func (*Node) SetPort(uint16) {}
 // Saved implements protocol.Running.
 func (n *Node) Saved() protocol.Saved {
 	saved := n.savedLabel()
+	saved.Begun, saved.Answered, saved.Open = n.questions.begun, n.questions.answered, n.net.Open() || n.seat.WasOpen && !n.answers.everCounted
 	saved.Outsider = !n.seat.Member || len(n.net.List()) == 0 && max(saved.Memory.Count, saved.Memory.Usual) <= 1
 	for _, c := range n.net.List() {
 		saved.Contacts = append(saved.Contacts, protocol.Contact{Addr: c.Addr.AddrPort(), Kin: c.Kin})

@@ -19,12 +19,14 @@ type questions struct {
 	revisions []*mesh.Revision
 	revision  *mesh.Revision
 	layout    *tally.Layout
-	reign     protocol.Reign
+	// begun and answered are as in protocol.Saved.
+	begun, answered []uint64
+	reign           protocol.Reign
 }
 
 func newQuestions(cfg *protocol.Config) questions {
 	last := cfg.Revisions[len(cfg.Revisions)-1]
-	return questions{revisions: cfg.Revisions, revision: last, layout: tally.LayoutOf(last.Questions)}
+	return questions{revisions: cfg.Revisions, begun: cfg.Saved.Begun, answered: cfg.Saved.Answered, revision: last, layout: tally.LayoutOf(last.Questions)}
 }
 
 // entry is a record as it goes into a pass, with the fields that wait for the date.

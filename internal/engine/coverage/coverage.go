@@ -15,6 +15,8 @@ import (
 
 // past is wire.Evidence in whole passes.
 type past struct {
+	// started is 0 where a keeper judges.
+	started       meshtime.Time
 	name          uint16
 	settled, held wire.Pass
 	// proofs are the last passes since settled, the latest first, with one for each shape.
@@ -53,18 +55,17 @@ func (was past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Stand
 		return wire.InDoubt
 	}
 	// A pass that has ended shows that its seats were connected when it closed. While all are settled, so does each acknowledgement.
-	since := s.Closes(was.proved(r))
-	if r.Run != 0 && r.Run <= was.settled {
+	proved := was.proved(r)
+	since, unbroken := max(s.Closes(proved), was.started), r.Run != 0 && r.Run <= was.settled && was.proofs[0].shape == 0
+	if unbroken {
 		since = max(since, s.Opens(min(was.held, r.Pass)))
 	}
-	missed := ring.Proven(r)-1 > max(was.settled+1, was.held)
-	if missed { // whoever it was with meanwhile, it was not this ring
-		since = min(since, max(s.Closes(was.settled), s.Opens(was.held)))
-	}
+	// An outcome comes with the acknowledgement of the next pass, so the router may have been in that one, and in the ring's last.
+	reached := max(proved+1, was.held)
 	switch {
 	case time.Duration(now-since) <= s.LongGap():
 		return wire.In
-	case missed:
+	case ring.Proven(r)-1 > reached, unbroken && r.Pass > reached:
 		return wire.Out
 	}
 	return wire.InDoubt

@@ -12,8 +12,7 @@ import (
 
 // Log is one router's evidence.
 type Log struct {
-	started meshtime.Time
-	past    past
+	past past
 	// size is that of the last pass that it was with. parted is the last settled one before it was alone, or 0 while it is not.
 	size   uint32
 	parted wire.Pass
@@ -27,7 +26,7 @@ type Log struct {
 
 // NewLog is that of a process that started at some time. An absence is timed from then.
 func NewLog(s env.Schedule, started meshtime.Time) Log {
-	return Log{started: started, past: past{settled: s.At(started - (s.Closes(0) - s.Time(0)))}}
+	return Log{past: past{started: started, settled: s.At(started - (s.Closes(0) - s.Time(0)))}}
 }
 
 // Held notes that the router's seat holds its entry for a pass.
@@ -49,7 +48,7 @@ func (l *Log) Paused(s env.Schedule, now meshtime.Time, d time.Duration) {
 // Alone takes a pass of a router that has proof that nobody else is in reach. Only a pause can part it from such a side.
 func (l *Log) Alone(r wire.Ring) {
 	l.parted = cmp.Or(l.parted, l.past.settled)
-	l.past, l.size, l.doubt = past{name: uint16(r.Name), settled: r.Pass, held: r.Pass}, r.Size, 0
+	l.past, l.size, l.doubt = past{started: l.past.started, name: uint16(r.Name), settled: r.Pass, held: r.Pass}, r.Size, 0
 }
 
 // Prove takes the ring of a keeper with which the router has just had a round trip, and returns what that makes of the time since the last.
@@ -71,10 +70,13 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 		}
 		l.parted = 0
 	}
-	if r.Run != 0 || !was.kin(r) || standing == wire.Out {
-		*was = past{name: uint16(r.Name), settled: ring.Settled(r), held: was.held}
+	if settled := ring.Settled(r); standing != wire.In || settled >= was.settled {
+		was.name, was.settled = uint16(r.Name), settled
 	}
-	if shape := uint16(r.Shape); r.Run == 0 && r.Pass != 0 {
+	if r.Run != 0 || standing != wire.In {
+		was.proofs = [len(was.proofs)]proof{}
+	}
+	if shape := max(uint16(r.Shape), 1); r.Run == 0 && r.Pass != 0 {
 		if was.proofs[0].shape != shape {
 			was.proofs = [...]proof{{}, was.proofs[0], was.proofs[1]}
 		}
@@ -96,7 +98,7 @@ func (l *Log) Standing(s env.Schedule, p wire.Pass) (standing wire.Standing, blu
 	start := s.Time(p).Add(-s.Epoch)
 	blurred = l.blurred > start
 	switch {
-	case l.started > start:
+	case l.past.started > start:
 		return wire.Joining, blurred
 	case l.out > start:
 		return wire.Out, blurred
@@ -113,4 +115,4 @@ func (l *Log) Away(s env.Schedule, p wire.Pass) (away, alone bool) {
 }
 
 // Started is when the process began.
-func (l *Log) Started() meshtime.Time { return l.started }
+func (l *Log) Started() meshtime.Time { return l.past.started }

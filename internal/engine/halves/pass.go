@@ -24,9 +24,8 @@ type Keeper interface {
 	Partner(path wire.Path, level int) (partner wire.Peer, ok bool)
 	// Neighbor draws one from this side, for the partner to know.
 	Neighbor(path wire.Path, level int) wire.Peer
-	// Introduction is a router that a partner may take as a contact, and Name that of the ring.
-	Introduction() wire.Contact
-	Name() uint32
+	// Introduce adds to an Offer what the keeper says of itself and its seat.
+	Introduce(p wire.Pass, m *wire.Offer)
 }
 
 // Witness is told which halves went into which, for the lab to follow.
@@ -194,7 +193,9 @@ func (p *Pass) offerToAny(at int, want wire.Want) {
 
 func (p *Pass) offer(to overlay.Route, at int, want wire.Want) {
 	p.levels[at].partners = append(p.levels[at].partners, to.ID)
-	p.net.Send(to, p.number, &wire.Offer{Frame: p.path.Frame(at), Name: p.keeper.Name(), Want: want, Contact: p.keeper.Introduction()})
+	m := &wire.Offer{Frame: p.path.Frame(at), Want: want}
+	p.keeper.Introduce(p.number, m)
+	p.net.Send(to, p.number, m)
 }
 
 func (p *Pass) answer(to overlay.Route, at int) {
@@ -236,6 +237,12 @@ func (p *Pass) OnHalf(from wire.ID, m *wire.Half) bool {
 		l.theirs = m.Mass
 	}
 	return true
+}
+
+// Asked reports whether it has made an offer to a keeper.
+func (p *Pass) Asked(id wire.ID) bool {
+	at := p.path.Level(p.env.ID, id)
+	return at < len(p.path) && slices.Contains(p.levels[at].partners, id)
 }
 
 // Partners counts the keepers that it has made an offer to.

@@ -121,13 +121,16 @@ func (s *Seat) meet(from overlay.Route, m *wire.Directions) {
 	mine, theirs := &s.Home.Current, &m.Home.Current
 	firsthand, kin := m.Keeps && m.Home.Has(from.ID), ring.Kin(m.Ring, s.ring())
 	order := s.compare(m.Ring)
+	if kin {
+		order = cmp.Or(standing(m.Stranded, s.stranded()), order)
+	}
 	if m.Echo != 0 && kin {
 		s.office.repair.hearOf(m.Ring, from)
 	}
 	switch rival := firsthand && !related(&s.Home, &m.Home) && (!kin || mine.Overlaps(theirs)); {
 	case !m.Keeps:
 		s.forgetNeighbor(from.ID)
-	case rival && cmp.Or(order, standing(m.Stranded, s.stranded()), seniority(theirs, mine)) < 0:
+	case rival && cmp.Or(order, seniority(theirs, mine)) < 0:
 		s.Direct(from)
 		return
 	case rival && m.Echo != 0:

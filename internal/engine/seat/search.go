@@ -123,8 +123,8 @@ func (s *Seat) mayFound() bool {
 	crowd := max(float64(s.router.Ring().Size), float64(len(s.net.List())), 2)
 	draw := (float64(wire.Hash(uint64(e.ID), 2)>>11) + 1) / (1 << 53)
 	wait := 2*e.Blur() + time.Duration(float64(2*e.Blur())*max(1+math.Log(draw)/math.Log(crowd), 0))
-	if !s.net.Open() {
-		wait += 2 * e.Blur()
+	if !s.net.Open() && !s.WasOpen { // after all that can be dialled
+		wait += 3 * e.Blur()
 	}
 	waited := e.Due(max(f.began, f.leadAt, s.homeAt) + wait)
 	return waited && (e.Since(f.companyAt) < e.Blur() && s.net.Works(e.Blur()) || s.net.Alone())

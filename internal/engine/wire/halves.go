@@ -18,6 +18,9 @@ type Offer struct {
 	// Frame is that of the level, and Name that of the sender's ring.
 	Frame, Name uint32
 	Want        Want `wire:"bits=2"`
+	// Behind is set if the sender lacks the outcome of the pass before. Base is then the Tag of its newest.
+	Behind bool
+	Base   uint16 `wire:"if=Behind"`
 	// Contact is an able router of the sender's seat.
 	Contact Contact
 }
