@@ -45,16 +45,17 @@ func (n *Node) setRecord(r mesh.Record) {
 	n.record, n.net.Kin = r, n.questions.layout.Kin(r)
 }
 
-func (n rooms) Home() *wire.Home            { return &n.seat.Home }
-func (n rooms) Lead() (overlay.Route, bool) { return n.seat.Lead() }
-func (n rooms) Worry()                      { n.seat.Worry() }
+func (n rooms) Home() *wire.Home { return &n.seat.Home }
+func (n rooms) Worry()           { n.seat.Worry() }
+
+// Refuge is none for a router that no epoch can yet miss, even as a joiner.
+func (n rooms) Refuge() (overlay.Route, bool) {
+	keeper, ok := n.seat.Refuge()
+	return keeper, ok && n.env.Since(n.born) > n.env.Part(6)
+}
 
 func (n rooms) Draft(p wire.Pass) wire.Submit {
 	e := &n.env
-	// A line that has brought nothing for two windows has failed, or the rest of the mesh has.
-	if n.net.Quiet() > 2*e.Period+e.Blur()/2 && !n.net.Alone() {
-		n.log.Blurred(e.Mesh)
-	}
 	standing, _ := n.log.Standing(e.Schedule, p)
 	n.entered = append(slices.DeleteFunc(n.entered, func(old entry) bool { return old.pass < p-e.Passes(e.Part(2)) }), entry{pass: p, standing: standing})
 	m := wire.Submit{Questions: n.Questions(), Kin: n.net.Kin}
@@ -74,6 +75,9 @@ func (n rooms) Draft(p wire.Pass) wire.Submit {
 
 func (n rooms) Refresh(p wire.Pass, m *wire.Submit) {
 	s := n.env.Schedule
+	if ago := n.env.Since(n.net.FailedAt()); ago < s.Epoch && !n.net.Alone() {
+		n.log.Blurred(n.env.Mesh.Add(-ago))
+	}
 	standing, blurred := n.log.Standing(s, p)
 	if m.Entry.Blurred = blurred; m.Entry.Standing == wire.In || m.Entry.Record == nil {
 		m.Entry.Standing = max(standing, n.entered.find(p).standing)

@@ -144,6 +144,9 @@ func (n *Node) sum(s *shift) {
 		if d.Config.Covers(row.ID) {
 			review.Routers = append(review.Routers, row.ID)
 		}
+		if sure := d.Config.Covers(row.ID) && !row.Deaf; n.env.Trace != nil && (row.Entry.Standing == wire.InDoubt || !sure && !row.Entry.Blurred) {
+			n.env.Tracef("doubts %04x in pass %d: standing %d, deaf %v, stray %v", row.ID>>48, d.Pass, row.Entry.Standing, row.Deaf, !d.Config.Covers(row.ID))
+		}
 	}
 	for _, c := range d.Callers() {
 		if c.Submit.Score > 0 && !c.Carried() && d.Config.Covers(c.ID) {

@@ -16,6 +16,9 @@ const (
 	refill, refillBehindQueue = 96, 12
 )
 
+// vainAsks unanswered over E/12 show a fault. Half go to random contacts, so a router on a side that holds a third gets that far once in 200,000.
+const vainAsks = 60
+
 // Line is what round trips have shown, and the budget that depends on it.
 // Loss is paid back by the reply that gets through. A queue is not, so an overload ends the retries that would keep it up.
 type Line struct {
@@ -24,12 +27,15 @@ type Line struct {
 	trip time.Duration
 	// heardAt is when anything last came, promptAt a prompt reply, and lateAt a late one.
 	heardAt, promptAt, lateAt time.Duration
-	budget                    float64
-	budgetAt                  time.Duration
+	// unanswered counts the packets sent since heardAt, the first at askedAt. failedAt is the end of the last silence that shows a fault.
+	unanswered        int
+	askedAt, failedAt time.Duration
+	budget            float64
+	budgetAt          time.Duration
 }
 
 func newLine(e *env.Env) Line {
-	return Line{env: e, heardAt: e.Now, promptAt: env.LongAgo, lateAt: env.LongAgo, budget: fullBudget, budgetAt: e.Now}
+	return Line{env: e, heardAt: e.Now, promptAt: env.LongAgo, lateAt: env.LongAgo, failedAt: env.LongAgo, budget: fullBudget, budgetAt: e.Now}
 }
 
 // NoteTrip takes the time that a reply has taken, and reports whether that is prompt: soon enough to be of use within a window.
@@ -64,6 +70,24 @@ func (l *Line) Works(within time.Duration) bool { return l.env.Since(l.promptAt)
 
 // Queued reports whether the last reply came late.
 func (l *Line) Queued() bool { return l.lateAt > l.promptAt }
+
+func (l *Line) noteSent() {
+	if l.unanswered++; l.unanswered == 1 {
+		l.askedAt = l.env.Now
+	}
+}
+
+func (l *Line) noteHeard() {
+	l.failedAt, l.heardAt, l.unanswered = l.FailedAt(), l.env.Now, 0
+}
+
+// FailedAt is the last time at which the router's own line, or its way to the mesh, had surely failed.
+func (l *Line) FailedAt() time.Duration {
+	if l.unanswered >= vainAsks && l.env.Since(l.askedAt) >= l.env.Part(12) {
+		return l.env.Now
+	}
+	return l.failedAt
+}
 
 // Quiet is how long nothing at all has come.
 func (l *Line) Quiet() time.Duration { return l.env.Since(l.heardAt) }

@@ -87,6 +87,7 @@ func (n *Net) transmit(to Route, p wire.Pass, payload []byte) {
 // Transmit sends one datagram as it is.
 func (n *Net) Transmit(to wire.Peer, payload []byte) {
 	n.noteDialled(to.Addr)
+	n.noteSent()
 	n.out.Send(to.Addr.AddrPort(), to.ID, payload)
 }
 
@@ -102,7 +103,7 @@ func (n *Net) Own() (d Delivery, ok bool) {
 
 // Hear notes that an authentic datagram has come.
 func (n *Net) Hear(from wire.Address) {
-	n.heardAt = n.env.Now
+	n.noteHeard()
 	n.noteCaller(from)
 }
 

@@ -28,18 +28,35 @@ type search struct {
 	began, roundAt time.Duration
 	rounds         int
 	// lead is the nearest keeper that has answered, and has depth bits of its path in common with the router.
-	lead   overlay.Route
-	leadAt time.Duration
-	depth  int
+	lead  overlay.Route
+	depth int
+	// It first answered at leadSince, and last at leadAt.
+	leadSince, leadAt time.Duration
 	// best is the best ring that it has heard of, and companyAt when any router last replied.
 	best              wire.Ring
 	bestAt, companyAt time.Duration
+	// vainSince is from when it has had company, and no word of a ring that works.
+	vainSince time.Duration
+}
+
+func (f *search) takeLead(keeper overlay.Route, depth int, now time.Duration) {
+	if keeper.ID != f.lead.ID {
+		f.leadSince = now
+	}
+	f.lead, f.depth, f.leadAt = keeper, depth, now
+}
+
+func (f *search) noteCompany(e *env.Env) {
+	if e.Since(f.companyAt) > 2*e.Blur() {
+		f.vainSince = e.Now
+	}
+	f.companyAt = e.Now
 }
 
 // Worry begins a search, unless one is under way. It ends when the router's seat acknowledges an entry. A keeper repairs instead.
 func (s *Seat) Worry() {
 	if s.search == nil && s.Role() != Keeper {
-		s.search = &search{began: s.env.Now, roundAt: s.env.Now, leadAt: env.LongAgo, bestAt: env.LongAgo, companyAt: env.LongAgo}
+		s.search = &search{began: s.env.Now, vainSince: s.env.Now, roundAt: s.env.Now, leadAt: env.LongAgo, bestAt: env.LongAgo, companyAt: env.LongAgo}
 		s.env.Due(s.env.Now + 1)
 	}
 }
@@ -50,6 +67,12 @@ func (s *Seat) Lead() (keeper overlay.Route, ok bool) {
 		return keeper, false
 	}
 	return s.search.lead, true
+}
+
+// Refuge is a Lead that has stayed the nearest for a while: the way to the router's own seat ends there.
+func (s *Seat) Refuge() (keeper overlay.Route, ok bool) {
+	keeper, ok = s.Lead()
+	return keeper, ok && s.search.leadAt-s.search.leadSince >= s.net.Timeout()
 }
 
 // Searching reports whether the router is.
@@ -106,7 +129,7 @@ func (s *Seat) call(target wire.ID) {
 func (s *Seat) Probed(from wire.Peer, member bool) {
 	s.Unfounded = !s.Joined
 	if s.search != nil {
-		s.search.companyAt = s.env.Now
+		s.search.noteCompany(s.env)
 	}
 	if _, hasLead := s.Lead(); member && !hasLead {
 		s.follow(from, s.anyOwn())
@@ -126,7 +149,7 @@ func (s *Seat) mayFound() bool {
 	if !s.net.Open() && !s.WasOpen { // after all that can be dialled
 		wait += 3 * e.Blur()
 	}
-	waited := e.Due(max(f.began, f.leadAt, s.homeAt) + wait)
+	waited := e.Due(max(f.began, f.vainSince, f.leadAt, s.homeAt) + wait)
 	return waited && (e.Since(f.companyAt) < e.Blur() && s.net.Works(e.Blur()) || s.net.Alone())
 }
 
@@ -146,7 +169,9 @@ func (s *Seat) seek(from overlay.Route, m *wire.Directions) {
 		return
 	}
 	if m.Echo != 0 {
-		f.companyAt = e.Now
+		if f.noteCompany(e); m.Ring.Size > 1 && m.Home.Current.Exists() && e.Current()-m.Ring.Pass <= e.Passes(e.Blur()) && e.Instant(e.Closes(m.Ring.Pass)) > f.began {
+			f.vainSince = e.Now
+		}
 	}
 	if disowned {
 		s.homeAt = env.LongAgo
@@ -164,7 +189,7 @@ func (s *Seat) seek(from overlay.Route, m *wire.Directions) {
 		if _, hasLead := s.Lead(); hasLead && depth <= f.depth && from.ID != f.lead.ID {
 			return
 		}
-		f.lead, f.leadAt, f.depth = from, e.Now, depth
+		f.takeLead(from, depth, e.Now)
 	}
 	s.followLeads(from, m)
 }
@@ -193,7 +218,7 @@ func (s *Seat) arrive(from overlay.Route, m *wire.Directions, better bool) {
 	case better || ring.Same(m.Ring, s.ring()) || e.Since(s.homeAt) > e.Blur():
 		s.move(m.Home, m.Ring)
 	default:
-		f.lead, f.leadAt, f.depth = from, e.Now, len(m.Home.Current.Path)
+		f.takeLead(from, len(m.Home.Current.Path), e.Now)
 	}
 }
 

@@ -267,7 +267,7 @@ func (s *Seat) resign(winner overlay.Route, why string) {
 	s.Home, s.office, s.founded = wire.Home{}, nil, false
 	s.router.Resigned()
 	s.Worry()
-	s.search.lead, s.search.leadAt = winner, s.env.Now
+	s.search.takeLead(winner, 0, s.env.Now)
 	for _, fellow := range fellows {
 		s.Direct(overlay.Direct(fellow))
 	}

@@ -32,9 +32,9 @@ type Router interface {
 	Draft(p wire.Pass) wire.Submit
 	// Refresh brings a draft up to date with what has been heard since.
 	Refresh(p wire.Pass, m *wire.Submit)
-	// Home is the router's seat. Lead is a keeper of another that has just answered.
+	// Home is the router's seat. Refuge is the keeper of another at which the search for it ends.
 	Home() *wire.Home
-	Lead() (keeper overlay.Route, ok bool)
+	Refuge() (keeper overlay.Route, ok bool)
 	// Worry says that the seat is not answering.
 	Worry()
 }
@@ -158,7 +158,7 @@ func (c *Client) send(a *attempt) {
 func (c *Client) route(a *attempt) (to overlay.Route, stray, ok bool) {
 	e, try, config := c.env, len(a.sentAt), c.router.Home().At(a.pass)
 	if a.state == trying && a.due > tries/2 && a.due%3 == 0 {
-		if lead, found := c.router.Lead(); found {
+		if lead, found := c.router.Refuge(); found {
 			return lead, true, true
 		}
 	}

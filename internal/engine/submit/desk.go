@@ -16,7 +16,7 @@ const (
 	batchBytes = 430
 	// rowBytes is what a row takes beside its record and report.
 	rowBytes = 10
-	// deafAfter is how many acknowledgements a router must have missed at the last call. Fewer may be on their way.
+	// deafAfter is how many acknowledgements a router must have missed well before the last call. One may be lost as a blackout begins.
 	deafAfter = 2
 )
 
@@ -36,7 +36,7 @@ type Caller struct {
 	// Sent is the tag of the last outcome that it has been sent.
 	Sent    uint16
 	heardAt time.Duration
-	// batch has its row. It has been sent so many acknowledgements, the first at ackedAt.
+	// batch has its row. It has been sent so many acknowledgements, and deafAfter by ackedAt.
 	batch   *batch
 	acks    int
 	ackedAt time.Duration
@@ -178,7 +178,7 @@ func (d *Desk) enter(row wire.Row, c *Caller) {
 }
 
 func (d *Desk) confirm(c *Caller) {
-	if c.acks++; c.acks == 1 {
+	if c.acks++; c.acks == deafAfter {
 		c.ackedAt = d.env.Now
 	}
 	d.acknowledge(c, d.statusOf(c))
