@@ -35,7 +35,7 @@ func TestOpenDeadNeighboursLeaveRoomInASmallSendBuffer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer s.conn.Close()
+	defer s.close()
 	if err := s.conn.SetWriteBuffer(104 << 10); err != nil { // which the kernel doubles
 		t.Fatal(err)
 	}
