@@ -55,6 +55,7 @@ func New(binary string) *Fleet {
 	f := &Fleet{binary: binary, launches: make(chan func()), running: map[*Process]struct{}{}}
 	go func() {
 		runtime.LockOSThread()
+		slackenTimers()
 		for launch := range f.launches {
 			launch()
 		}
