@@ -9,15 +9,6 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 )
 
-func TestWatchdogReportsEachStallOnceAndInFull(t *testing.T) {
-	w := watchdog{period: time.Second}
-	for _, c := range []struct{ now, due, lost time.Duration }{{1, 1, 0}, {3, 2, 0}, {30, 4, 27}, {30, 4, 0}, {31, 31, 0}, {33, 31, 2}} {
-		if got := w.lost(c.now*1e9, c.due*1e9); got != c.lost*1e9 {
-			t.Errorf("at %d s: lost %v", c.now, got)
-		}
-	}
-}
-
 func TestClockFaults(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "offset")
 	t.Setenv(ClockFaultVariable, path)

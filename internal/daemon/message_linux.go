@@ -3,6 +3,7 @@ package daemon
 import (
 	"encoding/binary"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -57,4 +58,17 @@ func (m *message) send(fd uintptr, data, control []byte, to netip.AddrPort, ipv4
 	binary.BigEndian.PutUint16(m.port(), to.Port())
 	_, err := m.call(unix.SYS_SENDMSG, fd, data, control, 0)
 	return err
+}
+
+// datesArrivals is set where waited tells the truth.
+const datesArrivals = true
+
+// waited is how long ago the datagram came that was last read or peeked at. The first call has the kernel begin to date them.
+// That is by the wall clock, so setting it between a datagram's arrival and its reading can feign or hide one short stop.
+func waited(fd uintptr) time.Duration {
+	var came unix.Timeval
+	if _, _, errno := unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCGSTAMP, uintptr(unsafe.Pointer(&came))); errno != 0 {
+		return 0 // none has come yet
+	}
+	return time.Since(time.Unix(came.Unix()))
 }

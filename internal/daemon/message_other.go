@@ -5,6 +5,7 @@ package daemon
 import (
 	"net/netip"
 	"syscall"
+	"time"
 )
 
 // message makes the calls that move one datagram. Neither waits.
@@ -28,3 +29,8 @@ func (*message) send(fd uintptr, data, control []byte, to netip.AddrPort, ipv4 b
 	}
 	return syscall.Sendmsg(int(fd), data, control, &syscall.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}, 0)
 }
+
+// datesArrivals is set where waited tells the truth.
+const datesArrivals = false
+
+func waited(uintptr) time.Duration { return 0 }

@@ -20,7 +20,7 @@ func (d *Daemon) closePorts() {
 		}
 	}
 	if s := d.wire.socket; s != nil {
-		s.conn.Close()
+		s.close()
 		awaitFree(syscall.SOCK_DGRAM, s.local)
 	}
 }

@@ -44,7 +44,7 @@ func TestSocketSendsFromAGivenAddressWhileTheRouterHasIt(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			t.Cleanup(func() { s.conn.Close() })
+			t.Cleanup(func() { s.close() })
 			s.wakeIn(time.Minute)
 			return s
 		}
