@@ -91,6 +91,9 @@ func printSummary(out io.Writer, s *rig.Summary) error {
 	fmt.Fprintf(w, "bytes sent a second\t%.0f mean, %.0f busiest node\n", s.SentMean, s.SentMax)
 	fmt.Fprintf(w, "one process\t%.3f%% of a core; %.2f MiB private, %.2f at most\n", s.CPUPercent, s.PrivateMiBMean, s.PrivateMiBMax)
 	fmt.Fprintf(w, "the median machine\t%.0f%% busy\n", s.MachineCPUPercent)
+	if s.NetworkFault != "" {
+		fmt.Fprintf(w, "warning\t%s\n", s.NetworkFault)
+	}
 	fmt.Fprintf(w, "starved\t%d half epochs of a process, which may then be counted or not\n", s.Starved)
 	fmt.Fprintf(w, "slowest join\t%.1f s; %d never joined\n", s.SlowestJoinSeconds, s.Unjoined)
 	fmt.Fprintf(w, "records read back after a restart\t%d\n", s.RecordsChecked)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"syscall"
 	"time"
@@ -21,6 +22,8 @@ const (
 	launchTime = 10 * time.Millisecond
 	// signalSlack is how long a signal may take between being sent and being noted, on a busy machine.
 	signalSlack = 20 * time.Millisecond
+	// forwarderVariable is set for the process that plays the network of a run.
+	forwarderVariable = "TIDEPOOL_LAB_FORWARDER"
 )
 
 // runReal is a rig of one machine that owns its network.
@@ -34,14 +37,13 @@ func runReal(args []string, stdout, stderr io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if !badnet.Isolated() {
+	switch {
+	case !badnet.Isolated():
 		return runIsolated(append([]string{"run"}, args...), stdout, stderr)
+	case os.Getenv(forwarderVariable) != "":
+		signal.Ignore(os.Interrupt) // it ends with the run
+		return badnet.ServeRemote(plan)
 	}
-	device, err := badnet.OpenDevice()
-	if err != nil {
-		return err
-	}
-	defer device.Close()
 	if cfg.Dir, err = os.MkdirTemp("", "tidepool-run-"); err != nil {
 		return err
 	}
@@ -49,28 +51,28 @@ func runReal(args []string, stdout, stderr io.Writer) error {
 	cfg.Setup = rig.Setup{Machines: 1, Start: time.Now(), Ramp: launchTime * time.Duration(plan.File.Nodes)}
 	cfg.Follow(plan)
 	cfg.Hosts = []rig.Host{{Name: badnet.PeerHost, FirstPort: rig.DefaultPort}}
-	history, err := playOver(device, plan, cfg)
+	history, err := playOverBadnet(args, plan, cfg, stderr)
 	if err != nil {
 		return err
 	}
 	return grade(stdout, []*rig.History{history}, nil, signalSlack, form)
 }
 
-// playOver plays a machine whose packets all pass through the device.
-func playOver(device badnet.Device, plan *scenario.Plan, cfg *rig.Config) (*rig.History, error) {
-	forwarder, served := badnet.NewForwarder(plan, cfg.Origin(), rig.DefaultPort), make(chan error)
-	ctx, stop := context.WithCancel(context.Background())
-	go func() { served <- forwarder.Serve(ctx, device) }()
-	cfg.Network = forwarder
-	history, err := playMachine(cfg)
-	stop()
-	overflow, errOverflow := device.Overflow()
-	// A network that stands still for the length of a blur is a fault that the checker has not been told of.
-	if lag := forwarder.Lag(); overflow > 0 || lag > cfg.Epoch/30 {
-		cfg.Log.Warn("this machine could not keep up, so the network was worse than the scenario says",
-			"packets_dropped", overflow, "worst_lag", lag.Round(time.Millisecond))
+// playOverBadnet plays a machine whose packets all pass through a forwarder, for which it runs this command again.
+func playOverBadnet(args []string, plan *scenario.Plan, cfg *rig.Config, stderr io.Writer) (*rig.History, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
 	}
-	return history, errors.Join(err, errOverflow, <-served)
+	cmd := exec.CommandContext(context.Background(), self, append([]string{"run"}, args...)...)
+	cmd.Env, cmd.Stderr = append(cmd.Environ(), forwarderVariable+"=1"), stderr
+	network, err := badnet.StartRemote(cmd, plan, badnet.Terms{Origin: cfg.Origin(), FirstPort: rig.DefaultPort})
+	if err != nil {
+		return nil, err
+	}
+	cfg.Network = network
+	history, err := playMachine(cfg)
+	return history, errors.Join(err, network.Close())
 }
 
 // runIsolated runs this program again in a fresh network namespace.

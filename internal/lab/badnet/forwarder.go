@@ -71,10 +71,8 @@ func (f *Forwarder) Serve(ctx context.Context, device Device) error {
 // serveQueue delivers what is due before it reads more, so an overload
 // backs up in the kernel's queue, which is bounded and counts its drops.
 func (f *Forwarder) serveQueue(ctx context.Context, q queue) error {
-	// A real network does not slow down when its routers are busy, so this thread gets ahead of
-	// them if the user may allow that. It is never unlocked, and ends with the goroutine.
 	runtime.LockOSThread()
-	if err := unix.Setpriority(unix.PRIO_PROCESS, 0, niceness); err != nil && !errors.Is(err, os.ErrPermission) {
+	if err := getAhead(); err != nil {
 		return err
 	}
 	var flying flights
@@ -90,6 +88,15 @@ func (f *Forwarder) serveQueue(ctx context.Context, q queue) error {
 		}
 		f.noteLag(time.Since(emptyAt)) // the longest that it can have waited in the kernel
 		f.accept(packet, &flying)
+	}
+	return nil
+}
+
+// getAhead puts a thread before the routers, if the user may allow that: a real network does not slow down when they are busy.
+// The caller has locked the thread and never unlocks it, so that it ends with the goroutine.
+func getAhead() error {
+	if err := unix.Setpriority(unix.PRIO_PROCESS, 0, niceness); !errors.Is(err, os.ErrPermission) {
+		return err
 	}
 	return nil
 }

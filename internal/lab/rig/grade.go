@@ -42,6 +42,9 @@ type Summary struct {
 	// MachineCPUPercent is the median machine's, with all that runs on it, once grading had begun.
 	MachineCPUPercent float64 `json:"machine_cpu_percent_mean"`
 
+	// NetworkFault, unless empty, says how the lab's own network was worse than the scenario. The checker is not told of that.
+	NetworkFault string `json:"network_fault,omitempty"`
+
 	// Starved counts the half epochs for which a process was blurred because its machine kept it waiting.
 	Starved int `json:"half_epochs_starved"`
 
@@ -182,6 +185,10 @@ func (s *Summary) addMachines(histories []*History) {
 	var used usage
 	for _, h := range histories {
 		used.add(h.Usage)
+		if h.Strain.Overflow > 0 || h.Strain.Lag > h.Setup.Epoch/30 { // the promises' blur
+			s.NetworkFault = fmt.Sprintf("the machine was so busy that the lab's network was up to %s late and dropped %d packets",
+				h.Strain.Lag.Round(time.Millisecond), h.Strain.Overflow)
+		}
 		s.LargestHistoryBytes = max(s.LargestHistoryBytes, h.fileBytes)
 		s.RecordsChecked += h.RecordsChecked
 		s.Troubles = append(s.Troubles, h.Troubles...)
@@ -237,6 +244,9 @@ func (s *Summary) Verdict() error {
 		report.AnsweredShare = s.CalmShare
 	}
 	errs := []error{report.Verdict(s.file)}
+	if errs[0] != nil && s.NetworkFault != "" {
+		errs[0] = fmt.Errorf("the run is void, and says nothing against the nodes: %s; use fewer nodes, more cores or a longer epoch", s.NetworkFault)
+	}
 	for _, trouble := range s.Troubles {
 		errs = append(errs, errors.New(trouble))
 	}

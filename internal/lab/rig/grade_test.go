@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidepool.example/tidepool/internal/lab/badnet"
 	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/mesh"
@@ -107,6 +108,19 @@ func TestEveryIDOfAShortStepIsGraded(t *testing.T) {
 	}
 	s.serve(8.125, 8.125, check.Whole, all, 13)
 	s.expect(t, ``, 40)
+}
+
+func TestARunThatFailsOverAStalledNetworkIsVoidAndStillFails(t *testing.T) {
+	for strain, void := range map[badnet.Strain]bool{{Lag: 2 * time.Second}: false, {Lag: 3 * time.Second}: true, {Overflow: 1}: true} {
+		s := stage(``)
+		s.histories[0].Strain = strain
+		s.serve(0, 8, check.Whole, all)
+		s.expect(t, ``, 0)
+		s.serve(8.5, 8.5, check.Whole, all, 13)
+		if verdict := s.expect(t, ``, 40).Verdict(); strings.Contains(fmt.Sprint(verdict), "void") != void {
+			t.Errorf("with %+v: %v", strain, verdict)
+		}
+	}
 }
 
 func TestAStarvedNodeMayBeMissingOnlyFromTheEpochsThatItWasStarvedIn(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"tidepool.example/tidepool/internal/lab/badnet"
 	"tidepool.example/tidepool/internal/lab/scenario"
 )
 
@@ -27,8 +28,10 @@ type History struct {
 	Answers shelf     `json:"answers"`
 	Usage   usage     `json:"usage"`
 	Load    load      `json:"load,omitzero"`
-	Remarks Remarks   `json:"remarks,omitempty"`
-	Vitals  Vitals    `json:"vitals,omitempty"`
+	// Strain is that of the lab's own network.
+	Strain  badnet.Strain `json:"network,omitzero"`
+	Remarks Remarks       `json:"remarks,omitempty"`
+	Vitals  Vitals        `json:"vitals,omitempty"`
 	// RecordsChecked counts restarts after which the acknowledged record was read back.
 	RecordsChecked int `json:"records_checked"`
 	// Troubles holds the first few things that went wrong outside the scenario. Any one fails the run.

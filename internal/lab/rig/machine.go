@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidepool.example/tidepool/internal/fleet"
+	"tidepool.example/tidepool/internal/lab/badnet"
 	"tidepool.example/tidepool/internal/lab/scenario"
 )
 
@@ -44,7 +45,8 @@ type Config struct {
 // Network carries the nodes' packets and plays the scenario's cuts and conditions on them.
 type Network interface {
 	// SentBytes is all that a node has sent, IP and UDP headers included.
-	SentBytes(node int) uint64
+	SentBytes(node int) (uint64, error)
+	Strain() (badnet.Strain, error)
 	// Address is the HOST:PORT at which a node can be dialed now.
 	Address(node int) string
 }
@@ -96,6 +98,9 @@ func Play(ctx context.Context, cfg Config) (*History, error) {
 	}
 	if err = group.Wait(); err == nil || errors.Is(err, context.DeadlineExceeded) {
 		err = ctx.Err() // nil if it was the run's own end that cut a step short
+	}
+	if err == nil && cfg.Network != nil {
+		m.history.Strain, err = cfg.Network.Strain()
 	}
 	m.history.Finished = err == nil
 	return m.history, cmp.Or(m.save(), err)
