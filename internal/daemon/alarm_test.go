@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 func loopbackSocket(t *testing.T) *socket {
@@ -36,9 +38,7 @@ func TestAReadEndsAtTheLastTimeThatWasSet(t *testing.T) {
 }
 
 func TestTheSocketTellsHowLongADatagramWaited(t *testing.T) {
-	if !datesArrivals {
-		t.Skip("this system does not date them")
-	}
+	testenv.Need(t, datesArrivals, "a system that dates datagrams")
 	const wait = 30 * time.Millisecond
 	s := loopbackSocket(t)
 	// The kernel begins to date a moment after it is first asked to.
@@ -48,8 +48,7 @@ func TestTheSocketTellsHowLongADatagramWaited(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(wait)
-		for s.wakeIn(time.Hour); s.read(make([]byte, 1)).Datagram == nil; s.wakeIn(time.Hour) {
-		}
+		s.read(make([]byte, 1))
 		if waited := s.waited(); waited >= wait && waited <= time.Since(before)+time.Millisecond {
 			return
 		}

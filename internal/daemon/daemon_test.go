@@ -93,7 +93,7 @@ func TestCountersOfSendErrorsStallsAndWritesMove(t *testing.T) {
 
 	before := d.Status().Stalls
 	d.mu.Lock()
-	time.Sleep(3 * d.watchdog.period)
+	time.Sleep(d.cfg.Mesh.Epoch/8 + time.Millisecond) // a shorter one counts only if it holds something up
 	d.mu.Unlock()
 	if d.Status().Stalls == before {
 		t.Error("a stall was not counted")
