@@ -57,6 +57,8 @@ type polling struct {
 	trip time.Duration
 	// polled is the standing of the router's time in its last full poll, and inherited that for which it last leapt.
 	polled, inherited claim
+	// followedBy is when the fellows whom it last left behind should have followed.
+	followedBy time.Duration
 	// appealed is the wall clock for which the router has polled so many times, and will again at appealAt.
 	appealed, appealAt time.Duration
 	appeals            uint8
@@ -115,8 +117,10 @@ func (c *Clock) rivalLead() time.Duration {
 	return c.poll.rivalLead
 }
 
-// Disputed reports whether routers in reach may have left for a better time. A pass on this one would lack them.
-func (c *Clock) Disputed() bool { return c.poll != nil && (c.poll.deserted || c.poll.rivalLead != 0) }
+// Disputed reports whether routers in reach may have left for a better time, or have yet to follow to this one. A pass would lack them.
+func (c *Clock) Disputed(now time.Duration) bool {
+	return now < c.followedBy || c.poll != nil && (c.poll.deserted || c.poll.rivalLead != 0)
+}
 
 func (c *Clock) onCanvass(now time.Duration, from netip.AddrPort, why purpose) {
 	switch {
@@ -283,9 +287,11 @@ func (c *Clock) ask(now time.Duration, b *ballot, round int, losing bool) {
 
 // follow takes a rival's time, and tells those whom that leaves behind.
 func (c *Clock) follow(now time.Duration, b *ballot, rival candidate) {
-	// A clock that gains over the margin between two stamps shows its drift only here.
-	if lead := rival.offset.middle() - c.offset; strayed(b.own(), rival) && lead.Abs() < (now-c.heardAt)/2 {
-		c.measureDrift(now, lead)
+	switch lead := rival.offset.middle() - c.offset; {
+	case b.own().seen.Kept > 1:
+		c.followedBy = now + 3*c.pause()
+	case rival.seen.Kept > 0 && lead.Abs() < (now-c.heardAt)/2:
+		c.measureDrift(now, lead) // a clock that gains over the margin between two stamps shows its drift only here
 	}
 	c.jump(now, rival.offset)
 	c.poll, c.routers, c.polled, c.inherited = nil, 0, claim{}, claim{rival.standing, now}
