@@ -55,6 +55,9 @@ func (e *epoch) findUnlucky() (unlucky []int) {
 
 // badLuck reports whether enough of a node's unanswered asks lie in the epoch, and were lost by chance.
 func (e *epoch) badLuck(node int, asks []Ask) bool {
+	if len(asks) < UnluckyAsks || !touches(span{From: asks[0].At, To: asks[len(asks)-1].At}, e.span) {
+		return false
+	}
 	var lost []Ask
 	peers := map[int]bool{}
 	for _, a := range asks {
