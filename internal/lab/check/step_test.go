@@ -166,17 +166,56 @@ func TestAWordForgivesAFallOfAFewIDsAgoAndNoLaterOne(t *testing.T) {
 			s := begin()
 			s.crash(2.05, first...)
 			s.AcceptLosses(0, at(2.3))
-			s.crash(2.45, second[:later]...)
+			s.crash(2.34, second[:later]...)
 			s.answerAll(0, 2.05, saysWhole)
 			s.answerAll(2.05, 2.3, saysPartition(200, 2.1), first...)
-			s.answerAll(2.3, 2.45, saysWhole, first...)
-			s.answerAll(2.45, 5, saysWhole, slices.Concat(first, second[:later])...)
+			s.answerAll(2.3, 2.34, saysWhole, first...)
+			s.answerAll(2.34, 5, saysWhole, slices.Concat(first, second[:later])...)
 			r := s.report()
-			if expectKind(t, fmt.Sprint(later, " lost after the word"), r, want); want != "" && r.Findings[0].Epoch != s.after(2.45) {
+			if expectKind(t, fmt.Sprint(later, " lost after the word"), r, want); want != "" && r.Findings[0].Epoch != s.after(2.34) {
 				t.Errorf("the first to be convicted is %v", r.Findings[0])
 			}
 		}
 	})
+}
+
+// Three joiners are counted in one id only, which is refused. The side may know of it all the same.
+func TestOneRefusedIDMayHaveShownTheSizeThatASideFellFrom(t *testing.T) {
+	eachStep(t, func(t *testing.T, begin func() *stepped) {
+		for joiners, want := range map[int]Kind{3: "", 0: KindMislabeled} {
+			s := begin()
+			refused, visitors := s.after(3.1), sequence(200, 200+joiners)
+			end := s.lengths(s.window(refused).To)
+			for range visitors {
+				s.join(end - 1.02)
+			}
+			s.crash(end+0.02, visitors...)
+			s.answerAll(0, 3.1, Scope{Kind: Whole, Side: "a", Joining: 1.5}, visitors...)
+			s.answer(refused+1, saysPartition(203, end), visitors...)
+			expectKind(t, fmt.Sprint(joiners, " joiners"), s.report(), want)
+		}
+	})
+}
+
+// All clocks are an hour ahead. Routers crash three at a time, a step apart, so no two ids running show a fall.
+func TestAShortStepHidesNoFallFromASideWhoseIDsDateNothing(t *testing.T) {
+	for steps, want := range map[int]Kind{2: "", 4: KindUnlabeled} {
+		s := &stepped{newFixture(200), map[int64]*Sighting{}}
+		s.Step = s.Epoch / 16
+		for node := range s.records {
+			s.SpoilClock(node, at(-5))
+		}
+		s.answerAll(1, 3, saysWhole)
+		for i := range steps {
+			id := s.after(3) + int64(i)
+			s.crash(s.lengths(s.window(id).To)-0.04, sequence(3*i, 3*i+3)...)
+			s.answer(id, saysWhole, sequence(0, 3*i+3)...)
+		}
+		for _, seen := range s.served {
+			seen.Answer.Epoch.ID += int64(time.Hour / s.Step)
+		}
+		expectKind(t, fmt.Sprint(3*steps, " crashes"), s.report(), want)
+	}
 }
 
 func TestEveryIDCountsTowardTheAnsweredShare(t *testing.T) {

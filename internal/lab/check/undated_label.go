@@ -38,16 +38,12 @@ func (j *judge) sizeKnownTo(node int, grp *group, count float64) float64 {
 	servings, runs := j.servings[node], j.nodes[node].runs
 	now := slices.IndexFunc(servings, func(s serving) bool { return s.group == grp })
 	at, least := servings[now].at, math.Inf(1)
-	for _, s := range slices.Backward(servings[:now]) {
+	for _, s := range slices.Backward(j.upToHalfBefore(node, servings[:now], servings[now])) {
 		size := math.Ceil(s.answer.Count.Low - 1e-6)
 		if count <= size { // or those that it was short of may have come
 			size = max(size, s.answer.Scope.UsualCount-1) // which was rounded up
 		}
-		older := inHalves(int(grp.answer.Epoch.ID-s.answer.Epoch.ID), j.idsPerEpoch())
-		if s.answer.Scope.Kind == Whole && 0 < older && older < 2 && !isFall(size, count) {
-			if older < 1 && math.IsInf(least, 1) && j.nodes[node].runAt(s.at) == j.nodes[node].runAt(at) {
-				continue // the fall may be from an answer of half an epoch ago
-			}
+		if older := j.halvesBetween(s, servings[now]); s.answer.Scope.Kind == Whole && 0 < older && older < 2 && !isFall(size, count) {
 			return 0 // it is too young for a recent most
 		}
 		left := j.leavesBefore(at) - j.leavesBefore(s.at-j.Epoch)
@@ -64,6 +60,25 @@ func (j *judge) sizeKnownTo(node int, grp *group, count float64) float64 {
 		}
 	}
 	return 0
+}
+
+// halvesBetween is how many half epochs one answer's id is older than another's.
+func (h *History) halvesBetween(earlier, later serving) float64 {
+	return inHalves(int(later.answer.Epoch.ID-earlier.answer.Epoch.ID), h.idsPerEpoch())
+}
+
+// upToHalfBefore goes back over one process's whole answers to that of half an epoch ago, so that a short step cannot part one fall into small ones.
+func (h *History) upToHalfBefore(node int, past []serving, now serving) []serving {
+	for len(past) > 1 {
+		earlier, last := past[len(past)-2], past[len(past)-1]
+		inOrder := h.halvesBetween(earlier, last) > 0 && h.halvesBetween(last, now) > 0
+		whole := earlier.answer.Scope.Kind == Whole && last.answer.Scope.Kind == Whole
+		if !inOrder || !whole || h.halvesBetween(earlier, now) > 1 || h.nodes[node].runAt(earlier.at) != h.nodes[node].runAt(now.at) {
+			break
+		}
+		past = past[:len(past)-1]
+	}
+	return past
 }
 
 // findMisdated lists the groups that were served at another time than their ids say. A side remembers its size, whatever the id.
