@@ -61,7 +61,7 @@ func (n rooms) Draft(p wire.Pass) wire.Submit {
 	m := wire.Submit{Questions: n.Questions(), Kin: n.net.Kin}
 	if epoch, answers := e.EpochOf(p); answers {
 		if m.Entry.Report = n.report(epoch, standing); standing == wire.In || standing == wire.InDoubt {
-			m.Entry.Record, m.Entry.Undated = n.questions.entry(n.record, n.Moment(e.Now))
+			m.Entry.Record, m.Entry.Undated = n.questions.entry(n.record, n.Moment(e.Now), e.End(epoch))
 		}
 	}
 	if n.net.Open() && n.clock.Error(e.Now) < e.Blur()/4 {

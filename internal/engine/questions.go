@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"time"
 
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/mesh"
@@ -30,8 +31,8 @@ func newQuestions(cfg *protocol.Config) questions {
 }
 
 // entry is a record as it goes into a pass, with the fields that wait for the date.
-func (q *questions) entry(r mesh.Record, now mesh.Moment) (tally.Entry, uint64) {
-	return q.layout.Entry(r.Dated(now), now.Time), q.revision.Questions.WaitingFields(r, now)
+func (q *questions) entry(r mesh.Record, now mesh.Moment, end time.Time) (tally.Entry, uint64) {
+	return q.layout.Entry(r.Dated(now), end), q.revision.Questions.WaitingFields(r, now)
 }
 
 // Questions is as in wire.Submit.

@@ -125,7 +125,7 @@ func (n *Node) resultOf(o *outcome.Outcome) *protocol.Result {
 	if !n.hearLabel(r, o) || sure == 0 {
 		return nil
 	}
-	n.clock.Counted(n.env.Now, sure)
+	n.date(r, sure)
 	return r
 }
 
