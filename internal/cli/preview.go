@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -53,13 +54,17 @@ func previewCommand(env Env, flags *flag.FlagSet) action {
 	removes := removalsFlag(flags)
 	asJSON := flags.Bool("json", false, "print the changes, sizes and traffic as JSON")
 	var p preview
-	explain := func(ctx context.Context, w io.Writer, revised *mesh.Questions) error {
+	explain := func(ctx context.Context, w io.Writer, draft draft) error {
+		revised := draft.questions
 		newest, status, err := newestRevision(ctx, client)
 		away := awayFromNodes(flags, err)
 		if err != nil && !away {
 			return err
 		}
 		if err := mesh.CheckRevision(status.Mesh, revised, *removes); err != nil {
+			return err
+		}
+		if err := mesh.UnitsIn(cmp.Or(status.Revision.Lineage, draft.lineage)).Check(revised); err != nil {
 			return err
 		}
 		if demand := revised.Demand(); demand > mesh.MaxNumbers {
@@ -85,9 +90,9 @@ func previewCommand(env Env, flags *flag.FlagSet) action {
 			return err
 		}
 		if !*asJSON {
-			return explain(ctx, env.Stdout, draft.questions)
+			return explain(ctx, env.Stdout, draft)
 		}
-		if err := explain(ctx, io.Discard, draft.questions); err != nil {
+		if err := explain(ctx, io.Discard, draft); err != nil {
 			return err
 		}
 		return printJSON(env.Stdout, p)

@@ -61,6 +61,7 @@ func awayFromNodes(flags *flag.FlagSet, err error) bool {
 }
 
 // newestRevision returns what the next revision replaces: the questions in force, or those that are waiting for their epoch.
+// The status has the lineage of its successor, with all units.
 func newestRevision(ctx context.Context, client *tidepool.Client) (*mesh.Revision, tidepool.Status, error) {
 	status, err := client.Status(ctx)
 	switch {
@@ -69,28 +70,33 @@ func newestRevision(ctx context.Context, client *tidepool.Client) (*mesh.Revisio
 	case !status.Joined:
 		return nil, status, errors.New("the node has not joined, so it knows neither the mesh's time nor its newest revision")
 	case status.Revision.Newest > 0 && status.Revision.Lineage == "":
-		if status.Revision.Lineage, err = lineageOfOlderNode(ctx, client, status.Revision.Active); err != nil {
+		if status.Revision.Lineage, err = lineageOfOlderNode(ctx, client); err != nil {
 			return nil, status, err
 		}
 	}
-	if status.Revision.Newest == status.Revision.Active {
-		questions, err := questionsOf(ctx, client)
-		return &mesh.Revision{Number: status.Revision.Active, Questions: questions}, status, err
-	}
-	reply, err := client.Revision(ctx)
+	newest, err := fetchNewest(ctx, client, status.Revision)
 	if err != nil {
 		return nil, status, err
 	}
-	newest, err := mesh.ReadUnverified([]byte(reply.Document))
-	return newest, status, err
+	units := mesh.UnitsIn(status.Revision.Lineage).With(newest.Questions.Units())
+	status.Revision.Lineage = mesh.WithUnits(status.Revision.Lineage, units)
+	return newest, status, nil
+}
+
+func fetchNewest(ctx context.Context, client *tidepool.Client, held tidepool.Revisions) (*mesh.Revision, error) {
+	if held.Newest == held.Active {
+		questions, err := questionsOf(ctx, client)
+		return &mesh.Revision{Number: held.Active, Questions: questions}, err
+	}
+	reply, err := client.Revision(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return mesh.ReadUnverified([]byte(reply.Document))
 }
 
 // lineageOfOlderNode works out from the revisions of a node of an earlier release what its status lacks.
-func lineageOfOlderNode(ctx context.Context, client *tidepool.Client, active uint32) (string, error) {
-	inForce, err := questionsOf(ctx, client)
-	if err != nil {
-		return "", err
-	}
+func lineageOfOlderNode(ctx context.Context, client *tidepool.Client) (string, error) {
 	reply, err := client.Revision(ctx)
 	if err != nil || reply.Document == "" {
 		return "", err
@@ -107,7 +113,7 @@ func lineageOfOlderNode(ctx context.Context, client *tidepool.Client, active uin
 	if err != nil {
 		return "", err
 	}
-	return mesh.LineageAfter(newest, &mesh.Revision{Number: active, Questions: inForce}, losers), nil
+	return newest.Lineage(losers), nil
 }
 
 // shownRevision is what `revision show --json` prints.

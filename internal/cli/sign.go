@@ -6,7 +6,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"math"
 	"time"
 
@@ -27,8 +26,6 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 	var plan schedule
 	flags.Uint64Var(&plan.number, "number", 0, "the revision's number `N` (default one more than the node's newest or, with no node, than the one that the file follows)")
 	flags.Int64Var(&plan.fromEpoch, "from-epoch", 0, "the `ID` of the first epoch that it applies to")
-	flags.BoolVar(&plan.sameUnits, "same-units", false, "state that no earlier revision has changed a unit, so that routers count the numbers whose unit they cannot tell")
-	flags.BoolVar(&plan.onTime, "on-time", false, "state that no router got an earlier revision late or under stale clocks, so that the numbers of an earlier release go by their dates")
 	flags.Func("in", "or the `TIME` until it applies (default ten epochs); under half an epoch may cost an answer", func(text string) error {
 		notice, err := time.ParseDuration(text)
 		plan.notice = &notice
@@ -55,14 +52,10 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
-		before := draft.questions
+		var newest *mesh.Revision
 		if plan.number == 0 || plan.fromEpoch == 0 {
-			newest, err := plan.completeFromNode(ctx, client, file)
-			switch {
-			case err == nil:
-				printChanges(env.Stderr, newest, draft.questions)
-				before, err = newest.Questions, mesh.CheckRemovals(newest, draft.questions, removes.has)
-			case awayFromNodes(flags, err):
+			newest, err = plan.completeFromNode(ctx, client, file)
+			if awayFromNodes(flags, err) {
 				if err = plan.completeFromDraft(file.Schedule()); err == nil {
 					fmt.Fprintln(env.Stderr, "No node runs here, so this goes by this machine's clock. Removals are checked when it is submitted.")
 				}
@@ -71,35 +64,25 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 				return err
 			}
 		}
-		lineage, err := plan.vouchedLineage(file)
+		lineage, err := plan.keepingUnits(file, draft.questions)
 		if err != nil {
 			return err
+		}
+		if newest != nil {
+			printChanges(env.Stderr, newest, draft.questions)
+			if err := mesh.CheckRemovals(newest, draft.questions, removes.has); err != nil {
+				return err
+			}
 		}
 		revision, err := file.SignAfter(lineage, key, uint32(plan.number), plan.date(file.Schedule()), draft.questions, *removes...)
 		if err != nil {
 			return err
 		}
-		printUnitNotes(env.Stderr, revision, before, plan)
 		first := file.Schedule().FirstFrom(revision.FromEpoch)
 		fmt.Fprintf(env.Stderr, "Revision %d applies from epoch %d, which ends at %s UTC. Submit it well before then.\n",
 			revision.Number, first, file.Schedule().End(first).Format(time.DateTime))
 		_, err = env.Stdout.Write(revision.Document)
 		return err
-	}
-}
-
-func printUnitNotes(w io.Writer, revision *mesh.Revision, before *mesh.Questions, plan schedule) {
-	if plan.onTime {
-		fmt.Fprintln(w, "This states that no router got a revision after its first epoch, unless it joined then. If one did, it may serve old numbers in a new unit.")
-	}
-	if plan.sameUnits {
-		fmt.Fprintln(w, "This states that no earlier revision has changed a unit. If one has, routers will serve old numbers in the new unit.")
-	} else if !revision.TellsOfUnits() {
-		fmt.Fprintln(w, "This tells nothing of the units before it, so routers that are upgraded or installed later may count numbers as missing. "+
-			"Sign the next number, beside a node or from a draft that this release's `tidepool revision show` has printed.")
-	}
-	for _, field := range revision.DoubtfulFirstUnits(before) {
-		fmt.Fprintf(w, "This may not be the first unit of %s, so its numbers may count as missing until they are set again. See --same-units.\n", field)
 	}
 }
 
@@ -121,8 +104,6 @@ type schedule struct {
 	lineage   string
 	// follows is the number of the revision that it was made from, if that is known.
 	follows *uint32
-	// sameUnits and onTime are what the signer vouches for.
-	sameUnits, onTime bool
 }
 
 // date is the earliest under which the revision applies to no epoch before its first.
@@ -133,16 +114,15 @@ func (s *schedule) date(epochs mesh.Schedule) mesh.Date {
 	return epochs.Date(protocol.EpochID(s.fromEpoch-1)) + 1
 }
 
-// vouchedLineage is the lineage with what the signer vouches for.
-func (s *schedule) vouchedLineage(file *mesh.File) (string, error) {
-	lineage := file.WithLostUnits(s.lineage)
-	if s.onTime {
-		lineage = mesh.WithOnTime(lineage, uint32(s.number))
+// keepingUnits refuses questions that change a unit. Otherwise it returns the lineage to sign them with.
+func (s *schedule) keepingUnits(file *mesh.File, revised *mesh.Questions) (string, error) {
+	listed := mesh.UnitsIn(s.lineage)
+	units := file.Revision.Units().With(listed)
+	err := units.Check(revised)
+	if err != nil && len(listed) == 0 {
+		err = fmt.Errorf("%w. This goes by the mesh file, as the draft lists no units: start from this release's `tidepool revision show`", err)
 	}
-	if s.sameUnits {
-		return mesh.WithSameUnits(lineage, uint32(s.number))
-	}
-	return lineage, nil
+	return mesh.WithUnits(s.lineage, units.Beyond(revised)), err
 }
 
 func (s *schedule) validate() error {

@@ -3,17 +3,14 @@ package cli
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // offlineSigner signs away from any node, for a mesh whose file has some questions.
@@ -40,10 +37,10 @@ func newOfflineSigner(t *testing.T, questions string) offlineSigner {
 }
 
 // sign returns nil and the reason if the command refuses.
-func (s offlineSigner) sign(draft, number string, flags ...string) (*mesh.Revision, string) {
+func (s offlineSigner) sign(draft, number string) (*mesh.Revision, string) {
 	s.t.Helper()
 	var out, notes strings.Builder
-	args := append([]string{"revision", "sign", "-", "--number", number, "--from-epoch", "9"}, flags...)
+	args := []string{"revision", "sign", "-", "--number", number, "--from-epoch", "9"}
 	if Run(s.t.Context(), Env{Stdin: strings.NewReader(draft), Stdout: &out, Stderr: &notes}, args) != ExitOK {
 		return nil, notes.String()
 	}
@@ -55,14 +52,14 @@ func (s offlineSigner) sign(draft, number string, flags ...string) (*mesh.Revisi
 }
 
 // shownByOlderNode is this release's `revision show` for a node of b1624841, whose status has no lineage.
-func (s offlineSigner) shownByOlderNode(inForce, newest *mesh.Revision, losers ...tidepool.Conflict) string {
+func (s offlineSigner) shownByOlderNode(newest *mesh.Revision) string {
 	s.t.Helper()
-	numbers := tidepool.Revisions{Active: inForce.Number, Newest: newest.Number}
+	numbers := tidepool.Revisions{Active: newest.Number, Newest: newest.Number}
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewEncoder(w).Encode(map[string]any{
 			"/v1/status":    tidepool.Status{Joined: true, Revision: numbers},
-			"/v1/questions": tidepool.Questions{Text: inForce.Questions.Text()},
-			"/v1/revision":  tidepool.RevisionReply{Revisions: numbers, Document: string(newest.Document), Conflicts: losers},
+			"/v1/questions": tidepool.Questions{Text: newest.Questions.Text()},
+			"/v1/revision":  tidepool.RevisionReply{Revisions: numbers, Document: string(newest.Document)},
 		}[r.URL.Path])
 	}))
 	defer node.Close()
@@ -73,91 +70,49 @@ func (s offlineSigner) shownByOlderNode(inForce, newest *mesh.Revision, losers .
 	return draft
 }
 
-// oldNumberCounts is for one that an earlier release stored before a revision, on a router that is upgraded under that.
-func (s offlineSigner) oldNumberCounts(r *mesh.Revision) bool {
-	course := mesh.Course{Revisions: []*mesh.Revision{s.file.Revision, r}}
-	return r.Questions.Current(mesh.NewRecord(map[string]mesh.Value{"latency": mesh.Number(25)}).PlacedBy(course), time.Time{}).Has("latency")
-}
-
-func TestAVouchForUnitsHidesNoChangeThatANodeCanShow(t *testing.T) {
+func TestSigningRefusesAnotherUnitForAName(t *testing.T) {
 	s := newOfflineSigner(t, "")
-	second, _ := s.sign(latencyIn("ms"), "2")
-	inSeconds, _ := s.sign(latencyIn("s"), "3")
-	rival, _ := s.sign(latencyIn("s"), "2")
-	shown := s.shownByOlderNode(second, second)
-	for name, c := range map[string]struct {
-		draft, number   string
-		refused, counts bool
-	}{
-		"the same units":             {draft: shown, number: "3", counts: true},
-		"a change":                   {draft: strings.Replace(shown, `"ms"`, `"s"`, 1), number: "3"},
-		"a change that waits":        {draft: s.shownByOlderNode(second, inSeconds), number: "4"},
-		"a loser with another unit":  {draft: s.shownByOlderNode(second, second, tidepool.Conflict{Document: string(rival.Document)}), number: "3"},
-		"a draft that b1624841 made": {draft: followsPrefix + "2\n" + latencyIn("s"), number: "3", refused: true},
-		"a skipped number":           {draft: shown, number: "4", refused: true},
+	added, _ := s.sign(latencyIn("ms"), "1")
+	shown := s.shownByOlderNode(added)
+	header, _, _ := strings.Cut(shown, "[fields.")
+	removed, _ := s.sign(header+"[fields.other]\ntype = 'number'\n", "2")
+	later, _, _ := strings.Cut(s.shownByOlderNode(removed), "[fields.")
+	for name, c := range map[string]struct{ draft, refusal string }{
+		"the same unit":          {shown, ""},
+		"a new name":             {shown + "[fields.latency_s]\ntype = 'number'\nunit = 's'\n", ""},
+		"a name that comes back": {later + latencyIn("ms"), ""},
+		"another unit":           {header + latencyIn("s"), "latency from ms to s"},
+		"no unit":                {header + latencyIn(""), "latency from ms to none"},
+		"a first unit":           {later + "[fields.other]\ntype = 'number'\nunit = 's'\n", "other from none to s"},
+		"a removed name":         {later + latencyIn("s"), "latency from ms to s"},
+		"the file's, by hand":    {"[fields.loss]\ntype = 'number'\nunit = '%'\n", "loss from a fraction (min = 0 and max = 1) to %"},
 	} {
-		r, said := s.sign(c.draft, c.number, "--same-units")
-		if (r == nil) != c.refused || r == nil && !strings.Contains(said, "could hide a change") || r != nil && s.oldNumberCounts(r) != c.counts {
+		r, said := s.sign(c.draft, "3")
+		if (r == nil) != (c.refusal != "") || r == nil && !(strings.Contains(said, c.refusal) && strings.Contains(said, "add a field")) {
 			t.Errorf("%s: signed %+v: %s", name, r, said)
 		}
 	}
 }
 
-func (s offlineSigner) vouched() *mesh.Revision {
-	second, _ := s.sign(latencyIn("ms"), "2")
-	third, _ := s.sign(s.shownByOlderNode(second, second), "3", "--same-units")
-	return third
-}
-
-func TestAVouchOutlastsADraftFromAnOlderNode(t *testing.T) {
-	s := newOfflineSigner(t, "")
-	third := s.vouched()
-	if fourth, said := s.sign(s.shownByOlderNode(third, third), "4"); !s.oldNumberCounts(fourth) {
-		t.Error("the number is missing:", said)
+func TestAUnitThatAnEarlierReleaseChangedIsTheOneToKeep(t *testing.T) {
+	s := newOfflineSigner(t, latencyIn("ms"))
+	key, err := readSigningKey("signing.key")
+	inSeconds, parseErr := mesh.ParseQuestions([]byte(latencyIn("s")))
+	if err := errors.Join(err, parseErr); err != nil {
+		t.Fatal(err)
 	}
-}
-
-func TestOpenAVouchOutlastsADraftThatTheLastReleaseHasPrinted(t *testing.T) {
-	s := newOfflineSigner(t, "")
-	var failure error
-	if fourth, _ := s.sign(followsPrefix+"3\n"+s.vouched().Questions.Text(), "4"); !s.oldNumberCounts(fourth) {
-		failure = errors.New("the number is missing")
+	changed, err := s.file.Sign(key, 1, 1, inSeconds)
+	if err != nil {
+		t.Fatal(err)
 	}
-	testenv.KnownBug(t, 2781, failure)
-}
-
-func TestADraftFromAnOlderNodeDoesNotPassAReturningUnitForTheFirst(t *testing.T) {
-	s := newOfflineSigner(t, latencyIn("s"))
-	first, _ := s.sign(latencyIn(""), "1")
-	second, _ := s.sign(s.shownByOlderNode(first, first)+"unit = 's'\n", "2")
-	if len(second.DoubtfulFirstUnits(first.Questions)) != 1 {
-		t.Errorf("signed %s", second.Document)
+	shown := s.shownByOlderNode(changed)
+	if r, said := s.sign(shown, "2"); r == nil {
+		t.Error("the present unit is refused:", said)
 	}
-}
-
-// The mesh answers in ms only if the second revision applies after the first.
-func TestAVouchCoversAFirstUnitOnlyIfThatWasOvertaken(t *testing.T) {
-	for name, c := range map[string]struct {
-		file      string
-		revisions [][2]string // each one's unit and first epoch
-		counts    bool
-	}{
-		"from one epoch":               {"", [][2]string{{"ms", "100"}, {"s", "100"}}, true},
-		"two at once":                  {"", [][2]string{{"us", "100"}, {"ms", "120"}, {"s", "90"}}, true},
-		"from a later epoch":           {"", [][2]string{{"ms", "100"}, {"s", "101"}}, false},
-		"only its repeat is overtaken": {"", [][2]string{{"ms", "100"}, {"ms", "200"}, {"s", "150"}}, false},
-		"the mesh file has it too":     {"ms", [][2]string{{"ms", "100"}, {"s", "100"}}, false},
-	} {
-		s, lineage := newOfflineSigner(t, latencyIn(c.file)), ""
-		for i, r := range c.revisions {
-			signed, said := s.sign(lineage+latencyIn(r[0]), fmt.Sprint(i+1), "--from-epoch", r[1])
-			if signed == nil || i > 0 && r[0] == "s" && s.oldNumberCounts(signed) {
-				t.Fatalf("%s: revision %d needs no vouch: %s", name, i+1, said)
-			}
-			lineage = mesh.LineageLine(signed.Lineage(nil))
-		}
-		if vouching, _ := s.sign(lineage+latencyIn("s"), fmt.Sprint(len(c.revisions)+1), "--from-epoch", "300", "--same-units"); s.oldNumberCounts(vouching) != c.counts {
-			t.Errorf("%s: the number counts: %v", name, !c.counts)
-		}
+	if r, _ := s.sign(strings.Replace(shown, `"s"`, `"ms"`, 1), "2"); r != nil {
+		t.Error("the mesh file's unit has come back")
+	}
+	if _, said := s.sign(latencyIn("s"), "2"); !strings.Contains(said, "tidepool revision show") {
+		t.Error("a draft that lists no units gets:", said)
 	}
 }

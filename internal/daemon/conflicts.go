@@ -57,7 +57,7 @@ func (d *Daemon) Conflicts() []*mesh.Revision {
 func (d *Daemon) revisionsOf(health protocol.Status) tidepool.Revisions {
 	r := tidepool.Revisions{Active: health.Active.Number, Newest: health.Newest.Number, State: tidepool.RevisionPending}
 	r.NewestFrom = int64(d.cfg.Mesh.Schedule().FirstFrom(health.Newest.FromEpoch))
-	r.Lineage = health.Newest.Following(health.Active).Lineage(d.noteConflicts())
+	r.Lineage = health.Newest.Lineage(d.noteConflicts())
 	if d.node.AnsweredUnder(health.Newest) {
 		r.State = tidepool.RevisionInForce
 	}

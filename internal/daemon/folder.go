@@ -99,6 +99,7 @@ func (d *Daemon) begin(f folder) error {
 	state.Begun = slices.Concat(state.Begun, f.revisions.Begun)
 	lost := d.verified(f.revisions.Conflicts)[1:]
 	state.Answered = f.revisions.Answered
+	f.record = d.upgradedRecord(f.record, slices.Concat(state.Revisions, f.revisions.Documents, f.revisions.Conflicts))
 	record, err := d.firstRecord(f, revisions, len(contacts) > 0)
 	if err != nil {
 		return err
@@ -106,7 +107,7 @@ func (d *Daemon) begin(f folder) error {
 	d.keepJoin(f.join, join, f.state)
 	d.cfg.Join = join
 	d.keepKeys(f.keys)
-	d.keptRevisions = f.revisions
+	d.keptRevisions, d.newcomer = f.revisions, state.Memory.Count == 0
 	d.saver = saving.New(state, d.store.Troubled(store.State), d.clock.now(), func(s saving.State) error {
 		s.Mesh, s.Lived = file.Identity(), d.life.latest
 		return d.store.Append(store.State, s)
@@ -122,7 +123,6 @@ func (d *Daemon) begin(f folder) error {
 	d.watchdog.lastRan = now
 	d.keys, d.seeds, d.record, d.privacy = keys, contacts, record, f.privacy
 	d.conflicts, d.lastHeld = lost, revisions
-	d.units.withdrawn = file.Withdrawn(slices.Concat(state.Revisions, f.revisions.Documents, f.revisions.Conflicts))
 	d.wire.box.SetKeys(keys.Keys)
 	d.wire.muted = f.keys.undecided
 	d.resumeStopwatch()
@@ -146,10 +146,6 @@ func (d *Daemon) begin(f folder) error {
 	d.node.SetPort(d.PeerAddr().Port())
 	if f.word.Mesh == file.Identity() {
 		d.resumeWord(now, f.word)
-	}
-	d.resumeReign(now)
-	if state.Memory.Count > 0 {
-		d.resumeUnits(now)
 	}
 	d.life = life{state.Lived, state.Lived, d.historySaver.OnDisk.At}
 	d.noteLife(now)

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/api"
@@ -9,14 +10,18 @@ import (
 	"tidepool.example/tidepool/internal/store"
 )
 
+// upgradedRecord states the units that an earlier release left out, while the disk still has the revisions that show them.
+func (d *Daemon) upgradedRecord(stored mesh.StoredRecord, documents []string) mesh.StoredRecord {
+	upgraded := mesh.Record(stored).Upgraded(d.cfg.Mesh.Revision, documents)
+	d.unitsUnsaved = !upgraded.Equal(mesh.Record(stored))
+	return mesh.StoredRecord(upgraded)
+}
+
 // firstRecord is the stored record, or else the configured one, which it saves. After damage the record
 // stays missing: the configured one may be years old, and a missing value misleads nobody.
 func (d *Daemon) firstRecord(f folder, revisions []*mesh.Revision, hasContacts bool) (mesh.Record, error) {
 	d.ages.Process = mesh.Process{Boot: bootID(), Began: sinceBoot(), Alone: true}
 	if f.recordFound != store.Absent || d.cfg.FirstRecord == "" {
-		if f.state.For(d.cfg.Mesh).Memory.Count == 0 { // it has yet to join
-			f.record = mesh.StoredRecord(mesh.Record(f.record).Early(revisions[0]))
-		}
 		d.ages.Saved = f.record
 		return f.record.Resumed(d.ages.Process), nil
 	}
@@ -24,7 +29,7 @@ func (d *Daemon) firstRecord(f folder, revisions []*mesh.Revision, hasContacts b
 	if err != nil {
 		return first, fmt.Errorf("the first record: %w", err)
 	}
-	first = first.Early(revisions[0])
+	first = first.GivenWith(revisions[0])
 	d.ages.Saved = first.Stored(mesh.Moment{}, d.ages.Process)
 	d.store.Keep(store.Record, d.ages.Saved)
 	return first, nil
@@ -94,7 +99,25 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 }
 
 func (d *Daemon) recordIsOnDisk() bool {
-	return d.ages.HasConfirmed() && !d.units.unsaved && d.store.Stands(store.Record)
+	return d.ages.HasConfirmed() && !d.unitsUnsaved && d.store.Stands(store.Record)
+}
+
+// awaitQuestions lets a new router fetch its mesh's revisions before an installer's write, which comes as soon as
+// the router is up and may name a field that one has added. The caller holds changing.
+func (d *Daemon) awaitQuestions() {
+	const patience = time.Second
+	if !d.newcomer || len(d.cfg.Mesh.Signers) == 0 {
+		return
+	}
+	d.newcomer = false
+	learning := func() bool {
+		now := d.enter()
+		defer d.exit(now)
+		return d.node.Fetching() || now < patience && !d.node.Status(now).Joined
+	}
+	for until := d.clock.now() + patience; d.clock.now() < until && learning(); {
+		time.Sleep(patience / 100)
+	}
 }
 
 func (d *Daemon) confirmRecord(r mesh.Record, now mesh.Moment) error {
@@ -112,7 +135,7 @@ func (d *Daemon) useRecord(r mesh.Record) {
 	now := d.enter()
 	defer d.exit(now)
 	d.record = r
-	d.node.SetRecord(now, d.sharedRecord())
+	d.node.SetRecord(now, d.privacy.Shared(r))
 }
 
 // recordMoment is the present, for a write of the record.
@@ -120,6 +143,12 @@ func (d *Daemon) recordMoment() mesh.Moment {
 	now := d.enter()
 	defer d.exit(now)
 	return d.ages.Moment(d.node, now, d.linked)
+}
+
+// withAwaitedUnits is the record with the units of the fields that the router has heard of since its first start.
+func (d *Daemon) withAwaitedUnits() mesh.Record {
+	defer d.exit(d.enter())
+	return d.record.WithAwaitedUnits(slices.Concat(d.node.Revisions(), d.noteConflicts()))
 }
 
 // saveAges writes the record again if the disk is to know more of its values' ages, or their units.
@@ -130,10 +159,10 @@ func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 	if reckoned := d.record.Reckoned(now).WithTimeOff(now, q); !reckoned.Equal(d.record) {
 		d.useRecord(reckoned)
 	}
-	record := d.withUnits(d.record)
-	learned := d.units.unsaved || !record.Equal(d.record)
+	record := d.withAwaitedUnits()
+	learned := d.unitsUnsaved || !record.Equal(d.record)
 	if learned {
-		d.ages.Saved, d.units.unsaved = record.Stored(now, d.ages.Process), false
+		d.ages.Saved, d.unitsUnsaved = record.Stored(now, d.ages.Process), false
 	}
 	if learned || d.ages.Renew(record, q, now, d.cfg.Mesh.Epoch, stopping) {
 		d.store.Keep(store.Record, d.ages.Saved)

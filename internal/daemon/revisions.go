@@ -123,7 +123,7 @@ func (d *Daemon) checkRevision(revision *mesh.Revision) error {
 	case err != nil:
 		return err
 	}
-	return mesh.CheckRemovals(newest, revision.Questions, revision.Removes)
+	return cmp.Or(d.cfg.Mesh.CheckUnits(newest, revision), mesh.CheckRemovals(newest, revision.Questions, revision.Removes))
 }
 
 func (d *Daemon) shelved() shelved {

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"cmp"
+	"slices"
 
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/mesh"
@@ -27,7 +28,9 @@ func (d *Daemon) RestoreSpare() (mesh.Record, error) {
 	if err != nil {
 		return mesh.Record{}, err
 	}
-	restored := d.withUnits(d.record.FilledFrom(mesh.StoredRecord(spare).Resumed(d.ages.Process)))
+	held := d.shelved()
+	spare = spare.Upgraded(d.cfg.Mesh.Revision, slices.Concat(held.Documents, held.Conflicts))
+	restored := d.record.FilledFrom(mesh.StoredRecord(spare).Resumed(d.ages.Process))
 	if err := d.confirmRecord(restored, d.recordMoment()); err != nil {
 		return mesh.Record{}, err
 	}

@@ -2,228 +2,185 @@ package daemon
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/protocol"
-	"tidepool.example/tidepool/internal/protocol/revision"
-	"tidepool.example/tidepool/internal/saving"
 	"tidepool.example/tidepool/internal/store"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
-// changingUnit returns a mesh with one field, x, and a revision that is due by any clock and gives that another unit.
-func changingUnit(t *testing.T, from, to string) (mesh.File, *mesh.Revision) {
+// unitMesh has one field, and signs revisions as an earlier release did, with any unit for x.
+type unitMesh struct {
+	t    *testing.T
+	file mesh.File
+	key  mesh.SigningKey
+	dir  string
+}
+
+func newUnitMesh(t *testing.T, field, unit string) unitMesh {
 	t.Helper()
-	file, _ := folderOf612102d(t)
-	key := mesh.NewSigningKey()
-	in := func(unit string) *mesh.Questions {
-		q, err := mesh.ParseQuestions([]byte(strings.TrimSuffix("[fields.x]\ntype = 'number'\nunit = '"+unit+"'", "unit = ''")))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return q
-	}
-	file.Contacts, file.Signers, file.Revision = nil, append(file.Signers, key.Signer()), &mesh.Revision{Questions: in(from)}
-	revision, err := file.Sign(key, 1, 1, in(to))
+	m := unitMesh{t: t, key: mesh.NewSigningKey(), dir: t.TempDir()}
+	m.file, _ = folderOf612102d(t)
+	m.file.Contacts, m.file.Signers = []string{"127.0.0.1:1"}, append(m.file.Signers, m.key.Signer())
+	m.file.Revision = &mesh.Revision{Questions: m.questions(field, unit)}
+	return m
+}
+
+func (m unitMesh) questions(field, unit string) *mesh.Questions {
+	m.t.Helper()
+	q, err := mesh.ParseQuestions([]byte(strings.TrimSuffix("[fields."+field+"]\ntype = 'number'\nunit = '"+unit+"'", "unit = ''")))
 	if err != nil {
-		t.Fatal(err)
+		m.t.Fatal(err)
 	}
-	return file, revision
+	return q
 }
 
-func counts(d *Daemon, q *mesh.Questions) bool { return q.Current(d.Record(), d.MeshTime()).Has("x") }
+func (m unitMesh) document(number uint32, unit string) string {
+	m.t.Helper()
+	r, err := m.file.Sign(m.key, number, 1, m.questions("x", unit), "x", "y")
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	return string(r.Document)
+}
 
-// No answer has named the revision, so only this router's clock says that it is in force.
-func TestAStartWithAFastClockGivesNoNumberTheComingUnit(t *testing.T) {
-	file, revision := changingUnit(t, "", "Mbit/s")
-	dir := t.TempDir()
-	started(t, file, dir, func(d *Daemon) {
-		_, err := d.PutRecord([]byte(`{"x": 20}`))
-		state := saving.State{Mesh: file.Identity()}
-		state.Memory.Epoch, state.Memory.Count = 1, 4
-		if err := errors.Join(err, d.SubmitRevision(revision.Document), d.store.Save(store.State, state)); err != nil {
-			t.Fatal(err)
-		}
-	})
-	started(t, file, dir, func(d *Daemon) {
-		if d.saveAges(file.Revision.Questions, false); !d.units.member || !counts(d, file.Revision.Questions) {
-			t.Errorf("the record is %+v", d.Record())
+func (m unitMesh) countsIn(d *Daemon, unit string) bool {
+	return m.questions("x", unit).Current(d.Record(), time.Time{}).Has("x")
+}
+
+// storedWithoutAUnit leaves x = 20 in a file, as the releases before c128aa3c did.
+func (m unitMesh) storedWithoutAUnit(file store.File, held shelved) {
+	started(m.t, m.file, m.dir, func(d *Daemon) {
+		record := mesh.Record{}.With("x", mesh.Number(20), time.Now())
+		if err := errors.Join(d.store.Save(file, mesh.StoredRecord(record)), d.store.Save(store.Revisions, held)); err != nil {
+			m.t.Fatal(err)
 		}
 	})
 }
 
-func TestANumberSetBeforeTheFirstAnswerKeepsItsUnit(t *testing.T) {
-	for name, contacts := range map[string][]string{"a founder": nil, "a router without a line": {"192.0.2.1:7440"}} {
-		file, revision := changingUnit(t, "Mbit/s", "kbit/s")
-		file.Contacts = contacts
-		started(t, file, t.TempDir(), func(d *Daemon) {
-			if _, err := d.PutRecord([]byte(`{"x": 20}`)); err != nil || !counts(d, file.Revision.Questions) || counts(d, revision.Questions) {
-				t.Errorf("%s: the record is %+v: %v", name, d.Record(), err)
+// givenAFirstRecord starts a router with x = 20, which then hears of a revision.
+func (m unitMesh) givenAFirstRecord(document string) {
+	d, err := Open(Config{Mesh: &m.file, Dir: m.dir, Listen: "127.0.0.1:0", FirstRecord: `{"x": 20}`, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	d.close()
+	started(m.t, m.file, m.dir, func(d *Daemon) {
+		if err := d.SubmitRevision([]byte(document)); err != nil {
+			m.t.Fatal(err)
+		}
+		d.saveAges(m.file.Revision.Questions, false)
+	})
+}
+
+func TestTheNumbersOfEachReleaseCountInTheirUnits(t *testing.T) {
+	for _, release := range []string{"afe30fa", "7d73c8b", "81f6c7e", "3d43e06", "612102d", "b1624841", "c128aa3c"} {
+		t.Run(release, func(t *testing.T) {
+			d := openCopy(t, release+"/data")
+			_, newest := d.Revisions()
+			d.saveAges(newest.Questions, false)
+			stored, _ := store.Load[mesh.StoredRecord](d.store, store.Record)
+			record := mesh.Record(stored)
+			if lapses := newest.Questions.Lapses(record, time.Time{}); len(lapses) > 0 || record.Len() != 4 {
+				t.Errorf("%+v lapses as %+v", record, lapses)
+			}
+			other, err := mesh.ParseQuestions([]byte(strings.Replace(newest.Questions.Text(), "Mbit/s", "kbit/s", 1)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if lapses := other.Lapses(record, time.Time{}); len(lapses) != 1 || lapses[0].Unit != "Mbit/s" {
+				t.Errorf("under another unit it lapses as %+v", lapses)
+			}
+			writes := d.Status().FlashWrites
+			if d.saveAges(newest.Questions, false); d.Status().FlashWrites != writes {
+				t.Error("the record was written again")
 			}
 		})
 	}
 }
 
-func TestANumberSetJustAfterMissedRevisionsCounts(t *testing.T) {
-	file, revision := changingUnit(t, "", "Mbit/s")
-	started(t, file, t.TempDir(), func(d *Daemon) {
-		_, err := d.PutRecord([]byte(`{"x": 20}`))
-		now, third := d.enter(), *revision
-		third.Number = 3
-		d.node = protocol.New(protocol.Config{ // as after a heal
-			ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, &third}, Saved: protocol.Saved{Begun: []uint64{third.Digest}},
-		}, host{d}, now)
-		d.exit(now)
-		if _, again := d.PatchRecord([]byte(`{"x": 77}`)); errors.Join(err, again) != nil || !counts(d, third.Questions) {
-			t.Errorf("the record is %+v: %v, %v", d.Record(), err, again)
+func TestANumberInDoubtIsKeptAndShownAndCountsOnceItIsSetAgain(t *testing.T) {
+	for name, held := range map[string]func(m unitMesh) shelved{
+		"a change of unit":     func(m unitMesh) shelved { return shelved{Documents: []string{m.document(1, "kbit/s")}} },
+		"a unit taken away":    func(m unitMesh) shelved { return shelved{Documents: []string{m.document(1, "")}} },
+		"a forgotten revision": func(m unitMesh) shelved { return shelved{Documents: []string{m.document(2, "Mbit/s")}} },
+		"a loser": func(m unitMesh) shelved {
+			return shelved{Documents: []string{m.document(1, "Mbit/s")}, Conflicts: []string{m.document(1, "kbit/s")}}
+		},
+		"a withdrawn signer": func(m unitMesh) shelved {
+			return shelved{Documents: []string{newUnitMesh(m.t, "x", "Mbit/s").document(1, "kbit/s")}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newUnitMesh(t, "x", "Mbit/s")
+			m.storedWithoutAUnit(store.Record, held(m))
+			started(t, m.file, m.dir, func(d *Daemon) { d.saveAges(m.file.Revision.Questions, false) })
+			started(t, m.file, m.dir, func(d *Daemon) {
+				if !d.Record().Has("x") || m.countsIn(d, "Mbit/s") || m.countsIn(d, "kbit/s") || m.countsIn(d, "") {
+					t.Errorf("the record is %+v", d.Record())
+				}
+				if problems := fmt.Sprint(d.Status().Problems); !strings.Contains(problems, "x counts as missing: its unit is not known") {
+					t.Errorf("the status has %s", problems)
+				}
+				active, _ := d.Revisions()
+				if _, err := d.PatchRecord([]byte(`{"x": 20}`)); err != nil || !active.Questions.Current(d.Record(), time.Time{}).Has("x") {
+					t.Errorf("once it is set again, the record is %+v: %v", d.Record(), err)
+				}
+			})
+		})
+	}
+}
+
+func TestARestoredSpareOfAnEarlierReleaseGoesByTheSameRule(t *testing.T) {
+	for unit, counts := range map[string]bool{"Mbit/s": true, "kbit/s": false} {
+		m := newUnitMesh(t, "x", "Mbit/s")
+		m.storedWithoutAUnit(store.OfferedRecord, shelved{Documents: []string{m.document(1, unit)}})
+		started(t, m.file, m.dir, func(d *Daemon) {
+			if _, err := d.RestoreSpare(); err != nil || m.countsIn(d, unit) != counts {
+				t.Errorf("under %s the record is %+v: %v", unit, d.Record(), err)
+			}
+		})
+	}
+}
+
+func TestAFirstRecordCountsHoweverLateItsRouterJoins(t *testing.T) {
+	for _, inFile := range []string{"x", "y"} {
+		m := newUnitMesh(t, inFile, "Mbit/s")
+		m.givenAFirstRecord(m.document(7, "Mbit/s"))
+		started(t, m.file, m.dir, func(d *Daemon) {
+			if !m.countsIn(d, "Mbit/s") || m.countsIn(d, "kbit/s") {
+				t.Errorf("with %s in the mesh file, the record is %+v", inFile, d.Record())
+			}
+		})
+	}
+}
+
+// The installer goes by a revision that has Mbit/s, which the router never hears of.
+func TestOpenAFirstRecordAheadOfItsFieldTakesNoRivalsUnit(t *testing.T) {
+	m := newUnitMesh(t, "y", "")
+	m.givenAFirstRecord(m.document(1, "kbit/s"))
+	var failure error
+	started(t, m.file, m.dir, func(d *Daemon) {
+		if m.countsIn(d, "kbit/s") {
+			failure = errors.New("20 Mbit/s counts as 20 kbit/s")
 		}
 	})
+	testenv.KnownBug(t, 2780, failure)
 }
 
-// The next answer is under the revision, but `record fields` still shows the unit before it. The write also has a field that only the revision knows.
-func TestANumberSetJustBeforeAChangeOfUnitIsInTheUnitShown(t *testing.T) {
-	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
-	file.Epoch = time.Hour
-	withY, err := mesh.ParseQuestions([]byte(revision.Questions.Text() + "[fields.y]\ntype = 'number'"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	started(t, file, t.TempDir(), func(d *Daemon) {
-		now, next := d.enter(), *revision
-		next.Questions = withY
-		next.FromEpoch = int64(protocol.EndedBy(d.node.MeshTime(now), file.Epoch)) + 1
-		d.node = protocol.New(protocol.Config{ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, &next}}, host{d}, now)
-		d.exit(now)
-		_, err := d.PutRecord([]byte(`{"x": 20, "y": 3}`))
-		if shown, _ := d.Revisions(); err != nil || shown.Number == 0 && (!counts(d, shown.Questions) || counts(d, next.Questions)) {
-			t.Errorf("the record is %+v: %v", d.Record(), err)
+// No unit has ever changed, but the router no longer holds the first revision, which would show that.
+func TestOpenANumberFromBeforeTwoRevisionsOfAnEarlierReleaseCounts(t *testing.T) {
+	m := newUnitMesh(t, "x", "Mbit/s")
+	m.storedWithoutAUnit(store.Record, shelved{Documents: []string{m.document(2, "Mbit/s")}})
+	var failure error
+	started(t, m.file, m.dir, func(d *Daemon) {
+		if !m.countsIn(d, "Mbit/s") {
+			failure = errors.New("it is missing after the upgrade")
 		}
 	})
-}
-
-// holding replaces the router's node by one that holds a revision, which may have begun. Most of the mesh has just answered under the mesh file.
-func holding(d *Daemon, r *mesh.Revision, begun ...uint64) {
-	now, file := d.enter(), d.cfg.Mesh
-	d.units.abreastOf, d.units.abreastUntil = file.Revision, now+file.Epoch
-	d.node = protocol.New(protocol.Config{ID: 1, Epoch: file.Epoch, Revisions: []*mesh.Revision{file.Revision, r}, Saved: protocol.Saved{Begun: begun}}, host{d}, now)
-	d.exit(now)
-	d.saveAges(r.Questions, false)
-}
-
-// The router is cut off for an epoch, in which revision 1 names the first unit and revision 2 another.
-func TestARouterThatIsBrieflyAwayTakesNoSecondUnitForTheFirst(t *testing.T) {
-	file, second := inKilobits(t, "", 2, "")
-	started(t, file, t.TempDir(), func(d *Daemon) {
-		_, err := d.PutRecord([]byte(`{"x": 20}`))
-		if holding(d, second, second.Digest); err != nil || counts(d, second.Questions) {
-			t.Errorf("the record is %+v: %v", d.Record(), err)
-		}
-	})
-}
-
-// The revision tells of another unit before it, which was never in force. The router restarts, and has no answer while the revision begins.
-func TestAFirstUnitThatOvertakesAnotherCountsAfterARefusedEpoch(t *testing.T) {
-	file, third := inKilobits(t, "", 3, "Mbit/s")
-	dir := t.TempDir()
-	started(t, file, dir, func(d *Daemon) {
-		if _, err := d.PutRecord([]byte(`{"x": 20}`)); err != nil {
-			t.Fatal(err)
-		}
-		holding(d, third)
-	})
-	started(t, file, dir, func(d *Daemon) {
-		if holding(d, third, third.Digest); !counts(d, third.Questions) {
-			t.Errorf("the record is %+v", d.Record())
-		}
-	})
-}
-
-func TestARestoredSpareTakesNoUnitThatCameAfterIt(t *testing.T) {
-	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
-	started(t, file, t.TempDir(), func(d *Daemon) {
-		spare, err := file.Revision.Questions.ParseRecord([]byte(`{"x": 20}`), beginning(file, revision).Add(-time.Second))
-		holding(d, revision, revision.Digest)
-		saved := d.store.Save(store.OfferedRecord, mesh.StoredRecord(spare))
-		if _, restored := d.RestoreSpare(); errors.Join(err, saved, restored) != nil || counts(d, revision.Questions) || !counts(d, file.Revision.Questions) {
-			t.Errorf("the record is %+v: %v", d.Record(), errors.Join(err, saved, restored))
-		}
-	})
-}
-
-func beginning(file mesh.File, r *mesh.Revision) time.Time {
-	return protocol.EpochID(r.FromEpoch).End(file.Epoch)
-}
-
-func TestAMembersFirstRecordIsInTheUnitInForce(t *testing.T) {
-	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
-	dir := t.TempDir()
-	started(t, file, dir, func(d *Daemon) {
-		state := saving.State{Mesh: file.Identity()}
-		state.Memory.Epoch, state.Memory.Count = 1, 4
-		held := shelved{Documents: []string{string(revision.Document)}, Begun: []uint64{revision.Digest}}
-		if err := errors.Join(d.store.Save(store.State, state), d.store.Save(store.Revisions, held)); err != nil {
-			t.Fatal(err)
-		}
-	})
-	d, err := Open(Config{Mesh: &file, Dir: dir, Listen: "127.0.0.1:0", FirstRecord: `{"x": 20}`, Log: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer d.close()
-	if d.saveAges(revision.Questions, false); !counts(d, revision.Questions) || counts(d, file.Revision.Questions) {
-		t.Errorf("the record is %+v", d.Record())
-	}
-}
-
-// The router is back from a pause, and has fetched revision 2 but not yet revision 1, which is in force and has another unit.
-func TestARouterThatIsStillFetchingVouchesForNoRevision(t *testing.T) {
-	file, second := inKilobits(t, "", 2, "Mbit/s")
-	record := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)})
-	for _, inStep := range []bool{false, true} {
-		u, held := units{abreastOf: file.Revision}, []*mesh.Revision{file.Revision, second}
-		settled := u.settle(record, sight{epoch: file.Epoch, held: held, answered: held[:1], active: file.Revision, inStep: inStep})
-		if second.Questions.Current(settled, time.Time{}).Has("x") != inStep {
-			t.Errorf("in step %v: the record is %+v", inStep, settled)
-		}
-	}
-}
-
-// underReignOf is what a router sees that has just joined a mesh which has long answered under its last revision.
-func underReignOf(file mesh.File, held []*mesh.Revision, at time.Time) sight {
-	last := held[len(held)-1]
-	return sight{
-		now: mesh.Moment{Time: at, Uptime: time.Second}, epoch: file.Epoch, held: held, answered: held, active: last, inStep: true,
-		reign: revision.Reign{Revision: last, Since: -time.Hour},
-	}
-}
-
-// Most of the mesh answers under the revision, at a time before its first epoch.
-func TestAFirstRecordIsNotDatedByEarlyClocks(t *testing.T) {
-	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
-	var u units
-	record, held := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(file.Revision), []*mesh.Revision{file.Revision, revision}
-	for _, at := range []time.Time{beginning(file, revision).Add(-time.Second), time.Now()} {
-		s := underReignOf(file, held, at)
-		s.ofMost = revision
-		record = u.settle(record, s)
-	}
-	if !revision.Questions.Current(record, time.Time{}).Has("x") || file.Revision.Questions.Current(record, time.Time{}).Has("x") {
-		t.Errorf("the record is %+v", record)
-	}
-}
-
-// The router's first peer has the mesh file's questions, being new itself or cut off.
-func TestAFirstRecordDoesNotGoByAPeerThatIsBehind(t *testing.T) {
-	file, revision := changingUnit(t, "Mbit/s", "kbit/s")
-	var u units
-	record, held := mesh.NewRecord(map[string]mesh.Value{"x": mesh.Number(20)}).Early(file.Revision), []*mesh.Revision{file.Revision, revision}
-	for _, known := range [][]*mesh.Revision{held[:1], held} {
-		record = u.settle(record, underReignOf(file, known, time.Now()))
-	}
-	if !revision.Questions.Current(record, time.Time{}).Has("x") || file.Revision.Questions.Current(record, time.Time{}).Has("x") {
-		t.Errorf("the record is %+v", record)
-	}
+	testenv.KnownBug(t, 2781, failure)
 }

@@ -22,7 +22,6 @@ type questions struct {
 	layout    *tally.Layout
 	// begun and answered are as in protocol.Saved.
 	begun, answered []uint64
-	reign           protocol.Reign
 }
 
 func newQuestions(cfg *protocol.Config) questions {
@@ -51,9 +50,6 @@ func (n *Node) Revisions() []*mesh.Revision { return n.questions.revisions }
 func (n *Node) AnsweredUnder(r *mesh.Revision) bool {
 	return r.Number == 0 || n.newest() != nil && r.Digest == n.questions.revision.Digest
 }
-
-// Reign implements protocol.Revising.
-func (n *Node) Reign() *protocol.Reign { return &n.questions.reign }
 
 // Fetching implements protocol.Revising.
 func (*Node) Fetching() bool { return false }

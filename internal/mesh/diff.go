@@ -76,9 +76,6 @@ func narrowing(old, revised *Field) string {
 	if old.Kind != revised.Kind {
 		return "on every router"
 	}
-	if old.In() != "" && old.In() != revised.In() {
-		return "on every router, until they are set in the new unit"
-	}
 	var cases []string
 	for _, v := range old.Values {
 		if !revised.Allows(Category(v)) {

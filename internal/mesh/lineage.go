@@ -8,7 +8,7 @@ import (
 
 // A revision names those that it was made from, its lineage, so that a router which holds a rival of one knows that the rival's work is lost.
 // That is a list of words, each a number and a digest. One that begins with beaten names a loser that its signer was shown.
-// One more word tells of their units: see unitsPrefix.
+// One more word lists units: see unitsPrefix.
 
 const (
 	// lineagePrefix begins a comment, so that the signature covers it and every version can read the revision.
@@ -43,19 +43,24 @@ func (r *Revision) Lineage(losers []*Revision) string {
 	for _, lost := range losers {
 		words = append(words, beaten+lost.word())
 	}
-	_, earlier := cutUnitsWord(LineageIn(r.Document))
-	for _, word := range earlier {
+	for _, word := range revisionWords(LineageIn(r.Document)) {
 		if len(words) < maxLineage && !slices.Contains(words, word) {
 			words = append(words, word)
 		}
 	}
-	return r.unitsWord(losers) + " " + strings.Join(words, " ")
+	return WithUnits(strings.Join(words, " "), r.Units())
 }
 
-// LineageAfter stands in for a router of an earlier release, which gives no lineage for the successor of its newest revision.
-func LineageAfter(newest, inForce *Revision, losers []*Revision) string {
-	_, words := cutUnitsWord(newest.Lineage(losers))
-	return joinUnitsWord(newest.unitsWord(append([]*Revision{inForce}, losers...)), words)
+// revisionWords are those of a lineage that name a revision. c128aa3c marked its other words with an @.
+func revisionWords(lineage string) []string {
+	return slices.DeleteFunc(strings.Fields(lineage), func(word string) bool {
+		return strings.HasPrefix(word, unitsPrefix) || strings.Contains(word, "@")
+	})
+}
+
+// WithUnits returns a lineage that lists the given units. They come first, since a long lineage loses its end.
+func WithUnits(lineage string, units Units) string {
+	return strings.Join(slices.Insert(revisionWords(lineage), 0, units.word()), " ")
 }
 
 // Overlooks reports whether r was made from a rival of another revision, by a signer who had not been shown that one.

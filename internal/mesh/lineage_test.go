@@ -48,7 +48,7 @@ func TestADraftFromANodeOfAnEarlierReleaseNamesItsParentAndTheLosers(t *testing.
 	parent, parentShown := after("", 1, 1)
 	loser, loserShown := after("", 1, 2)
 	unseen, _ := after("", 1, 3)
-	next, _ := after(LineageAfter(parentShown, parentShown, []*Revision{loserShown}), 2, 4)
+	next, _ := after(parentShown.Lineage([]*Revision{loserShown}), 2, 4)
 	if !next.Overlooks(unseen) || next.Overlooks(loser) || next.Overlooks(parent) {
 		t.Errorf("its lineage is %q", LineageIn(next.Document))
 	}

@@ -49,9 +49,6 @@ type Field struct {
 	Plausible *Range
 	// Correlate names the number fields whose correlation with this one is kept.
 	Correlate []string
-
-	// past is what the field's revision tells of its earlier units.
-	past unitPast
 }
 
 const (
@@ -137,8 +134,6 @@ type Questions struct {
 	// signedMinGroup is set if minGroup is a mesh file's, over a revision's.
 	minGroup, signedMinGroup int
 	digest                   uint64
-	// past is a digest of what their revision tells of earlier units.
-	past uint64
 }
 
 // NewQuestions checks fields and models against each other and the limits, and takes ownership of them.

@@ -22,11 +22,10 @@ type Record struct {
 type entry struct {
 	name  string
 	value Value
-	unit  Unit
-	// bare is set if its field had no unit when it was set.
-	bare  bool
-	doubt unitDoubt
-	setAt int64 // Unix milliseconds; 0 if unknown
+	// unit is that of a number, as far as unitState says.
+	unit      Unit
+	unitState unitState
+	setAt     int64 // Unix milliseconds; 0 if unknown
 	// since is the uptime at which it was set, or at which saved was true. That is negative for an earlier process.
 	since time.Duration
 	// saved is what the disk holds beside the date.

@@ -28,7 +28,6 @@ type Revision struct {
 	Document []byte
 	// Signer is the public key that signed the document, as bytes.
 	Signer string
-	past   unitsPast
 }
 
 // Supersedes reports whether r replaces other. Of two with one number the greater digest wins, on every node alike.
@@ -162,7 +161,6 @@ func (f *File) Verify(document []byte) (*Revision, error) {
 	}
 	r.Digest, r.Document, r.Signer = digestOf(body), []byte(text), string(signer)
 	f.guard(r)
-	r.readPast(f.Revision)
 	return r, nil
 }
 
@@ -192,7 +190,6 @@ func ReadUnverified(document []byte) (*Revision, error) {
 	r, err := parse(document, readRevisionBody)
 	if err == nil {
 		r.Digest, r.Document = digestOfDocument(string(document)), document
-		r.readPast(nil)
 	}
 	return r, err
 }

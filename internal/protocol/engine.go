@@ -83,8 +83,6 @@ type Revising interface {
 	Revisions() []*mesh.Revision
 	// AnsweredUnder reports whether an answer has named a revision. The mesh file's questions need none.
 	AnsweredUnder(r *mesh.Revision) bool
-	// Reign is never nil. The host keeps it up and reads it; the node passes it on, and takes in that of a peer.
-	Reign() *Reign
 	// Fetching reports whether a peer seems to hold other revisions, and is still being asked for them.
 	Fetching() bool
 }

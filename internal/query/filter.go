@@ -176,26 +176,22 @@ func ParseSigned(ask *mesh.Ask, fields *mesh.Questions) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := q.meansAs(func(field string) mesh.Unit { return ask.Units[field] }); err != nil {
+	if err := q.meansAs(ask.Units); err != nil {
 		return nil, fmt.Errorf("%w; sign it again with the present fields", err)
-	}
-	for _, f := range q.compared {
-		if unit, named := ask.Units[f.Name]; named && unit == "" && f.MayHaveHadAnotherUnit() {
-			return nil, fmt.Errorf("its filter gives %s without a unit, and that field may have had another before %s; sign it again with the present fields", f.Name, f.In())
-		}
 	}
 	return q, nil
 }
 
 // MeansAsUnder fails if the filter's numbers had other units under some earlier questions.
-func (q *Query) MeansAsUnder(earlier *mesh.Questions) error {
-	return q.meansAs(func(field string) mesh.Unit { return earlier.Field(field).In() })
-}
+func (q *Query) MeansAsUnder(earlier *mesh.Questions) error { return q.meansAs(earlier.Units()) }
 
-// meansAs takes a field's first unit for no change.
-func (q *Query) meansAs(unitOf func(field string) mesh.Unit) error {
+func (q *Query) meansAs(units mesh.Units) error {
 	for _, f := range q.compared {
-		if was := unitOf(f.Name); was != "" && was != f.In() {
+		switch was, named := units[f.Name]; {
+		case !named || was == f.In():
+		case was == "":
+			return fmt.Errorf("its filter gives %s without a unit, and that field's is %s", f.Name, f.In())
+		default:
 			return fmt.Errorf("its filter gives %s in %s, which is no longer that field's unit", f.Name, was)
 		}
 	}

@@ -120,7 +120,7 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
-func TestAFilterThatWasSignedWithoutAUnitIsReadOnlyInItsFieldsFirst(t *testing.T) {
+func TestAFilterThatWasSignedWithoutAUnitIsReadUnderNoUnit(t *testing.T) {
 	key := mesh.NewSigningKey()
 	file := &mesh.File{Name: "test", Revision: &mesh.Revision{Questions: fields}}
 	file.Signers = append(file.Signers, key.Signer())
@@ -132,20 +132,13 @@ func TestAFilterThatWasSignedWithoutAUnitIsReadOnlyInItsFieldsFirst(t *testing.T
 	if err != nil {
 		t.Fatal(err)
 	}
-	revision := file.Revision
-	for _, step := range []struct {
-		unit string
-		read bool
-	}{{"mW", true}, {"mW", true}, {"W", false}, {"W", false}} {
-		next, err := mesh.ParseQuestions([]byte("[fields.signal]\ntype = 'number'\nunit = '" + step.unit + "'"))
-		if err == nil {
-			revision, err = file.SignAfter(revision.Lineage(nil), key, revision.Number+1, 100*int64(revision.Number+1), next)
-		}
+	for settings, read := range map[string]bool{"": true, "unit = 'mW'": false} {
+		revised, err := mesh.ParseQuestions([]byte("[fields.signal]\ntype = 'number'\n" + settings))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := ParseSigned(ask, revision.Questions); (err == nil) != step.read {
-			t.Errorf("under revision %d, in %s: %v", revision.Number, step.unit, err)
+		if _, err := ParseSigned(ask, revised); (err == nil) != read {
+			t.Errorf("under %q: %v", settings, err)
 		}
 	}
 }

@@ -57,14 +57,14 @@ const MaxWeight = math.MaxUint32
 
 func (t *table) end() int { return t.start + t.size }
 
-// layouts holds one Layout for each mesh.Reading seen, so that simulated nodes share it. It grows by one a revision.
+// layouts holds one Layout for each digest of questions, so that simulated nodes share it. It grows by one a revision.
 var layouts sync.Map
 
 // LayoutOf returns the layout for the questions.
 func LayoutOf(q *mesh.Questions) *Layout {
-	cached, ok := layouts.Load(q.Reading())
+	cached, ok := layouts.Load(q.Digest())
 	if !ok {
-		cached, _ = layouts.LoadOrStore(q.Reading(), NewLayout(q))
+		cached, _ = layouts.LoadOrStore(q.Digest(), NewLayout(q))
 	}
 	l, _ := cached.(*Layout)
 	return l

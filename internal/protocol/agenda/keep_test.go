@@ -143,7 +143,7 @@ func TestARevisionEndsAQuestionWhoseFilterItGivesAnotherUnit(t *testing.T) {
 		{"count where x < 20", mega, kilo, 0},
 		{"count where not x in (1, 2)", mega, "", 0},
 		{"count where x > 0.05", fraction, "unit = '%'", 0},
-		{"count where x < 20", "", kilo, 3},
+		{"count where x < 20", "", kilo, 0},
 		{"count where x < 20", mega, mega + "\nmax = 99", 3},
 		{"mean(x) where x is not missing", mega, kilo, 3},
 	} {

@@ -24,8 +24,6 @@ const (
 type Courier struct {
 	// Verify checks a document's signature.
 	Verify func(document []byte) (*mesh.Revision, error)
-	// Reign travels with its revision.
-	Reign Reign
 	// sources are asked in turn.
 	sources []source
 	askAt   time.Duration
@@ -103,7 +101,7 @@ func (c *Courier) OnCatalog(e *env.Env, shelf Shelf, from wire.Peer, m *wire.Cat
 	for _, id := range m.Want {
 		if h := shelf.find(id); h != nil {
 			served++
-			e.SendRevisions(from.Addr, &wire.Revision{Begun: h.Begun, Answered: h.Answered, Document: h.Document, Began: c.Reign.began(h.Revision, e.Now)})
+			e.SendRevisions(from.Addr, &wire.Revision{Begun: h.Begun, Answered: h.Answered, Document: h.Document})
 		}
 	}
 	if m.Ask && served < max(len(m.Want), 1) {
@@ -158,9 +156,6 @@ func (c *Courier) OnRevision(e *env.Env, shelf Shelf, m *wire.Revision) *mesh.Re
 		e.Malformed++
 		c.refused = append(c.refused[max(len(c.refused)+1-wire.MaxTitles, 0):], id)
 		return nil
-	}
-	if m.Began < 0 {
-		c.Reign.Told(r, e.Now+time.Duration(m.Began)*time.Millisecond)
 	}
 	return r
 }

@@ -24,6 +24,4 @@ type Catalog struct {
 type Revision struct {
 	Begun, Answered bool
 	Document        []byte
-	// Began is when most of the mesh began to answer under it, in milliseconds from now and so negative, or 0 if the sender does not know that it does.
-	Began int64 `wire:"added"`
 }
