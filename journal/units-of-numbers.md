@@ -1,5 +1,7 @@
 # Which unit is a stored number in?
 
+This is the design of `c128aa3c`. [One unit for a name](one-unit-for-a-name.md) has replaced it.
+
 ## The problem
 
 A revision can change a field's unit, and routers forget a revision once a later one has begun. Most numbers are stored with their unit. Three kinds are not: one that was set while its field had none, a `--record` from before its router joined, and one that an earlier release stored.

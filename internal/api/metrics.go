@@ -58,7 +58,7 @@ func (e *exposition) answer(a *tidepool.Answer, questions *mesh.Questions) {
 	e.gauge("answer_revision", "Revision of the questions that the answer is for.").sample(float64(a.Revision))
 	e.gauge("nodes", "Routers that the answer covers.").number(&a.Count)
 
-	e.gauge("field_unit_info", "Always 1; the label holds the unit of the field's figures, which a revision may change.")
+	e.gauge("field_unit_info", "Always 1; the label holds the unit of the field's figures.")
 	for _, field := range questions.Fields {
 		if unit := field.In(); unit != "" {
 			e.sample(1, "field", field.Name, "unit", string(unit))

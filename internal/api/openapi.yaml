@@ -740,7 +740,7 @@ components:
         properties:
           field: {type: string}
           why: {type: string}
-          unit: {type: string, description: "The one that the value was set in, if the field now has another."}
+          unit: {type: string, description: "The one that the value was set in, if the field now has another. It may be `not named` or `not known`."}
 
     Prediction:
       type: object

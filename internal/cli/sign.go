@@ -52,17 +52,14 @@ func signCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
-		var newest *mesh.Revision
-		if plan.number == 0 || plan.fromEpoch == 0 {
-			newest, err = plan.completeFromNode(ctx, client, file)
-			if awayFromNodes(flags, err) {
-				if err = plan.completeFromDraft(file.Schedule()); err == nil {
-					fmt.Fprintln(env.Stderr, "No node runs here, so this goes by this machine's clock. Removals are checked when it is submitted.")
-				}
+		newest, err := plan.completeFromNode(ctx, client, file)
+		if awayFromNodes(flags, err) {
+			if err = plan.completeFromDraft(file.Schedule()); err == nil {
+				fmt.Fprintln(env.Stderr, "No node runs here, so this goes by this machine's clock. Removals are checked when it is submitted.")
 			}
-			if err != nil {
-				return err
-			}
+		}
+		if err != nil {
+			return err
 		}
 		lineage, err := plan.keepingUnits(file, draft.questions)
 		if err != nil {
@@ -143,8 +140,11 @@ func (s *schedule) complete(now time.Time, epochs mesh.Schedule) {
 	}
 }
 
-// completeFromNode goes by the mesh's time and its newest revision, which it returns.
+// completeFromNode goes by the mesh's time and its newest revision, which it returns. It asks no node, and returns nil, if all was given.
 func (s *schedule) completeFromNode(ctx context.Context, client *tidepool.Client, file *mesh.File) (*mesh.Revision, error) {
+	if s.number != 0 && s.fromEpoch != 0 {
+		return nil, nil
+	}
 	newest, status, err := newestRevision(ctx, client)
 	switch {
 	case err != nil:

@@ -88,7 +88,8 @@ func TestSigningRefusesAnotherUnitForAName(t *testing.T) {
 		"the file's, by hand":    {"[fields.loss]\ntype = 'number'\nunit = '%'\n", "loss from a fraction (min = 0 and max = 1) to %"},
 	} {
 		r, said := s.sign(c.draft, "3")
-		if (r == nil) != (c.refusal != "") || r == nil && !(strings.Contains(said, c.refusal) && strings.Contains(said, "add a field")) {
+		explained := strings.Contains(said, c.refusal) && strings.Contains(said, "add a field")
+		if (r == nil) != (c.refusal != "") || r == nil && !explained {
 			t.Errorf("%s: signed %+v: %s", name, r, said)
 		}
 	}

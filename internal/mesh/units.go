@@ -95,7 +95,7 @@ func (u Unit) described() string {
 // CheckUnits refuses a revision that changes a unit of the newest, as one from an outdated draft may.
 // One that an earlier release has signed stays valid.
 func (f *File) CheckUnits(newest, next *Revision) error {
-	if UnitsIn(LineageIn(next.Document)) == nil {
+	if !strings.HasPrefix(LineageIn(next.Document), unitsPrefix) { // c128aa3c copies the word, behind its own
 		return nil
 	}
 	return f.Revision.Units().With(newest.Units()).Check(next.Questions)

@@ -49,7 +49,7 @@ func TestALineageCarriesAnyUnitAndNoWordOfTheLastRelease(t *testing.T) {
 func TestOnlyARevisionOfAnEarlierReleaseMayBeSubmittedWithAnotherUnit(t *testing.T) {
 	f, key, _ := signedMesh(t)
 	f.Revision = &Revision{Questions: numberField(t, "x", inMega)}
-	for lineage, valid := range map[string]bool{"": true, "units@0=0 on-time@0": true, WithUnits("", nil): false} {
+	for lineage, valid := range map[string]bool{"": true, "units@0=0 on-time@0 units?": true, WithUnits("", nil): false} {
 		next, err := f.SignAfter(lineage, key, 1, 1, numberField(t, "x", inKilo))
 		if err != nil {
 			t.Fatal(err)

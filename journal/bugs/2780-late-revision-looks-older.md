@@ -1,6 +1,6 @@
 # 2780: a revision that came late looked as if it had been in force all along
 
-Status: fixed, but for two first units in a cut, which is a limit.
+Status: fixed by [one unit for a name](../one-unit-for-a-name.md), but for a `--record` number whose field the mesh file lacks, which is a limit. `TestOpenAFirstRecordAheadOfItsFieldTakesNoRivalsUnit` in `daemon` is its expected failure. The rest describes `c128aa3c`.
 
 **Found by** the model that rebuilt [the rules of units](../units-of-numbers.md), by reading, and then shown on real processes. A revision changed a unit, and was submitted after its first epoch. A number that `b1624841` had stored in between was served in the new unit after the upgrade. So was a `--record` of that time, if its router joined afterwards.
 

@@ -1,6 +1,6 @@
 # 2781: after two revisions of an earlier release, the upgrade withholds older numbers
 
-Status: a limit. It is the cost of the fix of [2660](2660-upgrade-takes-a-later-unit.md) and [2480](2480-first-record-takes-a-later-unit.md).
+Status: a limit. Since [one unit for a name](../one-unit-for-a-name.md) the way out is to set the number again, or to upgrade by way of `c128aa3c`, which the rest describes. `TestOpenANumberFromBeforeTwoRevisionsOfAnEarlierReleaseCounts` in `daemon` is the expected failure.
 
 **Found by** the model that made that fix, and in a narrower form by a model testing the operator's tools, on real processes.
 

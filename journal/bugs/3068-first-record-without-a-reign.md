@@ -1,6 +1,6 @@
 # 3068: a `--record` in a changed unit is missing if no peer can tell since when that applies
 
-Status: open, and two fixes have failed. It is the cost of the fix of [3060](3060-first-record-and-set-clocks.md). The number is missing until it is set again, and the status says so.
+Status: fixed by [one unit for a name](../one-unit-for-a-name.md): a `--record` is in the units of the mesh file. `TestAFirstRecordCountsThoughItsRouterJoinsLate` shows it on real processes. The rest describes `c128aa3c`.
 
 **Found by** the model that made that fix, on real processes.
 

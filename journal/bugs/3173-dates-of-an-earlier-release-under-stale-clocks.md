@@ -1,6 +1,6 @@
 # 3173: stale clocks gave an earlier release's number another unit
 
-Status: fixed, but for an `--on-time` that is untrue, which is a limit. It is what was left of [3172](3172-upgrade-after-a-stale-boot.md).
+Status: fixed by [one unit for a name](../one-unit-for-a-name.md): no date and no vouch gives a number its unit. The rest describes `c128aa3c`.
 
 **Found by** the model that fixed 3172, by reading. Others showed both forms in the daemon's tests and on real processes.
 
