@@ -19,8 +19,9 @@ const (
 )
 
 const (
+	fewVoters = 4
 	// WidePoll is the fewest peers that a router asks for before it is the first to leave a time.
-	fewVoters, WidePoll = 4, electorate / 2
+	WidePoll = electorate / 2
 	// electorate is the most that are asked. If 30% of all clocks share an error, they lead by sureLead in one poll of 100,000.
 	electorate, sureLead = 32, 12
 	// nearLead stands for it between times under a pause apart. Clocks that are merely spread over seconds give such leads by chance.
