@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/engine/label"
@@ -94,11 +95,23 @@ func (n *Node) hearLabel(r *protocol.Result, o *outcome.Outcome) bool {
 // Leave implements protocol.Running. The goodbye goes to the seat's keepers and a few contacts, since it gets no second try.
 func (n *Node) Leave(now protocol.Instant) {
 	n.advance(now)
-	if len(n.entered) == 0 {
-		return
+	for _, s := range n.keeping.shifts { // or its own last entry would be lost, and the goodbye a step late
+		s.desk.Flush()
 	}
-	last, _ := n.env.EpochOf(n.entered[len(n.entered)-1].pass)
-	goodbye := &wire.Goodbye{Leave: n.label.Goodbye(int64(last) + 1)}
+	until := n.env.Current()
+	if len(n.entered) > 0 {
+		until = n.entered[len(n.entered)-1].pass + 1
+	}
+	from := until
+	for _, own := range slices.Backward(n.entered) {
+		if own.standing == wire.Out {
+			break
+		}
+		if own.held {
+			from = own.pass
+		}
+	}
+	goodbye := &wire.Goodbye{Leave: n.label.Goodbye(n.firstEpochFrom(from), n.firstEpochFrom(until))}
 	if goodbye.Leave == nil {
 		return
 	}
@@ -108,6 +121,11 @@ func (n *Node) Leave(now protocol.Instant) {
 	for _, addr := range (rooms{n}).Peers(goodbyes) {
 		n.net.Tell(overlay.Direct(wire.Peer{Addr: shared.AddressOf(addr)}), goodbye)
 	}
+}
+
+func (n *Node) firstEpochFrom(p wire.Pass) int64 {
+	before, _ := n.env.EpochOf(p - 1)
+	return int64(before) + 1
 }
 
 func (n *Node) onGoodbye(m *wire.Goodbye) {

@@ -98,6 +98,8 @@ func (l *Log) Standing(s env.Schedule, p wire.Pass) (standing wire.Standing, blu
 	start := s.Time(p).Add(-s.Epoch)
 	blurred = l.blurred > start
 	switch {
+	case l.past.started > s.Time(p).Add(-2*s.Blur()): // its router's last process may be in this pass, and a joiner is missed if it is not counted an epoch later
+		return wire.Out, blurred
 	case l.past.started > start:
 		return wire.Joining, blurred
 	case l.out > start:

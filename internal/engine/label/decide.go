@@ -38,6 +38,7 @@ func decide(news *News, c Census, s Schedule) *memory {
 	p.noteMinority(news)
 	p.noteUsual(mostRouters)
 	p.forgetSizes()
+	p.forgetLeavers()
 	p.memory.Epoch, p.Ahead, p.Count, p.Joining, p.FromDisk = c.Epoch, p.date-c.Epoch, c.Sure, c.Joining, false
 	if changed || p.whole() != was.whole() {
 		p.settle(&was, forgave)
@@ -82,13 +83,7 @@ func (p *pass) postpone(by int64) {
 
 // noteSizes books the leaves and returns, and reports whether the census has begun a new run.
 func (p *pass) noteSizes(news *News) bool {
-	otherRouters := news.told.Unlisted
-	for _, l := range news.told.Leaves {
-		otherRouters = p.heedsLeaves() && p.takeOff(l) || otherRouters
-	}
-	for _, tag := range news.told.Back {
-		p.putBack(tag)
-	}
+	otherRouters := p.noteLeaves(news) || news.told.Unlisted
 	if p.Count != 0 && !otherRouters && p.Sizes[len(p.Sizes)-1].standsFor(p.census) {
 		return false
 	}

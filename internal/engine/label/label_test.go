@@ -100,6 +100,18 @@ func TestARollingRestartKeepsTheMeshWhole(t *testing.T) {
 	}
 }
 
+func TestARollingRestartHidesNoCrashOfAJoiner(t *testing.T) {
+	m := settled(t, 10)
+	m.leave(0, 2)
+	m.run(1)
+	m.start(0, 1)
+	m.run(2)
+	m.crash(0, 1)
+	m.start(1, 2)
+	m.run(epoch)
+	m.expect(0, 10, epoch)
+}
+
 func TestAVisitorsLeaveEndsNoLabel(t *testing.T) {
 	m := settled(t, 10)
 	m.crash(0, 1)
@@ -360,7 +372,7 @@ func FuzzNoBytesPanic(f *testing.F) {
 	m.crash(1, 7)
 	m.run(2)
 	f.Add(m.last[0].verdict, m.routers[9].process.Report(1<<60, m.id()+1, label.Counted, false))
-	f.Add([]byte{}, m.routers[9].process.Goodbye(m.id()+1))
+	f.Add([]byte{}, m.routers[9].process.Goodbye(m.id(), m.id()+1))
 	f.Fuzz(func(_ *testing.T, verdict, report []byte) {
 		r, c := label.New(schedule, label.Saved{}, 1), label.Census{Epoch: m.id(), Sure: 3}
 		_, _ = r.Hear(0, c, verdict, label.Counted)
@@ -370,6 +382,6 @@ func FuzzNoBytesPanic(f *testing.F) {
 		_ = news.Add(r.Report(0, c.Epoch, label.Counted, false))
 		_, _ = r.Hear(0, c, r.Decide(&news, c), label.Counted)
 		r.Saved()
-		r.Goodbye(c.Epoch + 1)
+		r.Goodbye(c.Epoch, c.Epoch+1)
 	})
 }

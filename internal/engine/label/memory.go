@@ -56,8 +56,8 @@ type memory struct {
 
 	// Sizes are oldest first. The last stands for the answer itself.
 	Sizes []size `json:"sizes,omitempty" wire:"opt,max=255"`
-	// Leavers has the tag for each bit of size.Away.
-	Leavers []uint32 `json:"leavers,omitempty" wire:"opt,max=32"`
+	// Leavers has one for each bit of size.Away.
+	Leavers []leaver `json:"leavers,omitempty" wire:"opt,max=32"`
 
 	// Founding tells apart meshes that were begun separately from one mesh file.
 	Founding uint16 `json:"founding,omitempty"`

@@ -109,7 +109,7 @@ func (m *mesh) leave(from, to int) {
 }
 
 func (m *mesh) sayGoodbye(leaver *router, until int64) {
-	goodbye := leaver.process.Goodbye(until)
+	goodbye := leaver.process.Goodbye(max(leaver.since+m.clock, until-epoch/2), until)
 	for _, r := range m.routers[:min(len(m.routers), 30)] {
 		if goodbye != nil && r.process != nil && r.side == leaver.side {
 			m.must(r.process.HearGoodbye(goodbye))

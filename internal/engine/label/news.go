@@ -29,10 +29,11 @@ type told struct {
 	Timed bool
 	// Unlisted is set if a router is in the answers, and does not know that the newest size has it.
 	Unlisted bool
-	Words    []word     `wire:"opt,max=4"`
-	Leaves   []leave    `wire:"opt,max=16"`
-	Back     []uint32   `wire:"opt,max=32"`
-	Veterans []veterans `wire:"opt,max=4"`
+	Words    []word  `wire:"opt,max=4"`
+	Leaves   []leave `wire:"opt,max=16"`
+	// Started and Back have the tags of routers that may have left politely, and are joining or counted.
+	Started, Back []uint32   `wire:"opt,max=32"`
+	Veterans      []veterans `wire:"opt,max=4"`
 }
 
 // offer is a memory, and its side's Schedule.steps to weigh it by.
@@ -75,7 +76,7 @@ func (n *News) Merge(other *News) {
 	t.Leapt, t.Timed, t.Unlisted = t.Leapt || o.Leapt, t.Timed || o.Timed, t.Unlisted || o.Unlisted
 	t.Words = union(t.Words, o.Words, mostWords, func(a, b word) int { return cmp.Or(cmp.Compare(b.Date, a.Date), byBytes(&a, &b)) })
 	t.Leaves = union(t.Leaves, o.Leaves, mostLeaves, laterLeave)
-	t.Back = union(t.Back, o.Back, mostLeavers, cmp.Compare)
+	t.Started, t.Back = union(t.Started, o.Started, mostLeavers, cmp.Compare), union(t.Back, o.Back, mostLeavers, cmp.Compare)
 	for _, v := range o.Veterans {
 		t.Veterans = withVeterans(t.Veterans, v)
 	}

@@ -216,7 +216,9 @@ func (h *history) fault() {
 		h.some(true, func(i int) { h.crash(i, i+1) })
 	case 2, 3:
 		h.some(true, func(i int) {
-			h.oracles[h.routers[i].side][0].setAway(h.routers[i], true)
+			for _, side := range h.oracles { // a heal may bring the goodbye to the other
+				side[0].setAway(h.routers[i], true)
+			}
 			h.leave(i, i+1)
 		})
 	case 4, 5:

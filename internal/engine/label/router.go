@@ -27,7 +27,7 @@ type Router struct {
 	heardAt time.Duration
 	// leapt and timed are set if mesh time has since leapt, or been borne out by a time service.
 	leapt, timed bool
-	// recalled is an earlier memory of the router's, for as long as it knows better than its side.
+	// recalled is an earlier memory of the router's, which may know better than the side that it has come to.
 	recalled *memory
 	origin   origin
 	founder  bool
@@ -83,6 +83,9 @@ func (r *Router) Report(now time.Duration, epoch int64, part Part, keeps bool) [
 	if r.word.Count != 0 {
 		n.told.Words = []word{r.word}
 	}
+	if r.recalled != nil && m.yieldsTo(r.recalled) {
+		n.Merge(&News{told{Memories: []offer{{Steps: r.schedule.steps(), Memory: *r.recalled, Recalled: true}}}})
+	}
 	if keeps {
 		r.Offer(epoch, &n)
 	}
@@ -94,12 +97,11 @@ func (r *Router) Report(now time.Duration, epoch int64, part Part, keeps bool) [
 	if !keeps && (unheard || m.FromDisk || max(m.Expected, m.Met) != 0 && m.Count == 0) {
 		r.Offer(epoch, &n)
 	}
-	if r.recalled != nil {
-		n.Merge(&News{told{Memories: []offer{{Steps: r.schedule.steps(), Memory: *r.recalled, Recalled: true}}}})
-	}
 	// Amid refusals a router that has come back cannot learn that it is awaited.
-	if arrived := r.part != Counted && m.heedsLeaves(); part == Counted && (arrived || m.awaits(r.origin.Tag)) {
+	if awaited := m.placeOf(r.origin.Tag) >= 0 || m.heedsLeaves() && r.part != part; awaited && part == Counted {
 		n.told.Back = []uint32{r.origin.Tag}
+	} else if awaited {
+		n.told.Started = []uint32{r.origin.Tag}
 	}
 	if part == Counted && m.Minority.Routers != 0 && !r.origin.newTo(m.Minority, m.Founding) {
 		n.told.Veterans = []veterans{{m.Minority.Base, 1}}
@@ -130,21 +132,16 @@ func (r *Router) offering(m *memory) *News {
 	return &News{told{Memories: []offer{o}}}
 }
 
-// Goodbye is what a router that leaves politely tells a few others, or nil.
-// until is the first epoch for which it has sent no entry, since no pass may take off a router that it counts.
-func (r *Router) Goodbye(until int64) []byte {
-	m := r.memory
-	if !m.heedsLeaves() {
+// Goodbye is what a router that leaves politely tells a few others, or nil. Its seat has held its entries from the epoch from on.
+// until is the first epoch for which it has sent none, since no pass may take off a router that it counts.
+func (r *Router) Goodbye(from, until int64) []byte {
+	if !r.memory.heedsLeaves() {
 		return nil
 	}
-	l := leave{Tag: r.origin.Tag, Until: until + m.Ahead, After: until + m.Ahead, Had: r.origin.Had}
-	if r.stayedUntil(l.Until) {
-		l.After = m.date()
-	}
-	return codec.Append(nil, &l)
+	return codec.Append(nil, &leave{Tag: r.origin.Tag, From: from, Until: until, Had: r.origin.Had})
 }
 
-// HearGoodbye has the router report another's leave for an epoch.
+// HearGoodbye has the router report another's leave, until answers have had half an epoch to book it.
 func (r *Router) HearGoodbye(goodbye []byte) error {
 	var l leave
 	if !codec.Parse(goodbye, &l) || l.Tag == 0 {
@@ -160,11 +157,6 @@ func (r *Router) MergedFrom(now time.Duration) uint32 {
 		return 0
 	}
 	return r.mergedFrom
-}
-
-// stayedUntil reports whether the router can take it that all answers from its last to a date have had it.
-func (r *Router) stayedUntil(date int64) bool {
-	return r.part != Out && date-r.memory.date() <= r.schedule.steps()/2+1
 }
 
 // Decide gives a keeper's verdict on a pass whose count is served, or has no sure router. Its bytes seldom change from pass to pass.
@@ -210,7 +202,7 @@ func (r *Router) Hear(now time.Duration, c Census, verdict []byte, part Part) (L
 		r.mergedFrom, r.mergedAt = was.meshSize(), now
 	}
 	r.goodbyes = slices.DeleteFunc(r.goodbyes, func(l leave) bool {
-		return c.Sure != 0 && (l.Until <= m.date()-r.schedule.steps()/2 || l.Until > m.date()+r.schedule.steps())
+		return c.Sure != 0 && (l.Until <= c.Epoch-r.schedule.steps()/2 || l.Until > c.Epoch+r.schedule.steps())
 	})
 	r.recall(m, part)
 	r.noteOrigin(m, part)
@@ -222,24 +214,26 @@ func (r *Router) Hear(now time.Duration, c Census, verdict []byte, part Part) (L
 	return m.label(), nil
 }
 
-// recall keeps a memory that the next would have to yield to, until a whole side has counted the router.
+// recall keeps the router's own memory when it hears another, until it is counted on a side that is whole or knows as much.
 func (r *Router) recall(next *memory, part Part) {
-	if r.recalled == nil && next.yieldsTo(r.memory) {
+	own := r.memory.FromDisk || r.part == Counted
+	if r.recalled == nil && (own && part != Counted || next.yieldsTo(r.memory)) {
 		r.recalled = r.memory.clone()
 		r.recalled.FromDisk = true // so that it cannot pass for the side's newest
 	}
-	if r.recalled != nil && (!next.yieldsTo(r.recalled) || part == Counted && next.whole()) {
+	if r.recalled != nil && part == Counted && (next.whole() || !next.yieldsTo(r.recalled)) {
 		r.recalled = nil
 	}
 }
 
 func (r *Router) noteOrigin(next *memory, part Part) {
 	o, was := &r.origin, r.memory
+	stayed := r.part != Out && next.date()-was.date() <= r.schedule.steps()/2+1 // for the results that it has missed
 	var had []int64
 	for _, k := range next.Sizes {
 		// The two sides of a cut begin sizes at one date.
 		known := slices.ContainsFunc(was.Sizes, func(own size) bool { return own.From == k.From && own.total() == k.total() })
-		since := k.From == next.date() || k.From > was.date() && r.stayedUntil(next.date())
+		since := k.From == next.date() || k.From > was.date() && stayed
 		if next.heedsLeaves() && (known && slices.Contains(o.Had, k.From) || part != Out && since) {
 			had = append(had, k.From)
 		}

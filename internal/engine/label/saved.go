@@ -82,6 +82,9 @@ func (e *Exact) in(step time.Duration) *Exact {
 	for i := range m.Sizes {
 		dates = append(dates, &m.Sizes[i].From, &m.Sizes[i].To)
 	}
+	for i := range m.Leavers {
+		dates = append(dates, &m.Leavers[i].Due)
+	}
 	for i := range m.Falls {
 		dates = append(dates, &m.Falls[i].Base, &m.Falls[i].Seen)
 	}

@@ -17,8 +17,6 @@ const (
 	sameWithin = 1000
 	// Polite leaves are taken off on a side of up to heedsLeavesUpTo. On a larger one a shortfall takes more than 16 of them.
 	heedsLeavesUpTo = 400
-	// mostLeavers are the bits of size.Away. Further leaves are not taken off.
-	mostLeavers = 32
 	// mostOldSizes are kept from over an epoch ago, since leaves can make any of them the recent most.
 	mostOldSizes = 4
 )
@@ -47,23 +45,7 @@ func (k size) standsFor(c Census) bool {
 	return alike(k.Count, c.Sure) && alike(k.total(), c.Sure+c.Joining)
 }
 
-// leave is a polite leave. It names the sizes that had the router by their From.
-type leave struct {
-	Tag uint32 `wire:"bits=24"`
-	// Until is the date of the first pass that lacks the router. It was in all answers after the date After, and in the sizes of Had.
-	Until int64   `wire:"date"`
-	After int64   `wire:"date"`
-	Had   []int64 `wire:"max=255"`
-}
-
-func (l leave) wasIn(k size) bool {
-	return l.After < k.From && k.From < l.Until || slices.Contains(l.Had, k.From)
-}
-
 func (m *memory) heedsLeaves() bool { return m.Count != 0 && m.Count <= heedsLeavesUpTo }
-
-// awaits reports whether a router is taken off some size.
-func (m *memory) awaits(tag uint32) bool { return slices.Contains(m.Leavers, tag) }
 
 // ripe reports whether a size's joiners have had time to be counted.
 func (p *pass) ripe(k size) bool { return k.From <= p.date-p.steps() }
@@ -76,36 +58,6 @@ func (p *pass) worth(k size) float64 {
 }
 
 func (p *pass) byWorth(a, b size) int { return cmp.Compare(p.worth(a), p.worth(b)) }
-
-// takeOff books a leave, unless this pass may still count the router, and reports whether it was new.
-func (p *pass) takeOff(l leave) (booked bool) {
-	// An epoch after it the router can be back, and would be taken off again.
-	if l.Until > p.date || l.Until <= p.date-p.steps() {
-		return false
-	}
-	if !p.awaits(l.Tag) && !p.awaits(0) && len(p.Leavers) < mostLeavers {
-		p.Leavers = append(p.Leavers, 0)
-	}
-	slot := slices.Index(p.Leavers, l.Tag)
-	if slot < 0 {
-		slot = slices.Index(p.Leavers, 0)
-	}
-	for i, k := range p.Sizes {
-		if slot >= 0 && l.wasIn(k) && k.Away&(1<<slot) == 0 {
-			p.Leavers[slot], booked = l.Tag, true
-			p.Sizes[i].Away |= 1 << slot
-		}
-	}
-	return booked
-}
-
-func (p *pass) putBack(tag uint32) {
-	if slot := slices.Index(p.Leavers, tag); slot >= 0 {
-		for i := range p.Sizes {
-			p.Sizes[i].Away &^= 1 << slot
-		}
-	}
-}
 
 // beginRun ends the run of the last answer, and begins one with the census.
 func (p *pass) beginRun() {
@@ -130,7 +82,7 @@ func (p *pass) recentMost() (from size, routers uint32) {
 	return from, routers
 }
 
-// forgetSizes drops the sizes that can no longer be the recent most, and the leavers that only those had.
+// forgetSizes drops the sizes that can no longer be the recent most.
 func (p *pass) forgetSizes() {
 	firstRecent := slices.IndexFunc(p.Sizes, p.recent)
 	var old []size
@@ -145,17 +97,6 @@ func (p *pass) forgetSizes() {
 		old = slices.Delete(old, least, least+1)
 	}
 	p.Sizes = append(old, p.Sizes[firstRecent:]...)
-
-	var away uint32
-	for _, k := range p.Sizes {
-		away |= k.Away
-	}
-	for slot := range p.Leavers {
-		if away&(1<<slot) == 0 {
-			p.Leavers[slot] = 0
-		}
-	}
-	p.Leavers = p.Leavers[:min(bits.Len32(away), len(p.Leavers))]
 }
 
 // outdone reports whether another size will do for one. All fade alike, so only leaves can change their order.

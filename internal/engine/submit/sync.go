@@ -44,6 +44,14 @@ func (d *Desk) Step() {
 	}
 }
 
+// Flush copies out the batch that is filling, for a keeper that is about to leave.
+func (d *Desk) Flush() {
+	if b := d.filling; b != nil {
+		b.sendAt = d.env.Now
+		d.copyOut(b)
+	}
+}
+
 // copyOut sends one of the keeper's own batches to those that lack it.
 func (d *Desk) copyOut(b *batch) {
 	if b.sends >= mostSends || b.held && (b.sends >= spareSends || d.holders(b) == len(d.fellows)) {
