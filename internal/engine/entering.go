@@ -104,12 +104,12 @@ func (n *Node) onAck(from overlay.Route, p wire.Pass, m *wire.Ack) {
 	if m.Status == wire.Held {
 		n.seat.Acknowledged(from.Peer, m.Home)
 	}
-	if !n.hearOutcome(m.Outcome, p, m.Status == wire.Held) {
+	if from.ID == e.ID && m.Status != wire.Held || !n.hearOutcome(m.Outcome, p, m.Status == wire.Held) {
 		return
 	}
 	if own := n.entered.find(p); own != nil && m.Status == wire.Held {
 		own.held = true
-		n.log.Held(p)
+		n.log.Held(e.Schedule, p, e.Mesh)
 	}
 	if n.serve(p); first && from.ID != e.ID {
 		n.net.Refresh(from, n.chain.Ring().Size)

@@ -190,6 +190,9 @@ func (n *Node) dispatch(d overlay.Delivery) {
 	case *wire.Find:
 		n.seat.OnFind(d.From, m)
 	case *wire.Directions:
+		if n.seat.Prompt(m.Echo) {
+			n.log.Meet(n.env.Schedule, m.Ring, n.env.Mesh)
+		}
 		n.seat.OnDirections(d.From, m)
 	case *wire.Goodbye:
 		n.onGoodbye(m)

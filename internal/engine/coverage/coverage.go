@@ -28,8 +28,18 @@ type proof struct {
 	shape uint16
 }
 
+func (was *past) add(r wire.Ring) {
+	if shape := max(uint16(r.Shape), 1); was.proofs[0].shape != shape {
+		was.proofs = [...]proof{{shape: shape}, was.proofs[0], was.proofs[1]}
+	}
+	was.proofs[0].pass = max(was.proofs[0].pass, r.Pass)
+}
+
+// newest is the last pass that the router knows of.
+func (was *past) newest() wire.Pass { return max(was.settled, was.proofs[0].pass) }
+
 // proved is the last pass that the router has in common with a ring that is kin. An unsettled one may have been of another side.
-func (was past) proved(r wire.Ring) wire.Pass {
+func (was *past) proved(r wire.Ring) wire.Pass {
 	last := was.settled
 	for _, p := range was.proofs {
 		if p.shape != 0 {
@@ -46,7 +56,7 @@ func Judge(s env.Schedule, e wire.Evidence, p wire.Pass, r wire.Ring, now meshti
 	return was.judge(s, r, now)
 }
 
-func (was past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standing {
+func (was *past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standing {
 	if !was.kin(r) {
 		// Both rings have settled apart, unless this one has not been working.
 		if ring.Proven(r) >= was.settled-s.Passes(s.Part(4)) {
@@ -56,7 +66,7 @@ func (was past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Stand
 	}
 	// A pass that has ended shows that its seats were connected when it closed. While all are settled, so does each acknowledgement.
 	proved := was.proved(r)
-	since, unbroken := max(s.Closes(proved), was.started), r.Run != 0 && r.Run <= was.settled && was.proofs[0].shape == 0
+	since, unbroken := max(s.Closes(proved), was.started), r.Run != 0 && r.Run <= proved && proved == was.newest()
 	if unbroken {
 		since = max(since, s.Opens(min(was.held, r.Pass)))
 	}
@@ -72,7 +82,7 @@ func (was past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Stand
 }
 
 // kin is ring.Kin for a router. One that is a pass ahead may know the ring by the name that it is about to take.
-func (was past) kin(r wire.Ring) bool {
+func (was *past) kin(r wire.Ring) bool {
 	return was.name == 0 || was.name == uint16(r.Name) || was.name == uint16(r.Shape) || was.name == uint16(r.Parent) && was.settled <= r.Renamed
 }
 

@@ -29,8 +29,19 @@ func NewLog(s env.Schedule, started meshtime.Time) Log {
 	return Log{past: past{started: started, settled: s.At(started - (s.Closes(0) - s.Time(0)))}}
 }
 
-// Held notes that the router's seat holds its entry for a pass.
-func (l *Log) Held(p wire.Pass) { l.past.held = max(l.past.held, p) }
+// Held notes that the router's seat holds its entry for a pass. After a gap that shows nothing, since the seat may have been away too.
+func (l *Log) Held(s env.Schedule, p wire.Pass, now meshtime.Time) {
+	if was := &l.past; time.Duration(now-max(s.Opens(was.held), s.Closes(was.newest()), was.started)) <= s.LongGap() {
+		was.held = max(was.held, p)
+	}
+}
+
+// Meet takes the ring of any router that has just replied. It can only carry the router on, since that ring need not be the one that it stays with.
+func (l *Log) Meet(s env.Schedule, r wire.Ring, now meshtime.Time) {
+	if was := &l.past; r.Pass > was.newest() && was.judge(s, r, now) == wire.In {
+		was.add(r)
+	}
+}
 
 // Moved notes that the router has found another seat. Nothing shows that the former was in the same ring.
 func (l *Log) Moved() { l.past.held = 0 }
@@ -55,6 +66,9 @@ func (l *Log) Alone(r wire.Ring) {
 func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standing {
 	was := &l.past
 	standing := was.judge(s, r, now)
+	if standing != wire.In && r.Pass <= was.newest() && was.kin(r) { // only a later pass can show what the gap was
+		return wire.In
+	}
 	// The absence ended before this proof. An epoch may overlap it by the blur.
 	back := now.Add(-s.Blur() / 2)
 	switch standing {
@@ -76,11 +90,8 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	if r.Run != 0 || standing != wire.In {
 		was.proofs = [len(was.proofs)]proof{}
 	}
-	if shape := max(uint16(r.Shape), 1); r.Run == 0 && r.Pass != 0 {
-		if was.proofs[0].shape != shape {
-			was.proofs = [...]proof{{}, was.proofs[0], was.proofs[1]}
-		}
-		was.proofs[0] = proof{r.Pass, shape}
+	if r.Run == 0 && r.Pass != 0 {
+		was.add(r)
 	}
 	l.size = r.Size
 	return standing
@@ -90,7 +101,7 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 func (l *Log) Evidence(p wire.Pass) wire.Evidence {
 	was := &l.past
 	ago := func(q wire.Pass) uint8 { return uint8(min(max(p-q, 0), wire.Distant)) }
-	return wire.Evidence{Name: was.name, Settled: ago(was.settled), Proved: ago(max(was.proofs[0].pass, was.settled)), Shape: was.proofs[0].shape, Held: ago(was.held)}
+	return wire.Evidence{Name: was.name, Settled: ago(was.settled), Proved: ago(was.newest()), Shape: was.proofs[0].shape, Held: ago(was.held)}
 }
 
 // Standing is how a pass is to take the router, if no new gap has opened since its last proof.

@@ -38,6 +38,13 @@ func (s *Seat) fresh(to wire.ID, kind wire.Kind) bool {
 
 func (s *Seat) stamp() uint16 { return max(uint16(s.env.Now/s.env.Part(stampPart)), 1) }
 
+func (s *Seat) trip(echo uint16) time.Duration {
+	return time.Duration(s.stamp()-echo) * s.env.Part(stampPart)
+}
+
+// Prompt reports whether Directions answer a Find that has only just been sent.
+func (s *Seat) Prompt(echo uint16) bool { return echo != 0 && s.trip(echo) < s.env.Blur() }
+
 func (s *Seat) find(to overlay.Route, target wire.ID) {
 	s.net.Tell(to, &wire.Find{Target: target, Sent: s.stamp()})
 }
@@ -97,7 +104,7 @@ func (s *Seat) OnDirections(from overlay.Route, m *wire.Directions) {
 		return
 	}
 	if m.Echo != 0 {
-		s.net.NoteTrip(time.Duration(s.stamp()-m.Echo) * s.env.Part(stampPart))
+		s.net.NoteTrip(s.trip(m.Echo))
 	}
 	if inMesh := m.Home.Current.Exists() || len(m.Leads) > 0; inMesh {
 		s.Joined = true

@@ -247,7 +247,6 @@ func (s *Seat) Found() {
 	s.router.Founding()
 	s.Member, s.founded, s.office = true, true, nil
 	s.claim("")
-	s.router.Moved(wire.Ring{})
 }
 
 // claim makes the router the only keeper of a new line.
@@ -257,6 +256,7 @@ func (s *Seat) claim(path wire.Path) {
 		Keepers: []wire.Keeper{{ID: e.ID}}, Path: path, Line: e.Rand.Uint32(), From: e.Current() - e.Passes(e.Part(4)), Claimed: e.Current(),
 	}})
 	s.office.renewal, s.office.heirs, s.office.repair.stranded = renewal{}, nil, false
+	s.router.Moved(wire.Ring{})
 }
 
 // resign gives up the office at once, and tells the other keepers whom to ask.
