@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -46,7 +45,7 @@ func bindToDevice(address, device string) (*net.TCPListener, error) {
 		}
 		return nil
 	}}
-	l, err := config.Listen(context.Background(), "tcp", address)
+	l, err := listenTCP(config, address)
 	socket, _ := l.(*net.TCPListener)
 	return socket, err
 }
