@@ -76,7 +76,7 @@ func (n rooms) Draft(p wire.Pass) wire.Submit {
 func (n rooms) Refresh(p wire.Pass, m *wire.Submit) {
 	s := n.env.Schedule
 	if ago := n.env.Since(n.net.FailedAt()); ago < s.Epoch && !n.net.Alone() {
-		n.log.Blurred(n.env.Mesh.Add(-ago))
+		n.log.Failed(n.env.Mesh.Add(-ago))
 	}
 	standing, blurred := n.log.Standing(s, p)
 	if m.Entry.Blurred = blurred; m.Entry.Standing == wire.In || m.Entry.Record == nil {

@@ -50,7 +50,7 @@ func (n *Node) shift(p wire.Pass) *shift {
 		return k.shifts[at]
 	}
 	config := n.seat.Home.At(p)
-	if !config.Has(e.ID) || p < config.From || e.Mesh >= e.Closes(p) || e.Mesh < e.Opens(p).Add(-e.Blur()) {
+	if !n.seat.Keeps(config) || p < config.From || e.Mesh >= e.Closes(p) || e.Mesh < e.Opens(p).Add(-e.Blur()) {
 		return nil
 	}
 	s := &shift{desk: submit.NewDesk(e, n.net, rooms{n}, p, *config)}
@@ -110,7 +110,7 @@ func (n *Node) stillKeeps(s *shift, done wire.Pass) bool {
 	if s.summed || p < config.From || config.Tag() == s.desk.Tag() {
 		return true
 	}
-	if !config.Has(e.ID) {
+	if !n.seat.Keeps(config) {
 		return false
 	}
 	moved := config.Path != s.desk.Config.Path
@@ -161,6 +161,7 @@ func (n *Node) sum(s *shift) {
 	if mass.Flawed {
 		n.env.Tracef("pass %d is flawed: claimed %v, listened %v, rivalled %v, %d routers after %d", d.Pass, s.claimed, roster.Listened, n.seat.Rivalled(), now.routers, before.routers)
 	}
+	mass.Lossy = uint32(d.Lossy(len(roster.Rows)))
 	n.offerLabel(d.Pass, &mass.News)
 	s.pass.Begin(mass)
 	if auditor, epoch, ok := n.auditor(d.Pass); ok {
@@ -181,6 +182,7 @@ func (n *Node) onSubmit(from overlay.Route, p wire.Pass, m *wire.Submit) {
 		n.net.Malformed++
 		return
 	}
+	entry.Blurred = entry.Blurred && coverage.Excuses(e.Schedule, n.chain.Ring(), p)
 	if !n.net.Alone() {
 		entry.Standing = coverage.Worse(entry.Standing, coverage.Judge(e.Schedule, m.Evidence, p, n.chain.Ring(), e.Mesh), entry.Blurred)
 	}
@@ -211,7 +213,7 @@ func (n *Node) onSync(from overlay.Route, p wire.Pass, m *wire.Sync) {
 	n.seat.Synced(from, p, m.Config)
 	s := n.shift(p)
 	if s == nil || s.desk.Tag() != m.Config {
-		if n.seat.Home.At(p).Tag() != m.Config || !n.seat.Home.Has(n.env.ID) {
+		if n.seat.Home.At(p).Tag() != m.Config || n.seat.Role() != seat.Keeper {
 			n.seat.Direct(from)
 		}
 	} else if n.seat.Serves(p) {

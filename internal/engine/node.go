@@ -267,6 +267,8 @@ func (n rooms) Moved(to wire.Ring) {
 	n.entered.forgetHeld()
 	if to.Pass != 0 && !ring.Kin(to, n.chain.Ring()) {
 		n.take(outcome.New(to, outcome.Answer{}))
+	} else if to.Pass != 0 {
+		n.prove(to)
 	}
 	n.client.Hasten()
 }

@@ -42,7 +42,7 @@ func (n *Node) conclude(s *shift, total *halves.Mass) {
 	}
 	alone := n.net.Alone() || len(n.net.List()) == 0
 	is := ring.Next(e.Schedule, was, ring.Census{
-		Pass: p, Routers: total.Routers, Deaf: total.Deaf, Shape: total.Shape, Flawed: total.Flawed, Alone: alone, Current: e.Current(),
+		Pass: p, Routers: total.Routers, Deaf: total.Deaf, Lossy: total.Lossy, Shape: total.Shape, Flawed: total.Flawed, Alone: alone, Current: e.Current(),
 	})
 	var answer outcome.Answer
 	if last := n.chain.Newest(); last != nil {

@@ -59,7 +59,7 @@ func Judge(s env.Schedule, e wire.Evidence, p wire.Pass, r wire.Ring, now meshti
 func (was *past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standing {
 	if !was.kin(r) {
 		// Both rings have settled apart, unless this one has not been working.
-		if ring.Proven(r) >= was.settled-s.Passes(s.Part(4)) {
+		if ring.Proven(r) >= was.settled-s.Passes(s.Part(4)) && r.Strained < was.settled {
 			return wire.Out
 		}
 		return wire.InDoubt
@@ -75,7 +75,7 @@ func (was *past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Stan
 	switch {
 	case time.Duration(now-since) <= s.LongGap():
 		return wire.In
-	case ring.Proven(r)-1 > reached, unbroken && r.Pass > reached:
+	case ring.Proven(r)-1 > max(reached, r.Strained), unbroken && r.Pass > reached && r.Strained < proved:
 		return wire.Out
 	}
 	return wire.InDoubt
@@ -85,6 +85,9 @@ func (was *past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Stan
 func (was *past) kin(r wire.Ring) bool {
 	return was.name == 0 || was.name == uint16(r.Name) || was.name == uint16(r.Shape) || was.name == uint16(r.Parent) && was.settled <= r.Renamed
 }
+
+// Excuses reports whether a ring lets a router's own evidence of a fault stand in a pass. While loss is general, every router has some.
+func Excuses(s env.Schedule, r wire.Ring, p wire.Pass) bool { return r.Strained < p-s.Passes(s.Epoch) }
 
 // Worse combines two judgements of one router. Whichever lets the epoch leave it out decides.
 func Worse(a, b wire.Standing, blurred bool) wire.Standing {

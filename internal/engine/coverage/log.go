@@ -18,8 +18,12 @@ type Log struct {
 	parted wire.Pass
 	// An epoch that starts before out leaves the router out, and one that starts before doubt has it in doubt.
 	out, doubt meshtime.Time
-	// blurred is when its own evidence last showed a fault of its line or process.
-	blurred meshtime.Time
+	// resumed is the end of its last pause, and failed that of the last silence of its line.
+	resumed, failed meshtime.Time
+	// A silence that ended by excusedFrom shows nothing: loss was general, or so few were left that all its calls may have missed them.
+	excusedFrom meshtime.Time
+	// crowd is the size of its last settled pass.
+	crowd uint32
 	// estranged is the end of the last gap that it may have spent with many others.
 	estranged meshtime.Time
 }
@@ -46,12 +50,12 @@ func (l *Log) Meet(s env.Schedule, r wire.Ring, now meshtime.Time) {
 // Moved notes that the router has found another seat. Nothing shows that the former was in the same ring.
 func (l *Log) Moved() { l.past.held = 0 }
 
-// Blurred notes a fault of the router's own line or process.
-func (l *Log) Blurred(at meshtime.Time) { l.blurred = max(l.blurred, at) }
+// Failed notes that many calls have gone unanswered up to some time.
+func (l *Log) Failed(at meshtime.Time) { l.failed = max(l.failed, at) }
 
 // Paused notes that the process has not run for a while, up to now.
 func (l *Log) Paused(s env.Schedule, now meshtime.Time, d time.Duration) {
-	if l.Blurred(now); d > s.LongGap() {
+	if l.resumed = now; d > s.LongGap() {
 		l.out = max(l.out, now.Add(-s.Blur()/2))
 	}
 }
@@ -73,7 +77,7 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	back := now.Add(-s.Blur() / 2)
 	switch standing {
 	case wire.Out:
-		l.out = max(l.out, back)
+		l.out, l.doubt = max(l.out, min(back, l.lastOut(s, r))), max(l.doubt, back)
 	case wire.InDoubt:
 		l.doubt = max(l.doubt, back)
 	default:
@@ -93,8 +97,22 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	if r.Run == 0 && r.Pass != 0 {
 		was.add(r)
 	}
-	l.size = r.Size
+	if l.size = r.Size; 4*r.Size < l.crowd || r.Strained >= r.Pass-1 {
+		l.excusedFrom = now.Add(s.Period)
+	}
+	if r.Run != 0 {
+		l.crowd = r.Size
+	}
 	return standing
+}
+
+// lastOut is the latest start of an epoch that may leave the router out, for having missed a ring's settled passes.
+// After a cut it has E/4 to come back, and after a pause only the blur.
+func (l *Log) lastOut(s env.Schedule, r wire.Ring) meshtime.Time {
+	if l.resumed > max(s.Closes(l.past.newest()), l.failed) {
+		return l.resumed.Add(s.Blur() * 3 / 4)
+	}
+	return s.Time(ring.Proven(r) - 1).Add(s.LongGap())
 }
 
 // Evidence is what the router shows with its entry for a pass.
@@ -107,7 +125,7 @@ func (l *Log) Evidence(p wire.Pass) wire.Evidence {
 // Standing is how a pass is to take the router, if no new gap has opened since its last proof.
 func (l *Log) Standing(s env.Schedule, p wire.Pass) (standing wire.Standing, blurred bool) {
 	start := s.Time(p).Add(-s.Epoch)
-	blurred = l.blurred > start
+	blurred = l.resumed > start || l.failed > max(start, l.excusedFrom)
 	switch {
 	case l.past.started > s.Time(p).Add(-2*s.Blur()): // its router's last process may be in this pass, and a joiner is missed if it is not counted an epoch later
 		return wire.Out, blurred

@@ -17,6 +17,7 @@ import (
 // Mass is wire.Mass, unpacked.
 type Mass struct {
 	Routers, Deaf, Shape uint32
+	Lossy                uint32
 	Flawed               bool
 	Ring                 wire.Ring
 	Sure, Doubted        *tally.Sum
@@ -57,6 +58,7 @@ func SeatMass(l *tally.Layout, seat *wire.Config, rows []wire.Row) (m *Mass, cou
 // merge adds the mass of the other half. The result is the same from either side.
 func (m *Mass) merge(other *Mass) {
 	m.Routers, m.Deaf, m.Shape = m.Routers+other.Routers, m.Deaf+other.Deaf, m.Shape+other.Shape
+	m.Lossy += other.Lossy
 	m.Flawed = m.Flawed || other.Flawed || m.Ring.Shape != other.Ring.Shape
 	m.Ring = ring.Later(m.Ring, other.Ring)
 	m.Sure.Merge(other.Sure)
@@ -66,13 +68,13 @@ func (m *Mass) merge(other *Mass) {
 
 func (m *Mass) pack() *wire.Mass {
 	return &wire.Mass{
-		Routers: m.Routers, Deaf: m.Deaf, Shape: m.Shape, Flawed: m.Flawed, Ring: m.Ring,
+		Routers: m.Routers, Deaf: m.Deaf, Lossy: m.Lossy, Shape: m.Shape, Flawed: m.Flawed, Ring: m.Ring,
 		Sure: m.Sure.Append(nil), Doubted: m.Doubted.Append(nil), News: m.News.Append(nil),
 	}
 }
 
 func unpack(l *tally.Layout, packed *wire.Mass) (*Mass, error) {
-	m := &Mass{Routers: packed.Routers, Deaf: packed.Deaf, Shape: packed.Shape, Flawed: packed.Flawed, Ring: packed.Ring}
+	m := &Mass{Routers: packed.Routers, Deaf: packed.Deaf, Lossy: packed.Lossy, Shape: packed.Shape, Flawed: packed.Flawed, Ring: packed.Ring}
 	var sureErr, doubtedErr error
 	m.Sure, sureErr = l.ParseSum(packed.Sure)
 	m.Doubted, doubtedErr = l.ParseSum(packed.Doubted)

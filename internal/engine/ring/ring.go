@@ -15,9 +15,9 @@ import (
 // Census is what one pass has found.
 type Census struct {
 	Pass wire.Pass
-	// Routers, Deaf, Shape and Flawed are as in wire.Mass.
-	Routers, Deaf, Shape uint32
-	Flawed               bool
+	// Routers, Deaf, Lossy, Shape and Flawed are as in wire.Mass.
+	Routers, Deaf, Lossy, Shape uint32
+	Flawed                      bool
 	// Alone is set if the keeper has proof that nobody else is in reach.
 	Alone bool
 	// Current is the newest pass that had opened when this one ended.
@@ -35,6 +35,9 @@ func Next(s env.Schedule, was wire.Ring, c Census) wire.Ring {
 	lost := int64(was.Size) - int64(c.Routers)
 	if 125*lost >= int64(was.Size) && lost > 1 { // under the 1% with which a router may be cut off, and yet serve the mesh's answer afterwards
 		is.Fell = c.Pass
+	}
+	if troubled := max(c.Lossy, c.Deaf); 4*troubled > c.Routers && troubled > 1 {
+		is.Strained = c.Pass
 	}
 	if calm := calmFrom(s, was, c); calm > c.Pass {
 		is.Calm = max(is.Calm, calm)
@@ -113,7 +116,7 @@ func Later(a, b wire.Ring) wire.Ring {
 		cmp.Compare(b.Shape, a.Shape), cmp.Compare(b.Run, a.Run), cmp.Compare(b.Trail[0].Until, a.Trail[0].Until)) > 0 {
 		a, b = b, a
 	}
-	a.Calm, a.Fell = max(a.Calm, b.Calm), max(a.Fell, b.Fell)
+	a.Calm, a.Fell, a.Strained = max(a.Calm, b.Calm), max(a.Fell, b.Fell), max(a.Strained, b.Strained)
 	return a
 }
 

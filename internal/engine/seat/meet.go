@@ -131,6 +131,9 @@ func (s *Seat) meet(from overlay.Route, m *wire.Directions) {
 	if kin {
 		order = cmp.Or(standing(m.Stranded, s.stranded()), order)
 	}
+	if s.Prompt(m.Echo) {
+		s.office.repair.replied(from)
+	}
 	if m.Echo != 0 && kin {
 		s.office.repair.hearOf(m.Ring, from)
 	}

@@ -132,7 +132,7 @@ func (s *Seat) OnRenewal(from overlay.Route, first wire.Pass, m *wire.Renewal) {
 	}
 	r, current := &s.office.renewal, &s.Home.Current
 	reply := func(stage wire.Stage) { s.net.Send(from, first, &wire.Renewal{Stage: stage, Config: m.Config}) }
-	ours := current.Tag() == m.Config && current.Has(from.ID) && current.Has(s.env.ID)
+	ours := current.Tag() == m.Config && current.Has(from.ID) && s.Keeps(current)
 	switch m.Stage {
 	case wire.Propose:
 		free := r.stage == serving || r.stage == pledged && r.proposer == from.ID && first >= r.from

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A silence is believed after so many rounds. They make over 32 calls, of which a path that loses 50% answers none once in 10,000.
-	silentRounds = 10
+	// A silence is believed after so many rounds, the first two of which need no control. Whatever the loss, living keepers answer none once in a billion.
+	silentRounds = 9
 	// callsPerRound is the most for one silence.
 	callsPerRound = 4
 	// ownSeat stands for the seat's other keepers among the bits.
@@ -31,6 +31,10 @@ type Stuck struct {
 type repair struct {
 	silences []silence
 	roundAt  time.Duration
+	// control is a router that has answered, and is called in every round too. Only a round in which it answers again counts,
+	// so loss makes a silence take longer to believe, and no easier. last is whoever has answered last.
+	control, last overlay.Route
+	controlled    bool
 	// stranded is set from when the seat's own silence has lasted for a while, until most keepers are read again.
 	stranded bool
 	// settled is the last pass that the ring is known to have settled, on the word of witness.
@@ -65,6 +69,10 @@ func (r *repair) answered(bit byte, now time.Duration) {
 func (r *repair) silent(bit byte) bool {
 	q := r.find(bit)
 	return q != nil && !q.answered
+}
+
+func (r *repair) replied(from overlay.Route) {
+	r.last, r.controlled = from, r.controlled || from.ID == r.control.ID
 }
 
 func (r *repair) hearOf(theirs wire.Ring, from overlay.Route) {
@@ -139,7 +147,11 @@ func (s *Seat) believe(q silence, stuck wire.Pass) {
 // callSilences calls the keepers that are known beyond each silence, and asks those that do answer for more.
 func (s *Seat) callSilences() {
 	e, r, path := s.env, &s.office.repair, s.Home.Current.Path
-	works, searching := s.net.Works(e.Blur()/2) && !s.net.Queued(), false
+	works, searching := r.controlled && !s.net.Queued(), false
+	if !r.controlled {
+		r.control = r.last
+	}
+	r.controlled = false
 	helpers := s.fellows()
 	for _, n := range s.office.table {
 		if e.Since(n.heardAt) < e.Blur() {
@@ -164,7 +176,8 @@ func (s *Seat) callSilences() {
 			s.find(overlay.Direct(fellow), e.ID)
 		}
 	}
-	if searching { // any router shows that the line works, and may know a keeper that this one does not
+	if searching { // any router can be the control, and may know a keeper that this one does not
+		s.find(r.control, e.ID)
 		for range callsPerRound {
 			s.call(s.anyOwn())
 		}

@@ -214,7 +214,6 @@ func (s *Seat) arrive(from overlay.Route, m *wire.Directions, better bool) {
 	switch {
 	case related(&s.Home, &m.Home):
 		s.homeAt = e.Now
-	case !s.mayTake(&m.Home):
 	case better || ring.Same(m.Ring, s.ring()) || e.Since(s.homeAt) > e.Blur():
 		s.move(m.Home, m.Ring)
 	default:

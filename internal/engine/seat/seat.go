@@ -70,8 +70,8 @@ type Seat struct {
 	rivalAt time.Duration
 	// founded is set from founding a ring until its first pass has ended.
 	founded bool
-	// forsworn is the line from which it last resigned.
-	forsworn  uint32
+	// forsworn are the tags of the Configs from which it last resigned. It still belongs to such a seat, until its fellows resign too or replace it.
+	forsworn  [2]uint32
 	search    *search // nil unless it is searching
 	office    *office // nil unless it is a keeper, is about to be, or just was
 	asked     []question
@@ -100,7 +100,7 @@ func New(e *env.Env, net *overlay.Net, router Router) *Seat {
 // Role is the router's.
 func (s *Seat) Role() Role {
 	switch {
-	case s.Home.Has(s.env.ID):
+	case s.Keeps(&s.Home.Current) || s.Keeps(&s.Home.Next):
 		return Keeper
 	case s.Home.Current.Exists():
 		return Seated
@@ -161,7 +161,7 @@ func (s *Seat) Acknowledged(from wire.Peer, home *wire.Home) {
 // hearOfHome takes a keeper's word on the router's own seat.
 func (s *Seat) hearOfHome(from wire.ID, home *wire.Home) {
 	switch {
-	case !home.Newest().Covers(s.env.ID) || !s.mayTake(home):
+	case !home.Newest().Covers(s.env.ID):
 	case s.Role() == Keeper:
 		s.inherit(&home.Current)
 		s.inherit(&home.Next)
@@ -181,9 +181,9 @@ func (s *Seat) inherit(c *wire.Config) {
 	}
 }
 
-// mayTake keeps a router from going back into an office that it has given up, on the word of a fellow that has yet to.
-func (s *Seat) mayTake(home *wire.Home) bool {
-	return !home.Current.Has(s.env.ID) || home.Current.Line != s.forsworn
+// Keeps reports whether the router is a keeper under a Config.
+func (s *Seat) Keeps(c *wire.Config) bool {
+	return c.Has(s.env.ID) && (s.forsworn[0] == 0 || c.Tag() != s.forsworn[0] && c.Tag() != s.forsworn[1])
 }
 
 func (s *Seat) move(home wire.Home, r wire.Ring) {
@@ -263,7 +263,7 @@ func (s *Seat) claim(path wire.Path) {
 func (s *Seat) resign(winner overlay.Route, why string) {
 	s.env.Tracef("resigns from %v: %s", s.Home.Current, why)
 	fellows := s.fellows()
-	s.forsworn = s.Home.Current.Line
+	s.forsworn = [...]uint32{s.Home.Current.Tag(), s.Home.Next.Tag()}
 	s.Home, s.office, s.founded = wire.Home{}, nil, false
 	s.router.Resigned()
 	s.Worry()

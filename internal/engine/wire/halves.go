@@ -39,6 +39,8 @@ type Mass struct {
 	// Routers took part, and Deaf of them did not hear their acknowledgements.
 	Routers uint32 `wire:"varint"`
 	Deaf    uint32 `wire:"opt,varint"`
+	// Lossy is about how many were on paths that lose much.
+	Lossy uint32 `wire:"opt,varint"`
 	// Shape is the sum of the seats' lines.
 	Shape uint32
 	// Flawed is set if some seat may lack a router that it should have, or the seats remember different shapes.

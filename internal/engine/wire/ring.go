@@ -27,6 +27,8 @@ type History struct {
 	// Calm is the first pass that may be settled, and Fell the last that lacked many routers of the one before.
 	Calm Pass `wire:"opt,date"`
 	Fell Pass `wire:"opt,date"`
+	// Strained is the last in which loss was general. No router's silence then shows a fault of its own.
+	Strained Pass `wire:"opt,date"`
 }
 
 // Former is a shape that a ring had up to a pass, by its low bits.
