@@ -218,6 +218,30 @@ func TestAShortStepHidesNoFallFromASideWhoseIDsDateNothing(t *testing.T) {
 	}
 }
 
+// Twenty joiners are counted in one id, and crash before the next. The answer of half an epoch ago shows no fall.
+func TestAnAnswerOfHalfAnEpochAgoHidesNoLaterFallWhereIDsDateNothing(t *testing.T) {
+	for lost, want := range map[int]Kind{2: "", 20: KindUnlabeled} {
+		s := &stepped{newFixture(200), map[int64]*Sighting{}}
+		s.Step = s.Epoch / 16
+		visitors, peak := sequence(200, 220), s.after(3)
+		end := s.lengths(s.window(peak).To)
+		for range visitors {
+			s.join(end - 1.02)
+		}
+		s.crash(end+0.02, visitors[:lost]...)
+		for node := range s.records {
+			s.SpoilClock(node, at(-5))
+		}
+		s.answerAll(1, 3, saysWhole, visitors...)
+		s.answer(peak, saysWhole)
+		s.answer(peak+1, saysWhole, visitors[:lost]...)
+		for _, seen := range s.served {
+			seen.Answer.Epoch.ID += int64(time.Hour / s.Step)
+		}
+		expectKind(t, fmt.Sprint(lost, " crashes"), s.report(), want)
+	}
+}
+
 func TestEveryIDCountsTowardTheAnsweredShare(t *testing.T) {
 	eachStep(t, func(t *testing.T, begin func() *stepped) {
 		s := begin()

@@ -67,8 +67,9 @@ func (h *History) halvesBetween(earlier, later serving) float64 {
 	return inHalves(int(later.answer.Epoch.ID-earlier.answer.Epoch.ID), h.idsPerEpoch())
 }
 
-// upToHalfBefore goes back over one process's whole answers to that of half an epoch ago, so that a short step cannot part one fall into small ones.
+// upToHalfBefore goes back over one process's whole answers to the largest of the last half epoch, so that a short step cannot part one fall into small ones.
 func (h *History) upToHalfBefore(node int, past []serving, now serving) []serving {
+	largest := past
 	for len(past) > 1 {
 		earlier, last := past[len(past)-2], past[len(past)-1]
 		inOrder := h.halvesBetween(earlier, last) > 0 && h.halvesBetween(last, now) > 0
@@ -76,9 +77,11 @@ func (h *History) upToHalfBefore(node int, past []serving, now serving) []servin
 		if !inOrder || !whole || h.halvesBetween(earlier, now) > 1 || h.nodes[node].runAt(earlier.at) != h.nodes[node].runAt(now.at) {
 			break
 		}
-		past = past[:len(past)-1]
+		if past = past[:len(past)-1]; earlier.answer.Count.Low >= largest[len(largest)-1].answer.Count.Low {
+			largest = past
+		}
 	}
-	return past
+	return largest
 }
 
 // findMisdated lists the groups that were served at another time than their ids say. A side remembers its size, whatever the id.
