@@ -20,7 +20,7 @@ import (
 func addMachineFlags(flags *flag.FlagSet, stderr io.Writer) *rig.Config {
 	cfg := &rig.Config{Log: slog.New(slog.NewTextHandler(stderr, nil))}
 	flags.StringVar(&cfg.Program, "tidepool", "", "`path` of the router's program (default the one beside this program)")
-	flags.IntVar(&cfg.PollsPerEpoch, "polls", 30, "how many times an epoch the first 32 nodes of a machine are asked for their answer, besides once for each id")
+	flags.IntVar(&cfg.PollsPerEpoch, "polls", 30, "how many times an epoch 32 of the nodes, in turn, are asked for their answer, besides once for each id")
 	return cfg
 }
 

@@ -72,3 +72,26 @@ func TestOverlappingRepliesMakeOneSightingOfEachAnswer(t *testing.T) {
 		t.Errorf("got %+v", list)
 	}
 }
+
+func TestEveryNodeTakesItsTurnAsAScout(t *testing.T) {
+	const teams, polls = 6, 30
+	m := &machine{play: &play{Setup: Setup{Epoch: time.Minute, Machines: 1}}, history: &History{Nodes: make([]nodeLog, teams*scouts)}, cfg: Config{PollsPerEpoch: polls}}
+	for node := range m.history.Nodes {
+		k, period, turns := &keeper{machine: m, node: node}, time.Minute/polls, 0
+		for poll := range polls {
+			if k.scoutsAt(time.Duration(poll)*period + k.phase(period) + time.Millisecond) {
+				turns++
+			}
+		}
+		if turns != polls/teams {
+			t.Errorf("node %d is asked %d times in an epoch", node, turns)
+		}
+	}
+}
+
+func TestAPromptJoinerIsExcusedForATickTooLongAtMost(t *testing.T) {
+	p := &play{Setup: Setup{Epoch: time.Minute}}
+	if prompt, stuck := p.untilJoinCheck(0, p.Epoch/4), p.untilJoinCheck(0, p.Epoch); prompt != p.tick() || stuck < p.Epoch/4 {
+		t.Errorf("it is looked at again after %v, and one that is stuck after %v", prompt, stuck)
+	}
+}

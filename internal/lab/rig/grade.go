@@ -245,7 +245,7 @@ func (s *Summary) Verdict() error {
 	}
 	errs := []error{report.Verdict(s.file)}
 	if errs[0] != nil && s.NetworkFault != "" {
-		errs[0] = fmt.Errorf("the run is void, and says nothing against the nodes: %s; use fewer nodes, more cores or a longer epoch", s.NetworkFault)
+		errs[0] = fmt.Errorf("%w\nthe run may be void: %s; repeat it with fewer nodes, more cores or a longer epoch", errs[0], s.NetworkFault)
 	}
 	for _, trouble := range s.Troubles {
 		errs = append(errs, errors.New(trouble))

@@ -117,7 +117,7 @@ func TestARunThatFailsOverAStalledNetworkIsVoidAndStillFails(t *testing.T) {
 		s.serve(0, 8, check.Whole, all)
 		s.expect(t, ``, 0)
 		s.serve(8.5, 8.5, check.Whole, all, 13)
-		if verdict := s.expect(t, ``, 40).Verdict(); strings.Contains(fmt.Sprint(verdict), "void") != void {
+		if verdict := s.expect(t, ``, 40).Verdict(); strings.Contains(fmt.Sprint(verdict), "void") != void || !strings.Contains(fmt.Sprint(verdict), "wrong") {
 			t.Errorf("with %+v: %v", strain, verdict)
 		}
 	}

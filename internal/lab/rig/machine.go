@@ -35,7 +35,7 @@ type Config struct {
 	Dir string
 	// HistoryPath, unless empty, is where the history is kept. If one of this run is there, the run resumes.
 	HistoryPath string
-	// PollsPerEpoch is how often each node is looked after, and each of the scouts asked for its answer.
+	// PollsPerEpoch is how often each node is looked after, and some of them asked for their answers.
 	PollsPerEpoch int
 	// Network is nil if the network is not the lab's own.
 	Network Network
