@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 type actor struct {
@@ -36,7 +37,7 @@ func (w *world) aim(aim scenario.Aim) []int {
 		for i, a := range fitting {
 			nodes[i] = a.node
 		}
-		return nodes
+		return w.sparingHalf(nodes)
 	case scenario.AimBusiest:
 		return []int{slices.MaxFunc(fitting, func(a, b actor) int { return cmp.Compare(a.Clients, b.Clients) }).node}
 	case scenario.AimPair:
@@ -48,6 +49,21 @@ func (w *world) aim(aim scenario.Aim) []int {
 	default:
 		return []int{chosen.node}
 	}
+}
+
+// sparingHalf draws from some keepers no more than half of the running routers. In a small mesh all keep seats, and a fault that left nobody would test nothing.
+func (w *world) sparingHalf(keepers []int) []int {
+	running := 0
+	for _, up := range w.up {
+		if up {
+			running++
+		}
+	}
+	for w.plan.Engine == mesh.Seats && len(keepers) > (running+1)/2 {
+		spared := w.rng.Below(len(keepers))
+		keepers = slices.Delete(keepers, spared, spared+1)
+	}
+	return keepers
 }
 
 func fits(aim scenario.Aim, role Role) bool {

@@ -14,7 +14,7 @@ func (h *Host) noteAsk(p *packet) {
 	}
 	s, from, to := h.shard, int(h.index), int(p.to)
 	peer := &s.hosts[to]
-	if _, ours := h.process.(Member); !ours || !s.up[to] || peer.pause != nil || p.toPort != peer.port {
+	if _, ours := h.process.(Member); !ours || !s.up[to] || peer.pause != nil || p.toPort != peer.port || p.receiver != 0 && p.receiver != peer.id {
 		return
 	}
 	if s.links.Dialable(&peer.gate) && !s.links.Blocks(from, to) && !s.links.Blocks(to, from) {

@@ -48,9 +48,17 @@ func TestAFaultAimedAtAFamilyHitsAllKeepersOfASeat(t *testing.T) {
 	t.Parallel()
 	w := seatsWorld(t, calmSeats(t, 60), NoSabotage, 1)
 	playUntil(t, w, 1)
-	keepers := w.aim(scenario.AimMixers)
+	var keepers []int
+	for node := range w.hosts {
+		if w.hosts[node].process.(Member).Role().Mixer {
+			keepers = append(keepers, node)
+		}
+	}
+	if hit := w.aim(scenario.AimMixers); len(hit) != len(w.hosts)/2 {
+		t.Errorf("a fault aimed at all of %d keepers hit %d", len(keepers), len(hit))
+	}
 	for aim, least := range map[scenario.Aim]int{
-		scenario.AimWinner: 1, scenario.AimLeader: 1, scenario.AimMixer: 1, scenario.AimBusiest: 1,
+		scenario.AimWinner: 1, scenario.AimLeader: 1, scenario.AimMixer: 1, scenario.AimBusiest: 1, scenario.AimMixers: 1,
 		scenario.AimPair: 2, scenario.AimBackups: 2, scenario.AimFamily: 3,
 	} {
 		if hit := w.aim(aim); len(hit) < least || slices.ContainsFunc(hit, func(node int) bool { return !slices.Contains(keepers, node) }) {
