@@ -12,6 +12,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | --- | --- |
 | [invariants-on-the-prototype](invariants-on-the-prototype.md) | Which invariants of the seats end wrong answers, and what does each cost? |
 | [the-lab-learns-the-step](the-lab-learns-the-step.md) | How is every id of a short step graded, and quickly? |
+| [the-step-read-again](the-step-read-again.md) | Did any check or test get looser with the step? |
 
 ## Correctness after `b1624841`
 

@@ -59,7 +59,7 @@ func (n *network) run(length time.Duration) {
 
 func (f *feed) agreesWith(peer *feed) bool {
 	got, want := f.Losses(), peer.Losses()
-	got.CutOff, got.OutOfReach, got.CatchingUp = nil, nil, want.CatchingUp
+	got.CutOff, got.OutOfReach = nil, nil
 	return reflect.DeepEqual(got, want)
 }
 
