@@ -47,3 +47,16 @@ The search runs once in E/128 at most. A flood of junk with the format's mark co
 The guess was that the envelope's table of 1,024 peers, and its greeting, would not stand 1,000 routers a step. They are not involved: a datagram for a known process id is short and needs no table. With 1,000 new routers in every step and three round trips each, at a keeper that does not know its public address, 144,000 datagrams drew no reply of the envelope's and none was dropped. A round trip costs both ends 2.6 µs together. So the only rule for the engine is to name the receiver.
 
 Payloads of 540 bytes had been planned. With the long envelope and IPv4 that is 601, so the limit stays 519.
+
+## The first runs on real processes
+
+On loopback, with 3, 9, 30 and 200 routers, calm meshes, single crashes, restarts and record writes were exact from the first run. Four faults showed:
+
+| Fault | Mend |
+| --- | --- |
+| After 3 of 9 or 50 of 200 crashed, the rest searched for ever: 3 of 8 runs, and 1 of 1 | In the engine's search for a seat. Afterwards 0 of 8, and 0 of 1 |
+| The rounds of `/v1/gossip` were listed by round where the API reads them by field | Transposed |
+| A keeper with its seat to itself listed no link, so 5 of 200 healthy routers reported `no_peers` | It lists a keeper of the next seat |
+| The engine asks the last revision that it is given, even one that is waiting, and its state left out which had begun | The marks pass through, and the daemon does not start with a revision waiting. That check goes when seats take revisions |
+
+The old engine's tests on real processes that use no revision were run once under seats, by changing their fixture. 27 of 32 passed. Of the others, three count a router's links, one floods with format 6's mark and counts wrong keys, and one asks a question. One of the three stops before what it tests, so a forced word without an answer is not checked under seats.

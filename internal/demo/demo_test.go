@@ -90,10 +90,12 @@ func TestInterruptIsNoFailure(t *testing.T) {
 
 func TestBadOptionsNameTheCause(t *testing.T) {
 	for want, o := range map[string]Options{
-		"1 to 5000 nodes": {Nodes: MaxNodes + 1},
-		"from 0 to 0.5":   {Churn: 5},
-		"epoch":           {Epoch: time.Millisecond},
-		"no-such.csv":     {Records: "no-such.csv"},
+		"1 to 5000 nodes":       {Nodes: MaxNodes + 1},
+		"from 0 to 0.5":         {Churn: 5},
+		"epoch":                 {Epoch: time.Millisecond},
+		"must be half":          {Step: time.Second},
+		"whole number of times": {Engine: mesh.Seats, Step: 3 * time.Second},
+		"no-such.csv":           {Records: "no-such.csv"},
 	} {
 		if err := Run(t.Context(), o, io.Discard); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
@@ -122,5 +124,20 @@ func TestAnswerForOtherRecordsIsCaught(t *testing.T) {
 	}
 	if records[0] = records[0].With("loss", mesh.Number(0.5), time.Time{}); !wrong() {
 		t.Error("one changed value went unnoticed")
+	}
+}
+
+func TestTheDemoRunsOnSeats(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	var out bytes.Buffer
+	err := Run(t.Context(), Options{Program: testenv.Tidepool(t), Nodes: 20, Engine: mesh.Seats, Step: 800 * time.Millisecond, Answers: 4}, &out)
+	if err != nil || excusedAMiss(&out) {
+		t.Fatalf("%v\n%s", err, &out)
+	}
+	for _, want := range []string{`An epoch ends every 800ms`, `routers +20 ± 0 +20\n`, `20 of 20 nodes answered; the bounds of 20`, `round +2 `} {
+		if !regexp.MustCompile(want).Match(out.Bytes()) {
+			t.Errorf("no match for %q in\n%s", want, &out)
+		}
 	}
 }

@@ -40,7 +40,7 @@ func (n *Node) Status(now protocol.Instant) protocol.Status {
 	return s
 }
 
-// inTouch lists the seat's other keepers, or some of its routers if it has none.
+// inTouch lists the seat's other keepers and some of its routers. A router that has its seat to itself lists a keeper of the next.
 func (n *Node) inTouch() (peers []netip.AddrPort) {
 	for _, k := range n.seat.Home.Current.Keepers {
 		if k.ID != n.env.ID {
@@ -52,6 +52,11 @@ func (n *Node) inTouch() (peers []netip.AddrPort) {
 			if addr := c.Addr.AddrPort(); c.ID != n.env.ID && len(peers) < wire.MaxKeepers && !slices.Contains(peers, addr) {
 				peers = append(peers, addr)
 			}
+		}
+	}
+	if path := n.seat.Home.Current.Path; len(peers) == 0 && len(path) > 0 {
+		if next := n.seat.Neighbor(path, len(path)-2); next.Addr.Valid() {
+			peers = append(peers, next.Addr.AddrPort())
 		}
 	}
 	return peers
