@@ -3,6 +3,8 @@ package label
 import (
 	"math/bits"
 	"slices"
+
+	"tidepool.example/tidepool/internal/protocol/codec"
 )
 
 // mostLeavers are the bits of size.Away. Further leaves are not taken off.
@@ -89,4 +91,23 @@ func (p *pass) forgetLeavers() {
 		}
 	}
 	p.Leavers = p.Leavers[:min(bits.Len32(away), len(p.Leavers))]
+}
+
+// Goodbye is what a router that leaves politely tells a few others, or nil. Its seat has held its entries from the epoch from on.
+// until is the first epoch for which it has sent none, since no pass may take off a router that it counts.
+func (r *Router) Goodbye(from, until int64) []byte {
+	if !r.memory.heedsLeaves() {
+		return nil
+	}
+	return codec.Append(nil, &leave{Tag: r.origin.Tag, From: from, Until: until, Had: r.origin.Had})
+}
+
+// HearGoodbye has the router report another's leave, until answers have had half an epoch to book it.
+func (r *Router) HearGoodbye(goodbye []byte) error {
+	var l leave
+	if !codec.Parse(goodbye, &l) || l.Tag == 0 {
+		return ErrMalformed
+	}
+	r.goodbyes = union(r.goodbyes, []leave{l}, mostLeaves, laterLeave)
+	return nil
 }

@@ -67,6 +67,19 @@ func TestAKeeperFromASmallerSideLabelsNoWholeOne(t *testing.T) {
 	}
 }
 
+func TestAKeeperFromASideWithLaterDatesHidesNoFall(t *testing.T) {
+	m, ahead := settled(t, 20), newMesh(t, 1, 2)
+	ahead.clock = 1000 * hour
+	ahead.run(2 * epoch)
+
+	c, keeper := label.Census{Epoch: m.id() + 1, Sure: 15}, m.routers[0].process
+	var news label.News
+	ahead.routers[0].process.Offer(c.Epoch, &news)
+	if got, _ := keeper.Hear(m.monotonic(), c, keeper.Decide(&news, c), label.Counted); !got.Partition {
+		t.Errorf("got %+v", got)
+	}
+}
+
 // lone has one router keep a side of any size.
 type lone struct {
 	*label.Router

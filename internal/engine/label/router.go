@@ -44,25 +44,6 @@ type Router struct {
 	given Word
 }
 
-// origin is what a router's disk holds about the router itself.
-type origin struct {
-	// Tag outlasts the process, so that a router which left politely is known when it is back. Two that share one can only make a label last longer.
-	Tag uint32 `json:"tag"`
-	// Born is the date of the first answer that had the router, or 0.
-	Born int64 `json:"born,omitempty"`
-	// Among is the count of the last answer that had it on a side that held half and had no fall to which it was new. Founding is that side's.
-	Among    uint32 `json:"among,omitempty"`
-	Founding uint16 `json:"founding,omitempty"`
-	// Had has the From of the memory's sizes that had it.
-	Had []int64 `json:"had,omitempty"`
-}
-
-// newTo reports whether a router cannot be among the lost of a fall. Its birth alone does not show that, since Base may be long before the fall.
-func (o origin) newTo(f fall, founding uint16) bool {
-	stranger := o.Among != 0 && o.Founding != founding
-	return stranger || o.Born == 0 || o.Born > f.Base && underHalf(o.Among, f.Routers)
-}
-
 // Found makes the router the founder of a mesh that expects so many routers, or any number.
 func (r *Router) Found(expected uint32) {
 	if r.founder = true; r.memory.Count == 0 {
@@ -84,7 +65,7 @@ func (r *Router) Report(now time.Duration, epoch int64, part Part, keeps bool) [
 		n.told.Words = []word{r.word}
 	}
 	if r.recalled != nil && m.yieldsTo(r.recalled) {
-		n.Merge(&News{told{Memories: []offer{{Steps: r.schedule.steps(), Memory: *r.recalled, Recalled: true}}}})
+		n.offer(&offer{Memory: *r.recalled, Recalled: true})
 	}
 	if keeps {
 		r.Offer(epoch, &n)
@@ -116,39 +97,20 @@ func (r *Router) Report(now time.Duration, epoch int64, part Part, keeps bool) [
 func (r *Router) Offer(epoch int64, news *News) {
 	m := r.memory
 	overtaken := m.running() && m.Epoch >= epoch && m.Epoch-epoch < r.schedule.steps()
-	asNew := func(o offer) bool {
+	asNew := func(o *offer) bool {
 		return o.Memory.running() && o.Memory.date() >= m.date() && o.Memory.Count >= m.Count
 	}
 	if news.told.Leapt = news.told.Leapt || r.leapt; !overtaken && !slices.ContainsFunc(news.told.Memories, asNew) {
-		news.Merge(r.offering(m))
+		news.offer(r.offering())
 	}
 }
 
-func (r *Router) offering(m *memory) *News {
-	o := offer{Steps: r.schedule.steps(), Memory: *m}
-	if m.Count == 0 && !r.founder { // there are at least itself and the founder
-		o.Memory.Expected = max(m.Expected, 2)
+func (r *Router) offering() *offer {
+	o := &offer{Memory: *r.memory}
+	if r.memory.Count == 0 && !r.founder { // there are at least itself and the founder
+		o.Memory.Expected = max(r.memory.Expected, 2)
 	}
-	return &News{told{Memories: []offer{o}}}
-}
-
-// Goodbye is what a router that leaves politely tells a few others, or nil. Its seat has held its entries from the epoch from on.
-// until is the first epoch for which it has sent none, since no pass may take off a router that it counts.
-func (r *Router) Goodbye(from, until int64) []byte {
-	if !r.memory.heedsLeaves() {
-		return nil
-	}
-	return codec.Append(nil, &leave{Tag: r.origin.Tag, From: from, Until: until, Had: r.origin.Had})
-}
-
-// HearGoodbye has the router report another's leave, until answers have had half an epoch to book it.
-func (r *Router) HearGoodbye(goodbye []byte) error {
-	var l leave
-	if !codec.Parse(goodbye, &l) || l.Tag == 0 {
-		return ErrMalformed
-	}
-	r.goodbyes = union(r.goodbyes, []leave{l}, mostLeaves, laterLeave)
-	return nil
+	return o
 }
 
 // MergedFrom is the size of the router's former mesh, for a day after that has met one that was founded apart from it. Otherwise it is 0.
@@ -164,7 +126,7 @@ func (r *Router) MergedFrom(now time.Duration) uint32 {
 func (r *Router) Decide(news *News, c Census) (verdict []byte) {
 	all := *news
 	if r.Offer(c.Epoch, &all); len(all.told.Memories) == 0 {
-		all.Merge(r.offering(r.memory))
+		all.offer(r.offering())
 	}
 	next := decide(&all, c, r.schedule)
 	if c.Sure != 0 { // routers have these from the census
@@ -191,7 +153,7 @@ func (r *Router) Hear(now time.Duration, c Census, verdict []byte, part Part) (L
 		r.origin.Born = cmp.Or(r.origin.Born, c.Epoch)
 	}
 	// A pass that is no answer shows nothing of which side the router is on.
-	if overtaken || c.Sure == 0 && (newer(offer{Memory: *m}, offer{Memory: *was}) <= 0 || was.running() && m.yieldsTo(was)) {
+	if overtaken || c.Sure == 0 && (newer(&offer{Memory: *m}, &offer{Memory: *was}) <= 0 || was.running() && m.yieldsTo(was)) {
 		return m.label(), nil
 	}
 	if c.Sure == 0 {
@@ -223,29 +185,5 @@ func (r *Router) recall(next *memory, part Part) {
 	}
 	if r.recalled != nil && part == Counted && (next.whole() || !next.yieldsTo(r.recalled)) {
 		r.recalled = nil
-	}
-}
-
-func (r *Router) noteOrigin(next *memory, part Part) {
-	o, was := &r.origin, r.memory
-	stayed := r.part != Out && next.date()-was.date() <= r.schedule.steps()/2+1 // for the results that it has missed
-	var had []int64
-	for _, k := range next.Sizes {
-		// The two sides of a cut begin sizes at one date.
-		known := slices.ContainsFunc(was.Sizes, func(own size) bool { return own.From == k.From && own.total() == k.total() })
-		since := k.From == next.date() || k.From > was.date() && stayed
-		if next.heedsLeaves() && (known && slices.Contains(o.Had, k.From) || part != Out && since) {
-			had = append(had, k.From)
-		}
-	}
-	if o.Had = had; part == Out {
-		return
-	}
-	if o.Born == 0 || o.Among != 0 && o.Founding != next.Founding {
-		o.Born, o.Among = next.date(), 0
-	}
-	o.Born = min(o.Born, next.date())
-	if f := next.lostIn(); next.Minority.Routers == 0 && (f.Routers == 0 || !o.newTo(f, next.Founding)) {
-		o.Among, o.Founding = next.Count, next.Founding
 	}
 }
