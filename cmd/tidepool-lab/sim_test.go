@@ -121,7 +121,7 @@ func TestMistakesOnTheCommandLineAreNamed(t *testing.T) {
 		"sim swarm:1 --seeds 2 --trace all": "one seed only",
 		"sim swarm:1 --engine chairs":       `must be "seats"`,
 		"sim swarm:1 --step 3s":             "must be half of the epoch",
-		"sim swarm:1 --engine seats --sabotage ledger": "only [rows half doubts]",
+		"sim swarm:1 --engine seats --sabotage ledger": "only [rows half doubts early-ack lost-seat twice shape evidence]",
 		"swarm --only 3,x": `"x" is not a seed`,
 		"swarm --turn -1":  "not negative",
 		"swarm --epochs 0": "at least 1",

@@ -48,8 +48,8 @@ var seats = driver{
 		return engine.New(cfg, host, now)
 	},
 	dialect:     dialect{kinds: seatswire.KindNames(), isAsk: seatswire.IsAsk, isHeldReply: isAck},
-	subvert:     func(m *member) subverted { return seatSaboteur{m} },
-	sabotages:   []Sabotage{SabotageRows, SabotageHalf, SabotageDoubts},
+	subvert:     newSeatSaboteur,
+	sabotages:   []Sabotage{SabotageRows, SabotageHalf, SabotageDoubts, SabotageEarlyAck, SabotageLostSeat, SabotageTwice, SabotageShape, SabotageEvidence},
 	labelsApart: true,
 }
 
