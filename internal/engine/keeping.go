@@ -20,7 +20,8 @@ type keeping struct {
 	// shifts are the passes that it keeps, oldest first.
 	shifts []*shift
 	// last is the roll of the last pass that it has summed.
-	last roll
+	last     roll
+	register submit.Register
 	// turn is its last that has ended. turns and exchanges count them all.
 	turn             *protocol.Turn
 	turns, exchanges uint32
@@ -53,7 +54,7 @@ func (n *Node) shift(p wire.Pass) *shift {
 	if !n.seat.Keeps(config) || p < config.From || e.Mesh >= e.Closes(p) || e.Mesh < e.Opens(p).Add(-e.Blur()) {
 		return nil
 	}
-	s := &shift{desk: submit.NewDesk(e, n.net, rooms{n}, p, *config)}
+	s := &shift{desk: submit.NewDesk(e, n.net, rooms{n}, &k.register, p, *config)}
 	n.beginHalves(s)
 	k.shifts = slices.Insert(k.shifts, at, s)
 	return s
@@ -76,7 +77,7 @@ func (n *Node) auditor(p wire.Pass) (auditor Auditor, epoch protocol.EpochID, ok
 func (n *Node) keep() {
 	e, k := &n.env, &n.keeping
 	if n.seat.Role() != seat.Keeper && len(k.shifts) == 0 {
-		k.shifts = nil
+		k.shifts, k.register = nil, submit.Register{}
 		return
 	}
 	n.shift(e.Current())

@@ -64,6 +64,8 @@ type Desk struct {
 	env    *env.Env
 	net    *overlay.Net
 	keeper Keeper
+	// register is shared by all of the keeper's desks.
+	register *Register
 
 	Pass   wire.Pass
 	Config wire.Config
@@ -97,8 +99,8 @@ type batch struct {
 }
 
 // NewDesk opens a pass under a Config that lists the router.
-func NewDesk(e *env.Env, net *overlay.Net, keeper Keeper, p wire.Pass, config wire.Config) *Desk {
-	d := &Desk{env: e, net: net, keeper: keeper, Pass: p, byID: map[wire.ID]*Caller{}, closesAt: env.LongAgo}
+func NewDesk(e *env.Env, net *overlay.Net, keeper Keeper, register *Register, p wire.Pass, config wire.Config) *Desk {
+	d := &Desk{env: e, net: net, keeper: keeper, register: register, Pass: p, byID: map[wire.ID]*Caller{}, closesAt: env.LongAgo}
 	d.bind(config)
 	return d
 }

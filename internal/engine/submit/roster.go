@@ -27,7 +27,7 @@ type Roster struct {
 	Keepers []Attendance
 }
 
-// Roster is for a desk that is Read. Keepers that hold the same batches get the same rows.
+// Roster is for a desk that is Read. Keepers that hold the same batches get the same rows. They go into the register, and must not be changed.
 func (d *Desk) Roster() Roster {
 	r := Roster{Keepers: make([]Attendance, len(d.fellows))}
 	own := &d.fellows[d.rank]
@@ -59,6 +59,7 @@ func (d *Desk) Roster() Roster {
 		c.Deaf = c.Deaf || c.oneWay
 		r.Rows = append(r.Rows, c.Row)
 	}
+	d.register.replace(d.tag, r.Rows)
 	return r
 }
 

@@ -74,9 +74,13 @@ func (d *Desk) copyOut(b *batch) {
 	if b == d.filling {
 		d.filling = nil
 	}
+	m := wire.Sync{Wants: true, Batch: b.Batch}
+	if b.sends == 1 && d.register.config == d.tag {
+		m.Batch, m.Brief = wire.Batch{}, d.register.abridge(&b.Batch)
+	}
 	for rank := range d.fellows {
 		if !d.fellows[rank].holds.has(d.rank, int(b.Number)) {
-			d.send(rank, &wire.Sync{Wants: true, Batch: b.Batch})
+			d.send(rank, &m)
 		}
 	}
 	d.checkHeld(b)
@@ -126,6 +130,9 @@ func (d *Desk) heard() bool {
 // OnSync handles a Sync under the desk's own Config.
 func (d *Desk) OnSync(from wire.Peer, m *wire.Sync) {
 	rank := d.Config.Rank(from.ID)
+	if m.Brief != nil {
+		m.Batch = d.register.expand(rank, m.Brief)
+	}
 	if rank < 0 || rank == d.rank || len(m.Holds) != len(d.fellows) || int(m.Batch.Origin) >= len(d.fellows) || m.Batch.Number >= maxBatches {
 		return
 	}

@@ -97,6 +97,21 @@ type Batch struct {
 	Number uint16 `wire:"varint"`
 }
 
+// Brief is one of the sender's own batches, told by how its rows differ from the seat's last roster. Check is the checksum of the whole Batch.
+type Brief struct {
+	Number uint16 `wire:"varint"`
+	Check  uint32
+	Rows   []BriefRow `wire:"max=62"`
+}
+
+// BriefRow is a Row. Known is set if the last roster has the router, whose id then ends in Key, and Same if it has that entry too.
+type BriefRow struct {
+	Known, Same, Deaf bool
+	Key               uint16 `wire:"if=Known"`
+	ID                ID     `wire:"unless=Known"`
+	Entry             Entry  `wire:"unless=Same"`
+}
+
 // Numbers is a set of batch numbers, one bit each.
 type Numbers struct {
 	Bits []byte `wire:"opt"`
@@ -116,6 +131,8 @@ type Sync struct {
 	Base   uint16 `wire:"if=Closed"`
 	Behind uint8  `wire:"if=Closed"`
 	Batch  Batch
+	// Brief stands for the Batch.
+	Brief *Brief `wire:"opt"`
 }
 
 // CatchUp gives an outcome to a keeper that has missed it.
