@@ -61,7 +61,7 @@ func (n *Node) shift(p wire.Pass) *shift {
 }
 
 func (n *Node) beginHalves(s *shift) {
-	s.pass = halves.NewPass(&n.env, n.net, rooms{n}, n.questions.layout, s.desk.Pass, s.desk.Config.Path)
+	s.pass = halves.NewPass(&n.env, n.net, rooms{n}, n.questions.layout, s.desk.Pass, s.desk.Config.Path, n.chain.Ring().History)
 	if auditor, epoch, ok := n.auditor(s.desk.Pass); ok {
 		s.pass.Witness = func(whole, own, other uint64) { auditor.Merged(epoch, whole, own, other) }
 	}

@@ -1,6 +1,7 @@
 package halves
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"tidepool.example/tidepool/internal/engine/env"
 	"tidepool.example/tidepool/internal/engine/overlay"
 	"tidepool.example/tidepool/internal/engine/wire"
+	"tidepool.example/tidepool/internal/protocol/codec"
 	"tidepool.example/tidepool/internal/tally"
 )
 
@@ -43,6 +45,9 @@ type Pass struct {
 	number wire.Pass
 	path   wire.Path
 	levels []level // by their place in the path
+	// history is what the keeper's ring remembered as the pass opened. Offers name it by historyDigest.
+	history       wire.History
+	historyDigest uint32
 	// mass is nil until the seat's has come. It then has all levels from waitingAt+1 on.
 	mass      *Mass
 	waitingAt int
@@ -58,16 +63,23 @@ type Pass struct {
 type level struct {
 	// own is the keeper's half once that is ready, and askers wait for it.
 	own    *wire.Mass
-	askers []overlay.Route
+	askers []asker
 	// theirs is the other half, from one of the partners.
 	theirs   *wire.Mass
 	partners []wire.ID
 	askAt    time.Duration
 }
 
+// asker is a keeper that has made an offer, with the digest of a history that it has.
+type asker struct {
+	overlay.Route
+	history uint32
+}
+
 // NewPass begins as a pass opens. Partners are chosen while the seats still gather entries, each at a moment of its own, so that most choices are mutual.
-func NewPass(e *env.Env, net *overlay.Net, keeper Keeper, l *tally.Layout, number wire.Pass, path wire.Path) *Pass {
+func NewPass(e *env.Env, net *overlay.Net, keeper Keeper, l *tally.Layout, number wire.Pass, path wire.Path, history wire.History) *Pass {
 	p := &Pass{env: e, net: net, keeper: keeper, layout: l, number: number, path: path, levels: make([]level, len(path)), waitingAt: len(path) - 1}
+	p.history, p.historyDigest = history, crc32.ChecksumIEEE(codec.Append(nil, &history))
 	for i := range p.levels {
 		p.levels[i].askAt = e.Instant(e.Time(number)) - e.Blur()/4 + e.Within(e.Blur()*3/4)
 	}
@@ -144,8 +156,8 @@ func (p *Pass) swap(at int) (done bool) {
 		if l.own, l.askAt = p.mass.pack(), p.env.Now; len(l.partners) > 0 {
 			l.askAt += p.net.Timeout()
 		}
-		for _, asker := range l.askers {
-			p.answer(asker, at)
+		for _, to := range l.askers {
+			p.answer(to, at)
 		}
 		l.askers = nil
 	}
@@ -193,13 +205,17 @@ func (p *Pass) offerToAny(at int, want wire.Want) {
 
 func (p *Pass) offer(to overlay.Route, at int, want wire.Want) {
 	p.levels[at].partners = append(p.levels[at].partners, to.ID)
-	m := &wire.Offer{Frame: p.path.Frame(at), Want: want}
+	m := &wire.Offer{Frame: p.path.Frame(at), History: p.historyDigest, Want: want}
 	p.keeper.Introduce(p.number, m)
 	p.net.Send(to, p.number, m)
 }
 
-func (p *Pass) answer(to overlay.Route, at int) {
-	p.net.Send(to, p.number, &wire.Half{Frame: p.path.Frame(at), Mass: p.levels[at].own, Neighbor: p.keeper.Neighbor(p.path, at)})
+func (p *Pass) answer(to asker, at int) {
+	m := &wire.Half{Frame: p.path.Frame(at), Mass: p.levels[at].own, Neighbor: p.keeper.Neighbor(p.path, at)}
+	if m.Mass != nil && (to.history != p.historyDigest || m.Mass.Ring.History != p.history) {
+		m.History = &m.Mass.Ring.History
+	}
+	p.net.Send(to.Route, p.number, m)
 }
 
 // levelOf is the level of a keeper whose frame agrees with this one's.
@@ -214,12 +230,12 @@ func (p *Pass) OnOffer(from overlay.Route, m *wire.Offer) bool {
 	if !agrees {
 		return false
 	}
-	l := &p.levels[at]
+	l, sender := &p.levels[at], asker{from, m.History}
 	if l.own != nil || m.Want != wire.WhenReady {
-		p.answer(from, at)
+		p.answer(sender, at)
 	}
-	if l.own == nil && m.Want != wire.NowOnly && len(l.askers) < maxAskers && !slices.Contains(l.askers, from) {
-		l.askers = append(l.askers, from)
+	if l.own == nil && m.Want != wire.NowOnly && len(l.askers) < maxAskers && !slices.Contains(l.askers, sender) {
+		l.askers = append(l.askers, sender)
 	}
 	if len(l.partners) == 0 && l.theirs == nil {
 		p.offer(from, at, wire.WhenReady)
@@ -233,8 +249,8 @@ func (p *Pass) OnHalf(from wire.ID, m *wire.Half) bool {
 	if !agrees || !slices.Contains(p.levels[at].partners, from) {
 		return false
 	}
-	if l := &p.levels[at]; l.theirs == nil {
-		l.theirs = m.Mass
+	if l := &p.levels[at]; l.theirs == nil && m.Mass != nil {
+		l.theirs, m.Mass.Ring.History = m.Mass, *cmp.Or(m.History, &p.history)
 	}
 	return true
 }

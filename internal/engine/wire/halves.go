@@ -17,7 +17,9 @@ const (
 type Offer struct {
 	// Frame is that of the level, and Name that of the sender's ring.
 	Frame, Name uint32
-	Want        Want `wire:"bits=2"`
+	// History is the Digest of one that the sender has, and that the Half need not repeat.
+	History uint32
+	Want    Want `wire:"bits=2"`
 	// Behind is set if the sender lacks the outcome of the pass before. Base is then the Tag of its newest.
 	Behind bool
 	Base   uint16 `wire:"if=Behind"`
@@ -30,6 +32,8 @@ type Half struct {
 	Frame uint32
 	// Mass is nil if it is not ready yet.
 	Mass *Mass `wire:"opt"`
+	// History is that of the mass's ring, unless the Offer has named it.
+	History *History `wire:"opt"`
 	// Neighbor is another keeper of the sender's half.
 	Neighbor Peer
 }
@@ -46,7 +50,7 @@ type Mass struct {
 	// Flawed is set if some seat may lack a router that it should have, or the seats remember different shapes.
 	Flawed bool
 	// Ring is the latest that any of them remembers.
-	Ring Ring
+	Ring Ring `wire:"without=History"`
 	// Sure and Doubted are each a tally.Sum, and News is the label's.
 	Doubted []byte `wire:"opt"`
 	News    []byte `wire:"opt"`
