@@ -196,7 +196,7 @@ func (n *Node) onSubmit(from overlay.Route, p wire.Pass, m *wire.Submit) {
 // welcome learns of a router as a contact, and has another dial it if it asks for that.
 func (n *Node) welcome(d *submit.Desk, caller wire.Peer, m *wire.Submit) {
 	e := &n.env
-	if n.net.Few() || m.Score > 0 && e.Rand.IntN(1+len(n.net.List())/16) == 0 {
+	if n.net.Few() || m.Score > 0 && e.Rand.IntN(1+n.net.Known()/16) == 0 {
 		n.net.Learn(wire.Contact{Addr: caller.Addr, Kin: m.Kin})
 	}
 	if !m.Knock {

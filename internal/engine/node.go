@@ -245,7 +245,7 @@ func (*Node) SetPort(uint16) {}
 func (n *Node) Saved() protocol.Saved {
 	saved := n.savedLabel()
 	saved.Begun, saved.Answered, saved.Open = n.questions.begun, n.questions.answered, n.net.Open() || n.seat.WasOpen && !n.answers.everCounted
-	saved.Outsider = !n.seat.Member || len(n.net.List()) == 0 && max(saved.Memory.Count, saved.Memory.Usual) <= 1
+	saved.Outsider = !n.seat.Member || n.net.Known() == 0 && max(saved.Memory.Count, saved.Memory.Usual) <= 1
 	for _, c := range n.net.List() {
 		saved.Contacts = append(saved.Contacts, protocol.Contact{Addr: c.Addr.AddrPort(), Kin: c.Kin})
 	}
@@ -257,7 +257,7 @@ func (n *Node) CountedContacts() int {
 	if !n.answers.everCounted {
 		return 0
 	}
-	return len(n.net.List())
+	return n.net.Known()
 }
 
 func (n rooms) Ring() wire.Ring { return n.chain.Ring() }

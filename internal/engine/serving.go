@@ -40,7 +40,7 @@ func (n *Node) conclude(s *shift, total *halves.Mass) {
 	if n.chain.Ring().Pass >= p || was.Pass >= p {
 		return
 	}
-	alone := n.net.Alone() || len(n.net.List()) == 0
+	alone := n.net.Alone() || n.net.Known() == 0
 	is := ring.Next(e.Schedule, was, ring.Census{
 		Pass: p, Routers: total.Routers, Deaf: total.Deaf, Lossy: total.Lossy, Shape: total.Shape, Flawed: total.Flawed, Alone: alone, Current: e.Current(),
 	})

@@ -103,7 +103,7 @@ func (n rooms) Peers(most int) (peers []netip.AddrPort) {
 			add(c.Addr)
 		}
 	}
-	for _, c := range env.Sample(&n.env, n.net.List(), most) {
+	for _, c := range n.net.Sample(most) {
 		add(c.Addr)
 	}
 	addKeepers()

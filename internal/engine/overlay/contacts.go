@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/engine/env"
@@ -27,31 +26,47 @@ type Contacts struct {
 	// Missing is set while the router's side is short of routers. Half of the contacts are then kept, since only they can show a heal.
 	Missing bool
 
-	list   []wire.Contact
+	list   book
 	cursor int
 	// The next refresh comes gap after the last, and was for a ring of size.
 	refreshedAt, gap time.Duration
 	size             uint32
 }
 
-// List returns them all. It is valid until the next call of Learn.
-func (c *Contacts) List() []wire.Contact { return c.list }
+// Known is how many there are.
+func (c *Contacts) Known() int { return c.list.len() }
+
+// List returns a copy of them all.
+func (c *Contacts) List() []wire.Contact { return c.run(0, c.Known()) }
+
+// Sample draws up to so many that stand together.
+func (c *Contacts) Sample(most int) []wire.Contact {
+	return c.run(c.env.Rand.IntN(max(c.Known(), 1)), min(most, c.Known()))
+}
+
+func (c *Contacts) run(first, length int) []wire.Contact {
+	run := make([]wire.Contact, length)
+	for i := range run {
+		run[i] = c.list.at((first + i) % c.Known())
+	}
+	return run
+}
 
 // Few reports whether the router knows so few that any address is worth having.
-func (c *Contacts) Few() bool { return len(c.list) < fewContacts }
+func (c *Contacts) Few() bool { return c.Known() < fewContacts }
 
 // Learn takes in some contacts, at the cost of random others.
 func (c *Contacts) Learn(contacts ...wire.Contact) {
 	for _, contact := range contacts {
-		at := slices.IndexFunc(c.list, func(known wire.Contact) bool {
-			return known.Addr.Port == contact.Addr.Port && known.Addr == contact.Addr
-		})
-		switch {
-		case !contact.Addr.Valid():
+		if !contact.Addr.Valid() {
+			continue
+		}
+		switch at := c.list.index(contact.Addr); {
 		case at >= 0:
-			c.list[at].Kin = max(c.list[at].Kin, contact.Kin)
-		case len(c.list) < maxContacts:
-			c.list = append(c.list, contact)
+			contact.Kin = max(c.list.kin(at), contact.Kin)
+			c.list.set(at, contact)
+		case c.Known() < maxContacts:
+			c.list.set(c.Known(), contact)
 		default:
 			c.replace(contact)
 		}
@@ -64,23 +79,25 @@ func (c *Contacts) replace(contact wire.Contact) {
 		among /= 2
 	}
 	at := c.env.Rand.IntN(among)
-	if c.Kin == 0 || c.list[at].Kin != c.Kin || contact.Kin == c.Kin || len(c.ofKin(c.Kin)) > kinContacts {
-		c.list[at] = contact
+	if c.Kin == 0 || c.list.kin(at) != c.Kin || contact.Kin == c.Kin || c.countKin(c.Kin) > kinContacts {
+		c.list.set(at, contact)
 	}
 }
 
 // Forget drops an address, as one that has turned out to be the router's own.
 func (c *Contacts) Forget(addr wire.Address) {
-	c.list = slices.DeleteFunc(c.list, func(known wire.Contact) bool { return known.Addr == addr })
+	if at := c.list.index(addr); at >= 0 {
+		c.list.delete(at)
+	}
 }
 
 // Next goes round all contacts. One turn in three is for the router's kin, which is most likely to be on its side of a cut.
 func (c *Contacts) Next() (addr wire.Address, ok bool) {
-	if len(c.list) == 0 {
+	if c.Known() == 0 {
 		return addr, false
 	}
 	if !c.Few() && c.env.Rand.IntN(3) == 0 {
-		if kin := env.Sample(c.env, c.ofKin(c.Kin), 1); len(kin) > 0 {
+		if kin := c.sampleKin(c.Kin, 1); len(kin) > 0 {
 			return kin[0].Addr, true
 		}
 	}
@@ -88,25 +105,37 @@ func (c *Contacts) Next() (addr wire.Address, ok bool) {
 		c.cursor = c.env.Rand.IntN(maxContacts)
 	}
 	c.cursor++
-	return c.list[c.cursor%len(c.list)].Addr, true
+	return c.list.at(c.cursor % c.Known()).Addr, true
 }
 
-func (c *Contacts) ofKin(kin uint8) (same []wire.Contact) {
-	for _, contact := range c.list {
-		if kin != 0 && contact.Kin == kin {
-			same = append(same, contact)
+// appendKin appends the places of a kin's contacts, each of which fits a byte.
+func (c *Contacts) appendKin(places []uint8, kin uint8) []uint8 {
+	for i := range c.Known() {
+		if kin != 0 && c.list.kin(i) == kin {
+			places = append(places, uint8(i))
 		}
 	}
-	return same
+	return places
+}
+
+func (c *Contacts) countKin(kin uint8) int {
+	return len(c.appendKin(make([]uint8, 0, maxContacts), kin))
+}
+
+func (c *Contacts) sampleKin(kin uint8, most int) (drawn []wire.Contact) {
+	for _, at := range env.Sample(c.env, c.appendKin(make([]uint8, 0, maxContacts), kin), most) {
+		drawn = append(drawn, c.list.at(int(at)))
+	}
+	return drawn
 }
 
 // offer draws the contacts to give to a router of some kin.
 func (c *Contacts) offer(kin uint8) []wire.Contact {
-	if len(c.list) <= wire.MaxContacts {
-		return c.list
+	if c.Known() <= wire.MaxContacts {
+		return c.List()
 	}
-	same := env.Sample(c.env, c.ofKin(kin), kinContacts/2)
-	return append(same, env.Sample(c.env, c.list, wire.MaxContacts-len(same))...)
+	same := c.sampleKin(kin, kinContacts/2)
+	return append(same, c.Sample(wire.MaxContacts-len(same))...)
 }
 
 // Refresh asks a keeper for contacts, ever more seldom, and sooner again when the ring has grown.
@@ -120,11 +149,11 @@ func (n *Net) Refresh(keeper Route, size uint32) {
 		return
 	}
 	c.refreshedAt, c.size = e.Now, size
-	if c.gap = 2 * max(c.gap, e.Period/2); len(c.list) >= min(int(size)/2, maxContacts*3/4) {
+	if c.gap = 2 * max(c.gap, e.Period/2); c.Known() >= min(int(size)/2, maxContacts*3/4) {
 		c.gap = min(4*c.gap, slowestRefresh*e.Epoch/2+e.Within(slowestRefresh*e.Epoch))
 	}
 	n.Tell(keeper, &wire.WantContacts{Kin: c.Kin})
-	if kin := c.ofKin(c.Kin); len(c.list) == maxContacts && len(kin) > 0 && len(kin) < kinContacts/2 {
-		n.Tell(Direct(wire.Peer{Addr: env.Sample(e, kin, 1)[0].Addr}), &wire.WantContacts{Kin: c.Kin})
+	if kin := c.countKin(c.Kin); c.Known() == maxContacts && kin > 0 && kin < kinContacts/2 {
+		n.Tell(Direct(wire.Peer{Addr: c.sampleKin(c.Kin, 1)[0].Addr}), &wire.WantContacts{Kin: c.Kin})
 	}
 }

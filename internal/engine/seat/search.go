@@ -97,7 +97,7 @@ func (s *Seat) stepSearch() {
 	if hasLead && e.Since(f.leadAt) < 2*period && f.rounds%4 != 0 {
 		return
 	}
-	calls := min(1<<min(f.rounds, 8), widestSweep, len(s.net.List())+len(s.Seeds))
+	calls := min(1<<min(f.rounds, 8), widestSweep, s.net.Known()+len(s.Seeds))
 	if hasLead {
 		calls = 1
 	}
@@ -140,10 +140,10 @@ func (s *Seat) Probed(from wire.Peer, member bool) {
 // Routers wait for different times, so that few of many found a ring, and the others hear of those first.
 func (s *Seat) mayFound() bool {
 	e, f := s.env, s.search
-	if len(s.net.List())+len(s.Seeds) == 0 {
+	if s.net.Known()+len(s.Seeds) == 0 {
 		return true
 	}
-	crowd := max(float64(s.router.Ring().Size), float64(len(s.net.List())), 2)
+	crowd := max(float64(s.router.Ring().Size), float64(s.net.Known()), 2)
 	draw := (float64(wire.Hash(uint64(e.ID), 2)>>11) + 1) / (1 << 53)
 	wait := 2*e.Blur() + time.Duration(float64(2*e.Blur())*max(1+math.Log(draw)/math.Log(crowd), 0))
 	if !s.net.Open() && !s.WasOpen { // after all that can be dialled
