@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"hash/crc32"
 	"slices"
+	"sync/atomic"
 
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/protocol/codec"
@@ -26,11 +27,21 @@ type Answer struct {
 	Verdict []byte
 }
 
-// New makes an outcome.
+// shared has outcomes that were lately made in this process, so that the routers of a simulation hold each only once.
+var shared [64]atomic.Pointer[Outcome]
+
+// New makes an outcome, or returns an equal one.
 func New(r wire.Ring, a Answer) *Outcome {
 	var buf [64]byte
 	text := crc32.Update(crc32.ChecksumIEEE(codec.Append(buf[:0], &r)), crc32.IEEETable, a.Verdict)
-	return &Outcome{Ring: r, Answer: a, check: uint32(wire.Hash(uint64(text), uint64(a.Pass), a.Totals.Digest()))}
+	check := uint32(wire.Hash(uint64(text), uint64(a.Pass), a.Totals.Digest()))
+	place := &shared[int(check>>16)%len(shared)]
+	if o := place.Load(); o != nil && o.Ring == r && o.Pass == a.Pass && o.Totals.Equal(a.Totals) && bytes.Equal(o.Verdict, a.Verdict) {
+		return o
+	}
+	o := &Outcome{Ring: r, Answer: a, check: check}
+	place.Store(o)
+	return o
 }
 
 // Tag names the outcome as a base. It is 0 only for nil. Two may share one, which the check of a change then shows.

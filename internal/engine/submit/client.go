@@ -67,7 +67,7 @@ const (
 type attempt struct {
 	pass   wire.Pass
 	state  state
-	draft  wire.Submit
+	draft  *wire.Submit    // while it is trying or doubted
 	sentAt []time.Duration // by try
 	// due is how many tries the schedule has called for. The budget may have allowed fewer.
 	due     int
@@ -110,11 +110,11 @@ func (c *Client) try(a *attempt) {
 		if a.state != waiting {
 			c.streak = max(min(c.streak, 0)-missCost, -2*missCost)
 		}
-		a.state = over
+		a.state, a.draft = over, nil
 		return
 	}
 	if a.state == waiting {
-		a.state, a.draft = trying, c.router.Draft(a.pass)
+		a.state, a.draft = trying, new(c.router.Draft(a.pass))
 	}
 	for sent := 0; a.due < tries && e.Due(c.dueAt(a)); sent++ {
 		if a.due++; sent < burst {
@@ -144,7 +144,7 @@ func (c *Client) send(a *attempt) {
 		a.skipped = true
 		return
 	}
-	m := a.draft
+	m := *a.draft
 	c.router.Refresh(a.pass, &m)
 	m.Try, m.Stray, m.LastCall = uint8(len(a.sentAt)), stray, c.env.Mesh >= c.env.LastCall(a.pass)
 	if m.Knock = m.Knock && m.Try == 0; m.Score > 0 {
@@ -220,12 +220,12 @@ func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (new
 		return false
 	case wire.Closed:
 		if e.Mesh < e.Time(p) { // the seat is full, and more tries would only add to that
-			a.state = over
+			a.state, a.draft = over, nil
 		}
 		return false
 	default:
 	}
-	a.state, c.carrier = held, from.Via
+	a.state, a.draft, c.carrier = held, nil, from.Via
 	c.wait += (min(took, e.Blur()/2) - c.wait) / 4
 	if c.streak++; m.Try > 0 || a.due > freeTries && !a.skipped {
 		c.streak = min(c.streak/2, c.streak-1)
