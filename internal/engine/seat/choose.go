@@ -38,9 +38,11 @@ type Review struct {
 	Candidates []Candidate
 }
 
-// turn is how many able routers there are to a keeper.
-func (s *Seat) turn() int {
-	return cmp.Or(s.Turn, min(max(int(s.router.Ring().Size)/routersPerTurn, 1), longestTurn))
+// turn is how many able routers there are to a keeper, in a seat with a path and so many routers.
+// Seats never merge, and a ring's size lags while it grows. So the mesh is also taken to have half of what the seat suggests.
+func (s *Seat) turn(path wire.Path, routers int) int {
+	size := max(int(s.router.Ring().Size), routers<<min(len(path), 16)/2)
+	return cmp.Or(s.Turn, min(max(size/routersPerTurn, 1), longestTurn))
 }
 
 // Review has the first keeper that is still prompt propose other keepers, or a split, if the seat needs that.
@@ -73,7 +75,7 @@ func (s *Seat) Review(v Review) {
 	for _, c := range v.Candidates {
 		switch k := (wire.Keeper{ID: c.ID, Addr: c.Addr}); {
 		case config.Has(c.ID):
-		case c.Score >= spareScore || s.router.Ring().Run == 0 || len(v.Routers) > 4*fewKeepers*s.turn():
+		case c.Score >= spareScore || s.router.Ring().Run == 0 || len(v.Routers) > 4*fewKeepers*s.turn(config.Path, len(v.Routers)):
 			good = append(good, k)
 		default:
 			fallback = append(fallback, k)
@@ -92,7 +94,7 @@ func (s *Seat) Review(v Review) {
 
 // divide gives a seat its keepers, the best first, or splits it into at most so many that each have enough.
 func (s *Seat) divide(seat wire.Config, able []wire.Keeper, routers []wire.ID, most int) []wire.Config {
-	turn := s.turn()
+	turn := s.turn(seat.Path, len(routers))
 	bit, splits := splitBit(seat.Path, able, routers)
 	if !splits || most < 2 || turn > 1 && len(routers) <= 2*fewKeepers*turn {
 		keepers := fewKeepers
