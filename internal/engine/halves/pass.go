@@ -190,6 +190,9 @@ func (p *Pass) hedge(at int) {
 	if !p.env.Every(&l.askAt, p.net.Timeout()*time.Duration(min(2+len(l.partners), 6))/3) {
 		return
 	}
+	if len(l.partners) > 0 && !p.net.Afford() {
+		return
+	}
 	if len(l.partners) < maxWaiting {
 		p.offerToAny(at, wire.NowAndWhenReady)
 	} else {

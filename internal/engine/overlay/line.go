@@ -19,14 +19,19 @@ const (
 // vainAsks unanswered over E/12 show a fault. Half go to random contacts, so a router on a side that holds a third gets that far once in 200,000.
 const vainAsks = 60
 
+// mostLateness takes so many prompt replies to forget, less two.
+const mostLateness = 6
+
 // Line is what round trips have shown, and the budget that depends on it.
 // Loss is paid back by the reply that gets through. A queue is not, so an overload ends the retries that would keep it up.
 type Line struct {
 	env *env.Env
 	// trip is the smoothed round trip, or 0 before the first.
 	trip time.Duration
-	// heardAt is when anything last came, promptAt a prompt reply, and lateAt a late one.
-	heardAt, promptAt, lateAt time.Duration
+	// heardAt is when anything last came, and promptAt a prompt reply.
+	heardAt, promptAt time.Duration
+	// lateness rises by two with each late reply, and falls by one with each prompt one.
+	lateness int
 	// unanswered counts the packets sent since heardAt, the first at askedAt. failedAt is the end of the last silence that shows a fault.
 	unanswered        int
 	askedAt, failedAt time.Duration
@@ -35,22 +40,25 @@ type Line struct {
 }
 
 func newLine(e *env.Env) Line {
-	return Line{env: e, heardAt: e.Now, promptAt: env.LongAgo, lateAt: env.LongAgo, failedAt: env.LongAgo, budget: fullBudget, budgetAt: e.Now}
+	return Line{env: e, heardAt: e.Now, promptAt: env.LongAgo, failedAt: env.LongAgo, budget: fullBudget, budgetAt: e.Now}
 }
 
 // NoteTrip takes the time that a reply has taken, and reports whether that is prompt: soon enough to be of use within a window.
 func (l *Line) NoteTrip(trip time.Duration) (prompt bool) {
-	if trip >= l.env.Blur() {
-		l.lateAt = l.env.Now
-		return false
-	}
-	l.promptAt = l.env.Now
-	l.Refund(promptReward)
+	trip = min(trip, l.env.Blur())
 	if l.trip == 0 {
 		l.trip = max(trip, 1)
 	}
 	// One slow peer must not make the router slow for all.
 	l.trip += (min(trip, 2*l.trip+l.env.Part(2400)) - l.trip) / 4
+	if trip >= l.env.Blur()/2 {
+		l.lateness = min(l.lateness+2, mostLateness)
+		return false
+	}
+	l.promptAt, l.lateness = l.env.Now, max(l.lateness-1, 0)
+	if !l.Queued() {
+		l.Refund(promptReward)
+	}
 	return true
 }
 
@@ -62,14 +70,14 @@ func (l *Line) Timeout() time.Duration {
 	if l.trip == 0 {
 		return l.env.Blur() / 5
 	}
-	return min(l.trip*3/2+l.env.Part(800), l.env.Blur()/2)
+	return min(l.trip*3/2+l.env.Part(800), l.env.Blur())
 }
 
 // Works reports whether a prompt reply has come within some time. Only then does another router's silence mean anything.
 func (l *Line) Works(within time.Duration) bool { return l.env.Since(l.promptAt) <= within }
 
-// Queued reports whether the last reply came late.
-func (l *Line) Queued() bool { return l.lateAt > l.promptAt }
+// Queued reports whether over a third of the replies have lately come late. One late reply is not enough.
+func (l *Line) Queued() bool { return l.lateness > 2 }
 
 func (l *Line) noteSent() {
 	if l.unanswered++; l.unanswered == 1 {
@@ -83,7 +91,7 @@ func (l *Line) noteHeard() {
 
 // FailedAt is the last time at which the router's own line, or its way to the mesh, had surely failed.
 func (l *Line) FailedAt() time.Duration {
-	if l.unanswered >= vainAsks && l.env.Since(l.askedAt) >= l.env.Part(12) {
+	if l.unanswered >= vainAsks && !l.Queued() && l.env.Since(l.askedAt) >= l.env.Part(12) {
 		return l.env.Now
 	}
 	return l.failedAt
@@ -113,6 +121,9 @@ func (l *Line) Spend(reserve int) bool {
 	l.budget--
 	return true
 }
+
+// Afford reports whether a keeper may send a packet that trouble has caused. It has many duties, so it only pays while replies are late or missing.
+func (l *Line) Afford() bool { return l.Works(l.env.Blur()) && !l.Queued() || l.Spend(0) }
 
 // Refund gives packets back.
 func (l *Line) Refund(packets int) { l.budget = min(l.budget+float64(packets), fullBudget) }

@@ -36,7 +36,7 @@ func Next(s env.Schedule, was wire.Ring, c Census) wire.Ring {
 	if 125*lost >= int64(was.Size) && lost > 1 { // under the 1% with which a router may be cut off, and yet serve the mesh's answer afterwards
 		is.Fell = c.Pass
 	}
-	if troubled := max(c.Lossy, c.Deaf); 4*troubled > c.Routers && troubled > 1 {
+	if troubled := max(c.Lossy, c.Deaf); 4*troubled > c.Routers && troubled > 1 || was.Pass != 0 && !Working(s, was, c.Pass) {
 		is.Strained = c.Pass
 	}
 	if calm := calmFrom(s, was, c); calm > c.Pass {

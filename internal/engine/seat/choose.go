@@ -39,9 +39,9 @@ type Review struct {
 }
 
 // turn is how many able routers there are to a keeper, in a seat with a path and so many routers.
-// Seats never merge, and a ring's size lags while it grows. So the mesh is also taken to have half of what the seat suggests.
+// Seats never merge, and a ring's size lags while it grows. So it goes by the largest size that the router has known, or by half of what the seat suggests.
 func (s *Seat) turn(path wire.Path, routers int) int {
-	size := max(int(s.router.Ring().Size), routers<<min(len(path), 16)/2)
+	size := max(int(s.Largest), routers<<min(len(path), 16)/2)
 	return cmp.Or(s.Turn, min(max(size/routersPerTurn, 1), longestTurn))
 }
 

@@ -45,13 +45,16 @@ func (s *Seat) trip(echo uint16) time.Duration {
 // Prompt reports whether Directions answer a Find that has only just been sent.
 func (s *Seat) Prompt(echo uint16) bool { return echo != 0 && s.trip(echo) < s.env.Blur() }
 
+// find asks a router for the way to an id. A search pays for that itself.
 func (s *Seat) find(to overlay.Route, target wire.ID) {
-	s.net.Tell(to, &wire.Find{Target: target, Sent: s.stamp()})
+	if to.Addr.Valid() && (s.search != nil || s.net.Afford()) {
+		s.net.Tell(to, &wire.Find{Target: target, Sent: s.stamp()})
+	}
 }
 
 // follow is find for a lead, which may be dead and be named again and again.
 func (s *Seat) follow(lead wire.Peer, target wire.ID) {
-	if lead.Addr.Valid() && s.fresh(lead.ID, wire.KindFind) && (s.Role() == Keeper || s.net.Spend(0)) {
+	if lead.Addr.Valid() && s.fresh(lead.ID, wire.KindFind) && (s.search == nil || s.net.Spend(0)) {
 		s.find(overlay.Direct(lead), target)
 	}
 }

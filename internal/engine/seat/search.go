@@ -119,7 +119,9 @@ func (s *Seat) call(target wire.ID) {
 	switch {
 	case !addr.Valid():
 	case !s.router.Synced() || e.Rand.IntN(probeEvery) == 0:
-		s.router.Probe(addr)
+		if s.search != nil || s.net.Afford() {
+			s.router.Probe(addr)
+		}
 	default:
 		s.find(overlay.Direct(wire.Peer{Addr: addr}), target)
 	}

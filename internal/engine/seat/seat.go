@@ -55,8 +55,9 @@ type Seat struct {
 	Member bool
 	// WasOpen is set if strangers could dial an earlier process. After a power cut all dial each other, and none can find that out.
 	WasOpen bool
-	// Turn is the mesh file's.
-	Turn int
+	// Turn is the mesh file's. Largest is the most routers that the router has known the mesh to have.
+	Turn    int
+	Largest uint32
 	// Seeds are tried beside the contacts.
 	Seeds []wire.Address
 	// Joined is set once a member has answered, or the router has founded a ring. Unfounded is set if others have answered before that.
@@ -231,7 +232,7 @@ func (s *Seat) ring() wire.Ring {
 }
 
 // Concluded says that the router has a new outcome.
-func (s *Seat) Concluded() { s.founded = false }
+func (s *Seat) Concluded() { s.founded, s.Largest = false, max(s.Largest, s.router.Ring().Size) }
 
 // Rivalled reports whether the router has lately heard of a ring that should take its own in. Its own then cannot be sure that it is a side.
 func (s *Seat) Rivalled() bool { return s.env.Since(s.rivalAt) < s.env.Part(8) }

@@ -79,7 +79,7 @@ func (d *Desk) copyOut(b *batch) {
 		m.Batch, m.Brief = wire.Batch{}, d.register.abridge(&b.Batch)
 	}
 	for rank := range d.fellows {
-		if !d.fellows[rank].holds.has(d.rank, int(b.Number)) {
+		if !d.fellows[rank].holds.has(d.rank, int(b.Number)) && (b.sends == 1 || d.net.Afford()) {
 			d.send(rank, &m)
 		}
 	}
@@ -185,7 +185,9 @@ func (d *Desk) read() {
 		f := &d.fellows[rank]
 		// The first word asks for no reply, since the others close at the same time.
 		if rank != d.rank && (f.asks == 0 || !d.isRead(rank)) && e.Every(&f.askAt, d.net.Timeout()*time.Duration(2+f.asks/8)/3) {
-			d.send(rank, &wire.Sync{Wants: f.asks > 0 || !f.answered})
+			if f.asks == 0 || d.net.Afford() {
+				d.send(rank, &wire.Sync{Wants: f.asks > 0 || !f.answered})
+			}
 			f.asks++
 		}
 		if d.isRead(rank) {

@@ -27,7 +27,7 @@ type History struct {
 	// Calm is the first pass that may be settled, and Fell the last that lacked many routers of the one before.
 	Calm Pass `wire:"opt,date"`
 	Fell Pass `wire:"opt,date"`
-	// Strained is the last in which loss was general. No router's silence then shows a fault of its own.
+	// Strained is the last in which loss was general, or that came after the ring had stopped working. No router's silence then shows a fault of its own.
 	Strained Pass `wire:"opt,date"`
 }
 
