@@ -27,6 +27,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [order-of-writes](order-of-writes.md) | How does a write that was given up undo no later one, behind a relay too? |
 | [units-of-numbers](units-of-numbers.md) | Which unit is a stored number in, if its router did not see it named? |
 | [one-unit-for-a-name](one-unit-for-a-name.md) | What is left to infer, if no revision may change a unit? |
+| [scripts-that-lost-their-triggers](scripts-that-lost-their-triggers.md) | Did five scripts that could not run hide a bug? |
 | [life-of-a-question](life-of-a-question.md) | How does a stop reach everyone, and last? |
 | [lists-and-their-routers](lists-and-their-routers.md) | How is a listed value shown to be a counted router's? |
 | [questions-give-way](questions-give-way.md) | How do one-off questions spare the standing answer on slow lines? |

@@ -32,6 +32,7 @@ All but the chosen are on paper.
 ## What it costs
 
 - In a mesh whose unit an earlier release has changed or first named, new routers need a mesh file with the present unit. Otherwise that number of their `--record` is missing, and the status says so.
+- While an earlier release's change of unit waits, a write that only that revision allows is in doubt for the changed fields. `c128aa3c` took it to be in the coming units.
 - [2781](bugs/2781-upgrade-withholds-older-numbers.md) has lost its way out, but for the detour.
 - A number that `c128aa3c` has already settled in a wrong unit stays so. Its disk is like that of a right one.
 - What is left of 2780: the installer goes by a revision that the router never hears of, for a field that the mesh file lacks.
