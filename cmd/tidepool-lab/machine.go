@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"tidepool.example/tidepool/internal/fleet"
 	"tidepool.example/tidepool/internal/lab/rig"
 )
 
@@ -35,6 +36,9 @@ func playMachine(cfg *rig.Config) (_ *rig.History, err error) {
 	}
 	if cfg.Program, err = exec.LookPath(cfg.Program); err != nil {
 		return nil, fmt.Errorf("build ./cmd/tidepool beside this program, or name it with --tidepool: %w", err)
+	}
+	if err := fleet.GetAhead(); err != nil {
+		return nil, err
 	}
 	ctx, stop := untilInterrupt()
 	defer stop()

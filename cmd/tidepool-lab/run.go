@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// launchTime is the ramp that run allows for each node.
-	launchTime = 10 * time.Millisecond
+	// launchTime is the ramp that run allows for each node of a core, on up to launchCores.
+	launchTime, launchCores = 60 * time.Millisecond, 6
 	// signalSlack is how long a signal may take between being sent and being noted, on a busy machine.
 	signalSlack = 20 * time.Millisecond
 	// forwarderVariable is set for the process that plays the network of a run.
@@ -48,7 +48,8 @@ func runReal(args []string, stdout, stderr io.Writer) error {
 		return err
 	}
 	defer os.RemoveAll(cfg.Dir)
-	cfg.Setup = rig.Setup{Machines: 1, Start: time.Now(), Ramp: launchTime * time.Duration(plan.File.Nodes)}
+	ramp := launchTime * time.Duration(plan.File.Nodes) / time.Duration(min(runtime.NumCPU(), launchCores))
+	cfg.Setup = rig.Setup{Machines: 1, Start: time.Now(), Ramp: ramp}
 	cfg.Follow(plan)
 	cfg.Hosts = []rig.Host{{Name: badnet.PeerHost, FirstPort: rig.DefaultPort}}
 	history, err := playOverBadnet(args, plan, cfg, stderr)

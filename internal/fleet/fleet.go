@@ -83,6 +83,7 @@ func (f *Fleet) Start(n Node) (*Process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start the node on %s: %w", n.Listen, err)
 	}
+	putBehind(cmd.Process.Pid)
 	p := &Process{Node: n, cmd: cmd, done: make(chan struct{})}
 	f.running[p] = struct{}{}
 	go func() {

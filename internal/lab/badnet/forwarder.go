@@ -25,7 +25,7 @@ import (
 const (
 	// idleWait is how soon a quiet queue notices the end of the run.
 	idleWait = 100 * time.Millisecond
-	niceness = -15
+	niceness = -20
 )
 
 // Forwarder plays a plan's network. Node n is the one on port firstPort+n.
