@@ -13,14 +13,14 @@ import (
 )
 
 const (
-	// heapPerNode leaves a tenth of the 25 kB at which 4 million nodes fill 100 GB for what the collector does not count.
-	heapPerNode = 22_500
+	// heapPerNode leaves a fifth of the 25 kB at which 4 million nodes fill 100 GB for fragments, which the collector does not count.
+	heapPerNode = 20_000
 	// leastHeap is too little to be worth saving.
 	leastHeap = 8 << 30
 	// fewNodes can be given nine times what they hold, and then hardly collect.
 	fewNodes, fewNodesGCPercent = 10_000, 800
-	// A heap that outgrows its limit may still grow by this part between collections. With less, the run does little but collect.
-	leastGrowthPart = 4
+	// Others grow by so many percent between collections. With less than the least, a run does little but collect.
+	leastGCPercent, mostGCPercent = 25, 100
 )
 
 func liveHeap() int64 {
@@ -29,20 +29,21 @@ func liveHeap() int64 {
 	return int64(sample[0].Value.Uint64())
 }
 
-// tuneCollector spends memory on speed in small runs, and holds large ones to heapPerNode until the context ends.
-// GOGC or GOMEMLIMIT turns it off.
+// tuneCollector spends memory on speed in small runs, and steers large ones toward heapPerNode until the context ends.
+// GOGC or GOMEMLIMIT turns it off. A memory limit in its place made a run five times slower: see journal/simulating-seats.md.
 func tuneCollector(ctx context.Context, nodes, runsAtOnce int) {
 	switch {
 	case os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "":
 	case nodes <= fewNodes:
 		debug.SetGCPercent(fewNodesGCPercent)
 	default:
-		go eachSecond(ctx, func() { debug.SetMemoryLimit(heapLimit(nodes*runsAtOnce, liveHeap())) })
+		go eachSecond(ctx, func() { debug.SetGCPercent(gcPercent(nodes*runsAtOnce, liveHeap())) })
 	}
 }
 
-func heapLimit(nodes int, live int64) int64 {
-	return max(int64(nodes)*heapPerNode, leastHeap, live+live/leastGrowthPart)
+func gcPercent(nodes int, live int64) int {
+	spare := max(int64(nodes)*heapPerNode, leastHeap) - live
+	return int(min(max(100*spare/max(live, 1), leastGCPercent), mostGCPercent))
 }
 
 func eachSecond(ctx context.Context, do func()) {

@@ -2,12 +2,10 @@ package main
 
 import "testing"
 
-func TestTheHeapIsHeldTo100GBFor4MillionUnlessTheyNeedMore(t *testing.T) {
-	const nodes, gb = 4_000_000, 1e9
-	if limit := heapLimit(nodes, 50*gb); limit > 95*gb || limit < 80*gb {
-		t.Errorf("with 50 GB live, the limit is %d", limit)
-	}
-	if limit := heapLimit(nodes, 120*gb); limit < 140*gb {
-		t.Errorf("with 120 GB live, the limit is %d, and the run would only collect", limit)
+func TestTheHeapOf4MillionGrowsTo80GBUnlessTheyNeedMore(t *testing.T) {
+	for live, want := range map[int64]int{0: 100, 30e9: 100, 50e9: 60, 64e9: 25, 120e9: 25} {
+		if got := gcPercent(4_000_000, live); got != want {
+			t.Errorf("with %d bytes live, the heap grows by %d%%, want %d%%", live, got, want)
+		}
 	}
 }
