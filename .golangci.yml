@@ -93,7 +93,7 @@ linters:
     rules:
       - path: _test\.go # Tables of cases are long, and helpers may take a constant.
         linters: [funlen, unparam]
-      - path: internal/protocol/wire/kind\.go # One comment heads the table of Kind methods.
+      - path: internal/(protocol/wire/kind|engine/wire/wire)\.go # One comment heads the table of Kind methods.
         linters: [revive]
         text: Kind should have comment
       - path: internal/testenv/(need|long)\.go
