@@ -131,6 +131,23 @@ func TestMostClocksCarryTheMesh(t *testing.T) {
 	})
 }
 
+func TestClocksThatAreSetOneByOneCostFewLeaps(t *testing.T) {
+	play(t, []int{33}, func(t *testing.T, n *network, wrong time.Duration) {
+		for _, r := range n.routers {
+			r.wallError, r.hidden = wrong, r.index >= 13
+		}
+		n.start(1)
+		n.run(epoch / 4)
+		for _, r := range n.routers {
+			n.after(time.Duration(n.rng.Int64N(int64(epoch/3))), func() { r.wallError = 0 })
+		}
+		n.run(epoch)
+		if n.expectTime(t, 0); n.leaps() > 2*len(n.routers) {
+			t.Errorf("%d leaps", n.leaps())
+		}
+	})
+}
+
 func TestUnsetClocksAgreeAndThenTakeTheDate(t *testing.T) {
 	play(t, []int{2, 10, 100}, func(t *testing.T, n *network, _ time.Duration) {
 		for _, r := range n.routers {

@@ -135,10 +135,11 @@ func (c *Clock) onCanvass(now time.Duration, from netip.AddrPort, why purpose) {
 	}
 }
 
-// claim is the standing that the router gives for its time. No hearsay is passed on, so no echo keeps one alive.
-// It gives no clocks of a small poll: among many of those, some would back any time.
+// claim is the standing that the router gives for its time. Of what it has inherited it passes on only the size of the side,
+// or routers that leap to and fro would keep old votes alive. It gives no clocks of a small poll: among many of those, some would back any time.
 func (c *Clock) claim(now time.Duration) standing {
-	return c.given(now).with(c.polled.within(now, 2*c.pause()))
+	given := c.given(now)
+	return standing{Kept: min(given.Kept, 2), Routers: given.Routers}.with(c.polled.within(now, 2*c.pause()))
 }
 
 // given is the standing that no poll of the router's own can show.
@@ -216,7 +217,7 @@ func (c *Clock) nextRound(now time.Duration) {
 	rival, found := b.rival(own)
 	dissenters := slices.ContainsFunc(b.votes, func(v vote) bool { return b.dissents(&v) })
 	// Another side must be shown a full poll. A stray will find out for itself.
-	opposed := slices.ContainsFunc(b.votes, func(v vote) bool { return b.dissents(&v) && v.claim.Kept > 1 })
+	opposed := p.deserted || slices.ContainsFunc(b.votes, func(v vote) bool { return b.dissents(&v) && v.claim.Kept > 1 })
 	judged := !found && c.judgeWall(now, &b, own)
 	settled := !found && (p.sought == electorate || own.seen.backed() && judged && !opposed && p.wanted == 0)
 	if found {
@@ -295,7 +296,10 @@ func (c *Clock) follow(now time.Duration, b *ballot, rival candidate) {
 		c.measureDrift(now, lead) // a clock that gains over the margin between two stamps shows its drift only here
 	}
 	c.jump(now, rival.offset)
-	c.poll, c.routers, c.polled, c.inherited = nil, 0, claim{}, claim{rival.standing, now}
+	if c.polled = (claim{}); c.poll.sought == electorate {
+		c.polled = claim{rival.seen, now}
+	}
+	c.poll, c.routers, c.inherited = nil, 0, claim{rival.standing, now}
 	c.tell(now, b, func(v *vote) bool { return v.synced && !b.agree(v.mesh, rival.offset) })
 }
 
