@@ -58,7 +58,7 @@ type polling struct {
 	trip time.Duration
 	// polled is the standing of the router's time in its last full poll, and inherited that for which it last leapt.
 	polled, inherited claim
-	// followedBy is when the fellows whom it last left behind should have followed.
+	// followedBy is when the fellows whom it has left, or who have left it, should be on its time again.
 	followedBy time.Duration
 	// appealed is the wall clock for which the router has polled so many times, and will again at appealAt.
 	appealed, appealAt time.Duration
@@ -230,6 +230,9 @@ func (c *Clock) nextRound(now time.Duration) {
 	case found && c.convinced(now, &b, own, rival):
 		c.follow(now, &b, rival)
 	case settled || p.round == lastRound:
+		if p.deserted {
+			c.followedBy = max(c.followedBy, now+2*c.pause())
+		}
 		if c.poll = nil; dissenters && !found {
 			c.tell(now, &b, b.dissents)
 		}
