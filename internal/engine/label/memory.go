@@ -104,7 +104,7 @@ func (m *memory) clone() *memory {
 	return &c
 }
 
-// Valid keeps a malformed memory off the wire's far end.
+// Valid implements codec.Validator.
 func (m *memory) Valid() bool { return m.Count == 0 || len(m.Sizes) > 0 }
 
 func underHalf(count, of uint32) bool { return 2*uint64(count) < uint64(of) }
