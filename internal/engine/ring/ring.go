@@ -138,6 +138,8 @@ func Compare(s env.Schedule, a, b wire.Ring, current wire.Pass) int {
 		return 1
 	case bWorks && !aWorks:
 		return -1
+	case max(a.Pass-b.Pass, b.Pass-a.Pass) >= s.Passes(s.Part(4)): // no repair takes that long, so one size is from before an outage
+		return cmp.Compare(a.Pass, b.Pass)
 	}
 	// Two readings of one ring differ by its churn, and in an outage by the routers that have found their seats meanwhile.
 	margin := max(a.Size, b.Size) / 4
