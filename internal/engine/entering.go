@@ -93,7 +93,7 @@ func (n *Node) onAck(from overlay.Route, p wire.Pass, m *wire.Ack) {
 	sentAt, known := n.client.SentAt(p, m.Try)
 	if !known {
 		if p < e.Current()-1 && from.ID != e.ID {
-			n.net.NoteTrip(e.Blur())
+			n.net.NoteTrip(time.Duration(e.Mesh - e.Closes(p)))
 		}
 		return
 	}

@@ -75,7 +75,7 @@ func (was *past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Stan
 	switch {
 	case time.Duration(now-since) <= s.LongGap():
 		return wire.In
-	case ring.Proven(r)-1 > max(reached, r.Strained), unbroken && r.Pass > reached && r.Strained < proved:
+	case ring.Proven(r)-1 > max(reached, r.Strained), unbroken && r.Strained < proved && time.Duration(now-s.Opens(r.Pass)) <= s.LongGap():
 		return wire.Out
 	}
 	return wire.InDoubt

@@ -45,6 +45,9 @@ func newLine(e *env.Env) Line {
 
 // NoteTrip takes the time that a reply has taken, and reports whether that is prompt: soon enough to be of use within a window.
 func (l *Line) NoteTrip(trip time.Duration) (prompt bool) {
+	if trip > 9*l.env.Blur()/4 && l.Queued() { // some leg has held it for over the blur, and not only this peer's
+		l.failedAt = l.env.Now
+	}
 	trip = min(trip, l.env.Blur())
 	if l.trip == 0 {
 		l.trip = max(trip, 1)

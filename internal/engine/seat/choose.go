@@ -13,7 +13,7 @@ const (
 	fewKeepers = 3
 	// With no turn in the mesh file, one able router in size/routersPerTurn keeps a seat, up to one in longestTurn.
 	// A keeper then has up to 72 callers at 150 bytes a pass, and among 4 million 15 levels at 440. Larger seats would give it over 5 kB/s.
-	routersPerTurn, longestTurn = 128, 36
+	routersPerTurn, longestTurn = 64, 36
 	// spareScore is the least with which a router becomes a keeper that the seat could do without.
 	spareScore = 3
 	// lateFor so many passes running, a keeper gives way.
