@@ -18,14 +18,27 @@ type Event struct {
 	Value json.RawMessage `json:"value,omitempty"`
 	// Groups makes block_pairs spare the pairs within a group. Node i is in group i mod Groups.
 	Groups int `json:"groups,omitempty"`
-	// UpTo is the longest time by which delay and replay hold a packet.
-	UpTo float64 `json:"up_to,omitempty"`
+	// Against narrows block_pairs and delay to the packets between Nodes and these, and Only to one direction of those.
+	Against Selector  `json:"against,omitzero"`
+	Only    Direction `json:"only,omitempty"`
+	// UpTo is the longest time by which delay and replay hold a packet, and AtLeast the shortest for delay.
+	UpTo    float64 `json:"up_to,omitempty"`
+	AtLeast float64 `json:"at_least,omitempty"`
 	// Spread hits each node at its own random moment within this long after At.
 	Spread float64 `json:"spread,omitempty"`
 	// Repeat is how many times in all the event hits the same nodes, Every apart.
 	Repeat int     `json:"repeat,omitempty"`
 	Every  float64 `json:"every,omitempty"`
 }
+
+// Direction is that of a packet, as an event's nodes see it. The zero value is both.
+type Direction string
+
+// The directions.
+const (
+	Sent     Direction = "sent"
+	Received Direction = "received"
+)
 
 // Verb is what an event does. docs/lab.md describes each.
 type Verb string
@@ -108,11 +121,13 @@ func (e Event) validate(regions int) error {
 		within("at", e.At, 0, MaxEpochs),
 		within("for", e.For, 0, MaxEpochs),
 		within("up_to", e.UpTo, 0, MaxEpochs),
+		within("at_least", e.AtLeast, 0, e.UpTo),
 		within("spread", e.Spread, 0, MaxEpochs),
 		within("every", e.Every, 0, MaxEpochs),
 		within("repeat", e.Repeat, 0, maxRepeat),
 		within("groups", e.Groups, 0, MaxNodes),
 		e.validateNodes(g),
+		e.validatePaths(),
 		e.validateValue(g, regions))
 }
 
@@ -131,6 +146,22 @@ func (e Event) validateNodes(g grammar) error {
 		return errors.New("it needs either nodes or at least two sides")
 	case len(e.Sides) > 0:
 		return validShares("sides", e.Sides)
+	}
+	return nil
+}
+
+func (e Event) validatePaths() error {
+	switch {
+	case e.AtLeast != 0 && e.Do != DoDelay:
+		return errors.New("only delay takes at_least")
+	case e.Only != "" && (e.Against.IsZero() || e.Only != Sent && e.Only != Received):
+		return fmt.Errorf("only needs against, and must be %q or %q", Sent, Received)
+	case e.Against.IsZero():
+		return nil
+	case e.Do != DoBlockPairs && e.Do != DoDelay:
+		return errors.New("only block_pairs and delay take against")
+	case e.Nodes.kind != selectRange || e.Against.kind != selectRange || e.Groups != 0:
+		return errors.New("with against, both it and nodes must be numbers or ranges, and there are no groups")
 	}
 	return nil
 }

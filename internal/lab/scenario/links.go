@@ -63,9 +63,9 @@ func (l *Links) Blocks(from, to int) bool {
 	}
 	for _, i := range l.conditions {
 		switch c := &l.plan.Conditions[i]; {
-		case c.Kind == DoSetLoss && c.Share == 1 && (c.Covers(from) || c.Covers(to)):
+		case c.Kind == DoSetLoss && c.Share == 1 && c.hits(from, to):
 			return true
-		case c.Kind == DoBlockPairs && c.Covers(from) && c.Covers(to) && (c.Groups == 0 || from%c.Groups != to%c.Groups):
+		case c.Kind == DoBlockPairs && c.hits(from, to):
 			if pair := NewStream(l.plan.File.Seed, uint64(min(from, to)+1)<<32|uint64(max(from, to))); pair.Chance(c.Share) {
 				return true
 			}
@@ -87,11 +87,11 @@ func (l *Links) Carry(rng *Stream, from, to int, delays []time.Duration) []time.
 	loss := l.plan.File.Network.Loss
 	for _, i := range l.conditions {
 		switch c := &l.plan.Conditions[i]; {
-		case !c.Covers(from) && !c.Covers(to):
+		case !c.hits(from, to):
 		case c.Kind == DoSetLoss:
 			loss = c.Share
 		case c.Kind == DoDelay && rng.Chance(c.Share):
-			held = rng.UpTo(c.UpTo)
+			held = c.AtLeast + rng.UpTo(c.UpTo-c.AtLeast)
 		case c.Kind == DoReplay && rng.Chance(c.Share):
 			replayed = rng.UpTo(c.UpTo)
 		}

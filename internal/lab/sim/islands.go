@@ -27,7 +27,7 @@ func withSides(cuts []scenario.Cut, now time.Duration, sides []int32) []scenario
 	return cuts
 }
 
-// With up to fewForIslands running nodes that can be dialed, islands are searched for even if no cut divides them. Blocked pairs do not split more.
+// With up to fewForIslands running nodes that can be dialed, islands are searched for even if no cut divides them. Pairs that are blocked by chance do not split more.
 const fewForIslands = 16
 
 func (w *world) moreDialable(than int) bool {
@@ -80,7 +80,8 @@ func (w *world) findIslands(now time.Duration) []int32 {
 			cuts = append(cuts, drop.Cut())
 		}
 	}
-	if len(cuts) == 0 && w.moreDialable(fewForIslands) {
+	shapesPaths := func(c scenario.Condition) bool { return c.Against != nil }
+	if len(cuts) == 0 && w.moreDialable(fewForIslands) && !slices.ContainsFunc(w.plan.Conditions, shapesPaths) {
 		return nil
 	}
 	var left, last []int
