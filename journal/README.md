@@ -15,6 +15,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [label-at-every-step](label-at-every-step.md) | How does a side keep its label at every step, for almost no bytes? |
 | [the-lab-learns-the-step](the-lab-learns-the-step.md) | How is every id of a short step graded, and quickly? |
 | [the-step-read-again](the-step-read-again.md) | Did any check or test get looser with the step? |
+| [histories-of-the-old-engine](histories-of-the-old-engine.md) | Which histories in the tests of the old engine can any engine play, and how do both fare? |
 
 ## Correctness after `b1624841`
 
