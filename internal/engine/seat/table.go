@@ -25,6 +25,8 @@ type neighbor struct {
 	// unanswered counts the times that it has been drawn since it last answered, at heardAt.
 	unanswered int32
 	heardAt    time.Duration
+	// notedAt is when it came into the table. If answers kept it there, the first keepers of a mesh would stay everybody's partners.
+	notedAt time.Duration
 }
 
 // bucket yields the neighbors whose ids first differ from the router's at a level.
@@ -46,7 +48,7 @@ func (s *Seat) table() table {
 	return s.office.table
 }
 
-// Note enters a keeper that another has named. In a full bucket it takes the place of the one that has been silent most.
+// Note enters a keeper that another has named. In a full bucket it takes the place of the one that has been silent most, or else of the oldest.
 func (s *Seat) Note(p wire.Peer) { s.note(p) }
 
 func (s *Seat) note(p wire.Peer) *neighbor {
@@ -61,7 +63,7 @@ func (s *Seat) note(p wire.Peer) *neighbor {
 		if n.ID == p.ID {
 			return n
 		}
-		if size++; worst == nil || cmp.Or(cmp.Compare(n.unanswered, worst.unanswered), cmp.Compare(worst.heardAt, n.heardAt)) > 0 {
+		if size++; worst == nil || cmp.Or(cmp.Compare(n.unanswered, worst.unanswered), cmp.Compare(worst.notedAt, n.notedAt)) > 0 {
 			worst = n
 		}
 	}
@@ -69,7 +71,7 @@ func (s *Seat) note(p wire.Peer) *neighbor {
 		s.office.table = append(s.office.table, neighbor{})
 		worst = &s.office.table[len(s.office.table)-1]
 	}
-	*worst = neighbor{Peer: p, heardAt: env.LongAgo}
+	*worst = neighbor{Peer: p, heardAt: env.LongAgo, notedAt: s.env.Now}
 	return worst
 }
 
