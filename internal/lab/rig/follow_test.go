@@ -29,6 +29,7 @@ func TestFollowingTakesOneRequestAnIDAndFindsThoseOutOfOrder(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if len(script) == 0 || r.URL.RawQuery != script[0].query {
 			done()
+			w.WriteHeader(http.StatusServiceUnavailable) // the reply may still be read
 			return
 		}
 		id := script[0].id
