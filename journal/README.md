@@ -107,6 +107,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | Entry | Question |
 | --- | --- |
 | [step-in-the-shell](step-in-the-shell.md) | What does an epoch that ends every few seconds change outside the engine, and what does it cost? |
+| [what-a-process-costs](what-a-process-costs.md) | How many processes does one core carry, and which pauses do they notice? |
 | [daemon](daemon.md), [shell-cost](shell-cost.md), [http-connections](http-connections.md) | How does it fit a router's core and memory? |
 | [packet-format](packet-format.md) | How is a packet bound to its recipient and time? |
 | [shared-addresses](shared-addresses.md) | What if one address is several routers? |
