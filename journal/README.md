@@ -131,6 +131,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [percentiles-without-bins](percentiles-without-bins.md), [linear-regression](linear-regression.md), [model-score](model-score.md), [members-privacy](members-privacy.md) | How are percentiles, fits and scores bounded, and what stays at home? |
 | [embedding](embedding.md) | How does a program call the node inside it, and wait for an answer? |
 | [rig](rig.md) | What did 30 to 300 real machines show that the simulator had not? |
+| [simulating-seats](simulating-seats.md) | How does the simulator drive either engine, and what do 4 million routers cost it? |
 | [replayed-machines](replayed-machines.md) | How does the simulator play 500 measured machines, and how close does it come? |
 | [real-day](real-day.md) | What are real lines like, and what did they do to the tree? |
 | [overlooked](overlooked.md) | How is a router found that was neither counted nor doubted? |

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// heapPerNode leaves a fifth of the 25 kB at which 4 million nodes fill 100 GB for fragments, which the collector does not count.
-	heapPerNode = 20_000
+	// heapPerNode leaves a third of the 25 kB at which 4 million nodes fill 100 GB for fragments, which the collector does not count.
+	heapPerNode = 17_000
 	// leastHeap is too little to be worth saving.
 	leastHeap = 8 << 30
 	// fewNodes can be given nine times what they hold, and then hardly collect.
