@@ -34,7 +34,7 @@ One graded epoch, so 3.6 lengths in all. The runs of 100,000 and 200,000 were bu
 | 500,000, the first engine | **A limit of 22.5 kB** | 15 to 19 | 26 | Stopped at 40% after 6,000 |
 | 100,000, with smaller contacts | `GOGC` steered toward 20 kB | 12.3 | 25.6 | 649 |
 | 200,000, the same | The same | 12.8 | 26.7 | 1,448 |
-| 100,000, the same | **Steered toward 17 kB,** as it is now | | not measured |  |
+| 100,000, the same | **Steered toward 17 kB,** as it is now | 11.5 | Not measured | Cut off at 79% after 186 s, where the row at 20 kB took 118; the cause was not traced |
 
 **The memory limit failed.** It counts fragments, and the launch leaves many, so by all signs the collector had no room with 15 kB live: the run was five times slower there than at 250,000, and faster again once the limit had risen.
 Only 0.5 of 12.9 GB were still huge pages. `GOGC` follows the live heap, and cannot do that.
@@ -43,5 +43,5 @@ The launch is half of such a run, nearly all of it the search for seats. It is n
 
 ## What stands in the way
 
-In proportion, 4 million take 29,000 core-seconds for one graded epoch and about 45,000 for five, or 25 minutes on 32 cores. **Neither that size with the engine nor more than five cores has been run,** and the resident peak grew by 4% from 100,000 to 200,000.
+In proportion, 4 million take 29,000 core-seconds for one graded epoch and about 45,000 for five, or 25 minutes on 32 cores, when steered toward 20 kB. That would peak at about 107 GB, hence the 17. **Neither that size with the engine nor more than five cores has been run,** and the resident peak grew by 4% from 100,000 to 200,000.
 The engine holds about 10 kB where 6 were planned, and makes over 500 kB of garbage a router in such a run.
