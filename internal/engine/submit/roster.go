@@ -41,23 +41,25 @@ func (d *Desk) Roster() Roster {
 		}
 	}
 	type copyOf struct {
-		wire.Row
+		*wire.Row
 		// oneWay is set if its keeper could be heard, but heard nobody. Its routers may be beyond the same cut.
 		oneWay bool
 		origin uint8
 	}
-	var copies []copyOf
+	copies := make([]copyOf, 0, len(d.callers)*len(d.fellows))
 	for _, b := range d.batches {
-		for _, row := range b.Rows {
-			copies = append(copies, copyOf{row, d.fellows[b.Origin].closed && !d.fellows[b.Origin].heard, b.Origin})
+		for i := range b.Rows {
+			copies = append(copies, copyOf{&b.Rows[i], d.fellows[b.Origin].closed && !d.fellows[b.Origin].heard, b.Origin})
 		}
 	}
 	slices.SortFunc(copies, func(a, b copyOf) int {
 		return cmp.Or(cmp.Compare(a.ID, b.ID), first(a.Deaf, b.Deaf), first(!a.oneWay, !b.oneWay), cmp.Compare(a.origin, b.origin))
 	})
-	for _, c := range slices.CompactFunc(copies, func(a, b copyOf) bool { return a.ID == b.ID }) {
-		c.Deaf = c.Deaf || c.oneWay
-		r.Rows = append(r.Rows, c.Row)
+	copies = slices.CompactFunc(copies, func(a, b copyOf) bool { return a.ID == b.ID })
+	r.Rows = make([]wire.Row, len(copies))
+	for i, c := range copies {
+		r.Rows[i] = *c.Row
+		r.Rows[i].Deaf = c.Deaf || c.oneWay
 	}
 	d.register.replace(d.tag, r.Rows)
 	return r
