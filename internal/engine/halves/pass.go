@@ -202,7 +202,7 @@ func (p *Pass) hedge(at int) {
 
 func (p *Pass) offerToAny(at int, want wire.Want) {
 	if partner, ok := p.keeper.Partner(p.path, at); ok {
-		p.offer(overlay.Direct(partner), at, want)
+		p.offer(p.net.Way(partner), at, want)
 	}
 }
 

@@ -46,6 +46,7 @@ type Net struct {
 	out       Sender
 	own       []Delivery // what the router has sent to itself
 	assembler assembler
+	ways      ways
 }
 
 // New is the Net of a process that starts now.
@@ -104,7 +105,9 @@ func (n *Net) Own() (d Delivery, ok bool) {
 // Hear notes that an authentic datagram has come.
 func (n *Net) Hear(from wire.Address) {
 	n.noteHeard()
-	n.noteCaller(from)
+	if n.noteCaller(from); n.Few() {
+		n.Learn(wire.Contact{Addr: from})
+	}
 }
 
 // Receive reads a payload. It returns false if that is all that there is to do with it.
@@ -114,6 +117,7 @@ func (n *Net) Receive(from netip.AddrPort, sender wire.ID, payload []byte) (Deli
 
 func (n *Net) open(from Route, payload []byte) (Delivery, bool) {
 	message, p := wire.Decode(payload, n.env.Current())
+	n.ways.note(from)
 	switch m := message.(type) {
 	case nil:
 		n.Malformed++

@@ -55,7 +55,7 @@ func (s *Seat) find(to overlay.Route, target wire.ID) {
 // follow is find for a lead, which may be dead and be named again and again.
 func (s *Seat) follow(lead wire.Peer, target wire.ID) {
 	if lead.Addr.Valid() && s.fresh(lead.ID, wire.KindFind) && (s.search == nil || s.net.Spend(0)) {
-		s.find(overlay.Direct(lead), target)
+		s.find(s.net.WayToNamed(lead), target)
 	}
 }
 
@@ -76,9 +76,7 @@ func (s *Seat) OnFind(from overlay.Route, m *wire.Find) {
 	if m.Table && s.office != nil {
 		reply.Leads = s.share()
 	}
-	if s.net.Tell(from, reply); s.net.Few() && !from.Carried() {
-		s.net.Learn(wire.Contact{Addr: from.Addr})
-	}
+	s.net.Tell(from, reply)
 }
 
 // Direct answers a message that has come to the wrong router.
@@ -111,6 +109,9 @@ func (s *Seat) OnDirections(from overlay.Route, m *wire.Directions) {
 	}
 	if inMesh := m.Home.Current.Exists() || len(m.Leads) > 0; inMesh {
 		s.Joined = true
+	}
+	if m.Echo != 0 && s.search != nil && s.net.Few() { // it may lose this router before it has a seat
+		s.net.Refresh(from, m.Ring.Size)
 	}
 	if related(&s.Home, &m.Home) {
 		s.hearOfHome(from.ID, &m.Home)
@@ -150,7 +151,9 @@ func (s *Seat) meet(from overlay.Route, m *wire.Directions) {
 		s.resign(from, "it has met "+theirs.String())
 		return
 	case rival:
-		s.follow(from.Peer, s.anyOwn())
+		if s.fresh(from.ID, wire.KindFind) {
+			s.find(from, s.anyOwn())
+		}
 		return
 	case firsthand && m.Echo != 0 && opposite(s.env.ID, mine, from.ID, theirs):
 		s.Answered(from)

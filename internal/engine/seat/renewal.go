@@ -96,7 +96,7 @@ func (s *Seat) stepRenewal() {
 	}
 	for _, k := range r.config.Keepers {
 		if !slices.Contains(r.replied, k.ID) {
-			s.net.Send(overlay.Direct(k.Peer()), r.from, m)
+			s.net.Send(s.net.Way(k.Peer()), r.from, m)
 		}
 	}
 }

@@ -173,7 +173,7 @@ func (s *Seat) callSilences() {
 			continue
 		}
 		for _, fellow := range s.fellows() {
-			s.find(overlay.Direct(fellow), e.ID)
+			s.find(s.net.Way(fellow), e.ID)
 		}
 	}
 	if searching { // any router can be the control, and may know a keeper that this one does not
@@ -189,7 +189,7 @@ func (s *Seat) callBeyond(level, round int, helpers []wire.Peer) {
 	target := s.env.ID ^ wire.Bit(path[level])
 	for range min(round, callsPerRound) {
 		if partner, ok := s.Partner(path, level); ok {
-			s.find(overlay.Direct(partner), target)
+			s.find(s.net.Way(partner), target)
 		}
 	}
 	if round > 1 {

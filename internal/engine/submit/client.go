@@ -50,8 +50,6 @@ type Client struct {
 	wait time.Duration
 	// streak is the number of passes running in which the first try was enough. It is below 0 for a while after a miss.
 	streak int
-	// carrier brought the last acknowledgement, if one was needed.
-	carrier wire.Peer
 }
 
 type state uint8
@@ -169,15 +167,7 @@ func (c *Client) route(a *attempt) (to overlay.Route, stray, ok bool) {
 	if first < 0 && config.Routers > smallSeat {
 		first = int(wire.Hash(uint64(e.ID), 1) & 0xffff)
 	}
-	to.Peer = config.Keepers[(max(first, 0)+try+try/4)%len(config.Keepers)].Peer()
-	switch {
-	case to.ID == e.ID:
-	case c.carrier.Addr.Valid() && try%2 == 1:
-		to.Via = c.carrier
-	case try >= worriedAt && try%4 == 0:
-		to.Via.Addr, _ = c.net.Next()
-	}
-	return to, false, true
+	return c.net.Way(config.Keepers[(max(first, 0)+try+try/4)%len(config.Keepers)].Peer()), false, true
 }
 
 // Hasten makes the next try due now, as when the router has found a seat.
@@ -225,7 +215,7 @@ func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (new
 		return false
 	default:
 	}
-	a.state, a.draft, c.carrier = held, nil, from.Via
+	a.state, a.draft = held, nil
 	c.wait += (min(took, e.Blur()/2) - c.wait) / 4
 	if c.streak++; m.Try > 0 || a.due > freeTries && !a.skipped {
 		c.streak = min(c.streak/2, c.streak-1)

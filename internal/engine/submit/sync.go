@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/engine/env"
-	"tidepool.example/tidepool/internal/engine/overlay"
 	"tidepool.example/tidepool/internal/engine/wire"
 )
 
@@ -113,7 +112,7 @@ func (d *Desk) send(rank int, m *wire.Sync) {
 		base, p := d.keeper.Base()
 		m.Heard, m.Awake, m.Base, m.Behind = d.heard(), !d.stalled, base, uint8(min(max(d.Pass-p, 0), wire.Distant))
 	}
-	d.net.Send(overlay.Direct(d.Config.Keepers[rank].Peer()), d.Pass, m)
+	d.net.Send(d.net.Way(d.Config.Keepers[rank].Peer()), d.Pass, m)
 }
 
 // heard reports whether this keeper has had a round trip with most keepers.
