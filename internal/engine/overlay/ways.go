@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// After so many packets in vain, every second one goes by a carrier. The rest still go straight, which gets through more often where loss is general.
-	straightTries = 2
+	// After so many packets have gone straight in vain, every second one goes by a carrier. A carrier doubles the bytes and the loss.
+	straightTries = 4
+	// After so many, a carrier that works takes nearly all. With 30% of packets lost, one silence in 3,000 is that long.
+	blockedAfter = 12
 	// maxWays is above the fellows and partners that a keeper among 4 million waits for at once.
 	maxWays = 48
 )
@@ -25,11 +27,13 @@ type ways struct {
 type way struct {
 	// Route has the carrier that has last brought anything from the router.
 	Route
-	// unanswered counts the packets that have left since then, the first at askedAt.
+	// straight counts the packets that have gone without one, the last at straightAt. The first left at askedAt.
+	straight            int
+	askedAt, straightAt time.Duration
+	// unanswered counts all that have left since anything has come.
 	unanswered int
-	askedAt    time.Duration
-	// straightAt is when the direct path was last tried.
-	straightAt time.Duration
+	// straightNext is set if it is the turn of the direct path.
+	straightNext bool
 }
 
 func (w *ways) index(id wire.ID) int {
@@ -64,21 +68,24 @@ func (n *Net) Way(to wire.Peer) Route {
 	all.list = slices.DeleteFunc(all.list, func(w way) bool { return e.Since(w.straightAt) > e.Epoch })
 	at := all.index(to.ID)
 	if at < 0 {
-		all.list = append(slices.Delete(all.list, 0, max(len(all.list)+1-maxWays, 0)), way{Route: Direct(to)})
+		all.list = append(slices.Delete(all.list, 0, max(len(all.list)+1-maxWays, 0)), way{Route: Direct(to), askedAt: e.Now})
 		at = len(all.list) - 1
 	}
 	w := &all.list[at]
-	if w.unanswered++; w.unanswered == 1 {
-		w.askedAt = e.Now
-	}
-	overdue := w.unanswered > straightTries && e.Since(w.askedAt) >= n.Timeout()
+	w.unanswered++
 	switch {
-	case w.Carried() && e.Since(w.straightAt) < e.Part(4) && (!overdue || w.unanswered%4 == 1):
+	case w.straight < straightTries || e.Since(w.askedAt) < n.Timeout() || e.Since(w.straightAt) > e.Part(4):
+	case w.Carried() && w.straight >= blockedAfter && w.unanswered <= 2:
 		return w.Route
-	case overdue && w.unanswered%2 == 1 && !n.Queued():
+	case w.straightNext || n.Queued():
+	case w.Carried() && e.Rand.IntN(w.unanswered) < 2: // ever more seldom the one that has worked
+		w.straightNext = true
+		return w.Route
+	default:
+		w.straightNext = true
 		return Route{to, n.carrier(to.ID)}
 	}
-	w.straightAt = e.Now
+	w.straight, w.straightAt, w.straightNext = w.straight+1, e.Now, false
 	return Direct(to)
 }
 
