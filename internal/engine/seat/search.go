@@ -159,7 +159,7 @@ func (s *Seat) mayFound() bool {
 func (s *Seat) seek(from overlay.Route, m *wire.Directions) {
 	e := s.env
 	better := s.compare(m.Ring) > 0 && !related(&s.Home, &m.Home)
-	disowned := s.Home.At(e.Current()).Has(from.ID) && !(m.Keeps && m.Home.Newest().Covers(e.ID)) && !related(&s.Home, &m.Home)
+	disowned := s.Home.At(e.Current()).Has(from.ID) && (!m.Keeps || !m.Home.Newest().Covers(e.ID)) && !related(&s.Home, &m.Home)
 	if better || disowned {
 		s.Worry()
 	}
