@@ -123,6 +123,9 @@ func (n *Node) stillKeeps(s *shift, done wire.Pass) bool {
 }
 
 func (n *Node) work(s *shift) {
+	if n.clock.Disputed(n.env.Now) {
+		s.desk.Mistimed()
+	}
 	if n.seat.Serves(s.desk.Pass) {
 		s.desk.Step()
 	}

@@ -132,6 +132,9 @@ func (d *Desk) Stalled(length time.Duration) {
 	}
 }
 
+// Mistimed says that the keeper's clock is in dispute. It may not have listened at the right time, and gives way like one that stalls.
+func (d *Desk) Mistimed() { d.stalled = d.stalled || d.Phase == Gathering }
+
 // Callers are the routers that have submitted to this keeper.
 func (d *Desk) Callers() []*Caller { return d.callers }
 

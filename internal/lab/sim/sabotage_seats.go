@@ -28,6 +28,9 @@ func falsify(message wire.Message, sabotage Sabotage) {
 		for i := 0; i < len(m.Batch.Rows) && sabotage == SabotageRows; i++ {
 			m.Batch.Rows[i].Entry.Standing = wire.Out
 		}
+		if sabotage == SabotageRows { // a brief batch has a checksum, so it is lost, and sent again whole
+			m.Brief = nil
+		}
 	case *wire.Half:
 		if m.Mass != nil && sabotage == SabotageHalf {
 			m.Mass.Sure = nil
