@@ -40,7 +40,7 @@ func (n *Node) conclude(s *shift, total *halves.Mass) {
 	if n.chain.Ring().Pass >= p || was.Pass >= p {
 		return
 	}
-	alone := n.net.Alone() || n.net.Known() == 0
+	alone := n.alone(p)
 	is := ring.Next(e.Schedule, was, ring.Census{
 		Pass: p, Routers: total.Routers, Deaf: total.Deaf, Lossy: total.Lossy, Shape: total.Shape, Flawed: total.Flawed, Alone: alone, Current: e.Current(),
 	})
@@ -64,6 +64,13 @@ func (n *Node) conclude(s *shift, total *halves.Mass) {
 	}
 	n.take(outcome.New(is, answer))
 	n.serve(p)
+}
+
+// alone reports whether the router has nobody to call, or has heard nobody since the start of a pass's epoch.
+func (n *Node) alone(p wire.Pass) bool {
+	e := &n.env
+	began := e.Time(p).Add(e.Blur() - e.Epoch)
+	return n.net.Known()+len(n.seat.Seeds) == 0 || n.net.Alone() && n.net.Quiet() > time.Duration(e.Mesh-began)
 }
 
 // hearOutcome takes what came with a round trip to a keeper, which is nothing if that has no newer outcome. It reports whether all is in order.

@@ -87,7 +87,9 @@ func (n *News) memoryFor(c Census) *memory {
 	m := &newest
 	doubled := func(routers uint32) bool { return uint64(c.total()) >= 2*uint64(routers) }
 	// A keeper that has come from a smaller side may have the newest, if the larger has just refused.
-	if nearer := newest.running() && 2*uint64(c.Sure) > uint64(newest.Count)+uint64(largest.Count); nearer || doubled(newest.total()) {
+	// One of over half is the side's own, and the largest is then only an earlier one, which lacks the falls since.
+	smaller := newest.running() && 2*uint64(newest.Count) <= uint64(max(newest.meshSize(), largest.meshSize()))
+	if nearer := 2*uint64(c.Sure) > uint64(newest.Count)+uint64(largest.Count); smaller && nearer || doubled(newest.total()) {
 		if m = &largest; m.whole() && newest.Since > m.date() { // it may be from before the cut, and a label goes on
 			m.Since = newest.Since
 		}

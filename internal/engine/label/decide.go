@@ -125,5 +125,7 @@ func (p *pass) settle(was *memory, forgave bool) {
 		p.Settled = p.date
 	case p.meshSize() < was.meshSize() && (p.whole() || forgave):
 		p.Settled, p.Shrank = p.date, p.date
+	case was.runsWhole(): // no memory from before its last whole answer knows better, though keepers may have counted differently then
+		p.Settled = was.date()
 	}
 }
