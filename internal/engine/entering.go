@@ -101,7 +101,7 @@ func (n *Node) onAck(from overlay.Route, p wire.Pass, m *wire.Ack) {
 	if first && from.ID != e.ID && !from.Carried() {
 		n.clock.Observe(e.Now, from.Addr.AddrPort(), clock.Stamp(m.Stamp), sentAt, e.Part(wire.WaitedPart)*time.Duration(m.Waited))
 	}
-	if m.Status == wire.Held {
+	if m.Status != wire.Doubted {
 		n.seat.Acknowledged(from.Peer, m.Home)
 	}
 	if from.ID == e.ID && m.Status != wire.Held || !n.hearOutcome(m.Outcome, p, m.Status == wire.Held) {

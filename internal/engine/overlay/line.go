@@ -19,8 +19,8 @@ const (
 // vainAsks unanswered over E/12 show a fault. Half go to random contacts, so a router on a side that holds a third gets that far once in 200,000.
 const vainAsks = 60
 
-// mostLateness takes so many prompt replies to forget, less two.
-const mostLateness = 6
+// A queue holds up every packet, and a path that holds up some is only as good as lossy. So it takes a run of slow replies to show one.
+const queuedAfter, poorAfter = 3, 10
 
 // Line is what round trips have shown, and the budget that depends on it.
 // Loss is paid back by the reply that gets through. A queue is not, so an overload ends the retries that would keep it up.
@@ -30,8 +30,9 @@ type Line struct {
 	trip time.Duration
 	// heardAt is when anything last came, and promptAt a prompt reply.
 	heardAt, promptAt time.Duration
-	// lateness rises by two with each late reply, and falls by one with each prompt one.
-	lateness int
+	// late counts the replies running that have taken over half of the blur, and overdue all of it. The last came at repliedAt.
+	late, overdue int
+	repliedAt     time.Duration
 	// unanswered counts the packets sent since heardAt, the first at askedAt. failedAt is the end of the last silence that shows a fault.
 	unanswered        int
 	askedAt, failedAt time.Duration
@@ -45,23 +46,23 @@ func newLine(e *env.Env) Line {
 
 // NoteTrip takes the time that a reply has taken, and reports whether that is prompt: soon enough to be of use within a window.
 func (l *Line) NoteTrip(trip time.Duration) (prompt bool) {
-	if trip > 9*l.env.Blur()/4 && l.Queued() { // some leg has held it for over the blur, and not only this peer's
-		l.failedAt = l.env.Now
-	}
-	trip = min(trip, l.env.Blur())
+	blur := l.env.Blur()
 	if l.trip == 0 {
-		l.trip = max(trip, 1)
+		l.trip = max(min(trip, blur), 1)
 	}
 	// One slow peer must not make the router slow for all.
-	l.trip += (min(trip, 2*l.trip+l.env.Part(2400)) - l.trip) / 4
-	if trip >= l.env.Blur()/2 {
-		l.lateness = min(l.lateness+2, mostLateness)
+	l.trip += (min(trip, 2*l.trip+l.env.Part(2400), blur) - l.trip) / 4
+	l.late, l.overdue, l.repliedAt = min(l.late+1, queuedAfter), min(l.overdue+1, poorAfter), l.env.Now
+	if trip < blur {
+		l.overdue = 0
+	} else if l.Poor() {
+		l.failedAt = l.env.Now
+	}
+	if trip >= blur/2 {
 		return false
 	}
-	l.promptAt, l.lateness = l.env.Now, max(l.lateness-1, 0)
-	if !l.Queued() {
-		l.Refund(promptReward)
-	}
+	l.Refund(promptReward)
+	l.promptAt, l.late = l.env.Now, 0
 	return true
 }
 
@@ -79,8 +80,13 @@ func (l *Line) Timeout() time.Duration {
 // Works reports whether a prompt reply has come within some time. Only then does another router's silence mean anything.
 func (l *Line) Works(within time.Duration) bool { return l.env.Since(l.promptAt) <= within }
 
-// Queued reports whether over a third of the replies have lately come late. One late reply is not enough.
-func (l *Line) Queued() bool { return l.lateness > 2 }
+// Queued reports whether the last replies have all come late.
+func (l *Line) Queued() bool { return l.late >= queuedAfter }
+
+// Poor reports whether no round trip is completed within the blur. An epoch may then leave the router out, so more tries would only feed the queue.
+func (l *Line) Poor() bool {
+	return l.overdue >= poorAfter && l.env.Since(l.repliedAt) < 2*l.env.Period
+}
 
 func (l *Line) noteSent() {
 	if l.unanswered++; l.unanswered == 1 {

@@ -87,6 +87,9 @@ func (s *Seat) stepSearch() {
 		s.Found()
 		return
 	}
+	if s.net.Queued() { // replies do come, so one call at a time will find the way
+		period = e.Period
+	}
 	if !e.Every(&f.roundAt, period) {
 		return
 	}
@@ -98,7 +101,7 @@ func (s *Seat) stepSearch() {
 		return
 	}
 	calls := min(1<<min(f.rounds, 8), widestSweep, s.net.Known()+len(s.Seeds))
-	if hasLead {
+	if hasLead || s.net.Queued() {
 		calls = 1
 	}
 	for call := range calls {

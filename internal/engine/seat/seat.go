@@ -148,7 +148,7 @@ func (s *Seat) settle(home wire.Home) {
 	s.office.tableAsks = 0
 }
 
-// Acknowledged takes what a keeper says with the acknowledgement of an entry that its seat holds.
+// Acknowledged takes what a keeper says with the acknowledgement of an entry for its own seat, in time or not.
 func (s *Seat) Acknowledged(from wire.Peer, home *wire.Home) {
 	if home != nil {
 		home.Locate(from)

@@ -119,7 +119,7 @@ func (c *Client) try(a *attempt) {
 			c.send(a)
 		}
 	}
-	if a.due >= worriedAt {
+	if a.due >= worriedAt && !c.net.Queued() {
 		c.router.Worry()
 	}
 }
@@ -130,15 +130,18 @@ func (c *Client) dueAt(a *attempt) time.Duration {
 	if a.due == 0 {
 		return first
 	}
+	if len(a.sentAt) > 0 { // a process that has waited for its core must not make up for that with more work
+		first = a.sentAt[0]
+	}
 	window := c.env.Instant(c.env.Closes(a.pass)) - first
-	wait := min(max(c.wait*5/4, c.net.Timeout()*2), window/3)
-	rest := window - wait - c.net.RoundTrip()/2
+	wait := min(max(c.wait*5/4, c.net.Timeout()*2), window/2)
+	rest := max(window-wait-c.net.RoundTrip()/2, window/4)
 	return first + wait + time.Duration(float64(rest)*math.Pow(float64(a.due-1)/tries, 0.7))
 }
 
 func (c *Client) send(a *attempt) {
 	to, stray, ok := c.route(a)
-	if !ok || len(a.sentAt) > wire.MaxTries || len(a.sentAt) >= freeTries && !c.net.Spend(0) {
+	if !ok || len(a.sentAt) > wire.MaxTries || len(a.sentAt) > 0 && c.net.Poor() || len(a.sentAt) >= freeTries && !c.net.Spend(0) {
 		a.skipped = true
 		return
 	}
@@ -202,8 +205,9 @@ func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (new
 	}
 	took := e.Since(a.sentAt[m.Try])
 	if from.ID != e.ID && m.Waited < math.MaxUint8 && c.net.NoteTrip(max(took-e.Part(wire.WaitedPart)*time.Duration(m.Waited), 0)) {
-		c.net.Refund(len(a.sentAt))
+		c.net.Refund(int(m.Try)) // those were lost, and the later ones only too early
 	}
+	c.wait += (min(took, e.Blur()) - c.wait) / 4
 	switch m.Status {
 	case wire.Doubted:
 		a.state = max(a.state, doubted)
@@ -216,7 +220,6 @@ func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (new
 	default:
 	}
 	a.state, a.draft = held, nil
-	c.wait += (min(took, e.Blur()/2) - c.wait) / 4
 	if c.streak++; m.Try > 0 || a.due > freeTries && !a.skipped {
 		c.streak = min(c.streak/2, c.streak-1)
 	}
