@@ -21,6 +21,8 @@ const (
 	probeEvery, seedEvery = 4, 8
 	// smallRing is a size at which a ring may well be a stray part of a larger one.
 	smallRing = 16
+	// lookouts are the plain routers that look for another ring in one pass.
+	lookouts = 128
 )
 
 // search is a router's way to a seat: it calls its contacts, and follows their leads toward its own id.
@@ -250,12 +252,15 @@ func (s *Seat) followLeads(from overlay.Route, m *wire.Directions) {
 // A seat's first keeper always does. Others join in while the ring is short of routers, and plain routers while theirs is in trouble.
 func (s *Seat) lookOut() {
 	e, r := s.env, s.router.Ring()
-	troubled := r.Run == 0 || e.Current()-r.Pass > 2 || r.Fell > r.Pass-e.Passes(e.Part(4))
+	stale := e.Current()-r.Pass > 2
+	troubled := stale || r.Run == 0 || r.Fell > r.Pass-e.Passes(e.Part(4))
+	// What all routers of a ring see alike takes only so many of them, or it would double the traffic that may have caused it.
+	drawn := wire.Hash(uint64(e.ID), uint64(r.Pass))%uint64(max(r.Size, 1)) < lookouts
 	calls := 0
 	switch keeper := s.Role() == Keeper; {
 	case keeper && (troubled || s.net.Missing || r.Size <= 1):
 		calls = 1 + 8>>len(s.Home.Current.Path)
-	case keeper && s.Home.Current.Rank(e.ID) == 0, r.Size < smallRing && s.net.Missing, troubled && !s.net.Queued():
+	case keeper && s.Home.Current.Rank(e.ID) == 0, r.Size < smallRing && s.net.Missing, troubled && (stale || drawn) && !s.net.Queued():
 		calls = 1
 	}
 	if calls == 0 {
