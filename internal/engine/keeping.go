@@ -148,6 +148,9 @@ func (n *Node) sum(s *shift) {
 		if d.Config.Covers(row.ID) {
 			review.Routers = append(review.Routers, row.ID)
 		}
+		if n.env.Trace != nil && row.Entry.Standing == wire.Out {
+			n.env.Tracef("has %04x out of pass %d: blurred %v", row.ID>>48, d.Pass, row.Entry.Blurred)
+		}
 		if sure := d.Config.Covers(row.ID) && !row.Deaf; n.env.Trace != nil && (row.Entry.Standing == wire.InDoubt || !sure && !row.Entry.Blurred) {
 			n.env.Tracef("doubts %04x in pass %d: standing %d, deaf %v, stray %v", row.ID>>48, d.Pass, row.Entry.Standing, row.Deaf, !d.Config.Covers(row.ID))
 		}

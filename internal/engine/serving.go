@@ -40,9 +40,12 @@ func (n *Node) conclude(s *shift, total *halves.Mass) {
 	if n.chain.Ring().Pass >= p || was.Pass >= p {
 		return
 	}
-	alone := n.alone(p)
+	friendless := n.net.Known()+len(n.seat.Seeds) == 0
+	alone := friendless || n.net.Alone()
+	// A pass that ends late may be about an epoch from before the silence.
+	heard := alone && !friendless && e.Mesh.Add(-n.net.Quiet()) > e.Time(p).Add(e.Blur()-e.Epoch)
 	is := ring.Next(e.Schedule, was, ring.Census{
-		Pass: p, Routers: total.Routers, Deaf: total.Deaf, Lossy: total.Lossy, Shape: total.Shape, Flawed: total.Flawed, Alone: alone, Current: e.Current(),
+		Pass: p, Routers: total.Routers, Deaf: total.Deaf, Lossy: total.Lossy, Shape: total.Shape, Flawed: total.Flawed || heard, Alone: alone, Current: e.Current(),
 	})
 	var answer outcome.Answer
 	if last := n.chain.Newest(); last != nil {
@@ -64,13 +67,6 @@ func (n *Node) conclude(s *shift, total *halves.Mass) {
 	}
 	n.take(outcome.New(is, answer))
 	n.serve(p)
-}
-
-// alone reports whether the router has nobody to call, or has heard nobody since the start of a pass's epoch.
-func (n *Node) alone(p wire.Pass) bool {
-	e := &n.env
-	began := e.Time(p).Add(e.Blur() - e.Epoch)
-	return n.net.Known()+len(n.seat.Seeds) == 0 || n.net.Alone() && n.net.Quiet() > time.Duration(e.Mesh-began)
 }
 
 // hearOutcome takes what came with a round trip to a keeper, which is nothing if that has no newer outcome. It reports whether all is in order.

@@ -58,8 +58,9 @@ func Judge(s env.Schedule, e wire.Evidence, p wire.Pass, r wire.Ring, now meshti
 
 func (was *past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standing {
 	if !was.kin(r) {
-		// Both rings have settled apart, unless this one has not been working.
-		if ring.Proven(r) >= was.settled-s.Passes(s.Part(4)) && r.Strained < was.settled {
+		// Both rings have settled apart, unless this one has not been working, or one keeper has settled a pass that the others never ended.
+		forked := was.name == uint16(r.Parent) && was.settled <= r.Renamed+1
+		if !forked && ring.Proven(r) >= was.settled-s.Passes(s.Part(4)) && r.Strained < was.settled {
 			return wire.Out
 		}
 		return wire.InDoubt

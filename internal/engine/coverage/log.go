@@ -20,10 +20,8 @@ type Log struct {
 	out, doubt meshtime.Time
 	// resumed is the end of its last pause, and failed that of the last silence of its line.
 	resumed, failed meshtime.Time
-	// A silence that ended by excusedFrom shows nothing: loss was general, or so few were left that all its calls may have missed them.
+	// A silence that ended by excusedFrom shows nothing: loss was general, or the ring was not settling every pass meanwhile.
 	excusedFrom meshtime.Time
-	// crowd is the size of its last settled pass.
-	crowd uint32
 	// estranged is the end of the last gap that it may have spent with many others.
 	estranged meshtime.Time
 }
@@ -61,9 +59,10 @@ func (l *Log) Paused(s env.Schedule, now meshtime.Time, d time.Duration) {
 }
 
 // Alone takes a pass of a router that has proof that nobody else is in reach. Only a pause can part it from such a side.
+// Until the pass is settled its ring still has the name of the one that it has left, so the router goes by the shape.
 func (l *Log) Alone(r wire.Ring) {
 	l.parted = cmp.Or(l.parted, l.past.settled)
-	l.past, l.size, l.doubt = past{started: l.past.started, name: uint16(r.Name), settled: r.Pass, held: r.Pass}, r.Size, 0
+	l.past, l.size, l.doubt = past{started: l.past.started, name: uint16(r.Shape), settled: r.Pass, held: r.Pass}, r.Size, 0
 }
 
 // Prove takes the ring of a keeper with which the router has just had a round trip, and returns what that makes of the time since the last.
@@ -72,6 +71,9 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	standing := was.judge(s, r, now)
 	if standing != wire.In && r.Pass <= was.newest() && was.kin(r) { // only a later pass can show what the gap was
 		return wire.In
+	}
+	if r.Run == 0 || r.Run > was.newest() || r.Strained >= r.Pass-1 {
+		l.excusedFrom = now.Add(s.Period)
 	}
 	// The absence ended before this proof. An epoch may overlap it by the blur.
 	back := now.Add(-s.Blur() / 2)
@@ -97,12 +99,7 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	if r.Run == 0 && r.Pass != 0 {
 		was.add(r)
 	}
-	if l.size = r.Size; 4*r.Size < l.crowd || r.Strained >= r.Pass-1 {
-		l.excusedFrom = now.Add(s.Period)
-	}
-	if r.Run != 0 {
-		l.crowd = r.Size
-	}
+	l.size = r.Size
 	return standing
 }
 

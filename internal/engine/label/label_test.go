@@ -45,6 +45,20 @@ func TestAFallEndsWhenTheLostAreCountedAgain(t *testing.T) {
 	m.expect(0, whole, epoch)
 }
 
+func TestAFallOutlastsACountThatWavers(t *testing.T) {
+	m := settled(t, 200)
+	m.crash(0, 3)
+	m.run(1)
+	m.cut(3, 5, 1)
+	m.expect(0, 200, 1)
+	for range 2 * epoch {
+		m.join(3, 4, 0)
+		m.expect(0, 200, 1)
+		m.cut(3, 4, 1)
+		m.expect(0, 200, 1)
+	}
+}
+
 func TestARefusalHidesNoFall(t *testing.T) {
 	m := settled(t, 200)
 	m.refusing = true

@@ -55,7 +55,7 @@ func (l *Line) NoteTrip(trip time.Duration) (prompt bool) {
 	l.late, l.overdue, l.repliedAt = min(l.late+1, queuedAfter), min(l.overdue+1, poorAfter), l.env.Now
 	if trip < blur {
 		l.overdue = 0
-	} else if l.Poor() {
+	} else if l.Poor() && !l.Works(trip-blur) { // a prompt reply meanwhile shows that peers have held these, as after their pause
 		l.failedAt = l.env.Now
 	}
 	if trip >= blur/2 {

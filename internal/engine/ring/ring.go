@@ -6,6 +6,7 @@ package ring
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/engine/env"
@@ -68,6 +69,8 @@ func calmFrom(s env.Schedule, was wire.Ring, c Census) (calm wire.Pass) {
 		return c.Pass + search
 	case was.Run == 0 && 100*(now-before) > before: // they are still arriving
 		return c.Pass + 1
+	case was.Strained >= c.Pass-s.Passes(s.Epoch) && 100*(before-now) > before: // the missing may only have been unheard
+		return c.Pass + 1
 	case 12*int64(c.Deaf) > now: // loss is general, so silence proves nothing
 		return c.Pass + 1
 	case now <= 1: // nobody answers for itself without proof
@@ -112,12 +115,20 @@ func Shared(r wire.Ring, p wire.Pass, shape uint16) wire.Pass {
 
 // Later chooses between two memories, in an order that all keepers share.
 func Later(a, b wire.Ring) wire.Ring {
-	if cmp.Or(cmp.Compare(b.Pass, a.Pass), cmp.Compare(Settled(b), Settled(a)), cmp.Compare(b.Size, a.Size),
-		cmp.Compare(b.Shape, a.Shape), cmp.Compare(b.Run, a.Run), cmp.Compare(b.Trail[0].Until, a.Trail[0].Until)) > 0 {
+	if slices.Compare(rank(b), rank(a)) > 0 {
 		a, b = b, a
 	}
 	a.Calm, a.Fell, a.Strained = max(a.Calm, b.Calm), max(a.Fell, b.Fell), max(a.Strained, b.Strained)
 	return a
+}
+
+// rank has all of a ring that Later does not merge, the weightiest first.
+func rank(r wire.Ring) []int64 {
+	former := func(i int) int64 { return int64(r.Trail[i].Until)<<16 | int64(r.Trail[i].Shape) }
+	return []int64{
+		int64(r.Pass), int64(Settled(r)), int64(r.Size), int64(r.Shape), int64(r.Run), former(0), former(1), former(2),
+		int64(r.Ended), int64(r.Proven), int64(r.Renamed), int64(r.Name), int64(r.Parent),
+	}
 }
 
 // Kin reports whether two memories may be of one ring: the last settled pass of one lies in the past of the other.

@@ -42,14 +42,15 @@ func (d *Desk) Roster() Roster {
 	}
 	type copyOf struct {
 		*wire.Row
-		// oneWay is set if its keeper could be heard, but heard nobody. Its routers may be beyond the same cut.
+		// oneWay is set if its keeper could be heard, but has not shown that it hears. Its routers may be beyond the same cut.
 		oneWay bool
 		origin uint8
 	}
 	copies := make([]copyOf, 0, len(d.callers)*len(d.fellows))
 	for _, b := range d.batches {
+		f := &d.fellows[b.Origin]
 		for i := range b.Rows {
-			copies = append(copies, copyOf{&b.Rows[i], d.fellows[b.Origin].closed && !d.fellows[b.Origin].heard, b.Origin})
+			copies = append(copies, copyOf{&b.Rows[i], !f.heard && (f.closed || !f.answered), b.Origin})
 		}
 	}
 	slices.SortFunc(copies, func(a, b copyOf) int {
