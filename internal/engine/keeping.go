@@ -73,7 +73,7 @@ func (n *Node) auditor(p wire.Pass) (auditor Auditor, epoch protocol.EpochID, ok
 	return auditor, epoch, ok && answers
 }
 
-// keep does what is due in every shift, and has the seat look for those that the oldest is waiting for.
+// keep does what is due in every shift, and has the seat look for those that they are waiting for.
 func (n *Node) keep() {
 	e, k := &n.env, &n.keeping
 	if n.seat.Role() != seat.Keeper && len(k.shifts) == 0 {
@@ -89,8 +89,8 @@ func (n *Node) keep() {
 			continue
 		}
 		n.work(s)
-		if !s.ended && stuck.Pass == 0 && s.desk.Pass > done && e.Due(e.Instant(e.Closes(s.desk.Pass))+n.overdue(s)) {
-			stuck = seat.Stuck{Pass: s.desk.Pass, Quorum: !s.summed, Bits: s.pass.Missing()}
+		if !s.ended && s.desk.Pass > done && e.Due(e.Instant(e.Closes(s.desk.Pass))+n.overdue(s)) {
+			stuck = seat.Stuck{Pass: s.desk.Pass, Quorum: stuck.Quorum || !s.summed, Bits: stuck.Bits | s.pass.Missing()}
 		}
 	}
 	n.seat.Repair(stuck)

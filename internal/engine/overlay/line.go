@@ -33,6 +33,8 @@ type Line struct {
 	// late counts the replies running that have taken over half of the blur, and overdue all of it. The last came at repliedAt.
 	late, overdue int
 	repliedAt     time.Duration
+	// overdueSince is when the first of those came. Routers that have been paused all reply late at once.
+	overdueSince time.Duration
 	// unanswered counts the packets sent since heardAt, the first at askedAt. failedAt is the end of the last silence that shows a fault.
 	unanswered        int
 	askedAt, failedAt time.Duration
@@ -53,6 +55,9 @@ func (l *Line) NoteTrip(trip time.Duration) (prompt bool) {
 	// One slow peer must not make the router slow for all.
 	l.trip += (min(trip, 2*l.trip+l.env.Part(2400), blur) - l.trip) / 4
 	l.late, l.overdue, l.repliedAt = min(l.late+1, queuedAfter), min(l.overdue+1, poorAfter), l.env.Now
+	if l.overdue == 1 {
+		l.overdueSince = l.env.Now
+	}
 	if trip < blur {
 		l.overdue = 0
 	} else if l.Poor() && !l.Works(trip-blur) { // a prompt reply meanwhile shows that peers have held these, as after their pause
@@ -85,7 +90,7 @@ func (l *Line) Queued() bool { return l.late >= queuedAfter }
 
 // Poor reports whether no round trip is completed within the blur. An epoch may then leave the router out, so more tries would only feed the queue.
 func (l *Line) Poor() bool {
-	return l.overdue >= poorAfter && l.env.Since(l.repliedAt) < 2*l.env.Period
+	return l.overdue >= poorAfter && l.repliedAt-l.overdueSince >= l.env.Part(12) && l.env.Since(l.repliedAt) < 2*l.env.Period
 }
 
 func (l *Line) noteSent() {
@@ -115,7 +120,9 @@ func (l *Line) Alone() bool {
 }
 
 // Paused says that the process has not run for a while. That time shows nothing of the line.
-func (l *Line) Paused(d time.Duration) { l.heardAt = min(l.heardAt+d, l.env.Now) }
+func (l *Line) Paused(d time.Duration) {
+	l.heardAt, l.askedAt = min(l.heardAt+d, l.env.Now), min(l.askedAt+d, l.env.Now)
+}
 
 // Spend takes one packet from the budget, if that leaves so many.
 func (l *Line) Spend(reserve int) bool {
@@ -131,8 +138,8 @@ func (l *Line) Spend(reserve int) bool {
 	return true
 }
 
-// Afford reports whether a keeper may send a packet that trouble has caused. It has many duties, so it only pays while replies are late or missing.
-func (l *Line) Afford() bool { return l.Works(l.env.Blur()) && !l.Queued() || l.Spend(0) }
+// Afford reports whether a keeper may send a packet that trouble has caused. It has many duties, so it only pays when a pass has gone by without a prompt reply.
+func (l *Line) Afford() bool { return !l.Queued() && l.Works(l.env.Period+l.env.Blur()) || l.Spend(0) }
 
 // Refund gives packets back.
 func (l *Line) Refund(packets int) { l.budget = min(l.budget+float64(packets), fullBudget) }

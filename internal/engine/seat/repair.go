@@ -19,8 +19,9 @@ const (
 	ownSeat = 64
 )
 
-// Stuck is what the oldest pass that has not ended is waiting for.
+// Stuck is what the passes that are overdue are waiting for.
 type Stuck struct {
+	// Pass is the last of them. An earlier one may have been settled elsewhere just as a cut began.
 	Pass wire.Pass
 	// Quorum is set if most keepers of the seat have not been read. Bits are those from beyond which no half has come.
 	Quorum bool
