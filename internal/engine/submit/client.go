@@ -124,7 +124,7 @@ func (c *Client) try(a *attempt) {
 	}
 }
 
-// dueAt is when the next try is. The second waits for the first to be answered, and the rest come ever closer, so that a short hold-up costs few.
+// dueAt is when the next try is. The second and third each wait for the one before to be answered, and the rest come ever closer, so that a short hold-up costs few.
 func (c *Client) dueAt(a *attempt) time.Duration {
 	first := c.begins(a.pass)
 	if a.due == 0 {
@@ -135,8 +135,12 @@ func (c *Client) dueAt(a *attempt) time.Duration {
 	}
 	window := c.env.Instant(c.env.Closes(a.pass)) - first
 	wait := min(max(c.wait*5/4, c.net.Timeout()*2), window/2)
+	if a.due == 1 {
+		return first + wait
+	}
+	wait = min(2*wait, wait+window/7, window/2)
 	rest := max(window-wait-c.net.RoundTrip()/2, window/4)
-	return first + wait + time.Duration(float64(rest)*math.Pow(float64(a.due-1)/tries, 0.7))
+	return first + wait + time.Duration(float64(rest)*math.Pow(float64(a.due-2)/(tries-1), 0.7))
 }
 
 func (c *Client) send(a *attempt) {
@@ -166,11 +170,14 @@ func (c *Client) route(a *attempt) (to overlay.Route, stray, ok bool) {
 	if !config.Exists() {
 		return to, false, false
 	}
-	first := config.Rank(e.ID)
+	first, stride := config.Rank(e.ID), 1
 	if first < 0 && config.Routers > smallSeat {
-		first = int(wire.Hash(uint64(e.ID), 1) & 0xffff)
+		draw := wire.Hash(uint64(e.ID), 1)
+		if first = int(draw & 0xffff); draw>>63 != 0 { // backward, so that the routers of a slow keeper do not all go on to the same one
+			stride = len(config.Keepers) - 1
+		}
 	}
-	return c.net.Way(config.Keepers[(max(first, 0)+try+try/4)%len(config.Keepers)].Peer()), false, true
+	return c.net.Way(config.Keepers[(max(first, 0)+stride*(try+try/4))%len(config.Keepers)].Peer()), false, true
 }
 
 // Hasten makes the next try due now, as when the router has found a seat.

@@ -274,3 +274,12 @@ func FuzzSync(f *testing.F) {
 		}
 	})
 }
+
+func TestTheRoutersOfAFailedKeeperAreSharedByTheOthers(t *testing.T) {
+	s := newSeat(1, 3, 300)
+	s.cutOff(s.keepers[0])
+	held := s.check(t, s.play())
+	if one, other := len(s.keepers[1].desk.Callers()), len(s.keepers[2].desk.Callers()); held != 300 || max(one, other) > 175 {
+		t.Errorf("%d are held, by way of %d and %d", held, one, other)
+	}
+}
