@@ -10,6 +10,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 
 | Entry | Question |
 | --- | --- |
+| [seats](seats.md) | Why was the engine replaced, by what, and what went wrong first? |
 | [invariants-on-the-prototype](invariants-on-the-prototype.md) | Which invariants of the seats end wrong answers, and what does each cost? |
 | [mesh-time-among-seats](mesh-time-among-seats.md) | How do routers without links keep one time, and know their error? |
 | [label-at-every-step](label-at-every-step.md) | How does a side keep its label at every step, for almost no bytes? |

@@ -69,7 +69,7 @@ func TestNoHistoryOfTwoProposalsForksALine(t *testing.T) {
 		}
 		for event := givingUp; event < len(b.packets) && len(history) < longest; event++ {
 			if event != givingUp || !slices.Contains(history, givingUp) {
-				explore(append(history[:len(history):len(history)], event))
+				explore(append(slices.Clip(history), event))
 			}
 		}
 	}
