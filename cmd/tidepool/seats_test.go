@@ -171,12 +171,11 @@ func TestAMeshGoesToSeatsAndBackWithItsFoldersItsRevisionAndItsLabel(t *testing.
 func TestWhatSeatsLackIsRefusedByName(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
-	old, seats := m.file, m.under(m.file, seatsSteps)
-	m.file = seats
+	old := m.file
+	m.file = m.under(old, seatsSteps)
 	r := m.grow(1)[0]
 	draft := m.write("new.toml", r.query("revision", "show")+"\n[fields.clients]\ntype = 'number'\n")
 	signed := m.write("signed", r.query("revision", "sign", draft, "--in", "1h"))
-	r.refuses("cannot change its questions", "revision", "submit", signed)
 	r.refuses("cannot run one-off questions", "ask", "count by region")
 
 	r = m.restartAll([]*router{r}, old)[0]
@@ -184,8 +183,8 @@ func TestWhatSeatsLackIsRefusedByName(t *testing.T) {
 	if reply, err := r.Revision(t.Context()); err != nil || time.Until(time.Unix(0, reply.NewestFrom*int64(m.epoch/2))).Round(time.Minute) != time.Hour {
 		t.Errorf("a text that was signed under another step begins with %+v (%v)", reply.Revisions, err)
 	}
-	_, stderr, code := m.run("node", "--mesh", seats, "--data", r.crash().Dir, "--listen", r.Node.Listen, "--http", r.Addr)
-	if contains(t, stderr, "revision 1 is not in force yet"); code != 1 {
-		t.Errorf("exit %d", code)
+	r = m.restartAll([]*router{r}, m.file)[0]
+	if a := r.awaitAnswer(1, 10); a.Revision != 0 {
+		t.Errorf("revision %d is waiting, and has been answered under", a.Revision)
 	}
 }

@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -69,16 +68,6 @@ func (d *Daemon) newEngine(cfg protocol.Config, now protocol.Instant) protocol.E
 	return protocol.New(cfg, host{d}, now)
 }
 
-// checkUnrevised keeps seats from answering under a revision before its time. They ask the last questions that they are given.
-func checkUnrevised(kind mesh.Engine, revisions []*mesh.Revision, saved protocol.Saved) error {
-	last := revisions[len(revisions)-1]
-	if kind != mesh.Seats || last.Number == 0 || slices.Contains(slices.Concat(saved.Begun, saved.Answered), last.Digest) {
-		return nil
-	}
-	return fmt.Errorf("revision %d is not in force yet, and the engine %q cannot change its questions; "+
-		"take engine and step out of the mesh file until an answer has named that revision", last.Number, kind)
-}
-
 // standBy gives the daemon a node that sends nothing and refuses every epoch, until begin replaces it.
 func (d *Daemon) standBy() {
 	now := d.clock.now()
@@ -111,9 +100,6 @@ func (d *Daemon) begin(f folder) error {
 	lost := d.verified(f.revisions.Conflicts)[1:]
 	state.Answered = f.revisions.Answered
 	f.record = d.upgradedRecord(f.record, slices.Concat(state.Revisions, f.revisions.Documents, f.revisions.Conflicts))
-	if err := checkUnrevised(file.Engine, revisions, state.Saved); err != nil {
-		return err
-	}
 	record, err := d.firstRecord(f, revisions, len(contacts) > 0)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@
 //	coverage  whether an epoch covers a router
 //	outcome   results, sent as changes
 //	overlay   sending, carrying, contacts, reach and the budget
+//	courier   signed revisions of the questions
 //	submit    both ends of getting an entry to a seat
 //	halves    from the seats' entries to the total
 //	seat      who keeps which routers

@@ -42,7 +42,7 @@ func (n *Node) SetRecord(now protocol.Instant, r mesh.Record) {
 }
 
 func (n *Node) setRecord(r mesh.Record) {
-	n.record, n.net.Kin = r, n.questions.layout.Kin(r)
+	n.record, n.net.Kin = r, n.layout(n.env.Current()).Kin(r)
 }
 
 func (n rooms) Home() *wire.Home { return &n.seat.Home }
@@ -58,10 +58,12 @@ func (n rooms) Draft(p wire.Pass) wire.Submit {
 	e := &n.env
 	standing, _ := n.log.Standing(e.Schedule, p)
 	n.entered = append(slices.DeleteFunc(n.entered, func(old entry) bool { return old.pass < p-e.Passes(e.Part(2)) }), entry{pass: p, standing: standing})
-	m := wire.Submit{Questions: n.Questions(), Kin: n.net.Kin}
+	n.remind(p)
+	n.setRecord(n.record) // a revision may name another locality
+	m := wire.Submit{Questions: n.questions.Questions(p), Kin: n.net.Kin}
 	if epoch, answers := e.EpochOf(p); answers {
 		if m.Entry.Report = n.report(epoch, standing); standing == wire.In || standing == wire.InDoubt {
-			m.Entry.Record, m.Entry.Undated = n.questions.entry(n.record, n.Moment(e.Now), e.End(epoch))
+			n.enterRecord(p, &m.Entry)
 		}
 	}
 	if n.net.Open() && n.clock.Error(e.Now) < e.Blur()/4 {

@@ -61,7 +61,7 @@ func (n *Node) shift(p wire.Pass) *shift {
 }
 
 func (n *Node) beginHalves(s *shift) {
-	s.pass = halves.NewPass(&n.env, n.net, rooms{n}, n.questions.layout, s.desk.Pass, s.desk.Config.Path, n.chain.Ring().History)
+	s.pass = halves.NewPass(&n.env, n.net, rooms{n}, s.desk.Pass, s.desk.Config.Path, n.chain.Ring().History)
 	if auditor, epoch, ok := n.auditor(s.desk.Pass); ok {
 		s.pass.Witness = func(whole, own, other uint64) { auditor.Merged(epoch, whole, own, other) }
 	}
@@ -142,7 +142,7 @@ func (n *Node) work(s *shift) {
 // sum turns the seat's roster into its mass, and has the seat review its keepers.
 func (n *Node) sum(s *shift) {
 	d, roster := s.desk, s.desk.Roster()
-	mass, counted := halves.SeatMass(n.questions.layout, &d.Config, roster.Rows)
+	mass, counted := n.seatMass(d, roster.Rows)
 	review := seat.Review{Pass: d.Pass, Config: d.Tag(), Keepers: d.Config.Keepers, Attendance: roster.Keepers}
 	for _, row := range roster.Rows {
 		if d.Config.Covers(row.ID) {
@@ -180,12 +180,12 @@ func (n *Node) sum(s *shift) {
 
 func (n *Node) onSubmit(from overlay.Route, p wire.Pass, m *wire.Submit) {
 	e, s := &n.env, n.shift(p)
-	if m.Questions != n.Questions() || s == nil || !n.seat.Serves(p) || !m.Stray && !s.desk.Config.Covers(from.ID) {
+	if s == nil || !n.seat.Serves(p) || !m.Stray && !s.desk.Config.Covers(from.ID) {
 		n.seat.Direct(from)
 		return
 	}
 	entry := &m.Entry
-	if _, answers := e.EpochOf(p); answers && (entry.Standing == wire.In || entry.Standing == wire.InDoubt) && n.questions.layout.CheckEntry(entry.Record) != nil {
+	if _, answers := e.EpochOf(p); answers && (entry.Standing == wire.In || entry.Standing == wire.InDoubt) && !n.wellFormed(entry) {
 		n.net.Malformed++
 		return
 	}
@@ -233,7 +233,7 @@ func (n *Node) onSync(from overlay.Route, p wire.Pass, m *wire.Sync) {
 }
 
 func (n *Node) sendOutcome(to overlay.Route, p wire.Pass, base uint16) {
-	if o := n.chain.Encode(n.questions.layout, base, p); o != nil {
+	if o := n.chain.Encode(base, p); o != nil {
 		n.net.Send(to, p, &wire.CatchUp{Outcome: *o})
 	}
 }
@@ -276,7 +276,7 @@ func (n rooms) Complete(p wire.Pass, c *submit.Caller, m *wire.Ack) {
 	}
 	r := n.chain.Ring()
 	if ahead := p-wire.Pass(c.Submit.Evidence.Proved) > r.Pass && c.Submit.Evidence.Name == uint16(r.Name) && c.Submit.Base != 0; !ahead {
-		m.Outcome = n.chain.Encode(n.questions.layout, c.Submit.Base, p)
+		m.Outcome = n.chain.Encode(c.Submit.Base, p)
 		c.Sent = n.chain.Newest().Tag()
 	}
 }

@@ -73,13 +73,14 @@ var _ protocol.Engine = (*Node)(nil)
 
 // New starts a node. It may send at once.
 func New(cfg protocol.Config, host protocol.Host, now protocol.Instant) *Node {
-	n := &Node{host: host, env: env.New(cfg.ID, env.NewSchedule(cfg.Schedule())), born: now, questions: newQuestions(&cfg)}
+	n := &Node{host: host, env: env.New(cfg.ID, env.NewSchedule(cfg.Schedule())), born: now}
 	if tracer, ok := host.(Tracer); ok && tracer.Tracing() {
 		n.env.Trace = tracer.Tracef
 	}
 	n.clock = clock.New(clock.Config{ID: cfg.ID, Epoch: cfg.Epoch, Stopwatch: cfg.Stopwatch}, rooms{n}, now)
 	n.env.Now, n.env.Mesh = now, n.clock.At(now)
 	n.net = overlay.New(&n.env, host)
+	n.questions = n.newQuestions(&cfg)
 	n.seat = seat.New(&n.env, n.net, rooms{n})
 	n.answers.keep = max(cfg.KeepResults, 2)
 	n.label = newLabel(&cfg)
@@ -127,6 +128,7 @@ func (n *Node) step() {
 		n.advance(e.Now)
 		n.seat.Step()
 		if n.clock.Synced() {
+			n.questions.Step()
 			n.client.Step()
 			n.keep()
 		}
@@ -172,6 +174,9 @@ func (n *Node) hearSelf(addr wire.Address) {
 }
 
 func (n *Node) dispatch(d overlay.Delivery) {
+	if !n.screen(d) {
+		return
+	}
 	switch m := d.Message.(type) {
 	case *wire.Submit:
 		n.onSubmit(d.From, d.Pass, m)
@@ -244,7 +249,7 @@ func (*Node) SetPort(uint16) {}
 // Saved implements protocol.Running.
 func (n *Node) Saved() protocol.Saved {
 	saved := n.savedLabel()
-	saved.Begun, saved.Answered, saved.Open = n.questions.begun, n.questions.answered, n.net.Open() || n.seat.WasOpen && !n.answers.everCounted
+	saved.Begun, saved.Answered, saved.Open = n.questions.Shelf().Begun(), n.questions.Shelf().Answered(), n.net.Open() || n.seat.WasOpen && !n.answers.everCounted
 	saved.Outsider = !n.seat.Member || n.net.Known() == 0 && max(saved.Memory.Count, saved.Memory.Usual) <= 1
 	for _, c := range n.net.List() {
 		saved.Contacts = append(saved.Contacts, protocol.Contact{Addr: c.Addr.AddrPort(), Kin: c.Kin})

@@ -10,6 +10,7 @@ import (
 	"tidepool.example/tidepool/internal/engine/seat"
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/tally"
 )
 
 // answers is what the router serves.
@@ -51,11 +52,12 @@ func (n *Node) conclude(s *shift, total *halves.Mass) {
 	if last := n.chain.Newest(); last != nil {
 		answer = last.Answer
 	}
-	if epoch, answers := e.EpochOf(p); answers && is.Run != 0 {
-		totals := n.questions.layout.Round(total.Sure, total.Doubted)
+	if epoch, answers := e.EpochOf(p); answers && is.Run != 0 && !total.Mixed {
+		layout := tally.LayoutOf(total.Revision.Questions)
+		totals := layout.Round(total.Sure, total.Doubted)
 		// Joiners are given without bounds, to within 1% of the count.
-		if total.Sure.Count() == 0 && total.Doubted.Count() == 0 || n.questions.layout.Count(totals).Served && 100*total.Doubted.Joining() <= total.Sure.Count() {
-			answer = outcome.Answer{Pass: p, Totals: totals, Verdict: n.decideLabel(epoch, totals, &total.News)}
+		if total.Sure.Count() == 0 && total.Doubted.Count() == 0 || layout.Count(totals).Served && 100*total.Doubted.Joining() <= total.Sure.Count() {
+			answer = outcome.Answer{Pass: p, Revision: total.Revision, Totals: totals, Verdict: n.decideLabel(epoch, totals, &total.News)}
 		}
 	}
 	e.Tracef("ends pass %d: %d sure, %d doubted, %d joining, %d deaf, flawed %v: %+v", p, total.Sure.Count(), total.Doubted.Count(), total.Sure.Joining(), total.Deaf, total.Flawed, is)
@@ -76,7 +78,7 @@ func (n *Node) hearOutcome(m *wire.Outcome, about wire.Pass, ownSeat bool) bool 
 		n.prove(n.chain.Ring())
 		return true
 	}
-	o, mine := n.chain.Decode(n.questions.layout, m, about), n.chain.Ring()
+	o, mine := n.chain.Decode(n.questions.Find, m, about), n.chain.Ring()
 	switch kin := o != nil && ring.Kin(o.Ring, mine); {
 	case o == nil:
 		n.chain.Distrust()
@@ -124,7 +126,7 @@ func (n *Node) resultOf(o *outcome.Outcome) *protocol.Result {
 		return nil
 	}
 	sure, _, joining := o.Totals.Routers()
-	r := &protocol.Result{Epoch: epoch, Revision: n.questions.revision, Side: wire.Hash(uint64(o.Ring.Name)), Candidate: o.Totals.Digest(), Joining: joining, Totals: o.Totals}
+	r := &protocol.Result{Epoch: epoch, Revision: o.Revision, Side: wire.Hash(uint64(o.Ring.Name)), Candidate: o.Totals.Digest(), Joining: joining, Totals: o.Totals}
 	if !n.hearLabel(r, o) || sure == 0 {
 		return nil
 	}
@@ -158,6 +160,7 @@ func (n *Node) serve(reached wire.Pass) {
 	a.counted, a.withheld, a.took = held && own.standing == wire.In, protocol.ReasonNone, time.Duration(e.Mesh-e.Time(p))
 	a.everCounted = a.everCounted || a.counted
 	a.results = append(slices.Delete(a.results, 0, max(len(a.results)+1-a.keep, 0)), r)
+	n.noteAnswered(r)
 	n.host.Serving(r)
 }
 
@@ -208,7 +211,7 @@ func (n *Node) refusal(now protocol.Instant, epoch protocol.EpochID) protocol.Re
 func (n *Node) reason() protocol.Reason {
 	e, o := &n.env, n.chain.Newest()
 	switch {
-	case !n.seat.Joined && n.seat.OtherQuestions > 0:
+	case !n.seat.Joined && n.questions.OtherQuestions > 0:
 		return protocol.ReasonOutOfStep
 	case !n.seat.Joined && !n.seat.Member:
 		return protocol.ReasonNotJoined
@@ -222,6 +225,8 @@ func (n *Node) reason() protocol.Reason {
 		return protocol.ReasonUnfinished
 	case o.Ring.Run == 0:
 		return protocol.ReasonSearching
+	case n.revisedLate():
+		return protocol.ReasonRevisedLate
 	case o.Ring.Pass-o.Pass >= e.Passes(e.Step):
 		return protocol.ReasonDoubt
 	case n.answers.withheld != protocol.ReasonNone:

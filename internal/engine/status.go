@@ -19,9 +19,9 @@ func (n *Node) Status(now protocol.Instant) protocol.Status {
 	e := &n.env
 	s := protocol.Status{
 		Joined: n.seat.Joined, Unfounded: n.seat.Unfounded && !n.seat.Joined, Contacts: n.net.Known(),
-		ClockOffset: n.clock.Offset(now), RoundTrip: n.net.RoundTrip(), OtherQuestions: n.seat.OtherQuestions, Malformed: n.net.Malformed,
+		ClockOffset: n.clock.Offset(now), RoundTrip: n.net.RoundTrip(), OtherQuestions: n.questions.OtherQuestions, Malformed: n.net.Malformed,
 		Overloaded: n.net.Queued() || n.answers.stalledAt != 0 && now-n.answers.stalledAt < e.Epoch,
-		Active:     n.questions.revision, Newest: n.questions.revision, LastPass: n.lastPass(), MergedFrom: n.label.MergedFrom(now),
+		Active:     n.questions.For(e.Opened(n.clock.At(now))), Newest: n.questions.Shelf().Newest(), LastPass: n.lastPass(), MergedFrom: n.label.MergedFrom(now),
 	}
 	if n.seat.Joined && n.net.Quiet() < e.Part(4) {
 		s.Links = n.inTouch()

@@ -11,6 +11,7 @@ import (
 	"tidepool.example/tidepool/internal/engine/label"
 	"tidepool.example/tidepool/internal/engine/ring"
 	"tidepool.example/tidepool/internal/engine/wire"
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/tally"
 )
 
@@ -22,12 +23,16 @@ type Mass struct {
 	Ring                 wire.Ring
 	Sure, Doubted        *tally.Sum
 	News                 label.News
+	// Revision is that of the sums. They are no answer if they are Mixed.
+	Revision *mesh.Revision
+	Mixed    bool
 }
 
 // SeatMass sums the rows of a seat, and returns the ids of the routers that are counted.
 // A router of another seat is a doubt, since that may hold it too. So is one that may not hear the mesh.
-func SeatMass(l *tally.Layout, seat *wire.Config, rows []wire.Row) (m *Mass, counted []wire.ID) {
-	m = &Mass{Routers: uint32(len(rows)), Shape: seat.Line, Sure: l.NewSum(), Doubted: l.NewSum()}
+func SeatMass(r *mesh.Revision, seat *wire.Config, rows []wire.Row) (m *Mass, counted []wire.ID) {
+	l := tally.LayoutOf(r.Questions)
+	m = &Mass{Revision: r, Routers: uint32(len(rows)), Shape: seat.Line, Sure: l.NewSum(), Doubted: l.NewSum()}
 	for _, row := range rows {
 		entry, standing, sure := row.Entry, row.Entry.Standing, !row.Deaf && seat.Covers(row.ID)
 		if !sure {
@@ -39,6 +44,8 @@ func SeatMass(l *tally.Layout, seat *wire.Config, rows []wire.Row) (m *Mass, cou
 			m.Deaf++
 		}
 		switch {
+		case (standing == wire.In || standing == wire.InDoubt) && entry.Revision != wire.TagOf(r):
+			m.Mixed = true
 		case standing == wire.In:
 			m.Sure.Add(entry.Record)
 			if counted = append(counted, row.ID); entry.Undated != 0 {
@@ -59,6 +66,7 @@ func SeatMass(l *tally.Layout, seat *wire.Config, rows []wire.Row) (m *Mass, cou
 func (m *Mass) merge(other *Mass) {
 	m.Routers, m.Deaf, m.Shape = m.Routers+other.Routers, m.Deaf+other.Deaf, m.Shape+other.Shape
 	m.Lossy += other.Lossy
+	m.Mixed = m.Mixed || other.Mixed
 	m.Flawed = m.Flawed || other.Flawed || m.Ring.Shape != other.Ring.Shape
 	m.Ring = ring.Later(m.Ring, other.Ring)
 	m.Sure.Merge(other.Sure)
@@ -69,12 +77,18 @@ func (m *Mass) merge(other *Mass) {
 func (m *Mass) pack() *wire.Mass {
 	return &wire.Mass{
 		Routers: m.Routers, Deaf: m.Deaf, Lossy: m.Lossy, Shape: m.Shape, Flawed: m.Flawed, Ring: m.Ring,
-		Sure: m.Sure.Append(nil), Doubted: m.Doubted.Append(nil), News: m.News.Append(nil),
+		Sure: m.Sure.Append(nil), Doubted: m.Doubted.Append(nil), News: m.News.Append(nil), Revision: wire.TagOf(m.Revision), Mixed: m.Mixed,
 	}
 }
 
-func unpack(l *tally.Layout, packed *wire.Mass) (*Mass, error) {
+// unpack drops sums that are under another revision.
+func unpack(r *mesh.Revision, packed *wire.Mass) (*Mass, error) {
 	m := &Mass{Routers: packed.Routers, Deaf: packed.Deaf, Lossy: packed.Lossy, Shape: packed.Shape, Flawed: packed.Flawed, Ring: packed.Ring}
+	l := tally.LayoutOf(r.Questions)
+	if m.Revision, m.Mixed = r, packed.Mixed || packed.Revision != wire.TagOf(r); m.Mixed {
+		m.Sure, m.Doubted = l.NewSum(), l.NewSum()
+		return m, m.News.Add(packed.News)
+	}
 	var sureErr, doubtedErr error
 	m.Sure, sureErr = l.ParseSum(packed.Sure)
 	m.Doubted, doubtedErr = l.ParseSum(packed.Doubted)

@@ -41,7 +41,6 @@ type Pass struct {
 	env    *env.Env
 	net    *overlay.Net
 	keeper Keeper
-	layout *tally.Layout
 	number wire.Pass
 	path   wire.Path
 	levels []level // by their place in the path
@@ -77,8 +76,8 @@ type asker struct {
 }
 
 // NewPass begins as a pass opens. Partners are chosen while the seats still gather entries, each at a moment of its own, so that most choices are mutual.
-func NewPass(e *env.Env, net *overlay.Net, keeper Keeper, l *tally.Layout, number wire.Pass, path wire.Path, history wire.History) *Pass {
-	p := &Pass{env: e, net: net, keeper: keeper, layout: l, number: number, path: path, levels: make([]level, len(path)), waitingAt: len(path) - 1}
+func NewPass(e *env.Env, net *overlay.Net, keeper Keeper, number wire.Pass, path wire.Path, history wire.History) *Pass {
+	p := &Pass{env: e, net: net, keeper: keeper, number: number, path: path, levels: make([]level, len(path)), waitingAt: len(path) - 1}
 	p.history, p.historyDigest = history, crc32.ChecksumIEEE(codec.Append(nil, &history))
 	for i := range p.levels {
 		p.levels[i].askAt = e.Instant(e.Time(number)) - e.Blur()/4 + e.Within(e.Blur()*3/4)
@@ -164,7 +163,7 @@ func (p *Pass) swap(at int) (done bool) {
 	if l.theirs == nil {
 		return false
 	}
-	other, err := unpack(p.layout, l.theirs)
+	other, err := unpack(p.mass.Revision, l.theirs)
 	if err != nil {
 		p.net.Malformed++
 		l.theirs = nil

@@ -27,7 +27,6 @@ var calm = wire.Ring{Pass: first - 1, Size: allRouters, History: wire.History{Sh
 // side is the keepers of all seats, with nothing but their passes.
 type side struct {
 	*overlaytest.Network
-	layout  *tally.Layout
 	keepers []*keeper
 }
 
@@ -37,6 +36,7 @@ type keeper struct {
 	seat    int
 	pass    *Pass
 	recalls wire.Ring
+	asks    *mesh.Revision
 }
 
 func (k *keeper) Partner(path wire.Path, level int) (wire.Peer, bool) {
@@ -46,22 +46,22 @@ func (k *keeper) Partner(path wire.Path, level int) (wire.Peer, bool) {
 func (*keeper) Neighbor(wire.Path, int) wire.Peer { return wire.Peer{} }
 func (*keeper) Introduce(wire.Pass, *wire.Offer)  {}
 
-func layout(t testing.TB) *tally.Layout {
+func questions(t testing.TB) *mesh.Revision {
 	file, err := mesh.Parse(mesh.Template("test", mesh.Key{}, mesh.DefaultEpoch, nil))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return tally.LayoutOf(file.Revision.Questions)
+	return file.Revision
 }
 
-func record(l *tally.Layout, uplink int) tally.Entry {
-	return l.Entry(mesh.NewRecord(map[string]mesh.Value{"uplink_mbps": mesh.Number(float64(uplink))}), time.Time{})
+func record(q *mesh.Revision, uplink int) tally.Entry {
+	return tally.LayoutOf(q.Questions).Entry(mesh.NewRecord(map[string]mesh.Value{"uplink_mbps": mesh.Number(float64(uplink))}), time.Time{})
 }
 
-func newSide(l *tally.Layout, seed uint64) *side {
-	r := &side{Network: overlaytest.New(seed), layout: l}
+func newSide(q *mesh.Revision, seed uint64) *side {
+	r := &side{Network: overlaytest.New(seed)}
 	for i := range seats * keepersPer {
-		k := &keeper{side: r, seat: i / keepersPer, recalls: calm}
+		k := &keeper{side: r, seat: i / keepersPer, recalls: calm, asks: q}
 		k.Router = r.Add(wire.ID(k.seat)<<61 | wire.ID(r.Rand.Uint64()>>3))
 		k.Step = func() { k.pass.Step() }
 		k.Handle = func(d overlay.Delivery) {
@@ -80,7 +80,7 @@ func newSide(l *tally.Layout, seed uint64) *side {
 // open runs the pass up to its close.
 func (r *side) open() {
 	for _, k := range r.keepers {
-		k.pass = NewPass(k.Env, k.Net, k, r.layout, first, path, k.recalls.History)
+		k.pass = NewPass(k.Env, k.Net, k, first, path, k.recalls.History)
 	}
 	r.RunUntil(overlaytest.Schedule.Closes(first))
 }
@@ -90,9 +90,9 @@ func (r *side) swap(d time.Duration) {
 	for _, k := range r.keepers {
 		rows := make([]wire.Row, 1<<k.seat)
 		for i := range rows {
-			rows[i] = wire.Row{ID: k.ID, Entry: wire.Entry{Record: record(r.layout, 1+k.seat+i)}}
+			rows[i] = wire.Row{ID: k.ID, Entry: wire.Entry{Revision: wire.TagOf(k.asks), Record: record(k.asks, 1+k.seat+i)}}
 		}
-		mass, _ := SeatMass(r.layout, &wire.Config{Keepers: []wire.Keeper{{ID: k.ID}}, Path: path, Line: 1}, rows)
+		mass, _ := SeatMass(k.asks, &wire.Config{Keepers: []wire.Keeper{{ID: k.ID}}, Path: path, Line: 1}, rows)
 		mass.Ring = k.recalls
 		k.pass.Begin(mass)
 		k.Wake()
@@ -123,9 +123,9 @@ func requireWhole(t *testing.T, keepers []*keeper, recalled wire.Ring) {
 }
 
 func TestEveryKeeperCountsEveryRouterOnceUnderAnyLoss(t *testing.T) {
-	l := layout(t)
+	q := questions(t)
 	for seed := range uint64(20) {
-		r := newSide(l, seed)
+		r := newSide(q, seed)
 		r.Loss = 0.15 * float64(seed%5)
 		r.open()
 		r.swap(time.Second + time.Duration(seed%5)*20*time.Second)
@@ -134,7 +134,7 @@ func TestEveryKeeperCountsEveryRouterOnceUnderAnyLoss(t *testing.T) {
 }
 
 func TestOneKeeperOfEachSeatIsEnough(t *testing.T) {
-	r := newSide(layout(t), 1)
+	r := newSide(questions(t), 1)
 	var failed, left []*keeper
 	for seat := range slices.Chunk(r.keepers, keepersPer) {
 		failed, left = append(failed, seat[1:]...), append(left, seat[0])
@@ -146,7 +146,7 @@ func TestOneKeeperOfEachSeatIsEnough(t *testing.T) {
 }
 
 func TestNoTotalIsWithoutASeatUnlessItIsFlawed(t *testing.T) {
-	r := newSide(layout(t), 1)
+	r := newSide(questions(t), 1)
 	lost, sibling, left := r.keepers[:keepersPer], r.keepers[keepersPer:2*keepersPer], r.keepers[keepersPer:]
 	r.cutOff(lost)
 	r.open()
@@ -167,7 +167,7 @@ func TestNoTotalIsWithoutASeatUnlessItIsFlawed(t *testing.T) {
 }
 
 func TestTheLatestHistoryReachesKeepersThatHaveAnother(t *testing.T) {
-	r, later := newSide(layout(t), 1), calm
+	r, later := newSide(questions(t), 1), calm
 	later.Fell = first - 1
 	for _, k := range r.keepers[:keepersPer] {
 		k.recalls = later
@@ -178,7 +178,7 @@ func TestTheLatestHistoryReachesKeepersThatHaveAnother(t *testing.T) {
 }
 
 func TestAHalfCountsOnlyAsTheAnswerToAnOffer(t *testing.T) {
-	r := newSide(layout(t), 1)
+	r := newSide(questions(t), 1)
 	r.Loss = 1
 	r.open()
 	k := r.keepers[0]
@@ -193,7 +193,7 @@ func TestAHalfCountsOnlyAsTheAnswerToAnOffer(t *testing.T) {
 }
 
 func TestOnlyARouterOfTheSeatThatHearsItIsSure(t *testing.T) {
-	l, stray := layout(t), wire.ID(1)<<63
+	q, stray := questions(t), wire.ID(1)<<63
 	for name, c := range map[string]struct {
 		row           wire.Row
 		sure, doubted uint32
@@ -205,19 +205,45 @@ func TestOnlyARouterOfTheSeatThatHearsItIsSure(t *testing.T) {
 		"of another seat":  {wire.Row{ID: stray}, 0, 1},
 		"deaf and blurred": {wire.Row{Deaf: true, Entry: wire.Entry{Blurred: true}}, 0, 0},
 	} {
-		c.row.Entry.Record = record(l, 5)
-		m, counted := SeatMass(l, &wire.Config{Keepers: []wire.Keeper{{ID: 1}}, Path: path}, []wire.Row{c.row})
+		c.row.Entry.Record = record(q, 5)
+		m, counted := SeatMass(q, &wire.Config{Keepers: []wire.Keeper{{ID: 1}}, Path: path}, []wire.Row{c.row})
 		if m.Sure.Count() != c.sure || len(counted) != int(c.sure) || m.Doubted.Count() != c.doubted || m.Routers != 1 {
 			t.Errorf("%s: %d sure, %d doubted", name, m.Sure.Count(), m.Doubted.Count())
 		}
 	}
 }
 
+func TestSumsOfTwoRevisionsAreNoAnswerButCountAllRouters(t *testing.T) {
+	q := questions(t)
+	r := newSide(q, 1)
+	for _, k := range r.keepers[:keepersPer] {
+		k.asks = &mesh.Revision{Number: 1, Digest: 77, Questions: q.Questions}
+	}
+	r.open()
+	r.swap(time.Second)
+	for _, k := range r.keepers {
+		if total := k.pass.Total(); total == nil || !total.Mixed || total.Flawed || total.Routers != allRouters {
+			t.Errorf("a keeper of seat %d has %+v", k.seat, total)
+		}
+	}
+}
+
+func TestARowOfAnotherRevisionOnlyMattersIfItWouldCount(t *testing.T) {
+	q := questions(t)
+	for standing, mixed := range map[wire.Standing]bool{wire.In: true, wire.InDoubt: true, wire.Out: false, wire.Joining: false} {
+		row := wire.Row{Entry: wire.Entry{Standing: standing, Revision: 77, Record: record(q, 5)}}
+		m, counted := SeatMass(q, &wire.Config{Keepers: []wire.Keeper{{ID: 1}}}, []wire.Row{row})
+		if m.Mixed != mixed || len(counted) > 0 || m.Doubted.Count() > 0 {
+			t.Errorf("standing %d: %+v", standing, m)
+		}
+	}
+}
+
 // A partner's half is merged, or else counted as malformed.
 func FuzzHalf(f *testing.F) {
-	l := layout(f)
-	sum := l.NewSum()
-	sum.Add(record(l, 5))
+	q := questions(f)
+	sum := tally.LayoutOf(q.Questions).NewSum()
+	sum.Add(record(q, 5))
 	f.Add(wire.Append(nil, first, &wire.Half{Mass: &wire.Mass{Routers: 1, Ring: calm, Sure: sum.Append(nil), Doubted: sum.Append(nil)}}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		message, _ := wire.Decode(payload, first)
@@ -225,7 +251,7 @@ func FuzzHalf(f *testing.F) {
 		if !ok || m.Mass == nil {
 			return
 		}
-		r := newSide(l, 1)
+		r := newSide(q, 1)
 		r.Loss = 1
 		r.open()
 		r.swap(0)

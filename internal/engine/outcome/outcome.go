@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"tidepool.example/tidepool/internal/engine/wire"
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol/codec"
 	"tidepool.example/tidepool/internal/tally"
 )
@@ -25,6 +26,15 @@ type Answer struct {
 	Pass    wire.Pass
 	Totals  tally.Totals
 	Verdict []byte
+	// Revision is that of the totals, or nil if there are none.
+	Revision *mesh.Revision
+}
+
+func (a *Answer) questions() uint64 {
+	if a.Revision == nil {
+		return 0
+	}
+	return a.Revision.Digest
 }
 
 // shared has outcomes that were lately made in this process, so that the routers of a simulation hold each only once.
@@ -34,9 +44,9 @@ var shared [64]atomic.Pointer[Outcome]
 func New(r wire.Ring, a Answer) *Outcome {
 	var buf [64]byte
 	text := crc32.Update(crc32.ChecksumIEEE(codec.Append(buf[:0], &r)), crc32.IEEETable, a.Verdict)
-	check := uint32(wire.Hash(uint64(text), uint64(a.Pass), a.Totals.Digest()))
+	check := uint32(wire.Hash(uint64(text), uint64(a.Pass), a.Totals.Digest(), a.questions()))
 	place := &shared[int(check>>16)%len(shared)]
-	if o := place.Load(); o != nil && o.Ring == r && o.Pass == a.Pass && o.Totals.Equal(a.Totals) && bytes.Equal(o.Verdict, a.Verdict) {
+	if o := place.Load(); o != nil && o.Ring == r && o.Pass == a.Pass && o.Revision == a.Revision && o.Totals.Equal(a.Totals) && bytes.Equal(o.Verdict, a.Verdict) {
 		return o
 	}
 	o := &Outcome{Ring: r, Answer: a, check: check}
@@ -110,20 +120,23 @@ func (c *Chain) find(tag uint16) *Outcome {
 }
 
 // Encode is the newest outcome, in a message about a pass to a router that has some base. It is nil if that is the newest already.
-func (c *Chain) Encode(l *tally.Layout, baseTag uint16, about wire.Pass) *wire.Outcome {
+func (c *Chain) Encode(baseTag uint16, about wire.Pass) *wire.Outcome {
 	o, base := c.Newest(), c.find(baseTag)
 	if o == base {
 		return nil
 	}
+	if base != nil && base.questions() != o.questions() { // no change leads from one layout to another
+		base = nil
+	}
 	if c.encoded == nil || c.encoded.Base != base.Tag() {
-		c.encoded = change(l, base, o)
+		c.encoded = change(base, o)
 	}
 	m := *c.encoded
 	m.Ago = int64(about - o.Ring.Pass)
 	return &m
 }
 
-func change(l *tally.Layout, base, o *Outcome) *wire.Outcome {
+func change(base, o *Outcome) *wire.Outcome {
 	m := &wire.Outcome{Base: base.Tag(), Check: o.check, AnswerAgo: int64(o.Ring.Pass - o.Pass), Verdict: o.Verdict}
 	if base == nil {
 		base = &Outcome{}
@@ -135,12 +148,16 @@ func change(l *tally.Layout, base, o *Outcome) *wire.Outcome {
 		m.AnswerAgo = -1
 		return m
 	}
-	m.NewVerdict, m.Totals = !bytes.Equal(o.Verdict, base.Verdict), l.AppendChange(nil, base.Totals, o.Totals)
+	if m.Base == 0 {
+		m.Revision = wire.TagOf(o.Revision)
+	}
+	m.NewVerdict, m.Totals = !bytes.Equal(o.Verdict, base.Verdict), tally.LayoutOf(o.Revision.Questions).AppendChange(nil, base.Totals, o.Totals)
 	return m
 }
 
 // Decode is the reverse of Encode. It returns nil if the base is not the sender's, or the message is malformed.
-func (c *Chain) Decode(l *tally.Layout, m *wire.Outcome, about wire.Pass) *Outcome {
+// An answer is dropped if find lacks its revision, and the ring kept.
+func (c *Chain) Decode(find func(wire.RevisionTag) *mesh.Revision, m *wire.Outcome, about wire.Pass) *Outcome {
 	if known := c.find(max(uint16(m.Check), 1)); known != nil && known.check == m.Check {
 		return known
 	}
@@ -156,11 +173,19 @@ func (c *Chain) Decode(l *tally.Layout, m *wire.Outcome, about wire.Pass) *Outco
 	}
 	var a Answer
 	if m.AnswerAgo >= 0 {
-		totals, err := l.ApplyChange(base.Totals, m.Totals)
+		revision := base.Revision
+		if m.Base == 0 {
+			if revision = find(m.Revision); revision == nil {
+				return New(r, a)
+			}
+		} else if revision == nil {
+			return nil
+		}
+		totals, err := tally.LayoutOf(revision.Questions).ApplyChange(base.Totals, m.Totals)
 		if err != nil {
 			return nil
 		}
-		if a = (Answer{r.Pass - wire.Pass(m.AnswerAgo), totals, base.Verdict}); m.NewVerdict {
+		if a = (Answer{r.Pass - wire.Pass(m.AnswerAgo), totals, base.Verdict, revision}); m.NewVerdict {
 			a.Verdict = bytes.Clone(m.Verdict)
 		}
 	}

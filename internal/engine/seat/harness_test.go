@@ -104,10 +104,10 @@ func (r *router) Send(to netip.AddrPort, _ wire.ID, payload []byte) {
 func (*router) Ring() wire.Ring {
 	return wire.Ring{Pass: firstPass - 1, Size: 9, History: wire.History{Shape: 1, Name: 1, Run: firstPass - 10}}
 }
-func (*router) Questions() uint16  { return 1 }
-func (*router) Synced() bool       { return true }
-func (*router) Probe(wire.Address) {}
-func (*router) Founding()          {}
-func (*router) Moved(wire.Ring)    {}
-func (*router) Resigned()          {}
-func (r *router) Dropped(bit byte) { r.dropped = append(r.dropped, bit) }
+func (*router) Questions() wire.Questions { return wire.Questions{} }
+func (*router) Synced() bool              { return true }
+func (*router) Probe(wire.Address)        {}
+func (*router) Founding()                 {}
+func (*router) Moved(wire.Ring)           {}
+func (*router) Resigned()                 {}
+func (r *router) Dropped(bit byte)        { r.dropped = append(r.dropped, bit) }

@@ -100,10 +100,6 @@ func (s *Seat) directions(target wire.ID) *wire.Directions {
 // OnDirections takes what another router says of its seat and ring. Only a reply shows that it hears this one, so only a reply is acted on.
 func (s *Seat) OnDirections(from overlay.Route, m *wire.Directions) {
 	m.Home.Locate(from.Peer)
-	if m.Questions != s.router.Questions() {
-		s.OtherQuestions++
-		return
-	}
 	if m.Echo != 0 {
 		s.net.NoteTrip(s.trip(m.Echo))
 	}

@@ -20,8 +20,8 @@ import (
 type Router interface {
 	// Ring is as of its newest outcome.
 	Ring() wire.Ring
-	// Questions is as in wire.Submit.
-	Questions() uint16
+	// Questions go with Directions.
+	Questions() wire.Questions
 	// Synced reports whether it is on mesh time. Until then only Probe reaches anybody.
 	Synced() bool
 	Probe(to wire.Address)
@@ -62,8 +62,6 @@ type Seat struct {
 	Seeds []wire.Address
 	// Joined is set once a member has answered, or the router has founded a ring. Unfounded is set if others have answered before that.
 	Joined, Unfounded bool
-	// OtherQuestions counts the answers from routers that ask other questions.
-	OtherQuestions uint64
 
 	// homeAt is when a keeper of Home last acted as that.
 	homeAt time.Duration

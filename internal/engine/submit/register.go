@@ -62,7 +62,7 @@ func (r *Register) expand(origin int, brief *wire.Brief) wire.Batch {
 }
 
 func sameEntry(a, b wire.Entry) bool {
-	return a.Standing == b.Standing && a.Blurred == b.Blurred && a.Undated == b.Undated && bytes.Equal(a.Record, b.Record) && bytes.Equal(a.Report, b.Report)
+	return a.Standing == b.Standing && a.Blurred == b.Blurred && a.Undated == b.Undated && a.Revision == b.Revision && bytes.Equal(a.Record, b.Record) && bytes.Equal(a.Report, b.Report)
 }
 
 func checksum(b *wire.Batch) uint32 {

@@ -49,6 +49,9 @@ type Mass struct {
 	Shape uint32
 	// Flawed is set if some seat may lack a router that it should have, or the seats remember different shapes.
 	Flawed bool
+	// Revision is that of the sums. Mixed is set if they lack routers that have entered under another.
+	Revision RevisionTag `wire:"opt"`
+	Mixed    bool
 	// Ring is the latest that any of them remembers.
 	Ring Ring `wire:"without=History"`
 	// Sure and Doubted are each a tally.Sum, and News is the label's.

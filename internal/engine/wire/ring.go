@@ -65,6 +65,8 @@ type Outcome struct {
 	History *History `wire:"opt"`
 	// AnswerAgo is how long before that the answer's pass was. It is -1 if there has been none.
 	AnswerAgo int64 `wire:"opt,varint"`
+	// Revision is the answer's, unless there is a base, which then has the same.
+	Revision RevisionTag `wire:"opt"`
 	// Verdict is the label's. Totals are a change from those of the base.
 	NewVerdict bool
 	Verdict    []byte `wire:"if=NewVerdict"`

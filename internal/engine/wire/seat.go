@@ -17,7 +17,7 @@ type Directions struct {
 	Echo uint16 `wire:"opt"`
 	// Target is that of the Find, if it is not the receiver's own id.
 	Target    ID `wire:"opt"`
-	Questions uint16
+	Questions Questions
 	// Ring is the sender's.
 	Ring Ring
 	// Home is the target's seat if the sender keeps that, and otherwise the sender's own, unless it has lost it.

@@ -19,8 +19,9 @@ type Entry struct {
 	Standing Standing `wire:"bits=2"`
 	// Blurred is set if the router's own evidence lets the epoch leave it out. It is then never in doubt.
 	Blurred bool
-	// Record is a tally.Entry. It is left out if it cannot count.
-	Record []byte `wire:"opt"`
+	// Record is a tally.Entry under the Revision. It is left out if it cannot count.
+	Record   []byte      `wire:"opt"`
+	Revision RevisionTag `wire:"opt"`
 	// Report is for the label, and Undated has the fields whose values wait for the time.
 	Report  []byte `wire:"opt"`
 	Undated uint64 `wire:"opt,varint"`
@@ -45,8 +46,8 @@ type Submit struct {
 	// Home has the low bits of the Tag of the newest Config that it has, and Base is the Tag of its newest outcome.
 	Home uint8
 	Base uint16
-	// Questions has the low bits of the digest of those that the record is for.
-	Questions uint16
+	// Questions are the sender's for the pass.
+	Questions Questions
 	Kin       uint8
 	Evidence  Evidence
 	Entry     Entry

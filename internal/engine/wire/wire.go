@@ -49,6 +49,9 @@ const (
 	KindCarry
 	KindFragment
 	KindGoodbye
+	KindCatalog
+	KindFetch
+	KindDocument
 	kindEnd
 )
 
@@ -74,6 +77,9 @@ var kinds = [kindEnd]struct {
 	KindCarry:        {"carry", func() Message { return new(Carry) }},
 	KindFragment:     {"fragment", func() Message { return new(Fragment) }},
 	KindGoodbye:      {"goodbye", func() Message { return new(Goodbye) }},
+	KindCatalog:      {"catalog", func() Message { return new(Catalog) }},
+	KindFetch:        {"fetch", func() Message { return new(Fetch) }},
+	KindDocument:     {"document", func() Message { return new(Document) }},
 }
 
 func (*Submit) Kind() Kind       { return KindSubmit }
@@ -91,6 +97,9 @@ func (*Knock) Kind() Kind        { return KindKnock }
 func (*Carry) Kind() Kind        { return KindCarry }
 func (*Fragment) Kind() Kind     { return KindFragment }
 func (*Goodbye) Kind() Kind      { return KindGoodbye }
+func (*Catalog) Kind() Kind      { return KindCatalog }
+func (*Fetch) Kind() Kind        { return KindFetch }
+func (*Document) Kind() Kind     { return KindDocument }
 
 // KindNames names the kinds by their first byte, the clock's two included.
 func KindNames() []string {

@@ -19,12 +19,12 @@ const pass Pass = 450_000_000
 func examples() []Message {
 	near := Peer{Addr: shared.AddressOf(netip.MustParseAddrPort("192.0.2.1:7000")), ID: 0x0102030405060708}
 	far := Peer{Addr: shared.AddressOf(netip.MustParseAddrPort("[2001:db8::1]:7001")), ID: 0x1112131415161718}
-	entry := Entry{Standing: InDoubt, Blurred: true, Record: []byte{1, 2, 3}, Report: []byte{4}, Undated: 5}
+	entry := Entry{Standing: InDoubt, Blurred: true, Record: []byte{1, 2, 3}, Revision: 6, Report: []byte{4}, Undated: 5}
 	history := History{Shape: 9, Trail: [3]Former{{Until: pass - 30, Shape: 8}}, Name: 9, Run: pass - 20, Ended: pass - 30, Parent: 8, Renamed: pass - 30}
 	config := Config{Keepers: []Keeper{{ID: 7}, {near.ID, near.Addr}}, Path: "\x00\x02", From: pass, Claimed: pass - 9, Line: 3, Parent: 4, Routers: 200}
 	outcome := Outcome{Base: 1, Check: 2, Ago: 1, Growth: -3, History: &history, AnswerAgo: 2, NewVerdict: true, Verdict: []byte{6}, Totals: []byte{7, 0}}
 	return []Message{
-		&Submit{Try: 35, LastCall: true, Score: 15, Home: 1, Base: 2, Questions: 3, Kin: 4, Evidence: Evidence{Name: 9, Settled: 1, Proved: 1, Held: 2}, Entry: entry},
+		&Submit{Try: 35, LastCall: true, Score: 15, Home: 1, Base: 2, Questions: Questions{InForce: 3}, Kin: 4, Evidence: Evidence{Name: 9, Settled: 1, Proved: 1, Held: 2}, Entry: entry},
 		&Ack{Try: 35, Status: Doubted, Stamp: 1, Waited: 2},
 		&Ack{Outcome: &outcome, Home: &Home{Current: config}},
 		&Sync{Config: 1, Holds: []Numbers{{[]byte{3}}, {}}, Wants: true, Batch: Batch{Rows: []Row{{ID: 7, Deaf: true, Entry: entry}}, Origin: 1, Number: 300}},
@@ -36,13 +36,16 @@ func examples() []Message {
 		&CatchUp{outcome},
 		&Renewal{Stage: Commit, Config: 1, Heirs: []Config{config}},
 		&Find{Target: 7, Sent: 1, Table: true},
-		&Directions{Echo: 1, Questions: 2, Ring: Ring{Pass: pass, Size: 900, History: history}, Home: Home{config, config}, Keeps: true, Leads: []Peer{near, far}},
+		&Directions{Echo: 1, Questions: Questions{2, 3}, Ring: Ring{Pass: pass, Size: 900, History: history}, Home: Home{config, config}, Keeps: true, Leads: []Peer{near, far}},
 		&WantContacts{Kin: 1},
 		&Contacts{List: []Contact{{near.Addr, 1}, {far.Addr, 0}}},
 		&Knock{Door: near},
 		&Carry{Other: far, Delivered: true, Cargo: []byte{1, 0}},
 		&Fragment{Whole: 1, Index: 2, Count: 3, Part: []byte{4, 0}},
 		&Goodbye{Leave: []byte{1}},
+		&Catalog{Ask: true, Titles: []shared.Title{{ID: 1, Begun: true}}, InForce: 1, File: 2, Refused: []DocumentID{3}},
+		&Fetch{ID: 1},
+		&Document{Answered: true, Text: []byte{1}},
 	}
 }
 

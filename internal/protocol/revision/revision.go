@@ -116,6 +116,11 @@ func (s Shelf) Catalog() *wire.Catalog {
 
 // Check says why an operator cannot submit a revision while an epoch is the coming one.
 func (s Shelf) Check(r *mesh.Revision, coming meshtime.EpochID) error {
+	return s.CheckBy(r, coming, func(d mesh.Date) meshtime.EpochID { return meshtime.EpochID(d) })
+}
+
+// CheckBy is Check for a mesh whose ids are not dates. coming is a date all the same.
+func (s Shelf) CheckBy(r *mesh.Revision, coming meshtime.EpochID, idOfDate func(mesh.Date) meshtime.EpochID) error {
 	switch newest := s.Newest(); {
 	case r.Number == newest.Number:
 		return fmt.Errorf("the node already holds a revision %d; to change it, start again from `tidepool revision show`", r.Number)
@@ -124,7 +129,7 @@ func (s Shelf) Check(r *mesh.Revision, coming meshtime.EpochID) error {
 	}
 	if with, _ := s.With(r, false); len(with.from(coming)) > 1+maxWaiting {
 		return fmt.Errorf("at most %d revisions can wait for their epochs; submit this one once another has applied, "+
-			"or sign it with --from-epoch %d so that it takes the place of revision %d", maxWaiting, s.Newest().FromEpoch, s.Newest().Number)
+			"or sign it with --from-epoch %d so that it takes the place of revision %d", maxWaiting, idOfDate(s.Newest().FromEpoch), s.Newest().Number)
 	}
 	return nil
 }

@@ -1,0 +1,116 @@
+package courier
+
+import (
+	"bytes"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/wire"
+	"tidepool.example/tidepool/internal/mesh"
+)
+
+const (
+	// A source is asked so many times running, since only one peer's fragments add up. That brings all 55 of the longest document at 30% loss.
+	triesInARow = 6
+	// After mostTries an order is dropped, until a catalog lists the document again.
+	mostTries  = 8 * triesInARow
+	maxSources = 4
+	// datagramsPerPass lets a keeper give a document of the usual size to all its callers at once. It is 32 kB/s at the default step.
+	datagramsPerPass = 256
+)
+
+// allowance paces datagrams. What has been spent is made up for by then.
+type allowance time.Duration
+
+func (a *allowance) spend(e *env.Env, datagrams int) bool {
+	next := max(time.Duration(*a), e.Now) + e.Period*time.Duration(datagrams)/datagramsPerPass
+	if next > e.Now+e.Period {
+		return false
+	}
+	*a = allowance(next)
+	return true
+}
+
+// order is a document that the router lacks, and those that have listed it.
+type order struct {
+	id      wire.DocumentID
+	sources []overlay.Route
+	tries   int
+}
+
+func (o *order) source() overlay.Route { return o.sources[o.tries/triesInARow%len(o.sources)] }
+
+func (c *Courier) order(id wire.DocumentID, from overlay.Route) {
+	at := slices.IndexFunc(c.orders, func(o order) bool { return o.id == id })
+	if at < 0 {
+		c.orders = appendLatest(c.orders, order{id: id}, wire.MaxTitles)
+		at = len(c.orders) - 1
+	}
+	if o := &c.orders[at]; !slices.Contains(o.sources, from) && len(o.sources) < maxSources {
+		o.sources = append(o.sources, from)
+	}
+}
+
+// Step asks for one document at a time, ever more slowly. They take turns, so that one whose sources are gone holds up no other.
+func (c *Courier) Step() {
+	e := c.env
+	if len(c.peers) > 0 {
+		c.peers = slices.DeleteFunc(c.peers, func(p peer) bool { return e.Since(p.restsUntil) > e.Epoch })
+	}
+	if len(c.orders) == 0 {
+		return
+	}
+	o := c.orders[0]
+	if !e.Every(&c.askAt, min(c.net.Timeout()*time.Duration(2+o.tries), e.Period/2)) {
+		return
+	}
+	c.net.Tell(o.source(), &wire.Fetch{ID: o.id})
+	switch o.tries++; {
+	case o.tries == mostTries:
+		c.orders = c.orders[1:]
+	case o.tries%triesInARow == 0:
+		c.orders = append(c.orders[1:], o)
+	default:
+		c.orders[0] = o
+	}
+}
+
+// OnFetch hands out a document, if the allowance has room for it.
+func (c *Courier) OnFetch(from overlay.Route, m *wire.Fetch) {
+	if d := c.document(m.ID); d != nil && c.documents.spend(c.env, 1+len(d.Text)/wire.MaxPayload) {
+		c.net.Tell(from, d)
+	}
+}
+
+// OnDocument shelves one that has been ordered, and returns it if it is news. The sender is told if it is refused.
+func (c *Courier) OnDocument(from overlay.Route, m *wire.Document) *mesh.Revision {
+	id := wire.DocumentID(crc32.ChecksumIEEE(m.Text))
+	at := slices.IndexFunc(c.orders, func(o order) bool { return o.id == id })
+	if at < 0 {
+		return nil
+	}
+	c.orders, c.askAt = slices.Delete(c.orders, at, at+1), c.env.Now
+	r, err := c.verify(bytes.Clone(m.Text))
+	if err != nil {
+		c.net.Malformed++
+		if c.refused = appendLatest(c.refused, id, wire.MaxTitles); c.AtOdds(from.ID) {
+			c.OtherQuestions++
+		}
+		c.Announce([]overlay.Route{from})
+		return nil
+	}
+	shelf, added := c.shelf.With(r, m.Begun)
+	if m.Answered && !c.env.Mesh.Known() {
+		shelf, added = c.shelf.WithAnswer(r, c.env.Epoch)
+	}
+	if c.shelf = shelf; c.document(id) == nil {
+		c.stale = appendLatest(c.stale, id, wire.MaxTitles)
+	}
+	if !added {
+		return nil
+	}
+	return r
+}
