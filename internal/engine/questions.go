@@ -50,7 +50,6 @@ func (n *Node) enterRecord(p wire.Pass, entry *wire.Entry) {
 }
 
 // screen handles all that a message says of revisions, and reports whether it is for the other rooms too.
-// Directions under other questions are not, so a router finds no seat until it asks what the mesh does.
 func (n *Node) screen(d overlay.Delivery) bool {
 	q, differs, passes := &n.questions, false, true
 	switch m := d.Message.(type) {
@@ -68,11 +67,10 @@ func (n *Node) screen(d overlay.Delivery) bool {
 	case *wire.Submit:
 		own := q.Questions(d.Pass)
 		differs = m.Questions != own
-		otherFile := m.Entry.Record != nil && m.Entry.Revision == 0 && q.For(d.Pass).Number == 0 && m.Questions.InForce != own.InForce
-		passes = !otherFile
+		passes = !otherFiles(own, m.Questions)
 	case *wire.Directions:
 		own := q.Questions(d.Pass)
-		differs, passes = m.Questions != own, m.Questions.InForce == own.InForce
+		differs, passes = m.Questions != own, m.Questions.InForce == own.InForce || n.mayAgree(own, m.Questions)
 	case *wire.Half:
 		differs = m.Mass != nil && m.Mass.Revision != wire.TagOf(q.For(d.Pass))
 	}
@@ -81,6 +79,16 @@ func (n *Node) screen(d overlay.Delivery) bool {
 		q.Suspect(d.From)
 	}
 	return passes && !atOdds
+}
+
+func otherFiles(a, b wire.Questions) bool {
+	return !a.Signed() && !b.Signed() && a.InForce != b.InForce
+}
+
+// mayAgree reports whether the router should find its way by a peer that asks other questions, since a cut must heal in time, and a joiner be seen.
+// One that brings a revision of its own must first have it taken, or it could cost each seat that it tries an answer.
+func (n *Node) mayAgree(own, theirs wire.Questions) bool {
+	return !otherFiles(own, theirs) && !n.questions.Wary() && (n.seat.Joined || !own.Signed())
 }
 
 // spread tells of a new revision at once. Whoever misses that finds out by the hints.

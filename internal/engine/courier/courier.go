@@ -36,6 +36,8 @@ type Courier struct {
 	orders []order
 	// refused are the last documents that could not be verified, and stale those that the shelf had no use for.
 	refused, stale []wire.DocumentID
+	// oddsAt is when a peer last turned out to be at odds.
+	oddsAt time.Duration
 	// askAt is when the next Fetch is due.
 	askAt time.Duration
 	// Catalogs and documents each have an allowance, so that neither holds up the other.
@@ -53,7 +55,7 @@ type peer struct {
 
 // New takes what a router has started with. A nil verify takes no document.
 func New(e *env.Env, net *overlay.Net, shelf revision.Shelf, verify Verify) *Courier {
-	return &Courier{env: e, net: net, shelf: shelf, verify: verify}
+	return &Courier{env: e, net: net, shelf: shelf, verify: verify, oddsAt: env.LongAgo}
 }
 
 // Shelf has the router's revisions.
@@ -118,13 +120,20 @@ func (c *Courier) OnCatalog(from overlay.Route, m *wire.Catalog) {
 			c.order(title.ID, from)
 		}
 	}
-	if c.AtOdds(from.ID) {
-		c.OtherQuestions, p.restsUntil = c.OtherQuestions+1, e.Now+e.Part(2)
-	}
+	c.checkOdds(p)
 	if m.Ask && c.catalogs.spend(e, 1) {
 		c.net.Tell(from, c.catalog())
 	}
 }
+
+func (c *Courier) checkOdds(p *peer) {
+	if e := c.env; c.AtOdds(p.id) {
+		c.OtherQuestions, c.oddsAt, p.restsUntil = c.OtherQuestions+1, e.Now, e.Now+e.Part(2)
+	}
+}
+
+// Wary reports whether any peer has lately been at odds. The odd one may be this router.
+func (c *Courier) Wary() bool { return c.env.Since(c.oddsAt) < 4*c.env.Epoch }
 
 // AtOdds reports whether a peer has lately shown that the two cannot come to ask the same.
 func (c *Courier) AtOdds(id wire.ID) bool {

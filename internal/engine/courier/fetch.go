@@ -96,9 +96,8 @@ func (c *Courier) OnDocument(from overlay.Route, m *wire.Document) *mesh.Revisio
 	r, err := c.verify(bytes.Clone(m.Text))
 	if err != nil {
 		c.net.Malformed++
-		if c.refused = appendLatest(c.refused, id, wire.MaxTitles); c.AtOdds(from.ID) {
-			c.OtherQuestions++
-		}
+		c.refused = appendLatest(c.refused, id, wire.MaxTitles)
+		c.checkOdds(c.note(from.ID))
 		c.Announce([]overlay.Route{from})
 		return nil
 	}

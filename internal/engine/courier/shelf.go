@@ -39,7 +39,9 @@ func (c *Courier) Questions(p wire.Pass) wire.Questions {
 	return q
 }
 
-func hintOf(r *mesh.Revision) uint16 { return uint16(wire.Hash(r.Digest)) }
+func hintOf(r *mesh.Revision) uint16 {
+	return uint16(wire.Hash(r.Digest))<<1 | uint16(min(r.Number, 1))
+}
 
 // inForce names the document that is in force in the newest pass. It is 0 for the mesh file's questions.
 func (c *Courier) inForce() wire.DocumentID {

@@ -18,10 +18,14 @@ func TagOf(r *mesh.Revision) RevisionTag {
 
 // Questions is a hint of the sender's revisions, by their digests. Routers whose hints differ swap catalogs.
 type Questions struct {
+	// InForce is odd for a signed revision, and even for a mesh file's questions.
 	InForce uint16
 	// Waiting is 0 if no revision waits for its epoch.
 	Waiting uint16 `wire:"opt"`
 }
+
+// Signed reports whether a signed revision is in force.
+func (q Questions) Signed() bool { return q.InForce&1 != 0 }
 
 // DocumentID is the checksum of a signed revision.
 type DocumentID = shared.DocumentID
