@@ -52,6 +52,7 @@ func (n *Node) enterRecord(p wire.Pass, entry *wire.Entry) {
 // screen handles all that a message says of revisions, and reports whether it is for the other rooms too.
 func (n *Node) screen(d overlay.Delivery) bool {
 	q, differs, passes := &n.questions, false, true
+	atOdds := q.AtOdds(d.From.ID)
 	switch m := d.Message.(type) {
 	case *wire.Catalog:
 		q.OnCatalog(d.From, m)
@@ -64,6 +65,8 @@ func (n *Node) screen(d overlay.Delivery) bool {
 			n.spread(r, d.From.ID)
 		}
 		return false
+	case *wire.Find: // the reply shows an odd keeper that it has lost its seat, and not its line
+		return true
 	case *wire.Submit:
 		own := q.Questions(d.Pass)
 		differs = m.Questions != own
@@ -71,10 +74,12 @@ func (n *Node) screen(d overlay.Delivery) bool {
 	case *wire.Directions:
 		own := q.Questions(d.Pass)
 		differs, passes = m.Questions != own, m.Questions.InForce == own.InForce || n.mayAgree(own, m.Questions)
+		if !passes || atOdds {
+			n.seat.OnForeign(d.From, m)
+		}
 	case *wire.Half:
 		differs = m.Mass != nil && m.Mass.Revision != wire.TagOf(q.For(d.Pass))
 	}
-	atOdds := q.AtOdds(d.From.ID)
 	if differs || atOdds {
 		q.Suspect(d.From)
 	}

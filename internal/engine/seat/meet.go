@@ -123,6 +123,13 @@ func (s *Seat) OnDirections(from overlay.Route, m *wire.Directions) {
 	}
 }
 
+// OnForeign takes Directions from a router that this one cannot share a ring with. They only show that the line works, so a silence can be believed.
+func (s *Seat) OnForeign(from overlay.Route, m *wire.Directions) {
+	if s.Role() == Keeper && s.Prompt(m.Echo) {
+		s.office.repair.replied(from)
+	}
+}
+
 // meet is OnDirections for a keeper.
 func (s *Seat) meet(from overlay.Route, m *wire.Directions) {
 	mine, theirs := &s.Home.Current, &m.Home.Current
