@@ -60,7 +60,7 @@ func (l *Line) NoteTrip(trip time.Duration) (prompt bool) {
 	}
 	if trip < blur {
 		l.overdue = 0
-	} else if l.Poor() && !l.Works(trip-blur) { // a prompt reply meanwhile shows that peers have held these, as after their pause
+	} else if l.Poor() {
 		l.failedAt = l.env.Now
 	}
 	if trip >= blur/2 {

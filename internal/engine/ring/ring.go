@@ -65,7 +65,7 @@ func calmFrom(s env.Schedule, was wire.Ring, c Census) (calm wire.Pass) {
 		return 0
 	case was.Pass == 0 || c.Shape != was.Shape: // some seat is new, or has new routers, who need a whole window to find it
 		return c.Current + max(search, 1) + 1
-	case 50*(before-now) >= before && before-now >= 3: // it may be a cut, whose routers have yet to notice
+	case 50*(before-now) >= before && (before-now >= 3 || 4*(before-now) > before): // it may be a cut, whose routers have yet to notice
 		return c.Pass + search
 	case was.Run == 0 && 100*(now-before) > before: // they are still arriving
 		return c.Pass + 1

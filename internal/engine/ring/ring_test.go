@@ -44,6 +44,7 @@ func TestPassesThatATroubleLeavesUnsettled(t *testing.T) {
 	}{
 		"none":                {100, ring.Census{Routers: 100}, 0},
 		"two leave":           {100, ring.Census{Routers: 98}, 0},
+		"two of four leave":   {4, ring.Census{Routers: 2}, 2},
 		"1% leave":            {1000, ring.Census{Routers: 990}, 0},
 		"many join":           {100, ring.Census{Routers: 150}, 0},
 		"a tenth leave":       {100, ring.Census{Routers: 90}, 1},

@@ -70,6 +70,9 @@ type attempt struct {
 	// due is how many tries the schedule has called for. The budget may have allowed fewer.
 	due     int
 	skipped bool
+	// called is the other router to which a try for its own seat went first, and takenBack is set once that entry has been taken back.
+	called    overlay.Route
+	takenBack bool
 }
 
 // NewClient begins with the next pass to open, or with one that is open now.
@@ -146,12 +149,29 @@ func (c *Client) dueAt(a *attempt) time.Duration {
 func (c *Client) send(a *attempt) {
 	to, stray, ok := c.route(a)
 	if !ok || len(a.sentAt) > wire.MaxTries || len(a.sentAt) > 0 && c.net.Poor() || len(a.sentAt) >= freeTries && !c.net.Spend(0) {
-		a.skipped = true
+		if a.skipped = true; c.env.Mesh >= c.env.LastCall(a.pass) && !c.net.Queued() { // or the acknowledgement is only late
+			c.takeBack(a)
+		}
 		return
 	}
+	if !stray && to.ID != c.env.ID && a.called.ID == 0 {
+		a.called = to
+	}
+	c.submit(a, to, stray, c.env.Mesh >= c.env.LastCall(a.pass))
+}
+
+// takeBack makes a doubt of an entry that a keeper may hold, for a router that will make no more tries there. It needs no budget.
+func (c *Client) takeBack(a *attempt) {
+	if a.called.ID != 0 && !a.takenBack && len(a.sentAt) <= wire.MaxTries {
+		a.takenBack = true
+		c.submit(a, a.called, true, true)
+	}
+}
+
+func (c *Client) submit(a *attempt, to overlay.Route, stray, lastCall bool) {
 	m := *a.draft
 	c.router.Refresh(a.pass, &m)
-	m.Try, m.Stray, m.LastCall = uint8(len(a.sentAt)), stray, c.env.Mesh >= c.env.LastCall(a.pass)
+	m.Try, m.Stray, m.LastCall = uint8(len(a.sentAt)), stray, lastCall
 	if m.Knock = m.Knock && m.Try == 0; m.Score > 0 {
 		m.Score = uint8(min(1+max(c.streak, 0), wire.MaxScore))
 	}
@@ -184,6 +204,9 @@ func (c *Client) route(a *attempt) (to overlay.Route, stray, ok bool) {
 func (c *Client) Hasten() {
 	for i := range c.attempts {
 		if a := &c.attempts[i]; a.state == trying || a.state == doubted {
+			if !c.router.Home().At(a.pass).Has(a.called.ID) {
+				c.takeBack(a)
+			}
 			c.send(a)
 		}
 	}

@@ -155,15 +155,21 @@ func (d *Desk) Take(from overlay.Route, m *wire.Submit) {
 		d.enter(wire.Row{ID: from.ID, Entry: m.Entry}, c)
 	}
 	c.Route, c.Submit, c.heardAt = from, *m, e.Now
-	if !c.batch.held {
-		return
-	}
-	// A one-way cut looks like this, and may turn out to be a long one.
-	if m.LastCall && !c.deaf && c.acks >= deafAfter && e.Since(c.ackedAt) > e.Blur()/2 && d.Phase == Gathering {
+	if !c.deaf && d.Phase == Gathering && d.mayBeDeaf(c) {
 		c.deaf = true
 		d.enter(wire.Row{ID: from.ID, Deaf: true, Entry: m.Entry}, nil)
 	}
-	d.confirm(c)
+	if c.batch.held {
+		d.confirm(c)
+	}
+}
+
+// mayBeDeaf reports whether a router's last call looks like a one-way cut, which may turn out to be a long one:
+// it has missed acknowledgements, or has given up on them.
+func (d *Desk) mayBeDeaf(c *Caller) bool {
+	m := &c.Submit
+	missed := c.acks >= deafAfter && d.env.Since(c.ackedAt) > d.env.Blur()/2
+	return m.LastCall && c.ID != d.env.ID && (missed || m.Stray && d.Config.Covers(c.ID))
 }
 
 // enter adds a row to the batch that is filling. It waits a little for more, since a datagram costs as much as two rows.

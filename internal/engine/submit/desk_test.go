@@ -203,6 +203,17 @@ func TestARouterThatHearsNothingIsMarkedDeaf(t *testing.T) {
 	}
 }
 
+func TestARouterThatHearsNothingTakesItsEntryBackWithoutBudget(t *testing.T) {
+	s := newSeat(1, 3, 10)
+	deaf := s.routers[0]
+	for deaf.Net.Spend(0) {
+	}
+	s.Drop = func(_, to *overlaytest.Router, _ []byte) bool { return to == deaf.Router }
+	if rows := s.play()[0].Rows; !slices.ContainsFunc(rows, func(row wire.Row) bool { return row.Deaf && row.ID == deaf.ID }) {
+		t.Errorf("router %x is deaf, and the rows are %+v", deaf.ID, rows)
+	}
+}
+
 func TestASeatWhoseKeepersAllStalledHasNotListened(t *testing.T) {
 	for stalled := 2; stalled <= 3; stalled++ {
 		s := newSeat(1, 3, 100)
