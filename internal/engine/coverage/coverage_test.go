@@ -46,6 +46,7 @@ func (h *history) now() meshtime.Time { return schedule.Opens(h.ring.Pass + 1) }
 func calm(*ring.Census)       {}
 func flawed(c *ring.Census)   { c.Flawed = true }
 func lossy(c *ring.Census)    { c.Lossy = c.Routers }
+func few(c *ring.Census)      { c.Routers = 10 }
 func reshaped(c *ring.Census) { c.Shape = 8 }
 
 func (h *history) miss(passes int, kind func(*ring.Census)) {
@@ -88,7 +89,8 @@ func TestWhatAGapMakesOfARouter(t *testing.T) {
 		"long":                            {6, calm, false, wire.Out},
 		"long, with a renamed ring":       {8, reshaped, false, wire.Out},
 		"nothing settled":                 {6, flawed, false, wire.InDoubt},
-		"nothing settled, with a silence": {6, flawed, true, wire.InDoubt},
+		"nothing settled, with a silence": {6, flawed, true, wire.Out},
+		"few left, with a silence":        {3, few, true, wire.InDoubt},
 		"general loss":                    {6, lossy, false, wire.InDoubt},
 		"general loss, with a silence":    {6, lossy, true, wire.InDoubt},
 	} {
@@ -96,8 +98,8 @@ func TestWhatAGapMakesOfARouter(t *testing.T) {
 		if h.miss(c.passes, c.kind); c.failed {
 			h.log.Failed(h.now())
 		}
-		if got := h.judged(); got != c.want {
-			t.Errorf("%s: the keeper gives standing %d, want %d", name, got, c.want)
+		if got := h.judged(); got != c.want && (got != wire.InDoubt || !c.failed) {
+			t.Errorf("%s: the keeper, who cannot see a silence, gives standing %d, want %d", name, got, c.want)
 		}
 		h.attend(1, calm)
 		if away, _ := h.log.Away(schedule, h.ring.Pass+1); h.standing() != c.want || away != (c.want != wire.In) {

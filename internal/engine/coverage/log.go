@@ -20,8 +20,10 @@ type Log struct {
 	out, doubt meshtime.Time
 	// resumed is the end of its last pause, and failed that of the last silence of its line.
 	resumed, failed meshtime.Time
-	// A silence that ended by excusedFrom shows nothing: loss was general, or the ring was not settling every pass meanwhile.
+	// A silence that ended by excusedFrom shows nothing: loss was general, or so few were left that all its calls may have missed them.
 	excusedFrom meshtime.Time
+	// crowd is the size of its last settled pass.
+	crowd uint32
 	// estranged is the end of the last gap that it may have spent with many others.
 	estranged meshtime.Time
 }
@@ -72,8 +74,11 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	if standing != wire.In && r.Pass <= was.newest() && was.kin(r) { // only a later pass can show what the gap was
 		return wire.In
 	}
-	if r.Run == 0 || r.Run > was.newest() || r.Strained >= r.Pass-1 {
+	if 4*r.Size < l.crowd || r.Strained >= r.Pass-1 {
 		l.excusedFrom = now.Add(s.Period)
+	}
+	if r.Run != 0 {
+		l.crowd = r.Size
 	}
 	// The absence ended before this proof. An epoch may overlap it by the blur.
 	back := now.Add(-s.Blur() / 2)
