@@ -11,13 +11,14 @@ Runs have `--epochs 2` unless they say otherwise. Those overstate the busiest ro
 | --- | --- | --- | --- | --- |
 | Before (seed 1, which refused 2 ids) | 110 | 8,038 | 9.9 s | 0 |
 | After (seed 4, 5 epochs) | 95 | 4,953 | 7.4 s | 11, of one router |
-| Every record changing (before the last two changes below) | 125 | 13,858 | 7.3 s | 0 |
+| After, with every record changing (seed 6) | 123 | 7,379 | 7.5 s | 0 |
 
 The wrong answers are open. Router 63334 has a lossy line, and was down for 13 s of the launch. It then said that epochs which covered it did not.
 The same seed had none before the last change, which moves every lossy router's tries. The cause was not traced.
+Both runs are of a build just before the tries were merged with the rules for queues.
 
 In the changing run every uplink moves in every step, nine in twenty by 12% each way, and a tenth of the routers get a new loss. Regions stay.
-Its changes stopped before the run did. If every acknowledgement had their 130 bytes, it would take about 132 B/s. Its keepers are well over 5 kB/s.
+A third of its acknowledgements still had small changes, for a reason not found. If all had 130 bytes, it would take about 132 B/s.
 
 Bytes of a router in one step, after: submit 100, acknowledgement 104, half and offer 60, sync 44, searches 33, probes 18, contacts 16, the rest 6. Each datagram has 55 of overhead.
 
