@@ -65,20 +65,7 @@ func needFloor(t *testing.T, f scenario.File) {
 // TestScenario has a subtest for each file in and below scenarios/, but for those of TestBadDay and the replayed machines.
 func TestScenario(t *testing.T) {
 	t.Parallel()
-	var names []string
-	err := fs.WalkDir(os.DirFS(scenarios), ".", func(path string, entry fs.DirEntry, err error) error {
-		if path == badDays || path == replays {
-			return fs.SkipDir
-		}
-		if err == nil && !entry.IsDir() {
-			names = append(names, strings.TrimSuffix(path, ".json"))
-		}
-		return err
-	})
-	if err != nil || len(names) == 0 {
-		t.Fatal("no scenario files were found", err)
-	}
-	for _, name := range names {
+	for _, name := range scenarioNames(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := load(t, name)
@@ -144,4 +131,22 @@ func BenchmarkLanternmesh(b *testing.B) {
 	for b.Loop() {
 		simulate(b, f, NoSabotage, 1)
 	}
+}
+
+// scenarioNames lists the files of scenarios/, but for the large ones.
+func scenarioNames(t *testing.T) (names []string) {
+	t.Helper()
+	err := fs.WalkDir(os.DirFS(scenarios), ".", func(path string, entry fs.DirEntry, err error) error {
+		if path == badDays || path == replays {
+			return fs.SkipDir
+		}
+		if err == nil && !entry.IsDir() {
+			names = append(names, strings.TrimSuffix(path, ".json"))
+		}
+		return err
+	})
+	if err != nil || len(names) == 0 {
+		t.Fatal("no scenario files were found", err)
+	}
+	return names
 }

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/lab/check"
+	"tidepool.example/tidepool/internal/lab/scenario"
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// underTheirFloors are the scenario files in which seats answer too seldom, and the bug that each shows.
+var underTheirFloors = map[string]int{}
+
+func playSeats(t *testing.T, f scenario.File) Report {
+	t.Helper()
+	return playOut(t, seatsWorld(t, f, NoSabotage, 1))
+}
+
+// No file may have a wrong answer, even one that misses its floor.
+func TestScenarioUnderSeats(t *testing.T) {
+	t.Parallel()
+	for _, name := range scenarioNames(t) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := load(t, name)
+			report := playSeats(t, f)
+			if gravest, _ := report.Gravest(); report.Wrong > 0 || report.AnswersChecked == 0 {
+				t.Fatalf("%d of %d answers were wrong: %v", report.Wrong, report.AnswersChecked, gravest)
+			}
+			if bug, open := underTheirFloors[name]; open {
+				testenv.KnownBug(t, bug, report.Verdict(f))
+			} else if err := report.Verdict(f); err != nil {
+				t.Errorf("%v\nreplay: go run ./cmd/tidepool-lab sim scenarios/%s.json --nodes %d --epoch 48s --engine seats", err, name, f.Nodes)
+			}
+		})
+	}
+}
+
+func TestOpenUnderSeats(t *testing.T) {
+	t.Parallel()
+	const histories = "testdata/histories/"
+	for _, bug := range []openBug{
+		{number: 4101, file: histories + "chain-of-four", seeds: 5, shows: finding(check.KindCoverage)},
+	} {
+		f := bug.load(t)
+		t.Run(f.Name, func(t *testing.T) {
+			t.Parallel()
+			testenv.Long(t)
+			var failure error
+			for last := f.Seed + bug.seeds; f.Seed < last && failure == nil; f.Seed++ {
+				failure = bug.shows(playSeats(t, f))
+			}
+			testenv.KnownBug(t, bug.number, failure)
+		})
+	}
+}
