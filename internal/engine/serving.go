@@ -159,6 +159,7 @@ func (n *Node) serve(reached wire.Pass) {
 	r.Uncovered = away
 	a.counted, a.withheld, a.took = held && own.standing == wire.In, protocol.ReasonNone, time.Duration(e.Mesh-e.Time(p))
 	a.everCounted = a.everCounted || a.counted
+	n.seat.Young = n.seat.Young && !a.counted
 	a.results = append(slices.Delete(a.results, 0, max(len(a.results)+1-a.keep, 0)), r)
 	n.noteAnswered(r)
 	n.host.Serving(r)

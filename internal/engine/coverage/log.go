@@ -147,5 +147,8 @@ func (l *Log) Away(s env.Schedule, p wire.Pass) (away, alone bool) {
 	return max(l.out, l.doubt) > start, l.estranged <= start
 }
 
+// Size is that of the last pass that the router was with.
+func (l *Log) Size() uint32 { return l.size }
+
 // Started is when the process began.
 func (l *Log) Started() meshtime.Time { return l.past.started }

@@ -142,9 +142,13 @@ func Working(s env.Schedule, r wire.Ring, current wire.Pass) bool {
 	return r.Pass != 0 && current-r.Pass <= s.Passes(s.Part(4))+1
 }
 
-// Compare orders two rings by which should take the other in: one that works, and then the larger. It is 0 if they are much alike.
+// Compare orders two rings by which should take the other in: a far larger one, one that works, and then the larger. It is 0 if they are much alike.
 func Compare(s env.Schedule, a, b wire.Ring, current wire.Pass) int {
 	switch aWorks, bWorks := Working(s, a, current), Working(s, b, current); {
+	case dwarfs(s, a, b, current):
+		return 1
+	case dwarfs(s, b, a, current):
+		return -1
 	case aWorks && !bWorks:
 		return 1
 	case bWorks && !aWorks:
@@ -170,6 +174,11 @@ func Compare(s env.Schedule, a, b wire.Ring, current wire.Pass) int {
 		return -1
 	}
 	return 0
+}
+
+// dwarfs reports whether a ring has had far more routers within an epoch than another has. It may only be overloaded, which the other would be at once.
+func dwarfs(s env.Schedule, a, b wire.Ring, current wire.Pass) bool {
+	return a.Size/8 > b.Size && current-a.Pass <= s.Passes(s.Epoch)
 }
 
 // Same reports whether two routers are surely in one ring, so that neither need look for the other's seats.

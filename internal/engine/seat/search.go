@@ -156,6 +156,9 @@ func (s *Seat) mayFound() bool {
 	if !s.net.Open() && !s.WasOpen { // after all that can be dialled
 		wait += 3 * e.Blur()
 	}
+	if s.Young {
+		wait += e.Part(2)
+	}
 	waited := e.Due(max(f.began, f.vainSince, f.leadAt, s.homeAt) + wait)
 	return waited && (e.Since(f.companyAt) < e.Blur() && s.net.Works(e.Blur()) || s.net.Alone())
 }

@@ -53,6 +53,8 @@ type Seat struct {
 	Home wire.Home
 	// Member is set if the router has been part of the mesh. Only then may it found a ring.
 	Member bool
+	// Young is set until an epoch has counted a new router. No side can miss it yet, so it leaves the founding of a ring to others.
+	Young bool
 	// WasOpen is set if strangers could dial an earlier process. After a power cut all dial each other, and none can find that out.
 	WasOpen bool
 	// Turn is the mesh file's. Largest is the most routers that the router has known the mesh to have.

@@ -35,6 +35,8 @@ type Router interface {
 	// Home is the router's seat. Refuge is the keeper of another at which the search for it ends.
 	Home() *wire.Home
 	Refuge() (keeper overlay.Route, ok bool)
+	// Dispensable reports whether a pass may lack the router as a joiner.
+	Dispensable() bool
 	// Worry says that the seat is not answering.
 	Worry()
 }
@@ -117,12 +119,27 @@ func (c *Client) try(a *attempt) {
 	if a.state == waiting {
 		a.state, a.draft = trying, new(c.router.Draft(a.pass))
 	}
+	if a.draft.Entry.Standing == wire.Joining && c.router.Dispensable() {
+		c.tryGently(a)
+		return
+	}
 	for sent := 0; a.due < tries && e.Due(c.dueAt(a)); sent++ {
 		if a.due++; sent < burst {
 			c.send(a)
 		}
 	}
 	if a.due >= worriedAt && !c.net.Queued() {
+		c.router.Worry()
+	}
+}
+
+// tryGently makes two tries, and looks for the seat again only after a second window without a reply. Joiners may come faster than seats can split.
+func (c *Client) tryGently(a *attempt) {
+	if a.due < 2 && c.env.Due(c.dueAt(a)) {
+		a.due++
+		c.send(a)
+	}
+	if a.due == 2 && c.streak <= -2*missCost {
 		c.router.Worry()
 	}
 }
