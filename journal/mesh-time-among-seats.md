@@ -53,6 +53,7 @@ They were not traced. No router leaps in 4233 and 4426, and none before the wron
 - **A router that leaps alone and comes back is out, where it should be in doubt** (1000000003300). It had heard five of seven clocks. `beginTimeline` starts a log with a gap, and the ring has settled meanwhile.
   The mend is to doubt the epochs under way after a leap, unless the router's side was the smaller one.
 - **`Lead` does not delay a draft.** A router that is over E/120 ahead, on a slow upload with no right wall clock, fixes its record before the blur. No scenario has shown it.
+- **Scattered clocks never stop leaping** (4050). With 100 clocks spread over a year, 6 of 10 seeds leap again in epochs 12 to 22, three of them about once a router. So does 1 of 10 over an hour, and none over seconds. Some leap again after 50 epochs. `TestOpenScatteredClocksStopLeaping` is the expected failure.
 - If all open routers' clocks are wrong alike, one of 60 leaps and returns in 1 of 100 seeds: `go test ./internal/engine/clock -seeds 100`.
 - A clock that begins to drift understates its error until its second move, which takes a keeper up to five passes.
 - Polls cost up to 3 kB/s a router for about ten seconds when all of 100 found a time at once, and 1 kB/s at an appeal if most wall clocks disagree. They draw on no budget, and were not measured above 200 routers.

@@ -29,5 +29,39 @@ Someone who wrote none of it read what changed in the checker, the simulator's g
 - Seats tell the simulator nothing of a refused result, so a router that is neither counted nor doubted shows only when the result is served.
 - Files that name the old engine's mixers by number, such as `mixer-then-its-executors`, hit no seat. And without a `turn`, files of up to 200 routers have none that only hands in.
 - "Never over two running" starts afresh at any id that is served, and there are now six chances in half an epoch. That is the promise as written, and the total still binds.
-- An idle daemon counts a pause from E/8 on, and a shorter one only if it holds something up. Its test was changed to match; it was about E/20.
+- Under seats, an idle daemon counts a pause from E/8 on, and a shorter one only if it holds something up.
 - The tests of inferred units went with that feature.
+
+## A further reading
+
+A third model read what the second had not, and the second's own changes. Where it says "break", it changed one rule of the product and ran the tests.
+
+| Where | What got past | Now |
+| --- | --- | --- |
+| The watchdog, under mixers | No pause that matters was hidden: one that holds nothing up looks like one of E/64, which never showed. But a pause was dated from the last wake, up to a slot of E/12 early, where it was E/64. The mixers take that date for the start of a blur, and withdraw doubts by it. Found by reading; no run showed a wrong answer | Only seats sleep long. The test of the counter has its 3E/64 back, and the model of the loop holds the mixers to E/32 |
+| The label's shortfall | No test of the package failed with its threshold at 2% or 5.5%, both outside the promise | A slow loss among 1,000 fails at either |
+| The label's oracle | Its strict reading faded each size an epoch early, which no promise allows | It does not, and 300 histories pass |
+| A router whose clocks stood still | It could leap any number of times, where it had been once | Once if it has lost over a step, and else never |
+| Many founders | The test allowed late leaps, and ended before it could see that they recur | They do recur, if the clocks are far apart: 4050, with an expected failure |
+| A first record and a loser | One of six breaks of the rules of units passed: a waiting number ignored the revisions that had lost | It has a test |
+| The replayed machines | `TestScenario` skips them, and their own tests never looked at the answers | Those tests want no wrong answer |
+
+**As strict as before, or as the promise:**
+
+- **Units.** The deleted tests sign a change of unit or want one inferred, and the contract now refuses that. Both filter tests went from accepting to refusing. The expected failures of 2780 and 2781 show what their known issues say.
+- **The five scripts,** which were read and not run. Each keeps its verdict, and that of the units now needs figures of both revisions.
+- **An acknowledgement as a reply.** It can only end a silence, a run of bad luck or a narrow cut sooner, and each of those is an excuse.
+- **The swarm's allowances** are the contract's half epochs, rounded down. `--patience` only fails a scenario sooner.
+- **`firstEnd`** is still 2E before time 0, but for a replayed launch, where it is earlier and grades more.
+- **The rig's scouts, joiners and void runs,** and the test of aims, which all ask more than before.
+- **The oracle's two loosenings.** Its grace is E where the promise has 2E, and the contract lets any side take off a leave that its size included.
+- **The clock's size** may be 384 bytes for 320, under a budget of 600.
+
+**Still looser:**
+
+- `mixers` under seats spares half by chance, so in a small mesh it need not take a seat with all of its keepers. `family` does.
+- The three lowered floors were new, so nothing that held was lost. But 45 histories have 0.1, which the ids before the fault meet: an engine that refuses everything after it passes most of them. `family-and-a-crowd` answers 13%.
+- A minority is in time if it has answered any id in the epoch up to its fourth. That was one of three, and under a short step is one of thirteen.
+- The oracle does not look at `usual_count` or `since`. Only the single stories and the swarm do.
+- The simulator tells seats of every pause at its true length, and the daemon of some, up to E/8 too long. No simulation plays that.
+- The floors of the replayed machines bind the default engine in no test.

@@ -49,7 +49,7 @@ The packet's path has no spare wake-up left. What remains is spread out:
 
 ## Which pauses are noticed
 
-The loop woke every E/64 only to show that it ran. Now it sleeps for up to 7E/64, and the kernel dates each datagram.
+The loop woke every E/64 only to show that it ran. Under seats it now sleeps for up to 7E/64 ([the mixers may not](the-step-read-again.md)), and the kernel dates each datagram.
 A stop is reported if it holds up a timer, a datagram or a step for over E/64, so always if it lasts over E/8.
 
 - The first trial counted a stop from just before the first thing that it held up. That can call a pause of E/3 shorter than E/4, and count a router that must be out.

@@ -93,7 +93,7 @@ func TestCountersOfSendErrorsStallsAndWritesMove(t *testing.T) {
 
 	before := d.Status().Stalls
 	d.mu.Lock()
-	time.Sleep(d.cfg.Mesh.Epoch/8 + time.Millisecond) // a shorter one counts only if it holds something up
+	time.Sleep(3 * d.cfg.Mesh.Epoch / 64)
 	d.mu.Unlock()
 	if d.Status().Stalls == before {
 		t.Error("a stall was not counted")

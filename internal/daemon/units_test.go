@@ -62,13 +62,18 @@ func (m unitMesh) storedWithoutAUnit(file store.File, held shelved) {
 	})
 }
 
-// givenAFirstRecord starts a router with x = 20, which then hears of a revision.
-func (m unitMesh) givenAFirstRecord(document string) {
+// install starts a router with x = 20, and stops it.
+func (m unitMesh) install() {
 	d, err := Open(Config{Mesh: &m.file, Dir: m.dir, Listen: "127.0.0.1:0", FirstRecord: `{"x": 20}`, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		m.t.Fatal(err)
 	}
 	d.close()
+}
+
+// givenAFirstRecord installs a router, which then hears of a revision.
+func (m unitMesh) givenAFirstRecord(document string) {
+	m.install()
 	started(m.t, m.file, m.dir, func(d *Daemon) {
 		if err := d.SubmitRevision([]byte(document)); err != nil {
 			m.t.Fatal(err)
@@ -157,6 +162,22 @@ func TestAFirstRecordCountsHoweverLateItsRouterJoins(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFirstRecordIsInDoubtIfALoserGaveItsFieldAnotherUnit(t *testing.T) {
+	m := newUnitMesh(t, "y", "")
+	m.install()
+	started(t, m.file, m.dir, func(d *Daemon) {
+		held := shelved{Documents: []string{m.document(1, "Mbit/s")}, Conflicts: []string{m.document(1, "kbit/s")}}
+		if err := d.store.Save(store.Revisions, held); err != nil {
+			t.Fatal(err)
+		}
+	})
+	started(t, m.file, m.dir, func(d *Daemon) {
+		if d.saveAges(m.file.Revision.Questions, false); !d.Record().Has("x") || m.countsIn(d, "Mbit/s") || m.countsIn(d, "kbit/s") {
+			t.Errorf("the record is %+v", d.Record())
+		}
+	})
 }
 
 // The installer goes by a revision that has Mbit/s, which the router never hears of.

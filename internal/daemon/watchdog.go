@@ -3,6 +3,7 @@ package daemon
 import (
 	"time"
 
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 )
 
@@ -21,9 +22,10 @@ type watchdog struct {
 	stalls   uint64
 }
 
-func newWatchdog(epoch time.Duration) watchdog {
+// newWatchdog lets only seats sleep long. A stop is reported from the last wake on, and the mixers take a blur from that moment.
+func newWatchdog(epoch time.Duration, engine mesh.Engine) watchdog {
 	w := watchdog{tolerance: epoch / 64, longestSleep: epoch / 64}
-	if datesArrivals {
+	if datesArrivals && engine == mesh.Seats {
 		w.longestSleep = epoch/8 - w.tolerance
 	}
 	return w

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidepool.example/tidepool/internal/mesh"
 )
 
 func TestWatchdogReportsEachStallOnceAndInFull(t *testing.T) {
@@ -17,7 +19,7 @@ func TestWatchdogReportsEachStallOnceAndInFull(t *testing.T) {
 }
 
 func TestALongQueueThatIsBeingReadIsNoStall(t *testing.T) {
-	w := newWatchdog(time.Minute)
+	w := newWatchdog(time.Minute, mesh.Seats)
 	for now := time.Duration(0); now < time.Minute; now += 10 * time.Millisecond {
 		if lost := w.lostBefore(now, func() time.Duration { return 5 * time.Second }); lost > 0 {
 			t.Fatalf("at %v it lost %v", now, lost)
@@ -25,9 +27,17 @@ func TestALongQueueThatIsBeingReadIsNoStall(t *testing.T) {
 	}
 }
 
-// A model of the loop, with work and datagrams at random times, is stopped once.
 func TestWatchdogReportsEveryStopThatMatters(t *testing.T) {
-	const epoch, run = 48 * time.Second, 96 * time.Second
+	const epoch = 48 * time.Second
+	t.Run("mixers", func(t *testing.T) { stopAtRandom(t, newWatchdog(epoch, mesh.Mixers), epoch, epoch/32) })
+	t.Run("seats", func(t *testing.T) { stopAtRandom(t, newWatchdog(epoch, mesh.Seats), epoch, epoch/8) })
+}
+
+// stopAtRandom stops models of the loop, with work and datagrams at random times, once each.
+// A stop that is longer than the grain must be reported in full, and none by more than that too long.
+func stopAtRandom(t *testing.T, fresh watchdog, epoch, grain time.Duration) {
+	t.Helper()
+	run := 2 * epoch
 	rng := rand.New(rand.NewPCG(1, 2))
 	draw := func(most time.Duration) time.Duration { return time.Duration(rng.Int64N(int64(most))) }
 	times := func() []time.Duration {
@@ -38,7 +48,7 @@ func TestWatchdogReportsEveryStopThatMatters(t *testing.T) {
 		return slices.Sorted(slices.Values(list))
 	}
 	for range 5000 {
-		w, work, datagrams := newWatchdog(epoch), times(), times()
+		w, work, datagrams := fresh, times(), times()
 		from, length := draw(epoch), draw(epoch/3)
 		heldUp := slices.ContainsFunc(slices.Concat(work, datagrams), func(at time.Duration) bool { return at >= from && at < from+length-epoch/60 })
 		var reports []time.Duration
@@ -57,7 +67,7 @@ func TestWatchdogReportsEveryStopThatMatters(t *testing.T) {
 		}
 		lost := slices.Max(reports)
 		switch {
-		case heldUp && lost == 0, length > epoch/8 && lost < length, length <= epoch/64 && lost > 0, lost > length+epoch/8, w.stalls > 1:
+		case heldUp && lost == 0, length > grain && lost < length, length <= epoch/64 && lost > 0, lost > length+grain, w.stalls > 1:
 			t.Fatalf("a stop of %v at %v gave %d reports of up to %v", length, from, w.stalls, lost)
 		}
 	}

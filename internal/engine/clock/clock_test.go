@@ -9,6 +9,7 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol/stopwatch"
 	"tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/testenv"
 )
 
 const year = 365 * 24 * time.Hour
@@ -185,6 +186,23 @@ func TestManyFoundersComeToOneTime(t *testing.T) {
 	})
 }
 
+// No clock changes, but they are spread over a year.
+func TestOpenScatteredClocksStopLeaping(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(11, 100)
+	for _, r := range n.routers {
+		r.wallError = time.Duration(n.rng.Float64() * float64(-year))
+	}
+	n.start(len(n.routers))
+	n.run(12 * epoch)
+	var failure error
+	leaps := n.leaps()
+	if n.run(20 * epoch); n.leaps() > leaps {
+		failure = fmt.Errorf("%d leaps after the first twelve epochs", n.leaps()-leaps)
+	}
+	testenv.KnownBug(t, 4050, failure)
+}
+
 func TestASmallerSideGivesWay(t *testing.T) {
 	play(t, []int{10, 100}, func(t *testing.T, n *network, wrong time.Duration) {
 		n.start(1)
@@ -265,8 +283,12 @@ func TestARouterWhoseClocksStoodStillMovesAlone(t *testing.T) {
 		lost := wrong.Abs()
 		r.offset, r.bounds, r.wallError = r.offset-lost, span{r.bounds.low - lost, r.bounds.high - lost}, -lost
 		n.run(epoch / 2)
-		if n.expectTime(t, 0); n.leaps() != r.Leaps() {
-			t.Errorf("%d leaps", n.leaps())
+		leaps := 0
+		if lost > step {
+			leaps = 1
+		}
+		if n.expectTime(t, 0); n.leaps() != leaps || r.Leaps() != leaps {
+			t.Errorf("%d leaps, %d of them its own", n.leaps(), r.Leaps())
 		}
 	})
 }

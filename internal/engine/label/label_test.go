@@ -2,6 +2,7 @@ package label_test
 
 import (
 	"bytes"
+	"math"
 	"testing"
 
 	"tidepool.example/tidepool/internal/engine/label"
@@ -23,6 +24,21 @@ func TestOneCrashInTenIsAShortfallForAnHour(t *testing.T) {
 	}
 	m.run(2)
 	m.expect(0, whole, epoch)
+}
+
+// Half a percent crash in each epoch, which is no fall.
+func TestASlowLossIsAShortfallBetweenItsTwoThresholds(t *testing.T) {
+	const routers, each = 1000, 5
+	m := settled(t, routers)
+	began := m.now
+	for lost, short := each, 0.0; short < 0.05; lost += each {
+		m.crash(lost-each, lost)
+		m.run(epoch + 1)
+		short = 1 - float64(routers-lost)/math.Ceil(routers*math.Pow(0.9, float64(m.now-began)/hour))
+		if labeled := m.last[0].Partition; labeled && short < 0.025 || !labeled && short >= 0.05 {
+			t.Fatalf("%.1f%% short, it says %+v", 100*short, m.last[0].Label)
+		}
+	}
 }
 
 func TestAMajorityWaitsForADayAndAMinorityUntilTheHeal(t *testing.T) {

@@ -80,15 +80,14 @@ func (o *oracle) recentMost(now int64) (most float64) {
 		if a.total <= most {
 			continue
 		}
-		// An answer's age is known to within an epoch.
-		age, left := now-a.at+epoch, 0.0
+		age, left := now-a.at, 0.0
 		for _, away := range a.had {
 			if away {
 				left++
 			}
 		}
 		if o.lenient {
-			age, left = age-2*epoch, 0
+			age, left = age-epoch, 0 // an answer's age is known to within an epoch
 		}
 		if a.at <= now-epoch {
 			most = max(most, math.Ceil(a.total*math.Pow(0.9, float64(age)/hour)-left))
