@@ -72,7 +72,7 @@ func (n rooms) Draft(p wire.Pass) wire.Submit {
 			n.enterRecord(p, &m.Entry)
 		}
 	}
-	if n.net.Open() && n.clock.Error(e.Now) < e.Blur()/4 {
+	if n.net.Open() && n.clock.Error(e.Now) < e.Blur()/4 && !n.clock.Disputed(e.Now) {
 		m.Score = 1
 	}
 	// It asks to be dialled in its first passes, and then ever more seldom.

@@ -143,7 +143,7 @@ func (n *Node) work(s *shift) {
 func (n *Node) sum(s *shift) {
 	d, roster := s.desk, s.desk.Roster()
 	mass, counted := n.seatMass(d, roster.Rows)
-	review := seat.Review{Pass: d.Pass, Config: d.Tag(), Keepers: d.Config.Keepers, Attendance: roster.Keepers}
+	review := seat.Review{Pass: d.Pass, Config: d.Tag(), Keepers: d.Config.Keepers, Attendance: roster.Keepers, Hidden: roster.Hidden}
 	for _, row := range roster.Rows {
 		if d.Config.Covers(row.ID) {
 			review.Routers = append(review.Routers, row.ID)
@@ -156,7 +156,7 @@ func (n *Node) sum(s *shift) {
 		}
 	}
 	for _, c := range d.Callers() {
-		if c.Submit.Score > 0 && !c.Carried() && d.Config.Covers(c.ID) {
+		if !c.Carried() && d.Config.Covers(c.ID) {
 			review.Candidates = append(review.Candidates, seat.Candidate{Peer: c.Peer, Score: c.Submit.Score})
 		}
 	}

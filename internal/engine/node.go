@@ -198,6 +198,7 @@ func (n *Node) dispatch(d overlay.Delivery) {
 	case *wire.Directions:
 		if n.seat.Prompt(m.Echo) {
 			n.log.Meet(n.env.Schedule, m.Ring, n.env.Mesh)
+			n.client.TryThrough(d.From)
 		}
 		n.seat.OnDirections(d.From, m)
 	case *wire.Goodbye:

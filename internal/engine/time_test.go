@@ -26,27 +26,33 @@ func TestClocksThatGoWrongCostNoCountAndFewAnswers(t *testing.T) {
 		for seed := range 3 {
 			t.Run(fmt.Sprint(name, ", seed ", seed+1), func(t *testing.T) {
 				t.Parallel()
-				var f scenario.File
-				if err := json.Unmarshal(fmt.Appendf(nil, file, seed+1, c.answered, c.event), &f); err != nil {
-					t.Fatal(err)
-				}
-				plan, err := scenario.Expand(f, 48*time.Second)
-				if err != nil {
-					t.Fatal(err)
-				}
-				plan.Engine = mesh.Seats
-				p, err := sim.Shipped(plan, sim.NoSabotage)
-				if err != nil {
-					t.Fatal(err)
-				}
-				report, err := sim.Run(t.Context(), plan, p, sim.Options{Cores: 1})
-				if err != nil {
-					t.Fatal(err)
-				}
+				report := playFile(t, fmt.Sprintf(file, seed+1, c.answered, c.event))
 				if report.Wrong > 0 || report.AnsweredShare < c.answered {
 					t.Errorf("%d wrong answers, and %.3f answered", report.Wrong, report.AnsweredShare)
 				}
 			})
 		}
 	}
+}
+
+func playFile(t *testing.T, file string) sim.Report {
+	t.Helper()
+	var f scenario.File
+	if err := json.Unmarshal([]byte(file), &f); err != nil {
+		t.Fatal(err)
+	}
+	plan, err := scenario.Expand(f, 48*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan.Engine = mesh.Seats
+	p, err := sim.Shipped(plan, sim.NoSabotage)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := sim.Run(t.Context(), plan, p, sim.Options{Cores: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
 }

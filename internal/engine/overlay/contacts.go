@@ -91,15 +91,20 @@ func (c *Contacts) Forget(addr wire.Address) {
 	}
 }
 
-// Next goes round all contacts. One turn in three is for the router's kin, which is most likely to be on its side of a cut.
+// Next is NextOfAll, but one turn in three is for the router's kin, which is most likely to be on its side of a cut.
 func (c *Contacts) Next() (addr wire.Address, ok bool) {
-	if c.Known() == 0 {
-		return addr, false
-	}
 	if !c.Few() && c.env.Rand.IntN(3) == 0 {
 		if kin := c.sampleKin(c.Kin, 1); len(kin) > 0 {
 			return kin[0].Addr, true
 		}
+	}
+	return c.NextOfAll()
+}
+
+// NextOfAll goes round all contacts.
+func (c *Contacts) NextOfAll() (addr wire.Address, ok bool) {
+	if c.Known() == 0 {
+		return addr, false
 	}
 	if c.cursor == 0 {
 		c.cursor = c.env.Rand.IntN(maxContacts)

@@ -12,6 +12,8 @@ const (
 	fullBudget = 2*40 + maxContacts
 	// promptReward lets a search go on while one call in so many is answered.
 	promptReward = 8
+	// SearchReserve is not spent on routers that have long been silent. Else repeats would take all that comes in, and nobody would look for others.
+	SearchReserve = 24
 	// It refills by so many packets an epoch, or by few while replies come late. The calm traffic is about 12.
 	refill, refillBehindQueue = 96, 12
 )
@@ -139,7 +141,12 @@ func (l *Line) Spend(reserve int) bool {
 }
 
 // Afford reports whether a keeper may send a packet that trouble has caused. It has many duties, so it only pays when a pass has gone by without a prompt reply.
-func (l *Line) Afford() bool { return !l.Queued() && l.Works(l.env.Period+l.env.Blur()) || l.Spend(0) }
+func (l *Line) Afford() bool { return l.fine() || l.Spend(SearchReserve) }
+
+// AffordCall is Afford for a packet that looks for other routers.
+func (l *Line) AffordCall() bool { return l.fine() || l.Spend(0) }
+
+func (l *Line) fine() bool { return !l.Queued() && l.Works(l.env.Period+l.env.Blur()) }
 
 // Refund gives packets back.
 func (l *Line) Refund(packets int) { l.budget = min(l.budget+float64(packets), fullBudget) }

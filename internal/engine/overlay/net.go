@@ -117,7 +117,7 @@ func (n *Net) Receive(from netip.AddrPort, sender wire.ID, payload []byte) (Deli
 
 func (n *Net) open(from Route, payload []byte) (Delivery, bool) {
 	message, p := wire.Decode(payload, n.env.Current())
-	n.ways.note(from)
+	n.ways.note(from, n.env.Now)
 	switch m := message.(type) {
 	case nil:
 		n.Malformed++
@@ -137,21 +137,6 @@ func (n *Net) open(from Route, payload []byte) (Delivery, bool) {
 		n.Learn(m.List...)
 	default:
 		return Delivery{from, p, message}, true
-	}
-	return Delivery{}, false
-}
-
-// carry takes a payload one leg. There is never a second carrier, so nothing can loop.
-func (n *Net) carry(from Route, p wire.Pass, m *wire.Carry) (Delivery, bool) {
-	switch {
-	case from.Carried() || len(m.Cargo) == 0 || len(m.Cargo) > maxCargo:
-		n.Malformed++
-	case m.Delivered && m.Other.ID != n.env.ID:
-		return n.open(Route{m.Other, from.Peer}, m.Cargo)
-	case !m.Delivered && m.Other.ID == n.env.ID:
-		return n.open(from, m.Cargo)
-	case !m.Delivered && m.Other.Addr.Valid():
-		withPayload(p, &wire.Carry{Other: from.Peer, Delivered: true, Cargo: m.Cargo}, func(outer []byte) { n.Transmit(m.Other, outer) })
 	}
 	return Delivery{}, false
 }

@@ -22,6 +22,9 @@ type ways struct {
 	list []way
 	// heard are the last two routers that have been heard directly, the latest first.
 	heard [2]wire.Peer
+	// proven is the last carrier that has reached a silent router.
+	proven   wire.Peer
+	provenAt time.Duration
 }
 
 type way struct {
@@ -41,7 +44,7 @@ func (w *ways) index(id wire.ID) int {
 }
 
 // note takes the route by which a message has come.
-func (w *ways) note(from Route) {
+func (w *ways) note(from Route, now time.Duration) {
 	last := from.Peer
 	if from.Carried() {
 		last = from.Via
@@ -54,24 +57,30 @@ func (w *ways) note(from Route) {
 	case at < 0:
 	case from.Carried():
 		w.list[at].Route, w.list[at].unanswered = from, 0
+		w.proven, w.provenAt = from.Via, now
 	default:
 		w.list = slices.Delete(w.list, at, at+1)
 	}
 }
 
+// wayTo finds or begins one.
+func (n *Net) wayTo(to wire.Peer) *way {
+	e, all := n.env, &n.ways
+	all.list = slices.DeleteFunc(all.list, func(w way) bool { return e.Since(w.straightAt) > e.Epoch })
+	if at := all.index(to.ID); at >= 0 {
+		return &all.list[at]
+	}
+	all.list = append(slices.Delete(all.list, 0, max(len(all.list)+1-maxWays, 0)), way{Route: Direct(to), askedAt: e.Now, straightAt: e.Now})
+	return &all.list[len(all.list)-1]
+}
+
 // Way is the route for the next packet to a router that should answer it.
 func (n *Net) Way(to wire.Peer) Route {
-	e, all := n.env, &n.ways
+	e := n.env
 	if to.ID == e.ID || to.ID == 0 {
 		return Direct(to)
 	}
-	all.list = slices.DeleteFunc(all.list, func(w way) bool { return e.Since(w.straightAt) > e.Epoch })
-	at := all.index(to.ID)
-	if at < 0 {
-		all.list = append(slices.Delete(all.list, 0, max(len(all.list)+1-maxWays, 0)), way{Route: Direct(to), askedAt: e.Now})
-		at = len(all.list) - 1
-	}
-	w := &all.list[at]
+	w := n.wayTo(to)
 	w.unanswered++
 	switch {
 	case w.straight < straightTries || e.Since(w.askedAt) < n.Timeout() || e.Since(w.straightAt) > e.Part(4):
@@ -98,8 +107,14 @@ func (n *Net) WayToNamed(to wire.Peer) Route {
 	return route
 }
 
+// LastHeard is the router from which the last message has come directly.
+func (n *Net) LastHeard() Route { return Direct(n.ways.heard[0]) }
+
 // carrier draws a third router. One that has just been heard surely hears this one, and may be the one that has named the other.
 func (n *Net) carrier(to wire.ID) (via wire.Peer) {
+	if via = n.ways.proven; via.Addr.Valid() && via.ID != to && n.env.Rand.IntN(2) == 0 {
+		return via
+	}
 	if via = n.ways.heard[0]; via.ID == to {
 		via = n.ways.heard[1]
 	}

@@ -20,7 +20,7 @@ const (
 	lateFor = 2
 )
 
-// Candidate is a router that strangers can dial. A higher Score is a better line.
+// Candidate is a router that has called directly. Its Score is 0 unless strangers can dial it, and a higher one is a better line.
 type Candidate struct {
 	wire.Peer
 	Score uint8
@@ -36,6 +36,8 @@ type Review struct {
 	Attendance []submit.Attendance
 	Routers    []wire.ID
 	Candidates []Candidate
+	// Hidden is as in submit.Roster.
+	Hidden []wire.ID
 }
 
 // turn is how many able routers there are to a keeper, in a seat with a path and so many routers.
@@ -71,10 +73,19 @@ func (s *Seat) Review(v Review) {
 		return
 	}
 	slices.SortStableFunc(v.Candidates, func(a, b Candidate) int { return cmp.Compare(b.Score, a.Score) })
-	var fallback []wire.Keeper
+	// Among so few there are no strangers to show who can be dialled, and all keep the seat.
+	few := config.Path == "" && len(v.Routers) <= fewKeepers
+	var fallback, hidden []wire.Keeper
+	good = slices.DeleteFunc(good, func(k wire.Keeper) bool {
+		givesWay := !few && slices.Contains(v.Hidden, k.ID)
+		if givesWay {
+			hidden = append(hidden, k)
+		}
+		return givesWay
+	})
 	for _, c := range v.Candidates {
 		switch k := (wire.Keeper{ID: c.ID, Addr: c.Addr}); {
-		case config.Has(c.ID):
+		case config.Has(c.ID), c.Score == 0 && !few:
 		case c.Score >= spareScore || s.router.Ring().Run == 0 || len(v.Routers) > 4*fewKeepers*s.turn(config.Path, len(v.Routers)):
 			good = append(good, k)
 		default:
@@ -84,7 +95,8 @@ func (s *Seat) Review(v Review) {
 	whole := wire.Config{Path: config.Path, From: e.Opened(e.Mesh.Add(e.Period+e.Blur()/8)) + 1, Claimed: config.Claimed, Line: config.Line, Parent: v.Config}
 	heirs := s.divide(whole, good, v.Routers, wire.MaxHeirs)
 	if only := &heirs[0]; len(heirs) == 1 {
-		only.Keepers = slices.Concat(only.Keepers, spare, fallback)[:max(len(only.Keepers), min(fewKeepers, len(good)+len(spare)+len(fallback)))]
+		all := slices.Concat(only.Keepers, spare, fallback, hidden)
+		only.Keepers = all[:max(len(only.Keepers), min(fewKeepers, len(all)))]
 		if slices.Equal(only.Keepers, config.Keepers) && slices.Equal(v.Keepers, config.Keepers) {
 			return
 		}

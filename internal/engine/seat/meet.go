@@ -47,7 +47,7 @@ func (s *Seat) Prompt(echo uint16) bool { return echo != 0 && s.trip(echo) < s.e
 
 // find asks a router for the way to an id. A search pays for that itself.
 func (s *Seat) find(to overlay.Route, target wire.ID) {
-	if to.Addr.Valid() && (s.search != nil || s.net.Afford()) {
+	if to.Addr.Valid() && (s.search != nil || s.net.AffordCall()) {
 		s.net.Tell(to, &wire.Find{Target: target, Sent: s.stamp()})
 	}
 }
@@ -69,6 +69,7 @@ func (s *Seat) anyOwn() wire.ID {
 
 // OnFind answers a Find.
 func (s *Seat) OnFind(from overlay.Route, m *wire.Find) {
+	s.keepCompany(from)
 	reply := s.directions(m.Target)
 	if reply.Echo = m.Sent; m.Target != from.ID {
 		reply.Target = m.Target
@@ -102,6 +103,7 @@ func (s *Seat) OnDirections(from overlay.Route, m *wire.Directions) {
 	m.Home.Locate(from.Peer)
 	if m.Echo != 0 {
 		s.net.NoteTrip(s.trip(m.Echo))
+		s.keepCompany(from)
 	}
 	if inMesh := m.Home.Current.Exists() || len(m.Leads) > 0; inMesh {
 		s.Joined = true

@@ -32,10 +32,10 @@ type Stuck struct {
 type repair struct {
 	silences []silence
 	roundAt  time.Duration
-	// control is a router that has answered, and is called in every round too. Only a round in which it answers again counts,
-	// so loss makes a silence take longer to believe, and no easier. last is whoever has answered last.
-	control, last overlay.Route
-	controlled    bool
+	// control is a router that has been heard, and is called in every round too. Only a round in which it answers again counts,
+	// so loss makes a silence take longer to believe, and no easier.
+	control    overlay.Route
+	controlled bool
 	// stranded is set from when the seat's own silence has lasted for a while, until most keepers are read again.
 	stranded bool
 	// settled is the last pass that the ring is known to have settled, on the word of witness.
@@ -73,7 +73,7 @@ func (r *repair) silent(bit byte) bool {
 }
 
 func (r *repair) replied(from overlay.Route) {
-	r.last, r.controlled = from, r.controlled || from.ID == r.control.ID
+	r.controlled = r.controlled || from.ID == r.control.ID
 }
 
 func (r *repair) hearOf(theirs wire.Ring, from overlay.Route) {
@@ -150,9 +150,12 @@ func (s *Seat) callSilences() {
 	e, r, path := s.env, &s.office.repair, s.Home.Current.Path
 	works, searching := r.controlled && !s.net.Queued(), false
 	if !r.controlled {
-		r.control = r.last
+		r.control = s.net.LastHeard()
 	}
 	r.controlled = false
+	if slices.ContainsFunc(r.silences, func(q silence) bool { return q.rounds > 0 && !q.answered }) { // first, since its reply pays for the rest
+		s.find(r.control, e.ID)
+	}
 	helpers := s.fellows()
 	for _, n := range s.office.table {
 		if e.Since(n.heardAt) < e.Blur() {
@@ -177,8 +180,7 @@ func (s *Seat) callSilences() {
 			s.find(s.net.Way(fellow), e.ID)
 		}
 	}
-	if searching { // any router can be the control, and may know a keeper that this one does not
-		s.find(r.control, e.ID)
+	if searching { // any router may know a keeper that this one does not
 		for range callsPerRound {
 			s.call(s.anyOwn())
 		}

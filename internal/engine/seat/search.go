@@ -2,6 +2,7 @@ package seat
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/engine/env"
@@ -18,7 +19,11 @@ const (
 	// followed is how many of the leads in one reply are asked.
 	followed = 2
 	// One call in probeEvery is a probe, which also reaches a router on another time. One in seedEvery goes to a seed.
-	probeEvery, seedEvery = 4, 8
+	probeEvery, seedEvery = 4, 16
+	// maxCompany is about how many contacts answer on a side that holds 5%.
+	maxCompany = 8
+	// In so many rounds, 26 calls go to the router's kin. The rest of the budget is then enough to call every contact.
+	kinRounds = 6
 	// smallRing is a size at which a ring may well be a stray part of a larger one.
 	smallRing = 16
 	// lookouts are the plain routers that look for another ring in one pass.
@@ -41,6 +46,19 @@ type search struct {
 	vainSince time.Duration
 }
 
+// keepCompany notes a router that a search has heard.
+func (s *Seat) keepCompany(from overlay.Route) {
+	if s.search != nil && !slices.Contains(s.company, from) {
+		s.company = append(s.company[max(len(s.company)+1-maxCompany, 0):], from)
+	}
+}
+
+func (s *Seat) callCompany() {
+	for _, other := range env.Sample(s.env, s.company, 1) {
+		s.find(other, s.anyOwn())
+	}
+}
+
 func (f *search) takeLead(keeper overlay.Route, depth int, now time.Duration) {
 	if keeper.ID != f.lead.ID {
 		f.leadSince = now
@@ -55,9 +73,16 @@ func (f *search) noteCompany(e *env.Env) {
 	f.companyAt = e.Now
 }
 
-// Worry begins a search, unless one is under way. It ends when the router's seat acknowledges an entry. A keeper repairs instead.
+// Worry begins a search, unless one is under way. It ends when the router's seat acknowledges an entry. A keeper only looks for a carrier, and repairs if there is none.
 func (s *Seat) Worry() {
-	if s.search == nil && s.Role() != Keeper {
+	switch {
+	case s.Role() == Keeper:
+		if s.env.Every(&s.office.sweepAt, 2*s.net.Timeout()) {
+			for range min(s.net.Known(), widestSweep/2) {
+				s.call(s.env.ID)
+			}
+		}
+	case s.search == nil:
 		s.search = &search{began: s.env.Now, vainSince: s.env.Now, roundAt: s.env.Now, leadAt: env.LongAgo, bestAt: env.LongAgo, companyAt: env.LongAgo}
 		s.env.Due(s.env.Now + 1)
 	}
@@ -86,6 +111,9 @@ func (s *Seat) stepSearch() {
 	// It slows down once it is clear that this will take long.
 	period := max(2*s.net.Timeout(), min(e.Since(f.began)/8, e.Blur()))
 	if !hasLead && s.Member && s.mayFound() {
+		for _, keeper := range s.fellows() { // the silence may be its own line's
+			s.keepCompany(overlay.Direct(keeper))
+		}
 		s.Found()
 		return
 	}
@@ -98,6 +126,9 @@ func (s *Seat) stepSearch() {
 	f.rounds++
 	if hasLead && e.Since(s.homeAt) > s.net.Timeout() && s.net.Spend(0) {
 		s.find(lead, e.ID)
+	}
+	if !hasLead && f.rounds%2 == 0 && len(s.company) > 0 && s.net.Spend(0) {
+		s.callCompany()
 	}
 	if hasLead && e.Since(f.leadAt) < 2*period && f.rounds%4 != 0 {
 		return
@@ -117,14 +148,20 @@ func (s *Seat) stepSearch() {
 // call asks the next contact for the way to an id.
 func (s *Seat) call(target wire.ID) {
 	e := s.env
-	addr, ok := s.net.Next()
-	if seeds := env.Sample(e, s.Seeds, 1); len(seeds) > 0 && (!ok || !s.Joined && e.Rand.IntN(2) == 0 || e.Rand.IntN(seedEvery) == 0) {
-		addr = seeds[0]
+	next := s.net.Next
+	if s.search != nil && s.search.rounds > kinRounds {
+		next = s.net.NextOfAll
+	}
+	var addr wire.Address
+	if len(s.Seeds) > 0 && (s.net.Known() == 0 || !s.Joined && e.Rand.IntN(2) == 0 || e.Rand.IntN(seedEvery) == 0) {
+		addr = s.Seeds[e.Rand.IntN(len(s.Seeds))]
+	} else {
+		addr, _ = next()
 	}
 	switch {
 	case !addr.Valid():
 	case !s.router.Synced() || e.Rand.IntN(probeEvery) == 0:
-		if s.search != nil || s.net.Afford() {
+		if s.search != nil || s.net.AffordCall() {
 			s.router.Probe(addr)
 		}
 	default:
@@ -135,7 +172,7 @@ func (s *Seat) call(target wire.ID) {
 // Probed takes the reply to a probe. member is set if it is from a router on this one's mesh time.
 func (s *Seat) Probed(from wire.Peer, member bool) {
 	s.Unfounded = !s.Joined
-	if s.search != nil {
+	if s.keepCompany(overlay.Direct(from)); s.search != nil {
 		s.search.noteCompany(s.env)
 	}
 	if _, hasLead := s.Lead(); member && !hasLead {
@@ -274,7 +311,12 @@ func (s *Seat) lookOut() {
 	if s.lookoutAt-e.Now > period {
 		s.lookoutAt = e.Now + e.Within(period)
 	}
-	if e.Every(&s.lookoutAt, period) {
+	if !e.Every(&s.lookoutAt, period) {
+		return
+	}
+	if len(s.company) > 0 && e.Rand.IntN(3) == 0 {
+		s.callCompany()
+	} else {
 		s.call(s.anyOwn())
 	}
 }

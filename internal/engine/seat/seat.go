@@ -72,9 +72,12 @@ type Seat struct {
 	// founded is set from founding a ring until its first pass has ended.
 	founded bool
 	// forsworn are the tags of the Configs from which it last resigned. It still belongs to such a seat, until its fellows resign too or replace it.
-	forsworn  [2]uint32
-	search    *search // nil unless it is searching
-	office    *office // nil unless it is a keeper, is about to be, or just was
+	forsworn [2]uint32
+	search   *search // nil unless it is searching
+	office   *office // nil unless it is a keeper, is about to be, or just was
+	// company are the last routers that a search has heard, until a ring of several has settled.
+	// On a small side they are few, and each is far likelier than a contact to lead to a keeper.
+	company   []overlay.Route
 	asked     []question
 	lookoutAt time.Duration
 }
@@ -91,6 +94,8 @@ type office struct {
 	// A new keeper asks the old ones for their tables.
 	tableAsks int
 	tableAt   time.Duration
+	// sweepAt is when it may next call contacts for want of an acknowledgement.
+	sweepAt time.Duration
 }
 
 // New is the Seat of a router that has none.
@@ -232,7 +237,12 @@ func (s *Seat) ring() wire.Ring {
 }
 
 // Concluded says that the router has a new outcome.
-func (s *Seat) Concluded() { s.founded, s.Largest = false, max(s.Largest, s.router.Ring().Size) }
+func (s *Seat) Concluded() {
+	s.founded, s.Largest = false, max(s.Largest, s.router.Ring().Size)
+	if r := s.router.Ring(); r.Run != 0 && r.Size > 1 && s.search == nil {
+		s.company = nil
+	}
+}
 
 // Rivalled reports whether the router has lately heard of a ring that should take its own in. Its own then cannot be sure that it is a side.
 func (s *Seat) Rivalled() bool { return s.env.Since(s.rivalAt) < s.env.Part(8) }

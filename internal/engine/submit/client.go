@@ -52,6 +52,8 @@ type Client struct {
 	wait time.Duration
 	// streak is the number of passes running in which the first try was enough. It is below 0 for a while after a miss.
 	streak int
+	// reserve is what tries leave of the budget: nothing, until the seat has been silent for a whole window.
+	reserve int
 }
 
 type state uint8
@@ -75,6 +77,8 @@ type attempt struct {
 	// called is the other router to which a try for its own seat went first, and takenBack is set once that entry has been taken back.
 	called    overlay.Route
 	takenBack bool
+	// carriers have each been given an extra try.
+	carriers []wire.ID
 }
 
 // NewClient begins with the next pass to open, or with one that is open now.
@@ -111,7 +115,7 @@ func (c *Client) try(a *attempt) {
 	}
 	if e.Reached(e.Closes(a.pass)) {
 		if a.state != waiting {
-			c.streak = max(min(c.streak, 0)-missCost, -2*missCost)
+			c.streak, c.reserve = max(min(c.streak, 0)-missCost, -2*missCost), overlay.SearchReserve
 		}
 		a.state, a.draft = over, nil
 		return
@@ -125,7 +129,7 @@ func (c *Client) try(a *attempt) {
 	}
 	for sent := 0; a.due < tries && e.Due(c.dueAt(a)); sent++ {
 		if a.due++; sent < burst {
-			c.send(a)
+			c.send(a, wire.Peer{})
 		}
 	}
 	if a.due >= worriedAt && !c.net.Queued() {
@@ -137,7 +141,7 @@ func (c *Client) try(a *attempt) {
 func (c *Client) tryGently(a *attempt) {
 	if a.due < 2 && c.env.Due(c.dueAt(a)) {
 		a.due++
-		c.send(a)
+		c.send(a, wire.Peer{})
 	}
 	if a.due == 2 && c.streak <= -2*missCost {
 		c.router.Worry()
@@ -163,9 +167,13 @@ func (c *Client) dueAt(a *attempt) time.Duration {
 	return first + wait + time.Duration(float64(rest)*math.Pow(float64(a.due-2)/(tries-1), 0.7))
 }
 
-func (c *Client) send(a *attempt) {
+// send makes one try, by a carrier if one is given.
+func (c *Client) send(a *attempt, via wire.Peer) {
 	to, stray, ok := c.route(a)
-	if !ok || len(a.sentAt) > wire.MaxTries || len(a.sentAt) > 0 && c.net.Poor() || len(a.sentAt) >= freeTries && !c.net.Spend(0) {
+	if via.Addr.Valid() && via.ID != to.ID && !stray {
+		to.Via = via
+	}
+	if !ok || len(a.sentAt) > wire.MaxTries || len(a.sentAt) > 0 && c.net.Poor() || len(a.sentAt) >= freeTries && !c.net.Spend(c.reserve) {
 		if a.skipped = true; c.env.Mesh >= c.env.LastCall(a.pass) && !c.net.Queued() { // or the acknowledgement is only late
 			c.takeBack(a)
 		}
@@ -219,12 +227,26 @@ func (c *Client) route(a *attempt) (to overlay.Route, stray, ok bool) {
 
 // Hasten makes the next try due now, as when the router has found a seat.
 func (c *Client) Hasten() {
+	c.reserve = 0
 	for i := range c.attempts {
 		if a := &c.attempts[i]; a.state == trying || a.state == doubted {
 			if !c.router.Home().At(a.pass).Has(a.called.ID) {
 				c.takeBack(a)
 			}
-			c.send(a)
+			c.send(a, wire.Peer{})
+		}
+	}
+}
+
+// TryThrough makes an extra try by way of a router that has just replied, if the seat is silent. It may be the only one that reaches both.
+func (c *Client) TryThrough(replier overlay.Route) {
+	if replier.Carried() || c.net.Queued() {
+		return
+	}
+	for i := range c.attempts {
+		if a := &c.attempts[i]; a.draft != nil && a.due >= worriedAt && !slices.Contains(a.carriers, replier.ID) && len(a.carriers) < wire.MaxTries-tries {
+			a.carriers = append(a.carriers, replier.ID)
+			c.send(a, replier.Peer)
 		}
 	}
 }
@@ -266,7 +288,7 @@ func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (new
 		return false
 	default:
 	}
-	a.state, a.draft = held, nil
+	a.state, a.draft, c.reserve = held, nil, 0
 	if c.streak++; m.Try > 0 || a.due > freeTries && !a.skipped {
 		c.streak = min(c.streak/2, c.streak-1)
 	}

@@ -25,14 +25,19 @@ type Roster struct {
 	Listened bool
 	// Keepers is by rank.
 	Keepers []Attendance
+	// Hidden are the keepers that have no proof that strangers can dial them.
+	Hidden []wire.ID
 }
 
 // Roster is for a desk that is Read. Keepers that hold the same batches get the same rows. They go into the register, and must not be changed.
 func (d *Desk) Roster() Roster {
 	r := Roster{Keepers: make([]Attendance, len(d.fellows))}
 	own := &d.fellows[d.rank]
-	own.closed, own.heard, own.awake = true, d.heard(), !d.stalled
+	own.closed, own.heard, own.awake, own.open = true, d.heard(), !d.stalled, d.net.Open()
 	for rank, f := range d.fellows {
+		if f.closed && !f.open {
+			r.Hidden = append(r.Hidden, d.Config.Keepers[rank].ID)
+		}
 		switch {
 		case d.isRead(rank) && f.heard && f.awake:
 			r.Keepers[rank], r.Listened = Prompt, !d.Full

@@ -19,8 +19,8 @@ type fellow struct {
 	holds holdings
 	// spoke is set once any Sync has come from it, and answered once one has shown that it hears this keeper.
 	spoke, answered bool
-	// closed is set once it takes no more entries. heard and awake are then as in wire.Sync.
-	closed, heard, awake bool
+	// closed is set once it takes no more entries. heard, awake and open are then as in wire.Sync.
+	closed, heard, awake, open bool
 	// askAt is when it is next asked for its close, and sentAt when it was last sent what it lacks.
 	askAt, sentAt time.Duration
 	asks          int
@@ -110,6 +110,7 @@ func (d *Desk) send(rank int, m *wire.Sync) {
 	m.Config, m.Holds = d.tag, d.fellows[d.rank].holds[:len(d.fellows)]
 	if m.Closed = d.Phase != Gathering; m.Closed {
 		base, p := d.keeper.Base()
+		m.Open = d.net.Open()
 		m.Heard, m.Awake, m.Base, m.Behind = d.heard(), !d.stalled, base, uint8(min(max(d.Pass-p, 0), wire.Distant))
 	}
 	d.net.Send(d.net.Way(d.Config.Keepers[rank].Peer()), d.Pass, m)
@@ -140,7 +141,7 @@ func (d *Desk) OnSync(from wire.Peer, m *wire.Sync) {
 	f.holds.merge(m.Holds)
 	f.spoke, f.answered = true, f.answered || m.Echo
 	if m.Closed {
-		f.closed, f.heard, f.awake = true, f.heard || m.Heard, m.Awake
+		f.closed, f.heard, f.awake, f.open = true, f.heard || m.Heard, m.Awake, m.Open
 	}
 	if origin, number := int(m.Batch.Origin), int(m.Batch.Number); len(m.Batch.Rows) > 0 && origin != d.rank && !own.has(origin, number) {
 		own.add(origin, number)

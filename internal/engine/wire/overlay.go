@@ -26,6 +26,14 @@ type Carry struct {
 	Other     Peer
 	Delivered bool
 	Cargo     []byte
+	// Handed is set if one carrier gives it to another.
+	Handed *Handed `wire:"opt"`
+}
+
+// Handed is the router that a Carry is from, and how many carriers have had it.
+type Handed struct {
+	Origin   Peer
+	Carriers uint8
 }
 
 // MaxFragments bounds a message at about 120 kB, which the widest mesh file needs.

@@ -128,6 +128,8 @@ type Sync struct {
 	Wants, Echo bool
 	// Closed is set once it takes no more entries. Heard then says that most keepers hear it and it them, and Awake that it has not stalled.
 	Closed, Heard, Awake bool
+	// Open is set if strangers have dialled it.
+	Open bool `wire:"if=Closed"`
 	// Base is the Tag of its newest outcome, and Behind how many passes before this one that was.
 	Base   uint16 `wire:"if=Closed"`
 	Behind uint8  `wire:"if=Closed"`
