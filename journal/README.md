@@ -14,6 +14,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [invariants-on-the-prototype](invariants-on-the-prototype.md) | Which invariants of the seats end wrong answers, and what does each cost? |
 | [mesh-time-among-seats](mesh-time-among-seats.md) | How do routers without links keep one time, and know their error? |
 | [label-at-every-step](label-at-every-step.md) | How does a side keep its label at every step, for almost no bytes? |
+| [reach-among-seats](reach-among-seats.md) | How do routers stay in one ring when some pairs cannot talk, or few are left? |
 | [bytes-and-age-of-seats](bytes-and-age-of-seats.md) | Where do the bytes, the age and the memory of the seats go, and what did each saving gain? |
 | [the-lab-learns-the-step](the-lab-learns-the-step.md) | How is every id of a short step graded, and quickly? |
 | [the-step-read-again](the-step-read-again.md) | Did any check or test get looser with the step? |
