@@ -13,6 +13,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [seats](seats.md) | Why was the engine replaced, by what, and what went wrong first? |
 | [invariants-on-the-prototype](invariants-on-the-prototype.md) | Which invariants of the seats end wrong answers, and what does each cost? |
 | [mesh-time-among-seats](mesh-time-among-seats.md) | How do routers without links keep one time, and know their error? |
+| [who-was-connected-among-seats](who-was-connected-among-seats.md) | Why were answers of the seats wrong, what mended them, and which causes are left? |
 | [label-at-every-step](label-at-every-step.md) | How does a side keep its label at every step, for almost no bytes? |
 | [reach-among-seats](reach-among-seats.md) | How do routers stay in one ring when some pairs cannot talk, or few are left? |
 | [bytes-and-age-of-seats](bytes-and-age-of-seats.md) | Where do the bytes, the age and the memory of the seats go, and what did each saving gain? |

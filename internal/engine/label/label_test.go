@@ -61,18 +61,16 @@ func TestAFallEndsWhenTheLostAreCountedAgain(t *testing.T) {
 	m.expect(0, whole, epoch)
 }
 
-func TestAFallOutlastsACountThatWavers(t *testing.T) {
+func TestAFallOutlastsARiseTowardAnEarlierCount(t *testing.T) {
 	m := settled(t, 200)
+	m.add(1, 0)
+	m.run(epoch - 7)
 	m.crash(0, 3)
 	m.run(1)
-	m.cut(3, 5, 1)
-	m.expect(0, 200, 1)
-	for range 2 * epoch {
-		m.join(3, 4, 0)
-		m.expect(0, 200, 1)
-		m.cut(3, 4, 1)
-		m.expect(0, 200, 1)
-	}
+	m.missed = 0.9 // so that routers offer the memory of 197
+	m.run(2)
+	m.crash(3, 4)
+	m.expect(0, 200, 3*epoch)
 }
 
 func TestARefusalHidesNoFall(t *testing.T) {
