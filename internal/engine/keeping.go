@@ -90,7 +90,9 @@ func (n *Node) keep() {
 		}
 		n.work(s)
 		if !s.ended && s.desk.Pass > done && e.Due(e.Instant(e.Closes(s.desk.Pass))+n.overdue(s)) {
-			stuck = seat.Stuck{Pass: s.desk.Pass, Quorum: stuck.Quorum || !s.summed, Bits: stuck.Bits | s.pass.Missing()}
+			// Keepers that already have successors only cost their own passes.
+			stranded := !s.summed && s.desk.Tag() == n.seat.Home.Newest().Tag()
+			stuck = seat.Stuck{Pass: s.desk.Pass, Quorum: stuck.Quorum || stranded, Bits: stuck.Bits | s.pass.Missing()}
 		}
 	}
 	n.seat.Repair(stuck)
