@@ -7,6 +7,7 @@ import (
 
 	"tidepool.example/tidepool/internal/engine/clock"
 	"tidepool.example/tidepool/internal/engine/overlay"
+	"tidepool.example/tidepool/internal/engine/ring"
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
@@ -90,11 +91,22 @@ func (n rooms) Refresh(p wire.Pass, m *wire.Submit) {
 	if m.Entry.Blurred = blurred; m.Entry.Standing == wire.In || m.Entry.Record == nil {
 		m.Entry.Standing = max(standing, n.entered.find(p).standing)
 	}
-	m.Evidence, m.Home, m.Base = n.log.Evidence(p), homeTag(&n.seat.Home), n.chain.Base()
+	m.Evidence, m.Home, m.Base = n.log.Evidence(p), homeTag(&n.seat.Home, p), n.chain.Base()
 }
 
-// homeTag is wire.Submit.Home.
-func homeTag(h *wire.Home) uint8 { return uint8(h.Newest().Tag()) + uint8(len(h.Newest().Path)) }
+// homeTag is wire.Submit.Home. Two homes share one for no longer than a pass.
+func homeTag(h *wire.Home, p wire.Pass) uint8 {
+	return uint8(wire.Hash(uint64(h.Newest().Tag()), uint64(len(h.Newest().Path)), uint64(p)))
+}
+
+// beneath reports whether an Ack is from another seat than the router's, in a ring that its own should take in.
+func (n *Node) beneath(p wire.Pass, m *wire.Ack) bool {
+	if m.Home == nil || m.Outcome == nil || n.seat.Knows(m.Home) {
+		return false
+	}
+	o, mine := n.chain.Decode(n.questions.Find, m.Outcome, p), n.chain.Ring()
+	return o != nil && !ring.Kin(o.Ring, mine) && ring.Compare(n.env.Schedule, o.Ring, mine, n.env.Current()) < 0
+}
 
 func (n *Node) onAck(from overlay.Route, p wire.Pass, m *wire.Ack) {
 	e := &n.env
@@ -103,6 +115,9 @@ func (n *Node) onAck(from overlay.Route, p wire.Pass, m *wire.Ack) {
 		if p < e.Current()-1 && from.ID != e.ID {
 			n.net.NoteTrip(time.Duration(e.Mesh - e.Closes(p)))
 		}
+		return
+	}
+	if n.beneath(p, m) {
 		return
 	}
 	first := n.client.Acknowledged(from, p, m)

@@ -273,7 +273,7 @@ func (n rooms) Complete(p wire.Pass, c *submit.Caller, m *wire.Ack) {
 	if c.ID == n.env.ID {
 		return
 	}
-	if home := n.seat.HomeOf(c.ID); m.Status == wire.Held && c.Submit.Home != homeTag(&home) {
+	if home := n.seat.HomeOf(c.ID); m.Status == wire.Held && c.Submit.Home != homeTag(&home, p) {
 		m.Home = &home
 	}
 	r := n.chain.Ring()

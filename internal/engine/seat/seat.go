@@ -199,6 +199,9 @@ func (s *Seat) move(home wire.Home, r wire.Ring) {
 	s.router.Moved(r)
 }
 
+// Knows reports whether a seat is the router's own, at most a renewal apart.
+func (s *Seat) Knows(home *wire.Home) bool { return related(&s.Home, home) }
+
 // related reports whether two homes are one seat, at most a renewal apart.
 func related(a, b *wire.Home) bool {
 	for _, x := range [...]*wire.Config{&a.Current, &a.Next} {

@@ -43,7 +43,7 @@ type Submit struct {
 	// Score is 0 unless the router could keep a seat. If it does not know, it may set Knock to find out.
 	Score uint8 `wire:"bits=4"`
 	Knock bool
-	// Home has the low bits of the Tag of the newest Config that it has, and Base is the Tag of its newest outcome.
+	// Home is a digest of the newest Config that it has, and Base is the Tag of its newest outcome.
 	Home uint8
 	Base uint16
 	// Questions are the sender's for the pass.
