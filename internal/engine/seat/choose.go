@@ -41,13 +41,13 @@ type Review struct {
 }
 
 // turn is how many able routers there are to a keeper, in a seat with a path and so many routers.
-// Seats never merge, and a ring's size lags while it grows. So it goes by the largest size that the router has known, or by half of what the seat suggests.
+// Seats merge only for want of keepers, and a ring's size lags while it grows. So it goes by the largest size that the router has known, or by half of what the seat suggests.
 func (s *Seat) turn(path wire.Path, routers int) int {
 	size := max(int(s.Largest), routers<<min(len(path), 16)/2)
 	return cmp.Or(s.Turn, min(max(size/routersPerTurn, 1), longestTurn))
 }
 
-// Review has the first keeper that is still prompt propose other keepers, or a split, if the seat needs that.
+// Review has the first keeper that is still prompt propose other keepers, a split or a merger, if the seat needs that.
 func (s *Seat) Review(v Review) {
 	if s.office != nil {
 		s.office.repair.stranded = false
@@ -92,12 +92,17 @@ func (s *Seat) Review(v Review) {
 			fallback = append(fallback, k)
 		}
 	}
-	whole := wire.Config{Path: config.Path, From: e.Opened(e.Mesh.Add(e.Period+e.Blur()/8)) + 1, Claimed: config.Claimed, Line: config.Line, Parent: v.Config}
+	whole := wire.Config{Path: config.Path, From: s.nextFrom(), Claimed: config.Claimed, Line: config.Line, Parent: v.Config}
 	heirs := s.divide(whole, good, v.Routers, wire.MaxHeirs)
 	if only := &heirs[0]; len(heirs) == 1 {
 		all := slices.Concat(only.Keepers, spare, fallback, hidden)
 		only.Keepers = all[:max(len(only.Keepers), min(fewKeepers, len(all)))]
-		if slices.Equal(only.Keepers, config.Keepers) && slices.Equal(v.Keepers, config.Keepers) {
+		if len(only.Keepers) < fewKeepers && config.Path != "" && s.ring().Run != 0 {
+			s.beginMerger(*only)
+		}
+		// To drop the silent one of three would make the seat no safer, and put off the merger.
+		awaitsMerger := s.office.merger != nil && len(only.Keepers) < len(config.Keepers)
+		if awaitsMerger || slices.Equal(only.Keepers, config.Keepers) && slices.Equal(v.Keepers, config.Keepers) {
 			return
 		}
 	}

@@ -162,6 +162,7 @@ func (s *Seat) meet(from overlay.Route, m *wire.Directions) {
 		return
 	case firsthand && m.Echo != 0 && opposite(s.env.ID, mine, from.ID, theirs):
 		s.Answered(from)
+		s.hearOfSibling(m)
 	}
 	for _, lead := range leadsOf(m) {
 		if lead.ID != from.ID && !s.Home.Has(lead.ID) {

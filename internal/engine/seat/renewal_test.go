@@ -10,17 +10,18 @@ import (
 	"tidepool.example/tidepool/internal/engine/wire"
 )
 
-// rivalProposals has the first two of three keepers each take the other for dead, and propose another router in its place.
-func rivalProposals() (b *harness, old wire.Config) {
-	b = newHarness(1, 2, 3, 4, 5)
-	old = b.config("", 0, 1, 2)
+// rivalProposals has the first two keepers each take the other for dead, and propose another router in its place.
+func rivalProposals(keepers int) (b *harness, old wire.Config) {
+	ids := []wire.ID{1, 2, 3, 4, 5, 6, 7}[:keepers+2]
+	b = newHarness(ids...)
+	old = b.config("", []int{0, 1, 2, 3, 4}[:keepers]...)
 	b.seat(old)
 	for rank, r := range b.routers[:2] {
-		attendance := []submit.Attendance{submit.Prompt, submit.Prompt, submit.Prompt}
+		attendance := slices.Repeat([]submit.Attendance{submit.Prompt}, keepers)
 		attendance[1-rank] = submit.Silent
 		r.Review(Review{
-			Pass: firstPass, Config: old.Tag(), Keepers: old.Keepers, Attendance: attendance, Routers: []wire.ID{1, 2, 3, 4, 5},
-			Candidates: []Candidate{{b.routers[3+rank].peer, wire.MaxScore}},
+			Pass: firstPass, Config: old.Tag(), Keepers: old.Keepers, Attendance: attendance, Routers: ids,
+			Candidates: []Candidate{{b.routers[keepers+rank].peer, wire.MaxScore}},
 		})
 	}
 	return b, old
@@ -29,7 +30,7 @@ func rivalProposals() (b *harness, old wire.Config) {
 // speakers lists the Configs that could read a majority in a later pass, if the new keepers took up any office that is offered them.
 func speakers(b *harness, old wire.Config) (tags []uint32) {
 	const later = firstPass + 5
-	for _, r := range b.routers[:3] {
+	for _, r := range b.routers[:len(old.Keepers)] {
 		config, serving := r.Home.At(later), 0
 		for _, other := range b.routers {
 			if config.Has(other.peer.ID) && (!old.Has(other.peer.ID) || other.Serves(later) && other.Home.At(later).Tag() == config.Tag()) {
@@ -45,18 +46,25 @@ func speakers(b *harness, old wire.Config) (tags []uint32) {
 
 // A history is any order of delivering some packets, and of the moment at which the proposers give up. The rest are lost: that covers crashes and cuts.
 func TestNoHistoryOfTwoProposalsForksALine(t *testing.T) {
-	const longest, givingUp = 6, -1
+	exploreProposals(t, 3, 6)
+	exploreProposals(t, 4, 5)
+	exploreProposals(t, 5, 5)
+}
+
+func exploreProposals(t *testing.T, keepers, longest int) {
+	t.Helper()
+	const givingUp = -1
 	histories, renewed := 0, 0
 	var explore func(history []int)
 	explore = func(history []int) {
-		b, old := rivalProposals()
+		b, old := rivalProposals(keepers)
 		for _, event := range history {
 			if event != givingUp {
 				b.take(event).deliver()
 				continue
 			}
 			b.wait(schedule.Period)
-			for _, r := range b.routers[:3] {
+			for _, r := range b.routers[:len(old.Keepers)] {
 				r.stepRenewal()
 			}
 		}
@@ -80,7 +88,7 @@ func TestNoHistoryOfTwoProposalsForksALine(t *testing.T) {
 }
 
 func TestAPledgeEndsWhenTheProposerServesOn(t *testing.T) {
-	b, old := rivalProposals()
+	b, old := rivalProposals(3)
 	proposer, voter := b.routers[0], b.routers[2]
 	b.take(slices.IndexFunc(b.packets, func(p packet) bool { return p.from == proposer && p.to == voter })).deliver()
 	first := voter.office.renewal.from

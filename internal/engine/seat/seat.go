@@ -1,6 +1,7 @@
 // Package seat decides who keeps which routers.
 //
 // A router is Lost, or Seated, or a Keeper. Keepers choose their successors by majority, and split a seat that has grown (renewal.go).
+// A seat that is short of keepers merges with its siblings in the same way (merge.go).
 // When that fails they claim routers without consent: one keeper founds its seat anew, or a seat takes over the silent side of a bit (repair.go).
 // Two seats that claim one router meet, and one resigns (meet.go). A router that has lost its seat searches for it (search.go).
 //
@@ -89,6 +90,7 @@ type office struct {
 	heirs   []wire.Config
 	renewal renewal
 	repair  repair
+	merger  *merger // nil unless the seat is short of keepers
 	// until is the last pass for which it is needed.
 	until wire.Pass
 	// A new keeper asks the old ones for their tables.
@@ -135,6 +137,7 @@ func (s *Seat) Step() {
 	case s.Role() == Keeper:
 		o.until = e.Current() + 2
 		s.fetchTable()
+		s.stepMerger()
 		s.stepRenewal()
 	case o != nil && e.Current() > o.until:
 		s.office = nil

@@ -31,12 +31,14 @@ type Directions struct {
 // Stage is a step of choosing a seat's next keepers.
 type Stage uint8
 
-// The stages. A proposer commits once most keepers have pledged.
+// The stages. A proposer commits once most keepers of each Config that is to end have pledged.
 const (
 	Propose Stage = iota
 	Pledge
 	Commit
 	Committed
+	// Withdraw answers a Pledge to a proposal that has been given up.
+	Withdraw
 )
 
 // MaxHeirs is the most seats that one splits into at once.
@@ -44,7 +46,7 @@ const MaxHeirs = 16
 
 // Renewal is a message of that choice. Its pass is the first of the heirs.
 type Renewal struct {
-	Stage Stage `wire:"bits=2"`
+	Stage Stage `wire:"bits=3"`
 	// Config is the Tag of the one that is to end.
 	Config uint32
 	// Heirs come with a Commit. Each router of the seat belongs to exactly one.
