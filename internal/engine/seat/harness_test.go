@@ -31,9 +31,10 @@ type packet struct {
 // router is all that a Seat has around it.
 type router struct {
 	*Seat
-	harness *harness
-	peer    wire.Peer
-	dropped []byte
+	harness  *harness
+	peer     wire.Peer
+	dropped  []byte
+	resigned bool
 }
 
 func newHarness(ids ...wire.ID) *harness {
@@ -109,5 +110,5 @@ func (*router) Synced() bool              { return true }
 func (*router) Probe(wire.Address)        {}
 func (*router) Founding()                 {}
 func (*router) Moved(wire.Ring)           {}
-func (*router) Resigned()                 {}
+func (r *router) Resigned()               { r.resigned = true }
 func (r *router) Dropped(bit byte)        { r.dropped = append(r.dropped, bit) }

@@ -140,3 +140,15 @@ func TestHeirsShareOutEveryIDAndKeepTheShape(t *testing.T) {
 		t.Error("no seat was split")
 	}
 }
+
+func TestAKeeperThatHasClaimedNeverKeepsItsOldConfigAgain(t *testing.T) {
+	b := newHarness(1, 2, 3)
+	old := b.config("", 0, 1, 2)
+	b.seat(old)
+	r := b.routers[0]
+	r.claim(old.Path)
+	r.resign(overlayTo(b.routers[1]), "it has met the old line")
+	if r.settle(wire.Home{Current: old}); r.Role() != Seated {
+		t.Errorf("its role is %d", r.Role())
+	}
+}

@@ -75,7 +75,7 @@ func TestOfTwoSeatsForOneRouterOnlyOneResigns(t *testing.T) {
 				}
 			}
 			loser, winner := b.routers[c.resigns], b.routers[2-c.resigns]
-			if winner.forsworn[0] != 0 || loser.forsworn[0] == 0 || loser.Home.Current.Tag() != winner.Home.Current.Tag() {
+			if winner.resigned || !loser.resigned || loser.Home.Current.Tag() != winner.Home.Current.Tag() {
 				t.Errorf("the winner has %v, and the loser %v", winner.Home.Current, loser.Home.Current)
 			}
 		})

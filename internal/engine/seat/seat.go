@@ -9,6 +9,7 @@
 package seat
 
 import (
+	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/engine/env"
@@ -72,8 +73,8 @@ type Seat struct {
 	rivalAt time.Duration
 	// founded is set from founding a ring until its first pass has ended.
 	founded bool
-	// forsworn are the tags of the Configs from which it last resigned. It still belongs to such a seat, until its fellows resign too or replace it.
-	forsworn [2]uint32
+	// forsworn are the tags of the Configs that it has last left, by a claim or by resigning. It still belongs to such a seat, until its fellows resign too or replace it.
+	forsworn [4]uint32
 	search   *search // nil unless it is searching
 	office   *office // nil unless it is a keeper, is about to be, or just was
 	// company are the last routers that a search has heard, until a ring of several has settled.
@@ -192,7 +193,14 @@ func (s *Seat) inherit(c *wire.Config) {
 
 // Keeps reports whether the router is a keeper under a Config.
 func (s *Seat) Keeps(c *wire.Config) bool {
-	return c.Has(s.env.ID) && (s.forsworn[0] == 0 || c.Tag() != s.forsworn[0] && c.Tag() != s.forsworn[1])
+	return c.Has(s.env.ID) && (s.forsworn[0] == 0 || !slices.Contains(s.forsworn[:], c.Tag()))
+}
+
+// forswear has the router never keep its present Configs again. Two that are left of a seat would else take turns to claim it, and to resign to the other.
+func (s *Seat) forswear() {
+	if s.Home.Current.Exists() {
+		s.forsworn = [...]uint32{s.Home.Current.Tag(), s.Home.Next.Tag(), s.forsworn[0], s.forsworn[1]}
+	}
 }
 
 func (s *Seat) move(home wire.Home, r wire.Ring) {
@@ -269,6 +277,7 @@ func (s *Seat) Found() {
 // claim makes the router the only keeper of a new line.
 func (s *Seat) claim(path wire.Path) {
 	e := s.env
+	s.forswear()
 	s.settle(wire.Home{Current: wire.Config{
 		Keepers: []wire.Keeper{{ID: e.ID}}, Path: path, Line: e.Rand.Uint32(), From: e.Current() - e.Passes(e.Part(4)), Claimed: e.Current(),
 	}})
@@ -280,7 +289,7 @@ func (s *Seat) claim(path wire.Path) {
 func (s *Seat) resign(winner overlay.Route, why string) {
 	s.env.Tracef("resigns from %v: %s", s.Home.Current, why)
 	fellows := s.fellows()
-	s.forsworn = [...]uint32{s.Home.Current.Tag(), s.Home.Next.Tag()}
+	s.forswear()
 	s.Home, s.office, s.founded = wire.Home{}, nil, false
 	s.router.Resigned()
 	s.Worry()
