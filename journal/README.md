@@ -12,6 +12,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | --- | --- |
 | [seats](seats.md) | Why was the engine replaced, by what, and what went wrong first? |
 | [invariants-on-the-prototype](invariants-on-the-prototype.md) | Which invariants of the seats end wrong answers, and what does each cost? |
+| [small-seats](small-seats.md) | What keeps seats from dwindling until one crash costs the mesh four ids? |
 | [mesh-time-among-seats](mesh-time-among-seats.md) | How do routers without links keep one time, and know their error? |
 | [who-was-connected-among-seats](who-was-connected-among-seats.md) | Why were answers of the seats wrong, what mended them, and which causes are left? |
 | [label-at-every-step](label-at-every-step.md) | How does a side keep its label at every step, for almost no bytes? |
