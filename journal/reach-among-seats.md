@@ -24,7 +24,7 @@ The third to the eighth together, beside the commit before them:
 | A twentieth of 3,000 cut off, seeds 4 to 6 | All wrong, in 8,447 answers | None |
 | The real day among 3,000 | 100%, 7.4 s, 114 B/s | 100%, 7.4 s, 112 B/s |
 | `bad-days/crash` among 3,000 | 97.3%, 118 B/s | 97.3%, 115 B/s |
-| `bad-days/region-cut` among 3,000, 7 seeds | 83.5%; a side lost an epoch in 2 | 78.7%; in 4 |
+| `bad-days/region-cut` among 3,000, 16 seeds | 85.4%; a side lost an epoch in 4; about 196 B/s | 84.1%; in 5; about 213 B/s |
 | The swarm from seed 600000, 707 meshes | 11 wrong, 86.2% answered | 13, 86.7% |
 | The same with `--turn 10` | 20, 87.8% | 19, 88.3% |
 
