@@ -18,6 +18,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [label-at-every-step](label-at-every-step.md) | How does a side keep its label at every step, for almost no bytes? |
 | [reach-among-seats](reach-among-seats.md) | How do routers stay in one ring when some pairs cannot talk, or few are left? |
 | [bytes-and-age-of-seats](bytes-and-age-of-seats.md) | Where do the bytes, the age and the memory of the seats go, and what did each saving gain? |
+| [revisions-among-seats](revisions-among-seats.md) | How do seats change their questions, and how should one-off questions ride on passes? |
 | [the-lab-learns-the-step](the-lab-learns-the-step.md) | How is every id of a short step graded, and quickly? |
 | [the-step-read-again](the-step-read-again.md) | Did any check or test get looser with the step? |
 | [histories-of-the-old-engine](histories-of-the-old-engine.md) | Which histories in the tests of the old engine can any engine play, and how do both fare? |

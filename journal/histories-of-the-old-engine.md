@@ -25,7 +25,7 @@ They are wrong in 44 of the 88 new files, and the old engine in 3. They answer 7
 4. **A connected router is missing beside others' trouble:** `four-keep-pausing` and `half-move-during-a-pass`, seed 1 of each, and the older `gateways-move-in-turn`, `links-die`, `full-hubs`, `wiped-with-a-hidden-seed` and `few-lose-nearly-all-packets`.
 5. **They refuse far more** in `building-drops-briefly`, where six of 100 are gone for E/5, and answer nothing in `full-hubs`, `open-routers-pause` and `very-poor-line-as-the-epoch-begins`.
 
-The seats ignore `revise` so far, so their grade in the three files that have it says nothing.
+The seats ignored `revise` when this was measured, so their grade in the three files that have it says nothing. [They now take revisions](revisions-among-seats.md).
 
 ## What no test plays
 
@@ -180,8 +180,8 @@ Those without a package are in `mixing`.
 | `TestAMixerGoesOnFromAHopelessSealByTheCountThatItClaims` | A unit test of the old mechanism |
 | `TestAWatchCountsRoutersNotAddresses` | A unit test of the old mechanism |
 | `TestAnAuditorIsToldOfTheRecordsOfAMixerThatFailsOnceItHasPledged` | Tests its witness; the seats' has its own test |
-| `TestOneClockBeginsNoRevision` | Not yet: the seats have no revisions |
-| `TestAMeshOfOneBeginsWhatItsOperatorSubmits` | Not yet: the seats have no revisions |
+| `TestOneClockBeginsNoRevision` | Needs revisions; see [what is tested](revisions-among-seats.md#tests) |
+| `TestAMeshOfOneBeginsWhatItsOperatorSubmits` | Needs revisions; see [what is tested](revisions-among-seats.md#tests) |
 | `TestASiteOfSixDoesNotSilenceAMeshThatHasLostThree` | site-beside-a-few-crashes |
 | `TestASiteWithTwoPathsDoesNotSilenceAMeshThatHasLostFive` | site-beside-five-crashes |
 | `TestBridges` | site-of-one, site-of-two, site-of-four, site-of-eight, site-of-eight-by-four-paths, site-of-a-third-amid-loss, halves-with-three-paths, small-halves-with-one-path, two-sites-in-a-row, site-hears-the-rest, site-is-heard-by-the-rest, chain-of-four |
@@ -251,7 +251,7 @@ Those without a package are in `mixing`.
 | `TestRoutersBehindASlowUplinkDoNotAnswerForThemselves` | site-behind-a-slow-uplink, site-behind-a-very-slow-uplink |
 | `TestASlowSiteDoesNotAnswerForItselfAfterMeshTimeLeapsBack` | slow-site-as-time-leaps-back |
 | `TestAGreetingWithACountIsNoLongerThan64Bytes` | A unit test of the old mechanism |
-| `TestAnIDThatIsLostToALateRevisionIsBlamedOnIt` | Not yet: the seats have no revisions |
+| `TestAnIDThatIsLostToALateRevisionIsBlamedOnIt` | Needs revisions; see [what is tested](revisions-among-seats.md#tests) |
 | `TestARouterThatIsStillFetchingARevisionIsNotLeftOut` | Forges or loses one kind of its packets |
 | `TestOpenARouterWhoseRepliesComeAfterTheLatestDoesNotAnswerForItself` | replies-to-one-take-seven-epochs |
 | `TestListedDoubtsDoNotStakeTheAnswerOnTheLastAttempt` | Forges or loses one kind of its packets |
@@ -288,9 +288,9 @@ Those without a package are in `mixing`.
 | `TestOpenANewMeshAnswersWithinTwoEpochs` | Forges or loses one kind of its packets |
 | `TestOpenEveryRouterMixes` | Counts its packets, attempts or roles |
 | `TestOpenRunningRoutersAreCounted` | silent-line-before-the-epoch, few-lose-nearly-all-packets, all-stall-and-some-miss-the-end |
-| `TestARevisionThatWasAnsweredUnderOutlastsUnsetClocks` | Not yet: the seats have no revisions |
-| `TestClocksThatWereAheadAlikeLeaveARevisionWaiting` | Not yet: the seats have no revisions |
-| `TestAMinoritysFastClocksLeaveARevisionWaiting` | Not yet: the seats have no revisions |
+| `TestARevisionThatWasAnsweredUnderOutlastsUnsetClocks` | Needs revisions; see [what is tested](revisions-among-seats.md#tests) |
+| `TestClocksThatWereAheadAlikeLeaveARevisionWaiting` | Needs revisions; see [what is tested](revisions-among-seats.md#tests) |
+| `TestAMinoritysFastClocksLeaveARevisionWaiting` | Needs revisions; see [what is tested](revisions-among-seats.md#tests) |
 | `TestOpenARouterWhoseFirstDoubtsAreLostByChanceIsNotLeftOut` | Forges or loses one kind of its packets |
 | `TestASlowSiteDoesNotAnswerForItselfWhileTheRestRefuse` | Forges or loses one kind of its packets |
 | `TestOpenALargeSlowSiteDoesNotAnswerForItselfWhileTheRestRefuse` | Forges or loses one kind of its packets |
@@ -313,11 +313,11 @@ Those without a package are in `mixing`.
 | `TestASilenceIsDoubtedThoughItsJudgeCrashesBeforeItsCanvass` | silence-beside-a-fall |
 | `TestJoinersGetTheRevisionForTheirFirstEpoch` | joiners-fetch-a-revision |
 | `TestARevisionThatComesAsThePassStartsSplitsNoAnswer` | revision-as-a-pass-starts |
-| `TestRoutersWithOtherQuestionsHideNoRouterFromTheRest` | Not yet: the seats have no revisions |
-| `TestAMixerCopiesManyWideRecords` | Not yet: the seats have no revisions |
-| `TestAWideRecordGetsOverALossyLine` | Not yet: the seats have no revisions |
-| `TestAWrongClockAtBootMovesNoRevision` | Not yet: the seats have no revisions |
-| `TestQuestionsWhoseDigestsEndAlikeAreToldApart` | Not yet: the seats have no revisions |
+| `TestRoutersWithOtherQuestionsHideNoRouterFromTheRest` | Needs revisions; see [what is tested](revisions-among-seats.md#tests) |
+| `TestAMixerCopiesManyWideRecords` | Needs revisions; see [what is tested](revisions-among-seats.md#tests) |
+| `TestAWideRecordGetsOverALossyLine` | Needs revisions; see [what is tested](revisions-among-seats.md#tests) |
+| `TestAWrongClockAtBootMovesNoRevision` | Needs revisions; see [what is tested](revisions-among-seats.md#tests) |
+| `TestQuestionsWhoseDigestsEndAlikeAreToldApart` | Needs revisions; see [what is tested](revisions-among-seats.md#tests) |
 | `TestThoseWhoHearOfARevisionLastServeNoShortAnswer` | Forges or loses one kind of its packets |
 | `TestARouterWhoseFewPeersFailUnnoticedIsNotLeftOut` | only-peers-crash |
 | `TestOpenARouterThatKnowsNoneOfThoseItCouldDialIsNotLeftOut` | Not yet: a file cannot choose a router's contacts |

@@ -164,6 +164,7 @@ func (n *Node) seatMass(d *submit.Desk, rows []wire.Row) (*halves.Mass, []wire.I
 	}
 	mass, counted := halves.SeatMass(r, &d.Config, rows)
 	if mass.Mixed {
+		n.env.Tracef("pass %d has rows that are not under revision %d", d.Pass, r.Number)
 		for _, fellow := range n.seatKeepers() {
 			q.Suspect(fellow)
 		}

@@ -63,8 +63,12 @@ func (c *Courier) Step() {
 	if len(c.orders) == 0 {
 		return
 	}
-	o := c.orders[0]
-	if !e.Every(&c.askAt, min(c.net.Timeout()*time.Duration(2+o.tries), e.Period/2)) {
+	// The whole mesh may be waiting for a router on a lossy line. But behind a queue, more copies would only be slower.
+	o, longest := c.orders[0], e.Period/8
+	if c.net.Queued() {
+		longest = e.Period
+	}
+	if !e.Every(&c.askAt, min(c.net.Timeout()*time.Duration(2+o.tries), longest)) {
 		return
 	}
 	c.net.Tell(o.source(), &wire.Fetch{ID: o.id})

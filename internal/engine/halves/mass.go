@@ -45,7 +45,7 @@ func SeatMass(r *mesh.Revision, seat *wire.Config, rows []wire.Row) (m *Mass, co
 		}
 		switch {
 		case (standing == wire.In || standing == wire.InDoubt) && entry.Revision != wire.TagOf(r):
-			m.Mixed = true
+			m.Mixed = m.Mixed || !entry.Blurred // a doubt that cannot be bounded
 		case standing == wire.In:
 			m.Sure.Add(entry.Record)
 			if counted = append(counted, row.ID); entry.Undated != 0 {

@@ -236,6 +236,10 @@ func TestARowOfAnotherRevisionOnlyMattersIfItWouldCount(t *testing.T) {
 		if m.Mixed != mixed || len(counted) > 0 || m.Doubted.Count() > 0 {
 			t.Errorf("standing %d: %+v", standing, m)
 		}
+		row.Entry.Blurred = true
+		if m, counted := SeatMass(q, &wire.Config{Keepers: []wire.Keeper{{ID: 1}}}, []wire.Row{row}); m.Mixed || len(counted) > 0 {
+			t.Errorf("standing %d, blurred: %+v", standing, m)
+		}
 	}
 }
 
