@@ -38,7 +38,7 @@ On the real day with 3,000 routers and its odd ones, seeds 1 to 4, with no wrong
 | A blurred router mixes nothing | 2, 4, 2, 2 | 2, 0, 0, 0 |
 | A fetch is repeated within 0.5 s, not 2 s | 2, 3, 3, 2 | 1, 0, 0, 0 |
 
-The flood reached nine in ten within 0.25 s. The lost ids wait for a few routers on lossy lines. Six ids are one of the old engine's.
+The flood reached nine in ten within 0.5 s. The ids that I traced waited for a router on a lossy line; the one lost in the last row with notice came eleven ids later, and mixed nothing. Six ids are one of the old engine's.
 
 ## What went wrong first
 
