@@ -132,7 +132,7 @@ func (c *Client) try(a *attempt) {
 			c.send(a, wire.Peer{})
 		}
 	}
-	if a.due >= worriedAt && !c.net.Queued() {
+	if a.due >= worriedAt {
 		c.router.Worry()
 	}
 }
