@@ -11,6 +11,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | Entry | Question |
 | --- | --- |
 | [seats](seats.md) | Why was the engine replaced, by what, and what went wrong first? |
+| [seats-on-500-machines](seats-on-500-machines.md) | What do 100,000 real processes of the seats answer, and where does the time go? |
 | [invariants-on-the-prototype](invariants-on-the-prototype.md) | Which invariants of the seats end wrong answers, and what does each cost? |
 | [small-seats](small-seats.md) | What keeps seats from dwindling until one crash costs the mesh four ids? |
 | [mesh-time-among-seats](mesh-time-among-seats.md) | How do routers without links keep one time, and know their error? |
