@@ -258,8 +258,14 @@ func (s *Seat) Concluded() {
 	}
 }
 
-// Rivalled reports whether the router has lately heard of a ring that should take its own in. Its own then cannot be sure that it is a side.
-func (s *Seat) Rivalled() bool { return s.env.Since(s.rivalAt) < s.env.Part(8) }
+// Rivalled reports whether the router's ring cannot be sure that it is a side: it has lately heard of one that should take it in,
+// or it is a small part of the mesh behind a queue, where the rest may only be slow.
+func (s *Seat) Rivalled() bool {
+	if s.net.Queued() && s.router.Ring().Size < s.Largest/8 {
+		s.rivalAt = s.env.Now
+	}
+	return s.env.Since(s.rivalAt) < s.env.Part(8)
+}
 
 // compare is ring.Compare of another's ring with the router's own.
 func (s *Seat) compare(theirs wire.Ring) int {
