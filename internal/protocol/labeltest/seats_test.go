@@ -81,3 +81,10 @@ func TestOnSeatsAMeshKeepsTheLabelThatMixersLeftOnItsDisks(t *testing.T) {
 		}
 	})
 }
+
+func TestOpenOnSeatsCopiesOfAWholeDiskMakeUpNoMinoritysHalf(t *testing.T) {
+	playOnSeats(t, func(w *world) {
+		w.fillWithCopies(10, 3, 1)
+		w.knownBug(4104, 0, shortOf(10))
+	})
+}

@@ -1,0 +1,10 @@
+# 4105: in a small mesh of seats, one router costs everyone ids
+
+Status: open.
+
+**Found by** playing the scenario files on seats, whose floors were set for the mixers.
+
+**Cause.** One router in doubt makes a small mesh's bounds too wide. A router that misses its acknowledgements is a doubt before it has evidence of its own fault.
+A mesh of two has no majority of keepers while one restarts. [Who was connected](../who-was-connected-among-seats.md#what-is-left) has the causes on the real day.
+
+**Test.** `TestScenarioUnderSeats` expects the files of `underTheirFloors` to miss them.
