@@ -134,7 +134,7 @@ func (n *Node) remind(p wire.Pass) {
 func (n *Node) seatKeepers() (all []overlay.Route) {
 	for _, k := range n.seat.Home.At(n.env.Current()).Keepers {
 		if k.ID != n.env.ID {
-			all = append(all, n.net.Way(k.Peer()))
+			all = append(all, overlay.Direct(k.Peer()))
 		}
 	}
 	return all
@@ -148,7 +148,7 @@ func (n *Node) partners() (all []overlay.Route) {
 	path := n.seat.Home.Current.Path
 	for level := range len(path) {
 		if partner, ok := n.seat.Partner(path, level); ok {
-			all = append(all, n.net.Way(partner))
+			all = append(all, overlay.Direct(partner))
 		}
 	}
 	return all
