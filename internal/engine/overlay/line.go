@@ -90,6 +90,9 @@ func (l *Line) Works(within time.Duration) bool { return l.env.Since(l.promptAt)
 // Queued reports whether the last replies have all come late.
 func (l *Line) Queued() bool { return l.late >= queuedAfter }
 
+// Untested reports whether the line counts as Queued on old evidence. The queue may be gone, and the routers that are being asked too.
+func (l *Line) Untested() bool { return l.Queued() && l.env.Since(l.repliedAt) > l.env.Period }
+
 // Poor reports whether no round trip is completed within the blur. An epoch may then leave the router out, so more tries would only feed the queue.
 func (l *Line) Poor() bool {
 	return l.overdue >= poorAfter && l.repliedAt-l.overdueSince >= l.env.Part(12) && l.env.Since(l.repliedAt) < 2*l.env.Period
@@ -116,9 +119,9 @@ func (l *Line) FailedAt() time.Duration {
 // Quiet is how long nothing at all has come.
 func (l *Line) Quiet() time.Duration { return l.env.Since(l.heardAt) }
 
-// Alone reports whether the router has proof that nobody is in reach. An overload can look the same for a while.
+// Alone reports whether the router has proof that nobody is in reach. An overload can look the same for a while, so one late reply makes that take longer.
 func (l *Line) Alone() bool {
-	return l.Quiet() > 4*l.env.Epoch || l.Quiet() > l.env.Epoch && !l.Queued()
+	return l.Quiet() > 4*l.env.Epoch || l.Quiet() > l.env.Epoch && l.late == 0
 }
 
 // Paused says that the process has not run for a while. That time shows nothing of the line.

@@ -82,6 +82,13 @@ func (r *repair) hearOf(theirs wire.Ring, from overlay.Route) {
 	}
 }
 
+// testLine times a round trip once a pass, to whoever is likeliest to reply, while only that can show that a queue has gone.
+func (s *Seat) testLine() {
+	if e := s.env; s.net.Untested() && e.Every(&s.testAt, e.Period) {
+		s.net.Tell(s.net.LastHeard(), &wire.Find{Target: e.ID, Sent: s.stamp()})
+	}
+}
+
 // stranded reports whether the keeper has called its fellows in vain for a while.
 func (s *Seat) stranded() bool { return s.office != nil && s.office.repair.stranded }
 

@@ -14,6 +14,8 @@ import (
 const (
 	// widestSweep is the most contacts that one round calls. Ten such rounds call all.
 	widestSweep = 24
+	// wantedReplies in a round are enough to pass the word of a keeper on. More would only load the machines that all are searching from.
+	wantedReplies = 3
 	// sweepReserve of the budget is left to the entry's own tries.
 	sweepReserve = 12
 	// followed is how many of the leads in one reply are asked.
@@ -34,6 +36,8 @@ const (
 type search struct {
 	began, roundAt time.Duration
 	rounds         int
+	// calls and replies are those of the last few rounds, the older weighing less.
+	calls, replies float64
 	// lead is the nearest keeper that has answered, and has depth bits of its path in common with the router.
 	lead  overlay.Route
 	depth int
@@ -71,6 +75,14 @@ func (f *search) noteCompany(e *env.Env) {
 		f.vainSince = e.Now
 	}
 	f.companyAt = e.Now
+	f.replies++
+}
+
+func (f *search) noteRound(calls int) { f.calls, f.replies = f.calls/2+float64(calls), f.replies/2 }
+
+// width is how many contacts the next round calls: ever more, until enough reply.
+func (f *search) width() int {
+	return min(1<<min(f.rounds, 8), widestSweep, max(int(wantedReplies*(f.calls+1)/(f.replies+0.1)), 2))
 }
 
 // Worry begins a search, unless one is under way. It ends when the router's seat acknowledges an entry. A keeper only looks for a carrier, and repairs if there is none.
@@ -133,10 +145,11 @@ func (s *Seat) stepSearch() {
 	if hasLead && e.Since(f.leadAt) < 2*period && f.rounds%4 != 0 {
 		return
 	}
-	calls := min(1<<min(f.rounds, 8), widestSweep, s.net.Known()+len(s.Seeds))
+	calls := min(f.width(), s.net.Known()+len(s.Seeds))
 	if hasLead || s.net.Queued() {
 		calls = 1
 	}
+	f.noteRound(calls)
 	for call := range calls {
 		if call > 0 && !s.net.Spend(sweepReserve) || call == 0 && !s.net.Spend(0) {
 			break

@@ -82,6 +82,7 @@ type Seat struct {
 	company   []overlay.Route
 	asked     []question
 	lookoutAt time.Duration
+	testAt    time.Duration
 }
 
 // office is what only a keeper has.
@@ -129,6 +130,7 @@ func (s *Seat) Step() {
 	if s.Role() == Lost {
 		s.Worry()
 	}
+	s.testLine()
 	if s.search != nil {
 		s.stepSearch()
 	} else {
