@@ -26,10 +26,6 @@ const (
 	missCost = 12
 )
 
-// thinning has, for each step of backing off, one in how many tries is made after the free ones.
-// A keeper's full queue drops packets as loss does, but only loss is overcome by trying harder.
-var thinning = [...]int{1, 2, 3, 6, 15, 33}
-
 // Router is what a Client needs of the rest of its router.
 type Router interface {
 	// Draft is the Submit for a pass, but for what changes from try to try. It is called once, when the first is due.
@@ -58,8 +54,6 @@ type Client struct {
 	streak int
 	// reserve is what tries leave of the budget: nothing, until the seat has been silent for a whole window.
 	reserve int
-	// backoff is the index into thinning. A window without an acknowledgement raises it, and a prompt one lowers it.
-	backoff int
 }
 
 type state uint8
@@ -122,7 +116,6 @@ func (c *Client) try(a *attempt) {
 	if e.Reached(e.Closes(a.pass)) {
 		if a.state != waiting {
 			c.streak, c.reserve = max(min(c.streak, 0)-missCost, -2*missCost), overlay.SearchReserve
-			c.backoff = min(c.backoff+1, len(thinning)-1)
 		}
 		a.state, a.draft = over, nil
 		return
@@ -134,13 +127,9 @@ func (c *Client) try(a *attempt) {
 		c.tryGently(a)
 		return
 	}
-	for sent := 0; a.due < tries && e.Due(c.dueAt(a)); {
-		switch a.due++; {
-		case a.due > freeTries && a.due%thinning[c.backoff] != 0:
-			a.skipped = true
-		case sent < burst:
+	for sent := 0; a.due < tries && e.Due(c.dueAt(a)); sent++ {
+		if a.due++; sent < burst {
 			c.send(a, wire.Peer{})
-			sent++
 		}
 	}
 	if a.due >= worriedAt {
@@ -286,9 +275,6 @@ func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (new
 	took := e.Since(a.sentAt[m.Try])
 	if from.ID != e.ID && m.Waited < math.MaxUint8 && c.net.NoteTrip(max(took-e.Part(wire.WaitedPart)*time.Duration(m.Waited), 0)) {
 		c.net.Refund(int(m.Try)) // those were lost, and the later ones only too early
-		if m.Status == wire.Held {
-			c.backoff = max(c.backoff-1, 0)
-		}
 	}
 	c.wait += (min(took, e.Blur()) - c.wait) / 4
 	switch m.Status {
