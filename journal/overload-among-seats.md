@@ -67,9 +67,25 @@ The other checks were made before c3e79289, but for the last:
 Before the tag's mend, seed 12 of the region's cut was wrong 20,694 times. By its trace, a seat's routers had kept an old Config, and followed its keeper into the smaller ring at the heal.
 Swarm seeds 800019, 800201 and 800325 were newly wrong, each about a router under heavy loss. Thinning may be the cause. They were not traced.
 
+## Thinning was taken out again
+
+It rests on silence alone, which loss causes too, and a lossy line needs all its tries to be counted. As landed it did not end the storm either.
+A third form thins only if some reply of the last epoch came late. It is [a patch](patches/thinning-the-tries.patch) to `d8094eef`, whose unit test still expects the second form.
+
+| On the same new seeds | No thinning: **chosen** | Thinning, `004fe1f3` | Only after a late reply |
+|---|---|---|---|
+| Wrong scenarios from 950000, of 948 | 13 | 20 | |
+| From 960000, of 1,869 | 27 | 38 | |
+| From 970000, of 1,733 | 23 | 31 | 28 |
+| The cut above, seeds 41-44: wrong runs | 3 | 2 | 1 |
+| Those that answer again by the end | 3 | 1 | 1 |
+| The heavy replay, 2,000, seed 41: answered | 59% | 56% | |
+
+So thinning makes the swarm wrong 40% more often. **It may spare this storm some wrong answers,** which four seeds cannot show. Those come as the mesh recovers, so a build that never recovers has fewer. Try the third form again once the carriers are bounded.
+
 ## Open
 
-1. **Carriers bring the storm back.** As landed, half an epoch has 65,000 to 73,000 carries and 11,000 submits, long after the heal (seed 31). Two ways of sending escape the backoff, and neither has been tried without:
+1. **Carriers bring the storm back.** At 004fe1f3, half an epoch has 65,000 to 73,000 carries and 11,000 submits, long after the heal (seed 31). Two ways of sending escape the backoff, and neither has been tried without:
    `Client.TryThrough` sends a try for each reply to a search, and a keeper's `Worry` sweeps 12 contacts every two timeouts. First divide the limit on `carriers` by `thinning[backoff]`.
 2. **A restart of all on tight machines never ends.** Use the file above with 1,000 packets/s, a queue of 4,000 ms, and a restart of `machine:0-7` at 0.3 for 0.17.
    Before 7c4bcfce it answered nothing in any build, with 30 to 70 foundings and 3,000 moves each half epoch. A founder's machine is swamped before its seat can split.

@@ -33,7 +33,7 @@ None of these was measured against its alternative: they were argued before the 
 
 ## The first mends
 
-Wrong scenarios of the swarm at up to 60 routers, seeds from 1, at 48 s. These are the seeds that were traced, so they flatter; the fresh rates are further down.
+Wrong scenarios of the swarm at up to 60 routers, seeds from 1, at 48 s. These are the seeds that were traced, so they flatter; [fresh rates](#where-it-stands) follow.
 
 | Change | Wrong | Answered |
 | --- | --- | --- |
@@ -46,6 +46,31 @@ Wrong scenarios of the swarm at up to 60 routers, seeds from 1, at 48 s. These a
 
 The fifth took the region cut at 3,000 from 72% answered to 91%, on different seeds. A router whose seat has died otherwise has no proof until it is held again, which is too late.
 
+## Where it stands
+
+At `d8094eef`, with a 48 s epoch and a 4 s step. No mend was traced on these seeds. Each row is `tidepool-lab sim FILE --epoch 48s --seed 41`, with and without `--engine seats`; a pair of figures is of seeds 41 and 42. The real days have `--epochs 3`.
+
+| | Mixers: answered | Age, p99 | B/s | Seats: answered | Age, p99 | B/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Real day, 10,000 | 100% | 31 s | 211 | 100% | 7.3 s | 96 |
+| Real day, 100,000 | Not run | | | 99.5% | 7.9 s | 98; the busiest 7,534 |
+| Crash, 2,000 | 91, 82% | 54, 54 s | 221, 239 | 98, 95% | 11, 18 s | 126, 140 |
+| Reboots, 2,000 | 94, 94% | 53, 54 s | 235, 253 | 100, 100% | 9, 13 s | 167, 173 |
+| Random cut, 2,000 | 92, 86% | 75, 74 s | 301, 294 | 94, 96% | 49, 38 s | 134, 141 |
+| Region's cut, 2,000 | 86, 81% | 96, 140 s | 278, 299 | 91, 91% | 51, 50 s | 163, 177 |
+| Replayed machines, 2,000 | 0% | | 592 | 100% | 7.6 s | 93 |
+| The heavy replay, 2,000 | 0% | | 582 | 59% | 79 s | 149 |
+
+None of those runs was wrong. Other seeds were, on the builds of the hour before: the real day at 100,000 and 200,000 in about ten answers, and about one cut in five among 3,000.
+
+**The swarm** from seed 950000, 948 scenarios of up to 60 routers: the mixers are wrong in 1 and answer 85.3%. Seats are wrong in 13, and answer 87.2%. From 960000 and 970000 they are wrong in 50 of 3,602, which is also 1.4%.
+Seed 950274 takes 21 s to play, more than the swarm allows, and at its end no router answers. It was not traced.
+
+**A launch of 3,000 real processes in 20 s,** on five cores, had shattered the ring at `cfa83bc0`, beside a simulation. At `7e207914`, with those cores to itself, it held: 11 of 13 ids, the first two refused, and none of 77,801 answers wrong.
+That is one run each, under different loads, so it does not show that 4103 is mended. Three nodes also reported `malformed` in it, which was not traced.
+
+Eight of the scenario files miss their floors. Which ones changes with any change to the engine, since many are within an id of theirs. `cut-even` and `shared-machines` were wrong in some recent builds, and no mend was aimed at them since.
+
 ## Wrong guesses
 
 - **That size can tell the sides apart.** A pass with over half of the ring's routers seemed safe as proof, since no other can have had that. But the ring's size is only known after the smaller side has been counted into it: sides of 7 and 5 both passed. Half of the wrong seeds were this.
@@ -55,6 +80,8 @@ The fifth took the region cut at 3,000 from 72% answered to 91%, on different se
 - **That only plain routers need a budget.** Keepers' retries kept an overload up, at 2,962 B/s. Making them pay whenever no prompt reply had come for E/30 then starved them in a cut.
 - **That the oldest stuck pass should drive the repair.** If a cut begins in mid-pass, others have settled that one, and the keeper took the silence for its own for 12 s.
 - **That a doubt for each joiner without a seat is harmless.** They were four fifths of all doubts, and among 3,000 routers one doubt often costs a small region's fraction.
+- **That eight bits of a Config's tag tell a router that its seat has changed.** One pair in 256 shares them, and those routers followed their old keeper into the smaller ring at a heal. The tag now depends on the pass.
+- **That splinters settle because they ignore a rival while queued.** The rule against it gave 5 wrong scenarios of 474, with and without. It stays for the argument's sake.
 
 ## Not built
 

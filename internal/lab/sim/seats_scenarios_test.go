@@ -44,6 +44,7 @@ func TestOpenUnderSeats(t *testing.T) {
 	const histories = "testdata/histories/"
 	for _, bug := range []openBug{
 		{number: 4101, file: histories + "chain-of-four", seeds: 5, shows: finding(check.KindCoverage)},
+		{number: 4107, file: scenarios + "/replay/real-machines-heavy", nodes: 2000, seeds: 5, shows: answersUnder(0.9)},
 	} {
 		f := bug.load(t)
 		t.Run(f.Name, func(t *testing.T) {
