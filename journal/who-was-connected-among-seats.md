@@ -1,6 +1,6 @@
 # Who was connected, among seats
 
-Wrong answers of the new engine were traced, sorted by cause, and mended at the invariant that each broke. **The swarm is still wrong in about 3% of its scenarios.**
+Wrong answers of the new engine were traced, sorted by cause, and mended at the invariant that each broke. **The swarm was then wrong in about 3% of its scenarios.** [Seats](seats.md#where-it-stands) has the latest rate.
 All runs are simulated, with `--engine seats --epoch 48s`, and the swarm has `--max-nodes 60`. Other parts of the engine changed between the rows, so only figures within a row compare.
 A count of wrong scenarios has a noise of about 4, and any change redraws which seeds fail.
 

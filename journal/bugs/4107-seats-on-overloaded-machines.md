@@ -9,4 +9,4 @@ A cut among such machines can keep its own overload up, and is often wrong as it
 
 **Tried.** See [overload among seats](../overload-among-seats.md), which also has the file that plays it.
 
-**Test.** `TestOpenUnderSeats`, an expected failure.
+**Test.** `TestOpenUnderSeats`, an expected failure, plays only the heavy replay's missing answers. The overload that does not end has no test.

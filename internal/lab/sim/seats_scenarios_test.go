@@ -14,6 +14,15 @@ var underTheirFloors = map[string]int{
 	"crash-half": 4106, "crash-tenth": 4106, "cut-one-way": 4106, "power-cut": 4106,
 }
 
+// withLowerFloors is what a file must meet despite its bug: four fifths of its share, and one more epoch of refusals.
+func withLowerFloors(f scenario.File) scenario.File {
+	f.MinAnswered *= 0.8
+	if f.MaxRefused != nil {
+		f.MaxRefused = new(*f.MaxRefused + 2)
+	}
+	return f
+}
+
 func playSeats(t *testing.T, f scenario.File) Report {
 	t.Helper()
 	return playOut(t, seatsWorld(t, f, NoSabotage, 1))
@@ -32,7 +41,9 @@ func TestScenarioUnderSeats(t *testing.T) {
 			}
 			if bug, open := underTheirFloors[name]; open {
 				testenv.KnownBug(t, bug, report.Verdict(f))
-			} else if err := report.Verdict(f); err != nil {
+				f = withLowerFloors(f)
+			}
+			if err := report.Verdict(f); err != nil {
 				t.Errorf("%v\nreplay: go run ./cmd/tidepool-lab sim scenarios/%s.json --nodes %d --epoch 48s --engine seats", err, name, f.Nodes)
 			}
 		})

@@ -11,21 +11,23 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
-// It stops at the first slice with a wrong answer. At one scenario in 100, all miss the bug less than once in 1,000 redraws.
+// About 1.4% of its 600 scenarios are wrong. A redraw gives none, or over 4%, less than once in 1,000.
 func TestOpenTheSwarmFindsNoWrongAnswerOfSeats(t *testing.T) {
-	const slices, epochsEach = 20, 500
-	o := options(epochsEach, runtime.GOMAXPROCS(0), sim.NoSabotage)
+	o := options(8000, runtime.GOMAXPROCS(0), sim.NoSabotage)
 	o.Engine, o.Epoch, o.MaxNodes = mesh.Seats, 48*time.Second, 60
-	var failure error
-	for slice := 0; slice < slices && failure == nil; slice++ {
-		summary := run(t, o)
-		if summary.Failures[KindPanic] != nil {
-			t.Fatal(summary.Failures[KindPanic].Examples[0].Detail)
-		}
-		if summary.WrongScenarios > 0 {
-			failure = errors.New(summary.Rate())
-		}
-		o.FirstSeed += epochsEach
+	summary := run(t, o)
+	if panics := summary.Failures[KindPanic]; panics != nil {
+		t.Fatal(panics.Examples[0].Detail)
 	}
-	testenv.KnownBug(t, 4102, failure)
+	if 100*summary.WrongScenarios > 4*summary.Scenarios {
+		t.Errorf("more are wrong than the bug explains: %s", summary.Rate())
+	}
+	testenv.KnownBug(t, 4102, errorIfWrong(summary))
+}
+
+func errorIfWrong(s *Summary) error {
+	if s.WrongScenarios == 0 {
+		return nil
+	}
+	return errors.New(s.Rate())
 }
