@@ -21,8 +21,8 @@ package codec
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"math"
-	"reflect"
 	"sync"
 )
 
@@ -34,10 +34,14 @@ type Validator interface{ Valid() bool }
 
 // Codec reads or writes one encoding.
 type Codec struct {
+	buf []byte
+	state
+}
+
+type state struct {
 	// Memo is for a Coder to leave a number to those after it.
 	Memo uint64
 
-	buf          []byte
 	reading, bad bool
 	// The open flag byte has spare bits left. A writer has it at flagsAt, and a reader has those bits in flags.
 	flags, spare uint8
@@ -47,25 +51,45 @@ type Codec struct {
 	firstDate, firstCount int64
 }
 
-var codecs = sync.Pool{New: func() any { return new(Codec) }}
-
-func run(start Codec, pointer any) (end Codec) {
-	c, _ := codecs.Get().(*Codec)
-	*c = start
-	c.Value(pointer)
-	end, *c = *c, Codec{}
-	codecs.Put(c)
-	return end
-}
+// A writer keeps its buffer for the next encoding, so that dst grows only once.
+var (
+	writers = sync.Pool{New: func() any { return new(Codec) }}
+	readers = sync.Pool{New: func() any { return new(Codec) }}
+)
 
 // Append appends the encoding of what pointer points to.
 func Append(dst []byte, pointer any) []byte {
-	c := run(Codec{buf: dst, kept: len(dst)}, pointer)
-	return c.trimmed()
+	c := write(pointer)
+	dst = append(dst, c.trimmed()...)
+	writers.Put(c)
+	return dst
+}
+
+// Checksum is the CRC-32 of that encoding.
+func Checksum(pointer any) uint32 {
+	c := write(pointer)
+	sum := crc32.ChecksumIEEE(c.trimmed())
+	writers.Put(c)
+	return sum
+}
+
+func write(pointer any) *Codec {
+	c, _ := writers.Get().(*Codec)
+	c.buf, c.state = c.buf[:0], state{}
+	c.Value(pointer)
+	return c
 }
 
 // Parse reads an encoding into the zero value that pointer points to, and reports whether it is well formed. Byte slices alias src.
-func Parse(src []byte, pointer any) bool { return !run(Codec{buf: src, reading: true}, pointer).bad }
+func Parse(src []byte, pointer any) bool {
+	c, _ := readers.Get().(*Codec)
+	c.buf, c.state = src, state{reading: true}
+	c.Value(pointer)
+	ok := !c.bad
+	c.buf = nil
+	readers.Put(c)
+	return ok
+}
 
 func (c *Codec) trimmed() []byte {
 	end := len(c.buf)
@@ -79,27 +103,33 @@ func (c *Codec) trimmed() []byte {
 func (c *Codec) Reading() bool { return c.reading }
 
 // Value carries what pointer points to.
-func (c *Codec) Value(pointer any) {
-	v := reflect.ValueOf(pointer)
-	layoutOf(v.Type().Elem())(c, v.UnsafePointer())
-}
+func (c *Codec) Value(pointer any) { layoutOf(pointer)(c, wordsOf(&pointer).pointer) }
 
 // Flag writes a boolean and returns it, or returns the one that it reads.
 func (c *Codec) Flag(set bool) bool {
 	if c.spare == 0 {
 		c.openFlags()
 	}
+	return c.nextFlag(set)
+}
+
+// nextFlag is Flag in a byte that has room. It is small enough to be inlined.
+func (c *Codec) nextFlag(set bool) bool {
 	if c.spare--; c.reading {
 		set, c.flags = c.flags&1 != 0, c.flags>>1
 	} else if set {
-		c.buf[c.flagsAt] |= 0x80 >> c.spare
+		c.buf[c.flagsAt] |= 0x80 >> (c.spare & 7)
 	}
 	return set
 }
 
 func (c *Codec) openFlags() {
-	c.flagsAt, c.spare = len(c.buf), 8
-	c.flags = uint8(c.Number(0, 8))
+	c.flagsAt, c.spare, c.flags = len(c.buf), 8, 0
+	if !c.reading {
+		c.buf = append(c.buf, 0)
+	} else if len(c.buf) > 0 {
+		c.flags, c.buf = c.buf[0], c.buf[1:]
+	}
 }
 
 // Bytes carries bytes whose number both ends know.
@@ -114,17 +144,22 @@ func (c *Codec) Bytes(b []byte) {
 // Number is Flag for the low bits of a number.
 func (c *Codec) Number(x uint64, bits int) (read uint64) {
 	switch {
-	case bits%8 != 0:
+	case bits&7 != 0:
 		return c.amongFlags(x, bits)
-	case c.reading:
-		size := min(bits/8, len(c.buf))
-		for i, b := range c.buf[:size] {
-			read |= uint64(b) << (8 * i)
-		}
-		c.buf = c.buf[size:]
+	case !c.reading:
+		end := len(c.buf) + bits>>3
+		c.buf = append(c.buf, 0, 0, 0, 0, 0, 0, 0, 0)
+		binary.LittleEndian.PutUint64(c.buf[len(c.buf)-8:], x)
+		c.buf = c.buf[:end]
+		return x
+	case len(c.buf) >= 8:
+		read = binary.LittleEndian.Uint64(c.buf) & (1<<uint(bits) - 1)
 	default:
-		c.buf, read = binary.LittleEndian.AppendUint64(c.buf, x)[:len(c.buf)+bits/8], x
+		for i, b := range c.buf[:min(bits>>3, len(c.buf))] {
+			read |= uint64(b) << (8 * i & 63)
+		}
 	}
+	c.buf = c.buf[min(bits>>3, len(c.buf)):]
 	return read
 }
 
