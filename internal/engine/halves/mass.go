@@ -26,6 +26,8 @@ type Mass struct {
 	// Revision is that of the sums. They are no answer if they are Mixed.
 	Revision *mesh.Revision
 	Mixed    bool
+	// sure is the encoding of Sure, once that has been needed.
+	sure []byte
 }
 
 // SeatMass sums the rows of a seat, and returns the ids of the routers that are counted.
@@ -70,14 +72,22 @@ func (m *Mass) merge(other *Mass) {
 	m.Flawed = m.Flawed || other.Flawed || m.Ring.Shape != other.Ring.Shape
 	m.Ring = ring.Later(m.Ring, other.Ring)
 	m.Sure.Merge(other.Sure)
+	m.sure = nil
 	m.Doubted.Merge(other.Doubted)
 	m.News.Merge(&other.News)
+}
+
+func (m *Mass) packedSure() []byte {
+	if m.sure == nil {
+		m.sure = m.Sure.Append(nil)
+	}
+	return m.sure
 }
 
 func (m *Mass) pack() *wire.Mass {
 	return &wire.Mass{
 		Routers: m.Routers, Deaf: m.Deaf, Lossy: m.Lossy, Shape: m.Shape, Flawed: m.Flawed, Ring: m.Ring,
-		Sure: m.Sure.Append(nil), Doubted: m.Doubted.Append(nil), News: m.News.Append(nil), Revision: wire.TagOf(m.Revision), Mixed: m.Mixed,
+		Sure: m.packedSure(), Doubted: m.Doubted.Append(nil), News: m.News.Append(nil), Revision: wire.TagOf(m.Revision), Mixed: m.Mixed,
 	}
 }
 

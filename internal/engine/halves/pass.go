@@ -78,7 +78,8 @@ type asker struct {
 // NewPass begins as a pass opens. Partners are chosen while the seats still gather entries, each at a moment of its own, so that most choices are mutual.
 func NewPass(e *env.Env, net *overlay.Net, keeper Keeper, number wire.Pass, path wire.Path, history wire.History) *Pass {
 	p := &Pass{env: e, net: net, keeper: keeper, number: number, path: path, levels: make([]level, len(path)), waitingAt: len(path) - 1}
-	p.history, p.historyDigest = history, crc32.ChecksumIEEE(codec.Append(nil, &history))
+	p.history = history
+	p.historyDigest = codec.Checksum(&p.history)
 	for i := range p.levels {
 		p.levels[i].askAt = e.Instant(e.Time(number)) - e.Blur()/4 + e.Within(e.Blur()*3/4)
 	}
@@ -89,7 +90,7 @@ func NewPass(e *env.Env, net *overlay.Net, keeper Keeper, number wire.Pass, path
 func (p *Pass) Begin(seat *Mass) {
 	p.mass, p.Rounds = seat, []Round{seat.Sure.Estimates()}
 	if p.Witness != nil {
-		p.Digest = digest(seat.pack())
+		p.Digest = digest(seat.Shape, seat.packedSure())
 	}
 }
 
@@ -172,15 +173,15 @@ func (p *Pass) swap(at int) (done bool) {
 	p.mass.merge(other)
 	if p.Rounds = append(p.Rounds, p.mass.Sure.Estimates()); p.Witness != nil {
 		own := p.Digest
-		p.Digest = digest(p.mass.pack())
-		p.Witness(p.Digest, own, digest(l.theirs))
+		p.Digest = digest(p.mass.Shape, p.mass.packedSure())
+		p.Witness(p.Digest, own, digest(l.theirs.Shape, l.theirs.Sure))
 	}
 	return true
 }
 
 // digest is the same for the same routers' mass, whatever their keepers remember.
-func digest(m *wire.Mass) uint64 {
-	return wire.Hash(uint64(m.Shape), uint64(crc32.ChecksumIEEE(m.Sure)), uint64(len(m.Sure)))
+func digest(shape uint32, sure []byte) uint64 {
+	return wire.Hash(uint64(shape), uint64(crc32.ChecksumIEEE(sure)), uint64(len(sure)))
 }
 
 // hedge asks one more keeper for a half that is overdue, at growing intervals.

@@ -19,7 +19,7 @@ type offer struct {
 
 func (o *offer) encoded() []byte {
 	if o.Text == nil {
-		o.Text = codec.Append(make([]byte, 0, 32), o)
+		o.Text = codec.Append(nil, o)
 	}
 	return o.Text
 }
@@ -30,7 +30,7 @@ func foremost(all []*offer) [3]*offer {
 }
 
 func (n *News) offer(more ...*offer) {
-	if len(more) == 0 {
+	if len(more) == 0 || slices.Equal(more, n.told.Memories) {
 		return
 	}
 	first := foremost(slices.Concat(n.told.Memories, more))

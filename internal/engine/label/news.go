@@ -14,7 +14,16 @@ var ErrMalformed = errors.New("malformed label")
 
 // News is what some routers have to tell one pass. It comes out the same in any order of Add and Merge,
 // provided that each router's report goes in once. The zero News tells nothing, and a copy may be changed apart from its original.
-type News struct{ told told }
+type News struct {
+	told told
+	// last is what Add has last read. A seat's keepers mostly report the same.
+	last *reading
+}
+
+type reading struct {
+	encoded []byte
+	news    News
+}
 
 // What News has room for. Losing any of these can only make a label last longer, and a return that is crowded out is told again.
 const mostWords, mostLeaves, mostMinorities = 4, 16, 4
@@ -41,16 +50,19 @@ type veterans struct {
 	Routers uint32 `wire:"varint"`
 }
 
-// Add takes in a report, or news as Append has encoded it. After an error n is unchanged.
+// Add takes in a report, or news as Append has encoded it. The bytes must not be changed afterwards. After an error n is unchanged.
 func (n *News) Add(encoded []byte) error {
 	if len(encoded) == 0 {
 		return nil
 	}
-	var other News
-	if !codec.Parse(encoded, &other.told) {
-		return ErrMalformed
+	if n.last == nil || !bytes.Equal(encoded, n.last.encoded) {
+		read := &reading{encoded: encoded}
+		if !codec.Parse(encoded, &read.news.told) {
+			return ErrMalformed
+		}
+		n.last = read
 	}
-	n.Merge(&other)
+	n.Merge(&n.last.news)
 	return nil
 }
 

@@ -60,7 +60,7 @@ func (r *Router) Leap() { r.leapt = r.memory.running() }
 
 // Report goes with the router's entry for an epoch. It is empty while all is calm, but a keeper's has its memory, for its fellows.
 func (r *Router) Report(now time.Duration, epoch int64, part Part, keeps bool) []byte {
-	n, m := News{told{Leaves: r.goodbyes}}, r.memory
+	n, m := News{told: told{Leaves: r.goodbyes}}, r.memory
 	if r.word.Count != 0 {
 		n.told.Words = []word{r.word}
 	}

@@ -2,7 +2,6 @@ package submit
 
 import (
 	"bytes"
-	"hash/crc32"
 
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/protocol/codec"
@@ -33,7 +32,7 @@ func (r *Register) find(key uint16) (row wire.Row) {
 }
 
 func (r *Register) abridge(b *wire.Batch) *wire.Brief {
-	brief := &wire.Brief{Number: b.Number, Check: checksum(b), Rows: make([]wire.BriefRow, len(b.Rows))}
+	brief := &wire.Brief{Number: b.Number, Check: codec.Checksum(b), Rows: make([]wire.BriefRow, len(b.Rows))}
 	for i, row := range b.Rows {
 		last := r.find(uint16(row.ID))
 		known := last.ID == row.ID
@@ -55,7 +54,7 @@ func (r *Register) expand(origin int, brief *wire.Brief) wire.Batch {
 		}
 		b.Rows[i] = row
 	}
-	if checksum(&b) != brief.Check {
+	if codec.Checksum(&b) != brief.Check {
 		return wire.Batch{}
 	}
 	return b
@@ -63,8 +62,4 @@ func (r *Register) expand(origin int, brief *wire.Brief) wire.Batch {
 
 func sameEntry(a, b wire.Entry) bool {
 	return a.Standing == b.Standing && a.Blurred == b.Blurred && a.Undated == b.Undated && a.Revision == b.Revision && bytes.Equal(a.Record, b.Record) && bytes.Equal(a.Report, b.Report)
-}
-
-func checksum(b *wire.Batch) uint32 {
-	return crc32.ChecksumIEEE(codec.Append(make([]byte, 0, wire.MaxPayload), b))
 }
