@@ -102,12 +102,13 @@ func (s *Saver) Consider(current State, now protocol.Instant, meshTime time.Time
 
 // charged shares out the wear of a write. Contacts pay for themselves, but a short list goes along with a fact.
 func (s *Saver) charged(next State, ofFact bool) State {
-	wear, facts := store.Wear(s.onDisk, next), next
-	if !s.hasShortList() {
-		facts.Contacts = s.onDisk.Contacts
-	}
+	wear := store.Wear(s.onDisk, next)
 	if ofFact {
-		ofFacts := store.Wear(s.onDisk, facts)
+		ofFacts, facts := wear, next
+		if !s.hasShortList() && !slices.Equal(next.Contacts, s.onDisk.Contacts) {
+			facts.Contacts = s.onDisk.Contacts
+			ofFacts = store.Wear(s.onDisk, facts)
+		}
 		next.Budget, wear = next.Budget.Charged(ofFacts, countRation), wear-ofFacts
 	}
 	next.ContactBudget = next.ContactBudget.Charged(wear, contactRation)
@@ -169,6 +170,9 @@ func countMoved(from, to uint32) bool {
 
 // lacksContactsOf reports whether the contacts have doubled or turned over as much, or a counted mesh has some that a short list on the disk lacks.
 func (s *Saver) lacksContactsOf(current State) bool {
+	if slices.Equal(current.Contacts, s.onDisk.Contacts) {
+		return false
+	}
 	known := make(map[netip.AddrPort]bool, len(s.onDisk.Contacts))
 	for _, c := range s.onDisk.Contacts {
 		known[c.Addr] = true

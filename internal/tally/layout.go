@@ -40,7 +40,7 @@ type Layout struct {
 // table is a sum's place: its rows lie one after another from the cell at start.
 type table struct {
 	mesh.Sum
-	start, size int
+	start, size, columns int
 	// field, by and with index the questions' fields, or are -1 if there is no such field.
 	field, by, with int
 	grade           grade
@@ -80,7 +80,7 @@ func NewLayout(q *mesh.Questions) *Layout {
 	l := &Layout{questions: q, kin: q.Locality(), regressions: regressionsOf(q)}
 	for _, s := range q.Sums() {
 		t := table{
-			Sum: s, start: l.cells, size: s.Rows() * s.Columns(), grade: gradeOf(s),
+			Sum: s, start: l.cells, size: s.Rows() * s.Columns(), columns: s.Columns(), grade: gradeOf(s),
 			field: slices.Index(q.Fields, s.Field), by: slices.Index(q.Fields, s.By), with: slices.Index(q.Fields, s.With),
 		}
 		if s.Kind == mesh.SumScore {

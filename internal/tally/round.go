@@ -3,6 +3,7 @@ package tally
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"tidepool.example/tidepool/internal/mesh"
 )
@@ -143,12 +144,23 @@ type rounder struct {
 	shed               int
 }
 
+// roundingRoom is memory that Round only needs while it runs.
+type roundingRoom struct {
+	slots  slots
+	packed packed
+}
+
+var roundingRooms = sync.Pool{New: func() any { return new(roundingRoom) }}
+
 // Round returns totals whose figures hold for the sure entries with any of the doubted, which may be nil.
 func (l *Layout) Round(sure, doubted *Sum) Totals {
 	if doubted == nil {
 		doubted = l.NewSum()
 	}
-	r := rounder{Layout: l, slots: make(slots, l.totalKeys.end), sure: sure, doubted: doubted, all: sure}
+	room, _ := roundingRooms.Get().(*roundingRoom)
+	defer roundingRooms.Put(room)
+	room.slots = append(room.slots[:0], make(slots, l.totalKeys.end)...)
+	r := rounder{Layout: l, slots: room.slots, sure: sure, doubted: doubted, all: sure}
 	if !doubted.Empty() {
 		r.all = sure.Clone()
 		r.all.Merge(doubted)
@@ -168,10 +180,11 @@ func (l *Layout) Round(sure, doubted *Sum) Totals {
 	for i := range l.regressions {
 		r.regression(i)
 	}
-	p := packer{packed: make(packed, 0, usualWordBytes*min(len(r.slots), mesh.MaxNumbers))}
+	p := packer{packed: room.packed[:0]}
 	for key, value := range r.slots {
 		p.word(uint64(key), value)
 	}
+	room.packed = p.packed
 	return totalsOf(slices.Clone(p.packed))
 }
 

@@ -159,8 +159,7 @@ func (s *Sum) pair(t *table) *pair { return (*pair)(s.spreads[t.start:]) }
 
 // row returns one row of a table of counts.
 func (s *Sum) row(t *table, row int) []uint32 {
-	columns := t.size / t.Rows()
-	return s.counts[t.start-s.layout.moments+row*columns:][:columns]
+	return s.counts[t.start-s.layout.moments+row*t.columns:][:t.columns]
 }
 
 // toShed returns how many rows the sum leaves out on the wire.

@@ -170,8 +170,8 @@ func (v *Vector) Estimates() []Estimate {
 }
 
 func (l *Layout) estimates(of func(cell int) (value, weight float64)) (estimates []Estimate) {
-	for _, t := range l.tables {
-		if t.Kind == mesh.SumMoments && t.By == nil {
+	for i := range l.momentTables {
+		if t := &l.tables[i]; t.Kind == mesh.SumMoments && t.By == nil {
 			value, weight := of(t.start)
 			estimates = append(estimates, Estimate{t.Field.Name, value, weight})
 		}

@@ -5,8 +5,6 @@
 package halves
 
 import (
-	"errors"
-
 	"tidepool.example/tidepool/internal/engine/coverage"
 	"tidepool.example/tidepool/internal/engine/label"
 	"tidepool.example/tidepool/internal/engine/ring"
@@ -64,17 +62,34 @@ func SeatMass(r *mesh.Revision, seat *wire.Config, rows []wire.Row) (m *Mass, co
 	return m, counted
 }
 
-// merge adds the mass of the other half. The result is the same from either side.
-func (m *Mass) merge(other *Mass) {
+// merge adds the mass of the other half, but for sums that are under another revision. The result is the same from either side.
+// After an error m is unchanged.
+func (m *Mass) merge(other *wire.Mass) error {
+	l, mixed := tally.LayoutOf(m.Revision.Questions), other.Mixed || other.Revision != wire.TagOf(m.Revision)
+	var sums [2]*tally.Sum
+	for i, packed := range [...][]byte{other.Sure, other.Doubted} {
+		var err error
+		if len(packed) > 0 && !mixed {
+			sums[i], err = l.ParseSum(packed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := m.News.Add(other.News); err != nil {
+		return err
+	}
 	m.Routers, m.Deaf, m.Shape = m.Routers+other.Routers, m.Deaf+other.Deaf, m.Shape+other.Shape
 	m.Lossy += other.Lossy
-	m.Mixed = m.Mixed || other.Mixed
+	m.Mixed, m.sure = m.Mixed || mixed, nil
 	m.Flawed = m.Flawed || other.Flawed || m.Ring.Shape != other.Ring.Shape
 	m.Ring = ring.Later(m.Ring, other.Ring)
-	m.Sure.Merge(other.Sure)
-	m.sure = nil
-	m.Doubted.Merge(other.Doubted)
-	m.News.Merge(&other.News)
+	for i, own := range [...]*tally.Sum{m.Sure, m.Doubted} {
+		if sums[i] != nil {
+			own.Merge(sums[i])
+		}
+	}
+	return nil
 }
 
 func (m *Mass) packedSure() []byte {
@@ -89,18 +104,4 @@ func (m *Mass) pack() *wire.Mass {
 		Routers: m.Routers, Deaf: m.Deaf, Lossy: m.Lossy, Shape: m.Shape, Flawed: m.Flawed, Ring: m.Ring,
 		Sure: m.packedSure(), Doubted: m.Doubted.Append(nil), News: m.News.Append(nil), Revision: wire.TagOf(m.Revision), Mixed: m.Mixed,
 	}
-}
-
-// unpack drops sums that are under another revision.
-func unpack(r *mesh.Revision, packed *wire.Mass) (*Mass, error) {
-	m := &Mass{Routers: packed.Routers, Deaf: packed.Deaf, Lossy: packed.Lossy, Shape: packed.Shape, Flawed: packed.Flawed, Ring: packed.Ring}
-	l := tally.LayoutOf(r.Questions)
-	if m.Revision, m.Mixed = r, packed.Mixed || packed.Revision != wire.TagOf(r); m.Mixed {
-		m.Sure, m.Doubted = l.NewSum(), l.NewSum()
-		return m, m.News.Add(packed.News)
-	}
-	var sureErr, doubtedErr error
-	m.Sure, sureErr = l.ParseSum(packed.Sure)
-	m.Doubted, doubtedErr = l.ParseSum(packed.Doubted)
-	return m, errors.Join(sureErr, doubtedErr, m.News.Add(packed.News))
 }

@@ -164,13 +164,11 @@ func (p *Pass) swap(at int) (done bool) {
 	if l.theirs == nil {
 		return false
 	}
-	other, err := unpack(p.mass.Revision, l.theirs)
-	if err != nil {
+	if p.mass.merge(l.theirs) != nil {
 		p.net.Malformed++
 		l.theirs = nil
 		return false
 	}
-	p.mass.merge(other)
 	if p.Rounds = append(p.Rounds, p.mass.Sure.Estimates()); p.Witness != nil {
 		own := p.Digest
 		p.Digest = digest(p.mass.Shape, p.mass.packedSure())

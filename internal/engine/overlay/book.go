@@ -69,15 +69,14 @@ func (b *book) index(addr wire.Address) int {
 	}
 	whole, width := wideEntryOf(wire.Contact{Addr: addr}), b.width()
 	key := whole[wideEntry-width : wideEntry-1]
-	for from := 0; ; from++ {
-		ahead := bytes.Index(b.entries[from:], key)
-		if ahead < 0 {
-			return -1
-		}
-		if from += ahead; from%width == 0 {
-			return from / width
+	// Many addresses begin alike, so the last four bytes are compared first.
+	last := [4]byte(whole[wideEntry-narrowEntry:])
+	for i, end := 0, width; end <= len(b.entries); i, end = i+1, end+width {
+		if [4]byte(b.entries[end-narrowEntry:]) == last && bytes.HasPrefix(b.entry(i), key) {
+			return i
 		}
 	}
+	return -1
 }
 
 func (b *book) delete(i int) { b.entries = slices.Delete(b.entries, i*b.width(), (i+1)*b.width()) }

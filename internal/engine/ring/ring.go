@@ -115,7 +115,7 @@ func Shared(r wire.Ring, p wire.Pass, shape uint16) wire.Pass {
 
 // Later chooses between two memories, in an order that all keepers share.
 func Later(a, b wire.Ring) wire.Ring {
-	if slices.Compare(rank(b), rank(a)) > 0 {
+	if x, y := rank(a), rank(b); slices.Compare(y[:], x[:]) > 0 {
 		a, b = b, a
 	}
 	a.Calm, a.Fell, a.Strained = max(a.Calm, b.Calm), max(a.Fell, b.Fell), max(a.Strained, b.Strained)
@@ -123,9 +123,9 @@ func Later(a, b wire.Ring) wire.Ring {
 }
 
 // rank has all of a ring that Later does not merge, the weightiest first.
-func rank(r wire.Ring) []int64 {
+func rank(r wire.Ring) [13]int64 {
 	former := func(i int) int64 { return int64(r.Trail[i].Until)<<16 | int64(r.Trail[i].Shape) }
-	return []int64{
+	return [...]int64{
 		int64(r.Pass), int64(Settled(r)), int64(r.Size), int64(r.Shape), int64(r.Run), former(0), former(1), former(2),
 		int64(r.Ended), int64(r.Proven), int64(r.Renamed), int64(r.Name), int64(r.Parent),
 	}

@@ -91,7 +91,12 @@ func (c *Config) Overlaps(other *Config) bool {
 
 // Rank is a router's place among the keepers, or -1.
 func (c *Config) Rank(id ID) int {
-	return slices.IndexFunc(c.Keepers, func(k Keeper) bool { return k.ID == id })
+	for rank := range c.Keepers { // slices.IndexFunc would copy each
+		if c.Keepers[rank].ID == id {
+			return rank
+		}
+	}
+	return -1
 }
 
 // Has reports whether a router is one of the keepers.
