@@ -176,7 +176,6 @@ func TestWhatSeatsLackIsRefusedByName(t *testing.T) {
 	r := m.grow(1)[0]
 	draft := m.write("new.toml", r.query("revision", "show")+"\n[fields.clients]\ntype = 'number'\n")
 	signed := m.write("signed", r.query("revision", "sign", draft, "--in", "1h"))
-	r.refuses("cannot run one-off questions", "ask", "count by region")
 
 	r = m.restartAll([]*router{r}, old)[0]
 	r.change("revision", "submit", signed)

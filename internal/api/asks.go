@@ -50,8 +50,7 @@ func AskOf(run protocol.Run, schedule protocol.Schedule) tidepool.Ask {
 	}
 	awaiting := tally.LayoutOf(result.Revision.Questions).AwaitingDate(result.Totals)
 	if i := slices.IndexFunc(awaiting, q.Names); i < 0 {
-		standing := AnswerOf(result, schedule)
-		ask.Answer = q.Answer(run.Answer.Finding(), standing.Heading, standing.Count)
+		ask.Answer = q.Answer(run.Answer.Table(), AnswerOf(result, schedule).Heading, run.Answer.Count)
 	} else {
 		ask.Cause = cmp.Or(ask.Cause, fmt.Sprintf("the mesh has lost the date, so the ages of most values of %s are unknown; ask again once the clocks are set", awaiting[i].Name))
 	}

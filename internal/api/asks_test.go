@@ -50,7 +50,7 @@ func (n *fakeNode) answer(text string, records []mesh.Record, missed int) {
 		findings.Bound[wire.ClassMissed-wire.Classes] = wire.Unbounded
 	}
 	served := agenda.Served[*protocol.Result]{Epoch: 1, Result: n.result(firstEpoch, append(make([]mesh.Record, missed), records...), nil)}
-	n.change(func() { n.asks = append(n.asks, a.OnFindings(&e, wire.Address{}, findings, served)...) })
+	n.change(func() { n.asks = append(n.asks, protocol.RunOf(a.OnFindings(&e, wire.Address{}, findings, served)[0])) })
 }
 
 const markup = `<img src=x onerror=alert(1)>`

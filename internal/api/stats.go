@@ -127,7 +127,7 @@ func (c *answerCache) wasUnlinked(epoch protocol.EpochID) bool {
 	keptLinkage := 2 * KeptResults(c.schedule) // it outlasts the results, so that an answer reads the same each time
 	now, runs, old := linkage{epoch, len(c.node.Status().Links) == 0}, c.node.Asks(), max(len(c.linkage)+1-keptLinkage, 0)
 	answered := slices.DeleteFunc(slices.Clone(c.linkage[:old]), func(l linkage) bool {
-		return !slices.ContainsFunc(runs, func(r protocol.Run) bool { return r.Answer != nil && r.Answer.Result.Epoch == l.epoch })
+		return !slices.ContainsFunc(runs, func(r protocol.Run) bool { return r.Answer != nil && r.Answer.Epoch == l.epoch })
 	})
 	c.linkage = slices.Concat(answered, c.linkage[old:], []linkage{now})
 	return now.unlinked

@@ -66,8 +66,9 @@ func (n rooms) Draft(p wire.Pass) wire.Submit {
 	standing, _ := n.log.Standing(e.Schedule, p)
 	n.entered = append(slices.DeleteFunc(n.entered, func(old entry) bool { return old.pass < p-e.Passes(e.Part(2)) }), entry{pass: p, standing: standing})
 	n.remind(p)
+	n.remindAsks(p)
 	n.setRecord(n.record) // a revision may name another locality
-	m := wire.Submit{Questions: n.questions.Questions(p), Kin: n.net.Kin}
+	m := wire.Submit{Questions: n.questions.Questions(p), Asks: n.agenda.Hint(p), Kin: n.net.Kin}
 	if epoch, answers := e.EpochOf(p); answers {
 		if m.Entry.Report = n.report(epoch, standing); standing == wire.In || standing == wire.InDoubt {
 			n.enterRecord(p, &m.Entry)

@@ -41,6 +41,7 @@ type shift struct {
 	summed, ended bool
 	// claimed is set if the seat has taken routers without consent since the pass opened.
 	claimed bool
+	ride    ride
 }
 
 // shift finds the keeper's part in a pass, and begins it if the pass has not closed. One that opens next is begun too, for clocks that are ahead.
@@ -60,11 +61,14 @@ func (n *Node) shift(p wire.Pass) *shift {
 	return s
 }
 
-func (n *Node) beginHalves(s *shift) {
-	s.pass = halves.NewPass(&n.env, n.net, rooms{n}, s.desk.Pass, s.desk.Config.Path, n.chain.Ring().History)
+func (n *Node) beginHalves(s *shift) { s.pass = n.newHalves(s, rooms{n}) }
+
+func (n *Node) newHalves(s *shift, keeper halves.Keeper) *halves.Pass {
+	pass := halves.NewPass(&n.env, n.net, keeper, s.desk.Pass, s.desk.Config.Path, n.chain.Ring().History)
 	if auditor, epoch, ok := n.auditor(s.desk.Pass); ok {
-		s.pass.Witness = func(whole, own, other uint64) { auditor.Merged(epoch, whole, own, other) }
+		pass.Witness = func(whole, own, other uint64) { auditor.Merged(epoch, whole, own, other) }
 	}
+	return pass
 }
 
 func (n *Node) auditor(p wire.Pass) (auditor Auditor, epoch protocol.EpochID, ok bool) {
@@ -144,7 +148,7 @@ func (n *Node) work(s *shift) {
 // sum turns the seat's roster into its mass, and has the seat review its keepers.
 func (n *Node) sum(s *shift) {
 	d, roster := s.desk, s.desk.Roster()
-	mass, counted := n.seatMass(d, roster.Rows)
+	mass, counted := n.seatMass(d, roster.Rows, nil)
 	review := seat.Review{Pass: d.Pass, Config: d.Tag(), Keepers: d.Config.Keepers, Attendance: roster.Keepers, Hidden: roster.Hidden}
 	for _, row := range roster.Rows {
 		if d.Config.Covers(row.ID) {
@@ -172,6 +176,7 @@ func (n *Node) sum(s *shift) {
 	}
 	mass.Lossy = uint32(d.Lossy(len(roster.Rows)))
 	n.offerLabel(d.Pass, &mass.News)
+	s.ride = ride{rows: roster.Rows, flawed: mass.Flawed, ring: mass.Ring}
 	s.pass.Begin(mass)
 	if auditor, epoch, ok := n.auditor(d.Pass); ok {
 		auditor.Summed(epoch, s.pass.Digest, counted)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidepool.example/tidepool/internal/engine/agenda"
 	"tidepool.example/tidepool/internal/engine/clock"
 	"tidepool.example/tidepool/internal/engine/coverage"
 	"tidepool.example/tidepool/internal/engine/env"
@@ -53,6 +54,8 @@ type Node struct {
 
 	record    mesh.Record
 	questions questions
+	agenda    *agenda.Agenda
+	riding    riding
 	entered   entered
 	keeping   keeping
 	answers   answers
@@ -81,7 +84,7 @@ func New(cfg protocol.Config, host protocol.Host, now protocol.Instant) *Node {
 	n.clock = clock.New(clock.Config{ID: cfg.ID, Epoch: cfg.Epoch, Stopwatch: cfg.Stopwatch}, rooms{n}, now)
 	n.env.Now, n.env.Mesh = now, n.clock.At(now)
 	n.net = overlay.New(&n.env, host)
-	n.questions = n.newQuestions(&cfg)
+	n.questions, n.agenda = n.newQuestions(&cfg), agenda.New(&n.env, n.net, cfg.VerifyAsk)
 	n.seat = seat.New(&n.env, n.net, rooms{n})
 	n.answers.keep = max(cfg.KeepResults, 2)
 	n.label = newLabel(&cfg)
@@ -105,8 +108,10 @@ func New(cfg protocol.Config, host protocol.Host, now protocol.Instant) *Node {
 
 // advance begins every call that may change anything.
 func (n *Node) advance(now protocol.Instant) {
+	expected := n.env.Mesh.Add(now - n.env.Now)
 	n.env.Now, n.env.Mesh = now, n.clock.At(now)
 	if (timeline{n.clock.Synced(), n.clock.Leaps()}) != n.timeline {
+		n.agenda.Leap(time.Duration(n.env.Mesh - expected))
 		n.beginTimeline()
 	}
 }
@@ -133,6 +138,7 @@ func (n *Node) step() {
 			n.questions.Step()
 			n.client.Step()
 			n.keep()
+			n.stepAsks()
 		}
 		d, more := n.net.Own()
 		if !more {
@@ -179,6 +185,7 @@ func (n *Node) dispatch(d overlay.Delivery) {
 	if !n.screen(d) {
 		return
 	}
+	n.screenAsks(d)
 	switch m := d.Message.(type) {
 	case *wire.Submit:
 		n.onSubmit(d.From, d.Pass, m)

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"slices"
 
 	"tidepool.example/tidepool/internal/engine/courier"
@@ -14,10 +13,9 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/revision"
+	"tidepool.example/tidepool/internal/rider"
 	"tidepool.example/tidepool/internal/tally"
 )
-
-var errNoAsks = errors.New(`the engine "seats" cannot run one-off questions yet`)
 
 // toldContacts hear of a new revision from each router, so that keepers are not its only sources.
 const toldContacts = 2
@@ -45,8 +43,9 @@ func (n rooms) Questions() wire.Questions { return n.questions.Questions(n.env.C
 func (n *Node) enterRecord(p wire.Pass, entry *wire.Entry) {
 	epoch, _ := n.env.EpochOf(p)
 	r, now := n.questions.For(p), n.Moment(n.env.Now)
-	entry.Revision, entry.Record = wire.TagOf(r), n.layout(p).Entry(n.record.Dated(now), n.env.End(epoch))
-	entry.Undated = r.Questions.WaitingFields(n.record, now)
+	record := n.record.Dated(now)
+	entry.Revision, entry.Record = wire.TagOf(r), n.layout(p).Entry(record, n.env.End(epoch))
+	entry.Undated, entry.Replies = r.Questions.WaitingFields(n.record, now), n.replies(epoch, r, record)
 }
 
 // screen handles all that a message says of revisions, and reports whether it is for the other rooms too.
@@ -102,7 +101,15 @@ func (n *Node) spread(r *mesh.Revision, from wire.ID) {
 	if n.questions.For(e.Current()) == r && n.chain.Newest() != nil {
 		n.questions.late = e.Current()
 	}
-	var all []overlay.Route
+	all := n.neighbors(from)
+	for _, c := range n.net.Sample(toldContacts) {
+		all = append(all, overlay.Direct(wire.Peer{Addr: c.Addr}))
+	}
+	n.questions.Announce(all)
+}
+
+// neighbors are those to whom the router passes on news that it has from one.
+func (n *Node) neighbors(from wire.ID) (all []overlay.Route) {
 	if keeps := n.seat.Role() == seat.Keeper; keeps || !n.seat.Home.Has(from) {
 		all = slices.Concat(n.seatKeepers(), n.partners())
 	}
@@ -113,10 +120,7 @@ func (n *Node) spread(r *mesh.Revision, from wire.ID) {
 			}
 		}
 	}
-	for _, c := range n.net.Sample(toldContacts) {
-		all = append(all, overlay.Direct(wire.Peer{Addr: c.Addr}))
-	}
-	n.questions.Announce(all)
+	return all
 }
 
 // remind does once a pass what no hint can. Keepers send each other none, so they repeat their catalogs while a revision waits.
@@ -155,14 +159,14 @@ func (n *Node) partners() (all []overlay.Route) {
 }
 
 // seatMass sums a seat's rows under the revision that is now in force for their pass. A router that has turned out to be at odds is left out.
-func (n *Node) seatMass(d *submit.Desk, rows []wire.Row) (*halves.Mass, []wire.ID) {
+func (n *Node) seatMass(d *submit.Desk, rows []wire.Row, replies *rider.Sum) (*halves.Mass, []wire.ID) {
 	q := &n.questions
 	r := q.For(d.Pass)
 	odd := func(row wire.Row) bool { return row.Entry.Revision != wire.TagOf(r) && q.AtOdds(row.ID) }
 	if slices.ContainsFunc(rows, odd) {
 		rows = slices.DeleteFunc(slices.Clone(rows), odd)
 	}
-	mass, counted := halves.SeatMass(r, &d.Config, rows)
+	mass, counted := halves.SeatMass(r, &d.Config, rows, replies)
 	if mass.Mixed {
 		n.env.Tracef("pass %d has rows that are not under revision %d", d.Pass, r.Number)
 		for _, fellow := range n.seatKeepers() {
@@ -238,18 +242,3 @@ func (n *Node) AnsweredUnder(r *mesh.Revision) bool {
 
 // Fetching implements protocol.Revising.
 func (n *Node) Fetching() bool { return n.questions.Busy() }
-
-// Ask implements protocol.Asking.
-func (*Node) Ask(protocol.Instant, *mesh.Ask) (uint32, error) { return 0, errNoAsks }
-
-// StopAsking implements protocol.Asking.
-func (*Node) StopAsking(protocol.Instant, uint32) {}
-
-// Asks implements protocol.Asking.
-func (*Node) Asks() []protocol.Run { return nil }
-
-// Stops implements protocol.Asking.
-func (*Node) Stops() []protocol.Stop { return nil }
-
-// ResumeStops implements protocol.Asking.
-func (*Node) ResumeStops([]protocol.Stop) {}

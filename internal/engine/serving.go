@@ -126,13 +126,15 @@ func (n *Node) resultOf(o *outcome.Outcome) *protocol.Result {
 		return nil
 	}
 	sure, _, joining := o.Totals.Routers()
-	r := &protocol.Result{Epoch: epoch, Revision: o.Revision, Side: wire.Hash(uint64(o.Ring.Name)), Candidate: o.Totals.Digest(), Joining: joining, Totals: o.Totals}
+	r := &protocol.Result{Epoch: epoch, Revision: o.Revision, Side: sideOf(o.Ring), Candidate: o.Totals.Digest(), Joining: joining, Totals: o.Totals}
 	if !n.hearLabel(r, o) || sure == 0 {
 		return nil
 	}
 	n.date(r, sure)
 	return r
 }
+
+func sideOf(r wire.Ring) uint64 { return wire.Hash(uint64(r.Name)) }
 
 // serve shows the pending answer, if the router may. It has just had a round trip with its seat in a pass.
 func (n *Node) serve(reached wire.Pass) {

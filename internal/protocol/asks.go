@@ -9,10 +9,47 @@ import (
 	"tidepool.example/tidepool/internal/protocol/agenda"
 	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/query"
+	"tidepool.example/tidepool/internal/rider"
+	"tidepool.example/tidepool/internal/tally"
 )
 
 // Run is a one-off question, with its newest answer.
-type Run = agenda.Run[*Result]
+type Run struct {
+	*mesh.Ask
+	ID uint32
+	// It is asked in epochs from First to Last. A stop brings Last nearer.
+	First, Last   EpochID
+	Queued, Ended bool
+	// Void says how a revision has left the question without meaning, if one has.
+	Void error
+	// Answer is nil until the first.
+	Answer *Answer
+}
+
+// Answer is what one pass has found for a question. It is immutable.
+type Answer struct {
+	// Result is the standing answer of that pass, and gives it its epoch and scope.
+	*Result
+	// Count is that of the routers which it covers. Holding names them for an Auditor.
+	Count   tally.Number
+	Holding uint64
+	// Complete is set if another pass could add nothing.
+	Complete bool
+	// Table unpacks it. It may return nil.
+	Table func() *rider.Table
+	// Bound is the seal's, if mixers have found it.
+	Bound rider.Bound
+}
+
+// RunOf is a run of the mixers' agenda as it is served.
+func RunOf(r agenda.Run[*Result]) Run {
+	run := Run{Ask: r.Ask, ID: r.ID, First: r.First, Last: r.Last, Queued: r.Queued, Ended: r.Ended}
+	if a := r.Answer; a != nil {
+		count := tally.LayoutOf(a.Result.Revision.Questions).Count(a.Result.Totals)
+		run.Answer = &Answer{a.Result, count, a.Side, a.Complete, func() *rider.Table { return a.Finding().Table() }, a.Bound}
+	}
+	return run
+}
 
 // Listener is a Host that wants each answer to a one-off question as it comes, as the simulator's checker does.
 type Listener interface {
@@ -55,8 +92,9 @@ func (n *Node) ResumeStops(stops []Stop) { n.agenda.Restore(stops) }
 
 // Asks returns the one-off questions that are running or have lately ended, the newest first.
 func (n *Node) Asks() []Run {
-	runs := n.agenda.Runs(&n.env)
-	for i, run := range runs {
+	var runs []Run
+	for i, run := range n.agenda.Runs(&n.env) {
+		runs = append(runs, RunOf(run))
 		if r := n.revisions.For(run.Last + 1); run.CutShort && r.Number > 0 && EpochID(r.FromEpoch) <= run.Last+1 {
 			if err := run.Misfit(r); err != nil {
 				runs[i].Void = fmt.Errorf("revision %d has left the question without meaning: %w", r.Number, err)
@@ -106,7 +144,7 @@ func (n *Node) onFindings(from wire.Peer, m *wire.Findings) {
 	for _, run := range n.agenda.OnFindings(&n.env, from.Addr, m, served) {
 		n.agenda.ReadUnder(run.ID, served.Result.Revision)
 		if listener, ok := n.host.(Listener); ok {
-			listener.Answered(run)
+			listener.Answered(RunOf(run))
 		}
 	}
 }

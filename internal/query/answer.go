@@ -9,16 +9,16 @@ import (
 	"tidepool.example/tidepool/internal/rider"
 )
 
-// Answer words a finding, under the heading and count of its pass. It is nil if the finding is for another question.
-func (q *Query) Answer(f rider.Finding, heading tidepool.Heading, count tidepool.Number) *tidepool.AskAnswer {
-	if !f.Has(q.shapeFor(f.ID)) {
+// Answer words a table, under the heading and count of its pass. It is nil if the table is, or is for another question.
+func (q *Query) Answer(f *rider.Table, heading tidepool.Heading, count tidepool.Number) *tidepool.AskAnswer {
+	if f == nil || !f.Has(q.shapeFor(f.ID)) {
 		return nil
 	}
 	a := &tidepool.AskAnswer{
-		Heading: heading, Count: count, Missed: f.Missed(), Unseen: int64(f.Unseen()), Sampled: f.Sampled(),
+		Heading: heading, Count: count, Missed: f.Missed, Unseen: int64(f.Unseen), Sampled: f.Sampled,
 		MinGroup: q.minGroup, By: []string{}, Rows: []tidepool.AskRow{},
 	}
-	if f.TooLarge() {
+	if f.TooLarge {
 		a.Status = tidepool.StatusTooLarge
 	}
 	for _, by := range q.By {
@@ -34,7 +34,7 @@ func (q *Query) Answer(f rider.Finding, heading tidepool.Heading, count tidepool
 		}
 		a.Columns = append(a.Columns, column)
 	}
-	groups := f.Groups()
+	groups := slices.Clone(f.Groups)
 	sort.SliceStable(groups, func(i, j int) bool {
 		if a, b := groups[i].Count.Value, groups[j].Count.Value; a != b {
 			return a > b

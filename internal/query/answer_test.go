@@ -61,7 +61,7 @@ func mix(t *testing.T, text string, records []mesh.Record, exchanges int) (*tide
 		r := f.Residual(&m.Vector, m.carrier)
 		f.Bound = rider.Bound{Gap: f.Bound.Gap + r.Gap, Missed: f.Bound.Missed || r.Missed, Beaten: f.Bound.Beaten || r.Beaten}
 	}
-	return q.Answer(f, tidepool.Heading{Status: tidepool.StatusOK}, tidepool.Number{}), candidate
+	return q.Answer(f.Table(), tidepool.Heading{Status: tidepool.StatusOK}, tidepool.Number{}), candidate
 }
 
 const enough = 240

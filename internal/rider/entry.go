@@ -64,18 +64,27 @@ func (v *Vector) AddItems(entries string) {
 	}
 }
 
-// entry reads a router's values, and its item without one. The values are nil unless it passes the filter.
-func (r *reader) entry(l *layout) (own Item, one *tally.Vector) {
+// reply reads a router's values, and its item without one. The values are nil unless it passes the filter.
+func (r *reader) reply(l *layout) (own Item, values tally.Entry) {
 	var passes, named bool
 	if r.flags(&passes, &named); !passes {
 		return own, nil
 	}
-	own.origin, one = r.key(l.By), l.sums.NewVector()
-	if one.AddEntry(r.blob()); named {
+	if own.origin, values = r.key(l.By), r.blob(); named {
 		own.tag, own.Name = r.uint32(), r.text(r.blob())
 	}
-	if !r.require(one.Weight() == 1) {
+	if !r.require(l.sums.CheckEntry(values) == nil && !values.Joining()) {
 		return own, nil
+	}
+	return own, values
+}
+
+// entry is reply, with the values in a vector.
+func (r *reader) entry(l *layout) (own Item, one *tally.Vector) {
+	own, values := r.reply(l)
+	if values != nil {
+		one = l.sums.NewVector()
+		one.AddEntry(values)
 	}
 	return own, one
 }
@@ -89,18 +98,20 @@ func (p *part) addSums(r *reader) {
 }
 
 func (p *part) addItems(r *reader) {
-	own, one := r.entry(p.layout)
-	if one == nil {
-		return
+	if own, one := r.entry(p.layout); one != nil {
+		p.itemsOf(own, one.Estimates(), p.rank)
 	}
-	values := one.Estimates()
-	for i, k := range p.rankings {
+}
+
+// itemsOf passes on a router's item for each ranking that it has a value for.
+func (l *layout) itemsOf(own Item, values []tally.Estimate, take func(ranking int, item Item)) {
+	for i, k := range l.rankings {
 		item := Item{origin: own.origin}
 		if k.named {
 			item = own
 		}
 		if item.Value = values[k.column].Value; values[k.column].Weight > 0 {
-			p.rank(i, item)
+			take(i, item)
 		}
 	}
 }

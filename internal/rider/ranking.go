@@ -85,3 +85,12 @@ func (r *reader) lists(l *layout, group Key, take func(ranking int, item Item)) 
 		}
 	}
 }
+
+// items writes a group's lists, without origins.
+func (w *writer) items(l *layout, lists [][]Item) { w.lists(l, &row{lists: lists}, false) }
+
+func (r *reader) items(l *layout) [][]Item {
+	lists := make([][]Item, len(l.rankings))
+	r.lists(l, Key{}, func(i int, item Item) { lists[i] = l.rankings[i].with(lists[i], item) })
+	return lists
+}

@@ -2,6 +2,8 @@
 //
 // It has the steps of package tally, and keeps one small tally.Vector for each group that occurs. All that
 // travels begins with the question's Shape, so a mixer handles a question that it has never heard of.
+//
+// Where the sets of routers are disjoint, their replies add up in a Sum instead. Either way the result is a Table.
 package rider
 
 import (

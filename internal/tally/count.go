@@ -17,3 +17,8 @@ func CountWithin(gap, n float64) Number { return headline.bounds(n, gap).serve(c
 func ClassesFor(means, variances bool) [Classes]bool {
 	return [Classes]bool{classCount: true, classMean: means, classSpread: variances, classDetail: true}
 }
+
+// CountOf serves a count of so many sure routers, with any of the doubted.
+func CountOf(sure, doubted uint32) Number {
+	return Count{Sure: uint64(sure), Doubt: uint64(doubted), Likely: uint64(sure)}.serve(countTolerance)
+}

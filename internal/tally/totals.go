@@ -62,7 +62,7 @@ func (t Totals) bound() Gap {
 func (l *Layout) Count(t Totals) Number {
 	if len(t.rounded) > 0 {
 		sure, doubted, _ := t.Routers()
-		return Count{Sure: uint64(sure), Doubt: uint64(doubted), Likely: uint64(sure)}.serve(countTolerance)
+		return CountOf(sure, doubted)
 	}
 	r := bitReader{buf: t.Candidate}
 	weight := r.wholeCount(r.float(weightPrecision, mostCount))

@@ -41,7 +41,7 @@ type Courier struct {
 	// askAt is when the next Fetch is due.
 	askAt time.Duration
 	// Catalogs and documents each have an allowance, so that neither holds up the other.
-	catalogs, documents allowance
+	catalogs, documents overlay.Allowance
 }
 
 type peer struct {
@@ -86,7 +86,7 @@ func appendLatest[T any](all []T, item T, most int) []T {
 // Suspect swaps catalogs with a peer that seems to hold other revisions. Nothing is repeated by a timer, since the next hint shows if it has failed.
 func (c *Courier) Suspect(to overlay.Route) {
 	e := c.env
-	if p := c.find(to.ID); to.ID == e.ID || p != nil && e.Now < p.restsUntil || !c.catalogs.spend(e, 1) {
+	if p := c.find(to.ID); to.ID == e.ID || p != nil && e.Now < p.restsUntil || !c.catalogs.Spend(e, 1) {
 		return
 	}
 	p, m := c.note(to.ID), c.catalog()
@@ -121,7 +121,7 @@ func (c *Courier) OnCatalog(from overlay.Route, m *wire.Catalog) {
 		}
 	}
 	c.checkOdds(p)
-	if m.Ask && c.catalogs.spend(e, 1) {
+	if m.Ask && c.catalogs.Spend(e, 1) {
 		c.net.Tell(from, c.catalog())
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"tidepool.example/tidepool/internal/engine/env"
 	"tidepool.example/tidepool/internal/engine/overlay"
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/mesh"
@@ -18,21 +17,7 @@ const (
 	// After mostTries an order is dropped, until a catalog lists the document again.
 	mostTries  = 8 * triesInARow
 	maxSources = 4
-	// datagramsPerPass lets a keeper give a document of the usual size to all its callers at once. It is 32 kB/s at the default step.
-	datagramsPerPass = 256
 )
-
-// allowance paces datagrams. What has been spent is made up for by then.
-type allowance time.Duration
-
-func (a *allowance) spend(e *env.Env, datagrams int) bool {
-	next := max(time.Duration(*a), e.Now) + e.Period*time.Duration(datagrams)/datagramsPerPass
-	if next > e.Now+e.Period {
-		return false
-	}
-	*a = allowance(next)
-	return true
-}
 
 // order is a document that the router lacks, and those that have listed it.
 type order struct {
@@ -84,8 +69,8 @@ func (c *Courier) Step() {
 
 // OnFetch hands out a document, if the allowance has room for it.
 func (c *Courier) OnFetch(from overlay.Route, m *wire.Fetch) {
-	if d := c.document(m.ID); d != nil && c.documents.spend(c.env, 1+len(d.Text)/wire.MaxPayload) {
-		c.net.Tell(from, d)
+	if d := c.document(m.ID); d != nil {
+		c.net.SendWithin(&c.documents, from, c.env.Current(), d)
 	}
 }
 

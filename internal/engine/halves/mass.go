@@ -10,6 +10,7 @@ import (
 	"tidepool.example/tidepool/internal/engine/ring"
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/rider"
 	"tidepool.example/tidepool/internal/tally"
 )
 
@@ -24,15 +25,17 @@ type Mass struct {
 	// Revision is that of the sums. They are no answer if they are Mixed.
 	Revision *mesh.Revision
 	Mixed    bool
+	// Replies are to one-off questions. They are nil unless the swaps are for those.
+	Replies *rider.Sum
 	// sure is the encoding of Sure, once that has been needed.
 	sure []byte
 }
 
-// SeatMass sums the rows of a seat, and returns the ids of the routers that are counted.
+// SeatMass sums the rows of a seat, and returns the ids of the routers that are counted. Their replies go into replies, unless that is nil.
 // A router of another seat is a doubt, since that may hold it too. So is one that may not hear the mesh.
-func SeatMass(r *mesh.Revision, seat *wire.Config, rows []wire.Row) (m *Mass, counted []wire.ID) {
+func SeatMass(r *mesh.Revision, seat *wire.Config, rows []wire.Row, replies *rider.Sum) (m *Mass, counted []wire.ID) {
 	l := tally.LayoutOf(r.Questions)
-	m = &Mass{Revision: r, Routers: uint32(len(rows)), Shape: seat.Line, Sure: l.NewSum(), Doubted: l.NewSum()}
+	m = &Mass{Revision: r, Routers: uint32(len(rows)), Shape: seat.Line, Sure: l.NewSum(), Doubted: l.NewSum(), Replies: replies}
 	for _, row := range rows {
 		entry, standing, sure := row.Entry, row.Entry.Standing, !row.Deaf && seat.Covers(row.ID)
 		if !sure {
@@ -48,11 +51,13 @@ func SeatMass(r *mesh.Revision, seat *wire.Config, rows []wire.Row) (m *Mass, co
 			m.Mixed = m.Mixed || !entry.Blurred // a doubt that cannot be bounded
 		case standing == wire.In:
 			m.Sure.Add(entry.Record)
+			replies.Add(entry.Replies, rider.Sure)
 			if counted = append(counted, row.ID); entry.Undated != 0 {
 				m.Sure.AddUndated(entry.Undated)
 			}
 		case standing == wire.InDoubt:
 			m.Doubted.Add(entry.Record)
+			replies.Add(entry.Replies, rider.Doubted)
 		case standing == wire.Joining && sure:
 			m.Sure.Add(tally.JoiningEntry())
 		case standing == wire.Joining && !entry.Blurred:
@@ -76,6 +81,10 @@ func (m *Mass) merge(other *wire.Mass) error {
 			return err
 		}
 	}
+	replies, err := rider.ParseSum(other.Replies)
+	if err != nil {
+		return err
+	}
 	if err := m.News.Add(other.News); err != nil {
 		return err
 	}
@@ -89,6 +98,7 @@ func (m *Mass) merge(other *wire.Mass) error {
 			own.Merge(sums[i])
 		}
 	}
+	m.Replies.Merge(replies)
 	return nil
 }
 
@@ -103,5 +113,6 @@ func (m *Mass) pack() *wire.Mass {
 	return &wire.Mass{
 		Routers: m.Routers, Deaf: m.Deaf, Lossy: m.Lossy, Shape: m.Shape, Flawed: m.Flawed, Ring: m.Ring,
 		Sure: m.packedSure(), Doubted: m.Doubted.Append(nil), News: m.News.Append(nil), Revision: wire.TagOf(m.Revision), Mixed: m.Mixed,
+		Replies: m.Replies.Append(nil),
 	}
 }

@@ -52,6 +52,8 @@ type Pass struct {
 	waitingAt int
 	shortened bool
 
+	// Send is the net's, unless the swaps are to travel in other messages.
+	Send func(to overlay.Route, p wire.Pass, m wire.Message)
 	// Witness may be nil. Digest names the mass for it.
 	Witness Witness
 	Digest  uint64
@@ -77,7 +79,7 @@ type asker struct {
 
 // NewPass begins as a pass opens. Partners are chosen while the seats still gather entries, each at a moment of its own, so that most choices are mutual.
 func NewPass(e *env.Env, net *overlay.Net, keeper Keeper, number wire.Pass, path wire.Path, history wire.History) *Pass {
-	p := &Pass{env: e, net: net, keeper: keeper, number: number, path: path, levels: make([]level, len(path)), waitingAt: len(path) - 1}
+	p := &Pass{env: e, net: net, keeper: keeper, number: number, path: path, levels: make([]level, len(path)), waitingAt: len(path) - 1, Send: net.Send}
 	p.history = history
 	p.historyDigest = codec.Checksum(&p.history)
 	for i := range p.levels {
@@ -208,7 +210,7 @@ func (p *Pass) offer(to overlay.Route, at int, want wire.Want) {
 	p.levels[at].partners = append(p.levels[at].partners, to.ID)
 	m := &wire.Offer{Frame: p.path.Frame(at), History: p.historyDigest, Want: want}
 	p.keeper.Introduce(p.number, m)
-	p.net.Send(to, p.number, m)
+	p.Send(to, p.number, m)
 }
 
 func (p *Pass) answer(to asker, at int) {
@@ -216,7 +218,7 @@ func (p *Pass) answer(to asker, at int) {
 	if m.Mass != nil && (to.history != p.historyDigest || m.Mass.Ring.History != p.history) {
 		m.History = &m.Mass.Ring.History
 	}
-	p.net.Send(to.Route, p.number, m)
+	p.Send(to.Route, p.number, m)
 }
 
 // levelOf is the level of a keeper whose frame agrees with this one's.

@@ -92,7 +92,7 @@ func (r *side) swap(d time.Duration) {
 		for i := range rows {
 			rows[i] = wire.Row{ID: k.ID, Entry: wire.Entry{Revision: wire.TagOf(k.asks), Record: record(k.asks, 1+k.seat+i)}}
 		}
-		mass, _ := SeatMass(k.asks, &wire.Config{Keepers: []wire.Keeper{{ID: k.ID}}, Path: path, Line: 1}, rows)
+		mass, _ := SeatMass(k.asks, &wire.Config{Keepers: []wire.Keeper{{ID: k.ID}}, Path: path, Line: 1}, rows, nil)
 		mass.Ring = k.recalls
 		k.pass.Begin(mass)
 		k.Wake()
@@ -206,7 +206,7 @@ func TestOnlyARouterOfTheSeatThatHearsItIsSure(t *testing.T) {
 		"deaf and blurred": {wire.Row{Deaf: true, Entry: wire.Entry{Blurred: true}}, 0, 0},
 	} {
 		c.row.Entry.Record = record(q, 5)
-		m, counted := SeatMass(q, &wire.Config{Keepers: []wire.Keeper{{ID: 1}}, Path: path}, []wire.Row{c.row})
+		m, counted := SeatMass(q, &wire.Config{Keepers: []wire.Keeper{{ID: 1}}, Path: path}, []wire.Row{c.row}, nil)
 		if m.Sure.Count() != c.sure || len(counted) != int(c.sure) || m.Doubted.Count() != c.doubted || m.Routers != 1 {
 			t.Errorf("%s: %d sure, %d doubted", name, m.Sure.Count(), m.Doubted.Count())
 		}
@@ -232,12 +232,12 @@ func TestARowOfAnotherRevisionOnlyMattersIfItWouldCount(t *testing.T) {
 	q := questions(t)
 	for standing, mixed := range map[wire.Standing]bool{wire.In: true, wire.InDoubt: true, wire.Out: false, wire.Joining: false} {
 		row := wire.Row{Entry: wire.Entry{Standing: standing, Revision: 77, Record: record(q, 5)}}
-		m, counted := SeatMass(q, &wire.Config{Keepers: []wire.Keeper{{ID: 1}}}, []wire.Row{row})
+		m, counted := SeatMass(q, &wire.Config{Keepers: []wire.Keeper{{ID: 1}}}, []wire.Row{row}, nil)
 		if m.Mixed != mixed || len(counted) > 0 || m.Doubted.Count() > 0 {
 			t.Errorf("standing %d: %+v", standing, m)
 		}
 		row.Entry.Blurred = true
-		if m, counted := SeatMass(q, &wire.Config{Keepers: []wire.Keeper{{ID: 1}}}, []wire.Row{row}); m.Mixed || len(counted) > 0 {
+		if m, counted := SeatMass(q, &wire.Config{Keepers: []wire.Keeper{{ID: 1}}}, []wire.Row{row}, nil); m.Mixed || len(counted) > 0 {
 			t.Errorf("standing %d, blurred: %+v", standing, m)
 		}
 	}

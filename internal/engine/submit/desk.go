@@ -174,7 +174,7 @@ func (d *Desk) mayBeDeaf(c *Caller) bool {
 
 // enter adds a row to the batch that is filling. It waits a little for more, since a datagram costs as much as two rows.
 func (d *Desk) enter(row wire.Row, c *Caller) {
-	size := rowBytes + len(row.Entry.Record) + len(row.Entry.Report)
+	size := rowBytes + len(row.Entry.Record) + len(row.Entry.Report) + len(row.Entry.Replies)
 	if b := d.filling; b != nil && (b.bytes+size > batchBytes || len(b.Rows) == wire.MaxRows) {
 		b.sendAt, d.filling = d.env.Now, nil
 	}

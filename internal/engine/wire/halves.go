@@ -58,4 +58,6 @@ type Mass struct {
 	Doubted []byte `wire:"opt"`
 	News    []byte `wire:"opt"`
 	Sure    []byte `wire:"opt"`
+	// Replies are a rider.Sum. Only a Ride has them.
+	Replies []byte `wire:"opt"`
 }

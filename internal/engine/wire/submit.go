@@ -25,6 +25,8 @@ type Entry struct {
 	// Report is for the label, and Undated has the fields whose values wait for the time.
 	Report  []byte `wire:"opt"`
 	Undated uint64 `wire:"opt,varint"`
+	// Replies are to the one-off questions, as package rider writes them.
+	Replies []byte `wire:"opt"`
 }
 
 // MaxTries is the most that a router makes for one pass.
@@ -46,8 +48,9 @@ type Submit struct {
 	// Home is a digest of the newest Config that it has, and Base is the Tag of its newest outcome.
 	Home uint8
 	Base uint16
-	// Questions are the sender's for the pass.
+	// Questions are the sender's for the pass, and Asks is a hint of its one-off ones.
 	Questions Questions
+	Asks      uint16 `wire:"opt"`
 	Kin       uint8
 	Evidence  Evidence
 	Entry     Entry

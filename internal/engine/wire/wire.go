@@ -52,6 +52,10 @@ const (
 	KindCatalog
 	KindFetch
 	KindDocument
+	KindAgenda
+	KindRide
+	KindWantFindings
+	KindFindings
 	kindEnd
 )
 
@@ -80,6 +84,10 @@ var kinds = [kindEnd]struct {
 	KindCatalog:      {"catalog", func() Message { return new(Catalog) }},
 	KindFetch:        {"fetch", func() Message { return new(Fetch) }},
 	KindDocument:     {"document", func() Message { return new(Document) }},
+	KindAgenda:       {"agenda", func() Message { return new(Agenda) }},
+	KindRide:         {"ride", func() Message { return new(Ride) }},
+	KindWantFindings: {"want-findings", func() Message { return new(WantFindings) }},
+	KindFindings:     {"findings", func() Message { return new(Findings) }},
 }
 
 func (*Submit) Kind() Kind       { return KindSubmit }
@@ -100,6 +108,10 @@ func (*Goodbye) Kind() Kind      { return KindGoodbye }
 func (*Catalog) Kind() Kind      { return KindCatalog }
 func (*Fetch) Kind() Kind        { return KindFetch }
 func (*Document) Kind() Kind     { return KindDocument }
+func (*Agenda) Kind() Kind       { return KindAgenda }
+func (*Ride) Kind() Kind         { return KindRide }
+func (*WantFindings) Kind() Kind { return KindWantFindings }
+func (*Findings) Kind() Kind     { return KindFindings }
 
 // KindNames names the kinds by their first byte, the clock's two included.
 func KindNames() []string {

@@ -162,8 +162,8 @@ func (m *member) Replied(e protocol.EpochID, record mesh.Record, questions []uin
 
 func (m *member) Answered(run protocol.Run) {
 	q, now := m.shard.inquiry, m.shard.now
-	key := fmt.Sprint(run.Answer.Epoch, run.Answer.Side, run.ID, run.Answer.Bound)
-	m.tracef("serves epoch %d of %q: %+v", run.Answer.Epoch, run.Text, run.Answer.Bound)
+	key := fmt.Sprint(run.Answer.Epoch, run.Answer.Holding, run.ID, run.Answer.Bound)
+	m.tracef("serves epoch %d of %q: complete %v, %+v", run.Answer.Epoch, run.Text, run.Answer.Complete, run.Answer.Bound)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if a, seen := q.answers[key]; !seen || a != nil && now < a.at {
@@ -178,7 +178,7 @@ func (m *member) Answered(run protocol.Run) {
 
 func (w *world) gradeAnswer(run protocol.Run) {
 	q, e := w.inquiry, run.Answer.Epoch
-	nodes := w.history.Held(&check.Answer{Epoch: check.Epoch{ID: int64(e)}, Result: api.SideName(run.Answer.Side)})
+	nodes := w.history.Held(&check.Answer{Epoch: check.Epoch{ID: int64(e)}, Result: api.SideName(run.Answer.Holding)})
 	var held []check.Router
 	for node, r := range q.replies[e] {
 		if _, in := slices.BinarySearch(nodes, int(node)); in {

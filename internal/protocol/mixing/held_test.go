@@ -27,7 +27,7 @@ func listAmid(t *testing.T, marks string) (values int, exact bool) {
 	if answer == nil {
 		t.Fatal("the question has no answer")
 	}
-	column := answer.Finding().Groups()[0].Columns[0]
+	column := answer.Table().Groups[0].Columns[0]
 	return len(column.Top), column.Exact
 }
 
