@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	shared "tidepool.example/tidepool/internal/protocol/wire"
+	"tidepool.example/tidepool/internal/rider"
 )
 
 var update = flag.Bool("update", false, "write testdata/examples.txt anew")
@@ -46,6 +47,10 @@ func examples() []Message {
 		&Catalog{Ask: true, Titles: []shared.Title{{ID: 1, Begun: true}}, InForce: 1, File: 2, Refused: []DocumentID{3}},
 		&Fetch{ID: 1},
 		&Document{Answered: true, Text: []byte{1}},
+		&Agenda{Turn: 1, Running: []uint32{1}, Stopped: []uint32{2}, News: []Notice{{ID: 1, First: int64(pass), Document: []byte{3}}}},
+		&Ride{Half: &Half{Frame: 1, Mass: &Mass{Routers: 2, Sure: []byte{3}, Replies: []byte{4}}}},
+		&WantFindings{},
+		&Findings{Side: 1, Sure: 2, Doubted: 3, Tables: []rider.Packed{{ID: 4, Grade: rider.Complete, Bytes: []byte{5}}}},
 	}
 }
 
