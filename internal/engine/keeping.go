@@ -132,6 +132,12 @@ func (n *Node) work(s *shift) {
 	if n.clock.Disputed(n.env.Now) {
 		s.desk.Mistimed()
 	}
+	// A pass only shows that its seats have met by its end. If that is long after the last, a long cut may lie between.
+	if last := n.chain.Ring().Pass; last != 0 && time.Duration(n.env.Mesh-n.env.Closes(last)) > n.env.LongGap() {
+		if s.desk.Estranged(); s.desk.Phase != submit.Gathering {
+			s.pass.Spoil()
+		}
+	}
 	if n.seat.Serves(s.desk.Pass) {
 		s.desk.Step()
 	}
@@ -151,14 +157,14 @@ func (n *Node) sum(s *shift) {
 	mass, counted := n.seatMass(d, roster.Rows, nil)
 	review := seat.Review{Pass: d.Pass, Config: d.Tag(), Keepers: d.Config.Keepers, Attendance: roster.Keepers, Hidden: roster.Hidden}
 	for _, row := range roster.Rows {
-		if d.Config.Covers(row.ID) {
+		if d.Config.Covers(row.ID) && row.Receipt != wire.Absent {
 			review.Routers = append(review.Routers, row.ID)
 		}
 		if n.env.Trace != nil && row.Entry.Standing == wire.Out {
 			n.env.Tracef("has %04x out of pass %d: blurred %v", row.ID>>48, d.Pass, row.Entry.Blurred)
 		}
-		if sure := d.Config.Covers(row.ID) && !row.Deaf; n.env.Trace != nil && (row.Entry.Standing == wire.InDoubt || !sure && !row.Entry.Blurred) {
-			n.env.Tracef("doubts %04x in pass %d: standing %d, deaf %v, stray %v", row.ID>>48, d.Pass, row.Entry.Standing, row.Deaf, !d.Config.Covers(row.ID))
+		if sure := d.Config.Covers(row.ID) && row.Hears(); n.env.Trace != nil && (row.Entry.Standing == wire.InDoubt || !sure && !row.Entry.Blurred) {
+			n.env.Tracef("doubts %04x in pass %d: standing %d, receipt %d, stray %v", row.ID>>48, d.Pass, row.Entry.Standing, row.Receipt, !d.Config.Covers(row.ID))
 		}
 	}
 	for _, c := range d.Callers() {

@@ -63,8 +63,8 @@ func (s Schedule) Opens(p wire.Pass) meshtime.Time { return s.Time(p).Add(-s.Par
 // Opened is the newest pass that has opened by t.
 func (s Schedule) Opened(t meshtime.Time) wire.Pass { return s.At(t.Add(s.Part(40))) }
 
-// LastCall is when a router that still has no acknowledgement says so.
-func (s Schedule) LastCall(p wire.Pass) meshtime.Time { return s.Time(p).Add(s.Part(54)) }
+// Overdue is when a router that still has no acknowledgement says so. Half of its tries are left, and time to unsay it.
+func (s Schedule) Overdue(p wire.Pass) meshtime.Time { return s.Time(p).Add(s.Part(120)) }
 
 // Closes is when keepers stop taking entries. A router that fails after the blur must be held by then.
 func (s Schedule) Closes(p wire.Pass) meshtime.Time { return s.Time(p).Add(s.Part(34)) }

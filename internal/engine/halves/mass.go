@@ -35,15 +35,18 @@ type Mass struct {
 // A router of another seat is a doubt, since that may hold it too. So is one that may not hear the mesh.
 func SeatMass(r *mesh.Revision, seat *wire.Config, rows []wire.Row, replies *rider.Sum) (m *Mass, counted []wire.ID) {
 	l := tally.LayoutOf(r.Questions)
-	m = &Mass{Revision: r, Routers: uint32(len(rows)), Shape: seat.Line, Sure: l.NewSum(), Doubted: l.NewSum(), Replies: replies}
+	m = &Mass{Revision: r, Shape: seat.Line, Sure: l.NewSum(), Doubted: l.NewSum(), Replies: replies}
 	for _, row := range rows {
-		entry, standing, sure := row.Entry, row.Entry.Standing, !row.Deaf && seat.Covers(row.ID)
+		entry, standing, sure := row.Entry, row.Entry.Standing, row.Hears() && seat.Covers(row.ID)
 		if !sure {
 			standing = coverage.Worse(standing, wire.InDoubt, entry.Blurred)
 		} else if m.News.Add(entry.Report) != nil {
 			m.Flawed = true
 		}
-		if row.Deaf && !entry.Blurred {
+		if row.Receipt != wire.Absent {
+			m.Routers++
+		}
+		if row.Receipt == wire.Overdue && !entry.Blurred {
 			m.Deaf++
 		}
 		switch {

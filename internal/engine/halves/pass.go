@@ -50,7 +50,8 @@ type Pass struct {
 	// mass is nil until the seat's has come. It then has all levels from waitingAt+1 on.
 	mass      *Mass
 	waitingAt int
-	shortened bool
+	// flawed is passed on to the mass.
+	flawed bool
 
 	// Send is the net's, unless the swaps are to travel in other messages.
 	Send func(to overlay.Route, p wire.Pass, m wire.Message)
@@ -101,9 +102,12 @@ func (p *Pass) Total() *Mass {
 	if p.mass == nil || p.waitingAt >= 0 {
 		return nil
 	}
-	p.mass.Flawed = p.mass.Flawed || p.shortened
+	p.mass.Flawed = p.mass.Flawed || p.flawed
 	return p.mass
 }
+
+// Spoil makes the pass one that settles nothing, here and wherever later halves go.
+func (p *Pass) Spoil() { p.flawed = true }
 
 // Missing lists the bits from beyond which no half has come.
 func (p *Pass) Missing() (bits wire.ID) {
@@ -121,7 +125,7 @@ func (p *Pass) Drop(bit byte) {
 	if at < 0 {
 		return
 	}
-	if p.path, p.levels, p.shortened = p.path.Without(bit), slices.Delete(p.levels, at, at+1), true; at <= p.waitingAt {
+	if p.path, p.levels, p.flawed = p.path.Without(bit), slices.Delete(p.levels, at, at+1), true; at <= p.waitingAt {
 		p.waitingAt--
 	}
 	for i := range p.levels {
@@ -154,7 +158,7 @@ func (p *Pass) Step() {
 func (p *Pass) swap(at int) (done bool) {
 	l := &p.levels[at]
 	if l.own == nil {
-		p.mass.Flawed = p.mass.Flawed || p.shortened
+		p.mass.Flawed = p.mass.Flawed || p.flawed
 		if l.own, l.askAt = p.mass.pack(), p.env.Now; len(l.partners) > 0 {
 			l.askAt += p.net.Timeout()
 		}

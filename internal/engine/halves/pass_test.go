@@ -201,9 +201,10 @@ func TestOnlyARouterOfTheSeatThatHearsItIsSure(t *testing.T) {
 		"in":               {wire.Row{}, 1, 0},
 		"out":              {wire.Row{Entry: wire.Entry{Standing: wire.Out}}, 0, 0},
 		"in doubt":         {wire.Row{Entry: wire.Entry{Standing: wire.InDoubt}}, 0, 1},
-		"deaf":             {wire.Row{Deaf: true}, 0, 1},
+		"deaf":             {wire.Row{Receipt: wire.Overdue}, 0, 1},
 		"of another seat":  {wire.Row{ID: stray}, 0, 1},
-		"deaf and blurred": {wire.Row{Deaf: true, Entry: wire.Entry{Blurred: true}}, 0, 0},
+		"late to hear":     {wire.Row{Receipt: wire.Received}, 1, 0},
+		"deaf and blurred": {wire.Row{Receipt: wire.Overdue, Entry: wire.Entry{Blurred: true}}, 0, 0},
 	} {
 		c.row.Entry.Record = record(q, 5)
 		m, counted := SeatMass(q, &wire.Config{Keepers: []wire.Keeper{{ID: 1}}, Path: path}, []wire.Row{c.row}, nil)

@@ -40,6 +40,7 @@ func Next(s env.Schedule, was wire.Ring, c Census) wire.Ring {
 	if troubled := max(c.Lossy, c.Deaf); 4*troubled > c.Routers && troubled > 1 || was.Pass != 0 && !Working(s, was, c.Pass) {
 		is.Strained = c.Pass
 	}
+	was.Strained = is.Strained
 	if calm := calmFrom(s, was, c); calm > c.Pass {
 		is.Calm = max(is.Calm, calm)
 	}

@@ -22,6 +22,8 @@ const (
 	burst = 3
 	// smallSeat is the most routers that all go to the first keeper, which must know them to choose among them.
 	smallSeat = 48
+	// confirmations is how often a router says that an overdue receipt has come. If all are lost it is only a doubt.
+	confirmations = 6
 	// missCost is how many passes of a streak a window without an acknowledgement undoes.
 	missCost = 12
 )
@@ -54,6 +56,8 @@ type Client struct {
 	streak int
 	// reserve is what tries leave of the budget: nothing, until the seat has been silent for a whole window.
 	reserve int
+	// unheard is set from a window without an acknowledgement until the next one comes.
+	unheard bool
 }
 
 type state uint8
@@ -61,7 +65,8 @@ type state uint8
 const (
 	waiting state = iota // for its turn in the window
 	trying
-	doubted // another seat holds it, and it goes on trying
+	doubted    // another seat holds it, and it goes on trying
+	confirming // its seat holds it, and has been told that the receipt is overdue
 	held
 	over
 )
@@ -69,14 +74,19 @@ const (
 type attempt struct {
 	pass   wire.Pass
 	state  state
-	draft  *wire.Submit    // while it is trying or doubted
+	draft  *wire.Submit    // until it is held
 	sentAt []time.Duration // by try
 	// due is how many tries the schedule has called for. The budget may have allowed fewer.
 	due     int
 	skipped bool
 	// called is the other router to which a try for its own seat went first, and takenBack is set once that entry has been taken back.
+	// While confirming it is the one that has answered.
 	called    overlay.Route
 	takenBack bool
+	// said is the last receipt that a try has given. Those from confirmedFrom on say Received, and the next is due at confirmAt.
+	said          wire.Receipt
+	confirmedFrom int
+	confirmAt     time.Duration
 	// carriers have each been given an extra try.
 	carriers []wire.ID
 }
@@ -113,9 +123,13 @@ func (c *Client) try(a *attempt) {
 	if !e.Due(c.begins(a.pass)) {
 		return
 	}
+	if a.state == confirming {
+		c.confirm(a)
+		return
+	}
 	if e.Reached(e.Closes(a.pass)) {
 		if a.state != waiting {
-			c.streak, c.reserve = max(min(c.streak, 0)-missCost, -2*missCost), overlay.SearchReserve
+			c.streak, c.reserve, c.unheard = max(min(c.streak, 0)-missCost, -2*missCost), overlay.SearchReserve, true
 		}
 		a.state, a.draft = over, nil
 		return
@@ -134,6 +148,16 @@ func (c *Client) try(a *attempt) {
 	}
 	if a.due >= worriedAt {
 		c.router.Worry()
+	}
+}
+
+// confirm tells the keeper that has acknowledged an entry that it has been heard, until it says so.
+func (c *Client) confirm(a *attempt) {
+	e := c.env
+	if e.Reached(e.Closes(a.pass)) || len(a.sentAt) >= min(a.confirmedFrom+confirmations, wire.MaxTries+1) {
+		a.state, a.draft = held, nil
+	} else if e.Every(&a.confirmAt, c.net.Timeout()*2/3) {
+		c.submit(a, a.called, false, wire.Received)
 	}
 }
 
@@ -174,7 +198,7 @@ func (c *Client) send(a *attempt, via wire.Peer) {
 		to.Via = via
 	}
 	if !ok || len(a.sentAt) > wire.MaxTries || len(a.sentAt) > 0 && c.net.Poor() || len(a.sentAt) >= freeTries && !c.net.Spend(c.reserve) {
-		if a.skipped = true; c.env.Mesh >= c.env.LastCall(a.pass) && !c.net.Queued() { // or the acknowledgement is only late
+		if a.skipped = true; c.env.Mesh >= c.env.Overdue(a.pass) && !c.net.Queued() { // or the acknowledgement is only late
 			c.takeBack(a)
 		}
 		return
@@ -182,21 +206,25 @@ func (c *Client) send(a *attempt, via wire.Peer) {
 	if !stray && to.ID != c.env.ID && a.called.ID == 0 {
 		a.called = to
 	}
-	c.submit(a, to, stray, c.env.Mesh >= c.env.LastCall(a.pass))
+	receipt := wire.Expected
+	if c.unheard || c.env.Mesh >= c.env.Overdue(a.pass) {
+		receipt = wire.Overdue
+	}
+	c.submit(a, to, stray, receipt)
 }
 
 // takeBack makes a doubt of an entry that a keeper may hold, for a router that will make no more tries there. It needs no budget.
 func (c *Client) takeBack(a *attempt) {
 	if a.called.ID != 0 && !a.takenBack && len(a.sentAt) <= wire.MaxTries {
 		a.takenBack = true
-		c.submit(a, a.called, true, true)
+		c.submit(a, a.called, false, wire.Overdue)
 	}
 }
 
-func (c *Client) submit(a *attempt, to overlay.Route, stray, lastCall bool) {
+func (c *Client) submit(a *attempt, to overlay.Route, stray bool, receipt wire.Receipt) {
 	m := *a.draft
 	c.router.Refresh(a.pass, &m)
-	m.Try, m.Stray, m.LastCall = uint8(len(a.sentAt)), stray, lastCall
+	m.Try, m.Stray, m.Receipt, a.said = uint8(len(a.sentAt)), stray, receipt, max(a.said, receipt)
 	if m.Knock = m.Knock && m.Try == 0; m.Score > 0 {
 		m.Score = uint8(min(1+max(c.streak, 0), wire.MaxScore))
 	}
@@ -244,7 +272,7 @@ func (c *Client) TryThrough(replier overlay.Route) {
 		return
 	}
 	for i := range c.attempts {
-		if a := &c.attempts[i]; a.draft != nil && a.due >= worriedAt && !slices.Contains(a.carriers, replier.ID) && len(a.carriers) < wire.MaxTries-tries {
+		if a := &c.attempts[i]; a.draft != nil && a.state < confirming && a.due >= worriedAt && !slices.Contains(a.carriers, replier.ID) && len(a.carriers) < wire.MaxTries-tries {
 			a.carriers = append(a.carriers, replier.ID)
 			c.send(a, replier.Peer)
 		}
@@ -269,7 +297,10 @@ func (c *Client) attempt(p wire.Pass) *attempt {
 // Acknowledged takes the reply to a try that SentAt knows, and reports whether it is the first to say that the router's seat holds the entry.
 func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (news bool) {
 	e, a := c.env, c.attempt(p)
-	if a.state == held {
+	if a.state == confirming && int(m.Try) >= a.confirmedFrom {
+		a.state, a.draft = held, nil
+	}
+	if a.state == confirming || a.state == held {
 		return false
 	}
 	took := e.Since(a.sentAt[m.Try])
@@ -288,7 +319,11 @@ func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (new
 		return false
 	default:
 	}
-	a.state, a.draft, c.reserve = held, nil, 0
+	if c.reserve, c.unheard = 0, false; a.said == wire.Overdue && a.draft != nil {
+		a.state, a.called, a.confirmedFrom, a.confirmAt = confirming, from, len(a.sentAt), e.Now
+	} else {
+		a.state, a.draft = held, nil
+	}
 	if c.streak++; m.Try > 0 || a.due > freeTries && !a.skipped {
 		c.streak = min(c.streak/2, c.streak-1)
 	}

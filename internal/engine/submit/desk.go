@@ -16,8 +16,6 @@ const (
 	batchBytes = 430
 	// rowBytes is what a row takes beside its record and report.
 	rowBytes = 10
-	// deafAfter is how many acknowledgements a router must have missed well before the last call. One may be lost as a blackout begins.
-	deafAfter = 2
 )
 
 // Keeper is what a Desk needs of the rest of its router.
@@ -36,11 +34,10 @@ type Caller struct {
 	// Sent is the tag of the last outcome that it has been sent.
 	Sent    uint16
 	heardAt time.Duration
-	// batch has its row. It has been sent so many acknowledgements, and deafAfter by ackedAt.
+	// batch has its first row, and receipt is that of its last. It has been sent so many acknowledgements.
 	batch   *batch
+	receipt wire.Receipt
 	acks    int
-	ackedAt time.Duration
-	deaf    bool
 }
 
 // Phase is how far a Desk has got.
@@ -81,8 +78,8 @@ type Desk struct {
 	batches, own []*batch
 	filling      *batch
 	fellows      []fellow // by rank, this keeper included
-	// stalled is set if the process has not run for a part of the window.
-	stalled bool
+	// stalled is set if the process has not run for a part of the window, and estranged if the keeper may have been cut off for long.
+	stalled, estranged bool
 	// closesAt is the earliest close, closedAt the real one, and readAt when most keepers had been read.
 	closesAt, closedAt, readAt time.Duration
 }
@@ -135,6 +132,9 @@ func (d *Desk) Stalled(length time.Duration) {
 // Mistimed says that the keeper's clock is in dispute. It may not have listened at the right time, and gives way like one that stalls.
 func (d *Desk) Mistimed() { d.stalled = d.stalled || d.Phase == Gathering }
 
+// Estranged says that the keeper has had no proof of its ring for long. Its routers may have been away with it, so all that it takes are doubts.
+func (d *Desk) Estranged() { d.estranged = true }
+
 // Callers are the routers that have submitted to this keeper.
 func (d *Desk) Callers() []*Caller { return d.callers }
 
@@ -150,26 +150,18 @@ func (d *Desk) Take(from overlay.Route, m *wire.Submit) {
 		return
 	}
 	if c == nil {
-		c = &Caller{}
+		c = &Caller{receipt: m.Receipt}
 		d.callers, d.byID[from.ID] = append(d.callers, c), c
-		d.enter(wire.Row{ID: from.ID, Entry: m.Entry}, c)
+		d.enter(wire.Row{ID: from.ID, Receipt: m.Receipt, Entry: m.Entry}, c)
 	}
 	c.Route, c.Submit, c.heardAt = from, *m, e.Now
-	if !c.deaf && d.Phase == Gathering && d.mayBeDeaf(c) {
-		c.deaf = true
-		d.enter(wire.Row{ID: from.ID, Deaf: true, Entry: m.Entry}, nil)
+	if m.Receipt > c.receipt && d.Phase == Gathering {
+		c.receipt = m.Receipt
+		d.enter(wire.Row{ID: from.ID, Receipt: m.Receipt, Entry: m.Entry}, nil)
 	}
 	if c.batch.held {
 		d.confirm(c)
 	}
-}
-
-// mayBeDeaf reports whether a router's last call looks like a one-way cut, which may turn out to be a long one:
-// it has missed acknowledgements, or has given up on them.
-func (d *Desk) mayBeDeaf(c *Caller) bool {
-	m := &c.Submit
-	missed := c.acks >= deafAfter && d.env.Since(c.ackedAt) > d.env.Blur()/2
-	return m.LastCall && c.ID != d.env.ID && (missed || m.Stray && d.Config.Covers(c.ID))
 }
 
 // enter adds a row to the batch that is filling. It waits a little for more, since a datagram costs as much as two rows.
@@ -189,9 +181,7 @@ func (d *Desk) enter(row wire.Row, c *Caller) {
 }
 
 func (d *Desk) confirm(c *Caller) {
-	if c.acks++; c.acks == deafAfter {
-		c.ackedAt = d.env.Now
-	}
+	c.acks++
 	d.acknowledge(c, d.statusOf(c))
 }
 

@@ -199,7 +199,7 @@ func TestARouterThatHearsNothingIsMarkedDeaf(t *testing.T) {
 	deaf := s.routers[0]
 	s.Drop = func(_, to *overlaytest.Router, _ []byte) bool { return to == deaf.Router }
 	rows := s.play()[0].Rows
-	if len(rows) != 10 || slices.ContainsFunc(rows, func(row wire.Row) bool { return row.Deaf != (row.ID == deaf.ID) }) {
+	if len(rows) != 10 || slices.ContainsFunc(rows, func(row wire.Row) bool { return row.Hears() == (row.ID == deaf.ID) }) {
 		t.Errorf("router %x is deaf, and the rows are %+v", deaf.ID, rows)
 	}
 }
@@ -210,8 +210,37 @@ func TestARouterThatHearsNothingTakesItsEntryBackWithoutBudget(t *testing.T) {
 	for deaf.Net.Spend(0) {
 	}
 	s.Drop = func(_, to *overlaytest.Router, _ []byte) bool { return to == deaf.Router }
-	if rows := s.play()[0].Rows; !slices.ContainsFunc(rows, func(row wire.Row) bool { return row.Deaf && row.ID == deaf.ID }) {
+	if rows := s.play()[0].Rows; !slices.ContainsFunc(rows, func(row wire.Row) bool { return !row.Hears() && row.ID == deaf.ID }) {
 		t.Errorf("router %x is deaf, and the rows are %+v", deaf.ID, rows)
+	}
+}
+
+func TestARouterThatHearsLateIsNoDoubt(t *testing.T) {
+	s := newSeat(1, 3, 10)
+	late := s.routers[0]
+	s.Drop = func(_, to *overlaytest.Router, _ []byte) bool {
+		return to == late.Router && s.Mesh() < schedule.Overdue(firstPass).Add(schedule.Blur()/4)
+	}
+	for _, roster := range s.play() {
+		if !slices.ContainsFunc(roster.Rows, func(row wire.Row) bool { return row.ID == late.ID && row.Receipt == wire.Received }) {
+			t.Errorf("router %x heard late, and the rows are %+v", late.ID, roster.Rows)
+		}
+	}
+}
+
+func TestASilentRouterIsADoubtOnlyIfItsSeatWasInTrouble(t *testing.T) {
+	for _, trouble := range []bool{false, true} {
+		s := newSeat(1, 3, 10)
+		s.play()
+		silent := s.routers[0]
+		s.Drop = func(from, _ *overlaytest.Router, _ []byte) bool {
+			sinceClose := time.Duration(s.Mesh() - schedule.Closes(s.pass))
+			return from == silent.Router || trouble && sinceClose >= 0 && sinceClose < schedule.Blur()/2
+		}
+		rows := s.play()[0].Rows
+		if absent := slices.ContainsFunc(rows, func(row wire.Row) bool { return row.ID == silent.ID && row.Receipt == wire.Absent }); absent != trouble {
+			t.Errorf("trouble is %v, and the rows are %+v", trouble, rows)
+		}
 	}
 }
 
@@ -259,7 +288,7 @@ func TestKeepersWhoseRegistersDifferStillHoldEveryEntry(t *testing.T) {
 
 func TestIdsThatEndAlikeAreToldApart(t *testing.T) {
 	var r Register
-	b := wire.Batch{Origin: 1, Rows: []wire.Row{{ID: 1<<16 | 5}, {ID: 2<<16 | 5, Deaf: true}, {ID: 3<<16 | 5}}}
+	b := wire.Batch{Origin: 1, Rows: []wire.Row{{ID: 1<<16 | 5}, {ID: 2<<16 | 5, Receipt: wire.Overdue}, {ID: 3<<16 | 5}}}
 	r.replace(1, b.Rows[:2])
 	if got := r.expand(1, r.abridge(&b)); !reflect.DeepEqual(got, b) {
 		t.Errorf("got %+v", got)

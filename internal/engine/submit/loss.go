@@ -1,5 +1,7 @@
 package submit
 
+import "tidepool.example/tidepool/internal/engine/wire"
+
 // lossyAfter is the number of sends that shows heavy loss. A path that loses 60% needs that many more often than not, and one that loses 10% seldom.
 const lossyAfter = 4
 
@@ -12,4 +14,15 @@ func (d *Desk) Lossy(routers int) int {
 		}
 	}
 	return lossy * routers / max(len(d.callers), 1)
+}
+
+// troubled reports whether the seat's own packets have fared so badly that a router's silence shows nothing.
+func (d *Desk) troubled(rows []wire.Row) bool {
+	late := 0
+	for _, row := range rows {
+		if row.Receipt != wire.Expected {
+			late++
+		}
+	}
+	return d.readAt-d.closedAt > 2*d.net.Timeout() || 4*max(late, d.Lossy(len(rows))) > len(rows)
 }

@@ -36,7 +36,7 @@ func (r *Register) abridge(b *wire.Batch) *wire.Brief {
 	for i, row := range b.Rows {
 		last := r.find(uint16(row.ID))
 		known := last.ID == row.ID
-		brief.Rows[i] = wire.BriefRow{Known: known, Key: uint16(row.ID), ID: row.ID, Deaf: row.Deaf, Same: known && sameEntry(last.Entry, row.Entry), Entry: row.Entry}
+		brief.Rows[i] = wire.BriefRow{Known: known, Key: uint16(row.ID), ID: row.ID, Receipt: row.Receipt, Same: known && sameEntry(last.Entry, row.Entry), Entry: row.Entry}
 	}
 	return brief
 }
@@ -45,7 +45,7 @@ func (r *Register) abridge(b *wire.Batch) *wire.Brief {
 func (r *Register) expand(origin int, brief *wire.Brief) wire.Batch {
 	b := wire.Batch{Origin: uint8(origin), Number: brief.Number, Rows: make([]wire.Row, len(brief.Rows))}
 	for i, told := range brief.Rows {
-		row, last := wire.Row{ID: told.ID, Deaf: told.Deaf, Entry: told.Entry}, r.find(told.Key)
+		row, last := wire.Row{ID: told.ID, Receipt: told.Receipt, Entry: told.Entry}, r.find(told.Key)
 		if told.Known {
 			row.ID = last.ID
 		}

@@ -59,16 +59,32 @@ func (d *Desk) Roster() Roster {
 		}
 	}
 	slices.SortFunc(copies, func(a, b copyOf) int {
-		return cmp.Or(cmp.Compare(a.ID, b.ID), first(a.Deaf, b.Deaf), first(!a.oneWay, !b.oneWay), cmp.Compare(a.origin, b.origin))
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.Receipt, a.Receipt), first(!a.oneWay, !b.oneWay), cmp.Compare(a.origin, b.origin))
 	})
 	copies = slices.CompactFunc(copies, func(a, b copyOf) bool { return a.ID == b.ID })
 	r.Rows = make([]wire.Row, len(copies))
 	for i, c := range copies {
-		r.Rows[i] = *c.Row
-		r.Rows[i].Deaf = c.Deaf || c.oneWay
+		if r.Rows[i] = *c.Row; c.oneWay {
+			r.Rows[i].Receipt = wire.Overdue
+		}
+	}
+	if d.troubled(r.Rows) {
+		r.Rows = d.withAbsent(r.Rows)
 	}
 	d.register.replace(d.tag, r.Rows)
 	return r
+}
+
+// withAbsent adds the routers that the last roster had, and that these rows lack.
+func (d *Desk) withAbsent(rows []wire.Row) []wire.Row {
+	for _, last := range d.register.rows {
+		at, present := slices.BinarySearchFunc(rows, last.ID, func(row wire.Row, id wire.ID) int { return cmp.Compare(row.ID, id) })
+		if !present && d.Config.Covers(last.ID) && (last.Entry.Record != nil || last.Entry.Standing == wire.Joining) {
+			last.Receipt, last.Entry.Report = wire.Absent, nil
+			rows = slices.Insert(rows, at, last)
+		}
+	}
+	return rows
 }
 
 // first orders true before false.

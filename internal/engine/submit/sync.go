@@ -19,8 +19,8 @@ type fellow struct {
 	holds holdings
 	// spoke is set once any Sync has come from it, and answered once one has shown that it hears this keeper.
 	spoke, answered bool
-	// closed is set once it takes no more entries. heard, awake and open are then as in wire.Sync.
-	closed, heard, awake, open bool
+	// closed is set once it takes no more entries. The rest are then as in wire.Sync.
+	closed, heard, awake, open, sawClose bool
 	// askAt is when it is next asked for its close, and sentAt when it was last sent what it lacks.
 	askAt, sentAt time.Duration
 	asks          int
@@ -110,7 +110,7 @@ func (d *Desk) send(rank int, m *wire.Sync) {
 	m.Config, m.Holds = d.tag, d.fellows[d.rank].holds[:len(d.fellows)]
 	if m.Closed = d.Phase != Gathering; m.Closed {
 		base, p := d.keeper.Base()
-		m.Open = d.net.Open()
+		m.Open, m.SawClose = d.net.Open(), d.fellows[rank].closed
 		m.Heard, m.Awake, m.Base, m.Behind = d.heard(), !d.stalled, base, uint8(min(max(d.Pass-p, 0), wire.Distant))
 	}
 	d.net.Send(d.net.Way(d.Config.Keepers[rank].Peer()), d.Pass, m)
@@ -124,7 +124,7 @@ func (d *Desk) heard() bool {
 			count++
 		}
 	}
-	return count >= d.Config.Majority()
+	return count >= d.Config.Majority() && !d.estranged
 }
 
 // OnSync handles a Sync under the desk's own Config.
@@ -142,6 +142,7 @@ func (d *Desk) OnSync(from wire.Peer, m *wire.Sync) {
 	f.spoke, f.answered = true, f.answered || m.Echo
 	if m.Closed {
 		f.closed, f.heard, f.awake, f.open = true, f.heard || m.Heard, m.Awake, m.Open
+		f.sawClose, f.answered = f.sawClose || m.SawClose, f.answered || m.SawClose
 	}
 	if origin, number := int(m.Batch.Origin), int(m.Batch.Number); len(m.Batch.Rows) > 0 && origin != d.rank && !own.has(origin, number) {
 		own.add(origin, number)
@@ -172,10 +173,10 @@ func (d *Desk) supply(rank int) {
 	}
 }
 
-// isRead reports whether this keeper holds all that another has closed with.
+// isRead reports whether this keeper holds all that another has closed with, and has had a round trip with it since its own close.
 func (d *Desk) isRead(rank int) bool {
 	f := &d.fellows[rank]
-	return rank == d.rank || f.closed && f.answered && d.fellows[d.rank].holds.includes(&f.holds)
+	return rank == d.rank || f.sawClose && d.fellows[d.rank].holds.includes(&f.holds)
 }
 
 // read tells the others of the close, and waits for theirs: for most of them, and for one timeout more for any other that has spoken.
@@ -183,10 +184,9 @@ func (d *Desk) read() {
 	e, read, awaited := d.env, 0, 0
 	for rank := range d.fellows {
 		f := &d.fellows[rank]
-		// The first word asks for no reply, since the others close at the same time.
 		if rank != d.rank && (f.asks == 0 || !d.isRead(rank)) && e.Every(&f.askAt, d.net.Timeout()*time.Duration(2+f.asks/8)/3) {
 			if f.asks == 0 || d.net.Afford() {
-				d.send(rank, &wire.Sync{Wants: f.asks > 0 || !f.answered})
+				d.send(rank, &wire.Sync{Wants: true})
 			}
 			f.asks++
 		}

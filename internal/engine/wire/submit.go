@@ -35,11 +35,25 @@ const MaxTries = 1<<6 - 1
 // MaxScore is that of a router whose first try has been enough for so many passes running.
 const MaxScore = 1<<4 - 1
 
+// Receipt is what a router says of the way back to it. Within a pass, a later one replaces an earlier.
+type Receipt uint8
+
+// The receipts.
+const (
+	// Expected is for a router that had one in its last pass, and has not yet waited long.
+	Expected Receipt = iota
+	// Overdue makes a doubt of the entry: the router may be beyond a one-way cut.
+	Overdue
+	// Received undoes that.
+	Received
+	// Absent is for a keeper's own use. It marks the last row of a router that may have gone unheard.
+	Absent
+)
+
 // Submit gives a router's entry to a keeper.
 type Submit struct {
-	Try uint8 `wire:"bits=6"`
-	// LastCall is set from Schedule.LastCall on.
-	LastCall bool
+	Try     uint8   `wire:"bits=6"`
+	Receipt Receipt `wire:"bits=2"`
 	// Stray is set if the router cannot reach its own seat, and asks any other to take it as a doubt.
 	Stray bool
 	// Score is 0 unless the router could keep a seat. If it does not know, it may set Knock to find out.
@@ -85,11 +99,13 @@ const WaitedPart = 9600
 
 // Row is an entry as keepers hold it.
 type Row struct {
-	ID ID
-	// Deaf is set if the router has not heard its acknowledgements. Such a row replaces any other.
-	Deaf  bool
-	Entry Entry
+	ID      ID
+	Receipt Receipt `wire:"bits=2"`
+	Entry   Entry
 }
+
+// Hears reports whether the router may be taken to hear its seat.
+func (r *Row) Hears() bool { return r.Receipt == Expected || r.Receipt == Received }
 
 // MaxRows is the most in one batch.
 const MaxRows = 62
@@ -110,10 +126,11 @@ type Brief struct {
 
 // BriefRow is a Row. Known is set if the last roster has the router, whose id then ends in Key, and Same if it has that entry too.
 type BriefRow struct {
-	Known, Same, Deaf bool
-	Key               uint16 `wire:"if=Known"`
-	ID                ID     `wire:"unless=Known"`
-	Entry             Entry  `wire:"unless=Same"`
+	Known, Same bool
+	Receipt     Receipt `wire:"bits=2"`
+	Key         uint16  `wire:"if=Known"`
+	ID          ID      `wire:"unless=Known"`
+	Entry       Entry   `wire:"unless=Same"`
 }
 
 // Numbers is a set of batch numbers, one bit each.
@@ -131,8 +148,8 @@ type Sync struct {
 	Wants, Echo bool
 	// Closed is set once it takes no more entries. Heard then says that most keepers hear it and it them, and Awake that it has not stalled.
 	Closed, Heard, Awake bool
-	// Open is set if strangers have dialled it.
-	Open bool `wire:"if=Closed"`
+	// Open is set if strangers have dialled it, and SawClose if it has had word of the receiver's close.
+	Open, SawClose bool `wire:"if=Closed"`
 	// Base is the Tag of its newest outcome, and Behind how many passes before this one that was.
 	Base   uint16 `wire:"if=Closed"`
 	Behind uint8  `wire:"if=Closed"`

@@ -25,10 +25,10 @@ func examples() []Message {
 	config := Config{Keepers: []Keeper{{ID: 7}, {near.ID, near.Addr}}, Path: "\x00\x02", From: pass, Claimed: pass - 9, Line: 3, Parent: 4, Routers: 200}
 	outcome := Outcome{Base: 1, Check: 2, Ago: 1, Growth: -3, History: &history, AnswerAgo: 2, NewVerdict: true, Verdict: []byte{6}, Totals: []byte{7, 0}}
 	return []Message{
-		&Submit{Try: 35, LastCall: true, Score: 15, Home: 1, Base: 2, Questions: Questions{InForce: 3}, Kin: 4, Evidence: Evidence{Name: 9, Settled: 1, Proved: 1, Held: 2}, Entry: entry},
+		&Submit{Try: 35, Receipt: Overdue, Score: 15, Home: 1, Base: 2, Questions: Questions{InForce: 3}, Kin: 4, Evidence: Evidence{Name: 9, Settled: 1, Proved: 1, Held: 2}, Entry: entry},
 		&Ack{Try: 35, Status: Doubted, Stamp: 1, Waited: 2},
 		&Ack{Outcome: &outcome, Home: &Home{Current: config}},
-		&Sync{Config: 1, Holds: []Numbers{{[]byte{3}}, {}}, Wants: true, Batch: Batch{Rows: []Row{{ID: 7, Deaf: true, Entry: entry}}, Origin: 1, Number: 300}},
+		&Sync{Config: 1, Holds: []Numbers{{[]byte{3}}, {}}, Wants: true, Batch: Batch{Rows: []Row{{ID: 7, Receipt: Overdue, Entry: entry}}, Origin: 1, Number: 300}},
 		&Sync{Config: 1, Brief: &Brief{Number: 1, Check: 2, Rows: []BriefRow{{Known: true, Same: true, Key: 3}, {Known: true, Key: 4, Entry: entry}, {ID: 7}}}},
 		&Sync{Config: 1, Echo: true, Closed: true, Heard: true, Awake: true, Base: 2, Behind: 1},
 		&Offer{Frame: 1, Name: 2, History: 3, Want: NowOnly, Behind: true, Base: 4, Contact: Contact{near.Addr, 5}},
