@@ -142,13 +142,29 @@ func (s *Seat) believe(q silence, stuck wire.Pass) {
 		s.Home.Current.Routers = routers
 		r.silences = slices.DeleteFunc(r.silences, func(q silence) bool { return q.bit == ownSeat })
 	default:
-		s.env.Tracef("takes over beyond bit %d of %v", q.bit, *config)
-		for _, c := range [...]*wire.Config{config, &s.Home.Next} {
-			if c.Exists() {
-				c.Path, c.Claimed = c.Path.Without(q.bit), s.env.Current()
+		s.takeOver(q.bit, s.env.Current())
+	}
+}
+
+// takeOver claims all routers beyond a bit, as of some pass.
+func (s *Seat) takeOver(bit byte, claimed wire.Pass) {
+	s.env.Tracef("takes over beyond bit %d of %v", bit, s.Home.Current)
+	for _, c := range [...]*wire.Config{&s.Home.Current, &s.Home.Next} {
+		if c.Exists() {
+			c.Path, c.Claimed = c.Path.Without(bit), claimed
+		}
+	}
+	s.router.Dropped(bit)
+}
+
+// widen follows a fellow that has taken over. A Tag leaves out the path, so nothing else would end their disagreement.
+func (s *Seat) widen(from wire.ID, theirs *wire.Config) {
+	if mine := s.Home.Newest(); mine.Has(from) && mine.Tag() == theirs.Tag() {
+		for _, bit := range []byte(mine.Path) {
+			if theirs.Path.Mask()&wire.Bit(bit) == 0 {
+				s.takeOver(bit, theirs.Claimed)
 			}
 		}
-		s.router.Dropped(q.bit)
 	}
 }
 

@@ -177,6 +177,7 @@ func (s *Seat) hearOfHome(from wire.ID, home *wire.Home) {
 	case s.Role() == Keeper:
 		s.inherit(&home.Current)
 		s.inherit(&home.Next)
+		s.widen(from, home.Newest())
 	case related(&s.Home, home):
 		if home.Newest().From >= s.Home.Newest().From {
 			s.settle(*home)
