@@ -16,6 +16,8 @@ type Trace struct {
 	Nodes []int
 	// From and To limit the trace, in epoch lengths.
 	From, To float64
+	// NoPackets leaves out the lines for packets, which are most of the output and of the time.
+	NoPackets bool
 }
 
 func (w *world) traceLine(now time.Duration, format string, args ...any) {
@@ -28,6 +30,8 @@ func (h *Host) traced() bool {
 	t := h.shard.trace
 	return t != nil && (t.Nodes == nil || slices.Contains(t.Nodes, int(h.index)))
 }
+
+func (h *Host) tracesPackets() bool { return h.traced() && !h.shard.trace.NoPackets }
 
 func (h *Host) tracef(format string, args ...any) {
 	if h.traced() {
