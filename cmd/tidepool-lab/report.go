@@ -63,7 +63,11 @@ func printExceptions(w io.Writer, unlucky int, outages check.Outages) {
 func printGrade(w io.Writer, r *check.Report) {
 	worst := r.WorstError
 	fmt.Fprintf(w, "wrong answers\t%d of %d, in %d epochs; %d had only the weaker check\n", r.Wrong, r.AnswersChecked, r.EpochsChecked, r.WeaklyChecked)
-	fmt.Fprintf(w, "answered share\t%.3f%% (%.3f%% with variances and model counts)\n", 100*r.AnsweredShare, 100*r.FullShare)
+	if r.Eligible == 0 {
+		fmt.Fprintln(w, "answered share\tnone: no node was up through an epoch and one more")
+	} else {
+		fmt.Fprintf(w, "answered share\t%.3f%% (%.3f%% with variances and model counts)\n", 100*r.AnsweredShare, 100*r.FullShare)
+	}
 	fmt.Fprintf(w, "epoch ids refused\t%d\n", len(r.RefusedEpochs))
 	printExceptions(w, r.Unlucky, r.Outages)
 	fmt.Fprintf(w, "answer age\t%.1f s p50, %.1f s p99\n", r.AgeP50Seconds, r.AgeP99Seconds)

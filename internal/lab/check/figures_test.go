@@ -31,6 +31,16 @@ func TestOddRoutersAndThoseCutOffAloneAreSetAside(t *testing.T) {
 	}
 }
 
+func TestARunThatAsksNobodyMeetsNoFloor(t *testing.T) {
+	f := newFixture(1)
+	f.plan.Lines = []scenario.Line{{Odd: scenario.OddNarrow}}
+	g := NewGrader(f.History)
+	g.Observe(0, f.steady())
+	if r := g.Report(); r.Eligible != 0 || r.AnsweredShare != 0 || r.FullShare != 0 || r.Verdict(scenario.File{MinAnswered: 0.5}) == nil {
+		t.Errorf("%+v", r)
+	}
+}
+
 func TestAgeAndAnsweredShare(t *testing.T) {
 	f := newFixture(2)
 	grade := func(sightings []Sighting) Report {
