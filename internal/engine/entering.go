@@ -92,6 +92,10 @@ func (n rooms) Refresh(p wire.Pass, m *wire.Submit) {
 	if m.Entry.Blurred = blurred; m.Entry.Standing == wire.In || m.Entry.Record == nil {
 		m.Entry.Standing = max(standing, n.entered.find(p).standing)
 	}
+	if _, answers := s.EpochOf(p); answers && m.Entry.Standing == wire.InDoubt && m.Entry.Record == nil { // it was drafted as Out
+		n.entered.find(p).standing = wire.InDoubt
+		n.enterRecord(p, &m.Entry)
+	}
 	m.Evidence, m.Home, m.Base = n.log.Evidence(p), homeTag(&n.seat.Home, p), n.chain.Base()
 }
 
