@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -49,28 +50,76 @@ func sendLater(beat []byte, send func([]byte)) {
 }
 `
 
-// buildLater builds the program with that field in every struct of every message, and with that kind beside each beat.
-func (m *testMesh) buildLater() string {
+// laterSeatsSource is the same for the seats, whose kinds are kept apart.
+const laterSeatsSource = `package wire
+
+import (
+	"sync"
+
+	"tidepool.example/tidepool/internal/protocol/codec"
+)
+
+var (
+	readField = sync.OnceFunc(func() { println("read the later field") })
+	readKind  = sync.OnceFunc(func() { println("read the later kind") })
+)
+
+type laterField struct{}
+
+func (*laterField) Code(c *codec.Codec) {
+	if c.Number(0x5a, 8) == 0x5a && c.Reading() {
+		readField()
+	}
+}
+
+type LaterKind struct{ Number uint32 }
+
+func (*LaterKind) Kind() Kind { return KindLater }
+
+func (m *LaterKind) Valid() bool { readKind(); return m.Number == 77 }
+`
+
+// rewrite puts an edited copy of each file that a pattern matches into an overlay.
+func (m *testMesh) rewrite(overlay map[string]string, pattern string, edits map[string]string) {
 	m.t.Helper()
-	folder := filepath.Join(testenv.Root(m.t), "internal", "protocol", "wire")
-	replaced := map[string]string{filepath.Join(folder, "later.go"): m.write("later.go", laterSource)}
-	files, err := filepath.Glob(filepath.Join(folder, "*.go"))
+	files, err := filepath.Glob(filepath.Join(testenv.Root(m.t), "internal", pattern))
 	must(m.t, err)
 	for _, file := range files {
 		source, err := os.ReadFile(file)
 		must(m.t, err)
-		for pattern, replacement := range map[string]string{
-			`(?ms)^(type [A-Z]\w* struct \{\n.*?)^\}`: "${1}Later laterField `wire:\"added\"`\n}",
-			`(?m)^\tKindCount$`:                       "KindLater\n$0",
-			`(fresh\[\w+\]\},\n)\}`:                   `$1{"later", fresh[Later]}}`,
-			`use\(\*buf\)`:                            "if m.Kind() == KindBeat { sendLater(*buf, use) } else { $0 }",
-		} {
+		for pattern, replacement := range edits {
 			source = regexp.MustCompile(pattern).ReplaceAll(source, []byte(replacement))
 		}
-		if name := filepath.Base(file); name != "fragment.go" { // a fragment fills its datagram
-			replaced[file] = m.write(name, string(source))
+		if filepath.Base(file) != "fragment.go" { // a fragment fills its datagram
+			overlay[file] = m.write(fmt.Sprint(len(overlay), ".go"), string(source))
 		}
 	}
+}
+
+// buildLater builds the program with that field in every struct of every message, and with that kind beside each beat or submission.
+func (m *testMesh) buildLater() string {
+	m.t.Helper()
+	const structs, grown = `(?ms)^(type [A-Z]\w* struct \{\n.*?)^\}`, "${1}Later laterField `wire:\"added\"`\n}"
+	internal := filepath.Join(testenv.Root(m.t), "internal")
+	replaced := map[string]string{
+		filepath.Join(internal, "protocol", "wire", "later.go"): m.write("later.go", laterSource),
+		filepath.Join(internal, "engine", "wire", "later.go"):   m.write("later-seats.go", laterSeatsSource),
+	}
+	m.rewrite(replaced, "protocol/wire/*.go", map[string]string{
+		structs:                 grown,
+		`(?m)^\tKindCount$`:     "KindLater\n$0",
+		`(fresh\[\w+\]\},\n)\}`: `$1{"later", fresh[Later]}}`,
+		`use\(\*buf\)`:          "if m.Kind() == KindBeat { sendLater(*buf, use) } else { $0 }",
+	})
+	m.rewrite(replaced, "engine/wire/*.go", map[string]string{
+		structs:                     grown,
+		`(?m)^\tkindEnd$`:           "KindLater\n$0",
+		`(?m)^\tKindSubmit: .*\},$`: `$0 KindLater: {"later", func() Message { return new(LaterKind) }},`,
+	})
+	m.rewrite(replaced, "engine/overlay/net.go", map[string]string{
+		`(?m)^func \(n \*Net\) Send\(.*$`: "$0\nif m.Kind() == wire.KindSubmit { " +
+			"for _, c := range n.List() { n.Tell(Direct(wire.Peer{Addr: c.Addr}), &wire.LaterKind{Number: 77}) } }",
+	})
 	overlay, err := json.Marshal(map[string]any{"Replace": replaced})
 	must(m.t, err)
 	program := filepath.Join(m.dir, "later")
@@ -81,10 +130,17 @@ func (m *testMesh) buildLater() string {
 }
 
 func TestALaterReleaseFormsOneMeshWithThisOne(t *testing.T) {
-	m := newMesh(t)
-	releases := [2]*fleet.Fleet{m.fleet, fleet.New(m.buildLater())}
-	t.Cleanup(releases[1].Close)
+	later := newMesh(t).buildLater()
 	t.Parallel() // only now, since the compiler would starve other tests' routers
+	t.Run("by default", func(t *testing.T) { newMesh(t).runBeside(later) })
+	t.Run("under seats", func(t *testing.T) { newSeatsMesh(t).runBeside(later) })
+}
+
+// runBeside runs every second router on a later program.
+func (m *testMesh) runBeside(later string) {
+	t := m.t
+	releases := [2]*fleet.Fleet{m.fleet, fleet.New(later)}
+	t.Cleanup(releases[1].Close)
 	var routers []*router
 	for i := range 8 {
 		m.fleet = releases[i%2]

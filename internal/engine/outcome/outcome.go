@@ -42,8 +42,7 @@ var shared [64]atomic.Pointer[Outcome]
 
 // New makes an outcome, or returns an equal one.
 func New(r wire.Ring, a Answer) *Outcome {
-	var buf [64]byte
-	text := crc32.Update(crc32.ChecksumIEEE(codec.Append(buf[:0], &r)), crc32.IEEETable, a.Verdict)
+	text := crc32.Update(codec.Checksum(&r), crc32.IEEETable, a.Verdict)
 	check := uint32(wire.Hash(uint64(text), uint64(a.Pass), a.Totals.Digest(), a.questions()))
 	place := &shared[int(check>>16)%len(shared)]
 	if o := place.Load(); o != nil && o.Ring == r && o.Pass == a.Pass && o.Revision == a.Revision && o.Totals.Equal(a.Totals) && bytes.Equal(o.Verdict, a.Verdict) {

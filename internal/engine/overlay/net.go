@@ -120,7 +120,9 @@ func (n *Net) open(from Route, payload []byte) (Delivery, bool) {
 	n.ways.note(from, n.env.Now)
 	switch m := message.(type) {
 	case nil:
-		n.Malformed++
+		if !wire.Later(payload) {
+			n.Malformed++
+		}
 	case *wire.Fragment:
 		if whole := n.assembler.add(from.ID, m); whole != nil {
 			return n.open(from, whole)

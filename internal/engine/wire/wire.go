@@ -136,6 +136,11 @@ func Append(dst []byte, p Pass, m Message) []byte {
 	return codec.Append(binary.BigEndian.AppendUint16(append(dst, byte(m.Kind())), uint16(p)), m)
 }
 
+// Later reports whether a payload is of a kind that only a later release can read. The shell's kinds end where the highest bit begins.
+func Later(payload []byte) bool {
+	return len(payload) > 0 && Kind(payload[0]) >= kindEnd && payload[0] < 0x80
+}
+
 // Decode reads a payload, and takes its pass to be the one nearest to another. The message is nil if it is malformed, or of a later release.
 // Its bytes alias the payload.
 func Decode(payload []byte, near Pass) (Message, Pass) {

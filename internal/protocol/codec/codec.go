@@ -43,6 +43,8 @@ type state struct {
 	Memo uint64
 
 	reading, bad bool
+	// plain is set if added fields are left out.
+	plain bool
 	// The open flag byte has spare bits left. A writer has it at flagsAt, and a reader has those bits in flags.
 	flags, spare uint8
 	flagsAt      int
@@ -59,23 +61,23 @@ var (
 
 // Append appends the encoding of what pointer points to.
 func Append(dst []byte, pointer any) []byte {
-	c := write(pointer)
+	c := write(pointer, state{})
 	dst = append(dst, c.trimmed()...)
 	writers.Put(c)
 	return dst
 }
 
-// Checksum is the CRC-32 of that encoding.
+// Checksum is the CRC-32 of that encoding without any added field, so all releases agree on it.
 func Checksum(pointer any) uint32 {
-	c := write(pointer)
+	c := write(pointer, state{plain: true})
 	sum := crc32.ChecksumIEEE(c.trimmed())
 	writers.Put(c)
 	return sum
 }
 
-func write(pointer any) *Codec {
+func write(pointer any, s state) *Codec {
 	c, _ := writers.Get().(*Codec)
-	c.buf, c.state = c.buf[:0], state{}
+	c.buf, c.state = c.buf[:0], s
 	c.Value(pointer)
 	return c
 }

@@ -74,6 +74,16 @@ func convert[To, From any](t *testing.T, from From) (to To) {
 	return to
 }
 
+func TestReleasesAgreeOnAChecksum(t *testing.T) {
+	err := quick.Check(func(m message[laterItem]) bool {
+		earlier := convert[message[item]](t, m)
+		return Checksum(&m) == Checksum(&earlier)
+	}, &quick.Config{Rand: rand.New(rand.NewSource(1))})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 func TestReleasesReadWhatBothKnowAndZeroForTheRest(t *testing.T) {
 	strip := func(l laterItem) laterItem { return laterItem{Flag: l.Flag, Number: l.Number} }
 	err := quick.Check(func(m message[laterItem]) bool {

@@ -252,7 +252,7 @@ func structure(t reflect.Type, without string) layout {
 	validator := methods[Validator](t)
 	return func(c *Codec, p unsafe.Pointer) {
 		first.code(c, p)
-		if len(added) > 0 {
+		if len(added) > 0 && !c.plain {
 			added.codeAdded(c, p)
 		} else if c.Flag(false) {
 			c.blob(nil)
