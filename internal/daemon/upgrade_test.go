@@ -16,10 +16,20 @@ import (
 // The node is never run, so it sends nothing.
 func openCopy(t *testing.T, folder string) *Daemon {
 	t.Helper()
+	return openCopyUnder(t, meshOf(t, folder), folder)
+}
+
+func meshOf(t *testing.T, folder string) *mesh.File {
+	t.Helper()
 	file, err := mesh.Load(filepath.Join("testdata", filepath.Dir(folder), "mesh.toml"))
 	if err != nil {
 		t.Fatal(err)
 	}
+	return file
+}
+
+func openCopyUnder(t *testing.T, file *mesh.File, folder string) *Daemon {
+	t.Helper()
 	dir := t.TempDir()
 	if err := os.CopyFS(dir, os.DirFS(filepath.Join("testdata", folder))); err != nil {
 		t.Fatal(err)
@@ -30,6 +40,11 @@ func openCopy(t *testing.T, folder string) *Daemon {
 	}
 	t.Cleanup(d.close)
 	return d
+}
+
+// labelOf is the part of a memory that an engine saves again as it was given.
+func labelOf(m scope.Memory) scope.Memory {
+	return scope.Memory{Epoch: m.Epoch, Count: m.Count, Usual: m.Usual, Since: m.Since, Falls: m.Falls, MinorityOf: m.MinorityOf}
 }
 
 func TestTheSizeAndLabelOfEarlierProgramsCarryOver(t *testing.T) {
@@ -47,7 +62,10 @@ func TestTheSizeAndLabelOfEarlierProgramsCarryOver(t *testing.T) {
 		"format-3/minority": {Epoch: 899678900, Count: 3, Before: 10, Most: most(899678898), Weight: 3294, Usual: 10, Since: 899678899, Falls: fell(899678900), MinorityOf: 10},
 	} {
 		d := openCopy(t, folder)
-		if got := d.node.Saved(); got.Memory != want || got.Memory.Newcomer(got.Origin) || len(got.Contacts) != 9 || len(d.store.Faults()) > 0 {
+		if read := d.saver.OnDisk().Memory; read != want {
+			t.Errorf("%s is read as %+v", folder, read)
+		}
+		if got := d.node.Saved(); labelOf(got.Memory) != labelOf(want) || got.Memory.Newcomer(got.Origin) || len(got.Contacts) != 9 || len(d.store.Faults()) > 0 {
 			t.Errorf("%s: %+v, faults %v", folder, got, d.store.Faults())
 		}
 	}
