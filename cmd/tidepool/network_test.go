@@ -14,6 +14,7 @@ import (
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/daemon"
 	"tidepool.example/tidepool/internal/envelope"
+	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -133,12 +134,15 @@ func TestFloodsCostNoAnswer(t *testing.T) {
 	junk, err := net.Dial("udp", victim.Node.Listen)
 	must(t, err)
 	defer junk.Close()
+	file, err := mesh.Load(m.file)
+	must(t, err)
+	mark := 0xd0 | byte(envelope.NewBox(file, file.Keys()).Format())
 	floods.Go(func() {
 		rng, datagram := rand.NewChaCha8([32]byte{}), make([]byte, 1300)
 		for ctx.Err() == nil {
 			for range 20 {
 				_, _ = rng.Read(datagram)
-				datagram[0] = 0xd0 | envelope.Format // the long envelope's mark, so that each costs a decryption
+				datagram[0] = mark // the long envelope's mark, so that each costs a decryption
 				_, _ = junk.Write(datagram[:1+rng.Uint64()%1300])
 			}
 			time.Sleep(time.Millisecond) // up to 100 Mbit/s, a router's whole link

@@ -51,7 +51,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{node + `--record {"clients":2}`, `unknown field "clients"`, ExitFailure}, // with no contact, no revision can come
 		{node + `--join 127.0.0.1:9 --record {"loss":2}`, "above the maximum", ExitFailure},
 		{"init --mesh b.toml --signing-key b.key", "uplink_mbps after 3d", ExitOK},
-		{"revision sign mesh.toml --number 1 --from-epoch 9", "Revision 1 applies from epoch 9", ExitOK},
+		{"revision sign mesh.toml --number 1 --from-epoch 12", "Revision 1 applies from epoch 12", ExitOK},
 	} {
 		if out, code := runCommand(t, strings.Fields(c.line)...); code != c.code || !strings.Contains(out, c.says) {
 			t.Errorf("tidepool %s: exit %d\n%s", c.line, code, out)

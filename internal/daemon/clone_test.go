@@ -8,7 +8,13 @@ import (
 	"testing"
 
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
 )
+
+// inheritsOrigin reports whether a router takes itself for one that has been counted in another's mesh.
+func inheritsOrigin(got protocol.Saved, original *Daemon) bool {
+	return got.Origin.Tag != 0 && !got.Origin.Unseen || got.Origin.Tag == original.node.Saved().Origin.Tag
+}
 
 func TestWhichFoldersKeepTheirLabel(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -39,7 +45,7 @@ func TestWhichFoldersKeepTheirLabel(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				if got := d.node.Saved(); (got.Memory == was.node.Saved().Memory) != c.keeps || (got.Origin.Tag != 0) != c.keeps {
+				if got := d.node.Saved(); (got.Memory == was.node.Saved().Memory) != c.keeps || inheritsOrigin(got, was) != c.keeps {
 					t.Errorf("at the %s start it has %+v and %+v", start, got.Memory, got.Origin)
 				}
 				d.close()
@@ -67,7 +73,7 @@ func TestACloneDoesNotBringItsOriginalsWord(t *testing.T) {
 		}
 		switch start {
 		case 0:
-			err = d.AcceptLosses()
+			err = keepWord(d)
 		case 1:
 			err = errors.Join(os.Remove(filepath.Join(cfg.Dir, "token")), os.Remove(filepath.Join(cfg.Dir, "record")))
 		}

@@ -73,7 +73,7 @@ func TestOnlyTheIDTellsAMeshFromItsNamesake(t *testing.T) {
 					t.Fatal(err)
 				}
 				if start == 0 {
-					err = d.AcceptLosses()
+					err = keepWord(d)
 				}
 				keeps := start == 0 || c.was == c.is
 				size, word, join := d.node.Saved().Memory.Usual, d.keptWord.Value.Count, d.cfg.Join

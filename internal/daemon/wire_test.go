@@ -54,7 +54,13 @@ func TestStatusNamesAnotherFormatWhileItLasts(t *testing.T) {
 	if rejected := d.Status().Rejected; rejected["other_format"] != 2 || rejected["malformed"] != 1 || rejected["junk"] != 0 {
 		t.Errorf("rejected %v", rejected)
 	}
-	await(t, d, "dropped both problems", func(s tidepool.Status) bool { return len(s.Problems) == 1 && hasProblem("no_contacts")(s) })
+	await(t, d, "dropped both problems", func(s tidepool.Status) bool {
+		alone := "no_contacts"
+		if s.Contacts > 0 { // it has learned the sender
+			alone = "no_peers"
+		}
+		return len(s.Problems) == 1 && hasProblem(alone)(s)
+	})
 }
 
 func TestRandomJunkIsRarelyTakenForAnotherFormat(t *testing.T) {

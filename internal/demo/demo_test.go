@@ -93,7 +93,7 @@ func TestBadOptionsNameTheCause(t *testing.T) {
 		"1 to 5000 nodes":       {Nodes: MaxNodes + 1},
 		"from 0 to 0.5":         {Churn: 5},
 		"epoch":                 {Epoch: time.Millisecond},
-		"must be half":          {Step: time.Second},
+		"must be half":          {Engine: mesh.Mixers, Step: time.Second},
 		"whole number of times": {Engine: mesh.Seats, Step: 3 * time.Second},
 		"no-such.csv":           {Records: "no-such.csv"},
 	} {

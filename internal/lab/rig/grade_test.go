@@ -21,7 +21,7 @@ type staged struct {
 	joining map[float64]float64
 }
 
-func stage(events string) *staged { return stageWith(events, Setup{}) }
+func stage(events string) *staged { return stageWith(events, Setup{Step: time.Minute / 2}) }
 
 func stageWith(events string, setup Setup) *staged {
 	setup.Scenario, setup.Epoch, setup.Machines, setup.Start = scenarioOf(40, 8, events), time.Minute, 4, time.Unix(1_800_000_000, 0)
