@@ -37,6 +37,8 @@ type Config struct {
 	Join []string
 	// Record is the first record as JSON. It is ignored if Dir holds one, even a damaged one.
 	Record string
+	// Sources is the path of a file that names live fields; empty means none.
+	Sources string
 
 	// HTTP is the address of the API and the page; empty means none.
 	HTTP string
@@ -79,6 +81,11 @@ func Start(cfg Config) (*Node, error) {
 		Mesh: file, Dir: dir, Listen: cmp.Or(cfg.Listen, DefaultListen), Join: cfg.Join, FirstRecord: cfg.Record,
 		HTTP: cfg.HTTP, ReadOnlyHTTP: cfg.ReadOnlyHTTP, ReadOnlyDevice: cfg.ReadOnlyDevice, HTTPNames: cfg.HTTPNames,
 		Version: cfg.Version, Resolver: net.DefaultResolver, Log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+	}
+	if cfg.Sources != "" {
+		if settings.Sources, err = mesh.LoadSources(cfg.Sources); err != nil {
+			return nil, err
+		}
 	}
 	if mesh.Decomposed(file.Name) {
 		settings.Log.Warn(mesh.Spelling(file.Name))

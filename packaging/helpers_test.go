@@ -76,12 +76,16 @@ func startNode(t *testing.T, program, record string, join ...string) node {
 
 func startNodeOf(t *testing.T, meshFile, program, record string, join ...string) node {
 	t.Helper()
+	return startPlanned(t, program, fleet.Node{Mesh: meshFile, Join: join, Record: record})
+}
+
+// startPlanned adds a folder and the addresses.
+func startPlanned(t *testing.T, program string, plan fleet.Node) node {
+	t.Helper()
 	testenv.Long(t)
 	addr := freeAddr(t) // free for both UDP and TCP
-	n := node{
-		Node:   fleet.Node{Mesh: meshFile, Dir: t.TempDir(), Listen: addr, HTTP: addr, Join: join, Record: record},
-		client: tidepool.Client{Addr: addr},
-	}
+	plan.Dir, plan.Listen, plan.HTTP = t.TempDir(), addr, addr
+	n := node{Node: plan, client: tidepool.Client{Addr: addr}}
 	nodes := fleet.New(program)
 	process, err := nodes.Start(n.Node)
 	t.Cleanup(nodes.Close)

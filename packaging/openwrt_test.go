@@ -33,6 +33,7 @@ func TestInitScriptTurnsSettingsIntoCommands(t *testing.T) {
 			[]string{"uci_node_listen=:9", "uci_node_join=127.0.0.1:1 [::1]:2"},
 			[]string{node + " --listen :9 --join 127.0.0.1:1,[::1]:2"},
 		},
+		"sources":    {[]string{"uci_node_sources=/etc/tidepool/sources.toml"}, []string{node + " --sources /etc/tidepool/sources.toml"}},
 		"device":     {[]string{"uci_feed_device=1"}, []string{node, "root /usr/bin/tidepool-feed --daily --data /etc/tidepool/data --device"}},
 		"device off": {[]string{"uci_feed_device=0"}, []string{node}},
 		"feeder": {

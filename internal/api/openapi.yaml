@@ -1036,6 +1036,22 @@ components:
               fingerprint: {type: string}
               in_use: {type: boolean}
         lapses: {$ref: "#/components/schemas/Lapses"}
+        live:
+          description: The fields that the router's sources file names.
+          type: array
+          items:
+            type: object
+            required: [field, source, state]
+            properties:
+              field: {type: string}
+              source: {type: string}
+              state:
+                type: string
+                enum: [read, waiting, failed, unused]
+                description: A field waits while it lacks a value for no fault. It is unused if the mesh lacks it.
+              value: {oneOf: [{type: number}, {type: string}]}
+              age_seconds: {type: number}
+              why: {type: string, description: Why it has no value. The read-only listener leaves it out.}
         problems:
           type: array
           items:

@@ -43,6 +43,9 @@ func (s *Server) getPublicStatus(*http.Request, []byte) (reply, error) {
 	status := s.status()
 	problems := status.Problems
 	status.Listen, status.Links, status.Keys, status.Problems = "", nil, nil, nil
+	for i := range status.Live {
+		status.Live[i].Why = ""
+	}
 	for _, problem := range problems {
 		status.Problems = append(status.Problems, tidepool.Problem{Kind: problem.Kind})
 	}

@@ -7,6 +7,8 @@ func guideTo(group string) string {
 		return askGuide
 	case "key":
 		return keyGuide
+	case "record set":
+		return recordSetGuide
 	case "revision":
 		return revisionGuide
 	}
@@ -35,4 +37,13 @@ spreads by gossip. Signing needs mesh.toml and signing.key, and no node. From th
   ssh ROUTER tidepool revision submit - < revision.txt   On any one router, within that hour.
 
 Each removal must be named to preview and sign, as in --remove region.north.
+`
+
+const recordSetGuide = `
+  tidepool record set region=north loss=               Changes one field and removes another.
+  tidepool record set '{"region": "north"}'            Replaces the record. So does "-", from standard input.
+  ubus call system board | tidepool record set - firmware=release.version model=model
+
+The last takes each field from a path into nested JSON. A figure that changes often belongs in a sources
+file instead (tidepool node --sources), which spares the flash.
 `

@@ -38,12 +38,16 @@ func recordSetCommand(env Env, flags *flag.FlagSet) action {
 		if err != nil {
 			return err
 		}
-		questions, object, err := changeOf(ctx, client, operands)
+		change := changeOf
+		if operands[0] == "-" {
+			change = changeFromInput(env)
+		}
+		questions, object, err := change(ctx, client, operands)
 		if err != nil {
 			return err
 		}
 		set := client.PatchRecord
-		if isObject(operands) {
+		if isObject(operands) || len(operands) == 1 && operands[0] == "-" {
 			set = client.PutRecord
 		}
 		values, err := set(ctx, object)

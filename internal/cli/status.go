@@ -42,6 +42,7 @@ func printStatus(w io.Writer, s tidepool.Status) error {
 		fmt.Fprintf(t, "Not mixing\t%s; it hands its record in to others instead\n", s.NotMixing)
 	}
 	fmt.Fprintf(t, "Last pass\t%s\n", describePass(s.LastPass))
+	printLive(t, s.Live)
 	if len(s.Problems) == 0 {
 		fmt.Fprint(t, "Problems\tnone\n")
 	}

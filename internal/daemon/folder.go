@@ -134,7 +134,7 @@ func (d *Daemon) begin(f folder) error {
 		Revisions:    revisions,
 		Verify:       file.Verify,
 		VerifyAsk:    file.VerifyAsk,
-		Record:       f.privacy.Shared(record),
+		Record:       f.privacy.Shared(d.live.Over(record)),
 		Seeds:        contacts.addresses(),
 		PrivateSeeds: contacts.private(),
 		Founding:     d.keptJoin.Founding,

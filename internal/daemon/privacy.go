@@ -45,6 +45,6 @@ func (d *Daemon) ChangePrivacy(change tidepool.PrivacyChange) error {
 	now := d.enter()
 	defer d.exit(now)
 	d.privacy = changed
-	d.node.SetRecord(now, d.privacy.Shared(d.record))
+	d.share(now)
 	return nil
 }

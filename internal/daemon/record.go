@@ -66,20 +66,23 @@ func patchUnder(revisions []*mesh.Revision, r mesh.Record, object []byte, at tim
 func (d *Daemon) Record() mesh.Record {
 	now := d.enter()
 	defer d.exit(now)
-	return d.record.Dated(d.node.Moment(now))
+	return d.withLive(now, d.record).Dated(d.node.Moment(now))
 }
 
 // PutRecord replaces the record, and returns the new one once it is on disk.
 func (d *Daemon) PutRecord(object []byte) (mesh.Record, error) {
-	return d.patchRecord(func() mesh.Record { return mesh.Record{} }, object)
+	return d.shown(d.patchRecord(func() mesh.Record { return mesh.Record{} }, object))
 }
 
 // PatchRecord changes the fields that the object names, and returns the new record once it is on disk.
 func (d *Daemon) PatchRecord(object []byte) (mesh.Record, error) {
-	return d.patchRecord(func() mesh.Record { return d.record }, object)
+	return d.shown(d.patchRecord(func() mesh.Record { return d.record }, object))
 }
 
 func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Record, error) {
+	if err := d.refuseLive(object); err != nil {
+		return mesh.Record{}, err
+	}
 	if err := d.beginChange(); err != nil {
 		return mesh.Record{}, err
 	}
@@ -135,7 +138,7 @@ func (d *Daemon) useRecord(r mesh.Record) {
 	now := d.enter()
 	defer d.exit(now)
 	d.record = r
-	d.node.SetRecord(now, d.privacy.Shared(r))
+	d.share(now)
 }
 
 // recordMoment is the present, for a write of the record.

@@ -35,5 +35,5 @@ func (d *Daemon) RestoreSpare() (mesh.Record, error) {
 		return mesh.Record{}, err
 	}
 	d.store.WithdrawOffer()
-	return restored, nil
+	return d.shown(restored, nil)
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -18,6 +19,9 @@ import (
 
 // ErrScheme refuses a URL before anything is sent.
 var ErrScheme = errors.New("a node speaks http")
+
+// maxHeadBytes bounds a reply's headers, which are held whole.
+const maxHeadBytes = 64 << 10
 
 // Doer makes requests. *http.Client is one.
 type Doer interface {
@@ -62,7 +66,9 @@ func exchange(ctx context.Context, request *http.Request) (*http.Response, error
 	context.AfterFunc(ctx, hangUp)
 	// A server may refuse a long body before it has all been sent, and then its reply says more than the failed write.
 	go func() { _ = request.Write(conn) }()
-	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	head := &io.LimitedReader{R: conn, N: maxHeadBytes}
+	response, err := http.ReadResponse(bufio.NewReader(head), request)
+	head.N = math.MaxInt64
 	if err != nil {
 		hangUp()
 		return nil, cmp.Or(ctx.Err(), err)

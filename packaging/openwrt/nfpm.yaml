@@ -12,6 +12,8 @@ contents:
   - { src: "${NOTICES}", dst: /usr/share/licenses/tidepool/NOTICES, expand: true, file_info: { mode: 0o644 } }
   - { src: openwrt/init, dst: /etc/init.d/tidepool }
   - { src: openwrt/config, dst: /etc/config/tidepool, type: config }
+  - { src: openwrt/acl.json, dst: /usr/share/acl.d/tidepool.json }
+  - { src: sources/*.toml, dst: /usr/share/tidepool/sources/ }
   - { src: openwrt/keep, dst: /lib/upgrade/keep.d/tidepool }
   - { dst: /etc/tidepool, type: dir, file_info: { mode: 0o700 } }
 scripts:
