@@ -115,16 +115,16 @@ func TestABrokenSourceFailsSoonWithItsCause(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/good":
-			io.WriteString(w, "7\n")
+			fmt.Fprint(w, "7\n")
 		case "/moved":
 			http.Redirect(w, r, "/good", http.StatusFound)
 		case "/short":
 			w.Header().Set("Content-Length", "9")
-			io.WriteString(w, "7\n")
+			fmt.Fprint(w, "7\n")
 		case "/headers":
 			w.Header().Set("Long", strings.Repeat("x", 1<<20))
 		case "/slow":
-			io.WriteString(w, "7\n")
+			fmt.Fprint(w, "7\n")
 			w.(http.Flusher).Flush()
 			<-r.Context().Done()
 		}

@@ -66,7 +66,7 @@ func TestPaths(t *testing.T) {
 		"load[1]": "2.50", "load.2": "3e2", "load[]": "1|2.50|3e2", "load[*]": "1|2.50|3e2", "load[3]": "", "big": "18446744073709551615",
 		`"eth0.2".up`: "true", `."eth0.2".peer`: "null", `"*"`: "7", "release": string(Nested), ".": string(Nested), "version": "", "release.version.x": "",
 		"radios.*.clients.*.signal": "-50|-70", "radios.b.clients.*": "(vacant)", "idle.*.clients.*": "(vacant)",
-		"radios.*.clients.*.sginal": "", "radios.*.cilents.*": "", "absent.*": "",
+		"radios.*.clients.*.noise": "", "radios.*.stations.*": "", "absent.*": "",
 	} {
 		expect(t, nested, path(t, text), want)
 	}
