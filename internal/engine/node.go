@@ -204,6 +204,9 @@ func (n *Node) dispatch(d overlay.Delivery) {
 	case *wire.Find:
 		n.seat.OnFind(d.From, m)
 	case *wire.Directions:
+		if d.Pass < n.env.Current()-1 { // the seats that it names may be gone
+			return
+		}
 		if n.seat.Prompt(m.Echo) {
 			n.log.Meet(n.env.Schedule, m.Ring, n.env.Mesh)
 			n.client.TryThrough(d.From)
@@ -281,7 +284,7 @@ func (n rooms) Ring() wire.Ring { return n.chain.Ring() }
 func (n rooms) Moved(to wire.Ring) {
 	n.log.Moved()
 	n.entered.forgetHeld()
-	if to.Pass != 0 && !ring.Kin(to, n.chain.Ring()) {
+	if mine := n.chain.Ring(); to.Pass != 0 && (!ring.Kin(to, mine) || forked(to, mine)) {
 		n.take(outcome.New(to, outcome.Answer{}))
 	} else if to.Pass != 0 {
 		n.prove(to)

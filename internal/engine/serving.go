@@ -22,6 +22,8 @@ type answers struct {
 	pending *protocol.Result
 	// settledBefore is the last settled pass that the router knew of when that came.
 	settledBefore wire.Pass
+	// leftOut is how many routers had taken part in its pass, and were out.
+	leftOut uint32
 	// counted is set if the newest result covers the router, and everCounted once any has.
 	counted, everCounted bool
 	// withheld is why the router has not served the newest answer, and took how long after its end that came.
@@ -85,7 +87,7 @@ func (n *Node) hearOutcome(m *wire.Outcome, about wire.Pass, ownSeat bool) bool 
 		return false
 	case mine.Pass == 0:
 		n.take(o)
-	case kin && (o.Ring.Pass > mine.Pass || o.Ring.Pass == mine.Pass && n.chain.Newest().Pass == 0), !kin && ownSeat:
+	case kin && (o.Ring.Pass > mine.Pass || o.Ring.Pass == mine.Pass && n.chain.Newest().Pass == 0), ownSeat && (!kin || forked(o.Ring, mine)):
 		n.take(o)
 	case kin:
 		n.prove(mine)
@@ -95,11 +97,15 @@ func (n *Node) hearOutcome(m *wire.Outcome, about wire.Pass, ownSeat bool) bool 
 	return true
 }
 
+// forked reports whether each of two memories has a pass that the other's ring never had.
+func forked(a, b wire.Ring) bool { return !ring.InPast(a, b) && !ring.InPast(b, a) }
+
 // take goes on to an outcome.
 func (n *Node) take(o *outcome.Outcome) {
 	before := n.chain.Newest()
 	if before == nil || o.Pass > before.Pass || !ring.Kin(o.Ring, before.Ring) {
 		n.answers.pending, n.answers.settledBefore = n.resultOf(o), ring.Settled(n.chain.Ring())
+		n.answers.leftOut = leftOut(o)
 	}
 	n.chain.Add(o, n.seat.Role() == seat.Keeper)
 	n.prove(o.Ring)
@@ -117,6 +123,14 @@ func (n *Node) prove(r wire.Ring) {
 	if standing := n.log.Prove(n.env.Schedule, r, n.env.Mesh); standing != wire.In && n.env.Trace != nil {
 		n.env.Tracef("was away, and has standing %d by %+v", standing, r)
 	}
+}
+
+func leftOut(o *outcome.Outcome) uint32 {
+	if o.Pass == 0 {
+		return 0
+	}
+	sure, doubted, joining := o.Totals.Routers()
+	return o.Ring.Size - min(sure+doubted+joining, o.Ring.Size)
 }
 
 // resultOf labels an outcome's answer. It is nil if there is none to serve.
@@ -155,7 +169,9 @@ func (n *Node) serve(reached wire.Pass) {
 		return
 	case away && (own == nil || own.standing != wire.Out && own.standing != wire.Joining): // the answer may hold it
 		return
-	case away && (!alone || !nearlyWhole(r)): // it may have been with a side that has an answer of its own
+	case away && (!alone || !nearlyWhole(r) || a.leftOut > max(1, r.UsualCount/50)): // it may have been with a side that has an answer of its own
+		return
+	case a.leftOut > 0 && n.log.Rejoining(e.Schedule, p): // some of that side may have come back later
 		return
 	}
 	r.Uncovered = away

@@ -41,6 +41,9 @@ func (was *past) newest() wire.Pass { return max(was.settled, was.proofs[0].pass
 // proved is the last pass that the router has in common with a ring that is kin. An unsettled one may have been of another side.
 func (was *past) proved(r wire.Ring) wire.Pass {
 	last := was.settled
+	if was.name == uint16(r.Name) && r.Name != r.Shape { // the far side of a one-way cut may have settled one more
+		last = min(last, max(ring.Settled(r), ring.Shared(r, last, was.name)))
+	}
 	for _, p := range was.proofs {
 		if p.shape != 0 {
 			last = max(last, ring.Shared(r, p.pass, p.shape))
@@ -76,7 +79,7 @@ func (was *past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Stan
 	switch {
 	case time.Duration(now-since) <= s.LongGap():
 		return wire.In
-	case ring.Proven(r)-1 > max(reached, r.Strained), unbroken && r.Strained < proved && time.Duration(now-s.Opens(r.Pass)) <= s.LongGap():
+	case ring.Proven(r)-1 > reached && r.Strained < reached, unbroken && r.Strained < proved && time.Duration(now-s.Opens(r.Pass)) <= s.LongGap():
 		return wire.Out
 	}
 	return wire.InDoubt

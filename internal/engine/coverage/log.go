@@ -71,7 +71,7 @@ func (l *Log) Alone(r wire.Ring) {
 func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standing {
 	was := &l.past
 	standing := was.judge(s, r, now)
-	if standing != wire.In && r.Pass <= was.newest() && was.kin(r) { // only a later pass can show what the gap was
+	if standing != wire.In && r.Pass <= was.proved(r) && was.kin(r) { // only a later pass can show what the gap was
 		return wire.In
 	}
 	if 4*r.Size < l.crowd || r.Strained >= r.Pass-1 {
@@ -90,7 +90,7 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	default:
 	}
 	if standing != wire.In {
-		if r.Fell > cmp.Or(l.parted, was.settled) || !was.kin(r) && l.size > 1 && 125*l.size >= r.Size {
+		if r.Fell > cmp.Or(l.parted, was.settled) || (!was.kin(r) || was.newest() > was.proved(r)) && l.size > 1 && 125*l.size >= r.Size {
 			l.estranged = back
 		}
 		l.parted = 0
@@ -109,12 +109,15 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 }
 
 // lastOut is the latest start of an epoch that may leave the router out, for having missed a ring's settled passes.
-// After a cut it has E/4 to come back, and after a pause only the blur.
+// After a cut it has E/4 to come back, after a pause only the blur, and after a poor spell nothing.
 func (l *Log) lastOut(s env.Schedule, r wire.Ring) meshtime.Time {
 	if l.resumed > max(s.Closes(l.past.newest()), l.failed) {
 		return l.resumed.Add(s.Blur() * 3 / 4)
 	}
-	return s.Time(ring.Proven(r) - 1).Add(s.LongGap())
+	if missed := s.Time(ring.Proven(r) - 1); !l.past.kin(r) || l.failed > missed {
+		return missed.Add(s.LongGap())
+	}
+	return s.Time(ring.Proven(r))
 }
 
 // Evidence is what the router shows with its entry for a pass.
@@ -145,6 +148,11 @@ func (l *Log) Standing(s env.Schedule, p wire.Pass) (standing wire.Standing, blu
 func (l *Log) Away(s env.Schedule, p wire.Pass) (away, alone bool) {
 	start := s.Time(p).Add(-s.Epoch)
 	return max(l.out, l.doubt) > start, l.estranged <= start
+}
+
+// Rejoining reports whether the epoch of a pass began so soon after the router came back with others that some of them may still be out.
+func (l *Log) Rejoining(s env.Schedule, p wire.Pass) bool {
+	return l.estranged.Add(s.Part(8)) > s.Time(p).Add(-s.Epoch)
 }
 
 // Size is that of the last pass that the router was with.

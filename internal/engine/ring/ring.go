@@ -70,7 +70,7 @@ func calmFrom(s env.Schedule, was wire.Ring, c Census) (calm wire.Pass) {
 		return c.Pass + search
 	case was.Run == 0 && 100*(now-before) > before: // they are still arriving
 		return c.Pass + 1
-	case was.Strained >= c.Pass-s.Passes(s.Epoch) && 100*(before-now) > before: // the missing may only have been unheard
+	case (was.Strained >= c.Pass-s.Passes(s.Epoch) || c.Current > c.Pass) && 100*(before-now) > before: // the missing may only have been unheard
 		return c.Pass + 1
 	case 12*int64(c.Deaf) > now: // loss is general, so silence proves nothing
 		return c.Pass + 1
@@ -112,6 +112,11 @@ func Shared(r wire.Ring, p wire.Pass, shape uint16) wire.Pass {
 		}
 	}
 	return 0
+}
+
+// InPast reports whether one memory of a ring is the same as another, or leads up to it.
+func InPast(earlier, later wire.Ring) bool {
+	return earlier.Pass <= min(later.Pass, Shared(later, earlier.Pass, uint16(earlier.Shape)))
 }
 
 // Later chooses between two memories, in an order that all keepers share.
