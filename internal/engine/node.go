@@ -43,6 +43,8 @@ type Node struct {
 	host protocol.Host
 	env  env.Env
 	born time.Duration
+	// longPause is the last that puts the router out. It outlasts a change of time, as born does.
+	longPause struct{ until, length time.Duration }
 
 	clock  *clock.Clock
 	net    *overlay.Net
@@ -121,6 +123,9 @@ func (n *Node) beginTimeline() {
 	e := &n.env
 	n.timeline = timeline{n.clock.Synced(), n.clock.Leaps()}
 	n.log = coverage.NewLog(e.Schedule, n.clock.At(n.born))
+	if n.longPause.length > 0 {
+		n.log.Paused(e.Schedule, n.clock.At(n.longPause.until), n.longPause.length)
+	}
 	n.client = submit.NewClient(e, n.net, rooms{n})
 	n.chain, n.entered, n.keeping.shifts, n.answers.results = outcome.Chain{}, nil, nil, nil
 	n.seat.Forget()
@@ -221,7 +226,9 @@ func (n *Node) dispatch(d overlay.Delivery) {
 func (n *Node) Stalled(now protocol.Instant, d time.Duration) {
 	n.advance(now)
 	n.net.Paused(d)
-	n.log.Paused(n.env.Schedule, n.env.Mesh, d)
+	if n.log.Paused(n.env.Schedule, n.env.Mesh, d); d > n.env.LongGap() {
+		n.longPause.until, n.longPause.length = now, d
+	}
 	for _, s := range n.keeping.shifts {
 		s.desk.Stalled(d)
 	}

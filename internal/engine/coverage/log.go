@@ -74,7 +74,7 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	if standing != wire.In && r.Pass <= was.proved(r) && was.kin(r) { // only a later pass can show what the gap was
 		return wire.In
 	}
-	if 4*r.Size < l.crowd || r.Strained >= r.Pass-1 {
+	if 4*r.Size < l.crowd || r.Name == 0 || r.Strained >= r.Pass-1 {
 		l.excusedFrom = now.Add(s.Period)
 	}
 	if r.Run != 0 {
@@ -90,7 +90,7 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	default:
 	}
 	if standing != wire.In {
-		if r.Fell > cmp.Or(l.parted, was.settled) || (!was.kin(r) || was.newest() > was.proved(r)) && l.size > 1 && 125*l.size >= r.Size {
+		if r.Fell > cmp.Or(l.parted, was.settled)-s.Passes(s.Epoch) || (!was.kin(r) || was.newest() > was.proved(r)) && l.size > 1 && 125*l.size >= r.Size {
 			l.estranged = back
 		}
 		l.parted = 0

@@ -80,6 +80,8 @@ type Desk struct {
 	fellows      []fellow // by rank, this keeper included
 	// stalled is set if the process has not run for a part of the window, and estranged if the keeper may have been cut off for long.
 	stalled, estranged bool
+	// announced is the pass of the last outcome that it has sent unasked.
+	announced wire.Pass
 	// closesAt is the earliest close, closedAt the real one, and readAt when most keepers had been read.
 	closesAt, closedAt, readAt time.Duration
 }
@@ -200,8 +202,13 @@ func (d *Desk) acknowledge(c *Caller, status wire.Status) {
 }
 
 // Announce sends a new outcome after the acknowledgements that have gone without it.
+// It does so once for a pass, or two keepers with rival outcomes would swap them for ever.
 func (d *Desk) Announce() {
-	tag, _ := d.keeper.Base()
+	tag, p := d.keeper.Base()
+	if p <= d.announced {
+		return
+	}
+	d.announced = p
 	for _, c := range d.callers {
 		if c.acks > 0 && c.Sent != tag && c.ID != d.env.ID {
 			d.acknowledge(c, d.statusOf(c))
