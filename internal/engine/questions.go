@@ -126,12 +126,13 @@ func (n *Node) neighbors(from wire.ID) (all []overlay.Route) {
 // remind does once a pass what no hint can. Keepers send each other none, so they repeat their catalogs while a revision waits.
 // And all keepers of a seat must know of a dispute with one, or the rest would wait for the router to agree.
 func (n *Node) remind(p wire.Pass) {
-	q, keepers := &n.questions, n.seatKeepers()
+	q := &n.questions
+	disputed := func(k wire.Keeper) bool { return k.ID != n.env.ID && q.Disputes(k.ID) }
 	switch {
-	case slices.ContainsFunc(keepers, func(k overlay.Route) bool { return q.Disputes(k.ID) }):
-		q.Announce(keepers)
+	case slices.ContainsFunc(n.seat.Home.At(n.env.Current()).Keepers, disputed):
+		q.Announce(n.seatKeepers())
 	case n.seat.Role() == seat.Keeper && q.Questions(p).Waiting != 0:
-		q.Announce(slices.Concat(env.Sample(&n.env, keepers, 1), env.Sample(&n.env, n.partners(), 1)))
+		q.Announce(slices.Concat(env.Sample(&n.env, n.seatKeepers(), 1), env.Sample(&n.env, n.partners(), 1)))
 	}
 }
 

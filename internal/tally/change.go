@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 )
 
 // The methods here are for the totals that Round returns, and for the zero Totals, which refuse every figure.
@@ -60,15 +61,26 @@ func appendChange(dst []byte, from, to packed) []byte {
 	return w.bytes()
 }
 
+// appliedChange is one that ApplyChange remembers. All routers of a simulation get the same few.
+type appliedChange struct {
+	from, to packed
+	change   []byte
+}
+
 // ApplyChange reads what AppendChange wrote. It is safe on any bytes, but cannot tell whether from is the writer's.
 func (l *Layout) ApplyChange(from Totals, change []byte) (Totals, error) {
 	if len(change) == 0 {
 		return totalsOf(from.rounded), nil
+	}
+	place := &l.applied[crc32.ChecksumIEEE(change)%uint32(len(l.applied))]
+	if last := place.Load(); last != nil && bytes.Equal(last.change, change) && bytes.Equal(last.from, from.rounded) {
+		return totalsOf(last.to), nil
 	}
 	r := wordReader{bitReader: bitReader{buf: change}, keys: uint64(l.totalKeys.end)}
 	words, _ := r.addTo(from.rounded, r.keys)
 	if count := words.head()[totalCount]; !r.whole() || len(words) > 0 && (count < 1 || count > MaxWeight+1) {
 		return Totals{}, errTotals
 	}
+	place.Store(&appliedChange{from.rounded, words, bytes.Clone(change)})
 	return totalsOf(words), nil
 }

@@ -9,13 +9,14 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
 )
 
 // Layout places the sums that some questions need in the slots of a Vector.
-// It is immutable and safe for concurrent use.
+// Its places never change, and it is safe for concurrent use.
 type Layout struct {
 	questions *mesh.Questions
 	tables    []table
@@ -35,6 +36,7 @@ type Layout struct {
 	sparseRows, sparseRoom int
 	regressions            []regression
 	totalKeys              totalKeys
+	applied                [8]atomic.Pointer[appliedChange]
 }
 
 // table is a sum's place: its rows lie one after another from the cell at start.
