@@ -44,7 +44,7 @@ const maxRounds = 8
 // If they leave none, it says which numbers contradict each other.
 func (t *truth) given(figures []figure, regions []string) (narrowed *truth, contradiction string) {
 	n := *t
-	n.cells = slices.Clone(t.cells)
+	n.cells, n.ranges = slices.Clone(t.cells), nil
 	narrow := func(cell int, to interval, by func() string) {
 		const rounding = 1e-6
 		was := n.cells[cell]

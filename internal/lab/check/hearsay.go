@@ -7,7 +7,7 @@ import (
 
 // heardOf lists the earlier answers of which word can have come to a view: the newest that can have, and those before it that some router may still have held.
 func (j *judge) heardOf(v *view) (heard []*standing) {
-	oldest, newest := j.forgottenBefore(), j.newestWord(v)
+	oldest, newest := j.forgotten.of(len(j.earlier), j.forgottenBefore), j.newestWord(v)
 	for _, grp := range j.earlier {
 		if end := grp.standing.end; oldest <= end && end <= newest && !slices.Contains(heard, grp.standing) {
 			heard = append(heard, grp.standing)

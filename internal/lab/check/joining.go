@@ -42,7 +42,7 @@ func (e *epoch) everStarted() float64 { return float64(e.started) }
 func (v *view) joiners() (joiners interval) {
 	last := span{From: v.To - v.shortAbsence() - v.blur, To: v.AfterEnd(v.To).To}
 	lingering := span{From: last.From - v.shortAbsence(), To: last.To}
-	for _, s := range v.starters {
+	for _, s := range v.startersInReach() {
 		tried := span{From: max(s.From, v.To-v.shortAbsence()), To: v.To + v.Epoch/2}
 		beyond := v.reach != wholeSide && !slices.Contains(v.island, int32(s.node))
 		if beyond && !v.backIn(tried) {
@@ -58,6 +58,18 @@ func (v *view) joiners() (joiners interval) {
 		}
 	}
 	return joiners
+}
+
+// startersInReach spares an island that has had no line the look at all of a large mesh's. Its nodes are a range, and starters are in their order.
+func (v *view) startersInReach() []starter {
+	if v.reach == wholeSide || v.backIn(span{From: v.To - v.shortAbsence(), To: v.To + v.Epoch/2}) {
+		return v.starters
+	}
+	from := func(node int32) int {
+		at, _ := slices.BinarySearchFunc(v.starters, int(node), func(s starter, node int) int { return s.node - node })
+		return at
+	}
+	return v.starters[from(v.island[0]):from(v.island[len(v.island)-1]+1)]
 }
 
 // backIn reports whether an island may have had its line back for some of a time.

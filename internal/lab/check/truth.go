@@ -43,6 +43,8 @@ type truth struct {
 	open      [numberFields][]float64
 	openByBin map[int][]float64
 	sample    *sample // made when an extra is first graded
+	// ranges keeps those that go through all open values. Each router that answers for itself is first held to the whole mesh.
+	ranges memo[figure, interval]
 }
 
 func exactly(c census) *truth {
@@ -100,6 +102,13 @@ func (t *truth) of(f figure) interval {
 	if f.measure == measureCell {
 		return t.cells[f.index]
 	}
+	if f.measure == measureFraction {
+		return t.rangeOf(f)
+	}
+	return t.ranges.of(figure{measure: f.measure, index: f.index}, func() interval { return t.rangeOf(f) })
+}
+
+func (t *truth) rangeOf(f figure) interval {
 	if f.measure == measureExtra {
 		return t.extra(f.index)
 	}

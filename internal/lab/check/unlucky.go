@@ -53,6 +53,11 @@ func (e *epoch) findUnlucky() (unlucky []int) {
 	return unlucky
 }
 
+func (e *epoch) wasUnlucky(node int) bool {
+	_, found := slices.BinarySearch(e.unlucky, node)
+	return found
+}
+
 // badLuck reports whether enough of a node's unanswered asks lie in the epoch, and were lost by chance.
 func (e *epoch) badLuck(node int, asks []Ask) bool {
 	if len(asks) < UnluckyAsks || !touches(span{From: asks[0].At, To: asks[len(asks)-1].At}, e.span) {
@@ -61,7 +66,7 @@ func (e *epoch) badLuck(node int, asks []Ask) bool {
 	var lost []Ask
 	peers := map[int]bool{}
 	for _, a := range asks {
-		if touches(instant(a.At), e.span) && !e.LineFails(a.Peer, instant(a.At)) && e.pathLoss(node, a.Peer, a.At) > unluckyLoss+rounding {
+		if touches(instant(a.At), e.span) && e.pathLoss(node, a.Peer, a.At) > unluckyLoss+rounding && !e.LineFails(a.Peer, instant(a.At)) {
 			lost, peers[a.Peer] = append(lost, a), true
 		}
 	}
@@ -80,9 +85,16 @@ func (h *History) pathLoss(from, to int, at time.Duration) float64 {
 			between = c.Share
 		}
 	}
-	here, _ := h.lineAt(from, at, nil)
-	there, _ := h.lineAt(to, at, nil)
-	return 1 - here.passes*(1-between)*there.passes
+	return 1 - h.passes(from, at)*(1-between)*h.passes(to, at)
+}
+
+// passes is the share of packets that get through a node's line and its machine's queue.
+func (h *History) passes(node int, at time.Duration) float64 {
+	if len(h.Queues) == 0 { // lineAt would also draw how long the line holds them
+		return 1 - h.plan.Line(node).Loss
+	}
+	line, _ := h.lineAt(node, at, nil)
+	return line.passes
 }
 
 // askedAll reports whether a node could dial no router, for all of a time, but those that it asked.

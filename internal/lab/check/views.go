@@ -98,7 +98,7 @@ func (e *epoch) viewsFor(node int, at time.Duration) []*view {
 	if len(e.noticeable(touching(m.blackouts, bearing), near)) > 0 || e.poorLine(node) && e.unanswered(node) {
 		views = append(views, alone)
 	}
-	if views = e.withBadLuck(views); slices.Contains(e.unlucky, node) && e.unanswered(node) {
+	if views = e.withBadLuck(views); e.wasUnlucky(node) && e.unanswered(node) {
 		views = append(views, alone.excusingBadLuck())
 	}
 	return views
