@@ -12,10 +12,8 @@ import (
 )
 
 const (
-	// A source is asked so many times running, since only one peer's fragments add up. That brings all 55 of the longest document at 30% loss.
-	triesInARow = 6
 	// After mostTries an order is dropped, until a catalog lists the document again.
-	mostTries  = 8 * triesInARow
+	mostTries  = 48
 	maxSources = 4
 )
 
@@ -26,7 +24,7 @@ type order struct {
 	tries   int
 }
 
-func (o *order) source() overlay.Route { return o.sources[o.tries/triesInARow%len(o.sources)] }
+func (o *order) source() overlay.Route { return o.sources[o.tries%len(o.sources)] }
 
 func (c *Courier) order(id wire.DocumentID, from overlay.Route) {
 	at := slices.IndexFunc(c.orders, func(o order) bool { return o.id == id })
@@ -57,13 +55,8 @@ func (c *Courier) Step() {
 		return
 	}
 	c.net.Tell(o.source(), &wire.Fetch{ID: o.id})
-	switch o.tries++; {
-	case o.tries == mostTries:
-		c.orders = c.orders[1:]
-	case o.tries%triesInARow == 0:
-		c.orders = append(c.orders[1:], o)
-	default:
-		c.orders[0] = o
+	if o.tries, c.orders = o.tries+1, c.orders[1:]; o.tries < mostTries {
+		c.orders = append(c.orders, o)
 	}
 }
 

@@ -27,7 +27,7 @@ func (a *Allowance) Spend(e *env.Env, datagrams int) bool {
 func (n *Net) SendWithin(a *Allowance, to Route, p wire.Pass, m wire.Message) {
 	var size int
 	withPayload(p, m, func(payload []byte) { size = len(payload) })
-	if a.Spend(n.env, 1+size/partBytes) {
+	if a.Spend(n.env, 1+size/partBytes*(rowsPerSpare+1)/rowsPerSpare) {
 		n.Send(to, p, m)
 	}
 }

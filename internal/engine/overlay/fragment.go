@@ -1,20 +1,34 @@
 package overlay
 
 import (
+	"crypto/subtle"
 	"hash/crc32"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"tidepool.example/tidepool/internal/engine/wire"
 )
 
+// A message that is sent again differs in its first bytes, such as the number of the try, and its bulk comes last.
+// So a long payload is cut into a head, and a body that its checksum names.
+//
+// A body of n parts travels as n rows, each the XOR of some parts, drawn anew for every try. About any n rows give it back, whoever has sent them.
+// So on a lossy line a long message needs hardly more tries than a short one. This is random linear coding (Ho and others, 2006).
+
 const (
 	// maxCargo leaves room for a Carry around a payload: its header, flags, an IPv6 peer and a length.
 	maxCargo = wire.MaxPayload - 3 - 1 - 26 - 2
-	// partBytes likewise leaves room for a Fragment.
-	partBytes = maxCargo - 3 - 6 - 3
-	// maxPartial is how many long messages may be arriving at once. A keeper may have two halves under way at each level.
-	maxPartial = 32
+	// rowBytes likewise leaves room for a Fragment. A row begins with a bit for each part, and mixBytes hold those of the longest body.
+	rowBytes, mixBytes = maxCargo - 3 - 8 - 3, 48
+	partBytes          = rowBytes - mixBytes
+	// A head has at least grain bytes, and the body a multiple of that. A head that grows a little then seldom moves the cut.
+	grain = partBytes / 2
+	// One row more goes with so many, or at 2% loss most tries of a long message would fall short.
+	rowsPerSpare = 8
+	// maxBodies is how many are kept: one for each of a keeper's callers, and two halves at each level.
+	maxBodies = 128
 )
 
 // buffers are shared, so that a router that only submits holds none.
@@ -28,42 +42,110 @@ func withPayload(p wire.Pass, m wire.Message, use func(payload []byte)) {
 	buffers.Put(buf)
 }
 
-// fragments cuts up a payload. The limits of a mesh file keep every message within wire.MaxFragments.
-func fragments(payload []byte) []wire.Fragment {
-	parts := slices.Collect(slices.Chunk(payload, partBytes))
-	if len(parts) > wire.MaxFragments {
+// geometry is the number of a body's parts, where a row's own part begins, and that one's size.
+func geometry(length int) (parts, start, size int) {
+	parts = (length + partBytes - 1) / partBytes
+	return parts, (parts + 7) / 8, (length + parts - 1) / parts
+}
+
+func xor(into, row []byte) { subtle.XORBytes(into, into, row) }
+
+// fragments cuts up a payload, with the head last.
+func fragments(payload []byte, random *rand.Rand) (all []wire.Fragment) {
+	cut := grain + len(payload)%grain
+	body := payload[cut:]
+	if len(body) > wire.MaxBody {
 		panic("overlay: a message is too long for any mesh file")
 	}
-	all, whole := make([]wire.Fragment, len(parts)), crc32.ChecksumIEEE(payload)
-	for i, part := range parts {
-		all[i] = wire.Fragment{Whole: whole, Index: uint8(i), Count: uint8(len(parts)), Part: part}
+	parts, start, size := geometry(len(body))
+	rows := make([][]byte, parts+parts/rowsPerSpare)
+	for i := range rows {
+		if rows[i] = make([]byte, start+size); i < parts {
+			rows[i][i/8] = 1 << (i % 8)
+			copy(rows[i][start:], body[min(i*size, len(body)):])
+		}
 	}
-	return all
+	// Adding one row to another loses nothing. Four rounds of that leave dozens of parts in each, if there are so many.
+	for round := range 4 * len(rows) {
+		if into, from := round%len(rows), random.IntN(parts); into != from {
+			xor(rows[into], rows[from])
+		}
+	}
+	f := wire.Fragment{Body: crc32.ChecksumIEEE(body), Length: uint32(len(body))}
+	for _, f.Part = range rows {
+		all = append(all, f)
+	}
+	f.Head, f.Part = true, payload[:cut]
+	return append(all, f)
 }
 
-// assembler puts long messages together again. When it is full, the oldest gives way.
-type assembler struct{ partial []partial }
+// Assembler puts long messages together again. When it is full, the oldest body gives way.
+type Assembler struct{ bodies []*body }
 
-type partial struct {
-	from  wire.ID
-	whole uint32
-	parts [][]byte
+type body struct {
+	sum, length uint32
+	// rows has one for each part, or nil, in which that part is the first. text replaces them once none is nil.
+	rows    [][]byte
+	text    []byte
+	heardAt time.Duration
+	// heads wait for the text, one for each sender.
+	heads map[wire.ID][]byte
 }
 
-// add returns the whole payload once it has all its parts.
-func (a *assembler) add(from wire.ID, f *wire.Fragment) []byte {
-	at := slices.IndexFunc(a.partial, func(p partial) bool { return p.from == from && p.whole == f.Whole && len(p.parts) == int(f.Count) })
+// Add returns a payload once it has a head from this sender, and all of that one's body.
+func (a *Assembler) Add(from wire.ID, f *wire.Fragment, now time.Duration) []byte {
+	at := slices.IndexFunc(a.bodies, func(b *body) bool { return b.sum == f.Body && b.length == f.Length })
 	if at < 0 {
-		a.partial = append(a.partial[max(len(a.partial)+1-maxPartial, 0):], partial{from, f.Whole, make([][]byte, f.Count)})
-		at = len(a.partial) - 1
+		parts, _, _ := geometry(int(f.Length))
+		a.bodies = append(a.bodies[max(len(a.bodies)+1-maxBodies, 0):], &body{sum: f.Body, length: f.Length, rows: make([][]byte, parts), heads: map[wire.ID][]byte{}})
+		at = len(a.bodies) - 1
 	}
-	parts := a.partial[at].parts
-	if parts[f.Index] = f.Part; slices.ContainsFunc(parts, func(part []byte) bool { return part == nil }) {
+	b := a.bodies[at]
+	if b.heardAt = now; !f.Head && b.text == nil {
+		b.add(slices.Clone(f.Part))
+	} else if f.Head && len(b.heads) < maxBodies {
+		b.heads[from] = f.Part
+	}
+	head := b.heads[from]
+	if head == nil || b.text == nil {
 		return nil
 	}
-	a.partial = slices.Delete(a.partial, at, at+1)
-	if whole := slices.Concat(parts...); crc32.ChecksumIEEE(whole) == f.Whole {
-		return whole
+	delete(b.heads, from)
+	return slices.Concat(head, b.text)
+}
+
+func has(row []byte, part int) bool { return row[part/8]>>(part%8)&1 != 0 }
+
+// add is one step of Gaussian elimination.
+func (b *body) add(row []byte) {
+	parts, start, size := geometry(int(b.length))
+	for part := 0; part < parts && len(row) == start+size; part++ {
+		switch {
+		case !has(row, part):
+		case b.rows[part] == nil:
+			b.rows[part], row = row, nil
+		default:
+			xor(row, b.rows[part])
+		}
 	}
-	return nil
+	if slices.ContainsFunc(b.rows, func(row []byte) bool { return row == nil }) {
+		return
+	}
+	text := make([]byte, parts*size)
+	for part, row := range slices.Backward(b.rows) {
+		for later := part + 1; later < parts; later++ {
+			if has(row, later) {
+				xor(row[start:], b.rows[later][start:])
+			}
+		}
+		copy(text[part*size:], row[start:])
+	}
+	if clear(b.rows); crc32.ChecksumIEEE(text[:b.length]) == b.sum {
+		b.text = text[:b.length]
+	}
+}
+
+// Forget drops the bodies of which nothing has come since an instant.
+func (a *Assembler) Forget(since time.Duration) {
+	a.bodies = slices.DeleteFunc(a.bodies, func(b *body) bool { return b.heardAt < since })
 }

@@ -45,7 +45,7 @@ type Net struct {
 	env       *env.Env
 	out       Sender
 	own       []Delivery // what the router has sent to itself
-	assembler assembler
+	assembler Assembler
 	ways      ways
 }
 
@@ -68,7 +68,7 @@ func (n *Net) Send(to Route, p wire.Pass, m wire.Message) {
 			n.transmit(to, p, payload)
 			return
 		}
-		for _, f := range fragments(payload) {
+		for _, f := range fragments(payload, n.env.Rand) {
 			withPayload(p, &f, func(part []byte) { n.transmit(to, p, part) })
 		}
 	})
@@ -105,6 +105,7 @@ func (n *Net) Own() (d Delivery, ok bool) {
 // Hear notes that an authentic datagram has come.
 func (n *Net) Hear(from wire.Address) {
 	n.noteHeard()
+	n.assembler.Forget(n.env.Now - n.env.Period - n.env.Blur())
 	if n.noteCaller(from); n.Few() {
 		n.Learn(wire.Contact{Addr: from})
 	}
@@ -124,7 +125,7 @@ func (n *Net) open(from Route, payload []byte) (Delivery, bool) {
 			n.Malformed++
 		}
 	case *wire.Fragment:
-		if whole := n.assembler.add(from.ID, m); whole != nil {
+		if whole := n.assembler.Add(from.ID, m, n.env.Now); whole != nil {
 			return n.open(from, whole)
 		}
 	case *wire.Carry:

@@ -2,6 +2,7 @@ package overlay_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -49,20 +50,27 @@ func TestAMessageOfAnySizeArrivesOnceInDatagramsThatFit(t *testing.T) {
 	}
 }
 
-func TestASecondCopyFillsTheGapsOfTheFirst(t *testing.T) {
-	n := overlaytest.New(1)
-	from, to := n.Add(1), n.Add(2)
-	got := inbox(to)
-	for attempt := range 2 {
-		sent := 0
-		n.Drop = func(_, _ *overlaytest.Router, _ []byte) bool { sent++; return sent%2 == attempt }
-		from.Net.Tell(overlay.Direct(to.Peer), message(3000))
-		if n.Run(100 * time.Millisecond); len(*got) != attempt {
-			t.Fatalf("%d deliveries after copy %d", len(*got), attempt+1)
+// Plain repeats would need 5 tries for 7 parts at 60% loss, and 10 for 58.
+func TestTriesThatDifferInTheirHeadsAddUpAsIfNoRowCameTwice(t *testing.T) {
+	for _, size := range []int{3000, 24_000} {
+		const messages, loss = 50, 0.6
+		n, random, tries := overlaytest.New(1), rand.New(rand.NewPCG(1, 2)), 0
+		from, to := n.Add(1), n.Add(2)
+		n.Drop = func(_, _ *overlaytest.Router, _ []byte) bool { return random.Float64() < loss }
+		for i := range messages {
+			got, m := inbox(to), &wire.Submit{Entry: wire.Entry{Record: make([]byte, size)}}
+			_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(m.Entry.Record)
+			for ; len(*got) == 0; m.Try++ {
+				from.Net.Tell(overlay.Direct(to.Peer), m)
+				n.Run(100 * time.Millisecond)
+			}
+			if tries += int(m.Try); !bytes.Equal((*got)[0].Message.(*wire.Submit).Entry.Record, m.Entry.Record) {
+				t.Fatal("the message has changed")
+			}
 		}
-	}
-	if !holds((*got)[0], message(3000)) {
-		t.Error("the message has changed")
+		if mean := float64(tries) / messages; mean > 4.2 {
+			t.Errorf("%d bytes take %.1f tries", size, mean)
+		}
 	}
 }
 
@@ -82,7 +90,7 @@ func TestUnfinishedMessagesGiveWayToNewOnes(t *testing.T) {
 	from, to := n.Add(1), n.Add(2)
 	got := inbox(to)
 	for whole := range uint32(1000) {
-		from.Net.Tell(overlay.Direct(to.Peer), &wire.Fragment{Whole: whole, Count: 2, Part: []byte{1}})
+		from.Net.Tell(overlay.Direct(to.Peer), &wire.Fragment{Body: whole, Length: 2, Part: []byte{1}})
 	}
 	n.Run(100 * time.Millisecond)
 	from.Net.Tell(overlay.Direct(to.Peer), message(3000))
@@ -104,7 +112,7 @@ func TestNothingIsCarriedTwice(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	pair := overlaytest.New(1)
 	peer, payload := pair.Add(1).Peer, func(m wire.Message) []byte { return wire.Append(nil, overlaytest.FirstPass, m) }
-	f.Add(payload(&wire.Fragment{Count: 2, Part: []byte{1}}), payload(&wire.Fragment{Index: 1, Count: 2, Part: []byte{2}}))
+	f.Add(payload(&wire.Fragment{Length: 1, Part: []byte{1, 1}}), payload(&wire.Fragment{Head: true, Length: 1, Part: []byte{2}}))
 	f.Add(payload(&wire.Carry{Other: peer, Cargo: payload(&wire.Knock{Door: peer})}), payload(&wire.Knock{Door: peer}))
 	f.Add(payload(&wire.Contacts{List: []wire.Contact{{Addr: peer.Addr}}}), payload(&wire.WantContacts{Kin: 1}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {

@@ -30,12 +30,12 @@ type Offer struct {
 // Half answers an Offer.
 type Half struct {
 	Frame uint32
-	// Mass is nil if it is not ready yet.
-	Mass *Mass `wire:"opt"`
 	// History is that of the mass's ring, unless the Offer has named it.
 	History *History `wire:"opt"`
 	// Neighbor is another keeper of the sender's half.
 	Neighbor Peer
+	// Mass is nil if it is not ready yet.
+	Mass *Mass `wire:"opt"`
 }
 
 // Mass is all that a pass has gathered from the seats of one half.

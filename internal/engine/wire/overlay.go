@@ -36,15 +36,16 @@ type Handed struct {
 	Carriers uint8
 }
 
-// MaxFragments bounds a message at about 120 kB, which the widest mesh file needs.
-const MaxFragments = 255
+// MaxBody bounds a message at the 120 kB that the widest mesh file needs, with the replies to one-off questions.
+const MaxBody = 150_000
 
-// Fragment is part of a payload that is too long for a datagram. Whole is the payload's checksum, so one that is sent again fills the gaps of the first.
+// Fragment is the head of a payload that is too long for a datagram, or a row of its body. Body is the checksum of that, and Length its length.
 type Fragment struct {
-	Whole        uint32
-	Index, Count uint8
-	Part         []byte
+	Body   uint32
+	Length uint32 `wire:"varint"`
+	Head   bool
+	Part   []byte
 }
 
 // Valid implements codec.Validator.
-func (f *Fragment) Valid() bool { return f.Index < f.Count && len(f.Part) > 0 }
+func (f *Fragment) Valid() bool { return 0 < f.Length && f.Length <= MaxBody && len(f.Part) > 0 }

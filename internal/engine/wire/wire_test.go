@@ -42,7 +42,7 @@ func examples() []Message {
 		&Contacts{List: []Contact{{near.Addr, 1}, {far.Addr, 0}}},
 		&Knock{Door: near},
 		&Carry{Other: far, Delivered: true, Cargo: []byte{1, 0}},
-		&Fragment{Whole: 1, Index: 2, Count: 3, Part: []byte{4, 0}},
+		&Fragment{Body: 1, Length: 2, Head: true, Part: []byte{4, 0}},
 		&Goodbye{Leave: []byte{1}},
 		&Catalog{Ask: true, Titles: []shared.Title{{ID: 1, Begun: true}}, InForce: 1, File: 2, Refused: []DocumentID{3}},
 		&Fetch{ID: 1},
@@ -101,7 +101,7 @@ func TestMalformedPayloadsAreRefused(t *testing.T) {
 		"the clock's kind":          {0, 0, 0},
 		"a later release's kind":    {byte(kindEnd), 0, 0},
 		"bytes cut short":           cargo[:len(cargo)-1],
-		"a fragment beyond the end": Append(nil, pass, &Fragment{Index: 2, Count: 2, Part: []byte{1}}),
+		"a fragment beyond the end": Append(nil, pass, &Fragment{Length: MaxBody + 1, Part: []byte{1}}),
 		"too many contacts":         Append(nil, pass, &Contacts{List: make([]Contact, MaxContacts+1)}),
 	} {
 		if m, _ := Decode(payload, pass); m != nil {
