@@ -68,7 +68,9 @@ func (n *Net) Send(to Route, p wire.Pass, m wire.Message) {
 			n.transmit(to, p, payload)
 			return
 		}
+		unanswered := n.unanswered
 		for _, f := range fragments(payload, n.env.Rand) {
+			n.unanswered = unanswered // they ask for one reply, so they are one sign of a dead line
 			withPayload(p, &f, func(part []byte) { n.transmit(to, p, part) })
 		}
 	})
