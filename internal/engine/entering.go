@@ -79,7 +79,9 @@ func (n rooms) Draft(p wire.Pass) wire.Submit {
 	}
 	// It asks to be dialled in its first passes, and then ever more seldom.
 	age := uint64(e.Since(n.born) / e.Period)
-	m.Knock = !n.net.Open() && (age < 4 || bits.OnesCount64(age) == 1 || age%1024 == 0)
+	if m.Knock = !n.net.Open() && (age < 4 || bits.OnesCount64(age) == 1 || age%1024 == 0); m.Knock {
+		n.net.NoteKnock(n.chain.Ring().Size)
+	}
 	return m
 }
 

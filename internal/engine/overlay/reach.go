@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"time"
 
 	"tidepool.example/tidepool/internal/engine/env"
@@ -11,6 +12,9 @@ import (
 // natMemory is longer than a NAT lets replies in: Linux keeps a UDP stream for 120 s.
 const natMemory = 130 * time.Second
 
+// Each request brings two knocks, so all of vainKnocks come from dialled routers less than once in 250.
+const vainKnocks = 4
+
 // Reach finds out whether strangers can dial the router: one has, if a packet comes from an address that the router has not sent to.
 type Reach struct {
 	env *env.Env
@@ -19,10 +23,26 @@ type Reach struct {
 	// dialled has a bit for each address that has been sent to, since rotatedAt and in the natMemory before. A shared bit only delays the proof.
 	dialled   [2][8]uint64
 	rotatedAt time.Duration
+	// vain counts the knocks that the router has asked for while most routers were strangers to it.
+	vain int
 }
 
 // Open reports whether strangers can dial the router.
 func (r *Reach) Open() bool { return r.open }
+
+// Shut reports whether strangers have tried in vain. A router that has lately dialled most of its mesh is neither open nor shut.
+func (r *Reach) Shut() bool { return !r.open && r.vain >= vainKnocks }
+
+// NoteKnock counts a request to be dialled, in a ring of some size.
+func (r *Reach) NoteKnock(routers uint32) {
+	dialled := 0
+	for i := range r.dialled[0] {
+		dialled += bits.OnesCount64(r.dialled[0][i] | r.dialled[1][i])
+	}
+	if 2*dialled < min(int(routers), 64*len(r.dialled[0])) {
+		r.vain++
+	}
+}
 
 func (r *Reach) bitOf(a wire.Address) (word int, bit uint64) {
 	if r.env.Since(r.rotatedAt) > natMemory {
