@@ -79,6 +79,24 @@ func TestSeatsLabelAnOutageAndKeepTheLabelThroughAPowerCut(t *testing.T) {
 	}
 }
 
+func TestUnderSeatsAMemberThatRestartsAloneNeedsNoFounder(t *testing.T) {
+	t.Parallel()
+	m := newSeatsMesh(t)
+	routers := m.grow(3)
+	routers[0].servedEveryEpoch(routers[0].awaitAnswer(3, 20), 3)
+	routers[0].Kill()
+	routers[1].Kill()
+	r := m.restartAll(routers[2:], m.file)[0]
+	r.refuses("already", "found")
+	r.awaitProblem("no_peers")
+	if status := r.query("status"); strings.Contains(status, "tidepool found") {
+		t.Errorf("it says:\n%s", status)
+	}
+	if scope := r.awaitSide(1).Scope; scope.UsualCount != 3 {
+		t.Errorf("the scope is %+v", scope)
+	}
+}
+
 func TestEveryKeeperShowsEachRoundOfItsHalves(t *testing.T) {
 	t.Parallel()
 	m := newSeatsMesh(t)

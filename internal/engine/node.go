@@ -240,7 +240,7 @@ func (n *Node) Stalled(now protocol.Instant, d time.Duration) {
 func (n *Node) Found(now protocol.Instant, f protocol.Founding) bool {
 	n.advance(now)
 	defer n.step()
-	if n.seat.Joined {
+	if n.inAMesh() {
 		return false
 	}
 	n.born = now // those that have waited with it join only as they next ask

@@ -18,7 +18,7 @@ const tripsPerEpoch = 120
 func (n *Node) Status(now protocol.Instant) protocol.Status {
 	e := &n.env
 	s := protocol.Status{
-		Joined: n.seat.Joined, Unfounded: n.seat.Unfounded && !n.seat.Joined, Contacts: n.net.Known(),
+		Joined: n.inAMesh(), Unfounded: n.seat.Unfounded && !n.inAMesh(), Contacts: n.net.Known(),
 		ClockOffset: n.clock.Offset(now), RoundTrip: n.net.RoundTrip(), OtherQuestions: n.questions.OtherQuestions, Malformed: n.net.Malformed,
 		Overloaded: n.net.Queued() || n.answers.stalledAt != 0 && now-n.answers.stalledAt < e.Epoch,
 		Active:     n.questions.For(e.Opened(n.clock.At(now))), Newest: n.questions.Shelf().Newest(), LastPass: n.lastPass(), MergedFrom: n.label.MergedFrom(now),
@@ -26,8 +26,8 @@ func (n *Node) Status(now protocol.Instant) protocol.Status {
 	if n.seat.Joined && n.net.Quiet() < e.Part(4) {
 		s.Links = n.inTouch()
 	}
-	if s.DialOutOnly = len(s.Links) > 2 && !n.net.Open() && n.seat.Role() != seat.Keeper && now-n.born > e.Epoch; s.DialOutOnly {
-		s.NotMixing = "no other router has been able to dial it"
+	if len(s.Links) > 0 && !n.net.Open() && n.seat.Role() != seat.Keeper && now-n.born > e.Epoch {
+		s.DialOutOnly, s.NotMixing = n.net.Shut(), "no router that it has not called first has dialled it"
 	}
 	if r, _ := n.Latest(now); r != nil {
 		s.Counted = n.answers.counted
@@ -39,6 +39,9 @@ func (n *Node) Status(now protocol.Instant) protocol.Status {
 	}
 	return s
 }
+
+// inAMesh holds for a member that has restarted too, before it has a seat: it needs no founder.
+func (n *Node) inAMesh() bool { return n.seat.Joined || n.seat.Member }
 
 // inTouch lists the seat's other keepers and some of its routers. A router that has its seat to itself lists a keeper of the next.
 func (n *Node) inTouch() (peers []netip.AddrPort) {
