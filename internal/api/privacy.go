@@ -88,8 +88,8 @@ func accountOf(q *mesh.Questions, shared mesh.Record, schedule mesh.Schedule) []
 		groups = "Every member sees the mesh's figures, even those of a group in which this router is alone."
 	}
 	account := []string{
-		often + " an epoch, the shared values go encrypted to another member's router, which adds them up, and to its backups. " +
-			"Those routers keep changing, and their owners can read the values and tell which address they came from.",
+		often + " an epoch, the shared values go encrypted to a few other members' routers, which add them up or pass them on. " +
+			"Their owners can read the values and tell which address they came from. They can be other routers each time, or the same until this one restarts.",
 		groups,
 		"That does not stop subtraction: two figures that differ only by this router give away its value. Counts under ever narrower filters do too.",
 		"The operator can ask for the highest and lowest values. Every member then sees each by itself, with a name only where one was chosen. " +
