@@ -176,7 +176,7 @@ func (n *Node) sum(s *shift) {
 	if before.path != now.path || d.Pass == d.Config.From {
 		before.routers = int(d.Config.Routers)
 	}
-	mass.Ring, mass.Flawed = n.chain.Ring(), mass.Flawed || s.claimed || !roster.Listened || n.seat.Rivalled() || n.clock.Disputed(n.env.Now) || ring.Thinned(before.routers, now.routers)
+	mass.Ring, mass.Flawed = n.chain.Ring(), mass.Flawed || s.claimed || !roster.Listened || n.seat.TurnedAway(d.Pass) || n.seat.Rivalled() || n.clock.Disputed(n.env.Now) || ring.Thinned(before.routers, now.routers)
 	if mass.Flawed {
 		n.env.Tracef("pass %d is flawed: claimed %v, listened %v, rivalled %v, %d routers after %d", d.Pass, s.claimed, roster.Listened, n.seat.Rivalled(), now.routers, before.routers)
 	}

@@ -48,7 +48,7 @@ func (s *Seat) Prompt(echo uint16) bool { return echo != 0 && s.trip(echo) < s.e
 // find asks a router for the way to an id. A search pays for that itself.
 func (s *Seat) find(to overlay.Route, target wire.ID) {
 	if to.Addr.Valid() && (s.search != nil || s.net.AffordCall()) {
-		s.net.Tell(to, &wire.Find{Target: target, Sent: s.stamp()})
+		s.net.Tell(to, &wire.Find{Target: target, Sent: s.stamp(), Lost: s.Role() == Lost})
 	}
 }
 
@@ -76,6 +76,11 @@ func (s *Seat) OnFind(from overlay.Route, m *wire.Find) {
 	}
 	if m.Table && s.office != nil {
 		reply.Leads = s.share()
+	}
+	if m.Lost {
+		if reply.Wait = s.admit(from.ID); reply.Wait != 0 {
+			reply.Home, reply.Leads, reply.Keeps = wire.Home{}, nil, false
+		}
 	}
 	s.net.Tell(from, reply)
 }
@@ -116,6 +121,10 @@ func (s *Seat) OnDirections(from overlay.Route, m *wire.Directions) {
 	}
 	if m.Echo != 0 && !ring.Kin(m.Ring, s.ring()) && s.compare(m.Ring) > 0 {
 		s.rivalAt = s.env.Now
+	}
+	if m.Wait != 0 {
+		s.await(m.Wait)
+		return
 	}
 	if s.Role() == Keeper {
 		s.meet(from, m)

@@ -16,7 +16,7 @@ const (
 	widestSweep = 24
 	// wantedReplies in a round are enough to pass the word of a keeper on. More would only load the machines that all are searching from.
 	wantedReplies = 3
-	// sweepReserve of the budget is left to the entry's own tries.
+	// sweepReserve of the budget is left to follow leads.
 	sweepReserve = 12
 	// followed is how many of the leads in one reply are asked.
 	followed = 2
@@ -48,6 +48,8 @@ type search struct {
 	bestAt, companyAt time.Duration
 	// vainSince is from when it has had company, and no word of a ring that works.
 	vainSince time.Duration
+	// arrived is set from when a keeper of the router's seat has answered, until an entry goes unacknowledged again. It calls nobody meanwhile.
+	arrived bool
 }
 
 // keepCompany notes a router that a search has heard.
@@ -97,6 +99,9 @@ func (s *Seat) Worry() {
 	case s.search == nil:
 		s.search = &search{began: s.env.Now, vainSince: s.env.Now, roundAt: s.env.Now, leadAt: env.LongAgo, bestAt: env.LongAgo, companyAt: env.LongAgo}
 		s.env.Due(s.env.Now + 1)
+	case s.search.arrived:
+		s.search.arrived = false
+		s.env.Due(s.env.Now + 1)
 	}
 }
 
@@ -132,7 +137,7 @@ func (s *Seat) stepSearch() {
 	if s.net.Queued() { // replies do come, so one call at a time will find the way
 		period = e.Period
 	}
-	if !e.Every(&f.roundAt, period) {
+	if f.arrived || !e.Every(&f.roundAt, period) {
 		return
 	}
 	f.rounds++
@@ -273,8 +278,9 @@ func (s *Seat) arrive(from overlay.Route, m *wire.Directions, better bool) {
 	f.leadAt = env.LongAgo
 	switch {
 	case related(&s.Home, &m.Home):
-		s.homeAt = e.Now
+		s.homeAt, f.arrived = e.Now, true
 	case better || ring.Same(m.Ring, s.ring()) || e.Since(s.homeAt) > e.Blur():
+		f.arrived = true
 		s.move(m.Home, m.Ring)
 	default:
 		f.takeLead(from, len(m.Home.Current.Path), e.Now)
@@ -283,6 +289,9 @@ func (s *Seat) arrive(from overlay.Route, m *wire.Directions, better bool) {
 
 // followLeads asks some of the keepers that a reply names, unless the router has a nearer one.
 func (s *Seat) followLeads(from overlay.Route, m *wire.Directions) {
+	if s.door.shutUntil > s.env.Current() && s.Role() == Lost {
+		return
+	}
 	leads, home := m.Leads, m.Home.Newest()
 	_, hasLead := s.Lead()
 	switch {

@@ -80,6 +80,7 @@ type Seat struct {
 	// company are the last routers that a search has heard, until a ring of several has settled.
 	// On a small side they are few, and each is far likelier than a contact to lead to a keeper.
 	company   []overlay.Route
+	door      door
 	asked     []question
 	lookoutAt time.Duration
 	testAt    time.Duration
@@ -320,5 +321,5 @@ func (s *Seat) fellows() (peers []wire.Peer) {
 
 // Forget drops all that is dated in passes, as when mesh time has leapt.
 func (s *Seat) Forget() {
-	s.Home, s.office, s.search, s.founded = wire.Home{}, nil, nil, false
+	s.Home, s.office, s.search, s.founded, s.door = wire.Home{}, nil, nil, false, door{}
 }

@@ -7,6 +7,8 @@ type Find struct {
 	Sent uint16
 	// Table asks a keeper for those that it knows at every level.
 	Table bool
+	// Lost is set if the sender has no seat.
+	Lost bool
 }
 
 // MaxLeads is the most keepers that Directions name.
@@ -24,6 +26,8 @@ type Directions struct {
 	Home Home
 	// Keeps is set if the sender is a keeper, and Stranded if it has lately failed to read most keepers of its seat.
 	Keeps, Stranded bool
+	// Wait is set in place of any keeper, for a router that has no seat and must wait its turn. It may ask again from this pass on.
+	Wait Pass `wire:"opt,date"`
 	// Leads are keepers that are nearer to the target.
 	Leads []Peer `wire:"max=126"`
 }
