@@ -49,6 +49,10 @@ func (n *Node) setRecord(r mesh.Record) {
 func (n rooms) Home() *wire.Home { return &n.seat.Home }
 func (n rooms) Worry()           { n.seat.Worry() }
 
+func (n rooms) MaySettle(p wire.Pass) bool {
+	return !ring.Stalled(n.env.Schedule, max(n.chain.Ring().Pass, n.heardOf), p)
+}
+
 // Dispensable holds for a router's first two passes, and while it is one of so many joiners that the 1% allowed for their number covers what two tries lose.
 func (n rooms) Dispensable() bool {
 	const manyRouters = 1000

@@ -63,6 +63,8 @@ type Node struct {
 	answers   answers
 	// timeline is the clock's state when all that is dated in passes was begun.
 	timeline timeline
+	// heardOf is the last pass that any router has said that this one's ring has ended.
+	heardOf wire.Pass
 	// rollEnds is when an operator's word stops waiting for a pass.
 	rollEnds time.Duration
 }
@@ -127,7 +129,7 @@ func (n *Node) beginTimeline() {
 		n.log.Paused(e.Schedule, n.clock.At(n.longPause.until), n.longPause.length)
 	}
 	n.client = submit.NewClient(e, n.net, rooms{n})
-	n.chain, n.entered, n.keeping.shifts, n.answers.results = outcome.Chain{}, nil, nil, nil
+	n.chain, n.entered, n.keeping.shifts, n.answers.results, n.heardOf = outcome.Chain{}, nil, nil, nil, 0
 	n.seat.Forget()
 	n.label.Leap()
 }
@@ -211,6 +213,9 @@ func (n *Node) dispatch(d overlay.Delivery) {
 	case *wire.Directions:
 		if d.Pass < n.env.Current()-1 { // the seats that it names may be gone
 			return
+		}
+		if ring.Kin(m.Ring, n.chain.Ring()) {
+			n.heardOf = max(n.heardOf, m.Ring.Pass)
 		}
 		if n.seat.Prompt(m.Echo) {
 			n.log.Meet(n.env.Schedule, m.Ring, n.env.Mesh)

@@ -6,10 +6,10 @@ import (
 	"tidepool.example/tidepool/internal/engine/env"
 )
 
-// The budget is in packets. It pays for all that trouble causes: retries and searches.
+// The budget is in packets. It pays for searches, and for a keeper's repeats.
 const (
-	// fullBudget is enough for two windows without a reply, and a call to every contact.
-	fullBudget = 2*40 + maxContacts
+	// fullBudget is enough to call every contact, and to follow some leads.
+	fullBudget = maxContacts + 2*SearchReserve
 	// promptReward lets a search go on while one call in so many is answered.
 	promptReward = 8
 	// SearchReserve is not spent on routers that have long been silent. Else repeats would take all that comes in, and nobody would look for others.
@@ -68,7 +68,7 @@ func (l *Line) NoteTrip(trip time.Duration) (prompt bool) {
 	if trip >= blur/2 {
 		return false
 	}
-	l.Refund(promptReward)
+	l.budget = min(l.budget+promptReward, fullBudget)
 	l.promptAt, l.late = l.env.Now, 0
 	return true
 }
@@ -150,9 +150,6 @@ func (l *Line) Afford() bool { return l.fine() || l.Spend(SearchReserve) }
 func (l *Line) AffordCall() bool { return l.fine() || l.Spend(0) }
 
 func (l *Line) fine() bool { return !l.Queued() && l.Works(l.env.Period+l.env.Blur()) }
-
-// Refund gives packets back.
-func (l *Line) Refund(packets int) { l.budget = min(l.budget+float64(packets), fullBudget) }
 
 // Spent reports whether the budget has run out.
 func (l *Line) Spent() bool { return l.budget < 1 }

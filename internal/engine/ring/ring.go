@@ -64,7 +64,7 @@ func calmFrom(s env.Schedule, was wire.Ring, c Census) (calm wire.Pass) {
 	switch {
 	case c.Alone && now <= 1:
 		return 0
-	case was.Pass == 0 || c.Shape != was.Shape: // some seat is new, or has new routers, who need a whole window to find it
+	case was.Pass == 0 || c.Shape != was.Shape || Stalled(s, was.Pass, c.Current): // routers need a whole window to find a new seat, or to hear that the ring goes on
 		return c.Current + max(search, 1) + 1
 	case 50*(before-now) >= before && (before-now >= 3 || 4*(before-now) > before): // it may be a cut, whose routers have yet to notice
 		return c.Pass + search
@@ -147,6 +147,9 @@ func follows(a, b wire.Ring) bool { return a.Parent == b.Name && Settled(b) <= a
 func Working(s env.Schedule, r wire.Ring, current wire.Pass) bool {
 	return r.Pass != 0 && current-r.Pass <= s.Passes(s.Part(4))+1
 }
+
+// Stalled reports whether a ring's last pass is so long before another that routers spare their tries in that. It is then never settled.
+func Stalled(s env.Schedule, last, p wire.Pass) bool { return p-last > s.Passes(s.Part(4)) }
 
 // Compare orders two rings by which should take the other in: a far larger one, one that works, and then the larger. It is 0 if they are much alike.
 func Compare(s env.Schedule, a, b wire.Ring, current wire.Pass) int {

@@ -36,6 +36,20 @@ func calm(routers uint32) wire.Ring {
 	return run(ring.Next(schedule, wire.Ring{}, c), 20, c)
 }
 
+func TestNoPassIsSettledInWhichRoutersMayHaveSparedTheirTries(t *testing.T) {
+	for gap := wire.Pass(1); gap < 10; gap++ {
+		was := calm(100)
+		first := was.Pass + gap
+		r := ring.Next(schedule, was, ring.Census{Pass: first, Current: first, Routers: 100, Shape: shape})
+		if spared, next := ring.Stalled(schedule, was.Pass, first), after(r, ring.Census{Routers: 100}); (r.Run == 0) != spared || (next.Run == 0) != spared {
+			t.Errorf("after %d passes, spared is %v, but the runs are %d and %d", gap, spared, r.Run, next.Run)
+		}
+		if run(r, 2, ring.Census{Routers: 100}).Run == 0 {
+			t.Errorf("after %d passes it does not settle again", gap)
+		}
+	}
+}
+
 func TestPassesThatATroubleLeavesUnsettled(t *testing.T) {
 	for name, c := range map[string]struct {
 		before    uint32

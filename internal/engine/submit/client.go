@@ -14,8 +14,8 @@ import (
 const (
 	// tries is how many fit a window. On a path that loses 60%, all are lost once in a hundred million.
 	tries = 36
-	// freeTries, one for each of three keepers, need no budget.
-	freeTries = 3
+	// In a pass that cannot answer it makes firstTries, one for each of three keepers, and then one in sparing.
+	firstTries, sparing = 3, 9
 	// worriedAt is the try from which the router also looks for other ways to its seat. One in 600 gets there at 30% loss.
 	worriedAt = 9
 	// burst is the most tries that a late timer makes up for at once.
@@ -39,6 +39,8 @@ type Router interface {
 	Refuge() (keeper overlay.Route, ok bool)
 	// Dispensable reports whether a pass may lack the router as a joiner.
 	Dispensable() bool
+	// MaySettle reports whether a pass may answer, for all that the router has heard of its ring.
+	MaySettle(p wire.Pass) bool
 	// Worry says that the seat is not answering.
 	Worry()
 }
@@ -54,8 +56,6 @@ type Client struct {
 	wait time.Duration
 	// streak is the number of passes running in which the first try was enough. It is below 0 for a while after a miss.
 	streak int
-	// reserve is what tries leave of the budget: nothing, until the seat has been silent for a whole window.
-	reserve int
 	// unheard is set from a window without an acknowledgement until the next one comes.
 	unheard bool
 }
@@ -76,7 +76,7 @@ type attempt struct {
 	state  state
 	draft  *wire.Submit    // until it is held
 	sentAt []time.Duration // by try
-	// due is how many tries the schedule has called for. The budget may have allowed fewer.
+	// due is how many tries the schedule has called for. It may have made fewer.
 	due     int
 	skipped bool
 	// called is the other router to which a try for its own seat went first, and takenBack is set once that entry has been taken back.
@@ -129,7 +129,7 @@ func (c *Client) try(a *attempt) {
 	}
 	if e.Reached(e.Closes(a.pass)) {
 		if a.state != waiting {
-			c.streak, c.reserve, c.unheard = max(min(c.streak, 0)-missCost, -2*missCost), overlay.SearchReserve, true
+			c.streak, c.unheard = max(min(c.streak, 0)-missCost, -2*missCost), true
 		}
 		a.state, a.draft = over, nil
 		return
@@ -142,13 +142,19 @@ func (c *Client) try(a *attempt) {
 		return
 	}
 	for sent := 0; a.due < tries && e.Due(c.dueAt(a)); sent++ {
-		if a.due++; sent < burst {
+		if a.due++; sent < burst && c.needed(a) {
 			c.send(a, wire.Peer{})
 		}
 	}
 	if a.due >= worriedAt {
 		c.router.Worry()
 	}
+}
+
+// needed reports whether the try that is due is worth making. Silence never says, since loss causes it as well as overload does.
+// But an overload stalls the ring, and a pass that cannot answer misses nobody.
+func (c *Client) needed(a *attempt) bool {
+	return a.due <= firstTries || a.due%sparing == 0 || c.router.MaySettle(a.pass)
 }
 
 // confirm tells the keeper that has acknowledged an entry that it has been heard, until it says so.
@@ -197,7 +203,7 @@ func (c *Client) send(a *attempt, via wire.Peer) {
 	if via.Addr.Valid() && via.ID != to.ID && !stray {
 		to.Via = via
 	}
-	if !ok || len(a.sentAt) > wire.MaxTries || len(a.sentAt) > 0 && c.net.Poor() || len(a.sentAt) >= freeTries && !c.net.Spend(c.reserve) {
+	if !ok || len(a.sentAt) > wire.MaxTries || len(a.sentAt) > 0 && c.net.Poor() {
 		if a.skipped = true; c.env.Mesh >= c.env.Overdue(a.pass) && !c.net.Queued() { // or the acknowledgement is only late
 			c.takeBack(a)
 		}
@@ -213,7 +219,7 @@ func (c *Client) send(a *attempt, via wire.Peer) {
 	c.submit(a, to, stray, receipt)
 }
 
-// takeBack makes a doubt of an entry that a keeper may hold, for a router that will make no more tries there. It needs no budget.
+// takeBack makes a doubt of an entry that a keeper may hold, for a router that will make no more tries there.
 func (c *Client) takeBack(a *attempt) {
 	if a.called.ID != 0 && !a.takenBack && len(a.sentAt) <= wire.MaxTries {
 		a.takenBack = true
@@ -255,7 +261,6 @@ func (c *Client) route(a *attempt) (to overlay.Route, stray, ok bool) {
 
 // Hasten makes the next try due now, as when the router has found a seat.
 func (c *Client) Hasten() {
-	c.reserve = 0
 	for i := range c.attempts {
 		if a := &c.attempts[i]; a.state == trying || a.state == doubted {
 			if !c.router.Home().At(a.pass).Has(a.called.ID) {
@@ -272,7 +277,7 @@ func (c *Client) TryThrough(replier overlay.Route) {
 		return
 	}
 	for i := range c.attempts {
-		if a := &c.attempts[i]; a.draft != nil && a.state < confirming && a.due >= worriedAt && !slices.Contains(a.carriers, replier.ID) && len(a.carriers) < wire.MaxTries-tries {
+		if a := &c.attempts[i]; a.draft != nil && a.state < confirming && a.due >= worriedAt && c.router.MaySettle(a.pass) && !slices.Contains(a.carriers, replier.ID) && len(a.carriers) < wire.MaxTries-tries {
 			a.carriers = append(a.carriers, replier.ID)
 			c.send(a, replier.Peer)
 		}
@@ -304,8 +309,8 @@ func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (new
 		return false
 	}
 	took := e.Since(a.sentAt[m.Try])
-	if from.ID != e.ID && m.Waited < math.MaxUint8 && c.net.NoteTrip(max(took-e.Part(wire.WaitedPart)*time.Duration(m.Waited), 0)) {
-		c.net.Refund(int(m.Try)) // those were lost, and the later ones only too early
+	if from.ID != e.ID && m.Waited < math.MaxUint8 {
+		c.net.NoteTrip(max(took-e.Part(wire.WaitedPart)*time.Duration(m.Waited), 0))
 	}
 	c.wait += (min(took, e.Blur()) - c.wait) / 4
 	switch m.Status {
@@ -319,12 +324,12 @@ func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (new
 		return false
 	default:
 	}
-	if c.reserve, c.unheard = 0, false; a.said == wire.Overdue && a.draft != nil {
+	if c.unheard = false; a.said == wire.Overdue && a.draft != nil {
 		a.state, a.called, a.confirmedFrom, a.confirmAt = confirming, from, len(a.sentAt), e.Now
 	} else {
 		a.state, a.draft = held, nil
 	}
-	if c.streak++; m.Try > 0 || a.due > freeTries && !a.skipped {
+	if c.streak++; m.Try > 0 || a.due > firstTries && !a.skipped {
 		c.streak = min(c.streak/2, c.streak-1)
 	}
 	c.streak = min(c.streak, 2*wire.MaxScore)

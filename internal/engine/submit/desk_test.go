@@ -39,6 +39,7 @@ type router struct {
 	record  []byte
 	heldIn  wire.Pass
 	worried bool
+	stalled bool
 }
 
 func (r *router) Draft(wire.Pass) wire.Submit {
@@ -48,6 +49,7 @@ func (*router) Refresh(wire.Pass, *wire.Submit) {}
 func (r *router) Home() *wire.Home              { return &r.seat.home }
 func (*router) Refuge() (overlay.Route, bool)   { return overlay.Route{}, false }
 func (r *router) Worry()                        { r.worried = true }
+func (r *router) MaySettle(wire.Pass) bool      { return !r.stalled }
 func (r *router) Dispensable() bool             { return false }
 
 func newSeat(seed uint64, keepers, routers int) *seat {
@@ -194,6 +196,26 @@ func TestARouterWithoutAReplyMakesAllItsTriesWithinTheWindow(t *testing.T) {
 	}
 }
 
+func TestTriesAreSparedOnlyWhileTheRingIsStalled(t *testing.T) {
+	s, sent := newSeat(1, 3, 1), 0
+	s.Drop = func(from, _ *overlaytest.Router, _ []byte) bool {
+		if from == s.routers[0].Router {
+			sent++
+		}
+		return true
+	}
+	for pass := range 30 {
+		want := tries
+		if s.routers[0].stalled = pass%10 == 5; s.routers[0].stalled {
+			want = firstTries + tries/sparing
+		}
+		sent = 0
+		if s.play(); sent != want {
+			t.Fatalf("%d tries after %d silent windows, want %d", sent, pass, want)
+		}
+	}
+}
+
 func TestARouterThatHearsNothingIsMarkedDeaf(t *testing.T) {
 	s := newSeat(1, 3, 10)
 	deaf := s.routers[0]
@@ -204,11 +226,10 @@ func TestARouterThatHearsNothingIsMarkedDeaf(t *testing.T) {
 	}
 }
 
-func TestARouterThatHearsNothingTakesItsEntryBackWithoutBudget(t *testing.T) {
+func TestARouterThatHearsNothingTakesItsEntryBackThoughItSparesItsTries(t *testing.T) {
 	s := newSeat(1, 3, 10)
 	deaf := s.routers[0]
-	for deaf.Net.Spend(0) {
-	}
+	deaf.stalled = true
 	s.Drop = func(_, to *overlaytest.Router, _ []byte) bool { return to == deaf.Router }
 	if rows := s.play()[0].Rows; !slices.ContainsFunc(rows, func(row wire.Row) bool { return !row.Hears() && row.ID == deaf.ID }) {
 		t.Errorf("router %x is deaf, and the rows are %+v", deaf.ID, rows)
