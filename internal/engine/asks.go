@@ -76,7 +76,7 @@ func (n *Node) screenAsks(d overlay.Delivery) {
 	case *wire.Ride:
 		n.onRide(d.From, d.Pass, m)
 	case *wire.WantFindings:
-		if p, findings := n.agenda.Held(); p == d.Pass && findings != nil {
+		if findings := n.agenda.Held(d.Pass); findings != nil {
 			n.sendAside(d.From, d.Pass, findings)
 		}
 	case *wire.Findings:
@@ -99,7 +99,9 @@ func (n *Node) stepAsks() {
 	if r := n.newest(); r != n.riding.served && r != nil {
 		n.riding.served = r
 		n.agenda.Served(r)
+		if p := n.env.PassOf(r.Epoch); n.agenda.Held(p) != nil {
+			n.onFindings(p, n.agenda.Held(p))
+		}
 	}
-	n.onFindings(n.agenda.Held())
 	n.agenda.Step(n.seatKeepers)
 }

@@ -104,4 +104,5 @@ func (n *Node) concludeRide(p wire.Pass, total *halves.Mass, digest uint64) {
 	n.env.Tracef("ends the ride of pass %d: %d sure, %d doubted, %d tables", p, sure, doubted, len(tables))
 	n.riding.last = total.Replies
 	n.agenda.Hold(p, m)
+	n.onFindings(p, m)
 }

@@ -24,22 +24,11 @@ type Table struct {
 // Has reports whether the table is for a question of this shape.
 func (t *Table) Has(s Shape) bool { return t.shape == s.encode() }
 
-// Grade is how much another pass could add to a table.
-type Grade uint8
-
-// The grades.
-const (
-	// LacksFigures is for a table with a group that doubts leave without a count.
-	LacksFigures Grade = iota
-	// LacksRouters is for one that some routers have missed, or in which a list or a common string may lack some.
-	LacksRouters
-	Complete
-)
-
 // Packed is a Table as it travels and is kept. Every router gets it, so a group of under MinGroup has only its count.
 type Packed struct {
-	ID    uint32
-	Grade Grade `wire:"bits=2"`
+	ID uint32
+	// Complete is set if another pass could add nothing: no router, no count that doubts have refused, and no common string.
+	Complete bool
 	// Bytes = shape missed doubted-missed unseen flags groups {key sure doubted [totals lists]}
 	Bytes []byte
 }
@@ -85,16 +74,10 @@ func (p *sumPart) table(missed, doubtedMissed int) Packed {
 	w.uint(doubtedMissed)
 	w.uint(unseen)
 	if w.flags(tooLarge, sampled, beaten); tooLarge {
-		return Packed{p.ID, Complete, w}
+		return Packed{p.ID, true, w}
 	}
 	w.uint(rows)
-	t := Packed{p.ID, Complete, append(w, groups...)}
-	if refused {
-		t.Grade = LacksFigures
-	} else if missed+doubtedMissed > 0 || beaten || passedOver {
-		t.Grade = LacksRouters
-	}
-	return t
+	return Packed{p.ID, missed+doubtedMissed == 0 && !refused && !beaten && !passedOver, append(w, groups...)}
 }
 
 // shows reports whether a group of so many has figures.

@@ -37,7 +37,9 @@ type Agenda struct {
 	runs   []*run // by First, then ID
 	stops  []stop
 	untold []untold
-	fetch
+	// fetches and held are for the last half epoch.
+	fetches []fetch
+	held    []held
 }
 
 type run struct {
@@ -47,6 +49,8 @@ type run struct {
 	// stoppedAt is the newest epoch that had opened when it was stopped, or 0. settled is set once it has the one answer that it wants.
 	stoppedAt protocol.EpochID
 	settled   bool
+	// answered is the epoch of its Answer, moved along with any leap since, or 0.
+	answered protocol.EpochID
 	// query is the question as it was last understood, under the revision fitted.
 	query      *query.Query
 	fitted     *mesh.Revision
@@ -196,8 +200,7 @@ func (a *Agenda) Runs() (runs []protocol.Run) {
 
 func (a *Agenda) describe(r *run) protocol.Run {
 	run, next := r.Run, max(r.First, a.opened()+1)
-	answered := r.Answer != nil && r.Answer.Epoch >= r.Last
-	run.Ended = r.settled || answered || r.Void != nil || r.Last < r.First || next > r.Last+a.apart()+1
+	run.Ended = r.settled || r.answered >= r.Last || r.Void != nil || r.Last < r.First || next > r.Last+a.apart()+1
 	run.Queued = !run.Ended && next <= r.Last && !slices.Contains(a.admitted(next), r)
 	return run
 }
@@ -206,12 +209,13 @@ func (a *Agenda) describe(r *run) protocol.Run {
 func (a *Agenda) Leap(by time.Duration) {
 	ids := protocol.EpochID(by.Round(time.Duration(a.apart())*a.env.Step) / a.env.Step)
 	for _, r := range a.runs {
-		if r.settled = r.settled || r.Answer != nil && r.Answer.Epoch >= r.Last; r.stoppedAt != 0 {
-			r.stoppedAt += ids
+		for _, epoch := range []*protocol.EpochID{&r.First, &r.Last, &r.stoppedAt, &r.answered} {
+			if *epoch != 0 {
+				*epoch += ids
+			}
 		}
-		r.First, r.Last = r.First+ids, r.Last+ids
 	}
-	a.fetch = fetch{}
+	a.fetches, a.held = nil, nil
 }
 
 // Step sends what is due, and forgets what is long over.
@@ -219,7 +223,7 @@ func (a *Agenda) Step(keepers func() []overlay.Route) {
 	e := a.env
 	a.stops = slices.DeleteFunc(a.stops, func(s stop) bool { return e.Now > s.neededUntil })
 	if len(a.runs) == 0 {
-		a.fetch, a.untold = fetch{}, nil
+		a.fetches, a.held, a.untold = nil, nil, nil
 		return
 	}
 	over := a.opened() - protocol.EpochID(keptFor/e.Step) - 1
