@@ -220,6 +220,31 @@ func TestNoCountLacksARouterThatIsStillFetching(t *testing.T) {
 	}
 }
 
+func TestARouterThatCannotFetchARevisionHoldsNobodyUpAndComesBack(t *testing.T) {
+	for _, slow := range []int{0, 1, 7, 19} {
+		t.Run(fmt.Sprint("router ", slow), func(t *testing.T) {
+			b := newBench(t, 20)
+			stuck, reviser := b.routers[slow], b.routers[10]
+			b.drop = func(to *router, kind wire.Kind) bool {
+				return to == stuck && (kind == wire.KindDocument || kind == wire.KindFragment)
+			}
+			b.revise(reviser, 0, 1)
+			b.run(epoch)
+			reviser.served = nil
+			b.run(3 * epoch)
+			if len(reviser.served) < 3*schedule.Steps() {
+				t.Errorf("the rest have answered %d ids in three epochs", len(reviser.served))
+			}
+			if result, _ := stuck.Latest(b.now); result != nil {
+				t.Errorf("it serves %+v", result)
+			}
+			b.drop = nil
+			b.run(3 * epoch)
+			b.expect("once it has it", 1, 20)
+		})
+	}
+}
+
 func TestALongRevisionGetsOverLossyLines(t *testing.T) {
 	b := newBench(t, 20)
 	b.drop = func(_ *router, kind wire.Kind) bool { return kind == wire.KindFragment && b.rand.IntN(10) < 3 }

@@ -1,6 +1,6 @@
 // Package courier holds a router's signed revisions of the questions, fetches those that it lacks, and hands them out.
 //
-// Routers whose hints differ swap catalogs, and each then asks for the documents that it lacks. So they come to agree, unless one cannot verify
+// Routers whose hints differ swap catalogs, and each then asks for the documents that it lacks. So they come to agree, unless one cannot get or verify
 // what the other has in force, or their mesh files differ. Those two are at odds, and to each other they are as good as cut off.
 package courier
 
@@ -145,20 +145,21 @@ func (c *Courier) AtOdds(id wire.ID) bool {
 	if mine == 0 && theirs.InForce == 0 {
 		return theirs.File != hintOf(c.shelf[0].Revision)
 	}
-	return slices.Contains(c.refused, theirs.InForce) || slices.Contains(theirs.Refused, mine)
+	return slices.Contains(c.unusable(), theirs.InForce) || slices.Contains(theirs.Refused, mine)
 }
 
-// Disputes reports whether a peer and this router have lately shown that one has refused a revision of the other. It may still be waiting.
+// Disputes reports whether a peer and this router have lately shown that one cannot use a revision of the other. It may still be waiting.
 func (c *Courier) Disputes(id wire.ID) bool {
 	p := c.find(id)
 	if p == nil || p.catalog == nil || c.env.Since(p.heardAt) > c.env.Epoch {
 		return false
 	}
-	return slices.ContainsFunc(p.catalog.Titles, func(t shared.Title) bool { return slices.Contains(c.refused, t.ID) }) ||
+	return slices.ContainsFunc(p.catalog.Titles, func(t shared.Title) bool { return slices.Contains(c.unusable(), t.ID) }) ||
 		slices.ContainsFunc(p.catalog.Refused, func(refused wire.DocumentID) bool { return c.document(refused) != nil })
 }
 
 // Busy reports whether a catalog or a document is awaited.
 func (c *Courier) Busy() bool {
-	return len(c.orders) > 0 || slices.ContainsFunc(c.peers, func(p peer) bool { return c.env.Now < p.dueBy })
+	return slices.ContainsFunc(c.orders, func(o order) bool { return !c.overdue(&o) }) ||
+		slices.ContainsFunc(c.peers, func(p peer) bool { return c.env.Now < p.dueBy })
 }

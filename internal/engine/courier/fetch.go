@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// After mostTries an order is dropped, until a catalog lists the document again.
-	mostTries  = 48
 	maxSources = 4
+	// An order that has waited for patientPart of an epoch is overdue. The mesh has then lost all that one fault may cost it.
+	patientPart = 2
 )
 
 // order is a document that the router lacks, and those that have listed it.
@@ -22,6 +22,8 @@ type order struct {
 	id      wire.DocumentID
 	sources []overlay.Route
 	tries   int
+	// It was first listed at since, and last at listedAt.
+	since, listedAt time.Duration
 }
 
 func (o *order) source() overlay.Route { return o.sources[o.tries%len(o.sources)] }
@@ -29,12 +31,26 @@ func (o *order) source() overlay.Route { return o.sources[o.tries%len(o.sources)
 func (c *Courier) order(id wire.DocumentID, from overlay.Route) {
 	at := slices.IndexFunc(c.orders, func(o order) bool { return o.id == id })
 	if at < 0 {
-		c.orders = appendLatest(c.orders, order{id: id}, wire.MaxTitles)
+		c.orders = appendLatest(c.orders, order{id: id, since: c.env.Now}, wire.MaxTitles)
 		at = len(c.orders) - 1
 	}
-	if o := &c.orders[at]; !slices.Contains(o.sources, from) && len(o.sources) < maxSources {
-		o.sources = append(o.sources, from)
+	o := &c.orders[at]
+	if o.listedAt = c.env.Now; !slices.Contains(o.sources, from) {
+		o.sources = appendLatest(o.sources, from, maxSources)
 	}
+}
+
+func (c *Courier) overdue(o *order) bool { return c.env.Since(o.since) > c.env.Part(patientPart) }
+
+// unusable lists the documents that the router has refused, or cannot get. It goes on fetching the latter.
+func (c *Courier) unusable() []wire.DocumentID {
+	all := slices.Clone(c.refused)
+	for i := range c.orders {
+		if c.overdue(&c.orders[i]) {
+			all = appendLatest(all, c.orders[i].id, wire.MaxTitles)
+		}
+	}
+	return all
 }
 
 // Step asks for one document at a time, ever more slowly. They take turns, so that one whose sources are gone holds up no other.
@@ -43,21 +59,20 @@ func (c *Courier) Step() {
 	if len(c.peers) > 0 {
 		c.peers = slices.DeleteFunc(c.peers, func(p peer) bool { return e.Since(p.restsUntil) > e.Epoch })
 	}
-	if len(c.orders) == 0 {
+	if c.orders = slices.DeleteFunc(c.orders, func(o order) bool { return e.Since(o.listedAt) > e.Epoch }); len(c.orders) == 0 {
 		return
 	}
 	// The whole mesh may be waiting for a router on a lossy line. But behind a queue, more copies would only be slower.
 	o, longest := c.orders[0], e.Period/8
-	if c.net.Queued() {
+	if c.net.Queued() || c.overdue(&o) {
 		longest = e.Period
 	}
 	if !e.Every(&c.askAt, min(c.net.Timeout()*time.Duration(2+o.tries), longest)) {
 		return
 	}
 	c.net.Tell(o.source(), &wire.Fetch{ID: o.id})
-	if o.tries, c.orders = o.tries+1, c.orders[1:]; o.tries < mostTries {
-		c.orders = append(c.orders, o)
-	}
+	o.tries++
+	c.orders = append(c.orders[1:], o)
 }
 
 // OnFetch hands out a document, if the allowance has room for it.

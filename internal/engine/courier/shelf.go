@@ -65,5 +65,5 @@ func (c *Courier) document(id wire.DocumentID) *wire.Document {
 }
 
 func (c *Courier) catalog() *wire.Catalog {
-	return &wire.Catalog{Titles: c.shelf.Catalog().Titles, InForce: c.inForce(), File: hintOf(c.shelf[0].Revision), Refused: c.refused}
+	return &wire.Catalog{Titles: c.shelf.Catalog().Titles, InForce: c.inForce(), File: hintOf(c.shelf[0].Revision), Refused: c.unusable()}
 }

@@ -147,8 +147,8 @@ func change(base, o *Outcome) *wire.Outcome {
 		m.AnswerAgo = -1
 		return m
 	}
-	if m.Base == 0 {
-		m.Revision = wire.TagOf(o.Revision)
+	if tag := wire.TagOf(o.Revision); m.Base == 0 && tag != 0 {
+		m.Revision, m.RingCheck = tag, codec.Checksum(&o.Ring)
 	}
 	m.NewVerdict, m.Totals = !bytes.Equal(o.Verdict, base.Verdict), tally.LayoutOf(o.Revision.Questions).AppendChange(nil, base.Totals, o.Totals)
 	return m
@@ -174,10 +174,12 @@ func (c *Chain) Decode(find func(wire.RevisionTag) *mesh.Revision, m *wire.Outco
 	if m.AnswerAgo >= 0 {
 		revision := base.Revision
 		if m.Base == 0 {
-			if revision = find(m.Revision); revision == nil {
-				return New(r, a)
-			}
-		} else if revision == nil {
+			revision = find(m.Revision)
+		}
+		if revision == nil && m.Base == 0 && m.RingCheck == codec.Checksum(&r) {
+			return New(r, a)
+		}
+		if revision == nil {
 			return nil
 		}
 		totals, err := tally.LayoutOf(revision.Questions).ApplyChange(base.Totals, m.Totals)

@@ -127,14 +127,18 @@ func TestAnotherBaseWithTheSameTagIsFoundOut(t *testing.T) {
 func FuzzDecodeGivesTheSendersOutcomeOrNone(f *testing.F) {
 	q := questions(f)
 	keeper, router := chainOf(q, 0, 3), chainOf(q, 0, 0)
-	for _, base := range []uint16{0, router.Base()} {
-		f.Add(wire.Append(nil, first, &wire.CatchUp{Outcome: *keeper.Encode(base, first)}))
+	revised := chainOf(&mesh.Revision{Number: 1, Digest: 77, Questions: q.Questions}, 0, 3)
+	for _, m := range []*wire.Outcome{keeper.Encode(0, first), keeper.Encode(router.Base(), first), revised.Encode(0, first)} {
+		f.Add(wire.Append(nil, first, &wire.CatchUp{Outcome: *m}))
+		m.Growth++
+		f.Add(wire.Append(nil, first, &wire.CatchUp{Outcome: *m}))
 	}
+	ringOnly := New(revised.Ring(), Answer{})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		message, _ := wire.Decode(payload, first)
 		if m, ok := message.(*wire.CatchUp); ok {
 			o := router.Decode(only(q), &m.Outcome, first)
-			if ringOnly := o != nil && m.Outcome.Revision != 0 && o.Pass == 0; o != nil && !ringOnly && !equal(o, keeper.Newest()) && o != router.Newest() {
+			if o != nil && !equal(o, ringOnly) && !equal(o, keeper.Newest()) && o != router.Newest() {
 				t.Errorf("took %+v", o)
 			}
 		}

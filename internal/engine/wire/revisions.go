@@ -41,7 +41,7 @@ type Catalog struct {
 	// InForce is 0 if it asks its mesh file's questions. File has the low bits of their digest.
 	InForce DocumentID `wire:"opt"`
 	File    uint16
-	// Refused are those that it has fetched, and could not verify.
+	// Refused are those that it could not verify, or has long been unable to fetch.
 	Refused []DocumentID `wire:"max=24"`
 }
 

@@ -65,8 +65,9 @@ type Outcome struct {
 	History *History `wire:"opt"`
 	// AnswerAgo is how long before that the answer's pass was. It is -1 if there has been none.
 	AnswerAgo int64 `wire:"opt,varint"`
-	// Revision is the answer's, unless there is a base, which then has the same.
-	Revision RevisionTag `wire:"opt"`
+	// Revision is the answer's, unless there is a base, which then has the same. RingCheck goes with it: a router that lacks it cannot use the Check.
+	Revision  RevisionTag `wire:"opt"`
+	RingCheck uint32      `wire:"opt"`
 	// Verdict is the label's. Totals are a change from those of the base.
 	NewVerdict bool
 	Verdict    []byte `wire:"if=NewVerdict"`
