@@ -59,6 +59,77 @@ groups:
             Its figures cover only the routers that it can reach. If the missing ones
             are gone for good, run "tidepool accept-losses" on the larger side.
 
+      # The means of the fields that have a better end, over the mesh and in each group, as "badness": negative where higher is better.
+      # Its bound "low" is the best that any scraped node allows, and "high" the worst. A smaller side speaks only of itself.
+      - record: tidepool:mean:served
+        expr: |
+          (tidepool_field_mean or tidepool_group_mean)
+          and on (mesh, field) tidepool_field_better_info
+          unless on (job, instance) (tidepool_alone == 1 or tidepool_answer_minority == 1)
+
+      - record: tidepool:badness:served
+        expr: |
+          tidepool:mean:served and on (mesh, field) tidepool_field_better_info{better="lower"}
+          or label_replace(-tidepool:mean:served{bound="high"}, "bound", "low", "", "")
+          or label_replace(-tidepool:mean:served{bound="low"}, "bound", "high", "", "")
+
+      - record: tidepool:badness:least
+        expr: min by (mesh, field, by, category) (tidepool:badness:served{bound="low"})
+
+      # What is usual stays so through a day of a bad spell, or the first steps of its rise would end it.
+      # A new group, such as a firmware in its rollout, is held to the whole mesh's past until it has one of its own.
+      # A Prometheus that has just started goes by the average so far.
+      - record: tidepool:badness:usual
+        expr: |
+          (tidepool:badness:usual and tidepool:worsened:held unless tidepool:worsened:held offset 1d)
+          or tidepool:badness:worst_of_day
+          or (
+            (0 * tidepool:badness:least unless tidepool:badness:least offset 1d)
+            + on (mesh, field) group_left tidepool:badness:worst_of_day{by=""}
+          )
+          or avg_over_time(tidepool:badness:calm[10m])
+
+      # How far the mean is beyond its usual worst, if that is by a third of the larger of the two, and for a fraction by a point.
+      # It must also be by two standard errors, which one bad router never makes and about five do.
+      - record: tidepool:worsened:served
+        expr: |
+          (tidepool:badness:least - tidepool:badness:usual)
+          > abs(tidepool:badness:usual) / 3
+          > abs(tidepool:badness:least) / 3
+          > 2 * sqrt(min by (mesh, field, by, category) (
+              (tidepool_field_variance{bound="value"} or tidepool_group_variance{bound="value"})
+            / (tidepool_field_nodes{bound="value"} or tidepool_group_nodes{bound="value"})
+            and tidepool:mean:served
+          ))
+          unless (
+            tidepool:badness:least - tidepool:badness:usual < 0.01
+            and on (mesh, field) tidepool_field_unit_info{unit="fraction"}
+          )
+
+      # A refusal or a lost scrape leaves it as it was, for five minutes.
+      - record: tidepool:worsened:held
+        expr: |
+          tidepool:worsened:served
+          or (
+            tidepool:worsened:held
+            and last_over_time(tidepool:worsened:served[5m])
+            unless on (mesh, field, by, category) (tidepool:mean:served and (tidepool_field_variance or tidepool_group_variance))
+          )
+
+      # A bad spell is no part of what is usual.
+      - record: tidepool:badness:calm
+        expr: max by (mesh, field, by, category) (tidepool:badness:served{bound="high"}) unless tidepool:worsened:held
+
+      - alert: TidepoolFigureWorse
+        expr: tidepool:worsened:held
+        labels:
+          severity: warning
+        annotations:
+          summary: >-
+            {{ $labels.field }} has worsened by {{ printf "%.3g" $value }}
+            in {{ if $labels.by }}{{ $labels.by }} {{ $labels.category }}{{ else }}all of {{ $labels.mesh }}{{ end }}
+          description: Its mean is well beyond its worst of the last day, and not because of one router.
+
       # A lost scrape ends all of a node's series at once, and shows nothing of the node. So each condition
       # below holds while this does, which outlasts the 5 minutes after which TidepoolNodeDown fires.
       - record: tidepool:scrape_lost
@@ -120,3 +191,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.kind }}"
           description: '"tidepool status" on that router says what to do.'
+
+  # A day of samples is much to read, and changes slowly.
+  - name: tidepool-usual
+    interval: 1m
+    rules:
+      # The last ten minutes are left out, or a figure that worsens over several scrapes would raise it.
+      - record: tidepool:badness:worst_of_day
+        expr: max_over_time(tidepool:badness:calm[1d] offset 10m)

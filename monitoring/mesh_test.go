@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,11 +35,17 @@ type localMesh struct {
 
 func startMesh(t *testing.T) *localMesh {
 	t.Helper()
+	return startMeshWith(t, strings.NewReplacer())
+}
+
+// startMeshWith edits the mesh file first.
+func startMeshWith(t *testing.T, edits *strings.Replacer) *localMesh {
+	t.Helper()
 	testenv.Long(t)
 	dir := t.TempDir()
 	m := &localMesh{t: t, fleet: fleet.New(testenv.Tidepool(t)), file: filepath.Join(dir, "mesh.toml"), byRegion: map[string][]*fleet.Process{}}
 	t.Cleanup(m.fleet.Close)
-	check(t, os.WriteFile(m.file, mesh.Template("lanternmesh", mesh.NewKey(), epoch, nil), 0o600))
+	check(t, os.WriteFile(m.file, []byte(edits.Replace(string(mesh.Template("lanternmesh", mesh.NewKey(), epoch, nil)))), 0o600))
 	var join []string
 	for i := range perRegion * len(regions) {
 		region := regions[i/perRegion]

@@ -65,6 +65,13 @@ func (e *exposition) answer(a *tidepool.Answer, questions *mesh.Questions) {
 		}
 	}
 
+	e.gauge("field_better_info", "Always 1; the label says whether a lower or a higher value of the field is better.")
+	for _, field := range questions.Fields {
+		if better := field.Better(); better != "" {
+			e.sample(1, "field", field.Name, "better", better)
+		}
+	}
+
 	var fields, groups []labeledFigures
 	for _, name := range sortedKeys(a.Fields) {
 		field := withZeros(a.Fields[name], questions.Field(name))

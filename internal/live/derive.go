@@ -23,8 +23,12 @@ const (
 	errOneRead lull = "a rate needs another reading"
 )
 
-// digits hides the rounding of a few operations, so that 0.1 * 3 is not above a maximum of 0.3.
-const digits = 15
+const (
+	// exactDigits hides the rounding of a few operations, so that 0.1 * 3 is not above a maximum of 0.3.
+	exactDigits = 15
+	// rateDigits is more than the time between two replies is known to.
+	rateDigits = 6
+)
 
 // term is one selector of a field, with the counters that it matched last.
 type term struct {
@@ -58,6 +62,10 @@ func derive(f mesh.LiveField, terms []term, found []pick.Found, at time.Duration
 			return "", lull("what it is divided by is 0")
 		}
 		x /= whole
+	}
+	digits := exactDigits
+	if f.Rate {
+		digits = rateDigits
 	}
 	return strconv.FormatFloat(x/f.Divisor*f.Times+f.Plus, 'g', digits, 64), nil
 }

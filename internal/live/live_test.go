@@ -66,7 +66,7 @@ func TestValuesFollowFromReplies(t *testing.T) {
 		{"wrap", `rate = true`, []string{"4294966296", "waiting", "4294967196", "90", "900", "100"}},
 		{"signed wrap", `rate = true`, []string{"2147482648", "waiting", "2147483548", "90", "-2147482748", "100"}},
 		{"reset", `rate = true`, []string{"4000000000", "waiting", "4000001000", "100", "7", "100", "57", "5"}},
-		{"reset of 64 bits", `rate = true`, []string{"1e10", "waiting", "2e10", "1000000000", "1.9e10", "1000000000"}},
+		{"reset of 64 bits", `rate = true`, []string{"1e10", "waiting", "2e10", "1e+09", "1.9e10", "1e+09"}},
 		{"a rate is carried once", `rate = true`, []string{"50", "waiting", "90", "4", "9", "4", "8", "waiting", "18", "1"}},
 		{"a failure forgets", `rate = true`, []string{"0", "waiting", "", "failed: the reply is empty", "50", "waiting", "60", "1"}},
 		{"stations come and go", `json = "*", rate = true, combine = "sum"`, []string{

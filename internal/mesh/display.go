@@ -17,6 +17,17 @@ func (f *Field) Comparatives() (lower, higher string) {
 	return cmp.Or(lower, "lower"), cmp.Or(opposites[lower], "higher")
 }
 
+// Better is "lower" or "higher" if the field's word for a lesser value is a verdict, and otherwise empty.
+func (f *Field) Better() string {
+	switch lower, _ := f.Comparatives(); lower {
+	case "better", "faster", "cheaper":
+		return "lower"
+	case "worse", "slower", "weaker":
+		return "higher"
+	}
+	return ""
+}
+
 // IsFraction reports whether the field runs from 0 to 1 and has no unit, so that people read it best as a percentage.
 func (f *Field) IsFraction() bool {
 	return f.Kind == KindNumber && f.Unit == "" && f.Range == Range{Min: 0, Max: 1}
