@@ -275,7 +275,7 @@ func (*Node) SetPort(uint16) {}
 func (n *Node) Saved() protocol.Saved {
 	saved := n.savedLabel()
 	saved.Begun, saved.Answered, saved.Open = n.questions.Shelf().Begun(), n.questions.Shelf().Answered(), n.net.Open() || n.seat.WasOpen && !n.answers.everCounted
-	saved.Outsider = !n.seat.Member || n.net.Known() == 0 && max(saved.Memory.Count, saved.Memory.Usual) <= 1
+	saved.Outsider = !n.seat.Member || n.net.Known()+len(n.seat.Seeds) == 0 && max(saved.Memory.Count, saved.Memory.Usual) <= 1
 	saved.Contacts = slices.Grow(saved.Contacts, n.net.Known())
 	for _, c := range n.net.List() {
 		saved.Contacts = append(saved.Contacts, protocol.Contact{Addr: c.Addr.AddrPort(), Kin: c.Kin})
