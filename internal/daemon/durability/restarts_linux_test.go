@@ -160,7 +160,9 @@ func TestAHungDiskIsReportedAndHoldsUpNeitherARefusalNorAStop(t *testing.T) {
 	t.Parallel()
 	disk := emptyDisk(t)
 	r := newMesh(t).start(t, disk)
-	disk.Decide(func(c faultydisk.Call) faultydisk.Fate { return when(c.Name == "sync", faultydisk.Hangs) })
+	disk.Decide(func(c faultydisk.Call) faultydisk.Fate { // the write of another file, if it came first, would be the one reported
+		return when(c.Name == "sync" && strings.Contains(c.File, string(store.Record)), faultydisk.Hangs)
+	})
 	outcomes := make(chan error, 2)
 	for range cap(outcomes) {
 		go func() { outcomes <- errOf(r.PutRecord(t.Context(), []byte(`{}`))) }()
