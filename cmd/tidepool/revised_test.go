@@ -1,9 +1,12 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool"
 	"tidepool.example/tidepool/internal/testenv"
@@ -58,4 +61,27 @@ func TestRevisingFromALaptopWithNoNode(t *testing.T) {
 		r.refuses("already holds", "revision", "submit", m.write("again", m.onLaptop("revision", "sign", draft, "--in", "2h")))
 	}
 	contains(t, r.query("revision", "show"), "revision 2 follows", "[fields.clients]", "[fields.ping_ms]")
+}
+
+func TestAValueThatWasSetAgainHasThatAgeUnderALaterMaxAge(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t)
+	text, err := os.ReadFile(m.file)
+	must(t, err)
+	m.write("mesh.toml", string(text)+"\n[fields.clients]\ntype = 'number'\n")
+	r := m.grow(1)[0]
+	r.change("record", "set", "clients=3")
+	const maxAge = 6 * epoch
+	time.Sleep(maxAge)
+	r.change("record", "set", "clients=3")
+	again := time.Now()
+	draft := strings.Replace(r.query("revision", "show"), "[fields.clients]", fmt.Sprintf("[fields.clients]\nmax_age = '%.0fs'", maxAge.Seconds()), 1)
+	r.change("revision", "submit", m.write("signed", r.query("revision", "sign", m.write("new.toml", draft), "--in", epoch.String())))
+	for _, when := range []string{"at first", "after a crash"} {
+		a := r.awaitRevision(1, 1)
+		if a.Fields["clients"].Count.Value != 1 {
+			t.Errorf("%s, %v after it was set again, the value is missing", when, a.Epoch.End.Sub(again))
+		}
+		r = m.start(r.crash())
+	}
 }

@@ -94,8 +94,9 @@ func (d *Daemon) patchRecord(base func() mesh.Record, object []byte) (mesh.Recor
 	if err != nil {
 		return mesh.Record{}, api.Invalid(err)
 	}
-	patched = patched.SetIn(now.Time, active, newest).Written(now).After(d.record, now)
+	patched = patched.SetIn(now.Time, active, newest).Written(now).After(d.record, now).Freshened(d.repeated, now)
 	if patched.Repeats(d.record, now, active, newest) && d.recordIsOnDisk() {
+		d.repeated = patched
 		return d.record, nil
 	}
 	return patched, d.confirmRecord(patched, now)
@@ -163,6 +164,10 @@ func (d *Daemon) saveAges(q *mesh.Questions, stopping bool) {
 		d.useRecord(reckoned)
 	}
 	record := d.withAwaitedUnits()
+	active, newest := d.Revisions()
+	if fresh := record.Freshened(d.repeated, now); stopping || !fresh.Repeats(record, now, active, newest) {
+		record, d.repeated = fresh, mesh.Record{}
+	}
 	learned := d.unitsUnsaved || !record.Equal(d.record)
 	if learned {
 		d.ages.Saved, d.unitsUnsaved = record.Stored(now, d.ages.Process), false

@@ -16,3 +16,6 @@ Status: fixed.
 
 **Test.** `TestSettingAValueAgainWritesOnlyWhereThatGainsSomething` on a real process, and `TestARepeatedValueKeepsItsDateForAnHourAndOnlyInItsUnit`.
 `TestTheDiskHoldsEachConfirmedRecordWithItsDates` demanded a write for a repeat, since a revision may bring a `max_age`. It now demands none for its two repeats, and still that the disk has the values and dates in use.
+
+**What the fix broke.** It forgot the repeat's date, so a revision that brought a short `max_age` dropped a value that had just been confirmed. `c128aa3c` counts that value. The node now keeps the date in memory, and writes it when a revision brings a `max_age`, when the disk's date is an hour old, with any other write, and at a stop. Only a crash in between loses it, and then by under an hour.
+`TestAValueThatWasSetAgainHasThatAgeUnderALaterMaxAge` shows it.
