@@ -29,12 +29,12 @@ func TestARouterThatComesIntoDoubtWithinAWindowSendsItsRecord(t *testing.T) {
 	inDoubt.Prove(s, wire.Ring{Pass: p - 1}, now)
 
 	n.log = inDoubt
-	n.log.Failed(now)
+	n.log.Paused(s, now, s.Part(2))
 	m := rooms{n}.Draft(p)
 	if (rooms{n}).Refresh(p, &m); m.Entry.Standing != wire.Out {
-		t.Fatalf("after a silence of its own it enters %+v", m.Entry)
+		t.Fatalf("after a long pause it enters %+v", m.Entry)
 	}
-	n.log = inDoubt // as when loss turns out to have been general
+	n.log = inDoubt // as when its excuse lapses
 	if (rooms{n}).Refresh(p, &m); m.Entry.Standing != wire.InDoubt || !n.wellFormed(&m.Entry) {
 		t.Errorf("without that it enters %+v", m.Entry)
 	}
