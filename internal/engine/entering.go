@@ -76,6 +76,9 @@ func (n rooms) Draft(p wire.Pass) wire.Submit {
 	if epoch, answers := e.EpochOf(p); answers {
 		if m.Entry.Report = n.report(epoch, standing); standing == wire.In || standing == wire.InDoubt {
 			n.enterRecord(p, &m.Entry)
+			if auditor, ok := n.host.(Auditor); ok {
+				auditor.Drafted()
+			}
 		}
 	}
 	if n.net.Open() && n.clock.Error(e.Now) < e.Blur()/4 && !n.clock.Disputed(e.Now) {

@@ -31,6 +31,10 @@ func (h *History) NoteHeld(epoch int64, side string, nodes []int) {
 	}
 }
 
+// NoteRead notes that a node has read its record for a pass. Like a witness, that only proposes which it was counted with.
+// It may be called for different nodes at once.
+func (h *History) NoteRead(node int, at time.Duration) { h.nodes[node].readAt = at }
+
 // Held lists the nodes that NoteHeld has named for an answer.
 func (h *History) Held(a *Answer) []int {
 	if held := h.witnessOf(a); held != nil {
@@ -93,22 +97,23 @@ func (v *view) guessSet(figures []figure) (t *truth, fits bool) {
 // descentFrom starts with some blurred nodes in, and the records of the moment that fits best.
 func (v *view) descentFrom(held *nodeSet, figures []figure) *descent {
 	x, blur := v.expected, v.atEnd()
-	best := newDescent(x, x.picksAt(held, blur.From), figures)
+	best := newDescent(x, x.picksAt(held, blur.From, blur), figures)
 	for i := 1; i < recordMoments && x.anyRecordOpen() && best.cost() > 0; i++ {
 		moment := blur.From + length(blur)*time.Duration(i)/(recordMoments-1)
-		if d := newDescent(x, x.picksAt(held, moment), figures); d.cost() < best.cost() {
+		if d := newDescent(x, x.picksAt(held, moment, blur), figures); d.cost() < best.cost() {
 			best = d
 		}
 	}
 	return best
 }
 
-// picksAt counts the nodes that must count and the blurred ones that were held, each with the record that it had at a moment.
-func (x *expectation) picksAt(held *nodeSet, moment time.Duration) []int {
+// picksAt counts the nodes that must count and the blurred ones that were held, each with the record that it had at a moment,
+// unless it had read an earlier one within the blur.
+func (x *expectation) picksAt(held *nodeSet, moment time.Duration, blur span) []int {
 	picks := make([]int, len(x.choices))
 	for i, c := range x.choices {
 		for pick, r := range c.records {
-			if r.since <= moment {
+			if r.since <= moment && (r.readBefore == 0 || r.readBefore < blur.From) {
 				picks[i] = pick
 			}
 		}
