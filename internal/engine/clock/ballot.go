@@ -186,7 +186,7 @@ func (b *ballot) rival(own candidate) (best candidate, found bool) {
 	median := b.walls[len(b.walls)/2]
 	first := candidate{offset: median, seen: b.byClocks(median)}
 	first.standing = first.seen.with(standing{Kept: min(own.standing.Kept, 2), Routers: own.standing.Routers})
-	// Clocks that merely differ leave the time alone unless it is at their very edge in every poll, or each would have its own median.
-	outlying := !own.standing.backed() && first.seen.Depth > 4*own.standing.Depth
+	// Clocks that merely differ leave the time alone unless it is the outermost in every poll. Any further in, some poll would put it there by chance.
+	outlying := !own.standing.backed() && own.standing.Depth <= 1 && first.seen.Depth > 4*own.standing.Depth
 	return first, !b.agree(median, own.offset) && (first.seen.Clocks > own.standing.Clocks || outlying)
 }

@@ -24,8 +24,8 @@ const (
 	unset = 24 * time.Hour
 	// A count of the side stands for countEpochs.
 	countEpochs = 2
-	// A newcomer's first probes come a pause apart, to find the three witnesses that a date and the stopwatch need.
-	firstProbes = 4
+	// A newcomer's probes come a pause apart until it has firstReplies, to find the three witnesses that a date and the stopwatch need.
+	firstReplies = 4
 )
 
 // Host is what a Clock needs from outside. Its methods must not call the Clock.
@@ -84,9 +84,9 @@ type Clock struct {
 	past
 	stopwatch *stopwatch.Watch
 
-	// The last routine probe left at probedAt, and the next is due by probeAt. probed counts them, up to firstProbes.
+	// The last routine probe left at probedAt, and the next is due by probeAt. replies counts those of members, up to firstReplies.
 	probedAt, probeAt time.Duration
-	probed            uint8
+	replies           uint8
 	// routers is the side's count at countedAt.
 	routers   uint32
 	countedAt time.Duration
@@ -172,8 +172,7 @@ func (c *Clock) probeDue(now time.Duration) time.Duration {
 // A clock that drifts needs the time sooner.
 func (c *Clock) probeInterval(now time.Duration) time.Duration {
 	mean := min(c.epochs(1), time.Duration(float64(2*c.margin())/c.drift))
-	if c.probed < firstProbes {
-		c.probed++
+	if c.replies < firstReplies && !c.alone(now) {
 		mean = min(mean, c.pause())
 	}
 	return c.about(now, mean)

@@ -9,7 +9,6 @@ import (
 
 	"tidepool.example/tidepool/internal/protocol/stopwatch"
 	"tidepool.example/tidepool/internal/protocol/wire"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 const year = 365 * 24 * time.Hour
@@ -173,34 +172,16 @@ func TestManyFoundersComeToOneTime(t *testing.T) {
 		n.start(len(n.routers))
 		n.run(2 * epoch)
 		leaps := n.leaps()
-		n.run(10 * epoch)
+		n.run(30 * epoch)
 		for _, r := range n.routers {
 			if apart := r.off() - n.routers[0].off(); apart.Abs() > 2*r.aim() {
 				t.Fatalf("router %d is %v from the first", r.index, apart)
 			}
 		}
-		// A time at the edge of the clocks may yet give way to their median.
-		if n.leaps()-leaps > 2*len(n.routers) {
+		if n.leaps() > leaps {
 			t.Errorf("%d more leaps", n.leaps()-leaps)
 		}
 	})
-}
-
-// No clock changes, but they are spread over a year.
-func TestOpenScatteredClocksStopLeaping(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(11, 100)
-	for _, r := range n.routers {
-		r.wallError = time.Duration(n.rng.Float64() * float64(-year))
-	}
-	n.start(len(n.routers))
-	n.run(12 * epoch)
-	var failure error
-	leaps := n.leaps()
-	if n.run(20 * epoch); n.leaps() > leaps {
-		failure = fmt.Errorf("%d leaps after the first twelve epochs", n.leaps()-leaps)
-	}
-	testenv.KnownBug(t, 4050, failure)
 }
 
 func TestASmallerSideGivesWay(t *testing.T) {

@@ -9,6 +9,9 @@ import (
 	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
+// backing is how many wall clocks must have shown a time before its dates are sound.
+const backing = 3
+
 // past is what bears out the dates that mesh time gives.
 type past struct {
 	run meshtime.Run
@@ -75,7 +78,7 @@ func (c *Clock) Confirmed() bool {
 
 // Moment is the present as a record's ages are measured by it, for a process that began at born.
 func (c *Clock) Moment(now, born time.Duration) mesh.Moment {
-	return mesh.Moment{Time: c.Time(now), Uptime: now - born, Unbacked: c.mostClocks <= 2, Run: c.run, Stopwatch: c.stopwatch.Read(now)}
+	return mesh.Moment{Time: c.Time(now), Uptime: now - born, Unbacked: c.mostClocks < backing, Run: c.run, Stopwatch: c.stopwatch.Read(now)}
 }
 
 // Run is the unbroken stretch of mesh time that the router is in. It is zero until the router is synced.
@@ -93,7 +96,7 @@ func (c *Clock) leaveRun(now, lead time.Duration) {
 	if dated && lead < 0 {
 		c.run.Before, c.run.Lead = left.Since, uint64(-lead/time.Second)+1
 	}
-	c.mostClocks, c.probed = 0, 0
+	c.mostClocks, c.replies = 0, 0
 	c.probeAt = min(c.probeAt, now+c.probeInterval(now))
 	clear(c.witnesses[:])
 }

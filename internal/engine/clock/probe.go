@@ -34,13 +34,15 @@ type probe struct {
 type reply struct {
 	Nonce uint32
 	// Mesh is mesh time in microseconds, and Unsure how many ticks that may be off beyond what the round trip shows.
-	Mesh   int64  `wire:"bits=56"`
+	Mesh   int64  `wire:"bits=55"`
 	Unsure uint64 `wire:"opt,varint"`
 	// WallAhead is how far the wall clock is ahead of Mesh, in milliseconds.
 	WallAhead       int64 `wire:"opt,varint"`
 	Synced, HasWall bool
 	// Outvoted is set if the sender's peers have found that clock wrong.
 	Outvoted bool
+	// Backed is set if three clocks have shown the sender's time.
+	Backed bool
 	// Full is unset in a greeting, which ends here: it answers a probe that may be a recording.
 	Full      bool            `wire:"gate"`
 	Run       wire.Run        `wire:"opt"`
@@ -121,7 +123,7 @@ func (c *Clock) Receive(now time.Duration, from netip.AddrPort, sender wire.Node
 }
 
 func (c *Clock) onProbe(now time.Duration, from netip.AddrPort, m *probe, bound bool) {
-	r := reply{Nonce: m.Nonce, Mesh: time.Duration(c.At(now)).Microseconds(), Synced: c.synced, Full: bound}
+	r := reply{Nonce: m.Nonce, Mesh: time.Duration(c.At(now)).Microseconds(), Synced: c.synced, Backed: c.mostClocks >= backing, Full: bound}
 	if wall, set := c.wall(now); set {
 		r.HasWall, r.WallAhead, r.Outvoted = true, (wall - c.offset).Milliseconds(), c.outvoted(now, wall)
 	}
@@ -163,6 +165,10 @@ func (c *Clock) onReply(now time.Duration, from netip.AddrPort, sender wire.Node
 	}
 	if event.Outcome == Member {
 		c.shareRun(m.Run)
+		c.replies = min(c.replies+1, firstReplies)
+		if c.probeAt = now + c.probeInterval(now); m.Backed { // any reply will do for a routine one
+			c.mostClocks = max(c.mostClocks, backing)
+		}
 	}
 	if c.synced {
 		c.witness(now, &v)
