@@ -18,8 +18,8 @@ import (
 const (
 	// goodbyes go to routers beside the keepers, who may be leaving too.
 	goodbyes = 4
-	// longestRoll is how long a command can wait.
-	longestRoll = 3 * time.Second
+	// longestRoll is how long a command can wait for a pass, and longestSilence how long it waits for any router.
+	longestRoll, longestSilence = 12 * time.Second, 3 * time.Second
 )
 
 func newLabel(cfg *protocol.Config) *label.Router {
@@ -34,7 +34,7 @@ func newLabel(cfg *protocol.Config) *label.Router {
 	if d.Outsider && d.Memory.Epoch != 0 && cfg.Founding == nil && len(cfg.Seeds)+len(d.Contacts) > 0 {
 		saved = label.Saved{}
 	}
-	return label.New(label.Schedule(cfg.Schedule()), saved, cmp.Or(cfg.Folder, uint64(cfg.ID)))
+	return label.New(label.Schedule(cfg.Schedule()), saved, cmp.Or(cfg.Folder, uint64(cfg.ID)), uint64(cfg.ID))
 }
 
 func (n *Node) savedLabel() protocol.Saved {
@@ -135,7 +135,7 @@ func (n *Node) onGoodbye(m *wire.Goodbye) {
 }
 
 // CallRoll implements protocol.Labeling. Every pass is a roll call, so it only begins the wait for one.
-func (n *Node) CallRoll(now protocol.Instant) { n.rollEnds = now + min(n.env.Part(4), longestRoll) }
+func (n *Node) CallRoll(now protocol.Instant) { n.rollEnds = now + min(n.env.Epoch, longestRoll) }
 
 // CallingRoll implements protocol.Labeling.
 func (n *Node) CallingRoll(now protocol.Instant) bool {
@@ -145,25 +145,32 @@ func (n *Node) CallingRoll(now protocol.Instant) bool {
 
 // WordAfterRoll implements protocol.Labeling.
 func (n *Node) WordAfterRoll(now protocol.Instant) (protocol.Word, bool) {
-	word, ok := n.label.WordFor(now)
-	return word, ok || !n.seat.Joined && !n.seat.Member
+	word := n.WordFor(now)
+	return word, word.Count != 0 || !n.inAMesh()
 }
 
-// WordFor implements protocol.Labeling.
+// WordFor implements protocol.Labeling. A member without a pass calls all that it knows, so a silence shows that they are missing.
 func (n *Node) WordFor(now protocol.Instant) protocol.Word {
-	word, _ := n.label.WordFor(now)
+	word, ok := n.label.WordFor(now)
+	if silence := min(n.net.Quiet(), now-n.born); !ok && n.seat.Member && silence >= min(n.env.Part(4), longestSilence) {
+		return n.label.WordAlone(int64(n.env.EndedBy(n.MeshTime(now))))
+	}
 	return word
 }
 
 // AcceptLosses implements protocol.Labeling.
-func (n *Node) AcceptLosses(_ protocol.Instant, word protocol.Word) { n.label.AcceptLosses(word) }
+func (n *Node) AcceptLosses(now protocol.Instant, word protocol.Word) {
+	n.label.AcceptLosses(word, now)
+}
 
 // ResumeWord implements protocol.Labeling.
-func (n *Node) ResumeWord(_ protocol.Instant, word protocol.Word) { n.label.AcceptLosses(word) }
+func (n *Node) ResumeWord(_ protocol.Instant, word protocol.Word) {
+	n.label.AcceptLosses(word, label.EarlierBoot)
+}
 
 // ResumeWordOfAge implements protocol.Labeling.
-func (n *Node) ResumeWordOfAge(_ protocol.Instant, word protocol.Word, _ time.Duration) {
-	n.label.AcceptLosses(word)
+func (n *Node) ResumeWordOfAge(now protocol.Instant, word protocol.Word, age time.Duration) {
+	n.label.AcceptLosses(word, now-age)
 }
 
 // Needs implements protocol.Labeling.

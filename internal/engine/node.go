@@ -125,6 +125,9 @@ func (n *Node) advance(now protocol.Instant) {
 // beginTimeline forgets all passes, since their numbers mean nothing on the clock's new time.
 func (n *Node) beginTimeline() {
 	e := &n.env
+	if n.timeline.synced {
+		n.label.Leap()
+	}
 	n.timeline = timeline{n.clock.Synced(), n.clock.Leaps()}
 	n.log = coverage.NewLog(e.Schedule, n.clock.At(n.born))
 	if n.longPause.length > 0 {
@@ -133,7 +136,6 @@ func (n *Node) beginTimeline() {
 	n.client = submit.NewClient(e, n.net, rooms{n})
 	n.chain, n.entered, n.keeping.shifts, n.answers.results, n.heardOf = outcome.Chain{}, nil, nil, nil, 0
 	n.seat.Forget()
-	n.label.Leap()
 }
 
 // step ends every such call: each room does what is due, until none has a message for another.
@@ -213,7 +215,8 @@ func (n *Node) dispatch(d overlay.Delivery) {
 	case *wire.Find:
 		n.seat.OnFind(d.From, m)
 	case *wire.Directions:
-		if d.Pass < n.env.Current()-1 { // the seats that it names may be gone
+		// The seats that it names may be gone, or be of a time that this router has left.
+		if now := n.env.Current(); d.Pass < now-1 || max(m.Ring.Pass, m.Home.Current.From) > now+n.env.Passes(n.env.Part(2)) {
 			return
 		}
 		if ring.Kin(m.Ring, n.chain.Ring()) {

@@ -40,8 +40,8 @@ func (n *Node) Status(now protocol.Instant) protocol.Status {
 	return s
 }
 
-// inAMesh holds for a member that has restarted too, before it has a seat: it needs no founder.
-func (n *Node) inAMesh() bool { return n.seat.Joined || n.seat.Member }
+// inAMesh holds for a member that has restarted too, before it has a seat: it needs no founder. One that has lost the mesh before any pass does.
+func (n *Node) inAMesh() bool { return n.seat.Member || n.seat.Joined && !n.seat.Searching() }
 
 // inTouch lists the seat's other keepers and some of its routers. A router that has its seat to itself lists a keeper of the next.
 func (n *Node) inTouch() (peers []netip.AddrPort) {

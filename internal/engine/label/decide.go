@@ -27,6 +27,7 @@ func decide(news *News, c Census, s Schedule) *memory {
 	}
 	was := *p.memory
 	p.advance(news)
+	p.noteUnseen(news)
 	forgave := false
 	for _, w := range news.told.Words {
 		forgave = p.forgive(w) || forgave
@@ -61,7 +62,7 @@ func (p *pass) advance(news *News) {
 	}
 	aged := p.memory.date() + gap
 	for _, w := range news.told.Words {
-		if p.under(w) { // the disks may be older than the word, and the clocks unset
+		if p.under(w) && w.Age == 0 { // the disks may be older than the word, and the clocks unset
 			p.date = max(p.date, w.Date+1)
 		}
 	}
@@ -87,7 +88,7 @@ func (p *pass) noteSizes(news *News) bool {
 	if p.Count != 0 && !otherRouters && p.Sizes[len(p.Sizes)-1].standsFor(p.census) {
 		return false
 	}
-	p.beginRun()
+	p.beginRun(news.told.Unlisted)
 	return true
 }
 

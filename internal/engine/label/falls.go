@@ -72,6 +72,13 @@ func (p *pass) addFall(routers uint32, base int64) {
 	p.Falls = append(p.Falls, fall{Routers: routers, Base: base, Seen: p.date})
 }
 
+// noteUnseen has a side fall under half if new routers have hidden that, since it has not answered while they were joining.
+func (p *pass) noteUnseen(news *News) {
+	if unseen := news.told.Unseen; unseen != 0 && p.Minority.Routers == 0 && underHalf(p.census.atMost()-min(unseen, p.census.atMost()), p.Count) {
+		p.Minority = fall{Routers: p.Count, Base: max(p.memory.date(), p.date-p.steps()), Seen: p.date}
+	}
+}
+
 // noteMinority ends a minority only on the word of half of its routers that they are not new. Silence ends none.
 func (p *pass) noteMinority(news *News) {
 	if underHalf(news.veteransOf(p.Minority), p.Minority.Routers) {

@@ -215,7 +215,7 @@ func TestALoneRoutersWordCoversNoLaterLossOfAnotherSide(t *testing.T) {
 	m.crash(1, 5)
 	m.run(1)
 	m.join(0, 1, 0)
-	m.expect(0, 20, 3*epoch)
+	m.expect(0, 19, 3*epoch) // the count of that side when the word was given
 }
 
 func TestAWordBeforeTheFirstAnswerCoversThoseThatHaveNotBooted(t *testing.T) {
@@ -402,7 +402,7 @@ func FuzzNoBytesPanic(f *testing.F) {
 	f.Add(m.last[0].verdict, m.routers[9].process.Report(1<<60, m.id()+1, label.Counted, false))
 	f.Add([]byte{}, m.routers[9].process.Goodbye(m.id(), m.id()+1))
 	f.Fuzz(func(_ *testing.T, verdict, report []byte) {
-		r, c := label.New(schedule, label.Saved{}, 1), label.Census{Epoch: m.id(), Sure: 3}
+		r, c := label.New(schedule, label.Saved{}, 1, 1), label.Census{Epoch: m.id(), Sure: 3}
 		_, _ = r.Hear(0, c, verdict, label.Counted)
 		var news label.News
 		_, _ = news.Add(report), r.HearGoodbye(report)

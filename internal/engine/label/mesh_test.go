@@ -85,8 +85,9 @@ func (m *mesh) start(from, to int) {
 		if r.disk != nil {
 			m.must(json.Unmarshal(r.disk, &disk))
 		}
-		r.process, r.started, r.since = label.New(schedule, disk, m.rng.Uint64()), m.now+1, m.now+1
-		r.process.AcceptLosses(r.word)
+		id := m.rng.Uint64()
+		r.process, r.started, r.since = label.New(schedule, disk, id, id), m.now+1, m.now+1
+		r.process.AcceptLosses(r.word, label.EarlierBoot)
 	}
 }
 
@@ -147,7 +148,7 @@ func (m *mesh) acceptLosses(at int) {
 		m.t.Fatal("the word was refused")
 	}
 	r.word = word
-	r.process.AcceptLosses(word)
+	r.process.AcceptLosses(word, m.monotonic())
 }
 
 func (m *mesh) must(err error) {

@@ -26,7 +26,7 @@ type reading struct {
 }
 
 // What News has room for. Losing any of these can only make a label last longer, and a return that is crowded out is told again.
-const mostWords, mostLeaves, mostMinorities = 4, 16, 4
+const mostWords, mostLeaves, mostMinorities, mostMarks = 4, 16, 4, 64
 
 type told struct {
 	// Memories has the foremost in each of the three orders.
@@ -42,12 +42,16 @@ type told struct {
 	// Started and Back have the tags of routers that may have left politely, and are joining or counted.
 	Started, Back []uint32   `wire:"opt,max=32"`
 	Veterans      []veterans `wire:"opt,max=4"`
+	// Unseen are counted routers that no answer has had, as after a power cut.
+	Unseen uint32 `wire:"opt,varint"`
 }
 
 // veterans are counted routers that are not new to the minority which has a Base.
 type veterans struct {
 	Base    int64  `wire:"date"`
 	Routers uint32 `wire:"varint"`
+	// Marks has the first mostMarks of theirs. Copies of a disk count once, until there are that many.
+	Marks []uint32 `wire:"max=64"`
 }
 
 // Add takes in a report, or news as Append has encoded it. The bytes must not be changed afterwards. After an error n is unchanged.
@@ -77,6 +81,7 @@ func (n *News) Merge(other *News) {
 	t.Words = union(t.Words, o.Words, mostWords, func(a, b word) int { return cmp.Or(cmp.Compare(b.Date, a.Date), byBytes(&a, &b)) })
 	t.Leaves = union(t.Leaves, o.Leaves, mostLeaves, laterLeave)
 	t.Started, t.Back = union(t.Started, o.Started, mostLeavers, cmp.Compare), union(t.Back, o.Back, mostLeavers, cmp.Compare)
+	t.Unseen += o.Unseen
 	for _, v := range o.Veterans {
 		t.Veterans = withVeterans(t.Veterans, v)
 	}
@@ -100,7 +105,7 @@ func withVeterans(groups []veterans, more veterans) []veterans {
 	var all []veterans
 	for _, v := range groups {
 		if v.Base == more.Base {
-			more.Routers += v.Routers
+			more.Routers, more.Marks = more.Routers+v.Routers, union(more.Marks, v.Marks, mostMarks, cmp.Compare)
 		} else {
 			all = append(all, v)
 		}
@@ -112,7 +117,11 @@ func withVeterans(groups []veterans, more veterans) []veterans {
 
 func (n *News) veteransOf(minority fall) uint32 {
 	for _, v := range n.told.Veterans {
-		if v.Base == minority.Base {
+		switch {
+		case v.Base != minority.Base:
+		case len(v.Marks) < mostMarks:
+			return uint32(len(v.Marks))
+		default:
 			return v.Routers
 		}
 	}

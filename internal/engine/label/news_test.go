@@ -87,7 +87,7 @@ type lone struct {
 	steps int64
 }
 
-func newLone() *lone { return &lone{Router: label.New(schedule, label.Saved{}, 1)} }
+func newLone() *lone { return &lone{Router: label.New(schedule, label.Saved{}, 1, 1)} }
 
 func (l *lone) count(sure, doubted uint32) (got label.Label, verdict []byte) {
 	l.steps++

@@ -1,11 +1,16 @@
 package label
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // origin is what a router's disk holds about the router itself.
 type origin struct {
 	// Tag outlasts the process, so that a router which left politely is known when it is back. Two that share one can only make a label last longer.
 	Tag uint32 `json:"tag"`
+	// Mark tells copies of one disk from routers that the mesh has had: each process that it takes in writes its own. Earlier releases wrote none.
+	Mark uint32 `json:"mark,omitempty"`
 	// Born is the date of the first answer that had the router, or 0.
 	Born int64 `json:"born,omitempty"`
 	// Among is the count of the last answer that had it on a side that held half and had no fall to which it was new. Founding is that side's.
@@ -19,6 +24,14 @@ type origin struct {
 func (o origin) newTo(f fall, founding uint16) bool {
 	stranger := o.Among != 0 && o.Founding != founding
 	return stranger || o.Born == 0 || o.Born > f.Base && underHalf(o.Among, f.Routers)
+}
+
+// markIn is what the router counts by among the veterans of a fall. An earlier release may have counted several with one tag, but not on a disk that has missed its growth.
+func (r *Router) markIn(f fall) uint32 {
+	if r.origin.Among < f.Routers {
+		return cmp.Or(r.origin.Mark, r.origin.Tag)
+	}
+	return cmp.Or(r.origin.Mark, r.mark)
 }
 
 func (r *Router) noteOrigin(next *memory, part Part) {
@@ -41,6 +54,8 @@ func (r *Router) noteOrigin(next *memory, part Part) {
 	}
 	o.Born = min(o.Born, next.date())
 	if f := next.lostIn(); next.Minority.Routers == 0 && (f.Routers == 0 || !o.newTo(f, next.Founding)) {
-		o.Among, o.Founding = next.Count, next.Founding
+		if o.Among, o.Founding = next.Count, next.Founding; o.Mark == 0 || next.Count > 1 {
+			o.Mark = r.mark
+		}
 	}
 }

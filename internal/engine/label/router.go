@@ -30,7 +30,9 @@ type Router struct {
 	// recalled is an earlier memory of the router's, which may know better than the side that it has come to.
 	recalled *memory
 	origin   origin
-	founder  bool
+	// mark is the process's own.
+	mark    uint32
+	founder bool
 	// goodbyes are those of others, until it is too late to book them.
 	goodbyes []leave
 	// mergedFrom is the size of the router's mesh when that went into one that was founded apart from it, at mergedAt.
@@ -40,8 +42,9 @@ type Router struct {
 	present   word
 	presentAt time.Duration
 	// word is the operator's while it is needed, and given is its form on the disk.
-	word  word
-	given Word
+	word    word
+	given   Word
+	givenAt time.Duration
 }
 
 // Found makes the router the founder of a mesh that expects so many routers, or any number.
@@ -56,11 +59,14 @@ func (r *Router) Found(expected uint32) {
 func (r *Router) ConfirmTime() { r.timed = true }
 
 // Leap says that mesh time has leapt. The time since the last answer is then unknown, and ends no label.
-func (r *Router) Leap() { r.leapt = r.memory.running() }
+func (r *Router) Leap() { r.leapt = r.memory.Count != 0 }
 
 // Report goes with the router's entry for an epoch. It is empty while all is calm, but a keeper's has its memory, for its fellows.
 func (r *Router) Report(now time.Duration, epoch int64, part Part, keeps bool) []byte {
 	n, m := News{told: told{Leaves: r.goodbyes}}, r.memory
+	if r.word.lone() && r.givenAt != EarlierBoot {
+		r.word.Age = int64((now-r.givenAt)/r.schedule.Step) + 1
+	}
 	if r.word.Count != 0 {
 		n.told.Words = []word{r.word}
 	}
@@ -85,7 +91,10 @@ func (r *Router) Report(now time.Duration, epoch int64, part Part, keeps bool) [
 		n.told.Started = []uint32{r.origin.Tag}
 	}
 	if part == Counted && m.Minority.Routers != 0 && !r.origin.newTo(m.Minority, m.Founding) {
-		n.told.Veterans = []veterans{{m.Minority.Base, 1}}
+		n.told.Veterans = []veterans{{m.Minority.Base, 1, []uint32{r.markIn(m.Minority)}}}
+	}
+	if part == Counted && r.origin.Born == 0 {
+		n.told.Unseen = 1
 	}
 	n.told.Unlisted = r.part != Out && m.heedsLeaves() && !slices.Contains(r.origin.Had, m.Sizes[len(m.Sizes)-1].From)
 	n.told.Timed = r.timed && (m.Stale || m.FromDisk)
@@ -96,6 +105,7 @@ func (r *Router) Report(now time.Duration, epoch int64, part Part, keeps bool) [
 // So keepers that share their news go on from one memory, even if they have decided the last pass differently.
 func (r *Router) Offer(epoch int64, news *News) {
 	m := r.memory
+	news.told.Leaves = union(news.told.Leaves, r.goodbyes, mostLeaves, laterLeave) // some may have come since its report
 	overtaken := m.running() && m.Epoch >= epoch && m.Epoch-epoch < r.schedule.steps()
 	asNew := func(o *offer) bool {
 		return o.Memory.running() && o.Memory.date() >= m.date() && o.Memory.Count >= m.Count

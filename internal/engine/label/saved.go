@@ -28,17 +28,17 @@ type Exact struct {
 	Origin origin        `json:"origin"`
 }
 
-// New is the router that a disk holds. random gives it a tag if that has none: it should be the same for every backup of one folder.
-func New(s Schedule, disk Saved, random uint64) *Router {
+// New is the router that a disk holds. folder gives it a tag if that has none, and should be the same for every backup of one. process is drawn at each start.
+func New(s Schedule, disk Saved, folder, process uint64) *Router {
 	exact := disk.Exact
 	if exact == nil || exact.Step <= 0 || exact.Memory.Count == 0 || !exact.Memory.Valid() || disk.Memory.Count == 0 {
 		exact = imported(s, disk)
 	}
 	exact = exact.in(s.Step)
-	r := &Router{schedule: s, memory: &exact.Memory, origin: exact.Origin}
-	r.origin.Tag = cmp.Or(r.origin.Tag, scope.TagOf(random))
+	r := &Router{schedule: s, memory: &exact.Memory, origin: exact.Origin, mark: scope.TagOf(process)}
+	r.origin.Tag = cmp.Or(r.origin.Tag, scope.TagOf(folder))
 	if r.memory.FromDisk = r.memory.Count != 0; !r.memory.FromDisk {
-		r.memory = &memory{Founding: uint16(scope.FoundingOf(random)), Expected: disk.Heard.Fewest}
+		r.memory = &memory{Founding: uint16(scope.FoundingOf(folder)), Expected: disk.Heard.Fewest}
 	}
 	return r
 }
@@ -67,6 +67,11 @@ func imported(s Schedule, disk Saved) *Exact {
 		o = scope.Origin{Born: max(o.Born, 1)}.In(old)
 	}
 	from := origin{Tag: o.Tag, Born: o.Born, Among: o.Among, Founding: uint16(o.Founding), Had: []int64{old.Date()}}
+	if o.Checked {
+		from.Mark = o.Tag
+	} else if o.Among == m.Count {
+		from.Among = m.total()
+	}
 	if o.Unseen {
 		from.Born = 0
 	}
@@ -78,7 +83,7 @@ func (e *Exact) in(step time.Duration) *Exact {
 	c := &Exact{step, *e.Memory.clone(), e.Origin}
 	c.Origin.Had = slices.Clone(c.Origin.Had)
 	m := &c.Memory
-	dates := []*int64{&m.Epoch, &m.Ahead, &m.Settled, &m.Shrank, &m.Since, &m.Minority.Base, &m.Minority.Seen, &c.Origin.Born}
+	dates := []*int64{&m.Epoch, &m.Ahead, &m.Afresh, &m.Settled, &m.Shrank, &m.Since, &m.Minority.Base, &m.Minority.Seen, &c.Origin.Born}
 	for i := range m.Sizes {
 		dates = append(dates, &m.Sizes[i].From, &m.Sizes[i].To)
 	}
@@ -103,7 +108,7 @@ func (s Schedule) halves(date int64) int64 { return 2 * date / s.steps() }
 // Saved is cheap, and what it returns never changes.
 func (r *Router) Saved() Saved {
 	m, o, halves := r.memory, r.origin, r.schedule.halves
-	from := scope.Origin{Tag: o.Tag, Born: halves(o.Born), Unseen: o.Born == 0, Among: o.Among, Founding: scope.Founding(o.Founding), Checked: true}
+	from := scope.Origin{Tag: o.Tag, Born: halves(o.Born), Unseen: o.Born == 0, Among: o.Among, Founding: scope.Founding(o.Founding), Checked: o.Mark != 0 || o.Born == 0}
 	if m.Count == 0 {
 		return Saved{Origin: from, Heard: scope.Exactly(max(m.Expected, m.Met))}
 	}

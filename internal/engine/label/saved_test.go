@@ -25,7 +25,7 @@ const (
 )
 
 func booted(t *testing.T, disk string, routers int) *mesh {
-	m := newMesh(t, routers, 1)
+	m := newMesh(t, routers, uint64(routers))
 	for _, r := range m.routers {
 		r.disk = []byte(disk)
 	}
@@ -78,7 +78,7 @@ func TestADiskKeepsItsLabelAtAnotherStep(t *testing.T) {
 	var disk label.Saved
 	m.must(json.Unmarshal(m.routers[1].disk, &disk))
 
-	r := label.New(label.Schedule{Epoch: schedule.Epoch, Step: 2 * time.Second}, disk, 1)
+	r := label.New(label.Schedule{Epoch: schedule.Epoch, Step: 2 * time.Second}, disk, 1, 1)
 	c := label.Census{Epoch: 3 * (m.id() + 2*epoch), Sure: 9}
 	got, err := r.Hear(0, c, r.Decide(new(label.News), c), label.Counted)
 	if want := (label.Label{Partition: true, UsualCount: 10, Since: 3 * m.last[0].Since}); err != nil || got != want {

@@ -48,7 +48,7 @@ func (k size) standsFor(c Census) bool {
 func (m *memory) heedsLeaves() bool { return m.Count != 0 && m.Count <= heedsLeavesUpTo }
 
 // ripe reports whether a size's joiners have had time to be counted.
-func (p *pass) ripe(k size) bool { return k.From <= p.date-p.steps() }
+func (p *pass) ripe(k size) bool { return max(k.From, p.Afresh) <= p.date-p.steps() }
 
 // recent reports whether a fall can be from a size.
 func (p *pass) recent(k size) bool { return k.To == 0 || k.To >= p.date-p.steps() }
@@ -59,15 +59,15 @@ func (p *pass) worth(k size) float64 {
 
 func (p *pass) byWorth(a, b size) int { return cmp.Compare(p.worth(a), p.worth(b)) }
 
-// beginRun ends the run of the last answer, and begins one with the census.
-func (p *pass) beginRun() {
+// beginRun ends the run of the last answer, and begins one with the census. One with a stranger lacks a router of any size that it only equals.
+func (p *pass) beginRun(stranger bool) {
 	if len(p.Sizes) > 0 {
 		last := &p.Sizes[len(p.Sizes)-1]
 		// The last answer is recent however old it is: a refusal hides no fall, and a disk is not written while the count stays the same.
 		last.Count, last.Joining, last.To = p.Count, p.Joining, max(p.memory.date(), p.date-p.steps())
 	}
 	for i, k := range p.Sizes {
-		p.Sizes[i].Lost = p.heedsLeaves() && (k.Lost || k.lessLeavers() > p.census.total())
+		p.Sizes[i].Lost = p.heedsLeaves() && (k.Lost || k.lessLeavers() > p.census.total() || stranger && k.lessLeavers() == p.census.total())
 	}
 	p.Sizes = append(p.Sizes, size{Count: p.census.Sure, Joining: p.census.Joining, From: p.date})
 }
@@ -84,6 +84,9 @@ func (p *pass) recentMost() (from size, routers uint32) {
 
 // forgetSizes drops the sizes that can no longer be the recent most.
 func (p *pass) forgetSizes() {
+	if p.Afresh <= p.date-p.steps() {
+		p.Afresh = 0
+	}
 	firstRecent := slices.IndexFunc(p.Sizes, p.recent)
 	var old []size
 	for i, k := range p.Sizes[:firstRecent] {

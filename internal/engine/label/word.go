@@ -1,11 +1,16 @@
 package label
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol/scope"
 )
+
+// EarlierBoot is the instant of a word whose age is unknown.
+const EarlierBoot = time.Duration(math.MinInt64)
 
 // Word is an operator's, that the missing are gone for good, as a disk holds it.
 type Word = scope.Word
@@ -18,28 +23,46 @@ type word struct {
 	Date    int64  `wire:"date"`
 	// Since is in halves of an epoch, as on disks.
 	Since int64 `wire:"opt,varint"`
+	// Age, in steps, stands in for Date unless it is 0. It is for the word of a lone router, whose clock may be wrong by years.
+	Age int64 `wire:"opt,varint"`
+	// Knew is the size that a lone router took the mesh to have. It missed all of those, so it covers a disk with no more whatever the dates.
+	Knew uint32 `wire:"opt,varint"`
 }
+
+func (w word) lone() bool { return w.Count == 1 && w.Joining == 0 }
 
 // under reports whether the side still has the label that a word was given under.
 func (p *pass) under(w word) bool { return !p.whole() && w.Since == p.halves(p.Since) }
 
-// meaning is what a word says of this side. It says nothing if it is from another, which had too little of this and another label.
-func (p *pass) meaning(w word) (meant word, says bool) {
+// heed returns what a word says of this side. It says nothing if it is from another, which had too little of this and another label.
+func (p *pass) heed(w word) (meant word, says bool) {
+	if p.FromDisk && w.lone() && p.meshSize() <= w.Knew {
+		w.Date = p.date - 1
+	} else if w.Age != 0 {
+		w.Date = p.date - w.Age
+	}
 	had := size{Count: p.Count, Joining: p.Joining}
-	if i := slices.IndexFunc(p.Sizes, func(k size) bool { return k.From <= w.Date && w.Date <= k.To }); i >= 0 {
-		had = p.Sizes[i]
+	answer := slices.IndexFunc(p.Sizes, func(k size) bool { return k.From <= w.Date && w.Date <= cmp.Or(k.To, p.memory.date()) })
+	if answer >= 0 && p.Sizes[answer].To != 0 {
+		had = p.Sizes[answer]
 	}
 	olderDisk := p.FromDisk && p.memory.date() <= w.Date
-	if 2*uint64(w.Count) > uint64(had.Count) || olderDisk {
-		return w, w.Date < p.date
+	foreign := 2*uint64(w.Count) <= uint64(had.Count) && !olderDisk
+	if w.Date >= p.date || foreign && !p.under(w) {
+		return w, false
 	}
-	w.Count, w.Joining = had.Count, had.Joining // the routers that this side was counting were not missing
-	return w, w.Date < p.date && p.under(w)
+	if foreign { // the routers that this side was counting were not missing
+		w.Count, w.Joining = had.Count, had.Joining
+	}
+	if answer >= 0 {
+		p.Afresh = max(p.Afresh, w.Date)
+	}
+	return w, true
 }
 
 // forgive makes the memory that of a side which had been no larger than a word says, until the word's date. It reports whether that changed it.
 func (p *pass) forgive(w word) (forgave bool) {
-	w, says := p.meaning(w)
+	w, says := p.heed(w)
 	if !says {
 		return false
 	}
@@ -54,7 +77,9 @@ func (p *pass) forgive(w word) (forgave bool) {
 		if k.From <= w.Date && exceeds(k.Count, k.total()) {
 			p.Sizes[i], forgave = size{Count: min(k.Count, w.Count), From: k.From, To: k.To}, true
 		}
-		p.Sizes[i].Lost = k.Lost && k.From > w.Date
+	}
+	for len(p.Sizes) > 1 && p.Sizes[1].From <= w.Date {
+		p.Sizes = p.Sizes[1:]
 	}
 	falls := p.Falls
 	p.Falls = nil
@@ -81,26 +106,37 @@ func wordAbout(m *memory, c Census, s Schedule) word {
 	if c.Sure == 0 {
 		w.Count, w.Joining = c.Joining, 0
 	}
+	if w.lone() {
+		w.Knew = m.meshSize()
+	}
 	return w
 }
 
 // WordFor is the word about the router's newest pass, and changes nothing. There is none if that is over an epoch old:
 // nothing else shows who is missing, and the next is only a step away.
 func (r *Router) WordFor(now time.Duration) (Word, bool) {
-	w, s := r.present, r.schedule
-	if w.Count == 0 || now-r.presentAt > s.Epoch {
+	if r.present.Count == 0 || now-r.presentAt > r.schedule.Epoch {
 		return Word{}, false
 	}
-	date := s.halves(w.Date)
-	past := time.Duration(2*w.Date-date*s.steps()) * s.Step / 2
-	return Word{Count: w.Count, Newcomers: w.Joining, Date: date, Past: past, Since: w.Since}, true
+	return r.present.onDisk(r.schedule), true
 }
 
-// AcceptLosses has the router report a word until its side is whole. The word may be one that an earlier process was given.
-func (r *Router) AcceptLosses(w Word) {
+// WordAlone is the word of a router that reaches no other.
+func (r *Router) WordAlone(epoch int64) Word {
+	return wordAbout(r.memory, Census{Epoch: epoch, Joining: 1}, r.schedule).onDisk(r.schedule)
+}
+
+func (w word) onDisk(s Schedule) Word {
+	date := s.halves(w.Date)
+	past := time.Duration(2*w.Date-date*s.steps()) * s.Step / 2
+	return Word{Count: w.Count, Newcomers: w.Joining, Date: date, Past: past, Since: w.Since, Knew: w.Knew}
+}
+
+// AcceptLosses has the router report a word, given at some instant, until its side is whole. An earlier process may have been given it.
+func (r *Router) AcceptLosses(w Word, at time.Duration) {
 	s := r.schedule
 	date := (w.Date*s.steps() + int64(2*w.Past/s.Step)) / 2
-	r.given, r.word = w, word{Count: w.Count, Joining: w.Newcomers, Date: date, Since: w.Since}
+	r.given, r.givenAt, r.word = w, at, word{Count: w.Count, Joining: w.Newcomers, Date: date, Since: w.Since, Knew: w.Knew}
 }
 
 // Needs reports whether a word must be given again after a restart from a disk that holds some memory.
@@ -109,11 +145,13 @@ func (r *Router) Needs(w Word, onDisk scope.Memory) bool {
 	return r.given == w || older && w.Date <= r.schedule.halves(r.memory.date())
 }
 
-// retireWord drops a word once a later answer is whole, or an answer shows that a wrong clock has dated it.
+// retireWord drops a word once an answer is whole that has had time to hear it, or one shows that a wrong clock has dated it. A lone router's must first have met others.
 func (r *Router) retireWord(next *memory, part Part) {
-	done := next.date() > r.word.Date && next.whole()
-	misdated := next.date() < r.word.Date-r.schedule.steps()
-	if part != Out && (done || misdated) {
+	done := next.date() > r.word.Date+r.schedule.steps()/2 && next.whole() || next.date() < r.word.Date-r.schedule.steps()
+	if r.word.lone() {
+		done = part == Counted && next.Count > 1
+	}
+	if part != Out && done {
 		r.word, r.given = word{}, Word{}
 	}
 }
