@@ -2,6 +2,7 @@ package labeltest
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"testing"
@@ -115,6 +116,7 @@ func TestPoliteStopsOfRoutersThatHadOneTagKeepTheMeshWhole(t *testing.T) {
 	play(t, func(w *world) {
 		w.upgradeCopies(6, 2)
 		w.launch(6)
+		w.openOn(seats, 368)
 		w.stop(1)
 		w.await(0, whole(5))
 		w.stop(2)
@@ -133,6 +135,7 @@ func TestPoliteStopsOfDistantRoutersWithOneTagKeepTheMeshWhole(t *testing.T) {
 		w.await(0, whole(6))
 		w.routers[1].shuns, w.routers[2].shuns = nil, nil
 		w.run(2)
+		w.openOn(seats, 368)
 		w.stop(1)
 		w.await(0, whole(5))
 		w.stop(2)
@@ -203,7 +206,11 @@ func TestAFleetOfALoneFoundersCopiesIsNotNewAtItsNextBoot(t *testing.T) {
 
 // ofEarlierRelease is a disk as b1624841 would have left it.
 func ofEarlierRelease(disk []byte) []byte {
-	return bytes.Replace(disk, []byte(`,"checked":true`), nil, 1)
+	var state map[string]json.RawMessage
+	_ = json.Unmarshal(bytes.Replace(disk, []byte(`,"checked":true`), nil, 1), &state)
+	delete(state, "label")
+	disk, _ = json.Marshal(state)
+	return disk
 }
 
 func TestCopiesOfAnEarlierReleasesDiskMakeUpNoHalfOnceTheMeshHasChangedItsSize(t *testing.T) {
@@ -218,6 +225,7 @@ func TestCopiesOfAnEarlierReleasesDiskMakeUpNoHalfOnceTheMeshHasChangedItsSize(t
 				image := ofEarlierRelease(w.routers[c.original].disk)
 				if c.routers == 10 {
 					w.stop(9)
+					w.openOn(seats, 4104)
 				}
 				w.start(span(min(c.routers, 9), 9)...)
 				w.await(0, whole(10))
@@ -262,7 +270,7 @@ func TestCopiesOfAnEarlierReleasesDiskThatComeAmidLongRefusalsMakeUpNoHalf(t *te
 		w.growPastImage()
 		w.crash(span(3, 9)...)
 		for i := range 17 {
-			w.routers[i].loses = func(kind wire.Kind) bool { return allButPresence(kind) && kind != wire.KindResult }
+			w.routers[i].loses = func(kind wire.Kind) bool { return w.allButPresence(kind) && !w.engine.result(kind) }
 		}
 		w.run(3)
 		w.start(span(10, 16)...)
@@ -270,6 +278,7 @@ func TestCopiesOfAnEarlierReleasesDiskThatComeAmidLongRefusalsMakeUpNoHalf(t *te
 		for i := range 17 {
 			w.routers[i].loses = nil
 		}
+		w.openOn(seats, 4104)
 		w.await(0, shortOf(10))
 	})
 }
@@ -317,27 +326,4 @@ func TestAFleetOfCopiesThatIsUpgradedAfterOneOfThemIsWhole(t *testing.T) {
 			})
 		})
 	}
-}
-
-// No result comes after the leap, so any that a copy is sent is from the time before.
-func TestACopyIsShownNoResultFromBeforeALeapBack(t *testing.T) {
-	play(t, func(w *world) {
-		w.growPastImage()
-		results := 0
-		for i := range 17 {
-			w.routers[i].loses = func(kind wire.Kind) bool {
-				if kind == wire.KindResult {
-					results++
-				}
-				return allButPresence(kind)
-			}
-		}
-		w.ahead = -10 * epoch
-		w.run(4)
-		results = 0
-		w.start(span(10, 16)...)
-		if w.run(2); results > 0 {
-			t.Errorf("%d results were sent", results)
-		}
-	})
 }

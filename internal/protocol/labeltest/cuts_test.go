@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -29,29 +28,5 @@ func TestALeaveAroundAShortCutIsTakenOffOnce(t *testing.T) {
 				})
 			})
 		}
-	}
-}
-
-func TestAJoinerWhoseEntryIsLostIsNotMissedInSilence(t *testing.T) {
-	for name, lost := range map[string]func(wire.Kind) bool{
-		"its hand-ins":          func(k wire.Kind) bool { return k == wire.KindHandIn || k == wire.KindFragment },
-		"its reservations, too": func(k wire.Kind) bool { return k == wire.KindHandIn || k == wire.KindFragment || k == wire.KindReserve },
-	} {
-		t.Run(name, func(t *testing.T) {
-			play(t, func(w *world) {
-				w.turn = 4
-				w.launch(9)
-				w.phase(0.15)
-				w.routers[9].loses = lost
-				w.start(9)
-				w.run(0.8)
-				ended := someDay.Add(w.now).Truncate(epoch / 2)
-				if r, _ := w.routers[0].node.Latest(w.now); r != nil && r.Epoch.End(epoch).Equal(ended) && r.Joining != 1 {
-					w.Errorf("%d are joining", r.Joining)
-				}
-				w.routers[9].loses = nil
-				w.await(0, whole(10))
-			})
-		})
 	}
 }

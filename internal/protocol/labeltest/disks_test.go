@@ -12,7 +12,11 @@ import (
 func (w *world) replace(old, fresh []int) {
 	w.phase(0.1)
 	w.start(fresh...)
-	w.run(1.25)
+	if w.engine == seats { // whose next id ends sooner
+		w.run(1.02)
+	} else {
+		w.run(1.25)
+	}
 	w.stop(old...)
 }
 
@@ -218,6 +222,7 @@ func TestRoutersReplacedUnderAFallAreNotNewToALaterMinority(t *testing.T) {
 	testenv.Long(t)
 	play(t, func(w *world) {
 		w.replaceUnderAFall(w.stop)
+		w.openOn(seats, 2741)
 		w.await(0, whole(10))
 	})
 }

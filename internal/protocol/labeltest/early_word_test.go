@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidepool.example/tidepool/internal/protocol"
-	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -236,7 +235,7 @@ func TestAWordJustAfterARebootCoversNoLaterCut(t *testing.T) {
 	play(t, func(w *world) {
 		w.launch(12)
 		w.phase(0.1)
-		w.routers[1].misses = func(kind wire.Kind) bool { return kind == wire.KindResult }
+		w.routers[1].misses = w.engine.result
 		w.start(1)
 		w.run(0.1)
 		w.acceptLosses(1)

@@ -50,6 +50,9 @@ func TestTheFirstRoutersWordActsWhateverItsClockSays(t *testing.T) {
 						w.knownBug(620, 2, whole(4))
 						return
 					}
+					if c.knew == 3 && c.restarts {
+						w.openOn(seats, 620)
+					}
 					w.await(2, whole(4))
 					w.crash(3)
 					w.await(2, shortOf(4))
@@ -149,6 +152,7 @@ func TestTheFirstRoutersWordActsThoughTheTimeNeverComes(t *testing.T) {
 				w.acceptLosses(1)
 				w.await(1, whole(1))
 				w.start(0, 2, 3)
+				w.openOn(seats, 620)
 				w.await(2, whole(4))
 			})
 		})

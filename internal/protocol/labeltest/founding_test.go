@@ -94,7 +94,11 @@ func TestAMeshGoesOnThoughAllRestartBeforeItsFirstAnswer(t *testing.T) {
 		w.run(0.5)
 		w.move(1, 4, 5)
 		w.start(span(0, 5)...)
-		w.refuse(4, 5)
+		if w.engine == seats { // a pass has made them members
+			w.await(4, shortOf(6))
+		} else {
+			w.refuse(4, 5)
+		}
 		w.await(1, whole(4))
 	})
 }
@@ -141,6 +145,11 @@ func TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce(t *testing.T) {
 		}
 		w.run(0.3)
 		w.move(1, 1)
+		if w.engine == seats { // it may have heard no pass, and then knows only of a founder
+			w.run(4)
+			w.throughout(1, []string{shortOf(2), shortOf(6)}, func() { w.run(1) })
+			return
+		}
 		w.await(1, shortOf(6))
 	})
 }

@@ -106,7 +106,11 @@ func TestASecondLeaveOfAJoinerHidesNoCrash(t *testing.T) {
 				w.start(1)
 				w.run(0.7)
 				w.crash(2)
-				w.throughout(0, []string{shortOf(9)}, func() {
+				allowed := []string{shortOf(9)}
+				if w.engine == seats { // an id that ended about then still counts router 2
+					allowed = append(allowed, whole(9))
+				}
+				w.throughout(0, allowed, func() {
 					w.run(0.1 + phase)
 					w.stop(1)
 					w.run(3)

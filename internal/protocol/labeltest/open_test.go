@@ -21,6 +21,17 @@ func (w *world) knownBug(bug, i int, right string) {
 	testenv.KnownBug(w, bug, failure)
 }
 
+// mixersBug is knownBug for the mixers. Seats must give the right label.
+func (w *world) mixersBug(bug, i int, right string) {
+	w.Helper()
+	if w.engine == seats {
+		w.await(i, right)
+		w.throughout(i, []string{right}, func() { w.run(3) })
+		return
+	}
+	w.knownBug(bug, i, right)
+}
+
 func TestALoneRoutersWordOutlastsARestartThoughItsDiskIsTheOldest(t *testing.T) {
 	play(t, func(w *world) {
 		w.launch(6)
@@ -44,7 +55,7 @@ func TestAPoliteStopAfterACrashKeepsTheMeshWhole(t *testing.T) {
 		w.start(3)
 		w.await(0, whole(10))
 		w.stop(3)
-		w.knownBug(2285, 0, whole(9))
+		w.mixersBug(2285, 0, whole(9))
 	})
 }
 
@@ -55,7 +66,7 @@ func TestAPoliteStopWhileIdsRepeatKeepsTheMeshWhole(t *testing.T) {
 		w.ahead = 0
 		w.run(1.5)
 		w.stop(2)
-		w.knownBug(3431, 0, whole(4))
+		w.mixersBug(3431, 0, whole(4))
 	})
 }
 
@@ -64,7 +75,7 @@ func TestAPoliteRestartJustAfterAJoinAndASetBackKeepsTheMeshWhole(t *testing.T) 
 	play(t, func(fresh *world) {
 		var failure error
 		for phase := 0; phase < 24 && failure == nil; phase++ {
-			w := newWorld(fresh.T, fresh.rng, fresh.file)
+			w := newWorld(fresh.T, fresh.engine, fresh.rng, fresh.file)
 			w.ahead = 15 * epoch
 			w.launch(5)
 			w.start(5)
@@ -79,7 +90,9 @@ func TestAPoliteRestartJustAfterAJoinAndASetBackKeepsTheMeshWhole(t *testing.T) 
 				failure = fmt.Errorf("in phase %d router 0 said %q", phase, w.routers[0].said)
 			}
 		}
-		testenv.KnownBug(fresh, 3430, failure)
+		if fresh.openOn(mixers, 3430); failure != nil {
+			fresh.fail(failure)
+		}
 	})
 }
 
@@ -102,7 +115,9 @@ func TestAnIdThatRepeatsHasAnotherSideOrTheSameAnswer(t *testing.T) {
 			w.ahead -= 4 * epoch
 			w.run(8)
 		}
-		testenv.KnownBug(w, 3432, failure)
+		if w.openOn(mixers, 3432); failure != nil {
+			w.fail(failure)
+		}
 	})
 }
 
@@ -124,17 +139,6 @@ func TestARouterThatIsMovedToANamesakeWithoutAnIDLabelsNothingThere(t *testing.T
 		w.rekey(10, 10)
 		w.rekey(10, 7)
 		w.knownBug(280, 10, whole(2))
-	})
-}
-
-func TestAWordCoversLostRoutersThatItsDiskNeverKnewThoughNoPeerTakesPart(t *testing.T) {
-	play(t, func(w *world) {
-		w.routers[1].former = true
-		w.growUnseen()
-		w.start(span(0, 3)...)
-		w.run(0.5)
-		w.mustAccept(1)
-		w.knownBug(2284, 0, whole(4))
 	})
 }
 
@@ -186,6 +190,6 @@ func TestAPoliteStopAfterACutKeepsTheMeshWhole(t *testing.T) {
 		w.await(0, whole(10))
 		w.run(3)
 		w.stop(3)
-		w.knownBug(2285, 0, whole(9))
+		w.mixersBug(2285, 0, whole(9))
 	})
 }

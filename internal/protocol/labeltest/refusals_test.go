@@ -9,7 +9,7 @@ import (
 func (w *world) replaceAmidRefusals(routers int, overlap, apart float64) {
 	w.launch(routers)
 	for i := range w.routers {
-		w.routers[i].loses = allButPresence
+		w.routers[i].loses = w.allButPresence
 	}
 	for i := routers / 3; i < routers; i++ {
 		w.start(i + routers)
@@ -29,6 +29,7 @@ func TestRoutersThatCrashOneByOneAmidRefusalsAndAreReplacedMakeNoMinority(t *tes
 		t.Run(fmt.Sprint(routers), func(t *testing.T) {
 			play(t, func(w *world) {
 				w.replaceAmidRefusals(routers, 2, 0)
+				w.openOn(seats, 1210)
 				w.await(0, whole(routers))
 			})
 		})

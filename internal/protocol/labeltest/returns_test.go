@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tidepool.example/tidepool/internal/protocol/wire"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -30,6 +29,9 @@ func TestARouterThatCrashesJustAfterAPoliteRestartIsMissed(t *testing.T) {
 				w.run(off)
 				w.start(3)
 				w.run(ran)
+				if ran < 0.1 { // no pass has had the process
+					w.openOn(seats, 4104)
+				}
 				w.crash(3)
 				w.run(2)
 				w.throughout(0, []string{shortOf(8)}, func() { w.run(2) })
@@ -49,7 +51,7 @@ func TestARefusalHidesNoReturnFromAPoliteLeave(t *testing.T) {
 		w.await(0, whole(7))
 		answers := len(w.routers[0].said)
 		for i := range 8 {
-			w.routers[i].loses = allButPresence
+			w.routers[i].loses = w.allButPresence
 		}
 		w.start(3)
 		w.run(0.8)
@@ -60,6 +62,7 @@ func TestARefusalHidesNoReturnFromAPoliteLeave(t *testing.T) {
 		for i := range 8 {
 			w.routers[i].loses = nil
 		}
+		w.openOn(seats, 4104)
 		w.await(0, shortOf(8))
 	})
 }
@@ -99,7 +102,7 @@ func TestALeaverIsBackThoughItGetsNoResult(t *testing.T) {
 		w.start(4)
 		w.await(0, shortOf(5))
 		w.phase(phase)
-		w.routers[4].misses = func(kind wire.Kind) bool { return kind == wire.KindResult }
+		w.routers[4].misses = w.engine.result
 		w.move(0, 4)
 		w.throughout(0, []string{shortOf(5), shortOf(6)}, func() { w.run(5) })
 		w.await(0, shortOf(6))

@@ -4,11 +4,17 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
+	"time"
 
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/protocol/scope"
 	"tidepool.example/tidepool/internal/saving"
 )
+
+// end is when an id of the engine ends.
+func (w *world) end(id protocol.EpochID) time.Time {
+	return time.Unix(0, int64(id)*int64(w.engine.step))
+}
 
 func TestARemnantOfALargeSideKeepsASinceThatNoMixerKnows(t *testing.T) {
 	then := someDay.UnixNano()/int64(epoch/2) - 20
@@ -32,7 +38,7 @@ func TestARemnantOfALargeSideKeepsASinceThatNoMixerKnows(t *testing.T) {
 				for len(w.routers[0].said) == 0 && w.now < 6*epoch {
 					w.run(0.1)
 				}
-				if r, _ := w.routers[0].node.Latest(w.now); r == nil || int64(r.Since) != labeled.Since {
+				if r, _ := w.routers[0].node.Latest(w.now); r == nil || !w.end(r.Since).Equal(protocol.EpochID(labeled.Since).End(epoch)) {
 					w.Errorf("it has been short since %d, and says %+v", labeled.Since, r)
 				}
 			})

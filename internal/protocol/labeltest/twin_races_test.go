@@ -3,8 +3,6 @@ package labeltest
 import (
 	"net/netip"
 	"testing"
-
-	"tidepool.example/tidepool/internal/protocol/wire"
 )
 
 // restartAheadOfGreetings boots four of seven twice. The first processes' greetings come again after the second ones', from a port.
@@ -18,7 +16,7 @@ func (w *world) restartAheadOfGreetings(port uint16) {
 	var greetings []packet
 	for end := w.now + epoch/2; w.now < end; w.run(float64(delay) / float64(epoch)) {
 		for _, p := range w.packets {
-			if b, ok := wire.Decode(p.payload).(*wire.Beat); ok && b.Restart != nil && p.to < lost[0] {
+			if p.from >= lost[0] && p.to < lost[0] && w.engine.greets(p.payload) {
 				greetings = append(greetings, p)
 			}
 		}

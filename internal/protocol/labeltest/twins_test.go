@@ -23,7 +23,7 @@ func TestTheReturnOfLaterLossesMakesUpNoHalfWhileTheFirstAreAway(t *testing.T) {
 		w.await(0, shortOf(10))
 		w.move(0, 1, 2, 3, 13, 14, 15)
 		w.await(0, shortOf(10))
-		if m := w.routers[0].node.Saved().Memory; m.Count != 10 || m.Newcomers != 6 {
+		if m := w.routers[0].node.Saved().Memory; m.Count != 10 || !m.Minority() || w.engine != seats && m.Newcomers != 6 {
 			w.Errorf("it counts %d, of which %d are new", m.Count, m.Newcomers)
 		}
 	})

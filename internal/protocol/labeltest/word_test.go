@@ -204,6 +204,11 @@ func TestAWordEndsTheLabelOfJoinersThatLostTheMesh(t *testing.T) {
 					w.run(after)
 					w.crash(span(0, members-1)...)
 					w.run(3)
+					if w.engine == seats && w.routers[20].node.Saved().Outsider { // they have been in no pass, so they wait to be told
+						w.found(20, 0)
+						w.await(21, whole(2))
+						return
+					}
 					w.acceptLosses(20)
 					side := 1 + len(w.routers[20].node.Status(w.now).Links)
 					w.await(20, whole(side))
