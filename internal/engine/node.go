@@ -178,7 +178,7 @@ func (n *Node) Receive(now protocol.Instant, from netip.AddrPort, sender protoco
 		n.hearSelf(shared.AddressOf(from))
 		return
 	}
-	n.net.Hear(shared.AddressOf(from))
+	n.net.Hear(wire.Peer{Addr: shared.AddressOf(from), ID: sender})
 	if len(payload) > 0 && clock.Owns(payload[0]) {
 		n.receiveTime(from, sender, payload, true)
 	} else if d, ok := n.net.Receive(from, sender, payload); ok && n.clock.Synced() {
@@ -224,7 +224,6 @@ func (n *Node) dispatch(d overlay.Delivery) {
 		}
 		if n.seat.Prompt(m.Echo) {
 			n.log.Meet(n.env.Schedule, m.Ring, n.env.Mesh)
-			n.client.TryThrough(d.From)
 		}
 		n.seat.OnDirections(d.From, m)
 	case *wire.Goodbye:

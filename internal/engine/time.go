@@ -35,7 +35,7 @@ func (n *Node) receiveTime(from netip.AddrPort, sender protocol.NodeID, payload 
 	case clock.Self:
 		n.hearSelf(peer.Addr)
 	case clock.Outsider, clock.Dissenter, clock.Member:
-		n.net.Hear(peer.Addr)
+		n.net.Hear(peer)
 		n.net.NoteTrip(event.Trip)
 		if event.Seen.IsValid() || n.seat.Searching() { // the clock's own probes are no search for a seat
 			n.seat.Probed(peer, event.Outcome == clock.Member)

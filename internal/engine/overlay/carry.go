@@ -1,56 +1,90 @@
 package overlay
 
-import "tidepool.example/tidepool/internal/engine/wire"
+import (
+	"slices"
+	"unique"
 
-// mostCarriers have one payload in turn. Each hands it to at most one more, so that bounds its cost, loops included.
-const mostCarriers = 5
+	"tidepool.example/tidepool/internal/engine/wire"
+)
 
-// carry takes a payload one leg.
+// maxCargo leaves room for a Carry around the longest message, with an IPv6 peer for each carrier.
+const maxCargo = wire.MaxBody - 16 - 27*wire.MaxCarriers
+
+// Route is a router, and the carriers that take messages to it and back, if any. Equal routes are ==.
+type Route struct {
+	wire.Peer
+	via unique.Handle[carriers]
+	// seeks is as in wire.Carry.
+	seeks bool
+}
+
+type carriers struct {
+	count int
+	peers [wire.MaxCarriers]wire.Peer
+}
+
+// Direct is the route to a peer without a carrier.
+func Direct(p wire.Peer) Route { return Route{Peer: p} }
+
+// Through is the route to a peer by way of some carriers, the nearest first. Any beyond wire.MaxCarriers are left out.
+func Through(p wire.Peer, via ...wire.Peer) Route {
+	if len(via) == 0 {
+		return Direct(p)
+	}
+	var c carriers
+	c.count = copy(c.peers[:], via)
+	return Route{Peer: p, via: unique.Make(c)}
+}
+
+// Carried reports whether the route has a carrier.
+func (r Route) Carried() bool { return r.via != unique.Handle[carriers]{} }
+
+func (r Route) carriers() []wire.Peer {
+	if !r.Carried() {
+		return nil
+	}
+	c := r.via.Value()
+	return c.peers[:c.count]
+}
+
+// seeking is the route for a packet that has yet to prove it.
+func (r Route) seeking() Route {
+	r.seeks = true
+	return r
+}
+
+// dispatch sends a Carry on its first leg.
+func (n *Net) dispatch(to Route, p wire.Pass, cargo []byte) {
+	legs := append(to.carriers(), to.Peer)
+	n.Send(Direct(legs[0]), p, &wire.Carry{Seeks: to.seeks, Ahead: legs[1:], Cargo: cargo})
+}
+
+// carry takes a Carry one leg, or opens it.
 func (n *Net) carry(from Route, p wire.Pass, m *wire.Carry) (Delivery, bool) {
-	if from.Carried() || len(m.Cargo) == 0 || len(m.Cargo) > maxCargo {
+	if from.Carried() || len(m.Cargo) > maxCargo {
 		n.Malformed++
 		return Delivery{}, false
 	}
-	origin, carriers := from, uint8(1)
-	if m.Handed != nil {
-		origin, carriers = Route{m.Handed.Origin, from.Peer}, min(m.Handed.Carriers, mostCarriers)+1
+	if !m.Seeks && len(m.Behind) > 0 {
+		n.noteTrunk(from.Peer)
 	}
-	switch {
-	case origin.ID == n.env.ID:
-	case m.Delivered && m.Other.ID != n.env.ID:
-		return n.open(Route{m.Other, from.Peer}, m.Cargo)
-	case !m.Delivered && m.Other.ID == n.env.ID:
-		return n.open(origin, m.Cargo)
-	case !m.Delivered && m.Other.Addr.Valid():
-		if origin.Carried() { // the reply has to find the way back
-			n.wayTo(origin.Peer).Route = origin
+	behind := append(slices.Clip(m.Behind), from.Peer)
+	if len(m.Ahead) > 0 {
+		n.Send(Direct(m.Ahead[0]), p, &wire.Carry{Seeks: m.Seeks, Behind: behind, Ahead: m.Ahead[1:], Cargo: m.Cargo})
+		if m.Seeks && len(m.Ahead) == 1 && len(behind) < wire.MaxCarriers {
+			n.handOn(errand{behind, m.Ahead[0], n.env.Now}, p, m.Cargo)
 		}
-		n.forward(m.Other, p, &wire.Carry{Other: origin.Peer, Delivered: true, Cargo: m.Cargo})
-		if next := n.onward(m.Other.ID); carriers < mostCarriers && next.ID != from.ID && next.ID != origin.ID && next.ID != m.Other.ID {
-			n.forward(next, p, &wire.Carry{Other: m.Other, Cargo: m.Cargo, Handed: &wire.Handed{Origin: origin.Peer, Carriers: carriers}})
-		}
+		return Delivery{}, false
 	}
-	return Delivery{}, false
-}
-
-func (n *Net) forward(to wire.Peer, p wire.Pass, m *wire.Carry) {
-	if !to.Addr.Valid() {
-		return
+	slices.Reverse(behind[1:])
+	back := Through(behind[0], behind[1:]...)
+	if m.Seeks {
+		n.dispatch(back, p, nil)
+	} else {
+		n.prove(back)
 	}
-	withPayload(p, m, func(payload []byte) {
-		if len(payload) <= wire.MaxPayload { // the longest cargo has no room for a second carrier
-			n.Transmit(to, payload)
-		}
-	})
-}
-
-// onward is the carrier that this router needs itself, if any: for one router, or else for the last that it could not reach.
-func (n *Net) onward(to wire.ID) (via wire.Peer) {
-	if at := n.ways.index(to); at >= 0 && n.ways.list[at].Carried() {
-		return n.ways.list[at].Via
+	if len(m.Cargo) == 0 {
+		return Delivery{}, false
 	}
-	if n.env.Since(n.ways.provenAt) < 2*n.env.Period {
-		return n.ways.proven
-	}
-	return via
+	return n.open(back, m.Cargo)
 }

@@ -18,10 +18,8 @@ import (
 // So on a lossy line a long message needs hardly more tries than a short one. This is random linear coding (Ho and others, 2006).
 
 const (
-	// maxCargo leaves room for a Carry around a payload: its header, flags, an IPv6 peer and a length.
-	maxCargo = wire.MaxPayload - 3 - 1 - 26 - 2
-	// rowBytes likewise leaves room for a Fragment. A row begins with a bit for each part, and mixBytes hold those of the longest body.
-	rowBytes, mixBytes = maxCargo - 3 - 8 - 3, 48
+	// rowBytes leaves room for a Fragment. A row begins with a bit for each part, and mixBytes hold those of the longest body.
+	rowBytes, mixBytes = wire.MaxPayload - 3 - 8 - 3, 48
 	partBytes          = rowBytes - mixBytes
 	// A head has at least grain bytes, and the body a multiple of that. A head that grows a little then seldom moves the cut.
 	grain = partBytes / 2

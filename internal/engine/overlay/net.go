@@ -15,18 +15,6 @@ type Sender interface {
 	Send(to netip.AddrPort, receiver wire.ID, payload []byte)
 }
 
-// Route is a router, and the third one that carries messages to it and back, if any.
-type Route struct {
-	wire.Peer
-	Via wire.Peer
-}
-
-// Direct is the route to a peer without a carrier.
-func Direct(p wire.Peer) Route { return Route{Peer: p} }
-
-// Carried reports whether the route has a carrier.
-func (r Route) Carried() bool { return r.Via.Addr.Valid() }
-
 // Delivery is a message that has come, with the way back.
 type Delivery struct {
 	From    Route
@@ -47,11 +35,12 @@ type Net struct {
 	own       []Delivery // what the router has sent to itself
 	assembler Assembler
 	ways      ways
+	helpers   helpers
 }
 
 // New is the Net of a process that starts now.
 func New(e *env.Env, out Sender) *Net {
-	return &Net{Line: newLine(e), Reach: Reach{env: e}, Contacts: Contacts{env: e}, env: e, out: out}
+	return &Net{Line: newLine(e), Reach: Reach{env: e}, Contacts: Contacts{env: e}, env: e, out: out, ways: ways{repeated: firstGuess}}
 }
 
 // Send transmits a message of any size about a pass. One to the router itself is kept for Own, and must not be changed.
@@ -64,28 +53,24 @@ func (n *Net) Send(to Route, p wire.Pass, m wire.Message) {
 		return
 	}
 	withPayload(p, m, func(payload []byte) {
-		if len(payload) <= maxCargo {
-			n.transmit(to, p, payload)
+		if to.Carried() { // each leg cuts it up anew
+			n.dispatch(to, p, payload)
+			return
+		}
+		if len(payload) <= wire.MaxPayload {
+			n.Transmit(to.Peer, payload)
 			return
 		}
 		unanswered := n.unanswered
 		for _, f := range fragments(payload, n.env.Rand) {
 			n.unanswered = unanswered // they ask for one reply, so they are one sign of a dead line
-			withPayload(p, &f, func(part []byte) { n.transmit(to, p, part) })
+			withPayload(p, &f, func(part []byte) { n.Transmit(to.Peer, part) })
 		}
 	})
 }
 
 // Tell is Send for a message that is about no pass.
 func (n *Net) Tell(to Route, m wire.Message) { n.Send(to, n.env.Current(), m) }
-
-func (n *Net) transmit(to Route, p wire.Pass, payload []byte) {
-	if !to.Carried() {
-		n.Transmit(to.Peer, payload)
-		return
-	}
-	withPayload(p, &wire.Carry{Other: to.Peer, Cargo: payload}, func(outer []byte) { n.Transmit(to.Via, outer) })
-}
 
 // Transmit sends one datagram as it is.
 func (n *Net) Transmit(to wire.Peer, payload []byte) {
@@ -105,12 +90,13 @@ func (n *Net) Own() (d Delivery, ok bool) {
 }
 
 // Hear notes that an authentic datagram has come.
-func (n *Net) Hear(from wire.Address) {
+func (n *Net) Hear(from wire.Peer) {
 	n.noteHeard()
 	n.assembler.Forget(n.env.Now - n.env.Period - n.env.Blur())
-	if n.noteCaller(from); n.Few() {
-		n.Learn(wire.Contact{Addr: from})
+	if n.noteCaller(from.Addr); n.Few() {
+		n.Learn(wire.Contact{Addr: from.Addr})
 	}
+	n.noteHelper(from)
 }
 
 // Receive reads a payload. It returns false if that is all that there is to do with it.
@@ -120,7 +106,13 @@ func (n *Net) Receive(from netip.AddrPort, sender wire.ID, payload []byte) (Deli
 
 func (n *Net) open(from Route, payload []byte) (Delivery, bool) {
 	message, p := wire.Decode(payload, n.env.Current())
-	n.ways.note(from, n.env.Now)
+	switch message.(type) {
+	case *wire.Carry, *wire.Fragment: // they may only be passing through
+	default:
+		if n.ways.last = from; !from.Carried() {
+			n.prove(from)
+		}
+	}
 	switch m := message.(type) {
 	case nil:
 		if !wire.Later(payload) {

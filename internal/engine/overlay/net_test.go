@@ -39,11 +39,11 @@ func TestAMessageOfAnySizeArrivesOnceInDatagramsThatFit(t *testing.T) {
 		sizes = append(sizes, size)
 	}
 	for _, size := range sizes {
-		for _, via := range []wire.Peer{{}, carrier.Peer} {
+		for _, via := range [][]wire.Peer{nil, {carrier.Peer}} {
 			got := inbox(to)
-			from.Net.Tell(overlay.Route{Peer: to.Peer, Via: via}, message(size))
+			from.Net.Tell(overlay.Through(to.Peer, via...), message(size))
 			n.Run(100 * time.Millisecond)
-			if len(*got) != 1 || !holds((*got)[0], message(size)) || (*got)[0].From != (overlay.Route{Peer: from.Peer, Via: via}) {
+			if len(*got) != 1 || !holds((*got)[0], message(size)) || (*got)[0].From != overlay.Through(from.Peer, via...) {
 				t.Fatalf("%d bytes by way of %v: %d deliveries, or the wrong one", size, via, len(*got))
 			}
 		}
@@ -103,7 +103,7 @@ func TestNothingIsCarriedTwice(t *testing.T) {
 	n := overlaytest.New(1)
 	from, first, second, to := n.Add(1), n.Add(2), n.Add(3), n.Add(4)
 	got := inbox(to)
-	from.Net.Tell(overlay.Route{Peer: second.Peer, Via: first.Peer}, &wire.Carry{Other: to.Peer, Cargo: wire.Append(nil, overlaytest.FirstPass, message(1))})
+	from.Net.Tell(overlay.Through(second.Peer, first.Peer), &wire.Carry{Ahead: []wire.Peer{to.Peer}, Cargo: wire.Append(nil, overlaytest.FirstPass, message(1))})
 	if n.Run(time.Second); len(*got) != 0 || second.Net.Malformed != 1 {
 		t.Errorf("%d deliveries, and %d payloads counted as malformed", len(*got), second.Net.Malformed)
 	}
@@ -113,7 +113,7 @@ func FuzzReceive(f *testing.F) {
 	pair := overlaytest.New(1)
 	peer, payload := pair.Add(1).Peer, func(m wire.Message) []byte { return wire.Append(nil, overlaytest.FirstPass, m) }
 	f.Add(payload(&wire.Fragment{Length: 1, Part: []byte{1, 1}}), payload(&wire.Fragment{Head: true, Length: 1, Part: []byte{2}}))
-	f.Add(payload(&wire.Carry{Other: peer, Cargo: payload(&wire.Knock{Door: peer})}), payload(&wire.Knock{Door: peer}))
+	f.Add(payload(&wire.Carry{Seeks: true, Ahead: []wire.Peer{peer}, Cargo: payload(&wire.Knock{Door: peer})}), payload(&wire.Knock{Door: peer}))
 	f.Add(payload(&wire.Contacts{List: []wire.Contact{{Addr: peer.Addr}}}), payload(&wire.WantContacts{Kin: 1}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		n, sent := overlaytest.New(1), 0

@@ -21,7 +21,7 @@ func TestOnlyKnocksThatStrangersMayHaveMadeShowARouterShut(t *testing.T) {
 		if r.Net.Shut() != want {
 			t.Errorf("among %d routers it is shut: %v", routers, !want)
 		}
-		if r.Net.Hear(n.Add(100).Addr); r.Net.Shut() {
+		if r.Net.Hear(n.Add(100).Peer); r.Net.Shut() {
 			t.Errorf("among %d routers it is shut though a stranger has called", routers)
 		}
 	}

@@ -75,7 +75,7 @@ func (b *harness) take(i int) packet {
 }
 
 func (p packet) deliver() {
-	p.to.net.Hear(p.from.peer.Addr)
+	p.to.net.Hear(p.from.peer)
 	d, _ := p.to.net.Receive(p.from.peer.Addr.AddrPort(), p.from.peer.ID, p.payload)
 	switch m := d.Message.(type) {
 	case *wire.Renewal:

@@ -87,8 +87,6 @@ type attempt struct {
 	said          wire.Receipt
 	confirmedFrom int
 	confirmAt     time.Duration
-	// carriers have each been given an extra try.
-	carriers []wire.ID
 }
 
 // NewClient begins with the next pass to open, or with one that is open now.
@@ -143,7 +141,7 @@ func (c *Client) try(a *attempt) {
 	}
 	for sent := 0; a.due < tries && e.Due(c.dueAt(a)); sent++ {
 		if a.due++; sent < burst && c.needed(a) {
-			c.send(a, wire.Peer{})
+			c.send(a)
 		}
 	}
 	if a.due >= worriedAt {
@@ -171,7 +169,7 @@ func (c *Client) confirm(a *attempt) {
 func (c *Client) tryGently(a *attempt) {
 	if a.due < 2 && c.env.Due(c.dueAt(a)) {
 		a.due++
-		c.send(a, wire.Peer{})
+		c.send(a)
 	}
 	if a.due == 2 && c.streak <= -2*missCost {
 		c.router.Worry()
@@ -197,12 +195,9 @@ func (c *Client) dueAt(a *attempt) time.Duration {
 	return first + wait + time.Duration(float64(rest)*math.Pow(float64(a.due-2)/(tries-1), 0.7))
 }
 
-// send makes one try, by a carrier if one is given.
-func (c *Client) send(a *attempt, via wire.Peer) {
+// send makes one try.
+func (c *Client) send(a *attempt) {
 	to, stray, ok := c.route(a)
-	if via.Addr.Valid() && via.ID != to.ID && !stray {
-		to.Via = via
-	}
 	if !ok || len(a.sentAt) > wire.MaxTries || len(a.sentAt) > 0 && c.net.Poor() {
 		if a.skipped = true; c.env.Mesh >= c.env.Overdue(a.pass) && !c.net.Queued() { // or the acknowledgement is only late
 			c.takeBack(a)
@@ -236,6 +231,9 @@ func (c *Client) submit(a *attempt, to overlay.Route, stray bool, receipt wire.R
 	}
 	a.sentAt = append(a.sentAt, c.env.Now)
 	c.net.Send(to, a.pass, &m)
+	if !stray && m.Try >= firstTries && c.router.MaySettle(a.pass) {
+		c.net.Sweep(to.Peer, a.pass, &m)
+	}
 }
 
 // route chooses where a try goes: to each keeper in turn, later also by way of others, and at last to any seat.
@@ -266,20 +264,7 @@ func (c *Client) Hasten() {
 			if !c.router.Home().At(a.pass).Has(a.called.ID) {
 				c.takeBack(a)
 			}
-			c.send(a, wire.Peer{})
-		}
-	}
-}
-
-// TryThrough makes an extra try by way of a router that has just replied, if the seat is silent. It may be the only one that reaches both.
-func (c *Client) TryThrough(replier overlay.Route) {
-	if replier.Carried() || c.net.Queued() {
-		return
-	}
-	for i := range c.attempts {
-		if a := &c.attempts[i]; a.draft != nil && a.state < confirming && a.due >= worriedAt && c.router.MaySettle(a.pass) && !slices.Contains(a.carriers, replier.ID) && len(a.carriers) < wire.MaxTries-tries {
-			a.carriers = append(a.carriers, replier.ID)
-			c.send(a, replier.Peer)
+			c.send(a)
 		}
 	}
 }

@@ -20,21 +20,21 @@ type Contacts struct {
 // Knock asks the receiver to send a Knock to a router, which thereby learns that strangers can dial it. That one has no Door.
 type Knock struct{ Door Peer }
 
-// Carry takes a payload to a router by way of a third.
+// MaxCarriers is the most that a route has.
+const MaxCarriers = 8
+
+// Carry takes a payload to a router by way of others. Each address is the one that the router next to it on the route uses, so the reply can go back through any NAT.
 type Carry struct {
-	// Other is the router that it is for. Once the carrier has set Delivered, it is the one that it is from.
-	Other     Peer
-	Delivered bool
-	Cargo     []byte
-	// Handed is set if one carrier gives it to another.
-	Handed *Handed `wire:"opt"`
+	// Seeks is set if no round trip has proved the route. The last carrier then also hands a copy to another, and the receiver answers with an empty Carry.
+	Seeks bool
+	// Behind are those that had it before the sender, the origin first. Ahead are those that are to have it after the receiver.
+	Behind []Peer `wire:"max=8"`
+	Ahead  []Peer `wire:"max=8"`
+	Cargo  []byte
 }
 
-// Handed is the router that a Carry is from, and how many carriers have had it.
-type Handed struct {
-	Origin   Peer
-	Carriers uint8
-}
+// Valid implements codec.Validator.
+func (c *Carry) Valid() bool { return len(c.Behind)+len(c.Ahead) <= MaxCarriers }
 
 // MaxBody bounds a message at the 120 kB that the widest mesh file needs, with the replies to one-off questions.
 const MaxBody = 150_000

@@ -41,7 +41,7 @@ func examples() []Message {
 		&WantContacts{Kin: 1},
 		&Contacts{List: []Contact{{near.Addr, 1}, {far.Addr, 0}}},
 		&Knock{Door: near},
-		&Carry{Other: far, Delivered: true, Cargo: []byte{1, 0}},
+		&Carry{Seeks: true, Behind: []Peer{far, near}, Ahead: []Peer{near}, Cargo: []byte{1, 0}},
 		&Fragment{Body: 1, Length: 2, Head: true, Part: []byte{4, 0}},
 		&Goodbye{Leave: []byte{1}},
 		&Catalog{Ask: true, Titles: []shared.Title{{ID: 1, Begun: true}}, InForce: 1, File: 2, Refused: []DocumentID{3}},

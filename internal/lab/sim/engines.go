@@ -60,7 +60,7 @@ func isAck(payload []byte) bool {
 	}
 	message, _ := seatswire.Decode(payload, 0)
 	carry, ok := message.(*seatswire.Carry)
-	return ok && carry.Delivered && len(carry.Cargo) > 0 && isAck(carry.Cargo)
+	return ok && len(carry.Ahead) == 0 && len(carry.Cargo) > 0 && isAck(carry.Cargo)
 }
 
 func mixersKinds() (names []string) {

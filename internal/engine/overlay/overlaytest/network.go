@@ -113,7 +113,7 @@ func (n *Network) RunUntil(t meshtime.Time) {
 }
 
 func (r *Router) receive(p packet) {
-	r.Net.Hear(p.from.Addr)
+	r.Net.Hear(p.from.Peer)
 	if d, ok := r.Net.Receive(p.from.Addr.AddrPort(), p.from.ID, p.payload); ok && r.Handle != nil {
 		r.Handle(d)
 	}

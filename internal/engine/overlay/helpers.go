@@ -1,0 +1,162 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/wire"
+)
+
+const (
+	// mostAsked of the routers that are heard within the blur are asked for a way.
+	mostAsked = 8
+	// maxTrunks is one toward each end of a chain, and one for a second gateway. maxErrands is one for each router of a site.
+	maxTrunks, maxErrands = 3, 64
+	// sweepPackets is what a whole ring sends if all its routers sweep at once. Up to 110 routers, each asks all, and in a ring that outnumbers its contacts none does.
+	sweepPackets = 12_000
+	// mostRepeated is the share of round trips that a loss of 20% costs.
+	mostRepeated = 0.36
+	// sweepReserve of the budget is left to the window's tries and to the search.
+	sweepReserve = 100
+)
+
+// helpers are the routers that may have a way to one that is silent.
+type helpers struct {
+	// heard are the last two from which a datagram has come, the latest first.
+	heard [2]wire.Peer
+	// asked have been heard, and asked for a way, while some router was silent.
+	asked []helper
+	// trunks have carried on a proven route, the latest first. Where few paths are left, most routes share them.
+	trunks []helper
+	// errands wait for a trunk.
+	errands []errand
+	// The next sweep may come sweepIn after the last, at sweptAt. One was last called for at wantedAt.
+	sweptAt, sweepIn, wantedAt time.Duration
+}
+
+type helper struct {
+	wire.Peer
+	at time.Duration
+}
+
+// errand is a Carry that seeks, as it has come to its last carrier.
+type errand struct {
+	behind []wire.Peer
+	target wire.Peer
+	at     time.Duration
+}
+
+// LastHeard is the router from which the last datagram has come.
+func (n *Net) LastHeard() Route { return Direct(n.helpers.heard[0]) }
+
+// clear reports whether the router's other paths answer at once. Loss and overload look like blocked paths, and more packets only add to them (invariant 9).
+func (n *Net) clear() bool { return n.ways.repeated < mostRepeated && !n.Queued() }
+
+// noteHelper asks a router that has just been heard for a way to one that is long silent. It may be the only one that reaches both.
+func (n *Net) noteHelper(p wire.Peer) {
+	e, h := n.env, &n.helpers
+	if p.ID != h.heard[0].ID {
+		h.heard[1] = h.heard[0]
+	}
+	h.heard[0] = p
+	h.asked = slices.DeleteFunc(h.asked, func(a helper) bool { return e.Since(a.at) > e.Blur() })
+	if !n.clear() || len(h.asked) >= mostAsked || slices.ContainsFunc(h.asked, func(a helper) bool { return a.ID == p.ID }) {
+		return
+	}
+	var sought []wire.Peer
+	for i := range n.ways.list {
+		if w := &n.ways.list[i]; w.ID != p.ID && e.Since(w.usedAt) < e.Blur()/2 && n.silent(w) {
+			sought = append(sought, w.Peer)
+		}
+	}
+	if len(sought) > 0 && n.Afford() {
+		h.asked = append(h.asked, helper{p, e.Now})
+		n.dispatch(Through(sought[e.Rand.IntN(len(sought))], p).seeking(), e.Current(), nil)
+	}
+}
+
+// Sweep sends a message by way of many contacts at once, if the last have gone unanswered. It does so ever more seldom.
+// A router that is left with one path has to find it within the window (invariant 1).
+func (n *Net) Sweep(to wire.Peer, p wire.Pass, m wire.Message) {
+	e, h, vain := n.env, &n.helpers, 0
+	for _, w := range n.ways.list {
+		if e.Since(w.usedAt) < e.Blur() {
+			vain += w.unanswered
+		}
+	}
+	if to.ID == e.ID || vain < 2*n.ways.patience() || !n.clear() || n.size == 0 || n.size > maxContacts {
+		return
+	}
+	if e.Since(h.wantedAt) > e.Period {
+		h.sweptAt, h.sweepIn = env.LongAgo, n.Timeout()
+	}
+	if h.wantedAt = e.Now; e.Since(h.sweptAt) < h.sweepIn {
+		return
+	}
+	h.sweptAt, h.sweepIn = e.Now, min(2*h.sweepIn, e.Epoch)
+	for range min(n.Known(), sweepPackets/int(n.size)) {
+		if addr, _ := n.NextOfAll(); addr != to.Addr && n.Spend(sweepReserve) {
+			n.Send(Through(to, wire.Peer{Addr: addr}).seeking(), p, m)
+		}
+	}
+}
+
+// carrier draws a third router: a trunk, one that has just been heard, or any contact.
+func (n *Net) carrier(to wire.ID) (via wire.Peer) {
+	e, h := n.env, &n.helpers
+	if trunk, ok := n.trunkFor(to, nil); ok && e.Rand.IntN(4) != 0 {
+		return trunk
+	}
+	if len(h.asked) > 0 {
+		via = h.asked[e.Rand.IntN(len(h.asked))].Peer
+	} else if via = h.heard[0]; via.ID == to {
+		via = h.heard[1]
+	}
+	if !via.Addr.Valid() || via.ID == to || len(h.asked) == 0 && e.Rand.IntN(2) == 0 {
+		via.ID = 0
+		via.Addr, _ = n.Next()
+	}
+	return via
+}
+
+// trunkFor draws a carrier that is not yet behind a Carry: the first of this router's own route, or else most likely the latest trunk.
+func (n *Net) trunkFor(target wire.ID, behind []wire.Peer) (next wire.Peer, ok bool) {
+	fresh := func(p wire.Peer) bool {
+		return p.ID != target && !slices.ContainsFunc(behind, func(had wire.Peer) bool { return had.ID == p.ID })
+	}
+	if w := n.ways.find(target); w != nil && w.Carried() && !n.silent(w) && fresh(w.carriers()[0]) {
+		return w.carriers()[0], true
+	}
+	for _, t := range n.helpers.trunks {
+		if fresh(t.Peer) && n.env.Since(t.at) < 2*n.env.Period && (!ok || n.env.Rand.IntN(3) == 0) {
+			next, ok = t.Peer, true
+		}
+	}
+	return next, ok
+}
+
+// noteTrunk makes a carrier the first trunk, and hands on the errands that have waited for one.
+func (n *Net) noteTrunk(p wire.Peer) {
+	e, h := n.env, &n.helpers
+	others := slices.DeleteFunc(h.trunks, func(t helper) bool { return t.ID == p.ID })
+	h.trunks = slices.Insert(others[:min(len(others), maxTrunks-1)], 0, helper{p, e.Now})
+	waiting := h.errands
+	h.errands = nil
+	for _, job := range waiting {
+		if e.Since(job.at) < e.Blur() {
+			n.handOn(job, e.Current(), nil)
+		}
+	}
+}
+
+// handOn gives an errand to at most one more carrier, so that it never spreads. Without a trunk it keeps the last of each origin.
+func (n *Net) handOn(job errand, p wire.Pass, cargo []byte) {
+	e, h := n.env, &n.helpers
+	if next, ok := n.trunkFor(job.target.ID, job.behind); !ok {
+		h.errands = slices.DeleteFunc(h.errands, func(old errand) bool { return old.behind[0].ID == job.behind[0].ID || e.Since(old.at) >= e.Blur() })
+		h.errands = append(h.errands[:min(len(h.errands), maxErrands-1)], job)
+	} else if n.clear() && n.Afford() {
+		n.Send(Direct(next), p, &wire.Carry{Seeks: true, Behind: job.behind, Ahead: []wire.Peer{job.target}, Cargo: cargo})
+	}
+}
