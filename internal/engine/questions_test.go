@@ -33,11 +33,14 @@ type bench struct {
 	flying  []packet
 	// drop may be nil.
 	drop func(to *router, kind wire.Kind) bool
+	// uplink is what each router can send, in bytes a second, or 0 for no limit.
+	uplink int
 }
 
 type packet struct {
 	from, to *router
 	payload  []byte
+	leavesAt time.Duration
 }
 
 type router struct {
@@ -46,6 +49,8 @@ type router struct {
 	id    protocol.NodeID
 	addr  netip.AddrPort
 	clock wallClock
+	// busyUntil is when its uplink will have sent all.
+	busyUntil time.Duration
 	// served are its process's results.
 	served []*protocol.Result
 }
@@ -63,8 +68,15 @@ func (r *router) Serving(result *protocol.Result) { r.served = append(r.served, 
 
 func (r *router) Send(addr netip.AddrPort, _ protocol.NodeID, payload []byte) {
 	b := r.bench
+	if b.uplink > 0 {
+		const headerBytes, longestQueue = 28 + protocol.EnvelopeBytes, 2 * time.Second
+		if r.busyUntil > b.now+longestQueue {
+			return
+		}
+		r.busyUntil = max(r.busyUntil, b.now) + time.Duration(headerBytes+len(payload))*time.Second/time.Duration(b.uplink)
+	}
 	if to := b.routers[addr.Port()-1]; b.drop == nil || !b.drop(to, wire.Kind(payload[0])) {
-		b.flying = append(b.flying, packet{r, to, bytes.Clone(payload)})
+		b.flying = append(b.flying, packet{r, to, bytes.Clone(payload), r.busyUntil})
 	}
 }
 
@@ -90,7 +102,7 @@ func (b *bench) powerCycle(routers int, clock wallClock) {
 			continue
 		}
 		r.id, r.clock, r.served = protocol.NodeID(b.rand.Uint64()), clock, nil
-		cfg := protocol.Config{ID: r.id, Epoch: epoch, Step: schedule.Step, Revisions: []*mesh.Revision{b.file.Revision}, Verify: b.file.Verify}
+		cfg := protocol.Config{ID: r.id, Epoch: epoch, Step: schedule.Step, Revisions: []*mesh.Revision{b.file.Revision}, Verify: b.file.Verify, VerifyAsk: b.file.VerifyAsk}
 		if r.Node != nil {
 			cfg.Revisions, cfg.Saved = r.Revisions(), r.Saved()
 		} else if i > 0 {
@@ -107,7 +119,9 @@ func (b *bench) run(d time.Duration) {
 		flying := b.flying
 		b.flying = nil
 		for _, p := range flying {
-			if p.to.id != 0 && p.from.id != 0 {
+			if p.leavesAt > b.now {
+				b.flying = append(b.flying, p)
+			} else if p.to.id != 0 && p.from.id != 0 {
 				p.to.Receive(b.now, p.from.addr, p.from.id, p.payload)
 			}
 		}
