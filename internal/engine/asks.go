@@ -77,7 +77,7 @@ func (n *Node) screenAsks(d overlay.Delivery) {
 		n.onRide(d.From, d.Pass, m)
 	case *wire.WantFindings:
 		if findings := n.agenda.Held(d.Pass); findings != nil {
-			n.sendAside(d.From, d.Pass, findings)
+			n.pacer.Send(d.From, d.Pass, findings)
 		}
 	case *wire.Findings:
 		n.onFindings(d.Pass, m)

@@ -10,7 +10,6 @@ import (
 	"tidepool.example/tidepool/internal/api"
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/mesh"
-	"tidepool.example/tidepool/internal/protocol"
 )
 
 // newAskedBench gives the routers an open category, with a string for each.
@@ -80,7 +79,7 @@ func TestEveryRouterHasAQuestionsAnswerAndThenNoPacketHasAByteOfIt(t *testing.T)
 			b.expectAsked("after 11 s", id, tidepool.AskEnded)
 			b.run(2 * schedule.Step)
 			b.drop = func(_ *router, kind wire.Kind) bool {
-				if kind >= wire.KindAgenda && kind <= wire.KindFindings {
+				if kind >= wire.KindAgenda && kind <= wire.KindEcho {
 					t.Fatalf("%s is still sent", wire.KindNames()[kind])
 				}
 				return false
@@ -146,35 +145,21 @@ func TestAQuestionMovesAlongWithALeapOfMeshTime(t *testing.T) {
 	b.expectAsked("after its time", id, tidepool.AskEnded)
 }
 
-func TestALargeQuestionCostsSlowLinesNoID(t *testing.T) {
-	for _, kbits := range []int{100, 300, 1000, 5000} {
-		t.Run(fmt.Sprint(kbits, " kbit"), func(t *testing.T) {
-			b := newAskedBench(t, 100, func(i int) string { return fmt.Sprint(i, strings.Repeat("a", 60)) })
-			b.uplink = kbits * 1000 / 8
-			b.run(epoch)
-			since := protocol.EndedBy(origin, epoch)
-			_ = since
-			for _, r := range b.routers {
-				r.served = nil
-			}
-			var ids []uint32
-			for _, text := range []string{"mean(x), p95(x), max(x) by firmware", "variance(x), min(x) by firmware"} {
-				ids = append(ids, b.routers[99].ask(text, time.Hour))
-			}
-			b.run(4 * epoch)
-			lost, has := 0, 0
-			for _, r := range b.routers {
-				lost += 4*schedule.Steps() - len(r.served)
-				for _, result := range r.served {
-					if sure, doubted, _ := result.Totals.Routers(); sure+doubted < 100 {
-						t.Fatalf("id %d has %d sure and %d doubted", result.Epoch, sure, doubted)
-					}
-				}
-				if r.asked(ids[0]).Answer != nil {
-					has++
-				}
-			}
-			t.Errorf("lost %d of 4800, %d have answers %.100v", lost, has, b.routers[99].asked(ids[0]).Answer)
-		})
+// The halves take 20 kB, which is 2 s of such a line.
+func TestLargeQuestionsCostAMeshOfSlowLinesNoID(t *testing.T) {
+	b := newAskedBench(t, 100, func(i int) string { return fmt.Sprint(i, strings.Repeat("a", 60)) })
+	b.uplink = 100_000 / 8
+	for _, r := range b.routers {
+		r.served = nil
 	}
+	id := b.routers[99].ask("mean(x), p95(x), max(x) by firmware", time.Hour)
+	b.routers[99].ask("variance(x), min(x) by firmware", time.Hour)
+	b.run(2 * epoch)
+	b.expectAsked("on slow lines", id, tidepool.AskRunning)
+	for i, r := range b.routers {
+		if len(r.served) != 2*schedule.Steps() {
+			t.Fatalf("router %d has served %d ids", i, len(r.served))
+		}
+	}
+	b.expect("afterwards", 1, 100)
 }

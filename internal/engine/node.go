@@ -50,6 +50,7 @@ type Node struct {
 
 	clock  *clock.Clock
 	net    *overlay.Net
+	pacer  *overlay.Pacer
 	seat   *seat.Seat
 	client *submit.Client
 	log    coverage.Log
@@ -90,6 +91,7 @@ func New(cfg protocol.Config, host protocol.Host, now protocol.Instant) *Node {
 	n.clock = clock.New(clock.Config{ID: cfg.ID, Epoch: cfg.Epoch, Stopwatch: cfg.Stopwatch}, rooms{n}, now)
 	n.env.Now, n.env.Mesh = now, n.clock.At(now)
 	n.net = overlay.New(&n.env, host)
+	n.pacer = overlay.NewPacer(n.net)
 	n.questions, n.agenda = n.newQuestions(&cfg), agenda.New(&n.env, n.net, cfg.VerifyAsk)
 	n.seat = seat.New(&n.env, n.net, rooms{n})
 	n.answers.keep = max(cfg.KeepResults, 2)
@@ -150,6 +152,7 @@ func (n *Node) step() {
 			n.client.Step()
 			n.keep()
 			n.stepAsks()
+			n.pacer.Step()
 		}
 		d, more := n.net.Own()
 		if !more {

@@ -20,8 +20,7 @@ type riding struct {
 	// last is the total of the last ride, or nil.
 	last *rider.Sum
 	// served is the newest result that the agenda has been told of.
-	served    *protocol.Result
-	allowance overlay.Allowance
+	served *protocol.Result
 }
 
 // ride is a shift's part in one.
@@ -46,17 +45,10 @@ func (n *Node) joinRide(s *shift) *halves.Pass {
 		s.ride.pass.Send = func(to overlay.Route, p wire.Pass, m wire.Message) {
 			offer, _ := m.(*wire.Offer)
 			half, _ := m.(*wire.Half)
-			n.sendAside(to, p, &wire.Ride{Offer: offer, Half: half})
+			n.pacer.Send(to, p, &wire.Ride{Offer: offer, Half: half})
 		}
 	}
 	return s.ride.pass
-}
-
-// sendAside sends what only a question needs, unless that could hold up a pass. Whoever wants it asks again, or asks another.
-func (n *Node) sendAside(to overlay.Route, p wire.Pass, m wire.Message) {
-	if !n.net.Queued() {
-		n.net.SendWithin(&n.riding.allowance, to, p, m)
-	}
 }
 
 func (n *Node) onRide(from overlay.Route, p wire.Pass, m *wire.Ride) {

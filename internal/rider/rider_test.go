@@ -72,3 +72,24 @@ func TestOnlyItemsOfHeldRecordsAreServed(t *testing.T) {
 		t.Errorf("with every record, %q is not held", unheld)
 	}
 }
+
+func FuzzSumsAndTables(f *testing.F) {
+	entry, _, _ := travellers()
+	s := NewSum(nil)
+	s.Add([]byte(entry), Sure)
+	s.Add([]byte(entry), Doubted)
+	f.Add([]byte(entry), s.Append(nil), s.Tables(1, 1)[0].Bytes)
+	f.Fuzz(func(t *testing.T, entry, sum, table []byte) {
+		Packed{Bytes: table}.Unpack()
+		own := NewSum(nil)
+		own.Add(entry, Sure)
+		other, _ := ParseSum(sum)
+		own.Merge(other)
+		if packed := own.Append(nil); len(packed) > 2*maxHalfBytes {
+			t.Errorf("a sum takes %d bytes", len(packed))
+		}
+		for _, table := range own.Tables(2, 1) {
+			table.Unpack()
+		}
+	})
+}

@@ -24,6 +24,9 @@ type Table struct {
 // Has reports whether the table is for a question of this shape.
 func (t *Table) Has(s Shape) bool { return t.shape == s.encode() }
 
+// maxTableBytes is for a part of MaxPartBytes. A mean takes 20 bytes as a sum, and 26 with its bounds.
+const maxTableBytes = MaxPartBytes * 4 / 3
+
 // Packed is a Table as it travels and is kept. Every router gets it, so a group of under MinGroup has only its count.
 type Packed struct {
 	ID uint32
@@ -69,7 +72,7 @@ func (p *sumPart) table(missed, doubtedMissed int) Packed {
 			groups.items(p.layout, g[Sure].lists)
 		}
 	}
-	tooLarge, w := p.tooLarge || len(groups) > MaxPartBytes, writer(p.encoded)
+	tooLarge, w := p.tooLarge || len(groups) > maxTableBytes, writer(p.encoded)
 	w.uint(missed)
 	w.uint(doubtedMissed)
 	w.uint(unseen)

@@ -29,6 +29,7 @@ type Courier struct {
 
 	env    *env.Env
 	net    *overlay.Net
+	pacer  *overlay.Pacer
 	verify Verify
 	shelf  revision.Shelf
 	// peers are those that it has lately swapped catalogs with, or tried to, the latest last.
@@ -40,8 +41,8 @@ type Courier struct {
 	oddsAt time.Duration
 	// askAt is when the next Fetch is due.
 	askAt time.Duration
-	// Catalogs and documents each have an allowance, so that neither holds up the other.
-	catalogs, documents overlay.Allowance
+	// paidUntil is when the catalogs that it has sent will have been made up for.
+	paidUntil time.Duration
 }
 
 type peer struct {
@@ -54,8 +55,8 @@ type peer struct {
 }
 
 // New takes what a router has started with. A nil verify takes no document.
-func New(e *env.Env, net *overlay.Net, shelf revision.Shelf, verify Verify) *Courier {
-	return &Courier{env: e, net: net, shelf: shelf, verify: verify, oddsAt: env.LongAgo}
+func New(e *env.Env, net *overlay.Net, pacer *overlay.Pacer, shelf revision.Shelf, verify Verify) *Courier {
+	return &Courier{env: e, net: net, pacer: pacer, shelf: shelf, verify: verify, oddsAt: env.LongAgo}
 }
 
 // Shelf has the router's revisions.
@@ -83,10 +84,21 @@ func appendLatest[T any](all []T, item T, most int) []T {
 	return append(all[max(len(all)+1-most, 0):], item)
 }
 
+// afford allows a catalog and a reply for each peer in a pass, apart from the budget that the entries need.
+func (c *Courier) afford() bool {
+	e := c.env
+	next := max(c.paidUntil, e.Now) + e.Period/(2*maxPeers)
+	if next > e.Now+e.Period {
+		return false
+	}
+	c.paidUntil = next
+	return true
+}
+
 // Suspect swaps catalogs with a peer that seems to hold other revisions. Nothing is repeated by a timer, since the next hint shows if it has failed.
 func (c *Courier) Suspect(to overlay.Route) {
 	e := c.env
-	if p := c.find(to.ID); to.ID == e.ID || p != nil && e.Now < p.restsUntil || !c.catalogs.Spend(e, 1) {
+	if p := c.find(to.ID); to.ID == e.ID || p != nil && e.Now < p.restsUntil || !c.afford() {
 		return
 	}
 	p, m := c.note(to.ID), c.catalog()
@@ -121,7 +133,7 @@ func (c *Courier) OnCatalog(from overlay.Route, m *wire.Catalog) {
 		}
 	}
 	c.checkOdds(p)
-	if m.Ask && c.catalogs.Spend(e, 1) {
+	if m.Ask && c.afford() {
 		c.net.Tell(from, c.catalog())
 	}
 }

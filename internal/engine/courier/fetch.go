@@ -75,10 +75,10 @@ func (c *Courier) Step() {
 	c.orders = append(c.orders[1:], o)
 }
 
-// OnFetch hands out a document, if the allowance has room for it.
+// OnFetch hands out a document.
 func (c *Courier) OnFetch(from overlay.Route, m *wire.Fetch) {
 	if d := c.document(m.ID); d != nil {
-		c.net.SendWithin(&c.documents, from, c.env.Current(), d)
+		c.pacer.Send(from, c.env.Current(), d)
 	}
 }
 

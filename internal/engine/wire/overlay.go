@@ -49,3 +49,9 @@ type Fragment struct {
 
 // Valid implements codec.Validator.
 func (f *Fragment) Valid() bool { return 0 < f.Length && f.Length <= MaxBody && len(f.Part) > 0 }
+
+// Echo follows a burst of fragments, and is sent Back.
+type Echo struct {
+	Number uint8
+	Back   bool
+}

@@ -56,6 +56,7 @@ const (
 	KindRide
 	KindWantFindings
 	KindFindings
+	KindEcho
 	kindEnd
 )
 
@@ -88,6 +89,7 @@ var kinds = [kindEnd]struct {
 	KindRide:         {"ride", func() Message { return new(Ride) }},
 	KindWantFindings: {"want-findings", func() Message { return new(WantFindings) }},
 	KindFindings:     {"findings", func() Message { return new(Findings) }},
+	KindEcho:         {"echo", func() Message { return new(Echo) }},
 }
 
 func (*Submit) Kind() Kind       { return KindSubmit }
@@ -112,6 +114,7 @@ func (*Agenda) Kind() Kind       { return KindAgenda }
 func (*Ride) Kind() Kind         { return KindRide }
 func (*WantFindings) Kind() Kind { return KindWantFindings }
 func (*Findings) Kind() Kind     { return KindFindings }
+func (*Echo) Kind() Kind         { return KindEcho }
 
 // KindNames names the kinds by their first byte, the clock's two included.
 func KindNames() []string {

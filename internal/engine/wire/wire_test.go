@@ -50,6 +50,7 @@ func examples() []Message {
 		&Agenda{Turn: 1, Running: []uint32{1}, Stopped: []uint32{2}, News: []Notice{{ID: 1, First: int64(pass), Document: []byte{3}}}},
 		&Ride{Half: &Half{Frame: 1, Mass: &Mass{Routers: 2, Sure: []byte{3}, Replies: []byte{4}}}},
 		&WantFindings{},
+		&Echo{Number: 1, Back: true},
 		&Findings{Side: 1, Sure: 2, Doubted: 3, Tables: []rider.Packed{{ID: 4, Complete: true, Bytes: []byte{5}}}},
 	}
 }
