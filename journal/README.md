@@ -77,6 +77,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [ties](ties.md) | Should ties replace the flood? |
 | [gossip-engine](gossip-engine.md) | Why did gossip replace the tree, and who mixes? |
 | [presence](presence.md) | Who was connected, and which side may serve what? |
+| [wrong-among-several-seats](wrong-among-several-seats.md) | Why did seats answer wrongly in meshes of several seats? |
 | [verdict](verdict.md) | Is a router that strayed in, out or in doubt? |
 | [cheap-doubts](cheap-doubts.md) | Why did one doubt cost an id, and how does a result carry it now? |
 | [long-list](long-list.md) | How does a result carry dozens of doubts, and what does a cut of a region cost? |

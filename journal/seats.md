@@ -65,7 +65,7 @@ None of those runs was wrong. Other seeds were, on the builds of the hour before
 
 **The swarm** from seed 950000, 948 scenarios of up to 60 routers: the mixers are wrong in 1 and answer 85.3%. Seats are wrong in 13, and answer 87.2%. From 960000 and 970000 they are wrong in 50 of 3,602, which is also 1.4%.
 Those seeds also chose this build over one that [thins its tries](overload-among-seats.md#thinning-was-taken-out-again), so they may flatter it a little. A cut among tight machines is wrong in 3 of 4 runs on it.
-Seed 950274 takes 21 s to play, more than the swarm allows, and at its end no router answers. It was not traced.
+Seed 950274 takes 21 s to play, more than the swarm allows. It is [a storm of replays](wrong-among-several-seats.md#wrong-guesses), after which the mesh answers again.
 
 **A launch of 3,000 real processes in 20 s,** on five cores, had shattered the ring at `cfa83bc0`, beside a simulation. At `7e207914`, with those cores to itself, it held: 11 of 13 ids, the first two refused, and none of 77,801 answers wrong.
 That is one run each, under different loads, so it does not show that 4103 is mended. Three nodes also reported `malformed` in it, which was not traced.
