@@ -1,13 +1,18 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"tidepool.example/tidepool"
+	"tidepool.example/tidepool/internal/api/browsertest"
 	"tidepool.example/tidepool/internal/mesh"
+	"tidepool.example/tidepool/internal/protocol"
 )
 
 var sixteenSteps = mesh.Schedule{Epoch: testEpoch, Step: testEpoch / 16}
@@ -39,5 +44,28 @@ func TestWithholdingWaitsForTheEndOfEveryStep(t *testing.T) {
 	}
 	if left := fixedFor(end.Add(-testEpoch/25), 0, sixteenSteps); left > 0 {
 		t.Errorf("before that it waits %v", left)
+	}
+}
+
+func TestPageFetchesTheHistoryOnlyTwiceAnEpoch(t *testing.T) {
+	t.Parallel()
+	const steps, first = 8, firstEpoch / 8 * 8
+	node := newFakeNode(t)
+	node.adjust = func(s *tidepool.Status) { s.EpochSeconds, s.StepSeconds = steps, 1 }
+	var fetched atomic.Int32
+	handler := node.server().ReadOnlyHandler()
+	node.serve(node.result(first, node.randomLines(101), nil))
+	page := browsertest.Open(t, "http://"+listen(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/history" {
+			fetched.Add(1)
+		}
+		handler.ServeHTTP(w, r)
+	}))+"/")
+	for i := range protocol.EpochID(steps) {
+		node.serve(node.result(first+i, node.randomLines(101+int(i)), nil))
+		page.Holds(fmt.Sprintf(`document.getElementById("health")?.textContent.includes("%d,")`, first+i))
+	}
+	if fetched.Load() != 2 {
+		t.Errorf("it was fetched %d times", fetched.Load())
 	}
 }

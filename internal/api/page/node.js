@@ -1,5 +1,6 @@
 // Asks the node for all that the page shows. A router is slow, so nothing is asked for twice.
 
+import { stepOf } from "./parts.js";
 import { inPercent } from "./percent.js";
 
 const TIMEOUT_MS = 8000;
@@ -38,6 +39,9 @@ async function placeOf(record, answer) {
   return { ranks: ranks?.ranks ?? [], lapses, predictions: predictions.filter(Boolean) };
 }
 
+// stretchOf is the same for answers of which the node's history takes only the first, unless their label or revision differs.
+const stretchOf = (answer, status) => Math.floor(answer.epoch.id / Math.floor(Math.round(status.epoch_seconds / stepOf(status)) / 2));
+
 // newer tells whether an answer is followed by another before it expires.
 export const newer = async (answer) => (await optional(`stats?after=${answer.epoch.id}`, { signal: null }))?.epoch.id > answer.epoch.id;
 
@@ -49,11 +53,12 @@ export async function load(historyQuery) {
   const answer = stats.ok ? body : undefined;
   const [status, record, privacy] = await Promise.all([required("status"), required("record"), required("privacy")]);
   const moment = [status.node_id, body.epoch, stats.ok];
+  const landmark = answer ? [status.node_id, stretchOf(answer, status), answer.scope.kind, answer.revision] : moment;
   const [questions, losses, history, place] = await Promise.all([
     // A revision's number would not do: the winner of a conflict has the loser's.
     once("questions", [moment, answer?.scope.side, status.revision], () => required(answer ? `questions?epoch=${answer.epoch.id}` : "questions")),
-    once("losses", moment, () => required("losses")),
-    once("history", [moment, historyQuery], () => optional(`history?${new URLSearchParams(historyQuery)}`)),
+    once("losses", landmark, () => required("losses")),
+    once("history", [landmark, historyQuery], () => optional(`history?${new URLSearchParams(historyQuery)}`)),
     answer && once("place", [moment, record], () => placeOf(record, answer)),
   ]);
   const { asks } = (await optional("asks")) ?? {};

@@ -2,7 +2,7 @@
 
 import { html } from "./dom.js";
 import * as outages from "./outages.js";
-import { alone, countsNoOther } from "./parts.js";
+import { alone, countsNoOther, stepOf } from "./parts.js";
 import * as words from "./words.js";
 
 const MAX_LOSSES = 5;
@@ -38,7 +38,7 @@ function waiting(data) {
   }
   return notice("waiting", "wait", "No figures right now",
     "The routers could not work out figures that they are sure of, and show none rather than a guess. That can happen when many come or go at once.",
-    `They try again every ${words.span(status.epoch_seconds / 2)}.`);
+    `They try again every ${words.span(stepOf(status))}.`);
 }
 
 function missing(data) {

@@ -38,3 +38,6 @@ export function big(text, unit) {
   if (text === REFUSED) return html("p.big.none", text);
   return html("p.big", { style: { "--letters": text.length } }, text, unit && html("small", unit));
 }
+
+// stepOf is the seconds from one answer to the next.
+export const stepOf = (status) => status.step_seconds ?? status.epoch_seconds / 2;
