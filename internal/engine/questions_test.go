@@ -259,6 +259,24 @@ func TestARouterThatCannotFetchARevisionHoldsNobodyUpAndComesBack(t *testing.T) 
 	}
 }
 
+func TestARevisionThatIsReplacedWhileItIsFetchedIsGivenUp(t *testing.T) {
+	b := newBench(t, 20)
+	b.drop = func(_ *router, kind wire.Kind) bool { return kind == wire.KindFetch }
+	b.revise(b.routers[10], 0, 1)
+	b.run(time.Second)
+	b.revise(b.routers[10], 0, 2)
+	b.drop = nil
+	b.run(epoch / 4)
+	b.drop = func(_ *router, kind wire.Kind) bool {
+		if kind == wire.KindFetch {
+			t.Fatal("it is still asked for")
+		}
+		return false
+	}
+	b.run(epoch)
+	b.expect("afterwards", 2, 20)
+}
+
 func TestALongRevisionGetsOverLossyLines(t *testing.T) {
 	b := newBench(t, 20)
 	b.drop = func(_ *router, kind wire.Kind) bool { return kind == wire.KindFragment && b.rand.IntN(10) < 3 }

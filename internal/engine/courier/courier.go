@@ -124,6 +124,7 @@ func (c *Courier) OnCatalog(from overlay.Route, m *wire.Catalog) {
 	}
 	p := c.note(from.ID)
 	p.catalog, p.heardAt, p.dueBy, p.restsUntil = m, e.Now, 0, e.Now+e.Period/2
+	c.withdraw(from.ID, m.Titles)
 	for _, title := range m.Titles {
 		switch {
 		case slices.Contains(c.refused, title.ID):

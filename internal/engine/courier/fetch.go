@@ -9,6 +9,7 @@ import (
 	"tidepool.example/tidepool/internal/engine/overlay"
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/mesh"
+	shared "tidepool.example/tidepool/internal/protocol/wire"
 )
 
 const (
@@ -75,10 +76,22 @@ func (c *Courier) Step() {
 	c.orders = append(c.orders[1:], o)
 }
 
-// OnFetch hands out a document.
+// withdraw takes a peer off the orders that its catalog no longer lists, as when a later revision has replaced them.
+func (c *Courier) withdraw(from wire.ID, titles []shared.Title) {
+	for i := range c.orders {
+		if o := &c.orders[i]; !slices.ContainsFunc(titles, func(t shared.Title) bool { return t.ID == o.id }) {
+			o.sources = slices.DeleteFunc(o.sources, func(source overlay.Route) bool { return source.ID == from })
+		}
+	}
+	c.orders = slices.DeleteFunc(c.orders, func(o order) bool { return len(o.sources) == 0 })
+}
+
+// OnFetch hands out a document, or says what the router has instead.
 func (c *Courier) OnFetch(from overlay.Route, m *wire.Fetch) {
 	if d := c.document(m.ID); d != nil {
 		c.pacer.Send(from, c.env.Current(), d)
+	} else if c.afford() {
+		c.net.Tell(from, c.catalog())
 	}
 }
 
