@@ -111,7 +111,7 @@ func BenchmarkSum(b *testing.B) {
 			{"ParseSince", func() { _, _ = l.ParseSince(before, since) }},
 			{"Round", func() { l.Round(after, nil) }},
 			{"AppendChange", func() { l.AppendChange(room, from, to) }},
-			{"ApplyChange", func() { _, _ = l.ApplyChange(from, change) }},
+			{"ApplyChange", func() { clear(l.applied[:]); _, _ = l.ApplyChange(from, change) }},
 			{"Digest", func() { to.Digest() }},
 			{"Figures", func() { l.Figures(to) }},
 		} {

@@ -91,3 +91,20 @@ func FuzzSumsAndTotals(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, i uint, b []byte) { cases[i%uint(len(cases))].take(t, b) })
 }
+
+// A layout remembers the last changes, so each is applied again, from a buffer that is reused, and to another base.
+func TestAChangeThatComesAgainGivesWhatItWouldHaveGivenFirst(t *testing.T) {
+	for _, c := range wireCases(t) {
+		var buffer []byte
+		base := c.Round(c.base, nil)
+		for _, sample := range c.samples {
+			buffer = append(buffer[:0], sample...)
+			for _, from := range []Totals{base, base, {}, {}, base} {
+				want, wantErr := NewLayout(c.questions).ApplyChange(from, sample)
+				if got, err := c.ApplyChange(from, buffer); !got.Equal(want) || (err == nil) != (wantErr == nil) {
+					t.Fatalf("%x gives other totals, or the error %v for %v", sample, err, wantErr)
+				}
+			}
+		}
+	}
+}
