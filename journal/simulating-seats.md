@@ -41,7 +41,53 @@ Only 0.5 of 12.9 GB were still huge pages. `GOGC` follows the live heap, and can
 
 The launch is half of such a run, nearly all of it the search for seats. It is not where memory peaks, so its ramp was left alone.
 
-## What stands in the way
+## Cheaper, with the same reports
 
-In proportion, 4 million take 29,000 core-seconds for one graded epoch and about 45,000 for five, or 25 minutes on 32 cores, when steered toward 20 kB. That would peak at about 107 GB, hence the 17. **Neither that size with the engine nor more than five cores has been run,** and the resident peak grew by 4% from 100,000 to 200,000.
-The engine holds about 10 kB where 6 were planned, and makes over 500 kB of garbage a router in such a run.
+Each pair of builds ran side by side on three cores of a busy machine. In both pairs the whole report, byte counts included, was the same for each of 300 swarm seeds of up to 60 routers, and for a real day of 5,000.
+
+| Change | Swarm, core-seconds | Real day |
+| --- | --- | --- |
+| The codec looks up no type for a list or a `Coder`, and grows its output once. The witness packs only the sure sum. A seat parses equal reports once. Less garbage in swaps, rounding and saving | 115.3 to 88.9 | 22.1 to 20.1 |
+| A layout remembers its last changes of totals. The checker's ranges and lookups. Queues and pools shrink at each step | 106.5 to 105.9, on a later engine | 20.4 to 19.4 |
+
+**The aim was half, and it is 77%.** The changes within a row were not timed singly. What is left is flat: the codec 18%, allocation 15%, the simulator and the checker about 10%, and no function over 5% by itself. Traces cost nothing that a profile shows.
+I first gave the gain as 30%, from runs one after another. The machine's load moves those by a third.
+
+| Tried on the swarm, once each | Gain | Why not |
+| --- | --- | --- |
+| A build guided by a profile | 5% | 70 core-seconds for the first build, and a binary file that goes stale |
+| `GOGC` 3000 for 800 | 2 to 4% | Three times the memory |
+| Huge pages | None | |
+
+Generated code for the codec should be the next tenth, once the messages hold still.
+
+### The checker among millions
+
+About one router in a thousand is behind a dead uplink, and answers for itself at each id. Each such answer is first held to the whole mesh, which went through all blurred values, all unlucky routers and all starters. So the check was quadratic, though hardly so at 200,000.
+I found those by reading, and then by a real day of 6,000 with 150 drops a day, which has about half as many such answers as 4 million. Its check took 5 s, and the answers 150 MB.
+Two things still go through all routers for a lone answer: `newestWord`, for a router that has never been counted, and `joiners`, once its line is back. In proportion they take a few minutes.
+
+## The way to 4 million
+
+The real day at 48 s, one graded epoch, on three cores, once each. The builds had no least heap, two results a router and up to 129 shards, as a large run has. The engine changed between the rows.
+
+| Routers | Live, kB | Resident peak, kB | Launch ends, in epochs | Launch, core-ms a router | Each later epoch | In all, core-seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200,000, the pool as it was | 13 to 14.4 | 24.3 | 0.4 | 1.4 | 1.3 | 1,096 |
+| 200,000 | 12 to 14.3 | 23.9 | 0.4 | 1.5 | 1.1 | 1,015 |
+| 50,000, once keepers admit routers at a pace | 11 to 13.2 | 22.6 | 0.65 | 1.1 | 0.7 | 161 |
+| 800,000, the same, **stopped at time 0** | 12 to 13.5 | 21.2 | 0.95 | 2.5 | 1.0 | 2,387 |
+
+The three whole runs had no wrong answer, and none with only the weaker check. The end of a launch is read off the rate of events.
+
+- **Memory.** Of 23 kB, 13 are live, 4 are the collector's room, 4 to 5 are holes in spans, and 1.5 are idle pages and the runtime's own. Contacts take 1.7 kB, the keepers' desks about 2.5, a client's attempts 0.85, its ways 0.8, and the simulator 1.5.
+  **Past 13.6 kB live the steering is at its floor,** and each further kilobyte costs about 6 GB. I had expected the launch's dead packets to make the holes. With 1 to 2 kB less of them the holes stayed.
+- **Time** at 200,000: the collector 30%, the codec 10%, the simulator's queue and network about 12%, the check 2%.
+- **What is serial.** 2.9 s of the simulation at 200,000, and about 4 s of its check. Dealt to 32 cores round by round, the busiest core had 1.2 times the mean of the events at 800,000. Before the paced admission it had 3 times the mean in a launch, for the first keepers.
+
+**The estimate** for 4 million and five graded epochs is 13,000 core-seconds of launch and 31,000 more. On 32 cores that is 27 minutes, and 35 with the serial parts and the check, in 85 to 96 GB. The launch should end at 1.1 of its 1.6 epochs.
+
+    tidepool-lab sim scenarios/real-day.json --nodes 4000000 --epochs 5 --epoch 48s --engine seats --json --heap-profile heap.out
+
+Leave `GOGC` unset, and run nothing beside it. Its progress shows the live heap: over 15 kB once a fifth is done will not fit 100 GB.
+**No run has used more than five cores,** so what 32 cost each other in memory traffic and in the collector is not known. Nor has the engine been graded above 250,000.
