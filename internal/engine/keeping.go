@@ -185,7 +185,7 @@ func (n *Node) sum(s *shift) {
 	s.ride = ride{rows: roster.Rows, flawed: mass.Flawed, ring: mass.Ring}
 	s.pass.Begin(mass)
 	if auditor, epoch, ok := n.auditor(d.Pass); ok {
-		auditor.Summed(epoch, s.pass.Digest, counted)
+		auditor.Summed(epoch, s.pass.Digest, counted, halves.Doubted(&d.Config, roster.Rows))
 	}
 	s.summed, n.keeping.last = true, now
 	n.seat.Review(review)

@@ -27,10 +27,10 @@ type Auditor interface {
 	// Drafted says that the router has just read its record for a pass.
 	Drafted()
 	// Summed gives those of a seat. The ids are only valid during the call.
-	Summed(e protocol.EpochID, digest uint64, ids []protocol.NodeID)
+	Summed(e protocol.EpochID, digest uint64, counted, doubted []protocol.NodeID)
 	// Merged says that one set is the union of two.
 	Merged(e protocol.EpochID, digest, low, high uint64)
-	// Concluded says that the results with some Candidate hold a set.
+	// Concluded says that the results with some Candidate hold a set. They may be refused for their doubts.
 	Concluded(e protocol.EpochID, candidate, digest uint64)
 }
 

@@ -57,15 +57,15 @@ func (n *Node) conclude(s *shift, total *halves.Mass) {
 	if epoch, answers := e.EpochOf(p); answers && is.Run != 0 && !total.Mixed {
 		layout := tally.LayoutOf(total.Revision.Questions)
 		totals := layout.Round(total.Sure, total.Doubted)
+		if auditor, _, ok := n.auditor(p); ok {
+			auditor.Concluded(epoch, totals.Digest(), s.pass.Digest)
+		}
 		// Joiners are given without bounds, to within 1% of the count.
 		if total.Sure.Count() == 0 && total.Doubted.Count() == 0 || layout.Count(totals).Served && 100*total.Doubted.Joining() <= total.Sure.Count() {
 			answer = outcome.Answer{Pass: p, Revision: total.Revision, Totals: totals, Verdict: n.decideLabel(epoch, totals, &total.News)}
 		}
 	}
 	e.Tracef("ends pass %d: %d sure, %d doubted, %d joining, %d deaf, flawed %v: %+v", p, total.Sure.Count(), total.Doubted.Count(), total.Sure.Joining(), total.Deaf, total.Flawed, is)
-	if auditor, epoch, ok := n.auditor(p); ok && answer.Pass == p {
-		auditor.Concluded(epoch, answer.Totals.Digest(), s.pass.Digest)
-	}
 	if alone && is.Size <= 1 {
 		n.log.Alone(is)
 	}

@@ -37,10 +37,9 @@ func SeatMass(r *mesh.Revision, seat *wire.Config, rows []wire.Row, replies *rid
 	l := tally.LayoutOf(r.Questions)
 	m = &Mass{Revision: r, Shape: seat.Line, Sure: l.NewSum(), Doubted: l.NewSum(), Replies: replies}
 	for _, row := range rows {
-		entry, standing, sure := row.Entry, row.Entry.Standing, row.Hears() && seat.Covers(row.ID)
-		if !sure {
-			standing = coverage.Worse(standing, wire.InDoubt, entry.Blurred)
-		} else if m.News.Add(entry.Report) != nil {
+		entry := row.Entry
+		standing, sure := standingOf(seat, &row)
+		if sure && m.News.Add(entry.Report) != nil {
 			m.Flawed = true
 		}
 		if row.Receipt != wire.Absent {
@@ -68,6 +67,23 @@ func SeatMass(r *mesh.Revision, seat *wire.Config, rows []wire.Row, replies *rid
 		}
 	}
 	return m, counted
+}
+
+func standingOf(seat *wire.Config, row *wire.Row) (standing wire.Standing, sure bool) {
+	if row.Hears() && seat.Covers(row.ID) {
+		return row.Entry.Standing, true
+	}
+	return coverage.Worse(row.Entry.Standing, wire.InDoubt, row.Entry.Blurred), false
+}
+
+// Doubted lists the routers that SeatMass takes as doubts.
+func Doubted(seat *wire.Config, rows []wire.Row) (ids []wire.ID) {
+	for i := range rows {
+		if standing, _ := standingOf(seat, &rows[i]); standing == wire.InDoubt {
+			ids = append(ids, rows[i].ID)
+		}
+	}
+	return ids
 }
 
 // merge adds the mass of the other half, but for sums that are under another revision. The result is the same from either side.

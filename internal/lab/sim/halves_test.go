@@ -16,10 +16,10 @@ func TestAResultsWitnessIsTheSeatsThatItsHalvesWereMadeOf(t *testing.T) {
 	}
 	const epoch, unborn = 7, 99
 	a, b := &member{Host: &w.hosts[0]}, &member{Host: &w.hosts[1]}
-	a.Summed(epoch, 0xa, []protocol.NodeID{100, 101, unborn})
-	b.Summed(epoch, 0xb, []protocol.NodeID{102})
-	b.Summed(epoch, 0xc, []protocol.NodeID{102, 103})
-	a.Summed(epoch+1, 0xb, []protocol.NodeID{105})
+	a.Summed(epoch, 0xa, []protocol.NodeID{100, 101, unborn}, nil)
+	b.Summed(epoch, 0xb, []protocol.NodeID{102}, nil)
+	b.Summed(epoch, 0xc, []protocol.NodeID{102, 103}, nil)
+	a.Summed(epoch+1, 0xb, []protocol.NodeID{105}, nil)
 	b.Merged(epoch, 0xac, 0xa, 0xc)
 	a.Merged(epoch, 0xab, 0xa, 0xb)
 	a.Merged(epoch, 0xab, 0xab, 0)
@@ -33,5 +33,14 @@ func TestAResultsWitnessIsTheSeatsThatItsHalvesWereMadeOf(t *testing.T) {
 		if got := w.history.Held(&check.Answer{Epoch: check.Epoch{ID: epoch}, Result: api.SideName(candidate)}); !slices.Equal(got, want) {
 			t.Errorf("candidate %d holds %v, want %v", candidate, got, want)
 		}
+	}
+}
+
+func TestAResultsBoundAnswersForTheDoubtsOfItsSeats(t *testing.T) {
+	p := pedigree{halves: map[uint64]makings{
+		0xa: {nodes: []int32{0}, doubted: []int32{1}}, 0xb: {nodes: []int32{2}, doubted: []int32{3}}, 0xc: {doubted: []int32{4}}, 0xab: {parts: [2]uint64{0xa, 0xb}},
+	}}
+	if held, doubted := p.nodesOf(0xab); !slices.Equal(held, []int{0, 2}) || !slices.Equal(doubted, []int{1, 3}) {
+		t.Errorf("it holds %v, and doubts %v", held, doubted)
 	}
 }

@@ -103,7 +103,7 @@ func (p *standInProcess) Tick(time.Duration) {
 	p.sendTo(p.seat, submission)
 	p.schedule()
 	if len(p.submitted) > 0 {
-		p.Summed(p.epoch(), uint64(len(p.keepers)+p.seat), p.submitted)
+		p.Summed(p.epoch(), uint64(len(p.keepers)+p.seat), p.submitted, nil)
 		p.submitted, p.swaps = p.submitted[:0], 0
 		p.swap()
 	}
