@@ -74,7 +74,8 @@ func (n rooms) Draft(p wire.Pass) wire.Submit {
 	n.setRecord(n.record) // a revision may name another locality
 	m := wire.Submit{Questions: n.questions.Questions(p), Asks: n.agenda.Hint(p), Kin: n.net.Kin}
 	if epoch, answers := e.EpochOf(p); answers {
-		if m.Entry.Report = n.report(epoch, standing); standing == wire.In || standing == wire.InDoubt {
+		m.Entry.Standing, m.Entry.Return = standing, n.log.Return(e.Schedule, p)
+		if m.Entry.Report = n.report(epoch, standing); m.Entry.MayCount() {
 			n.enterRecord(p, &m.Entry)
 			if auditor, ok := n.host.(Auditor); ok {
 				auditor.Drafted()
@@ -98,12 +99,13 @@ func (n rooms) Refresh(p wire.Pass, m *wire.Submit) {
 		n.log.Failed(n.env.Mesh.Add(-ago))
 	}
 	standing, blurred := n.log.Standing(s, p)
-	if m.Entry.Blurred = blurred; m.Entry.Standing == wire.In || m.Entry.Record == nil {
-		m.Entry.Standing = max(standing, n.entered.find(p).standing)
-	}
-	if _, answers := s.EpochOf(p); answers && m.Entry.Standing == wire.InDoubt && m.Entry.Record == nil { // it was drafted as Out
-		n.entered.find(p).standing = wire.InDoubt
-		n.enterRecord(p, &m.Entry)
+	own := n.entered.find(p)
+	m.Entry.Standing, m.Entry.Blurred = max(standing, own.standing), blurred
+	if _, answers := s.EpochOf(p); answers {
+		if m.Entry.Return = n.log.Return(s, p); m.Entry.MayCount() && m.Entry.Record == nil { // it was drafted as Out
+			own.standing = m.Entry.Standing
+			n.enterRecord(p, &m.Entry)
+		}
 	}
 	m.Evidence, m.Home, m.Base = n.log.Evidence(p), homeTag(&n.seat.Home, p), n.chain.Base()
 }
@@ -148,7 +150,10 @@ func (n *Node) onAck(from overlay.Route, p wire.Pass, m *wire.Ack) {
 		own.held = true
 		n.log.Held(e.Schedule, p, e.Mesh)
 	}
-	if n.serve(p); first && from.ID != e.ID {
+	if n.serve(p); m.Side != nil {
+		n.serveSide(p-1, m.Side)
+	}
+	if first && from.ID != e.ID {
 		n.net.Refresh(from, n.chain.Ring().Size)
 	}
 }

@@ -22,6 +22,9 @@ type keeping struct {
 	// last is the roll of the last pass that it has summed.
 	last     roll
 	register submit.Register
+	// sides are the answers of those that have come back, by name, in the pass sidesOf.
+	sides   map[uint16]*wire.SideAnswer
+	sidesOf wire.Pass
 	// turn is its last that has ended. turns and exchanges count them all.
 	turn             *protocol.Turn
 	turns, exchanges uint32
@@ -198,13 +201,16 @@ func (n *Node) onSubmit(from overlay.Route, p wire.Pass, m *wire.Submit) {
 		return
 	}
 	entry := &m.Entry
-	if _, answers := e.EpochOf(p); answers && (entry.Standing == wire.In || entry.Standing == wire.InDoubt) && !n.wellFormed(entry) {
+	if _, answers := e.EpochOf(p); answers && entry.MayCount() && !n.wellFormed(entry) {
 		n.net.Malformed++
 		return
 	}
 	entry.Blurred = entry.Blurred && coverage.Excuses(e.Schedule, n.chain.Ring(), p)
 	if !n.net.Alone() {
-		entry.Standing = coverage.Worse(entry.Standing, coverage.Judge(e.Schedule, m.Evidence, p, n.chain.Ring(), e.Mesh), entry.Blurred)
+		judged := coverage.Judge(e.Schedule, m.Evidence, p, n.chain.Ring(), e.Mesh)
+		if entry.Standing = coverage.Worse(entry.Standing, judged, entry.Blurred); entry.Return.Side != 0 {
+			entry.Return.Standing = coverage.Worse(entry.Return.Standing, judged, entry.Blurred)
+		}
 	}
 	if !s.desk.Knows(from.ID) && from.ID != e.ID && !from.Carried() {
 		n.welcome(s.desk, from.Peer, m)
@@ -286,6 +292,9 @@ func (n rooms) Complete(p wire.Pass, c *submit.Caller, m *wire.Ack) {
 	}
 	if home := n.seat.HomeOf(c.ID); m.Status == wire.Held && c.Submit.Home != homeTag(&home, p) {
 		m.Home = &home
+	}
+	if k := &n.keeping; k.sidesOf == p-1 {
+		m.Side = k.sides[c.Submit.Entry.Return.Side]
 	}
 	r := n.chain.Ring()
 	if ahead := p-wire.Pass(c.Submit.Evidence.Proved) > r.Pass && c.Submit.Evidence.Name == uint16(r.Name) && c.Submit.Base != 0; !ahead {

@@ -69,8 +69,14 @@ func (n *Node) conclude(s *shift, total *halves.Mass) {
 	if alone && is.Size <= 1 {
 		n.log.Alone(is)
 	}
+	if n.keeping.sides, n.keeping.sidesOf = nil, p; is.Run != 0 {
+		n.keeping.sides = sideAnswers(total)
+	}
 	n.take(outcome.New(is, answer))
 	n.serve(p)
+	if own := n.keeping.sides[n.log.Return(e.Schedule, p).Side]; own != nil {
+		n.serveSide(p, own)
+	}
 }
 
 // hearOutcome takes what came with a round trip to a keeper, which is nothing if that has no newer outcome. It reports whether all is in order.
@@ -148,7 +154,8 @@ func (n *Node) resultOf(o *outcome.Outcome) *protocol.Result {
 	return r
 }
 
-func sideOf(r wire.Ring) uint64 { return wire.Hash(uint64(r.Name)) }
+// sideOf ends as the name does.
+func sideOf(r wire.Ring) uint64 { return wire.Hash(uint64(r.Name))<<16 | uint64(uint16(r.Name)) }
 
 // serve shows the pending answer, if the router may. It has just had a round trip with its seat in a pass.
 func (n *Node) serve(reached wire.Pass) {
@@ -175,11 +182,17 @@ func (n *Node) serve(reached wire.Pass) {
 		return
 	}
 	r.Uncovered = away
-	a.counted, a.withheld, a.took = held && own.standing == wire.In, protocol.ReasonNone, time.Duration(e.Mesh-e.Time(p))
-	a.everCounted = a.everCounted || a.counted
-	n.seat.Young = n.seat.Young && !a.counted
-	a.results = append(slices.Delete(a.results, 0, max(len(a.results)+1-a.keep, 0)), r)
 	n.noteAnswered(r)
+	n.show(r, held && own.standing == wire.In)
+}
+
+// show makes a result the newest.
+func (n *Node) show(r *protocol.Result, counted bool) {
+	e, a := &n.env, &n.answers
+	a.counted, a.withheld, a.took = counted, protocol.ReasonNone, time.Duration(e.Mesh-e.Time(e.PassOf(r.Epoch)))
+	a.everCounted = a.everCounted || counted
+	n.seat.Young = n.seat.Young && !counted
+	a.results = append(slices.Delete(a.results, 0, max(len(a.results)+1-a.keep, 0)), r)
 	n.host.Serving(r)
 }
 

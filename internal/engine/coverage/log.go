@@ -26,6 +26,8 @@ type Log struct {
 	crowd uint32
 	// estranged is the end of the last gap that it may have spent with many others.
 	estranged meshtime.Time
+	// left is nil unless it has lately come back from a side.
+	left *side
 }
 
 // NewLog is that of a process that started at some time. An absence is timed from then.
@@ -56,7 +58,7 @@ func (l *Log) Failed(at meshtime.Time) { l.failed = max(l.failed, at) }
 // Paused notes that the process has not run for a while, up to now.
 func (l *Log) Paused(s env.Schedule, now meshtime.Time, d time.Duration) {
 	if l.resumed = now; d > s.LongGap() {
-		l.out = max(l.out, now.Add(-s.Blur()/2))
+		l.out, l.left = max(l.out, now.Add(-s.Blur()/2)), nil
 	}
 }
 
@@ -69,6 +71,7 @@ func (l *Log) Alone(r wire.Ring) {
 
 // Prove takes the ring of a keeper with which the router has just had a round trip, and returns what that makes of the time since the last.
 func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standing {
+	l.recall(s, r, now)
 	was := &l.past
 	standing := was.judge(s, r, now)
 	if standing != wire.In && r.Pass <= was.proved(r) && was.kin(r) { // only a later pass can show what the gap was
@@ -82,6 +85,13 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	}
 	// The absence ended before this proof. An epoch may overlap it by the blur.
 	back := now.Add(-s.Blur() / 2)
+	switch {
+	case standing == wire.In:
+	case l.left != nil:
+		l.left.doubt = back
+	case !was.kin(r) && l.size > 1 && 125*l.size >= r.Size:
+		l.leave(s, now)
+	}
 	switch standing {
 	case wire.Out:
 		l.out, l.doubt = max(l.out, min(back, l.lastOut(s, r))), max(l.doubt, back)

@@ -27,6 +27,8 @@ type Mass struct {
 	Mixed    bool
 	// Replies are to one-off questions. They are nil unless the swaps are for those.
 	Replies *rider.Sum
+	// Sides are in the order of their names.
+	Sides []*Side
 	// sure is the encoding of Sure, once that has been needed.
 	sure []byte
 }
@@ -41,6 +43,9 @@ func SeatMass(r *mesh.Revision, seat *wire.Config, rows []wire.Row, replies *rid
 		standing, sure := standingOf(seat, &row)
 		if sure && m.News.Add(entry.Report) != nil {
 			m.Flawed = true
+		}
+		if entry.Return.Side != 0 && replies == nil {
+			m.addReturn(seat, row)
 		}
 		if row.Receipt != wire.Absent {
 			m.Routers++
@@ -118,6 +123,7 @@ func (m *Mass) merge(other *wire.Mass) error {
 		}
 	}
 	m.Replies.Merge(replies)
+	m.mergeSides(other.Sides)
 	return nil
 }
 
@@ -132,6 +138,6 @@ func (m *Mass) pack() *wire.Mass {
 	return &wire.Mass{
 		Routers: m.Routers, Deaf: m.Deaf, Lossy: m.Lossy, Shape: m.Shape, Flawed: m.Flawed, Ring: m.Ring,
 		Sure: m.packedSure(), Doubted: m.Doubted.Append(nil), News: m.News.Append(nil), Revision: wire.TagOf(m.Revision), Mixed: m.Mixed,
-		Replies: m.Replies.Append(nil),
+		Replies: m.Replies.Append(nil), Sides: m.packSides(),
 	}
 }

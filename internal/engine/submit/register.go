@@ -61,5 +61,5 @@ func (r *Register) expand(origin int, brief *wire.Brief) wire.Batch {
 }
 
 func sameEntry(a, b wire.Entry) bool {
-	return a.Standing == b.Standing && a.Blurred == b.Blurred && a.Undated == b.Undated && a.Revision == b.Revision && bytes.Equal(a.Record, b.Record) && bytes.Equal(a.Report, b.Report) && bytes.Equal(a.Replies, b.Replies)
+	return a.Standing == b.Standing && a.Return == b.Return && a.Blurred == b.Blurred && a.Undated == b.Undated && a.Revision == b.Revision && bytes.Equal(a.Record, b.Record) && bytes.Equal(a.Report, b.Report) && bytes.Equal(a.Replies, b.Replies)
 }

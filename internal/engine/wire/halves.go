@@ -60,4 +60,17 @@ type Mass struct {
 	Sure    []byte `wire:"opt"`
 	// Replies are a rider.Sum. Only a Ride has them.
 	Replies []byte `wire:"opt"`
+	// Sides are in the order of their names.
+	Sides []SideMass `wire:"max=3"`
+}
+
+// MaxSides is the most that a pass sums apart, as after a cut into four.
+const MaxSides = 3
+
+// SideMass is Mass for the entries that have one Return.Side.
+type SideMass struct {
+	Name          uint16
+	Routers       uint32 `wire:"varint"`
+	Mixed         bool
+	Sure, Doubted []byte `wire:"opt"`
 }

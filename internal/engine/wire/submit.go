@@ -27,6 +27,27 @@ type Entry struct {
 	Undated uint64 `wire:"opt,varint"`
 	// Replies are to the one-off questions, as package rider writes them.
 	Replies []byte `wire:"opt"`
+	Return  Return
+}
+
+// MayCount reports whether the entry needs its Record.
+func (e *Entry) MayCount() bool {
+	counts := func(s Standing) bool { return s == In || s == InDoubt }
+	return counts(e.Standing) || e.Return.Side != 0 && counts(e.Return.Standing)
+}
+
+// Return is a router's part in the answer of a side that has lately come back. Side has the low bits of the name that its ring had.
+type Return struct {
+	Side     uint16   `wire:"gate"`
+	Standing Standing `wire:"bits=2"`
+}
+
+// SideAnswer is that answer, for the pass before the message's own.
+type SideAnswer struct {
+	// Routers of the side took part, and Joining is for the whole ring.
+	Routers, Joining uint32 `wire:"varint"`
+	Revision         RevisionTag
+	Totals           []byte
 }
 
 // MaxTries is the most that a router makes for one pass.
@@ -92,6 +113,8 @@ type Ack struct {
 	Waited  uint8
 	Outcome *Outcome `wire:"opt"`
 	Home    *Home    `wire:"opt"`
+	// Side is for a router whose entry has a Return.
+	Side *SideAnswer `wire:"opt"`
 }
 
 // WaitedPart of an epoch is the unit of Ack.Waited.
