@@ -23,7 +23,7 @@ const (
 	// smallSeat is the most routers that all go to the first keeper, which must know them to choose among them.
 	smallSeat = 48
 	// confirmations is how often a router says that an overdue receipt has come. If all are lost it is only a doubt.
-	confirmations = 6
+	confirmations = 12
 	// missCost is how many passes of a streak a window without an acknowledgement undoes.
 	missCost = 12
 )
@@ -160,7 +160,7 @@ func (c *Client) confirm(a *attempt) {
 	e := c.env
 	if e.Reached(e.Closes(a.pass)) || len(a.sentAt) >= min(a.confirmedFrom+confirmations, wire.MaxTries+1) {
 		a.state, a.draft = held, nil
-	} else if e.Every(&a.confirmAt, c.net.Timeout()*2/3) {
+	} else if e.Every(&a.confirmAt, c.net.Timeout()/3) {
 		c.submit(a, a.called, false, wire.Received)
 	}
 }

@@ -14,6 +14,9 @@ const (
 	maxClients = 1024
 	// batchBytes fit one datagram, with the rest of a Sync.
 	batchBytes = 430
+	// A router that is still trying may be losing its acknowledgements, and is a doubt unless one gets through.
+	// So it is sent one more for every so many tries. At 68% loss that makes it a doubt in 0.2% of passes, and not in 8%.
+	triesPerCopy, spareCopies = 3, 3
 	// rowBytes is what a row takes beside its record and report.
 	rowBytes = 10
 )
@@ -185,6 +188,9 @@ func (d *Desk) enter(row wire.Row, c *Caller) {
 func (d *Desk) confirm(c *Caller) {
 	c.acks++
 	d.acknowledge(c, d.statusOf(c))
+	for spare := min(int(c.Submit.Try)/triesPerCopy, spareCopies); spare > 0 && !d.net.Queued(); spare-- {
+		d.acknowledge(c, d.statusOf(c))
+	}
 }
 
 func (d *Desk) statusOf(c *Caller) wire.Status {
