@@ -81,8 +81,6 @@ func (was *past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Stan
 		return wire.In
 	case ring.Proven(r)-1 > reached && r.Strained < reached, unbroken && r.Strained < proved && time.Duration(now-s.Opens(r.Pass)) <= s.LongGap():
 		return wire.Out
-	case was.newest() >= proved+2 && r.Pass >= proved+2 && r.Strained <= proved: // two rings ran side by side, and neither found the other
-		return wire.Out
 	}
 	return wire.InDoubt
 }

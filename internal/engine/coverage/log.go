@@ -99,9 +99,6 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 		l.doubt = max(l.doubt, back)
 	default:
 	}
-	if standing == wire.In && was.newest() >= was.proved(r)+2 {
-		l.estranged = back
-	}
 	if standing != wire.In {
 		if r.Fell > cmp.Or(l.parted, was.settled)-s.Passes(s.Epoch) || (!was.kin(r) || was.newest() > was.proved(r)) && l.size > 1 && 125*l.size >= r.Size {
 			l.estranged = back
@@ -126,9 +123,6 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 func (l *Log) lastOut(s env.Schedule, r wire.Ring) meshtime.Time {
 	if l.resumed > max(s.Closes(l.past.newest()), l.failed) {
 		return l.resumed.Add(s.Blur() * 3 / 4)
-	}
-	if l.past.newest() >= l.past.proved(r)+2 {
-		return s.Time(min(l.past.newest(), r.Pass)).Add(s.LongGap())
 	}
 	if missed := s.Time(ring.Proven(r) - 1); !l.past.kin(r) || l.failed > missed {
 		return missed.Add(s.LongGap())

@@ -106,7 +106,7 @@ func (s *Seat) Repair(stuck Stuck) {
 			r.silences = append(r.silences, silence{bit: bit, since: e.Now})
 		}
 	}
-	period := max(s.net.Timeout()/2, e.Blur()/silentRounds)
+	period := max(s.net.Timeout(), e.Blur()/silentRounds)
 	if !s.net.Works(e.Blur()) || s.net.Queued() {
 		period = e.Blur() / 2
 	}
