@@ -41,6 +41,16 @@ type Caller struct {
 	batch   *batch
 	receipt wire.Receipt
 	acks    int
+	// inTime is set if it was first heard soon enough to get a receipt and say so.
+	inTime bool
+}
+
+// heed passes over the complaint of a router that has only just got through, as at the end of a blackout. One that is deaf has been heard all along.
+func (c *Caller) heed(r wire.Receipt) wire.Receipt {
+	if r == wire.Overdue && !c.inTime {
+		return wire.Expected
+	}
+	return r
 }
 
 // Phase is how far a Desk has got.
@@ -155,12 +165,13 @@ func (d *Desk) Take(from overlay.Route, m *wire.Submit) {
 		return
 	}
 	if c == nil {
-		c = &Caller{receipt: m.Receipt}
+		c = &Caller{inTime: e.Mesh < e.Closes(d.Pass).Add(-e.Blur()/2)}
+		c.receipt = c.heed(m.Receipt)
 		d.callers, d.byID[from.ID] = append(d.callers, c), c
-		d.enter(wire.Row{ID: from.ID, Receipt: m.Receipt, Entry: m.Entry}, c)
+		d.enter(wire.Row{ID: from.ID, Receipt: c.receipt, Entry: m.Entry}, c)
 	}
 	c.Route, c.Submit, c.heardAt = from, *m, e.Now
-	if m.Receipt > c.receipt && d.Phase == Gathering {
+	if c.heed(m.Receipt) > c.receipt && d.Phase == Gathering {
 		c.receipt = m.Receipt
 		d.enter(wire.Row{ID: from.ID, Receipt: m.Receipt, Entry: m.Entry}, nil)
 	}
