@@ -121,7 +121,7 @@ func (n *Node) beneath(p wire.Pass, m *wire.Ack) bool {
 		return false
 	}
 	o, mine := n.chain.Decode(n.questions.Find, m.Outcome, p), n.chain.Ring()
-	return o != nil && !ring.Kin(o.Ring, mine) && ring.Compare(n.env.Schedule, o.Ring, mine, n.env.Current()) < 0
+	return o != nil && ring.Compare(n.env.Schedule, o.Ring, mine, n.env.Current()) < 0
 }
 
 func (n *Node) onAck(from overlay.Route, p wire.Pass, m *wire.Ack) {

@@ -79,7 +79,7 @@ func (was *past) judge(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Stan
 	switch {
 	case time.Duration(now-since) <= s.LongGap():
 		return wire.In
-	case ring.Proven(r)-1 > reached && r.Strained < reached, unbroken && r.Strained < proved && time.Duration(now-s.Opens(r.Pass)) <= s.LongGap():
+	case ring.Proven(r)-1 > reached && r.Strained < reached, unbroken && r.Pass > reached && r.Strained < proved && time.Duration(now-s.Opens(r.Pass)) <= s.LongGap():
 		return wire.Out
 	}
 	return wire.InDoubt

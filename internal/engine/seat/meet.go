@@ -109,6 +109,9 @@ func (s *Seat) OnDirections(from overlay.Route, m *wire.Directions) {
 	if m.Echo != 0 {
 		s.net.NoteTrip(s.trip(m.Echo))
 		s.keepCompany(from)
+		if s.trip(m.Echo) > s.env.Part(4) { // its ring and seat may be long gone
+			return
+		}
 	}
 	if inMesh := m.Home.Current.Exists() || len(m.Leads) > 0; inMesh {
 		s.Joined = true
