@@ -58,6 +58,8 @@ type Client struct {
 	streak int
 	// unheard is set from a window without an acknowledgement until the next one comes.
 	unheard bool
+	// heardAt is when the last came.
+	heardAt time.Duration
 }
 
 type state uint8
@@ -91,7 +93,7 @@ type attempt struct {
 
 // NewClient begins with the next pass to open, or with one that is open now.
 func NewClient(e *env.Env, net *overlay.Net, router Router) *Client {
-	return &Client{env: e, net: net, router: router}
+	return &Client{env: e, net: net, router: router, heardAt: env.LongAgo}
 }
 
 // Step sends what is due.
@@ -199,7 +201,7 @@ func (c *Client) dueAt(a *attempt) time.Duration {
 func (c *Client) send(a *attempt) {
 	to, stray, ok := c.route(a)
 	if !ok || len(a.sentAt) > wire.MaxTries || len(a.sentAt) > 0 && c.net.Poor() {
-		if a.skipped = true; c.env.Mesh >= c.env.Overdue(a.pass) && !c.net.Queued() { // or the acknowledgement is only late
+		if a.skipped = true; c.receipt(a) == wire.Overdue && !c.net.Queued() { // or the acknowledgement is only late
 			c.takeBack(a)
 		}
 		return
@@ -207,11 +209,19 @@ func (c *Client) send(a *attempt) {
 	if !stray && to.ID != c.env.ID && a.called.ID == 0 {
 		a.called = to
 	}
-	receipt := wire.Expected
-	if c.unheard || c.env.Mesh >= c.env.Overdue(a.pass) {
-		receipt = wire.Overdue
+	c.submit(a, to, stray, c.receipt(a))
+}
+
+// receipt is what the next try says. On a slow line the acknowledgement of an earlier pass may be the first to show that the router hears its seat.
+func (c *Client) receipt(a *attempt) wire.Receipt {
+	e := c.env
+	switch {
+	case c.heardAt >= e.Instant(e.Time(a.pass))-e.Blur():
+		return wire.Received
+	case c.unheard || e.Mesh >= e.Overdue(a.pass) && (len(a.sentAt) == 0 || e.Since(a.sentAt[0]) > 2*c.wait):
+		return wire.Overdue
 	}
-	c.submit(a, to, stray, receipt)
+	return wire.Expected
 }
 
 // takeBack makes a doubt of an entry that a keeper may hold, for a router that will make no more tries there.
@@ -287,6 +297,9 @@ func (c *Client) attempt(p wire.Pass) *attempt {
 // Acknowledged takes the reply to a try that SentAt knows, and reports whether it is the first to say that the router's seat holds the entry.
 func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (news bool) {
 	e, a := c.env, c.attempt(p)
+	if m.Status == wire.Held && from.ID != e.ID {
+		c.heardAt = e.Now
+	}
 	if a.state == confirming && int(m.Try) >= a.confirmedFrom {
 		a.state, a.draft = held, nil
 	}

@@ -20,7 +20,7 @@ func (d *Desk) Lossy(routers int) int {
 func (d *Desk) troubled(rows []wire.Row) bool {
 	late := 0
 	for _, row := range rows {
-		if row.Receipt != wire.Expected {
+		if row.Receipt == wire.Overdue {
 			late++
 		}
 	}

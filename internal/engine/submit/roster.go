@@ -47,7 +47,7 @@ func (d *Desk) Roster() Roster {
 	}
 	type copyOf struct {
 		*wire.Row
-		// oneWay is set if its keeper could be heard, but has not shown that it hears. Its routers may be beyond the same cut.
+		// oneWay is set if its keeper says that it has not heard most keepers. Its routers may be beyond the same cut.
 		oneWay bool
 		origin uint8
 	}
@@ -55,7 +55,7 @@ func (d *Desk) Roster() Roster {
 	for _, b := range d.batches {
 		f := &d.fellows[b.Origin]
 		for i := range b.Rows {
-			copies = append(copies, copyOf{&b.Rows[i], !f.heard && (f.closed || !f.answered), b.Origin})
+			copies = append(copies, copyOf{&b.Rows[i], f.closed && !f.heard, b.Origin})
 		}
 	}
 	slices.SortFunc(copies, func(a, b copyOf) int {
