@@ -297,6 +297,8 @@ func (c *Client) attempt(p wire.Pass) *attempt {
 // Acknowledged takes the reply to a try that SentAt knows, and reports whether it is the first to say that the router's seat holds the entry.
 func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (news bool) {
 	e, a := c.env, c.attempt(p)
+	took := e.Since(a.sentAt[m.Try])
+	c.wait += (min(took, 2*e.Blur()) - c.wait) / 8
 	if m.Status == wire.Held && from.ID != e.ID {
 		c.heardAt = e.Now
 	}
@@ -306,11 +308,9 @@ func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (new
 	if a.state == confirming || a.state == held {
 		return false
 	}
-	took := e.Since(a.sentAt[m.Try])
 	if from.ID != e.ID && m.Waited < math.MaxUint8 {
 		c.net.NoteTrip(max(took-e.Part(wire.WaitedPart)*time.Duration(m.Waited), 0))
 	}
-	c.wait += (min(took, e.Blur()) - c.wait) / 4
 	switch m.Status {
 	case wire.Doubted:
 		a.state = max(a.state, doubted)
