@@ -116,6 +116,7 @@ func (n *Node) take(o *outcome.Outcome) {
 	n.chain.Add(o, n.seat.Role() == seat.Keeper)
 	n.prove(o.Ring)
 	n.seat.Concluded()
+	n.net.Largest = n.seat.Largest
 	n.seat.Member = n.seat.Member || o.Ring.Size > 1
 	for _, s := range n.keeping.shifts {
 		if s.desk.Pass > o.Ring.Pass {

@@ -85,7 +85,7 @@ func (n *Net) Sweep(to wire.Peer, p wire.Pass, m wire.Message) {
 			vain += w.unanswered
 		}
 	}
-	if to.ID == e.ID || vain < 2*n.ways.patience() || !n.clear() || n.size == 0 || n.size > maxContacts {
+	if to.ID == e.ID || vain < 2*n.ways.patience() || !n.clear() || n.Largest == 0 || n.Largest > maxContacts {
 		return
 	}
 	if e.Since(h.wantedAt) > e.Period {
@@ -95,7 +95,7 @@ func (n *Net) Sweep(to wire.Peer, p wire.Pass, m wire.Message) {
 		return
 	}
 	h.sweptAt, h.sweepIn = e.Now, min(2*h.sweepIn, e.Epoch)
-	for range min(n.Known(), sweepPackets/int(n.size)) {
+	for range min(n.Known(), sweepPackets/int(n.Largest)) {
 		if addr, _ := n.NextOfAll(); addr != to.Addr && n.Spend(sweepReserve) {
 			n.Send(Through(to, wire.Peer{Addr: addr}).seeking(), p, m)
 		}

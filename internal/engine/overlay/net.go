@@ -29,6 +29,8 @@ type Net struct {
 	Contacts
 	// Malformed counts the payloads that were dropped as that.
 	Malformed uint64
+	// Largest is the most routers that the mesh is known to have had.
+	Largest uint32
 
 	env       *env.Env
 	out       Sender
@@ -129,9 +131,14 @@ func (n *Net) open(from Route, payload []byte) (Delivery, bool) {
 			n.Tell(Direct(m.Door), &wire.Knock{})
 		}
 	case *wire.WantContacts:
-		n.Tell(from, &wire.Contacts{List: n.offer(m.Kin)})
+		reply := &wire.Contacts{List: n.offer(m.Kin)}
+		if !from.Carried() {
+			reply.Seen = from.Addr
+		}
+		n.Tell(from, reply)
 	case *wire.Contacts:
 		n.Learn(m.List...)
+		n.noteSeen(m.Seen)
 	default:
 		return Delivery{from, p, message}, true
 	}

@@ -18,8 +18,10 @@ const vainKnocks = 4
 // Reach finds out whether strangers can dial the router: one has, if a packet comes from an address that the router has not sent to.
 type Reach struct {
 	env *env.Env
-	// open is set once one has. A caller from a private network only counts while the router knows no other.
+	// open is set once one has. A caller from its own network only counts while the router knows no other.
 	open, public bool
+	// own is the public IP from which it is seen to send, and witness that of the caller who has shown it to be open.
+	own, witness [16]byte
 	// dialled has a bit for each address that has been sent to, since rotatedAt and in the natMemory before. A shared bit only delays the proof.
 	dialled   [2][8]uint64
 	rotatedAt time.Duration
@@ -63,13 +65,27 @@ func (r *Reach) noteCaller(from wire.Address) {
 	if r.open && r.public {
 		return
 	}
-	ip := from.AddrPort().Addr()
-	private := ip.IsPrivate() || ip.IsLoopback() || ip.IsLinkLocalUnicast()
+	private := isPrivate(from) || from.IP == r.own
 	if !private && !r.public {
 		r.open, r.public = false, true
 	}
 	word, bit := r.bitOf(from)
 	if stranger := (r.dialled[0][word]|r.dialled[1][word])&bit == 0; stranger && private != r.public {
-		r.open = true
+		r.open, r.witness = true, from.IP
 	}
+}
+
+// noteSeen takes the router's address as another sees it. A gateway may hand a neighbor's packets back in from that IP, and they prove nothing.
+func (r *Reach) noteSeen(as wire.Address) {
+	if !as.Valid() || isPrivate(as) || as.IP == r.own {
+		return
+	}
+	if r.own = as.IP; r.witness == r.own {
+		r.public = false // so the next caller from elsewhere undoes the proof
+	}
+}
+
+func isPrivate(a wire.Address) bool {
+	ip := a.AddrPort().Addr()
+	return ip.IsPrivate() || ip.IsLoopback() || ip.IsLinkLocalUnicast()
 }

@@ -2,7 +2,9 @@ package overlay_test
 
 import (
 	"testing"
+	"time"
 
+	"tidepool.example/tidepool/internal/engine/overlay"
 	"tidepool.example/tidepool/internal/engine/overlay/overlaytest"
 	"tidepool.example/tidepool/internal/engine/wire"
 )
@@ -24,5 +26,25 @@ func TestOnlyKnocksThatStrangersMayHaveMadeShowARouterShut(t *testing.T) {
 		if r.Net.Hear(n.Add(100).Peer); r.Net.Shut() {
 			t.Errorf("among %d routers it is shut though a stranger has called", routers)
 		}
+	}
+}
+
+// In this network all routers have one public IP, as have the neighbors that a gateway hands back in.
+func TestACallerFromTheRoutersOwnIPIsNoStrangerOnceItKnowsOthers(t *testing.T) {
+	n := overlaytest.New(1)
+	r, keeper, neighbor := n.Add(1), n.Add(2), n.Add(3)
+	far := wire.Peer{ID: 4, Addr: keeper.Addr}
+	far.Addr.IP[15]++
+	r.Net.Transmit(far, []byte{0})
+	r.Net.Hear(neighbor.Peer)
+	r.Net.Tell(overlay.Direct(keeper.Peer), &wire.WantContacts{})
+	n.Run(time.Second)
+	r.Net.Hear(far)
+	if r.Net.Hear(n.Add(5).Peer); r.Net.Open() {
+		t.Error("its neighbors have shown it to be open")
+	}
+	far.Addr.IP[15]++
+	if r.Net.Hear(far); !r.Net.Open() {
+		t.Error("a stranger has not")
 	}
 }

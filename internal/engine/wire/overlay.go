@@ -15,6 +15,8 @@ const MaxContacts = 62
 // Contacts answers that.
 type Contacts struct {
 	List []Contact `wire:"max=62"`
+	// Seen is the address from which the request came, unless it was carried.
+	Seen Address
 }
 
 // Knock asks the receiver to send a Knock to a router, which thereby learns that strangers can dial it. That one has no Door.
