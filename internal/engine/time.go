@@ -7,6 +7,7 @@ import (
 
 	"tidepool.example/tidepool/internal/engine/clock"
 	"tidepool.example/tidepool/internal/engine/env"
+	"tidepool.example/tidepool/internal/engine/ring"
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
@@ -31,6 +32,7 @@ func (n *Node) ReceiveLate(now protocol.Instant, _ netip.AddrPort, _ []byte) {
 func (n *Node) receiveTime(from netip.AddrPort, sender protocol.NodeID, payload []byte, bound bool) {
 	event, peer := n.clock.Receive(n.env.Now, from, sender, payload, bound), wire.Peer{Addr: shared.AddressOf(from), ID: sender}
 	n.advance(n.env.Now)
+	n.seat.NoteLate(sender, event.Trip, event.Routers)
 	switch event.Outcome {
 	case clock.Self:
 		n.hearSelf(peer.Addr)
@@ -66,6 +68,13 @@ func (n *Node) ConfirmTime() { n.clock.Confirm() }
 
 func (n rooms) Synced() bool          { return n.clock.Synced() }
 func (n rooms) Probe(to wire.Address) { n.clock.Probe(n.env.Now, to.AddrPort()) }
+
+func (n rooms) Routers() uint32 {
+	if r := n.chain.Ring(); ring.Working(n.env.Schedule, r, n.env.Current()) && n.env.Since(n.answers.stalledAt) > n.env.Period {
+		return r.Size
+	}
+	return 0
+}
 
 func (n rooms) Founding() {
 	n.clock.Found(n.env.Now)

@@ -36,6 +36,8 @@ type Host interface {
 	// Peers draws up to so many different routers that a packet is likely to reach. They must include those that have
 	// lately called, such as a keeper's routers, or no clock behind a NAT would have a vote.
 	Peers(most int) []netip.AddrPort
+	// Routers is the size of the router's ring, or 0 if that or the router has stopped. Only a probe's reply can tell it to a router behind a very slow line.
+	Routers() uint32
 	// Tracef tells the lab of a decision.
 	Tracef(format string, args ...any)
 }

@@ -126,6 +126,8 @@ func (r *router) monotonic() time.Duration { return r.elapsed() - r.stood }
 // off is how far mesh time is ahead of the true time.
 func (r *router) off() time.Duration { return r.Time(r.monotonic()).Sub(origin.Add(r.net.now)) }
 
+func (*router) Routers() uint32 { return 0 }
+
 func (r *router) Wall() (time.Time, bool) { return origin.Add(r.elapsed() + r.wallError), !r.unset }
 
 func (*router) Tracef(string, ...any) {}

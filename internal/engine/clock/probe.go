@@ -43,6 +43,8 @@ type reply struct {
 	Outvoted bool
 	// Backed is set if three clocks have shown the sender's time.
 	Backed bool
+	// Routers is as in Host.
+	Routers uint32 `wire:"varint"`
 	// Full is unset in a greeting, which ends here: it answers a probe that may be a recording.
 	Full      bool            `wire:"gate"`
 	Run       wire.Run        `wire:"opt"`
@@ -75,6 +77,8 @@ type Event struct {
 	Outcome Outcome
 	// Trip is the round trip of a reply. It may be two, as a probe can draw a greeting and then a full reply.
 	Trip time.Duration
+	// Routers is as in Host. A reply that is too late to show any time still has that, and its Trip.
+	Routers uint32
 	// Seen is the address at which the peer sees this router. It is valid only in the full reply to a call of Probe.
 	Seen netip.AddrPort
 }
@@ -124,6 +128,7 @@ func (c *Clock) Receive(now time.Duration, from netip.AddrPort, sender wire.Node
 
 func (c *Clock) onProbe(now time.Duration, from netip.AddrPort, m *probe, bound bool) {
 	r := reply{Nonce: m.Nonce, Mesh: time.Duration(c.At(now)).Microseconds(), Synced: c.synced, Backed: c.mostClocks >= backing, Full: bound}
+	r.Routers = c.host.Routers()
 	if wall, set := c.wall(now); set {
 		r.HasWall, r.WallAhead, r.Outvoted = true, (wall - c.offset).Milliseconds(), c.outvoted(now, wall)
 	}
@@ -145,9 +150,9 @@ func (c *Clock) onReply(now time.Duration, from netip.AddrPort, sender wire.Node
 	ticks := uint32(now/c.tick()) - (m.Nonce ^ uint32(c.id))
 	trip := time.Duration(ticks)*c.tick() + now%c.tick()
 	if trip > c.epochs(1) || m.Unsure > uint64(c.epochs(1)/c.tick()) {
-		return Event{}
+		return Event{Trip: trip, Routers: m.Routers}
 	}
-	event := Event{Outcome: Outsider, Trip: trip}
+	event := Event{Outcome: Outsider, Trip: trip, Routers: m.Routers}
 	if m.Seen.Valid() {
 		event.Seen = m.Seen.AddrPort()
 	}

@@ -108,6 +108,9 @@ func (s *Seat) OnDirections(from overlay.Route, m *wire.Directions) {
 	m.Home.Locate(from.Peer)
 	if m.Echo != 0 {
 		s.net.NoteTrip(s.trip(m.Echo))
+		if s.NoteLate(from.ID, s.trip(m.Echo), 0) { // its ring may be from before a pause
+			return
+		}
 		s.keepCompany(from)
 		if s.trip(m.Echo) > s.env.Part(4) { // its ring and seat may be long gone
 			return

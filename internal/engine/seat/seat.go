@@ -71,6 +71,7 @@ type Seat struct {
 	homeAt time.Duration
 	// rivalAt is when a ring was last heard of that should take this one in.
 	rivalAt time.Duration
+	slow    slowLines
 	// founded is set from founding a ring until its first pass has ended.
 	founded bool
 	// forsworn are the tags of the Configs that it has last left, by a claim or by resigning. It still belongs to such a seat, until its fellows resign too or replace it.
@@ -105,7 +106,7 @@ type office struct {
 
 // New is the Seat of a router that has none.
 func New(e *env.Env, net *overlay.Net, router Router) *Seat {
-	return &Seat{env: e, net: net, router: router, homeAt: env.LongAgo, rivalAt: env.LongAgo}
+	return &Seat{env: e, net: net, router: router, homeAt: env.LongAgo, rivalAt: env.LongAgo, slow: slowLines{until: env.LongAgo}}
 }
 
 // Role is the router's.
@@ -268,7 +269,7 @@ func (s *Seat) Rivalled() bool {
 	if s.net.Queued() && s.router.Ring().Size < s.Largest/8 {
 		s.rivalAt = s.env.Now
 	}
-	return s.env.Since(s.rivalAt) < s.env.Part(8)
+	return s.env.Since(s.rivalAt) < s.env.Part(8) || s.env.Now < s.slow.until
 }
 
 // compare is ring.Compare of another's ring with the router's own.
