@@ -146,6 +146,7 @@ func (n *Node) step() {
 	for {
 		e.Wake = n.clock.Tick(e.Now)
 		n.advance(e.Now)
+		n.net.Stalled = !rooms{n}.MaySettle(e.Current())
 		n.seat.Step()
 		if n.clock.Synced() {
 			n.questions.Step()

@@ -64,6 +64,17 @@ func (e *Env) Every(timer *time.Duration, period time.Duration) bool {
 // Since is the time since an instant.
 func (e *Env) Since(at time.Duration) time.Duration { return e.Now - at }
 
+// stampPart of an epoch is the unit of a Stamp, which then wraps after six epochs.
+const stampPart = 9600
+
+// Stamp is the clock, for a reply to echo. It is never 0.
+func (e *Env) Stamp() uint16 { return max(uint16(e.Now/e.Part(stampPart)), 1) }
+
+// Trip is the time since a Stamp.
+func (e *Env) Trip(echo uint16) time.Duration {
+	return time.Duration(e.Stamp()-echo) * e.Part(stampPart)
+}
+
 // Within draws a time from 0 up to d.
 func (e *Env) Within(d time.Duration) time.Duration {
 	return time.Duration(e.Rand.Int64N(int64(max(d, 1))))

@@ -15,9 +15,11 @@ const (
 	maxTrunks, maxErrands = 3, 64
 	// sweepPackets is what a whole ring sends if all its routers sweep at once. Up to 110 routers, each asks all, and in a ring that outnumbers its contacts none does.
 	sweepPackets = 12_000
+	// In a pass a router may send its share of sweepPackets to seek routes, or at least seeksPerPass. It saves up for some passes, and each route found earns more.
+	seeksPerPass, seekingPasses, seeksPerRoute = 6, 4, 8
 	// mostRepeated is the share of round trips that a loss of 20% costs.
 	mostRepeated = 0.36
-	// sweepReserve of the budget is left to the window's tries and to the search.
+	// sweepReserve of the budget is left to the search.
 	sweepReserve = 100
 )
 
@@ -31,6 +33,9 @@ type helpers struct {
 	trunks []helper
 	// errands wait for a trunk.
 	errands []errand
+	// sought is how many packets have lately sought a route in vain, as of soughtAt.
+	sought   float64
+	soughtAt time.Duration
 	// The next sweep may come sweepIn after the last, at sweptAt. One was last called for at wantedAt.
 	sweptAt, sweepIn, wantedAt time.Duration
 }
@@ -53,6 +58,18 @@ func (n *Net) LastHeard() Route { return Direct(n.helpers.heard[0]) }
 // clear reports whether the router's other paths answer at once. Loss and overload look like blocked paths, and more packets only add to them (invariant 9).
 func (n *Net) clear() bool { return n.ways.repeated < mostRepeated && !n.Queued() }
 
+// affordSeek pays for a packet that seeks a route. Replies earn none of those, since a router that is dead or overloaded is silent on every route.
+func (n *Net) affordSeek() bool {
+	e, h := n.env, &n.helpers
+	perPass := float64(max(sweepPackets/max(int(n.size), n.Known(), 1), seeksPerPass))
+	h.sought, h.soughtAt = max(h.sought-perPass*float64(e.Since(h.soughtAt))/float64(e.Period), 0), e.Now
+	if h.sought >= seekingPasses*perPass || n.Congested() {
+		return false
+	}
+	h.sought++
+	return true
+}
+
 // noteHelper asks a router that has just been heard for a way to one that is long silent. It may be the only one that reaches both.
 func (n *Net) noteHelper(p wire.Peer) {
 	e, h := n.env, &n.helpers
@@ -70,7 +87,7 @@ func (n *Net) noteHelper(p wire.Peer) {
 			sought = append(sought, w.Peer)
 		}
 	}
-	if len(sought) > 0 && n.Afford() {
+	if len(sought) > 0 && n.affordSeek() {
 		h.asked = append(h.asked, helper{p, e.Now})
 		n.dispatch(Through(sought[e.Rand.IntN(len(sought))], p).seeking(), e.Current(), nil)
 	}
@@ -156,7 +173,7 @@ func (n *Net) handOn(job errand, p wire.Pass, cargo []byte) {
 	if next, ok := n.trunkFor(job.target.ID, job.behind); !ok {
 		h.errands = slices.DeleteFunc(h.errands, func(old errand) bool { return old.behind[0].ID == job.behind[0].ID || e.Since(old.at) >= e.Blur() })
 		h.errands = append(h.errands[:min(len(h.errands), maxErrands-1)], job)
-	} else if n.clear() && n.Afford() {
+	} else if n.clear() && n.affordSeek() {
 		n.Send(Direct(next), p, &wire.Carry{Seeks: true, Behind: job.behind, Ahead: []wire.Peer{job.target}, Cargo: cargo})
 	}
 }

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"math"
 	"time"
 
 	"tidepool.example/tidepool/internal/engine/env"
@@ -18,6 +19,10 @@ const (
 	refill, refillBehindQueue = 96, 12
 )
 
+// The mesh counts as congested while one reply in five is late, and for up to three passes after the last.
+// A packet then costs what four prompt replies earn, so that the few which get through cannot keep the queues full.
+const promptPerLate, mostLateness, congestedPrice = 4, 3, 4 * promptReward
+
 // vainAsks unanswered over E/12 show a fault. Half go to random contacts, so a router on a side that holds a third gets that far once in 200,000.
 const vainAsks = 60
 
@@ -28,6 +33,9 @@ const queuedAfter, poorAfter = 3, 10
 // Loss is paid back by the reply that gets through. A queue is not, so an overload ends the retries that would keep it up.
 type Line struct {
 	env *env.Env
+	// Stalled is set while the router's ring ends no passes.
+	Stalled bool
+
 	// trip is the smoothed round trip, or 0 before the first.
 	trip time.Duration
 	// heardAt is when anything last came, and promptAt a prompt reply.
@@ -40,8 +48,11 @@ type Line struct {
 	// unanswered counts the packets sent since heardAt, the first at askedAt. failedAt is the end of the last silence that shows a fault.
 	unanswered        int
 	askedAt, failedAt time.Duration
-	budget            float64
-	budgetAt          time.Duration
+	// lateness is the late replies less a share of the prompt ones, as of latenessAt. It fades by one in a pass.
+	lateness   float64
+	latenessAt time.Duration
+	budget     float64
+	budgetAt   time.Duration
 }
 
 func newLine(e *env.Env) Line {
@@ -51,6 +62,7 @@ func newLine(e *env.Env) Line {
 // NoteTrip takes the time that a reply has taken, and reports whether that is prompt: soon enough to be of use within a window.
 func (l *Line) NoteTrip(trip time.Duration) (prompt bool) {
 	blur := l.env.Blur()
+	l.NoteDelay(trip)
 	if l.trip == 0 {
 		l.trip = max(min(trip, blur), 1)
 	}
@@ -72,6 +84,23 @@ func (l *Line) NoteTrip(trip time.Duration) (prompt bool) {
 	l.promptAt, l.late = l.env.Now, 0
 	return true
 }
+
+// NoteDelay takes a reply only as a sample of the mesh's queues, which may all be at the other end.
+func (l *Line) NoteDelay(trip time.Duration) {
+	step := -1.0 / promptPerLate
+	if trip >= l.env.Blur()/2 {
+		step = 1
+	}
+	l.lateness, l.latenessAt = min(max(l.faded()+step, -1), mostLateness), l.env.Now
+}
+
+func (l *Line) faded() float64 {
+	passes := float64(l.env.Since(l.latenessAt)) / float64(l.env.Period)
+	return math.Copysign(max(math.Abs(l.lateness)-passes, 0), l.lateness)
+}
+
+// Congested reports whether overload may be what has stalled the ring. Silence cannot show that, but late replies do, even beside prompt ones from other machines.
+func (l *Line) Congested() bool { return l.Stalled && l.faded() > 0 }
 
 // RoundTrip is the typical time of a reply, or 0 before the first.
 func (l *Line) RoundTrip() time.Duration { return l.trip }
@@ -129,17 +158,21 @@ func (l *Line) Paused(d time.Duration) {
 	l.heardAt, l.askedAt = min(l.heardAt+d, l.env.Now), min(l.askedAt+d, l.env.Now)
 }
 
-// Spend takes one packet from the budget, if that leaves so many.
+// Spend pays for one packet, if that leaves so many.
 func (l *Line) Spend(reserve int) bool {
 	rate := float64(refill)
 	if l.Queued() {
 		rate = refillBehindQueue
 	}
 	l.budget, l.budgetAt = min(l.budget+rate*float64(l.env.Since(l.budgetAt))/float64(l.env.Epoch), fullBudget), l.env.Now
-	if l.budget < float64(1+reserve) {
+	price := 1.0
+	if l.Congested() {
+		price = congestedPrice
+	}
+	if l.budget < price+float64(reserve) {
 		return false
 	}
-	l.budget--
+	l.budget -= price
 	return true
 }
 
@@ -149,7 +182,9 @@ func (l *Line) Afford() bool { return l.fine() || l.Spend(SearchReserve) }
 // AffordCall is Afford for a packet that looks for other routers.
 func (l *Line) AffordCall() bool { return l.fine() || l.Spend(0) }
 
-func (l *Line) fine() bool { return !l.Queued() && l.Works(l.env.Period+l.env.Blur()) }
+func (l *Line) fine() bool {
+	return !l.Queued() && !l.Congested() && l.Works(l.env.Period+l.env.Blur())
+}
 
 // Spent reports whether the budget has run out.
 func (l *Line) Spent() bool { return l.budget < 1 }

@@ -74,6 +74,9 @@ func (n *Net) prove(r Route) {
 	case w == nil:
 	case r.Carried():
 		if w.Carried() && len(r.carriers()) <= len(w.carriers()) || n.overdue(w, 1) {
+			if w.Route != r {
+				n.helpers.sought = max(n.helpers.sought-seeksPerRoute, 0)
+			}
 			w.Route = r
 		}
 		if w.Carried() {
@@ -109,7 +112,7 @@ func (n *Net) Way(to wire.Peer) Route {
 	case n.Queued() || w.Carried() && w.unanswered%4 == 3:
 		return Direct(to)
 	}
-	if via := n.carrier(to.ID); via.Addr.Valid() {
+	if via := n.carrier(to.ID); via.Addr.Valid() && n.affordSeek() {
 		return Through(to, via).seeking()
 	}
 	return Direct(to)
@@ -129,7 +132,7 @@ func (n *Net) shorten(w *way, to wire.Peer) {
 // WayToNamed is Way for a router that the last message has named. Its sender most likely has a way, and takes every second packet.
 func (n *Net) WayToNamed(to wire.Peer) Route {
 	route, namer := n.Way(to), n.ways.last
-	if w := n.ways.find(to.ID); w != nil && w.unanswered%2 == 0 && namer.ID != to.ID && (!w.Carried() || n.silent(w)) {
+	if w := n.ways.find(to.ID); w != nil && w.unanswered%2 == 0 && namer.ID != to.ID && (!w.Carried() || n.silent(w)) && n.affordSeek() {
 		return Through(to, append(namer.carriers(), namer.Peer)...).seeking()
 	}
 	return route

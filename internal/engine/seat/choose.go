@@ -69,7 +69,7 @@ func (s *Seat) Review(v Review) {
 			spare, r.late[rank] = append(spare, k), lateFor
 		}
 	}
-	if r.stage != serving || len(good) < config.Majority() || good[0].ID != e.ID {
+	if r.stage != serving || len(good)+len(spare) < config.Majority() || slices.Concat(good, spare)[0].ID != e.ID {
 		return
 	}
 	slices.SortStableFunc(v.Candidates, func(a, b Candidate) int { return cmp.Compare(b.Score, a.Score) })

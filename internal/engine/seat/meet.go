@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// stampPart of an epoch is the unit of Find.Sent, which then wraps after six epochs.
-	stampPart = 9600
 	// leadsNamed in one reply leave a way on if most are dead.
 	leadsNamed = 4
 	// maxAsked bounds the questions that are remembered, so as not to repeat them.
@@ -36,19 +34,13 @@ func (s *Seat) fresh(to wire.ID, kind wire.Kind) bool {
 	return true
 }
 
-func (s *Seat) stamp() uint16 { return max(uint16(s.env.Now/s.env.Part(stampPart)), 1) }
-
-func (s *Seat) trip(echo uint16) time.Duration {
-	return time.Duration(s.stamp()-echo) * s.env.Part(stampPart)
-}
-
 // Prompt reports whether Directions answer a Find that has only just been sent.
-func (s *Seat) Prompt(echo uint16) bool { return echo != 0 && s.trip(echo) < s.env.Blur() }
+func (s *Seat) Prompt(echo uint16) bool { return echo != 0 && s.env.Trip(echo) < s.env.Blur() }
 
 // find asks a router for the way to an id. A search pays for that itself.
 func (s *Seat) find(to overlay.Route, target wire.ID) {
 	if to.Addr.Valid() && (s.search != nil || s.net.AffordCall()) {
-		s.net.Tell(to, &wire.Find{Target: target, Sent: s.stamp(), Lost: s.Role() == Lost})
+		s.net.Tell(to, &wire.Find{Target: target, Sent: s.env.Stamp(), Lost: s.Role() == Lost})
 	}
 }
 
@@ -97,7 +89,8 @@ func (s *Seat) directions(target wire.ID) *wire.Directions {
 	if !m.Home.Newest().Covers(target) {
 		m.Leads = s.nearest(target, leadsNamed)
 	}
-	if lead, ok := s.Lead(); ok {
+	lead, hasLead := s.Lead()
+	if m.Kept = hasLead || s.env.Since(s.homeAt) < s.env.Period+s.env.Blur(); hasLead {
 		m.Leads = append(m.Leads, lead.Peer)
 	}
 	return m
@@ -107,12 +100,12 @@ func (s *Seat) directions(target wire.ID) *wire.Directions {
 func (s *Seat) OnDirections(from overlay.Route, m *wire.Directions) {
 	m.Home.Locate(from.Peer)
 	if m.Echo != 0 {
-		s.net.NoteTrip(s.trip(m.Echo))
-		if s.NoteLate(from.ID, s.trip(m.Echo), 0) { // its ring may be from before a pause
+		s.net.NoteTrip(s.env.Trip(m.Echo))
+		if s.NoteLate(from.ID, s.env.Trip(m.Echo), 0) { // its ring may be from before a pause
 			return
 		}
 		s.keepCompany(from)
-		if s.trip(m.Echo) > s.env.Part(4) { // its ring and seat may be long gone
+		if s.env.Trip(m.Echo) > s.env.Part(4) { // its ring and seat may be long gone
 			return
 		}
 	}

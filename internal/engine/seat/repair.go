@@ -85,7 +85,7 @@ func (r *repair) hearOf(theirs wire.Ring, from overlay.Route) {
 // testLine times a round trip once a pass, to whoever is likeliest to reply, while only that can show that a queue has gone.
 func (s *Seat) testLine() {
 	if e := s.env; s.net.Untested() && e.Every(&s.testAt, e.Period) {
-		s.net.Tell(s.net.LastHeard(), &wire.Find{Target: e.ID, Sent: s.stamp()})
+		s.net.Tell(s.net.LastHeard(), &wire.Find{Target: e.ID, Sent: s.env.Stamp()})
 	}
 }
 
@@ -128,7 +128,8 @@ func (s *Seat) believe(q silence, stuck wire.Pass) {
 	rounds := silentRounds
 	if q.bit == ownSeat { // the first that is left claims the seat, and the others find it
 		rounds += 2 * max(config.Rank(s.env.ID), 0)
-		r.stranded = r.stranded || q.rounds > silentRounds/2
+		// One behind a queue cannot act either, and must not win its seat back from a fellow that can.
+		r.stranded = r.stranded || q.rounds > silentRounds/2 || s.net.Queued()
 	}
 	switch {
 	case q.rounds < rounds && !s.net.Alone():
@@ -177,7 +178,7 @@ func (s *Seat) callSilences() {
 	}
 	r.controlled = false
 	if slices.ContainsFunc(r.silences, func(q silence) bool { return q.rounds > 0 && !q.answered }) { // first, since its reply pays for the rest
-		s.find(r.control, e.ID)
+		s.net.Tell(r.control, &wire.Find{Target: e.ID, Sent: e.Stamp()})
 	}
 	helpers := s.fellows()
 	for _, n := range s.office.table {
@@ -191,7 +192,7 @@ func (s *Seat) callSilences() {
 			continue
 		}
 		q.answered = false
-		if works || q.rounds < 2 {
+		if works && (q.bit == ownSeat || !s.net.Congested()) || q.rounds < 2 {
 			q.rounds++
 		}
 		searching = searching || q.rounds > 1

@@ -46,7 +46,7 @@ type search struct {
 	// best is the best ring that it has heard of, and companyAt when any router last replied.
 	best              wire.Ring
 	bestAt, companyAt time.Duration
-	// vainSince is from when it has had company, and no word of a ring that works.
+	// vainSince is from when it has had company, and no word of a living keeper.
 	vainSince time.Duration
 	// arrived is set from when a keeper of the router's seat has answered, until an entry goes unacknowledged again. It calls nobody meanwhile.
 	arrived bool
@@ -139,6 +139,9 @@ func (s *Seat) stepSearch() {
 	}
 	if f.arrived || !e.Every(&f.roundAt, period) {
 		return
+	}
+	if s.net.Congested() { // the silence shows nothing, and the search begins anew
+		f.rounds, f.vainSince, f.roundAt = 0, e.Now, e.Now+e.Blur()
 	}
 	f.rounds++
 	if hasLead && e.Since(s.homeAt) > s.net.Timeout() && s.net.Spend(0) {
@@ -234,7 +237,7 @@ func (s *Seat) seek(from overlay.Route, m *wire.Directions) {
 		return
 	}
 	if m.Echo != 0 {
-		if f.noteCompany(e); m.Ring.Size > 1 && m.Home.Current.Exists() && e.Current()-m.Ring.Pass <= e.Passes(e.Blur()) && e.Instant(e.Closes(m.Ring.Pass)) > f.began {
+		if f.noteCompany(e); m.Keeps || m.Kept {
 			f.vainSince = e.Now
 		}
 	}
@@ -314,15 +317,14 @@ func (s *Seat) followLeads(from overlay.Route, m *wire.Directions) {
 // A seat's first keeper always does. Others join in while the ring is short of routers, and plain routers while theirs is in trouble.
 func (s *Seat) lookOut() {
 	e, r := s.env, s.router.Ring()
-	stale := e.Current()-r.Pass > 2
-	troubled := stale || r.Run == 0 || r.Fell > r.Pass-e.Passes(e.Part(4))
+	troubled := e.Current()-r.Pass > 2 || r.Run == 0 || r.Fell > r.Pass-e.Passes(e.Part(4))
 	// What all routers of a ring see alike takes only so many of them, or it would double the traffic that may have caused it.
-	drawn := wire.Hash(uint64(e.ID), uint64(r.Pass))%uint64(max(r.Size, 1)) < lookouts
+	drawn := wire.Hash(uint64(e.ID), uint64(e.Current()))%uint64(max(r.Size, 1)) < lookouts
 	calls := 0
 	switch keeper := s.Role() == Keeper; {
 	case keeper && (troubled || s.net.Missing || r.Size <= 1):
 		calls = 1 + 8>>len(s.Home.Current.Path)
-	case keeper && s.Home.Current.Rank(e.ID) == 0, r.Size < smallRing && s.net.Missing, troubled && (stale || drawn) && !s.net.Queued():
+	case keeper && s.Home.Current.Rank(e.ID) == 0, r.Size < smallRing && s.net.Missing, troubled && drawn && !s.net.Queued():
 		calls = 1
 	}
 	if calls == 0 {

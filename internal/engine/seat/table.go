@@ -180,7 +180,7 @@ func (s *Seat) fetchTable() {
 	if !empty || len(fellows) == 0 {
 		o.tableAsks = mostTableAsks
 	} else if s.env.Every(&o.tableAt, s.net.Timeout()*time.Duration(1+o.tableAsks)) {
-		s.net.Tell(s.net.Way(fellows[o.tableAsks%len(fellows)]), &wire.Find{Target: s.env.ID, Sent: s.stamp(), Table: true})
+		s.net.Tell(s.net.Way(fellows[o.tableAsks%len(fellows)]), &wire.Find{Target: s.env.ID, Sent: s.env.Stamp(), Table: true})
 		o.tableAsks++
 	}
 }

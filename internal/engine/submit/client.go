@@ -154,7 +154,13 @@ func (c *Client) try(a *attempt) {
 // needed reports whether the try that is due is worth making. Silence never says, since loss causes it as well as overload does.
 // But an overload stalls the ring, and a pass that cannot answer misses nobody.
 func (c *Client) needed(a *attempt) bool {
-	return a.due <= firstTries || a.due%sparing == 0 || c.router.MaySettle(a.pass)
+	switch {
+	case c.router.MaySettle(a.pass):
+		return true
+	case c.net.Congested():
+		return a.due == 1 || a.due == tries/2
+	}
+	return a.due <= firstTries || a.due%sparing == 0
 }
 
 // confirm tells the keeper that has acknowledged an entry that it has been heard, until it says so.

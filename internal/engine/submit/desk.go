@@ -108,6 +108,11 @@ type batch struct {
 	sends   int
 	sentAt  time.Duration
 	sendAt  time.Duration
+	// copies are those that each fellow has been sent, by rank.
+	copies [wire.MaxKeepers]struct {
+		sends  int
+		sentAt time.Duration
+	}
 }
 
 // NewDesk opens a pass under a Config that lists the router.

@@ -2,6 +2,7 @@ package submit
 
 import (
 	"bytes"
+	"time"
 
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/protocol/codec"
@@ -15,6 +16,8 @@ type Register struct {
 	rows   []wire.Row
 	// byKey has a place in rows for the low bits of each id. The high ones are mostly the seat's path.
 	byKey map[uint16]int
+	// trips are about the longest that the last replies of each fellow have taken, by rank.
+	trips [wire.MaxKeepers]time.Duration
 }
 
 func (r *Register) replace(config uint32, rows []wire.Row) {

@@ -53,36 +53,42 @@ func (d *Desk) Flush() {
 
 // copyOut sends one of the keeper's own batches to those that lack it.
 func (d *Desk) copyOut(b *batch) {
-	if b.sends >= mostSends || b.held && (b.sends >= spareSends || d.holders(b) == len(d.fellows)) {
-		return
-	}
-	if b.sends == 0 && (d.Phase != Gathering || len(d.fellows) == 1) {
-		b.sendAt = d.env.Now
-	}
-	wait := d.net.Timeout()
-	if b.sends >= spareSends && !d.net.Queued() { // the path loses many, and the window is short
-		wait /= 2
-	}
-	if !d.env.Every(&b.sendAt, wait) {
-		return
-	}
-	if b.sends++; b.sends == 1 {
-		b.sentAt = d.env.Now
+	e := d.env
+	if b.sends == 0 {
+		if d.Phase == Gathering && len(d.fellows) > 1 && !e.Due(b.sendAt) {
+			return
+		}
+		if b.sends, b.sentAt = 1, e.Now; b == d.filling {
+			d.filling = nil
+		}
 		d.fellows[d.rank].holds.add(d.rank, int(b.Number))
 	}
-	if b == d.filling {
-		d.filling = nil
-	}
-	m := wire.Sync{Wants: true, Batch: b.Batch}
-	if b.sends == 1 && d.register.config == d.tag {
-		m.Batch, m.Brief = wire.Batch{}, d.register.abridge(&b.Batch)
-	}
 	for rank := range d.fellows {
-		if !d.fellows[rank].holds.has(d.rank, int(b.Number)) && (b.sends == 1 || d.net.Afford()) {
-			d.send(rank, &m)
+		c, wait := &b.copies[rank], d.timeout(rank)
+		if d.fellows[rank].holds.has(d.rank, int(b.Number)) || c.sends >= mostSends || b.held && c.sends >= spareSends {
+			continue
+		}
+		if c.sends >= spareSends && !d.net.Queued() { // the path loses many, and the window is short
+			wait /= 2
+		}
+		if c.sends > 0 && !e.Due(c.sentAt+wait) {
+			continue
+		}
+		c.sends, c.sentAt = c.sends+1, e.Now
+		b.sends = max(b.sends, c.sends)
+		switch e.Due(e.Now + wait); {
+		case c.sends == 1 && d.register.config == d.tag:
+			d.send(rank, &wire.Sync{Wants: true, Brief: d.register.abridge(&b.Batch)})
+		case c.sends == 1 || d.net.Afford():
+			d.send(rank, &wire.Sync{Wants: true, Batch: b.Batch})
 		}
 	}
 	d.checkHeld(b)
+}
+
+// timeout is how long to wait for a fellow's reply. What is sent again any sooner only joins the queue that holds up the first.
+func (d *Desk) timeout(rank int) time.Duration {
+	return max(d.net.Timeout(), min(d.register.trips[rank], d.env.Blur())*3/2)
 }
 
 func (d *Desk) holders(b *batch) (count int) {
@@ -108,6 +114,9 @@ func (d *Desk) checkHeld(b *batch) {
 
 func (d *Desk) send(rank int, m *wire.Sync) {
 	m.Config, m.Holds = d.tag, d.fellows[d.rank].holds[:len(d.fellows)]
+	if m.Wants {
+		m.Sent = d.env.Stamp()
+	}
 	if m.Closed = d.Phase != Gathering; m.Closed {
 		base, p := d.keeper.Base()
 		m.Open, m.SawClose = d.net.Open(), d.fellows[rank].closed
@@ -140,6 +149,10 @@ func (d *Desk) OnSync(from wire.Peer, m *wire.Sync) {
 	f, own := &d.fellows[rank], &d.fellows[d.rank].holds
 	f.holds.merge(m.Holds)
 	f.spoke, f.answered = true, f.answered || m.Echo
+	if trip := &d.register.trips[rank]; m.Echo && m.Sent != 0 {
+		*trip = max(d.env.Trip(m.Sent), *trip*7/8)
+		d.net.NoteDelay(d.env.Trip(m.Sent))
+	}
 	if m.Closed {
 		f.closed, f.heard, f.awake, f.open = true, f.heard || m.Heard, m.Awake, m.Open
 		f.sawClose, f.answered = f.sawClose || m.SawClose, f.answered || m.SawClose
@@ -155,14 +168,14 @@ func (d *Desk) OnSync(from wire.Peer, m *wire.Sync) {
 		d.supply(rank)
 	}
 	if m.Wants {
-		d.send(rank, &wire.Sync{Echo: true})
+		d.send(rank, &wire.Sync{Echo: true, Sent: m.Sent})
 	}
 }
 
 // supply sends a keeper that is reading all the batches that it lacks.
 func (d *Desk) supply(rank int) {
 	f := &d.fellows[rank]
-	if f.sentAt != 0 && d.env.Since(f.sentAt) < d.net.Timeout()/2 {
+	if f.sentAt != 0 && d.env.Since(f.sentAt) < d.timeout(rank)/2 || !d.net.Afford() {
 		return
 	}
 	f.sentAt = d.env.Now
@@ -184,7 +197,7 @@ func (d *Desk) read() {
 	e, read, awaited := d.env, 0, 0
 	for rank := range d.fellows {
 		f := &d.fellows[rank]
-		if rank != d.rank && (f.asks == 0 || !d.isRead(rank)) && e.Every(&f.askAt, d.net.Timeout()*time.Duration(2+f.asks/8)/3) {
+		if rank != d.rank && (f.asks == 0 || !d.isRead(rank)) && e.Every(&f.askAt, d.timeout(rank)*time.Duration(2+f.asks/8)/3) {
 			if f.asks == 0 || d.net.Afford() {
 				d.send(rank, &wire.Sync{Wants: true})
 			}

@@ -26,6 +26,8 @@ type Directions struct {
 	Home Home
 	// Keeps is set if the sender is a keeper, and Stranded if it has lately failed to read most keepers of its seat.
 	Keeps, Stranded bool
+	// Kept is set if it has just heard a keeper of its own seat, or of one on the way there.
+	Kept bool
 	// Wait is set in place of any keeper, for a router that has no seat and must wait its turn. It may ask again from this pass on.
 	Wait Pass `wire:"opt,date"`
 	// Leads are keepers that are nearer to the target.

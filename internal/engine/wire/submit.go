@@ -179,6 +179,8 @@ type Sync struct {
 	Batch  Batch
 	// Brief stands for the Batch.
 	Brief *Brief `wire:"opt"`
+	// Sent is the sender's clock if it Wants a reply, and that of the Sync that an Echo answers.
+	Sent uint16
 }
 
 // CatchUp gives an outcome to a keeper that has missed it.
