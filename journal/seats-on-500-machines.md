@@ -1,5 +1,9 @@
 # Seats on 500 machines
 
+**The next question,** written before its run. Since the runs below, routers are admitted at the ring's pace, entries have receipts, and a healed side answers on.
+Do 100,000 processes now survive the even launch in 90 s, and answer 99% of calm ids with no wrong answer? What do a pause, a power cut, a lost machine, and a cut of a tenth for two epochs and its heal cost,
+in wrong answers, lost records, answered share and p99 age? The simulator says that all hold, but it has been kinder than these machines before, and one machine holds only 3,000 processes. If time is left: do 400 a machine answer in calm?
+
 **The question,** written before the run. At `c128aa3c`, 100,000 processes on 500 one-core machines answered none of 13 calm ids. Do seats answer 99% of them there, with no wrong answer?
 Where does a pass's time go, and what do a pause, a power cut, a lost machine, a cut of a tenth and its heal cost?
 One machine holds 3,000 processes, and has neither tunnels nor cores that their host takes away. The replay of those cores is kinder than they are. 300 machines passed with the engine that 500 stopped, so 500 is the smallest run that answers it.
