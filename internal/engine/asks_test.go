@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,8 +14,8 @@ import (
 )
 
 // newAskedBench gives the routers an open category, with a string for each.
-func newAskedBench(t *testing.T, routers int, firmware func(i int) string) *bench {
-	b := newBench(t, routers)
+func newAskedBench(t *testing.T, routers, turn int, firmware func(i int) string) *bench {
+	b := newBenchOfTurn(t, routers, turn)
 	questions, err := mesh.ParseQuestions([]byte("[fields.firmware]\ntype = 'category'\nvalues = ['listed']\nopen = true\n[fields.x]\ntype = 'number'\nmin = 0\n"))
 	if err != nil {
 		t.Fatal(err)
@@ -73,7 +74,7 @@ func (b *bench) expectAsked(when string, id uint32, state string) {
 func TestEveryRouterHasAQuestionsAnswerAndThenNoPacketHasAByteOfIt(t *testing.T) {
 	for _, routers := range []int{1, 3, 40} {
 		t.Run(fmt.Sprint(routers), func(t *testing.T) {
-			b := newAskedBench(t, routers, twoStrings)
+			b := newAskedBench(t, routers, 8, twoStrings)
 			id := b.routers[routers-1].ask("count by firmware", 0)
 			b.run(11 * time.Second)
 			b.expectAsked("after 11 s", id, tidepool.AskEnded)
@@ -93,7 +94,7 @@ func TestEveryRouterHasAQuestionsAnswerAndThenNoPacketHasAByteOfIt(t *testing.T)
 }
 
 func TestHintsBringAQuestionAndItsStopToThoseWhoMissedTheFloods(t *testing.T) {
-	b := newAskedBench(t, 40, twoStrings)
+	b := newAskedBench(t, 40, 8, twoStrings)
 	withoutFlood := func(act func()) {
 		b.drop = func(_ *router, kind wire.Kind) bool { return kind == wire.KindAgenda }
 		act()
@@ -108,8 +109,20 @@ func TestHintsBringAQuestionAndItsStopToThoseWhoMissedTheFloods(t *testing.T) {
 	b.expectAsked("after the stop", id, tidepool.AskEnded)
 }
 
+func TestTheRouterThatAskedGetsItsAnswerAfterAllOthersHaveTheirs(t *testing.T) {
+	b := newAskedBench(t, 60, 8, twoStrings)
+	asker := b.routers[slices.IndexFunc(b.routers, func(r *router) bool { return !r.Role().Mixer })]
+	id := asker.ask("count", 0)
+	b.run(time.Second)
+	b.drop = func(to *router, kind wire.Kind) bool { return to == asker && kind == wire.KindFindings }
+	b.run(epoch)
+	b.drop = nil
+	b.run(epoch / 2)
+	b.expectAsked("in the end", id, tidepool.AskEnded)
+}
+
 func TestQuestionsThatAreGivenAtOnceQueue(t *testing.T) {
-	b := newAskedBench(t, 12, twoStrings)
+	b := newAskedBench(t, 12, 8, twoStrings)
 	var ids []uint32
 	for i, r := range b.routers[:6] {
 		ids = append(ids, r.ask(fmt.Sprint("count where x > ", i), 0))
@@ -130,7 +143,7 @@ func TestQuestionsThatAreGivenAtOnceQueue(t *testing.T) {
 }
 
 func TestAQuestionMovesAlongWithALeapOfMeshTime(t *testing.T) {
-	b := newAskedBench(t, 8, twoStrings)
+	b := newAskedBench(t, 8, 8, twoStrings)
 	id := b.routers[7].ask("count", 30*time.Minute)
 	b.run(epoch)
 	for _, r := range b.routers {
@@ -145,21 +158,26 @@ func TestAQuestionMovesAlongWithALeapOfMeshTime(t *testing.T) {
 	b.expectAsked("after its time", id, tidepool.AskEnded)
 }
 
-// The halves take 20 kB, which is 2 s of such a line.
+// The halves take 20 kB, which is 2 s of the slower line. The questions may be refused there.
 func TestLargeQuestionsCostAMeshOfSlowLinesNoID(t *testing.T) {
-	b := newAskedBench(t, 100, func(i int) string { return fmt.Sprint(i, strings.Repeat("a", 60)) })
-	b.uplink = 100_000 / 8
-	for _, r := range b.routers {
-		r.served = nil
+	for kbits, answered := range map[int]bool{100: false, 300: true} {
+		t.Run(fmt.Sprint(kbits, " kbit"), func(t *testing.T) {
+			b := newAskedBench(t, 100, 0, func(i int) string { return fmt.Sprint(i, strings.Repeat("a", 60)) })
+			b.uplink = kbits * 1000 / 8
+			for _, r := range b.routers {
+				r.served = nil
+			}
+			id := b.routers[99].ask("mean(x), p95(x), max(x) by firmware", time.Hour)
+			b.routers[99].ask("variance(x), min(x) by firmware", time.Hour)
+			if b.run(2 * epoch); answered {
+				b.expectAsked("on slow lines", id, tidepool.AskRunning)
+			}
+			for i, r := range b.routers {
+				if len(r.served) != 2*schedule.Steps() {
+					t.Fatalf("router %d has served %d ids", i, len(r.served))
+				}
+			}
+			b.expect("afterwards", 1, 100)
+		})
 	}
-	id := b.routers[99].ask("mean(x), p95(x), max(x) by firmware", time.Hour)
-	b.routers[99].ask("variance(x), min(x) by firmware", time.Hour)
-	b.run(2 * epoch)
-	b.expectAsked("on slow lines", id, tidepool.AskRunning)
-	for i, r := range b.routers {
-		if len(r.served) != 2*schedule.Steps() {
-			t.Fatalf("router %d has served %d ids", i, len(r.served))
-		}
-	}
-	b.expect("afterwards", 1, 100)
 }

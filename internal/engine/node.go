@@ -92,7 +92,7 @@ func New(cfg protocol.Config, host protocol.Host, now protocol.Instant) *Node {
 	n.env.Now, n.env.Mesh = now, n.clock.At(now)
 	n.net = overlay.New(&n.env, host)
 	n.pacer = overlay.NewPacer(n.net)
-	n.questions, n.agenda = n.newQuestions(&cfg), agenda.New(&n.env, n.net, cfg.VerifyAsk)
+	n.questions, n.agenda = n.newQuestions(&cfg), agenda.New(&n.env, n.net, n.pacer, cfg.VerifyAsk)
 	n.seat = seat.New(&n.env, n.net, rooms{n})
 	n.answers.keep = max(cfg.KeepResults, 2)
 	n.label = newLabel(&cfg)

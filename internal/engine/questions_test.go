@@ -80,14 +80,16 @@ func (r *router) Send(addr netip.AddrPort, _ protocol.NodeID, payload []byte) {
 	}
 }
 
-func newBench(t *testing.T, routers int) *bench {
+func newBench(t *testing.T, routers int) *bench { return newBenchOfTurn(t, routers, 0) }
+
+func newBenchOfTurn(t *testing.T, routers, turn int) *bench {
 	t.Parallel()
 	file, err := mesh.Parse(mesh.Template("test", mesh.Key{}, epoch, nil))
 	if err != nil {
 		t.Fatal(err)
 	}
 	b := &bench{T: t, file: file, key: mesh.NewSigningKey(), rand: rand.New(rand.NewPCG(1, 0))}
-	file.Signers = append(file.Signers, b.key.Signer())
+	file.Turn, file.Signers = turn, append(file.Signers, b.key.Signer())
 	for i := range routers {
 		b.routers = append(b.routers, &router{bench: b, addr: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(i+1))})
 	}
@@ -102,7 +104,7 @@ func (b *bench) powerCycle(routers int, clock wallClock) {
 			continue
 		}
 		r.id, r.clock, r.served = protocol.NodeID(b.rand.Uint64()), clock, nil
-		cfg := protocol.Config{ID: r.id, Epoch: epoch, Step: schedule.Step, Revisions: []*mesh.Revision{b.file.Revision}, Verify: b.file.Verify, VerifyAsk: b.file.VerifyAsk}
+		cfg := protocol.Config{ID: r.id, Epoch: epoch, Step: schedule.Step, Turn: b.file.Turn, Revisions: []*mesh.Revision{b.file.Revision}, Verify: b.file.Verify, VerifyAsk: b.file.VerifyAsk}
 		if r.Node != nil {
 			cfg.Revisions, cfg.Saved = r.Revisions(), r.Saved()
 		} else if i > 0 {

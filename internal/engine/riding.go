@@ -29,7 +29,7 @@ type ride struct {
 	rows   []wire.Row
 	flawed bool
 	ring   wire.Ring
-	// pass is nil until the keeper wants the findings, or has had an offer.
+	// pass is nil until the keeper knows of a question, or has had an offer.
 	pass         *halves.Pass
 	begun, ended bool
 }
@@ -65,7 +65,7 @@ func (n *Node) stepRides() {
 	o := n.chain.Newest()
 	for _, s := range n.keeping.shifts {
 		r, p := &s.ride, s.desk.Pass
-		if epoch, _ := n.env.EpochOf(p); s.summed && !r.begun && o != nil && o.Pass == p && (r.pass != nil || n.agenda.Wants(epoch)) {
+		if epoch, _ := n.env.EpochOf(p); s.summed && !r.begun && o != nil && o.Pass == p && (r.pass != nil || n.agenda.Open(epoch)) {
 			mass, _ := n.seatMass(s.desk, r.rows, rider.NewSum(n.riding.last))
 			mass.Flawed, mass.Ring, r.begun = mass.Flawed || r.flawed, r.ring, true
 			n.joinRide(s).Begin(mass)

@@ -33,6 +33,7 @@ const (
 type Agenda struct {
 	env    *env.Env
 	net    *overlay.Net
+	pacer  *overlay.Pacer
 	verify func(document []byte) (*mesh.Ask, error)
 	runs   []*run // by First, then ID
 	stops  []stop
@@ -58,8 +59,8 @@ type run struct {
 }
 
 // New returns an empty agenda. A nil verify takes no question from a peer.
-func New(e *env.Env, net *overlay.Net, verify func(document []byte) (*mesh.Ask, error)) *Agenda {
-	return &Agenda{env: e, net: net, verify: verify}
+func New(e *env.Env, net *overlay.Net, pacer *overlay.Pacer, verify func(document []byte) (*mesh.Ask, error)) *Agenda {
+	return &Agenda{env: e, net: net, pacer: pacer, verify: verify}
 }
 
 // opened is the newest epoch for which routers have begun to submit.

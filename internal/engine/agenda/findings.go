@@ -25,14 +25,18 @@ type held struct {
 	*wire.Findings
 }
 
-// Wants reports whether an epoch may have an answer that the router lacks.
-func (a *Agenda) Wants(epoch protocol.EpochID) bool {
+// Open reports whether any router may want an epoch's findings. Only the one that was given a question can say that it has its answer.
+func (a *Agenda) Open(epoch protocol.EpochID) bool {
+	return slices.ContainsFunc(a.due(epoch), func(r *run) bool { return !r.settled || r.stoppedAt == 0 })
+}
+
+func (a *Agenda) wants(epoch protocol.EpochID) bool {
 	return slices.ContainsFunc(a.due(epoch), func(r *run) bool { return !r.settled })
 }
 
 // Served begins to fetch the findings of a result, if it has any. A router that was given the question goes first.
 func (a *Agenda) Served(result *protocol.Result) {
-	if !a.Wants(result.Epoch) {
+	if !a.wants(result.Epoch) {
 		return
 	}
 	f := fetch{result: result, fetchAt: a.env.Now}
@@ -50,7 +54,7 @@ func (a *Agenda) waiting(epoch protocol.EpochID) bool {
 func (a *Agenda) refetch(keepers func() []overlay.Route) {
 	e, oldest := a.env, a.opened()-a.apart()
 	a.held = slices.DeleteFunc(a.held, func(h held) bool { return h.pass < e.PassOf(oldest) })
-	a.fetches = slices.DeleteFunc(a.fetches, func(f fetch) bool { return f.result.Epoch < oldest || !a.Wants(f.result.Epoch) })
+	a.fetches = slices.DeleteFunc(a.fetches, func(f fetch) bool { return f.result.Epoch < oldest || !a.wants(f.result.Epoch) })
 	for i := range a.fetches {
 		f := &a.fetches[i]
 		wait := a.net.Timeout() << min(1+f.tries, 8)

@@ -63,16 +63,18 @@ func (a *Agenda) Compare(all ...overlay.Route) {
 // Flood tells some routers that questions have been started or stopped.
 func (a *Agenda) Flood(ids []uint32, all []overlay.Route) {
 	m := a.list()
-	for _, id := range ids[:min(len(ids), wire.MaxRuns)] {
-		if a.stopped(id) {
-			m.Stopped = append(m.Stopped, id)
-		} else if r := a.find(id); r != nil {
+	// It replaces any earlier flood that has had no reply, so it has all that may be news. The exchange that it begins makes up for the rest.
+	for _, r := range slices.Backward(a.runs) {
+		fresh := slices.Contains(ids, r.ID)
+		switch {
+		case r.stoppedAt != 0 && (fresh || r.stoppedAt >= a.opened()) && len(m.Stopped) < wire.MaxRuns:
+			m.Stopped = append(m.Stopped, r.ID)
+		case slices.Contains(m.Running, r.ID) && (fresh || r.First > a.opened()):
 			m.News = append(m.News, r.notice())
 		}
 	}
 	for _, to := range all {
 		if to.ID != a.env.ID {
-			// An earlier flood that has had no reply is made up for in the exchange that this one begins.
 			a.told(to.ID)
 			a.untold = append(a.untold, untold{Route: to, message: m})
 		}
@@ -86,9 +88,9 @@ func (a *Agenda) told(id wire.ID) {
 
 func (a *Agenda) retell() {
 	for i := range a.untold {
-		if u := &a.untold[i]; a.env.Every(&u.dueAt, a.net.Timeout()) {
+		if u := &a.untold[i]; a.env.Every(&u.dueAt, a.net.Timeout()*time.Duration(1+u.tries)) {
 			if u.tries++; u.tries == 1 || a.net.Afford() {
-				a.net.Tell(u.Route, u.message)
+				a.pacer.Send(u.Route, a.env.Current(), u.message)
 			}
 		}
 	}

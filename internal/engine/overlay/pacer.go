@@ -4,29 +4,35 @@ import (
 	"slices"
 	"time"
 
+	"tidepool.example/tidepool/internal/engine/env"
 	"tidepool.example/tidepool/internal/engine/wire"
 )
 
 const (
-	// A burst of leastBurst datagrams takes 0.2 s at 100 kbit/s, and one of mostBurst carries the longest replies to one-off questions.
-	leastBurst, mostBurst = 4, 64
-	// maxWaiting is over the number of one keeper's callers.
-	maxWaiting = 128
+	// A burst of leastBurst bytes takes 0.08 s at 100 kbit/s, and one of mostBurst carries the longest replies to one-off questions.
+	leastBurst, mostBurst = 1 << 10, 32 << 10
+	// wrappingBytes are the envelope, and the headers of IP and UDP.
+	wrappingBytes = 56
+	// maxWaiting is the most callers that a keeper has.
+	maxWaiting = 1024
 )
 
-// Pacer sends the long messages that no pass waits for, without building a queue in front of those that one does.
+// Pacer sends what comes in bulk and is no part of a pass, without building a queue in front of what is.
 //
-// It follows each burst with an Echo, and sends the next when that is back. The burst doubles while echoes are as quick as other replies, and else halves.
+// It follows each burst with an Echo, and sends the next when that is back. The burst doubles while echoes are as quick as replies were before, and else halves.
+// A line on which even the least is slow is left idle most of the time.
 type Pacer struct {
 	net *Net
-	// waiting has the newest pass first. The fragments that are left of the message before them go first.
+	// waiting has the newest pass first. The datagrams that are left of the message before them go first.
 	waiting   []paced
 	sending   paced
-	fragments []wire.Fragment
-	burst     int
-	// The echo with the number was sent at sentAt, and is given up at dueAt.
+	datagrams []wire.Message
+	// Of a burst, so many bytes have been sent, the last at sentAt. Once it is full, the echo with the number is awaited until dueAt.
+	burst, sent   int
 	number        uint8
 	sentAt, dueAt time.Duration
+	// calmTrip is the round trip from before the Pacer last began to send.
+	calmTrip time.Duration
 }
 
 type paced struct {
@@ -37,45 +43,59 @@ type paced struct {
 }
 
 // NewPacer begins with short bursts.
-func NewPacer(net *Net) *Pacer { return &Pacer{net: net, burst: 2 * leastBurst} }
+func NewPacer(net *Net) *Pacer { return &Pacer{net: net, burst: 2 * leastBurst, sentAt: env.LongAgo} }
 
-// Send sends a short message at once. A long one must not be changed, and is dropped if it cannot leave within a pass. Whoever wants it asks again.
+// Send takes a message, which must not be changed. It replaces one of its kind that waits for the same router.
+// One that cannot leave within a pass is dropped, so whoever wants it must ask again.
 func (p *Pacer) Send(to Route, pass wire.Pass, m wire.Message) {
-	var long bool
-	if withPayload(pass, m, func(payload []byte) { long = len(payload) > maxCargo }); !long {
-		p.net.Send(to, pass, m)
-		return
-	}
 	same := func(w paced) bool { return w.to.ID == to.ID && w.pass == pass && w.message.Kind() == m.Kind() }
-	if len(p.waiting) < maxWaiting && !slices.ContainsFunc(p.waiting, same) && (len(p.fragments) == 0 || !same(p.sending)) {
+	if at := slices.IndexFunc(p.waiting, same); at >= 0 {
+		p.waiting[at].message = m
+	} else if len(p.waiting) < maxWaiting && (len(p.datagrams) == 0 || !same(p.sending)) {
 		p.waiting = append(p.waiting, paced{to, pass, m, p.net.env.Now})
 		slices.SortStableFunc(p.waiting, func(a, b paced) int { return int(b.pass - a.pass) })
 	}
 }
 
-// Step sends a burst, if one is due.
+// Step sends what the burst has room for.
 func (p *Pacer) Step() {
 	n, e := p.net, p.net.env
 	p.waiting = slices.DeleteFunc(p.waiting, func(w paced) bool { return e.Since(w.queuedAt) > e.Period })
-	if len(p.waiting)+len(p.fragments) == 0 || !e.Due(p.dueAt) {
+	if len(p.waiting)+len(p.datagrams) == 0 || p.sent >= p.burst && !e.Due(p.dueAt) {
 		return
 	}
-	if p.dueAt != 0 {
-		p.burst = max(p.burst/2, leastBurst)
+	if p.sent >= p.burst {
+		p.burst, p.sent = max(p.burst/2, leastBurst), 0
+	} else if e.Since(p.sentAt) > e.Blur() {
+		p.sent, p.calmTrip = 0, n.RoundTrip()
 	}
 	unanswered := n.unanswered
-	for sent := 0; sent < p.burst && len(p.waiting)+len(p.fragments) > 0; sent++ {
-		if len(p.fragments) == 0 {
-			p.sending, p.waiting = p.waiting[0], p.waiting[1:]
-			withPayload(p.sending.pass, p.sending.message, func(payload []byte) { p.fragments = fragments(slices.Clone(payload), e.Rand) })
+	for p.sent < p.burst && len(p.waiting)+len(p.datagrams) > 0 {
+		if len(p.datagrams) == 0 {
+			p.takeNext()
 		}
-		n.Send(p.sending.to, p.sending.pass, &p.fragments[0])
-		p.fragments = p.fragments[1:]
+		n.Send(p.sending.to, p.sending.pass, p.datagrams[0])
+		withPayload(p.sending.pass, p.datagrams[0], func(payload []byte) { p.sent += wrappingBytes + len(payload) })
+		p.datagrams = p.datagrams[1:]
 	}
-	n.unanswered = unanswered // they ask for no reply
-	p.number, p.sentAt, p.dueAt = p.number+1, e.Now, e.Now+min(3*n.Timeout(), e.Blur())
-	n.Tell(p.sending.to, &wire.Echo{Number: p.number})
-	e.Due(p.dueAt)
+	if n.unanswered, p.sentAt = unanswered, e.Now; p.sent >= p.burst { // their silence shows nothing of the line
+		p.number, p.dueAt = p.number+1, e.Now+min(4*n.Timeout(), e.Blur())
+		n.Tell(p.sending.to, &wire.Echo{Number: p.number})
+		e.Due(p.dueAt)
+	}
+}
+
+func (p *Pacer) takeNext() {
+	p.sending, p.waiting = p.waiting[0], p.waiting[1:]
+	withPayload(p.sending.pass, p.sending.message, func(payload []byte) {
+		if len(payload) <= wire.MaxPayload {
+			p.datagrams = append(p.datagrams, p.sending.message)
+			return
+		}
+		for _, f := range fragments(slices.Clone(payload), p.net.env.Rand) {
+			p.datagrams = append(p.datagrams, &f)
+		}
+	})
 }
 
 // OnEcho returns a peer's echo, or takes the router's own.
@@ -84,10 +104,10 @@ func (p *Pacer) OnEcho(from Route, m *wire.Echo) {
 	switch {
 	case !m.Back:
 		n.Tell(from, &wire.Echo{Number: m.Number, Back: true})
-	case m.Number != p.number || p.dueAt == 0:
-	case n.env.Since(p.sentAt) < n.RoundTrip()+n.env.Blur()/16:
-		p.burst, p.dueAt = min(2*p.burst, mostBurst), 0
-	default:
-		p.burst, p.dueAt = max(p.burst/2, leastBurst), 0
+	case m.Number != p.number || p.sent < p.burst:
+	case n.env.Since(p.sentAt) < p.calmTrip+n.env.Blur()/32:
+		p.burst, p.sent = min(2*p.burst, mostBurst), 0
+	case p.burst > leastBurst:
+		p.burst, p.sent = p.burst/2, 0
 	}
 }
