@@ -175,7 +175,7 @@ func (c *Client) confirm(a *attempt) {
 
 // tryGently makes two tries, and looks for the seat again only after a second window without a reply. Joiners may come faster than seats can split.
 func (c *Client) tryGently(a *attempt) {
-	if a.due < 2 && c.env.Due(c.dueAt(a)) {
+	for a.due < 2 && c.env.Due(c.dueAt(a)) {
 		a.due++
 		c.send(a)
 	}
