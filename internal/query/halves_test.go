@@ -91,6 +91,16 @@ func TestHalvesGiveRowsOnlyToWholeStringsAndTheCommonestByTheSecondPass(t *testi
 	}
 }
 
+func TestDoubtedRoutersWinNoStringARow(t *testing.T) {
+	records := routers(3*rider.MaxNamed+2, func(i int) mesh.Record { return router(fmt.Sprint("v", i/3), 0) })
+	a := newRide(t, "count by firmware").pass(records, records[len(records)-2:]...)
+	for _, row := range a.Rows {
+		if (*row.By["firmware"] == mesh.Other) == (row.Count.Served && row.Count.Value == 3) {
+			t.Errorf("got %s", shown(row))
+		}
+	}
+}
+
 func TestHalvesSampleStringsThatAreAllRare(t *testing.T) {
 	a := newRide(t, "count by firmware").pass(routers(1000, func(i int) mesh.Record { return router(fmt.Sprint(i), 0) }))
 	if !a.Sampled || len(a.Rows) != 33 || a.Rows[32].Count.High != 1 || a.Rows[0].Count.Value != 968 {

@@ -17,19 +17,22 @@ const mostPinned = 2 * MaxNamed
 // census counts the strings of one `by` that keep their groups.
 type census struct {
 	texts map[string]text
-	// lost is the most routers that any one string has under Other.
+	// lost is the most sure routers that any one string has under Other. It is 0 only if no string has been dropped.
 	lost int
 }
 
 type text struct {
+	// routers are the sure ones.
 	routers int
 	// partial is set if it may have more under Other.
 	partial, pinned bool
 }
 
-func (c *census) count(s string) {
+func (c *census) count(s string, certainty Certainty) {
 	if t := c.texts[s]; s != "" {
-		t.routers++
+		if certainty == Sure {
+			t.routers++
+		}
 		c.texts[s] = t
 	}
 }
@@ -90,7 +93,7 @@ func (c *census) trim() (kept map[string]bool) {
 		if len(kept) < maxCarried {
 			kept[s] = true
 		} else if !kept[s] {
-			dropped = max(dropped, c.texts[s].routers)
+			dropped = max(dropped, c.texts[s].routers, 1)
 			delete(c.texts, s)
 		}
 	}

@@ -115,7 +115,7 @@ func (s *Sum) Add(entries []byte, c Certainty) {
 
 func (p *sumPart) add(own Item, values tally.Entry, c Certainty) {
 	for by, label := range own.origin {
-		p.texts[by].count(label.Text)
+		p.texts[by].count(label.Text, c)
 	}
 	g, one := &p.group(own.origin)[c], p.sums.NewSum()
 	g.sum.Add(values)
