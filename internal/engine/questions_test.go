@@ -91,7 +91,7 @@ func newBenchOfTurn(t *testing.T, routers, turn int) *bench {
 	b := &bench{T: t, file: file, key: mesh.NewSigningKey(), rand: rand.New(rand.NewPCG(1, 0))}
 	file.Turn, file.Signers = turn, append(file.Signers, b.key.Signer())
 	for i := range routers {
-		b.routers = append(b.routers, &router{bench: b, addr: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(i+1))})
+		b.routers = append(b.routers, &router{bench: b, addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(i + 1)}), uint16(i+1))})
 	}
 	b.powerCycle(routers, wallClock{})
 	return b
