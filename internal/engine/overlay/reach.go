@@ -20,7 +20,7 @@ type Reach struct {
 	env *env.Env
 	// open is set once one has. A caller from its own network only counts while the router knows no other.
 	open, public bool
-	// own is the public IP from which it is seen to send, and witness that of the caller who has shown it to be open.
+	// own is the public IP from which it is seen to send, and witness that of the caller who has last set one of those.
 	own, witness [16]byte
 	// dialled has a bit for each address that has been sent to, since rotatedAt and in the natMemory before. A shared bit only delays the proof.
 	dialled   [2][8]uint64
@@ -67,7 +67,7 @@ func (r *Reach) noteCaller(from wire.Address) {
 	}
 	private := isPrivate(from) || from.IP == r.own
 	if !private && !r.public {
-		r.open, r.public = false, true
+		r.open, r.public, r.witness = false, true, from.IP
 	}
 	word, bit := r.bitOf(from)
 	if stranger := (r.dialled[0][word]|r.dialled[1][word])&bit == 0; stranger && private != r.public {
