@@ -70,9 +70,14 @@ func (n *Net) carry(from Route, p wire.Pass, m *wire.Carry) (Delivery, bool) {
 	}
 	behind := append(slices.Clip(m.Behind), from.Peer)
 	if len(m.Ahead) > 0 {
-		n.Send(Direct(m.Ahead[0]), p, &wire.Carry{Seeks: m.Seeks, Behind: behind, Ahead: m.Ahead[1:], Cargo: m.Cargo})
-		if m.Seeks && len(m.Ahead) == 1 && len(behind) < wire.MaxCarriers {
-			n.handOn(errand{behind, m.Ahead[0], n.env.Now}, p, m.Cargo)
+		job := errand{behind: behind, target: m.Ahead[0], at: n.env.Now}
+		last := m.Seeks && len(m.Ahead) == 1
+		earlier := n.earlier(job)
+		if !last || earlier == nil || len(behind) <= len(earlier.behind) {
+			n.Send(Direct(job.target), p, &wire.Carry{Seeks: m.Seeks, Behind: behind, Ahead: m.Ahead[1:], Cargo: m.Cargo})
+		}
+		if last && earlier == nil {
+			n.takeErrand(job, p, m.Cargo)
 		}
 		return Delivery{}, false
 	}
@@ -80,6 +85,9 @@ func (n *Net) carry(from Route, p wire.Pass, m *wire.Carry) (Delivery, bool) {
 	back := Through(behind[0], behind[1:]...)
 	if m.Seeks {
 		n.dispatch(back, p, nil)
+		if n.isCopy(back.ID, m.Cargo) {
+			return Delivery{}, false
+		}
 	} else {
 		n.prove(back)
 	}

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	mostAsked = 8
 	// maxTrunks is one toward each end of a chain, and one for a second gateway. maxErrands is one for each router of a site.
 	maxTrunks, maxErrands = 3, 64
+	// maxOpened covers the sweeps that overlap at one keeper.
+	maxOpened = 8
 	// sweepPackets is what a whole ring sends if all its routers sweep at once. Up to 110 routers, each asks all, and in a ring that outnumbers its contacts none does.
 	sweepPackets = 12_000
 	// In a pass a router may send its share of sweepPackets to seek routes, or at least seeksPerPass. It saves up for some passes, and each route found earns more.
@@ -31,8 +34,10 @@ type helpers struct {
 	asked []helper
 	// trunks have carried on a proven route, the latest first. Where few paths are left, most routes share them.
 	trunks []helper
-	// errands wait for a trunk.
+	// errands have come within the blur, the oldest first.
 	errands []errand
+	// opened are digests of the last cargoes that have come seeking.
+	opened [maxOpened]uint32
 	// sought is how many packets have lately sought a route in vain, as of soughtAt.
 	sought   float64
 	soughtAt time.Duration
@@ -50,6 +55,8 @@ type errand struct {
 	behind []wire.Peer
 	target wire.Peer
 	at     time.Duration
+	// waits is set while there is no trunk to hand it to.
+	waits bool
 }
 
 // LastHeard is the router from which the last datagram has come.
@@ -105,7 +112,7 @@ func (n *Net) Sweep(to wire.Peer, p wire.Pass, m wire.Message) {
 	if to.ID == e.ID || vain < 2*n.ways.patience() || !n.clear() || n.Largest == 0 || n.Largest > maxContacts {
 		return
 	}
-	if e.Since(h.wantedAt) > e.Period {
+	if e.Since(h.wantedAt) > e.Part(4) {
 		h.sweptAt, h.sweepIn = env.LongAgo, n.Timeout()
 	}
 	if h.wantedAt = e.Now; e.Since(h.sweptAt) < h.sweepIn {
@@ -158,22 +165,48 @@ func (n *Net) noteTrunk(p wire.Peer) {
 	e, h := n.env, &n.helpers
 	others := slices.DeleteFunc(h.trunks, func(t helper) bool { return t.ID == p.ID })
 	h.trunks = slices.Insert(others[:min(len(others), maxTrunks-1)], 0, helper{p, e.Now})
-	waiting := h.errands
-	h.errands = nil
-	for _, job := range waiting {
-		if e.Since(job.at) < e.Blur() {
+	for i := range h.errands {
+		if job := &h.errands[i]; job.waits && e.Since(job.at) < e.Blur() {
 			n.handOn(job, e.Current(), nil)
 		}
 	}
 }
 
-// handOn gives an errand to at most one more carrier, so that it never spreads. Without a trunk it keeps the last of each origin.
-func (n *Net) handOn(job errand, p wire.Pass, cargo []byte) {
-	e, h := n.env, &n.helpers
-	if next, ok := n.trunkFor(job.target.ID, job.behind); !ok {
-		h.errands = slices.DeleteFunc(h.errands, func(old errand) bool { return old.behind[0].ID == job.behind[0].ID || e.Since(old.at) >= e.Blur() })
-		h.errands = append(h.errands[:min(len(h.errands), maxErrands-1)], job)
-	} else if n.clear() && n.affordSeek() {
+// earlier is an errand of the same origin and target that has only just come. So a sweep costs each router one, however its copies travel.
+func (n *Net) earlier(job errand) *errand {
+	for i := range n.helpers.errands {
+		if old := &n.helpers.errands[i]; old.behind[0].ID == job.behind[0].ID && old.target.ID == job.target.ID && n.env.Since(old.at) < n.Timeout() {
+			return old
+		}
+	}
+	return nil
+}
+
+func (n *Net) takeErrand(job errand, p wire.Pass, cargo []byte) {
+	h := &n.helpers
+	n.handOn(&job, p, cargo)
+	h.errands = slices.DeleteFunc(h.errands, func(old errand) bool { return n.env.Since(old.at) >= n.env.Blur() })
+	h.errands = append(slices.Delete(h.errands, 0, max(len(h.errands)+1-maxErrands, 0)), job)
+}
+
+// handOn gives an errand to at most one more carrier, so that it never spreads.
+func (n *Net) handOn(job *errand, p wire.Pass, cargo []byte) {
+	if len(job.behind) == wire.MaxCarriers {
+		return
+	}
+	next, ok := n.trunkFor(job.target.ID, job.behind)
+	if job.waits = !ok; ok && n.clear() && n.Afford() {
 		n.Send(Direct(next), p, &wire.Carry{Seeks: true, Behind: job.behind, Ahead: []wire.Peer{job.target}, Cargo: cargo})
 	}
+}
+
+// isCopy reports whether a cargo has just come by another carrier. One that is sent again later is none.
+func (n *Net) isCopy(origin wire.ID, cargo []byte) bool {
+	opened, digest := n.helpers.opened[:], crc32.Update(uint32(origin)+uint32(2*n.env.Now/n.env.Blur()), crc32.IEEETable, cargo)
+	if len(cargo) == 0 || slices.Contains(opened, digest) {
+		return true
+	}
+	copy(opened[1:], opened)
+	opened[0] = digest
+	return false
 }
