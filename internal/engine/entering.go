@@ -77,9 +77,6 @@ func (n rooms) Draft(p wire.Pass) wire.Submit {
 		m.Entry.Standing, m.Entry.Return = standing, n.log.Return(e.Schedule, p)
 		if m.Entry.Report = n.report(epoch, standing); m.Entry.MayCount() {
 			n.enterRecord(p, &m.Entry)
-			if auditor, ok := n.host.(Auditor); ok {
-				auditor.Drafted()
-			}
 		}
 	}
 	if n.net.Open() && n.clock.Error(e.Now) < e.Blur()/4 && !n.clock.Disputed(e.Now) {

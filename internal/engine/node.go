@@ -24,8 +24,8 @@ import (
 
 // Auditor is a Host that wants to know which records each result holds, as the simulator's checker does. A digest names a set of them.
 type Auditor interface {
-	// Drafted says that the router has just read its record for a pass.
-	Drafted()
+	// Drafted says that the router has just read its record, for an epoch with some end.
+	Drafted(dated mesh.Record, end time.Time)
 	// Summed gives those of a seat. The ids are only valid during the call.
 	Summed(e protocol.EpochID, digest uint64, counted, doubted []protocol.NodeID)
 	// Merged says that one set is the union of two.

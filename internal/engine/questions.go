@@ -44,6 +44,9 @@ func (n *Node) enterRecord(p wire.Pass, entry *wire.Entry) {
 	epoch, _ := n.env.EpochOf(p)
 	r, now := n.questions.For(p), n.Moment(n.env.Now)
 	record := n.record.Dated(now)
+	if auditor, ok := n.host.(Auditor); ok {
+		auditor.Drafted(record, n.env.End(epoch))
+	}
 	entry.Revision, entry.Record = wire.TagOf(r), n.layout(p).Entry(record, n.env.End(epoch))
 	entry.Undated, entry.Replies = r.Questions.WaitingFields(n.record, now), n.replies(epoch, r, record)
 }

@@ -11,7 +11,7 @@ import (
 // hold notes the record that a node has from a moment on, and when its numbers will have passed the plan's max_age.
 func (h *History) hold(l *life, at time.Duration, record scenario.Record) {
 	if h.maxAge == 0 {
-		l.records = append(l.records, heldRecord{at, l.readAt, record})
+		l.records = append(l.records, heldRecord{at, record})
 		return
 	}
 	// A record that is replaced just before an epoch's end may count as the old one, which may have expired by that end.
@@ -21,9 +21,9 @@ func (h *History) hold(l *life, at time.Duration, record scenario.Record) {
 	}
 	expiry := l.writtenAt + h.maxAge
 	if at < expiry {
-		l.records = append(l.records, heldRecord{at, l.readAt, record})
+		l.records = append(l.records, heldRecord{at, record})
 	}
-	l.records = append(l.records, heldRecord{max(at, expiry), l.readAt, expired(record)})
+	l.records = append(l.records, heldRecord{max(at, expiry), expired(record)})
 }
 
 func expired(record scenario.Record) scenario.Record {

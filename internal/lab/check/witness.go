@@ -2,7 +2,9 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -31,9 +33,39 @@ func (h *History) NoteHeld(epoch int64, side string, nodes []int) {
 	}
 }
 
-// NoteRead notes that a node has read its record for a pass. Like a witness, that only proposes which it was counted with.
-// It may be called for different nodes at once.
-func (h *History) NoteRead(node int, at time.Duration) { h.nodes[node].readAt = at }
+// reading is a node's of its record for a pass. Like a witness, it only proposes how a blur fell.
+type reading struct {
+	at      time.Duration
+	expired bool
+}
+
+// NoteRead notes one. It may be called for different nodes at once.
+func (h *History) NoteRead(node int, at time.Duration, expired bool) {
+	l := &h.nodes[node]
+	if last := len(l.readings) - 1; last < 0 || l.readings[last].at <= l.writtenAt || l.readings[last].expired != expired {
+		l.readings = append(l.readings, reading{at, expired})
+	}
+}
+
+// picksAsRead is picksAt with the record that each node says it has read.
+func (v *view) picksAsRead(held *nodeSet) []int {
+	end := v.atEnd().To
+	picks := v.expected.picksAt(held, end)
+	for i, c := range v.expected.choices {
+		readings := v.nodes[c.node].readings
+		later := sort.Search(len(readings), func(i int) bool { return readings[i].at > end })
+		if later == 0 || picks[i] == leftOut {
+			continue
+		}
+		read, found := readings[later-1], false
+		for pick, r := range c.records {
+			if math.IsNaN(r.UplinkMbps) == read.expired && (!found || r.since <= read.at) {
+				picks[i], found = pick, true
+			}
+		}
+	}
+	return picks
+}
 
 // Held lists the nodes that NoteHeld has named for an answer.
 func (h *History) Held(a *Answer) []int {
@@ -97,23 +129,27 @@ func (v *view) guessSet(figures []figure) (t *truth, fits bool) {
 // descentFrom starts with some blurred nodes in, and the records of the moment that fits best.
 func (v *view) descentFrom(held *nodeSet, figures []figure) *descent {
 	x, blur := v.expected, v.atEnd()
-	best := newDescent(x, x.picksAt(held, blur.From, blur), figures)
+	best := newDescent(x, x.picksAt(held, blur.From), figures)
+	if x.anyRecordOpen() {
+		if d := newDescent(x, v.picksAsRead(held), figures); d.cost() < best.cost() {
+			best = d
+		}
+	}
 	for i := 1; i < recordMoments && x.anyRecordOpen() && best.cost() > 0; i++ {
 		moment := blur.From + length(blur)*time.Duration(i)/(recordMoments-1)
-		if d := newDescent(x, x.picksAt(held, moment, blur), figures); d.cost() < best.cost() {
+		if d := newDescent(x, x.picksAt(held, moment), figures); d.cost() < best.cost() {
 			best = d
 		}
 	}
 	return best
 }
 
-// picksAt counts the nodes that must count and the blurred ones that were held, each with the record that it had at a moment,
-// unless it had read an earlier one within the blur.
-func (x *expectation) picksAt(held *nodeSet, moment time.Duration, blur span) []int {
+// picksAt counts the nodes that must count and the blurred ones that were held, each with the record that it had at a moment.
+func (x *expectation) picksAt(held *nodeSet, moment time.Duration) []int {
 	picks := make([]int, len(x.choices))
 	for i, c := range x.choices {
 		for pick, r := range c.records {
-			if r.since <= moment && (r.readBefore == 0 || r.readBefore < blur.From) {
+			if r.since <= moment {
 				picks[i] = pick
 			}
 		}
