@@ -114,7 +114,9 @@ func (n *Node) take(o *outcome.Outcome) {
 		n.answers.leftOut = leftOut(o)
 	}
 	n.chain.Add(o, n.seat.Role() == seat.Keeper)
-	n.prove(o.Ring)
+	if n.prove(o.Ring); o.Ring.Run != 0 {
+		n.clock.Counted(n.env.Now, o.Ring.Size)
+	}
 	n.seat.Concluded()
 	n.net.Largest = n.seat.Largest
 	n.seat.Member = n.seat.Member || o.Ring.Size > 1
@@ -151,7 +153,7 @@ func (n *Node) resultOf(o *outcome.Outcome) *protocol.Result {
 	if !n.hearLabel(r, o) || sure == 0 {
 		return nil
 	}
-	n.date(r, sure)
+	n.date(r)
 	return r
 }
 

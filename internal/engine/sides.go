@@ -43,7 +43,7 @@ func (n *Node) serveSide(p wire.Pass, m *wire.SideAnswer) {
 	if sure, doubted, _ := totals.Routers(); 10*(sure+doubted+2) < 9*last.UsualCount { // or the label may have ended
 		r := *last
 		r.Epoch, r.Revision, r.Candidate, r.Joining, r.Uncovered, r.Totals = epoch, revision, totals.Digest(), m.Joining, false, totals
-		n.date(&r, sure)
+		n.date(&r)
 		n.show(&r, true)
 	}
 }

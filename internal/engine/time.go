@@ -46,9 +46,8 @@ func (n *Node) receiveTime(from netip.AddrPort, sender protocol.NodeID, payload 
 	}
 }
 
-// date tells the clock of a result, and the result how long its time has run. Values that wait for the date have expired once that is their max_age.
-func (n *Node) date(r *protocol.Result, routers uint32) {
-	n.clock.Counted(n.env.Now, routers)
+// date tells a result how long its time has run. Values that wait for the date have expired once that is their max_age.
+func (n *Node) date(r *protocol.Result) {
 	if u := &r.Totals.Undated; u.Fields != 0 {
 		u.For = max(n.env.End(r.Epoch).Sub(n.clock.Run().Began()), 1)
 	}

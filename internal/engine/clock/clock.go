@@ -24,8 +24,6 @@ const (
 	unset = 24 * time.Hour
 	// A count of the side stands for countEpochs.
 	countEpochs = 2
-	// A newcomer's probes come a pause apart until it has firstReplies, to find the three witnesses that a date and the stopwatch need.
-	firstReplies = 4
 )
 
 // Host is what a Clock needs from outside. Its methods must not call the Clock.
@@ -86,9 +84,10 @@ type Clock struct {
 	past
 	stopwatch *stopwatch.Watch
 
-	// The last routine probe left at probedAt, and the next is due by probeAt. replies counts those of members, up to firstReplies.
+	// The last routine probe left at probedAt, and the next is due by probeAt.
 	probedAt, probeAt time.Duration
-	replies           uint8
+	// unanswered is set until a member has replied, or the probe has been repeated to one that is known to be in reach.
+	unanswered bool
 	// routers is the side's count at countedAt.
 	routers   uint32
 	countedAt time.Duration
@@ -104,9 +103,6 @@ func New(cfg Config, host Host, now time.Duration) *Clock {
 
 // At converts a reading of the monotonic clock.
 func (c *Clock) At(now time.Duration) meshtime.Time { return meshtime.Time(c.offset + now) }
-
-// Instant is the reverse of At.
-func (c *Clock) Instant(t meshtime.Time) time.Duration { return time.Duration(t) - c.offset }
 
 // Time is At as a date.
 func (c *Clock) Time(now time.Duration) time.Time { return time.Unix(0, int64(c.At(now))).UTC() }
@@ -126,7 +122,7 @@ func (c *Clock) Found(now time.Duration) {
 	}
 }
 
-// Counted takes the count of each answer. Of two sides that meet on different times, the much larger prevails.
+// Counted takes the size of each settled pass. Of two sides that meet on different times, the much larger prevails.
 func (c *Clock) Counted(now time.Duration, routers uint32) { c.routers, c.countedAt = routers, now }
 
 // count is the size of the side, or 0 if that is unknown.
@@ -150,8 +146,10 @@ func (c *Clock) Tick(now time.Duration) (next time.Duration) {
 		c.watchWall(now, wall)
 	}
 	if now >= c.probeDue(now) {
-		c.probeAtRandom(now)
-		c.probedAt, c.probeAt = now, now+c.probeInterval(now)
+		for _, peer := range c.host.Peers(1) {
+			c.probe(now, peer, routine)
+		}
+		c.probedAt, c.probeAt, c.unanswered = now, now+c.probeInterval(now), true
 	}
 	if c.poll != nil && now >= c.poll.due {
 		c.nextRound(now)
@@ -174,8 +172,8 @@ func (c *Clock) probeDue(now time.Duration) time.Duration {
 // A clock that drifts needs the time sooner.
 func (c *Clock) probeInterval(now time.Duration) time.Duration {
 	mean := min(c.epochs(1), time.Duration(float64(2*c.margin())/c.drift))
-	if c.replies < firstReplies && !c.alone(now) {
-		mean = min(mean, c.pause())
+	if c.witnesses[backing-1].peer == 0 { // a date and the stopwatch need that many
+		mean = min(mean, max(c.pause(), (now-c.runBegan)/4))
 	}
 	return c.about(now, mean)
 }
@@ -204,9 +202,9 @@ func (c *Clock) Offset(now time.Duration) time.Duration {
 
 // sync takes the first time. A wall clock that the span allows is the best guess, since a line may be slow one way only.
 func (c *Clock) sync(now time.Duration, s span) {
-	c.synced, c.probeAt = true, now+c.probeInterval(now)
 	c.jump(now, s)
 	c.beginRun(now)
+	c.synced = true
 }
 
 // jump moves to a time that steering would not reach.

@@ -15,6 +15,8 @@ const backing = 3
 // past is what bears out the dates that mesh time gives.
 type past struct {
 	run meshtime.Run
+	// runBegan is when the router came to it.
+	runBegan time.Duration
 	// runShared is set once a peer has been heard on the run.
 	runShared bool
 	// witnesses are the last different peers that have replied, the newest first.
@@ -86,6 +88,8 @@ func (c *Clock) Run() meshtime.Run { return c.run }
 
 func (c *Clock) beginRun(now time.Duration) {
 	c.run, c.runShared = meshtime.Run{Since: uint64(max(time.Duration(c.At(now)), 0) / time.Second)}, false
+	clear(c.witnesses[:])
+	c.runBegan, c.mostClocks, c.probeAt = now, 0, now+c.about(now, c.pause())
 }
 
 // leaveRun follows a leap. After one back, the dates of the run that was left make values look too young.
@@ -96,9 +100,6 @@ func (c *Clock) leaveRun(now, lead time.Duration) {
 	if dated && lead < 0 {
 		c.run.Before, c.run.Lead = left.Since, uint64(-lead/time.Second)+1
 	}
-	c.mostClocks, c.replies = 0, 0
-	c.probeAt = min(c.probeAt, now+c.probeInterval(now))
-	clear(c.witnesses[:])
 }
 
 // shareRun takes in what a peer on the same time knows of its past. Of the runs that were left for it, the latest is kept.

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -188,7 +189,7 @@ func (c *Clock) ballot(now time.Duration) ballot {
 	return newBallot(votes, c.margin())
 }
 
-// weigh follows each vote. A router that is plainly alone on its time need not wait for the round to end.
+// weigh follows each vote. A router that has drifted off need not wait for the round to end.
 func (c *Clock) weigh(now time.Duration) {
 	b := c.ballot(now)
 	own := b.own()
@@ -200,14 +201,14 @@ func (c *Clock) weigh(now time.Duration) {
 		return
 	}
 	c.poll.rivalLead = rival.offset.middle() - c.offset
-	if c.poll.round > 0 && len(c.poll.votes) == len(c.poll.asked) && strayed(own, rival) {
+	if c.poll.round > 0 && len(c.poll.votes) == len(c.poll.asked) && c.strayed(own, rival) {
 		c.follow(now, &b, rival)
 	}
 }
 
-// strayed reports whether several peers keep one time, and none that of the router, whose side was no larger than theirs.
-func strayed(own, rival candidate) bool {
-	return own.seen.Kept == 1 && rival.seen.Kept >= 2 && uint64(own.standing.Routers) <= 2*rival.standing.size()
+// strayed reports whether several peers keep one time, and none that of the router. They may be another side, so that is no ground for a leap.
+func (c *Clock) strayed(own, rival candidate) bool {
+	return own.seen.Kept == 1 && rival.seen.Kept >= 2 && rival.offset.gap(c.offset).Abs() < c.pause()
 }
 
 // nextRound counts the votes, and then leaps, ends the poll or asks more peers.
@@ -246,22 +247,19 @@ func (c *Clock) convinced(now time.Duration, b *ballot, own, rival candidate) bo
 	round, heard := c.poll.round, len(b.votes)
 	if rival.seen.Kept > 0 {
 		plain := rival.standing.dwarfs(own.standing) || 2*int(rival.seen.Kept) > heard
-		return round >= heardRound || round >= wideRound && plain || strayed(own, rival)
+		return round >= heardRound || round >= wideRound && plain || c.strayed(own, rival)
 	}
 	// No peer keeps that time yet, so the router would be the first.
-	side := int(c.count(now))
+	side, shown, needed := cmp.Or(int(c.count(now)), len(c.poll.asked)+1), b.shownBy(own.offset), sureLead
 	switch {
 	case round < heardRound || 2*heard <= min(side, electorate):
 		return false
-	case len(c.poll.asked) < electorate:
-		// If it can ask only a few of its side, a fellow with callers behind NAT knows better.
-		return 2*heard > side || !own.standing.backed()
-	}
-	shown, needed := b.shownBy(own.offset), sureLead
-	if rival.offset.gap(c.offset).Abs() < c.pause() {
+	case len(c.poll.asked) < electorate: // those that it cannot ask, as behind NAT, may all show its time
+		needed = min(needed, side-heard+1)
+	case rival.offset.gap(c.offset).Abs() < c.pause():
 		needed = nearLead
 	}
-	return !rival.seen.backed() || shown == 0 || int(rival.seen.Clocks)-shown >= needed
+	return !rival.seen.backed() || shown <= 1 || int(rival.seen.Clocks)-shown >= needed
 }
 
 // ask sends a round. Those who have voted are asked again only for what they have found since.

@@ -91,12 +91,6 @@ func Owns(kind byte) bool {
 // Probe asks an address for its time. Only this reaches a router that is on another.
 func (c *Clock) Probe(now time.Duration, to netip.AddrPort) { c.probe(now, to, search) }
 
-func (c *Clock) probeAtRandom(now time.Duration) {
-	for _, peer := range c.host.Peers(1) {
-		c.probe(now, peer, routine)
-	}
-}
-
 func (c *Clock) probe(now time.Duration, to netip.AddrPort, why purpose) {
 	c.send(to, wire.KindProbe, &probe{Nonce: uint32(now/c.tick()) ^ uint32(c.id), Purpose: why})
 }
@@ -170,8 +164,7 @@ func (c *Clock) onReply(now time.Duration, from netip.AddrPort, sender wire.Node
 	}
 	if event.Outcome == Member {
 		c.shareRun(m.Run)
-		c.replies = min(c.replies+1, firstReplies)
-		if c.probeAt = now + c.probeInterval(now); m.Backed { // any reply will do for a routine one
+		if c.probeAt, c.unanswered = now+c.probeInterval(now), false; m.Backed { // any reply will do for a routine one
 			c.mostClocks = max(c.mostClocks, backing)
 		}
 	}

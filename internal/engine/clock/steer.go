@@ -78,6 +78,10 @@ func (c *Clock) Observe(now time.Duration, from netip.AddrPort, stamp Stamp, sen
 	if !c.synced || stamp == NoStamp {
 		return
 	}
+	if c.unanswered && c.mostClocks < backing {
+		c.unanswered = false
+		c.probe(now, from, routine)
+	}
 	ticks := int64(c.At(now)) / int64(c.tick())
 	ticks += int64(int16(stamp - Stamp(ticks)))
 	stamped := time.Duration(ticks) * c.tick()
