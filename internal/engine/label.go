@@ -153,7 +153,7 @@ func (n *Node) WordAfterRoll(now protocol.Instant) (protocol.Word, bool) {
 func (n *Node) WordFor(now protocol.Instant) protocol.Word {
 	word, ok := n.label.WordFor(now)
 	if silence := min(n.net.Quiet(), now-n.born); !ok && n.seat.Member && silence >= min(n.env.Part(4), longestSilence) {
-		return n.label.WordAlone(int64(n.env.EndedBy(n.MeshTime(now))))
+		return n.label.WordAbout(label.Census{Epoch: int64(n.env.EndedBy(n.MeshTime(now))), Joining: 1})
 	}
 	return word
 }

@@ -84,6 +84,11 @@ func laterSettled(x, y *offer) int {
 func (n *News) memoryFor(c Census) *memory {
 	first := foremost(n.told.Memories)
 	newest, largest, settled := first[0].Memory, first[1].Memory, first[2].Memory
+	// Most of the side, new routers aside, may have come from another, into a ring that has lost its own routers.
+	if rejoined := min(n.told.Rejoined, settled.Count); first[2].Recalled && 2*rejoined+n.told.Unseen > c.Sure && settled.Count <= c.Sure {
+		settled.FromDisk = false
+		return &settled
+	}
 	m := &newest
 	doubled := func(routers uint32) bool { return uint64(c.total()) >= 2*uint64(routers) }
 	// A keeper that has come from a smaller side may have the newest, if the larger has just refused.

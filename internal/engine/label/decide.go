@@ -122,11 +122,12 @@ func (p *pass) noteUsual(most uint32) {
 // settle notes whether the side now takes the mesh for another size than an earlier memory did.
 func (p *pass) settle(was *memory, forgave bool) {
 	switch {
-	case was.Count == 0, min(p.meshSize(), max(p.Count, was.total())) > was.meshSize(): // by more routers, not by one's return from a leave
+	case was.Count == 0, p.Count > was.meshSize():
 		p.Settled = p.date
 	case p.meshSize() < was.meshSize() && (p.whole() || forgave):
 		p.Settled, p.Shrank = p.date, p.date
-	case was.runsWhole(): // no memory from before its last whole answer knows better, though keepers may have counted differently then
+	case was.runsWhole(), // no memory from before its last whole answer knows better, though keepers may have counted differently then
+		min(p.meshSize(), was.total()) > was.meshSize(): // it waits for that answer's joiners
 		p.Settled = was.date()
 	}
 }

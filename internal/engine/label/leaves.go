@@ -67,11 +67,12 @@ func (p *pass) takeOff(l leave) (booked bool) {
 	if place < 0 {
 		return false
 	}
-	if startedAgain := p.Leavers[place].Due - p.steps(); until > startedAgain {
+	startedAgain := p.Leavers[place].Due - p.steps()
+	if until > startedAgain {
 		p.Leavers[place] = leaver{Tag: l.Tag}
 	}
 	for i, k := range p.Sizes {
-		had := from <= k.From && k.From < until || slices.Contains(l.Had, k.From)
+		had := (from <= k.From || k.From == startedAgain) && k.From < until || slices.Contains(l.Had, k.From)
 		if had && k.Away&(1<<place) == 0 {
 			p.Sizes[i].Away, booked = k.Away|1<<place, true
 		}

@@ -56,7 +56,7 @@ type memory struct {
 
 	// Sizes are oldest first. The last stands for the answer itself.
 	Sizes []size `json:"sizes,omitempty" wire:"opt,max=255"`
-	// Afresh is the date of the answer that a word was last about. For an epoch from then there is no recent most.
+	// Afresh is the date from which a word has started the recent most anew. For an epoch there is none.
 	Afresh int64 `json:"afresh,omitempty" wire:"opt,date"`
 	// Leavers has one for each bit of size.Away.
 	Leavers []leaver `json:"leavers,omitempty" wire:"opt,max=32"`

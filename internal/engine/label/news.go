@@ -44,6 +44,8 @@ type told struct {
 	Veterans      []veterans `wire:"opt,max=4"`
 	// Unseen are counted routers that no answer has had, as after a power cut.
 	Unseen uint32 `wire:"opt,varint"`
+	// Rejoined are counted routers that still offer the memory of the side that counted them before.
+	Rejoined uint32 `wire:"opt,varint"`
 }
 
 // veterans are counted routers that are not new to the minority which has a Base.
@@ -81,7 +83,7 @@ func (n *News) Merge(other *News) {
 	t.Words = union(t.Words, o.Words, mostWords, func(a, b word) int { return cmp.Or(cmp.Compare(b.Date, a.Date), byBytes(&a, &b)) })
 	t.Leaves = union(t.Leaves, o.Leaves, mostLeaves, laterLeave)
 	t.Started, t.Back = union(t.Started, o.Started, mostLeavers, cmp.Compare), union(t.Back, o.Back, mostLeavers, cmp.Compare)
-	t.Unseen += o.Unseen
+	t.Unseen, t.Rejoined = t.Unseen+o.Unseen, t.Rejoined+o.Rejoined
 	for _, v := range o.Veterans {
 		t.Veterans = withVeterans(t.Veterans, v)
 	}

@@ -38,8 +38,8 @@ type Router struct {
 	// mergedFrom is the size of the router's mesh when that went into one that was founded apart from it, at mergedAt.
 	mergedFrom uint32
 	mergedAt   time.Duration
-	// present is a word about the newest pass, which came at presentAt.
-	present   word
+	// present is the newest settled pass, which came at presentAt.
+	present   Census
 	presentAt time.Duration
 	// word is the operator's while it is needed, and given is its form on the disk.
 	word    word
@@ -70,8 +70,13 @@ func (r *Router) Report(now time.Duration, epoch int64, part Part, keeps bool) [
 	if r.word.Count != 0 {
 		n.told.Words = []word{r.word}
 	}
-	if r.recalled != nil && m.yieldsTo(r.recalled) {
-		n.offer(&offer{Memory: *r.recalled, Recalled: true})
+	if r.recalled != nil && r.recalled.running() && r.recalled.heedsLeaves() && part == Counted {
+		n.told.Rejoined = 1
+	}
+	if r.recalled != nil && (n.told.Rejoined != 0 || m.yieldsTo(r.recalled)) {
+		o := &offer{Memory: *r.recalled, Recalled: true}
+		o.Memory.FromDisk = true // so that it cannot pass for the side's newest
+		n.offer(o)
 	}
 	if keeps {
 		r.Offer(epoch, &n)
@@ -157,7 +162,8 @@ func (r *Router) Hear(now time.Duration, c Census, verdict []byte, part Part) (L
 	}
 	overtaken := was.running() && m.date() < was.date() && was.Epoch-m.Epoch > 0 && was.Epoch-m.Epoch <= r.schedule.steps()
 	if !overtaken {
-		r.present, r.presentAt = wordAbout(m, c, r.schedule), now
+		r.present, r.presentAt = c, now
+		r.amendWord(now, c)
 	}
 	if m.Count == 0 && was.Count == 0 && part != Out { // it will be in the mesh's first answer
 		r.origin.Born = cmp.Or(r.origin.Born, c.Epoch)
@@ -190,8 +196,7 @@ func (r *Router) Hear(now time.Duration, c Census, verdict []byte, part Part) (L
 func (r *Router) recall(next *memory, part Part) {
 	own := r.memory.FromDisk || r.part == Counted
 	if r.recalled == nil && (own && part != Counted || next.yieldsTo(r.memory)) {
-		r.recalled = r.memory.clone()
-		r.recalled.FromDisk = true // so that it cannot pass for the side's newest
+		r.recalled = r.memory
 	}
 	if r.recalled != nil && part == Counted && (next.whole() || !next.yieldsTo(r.recalled)) {
 		r.recalled = nil

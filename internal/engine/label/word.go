@@ -1,7 +1,6 @@
 package label
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -34,37 +33,33 @@ func (w word) lone() bool { return w.Count == 1 && w.Joining == 0 }
 // under reports whether the side still has the label that a word was given under.
 func (p *pass) under(w word) bool { return !p.whole() && w.Since == p.halves(p.Since) }
 
-// heed returns what a word says of this side. It says nothing if it is from another, which had too little of this and another label.
-func (p *pass) heed(w word) (meant word, says bool) {
+// meaning is what a word says of this side. It says nothing if it is from another, which had too little of this and another label.
+func (p *pass) meaning(w word) (meant word, says bool) {
 	if p.FromDisk && w.lone() && p.meshSize() <= w.Knew {
 		w.Date = p.date - 1
 	} else if w.Age != 0 {
 		w.Date = p.date - w.Age
 	}
 	had := size{Count: p.Count, Joining: p.Joining}
-	answer := slices.IndexFunc(p.Sizes, func(k size) bool { return k.From <= w.Date && w.Date <= cmp.Or(k.To, p.memory.date()) })
-	if answer >= 0 && p.Sizes[answer].To != 0 {
-		had = p.Sizes[answer]
+	if i := slices.IndexFunc(p.Sizes, func(k size) bool { return k.From <= w.Date && w.Date <= k.To }); i >= 0 {
+		had = p.Sizes[i]
 	}
 	olderDisk := p.FromDisk && p.memory.date() <= w.Date
 	foreign := 2*uint64(w.Count) <= uint64(had.Count) && !olderDisk
-	if w.Date >= p.date || foreign && !p.under(w) {
-		return w, false
-	}
 	if foreign { // the routers that this side was counting were not missing
 		w.Count, w.Joining = had.Count, had.Joining
 	}
-	if answer >= 0 {
-		p.Afresh = max(p.Afresh, w.Date)
-	}
-	return w, true
+	return w, w.Date < p.date && (!foreign || p.under(w))
 }
 
 // forgive makes the memory that of a side which had been no larger than a word says, until the word's date. It reports whether that changed it.
 func (p *pass) forgive(w word) (forgave bool) {
-	w, says := p.heed(w)
+	w, says := p.meaning(w)
 	if !says {
 		return false
+	}
+	if p.Afresh = max(p.Afresh, w.Date); w.Joining == 0 && p.Afresh == w.Date { // the side has had those that it counted for some time
+		p.Afresh -= p.steps() / 6
 	}
 	if p.Count == 0 {
 		p.Expected, p.Met = min(p.Expected, w.Count), min(p.Met, w.Count)
@@ -100,36 +95,26 @@ func (p *pass) forgive(w word) (forgave bool) {
 	return forgave
 }
 
-// wordAbout a pass that is no answer takes its joiners for those that are there.
-func wordAbout(m *memory, c Census, s Schedule) word {
-	w := word{Count: c.Sure, Joining: c.Joining, Date: max(m.date(), c.Epoch+m.Ahead), Since: s.halves(m.Since)}
-	if c.Sure == 0 {
-		w.Count, w.Joining = c.Joining, 0
+// WordFor is the word about the router's newest pass, and changes nothing. There is none if that is over an epoch old.
+func (r *Router) WordFor(now time.Duration) (Word, bool) {
+	if r.present.total() == 0 || now-r.presentAt > r.schedule.Epoch {
+		return Word{}, false
 	}
-	if w.lone() {
+	return r.WordAbout(r.present), true
+}
+
+// WordAbout a pass that is no answer takes its joiners for those that are there.
+func (r *Router) WordAbout(c Census) Word {
+	m, s := r.memory, r.schedule
+	date := max(m.date(), c.Epoch+m.Ahead)
+	w := Word{Count: c.Sure, Newcomers: c.Joining, Date: s.halves(date), Since: s.halves(m.Since)}
+	if w.Past = time.Duration(2*date-w.Date*s.steps()) * s.Step / 2; c.Sure == 0 {
+		w.Count, w.Newcomers = c.Joining, 0
+	}
+	if w.Count+w.Newcomers == 1 {
 		w.Knew = m.meshSize()
 	}
 	return w
-}
-
-// WordFor is the word about the router's newest pass, and changes nothing. There is none if that is over an epoch old:
-// nothing else shows who is missing, and the next is only a step away.
-func (r *Router) WordFor(now time.Duration) (Word, bool) {
-	if r.present.Count == 0 || now-r.presentAt > r.schedule.Epoch {
-		return Word{}, false
-	}
-	return r.present.onDisk(r.schedule), true
-}
-
-// WordAlone is the word of a router that reaches no other.
-func (r *Router) WordAlone(epoch int64) Word {
-	return wordAbout(r.memory, Census{Epoch: epoch, Joining: 1}, r.schedule).onDisk(r.schedule)
-}
-
-func (w word) onDisk(s Schedule) Word {
-	date := s.halves(w.Date)
-	past := time.Duration(2*w.Date-date*s.steps()) * s.Step / 2
-	return Word{Count: w.Count, Newcomers: w.Joining, Date: date, Past: past, Since: w.Since, Knew: w.Knew}
 }
 
 // AcceptLosses has the router report a word, given at some instant, until its side is whole. An earlier process may have been given it.
@@ -137,6 +122,14 @@ func (r *Router) AcceptLosses(w Word, at time.Duration) {
 	s := r.schedule
 	date := (w.Date*s.steps() + int64(2*w.Past/s.Step)) / 2
 	r.given, r.givenAt, r.word = w, at, word{Count: w.Count, Joining: w.Newcomers, Date: date, Since: w.Since, Knew: w.Knew}
+}
+
+// amendWord takes in routers that were starting as a word was given without an answer. They were not missing.
+func (r *Router) amendWord(now time.Duration, c Census) {
+	if given := r.given; c.Sure == 0 && given.Count != 0 && r.givenAt > now-r.schedule.Epoch/4 && c.Joining > r.word.Count+r.word.Joining {
+		r.AcceptLosses(r.WordAbout(c), r.givenAt)
+		r.given = given
+	}
 }
 
 // Needs reports whether a word must be given again after a restart from a disk that holds some memory.

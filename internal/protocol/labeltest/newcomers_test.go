@@ -162,9 +162,7 @@ func TestRoutersThatJoinedUnderAFallMakeUpNoLaterHalf(t *testing.T) {
 				w.await(0, shortOf(10))
 				meanwhile(w)
 				w.await(0, shortOf(10))
-				if w.move(1, 2, 3, 4); w.engine == seats { // by chance, one that comes straight from the larger side brings its ring and its memory: bug 4104
-					w.move(2, 2)
-				}
+				w.move(1, 2, 3, 4)
 				w.await(0, shortOf(10))
 				w.move(0, 2)
 				w.start(span(12, 16)...)

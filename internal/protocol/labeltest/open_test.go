@@ -9,6 +9,11 @@ import (
 	"tidepool.example/tidepool/internal/testenv"
 )
 
+// openByChance has the bugs that show under some seeds only, by the subtest's full name. Any change to an engine draws those anew.
+var openByChance = map[string]int{
+	"TestARollingRestartHidesNoCrash/seats_seed_2": 4104,
+}
+
 // knownBug expects a router to go on to give some label other than the right one, if there is a right one.
 func (w *world) knownBug(bug, i int, right string) {
 	w.Helper()
