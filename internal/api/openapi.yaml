@@ -104,6 +104,22 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Trend"}}}
         "400": {$ref: "#/components/responses/Invalid"}
 
+  /v1/report:
+    get:
+      operationId: getReport
+      summary: The lowest, mean and highest of each figure in one of the last 13 months
+      parameters:
+        - {name: month, in: query, description: "Like 2027-01, in UTC. By default the present one.", schema: {type: string}}
+        - {name: by, in: query, description: A category field whose groups are wanted instead of all routers., schema: {type: string}}
+        - {name: group, in: query, description: The one value of that field that is wanted., schema: {type: string}}
+        - {name: steps, in: query, description: Whether each step of the month is wanted too., schema: {type: boolean}}
+      responses:
+        "200":
+          description: How the figures ranged over the answers that this router served.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Report"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "404": {$ref: "#/components/responses/NotFound"}
+
   /v1/losses:
     get:
       operationId: getLosses
@@ -797,6 +813,64 @@ components:
               bins:
                 type: object
                 additionalProperties: {type: array, items: {type: number}}
+
+    Report:
+      type: object
+      required: [month, months, whole, series]
+      properties:
+        month: {type: string}
+        months: {type: array, items: {type: string}, description: 'Those that the router has, oldest first.'}
+        whole: {$ref: "#/components/schemas/Stretch"}
+        steps:
+          description: The parts of the month that had answers. They are days, or longer if the mesh has many figures.
+          type: array
+          items: {$ref: "#/components/schemas/Stretch"}
+        series:
+          type: array
+          items:
+            type: object
+            required: [figure, whole]
+            properties:
+              figure: {type: string, enum: [routers, mean, sum]}
+              field: {type: string}
+              unit: {type: string}
+              by: {type: string}
+              group: {type: string}
+              whole: {$ref: "#/components/schemas/Summary"}
+              steps: {type: array, items: {$ref: "#/components/schemas/Summary"}}
+        omitted:
+          description: The series that the month has no room for. Each entry stands for count groups, from from_group on.
+          type: array
+          items:
+            type: object
+            required: [figure, count]
+            properties:
+              figure: {type: string, enum: [routers, mean, sum]}
+              field: {type: string}
+              unit: {type: string}
+              by: {type: string}
+              from_group: {type: string}
+              count: {type: integer}
+
+    Stretch:
+      type: object
+      required: [from, until, answered_seconds]
+      properties:
+        from: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        answered_seconds: {type: number, description: Answers of a router alone do not count.}
+        partition_seconds: {type: number, description: The part of that in which they were for one side only.}
+
+    Summary:
+      description: Null if no answer had the figure. In none that had it was the truth under lowest or over highest.
+      type: object
+      nullable: true
+      required: [lowest, mean, highest, share]
+      properties:
+        lowest: {type: number}
+        mean: {$ref: "#/components/schemas/Number"}
+        highest: {type: number}
+        share: {type: number, description: The part of the answered time in which answers had the figure.}
 
     Trend:
       type: object

@@ -7,6 +7,7 @@ import (
 
 	"tidepool.example/tidepool/internal/history"
 	"tidepool.example/tidepool/internal/protocol"
+	"tidepool.example/tidepool/internal/year"
 )
 
 // Config is what a Server is made from.
@@ -17,7 +18,9 @@ type Config struct {
 	Token func() (string, error)
 	// History is fed by the node with a result for every half epoch.
 	History *history.History
-	Log     *slog.Logger
+	// Year is fed the same.
+	Year *year.Year
+	Log  *slog.Logger
 	// Broken is given a write's panic, on its stack. The node's memory and its disk may then disagree.
 	Broken func(cause any)
 }
@@ -88,6 +91,7 @@ func (s *Server) routes(readOnly bool) []route {
 		{http.MethodGet, "/v1/privacy", anyone, s.getPrivacy},
 		{http.MethodPatch, "/v1/privacy", bearer, s.changePrivacy},
 		{http.MethodGet, "/v1/history", anyone, s.costly(s.getHistory)},
+		{http.MethodGet, "/v1/report", anyone, s.getReport},
 		{http.MethodGet, "/v1/losses", anyone, s.getLosses},
 		{http.MethodGet, "/v1/gossip", operator, s.getGossip}, // the first round gives away a partner's value
 		{http.MethodGet, "/v1/status", anyone, status},

@@ -53,6 +53,7 @@ func commands() []command {
 		{"stats", "", "print the mesh's statistics", statsCommand},
 		{"ask", "'QUESTION'", "ask the mesh a one-off question, with filters, groups and top lists", askCommand},
 		{"history", "", "print the last hour, day or month, and which regions lost routers", historyCommand},
+		{"report", "", "print the lowest, mean and highest of each figure in a month of the last year", reportCommand},
 		{"status", "", "print the node's health", statusCommand},
 		{"gossip", "", "print the node's latest turn at mixing, round by round", gossipCommand},
 		{"record show", "", "print this router's record", recordShowCommand},

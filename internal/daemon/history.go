@@ -65,3 +65,10 @@ func (d *Daemon) keepHistory(stopping bool) {
 		d.cfg.Log.Warn("the latest history is not saved, since its ration of flash is spent")
 	}
 }
+
+func (d *Daemon) keepYear(stopping bool) {
+	now := d.enter()
+	meshTime := saving.TrustedTime(d.node, now)
+	d.exit(now)
+	d.year.Keep(now, meshTime, stopping)
+}

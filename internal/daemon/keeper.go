@@ -33,6 +33,7 @@ func (d *Daemon) keep(ctx context.Context) error {
 		d.saveStops(false)
 		d.retireFounding()
 		d.keepHistory(false)
+		d.keepYear(false)
 		if !d.keeping.await(ctx) {
 			d.saveAges(active.Questions, true)
 			d.store.Retry()
@@ -42,6 +43,7 @@ func (d *Daemon) keep(ctx context.Context) error {
 			d.retireWord()
 			d.saveStops(true)
 			d.keepHistory(true)
+			d.keepYear(true)
 			return nil
 		}
 	}

@@ -46,7 +46,9 @@ func (d *Daemon) noteHistory(r *protocol.Result) bool {
 	}
 	answer := api.AnswerOf(r, d.cfg.Mesh.Schedule())
 	d.history.SetClock(meshTime, now)
-	d.history.Confirm(d.confirms(meshTime))
+	confirmed := d.confirms(meshTime)
+	d.history.Confirm(confirmed)
+	d.year.Add(answer, r.Revision.Questions, confirmed)
 	d.history.Add(answer, r.Revision.Questions)
 	return answer.Count.Served
 }

@@ -123,6 +123,9 @@ func (s *Store) examineVacancy(f File) (Found, error) {
 	if f.isRing() {
 		return Absent, nil // a damaged one stays in its place, so what is set aside may be years old
 	}
+	if f.isMonth() {
+		return Absent, nil // or its loss would be reported at every start for a year
+	}
 	if f == Record {
 		if _, err := s.restore(nil); err != nil {
 			return Unread, err

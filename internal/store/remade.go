@@ -79,7 +79,7 @@ func (s *Store) remembered() (versions []version) {
 func (s *Store) remember(f File, raw []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f != History {
+	if f != History && !f.isMonth() {
 		s.known[f] = raw
 	}
 }

@@ -43,7 +43,7 @@ const (
 
 // Files lists them all.
 func Files() []File {
-	return []File{Token, Record, SpareRecord, OfferedRecord, State, Keys, SpareKeys, Revisions, Join, Word, History, Privacy, PrivacyChosen, Restoring}
+	return append([]File{Token, Record, SpareRecord, OfferedRecord, State, Keys, SpareKeys, Revisions, Join, Word, History, Privacy, PrivacyChosen, Restoring}, monthFiles...)
 }
 
 // A Store is an open data folder. It may be used from several goroutines.
@@ -70,7 +70,7 @@ type Store struct {
 	unwritten map[File]error
 	// unreadSince has when each file in unread was first found so.
 	unreadSince map[File]time.Time
-	// known has what each file but the history held when it was last loaded or written.
+	// known has what each file but the history and the months held when it was last loaded or written.
 	known Contents
 	// absent has the files that Load did not find.
 	absent map[File]bool
