@@ -20,6 +20,7 @@ import (
 	"tidepool.example/tidepool/internal/mesh"
 	"tidepool.example/tidepool/internal/protocol"
 	"tidepool.example/tidepool/internal/tally"
+	"tidepool.example/tidepool/internal/year"
 )
 
 const (
@@ -246,7 +247,7 @@ func tokenOf(text string) func() (string, error) {
 }
 
 func (n *fakeNode) server() *Server {
-	return NewServer(Config{Node: n, Schedule: testSchedule, Token: tokenOf(testToken + "\n"), History: n.history, Log: quiet})
+	return NewServer(Config{Node: n, Schedule: testSchedule, Token: tokenOf(testToken + "\n"), History: n.history, Year: year.New(nil, "", testEpoch), Log: quiet})
 }
 
 // connect serves handler and returns a client that fails the test on any reply that openapi.yaml does not allow.
