@@ -135,6 +135,8 @@ func TestAnOutageThatNearlyCoincidesWithARoutersOwnCutStaysListed(t *testing.T) 
 		"smaller than the side":     {small, small},
 		"larger than the side":      {large, large},
 		"known only through a peer": {strings.Replace(small, "1: 15 3 7", "skip 1", 1), small},
+		"large, and through a peer": {strings.Replace(large, "1: 2 16 12", "skip 1", 1), large},
+		"large, and missed twice":   {strings.Replace(large, "1: 2 16 12", "skip 2", 1), strings.Replace(large, "1: 2 16 12", "2: 2 16 12", 1)},
 	} {
 		f, peer, joiner := played(t, c.own), played(t, c.peers), played(t, "skip 10, fall 48")
 		joiner.skip(f.now.Sub(joiner.now) - time.Minute)

@@ -187,7 +187,7 @@ func (c *cuts) own() []tidepool.Cut {
 func (c *cuts) withoutOwn(losses []loss, epoch time.Duration) []loss {
 	losses = slices.Clone(losses)
 	for _, cut := range c.own() {
-		mirrors := func(l loss) bool { return !l.Witnessed && l.coincidesWith(cut, epoch) }
+		mirrors := func(l loss) bool { return !l.Witnessed && l.coincidesWith(cut, epoch) && l.seenLateIn(cut) }
 		missing := 0.0
 		for _, l := range losses {
 			if mirrors(l) {
@@ -205,6 +205,12 @@ func (c *cuts) withoutOwn(losses []loss, epoch time.Duration) []loss {
 func (l loss) coincidesWith(cut tidepool.Cut, epoch time.Duration) bool {
 	lead, until := cut.Since.Sub(l.since()), l.End.To.At // a minority first answers within two epochs
 	return -epoch <= lead && lead <= 2*epoch && until.After(cut.Since) && cut.Until.Sub(until).Abs() <= epoch
+}
+
+// seenLateIn reports whether a side of over half had the loss in the cut's second half. Only such answers give a loss its readings,
+// so a peer that was under half too has none from there.
+func (l loss) seenLateIn(cut tidepool.Cut) bool {
+	return l.End.From.At.Sub(cut.Since) > cut.Until.Sub(l.End.From.At)
 }
 
 // lateFor reports whether an answer has come after that of a later epoch, and not after a clock that went back.

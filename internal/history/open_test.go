@@ -61,9 +61,10 @@ func TestOpenAnOutageThatEndedAtALeapReachesARouterThatWasOff(t *testing.T) {
 	testenv.KnownBug(t, 3472, failure)
 }
 
+// The router misses four ids, and is then under half for only one.
 func TestOpenALargeOutageThatARouterMissedIsNotTakenForItsOwnCut(t *testing.T) {
-	const afterwards = ", 10: 2 16 0, 3: 20 16 0"
-	f, peer := played(t, whole+", fall 48, skip 1"+afterwards), played(t, whole+", fall 48, 1: 2 16 12"+afterwards)
+	const afterwards = ", 1: 2 16 0, 3: 20 16 0"
+	f, peer := played(t, whole+", fall 48, skip 4"+afterwards), played(t, whole+", fall 48, 4: 2 16 12"+afterwards)
 	connect(1, f, peer).run(time.Hour)
 	var failure error
 	if own, peers := f.Losses().Past, peer.Losses().Past; len(own) != len(peers) {

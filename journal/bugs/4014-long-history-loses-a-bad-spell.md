@@ -17,6 +17,6 @@ Status: fixed.
 **A wrong guess.** I took the fullest history to need under half of its ration. It needed 79% before, since a write is charged its share of the next snapshot. At 97%, such a mesh's cuts and losses soon have to wait for their write.
 More fields, or a year, need a format that appends a finished step and never rewrites it.
 
-**Not done.** The average of a step's means, and ranges of sums and percentiles.
+**Not done** here: the average of a step's means and the range of its sums, which [the reports](../a-year-of-reports.md) have, and ranges of percentiles.
 
 **Test.** `TestABadSpellShowsInItsStepThroughARestartAndARevision`, `TestAMonthWithEveryRangeFitsItsRation`, and `TestPageShowsABadSpellInTheMonth` in a browser.
