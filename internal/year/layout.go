@@ -39,7 +39,10 @@ func blocksOf(q *mesh.Questions) []block {
 		switch {
 		case f.Kind == mesh.KindNumber:
 			numbers = append(numbers, f)
-			blocks = append(blocks, block{nameOf(mean, f, ""), all}, block{nameOf(sum, f, ""), all})
+			blocks = append(blocks, block{nameOf(mean, f, ""), all})
+			if !f.IsFraction() { // whose sum means nothing
+				blocks = append(blocks, block{nameOf(sum, f, ""), all})
+			}
 		case f == q.Locality():
 			categories = slices.Insert(categories, 0, f)
 		default:

@@ -61,7 +61,7 @@ func New(disk *store.Store, identity string, epoch time.Duration) *Year {
 
 // Add takes an answer for every half epoch. confirmed says that a time service bears out its time.
 func (y *Year) Add(answer *tidepool.Answer, q *mesh.Questions, confirmed bool) {
-	alone := answer.Scope.Kind == tidepool.ScopePartition && answer.Count.AtMostOne()
+	alone := answer.Count.AtMostOne() && (answer.Scope.Kind == tidepool.ScopePartition || answer.Scope.Joining > 0)
 	if !answer.Count.Served || alone || !meshtime.Known(answer.Epoch.End) {
 		return
 	}

@@ -263,6 +263,9 @@ func TestOnlyAnswersOfAMeshCount(t *testing.T) {
 		a.Count, a.Scope.Kind = count, tidepool.ScopePartition
 		r.serveAnswer(a)
 	}
+	founder := r.answer(within(99, 0))
+	founder.Count, founder.Scope.Joining = *within(1, 0), 5
+	r.serveAnswer(founder)
 	r.serveAnswer(r.answer(within(1e100, 0)))
 	r.expect("", 2, "1 2 4")
 	if whole := r.report(tidepool.ReportQuery{}).Whole; whole.PartitionSeconds != 1800 {
