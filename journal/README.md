@@ -123,6 +123,8 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [flash-and-keys](flash-and-keys.md), [flash-log](flash-log.md) | How are flash writes rationed, and where do keys live? |
 | [packaging](packaging.md), [platform-check](platform-check.md) | What do the platforms allow and guarantee? |
 | [input-files](input-files.md), [revising-and-first-questions](revising-and-first-questions.md) | How are mesh files, CSVs and revisions read and checked? |
+| [live-fields](live-fields.md) | How does a router read fresh figures without wearing its flash, and when has one worsened? |
+| [a-year-of-reports](a-year-of-reports.md) | How does a year of every field and group fit a router? |
 | [page-and-metrics](page-and-metrics.md), [history-and-losses](history-and-losses.md), [losses-without-causes](losses-without-causes.md), [predictions](predictions.md) | What do members and operators see? |
 | [second-look](second-look.md) | What still misled an operator on running processes? |
 | [demo-relay](demo-relay.md) | How does the demo cut its mesh without root? |

@@ -161,7 +161,7 @@ func (r *Reader) request(ctx context.Context) (got reply) {
 	return got
 }
 
-// The node shares one processor with the parser, and the runtime would let that run for 10 to 20 ms before a packet is read.
+// The node shares one processor with the parser, and the runtime would let that run for tens of milliseconds before a packet is read.
 // So the parser gets a reply in pieces, and after each slice of work rests as long.
 const (
 	pieceBytes = 4 << 10
