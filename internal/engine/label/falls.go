@@ -74,8 +74,10 @@ func (p *pass) addFall(routers uint32, base int64) {
 
 // noteUnseen has a side fall under half if new routers have hidden that, since it has not answered while they were joining.
 func (p *pass) noteUnseen(news *News) {
-	if unseen := news.told.Unseen; unseen != 0 && p.Minority.Routers == 0 && underHalf(p.census.atMost()-min(unseen, p.census.atMost()), p.Count) {
-		p.Minority = fall{Routers: p.Count, Base: max(p.memory.date(), p.date-p.steps()), Seen: p.date}
+	unseen, began := min(news.told.Unseen, p.census.atMost()), p.date-p.steps()
+	// A later answer has had them, though they may not have heard it yet.
+	if unseen != 0 && p.memory.date() <= began && p.Minority.Routers == 0 && underHalf(p.census.atMost()-unseen, p.Count) {
+		p.Minority = fall{Routers: p.Count, Base: began, Seen: p.date}
 	}
 }
 
