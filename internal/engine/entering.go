@@ -68,7 +68,7 @@ func (n rooms) Refuge() (overlay.Route, bool) {
 func (n rooms) Draft(p wire.Pass) wire.Submit {
 	e := &n.env
 	standing, _ := n.log.Standing(e.Schedule, p)
-	n.entered = append(slices.DeleteFunc(n.entered, func(old entry) bool { return old.pass < p-e.Passes(e.Part(2)) }), entry{pass: p, standing: standing})
+	n.entered = append(slices.DeleteFunc(n.entered, func(old entry) bool { return old.pass < p-e.Passes(e.Part(2)) || old.pass == p }), entry{pass: p, standing: standing})
 	n.remind(p)
 	n.remindAsks(p)
 	n.setRecord(n.record) // a revision may name another locality

@@ -24,6 +24,8 @@ type answers struct {
 	settledBefore wire.Pass
 	// leftOut is how many routers had taken part in its pass, and were out.
 	leftOut uint32
+	// foreign is set if the router had been in another ring until then.
+	foreign bool
 	// counted is set if the newest result covers the router, and everCounted once any has.
 	counted, everCounted bool
 	// withheld is why the router has not served the newest answer, and took how long after its end that came.
@@ -111,7 +113,7 @@ func (n *Node) take(o *outcome.Outcome) {
 	before := n.chain.Newest()
 	if before == nil || o.Pass > before.Pass || !ring.Kin(o.Ring, before.Ring) {
 		n.answers.pending, n.answers.settledBefore = n.resultOf(o), ring.Settled(n.chain.Ring())
-		n.answers.leftOut = leftOut(o)
+		n.answers.leftOut, n.answers.foreign = leftOut(o), before != nil && forked(o.Ring, before.Ring)
 	}
 	n.chain.Add(o, n.seat.Role() == seat.Keeper)
 	if n.prove(o.Ring); o.Ring.Run != 0 {
@@ -177,6 +179,8 @@ func (n *Node) serve(reached wire.Pass) {
 		return
 	case !held && a.settledBefore != 0 && n.chain.Ring().Fell > a.settledBefore: // it may have been on the larger side of a short cut
 		return
+	case !held && (p < e.Current()-1 || a.foreign): // it may have been cut off from those routers then, or be now
+		return
 	case away && (own == nil || own.standing != wire.Out && own.standing != wire.Joining): // the answer may hold it
 		return
 	case away && (!alone || !nearlyWhole(r) || a.leftOut > max(1, r.UsualCount/50)): // it may have been with a side that has an answer of its own
@@ -200,9 +204,10 @@ func (n *Node) show(r *protocol.Result, counted bool) {
 }
 
 // nearlyWhole reports whether an answer lacks no more of the mesh than one router, or than the 1% with which one may be cut off and yet serve it.
+// Among a few, nothing tells the mesh from a side of it.
 func nearlyWhole(r *protocol.Result) bool {
 	sure, _, _ := r.Totals.Routers()
-	return sure > 1 && sure+max(1, sure/125) >= r.UsualCount
+	return sure > 4 && sure+max(1, sure/125) >= r.UsualCount
 }
 
 func (n *Node) newest() *protocol.Result {

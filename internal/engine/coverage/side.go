@@ -17,7 +17,7 @@ type side struct {
 
 // leave notes that the router has come from a side to a ring that is no kin of it.
 func (l *Log) leave(s env.Schedule, now meshtime.Time) {
-	l.left = &side{l.past, l.size, l.out, l.doubt}
+	l.left = &side{l.past, l.crowd, l.out, l.doubt}
 	if time.Duration(now-s.Closes(l.past.newest())) > s.LongGap() {
 		l.left.doubt = now
 	}
@@ -52,5 +52,6 @@ func (l *Log) Gathered(s env.Schedule, p wire.Pass, routers uint32) bool {
 	if left == nil || s.Time(p).Add(-s.Epoch) >= s.Time(left.past.settled) {
 		return false
 	}
-	return routers >= left.size || p >= left.past.newest()+s.Passes(s.Part(4)) && 50*routers >= 49*left.size
+	off := max(routers, left.size) - min(routers, left.size) // any more had left that ring earlier
+	return off == 0 || p >= left.past.newest()+s.Passes(s.Part(4)) && 50*off <= left.size
 }

@@ -124,7 +124,7 @@ func (l *Line) Untested() bool { return l.Queued() && l.env.Since(l.repliedAt) >
 
 // Poor reports whether no round trip is completed within the blur. An epoch may then leave the router out, so more tries would only feed the queue.
 func (l *Line) Poor() bool {
-	return l.overdue >= poorAfter && l.repliedAt-l.overdueSince >= l.env.Part(12) && l.env.Since(l.repliedAt) < 2*l.env.Period
+	return l.overdue >= poorAfter && l.repliedAt-l.overdueSince >= l.env.Part(6) && l.env.Since(l.repliedAt) < 2*l.env.Period
 }
 
 func (l *Line) noteSent() {

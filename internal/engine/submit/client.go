@@ -30,7 +30,7 @@ const (
 
 // Router is what a Client needs of the rest of its router.
 type Router interface {
-	// Draft is the Submit for a pass, but for what changes from try to try. It is called once, when the first is due.
+	// Draft is the Submit for a pass, but for what changes from try to try. It is called when the first is due.
 	Draft(p wire.Pass) wire.Submit
 	// Refresh brings a draft up to date with what has been heard since.
 	Refresh(p wire.Pass, m *wire.Submit)
@@ -224,7 +224,7 @@ func (c *Client) receipt(a *attempt) wire.Receipt {
 	switch {
 	case c.heardAt >= e.Instant(e.Time(a.pass))-e.Blur():
 		return wire.Received
-	case c.unheard || e.Mesh >= e.Overdue(a.pass) && (len(a.sentAt) == 0 || e.Since(a.sentAt[0]) > 2*c.wait):
+	case c.unheard || e.Mesh >= e.Overdue(a.pass) && (len(a.sentAt) == 0 || e.Since(a.sentAt[0]) > c.wait*5/4):
 		return wire.Overdue
 	}
 	return wire.Expected
@@ -274,9 +274,15 @@ func (c *Client) route(a *attempt) (to overlay.Route, stray, ok bool) {
 }
 
 // Hasten makes the next try due now, as when the router has found a seat.
+// What another seat has acknowledged is then given anew.
 func (c *Client) Hasten() {
+	c.heardAt = env.LongAgo
 	for i := range c.attempts {
-		if a := &c.attempts[i]; a.state == trying || a.state == doubted {
+		a := &c.attempts[i]
+		if (a.state == confirming || a.state == held) && c.env.Mesh < c.env.Closes(a.pass) {
+			a.state, a.draft, a.called = trying, new(c.router.Draft(a.pass)), overlay.Route{}
+		}
+		if a.state == trying || a.state == doubted {
 			if !c.router.Home().At(a.pass).Has(a.called.ID) {
 				c.takeBack(a)
 			}
