@@ -51,6 +51,7 @@ func (n *Node) conclude(s *shift, total *halves.Mass) {
 	heard := alone && !friendless && e.Mesh.Add(-n.net.Quiet()) > e.Time(p).Add(e.Blur()-e.Epoch)
 	is := ring.Next(e.Schedule, was, ring.Census{
 		Pass: p, Routers: total.Routers, Deaf: total.Deaf, Lossy: total.Lossy, Shape: total.Shape, Flawed: total.Flawed || heard, Alone: alone, Current: e.Current(),
+		Late: time.Duration(e.Mesh-e.Closes(p)) > n.overdue(s)*3/4,
 	})
 	var answer outcome.Answer
 	if last := n.chain.Newest(); last != nil {
@@ -200,6 +201,7 @@ func (n *Node) show(r *protocol.Result, counted bool) {
 	a.everCounted = a.everCounted || counted
 	n.seat.Young = n.seat.Young && !counted
 	a.results = append(slices.Delete(a.results, 0, max(len(a.results)+1-a.keep, 0)), r)
+	n.log.Answered()
 	n.host.Serving(r)
 }
 

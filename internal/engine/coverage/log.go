@@ -26,6 +26,8 @@ type Log struct {
 	crowd uint32
 	// estranged is the end of the last gap that it may have spent with many others.
 	estranged meshtime.Time
+	// answered is set once the router has served anything.
+	answered bool
 	// left is nil unless it has lately come back from a side.
 	left *side
 }
@@ -52,6 +54,9 @@ func (l *Log) Meet(s env.Schedule, r wire.Ring, now meshtime.Time) {
 // Moved notes that the router has found another seat. Nothing shows that the former was in the same ring.
 func (l *Log) Moved() { l.past.held = 0 }
 
+// Answered notes that the router has served an answer. From then on, others have done so without it only if it was apart from them.
+func (l *Log) Answered() { l.answered = true }
+
 // Failed notes that many calls have gone unanswered up to some time.
 func (l *Log) Failed(at meshtime.Time) { l.failed = max(l.failed, at) }
 
@@ -77,6 +82,9 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	if standing != wire.In && r.Pass <= was.proved(r) && was.kin(r) { // only a later pass can show what the gap was
 		return wire.In
 	}
+	if standing == wire.Out && !l.answered { // it may only have been slow to find the others, as they all started
+		standing = wire.InDoubt
+	}
 	if 4*r.Size < l.crowd || r.Name == 0 || r.Strained >= r.Pass-1 {
 		l.excusedFrom = now.Add(s.Period)
 	}
@@ -87,7 +95,7 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	back := now.Add(-s.Blur() / 2)
 	switch {
 	case standing == wire.In:
-	case l.left != nil:
+	case l.left != nil && (was.kin(r) || was.settled <= l.left.past.newest()+s.Passes(s.Part(4))): // else it has stayed, and leaves this ring
 		l.left.doubt = back
 	case !was.kin(r) && l.size > 1 && 125*l.size >= r.Size:
 		l.leave(s, now)
