@@ -332,4 +332,12 @@ func (n rooms) Dropped(bit byte) {
 	n.env.Due(n.env.Now + 1)
 }
 
-func (n rooms) Resigned() { n.keeping.shifts = nil }
+// Resigned tells the keeper's routers, who would else find out only in their next window.
+func (n rooms) Resigned() {
+	for _, s := range n.keeping.shifts {
+		for _, c := range s.desk.Callers() {
+			n.seat.Direct(c.Route)
+		}
+	}
+	n.keeping.shifts = nil
+}

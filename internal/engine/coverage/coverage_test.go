@@ -36,6 +36,7 @@ func started() *history {
 func counted() *history {
 	h := started()
 	h.attend(2*epoch, calm)
+	h.log.Answered()
 	return h
 }
 

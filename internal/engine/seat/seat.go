@@ -302,9 +302,9 @@ func (s *Seat) resign(winner overlay.Route, why string) {
 	fellows := s.fellows()
 	s.forswear()
 	s.Home, s.office, s.founded = wire.Home{}, nil, false
-	s.router.Resigned()
 	s.Worry()
 	s.search.takeLead(winner, 0, s.env.Now)
+	s.router.Resigned()
 	for _, fellow := range fellows {
 		s.Direct(overlay.Direct(fellow))
 	}

@@ -137,7 +137,7 @@ func (c *Client) try(a *attempt) {
 	if a.state == waiting {
 		a.state, a.draft = trying, new(c.router.Draft(a.pass))
 	}
-	if a.draft.Entry.Standing == wire.Joining && c.router.Dispensable() {
+	if a.draft.Entry.Standing == wire.Joining && c.router.Dispensable() && !(c.unheard && c.heardAt != env.LongAgo) { // a second miss would be a gap
 		c.tryGently(a)
 		return
 	}
