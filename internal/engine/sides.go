@@ -31,6 +31,9 @@ func (n *Node) serveSide(p wire.Pass, m *wire.SideAnswer) {
 	e, last, own := &n.env, n.newest(), n.entered.find(p)
 	epoch, answers := e.EpochOf(p)
 	part, revision := n.log.Return(e.Schedule, p), n.questions.Find(m.Revision)
+	if e.Trace != nil {
+		e.Tracef("has its side's answer for pass %d, of %d routers: gathered %v", p, m.Routers, n.log.Gathered(e.Schedule, p, m.Routers))
+	}
 	if !answers || own == nil || !own.held || part.Standing != wire.In || !n.log.Gathered(e.Schedule, p, m.Routers) || revision == nil ||
 		last == nil || last.Epoch >= epoch || uint16(last.Side) != part.Side || !last.Partition {
 		return

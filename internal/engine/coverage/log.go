@@ -88,9 +88,6 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	if 4*r.Size < l.crowd || r.Name == 0 || r.Strained >= r.Pass-1 {
 		l.excusedFrom = now.Add(s.Period)
 	}
-	if r.Run != 0 {
-		l.crowd = r.Size
-	}
 	// The absence ended before this proof. An epoch may overlap it by the blur.
 	back := now.Add(-s.Blur() / 2)
 	switch {
@@ -122,7 +119,9 @@ func (l *Log) Prove(s env.Schedule, r wire.Ring, now meshtime.Time) wire.Standin
 	if r.Run == 0 && r.Pass != 0 {
 		was.add(r)
 	}
-	l.size = r.Size
+	if l.size = r.Size; r.Run != 0 {
+		l.crowd = r.Size
+	}
 	return standing
 }
 
