@@ -83,7 +83,9 @@ func TestPausedRouterServesNothingStaleAndSitsOutItsEpochs(t *testing.T) {
 	m := newMesh(t)
 	routers := m.grow(4)
 	routers[3].Pause()
+	paused := time.Now()
 	routers[0].servedEveryEpoch(routers[0].awaitAnswer(3, 20), 3)
+	time.Sleep(time.Until(paused.Add(m.epoch))) // its last answer has then expired, whatever the step
 	routers[3].Resume()
 	if a, err := routers[3].Stats(t.Context()); err == nil && !exactly(a, 3) {
 		t.Errorf("after a long pause it served count %+v for epoch %d", a.Count, a.Epoch.ID)

@@ -173,7 +173,7 @@ func TestAForcedWordBeforeAnyAnswerCoversLostRoutersThatItsRouterNeverKnew(t *te
 	}
 	for _, r := range routers[1:3] {
 		counted := r.awaitStats("counted six", func(a *tidepool.Answer) bool { return exactly(a, 6) && a.Scope.Kind == tidepool.ScopeWhole })
-		r.awaitStats("had time to save that", func(a *tidepool.Answer) bool { return a.Epoch.ID > counted.Epoch.ID+1 })
+		r.awaitStats("had time to save that", func(a *tidepool.Answer) bool { return !a.Epoch.Start.Before(counted.Epoch.End) })
 	}
 	for _, r := range routers[1:] {
 		plans = append(plans, r.crash())

@@ -20,7 +20,7 @@ func TestAForcedWordWithoutAnAnswerIsRefusedWhileALinkDoesNotReply(t *testing.T)
 	routers := m.grow(4)
 	for _, r := range routers {
 		counted := r.awaitStats("counted four", func(a *tidepool.Answer) bool { return exactly(a, 4) })
-		r.awaitStats("had time to save that", func(a *tidepool.Answer) bool { return a.Epoch.ID > counted.Epoch.ID+1 })
+		r.awaitStats("had time to save that", func(a *tidepool.Answer) bool { return !a.Epoch.Start.Before(counted.Epoch.End) })
 	}
 	var plans []fleet.Node
 	for _, r := range routers {

@@ -186,7 +186,7 @@ func TestAMeshGoesToSeatsAndBackWithItsFoldersItsRevisionAndItsLabel(t *testing.
 	}
 }
 
-func TestWhatSeatsLackIsRefusedByName(t *testing.T) {
+func TestATextThatIsSignedUnderOneStepKeepsItsTimeUnderAnother(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
 	old := m.file

@@ -21,7 +21,7 @@ func (r *router) awaitClock(routers int, off time.Duration) {
 	first := r.awaitStats("went by that clock", func(a *tidepool.Answer) bool {
 		return exactly(a, routers) && (time.Until(a.Epoch.End)-off).Abs() < time.Minute
 	})
-	r.awaitStats("had time to save that", func(a *tidepool.Answer) bool { return exactly(a, routers) && a.Epoch.ID > first.Epoch.ID+1 })
+	r.awaitStats("had time to save that", func(a *tidepool.Answer) bool { return exactly(a, routers) && !a.Epoch.Start.Before(first.Epoch.End) })
 }
 
 // The side's dates stay ahead of its ids for good once its clocks have been fast.
