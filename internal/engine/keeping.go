@@ -281,6 +281,7 @@ func (n *Node) onOffer(from overlay.Route, p wire.Pass, m *wire.Offer) {
 func (n *Node) onHalf(from overlay.Route, p wire.Pass, m *wire.Half) {
 	if s := n.shift(p); s != nil && s.pass.OnHalf(from.ID, m) {
 		n.seat.Answered(from)
+		n.net.Refresh(from, n.chain.Ring().Size)
 		n.seat.Note(m.Neighbor)
 	}
 }

@@ -16,6 +16,8 @@ func TestRoutersThatReachEachOtherOnlyThroughOthersAnswerTogether(t *testing.T) 
 		"a fifth of all pairs is blocked": {`"nodes": 40, "turn": 1, "events": [{"at": 0, "do": "block_pairs", "value": 0.2}]`, 0.9},
 		"a chain of two go-betweens": {`"nodes": 12, "events": [{"at": 1.5, "do": "block_pairs", "nodes": "10", "against": "0-8", "value": 1},
 			{"at": 1.5, "do": "block_pairs", "nodes": "11", "against": "0-9", "value": 1}]`, 0.5},
+		"two move, and are cut off together": {`"nodes": 30, "events": [{"at": 0.3, "do": "change_address", "nodes": "3-4"},
+			{"at": 1.5, "do": "partition", "nodes": "3-4", "for": 3}]`, 0.9},
 		"two move while the third is off": {`"nodes": 3, "calm_after": 2.45, "events": [{"at": 0.7, "do": "restart", "nodes": "0", "for": 1.75},
 			{"at": 1.3, "do": "change_address", "nodes": "1-2"}]`, 0.5},
 	} {

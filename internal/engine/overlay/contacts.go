@@ -157,6 +157,8 @@ func (n *Net) Refresh(keeper Route, size uint32) {
 	if c.gap = 2 * max(c.gap, e.Period/2); c.Known() >= min(int(size)/2, maxContacts*3/4) {
 		c.gap = min(4*c.gap, slowestRefresh*e.Epoch/2+e.Within(slowestRefresh*e.Epoch))
 	}
+	// The smaller a mesh, the likelier it is that all routers of a side have just moved, and know only each other's former addresses.
+	c.gap = min(c.gap, e.Part(3)*time.Duration(1+size/wire.MaxContacts))
 	n.Tell(keeper, &wire.WantContacts{Kin: c.Kin})
 	if kin := c.countKin(c.Kin); c.Known() == maxContacts && kin > 0 && kin < kinContacts/2 {
 		n.Tell(Direct(wire.Peer{Addr: c.sampleKin(c.Kin, 1)[0].Addr}), &wire.WantContacts{Kin: c.Kin})
