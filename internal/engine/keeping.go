@@ -189,6 +189,9 @@ func (n *Node) sum(s *shift) {
 	s.pass.Begin(mass)
 	if auditor, epoch, ok := n.auditor(d.Pass); ok {
 		auditor.Summed(epoch, s.pass.Digest, counted, halves.Doubted(&d.Config, roster.Rows))
+		for _, side := range mass.Sides {
+			auditor.Summed(epoch, mass.SideDigest(side), side.Counted, side.InDoubt)
+		}
 	}
 	s.summed, n.keeping.last = true, now
 	n.seat.Review(review)

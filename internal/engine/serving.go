@@ -72,11 +72,8 @@ func (n *Node) conclude(s *shift, total *halves.Mass) {
 	if alone && is.Size <= 1 {
 		n.log.Alone(is)
 	}
-	for _, side := range total.Sides {
-		e.Tracef("sums side %04x in pass %d: %d sure and %d doubted of %d", side.Name, p, side.Sure.Count(), side.Doubted.Count(), side.Routers)
-	}
 	if n.keeping.sides, n.keeping.sidesOf = nil, p; is.Run != 0 {
-		n.keeping.sides = sideAnswers(total)
+		n.keeping.sides = n.sideAnswers(p, total)
 	}
 	n.take(outcome.New(is, answer))
 	n.serve(p)

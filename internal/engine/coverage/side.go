@@ -13,11 +13,13 @@ type side struct {
 	past       past
 	size       uint32
 	out, doubt meshtime.Time
+	// leftAt is when the router came to the other.
+	leftAt meshtime.Time
 }
 
 // leave notes that the router has come from a side to a ring that is no kin of it.
 func (l *Log) leave(s env.Schedule, now meshtime.Time) {
-	l.left = &side{l.past, l.crowd, l.out, l.doubt}
+	l.left = &side{l.past, l.crowd, l.out, l.doubt, now}
 	if time.Duration(now-s.Closes(l.past.newest())) > s.LongGap() {
 		l.left.doubt = now
 	}
@@ -53,5 +55,5 @@ func (l *Log) Gathered(s env.Schedule, p wire.Pass, routers uint32) bool {
 		return false
 	}
 	off := max(routers, left.size) - min(routers, left.size) // any more had left that ring earlier
-	return off == 0 || p >= left.past.newest()+s.Passes(s.Part(4)) && 50*off <= left.size
+	return s.Closes(p) >= left.leftAt.Add(s.Part(6)) && 50*off <= left.size
 }

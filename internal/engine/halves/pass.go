@@ -179,6 +179,9 @@ func (p *Pass) swap(at int) (done bool) {
 		own := p.Digest
 		p.Digest = digest(p.mass.Shape, p.mass.packedSure())
 		p.Witness(p.Digest, own, digest(l.theirs.Shape, l.theirs.Sure))
+		for _, s := range p.mass.Sides {
+			p.Witness(p.mass.SideDigest(s), sideDigests(l.own)[s.Name], sideDigests(l.theirs)[s.Name])
+		}
 	}
 	return true
 }

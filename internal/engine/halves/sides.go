@@ -14,6 +14,20 @@ type Side struct {
 	Routers       uint32
 	Mixed         bool
 	Sure, Doubted *tally.Sum
+	// Counted and InDoubt are the routers of the keeper's own seat that the two sums have.
+	Counted, InDoubt []wire.ID
+}
+
+// SideDigest names the sure routers of one of the mass's sides, for a Witness.
+func (m *Mass) SideDigest(s *Side) uint64 { return digest(m.Shape+uint32(s.Name), s.Sure.Append(nil)) }
+
+// sideDigests is SideDigest for a packed mass, by name.
+func sideDigests(m *wire.Mass) map[uint16]uint64 {
+	digests := map[uint16]uint64{}
+	for _, s := range m.Sides {
+		digests[s.Name] = digest(m.Shape+uint32(s.Name), s.Sure)
+	}
+	return digests
 }
 
 // side finds or begins one. Only those with the lowest names are kept, so each that a total has is complete.
@@ -43,8 +57,10 @@ func (m *Mass) addReturn(seat *wire.Config, row wire.Row) {
 	case standing == wire.In:
 		s.Sure.Add(entry.Record)
 		s.Sure.AddUndated(entry.Undated)
+		s.Counted = append(s.Counted, row.ID)
 	default:
 		s.Doubted.Add(entry.Record)
+		s.InDoubt = append(s.InDoubt, row.ID)
 	}
 }
 

@@ -47,7 +47,9 @@ type SideAnswer struct {
 	// Routers of the side took part, and Joining is for the whole ring.
 	Routers, Joining uint32 `wire:"varint"`
 	Revision         RevisionTag
-	Totals           []byte
+	// Holding is for an Auditor, and 0 without one.
+	Holding uint64 `wire:"opt"`
+	Totals  []byte
 }
 
 // MaxTries is the most that a router makes for one pass.
