@@ -94,7 +94,7 @@ func (n rooms) Draft(p wire.Pass) wire.Submit {
 
 func (n rooms) Refresh(p wire.Pass, m *wire.Submit) {
 	s := n.env.Schedule
-	if ago := n.env.Since(n.net.FailedAt()); ago < s.Epoch && !n.net.Alone() && 4*int(cmp.Or(n.log.Size(), math.MaxUint16)) >= n.net.Known() { // or most calls were to the far side
+	if ago := n.env.Since(n.net.FailedAt()); ago < s.Epoch && !n.net.Alone() && 2*int(cmp.Or(n.log.Size(), math.MaxUint16)) >= n.net.Known() { // or most calls were to the far side
 		n.log.Failed(n.env.Mesh.Add(-ago))
 	}
 	standing, blurred := n.log.Standing(s, p)

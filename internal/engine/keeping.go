@@ -203,6 +203,9 @@ func (n *Node) onSubmit(from overlay.Route, p wire.Pass, m *wire.Submit) {
 		n.seat.Direct(from)
 		return
 	}
+	if !s.desk.Config.Covers(from.ID) {
+		n.seat.Direct(from)
+	}
 	entry := &m.Entry
 	if _, answers := e.EpochOf(p); answers && entry.MayCount() && !n.wellFormed(entry) {
 		n.net.Malformed++

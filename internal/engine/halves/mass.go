@@ -47,7 +47,7 @@ func SeatMass(r *mesh.Revision, seat *wire.Config, rows []wire.Row, replies *rid
 		if entry.Return.Side != 0 && replies == nil {
 			m.addReturn(seat, row)
 		}
-		if row.Receipt != wire.Absent {
+		if row.Receipt != wire.Absent && !entry.Excused() {
 			m.Routers++
 		}
 		if row.Receipt == wire.Overdue && !entry.Blurred {

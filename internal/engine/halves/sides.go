@@ -47,7 +47,7 @@ func (m *Mass) addReturn(seat *wire.Config, row wire.Row) {
 	s, entry := m.side(row.Entry.Return.Side), &row.Entry
 	entry.Standing = entry.Return.Standing
 	standing, sure := standingOf(seat, &row)
-	if sure {
+	if sure && !entry.Excused() {
 		s.Routers++
 	}
 	switch {

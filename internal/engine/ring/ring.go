@@ -72,7 +72,7 @@ func calmFrom(s env.Schedule, was wire.Ring, c Census) (calm wire.Pass) {
 		return c.Pass + search
 	case was.Run == 0 && 100*(now-before) > before: // they are still arriving
 		return c.Pass + 1
-	case (was.Strained >= c.Pass-s.Passes(s.Epoch) || c.Late) && 100*(before-now) > before: // the missing may only have been unheard
+	case (was.Strained >= c.Pass-s.Passes(s.Part(4)) || c.Late) && 100*(before-now) > before: // the missing may only have been unheard
 		return c.Pass + 1
 	case 12*int64(c.Deaf) > now: // loss is general, so silence proves nothing
 		return c.Pass + 1

@@ -114,7 +114,11 @@ func (s *Seat) Lead() (keeper overlay.Route, ok bool) {
 }
 
 // Refuge is a Lead that has stayed the nearest for a while: the way to the router's own seat ends there.
+// After a pass of searching it is the last keeper that has answered, since a slow line may take long to find the way.
 func (s *Seat) Refuge() (keeper overlay.Route, ok bool) {
+	if e, f := s.env, s.search; f != nil && e.Since(f.began) > e.Period && e.Since(f.leadAt) < e.Part(4) {
+		return f.lead, true
+	}
 	keeper, ok = s.Lead()
 	return keeper, ok && s.search.leadAt-s.search.leadSince >= s.net.Timeout()
 }

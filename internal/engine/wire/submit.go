@@ -30,6 +30,9 @@ type Entry struct {
 	Return  Return
 }
 
+// Excused reports whether the router is out by its own evidence. Such routers come and go, so a ring's size leaves them out.
+func (e *Entry) Excused() bool { return e.Standing == Out && e.Blurred }
+
 // MayCount reports whether the entry needs its Record.
 func (e *Entry) MayCount() bool {
 	counts := func(s Standing) bool { return s == In || s == InDoubt }
