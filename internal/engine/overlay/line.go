@@ -45,7 +45,7 @@ type Line struct {
 	repliedAt     time.Duration
 	// overdueSince is when the first of those came. Routers that have been paused all reply late at once.
 	overdueSince time.Duration
-	// unanswered counts the packets sent since heardAt, the first at askedAt. failedAt is the end of the last silence that shows a fault.
+	// unanswered counts the packets sent since heardAt, a quarter of vainAsks by askedAt. failedAt is the end of the last silence that shows a fault.
 	unanswered        int
 	askedAt, failedAt time.Duration
 	// lateness is the late replies less a share of the prompt ones, as of latenessAt. It fades by one in a pass.
@@ -128,7 +128,7 @@ func (l *Line) Poor() bool {
 }
 
 func (l *Line) noteSent() {
-	if l.unanswered++; l.unanswered == 1 {
+	if l.unanswered++; l.unanswered == vainAsks/4 { // one old packet and a burst are no long silence
 		l.askedAt = l.env.Now
 	}
 }
