@@ -27,3 +27,11 @@ func BenchmarkCommands(b *testing.B) {
 		}
 	})
 }
+
+func BenchmarkAskUnderSeats(b *testing.B) {
+	r := newSeatsMesh(b).grow(20)[1]
+	r.awaitStats("counted all", func(a *tidepool.Answer) bool { return exactly(a, 20) })
+	for b.Loop() {
+		r.change("ask", "mean(uplink_mbps) by region")
+	}
+}

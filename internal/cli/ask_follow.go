@@ -123,13 +123,15 @@ func (f *follower) progress(ctx context.Context, asked tidepool.Ask) error {
 	f.overAt = time.Now().Add(asked.Last.End.Sub(status.MeshTime) + f.epoch)
 	step, until := asked.First.Step(), asked.First.End.Sub(status.MeshTime)
 	mixing := asked.First.ID - int64(until/max(step, time.Millisecond))
+	// Answers come half an epoch apart.
+	fresh := f.shown != nil && f.shown.Epoch.ID >= mixing-max(int64(f.epoch/2/max(step, time.Millisecond)), 1)
 	var stage, detail string
 	switch {
 	case asked.State == tidepool.AskQueued:
 		stage = "is queued behind four others"
-	case f.shown != nil && f.shown.Status == tidepool.StatusTooLarge && f.shown.Epoch.ID >= mixing-1:
+	case fresh && f.shown.Status == tidepool.StatusTooLarge:
 		stage, detail = fmt.Sprintf("is too large for epoch %d", f.shown.Epoch.ID), ": "+errTooLarge.Error()
-	case f.shown != nil && f.shown.Epoch.ID >= mixing-1:
+	case fresh:
 		f.told = ""
 		return nil
 	case until > 0:

@@ -15,14 +15,14 @@ import (
 
 // ride sums the replies of seats in halves, as keepers do.
 type ride struct {
-	*testing.T
+	testing.TB
 	query *Query
 	// last is the total of the last pass, and table its answer.
 	last  *rider.Sum
 	table rider.Packed
 }
 
-func newRide(t *testing.T, text string) *ride { return &ride{T: t, query: parsed(t, text)} }
+func newRide(t testing.TB, text string) *ride { return &ride{TB: t, query: parsed(t, text)} }
 
 func (r *ride) add(s *rider.Sum, records []mesh.Record, c rider.Certainty, firstTag int) {
 	for i, record := range records {
@@ -163,5 +163,16 @@ func TestSevenHundredGroupsFitAHalfAndTooManyAreSaidToBe(t *testing.T) {
 	a := newRide(t, "count by firmware").pass(routers(120, func(i int) mesh.Record { return router(fmt.Sprintf("%0250d", i), 0) }))
 	if a.Status != tidepool.StatusTooLarge || len(a.Rows) != 0 {
 		t.Errorf("got %.300s", shown(a))
+	}
+}
+
+func BenchmarkAPassOfHalves(b *testing.B) {
+	for _, count := range []int{100, 10_000} {
+		records := routers(count, func(i int) mesh.Record { return router(fmt.Sprint("v", count/(i+1)), float64(i)/float64(count)) })
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for r := newRide(b, "mean(loss), p95(loss), max(loss) by firmware"); b.Loop(); {
+				r.pass(records)
+			}
+		})
 	}
 }

@@ -25,7 +25,7 @@ model       = {type = "category", values = ["wr841"], open = true}
 	return q
 }()
 
-func parsed(t *testing.T, text string) *Query {
+func parsed(t testing.TB, text string) *Query {
 	t.Helper()
 	q, err := Parse(text, fields)
 	if err != nil {

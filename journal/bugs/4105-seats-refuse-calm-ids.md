@@ -7,6 +7,5 @@ Status: open.
 **Cause.** One router in doubt makes a small mesh's bounds too wide. A router that misses its acknowledgements is a doubt before it has evidence of its own fault.
 A mesh of two has no majority of keepers while one restarts. [Who was connected](../who-was-connected-among-seats.md#what-is-left) has the causes on the real day.
 The files under this number were sorted by their names, and only `tiny-2` was traced.
-Nothing bounds the wait for a counted router that is still [fetching a revision](../revisions-among-seats.md).
 
 **Test.** `TestScenarioUnderSeats` expects the files of `underTheirFloors` to miss them.
