@@ -73,6 +73,8 @@ func (n *Node) screenAsks(d overlay.Delivery) {
 		}
 	case *wire.Agenda:
 		n.floodAgenda(d.From.ID, n.agenda.OnAgenda(d.From, m)...)
+	case *wire.Echo:
+		n.pacer.OnEcho(d.From, m)
 	case *wire.Ride:
 		n.onRide(d.From, d.Pass, m)
 	case *wire.WantFindings:

@@ -31,7 +31,7 @@ type questions struct {
 
 func (n *Node) newQuestions(cfg *protocol.Config) questions {
 	shelf := revision.NewShelf(cfg.Revisions, cfg.Saved.Begun).WithAnswers(cfg.Revisions, cfg.Saved.Answered, cfg.Epoch)
-	return questions{Courier: courier.New(&n.env, n.net, n.pacer, shelf, cfg.Verify)}
+	return questions{Courier: courier.New(&n.env, n.net, shelf, cfg.Verify)}
 }
 
 func (n *Node) layout(p wire.Pass) *tally.Layout { return tally.LayoutOf(n.questions.For(p).Questions) }
@@ -58,9 +58,6 @@ func (n *Node) screen(d overlay.Delivery) bool {
 	switch m := d.Message.(type) {
 	case *wire.Catalog:
 		q.OnCatalog(d.From, m)
-		return false
-	case *wire.Echo:
-		n.pacer.OnEcho(d.From, m)
 		return false
 	case *wire.Fetch:
 		q.OnFetch(d.From, m)

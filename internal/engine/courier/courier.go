@@ -29,7 +29,6 @@ type Courier struct {
 
 	env    *env.Env
 	net    *overlay.Net
-	pacer  *overlay.Pacer
 	verify Verify
 	shelf  revision.Shelf
 	// peers are those that it has lately swapped catalogs with, or tried to, the latest last.
@@ -41,8 +40,8 @@ type Courier struct {
 	oddsAt time.Duration
 	// askAt is when the next Fetch is due.
 	askAt time.Duration
-	// paidUntil is when the catalogs that it has sent will have been made up for.
-	paidUntil time.Duration
+	// Catalogs and documents each have an allowance, so that neither holds up the other.
+	catalogs, documents allowance
 }
 
 type peer struct {
@@ -55,8 +54,8 @@ type peer struct {
 }
 
 // New takes what a router has started with. A nil verify takes no document.
-func New(e *env.Env, net *overlay.Net, pacer *overlay.Pacer, shelf revision.Shelf, verify Verify) *Courier {
-	return &Courier{env: e, net: net, pacer: pacer, shelf: shelf, verify: verify, oddsAt: env.LongAgo}
+func New(e *env.Env, net *overlay.Net, shelf revision.Shelf, verify Verify) *Courier {
+	return &Courier{env: e, net: net, shelf: shelf, verify: verify, oddsAt: env.LongAgo}
 }
 
 // Shelf has the router's revisions.
@@ -84,21 +83,10 @@ func appendLatest[T any](all []T, item T, most int) []T {
 	return append(all[max(len(all)+1-most, 0):], item)
 }
 
-// afford allows a catalog and a reply for each peer in a pass, apart from the budget that the entries need.
-func (c *Courier) afford() bool {
-	e := c.env
-	next := max(c.paidUntil, e.Now) + e.Period/(2*maxPeers)
-	if next > e.Now+e.Period {
-		return false
-	}
-	c.paidUntil = next
-	return true
-}
-
 // Suspect swaps catalogs with a peer that seems to hold other revisions. Nothing is repeated by a timer, since the next hint shows if it has failed.
 func (c *Courier) Suspect(to overlay.Route) {
 	e := c.env
-	if p := c.find(to.ID); to.ID == e.ID || p != nil && e.Now < p.restsUntil || !c.afford() {
+	if p := c.find(to.ID); to.ID == e.ID || p != nil && e.Now < p.restsUntil || !c.catalogs.spend(e, 1) {
 		return
 	}
 	p, m := c.note(to.ID), c.catalog()
@@ -134,7 +122,7 @@ func (c *Courier) OnCatalog(from overlay.Route, m *wire.Catalog) {
 		}
 	}
 	c.checkOdds(p)
-	if m.Ask && c.afford() {
+	if m.Ask && c.catalogs.spend(e, 1) {
 		c.net.Tell(from, c.catalog())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidepool.example/tidepool/internal/engine/env"
 	"tidepool.example/tidepool/internal/engine/overlay"
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/mesh"
@@ -16,7 +17,21 @@ const (
 	maxSources = 4
 	// An order that has waited for patientPart of an epoch is overdue. The mesh has then lost all that one fault may cost it.
 	patientPart = 2
+	// datagramsPerPass lets a keeper give a document of the usual size to all its callers at once. It is 32 kB/s at the default step.
+	datagramsPerPass = 256
 )
+
+// allowance paces datagrams. What has been spent is made up for by then. Unlike overlay.Pacer it does not give way, since answers wait for a document.
+type allowance time.Duration
+
+func (a *allowance) spend(e *env.Env, datagrams int) bool {
+	next := max(time.Duration(*a), e.Now) + e.Period*time.Duration(datagrams)/datagramsPerPass
+	if next > e.Now+e.Period {
+		return false
+	}
+	*a = allowance(next)
+	return true
+}
 
 // order is a document that the router lacks, and those that have listed it.
 type order struct {
@@ -88,9 +103,10 @@ func (c *Courier) withdraw(from wire.ID, titles []shared.Title) {
 
 // OnFetch hands out a document, or says what the router has instead.
 func (c *Courier) OnFetch(from overlay.Route, m *wire.Fetch) {
-	if d := c.document(m.ID); d != nil {
-		c.pacer.Send(from, c.env.Current(), d)
-	} else if c.afford() {
+	switch d := c.document(m.ID); {
+	case d != nil && c.documents.spend(c.env, 1+len(d.Text)/wire.MaxPayload):
+		c.net.Tell(from, d)
+	case d == nil && c.catalogs.spend(c.env, 1):
 		c.net.Tell(from, c.catalog())
 	}
 }

@@ -19,7 +19,7 @@ const (
 
 // Pacer sends what comes in bulk and is no part of a pass, without building a queue in front of what is.
 //
-// It follows each burst with an Echo, and sends the next when that is back. The burst doubles while echoes are as quick as replies were before, and else halves.
+// It follows each burst with an Echo, and sends the next when that is back. The burst doubles while echoes are about as quick as replies were before, and else halves.
 // A line on which even the least is slow is left idle most of the time.
 type Pacer struct {
 	net *Net
@@ -105,7 +105,7 @@ func (p *Pacer) OnEcho(from Route, m *wire.Echo) {
 	case !m.Back:
 		n.Tell(from, &wire.Echo{Number: m.Number, Back: true})
 	case m.Number != p.number || p.sent < p.burst:
-	case n.env.Since(p.sentAt) < p.calmTrip+n.env.Blur()/32:
+	case n.env.Since(p.sentAt) < p.calmTrip*3/2+n.env.Blur()/32:
 		p.burst, p.sent = min(2*p.burst, mostBurst), 0
 	case p.burst > leastBurst:
 		p.burst, p.sent = p.burst/2, 0
