@@ -97,6 +97,8 @@ func expectOpenWrtFiles(t *testing.T, root string) {
 	run(t, filepath.Join(root, "usr/bin/tidepool-feed"), "--help")
 	expectNotices(t, root, "usr/share/licenses/tidepool/NOTICES")
 	expectCSVReader(t, root, false)
+	run(t, "diff", "-r", "sources", filepath.Join(root, "usr/share/tidepool/sources"))
+	run(t, "cmp", "openwrt/acl.json", filepath.Join(root, "usr/share/acl.d/tidepool.json"))
 
 	// sysupgrade keeps what lies under the paths that keep.d lists.
 	paths := run(t, "busybox", "sh", "-c", `test -x "$0" && . "$0" && echo $MESH_FILE $DATA_DIR`, filepath.Join(root, "etc/init.d/tidepool"))

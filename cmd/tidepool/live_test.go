@@ -82,6 +82,8 @@ func TestABadSourcesFileStopsTheNodeAndCanBeTriedFirst(t *testing.T) {
 			t.Errorf("%v: exit %d", args, code)
 		}
 	}
+	_, stderr, _ := m.run("record", "try", m.write("empty.toml", ""))
+	contains(t, stderr, "names no source")
 	const good = "[sources.a]\ncommand = 'echo 7 8'\nevery = '100ms'\nfields.n = { word = 2, unit = 's' }\nfields.r = { word = 1, rate = true }\n"
 	contains(t, m.ok("record", "try", m.write("good.toml", good)), "n a 8 s r a 0")
 	stdout, _, code := m.run("record", "try", m.write("lacking.toml", good+"fields.w = { word = 3 }"))

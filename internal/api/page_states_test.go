@@ -37,6 +37,24 @@ func TestPageMarksAWithheldValueAsNotCounted(t *testing.T) {
 	page.Check("withheld")
 }
 
+func TestPageNamesTheLiveFieldsThatHaveFailed(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.adjust = func(s *tidepool.Status) {
+		s.Live = []tidepool.LiveField{
+			{Field: "loss", Source: "ping", State: tidepool.LiveFailed, Why: "/secret/path is gone"},
+			{Field: "clients", Source: "wifi", State: tidepool.LiveUnused},
+		}
+	}
+	node.serve(node.result(firstEpoch, fourLines, nil))
+	page := node.openPage(t)
+	page.Shows("could not read them: Loss. ")
+	page.Check("live-failed")
+	public := send(t, connect(t, node.server().ReadOnlyHandler()), "GET", "/v1/status", "")
+	public.want(t, 200, `"state":"failed"`)
+	public.lacks(t, "secret")
+}
+
 func TestPageSaysHowManyMatchAQuestionAndThatItHasEnded(t *testing.T) {
 	t.Parallel()
 	node := newFakeNode(t)

@@ -43,6 +43,9 @@ func recordTryCommand(env Env, _ *flag.FlagSet) action {
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
+		if len(sources) == 0 {
+			return fmt.Errorf("%s names no source; each is a table such as [sources.NAME]", path)
+		}
 		reports := make([]live.Report, len(sources))
 		var reading sync.WaitGroup
 		for i, s := range sources {

@@ -34,9 +34,11 @@ export function standing(data) {
       big(words.format(v), lapse(name)?.unit ?? unitOf(data, name)),
       html("div.answered", lapse(name) && note(`Not counted: ${lapse(name).why}`), ranksOf(name).length > 0 && comparison(data, name, ranksOf(name))));
   const tag = ([name, v]) => html("span.tag", `${titleOf(data, name)}: `, html("b", v), lapse(name) ? " (not counted)" : groupOf(data, name) !== v && ` (counted as ${groupOf(data, name)})`);
+  const failed = (data.status.live ?? []).filter((f) => f.state === "failed").map((f) => titleOf(data, f.field));
   return html("section.card", { id: "standing" },
     heading("This router", entries.filter(([, v]) => typeof v === "string").map(tag)),
     entries.length === 0 && note("It has no record yet, so it adds only to the number of routers."),
+    failed.length > 0 && note(`Missing, since the router could not read them: ${failed.join(", ")}. “tidepool status” says why.`),
     html("div.standings", numbers.slice(0, MAX_NUMBERS).map(line)));
 }
 
