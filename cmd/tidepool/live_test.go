@@ -72,6 +72,28 @@ func TestLiveFieldsCountUntilTheirSourceFailsAndNeverReachTheDisk(t *testing.T) 
 	}
 }
 
+func TestARevisionGetsTheLiveFieldsThatItAdds(t *testing.T) {
+	t.Parallel()
+	// The first source is read only once, before the revision. The second is not read until then.
+	const sources = "[sources.daily]\ncommand = 'echo 20 7'\nevery = '24h'\nfields.uplink_mbps = { word = 1 }\nfields.load = { word = 2 }\n" +
+		"[sources.idle]\ncommand = 'echo 9'\nevery = '24h'\nfields.clients = {}\n"
+	for engine, newMesh := range map[string]func(testing.TB) *testMesh{"default": newMesh, "seats": newSeatsMesh} {
+		t.Run(engine, func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t)
+			first := m.grow(1)[0]
+			plan := m.plan(0, first)
+			plan.Extra = []string{"--sources", m.write("sources.toml", sources)}
+			r := m.start(plan)
+			first.awaitAnswer(2, 15)
+			contains(t, r.query("status"), "clients, from idle: unused")
+			first.revise(1, first.query("revision", "show")+"[fields.load]\ntype = 'number'\n[fields.clients]\ntype = 'number'\n")
+			first.awaitStats("counted the load", counting(2, "load", 1, 7))
+			first.awaitStats("counted the clients", counting(2, "clients", 1, 9))
+		})
+	}
+}
+
 func TestABadSourcesFileStopsTheNodeAndCanBeTriedFirst(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t)
