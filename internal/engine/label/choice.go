@@ -95,15 +95,27 @@ func (n *News) memoryFor(c Census) *memory {
 	// One of over half is the side's own, and the largest is then only an earlier one, which lacks the falls since.
 	smaller := newest.running() && 2*uint64(newest.Count) <= uint64(max(newest.meshSize(), largest.meshSize()))
 	if nearer := 2*uint64(c.Sure) > uint64(newest.Count)+uint64(largest.Count); smaller && nearer || doubled(newest.total()) {
-		if m = &largest; m.whole() && newest.Since > m.date() { // it may be from before the cut, and a label goes on
-			m.Since = newest.Since
-		}
+		m = &largest
 	}
 	// A smaller side that returns never labels one that was whole without it, so as many routers must have come as that had.
 	if m.yieldsTo(&settled) && (!m.runsWhole() || doubled(m.Count)) {
 		return m.yieldingTo(&settled, cmp.Or(n.veteransOf(m.Minority), m.Count))
 	}
 	return m
+}
+
+// shortSince is the earliest that any of the sides which meet in a pass has been short, if the memory has not been whole or settled since.
+func (n *News) shortSince(m *memory, c Census) int64 {
+	since, after := m.Since, m.Settled
+	if m.whole() {
+		after = m.date()
+	}
+	for _, o := range n.told.Memories {
+		if other := o.Memory.Since; other > after && other < cmp.Or(since, c.Epoch+m.Ahead) {
+			since = other
+		}
+	}
+	return since
 }
 
 func (m *memory) runsWhole() bool { return m.whole() && m.running() }

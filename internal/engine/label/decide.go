@@ -26,6 +26,7 @@ func decide(news *News, c Census, s Schedule) *memory {
 		return p.memory
 	}
 	was := *p.memory
+	p.Since = news.shortSince(&was, c)
 	p.advance(news)
 	p.noteUnseen(news)
 	forgave := false
