@@ -290,8 +290,9 @@ func (c *Clock) ask(now time.Duration, b *ballot, round int, losing bool) {
 
 // follow takes a rival's time, and tells those whom that leaves behind.
 func (c *Clock) follow(now time.Duration, b *ballot, rival candidate) {
-	switch lead := rival.offset.middle() - c.offset; {
-	case b.own().seen.Kept > 1:
+	lead, fellows := rival.offset.middle()-c.offset, b.own().seen.Kept-1
+	switch fewDrifted := lead.Abs() < c.pause() && 4*fellows < rival.seen.Kept; {
+	case fellows > 0 && !fewDrifted:
 		c.followedBy = now + 3*c.pause()
 	case rival.seen.Kept > 0 && lead.Abs() < (now-c.heardAt)/2:
 		c.measureDrift(now, lead) // a clock that gains over the margin between two stamps shows its drift only here

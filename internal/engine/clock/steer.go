@@ -122,7 +122,7 @@ func (c *Clock) steer(now time.Duration, from netip.AddrPort, peer span) bool {
 	if both.width() < 0 {
 		both = peer
 	}
-	c.drift = max(c.drift*math.Exp2(-float64(now-c.heardAt)/float64(c.pause())), leastDrift)
+	c.drift = max(c.drift*math.Exp2(-float64(now-c.heardAt)/float64(c.epochs(1)/2)), leastDrift)
 	c.bounds, c.heardAt, c.objector = both, now, 0
 	c.settle(now)
 	return true
@@ -143,7 +143,7 @@ func (c *Clock) askAnother(now time.Duration, than netip.AddrPort) {
 	}
 }
 
-// measureDrift doubles the rate that two moves the same way show. One alone may be a step. The estimate halves in each pause.
+// measureDrift doubles the rate that two moves the same way show. One alone may be a step. The estimate halves in each half of an epoch.
 func (c *Clock) measureDrift(now, move time.Duration) {
 	if c.moved != 0 && (move > 0) == (c.moved > 0) {
 		shown := float64(move.Abs()) / float64(max(now-c.movedAt, c.pause()/4))
