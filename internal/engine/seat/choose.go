@@ -69,7 +69,12 @@ func (s *Seat) Review(v Review) {
 			spare, r.late[rank] = append(spare, k), lateFor
 		}
 	}
-	if r.stage != serving || len(good)+len(spare) < config.Majority() || slices.Concat(good, spare)[0].ID != e.ID {
+	// Late keepers only give way to one that is prompt. If none is, the fault is the ring's, and new ones would be no better.
+	voters := len(good)
+	if slices.Contains(v.Attendance, submit.Prompt) {
+		voters += len(spare)
+	}
+	if r.stage != serving || voters < config.Majority() || good[0].ID != e.ID {
 		return
 	}
 	slices.SortStableFunc(v.Candidates, func(a, b Candidate) int { return cmp.Compare(b.Score, a.Score) })
