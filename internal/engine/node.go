@@ -104,6 +104,9 @@ func New(cfg protocol.Config, host protocol.Host, now protocol.Instant) *Node {
 	n.beginTimeline()
 	known := len(cfg.Saved.Contacts) > 0
 	n.seat.Turn, n.seat.Member = cfg.Turn, !cfg.Saved.Outsider && (known || cfg.Saved.Memory.Epoch != 0)
+	if known && !cfg.Saved.Open {
+		n.net.Restarted()
+	}
 	n.seat.Young = !n.seat.Member
 	n.seat.WasOpen, n.seat.Largest = cfg.Saved.Open, max(cfg.Saved.Memory.Count, cfg.Saved.Memory.Usual)
 	if cfg.Founding != nil || len(cfg.Seeds) == 0 && !known {

@@ -25,6 +25,8 @@ type Reach struct {
 	// dialled has a bit for each address that has been sent to, since rotatedAt and in the natMemory before. A shared bit only delays the proof.
 	dialled   [2][8]uint64
 	rotatedAt time.Duration
+	// Until waryUntil its NAT may still let in those that an earlier process has dialled.
+	waryUntil time.Duration
 	// vain counts the knocks that the router has asked for while most routers were strangers to it.
 	vain int
 }
@@ -34,6 +36,9 @@ func (r *Reach) Open() bool { return r.open }
 
 // Shut reports whether strangers have tried in vain. A router that has lately dialled most of its mesh is neither open nor shut.
 func (r *Reach) Shut() bool { return !r.open && r.vain >= vainKnocks }
+
+// Restarted says that an earlier process has been in the mesh, and was not open.
+func (r *Reach) Restarted() { r.waryUntil = r.env.Now + natMemory }
 
 // NoteKnock counts a request to be dialled, in a ring of some size.
 func (r *Reach) NoteKnock(routers uint32) {
@@ -50,6 +55,9 @@ func (r *Reach) bitOf(a wire.Address) (word int, bit uint64) {
 	if r.env.Since(r.rotatedAt) > natMemory {
 		r.dialled, r.rotatedAt = [2][8]uint64{1: r.dialled[0]}, r.env.Now
 	}
+	if !r.isNear(a) { // many a NAT lets in any port of an IP that has been dialled
+		a.Port = 0
+	}
 	h := wire.Hash(binary.BigEndian.Uint64(a.IP[:8]), binary.BigEndian.Uint64(a.IP[8:]), uint64(a.Port), uint64(r.env.ID))
 	return int(h >> 61), 1 << (h & 63)
 }
@@ -65,12 +73,12 @@ func (r *Reach) noteCaller(from wire.Address) {
 	if r.open && r.public {
 		return
 	}
-	private := isPrivate(from) || from.IP == r.own
+	private := r.isNear(from)
 	if !private && !r.public {
 		r.open, r.public, r.witness = false, true, from.IP
 	}
 	word, bit := r.bitOf(from)
-	if stranger := (r.dialled[0][word]|r.dialled[1][word])&bit == 0; stranger && private != r.public {
+	if stranger := (r.dialled[0][word]|r.dialled[1][word])&bit == 0; stranger && private != r.public && (private || r.env.Now >= r.waryUntil) {
 		r.open, r.witness = true, from.IP
 	}
 }
@@ -84,6 +92,8 @@ func (r *Reach) noteSeen(as wire.Address) {
 		r.public = false // so the next caller from elsewhere undoes the proof
 	}
 }
+
+func (r *Reach) isNear(a wire.Address) bool { return isPrivate(a) || a.IP == r.own }
 
 func isPrivate(a wire.Address) bool {
 	ip := a.AddrPort().Addr()

@@ -9,13 +9,20 @@ import (
 	"tidepool.example/tidepool/internal/engine/wire"
 )
 
+// elsewhere gives a router an IP of its own.
+func elsewhere(r *overlaytest.Router) wire.Peer {
+	p := r.Peer
+	p.Addr.IP[15] = byte(r.ID)
+	return p
+}
+
 func TestOnlyKnocksThatStrangersMayHaveMadeShowARouterShut(t *testing.T) {
 	const dialled = 10
 	for routers, want := range map[uint32]bool{0: false, dialled + 2: false, 4 * dialled: true} {
 		n := overlaytest.New(1)
 		r := n.Add(1)
 		for id := range wire.ID(dialled) {
-			r.Net.Transmit(n.Add(2+id).Peer, []byte{0})
+			r.Net.Transmit(elsewhere(n.Add(2+id)), []byte{0})
 		}
 		for range 10 {
 			r.Net.NoteKnock(routers)
@@ -23,7 +30,7 @@ func TestOnlyKnocksThatStrangersMayHaveMadeShowARouterShut(t *testing.T) {
 		if r.Net.Shut() != want {
 			t.Errorf("among %d routers it is shut: %v", routers, !want)
 		}
-		if r.Net.Hear(n.Add(100).Peer); r.Net.Shut() {
+		if r.Net.Hear(elsewhere(n.Add(100))); r.Net.Shut() {
 			t.Errorf("among %d routers it is shut though a stranger has called", routers)
 		}
 	}
@@ -33,8 +40,7 @@ func TestOnlyKnocksThatStrangersMayHaveMadeShowARouterShut(t *testing.T) {
 func TestACallerFromTheRoutersOwnIPIsNoStrangerOnceItKnowsOthers(t *testing.T) {
 	n := overlaytest.New(1)
 	r, keeper, neighbor := n.Add(1), n.Add(2), n.Add(3)
-	far := wire.Peer{ID: 4, Addr: keeper.Addr}
-	far.Addr.IP[15]++
+	far := elsewhere(n.Add(4))
 	r.Net.Transmit(far, []byte{0})
 	r.Net.Hear(neighbor.Peer)
 	r.Net.Tell(overlay.Direct(keeper.Peer), &wire.WantContacts{})
@@ -43,8 +49,7 @@ func TestACallerFromTheRoutersOwnIPIsNoStrangerOnceItKnowsOthers(t *testing.T) {
 	if r.Net.Hear(n.Add(5).Peer); r.Net.Open() {
 		t.Error("its neighbors have shown it to be open")
 	}
-	far.Addr.IP[15]++
-	if r.Net.Hear(far); !r.Net.Open() {
+	if r.Net.Hear(elsewhere(n.Add(6))); !r.Net.Open() {
 		t.Error("a stranger has not")
 	}
 }
