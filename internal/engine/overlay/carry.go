@@ -70,14 +70,14 @@ func (n *Net) carry(from Route, p wire.Pass, m *wire.Carry) (Delivery, bool) {
 	}
 	behind := append(slices.Clip(m.Behind), from.Peer)
 	if len(m.Ahead) > 0 {
-		job := errand{behind: behind, target: m.Ahead[0], at: n.env.Now}
+		job := errand{behind: behind, target: m.Ahead[0], pass: p, cargo: m.Cargo, at: n.env.Now}
 		last := m.Seeks && len(m.Ahead) == 1
 		earlier := n.earlier(job)
 		if !last || earlier == nil || len(behind) <= len(earlier.behind) {
 			n.Send(Direct(job.target), p, &wire.Carry{Seeks: m.Seeks, Behind: behind, Ahead: m.Ahead[1:], Cargo: m.Cargo})
 		}
 		if last && earlier == nil {
-			n.takeErrand(job, p, m.Cargo)
+			n.takeErrand(job)
 		}
 		return Delivery{}, false
 	}

@@ -54,6 +54,8 @@ type helper struct {
 type errand struct {
 	behind []wire.Peer
 	target wire.Peer
+	pass   wire.Pass
+	cargo  []byte
 	at     time.Duration
 	// waits is set while there is no trunk to hand it to.
 	waits bool
@@ -119,6 +121,7 @@ func (n *Net) Sweep(to wire.Peer, p wire.Pass, m wire.Message) {
 		return
 	}
 	h.sweptAt, h.sweepIn = e.Now, min(2*h.sweepIn, e.Epoch)
+	defer func(was int) { n.unanswered = was }(n.unanswered) // they all leave at once, so they show no long silence of the line
 	for range min(n.Known(), sweepPackets/int(n.Largest)) {
 		if addr, _ := n.NextOfAll(); addr != to.Addr && n.Spend(sweepReserve) {
 			n.Send(Through(to, wire.Peer{Addr: addr}).seeking(), p, m)
@@ -167,7 +170,7 @@ func (n *Net) noteTrunk(p wire.Peer) {
 	h.trunks = slices.Insert(others[:min(len(others), maxTrunks-1)], 0, helper{p, e.Now})
 	for i := range h.errands {
 		if job := &h.errands[i]; job.waits && e.Since(job.at) < e.Blur() {
-			n.handOn(job, e.Current(), nil)
+			n.handOn(job)
 		}
 	}
 }
@@ -182,21 +185,23 @@ func (n *Net) earlier(job errand) *errand {
 	return nil
 }
 
-func (n *Net) takeErrand(job errand, p wire.Pass, cargo []byte) {
+func (n *Net) takeErrand(job errand) {
 	h := &n.helpers
-	n.handOn(&job, p, cargo)
+	if n.handOn(&job); len(job.cargo) > wire.MaxPayload {
+		job.cargo = nil
+	}
 	h.errands = slices.DeleteFunc(h.errands, func(old errand) bool { return n.env.Since(old.at) >= n.env.Blur() })
 	h.errands = append(slices.Delete(h.errands, 0, max(len(h.errands)+1-maxErrands, 0)), job)
 }
 
 // handOn gives an errand to at most one more carrier, so that it never spreads.
-func (n *Net) handOn(job *errand, p wire.Pass, cargo []byte) {
+func (n *Net) handOn(job *errand) {
 	if len(job.behind) == wire.MaxCarriers {
 		return
 	}
 	next, ok := n.trunkFor(job.target.ID, job.behind)
 	if job.waits = !ok; ok && n.clear() && n.Afford() {
-		n.Send(Direct(next), p, &wire.Carry{Seeks: true, Behind: job.behind, Ahead: []wire.Peer{job.target}, Cargo: cargo})
+		n.Send(Direct(next), job.pass, &wire.Carry{Seeks: true, Behind: job.behind, Ahead: []wire.Peer{job.target}, Cargo: job.cargo})
 	}
 }
 

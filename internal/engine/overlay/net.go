@@ -42,7 +42,7 @@ type Net struct {
 
 // New is the Net of a process that starts now.
 func New(e *env.Env, out Sender) *Net {
-	return &Net{Line: newLine(e), Reach: Reach{env: e}, Contacts: Contacts{env: e}, env: e, out: out, ways: ways{repeated: firstGuess}}
+	return &Net{Line: newLine(e), Reach: Reach{env: e}, Contacts: Contacts{env: e}, env: e, out: out, ways: ways{repeated: firstGuess}, helpers: helpers{sweptAt: env.LongAgo, wantedAt: env.LongAgo}}
 }
 
 // Send transmits a message of any size about a pass. One to the router itself is kept for Own, and must not be changed.

@@ -83,7 +83,7 @@ func (n *Net) prove(r Route) {
 			w.unanswered = 0
 		}
 	default:
-		if all.repeated *= 7.0 / 8; w.Carried() || n.overdue(w, 2) {
+		if all.repeated *= 7.0 / 8; w.Carried() || n.overdue(w, 2) || n.env.Since(n.helpers.sweptAt) < n.env.Blur() {
 			all.repeated += 1.0 / 8
 		}
 		all.list = slices.DeleteFunc(all.list, func(w way) bool { return w.ID == r.ID })
