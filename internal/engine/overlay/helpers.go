@@ -20,8 +20,8 @@ const (
 	sweepPackets = 12_000
 	// In a pass a router may send its share of sweepPackets to seek routes, or at least seeksPerPass. It saves up for some passes, and each route found earns more.
 	seeksPerPass, seekingPasses, seeksPerRoute = 6, 4, 8
-	// mostRepeated is the share of round trips that a loss of 20% costs.
-	mostRepeated = 0.36
+	// mostRepeated is the share of round trips that a loss of 30% costs.
+	mostRepeated = 0.5
 	// sweepReserve of the budget is left to the search.
 	sweepReserve = 100
 )

@@ -82,6 +82,9 @@ func (n *Net) prove(r Route) {
 		if w.Carried() {
 			w.unanswered = 0
 		}
+		if w.shortenIn > n.env.Blur() { // only a blocked path fails that often while carriers get through
+			all.repeated *= 7.0 / 8
+		}
 	default:
 		if all.repeated *= 7.0 / 8; w.Carried() || n.overdue(w, 2) || n.env.Since(n.helpers.sweptAt) < n.env.Blur() {
 			all.repeated += 1.0 / 8
