@@ -231,6 +231,7 @@ func (n *Node) dispatch(d overlay.Delivery) {
 		}
 		if n.seat.Prompt(m.Echo) {
 			n.log.Meet(n.env.Schedule, m.Ring, n.env.Mesh)
+			n.agree(m.Ring)
 		}
 		n.seat.OnDirections(d.From, m)
 	case *wire.Goodbye:

@@ -106,6 +106,17 @@ func (n *Node) hearOutcome(m *wire.Outcome, about wire.Pass, ownSeat bool) bool 
 	return true
 }
 
+// agree has a keeper whose passes have stopped take the later memory of its kin. Keepers that know their ring by two names never swap.
+func (n *Node) agree(theirs wire.Ring) {
+	mine := n.chain.Ring()
+	if n.seat.Role() != seat.Keeper || ring.Working(n.env.Schedule, mine, n.env.Current()) || !ring.Kin(theirs, mine) {
+		return
+	}
+	if ring.Later(mine, theirs).Name != mine.Name {
+		n.take(outcome.New(theirs, outcome.Answer{}))
+	}
+}
+
 // forked reports whether each of two memories has a pass that the other's ring never had.
 func forked(a, b wire.Ring) bool { return !ring.InPast(a, b) && !ring.InPast(b, a) }
 
