@@ -20,7 +20,8 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [reach-among-seats](reach-among-seats.md) | How do routers stay in one ring when some pairs cannot talk, or few are left? |
 | [overload-among-seats](overload-among-seats.md) | What keeps an overload of the seats going, what ends it, and which storms are left? |
 | [bytes-and-age-of-seats](bytes-and-age-of-seats.md) | Where do the bytes, the age and the memory of the seats go, and what did each saving gain? |
-| [revisions-among-seats](revisions-among-seats.md) | How do seats change their questions, and how should one-off questions ride on passes? |
+| [revisions-among-seats](revisions-among-seats.md) | How do seats change their questions, and carry wide records? |
+| [questions-among-seats](questions-among-seats.md) | How do one-off questions ride on the passes of seats? |
 | [the-lab-learns-the-step](the-lab-learns-the-step.md) | How is every id of a short step graded, and quickly? |
 | [the-step-read-again](the-step-read-again.md) | Did any check or test get looser with the step? |
 | [histories-of-the-old-engine](histories-of-the-old-engine.md) | Which histories in the tests of the old engine can any engine play, and how do both fare? |

@@ -15,6 +15,10 @@ The code is `engine/questions.go` and `engine/courier`. The old `revision.Shelf`
 
 A router hands out at most 256 datagrams of documents a pass. That is its own allowance, since the retries' budget must be left to the entries.
 
+6. **A router that cannot fetch a revision for E/2 counts as one that has refused it,** and goes on fetching. Promise 1 covers only those with the same questions in force. Before, it withheld every answer.
+   A revision of 400 fields that was due at once cost 400 routers of the real day at most two ids running, in six seeds, so the limit is three times that.
+   An order is dropped when its sources no longer list it. At first it lingered, became overdue, and put routers at odds by their old catalogs (swarm 2000000231491).
+
 ## Figures
 
 Simulated, at epochs of 48 s. The first rows compare the change with its parent, 8b734623. The swarm has meshes of up to 60.
@@ -46,10 +50,38 @@ The flood reached nine in ten within 0.5 s. The ids that I traced waited for a r
 - **Dropping everything from a router at odds** left an odd keeper without the control that lets it believe a silence. It repaired for ever, at 100 kB/s under epochs of 4 s. Its `Find` is now answered, and the reply shows only that its line works.
 - The simulator's odd router, which "cannot get the mesh's" revisions, could verify them. It joined, and the checker called that wrong. It now refuses them.
 
+## Wide records
+
+A `Submit` of several datagrams differed with each try, so its fragments never added up, and a router on a lossy line was left out.
+30 routers, of which three lose 58%, for five epochs. Scenarios with a wrong answer:
+
+| | 60 fields | 300 fields |
+| --- | --- | --- |
+| Before, seeds from 230000 | 6 of 12 | 12 of 12 |
+| The bulk is named by its own checksum, apart from the head (seeds 1 to 6, where it was 1 and 6 of 6) | 1 of 6 | 3 of 6 |
+| The bulk travels as random sums of its parts | 0 of 12 | 3 of 12 |
+| A message counts once toward a dead line, and not for each datagram | Not run | 0 of 24 |
+
+With plain repeats a keeper had 22 fragments of a body in five parts, and still lacked one. The last cause was no loss at all: nine tries were 60 datagrams, which a router took for proof of its own fault.
+Such a mesh now answers 61% of its ids, as it does with narrow records.
+
+The widest file, 1,166 number fields, on 30 real processes that share one core: it served 11 of 12 ids in calm, at 34 kB/s each, and 10 of 12 under 415 writes in that epoch, with the core full. The mixers served 2 of 9. I did not trace the three ids.
+
+## The operator's swarm
+
+Each wrong seed that has a revision was played on five more, with its revisions and without.
+
+| Seeds from 2000000000000 plus | Scenarios | Wrong | From revisions |
+| --- | --- | --- | --- |
+| 230000, with the wide records mended | 432 | 6 | 0 |
+| 231000 | 1,710 | 25 | 1, the lingering order |
+| 234000, with one-off questions | 506 | 10 | 1, the document behind the pacer |
+
+Both came from this work's own changes. Half of the rest were labels, most after an operator's word. The others are about who was connected: stray routers that each answer alone, a splinter that is put out as it heals, two rings that one hub joins.
+
 ## Open
 
-- **Wide records are wrong by themselves.** A `Submit` of several datagrams differs with each try, so its fragments never add up, and at 60% loss a router is missed (swarm 2000000000435, 60 fields). With 300 fields, slow lines are swamped (2000000000009). The record should travel as fragments of its own.
-- A router that is in, and cannot finish its fetch, holds up all answers for as long as that lasts. Nothing bounds this but its line getting bad enough to excuse it.
+- A router that is slower than E/2 to fetch is left out, which the checker would call wrong. No seed has shown that since documents have their allowance back.
 - A document of 24 KiB takes a keeper a pass for every four callers, unless they find other sources. It was tried only among 20 routers. Nothing was run above 3,000.
 - An odd router that has been a member hears its peers, so it is not alone and answers nothing. The status says why.
 - Only a router that got a revision when it was already in force gives the reason "came too late". The others say "doubt".
@@ -58,14 +90,4 @@ The flood reached nine in ten within 0.5 s. The ids that I traced waited for a r
 
 `engine/questions_test.go` runs whole routers: the date of the change, hints without news, a router that is still fetching, a long document under loss, unset clocks, a minority's fast clocks and a mesh of one.
 `cmd/tidepool/seats_revisions_test.go` has real processes: ten routers, one that was off, a joiner, a power cut, rivals of one number, and four kinds of odd router.
-Not restated from the old engine: one set clock among unset ones, a wrong clock at boot, digests that end alike, and wide records.
-
-## How one-off questions should ride on passes
-
-Not built. A question is a signed document with a first and a last pass, so it can use all of the above.
-
-- **Spread it by the courier:** a second list in the catalog, a part of the hint `Waiting`, and the same flood. A stop is a title with a flag. The flood takes under a second, so a question can begin with the second pass after it is signed for, and be answered in about two steps.
-- **Do not put it in the layout.** One router that lacked it would cost the mesh its answers. Give the entry and the mass an optional part for each question, named by its id. A counted router without that part adds one to the question's `missed`, which the answer already has.
-- **Sum it in the same halves,** over just the routers that the pass counts. It then has the pass's coverage and label for nothing. A keeper that lacks the question cannot merge its parts: it adds all of its seat to `missed`, and passes the other half's on unread.
-- **Send the answer only to those who ask:** the asking router sets the id in its `Submit`, and its keeper, which has the total like every other, puts it in the `Ack`. Outcomes and their changes stay as they are.
-- Mend wide entries first, since strings and groups will often make a `Submit` longer than a datagram. Run a question in one pass of each half epoch unless it asks for more.
+Not restated from the old engine: one set clock among unset ones, a wrong clock at boot, and digests that end alike. `lab/sim/seats_questions_test.go` has wide records.
