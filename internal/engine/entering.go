@@ -55,12 +55,6 @@ func (n rooms) MaySettle(p wire.Pass) bool {
 	return !ring.Stalled(n.env.Schedule, max(n.chain.Ring().Pass, n.heardOf), p)
 }
 
-// Dispensable holds for a router's first two passes, and while it is one of so many joiners that the 1% allowed for their number covers what two tries lose.
-func (n rooms) Dispensable() bool {
-	const manyRouters = 1000
-	return n.env.Since(n.born) < n.env.Part(8) || n.env.Since(n.born) < n.env.Part(2) && n.log.Size() >= manyRouters
-}
-
 // Refuge is none for a router that no epoch can yet miss, even as a joiner.
 func (n rooms) Refuge() (overlay.Route, bool) {
 	keeper, ok := n.seat.Refuge()

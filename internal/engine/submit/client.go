@@ -37,8 +37,6 @@ type Router interface {
 	// Home is the router's seat. Refuge is the keeper of another at which the search for it ends.
 	Home() *wire.Home
 	Refuge() (keeper overlay.Route, ok bool)
-	// Dispensable reports whether a pass may lack the router as a joiner.
-	Dispensable() bool
 	// MaySettle reports whether a pass may answer, for all that the router has heard of its ring.
 	MaySettle(p wire.Pass) bool
 	// Worry says that the seat is not answering.
@@ -137,10 +135,6 @@ func (c *Client) try(a *attempt) {
 	if a.state == waiting {
 		a.state, a.draft = trying, new(c.router.Draft(a.pass))
 	}
-	if a.draft.Entry.Standing == wire.Joining && c.router.Dispensable() && !(c.unheard && c.heardAt != env.LongAgo) { // a second miss would be a gap
-		c.tryGently(a)
-		return
-	}
 	for sent := 0; a.due < tries && e.Due(c.dueAt(a)); sent++ {
 		if a.due++; sent < burst && c.needed(a) {
 			c.send(a)
@@ -170,17 +164,6 @@ func (c *Client) confirm(a *attempt) {
 		a.state, a.draft = held, nil
 	} else if e.Every(&a.confirmAt, c.net.Timeout()/3) {
 		c.submit(a, a.called, false, wire.Received)
-	}
-}
-
-// tryGently makes two tries, and looks for the seat again only after a second window without a reply. Joiners may come faster than seats can split.
-func (c *Client) tryGently(a *attempt) {
-	for a.due < 2 && c.env.Due(c.dueAt(a)) {
-		a.due++
-		c.send(a)
-	}
-	if a.due == 2 && c.streak <= -2*missCost {
-		c.router.Worry()
 	}
 }
 

@@ -50,7 +50,6 @@ func (r *router) Home() *wire.Home              { return &r.seat.home }
 func (*router) Refuge() (overlay.Route, bool)   { return overlay.Route{}, false }
 func (r *router) Worry()                        { r.worried = true }
 func (r *router) MaySettle(wire.Pass) bool      { return !r.stalled }
-func (r *router) Dispensable() bool             { return false }
 
 func newSeat(seed uint64, keepers, routers int) *seat {
 	s := &seat{Network: overlaytest.New(seed), pass: firstPass - 1}
