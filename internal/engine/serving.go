@@ -132,7 +132,9 @@ func (n *Node) take(o *outcome.Outcome) {
 		n.clock.Counted(n.env.Now, o.Ring.Size)
 	}
 	n.seat.Concluded()
-	n.net.Largest = n.seat.Largest
+	if o.Ring.Run != 0 { // until then it may be a splinter of any mesh
+		n.net.Largest = n.seat.Largest
+	}
 	n.seat.Member = n.seat.Member || o.Ring.Size > 1
 	for _, s := range n.keeping.shifts {
 		if s.desk.Pass > o.Ring.Pass {

@@ -7,7 +7,7 @@ import (
 	"tidepool.example/tidepool/internal/engine/wire"
 )
 
-// Routers without a seat may come far faster than seats can split, and all would call the same few keepers. So in one pass a keeper takes in
+// Joiners, or the routers of other rings, may come far faster than seats can split, and all would call the same few keepers. So in one pass a keeper takes in
 // only so many, and any other router shows only a few the way. Those that must wait name no keeper, so the calls to a ring are bounded by its size.
 const (
 	// mostAdmitted by each of three keepers leave a seat under 1,024 routers in the two passes that it takes to split.
@@ -24,14 +24,14 @@ type door struct {
 	shutUntil, refusedIn wire.Pass
 }
 
-// admit answers a router that has no seat. It returns 0 if that may be shown the way, and otherwise the pass from which it may ask again.
+// admit answers a router that searches for a seat. It returns 0 if that may be shown the way, and otherwise the pass from which it may ask again.
 func (s *Seat) admit(id wire.ID) (wait wire.Pass) {
 	d, current, most := &s.door, s.env.Current(), mostIntroduced
-	keeps := s.Keeps(&s.Home.Current)
+	keeps, seeks := s.Keeps(&s.Home.Current), s.search != nil && !s.search.arrived
 	switch {
-	case s.Role() == Lost && d.shutUntil > current:
+	case seeks && d.shutUntil > current:
 		return d.shutUntil
-	case s.Role() == Lost, keeps && !s.Home.Current.Covers(id):
+	case seeks, keeps && !s.Home.Current.Covers(id):
 		return 0
 	case keeps:
 		most = mostAdmitted

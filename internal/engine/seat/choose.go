@@ -107,7 +107,9 @@ func (s *Seat) Review(v Review) {
 		}
 		// To drop the silent one of three would make the seat no safer, and put off the merger.
 		awaitsMerger := s.office.merger != nil && len(only.Keepers) < len(config.Keepers)
-		if awaitsMerger || slices.Equal(only.Keepers, config.Keepers) && slices.Equal(v.Keepers, config.Keepers) {
+		// Routers go by the Config to tell whether they are so many that they should spread over the keepers.
+		outgrown := config.Routers <= submit.SmallSeat && only.Routers > submit.SmallSeat*5/4
+		if awaitsMerger || !outgrown && slices.Equal(only.Keepers, config.Keepers) && slices.Equal(v.Keepers, config.Keepers) {
 			return
 		}
 	}

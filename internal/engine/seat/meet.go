@@ -40,7 +40,7 @@ func (s *Seat) Prompt(echo uint16) bool { return echo != 0 && s.env.Trip(echo) <
 // find asks a router for the way to an id. A search pays for that itself.
 func (s *Seat) find(to overlay.Route, target wire.ID) {
 	if to.Addr.Valid() && (s.search != nil || s.net.AffordCall()) {
-		s.net.Tell(to, &wire.Find{Target: target, Sent: s.env.Stamp(), Lost: s.Role() == Lost})
+		s.net.Tell(to, &wire.Find{Target: target, Sent: s.env.Stamp(), Searching: s.search != nil})
 	}
 }
 
@@ -69,7 +69,7 @@ func (s *Seat) OnFind(from overlay.Route, m *wire.Find) {
 	if m.Table && s.office != nil {
 		reply.Leads = s.share()
 	}
-	if m.Lost {
+	if m.Searching {
 		if reply.Wait = s.admit(from.ID); reply.Wait != 0 {
 			reply.Home, reply.Leads, reply.Keeps = wire.Home{}, nil, false
 		}

@@ -212,9 +212,13 @@ func (s *Seat) mayFound() bool {
 	if s.net.Known()+len(s.Seeds) == 0 {
 		return true
 	}
-	crowd := max(float64(s.router.Ring().Size), float64(s.net.Known()), 2)
+	crowd := max(float64(s.router.Ring().Size), float64(s.Largest), float64(s.net.Known()), 2)
 	draw := (float64(wire.Hash(uint64(e.ID), 2)>>11) + 1) / (1 << 53)
-	wait := 2*e.Blur() + time.Duration(float64(2*e.Blur())*max(1+math.Log(draw)/math.Log(crowd), 0))
+	span := 2.0
+	if s.router.Ring().Pass == 0 { // all may have just restarted. The word of a ring then spreads by about a factor of e in a blur, and founders must not multiply any faster
+		span = max(span, math.Log(crowd))
+	}
+	wait := 2*e.Blur() + time.Duration(float64(e.Blur())*span*max(1+math.Log(draw)/math.Log(crowd), 0))
 	if !s.net.Open() && !s.WasOpen { // after all that can be dialled
 		wait += 3 * e.Blur()
 	}
@@ -296,7 +300,7 @@ func (s *Seat) arrive(from overlay.Route, m *wire.Directions, better bool) {
 
 // followLeads asks some of the keepers that a reply names, unless the router has a nearer one.
 func (s *Seat) followLeads(from overlay.Route, m *wire.Directions) {
-	if s.door.shutUntil > s.env.Current() && s.Role() == Lost {
+	if s.door.shutUntil > s.env.Current() {
 		return
 	}
 	leads, home := m.Leads, m.Home.Newest()

@@ -20,8 +20,8 @@ const (
 	worriedAt = 9
 	// burst is the most tries that a late timer makes up for at once.
 	burst = 3
-	// smallSeat is the most routers that all go to the first keeper, which must know them to choose among them.
-	smallSeat = 48
+	// SmallSeat is the most routers that all go to the first keeper, which must know them to choose among them.
+	SmallSeat = 48
 	// confirmations is how often a router says that an overdue receipt has come. If all are lost it is only a doubt.
 	confirmations = 12
 	// missCost is how many passes of a streak a window without an acknowledgement undoes.
@@ -247,7 +247,7 @@ func (c *Client) route(a *attempt) (to overlay.Route, stray, ok bool) {
 		return to, false, false
 	}
 	first, stride := config.Rank(e.ID), 1
-	if first < 0 && config.Routers > smallSeat {
+	if first < 0 && config.Routers > SmallSeat {
 		draw := wire.Hash(uint64(e.ID), 1)
 		if first = int(draw & 0xffff); draw>>63 != 0 { // backward, so that the routers of a slow keeper do not all go on to the same one
 			stride = len(config.Keepers) - 1

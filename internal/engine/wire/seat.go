@@ -7,8 +7,8 @@ type Find struct {
 	Sent uint16
 	// Table asks a keeper for those that it knows at every level.
 	Table bool
-	// Lost is set if the sender has no seat.
-	Lost bool
+	// Searching is set if the sender has no seat, or would leave its own.
+	Searching bool
 }
 
 // MaxLeads is the most keepers that Directions name.
@@ -28,7 +28,7 @@ type Directions struct {
 	Keeps, Stranded bool
 	// Kept is set if it has just heard a keeper of its own seat, or of one on the way there.
 	Kept bool
-	// Wait is set in place of any keeper, for a router that has no seat and must wait its turn. It may ask again from this pass on.
+	// Wait is set in place of any keeper, for a searching router that must wait its turn. It may ask again from this pass on.
 	Wait Pass `wire:"opt,date"`
 	// Leads are keepers that are nearer to the target.
 	Leads []Peer `wire:"max=126"`
