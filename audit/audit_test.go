@@ -114,7 +114,7 @@ func TestPromises(t *testing.T) {
 		return
 	}
 	if !*full {
-		testenv.Long(t)
+		testenv.Punctual(t)
 	}
 	testenv.NeedRoot(t)
 	if *given == "" {

@@ -51,7 +51,7 @@ func start(t *testing.T, dir string, join ...string) *node.Node {
 }
 
 func TestNodesInOneProcessAnswerTogether(t *testing.T) {
-	testenv.Long(t)
+	testenv.Punctual(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -101,7 +101,7 @@ func TestLeavingEndsCallsAndKeepsTheRecord(t *testing.T) {
 }
 
 func TestTheManualsExampleRunsInAModuleOfItsOwn(t *testing.T) {
-	testenv.Long(t)
+	testenv.Punctual(t)
 	checkout, errAbs := filepath.Abs("..")
 	manual, errManual := os.ReadFile("../docs/embedding.md")
 	sums, errSums := os.ReadFile("../go.sum")

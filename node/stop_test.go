@@ -82,7 +82,7 @@ func TestAWriteEndsWithItsContextAndIsThenNeverApplied(t *testing.T) {
 }
 
 func TestLeaveGivesUpOnAHungDiskWhoseFolderStaysLockedUntilItAnswers(t *testing.T) {
-	testenv.Long(t)
+	testenv.Punctual(t)
 	t.Parallel()
 	cfg := config(t)
 	n := must(node.Start(cfg))
@@ -104,7 +104,7 @@ func TestLeaveGivesUpOnAHungDiskWhoseFolderStaysLockedUntilItAnswers(t *testing.
 }
 
 func TestLeaveFreesTheFolderAndThePortsOfAProgramThatStartsOthers(t *testing.T) {
-	testenv.Long(t)
+	testenv.Punctual(t)
 	cfg := config(t)
 	cfg.Listen = must(fleet.FreeAddress())
 	cfg.HTTP = cfg.Listen
@@ -146,7 +146,7 @@ func (l *faultyLog) Write(line []byte) (int, error) {
 }
 
 func TestANodeThatPanicsStartsAgainWithItsRecord(t *testing.T) {
-	testenv.Long(t)
+	testenv.Punctual(t)
 	t.Parallel()
 	cfg, log := config(t), new(faultyLog)
 	cfg.Log, cfg.Record = slog.New(slog.NewTextHandler(log, nil)), `{"uplink_mbps": 7}`

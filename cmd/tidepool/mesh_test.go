@@ -55,7 +55,7 @@ func must(t testing.TB, err error) {
 // newMesh runs `tidepool init` in a new folder.
 func newMesh(t testing.TB) *testMesh {
 	t.Helper()
-	testenv.Long(t)
+	testenv.Punctual(t)
 	dir := t.TempDir()
 	m := &testMesh{t: t, dir: dir, file: filepath.Join(dir, "mesh.toml"), epoch: ownEpoch(), fleet: fleet.New(testenv.Tidepool(t))}
 	t.Cleanup(m.fleet.Close)

@@ -75,7 +75,7 @@ func TestJoinIsRememberedUntilItIsNone(t *testing.T) {
 }
 
 func TestTwoRoutersWithOtherQuestionsAreToldSo(t *testing.T) {
-	testenv.Long(t)
+	testenv.Punctual(t)
 	start := func(dir, moreFields string, join ...string) (d *Daemon, stop func()) {
 		file, err := mesh.Parse(append(mesh.Reference(2, 2*time.Second, mesh.Key{1}), moreFields...))
 		if err != nil {

@@ -23,7 +23,7 @@ import (
 // run starts a node in this process; tests of whole meshes are in cmd/tidepool.
 func run(t testing.TB, cfg Config) *Daemon {
 	t.Helper()
-	testenv.Long(t)
+	testenv.Punctual(t)
 	var err error
 	text := append(mesh.Reference(2, 2*time.Second, mesh.Key{1}), "[fields.fresh]\ntype = 'number'\nmax_age = '3s'\n"...)
 	if cfg.Mesh, err = mesh.Parse(text); err != nil {

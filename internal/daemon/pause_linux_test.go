@@ -14,7 +14,7 @@ import (
 )
 
 func TestARealProcessCountsEachPauseThatMatters(t *testing.T) {
-	testenv.Long(t)
+	testenv.Punctual(t)
 	for name, settings := range map[string]string{"mixers": "", "seats": "engine = 'seats'\n"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -44,7 +44,7 @@ func excusedAMiss(screen fmt.Stringer) bool {
 }
 
 func TestDemoShowsTheTruthAndLeavesNothingBehind(t *testing.T) {
-	testenv.Long(t)
+	testenv.Punctual(t)
 	csv, program, scratch := filepath.Join(t.TempDir(), "lines.csv"), testenv.Tidepool(t), t.TempDir()
 	if err := os.WriteFile(csv, []byte("speed,town\n10,Ash\n20,Ash\n,Elm\n60,Elm\n"), 0o600); err != nil {
 		t.Fatal(err)
@@ -71,7 +71,7 @@ func TestDemoShowsTheTruthAndLeavesNothingBehind(t *testing.T) {
 }
 
 func TestChurnedNodesLeaveTheAnswer(t *testing.T) {
-	testenv.Long(t)
+	testenv.Punctual(t)
 	t.Parallel()
 	var out bytes.Buffer
 	err := Run(t.Context(), Options{Program: testenv.Tidepool(t), Nodes: 20, Churn: 0.1, Answers: 3}, &out)
@@ -128,7 +128,7 @@ func TestAnswerForOtherRecordsIsCaught(t *testing.T) {
 }
 
 func TestTheDemoRunsOnSeats(t *testing.T) {
-	testenv.Long(t)
+	testenv.Punctual(t)
 	t.Parallel()
 	var out bytes.Buffer
 	err := Run(t.Context(), Options{Program: testenv.Tidepool(t), Nodes: 20, Engine: mesh.Seats, Step: 800 * time.Millisecond, Answers: 4}, &out)

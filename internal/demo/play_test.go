@@ -29,7 +29,7 @@ type player struct {
 
 // play starts a demo of four nodes in Ash and three in Elm. It must end without an error.
 func play(t *testing.T) *player {
-	testenv.Long(t)
+	testenv.Punctual(t)
 	csv := filepath.Join(t.TempDir(), "lines.csv")
 	if err := os.WriteFile(csv, []byte("speed,town\n10,Ash\n20,Ash\n30,Ash\n40,Ash\n50,Elm\n60,Elm\n70,Elm\n"), 0o600); err != nil {
 		t.Fatal(err)

@@ -11,6 +11,8 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+
+	"tidepool.example/tidepool/internal/priority"
 )
 
 // ErrClosed is returned by Start once the fleet has been closed.
@@ -49,6 +51,10 @@ type Fleet struct {
 	mu      sync.Mutex
 	running map[*Process]struct{} // nil once closed
 }
+
+// GetAhead puts this program before the nodes that it starts, if the user may allow that.
+// As their equal it gets a thousandth of a core that a thousand of them fill, and cannot tell when anything happened.
+func GetAhead() error { return priority.Take(priority.Foremost) }
 
 // New returns an empty fleet whose nodes run the given tidepool program.
 func New(binary string) *Fleet {

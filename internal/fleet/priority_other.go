@@ -2,7 +2,4 @@
 
 package fleet
 
-// GetAhead does nothing here.
-func GetAhead() error { return nil }
-
 func putBehind(int) {}

@@ -12,8 +12,7 @@ import (
 
 var longAnnounced sync.Once
 
-// Long marks a test that takes many seconds of a core, or that needs real time
-// to be punctual, which it is not beside the other packages of `go test ./...`.
+// Long marks a test that takes many seconds of a core.
 // Such a test runs only if -run selects it, so `-run .` runs every test.
 // With CI=true it fails where it would skip.
 func Long(t testing.TB) {

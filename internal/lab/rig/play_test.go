@@ -69,7 +69,7 @@ func machines(t *testing.T, count int, events string) []rig.Config {
 // playWithPowerCut plays every machine. The last loses its processes at 1.25, and starts again after meanwhile.
 func playWithPowerCut(t *testing.T, configs []rig.Config, meanwhile func(dir string) error) *rig.Summary {
 	t.Helper()
-	testenv.Long(t)
+	testenv.Punctual(t)
 	last, done := configs[len(configs)-1], make(chan error)
 	for _, cfg := range configs[:len(configs)-1] {
 		go func() { _, err := rig.Play(t.Context(), cfg); done <- err }()
@@ -152,7 +152,7 @@ func TestMachineRefusesWhatItCannotPlay(t *testing.T) {
 
 func TestEveryIDOfAShortStepIsSeen(t *testing.T) {
 	t.Parallel()
-	testenv.Long(t)
+	testenv.Punctual(t)
 	cfg := machines(t, 1, ``)[0]
 	cfg.Engine, cfg.Epoch, cfg.Step, cfg.Scenario.Epochs = mesh.Seats, 5*time.Second, time.Second, 2
 	history, err := rig.Play(t.Context(), cfg)

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package priority
+
+// Take does nothing here.
+func Take(Niceness) error { return nil }
