@@ -28,3 +28,5 @@ The disk is then the same as in a day without that change, so the router boots w
 
 **Tried and left out: no ration.** Both expected failures, this one's and [63](063-half-the-month.md)'s, then stop showing. A day on which every answer changes the count and brings a cut takes 7,200 writes for 940, or 211 MiB on ext4. A crash loop writes at every start, 7,200 times in 20 hours for at most 704, and three tests of the ration's limit fail.
 A flash that wears out loses the record and the keys, which nobody else has. A count or a point of the history is never confirmed, and comes back from any peer that has it. A graver label never waits.
+
+**Two more designs that would remove rules,** by argument. Saving no count at all takes out the ration, but a side whose routers all reboot then says `whole`, against promise 5b. Saving only the largest count so far needs few writes, and errs toward `partition`. But that count must also fade, and follow goodbyes and the operator's word, and a mesh that keeps growing spends the ration as before. Neither was built.

@@ -25,3 +25,5 @@ A step that ended while the router was off now also counts as ended, or a router
 `history` is [a log](../flash-log.md) with a ration of its own, so counts and contacts take none of its writes: `TestTheMonthStaysWholeForFourWritesADayOnARouterThatKeepsCrashing`. Dozens of cuts a day can still delay a write by about an hour, and the status says so.
 
 That stays for [the reason of 31](031-stale-count-on-disk.md). `TestOpenACutIsSavedAtOnceHoweverManyCameBefore` in `internal/saving` is expected to fail.
+
+**A design that would remove rules,** by argument: write the history on the hour, with no ration and no urgency. Every power cut could then lose an hour, where now only one after dozens of cuts does. It was not built.

@@ -28,3 +28,15 @@ A router that has met its mesh before does know more: a new value is no older th
 | Its time service was 75 s ahead, and `max_age` is 60 s | Missing | **It counts at 92 s** |
 
 The flag only repeats one server's word, so the two histories above remain, with that server in the clock's place. One bad clock would then give every router a wrong figure, where now its value is missing, stays on disk and is named by the status. Where the mesh's clocks agree with the flag it is used, which ends [911](911-status-misstates-an-age.md).
+
+## Designs that would remove rules
+
+None was built. Each chooses one of the two histories above for the user.
+
+| Design | Removes | Why not |
+| --- | --- | --- |
+| An undated value is as old as its router's running time | The unknown age, its status lines and the bound from the last date | A month in a drawer counts as nothing: a wrong figure in place of a missing one |
+| A write to a field with a `max_age` is refused until the mesh has a date | Every undated value, so nothing that was confirmed goes missing | `--record` at a first start, and a feeder behind a cut, would fail where they work today. Stored undated values would still need their rules |
+| No value with a `max_age` outlasts a reboot | Dates, runs and the stopwatch | It turns this bug into the rule, and a power cut empties the mesh's fields |
+
+A [live field](../../docs/live.md) has no such history, since it is measured afresh after a boot.

@@ -24,3 +24,5 @@ On real processes the finder's script passes, as do those of 3170 and 3171. The 
 The stopwatch does not help a mesh of three or fewer, peers of `b1624841`, or peers that have all rebooted since the write, even one by one. With no peer that ran on, the disk and the packets are those of a month without power.
 One or two are not believed, by choice: a virtual machine that was saved through that month tells the same as one that ran on.
 A row of `TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt` is the expected failure. `TestARunThatOnlyLooksLikeTheLastKeepsNoValueFresh` plays the same readings, where the value must not count.
+
+**Designs that would remove rules,** by argument. Believing one peer's stopwatch takes out the witnesses, and helps meshes of two and three. But a saved virtual machine then revives expired values: passing a stopwatch on from fewer than three already made [218 spans wrong](../ages-of-values.md#the-stopwatch). It does nothing for a power cut of all. The others are in [263](263-right-date-thrown-away.md#designs-that-would-remove-rules).

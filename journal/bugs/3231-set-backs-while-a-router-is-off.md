@@ -19,3 +19,17 @@ An answer is served for up to 3 s there.
 
 **Left.** Fewer than three such peers, as in [3066](3066-value-lost-when-clocks-are-set.md). A site that boots behind a cut can also displace a stopwatch of under 24 epochs, as a model testing it found (`TestOpenAYoungStopwatchOutlastsOneThatASiteStartsLater`). If all reboot, this is [300](300-time-ahead-hides-time-off.md).
 `TestOpenAValueExpiresOnTimeAfterTwoLeapsBackThatItsRouterMissed` in `mesh` is the expected failure.
+
+## Tried and left out: one order for all stopwatches
+
+Young stopwatches go by name, and old ones by age, or by name if they began within a slot of each other. Using the second order for both removes a rule. The young stopwatch's expected failure then stops showing, and the package's other tests pass.
+But they probe in step, so two stopwatches there begin either together or half an epoch apart. With probes at random moments, a mesh that boots at once often ends up with several:
+
+| Routers | Runs of 20 with several stopwatches after 24 epochs, today | With one order |
+| --- | --- | --- |
+| 12 | 0 | 0 |
+| 200 | 0 | 4 |
+| 3,000 | 0 | 13 |
+
+"Within a slot" is not transitive, so three can each beat the next. That is the likely cause; it was not traced.
+Counting no value with a `max_age` by its date after a reboot would end the rest of the bug, and [empty those fields at every power cut](../ages-of-values.md#the-rule).

@@ -13,3 +13,13 @@ Status: fixed, but on a node whose wall clock has been set since its start. Ther
 No round of 2,800 then failed.
 
 **Tests.** `TestArrivalsKeepTheOrderOfTheKernelsDates` and `TestAStallLeavesHalfOfAWritesWaitForEarlierOnes`.
+
+**What is left is the usual case on OpenWrt,** whose clock is often set after the node has started.
+
+| Weighed since, by argument | Why it was not built |
+| --- | --- |
+| Take the one reading anew when the clocks have parted, and drop the coarse clock's bounds | If the clock is set back while writes lie unread, they change places by as much as it moved |
+| The same, with the bounds for writes that may be older than the reading | It would narrow the bug to the first writes after each setting. It removes no rule, and to be exact it needs a watcher of the clock |
+| Always use the bounds, or never | One is this bug on every node, and the other is the first row |
+
+The design that removes both paths is in [3414](3414-later-bytes-redate-a-write.md#designs-that-would-remove-rules).

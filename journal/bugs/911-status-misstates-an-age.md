@@ -24,3 +24,5 @@ After a leap both dates were kept, since a leap may as well be to a wrong time. 
 **Cost.** One more write of the record after such a leap, and the Debian unit allows `adjtimex`, which without a capability only reads.
 
 For clocks that were set by hand, `TestOpenAFreshValueCountsAfterARebootWhateverClockDatedIt` in `mesh` is expected to fail.
+
+The designs that would remove rules are weighed in [263](263-right-date-thrown-away.md#designs-that-would-remove-rules). One is particular to this bug: keep only the last date, whoever set the clocks. That is bug [281](281-wrong-time-overwrites-right-date.md) again, so it was not built.
