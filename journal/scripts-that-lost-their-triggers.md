@@ -10,3 +10,8 @@ Five finders' scripts ended with "could not run", so they showed neither a bug n
 | `ask-prints-another-revisions-unit` | Signing [refuses its revision](one-unit-for-a-name.md) | An earlier release signs, and the numbers are set once that applies |
 
 The last at first passed with no figure of the new revision at all: its write came while the change of unit waited, and so was in doubt. It now needs figures of both revisions.
+
+## Under seats
+
+The first four pass under both engines. `withheld-value-in-a-later-epoch` took an id for half an epoch, and so could not run at a shorter step. It now reads the step from the status, and aims at an epoch in which its question is answered, which is twice an epoch at any step.
+At a step of 3 s it passes, and shows its bug once the command's wait is taken out. The other three were run under seats only with a step of half an epoch.
