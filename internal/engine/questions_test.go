@@ -33,6 +33,8 @@ type bench struct {
 	flying  []packet
 	// drop may be nil.
 	drop func(to *router, kind wire.Kind) bool
+	// alter may be nil too. It returns what arrives of a packet, if anything.
+	alter func(from, to *router, payload []byte) []byte
 	// uplink is what each router can send, in bytes a second, or 0 for no limit.
 	uplink int
 }
@@ -75,8 +77,15 @@ func (r *router) Send(addr netip.AddrPort, _ protocol.NodeID, payload []byte) {
 		}
 		r.busyUntil = max(r.busyUntil, b.now) + time.Duration(headerBytes+len(payload))*time.Second/time.Duration(b.uplink)
 	}
-	if to := b.routers[addr.Port()-1]; b.drop == nil || !b.drop(to, wire.Kind(payload[0])) {
-		b.flying = append(b.flying, packet{r, to, bytes.Clone(payload), r.busyUntil})
+	at := slices.IndexFunc(b.routers, func(to *router) bool { return to.addr == addr })
+	if at < 0 || b.drop != nil && b.drop(b.routers[at], wire.Kind(payload[0])) {
+		return
+	}
+	if payload = bytes.Clone(payload); b.alter != nil {
+		payload = b.alter(r, b.routers[at], payload)
+	}
+	if payload != nil {
+		b.flying = append(b.flying, packet{r, b.routers[at], payload, r.busyUntil})
 	}
 }
 

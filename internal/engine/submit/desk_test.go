@@ -28,14 +28,18 @@ type keeper struct {
 	*overlaytest.Router
 	register Register
 	desk     *Desk
+	// outcome is the tag of its newest, which is of the pass ended.
+	outcome uint16
+	ended   wire.Pass
 }
 
-func (*keeper) Complete(wire.Pass, *Caller, *wire.Ack) {}
-func (*keeper) Base() (uint16, wire.Pass)              { return 0, 0 }
+func (k *keeper) Complete(_ wire.Pass, c *Caller, _ *wire.Ack) { c.Sent = k.outcome }
+func (k *keeper) Base() (uint16, wire.Pass)                    { return k.outcome, k.ended }
 
 type router struct {
 	*overlaytest.Router
 	seat    *seat
+	client  *Client
 	record  []byte
 	heldIn  wire.Pass
 	worried bool
@@ -69,10 +73,10 @@ func newSeat(seed uint64, keepers, routers int) *seat {
 	}
 	for i := range routers {
 		r := &router{Router: s.Add(wire.ID(s.Rand.Uint64())), seat: s, record: []byte{byte(i), 13: 1}}
-		client := NewClient(r.Env, r.Net, r)
-		r.Step = client.Step
+		r.client = NewClient(r.Env, r.Net, r)
+		r.Step = r.client.Step
 		r.Handle = func(d overlay.Delivery) {
-			if m, ok := d.Message.(*wire.Ack); ok && client.Acknowledged(d.From, d.Pass, m) {
+			if m, ok := d.Message.(*wire.Ack); ok && r.client.Acknowledged(d.From, d.Pass, m) {
 				r.heldIn = d.Pass
 			}
 		}
