@@ -24,7 +24,9 @@ func TestBreakingAnInvariantOfSeatsIsConvicted(t *testing.T) {
 		SabotageLostSeat: {``, miscounted},
 		SabotageTwice:    {``, miscounted},
 		SabotageShape:    {`{"at": 0.6, "do": "partition", "sides": [0.5, 0.5], "for": 2}`, []check.Kind{check.KindSameSide}},
-		SabotageEvidence: {`{"at": 0.6, "do": "partition", "nodes": "random:1", "for": 0.3, "repeat": 4, "every": 0.31}`, miscounted},
+		// Routers come back within a window, each a little later, so that an entry arrives before its router has learned of the gap.
+		SabotageEvidence: {`{"at": 0.61, "do": "partition", "nodes": "70", "for": 0.3}, {"at": 0.62, "do": "partition", "nodes": "71", "for": 0.3},
+			{"at": 0.63, "do": "partition", "nodes": "72", "for": 0.3}, {"at": 0.64, "do": "partition", "nodes": "73", "for": 0.3}`, miscounted},
 	} {
 		t.Run(string(sabotage), func(t *testing.T) {
 			t.Parallel()
