@@ -106,12 +106,13 @@ func TestASecondLeaveOfAJoinerHidesNoCrash(t *testing.T) {
 				w.start(1)
 				w.run(0.7)
 				w.crash(2)
-				allowed := []string{shortOf(9)}
+				wait := 0.1 + phase
 				if w.engine == seats { // an id that ended about then still counts router 2
-					allowed = append(allowed, whole(9))
+					w.throughout(0, []string{shortOf(9), whole(9)}, func() { w.run(0.1) })
+					wait = phase
 				}
-				w.throughout(0, allowed, func() {
-					w.run(0.1 + phase)
+				w.throughout(0, []string{shortOf(9)}, func() {
+					w.run(wait)
 					w.stop(1)
 					w.run(3)
 				})
