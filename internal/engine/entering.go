@@ -133,6 +133,9 @@ func (n *Node) onAck(from overlay.Route, p wire.Pass, m *wire.Ack) {
 	if first && from.ID != e.ID && !from.Carried() {
 		n.clock.Observe(e.Now, from.Addr.AddrPort(), clock.Stamp(m.Stamp), sentAt, e.Part(wire.WaitedPart)*time.Duration(m.Waited))
 	}
+	if n.client.Former(p, m.Try) {
+		return
+	}
 	if m.Status != wire.Doubted {
 		n.seat.Acknowledged(from.Peer, m.Home)
 	}

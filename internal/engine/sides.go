@@ -18,7 +18,7 @@ func (n *Node) sideAnswers(p wire.Pass, total *halves.Mass) (answers map[uint16]
 	for _, s := range total.Sides {
 		n.env.Tracef("sums side %04x in pass %d: %d sure and %d doubted of %d", s.Name, p, s.Sure.Count(), s.Doubted.Count(), s.Routers)
 		totals := layout.Round(s.Sure, s.Doubted)
-		if !s.Mixed && s.Sure.Count() > 0 && layout.Count(totals).Served && 100*total.Doubted.Joining() <= s.Sure.Count() {
+		if !s.Mixed && s.Together() && s.Sure.Count() > 0 && layout.Count(totals).Served && 100*total.Doubted.Joining() <= s.Sure.Count() {
 			answers[s.Name] = &wire.SideAnswer{
 				Routers: s.Routers, Joining: total.Sure.Joining(), Revision: wire.TagOf(total.Revision), Totals: layout.AppendChange(nil, tally.Totals{}, totals),
 			}

@@ -44,7 +44,7 @@ func (l *Log) Return(s env.Schedule, p wire.Pass) wire.Return {
 	there := *l
 	there.out, there.doubt = l.left.out, l.left.doubt
 	standing, _ := there.Standing(s, p)
-	return wire.Return{Side: l.left.past.name, Standing: standing}
+	return wire.Return{Side: l.left.past.name, Standing: standing, Left: l.left.past.settled}
 }
 
 // Gathered reports whether a pass in which so many routers had the same Return is an answer for that side.
@@ -54,6 +54,6 @@ func (l *Log) Gathered(s env.Schedule, p wire.Pass, routers uint32) bool {
 	if left == nil || s.Time(p).Add(-s.Epoch) >= s.Time(left.past.settled) {
 		return false
 	}
-	off := max(routers, left.size) - min(routers, left.size) // any more had left that ring earlier
+	off := max(routers, left.size) - min(routers, left.size)
 	return s.Closes(p) >= left.leftAt.Add(s.Part(6)) && 50*off <= left.size
 }

@@ -13,6 +13,7 @@ type Side struct {
 	Name          uint16
 	Routers       uint32
 	Mixed         bool
+	First, Last   wire.Pass
 	Sure, Doubted *tally.Sum
 	// Counted and InDoubt are the routers of the keeper's own seat that the two sums have.
 	Counted, InDoubt []wire.ID
@@ -28,6 +29,16 @@ func sideDigests(m *wire.Mass) map[uint16]uint64 {
 		digests[s.Name] = digest(m.Shape+uint32(s.Name), s.Sure)
 	}
 	return digests
+}
+
+// leftApart is by how many passes the last that two routers know of one ring may differ, if they left it together.
+const leftApart = 2
+
+// Together reports whether the side's sure routers left its ring at one time. One that left earlier may have been cut off from the rest since.
+func (s *Side) Together() bool { return s.Last-s.First <= leftApart }
+
+func (s *Side) noteLeft(first, last wire.Pass) {
+	s.First, s.Last = min(cmp.Or(s.First, first), cmp.Or(first, s.First)), max(s.Last, last)
 }
 
 // side finds or begins one. Only those with the lowest names are kept, so each that a total has is complete.
@@ -57,6 +68,7 @@ func (m *Mass) addReturn(seat *wire.Config, row wire.Row) {
 	case standing == wire.In:
 		s.Sure.Add(entry.Record)
 		s.Sure.AddUndated(entry.Undated)
+		s.noteLeft(entry.Return.Left, entry.Return.Left)
 		s.Counted = append(s.Counted, row.ID)
 	default:
 		s.Doubted.Add(entry.Record)
@@ -69,6 +81,7 @@ func (m *Mass) mergeSides(others []wire.SideMass) {
 	for _, other := range others {
 		s := m.side(other.Name)
 		s.Routers, s.Mixed = s.Routers+other.Routers, s.Mixed || other.Mixed
+		s.noteLeft(other.First, other.Last)
 		for own, packed := range map[*tally.Sum][]byte{s.Sure: other.Sure, s.Doubted: other.Doubted} {
 			if len(packed) == 0 {
 				continue
@@ -84,7 +97,7 @@ func (m *Mass) mergeSides(others []wire.SideMass) {
 
 func (m *Mass) packSides() (packed []wire.SideMass) {
 	for _, s := range m.Sides {
-		packed = append(packed, wire.SideMass{Name: s.Name, Routers: s.Routers, Mixed: s.Mixed, Sure: s.Sure.Append(nil), Doubted: s.Doubted.Append(nil)})
+		packed = append(packed, wire.SideMass{Name: s.Name, Routers: s.Routers, Mixed: s.Mixed, First: s.First, Last: s.Last, Sure: s.Sure.Append(nil), Doubted: s.Doubted.Append(nil)})
 	}
 	return packed
 }

@@ -79,6 +79,8 @@ type attempt struct {
 	// due is how many tries the schedule has called for. It may have made fewer.
 	due     int
 	skipped bool
+	// Tries before movedAt went to a former seat, whose word no longer counts.
+	movedAt int
 	// called is the other router to which a try for its own seat went first, and takenBack is set once that entry has been taken back.
 	// While confirming it is the one that has answered.
 	called    overlay.Route
@@ -265,7 +267,7 @@ func (c *Client) Hasten() {
 		if (a.state == confirming || a.state == held) && c.env.Mesh < c.env.Closes(a.pass) {
 			a.state, a.draft, a.called = trying, new(c.router.Draft(a.pass)), overlay.Route{}
 		}
-		if a.state == trying || a.state == doubted {
+		if a.movedAt = len(a.sentAt); a.state == trying || a.state == doubted {
 			if !c.router.Home().At(a.pass).Has(a.called.ID) {
 				c.takeBack(a)
 			}
@@ -282,6 +284,9 @@ func (c *Client) SentAt(p wire.Pass, try uint8) (at time.Duration, ok bool) {
 	return 0, false
 }
 
+// Former reports whether a try that SentAt knows was made before the router moved to its present seat.
+func (c *Client) Former(p wire.Pass, try uint8) bool { return int(try) < c.attempt(p).movedAt }
+
 func (c *Client) attempt(p wire.Pass) *attempt {
 	if i := slices.IndexFunc(c.attempts, func(a attempt) bool { return a.pass == p }); i >= 0 {
 		return &c.attempts[i]
@@ -292,6 +297,9 @@ func (c *Client) attempt(p wire.Pass) *attempt {
 // Acknowledged takes the reply to a try that SentAt knows, and reports whether it is the first to say that the router's seat holds the entry.
 func (c *Client) Acknowledged(from overlay.Route, p wire.Pass, m *wire.Ack) (news bool) {
 	e, a := c.env, c.attempt(p)
+	if c.Former(p, m.Try) {
+		return false
+	}
 	took := e.Since(a.sentAt[m.Try])
 	c.wait += (min(took, 2*e.Blur()) - c.wait) / 8
 	if m.Status == wire.Held && from.ID != e.ID {

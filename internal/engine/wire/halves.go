@@ -69,8 +69,10 @@ const MaxSides = 3
 
 // SideMass is Mass for the entries that have one Return.Side.
 type SideMass struct {
-	Name          uint16
-	Routers       uint32 `wire:"varint"`
-	Mixed         bool
+	Name    uint16
+	Routers uint32 `wire:"varint"`
+	Mixed   bool
+	// First and Last bound the Return.Left of those that are in.
+	First, Last   Pass   `wire:"opt,date"`
 	Sure, Doubted []byte `wire:"opt"`
 }

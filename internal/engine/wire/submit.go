@@ -43,6 +43,8 @@ func (e *Entry) MayCount() bool {
 type Return struct {
 	Side     uint16   `wire:"gate"`
 	Standing Standing `wire:"bits=2"`
+	// Left is the last settled pass of that ring that the router knows of.
+	Left Pass `wire:"date"`
 }
 
 // SideAnswer is that answer, for the pass before the message's own.
