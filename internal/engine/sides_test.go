@@ -8,7 +8,6 @@ import (
 
 	"tidepool.example/tidepool/internal/engine/wire"
 	"tidepool.example/tidepool/internal/protocol"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 // cut parts some routers from the rest.
@@ -92,7 +91,7 @@ func TestAHealedMinorityRefusesWhileOneOfItIsMissing(t *testing.T) {
 	}
 }
 
-func TestOpenAHealedMinorityCountsNoRouterThatHadLeftItEarlier(t *testing.T) {
+func TestAHealedMinorityCountsNoRouterThatHadLeftItEarlier(t *testing.T) {
 	b := newBench(t, 140)
 	side := b.routers[80:]
 	b.cut(side)
@@ -102,13 +101,11 @@ func TestOpenAHealedMinorityCountsNoRouterThatHadLeftItEarlier(t *testing.T) {
 	side[1].served, b.alter = nil, nil
 	b.run(2 * epoch)
 	b.expect("afterwards", 0, 140)
-	var failure error
 	for _, result := range side[1].served {
 		if sure, _, _ := result.Totals.Routers(); sure == 60 {
-			failure = fmt.Errorf("id %d counts 60 of 59", result.Epoch)
+			t.Errorf("id %d counts 60 of 59", result.Epoch)
 		}
 	}
-	testenv.KnownBug(t, 4102, failure)
 }
 
 // The entries are all there, but a long cut may lie between their pass and its end.

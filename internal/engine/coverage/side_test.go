@@ -30,7 +30,7 @@ func (h *history) gathered(routers uint32) bool {
 
 func TestARouterThatComesFromASideIsInThatSidesAnswerForAnEpoch(t *testing.T) {
 	h := counted()
-	want := wire.Return{Side: uint16(h.ring.Name), Standing: wire.In}
+	want := wire.Return{Side: uint16(h.ring.Name), Standing: wire.In, Left: h.ring.Pass - 1}
 	if h.part() != (wire.Return{}) || h.gathered(100) {
 		t.Errorf("before it has left, it has %+v", h.part())
 	}
@@ -66,12 +66,14 @@ func TestARouterThatWasAwayFromItsSideIsNoSurerThereForComingBack(t *testing.T) 
 	for name, c := range map[string]struct {
 		away func(*history)
 		want wire.Standing
+		// later is how many more passes of its side it has then heard of.
+		later wire.Pass
 	}{
-		"it was out":                {func(h *history) { h.miss(6, calm); h.attend(1, calm) }, wire.Out},
-		"it came long after a pass": {func(h *history) { h.miss(4, calm) }, wire.InDoubt},
+		"it was out":                {func(h *history) { h.miss(6, calm); h.attend(1, calm) }, wire.Out, 7},
+		"it came long after a pass": {func(h *history) { h.miss(4, calm) }, wire.InDoubt, 0},
 	} {
 		h := counted()
-		want := wire.Return{Side: uint16(h.ring.Name), Standing: c.want}
+		want := wire.Return{Side: uint16(h.ring.Name), Standing: c.want, Left: h.ring.Pass - 1 + c.later}
 		c.away(h)
 		if h.move(h.settledApart(8, 1000), 2); h.part() != want {
 			t.Errorf("%s: it has %+v, want %+v", name, h.part(), want)

@@ -1,14 +1,12 @@
 package submit
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tidepool.example/tidepool/internal/engine/overlay/overlaytest"
 	"tidepool.example/tidepool/internal/engine/wire"
-	"tidepool.example/tidepool/internal/testenv"
 )
 
 func TestAnEstrangedSeatHasOnlyDoubtsAndHasNotListened(t *testing.T) {
@@ -61,15 +59,13 @@ func TestARouterThatMovesWithinAWindowGivesItsEntryAnew(t *testing.T) {
 	}
 }
 
-func TestOpenALateAcknowledgementOfTheFormerSeatEndsNoTries(t *testing.T) {
-	var failure error
+func TestALateAcknowledgementOfTheFormerSeatEndsNoTries(t *testing.T) {
 	if !moveInWindow(t, func(former *keeper) {
 		former.outcome, former.ended = 1, firstPass-1
 		former.desk.Announce()
 	}) {
-		failure = errors.New("the new seat lacks it")
+		t.Error("the new seat lacks it")
 	}
-	testenv.KnownBug(t, 4102, failure)
 }
 
 // Two keepers that are each other's callers take each other's outcome, and announce that.
