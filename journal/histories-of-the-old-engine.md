@@ -14,7 +14,9 @@ The tests of `presence` and `sampling` feed evidence to one function. Each is li
 Sites and chains needed `against`, `only` and `at_least` in an event. With them the simulator also looks for the islands that a gateway's crash leaves.
 It grants no time to meet across under 1% of the pairs, so the sites here have more paths than that, and the long chains are shorter. Then the promises bind from the first moment.
 
-## What the seats get wrong
+## What the seats got wrong
+
+This section and the table are of `49cb5c3c`. [Reach among seats](reach-among-seats.md) has the mends, and [4101](bugs/4101-seats-leave-out-a-site.md) what is left.
 
 They are wrong in 44 of the 88 new files, and the old engine in 3. They answer 76% on average, and it 68%, but their share includes wrong answers.
 
@@ -27,7 +29,11 @@ They are wrong in 44 of the 88 new files, and the old engine in 3. They answer 7
 
 The seats ignored `revise` when this was measured, so their grade in the three files that have it says nothing. [They now take revisions](revisions-among-seats.md).
 
-## What no test plays
+## What the tests play
+
+`TestHistoryUnderSeats` plays all 88 on seats, each from its own seed. 77 must have no wrong answer, and eleven are expected failures.
+Each must answer 80%, or four fifths of its least share in eight seeds. That is under 20% in four files, where seats refuse nearly everything after the fault.
+`building-drops-briefly` misses its own floor. `crash-amid-stalls` and `blackout-after-a-mixer-crashes` have three calm epochs added, since no router had been eligible in any, and their floors meant nothing.
 
 `TestHistory` plays each file's own seed on the default engine. It leaves out two folders:
 

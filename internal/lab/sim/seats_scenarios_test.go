@@ -3,7 +3,6 @@ package sim
 import (
 	"testing"
 
-	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/testenv"
 )
@@ -52,9 +51,7 @@ func TestScenarioUnderSeats(t *testing.T) {
 
 func TestOpenUnderSeats(t *testing.T) {
 	t.Parallel()
-	const histories = "testdata/histories/"
 	for _, bug := range []openBug{
-		{number: 4101, file: histories + "chain-of-four", seeds: 5, shows: finding(check.KindCoverage)},
 		{number: 4107, file: scenarios + "/replay/real-machines-heavy", nodes: 2000, seeds: 5, shows: answersUnder(0.9)},
 	} {
 		f := bug.load(t)
