@@ -99,6 +99,8 @@ func (n rooms) Refresh(p wire.Pass, m *wire.Submit) {
 			own.standing = m.Entry.Standing
 			n.enterRecord(p, &m.Entry)
 		}
+	} else { // its side's last answer comes with the acknowledgement
+		m.Entry.Return = wire.Return{Side: n.log.Return(s, p).Side, Standing: wire.Out}
 	}
 	m.Evidence, m.Home, m.Base = n.log.Evidence(p), homeTag(&n.seat.Home, p), n.chain.Base()
 }

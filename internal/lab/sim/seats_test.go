@@ -158,3 +158,31 @@ func TestUnderSeatsTheResultIsTheSameOnAnyNumberOfCores(t *testing.T) {
 		t.Errorf("on one core:\n%+v\non three:\n%+v", one, many)
 	}
 }
+
+// Its answer then comes with the acknowledgement of a pass that ends no epoch.
+func TestAHealedMinorityAnswersOnAtALongStep(t *testing.T) {
+	t.Parallel()
+	f, err := scenario.Parse([]byte(`{"seed": 1, "nodes": 200, "epochs": 5, "records": {"regions": 2, "uplink": {"dist": "lognormal", "median": 18, "sigma": 1.2}},
+		"network": {"delay_ms": 20, "jitter_ms": 40}, "events": [{"at": 0.1, "do": "partition", "sides": [0.7, 0.3], "for": 2.5}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := scenario.Expand(f, 48*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan.Engine, plan.Step = mesh.Seats, 8*time.Second
+	p, err := Shipped(plan, NoSabotage)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := playOut(t, newWorld(plan, p, Options{Cores: 1}))
+	for _, e := range report.Epochs {
+		if e.End > 2.9 && e.End < 3.4 && e.Answered < e.Eligible {
+			t.Errorf("%d of %d have answered for the epoch that ends at %v", e.Answered, e.Eligible, e.End)
+		}
+	}
+	if report.Wrong > 0 || report.AnswersChecked == 0 {
+		t.Errorf("%d of %d answers were wrong", report.Wrong, report.AnswersChecked)
+	}
+}
