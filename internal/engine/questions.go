@@ -95,7 +95,9 @@ func otherFiles(a, b wire.Questions) bool {
 // mayAgree reports whether the router should find its way by a peer that asks other questions, since a cut must heal in time, and a joiner be seen.
 // One that brings a revision of its own must first have it taken, or it could cost each seat that it tries an answer.
 func (n *Node) mayAgree(own, theirs wire.Questions) bool {
-	return !otherFiles(own, theirs) && !n.questions.Wary() && (n.seat.Joined || !own.Signed())
+	q := &n.questions
+	taken := n.seat.Joined || !own.Signed() || slices.Contains(q.Shelf().Begun(), q.For(n.env.Current()).Digest)
+	return taken && !otherFiles(own, theirs) && !q.Wary()
 }
 
 // spread tells of a new revision at once. Whoever misses that finds out by the hints.
