@@ -76,8 +76,12 @@ Each wrong seed that has a revision was played on five more, with its revisions 
 | 230000, with the wide records mended | 432 | 6 | 0 |
 | 231000 | 1,710 | 25 | 1, the lingering order |
 | 234000, with one-off questions | 506 | 10 | 1, the document behind the pacer |
+| 236000 | 848 | 5 | 1, below |
 
-Both came from this work's own changes. Half of the rest were labels, most after an operator's word. The others are about who was connected: stray routers that each answer alone, a splinter that is put out as it heals, two rings that one hub joins.
+The first two came from this work's own changes. In the third, routers restarted at 60% loss after a later revision, took no directions until they had fetched it, and founded rings.
+A revision that the mesh has answered under no longer counts as a router's own. On 24 new seeds that scenario went from 13 wrong to 2, and on 60 more it is wrong in 1, and in 5 without its revisions. The 848 scenarios then had 2 wrong.
+
+Over a third of the rest were labels, most after an operator's word. The others are about who was connected: stray routers that each answer alone, a splinter that is put out as it heals, two rings that one hub joins.
 
 ## Open
 
