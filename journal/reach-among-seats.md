@@ -64,6 +64,9 @@ Routers that nobody can dial kept seats, since they had taken a caller for a str
 | A caller from the router's own IP is like a private one. From 8000000220000, which was traced | 14 of 460 wrong | 8 |
 | The other two, with the last two mends above. From 8000000221000, 8000000222000 and 8000000223000, overlooked routers included | 10, 4 and 19 of 1,287 | 8, 8 and 7 to 9 |
 
+Judging callers by their IP alone broke a mesh of two homes, whose gateways could then never be shown to be open: `gateways-move-in-turn` was wrong in 49 of 60 seeds, from 8.
+The swarm did not show that. A router that has dialled at most three IPs now goes by the port too, and 2 of 60 new seeds are wrong.
+
 ## Slow lines
 
 A site behind a slow line answered for itself for good, and its late replies could draw the larger ring's routers away. Now Directions that took over a pass are not acted on.

@@ -15,6 +15,9 @@ const natMemory = 130 * time.Second
 // Each request brings two knocks, so all of vainKnocks come from dialled routers less than once in 250.
 const vainKnocks = 4
 
+// Among fewIPs, all are dialled at once, and only a new port can show that a gateway is open.
+const fewIPs = 3
+
 // Reach finds out whether strangers can dial the router: one has, if a packet comes from an address that the router has not sent to.
 type Reach struct {
 	env *env.Env
@@ -25,6 +28,8 @@ type Reach struct {
 	// dialled has a bit for each address that has been sent to, since rotatedAt and in the natMemory before. A shared bit only delays the proof.
 	dialled   [2][8]uint64
 	rotatedAt time.Duration
+	// ips has a bit for each public IP that has ever been sent to.
+	ips uint64
 	// Until waryUntil its NAT may still let in those that an earlier process has dialled.
 	waryUntil time.Duration
 	// vain counts the knocks that the router has asked for while most routers were strangers to it.
@@ -46,7 +51,7 @@ func (r *Reach) NoteKnock(routers uint32) {
 	for i := range r.dialled[0] {
 		dialled += bits.OnesCount64(r.dialled[0][i] | r.dialled[1][i])
 	}
-	if 2*dialled < min(int(routers), 64*len(r.dialled[0])) {
+	if dialled -= bits.OnesCount64(r.ips); 2*dialled < min(int(routers), 64*len(r.dialled[0])) {
 		r.vain++
 	}
 }
@@ -55,9 +60,6 @@ func (r *Reach) bitOf(a wire.Address) (word int, bit uint64) {
 	if r.env.Since(r.rotatedAt) > natMemory {
 		r.dialled, r.rotatedAt = [2][8]uint64{1: r.dialled[0]}, r.env.Now
 	}
-	if !r.isNear(a) { // many a NAT lets in any port of an IP that has been dialled
-		a.Port = 0
-	}
 	h := wire.Hash(binary.BigEndian.Uint64(a.IP[:8]), binary.BigEndian.Uint64(a.IP[8:]), uint64(a.Port), uint64(r.env.ID))
 	return int(h >> 61), 1 << (h & 63)
 }
@@ -65,7 +67,10 @@ func (r *Reach) bitOf(a wire.Address) (word int, bit uint64) {
 func (r *Reach) noteDialled(to wire.Address) {
 	if !r.open || !r.public {
 		word, bit := r.bitOf(to)
-		r.dialled[0][word] |= bit
+		if r.dialled[0][word] |= bit; !r.isNear(to) {
+			word, bit = r.bitOf(wire.Address{IP: to.IP})
+			r.dialled[0][word], r.ips = r.dialled[0][word]|bit, r.ips|bit
+		}
 	}
 }
 
@@ -76,6 +81,9 @@ func (r *Reach) noteCaller(from wire.Address) {
 	private := r.isNear(from)
 	if !private && !r.public {
 		r.open, r.public, r.witness = false, true, from.IP
+	}
+	if !private && bits.OnesCount64(r.ips) > fewIPs { // many a NAT lets in any port of an IP that has been dialled
+		from.Port = 0
 	}
 	word, bit := r.bitOf(from)
 	if stranger := (r.dialled[0][word]|r.dialled[1][word])&bit == 0; stranger && private != r.public && (private || r.env.Now >= r.waryUntil) {
