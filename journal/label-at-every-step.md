@@ -3,7 +3,7 @@
 **The problem.** `protocol/scope` decides the label at two ids an epoch, and with the five files beside it has 2,750 lines. It knows "two ids" as three fields, chooses among memories by a vote that
 runs with the mixing, and leans on links for goodbyes, roll calls and copied disks. Seats end an epoch every E/12, have no links, and pay 0.3 B/s for each byte that goes to or from every router.
 
-**The result** is `engine/label`: 1,270 lines, 960 without comments and blanks. The aim was 900. It uses `scope` only for what disks hold.
+**The result** is `engine/label`: 1,400 lines with comments. The aim was 900. It uses `scope` only for what disks hold.
 
 ## Options
 
@@ -23,9 +23,11 @@ The cost of a run: in a mesh of over 1,000, a fall may be from up to 0.2% below 
 | Weights, the council and its vote | The news keeps three memories, each the first in a total order: the newest, the largest, and the one that claims to know better. The census chooses. So news merges in any order |
 | Counting newcomers, and `Mixed` for those that judged by another memory | Routers that are *not* new say so, naming the fall, and only in a minority. Silence ends no label. It costs a step, of the two epochs allowed |
 | Leaves by date, `Unsure`, and greetings between links | Each router knows which sizes had it, and names them in its goodbye. Whoever hears one adds it to its own entries |
-| The roll call | Every pass is one, even if all are joiners. A word is about the last pass, and is refused without one |
+| The roll call | Every pass is one, even if all are joiners. A word is about the last pass. Without one it waits 12 s, and a router that has heard nobody for 3 s takes a word of 1 |
 | Tags heard of before the first count | The most routers in any pass before the first answer |
-| What refused ids may have hidden, and copies of disks | Nothing: see the losses below |
+| Greetings that tell a copy of a disk | A minority counts distinct marks. Each process that a side with half takes in writes a new one |
+| What refused ids may have hidden | After an epoch without an answer, routers that no answer has had make up no half |
+| The term of a lone router's word | The word goes by its age, and covers any disk that knows no more routers than it did |
 
 **Bug 4003** was a goodbye taken off an answer that still counted the leaver, because only the count could tell whether its last record had got in. A goodbye now names the first epoch
 for which the router has sent no entry. If that last entry is lost, the label shows for one step, which is the safe side. `TestOnSeatsAGoodbyeHidesNoCrash` covers it. The mixers' engine still has the bug.
@@ -54,20 +56,76 @@ An earlier release's polite leaves are taken off for good.
   The test plays 36. It was loosened twice, both times toward the promise: its grace runs from the first answer without a reason, and either side may take off a leave.
 - **The swarm,** 3,503 new scenarios of up to 60 routers: none was unlabeled or mislabeled, and one had a wrong `since`. Four had too few joiners, which is the count's doing.
 - **The real day** without odd routers, for a day: the label was on 35% of ids with 10 routers and 10% with 25. The manual has 31% and 12% for the mixers, over more days.
-- **The old histories:** `go test ./internal/protocol/labeltest -run . -seats`. Of 171, 117 pass, and 7 more end right where the mixers have an open bug (1210, 2284, 2285, 3430, 3431, 3432). 47 fail. They are sorted by their messages, and not all were traced:
 
-| Fail | Why |
+## The mixers' histories on seats
+
+`go test ./internal/protocol/labeltest -run . -engine seats` takes two minutes of a core. Without `-engine` both play, as in CI. At first 50 of 176 tests failed on seats. By cause, each test once:
+
+| Tests | Cause | Now |
+| --- | --- | --- |
+| 7 | **False `whole`:** copies of a disk made up a minority's half | Mended by marks. Two forms with a disk of `b1624841` are open |
+| 2 | **False `whole`:** new routers made up the number in a power cut or amid refusals | Mended |
+| 1 | **False `whole`:** a written-off router booted in a lost one's place, and left | Mended: a stranger in a size that is only equal shows a loss |
+| 1 | **False `whole`:** a leap before a process's first answer passed for 30 hours | Mended |
+| 2 | **False `whole`:** a leaver came back and crashed, and no answer's pass had it | Open, 4104. The promise allows it |
+| 13 | A word was refused, or a lone router's was outranked by later disks | Mended, but for two forms that belong to 620 |
+| 1 | One router from a larger side drew a side into its ring, and to its memory | Mended: the memory that most have brought prevails |
+| 3 | False `partition`: two leavers with one tag; polite replacements under a fall | Open, 368 and 2741 |
+| 7 | The mixers' open bugs did not show | Plain tests on seats, but for 1210 and 2284 |
+| 1 | False `partition`: a joiner did not learn that a size had it, and left | It passes by another draw, and is not mended |
+| 12 | They named the mixers' packets or fields, or were timed by ids of E/2 | Restated, or in `mixers_test.go` |
+
+**Restated for seats.** The mixers play each as before.
+
+| History | On seats |
 | --- | --- |
-| 7 | They look for the old engine's packets or fields |
-| 3 | They are timed so that no id of E/2 shows a change, and a step does |
-| 6 | The engine gave no answer, or joined the wrong ring |
-| 13 | **A word before a router's first pass is refused. One that a lone router gives on a wrong clock may have to be given again,** since later disks outrank it |
-| 9 | **A copy of a whole disk passes for the original.** Copies can make up a minority's half, and two polite stops under one tag are one |
-| 9 | **Rules that were dropped.** Five say `whole` where the mixers do not: over half are replaced, or a leaver returns and crashes, and no answer shows it; or a stranger boots in a lost router's place and leaves. Four err toward the label, or give another usual count |
+| Any that gives a word | The operator tries again while it is refused, for up to 2E, and the test fails after that. Amid refusals it may be refused, and the loss must be labeled all the same |
+| Joiners that no id may show; replacements that keep the count | Timed for a step of E/12 |
+| A router that misses results | It misses nothing, since a result comes with an acknowledgement |
+| Greetings that come again | All packets of the earlier processes do |
+| `Newcomers` in the memory | The side must be a minority throughout |
+| All restart before the first answer | The cut-off pair must say `partition of 6`, where the mixers refuse |
+| Joiners that lose the mesh before any pass | They wait for `found` |
+| A joiner's second leave | The first answer may still count the crashed router |
+| A router that moves before the first answer | A usual count of 2 is allowed beside 6, as the promise has it. This is looser |
+| A lone router's word, and one more router comes | `whole 2` is allowed, since it has answered `whole` meanwhile. This is looser |
+
+Eleven tests need the mixers: their disks, attempts, turns without receipts, a lost hand-in, heirs, results sent to a copy, packets of `b1624841`, and the roll call of a large side.
+
+| Option | Outcome |
+| --- | --- |
+| A new tag for each counted process, in place of a mark | Not built. A restored backup would no longer take back its goodbye (368) |
+| Marks without a limit | Not built. 64 take 200 bytes on a minority's halves. From there on routers are summed, and copies count |
+| Unseen routers only after a power cut | Not taken. It keeps two histories `whole` in which over half are replaced one by one within one spell of refusals, and leaves the one in which they are replaced at once. The two now belong to 1210 |
+| Unseen routers in every pass | **Wrong, and for half an hour on the main branch.** A result comes with the next acknowledgement, so a launch of 3,000 made a minority of itself. The label's own swarm has no launch that large |
+| A minority ends when all but its polite leavers are back | The oracle convicted it: leavers are among the lost |
+| A returning leaver tells a few routers, as a goodbye does | Not built: about 25 lines, and an order among its messages |
+
+## The swarm of the label
+
+`swarm --seed 9000000240000 --epoch 48s --max-nodes 60`:
+
+| Engine | Offsets | Wrong scenarios | By the label | Answered |
+| --- | --- | --- | --- | --- |
+| Mixers | The first 142 | 0 | 0 | 96.6% |
+| Seats, before | The same | 11 | 9 | 97.7% |
+
+Nine of the first 11 had one cause. A word capped the old sizes but left them ripe, so a crash just after it was a shortfall at once, where the promise starts the recent most afresh.
+Now no size is ripe for an epoch after the word's answer. Starting E/6 sooner was convicted in 8 of 1,398 scenarios, and E/2 sooner in 3 of 1,054: a side that has said `whole` of a count may not then label it. Others, each seen once or twice:
+
+| Wrong | Mend |
+| --- | --- |
+| A word was dropped at the next whole answer, before any entry had carried it | It is kept for E/2 |
+| A word amid a staggered boot covered routers that were starting | Passes of the next E/4 raise its count |
+| A goodbye that came after a keeper's own entry was a step late | Keepers add theirs as they sum |
+| A lone router outranked its side, for having had a joiner | Its memory is dated by that joiner's answer |
+| `since` was late amid overlapping cuts | It is the earliest of the memories that meet, after the side was last whole |
 
 ## Open
 
-- `since` can be too late: after one answer that only a stalled keeper decided was whole (swarm 11548 with `--turn 1`), or if a router hears another side's result and is at once alone again (32143).
+- After a word without an answer, a loss soon after the first answer is labeled a few steps before the checker allows it (9000000241183, 9000000243489). 9000000248649 is not traced.
+- Three say `whole` where the checker wants the label. In 9000000243766 a loss just after a word shows a step late. In 9000000247052 the checker takes joiners of an answer before the fall for new, which the promise does not. 9000000246400 is not traced.
 - If all keepers of a side have heard no result, and its other routers have within two steps, a pass decides from no memory. The engine gives a result with its acknowledgements, and no run has shown it.
 - Where every pass outlasts a step, each seat goes on from its own last memory, and nothing brings them together until one is prompt.
 - Over 32 polite leaves at once are not taken off. Only four sizes from over an epoch ago are kept, so leaves and returns across more steps down may end a shortfall early.
+- A new mark is no reason for a write. Copies that replace routers one for one, and then lose power, count as one in a minority.

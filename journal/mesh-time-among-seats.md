@@ -15,7 +15,7 @@ Most polls end after four probes. A router that would be the first to leave a ti
 | --- | --- |
 | Memory when calm | 336 bytes, beside the stopwatch |
 | A stamp, its observation and a tick | 95 ns |
-| Probes of a router that gets stamps | One an epoch, for the stopwatch's witnesses: 4.0 B/s on the package's network, with the probes for 4% of lost round trips |
+| Probes of a router that gets stamps | One an epoch, for the stopwatch's witnesses: 3.6 B/s on the package's network, with the probes for 4% of lost round trips |
 | Probes of a keeper | One in 2.5 passes, since halves carry no stamp: about 16 B/s |
 | All probes and replies on the real day, 10,000 routers | 5 of 166 B/s, the engine's searches included. Half get no reply; some contacts are behind NAT |
 | Code | 1,250 lines with comments, where 900 were the aim |
@@ -37,24 +37,49 @@ Each row was measured by itself, in this order. "Alone" is the package's own net
 
 The engine also entered records undated, so values that had expired while a router was off were counted (252 of 987 answers in `off-while-the-time-is-put-back`), and judged ages at the draft in place of the epoch's end.
 
+## The second reading
+
+Rates are over seeds of the one case, before and after that change alone.
+
+| Wrong | Cause | Rule now | Wrong seeds |
+| --- | --- | --- | --- |
+| `open-routers-clocks-wrong`: routers leapt and returned, and were left out | Four wrong clocks were most of the seven that could be dialled | The first to leave needs a lead that those whom it has not heard cannot undo | 8 of 60, then 0 of 100 |
+| `one-clock-ahead-among-unset`: the same | A poll of four had met only the other side, and the router took itself for a stray | A stray follows at once only to a time under a pass away | 7 of 100, then 0 |
+| A keeper 10% slow was left out | Its estimate of its drift had decayed | That halves in E/2, where it did in E/12 | 2 of 150, then 0 |
+| Two fast clocks cost six passes | Each took the other for a fellow that it had left behind | Not if they are under a fifth, and near | 96.9% answered, then 97.7% |
+| Values were missing after a reboot | Probes went to contacts behind NAT, so no three clocks had backed their date | A reply says if its time is backed. Until then an unanswered probe is repeated to a keeper | 3 scenarios of the ages, then 0 |
+| A mesh behind NAT stayed on the old time | No router could hear half of its side | Eight clocks will do, if no fellow's poll has found one on the old time | 1 scenario |
+| A router that was cut off answered on the old time | It still waited for half of its side | After 2E/3 of silence it goes by its own clock, unless that was outvoted | 1 scenario |
+| A router was a joiner in an epoch that had to have it | Mesh time moved by 3 s, which is no leap, and its start did not | The start moves along | 6 of 782, then 0 |
+| Scattered clocks | [Bug 4050](bugs/4050-scattered-clocks-keep-leaping.md) | | |
+
+**The checker convicted right answers** in eight scenarios of the ages. Its witness tried one moment at which all had read their records, which fits the mixers. Under seats each router reads at its own, so records that all changed or expired near an end fitted none.
+The simulator now tells it when each has read, and whether the values had expired. As before, only a legal set is tested.
+
+| Tried | Outcome |
+| --- | --- |
+| A router that leaps back takes up its former log | 18 of 200 seeds of the second case were wrong, and then 7. It failed where the router came back as a keeper. Left out, since mending the leaps ended all |
+| No rule for strays at all | Two keepers that run fast cost 6 points more of the answers |
+| Routine probes to a keeper's own callers | Wrong in 65 of 100 seeds with two slow clocks: the callers follow its stamps, and bear it out |
+
 ## Result
 
-`swarm --seed 1000000004000 --epochs 5000 --max-nodes 60 --epoch 48s`, seeds that had guided no fix:
+`swarm --max-nodes 60 --epoch 48s`, with the clocks' seeds from 1000000240000 and the ages' from 1500000240000:
 
-| Engine | Wrong scenarios | Answered |
-| --- | --- | --- |
-| Mixers | 0 of 384 | 82.5% |
-| Seats | 6 of 384 | 80.2% |
-
-They were not traced. No router leaps in 4233 and 4426, and none before the wrong epoch in 4125. In 4160, 4238 and 4459 the clock may have a part.
+| Engine | Family and offsets | Wrong scenarios | Answered |
+| --- | --- | --- | --- |
+| Mixers | Clocks, the first 302 | 0 | 83.8% |
+| Seats, before | The same | 0 | 80.7% |
+| Seats | Clocks, 782 from 247000, which guided the last three mends | 1 | 78.3% |
+| Mixers | Ages, the first 285 | 0 | 85.0% |
+| Seats, before | The same | 10 | 82.8% |
 
 ## Open
 
-- **A router that leaps alone and comes back is out, where it should be in doubt** (1000000003300). It had heard five of seven clocks. `beginTimeline` starts a log with a gap, and the ring has settled meanwhile.
-  The mend is to doubt the epochs under way after a leap, unless the router's side was the smaller one.
-- **`Lead` does not delay a draft.** A router that is over E/120 ahead, on a slow upload with no right wall clock, fixes its record before the blur. No scenario has shown it.
-- **Scattered clocks never stop leaping** (4050). With 100 clocks spread over a year, 6 of 10 seeds leap again in epochs 12 to 22, three of them about once a router. So does 1 of 10 over an hour, and none over seconds. Some leap again after 50 epochs. `TestOpenScatteredClocksStopLeaping` is the expected failure.
+- **A router that leaps alone and comes back is out, where it should be in doubt.** `beginTimeline` starts a log with a gap, and the ring has settled meanwhile. The two cases above no longer have such a leap.
+- A router that is cut off before all clocks are set answers alone on the old time (1000000247610). Its own right clock had probably been outvoted.
 - If all open routers' clocks are wrong alike, one of 60 leaps and returns in 1 of 100 seeds: `go test ./internal/engine/clock -seeds 100`.
+- **`Lead` does not delay a draft.** A router that is over E/120 ahead, on a slow upload with no right wall clock, fixes its record before the blur. No scenario has shown it.
 - A clock that begins to drift understates its error until its second move, which takes a keeper up to five passes.
 - Polls cost up to 3 kB/s a router for about ten seconds when all of 100 found a time at once, and 1 kB/s at an appeal if most wall clocks disagree. They draw on no budget, and were not measured above 200 routers.
 - A stamp in `Half` would save the keepers' probes.

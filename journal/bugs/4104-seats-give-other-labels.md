@@ -1,9 +1,14 @@
 # 4104: seats give false labels that the mixers do not
 
-Status: open.
+Status: open for the histories below. [The label at every step](../label-at-every-step.md#the-mixers-histories-on-seats) has those that are mended.
 
-**Found by** playing the label's histories on seats: `go test ./internal/protocol/labeltest -run . -seats`. [The label at every step](../label-at-every-step.md#checks) sorts those that fail.
+**Found by** playing the label's histories on seats: `go test ./internal/protocol/labeltest -run . -engine seats`.
 
-**Cause.** The label of the seats goes by counts. It lacks the mixers' rules for copied disks, and for routers that are replaced between two answers.
+| A side says `whole` | Cause | Expected failures |
+| --- | --- | --- |
+| A router left politely, came back and crashed | No pass that answered had its new process, so its leave stays taken off. The refusals of a rolling restart can hide it for an epoch | `TestARouterThatCrashesJustAfterAPoliteRestartIsMissed`, `TestARefusalHidesNoReturnFromAPoliteLeave`, and seed 2 of `TestARollingRestartHidesNoCrash` |
+| Copies of a disk of `b1624841` make up a minority's half | Such a disk has no mark, and counts by its tag only if it has missed the mesh's growth. Copies that come amid an epoch of refusals make no minority at all | One form of `TestCopiesOfAnEarlierReleasesDiskMakeUpNoHalfOnceTheMeshHasChangedItsSize`, and `TestCopiesOfAnEarlierReleasesDiskThatComeAmidLongRefusalsMakeUpNoHalf` |
 
-**Test.** `TestOpenOnSeatsCopiesOfAWholeDiskMakeUpNoMinoritysHalf`, an expected failure.
+Copies also count once a minority has 64 distinct routers of its own.
+
+Seats have bugs 368, 620, 1210 and 2741 in more histories than the mixers, each toward `partition`. Those call `openOn(seats, ...)`.
