@@ -1,6 +1,7 @@
 package label
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -58,8 +59,8 @@ func (p *pass) forgive(w word) (forgave bool) {
 	if !says {
 		return false
 	}
-	if p.Afresh = max(p.Afresh, w.Date); w.Joining == 0 && p.Afresh == w.Date { // the side has had those that it counted for some time
-		p.Afresh -= p.steps() / 6
+	if slices.ContainsFunc(p.Sizes, func(k size) bool { return k.From <= w.Date && w.Date <= cmp.Or(k.To, p.memory.date()) }) { // it is about an answer
+		p.Afresh = max(p.Afresh, w.Date)
 	}
 	if p.Count == 0 {
 		p.Expected, p.Met = min(p.Expected, w.Count), min(p.Met, w.Count)
