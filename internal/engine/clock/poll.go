@@ -161,11 +161,14 @@ func (c *Clock) watchWall(now, wall time.Duration) {
 	if (wall - c.appealed).Abs() > off/2 {
 		c.appealed, c.appeals, c.appealAt = wall, 0, now
 	}
-	if now >= c.appealAt {
+	if now >= c.appealAt || c.cutOff(now) && !c.outvoted(now, wall) {
 		c.appealAt, c.appeals = now+c.about(now, c.epochs(1<<c.appeals)), min(c.appeals+1, slowestAppeal)
 		c.openPoll(now)
 	}
 }
+
+// cutOff holds just before the router may answer for itself, which it must do by its own clock.
+func (c *Clock) cutOff(now time.Duration) bool { return now-c.heardAt > c.epochs(2)/3 }
 
 // outvoted reports whether a quorum has found the wall clock wrong, and it has not been set since.
 func (c *Clock) outvoted(now, wall time.Duration) bool {
@@ -251,8 +254,10 @@ func (c *Clock) convinced(now time.Duration, b *ballot, own, rival candidate) bo
 	}
 	// No peer keeps that time yet, so the router would be the first.
 	side, shown, needed := cmp.Or(int(c.count(now)), len(c.poll.asked)+1), b.shownBy(own.offset), sureLead
+	// Behind NAT no router may hear half. It is then enough that no fellow's poll has found a clock on its time.
+	unanimous := own.standing.Depth == 0 && rival.seen.Clocks >= 2*quorum
 	switch {
-	case round < heardRound || 2*heard <= min(side, electorate):
+	case round < heardRound || 2*heard <= min(side, electorate) && !unanimous && !c.cutOff(now):
 		return false
 	case len(c.poll.asked) < electorate: // those that it cannot ask, as behind NAT, may all show its time
 		needed = min(needed, side-heard+1)
