@@ -124,6 +124,8 @@ func (n *Node) advance(now protocol.Instant) {
 	if (timeline{n.clock.Synced(), n.clock.Leaps()}) != n.timeline {
 		n.agenda.Leap(time.Duration(n.env.Mesh - expected))
 		n.beginTimeline()
+	} else if now-n.born < 2*n.env.Epoch {
+		n.log.Redate(n.clock.At(n.born))
 	}
 }
 

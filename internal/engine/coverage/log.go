@@ -175,5 +175,8 @@ func (l *Log) Rejoining(s env.Schedule, p wire.Pass) bool {
 // Size is that of the last pass that the router was with.
 func (l *Log) Size() uint32 { return l.size }
 
+// Redate moves the start of the process, when mesh time has moved by less than a leap.
+func (l *Log) Redate(started meshtime.Time) { l.past.started = started }
+
 // Started is when the process began.
 func (l *Log) Started() meshtime.Time { return l.past.started }
