@@ -29,15 +29,18 @@ var (
 
 const someTick tick = 3_800_000_000
 
-func box(keys ...mesh.Key) *Box { return NewBox(&mesh.File{Name: "lantern", Epoch: epoch}, keys) }
+func box(keys ...mesh.Key) *Box {
+	return NewBox(&mesh.File{Name: "lantern", Epoch: epoch, Engine: mesh.Mixers}, keys)
+}
 
 // bothForms seals a payload in the short form and in the long.
 func bothForms(from, to *Box, payload []byte) [2][]byte {
 	return [2][]byte{from.sealFor(nil, someTick, to.id, payload), from.sealLong(nil, someTick, somewhere, payload)}
 }
 
-func fixedPair() (sender, receiver *Box) {
-	sender, receiver = box(keyA), box(keyB, keyA)
+func fixedPair() (sender, receiver *Box) { return fixed(box(keyA), box(keyB, keyA)) }
+
+func fixed(sender, receiver *Box) (_, _ *Box) {
 	sender.id, sender.shortStart, sender.longStart, receiver.id = 0x0102030405060708, 9, 9, 1
 	return sender, receiver
 }
@@ -57,6 +60,12 @@ func TestLargestPayloadFitsTheNarrowestPath(t *testing.T) {
 
 // This spells the format out from its primitives, so that only Format's number can change without it.
 func TestWireFormatIsFixed(t *testing.T) {
+	checkWireFormat(t, 6, nil, box(keyA), box(keyB, keyA))
+	checkWireFormat(t, 7, []byte{12}, seatsBox(epoch/12, keyA), seatsBox(epoch/12, keyA))
+}
+
+func checkWireFormat(t *testing.T, packetFormat int, associated []byte, sender, receiver *Box) {
+	t.Helper()
 	bytesOf := func(format string, args ...any) []byte {
 		raw, err := hex.DecodeString(strings.ReplaceAll(fmt.Sprintf(format, args...), " ", ""))
 		if err != nil {
@@ -70,19 +79,19 @@ func TestWireFormatIsFixed(t *testing.T) {
 		return h.Sum(nil)
 	}
 	subkey := func(use string) []byte {
-		return mac(keyA[:], bytesOf("%x 00 0000000df8475800 %x", fmt.Sprintf("tidepool %d %s", Format, use), "lantern"))
+		return mac(keyA[:], bytesOf("%x 00 0000000df8475800 %x", fmt.Sprintf("tidepool %d %s", packetFormat, use), "lantern"))
 	}
 	aead, err := chacha20poly1305.NewX(subkey("cipher"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	short, long := bytesOf("800009 0102030405060708"), bytesOf("d%x 0102030405060708 0000000a 00", Format)
+	short, long := bytesOf("800009 0102030405060708"), bytesOf("d%x 0102030405060708 0000000a 00", packetFormat)
 	long = append(long, mac(subkey("check"), bytesOf("%x 00000000e27f6600 00 00000000000000000000ffffc0000201 1d10", long))[:3]...)
 	want := [2][]byte{
-		aead.Seal(short, bytesOf("%x 0000000000000001 000389fd98", short), []byte("hi"), nil),
-		aead.Seal(long, bytesOf("%x 00000000000000", long), []byte("hi"), nil),
+		aead.Seal(short, bytesOf("%x 0000000000000001 000389fd98", short), []byte("hi"), associated),
+		aead.Seal(long, bytesOf("%x 00000000000000", long), []byte("hi"), associated),
 	}
-	sender, receiver := fixedPair()
+	fixed(sender, receiver)
 	for i, datagram := range bothForms(sender, receiver, []byte("hi")) {
 		if !bytes.Equal(datagram, want[i]) {
 			t.Errorf("got %x, want %x", datagram, want[i])
@@ -93,8 +102,8 @@ func TestWireFormatIsFixed(t *testing.T) {
 func TestOtherMeshesCannotRead(t *testing.T) {
 	for name, other := range map[string]*Box{
 		"key":   box(keyB),
-		"name":  NewBox(&mesh.File{Name: "lanterns", Epoch: epoch}, []mesh.Key{keyA}),
-		"epoch": NewBox(&mesh.File{Name: "lantern", Epoch: time.Second}, []mesh.Key{keyA}),
+		"name":  NewBox(&mesh.File{Name: "lanterns", Epoch: epoch, Engine: mesh.Mixers}, []mesh.Key{keyA}),
+		"epoch": NewBox(&mesh.File{Name: "lantern", Epoch: time.Second, Engine: mesh.Mixers}, []mesh.Key{keyA}),
 	} {
 		for i, datagram := range bothForms(box(keyA, keyB), other, []byte("hi")) {
 			if _, err := other.open(nil, someTick, datagram); !errors.Is(err, []error{ErrMisdirected, ErrWrongKey}[i]) {
