@@ -1,0 +1,77 @@
+# Everything that users have, under seats
+
+## The question
+
+The switch should be a flip and a deletion. So seats were made the default in a copy, and every test on real processes was run on it, with the finders' scripts and the audit's small scenarios.
+[The flip](patches/seats-by-default.patch) makes `Seats` the zero `Engine`. It keeps `engine = "mixers"` until the deletion, and has the changelog's upgrade step.
+
+| | First run, `49cfef8e` | Last run |
+| --- | --- | --- |
+| `cmd/tidepool` | 45 of 60 | CMD |
+| `internal/daemon` | 78 of 84 | All |
+| Its durability tests | 73 of 101 | DUR |
+| The API, commands, demo, rig and embedding | 203 of 213 | All |
+| The finders' scripts | 122 of 151 | Those that failed were run again: see [what is left](#what-is-left) |
+| The four cases that are scripts | | All |
+
+Most first failures were one-off questions, which seats then refused, and one behaviour of `accept-losses --force` that a fixture of 26 tests leans on.
+
+## What was broken
+
+| Fault | Cause | Mend |
+| --- | --- | --- |
+| `malformed` packets among routers of one build | A router drafted itself as out, without its record. Its excuse then lapsed within the window, and it sent a doubt with no record. Keepers dropped every try, so it was neither held nor doubted. 14 packets in 75 scenarios of the swarm | It adds the record. The launch of 3,000 in which it was seen was not repeated, so that this was its cause is an inference |
+| **Format 7 could not grow.** Half a mesh on a later build stopped all answers | Checksums covered added fields, which an earlier release drops. A later kind counted as malformed | `codec.Checksum` leaves added fields out. The test of a later release had only ever grown the old engine's messages |
+| **Two routers that had moved, and were then cut off together, each answered for itself** | Plain routers refreshed their contacts every 6 to 12 epochs, and keepers never | Below |
+| A member that had restarted advised `tidepool found`, and accepted it | Until it had a seat it did not count as joined | Being a member counts |
+| A founded mesh of one had to be founded again after a restart | It was taken for a router that had run alone for lack of contacts | Its seeds count as contacts |
+| `dial_out_only` on loopback | In a small mesh a router has soon dialled everyone, so no stranger is left to prove it open | It warns after four requests for a knock that were made while most routers were strangers |
+| The page fetched the hour's history with every answer | It went by the id | It goes by the stretch of ids that the history takes one answer from: a sixth of the fetches |
+| Members were told that those who see their record keep changing | True of mixers. Keepers stay | The account and the security page say so |
+| A value that was set again was missing under a later `max_age`, **on both engines** | [The fix of 4020](bugs/4020-unchanged-value-wears-flash.md) | There |
+
+### Contacts
+
+The gap between refreshes is now at most E/3 for each 62 routers of the ring, and keepers refresh from their partners. Each pair of figures is on the same seeds.
+
+| | Before | After |
+| --- | --- | --- |
+| A pair moves and is cut off 1.2 E later, 9 routers: wrong | 22 of 40 | 0 |
+| The same among 40 | 26 of 40 | 0 |
+| The swarm from 2500000, 951 scenarios: wrong or overlooked; answered | 5; 87.5% | 7, mostly others; 87.7% |
+| The real day of 25, 100 seeds | 95.9% at 620 B/s | 94.4% at 659 B/s |
+
+The first two rows are of a first form, with a flat E/3 under 62 routers, which is the same rule there. The last row's shares differ by about their error, but the bytes are a real cost.
+From about 200 routers on, the gap is longer than that 1.2 E, so the fault remains for a side of which *all* have just moved. A router that noticed its own move could ask at once, but behind NAT it seldom can.
+
+## Dates and ids
+
+Disks and signed texts [hold half epochs](step-in-the-shell.md), so there is nothing to migrate. That had only been tested from one build to itself.
+`TestAFolderOfEachReleaseMeansTheSameUnderAnyStep` now opens all seven releases' folders at 2, 5 and 16 steps, and plays each to its first answer, for its label, that label's time and its revision.
+
+The upgrade was played once by hand, from `c128aa3c` with six routers and a revision waiting. Half upgraded, both sides said `partition` and `other_format`. All upgraded, they said `whole` within two epochs, and the revision began at its signed time.
+A `step` of half an epoch gave the old ids, and `c128aa3c` then took the folders back. It refuses a mesh file that has `step`, which the changelog now says.
+
+## A metered line
+
+The real day among 10,000, at `03c43e02`. Passes cost the bytes, and there are 12 an epoch whatever the step. So the epoch is the setting, and a longer step only costs age.
+
+| Epoch, step | Seeds | Age, p99 | B/s | Busiest |
+| --- | --- | --- | --- | --- |
+| 48 s, 4 s | 61 | 7.7 s | 102 | 5,256 |
+| **4 min, 20 s** | 61 to 63 | 36 s | 17.6 to 17.9 | 719 to 890 |
+| 5 min, 25 s | 61 | 45 s | 13.4 | 564 |
+| 6 min, 30 s | 61, 62 | 53, 56 s | 11.0, 11.3 | 479, 523 |
+| 6 min, 3 min | 61 | 201 s | 9.7 | 367 |
+
+At 4 minutes, 1,000 routers send 30 B/s and 200 send 43. None of these was wrong, and they answered from 97.9%. An hour earlier, seed 61 among 1,000 at 4 minutes was wrong twice, at one router that was back from a long blackout.
+
+## What is left
+
+LEFT
+
+## Wrong guesses
+
+- **That short epochs would trouble the seats.** The tests' epochs of 2 to 4 s pass as they are. The demo did refuse its first ids twice, but only beside a simulation on its cores.
+- **That a script's conviction was a wrong answer.** `one-way-cut-with-pause` convicts a router that serves the mesh's answer after its own cut. Its checker is older than `covers_this_router`.
+- **That tests with short epochs try the step.** Up to 8 s the default step is half an epoch. So `cmd/tidepool` was also run at about 12 steps: three tests had counted ids where they meant time, and no feature failed.
