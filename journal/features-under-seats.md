@@ -64,14 +64,38 @@ The real day among 10,000, at `03c43e02`. Passes cost the bytes, and there are 1
 | 6 min, 30 s | 61, 62 | 53, 56 s | 11.0, 11.3 | 479, 523 |
 | 6 min, 3 min | 61 | 201 s | 9.7 | 367 |
 
-At 4 minutes, 1,000 routers send 30 B/s and 200 send 43. None of these was wrong, and they answered from 97.9%. An hour earlier, seed 61 among 1,000 at 4 minutes was wrong twice, at one router that was back from a long blackout.
+At 4 minutes, 1,000 routers send 30 B/s and 200 send 43. None of these was wrong, and they answered from 97.9%. Seed 61 among 1,000 is wrong: see below.
 
 ## What is left
 
-LEFT
+**The audit.** 30 of its 41 scenarios ran, with ids in half epochs, which is all that its judge knows. The rest have 16 to 900 routers, and had no time. Two were wrong at first: `moves`, as above, and `start-in-cut`,
+where 13 routers once counted 11 in a steady one-way cut. That was on busy cores and was not traced. It did not show in 240 simulated cuts, nor in one run on a later build. Four fail for want of answers:
+
+| Scenario | What is refused |
+| --- | --- |
+| `partitions` | After an even cut of 30, an id that began 0.2 E after it: doubts outlast the claims |
+| `uneven-random` | One calm id at half of 35 routers, for doubts |
+| `labels-4`, `labels-6` | A router that is left alone by overlapping one-way cuts does not answer for itself. It still hears others, which is probably why |
+
+**Scripts that `c128aa3c` passes.**
+
+| Script | Under seats | Verdict |
+| --- | --- | --- |
+| `balanced-contact-second-mesh` | A new hub behind the contact's balanced address never joins, nor do those that are sent to it | Open. Only a seat's first keeper calls a seed while all is calm, and its flow stays pinned to the old hub |
+| `dashboard-follows-small-side` | The dashboard shows a side of 4 while 11 of the other's 12 restart | The script expects a refusal. By reading, the one that ran on now answers for itself, as it may |
+| `isolated-writes-earn-twice` | 28 writes of `state` in 28 starts, where its limit and `c128aa3c` have 22 | The ration is now in bytes, and far from spent. The further writes were not traced |
+| `one-way-cut-with-pause` | Convicts answers that say `covers_this_router: false` | The script is outdated |
+| `preview-misses-its-own-mixing` | Sees no swap | Its 16 routers are probably one seat |
+| `shared-address` | One launch in 42 first answered for the founder, with 24 joining | Allowed, if they started after that epoch did. Not traced, nor run on `c128aa3c` |
+
+Scripts with an epoch of 9 s or more work out ids as half epochs, so they need that `step`. The first run gave them the default, and some may have passed by seeing nothing.
+
+**One wrong answer is traced and open.** `sim scenarios/real-day.json --engine seats --nodes 1000 --epochs 10 --epoch 4m --seed 61`: a router whose clock runs 10% fast answers for itself in a long blackout, ahead of time. It then leaps back, and serves the mesh's answers for two of the same ids.
+
+**The flip** leaves the README, the manual and the simulator's tests of the old engine as they are. The audit's upgrades become one wave from `c128aa3c`, since formats 6 and 7 do not talk.
 
 ## Wrong guesses
 
-- **That short epochs would trouble the seats.** The tests' epochs of 2 to 4 s pass as they are. The demo did refuse its first ids twice, but only beside a simulation on its cores.
+- **That short epochs would trouble the seats.** The tests' epochs of 2 to 4 s pass as they are. The demo did refuse its first ids twice, but only on cores that other tests were filling.
 - **That a script's conviction was a wrong answer.** `one-way-cut-with-pause` convicts a router that serves the mesh's answer after its own cut. Its checker is older than `covers_this_router`.
 - **That tests with short epochs try the step.** Up to 8 s the default step is half an epoch. So `cmd/tidepool` was also run at about 12 steps: three tests had counted ids where they meant time, and no feature failed.

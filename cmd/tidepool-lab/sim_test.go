@@ -19,7 +19,7 @@ func runLab(args ...string) (code int, stdout, stderr string) {
 }
 
 func TestSimPrintsItsFiguresAsJSON(t *testing.T) {
-	code, stdout, stderr := runLab("sim", "../../scenarios/lanternmesh.json", "--nodes", "50", "--epochs", "2", "--epoch", "30s", "--seed", "4", "--json")
+	code, stdout, stderr := runLab("sim", "../../scenarios/lanternmesh.json", "--nodes", "50", "--epochs", "2", "--epoch", "30s", "--step", "15s", "--seed", "4", "--json")
 	var report map[string]any
 	if err := json.Unmarshal([]byte(stdout), &report); err != nil || code != 0 {
 		t.Fatalf("exit code %d, %v: %s", code, err, stderr)
