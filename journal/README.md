@@ -23,7 +23,6 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [bytes-and-age-of-seats](bytes-and-age-of-seats.md) | Where do the bytes, the age and the memory of the seats go, and what did each saving gain? |
 | [revisions-among-seats](revisions-among-seats.md) | How do seats change their questions, and carry wide records? |
 | [questions-among-seats](questions-among-seats.md) | How do one-off questions ride on the passes of seats? |
-| [revisions-among-seats](revisions-among-seats.md) | How do seats change their questions, and how should one-off questions ride on passes? |
 | [features-under-seats](features-under-seats.md) | What broke for users when seats were made the default, and what is left before the switch? |
 | [the-lab-learns-the-step](the-lab-learns-the-step.md) | How is every id of a short step graded, and quickly? |
 | [the-step-read-again](the-step-read-again.md) | Did any check or test get looser with the step? |
