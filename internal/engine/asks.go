@@ -72,7 +72,9 @@ func (n *Node) screenAsks(d overlay.Delivery) {
 			n.agenda.Compare(d.From)
 		}
 	case *wire.Agenda:
-		n.floodAgenda(d.From.ID, n.agenda.OnAgenda(d.From, m)...)
+		changed := n.agenda.OnAgenda(d.From, m)
+		n.agenda.Explain(changed, n.questions.For(d.Pass))
+		n.floodAgenda(d.From.ID, changed...)
 	case *wire.Echo:
 		n.pacer.OnEcho(d.From, m)
 	case *wire.Ride:

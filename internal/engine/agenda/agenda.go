@@ -179,6 +179,15 @@ func (a *Agenda) Replies(epoch protocol.EpochID, revision *mesh.Revision, record
 	return entries, heard
 }
 
+// Explain finds out at once which of some questions that a peer has just changed it has stopped for a revision. No reader then sees them end without a cause.
+func (a *Agenda) Explain(changed []uint32, revision *mesh.Revision) {
+	for _, id := range changed {
+		if r := a.find(id); r != nil && r.stoppedAt != 0 && r.Void == nil && r.fitted != revision {
+			a.fit(r, revision)
+		}
+	}
+}
+
 // fit ends a question that a revision has left without meaning. One that the router has never understood goes on, since it may be the router that is behind.
 func (a *Agenda) fit(r *run, revision *mesh.Revision) {
 	switch q, err := query.ParseSigned(r.Ask, revision.Questions); {
