@@ -7,9 +7,9 @@ The switch should be a flip and a deletion. So seats were made the default in a 
 
 | | First run, `49cfef8e` | Last run |
 | --- | --- | --- |
-| `cmd/tidepool` | 45 of 60 | CMD |
+| `cmd/tidepool` | 45 of 60 | 66 of 67, and then that one too |
 | `internal/daemon` | 78 of 84 | All |
-| Its durability tests | 73 of 101 | DUR |
+| Its durability tests | 73 of 101 | All |
 | The API, commands, demo, rig and embedding | 203 of 213 | All |
 | The finders' scripts | 122 of 151 | Those that failed were run again: see [what is left](#what-is-left) |
 | The four cases that are scripts | | All |
@@ -26,6 +26,7 @@ Most first failures were one-off questions, which seats then refused, and one be
 | A member that had restarted advised `tidepool found`, and accepted it | Until it had a seat it did not count as joined | Being a member counts |
 | A founded mesh of one had to be founded again after a restart | It was taken for a router that had run alone for lack of contacts | Its seeds count as contacts |
 | `dial_out_only` on loopback | In a small mesh a router has soon dialled everyone, so no stranger is left to prove it open | It warns after four requests for a knock that were made while most routers were strangers |
+| A question that a revision voided ended without a cause, in two runs of three | A peer's stop came before the router had drafted under that revision | It looks when the stop comes: 30 runs of 30 |
 | The page fetched the hour's history with every answer | It went by the id | It goes by the stretch of ids that the history takes one answer from: a sixth of the fetches |
 | Members were told that those who see their record keep changing | True of mixers. Keepers stay | The account and the security page say so |
 | A value that was set again was missing under a later `max_age`, **on both engines** | [The fix of 4020](bugs/4020-unchanged-value-wears-flash.md) | There |
