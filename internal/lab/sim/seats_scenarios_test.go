@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/lab/scenario"
 	"tidepool.example/tidepool/internal/testenv"
 )
@@ -53,6 +54,7 @@ func TestOpenUnderSeats(t *testing.T) {
 	t.Parallel()
 	for _, bug := range []openBug{
 		{number: 4107, file: scenarios + "/replay/real-machines-heavy", nodes: 2000, seeds: 5, shows: answersUnder(0.9)},
+		{number: 4107, file: open + "restart-on-tight-machines", seeds: 5, shows: finding(check.KindUnrecovered)},
 	} {
 		f := bug.load(t)
 		t.Run(f.Name, func(t *testing.T) {

@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"testing"
+
+	"tidepool.example/tidepool/internal/testenv"
+)
+
+// Without admission this shatters the ring for good, at 20 times the calm traffic.
+func TestSeatsSurviveAFastLaunch(t *testing.T) {
+	t.Parallel()
+	f := load(t, replays+"/fast-launch")
+	report := playSeats(t, f)
+	if err := report.Verdict(f); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnOverloadOfSeatsEndsAndIsNeverWrong(t *testing.T) {
+	t.Parallel()
+	testenv.Long(t)
+	const seeds = 3
+	for _, name := range []string{"cut-among-tight-machines", "restart-on-tight-machines"} {
+		f := openBug{file: open + name}.load(t)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for last := f.Seed + seeds; f.Seed < last; f.Seed++ {
+				report := playSeats(t, f)
+				if gravest, _ := report.Gravest(); report.Wrong > 0 {
+					t.Errorf("seed %d has a wrong answer: %v", f.Seed, gravest)
+				}
+				if end := report.Epochs[len(report.Epochs)-1]; end.Eligible == 0 || 100*end.Answered < 99*end.Eligible {
+					t.Errorf("seed %d: %d of %d answer the last id", f.Seed, end.Answered, end.Eligible)
+				}
+			}
+		})
+	}
+}
