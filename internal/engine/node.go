@@ -151,7 +151,7 @@ func (n *Node) step() {
 	for {
 		e.Wake = n.clock.Tick(e.Now)
 		n.advance(e.Now)
-		n.net.Stalled = !rooms{n}.MaySettle(e.Current())
+		n.net.Stalled = !rooms{n}.MaySettle(e.Current()) || ring.Settled(n.chain.Ring()) == 0
 		n.seat.Step()
 		if n.clock.Synced() {
 			n.questions.Step()

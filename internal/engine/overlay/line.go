@@ -33,7 +33,7 @@ const queuedAfter, poorAfter = 3, 10
 // Loss is paid back by the reply that gets through. A queue is not, so an overload ends the retries that would keep it up.
 type Line struct {
 	env *env.Env
-	// Stalled is set while the router's ring ends no passes.
+	// Stalled is set while the router's ring ends no passes, or has never settled one.
 	Stalled bool
 
 	// trip is the smoothed round trip, or 0 before the first.

@@ -16,6 +16,8 @@ const (
 	tries = 36
 	// In a pass that cannot answer it makes firstTries, one for each of three keepers, and then one in sparing.
 	firstTries, sparing = 3, 9
+	// It makes one in easing in a congested ring that has never settled, where nobody has been counted. A path that loses 60% loses all 14 once in 1,300.
+	easing = 3
 	// worriedAt is the try from which the router also looks for other ways to its seat. One in 600 gets there at 30% loss.
 	worriedAt = 9
 	// burst is the most tries that a late timer makes up for at once.
@@ -152,7 +154,7 @@ func (c *Client) try(a *attempt) {
 func (c *Client) needed(a *attempt) bool {
 	switch {
 	case c.router.MaySettle(a.pass):
-		return true
+		return !c.net.Congested() || a.due <= firstTries || a.due%easing == 0
 	case c.net.Congested():
 		return a.due == 1 || a.due == tries/2
 	}
