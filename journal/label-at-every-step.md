@@ -109,6 +109,7 @@ Eleven tests need the mixers: their disks, attempts, turns without receipts, a l
 | --- | --- | --- | --- | --- |
 | Mixers | The first 142 | 0 | 0 | 96.6% |
 | Seats, before | The same | 11 | 9 | 97.7% |
+| Seats | 847 from 250000, which guided no mend | 2 | 2 | 97.8% |
 
 Nine of the first 11 had one cause. A word capped the old sizes but left them ripe, so a crash just after it was a shortfall at once, where the promise starts the recent most afresh.
 Now no size is ripe for an epoch after the word's answer. Starting E/6 sooner was convicted in 8 of 1,398 scenarios, and E/2 sooner in 3 of 1,054: a side that has said `whole` of a count may not then label it. Others, each seen once or twice:
@@ -124,7 +125,7 @@ Now no size is ripe for an epoch after the word's answer. Starting E/6 sooner wa
 ## Open
 
 - After a word without an answer, a loss soon after the first answer is labeled a few steps before the checker allows it (9000000241183, 9000000243489). 9000000248649 is not traced.
-- Three say `whole` where the checker wants the label. In 9000000243766 a loss just after a word shows a step late. In 9000000247052 the checker takes joiners of an answer before the fall for new, which the promise does not. 9000000246400 is not traced.
+- Three say `whole` where the checker wants the label. In 9000000243766 a loss just after a word shows a step late. In 9000000247052 the checker takes joiners of an answer before the fall for new, which the promise does not. 9000000246400 is not traced, nor are 9000000250387, a fourth, and the usual count in 9000000250680.
 - If all keepers of a side have heard no result, and its other routers have within two steps, a pass decides from no memory. The engine gives a result with its acknowledgements, and no run has shown it.
 - Where every pass outlasts a step, each seat goes on from its own last memory, and nothing brings them together until one is prompt.
 - Over 32 polite leaves at once are not taken off. Only four sizes from over an epoch ago are kept, so leaves and returns across more steps down may end a shortfall early.

@@ -71,8 +71,12 @@ The simulator now tells it when each has read, and whether the values had expire
 | Mixers | Clocks, the first 302 | 0 | 83.8% |
 | Seats, before | The same | 0 | 80.7% |
 | Seats | Clocks, 782 from 247000, which guided the last three mends | 1 | 78.3% |
+| Seats | Clocks, 622 from 250000, which guided none | 1 | 78.7% |
 | Mixers | Ages, the first 285 | 0 | 85.0% |
 | Seats, before | The same | 10 | 82.8% |
+| Seats | Ages, 422 from 250000, which guided none | 1 | 83.4% |
+
+1000000250594 and 1500000250182 count routers that had to be out, and were not traced.
 
 ## Open
 
