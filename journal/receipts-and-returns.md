@@ -67,6 +67,8 @@ A side's sum has no proof against a straggler that takes over E/6, if that is un
 
 - **A router that has run in a rival ring for two passes is out, and not in doubt.** It gained 0.4 points, and the swarm went from 11 wrong of 1,571 to 28. Rival rings often run on one side of a cut.
 - **Calling silent keepers twice as often,** so that a repair ends within E/4: 7 wrong to 11, and no more answers.
+- **A pass that gives up on a half after 2 to 6 s,** answers nothing, and so proves the other seats connected before E/4 is over ([patch](patches/passes-that-give-up.patch) to `520245d6`). It aims at the stalls below.
+  The swarm (1,083 scenarios) had 2 wrong either way, and answered 85.3% for 85.8%. The heavy replay gave 48, 21, 33 and 0% for 2, 37, 29 and 56%, and the region's cut was no better. Keepers probably leave out different seats, and so disagree on the shape; that was not traced.
 - **Taking a fellow's rival outcome, and announcing it.** Two keepers swapped theirs for ever, in 4 of 3,769 scenarios. An outcome is now announced once.
 
 ## What is left
