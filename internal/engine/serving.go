@@ -26,6 +26,8 @@ type answers struct {
 	leftOut uint32
 	// foreign is set if the router had been in another ring until then.
 	foreign bool
+	// shown is the id of the last result, which outlasts a change of time.
+	shown protocol.EpochID
 	// counted is set if the newest result covers the router, and everCounted once any has.
 	counted, everCounted bool
 	// withheld is why the router has not served the newest answer, and took how long after its end that came.
@@ -195,6 +197,8 @@ func (n *Node) serve(reached wire.Pass) {
 		return
 	case !held && (p < e.Current()-1 || a.foreign): // it may have been cut off from those routers then, or be now
 		return
+	case away && r.Epoch <= a.shown: // it has answered that id for itself, on a clock that was ahead
+		return
 	case away && (own == nil || own.standing != wire.Out && own.standing != wire.Joining): // the answer may hold it
 		return
 	case away && (!alone || !nearlyWhole(r) || a.leftOut > max(1, r.UsualCount/50)): // it may have been with a side that has an answer of its own
@@ -211,7 +215,7 @@ func (n *Node) serve(reached wire.Pass) {
 func (n *Node) show(r *protocol.Result, counted bool) {
 	e, a := &n.env, &n.answers
 	a.counted, a.withheld, a.took = counted, protocol.ReasonNone, time.Duration(e.Mesh-e.Time(e.PassOf(r.Epoch)))
-	a.everCounted = a.everCounted || counted
+	a.everCounted, a.shown = a.everCounted || counted, r.Epoch
 	n.seat.Young = n.seat.Young && !counted
 	a.results = append(slices.Delete(a.results, 0, max(len(a.results)+1-a.keep, 0)), r)
 	n.log.Answered()
