@@ -1,9 +1,75 @@
 # Overload among seats
 
 Trouble must not multiply traffic. Past its limit the mesh should refuse, never be wrong, and answer again within two epochs of the relief.
-**That does not hold yet.** All runs here are simulated, with 48 s epochs. None was on real processes.
+**A fast launch now holds, and every storm that was played has ended. The rest holds only in part:** recovery is often late, and one restart in 24 was wrong.
+Runs are simulated at a 48 s epoch unless they say otherwise, and seeds count from 2100000. Most variants had 3 to 6 seeds, which show only large effects.
 
-## Earlier changes
+## Where it stands
+
+| Scenario | Before | At `f500c009` |
+| --- | --- | --- |
+| `replay/fast-launch`: 8,000 at 1,100 a second | `adf18edd`: 2 seeds of 3 shatter. The one played out answers nothing, at 440 packets a half epoch | 5 of 5 answer 100%, at 22 (`6572546e`) |
+| 3,000 real processes, launched in 20 s on five cores | `cfa83bc0` answered nothing | 100% answered, and none of 83,998 wrong. The same at `f4891706` |
+| `open/cut-among-tight-machines` | 1 of 3 wrong, and another never recovers | 0 of 14 wrong, and all recover. **11 do within two epochs** of the heal; the last takes 2.7. Eight runs are at `de1e3db4` |
+| `open/restart-on-tight-machines` | With the first three rules, 0 of 3 answer in 3.5 epochs | All of 24 runs recover, but **only 2 within two epochs,** and the last in 3.5. **1 is wrong** |
+| The heavy replay, 2,000 | 36 to 64% | **15 to 42%** (`de1e3db4`), 0 of 6 wrong |
+| The heavy replay, 10,000 | Not run | 35, 39 and 71%, none wrong |
+| The real day, 100,000: B/s, mean and busiest | 98; 7,534 | 117; **7,971** (`de1e3db4`) |
+
+The two files in `open` are in `internal/lab/sim/testdata`. The rest of the engine changed meanwhile, so these rows do not show what the rules below did alone.
+The restart has machines of 2,500 packets a second. At the 1,000 of its first recipe the calm mesh answers nothing either, so no relief ever came; at 1,500 it answers all.
+
+## The simulator
+
+A dropped packet costs `drop_ms`, and drops take at most 6/7 of a core. Both are read off [run A](seats-on-500-machines.md#what-stops-run-a): 25 µs is a core over the 30,000 to 46,000 drops a second, and flooded machines read a seventh as much.
+The collapse also needs the real rate of joiners, hence `launch_for`, **and a first split that comes late.** Launches that begin late in a window collapsed at 8,000, 12,500 and 30,000, and others of up to 20,000 did not.
+It was not tried without the cost of drops, so that may not be needed. A cost for starting a process was tried and taken out: a short launch packs 20 times the real starts into each second.
+
+## The rules
+
+| Rule | Why | What it gained |
+| --- | --- | --- |
+| **Admission.** In a pass a keeper takes in 128 searchers, and any other router shows 8 the way. The rest are told to wait, pass that on, and name no keeper. The pass refuses | Each router gets about as many calls as it makes. So if only the admitted name keepers, the calls to a ring are bounded by its size | 30,000 at 1,100 a second: from up to 1,200 rings founded a pass at `adf18edd` to none. It also replaced the joiners' two gentle tries |
+| **Tries need no budget.** A router makes all 36 unless its ring has ended no pass for E/4. Such a ring settles none for two passes more | A slow and lossy line looks just like an overload from inside. Only the ring can tell them apart, since an overload stalls it | Swarm, with admission: from 6 wrong of 1,398 to 2. Both sides of the tight cut began to settle |
+| **Congestion.** In a stalled ring, while one reply in five is late, a packet of the budget costs four prompt replies, and a router makes 2 tries | Prompt replies from idle machines had paid for all that went to a full one | The tight cut's heal: recovered in 0 of 4 at a price of one reply, and 4 of 4 at four |
+| A congested ring that has never settled gets 14 tries | After a restart of all, passes end but none settles | The restart: the slowest seed from over 6.5 epochs to 3.5. The swarm fails the same seeds |
+| Seeking a route has an allowance that replies do not refill | An overloaded router is silent on every route | With the two rows around it and congestion, the heavy replay's worst half epoch fell from about 200 packets to 80 |
+| A keeper waits for a fellow as long as its replies take | Only first copies were timed, and behind a queue all are repeated first | Not clear by itself |
+| Nobody founds a ring while its company hears a living keeper | Routers that had yet to reach one founded their own | A tenth left of 40,000, with the rows above: from 500 rings to 1, and passes end again after 0.6 epochs for 0.8 |
+| Without a ring, founders multiply by e in a blur | The word of the first spreads no faster | The restart: from 116 founders to 10 or 20 |
+| Two late keepers of three give way to a prompt one, and one behind a queue is stranded | Such a seat could neither renew nor be claimed | Not measured by itself |
+
+**The 14 tries are the one place where load thins a pass that may settle.** A line that loses 60% loses them all once in 1,300, in the first pass that its ring ever settles.
+
+## What failed
+
+| Tried | Result |
+| --- | --- |
+| A settled pass fills the budget, so that slow lines keep their tries | No gain in the swarm, and a full budget only feeds the next storm |
+| Thinning after two silent windows; slower rounds of search; no carriers at all | None alone ended the storm after the heal |
+| Congestion in any ring, stalled or not | It ends storms sooner, but the swarm answered 1.5 to 2.3 points less, since a general delay looks the same |
+| 14 tries in any congested ring that has not settled for E/4 | The best for both storms: 4 of 4 cuts on time. But 3 of 929 scenarios then overlooked a router on a slow line |
+| Sparing tries while the ring's `Calm` lies ahead | No gain beside the last, and keepers may differ on it by a pass |
+| An allowance of 6 seeks a pass at every size | Blocked paths: from 1 wrong of 105 to 12. It is now a share of what a whole ring may send, and they were wrong in 5, later in 2 |
+| Late keepers give way even if none is prompt (`f77e1bbd`, mended in `11a87f26`) | In a stall all count as late, so every seat changed keepers for good. 3 of 691 scenarios hung. **The second run on 500 machines had this** |
+
+**Wrong guesses.** That carriers kept the storm up: without them it went on, fed by tries. That the stuck restarts were overloaded: most were that change of keepers.
+That joiners made two tries: nothing woke them for the second, so 1% missed passes after a launch and put themselves out.
+
+## Open
+
+1. **A stall of E/4 costs an epoch more,** since every router is then in doubt. Its first three passes have all tries and whole searches, which fill the machines and so make it that long.
+   It is why both storms recover late. To play it, give the replay of 4,000 `"packets_per_s": 8000` and `"busy": {"at": 1.14, "for": 0.05, "share": 0.98}`.
+   Most packets there are carried: a route that works by chance in an overload stays proven.
+2. **An overload passes for the router's own fault.** In the restart's seed 3, three routers were out and blurred, while the ring's last strained pass was over an epoch old.
+3. **The heavy replay** no longer storms. At 2,000 its worst machine is a tenth of the mesh, and each of its stalls is a fall. Three to eight doubts from such a machine then last an epoch, and each costs the smallest region.
+4. **The busiest router.** At 100,000 a seat has 195 routers, and 300 keepers send over 5 kB/s, half of it acknowledgements. A `longestTurn` of 24 would halve those seats, for an estimated 35 B/s on the mean; it was not run.
+   The six busiest are among the first thousand routers, and send 2.3 to 4.8 kB/s as contacts and carriers: contacts stay biased toward them.
+5. **A hang,** in about 2 scenarios of 1,000, on a build between `11a87f26` and `6572546e`. In the one that was read, three keepers end every pass, and the others none, so those stay estranged.
+
+## Before these rules
+
+### The first changes
 
 Before any of them, `overload-passes` at 200 routers sent 2,962 B/s and answered 3%. The heavy replay at 3,000 routers, seed 11, was wrong 2,400 times and answered 33%.
 
@@ -22,7 +88,7 @@ After them, at 8b734623:
 | `replay/real-machines-heavy`, 3,000, seeds 11 to 13 | 0 | 29%, 48%, 31% |
 | `shared-machines`, seed 1 | 3,295 | 81% |
 
-## A cut that overloads its own machines
+### A cut that overloads its own machines
 
 This is the cheapest storm that was found, at about 10 core-seconds a run. Machines have 25 packets/s for each router, and a calm router needs about 1.
 
@@ -67,7 +133,7 @@ The other checks were made before c3e79289, but for the last:
 Before the tag's mend, seed 12 of the region's cut was wrong 20,694 times. By its trace, a seat's routers had kept an old Config, and followed its keeper into the smaller ring at the heal.
 Swarm seeds 800019, 800201 and 800325 were newly wrong, each about a router under heavy loss. Thinning may be the cause. They were not traced.
 
-## Thinning was taken out again
+### Thinning was taken out again
 
 It rests on silence alone, which loss causes too, and a lossy line needs all its tries to be counted. As landed it did not end the storm either.
 A third form thins only if some reply of the last epoch came late. It is [a patch](patches/thinning-the-tries.patch) to `d8094eef`, whose unit test still expects the second form.
@@ -82,15 +148,3 @@ A third form thins only if some reply of the last epoch came late. It is [a patc
 | The heavy replay, 2,000, seed 41: answered | 59% | 56% | |
 
 So thinning makes the swarm wrong 40% more often. **It may spare this storm some wrong answers,** which four seeds cannot show. Those come as the mesh recovers, so a build that never recovers has fewer. Try the third form again once the carriers are bounded.
-
-## Open
-
-1. **Carriers bring the storm back.** At 004fe1f3, half an epoch has 65,000 to 73,000 carries and 11,000 submits, long after the heal (seed 31). Two ways of sending escape the backoff, and neither has been tried without:
-   `Client.TryThrough` sends a try for each reply to a search, and a keeper's `Worry` sweeps 12 contacts every two timeouts. First divide the limit on `carriers` by `thinning[backoff]`.
-2. **A restart of all on tight machines never ends.** Use the file above with 1,000 packets/s, a queue of 4,000 ms, and a restart of `machine:0-7` at 0.3 for 0.17.
-   Before 7c4bcfce it answered nothing in any build, with 30 to 70 foundings and 3,000 moves each half epoch. A founder's machine is swamped before its seat can split.
-3. **An overload passes for the router's own fault.** In seed 24, six routers took themselves out for a failed line, in an epoch that began after the ring's last strained pass. Later passes were still overloaded, but not marked.
-4. **A full queue looks like a cut.** In `overload-passes`, seed 5, a router heard nothing for an epoch and served a count of 1. Change 2 aims at that, but the seed was not replayed.
-5. **The heavy replay** loses its ids in two ways. A keeper whose fellows are slow founds its seat anew, resigns to them, and does so again, for a third of an epoch.
-   A queued keeper could call itself stranded, so that it gives way. And at 3,000 one stalled machine is a fall of 7%, which unsettles two passes.
-6. **Keepers resend batches without paying** while any reply is prompt: six times the calm number in the pass after a heal.

@@ -1,14 +1,11 @@
 # 4103: a fast launch shatters the ring of seats
 
-Status: open until a launch on 500 machines has held.
+Status: fixed.
 
 **Found by** launching 100,000 processes on 500 machines in 90 s. [That run](../seats-on-500-machines.md#what-stops-run-a) has the five steps of the collapse.
 
-**Mends since,** none of which has run on those machines:
+**Cause.** Nothing bounded the calls to the first keepers, whose seats then could not split.
 
-- A joiner makes two tries a pass until a seat has held it.
-- A ring that is still growing refuses.
-- A ring that dwarfs another takes it in, even if it is late and the other works.
-- A ring that has heard of a rival does not settle while its line is queued.
+**Fix.** [Admission](../overload-among-seats.md#the-rules): a ring takes in routers at a pace that its size sets, and refuses while any must wait. With it the same launch held on 500 machines, at `d995c5d9`.
 
-**Test.** None. The simulator drops a packet at no cost, and does not show the collapse. [Seats](../seats.md#where-it-stands) has a launch of real processes on one machine.
+**Test.** `TestSeatsSurviveAFastLaunch`. Its scenario breaks `adf18edd` for good.

@@ -1,12 +1,12 @@
-# 4107: seats answer little on overloaded machines, and may not recover
+# 4107: seats answer little on overloaded machines, and recover late
 
 Status: open.
 
-**Found by** `scenarios/replay/real-machines-heavy.json`, `overload-passes` and `shared-machines`.
+**Found by** `scenarios/replay/real-machines-heavy.json`, and a cut and a restart of all among tight machines.
 
-**Cause.** A keeper's full queue drops packets just as loss does, so its routers try harder, and search when that fails. Both add to the load on machines that they share with other keepers.
-A cut among such machines can keep its own overload up, and is often wrong as it ends.
+**Cause.** A full queue drops packets just as loss does, so routers make all their tries until their ring has stalled for E/4. All are then in doubt for an epoch.
+A router can also take the overload for a fault of its own line, and leave itself out: one restart in 24 was wrong so.
 
-**Tried.** See [overload among seats](../overload-among-seats.md), which also has the file that plays it.
+**Tried.** See [overload among seats](../overload-among-seats.md#open).
 
-**Test.** `TestOpenUnderSeats`, an expected failure, plays only the heavy replay's missing answers. The overload that does not end has no test.
+**Test.** `TestOpenUnderSeats` has expected failures for the heavy replay's missing answers and the restart's late recovery. `TestAnOverloadOfSeatsEnds` demands that both storms end, and that the cut is never wrong. It only logs the restart's wrong answers.
