@@ -31,7 +31,7 @@ The seats ignored `revise` when this was measured, so their grade in the three f
 
 ## What the tests play
 
-`TestHistoryUnderSeats` plays all 88 on seats, each from its own seed. 77 must have no wrong answer, and eleven are expected failures.
+`TestHistoryUnderSeats` plays all 88 on seats, each from its own seed. 84 must have no wrong answer. Four are expected failures, and seven of the others are so in some later seed.
 Each must answer 80%, or four fifths of its least share in eight seeds. That is under 20% in four files, where seats refuse nearly everything after the fault.
 `building-drops-briefly` misses its own floor. `crash-amid-stalls` and `blackout-after-a-mixer-crashes` have three calm epochs added, since no router had been eligible in any, and their floors meant nothing.
 

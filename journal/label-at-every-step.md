@@ -87,8 +87,8 @@ An earlier release's polite leaves are taken off for good.
 | All restart before the first answer | The cut-off pair must say `partition of 6`, where the mixers refuse |
 | Joiners that lose the mesh before any pass | They wait for `found` |
 | A joiner's second leave | The first answer may still count the crashed router |
-| A router that moves before the first answer | A usual count of 2 is allowed beside 6, as the promise has it. This is looser |
-| A lone router's word, and one more router comes | `whole 2` is allowed, since it has answered `whole` meanwhile. This is looser |
+| A router that moves before the first answer | A usual count of 2 is allowed beside 6, as the promise has it. A second form cuts it off after a pass, and demands 6 |
+| A lone router's word, and one more router comes | As for the mixers. One seed is an expected failure of 4104 |
 
 Eleven tests need the mixers: their disks, attempts, turns without receipts, a lost hand-in, heirs, results sent to a copy, packets of `b1624841`, and the roll call of a large side.
 

@@ -692,3 +692,19 @@ Each ran and showed its bug. Those of 3414, 3350 and 2220 also passed 30 times w
 | 3350 | Accepted. Every reading of a clock is given |
 | 2220, the stalled relay | **Mended.** By reading, the node rightly refuses the late write if it comes within 20 ms of the other and the node stalls for a tick. 115 runs did not show that. The test now waits 40 ms first, and tries up to ten times |
 | 732 | Accepted, but not by construction. All four are simulated, so a run repeats. Three search their seeds, and stop at 0, 1 and 52. The one with the default `turn` has only seed 9, so a redraw will probably turn it red with the bug still there |
+
+## The seats' histories and labels, read by a model that wrote none of them
+
+| Change | Ruling |
+| --- | --- |
+| A lone router's word, and one more router comes: `whole 2` was allowed | **Restored.** The reason given was that the router had answered `whole` by then. In the 6 of 12 runs that end in `whole 2`, it had not. The promise can be read either way, so the test is as for the mixers, with an expected failure of 4104 |
+| A router that moves before the first answer may say 2 beside 6 | The promise allows it. But 12 of 12 seeds said 2, so nothing tested that a router is heard of once. **A second form** demands 6 |
+| A lone word's test expects a usual count of 19, not 20 | Accepted. The word covers the lone router itself, which that side was missing, and the later loss is still labeled |
+| The test of a minority's old disks has a new seed | Accepted, and not picked. With one seed for both meshes, two of five routers drew the marks of others, and were copies. 200 of 200 other pairs of seeds pass |
+| The restart on tight machines only logged wrong answers | **Mended.** Its one wrong seed is an expected failure, and the others must be right |
+| Eleven histories of 4101 were held only to their floors | **Mended.** Seven must be right in their own seed. The other four may have only that bug's symptoms |
+| The histories' floors | None is below its file's, but for one expected failure. They are measurements, since no promise gives a share for these meshes and faults |
+| Floors of 0.1 | The ids before the fault meet them. The three with families **must now answer again**. In `all-clocks-leap` the share sees no id after the leap, under either engine |
+| Three calm epochs more in two histories | Their faults are the same, but the floors see only the calm. **The p99 age** must now be under E/2 on seats |
+| `testenv.Punctual` | Accepted: no limit or assertion moved. These tests no longer show what a router at the usual priority does on a busy machine |
+| The script of a withheld value | Accepted by reading. Its verdict is the same, and it goes on where the original gave up |

@@ -9,4 +9,4 @@ A router can also take the overload for a fault of its own line, and leave itsel
 
 **Tried.** See [overload among seats](../overload-among-seats.md#open).
 
-**Test.** `TestOpenUnderSeats` has expected failures for the heavy replay's missing answers and the restart's late recovery. `TestAnOverloadOfSeatsEnds` demands that both storms end, and that the cut is never wrong. It only logs the restart's wrong answers.
+**Test.** `TestOpenUnderSeats` has expected failures for the heavy replay's missing answers and the restart's late recovery. `TestAnOverloadOfSeatsEnds` demands that both storms end, and that no answer is wrong. The restart's seed 2100003 is an expected failure.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 
 	"tidepool.example/tidepool/internal/lab/check"
@@ -39,10 +40,14 @@ var lowerFloors = map[string]float64{
 	"slow-site-as-time-leaps-back": 0.25, "slow-site-keeps-an-old-count": 0.5,
 }
 
+// alwaysWrong is the number of seeds for a history that shows the bug in nearly all.
+const alwaysWrong = 3
+
 // wrongHistories show bug 4101 within so many seeds. At the measured rate, all of those miss it less than once in 1,000 redraws.
+// A history's own seed must be right unless it is alwaysWrong, so that a rare bug cannot become a common one unseen.
 var wrongHistories = map[string]uint64{
-	"site-behind-a-slower-downlink": 3, "site-behind-a-slow-uplink": 30, "slow-site-as-time-leaps-back": 10,
-	"half-crash-as-two-turn-slow": 3, "replies-take-two-epochs": 3, "site-behind-a-very-slow-uplink": 3,
+	"site-behind-a-slower-downlink": alwaysWrong, "site-behind-a-slow-uplink": 30, "slow-site-as-time-leaps-back": 10,
+	"half-crash-as-two-turn-slow": alwaysWrong, "replies-take-two-epochs": alwaysWrong, "site-behind-a-very-slow-uplink": alwaysWrong,
 	"group-behind-a-lossy-chain": 150, "site-hears-the-rest-amid-loss": 150, "site-of-a-third-amid-loss": 200,
 	"gateway-of-a-small-site-crashes": 300, "gateway-of-a-large-site-crashes": 400,
 }
@@ -65,8 +70,8 @@ func playHistoryOnSeats(t *testing.T, path string, f scenario.File) {
 	f.MinAnswered = max(f.MinAnswered, cmp.Or(lowerFloors[f.Name], usualFloor))
 	seeds, open := wrongHistories[f.Name]
 	err := report.Verdict(f)
-	if open {
-		err = answersUnder(f.MinAnswered)(report)
+	if seeds == alwaysWrong {
+		err = withoutCoverage(report).Verdict(f)
 	}
 	if err != nil {
 		t.Errorf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim internal/lab/sim/%s --epoch 48s --engine seats", f.Why, err, path)
@@ -79,4 +84,37 @@ func playHistoryOnSeats(t *testing.T, path string, f scenario.File) {
 		f.Seed++
 	}
 	testenv.KnownBug(t, 4101, shows(report))
+}
+
+// withoutCoverage is a report less the symptoms of bug 4101.
+func withoutCoverage(r Report) *Report {
+	r.Wrong, r.Overlooked = 0, nil
+	r.Findings = slices.DeleteFunc(slices.Clone(r.Findings), func(f check.Finding) bool { return f.Kind == check.KindCoverage })
+	return &r
+}
+
+// Their floors are met by the ids before the first fault.
+func TestSeatsAnswerAgainOnceFamiliesStopFailing(t *testing.T) {
+	t.Parallel()
+	testenv.Long(t)
+	for _, name := range []string{"family-and-a-crowd", "family-crashes-in-turn", "family-is-cut-off"} {
+		f := openBug{file: "testdata/histories/" + name}.load(t)
+		f.Epochs += 2
+		report := playSeats(t, f)
+		if end := report.Epochs[len(report.Epochs)-1]; report.Unsound() || end.Eligible == 0 || end.Answered < end.Eligible {
+			t.Errorf("%s: %d answers are wrong, and %d of %d routers answer the last id", name, report.Wrong, end.Answered, end.Eligible)
+		}
+	}
+}
+
+// No router is eligible while these faults last, so the floors see only the calm after them.
+func TestSeatsAnswerAmidStallsAndBlackouts(t *testing.T) {
+	t.Parallel()
+	testenv.Long(t)
+	for _, name := range []string{"crash-amid-stalls", "blackout-after-a-mixer-crashes"} {
+		report := playSeats(t, openBug{file: "testdata/histories/" + name}.load(t))
+		if age := report.AgeP99Seconds; age == 0 || age > report.EpochSeconds/2 {
+			t.Errorf("%s: the p99 age is %v s", name, age)
+		}
+	}
 }

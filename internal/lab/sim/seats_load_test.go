@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
+	"tidepool.example/tidepool/internal/lab/check"
 	"tidepool.example/tidepool/internal/testenv"
 )
 
@@ -16,21 +18,21 @@ func TestSeatsSurviveAFastLaunch(t *testing.T) {
 	}
 }
 
-// The restart is wrong in about one seed of 20 (bug 4107), which is too seldom for an expected failure.
+// The restart is wrong in about one seed of 20 (bug 4107). Any change to the engine draws those anew.
 func TestAnOverloadOfSeatsEnds(t *testing.T) {
 	t.Parallel()
 	testenv.Long(t)
 	const seeds = 3
-	for name, onWrong := range map[string]func(*testing.T, string, ...any){
-		"cut-among-tight-machines": (*testing.T).Errorf, "restart-on-tight-machines": (*testing.T).Logf,
-	} {
+	for name, wrongSeeds := range map[string][]uint64{"cut-among-tight-machines": nil, "restart-on-tight-machines": {2100003}} {
 		f := openBug{file: open + name}.load(t)
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for last := f.Seed + seeds; f.Seed < last; f.Seed++ {
 				report := playSeats(t, f)
-				if gravest, _ := report.Gravest(); report.Wrong > 0 {
-					onWrong(t, "seed %d has a wrong answer: %v", f.Seed, gravest)
+				if slices.Contains(wrongSeeds, f.Seed) {
+					testenv.KnownBug(t, 4107, finding(check.KindCoverage)(report))
+				} else if gravest, _ := report.Gravest(); report.Unsound() {
+					t.Errorf("seed %d has a wrong answer: %v", f.Seed, gravest)
 				}
 				if end := report.Epochs[len(report.Epochs)-1]; end.Eligible == 0 || 100*end.Answered < 99*end.Eligible {
 					t.Errorf("seed %d: %d of %d answer the last id", f.Seed, end.Answered, end.Eligible)

@@ -135,23 +135,29 @@ func TestRoutersThatStartDuringTheFirstEpochAreNotMissed(t *testing.T) {
 }
 
 func TestARouterThatMovesBeforeTheFirstAnswerIsHeardOfOnce(t *testing.T) {
-	play(t, func(w *world) {
-		w.start(span(0, 5)...)
-		w.run(0.2)
-		w.crash(3, 4, 5)
-		for i := 3; i <= 5; i++ {
-			w.routers[i+10].disk = w.routers[i].disk
-			w.start(i + 10)
-		}
-		w.run(0.3)
-		w.move(1, 1)
-		if w.engine == seats { // it may have heard no pass, and then knows only of a founder
-			w.run(4)
-			w.throughout(1, []string{shortOf(2), shortOf(6)}, func() { w.run(1) })
-			return
-		}
-		w.await(1, shortOf(6))
-	})
+	t.Parallel()
+	const beforeAPass, afterAPass = 0.3, 0.7
+	for _, cutAfter := range []float64{beforeAPass, afterAPass} {
+		t.Run(fmt.Sprint(cutAfter), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.start(span(0, 5)...)
+				w.run(0.2)
+				w.crash(3, 4, 5)
+				for i := 3; i <= 5; i++ {
+					w.routers[i+10].disk = w.routers[i].disk
+					w.start(i + 10)
+				}
+				w.run(cutAfter)
+				w.move(1, 1)
+				if w.engine == seats && cutAfter == beforeAPass { // it knows only of a founder
+					w.run(4)
+					w.throughout(1, []string{shortOf(2), shortOf(6)}, func() { w.run(1) })
+					return
+				}
+				w.await(1, shortOf(6))
+			})
+		})
+	}
 }
 
 func TestTwoFoundingsThatMeetAreReportedAndTwoSidesAreNot(t *testing.T) {

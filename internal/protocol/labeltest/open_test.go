@@ -11,7 +11,8 @@ import (
 
 // openByChance has the bugs that show under some seeds only, by the subtest's full name. Any change to an engine draws those anew.
 var openByChance = map[string]int{
-	"TestARollingRestartHidesNoCrash/seats_seed_2": 4104,
+	"TestARollingRestartHidesNoCrash/seats_seed_2":                                                  4104,
+	"TestALoneAnswersWordCoversNoCutThatComesBeforeItsLineIsBack/2_are_cut_off_at_0.3/seats_seed_0": 4104,
 }
 
 // knownBug expects a router to go on to give some label other than the right one, if there is a right one.

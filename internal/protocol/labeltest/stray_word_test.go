@@ -36,11 +36,6 @@ func TestALoneAnswersWordCoversNoCutThatComesBeforeItsLineIsBack(t *testing.T) {
 					w.acceptLosses(1)
 					w.run(0.05)
 					w.move(1, span(0, last)...)
-					if w.engine == seats && last == 1 { // it has answered whole meanwhile, and one router labels no such side
-						w.run(3)
-						w.throughout(0, []string{whole(2), shortOf(10), shortOf(12)}, func() { w.run(4) })
-						return
-					}
 					w.staysShort()
 					w.throughout(0, []string{shortOf(10)}, func() { w.run(3) }) // the word does cover the two that this side lacked
 				})
