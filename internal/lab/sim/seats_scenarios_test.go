@@ -11,7 +11,7 @@ import (
 // underTheirFloors are the scenario files in which seats answer too seldom, and the bug that each shows.
 var underTheirFloors = map[string]int{
 	"churn-hourly": 4105, "joiners-meet-a-member-briefly": 4105, "tiny-2": 4105, "tiny-3": 4105,
-	"crash-half": 4106, "crash-tenth": 4106, "cut-one-way": 4106, "power-cut": 4106,
+	"crash-half": 4106, "crash-mixers": 4106, "crash-tenth": 4106,
 }
 
 // withLowerFloors is what a file must meet despite its bug: four fifths of its share, and one more epoch of refusals.
