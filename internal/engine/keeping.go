@@ -124,8 +124,8 @@ func (n *Node) stillKeeps(s *shift, done wire.Pass) bool {
 		return false
 	}
 	moved := config.Path != s.desk.Config.Path
-	s.desk.Rebind(*config)
-	if s.claimed = true; moved {
+	s.claimed = s.claimed || moved || config.Parent != s.desk.Tag() // a keeper that is late to hear of its successors has claimed nobody
+	if s.desk.Rebind(*config); moved {
 		n.beginHalves(s)
 	}
 	return true
