@@ -17,7 +17,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 | [mesh-time-among-seats](mesh-time-among-seats.md) | How do routers without links keep one time, and know their error? |
 | [who-was-connected-among-seats](who-was-connected-among-seats.md) | Why were answers of the seats wrong, what mended them, and which causes are left? |
 | [label-at-every-step](label-at-every-step.md) | How does a side keep its label at every step, for almost no bytes? |
-| [receipts-and-returns](receipts-and-returns.md) | What took the wrong answers of the seats down by nine tenths, and how does a healed minority go on answering? |
+| [receipts-and-returns](receipts-and-returns.md) | What took the wrong answers of the seats down by four fifths, and how does a healed minority go on answering? |
 | [reach-among-seats](reach-among-seats.md) | How do routers stay in one ring when some pairs cannot talk, or few are left? |
 | [overload-among-seats](overload-among-seats.md) | What keeps an overload of the seats going, what ends it, and which storms are left? |
 | [bytes-and-age-of-seats](bytes-and-age-of-seats.md) | Where do the bytes, the age and the memory of the seats go, and what did each saving gain? |

@@ -48,29 +48,46 @@ The fifth took the region cut at 3,000 from 72% answered to 91%, on different se
 
 ## Where it stands
 
-At `d8094eef`, with a 48 s epoch and a 4 s step. No mend was traced on these seeds. Each row is `tidepool-lab sim FILE --epoch 48s --seed 41`, with and without `--engine seats`; a pair of figures is of seeds 41 and 42. The real days have `--epochs 3`.
+At `e5334afe`, with a 48 s epoch and a 4 s step. No mend was traced on these seeds, but for the one below.
+
+**The swarm,** up to 60 routers, on the same seeds for both engines:
+
+| Family, first seed | Scenarios | Mixers: wrong | Answered | Seats: wrong | Answered |
+| --- | --- | --- | --- | --- | --- |
+| General, 2050000 | 2,843 | 0 | 86.0% | **9** | 86.1% |
+| The same with `--step 24s`, so with the mixers' ids | 2,843 | | | 4 | 86.7% |
+| Operator, 2000000270000 | 506 | 0 | 84.3% | 4 | 91.4% |
+| Homes, 8000000270000 | 275 | 0 | 76.6% | 1 | 86.0% |
+| Label, 9000000270000 | 105 | 0 | 96.4% | 1 | 97.7% |
+| Clocks, 1000000270000 | 156 | 0 | 83.9% | 0 | 79.1% |
+| Ages, 1500000270000 | 142 | 1 | 85.1% | 0 | 81.0% |
+
+So seats are wrong in 15 of 4,027, and the mixers in 1. At `49cfef8e` the general family had 56 of 3,747. Those 15 were not traced. Larger meshes are [wrong more often](receipts-and-returns.md#what-is-left).
+
+**The days,** each `tidepool-lab sim FILE --epoch 48s`. The mixers' figures are of seeds 41 and 42, and those of seats of 71 to 73.
 
 | | Mixers: answered | Age, p99 | B/s | Seats: answered | Age, p99 | B/s |
 | --- | --- | --- | --- | --- | --- | --- |
-| Real day, 10,000 | 100% | 31 s | 211 | 100% | 7.3 s | 96 |
-| Real day, 100,000 | Not run | | | 99.5% | 7.9 s | 98; the busiest 7,534 |
-| Crash, 2,000 | 91, 82% | 54, 54 s | 221, 239 | 98, 95% | 11, 18 s | 126, 140 |
-| Reboots, 2,000 | 94, 94% | 53, 54 s | 235, 253 | 100, 100% | 9, 13 s | 167, 173 |
-| Random cut, 2,000 | 92, 86% | 75, 74 s | 301, 294 | 94, 96% | 49, 38 s | 134, 141 |
-| Region's cut, 2,000 | 86, 81% | 96, 140 s | 278, 299 | 91, 91% | 51, 50 s | 163, 177 |
-| Replayed machines, 2,000 | 0% | | 592 | 100% | 7.6 s | 93 |
-| The heavy replay, 2,000 | 0% | | 582 | 59% | 79 s | 149 |
+| Real day, 10,000, three epochs | 100% | 31 s | 211 | 99, 97, 100% | 8.7, 9.8, 7.3 s | 101 |
+| Real day, 100,000, seed 71 | Not run | | | **82%** | **22 s** | 114; the busiest 9,268 |
+| Real day, mean of ten seeds: 1,000; 200; 25 | | | | 97.6; 98.2; 91.1% | 10; 13; 49 s | 155; 299; 704 |
+| Crash, 2,000 | 91, 82% | 54, 54 s | 230 | 95, 93, 95% | 18, 19, 19 s | 138 |
+| Reboots, 2,000 | 94, 94% | 53, 54 s | 244 | 99, 100, 84% | 11, 11, 66 s | 171 |
+| Random cut, 2,000 | 92, 86% | 75, 74 s | 298 | 94, 95, 95% | 39, 21, 41 s | 145 |
+| Region's cut, 2,000 | 86, 81% | 96, 140 s | 289 | 85, 90, 93% | 62, 56, 22 s | 206 |
+| Replayed machines, 2,000 | 0% | | 592 | 100% | 7.6 s | 98 |
+| The heavy replay, 2,000 | 0% | | 582 | 13, 34, 39% | 138 to 186 s | 187 |
 
-None of those runs was wrong. Other seeds were, on the builds of the hour before: the real day at 100,000 and 200,000 in about ten answers, and about one cut in five among 3,000.
+One of those runs was wrong, and was not traced: the real day of 25, seed 104, with `--epochs 30`.
 
-**The swarm** from seed 950000, 948 scenarios of up to 60 routers: the mixers are wrong in 1 and answer 85.3%. Seats are wrong in 13, and answer 87.2%. From 960000 and 970000 they are wrong in 50 of 3,602, which is also 1.4%.
-Those seeds also chose this build over one that [thins its tries](overload-among-seats.md#thinning-was-taken-out-again), so they may flatter it a little. A cut among tight machines is wrong in 3 of 4 runs on it.
-Seed 950274 takes 21 s to play, more than the swarm allows. It is [a storm of replays](wrong-among-several-seats.md#wrong-guesses), after which the mesh answers again.
+**The real day at 100,000 had answered 99.5% at `d8094eef`,** on another seed. The trace showed two causes.
 
-**A launch of 3,000 real processes in 20 s,** on five cores, had shattered the ring at `cfa83bc0`, beside a simulation. At `7e207914`, with those cores to itself, it held: 11 of 13 ids, the first two refused, and none of 77,801 answers wrong.
-That is one run each, under different loads, so it does not show that 4103 is mended. Three nodes also reported `malformed` in it, which was not traced.
+- A keeper that was late to hear of its successors took that for a claim, and spoiled the pass for a third of the mesh. `0c8eae2e` mends that: six days of 10,000 then answer 100%, four of them unchanged, and this one 84%.
+- One keeper founded its seat anew, presumably since the other two were dark, and the mesh lost 4 of 25 ids. One run cannot say how often that happens, or whether it has become commoner. Among 4 million it is 40 times as likely, so [more keepers](#not-built) must come first.
 
-Eight of the scenario files miss their floors. Which ones changes with any change to the engine, since many are within an id of theirs. `cut-even` and `shared-machines` were wrong in some recent builds, and no mend was aimed at them since.
+Also worse than at `d8094eef`: the heavy replay (59%), the real day of 25 (96%), and 15 B/s more at 100,000. The engine has 12,551 lines, and is to have under 10,000.
+
+Seven of the scenario files miss their floors. Which ones changes with any change to the engine, since many are within an id of theirs.
 
 ## Wrong guesses
 
@@ -86,6 +103,5 @@ Eight of the scenario files miss their floors. Which ones changes with any chang
 
 ## Not built
 
-- **Answering on after a heal.** The smaller ring resigns at once, and its routers serve nothing for an epoch: that is the p99 of both cuts. Answering on needs them in both rings for that epoch, as `joining` must be right in each. So the seat, client, log and chain would become one value that a router can hold twice.
 - **More keepers as seats grow in number.** Majorities are general, up to five.
 - **Invariants asserted at every event** in the simulator. Only the renewal's small histories are searched in full.

@@ -42,6 +42,8 @@ At e21ba4bb the real day at 50,000 (2 epochs) had no wrong answer. Shortly befor
 
 ## What is left
 
+This was the list at `49cfef8e`. [Receipts and returns](receipts-and-returns.md) goes on from it.
+
 Each seed was wrong on the build on which it was found. Those marked ? were sorted by their finding, and not traced.
 
 | Cause | Seeds | What would mend it |

@@ -2,10 +2,14 @@
 
 Status: open. It stands for several causes.
 
-**Found by** the swarm, the cuts of the bad days, the real day at 100,000 and 200,000, and [the run on 500 machines](../seats-on-500-machines.md). The rates are in [seats](../seats.md#where-it-stands).
+**Found by** the swarm, and the real day of 25. The rates are in [seats](../seats.md#where-it-stands).
 
-**Causes.** [Who was connected](../who-was-connected-among-seats.md#what-is-left) sorts the seeds. The commonest is a slow and lossy line that spends its budget, and then makes 3 or 4 tries where the bound needs 30.
-Two routers behind one dropped uplink never meet, and each counts 1. A router that has had no acknowledgement for E/4 can judge itself out of ids that the checker says cover it.
-A record of several datagrams differs with each try, so on a lossy line its fragments never add up: see [revisions among seats](../revisions-among-seats.md).
+**Causes.** [Receipts and returns](../receipts-and-returns.md) has what was mended. Of those that were traced, these are left:
 
-**Test.** `TestOpenTheSwarmFindsNoWrongAnswerOfSeats`, an expected failure.
+- A side of a few among many does not find all of itself in time, above all amid overlapping cuts. Two routers behind one dropped uplink never meet, and each counts 1.
+- A short cut that ends just after a close leaves out a router whose keepers were across it.
+- A slow and lossy joiner takes most of an epoch to find its seat.
+- A line whose round trips take most of the window is counted in the first pass of a one-way cut.
+- A lone keeper's own passes count as proof, though nobody has heard it.
+
+**Test.** `TestOpenTheSwarmFindsNoWrongAnswerOfSeats`, an expected failure. `TestTheSwarmSeldomFindsAWrongAnswerOfSeats` bounds the rate.
