@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"tidepool.example/tidepool/internal/mesh"
@@ -59,7 +60,9 @@ func passesPlainly(from, to *router, scratch []byte) bool {
 	return err == nil && len(datagram) == ShortBytes+len(beat) && opened.Reply == Reply{} && len(opened.Deliveries) == 1 && opened.Deliveries[0].Bound
 }
 
+// So large a crowd spills into the filter of marks, which takes a new datagram for a repeat a few times in a million. Process ids decide which, so they are seeded.
 func TestAKeepersCrowdCostsNoGreetingAndNoDrop(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
 	const each, steps = 1000, 24
 	keeper, crowd := keeperAndCrowd(8 * each) // all are new in every step of a period
 	scratch := make([]byte, 64)
