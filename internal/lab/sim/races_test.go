@@ -21,6 +21,11 @@ func TestRace(t *testing.T) {
 			t.Run(fmt.Sprint(f.Seed), func(t *testing.T) {
 				t.Parallel()
 				report := simulate(t, seeded, NoSabotage, 1)
+				if report.Eligible == 0 { // all that are left may be cut off alone, and no share counts their answers
+					if seeded.MinAnswered = 0; report.Epochs[len(report.Epochs)-1].Partition < 2 {
+						t.Error("fewer than two routers have served the last id")
+					}
+				}
 				if err := report.Verdict(seeded); err != nil || report.AnswersChecked == 0 {
 					t.Errorf("%s\n%v\nreplay: go run ./cmd/tidepool-lab sim internal/lab/sim/%s --seed %d", seeded.Why, err, path, seeded.Seed)
 				}
